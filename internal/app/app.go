@@ -1,0 +1,123 @@
+// Package app is the boundary between a host and the application that it runs.
+//
+// The host owns everything distributed: ownership, streams, commits, the outbox
+// and moves. Package roomd implements the other side: objects, storage, sockets,
+// alarms and tasks, all of which it keeps in the room's key space. A [Room] turns
+// one event into effects, and knows nothing about where they go.
+package app
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Application is a set of room types. It is safe for concurrent use.
+type Application interface {
+	// RoomTypes lists the root types, sorted by name.
+	RoomTypes() []protocol.RoomType
+	// AutoResponses returns the frames that gateways answer for rooms of roomType.
+	AutoResponses(roomType string) []protocol.AutoResponse
+	// NewRoom returns a room with an empty cache. It runs no application code.
+	NewRoom(config RoomConfig) Room
+}
+
+// RoomConfig describes one activation of a room.
+type RoomConfig struct {
+	ID    protocol.RoomID
+	Epoch protocol.Epoch
+	// IsEmpty says that the room has no stored keys, so it needs no loads.
+	IsEmpty bool
+	// Load reads stored keys, and suspends the calling turn meanwhile. The page
+	// reflects all earlier turns, because the host commits them first, and none of
+	// the current turn. The cache may therefore drop anything between turns. An
+	// error means that the activation has ended; RunTurn must return it.
+	Load   func(protocol.KeyRange) (protocol.Page, error)
+	Logger *slog.Logger
+}
+
+// Room is the in-memory state of a room: object instances and cached keys. All of
+// it can be rebuilt from the store, so the host hibernates a room by dropping
+// this value, unless it has running tasks. Calls must not overlap.
+type Room interface {
+	// RunTurn handles event and then appends its effects to effects, which it does
+	// not touch earlier. A failed handler is not an error: the turn is rolled back
+	// and the effects close the sender. The only errors are those of Load.
+	RunTurn(event *Event, effects *Effects) error
+
+	// MemorySize estimates the bytes that the room holds, in constant time.
+	MemorySize() int
+	// EvictIdle drops the instances and cached keys of the children that no turn
+	// has used since the previous call.
+	EvictIdle()
+
+	// ExportCache returns a snapshot of the cache for a warm handoff, in constant
+	// time. The snapshot may be read while later turns run.
+	ExportCache() CacheSnapshot
+	// ImportCache adds the next chunk of a snapshot to a room that has run no turn.
+	ImportCache(chunk []byte) error
+	// ImportWrites follows the last chunk, with the writes of the turns that the
+	// source ran after ExportCache.
+	ImportWrites(writes []protocol.Write)
+}
+
+// CacheSnapshot is an immutable copy of a room's cache.
+type CacheSnapshot interface {
+	// NextChunk encodes about maxBytes of the snapshot, and reports whether more remains.
+	NextChunk(maxBytes int) (chunk []byte, more bool)
+}
+
+// EventKind is the cause of a turn.
+type EventKind uint8
+
+const (
+	// EventInput is event number Seq of the stream (Gateway, Stream): Input.
+	EventInput EventKind = iota
+	// EventStreamEnd closes open sockets of Gateway's streams up to Stream, with
+	// code 1006. The host repeats it while Effects.Repeat is set.
+	EventStreamEnd
+	// EventAlarm runs the earliest timed work that is due at Time, if any: an alarm,
+	// the expiry of sessions, or the report of a task that an earlier epoch started.
+	EventAlarm
+	// EventTaskResult delivers TaskResult, the return value of a [Task].
+	EventTaskResult
+)
+
+// Event is the input of a turn.
+type Event struct {
+	Kind       EventKind
+	Time       time.Time
+	Gateway    protocol.Incarnation
+	Stream     protocol.StreamID
+	Seq        uint64
+	Input      protocol.Event
+	TaskResult any
+	// Failure makes the turn consume the event as if its handler had returned this
+	// error, without running application code. The host sets it for an event that
+	// timed out or that crashed earlier hosts.
+	Failure error
+}
+
+// Effects accumulates the results of turns. The byte slices in it are immutable.
+type Effects struct {
+	Writes []protocol.Write
+	// Outputs have no Seq yet. A Blob has only Size and Parts. Every close of a
+	// socket emits OutputClearPresence, ahead of the close handler's outputs.
+	Outputs []protocol.Output
+	// Presence holds values that sockets set for themselves.
+	Presence []protocol.PresenceValue
+	// Tasks start once the turn has committed.
+	Tasks []Task
+	// AlarmTime replaces [protocol.RoomMetadata.AlarmTime] if AlarmChanged is set.
+	// Every EventAlarm turn sets it.
+	AlarmTime    int64
+	AlarmChanged bool
+	// Repeat says that the last event needs another turn.
+	Repeat bool
+}
+
+// Task is blocking work. Its context is canceled when the activation ends, and
+// its result is then discarded. It does not panic.
+type Task func(ctx context.Context) (result any)

@@ -1,0 +1,75 @@
+package reactor
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/gammazero/deque"
+)
+
+const (
+	// computeBudget is how long an iteration starts computations before it flushes and polls.
+	computeBudget = time.Millisecond
+	// watchdogInterval is the watchdog's period. A computation that spans a whole
+	// period loses the loop.
+	watchdogInterval = 2 * time.Millisecond
+)
+
+type computation struct {
+	work, done func()
+}
+
+// computeQueue runs computations on the loop's goroutine, which avoids two
+// wake-ups per turn. A watchdog keeps a slow one from stalling the loop: it
+// starts a new goroutine for the loop and leaves the old one to the computation.
+// Whichever of the two clears runningID first owns the loop.
+type computeQueue struct {
+	jobs       deque.Deque[computation]
+	startedID  atomic.Uint64 // the last computation that started
+	runningID  atomic.Uint64 // the computation that holds the loop, or zero
+	isWatching atomic.Bool
+}
+
+// Compute implements [env.Loop].
+func (l *Loop) Compute(work, done func()) { l.compute.jobs.PushBack(computation{work, done}) }
+
+// runComputations reports whether another goroutine has taken over the loop.
+func (l *Loop) runComputations() (isReplaced bool) {
+	queue := &l.compute
+	if queue.jobs.Len() == 0 {
+		return false
+	}
+	for deadline := l.Now().Add(computeBudget); queue.jobs.Len() > 0 && l.Now() < deadline; {
+		job := queue.jobs.PopFront()
+		id := queue.startedID.Add(1)
+		queue.runningID.Store(id)
+		if !queue.isWatching.Load() && !queue.isWatching.Swap(true) {
+			go l.watchComputations()
+		}
+		job.work()
+		if !queue.runningID.CompareAndSwap(id, 0) {
+			l.Post(job.done)
+			return true
+		}
+		job.done()
+	}
+	return false
+}
+
+// watchComputations is the watchdog. It ends after a period without computations.
+func (l *Loop) watchComputations() {
+	queue := &l.compute
+	for {
+		id := queue.startedID.Load()
+		time.Sleep(watchdogInterval)
+		if queue.runningID.CompareAndSwap(id, 0) {
+			go l.run()
+		} else if queue.startedID.Load() == id {
+			queue.isWatching.Store(false)
+			// A computation may have started while isWatching was still set.
+			if queue.runningID.Load() == 0 || queue.isWatching.Swap(true) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,264 @@
+package reactor
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// lingerTimeout bounds a graceful close. Closing a socket with unread input
+	// resets it, which can destroy output that the peer has not read yet.
+	lingerTimeout = 5 * time.Second
+)
+
+type connState uint8
+
+const (
+	stateDialing connState = iota
+	stateOpen
+	stateLingering // after Close: sends the backlog and discards input
+	stateClosed
+)
+
+type conn struct {
+	loop         *Loop
+	handler      env.ConnHandler // nil after Close, Abort or OnClose
+	backlog      []byte
+	remote       netip.AddrPort
+	cancel       func() // stops the dial or the linger timer
+	fd           int
+	state        connState
+	isReadPaused bool
+	registered   interest
+}
+
+// Dial implements [env.Loop].
+func (l *Loop) Dial(address string, handler env.ConnHandler) env.Conn {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	c := &conn{loop: l, handler: handler, cancel: cancel}
+	var (
+		fd     int
+		remote netip.AddrPort
+		err    error
+	)
+	l.Go(func() {
+		defer cancel()
+		var socket net.Conn
+		if socket, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address); err == nil {
+			remote = socket.RemoteAddr().(*net.TCPAddr).AddrPort()
+			fd, err = takeDescriptor(socket.(*net.TCPConn))
+		}
+	}, func() {
+		switch {
+		case err != nil:
+			c.fail(err)
+		case c.state == stateClosed:
+			_ = unix.Close(fd)
+		default:
+			c.remote, c.cancel = remote, nil
+			if c.open(fd); c.handler == nil {
+				c.Close() // Close was called during the dial
+			}
+		}
+	})
+	return c
+}
+
+func (c *conn) open(fd int) {
+	c.fd, c.registered = fd, c.getInterest()
+	if err := c.loop.register(fd, c, c.registered); err != nil {
+		_ = unix.Close(fd)
+		c.fail(err)
+		return
+	}
+	c.state = stateOpen
+}
+
+func (c *conn) getInterest() interest {
+	return interest{read: !c.isReadPaused, write: len(c.backlog) > 0}
+}
+
+func (c *conn) hasDescriptor() bool { return c.state == stateOpen || c.state == stateLingering }
+
+func (c *conn) updateInterest() {
+	if events := c.getInterest(); events != c.registered && c.hasDescriptor() {
+		c.registered = events
+		if err := c.loop.poller.modify(c.fd, events); err != nil {
+			c.fail(err)
+		}
+	}
+}
+
+func (c *conn) onReady(event readiness) {
+	if event.isWritable && len(c.backlog) > 0 {
+		c.sendBacklog()
+	}
+	switch {
+	case !c.hasDescriptor():
+	case !c.isReadPaused && (event.isReadable || event.hasError):
+		c.receive()
+	case event.hasError:
+		if code, _ := unix.GetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_ERROR); code != 0 {
+			c.fail(unix.Errno(code))
+		}
+	}
+}
+
+func (c *conn) receive() {
+	size, err := receive(c.fd, c.loop.readBuffer)
+	switch {
+	case err != nil:
+		if !isTransient(err) {
+			c.fail(os.NewSyscallError("read", err))
+		}
+	case size == 0:
+		c.fail(io.EOF)
+	case c.handler != nil:
+		c.handler.OnData(c.loop.readBuffer[:size])
+	}
+}
+
+// send returns the part of data that remains to be sent.
+func (c *conn) send(data []byte) []byte {
+	size, err := send(c.fd, data)
+	switch {
+	case err == nil:
+		return data[size:]
+	case isTransient(err):
+		return data
+	case c.isReadPaused:
+		c.fail(os.NewSyscallError("write", err))
+	}
+	// Reading reports the failure, after the bytes that the peer sent before it.
+	return nil
+}
+
+func (c *conn) sendBacklog() {
+	if c.backlog = c.send(c.backlog); len(c.backlog) > 0 {
+		return
+	}
+	c.backlog = nil
+	c.updateInterest()
+	switch c.state {
+	case stateLingering:
+		_ = unix.Shutdown(c.fd, unix.SHUT_WR)
+	case stateOpen:
+		c.handler.OnDrained()
+	}
+}
+
+func (c *conn) Write(data []byte) {
+	if c.state >= stateLingering || len(data) == 0 {
+		return
+	}
+	if c.state == stateOpen && len(c.backlog) == 0 {
+		data = c.send(data)
+	}
+	if len(data) > 0 {
+		c.backlog = append(c.backlog, data...)
+		c.updateInterest()
+	}
+}
+
+func (c *conn) Buffered() int { return len(c.backlog) }
+
+func (c *conn) SetReadPaused(paused bool) {
+	if c.state <= stateOpen {
+		c.isReadPaused = paused
+		c.updateInterest()
+	}
+}
+
+func (c *conn) SetHandler(handler env.ConnHandler) {
+	if c.handler != nil || c.state <= stateOpen {
+		c.handler = handler
+	}
+}
+
+func (c *conn) RemoteAddr() netip.AddrPort { return c.remote }
+
+func (c *conn) MoveTo(target env.Loop, adopt func(env.Conn) env.ConnHandler) {
+	moved := &conn{loop: target.(*Loop), backlog: c.backlog, remote: c.remote, isReadPaused: c.isReadPaused}
+	fd, isOpen := c.fd, c.state == stateOpen
+	if isOpen {
+		c.loop.unregister(fd)
+		c.state = stateClosed
+	}
+	c.Abort()
+	target.Post(func() {
+		if isOpen {
+			moved.open(fd)
+		} else {
+			moved.fail(net.ErrClosed)
+		}
+		moved.adopt(adopt)
+	})
+}
+
+// adopt sets the handler to the result of getHandler, which may already use or close c.
+func (c *conn) adopt(getHandler func(env.Conn) env.ConnHandler) {
+	c.handler = unsetHandler{}
+	handler := getHandler(c)
+	if c.handler == nil {
+		return
+	}
+	if c.handler = handler; handler == nil {
+		c.Abort()
+	}
+}
+
+// unsetHandler is the handler of a connection during adopt, when no event can arrive.
+type unsetHandler struct{ env.ConnHandler }
+
+func (c *conn) Close() {
+	c.handler = nil
+	if c.state != stateOpen {
+		return
+	}
+	c.state, c.isReadPaused = stateLingering, false
+	c.cancel = c.loop.AfterFunc(lingerTimeout, c.release).Stop
+	if len(c.backlog) == 0 {
+		_ = unix.Shutdown(c.fd, unix.SHUT_WR)
+	}
+	c.updateInterest()
+}
+
+func (c *conn) Abort() {
+	c.handler = nil
+	if c.state == stateOpen {
+		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
+	if c.state != stateLingering {
+		c.release()
+	}
+}
+
+func (c *conn) fail(err error) {
+	c.release()
+	c.loop.Defer(func() {
+		if handler := c.handler; handler != nil {
+			c.handler = nil
+			handler.OnClose(err)
+		}
+	})
+}
+
+func (c *conn) release() {
+	if c.cancel != nil {
+		c.cancel()
+	}
+	if c.hasDescriptor() {
+		c.loop.unregister(c.fd)
+		_ = unix.Close(c.fd)
+	}
+	c.state, c.backlog, c.cancel = stateClosed, nil, nil
+}

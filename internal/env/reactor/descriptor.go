@@ -1,0 +1,63 @@
+package reactor
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxEventsPerWait bounds an iteration, and with it the delay of deferred flushes.
+const maxEventsPerWait = 512
+
+// interest is the set of events that the poller reports for a descriptor.
+type interest struct {
+	read, write bool
+}
+
+func (l *Loop) register(fd int, owner pollable, events interest) error {
+	if err := l.poller.add(fd, events); err != nil {
+		return err
+	}
+	if missing := fd + 1 - len(l.pollables); missing > 0 {
+		l.pollables = append(l.pollables, make([]pollable, missing)...)
+	}
+	l.pollables[fd] = owner
+	return nil
+}
+
+// unregister precedes every close, because a child process that has not yet
+// called exec shares the descriptor and would keep its registration alive.
+func (l *Loop) unregister(fd int) {
+	l.poller.remove(fd)
+	l.pollables[fd] = nil
+}
+
+func (l *Loop) closeDescriptors() {
+	for fd, owner := range l.pollables {
+		if owner != nil {
+			_ = unix.Close(fd)
+		}
+	}
+	l.poller.close()
+}
+
+// takeDescriptor closes a socket of package net and returns a duplicate of its
+// descriptor, which Go's own poller does not watch.
+func takeDescriptor(socket interface {
+	syscall.Conn
+	io.Closer
+},
+) (int, error) {
+	defer func() { _ = socket.Close() }()
+	rawConn, err := socket.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var duplicate int
+	controlErr := rawConn.Control(func(fd uintptr) { duplicate, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return duplicate, errors.Join(controlErr, err)
+}
+
+func isTransient(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }

@@ -1,0 +1,90 @@
+package reactor
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const (
+	// maxAcceptsPerIteration keeps a burst of connections from delaying the established ones.
+	maxAcceptsPerIteration = 32
+	// acceptRetryDelay is the pause after a failure such as running out of descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+type listener struct {
+	loop     *Loop
+	fd       int
+	address  string
+	accept   func(env.Conn) env.ConnHandler
+	isClosed bool
+}
+
+// Listen implements [env.Loop].
+func (l *Loop) Listen(address string, accept func(env.Conn) env.ConnHandler) (env.Listener, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	socket, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &listener{loop: l, address: socket.Addr().String(), accept: accept}
+	if s.fd, err = takeDescriptor(socket.(*net.TCPListener)); err != nil {
+		return nil, err
+	}
+	if err := l.register(s.fd, s, interest{read: true}); err != nil {
+		return nil, errors.Join(err, unix.Close(s.fd))
+	}
+	return s, nil
+}
+
+func (s *listener) Addr() string { return s.address }
+
+func (s *listener) Close() {
+	if !s.isClosed {
+		s.isClosed = true
+		s.loop.unregister(s.fd)
+		_ = unix.Close(s.fd)
+	}
+}
+
+func (s *listener) onReady(readiness) {
+	for count := 0; count < maxAcceptsPerIteration && !s.isClosed; count++ {
+		fd, address, err := accept(s.fd)
+		if isTransient(err) || errors.Is(err, unix.ECONNABORTED) {
+			return
+		}
+		if err != nil {
+			s.setAccepting(false)
+			s.loop.AfterFunc(acceptRetryDelay, func() { s.setAccepting(true) })
+			return
+		}
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		c := &conn{loop: s.loop, remote: convertAddress(address)}
+		c.open(fd)
+		c.adopt(s.accept)
+	}
+}
+
+func (s *listener) setAccepting(isAccepting bool) {
+	if !s.isClosed {
+		_ = s.loop.poller.modify(s.fd, interest{read: isAccepting})
+	}
+}
+
+func convertAddress(address unix.Sockaddr) netip.AddrPort {
+	switch address := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(address.Addr).Unmap(), uint16(address.Port))
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,177 @@
+// Package reactor implements [env.Loop] on epoll (Linux) and kqueue (macOS).
+//
+// Client sockets, links, timers and application turns share one goroutine, so an
+// edit crosses a process without a lock or a wake-up. An iteration handles ready
+// sockets, posted callbacks, due timers and computations, and then runs the
+// deferred callbacks, which flush what those produced.
+package reactor
+
+import (
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const readBufferSize = 256 << 10
+
+// clockOrigin precedes the start of the process, so that instants are positive.
+var clockOrigin = time.Now().Add(-time.Hour)
+
+// pollable is the owner of a file descriptor.
+type pollable interface {
+	onReady(event readiness)
+}
+
+// readiness is what the poller reports about a file descriptor.
+type readiness struct {
+	fd                               int
+	isReadable, isWritable, hasError bool
+}
+
+// Loop is an event loop that runs from [Start] until [Loop.Stop].
+type Loop struct {
+	poller     *poller
+	pollables  []pollable // indexed by file descriptor
+	readBuffer []byte
+	random     *rand.Rand
+	timers     timerHeap
+	deferred   []func()
+	compute    computeQueue
+	spare      []func() // the previous array of posted
+	isStopping bool
+	stopped    chan struct{}
+
+	mutex     sync.Mutex // guards the fields below
+	posted    []func()
+	isWaiting bool // the loop is blocked, and nobody has woken it
+}
+
+// Start starts a loop on a new goroutine.
+func Start() (*Loop, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, fmt.Errorf("create an event loop: %w", err)
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // never fails
+	l := &Loop{
+		poller:     poller,
+		readBuffer: make([]byte, readBufferSize),
+		random:     rand.New(rand.NewChaCha8(seed)),
+		stopped:    make(chan struct{}),
+	}
+	go l.run()
+	return l, nil
+}
+
+// Stop closes the loop's sockets and waits for it to end. It must be called from outside the loop.
+func (l *Loop) Stop() {
+	l.Post(func() { l.isStopping = true })
+	<-l.stopped
+}
+
+// Call runs callback on the loop and waits until it has returned or the loop has
+// stopped. It must be called from outside the loop.
+func (l *Loop) Call(callback func()) {
+	returned := make(chan struct{})
+	l.Post(func() {
+		callback()
+		close(returned)
+	})
+	select {
+	case <-returned:
+	case <-l.stopped:
+	}
+}
+
+// Now implements [env.Loop].
+func (*Loop) Now() env.Instant { return env.Instant(time.Since(clockOrigin)) }
+
+// WallTime implements [env.Loop].
+func (*Loop) WallTime() time.Time { return time.Now() }
+
+// Rand implements [env.Loop].
+func (l *Loop) Rand() *rand.Rand { return l.random }
+
+// Post implements [env.Loop].
+func (l *Loop) Post(callback func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.posted = append(l.posted, callback)
+	if l.isWaiting {
+		l.isWaiting = false
+		l.poller.wake()
+	}
+}
+
+// Defer implements [env.Loop].
+func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
+
+// Go implements [env.Loop].
+func (l *Loop) Go(work, done func()) {
+	go func() {
+		work()
+		l.Post(done)
+	}()
+}
+
+func (l *Loop) run() {
+	for !l.isStopping {
+		events, posted := l.wait()
+		for _, event := range events {
+			// An earlier event may have closed the descriptor. If it was also
+			// reused, its new owner sees a harmless spurious event.
+			if owner := l.pollables[event.fd]; owner != nil {
+				owner.onReady(event)
+			}
+		}
+		for _, callback := range posted {
+			callback()
+		}
+		clear(posted)
+		l.spare = posted[:0]
+		l.runTimers()
+		if isReplaced := l.runComputations(); isReplaced {
+			return
+		}
+		l.runDeferred()
+	}
+	l.closeDescriptors()
+	close(l.stopped)
+}
+
+// wait blocks until there is something to do, and returns the ready descriptors and posted callbacks.
+func (l *Loop) wait() (events []readiness, posted []func()) {
+	timeout := time.Minute
+	if len(l.deferred) > 0 || l.compute.jobs.Len() > 0 {
+		timeout = 0
+	} else if len(l.timers) > 0 {
+		timeout = min(timeout, max(0, l.timers[0].deadline.Sub(l.Now())))
+	}
+	l.mutex.Lock()
+	if len(l.posted) > 0 {
+		timeout = 0
+	}
+	l.isWaiting = timeout > 0
+	l.mutex.Unlock()
+
+	events = l.poller.wait(timeout)
+
+	l.mutex.Lock()
+	l.isWaiting = false
+	posted, l.posted = l.posted, l.spare
+	l.mutex.Unlock()
+	return events, posted
+}
+
+func (l *Loop) runDeferred() {
+	for index := 0; index < len(l.deferred); index++ { // callbacks may defer more
+		l.deferred[index]()
+	}
+	clear(l.deferred)
+	l.deferred = l.deferred[:0]
+}

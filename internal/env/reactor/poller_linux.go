@@ -1,0 +1,103 @@
+package reactor
+
+import (
+	"errors"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller is a level-triggered epoll instance.
+type poller struct {
+	fd, wakeFD int
+	raw        [maxEventsPerWait]unix.EpollEvent
+	events     []readiness
+}
+
+func newPoller() (*poller, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	p := &poller{fd: fd}
+	if p.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(fd))
+	}
+	// Edge triggering reports every write, so the counter is never read.
+	if err := p.control(unix.EPOLL_CTL_ADD, p.wakeFD, unix.EPOLLIN|unix.EPOLLET); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *poller) control(operation, fd int, flags uint32) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, operation, fd, &unix.EpollEvent{Events: flags, Fd: int32(fd)}))
+}
+
+func (i interest) getFlags() (flags uint32) {
+	if i.read {
+		flags |= unix.EPOLLIN
+	}
+	if i.write {
+		flags |= unix.EPOLLOUT
+	}
+	return flags
+}
+
+func (p *poller) add(fd int, events interest) error {
+	return p.control(unix.EPOLL_CTL_ADD, fd, events.getFlags())
+}
+
+func (p *poller) modify(fd int, events interest) error {
+	return p.control(unix.EPOLL_CTL_MOD, fd, events.getFlags())
+}
+
+func (p *poller) remove(fd int) { _ = p.control(unix.EPOLL_CTL_DEL, fd, 0) }
+
+func (p *poller) wake() { _, _ = unix.Write(p.wakeFD, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
+
+func (p *poller) wait(timeout time.Duration) []readiness {
+	count, err := unix.EpollWait(p.fd, p.raw[:], int((timeout + time.Millisecond - 1).Milliseconds()))
+	if err != nil && !isTransient(err) {
+		panic(os.NewSyscallError("epoll_wait", err))
+	}
+	p.events = p.events[:0]
+	for _, event := range p.raw[:max(count, 0)] {
+		if int(event.Fd) != p.wakeFD {
+			p.events = append(p.events, readiness{
+				fd:         int(event.Fd),
+				isReadable: event.Events&unix.EPOLLIN != 0,
+				isWritable: event.Events&unix.EPOLLOUT != 0,
+				hasError:   event.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
+			})
+		}
+	}
+	return p.events
+}
+
+func (p *poller) close() {
+	_ = unix.Close(p.wakeFD)
+	_ = unix.Close(p.fd)
+}
+
+func accept(fd int) (int, unix.Sockaddr, error) {
+	return unix.Accept4(fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+}
+
+func receive(fd int, buffer []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, buffer, 0) }
+
+func send(fd int, data []byte) (int, error) {
+	return transfer(unix.SYS_SENDTO, fd, data, unix.MSG_NOSIGNAL)
+}
+
+// transfer makes a raw system call, which skips the scheduler because the socket never blocks.
+func transfer(call uintptr, fd int, data []byte, flags uintptr) (int, error) {
+	size, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}

@@ -1,0 +1,208 @@
+package simenv
+
+import (
+	"bytes"
+	"container/list"
+	"io"
+	"net/netip"
+	"syscall"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const (
+	maxReadSize = 64 << 10
+	// splitOdds is the inverse probability that a read ends at a random offset.
+	splitOdds = 16
+)
+
+var remoteAddress = netip.MustParseAddrPort("192.0.2.1:1024")
+
+// segment is one write in flight, or with err set, the end of the stream.
+type segment struct {
+	data    []byte
+	err     error
+	arrival env.Instant
+}
+
+// conn is one end of a connection. It holds what it has written until the peer reads it.
+type conn struct {
+	network  *Network
+	process  *Process
+	element  *list.Element // in network.conns; nil once closed
+	route    route
+	peer     *conn // nil until connected
+	handler  env.ConnHandler
+	tap      func(data []byte)
+	isDialer bool
+
+	output              []segment
+	outputSize          int
+	isDeliveryScheduled bool
+	isReadPaused        bool
+	isMoving            bool
+	isReset             bool
+}
+
+func (n *Network) newConn(process *Process, r route) *conn {
+	c := &conn{network: n, process: process, route: r}
+	c.element = n.conns.PushBack(c)
+	return c
+}
+
+func (c *conn) isClosed() bool { return c.element == nil }
+
+func (c *conn) Write(data []byte) {
+	if !c.isClosed() && !c.isReset && len(data) > 0 {
+		c.send(segment{data: bytes.Clone(data)})
+	}
+}
+
+func (c *conn) Buffered() int {
+	if c.isClosed() {
+		return 0
+	}
+	return max(0, c.outputSize-c.network.WindowSize)
+}
+
+func (c *conn) SetReadPaused(paused bool) {
+	if c.isReadPaused = paused; !paused && c.peer != nil {
+		c.peer.scheduleDelivery()
+	}
+}
+
+func (c *conn) SetHandler(handler env.ConnHandler) { c.handler = handler }
+
+func (c *conn) MoveTo(target env.Loop, adopt func(env.Conn) env.ConnHandler) {
+	c.isMoving = true
+	target.Post(func() {
+		c.isMoving = false
+		c.handler = adopt(c)
+		c.SetReadPaused(c.isReadPaused)
+	})
+}
+
+func (*conn) RemoteAddr() netip.AddrPort { return remoteAddress }
+
+func (c *conn) Close() {
+	if !c.isClosed() {
+		c.send(segment{err: io.EOF})
+		c.release()
+	}
+}
+
+func (c *conn) Abort() {
+	if !c.isClosed() {
+		c.discardOutput(c.network.WindowSize)
+		c.send(segment{err: syscall.ECONNRESET})
+		c.release()
+	}
+}
+
+func (c *conn) release() {
+	c.network.conns.Remove(c.element)
+	c.element = nil
+	c.SetReadPaused(false) // a closed end discards its input
+}
+
+func (c *conn) fail(err error) {
+	if c.isMoving {
+		c.process.Post(func() { c.fail(err) })
+	} else if !c.isClosed() {
+		c.Abort()
+		c.handler.OnClose(err)
+	}
+}
+
+func (c *conn) reset() {
+	c.isReset = true
+	c.discardOutput(0)
+	c.network.world.schedule(c.process, c.network.drawDelay(c.route), func() { c.fail(syscall.ECONNRESET) })
+}
+
+// discardOutput keeps the first keptSize bytes in flight. Without a peer, none have left.
+func (c *conn) discardOutput(keptSize int) {
+	if keptSize == 0 || c.peer == nil {
+		c.output, c.outputSize = nil, 0
+	}
+	for c.outputSize > keptSize {
+		last := &c.output[len(c.output)-1]
+		excess := min(c.outputSize-keptSize, len(last.data))
+		c.outputSize -= excess
+		if last.data = last.data[:len(last.data)-excess]; len(last.data) == 0 {
+			c.output = c.output[:len(c.output)-1]
+		}
+	}
+}
+
+func (c *conn) send(s segment) {
+	s.arrival = c.process.Now().Add(c.network.drawDelay(c.route))
+	c.output = append(c.output, s)
+	c.outputSize += len(s.data)
+	c.scheduleDelivery()
+}
+
+func (c *conn) scheduleDelivery() {
+	if !c.isDeliveryScheduled && c.peer != nil && len(c.output) > 0 {
+		c.isDeliveryScheduled = true
+		c.network.world.schedule(nil, c.output[0].arrival.Sub(c.process.Now()), c.deliver)
+	}
+}
+
+// deliver hands the segments that have arrived to the peer, if it can read them.
+func (c *conn) deliver() {
+	c.isDeliveryScheduled = false
+	switch receiver := c.peer; {
+	case len(c.output) == 0:
+	case c.network.blocked[c.route]:
+		c.isDeliveryScheduled = true
+		c.network.onHeal = append(c.network.onHeal, c.deliver)
+	case receiver.isClosed():
+		hasData := c.outputSize > 0
+		if c.discardOutput(0); hasData && !c.isClosed() {
+			receiver.send(segment{err: syscall.ECONNRESET})
+		}
+	case receiver.isReadPaused || receiver.isMoving:
+	case receiver.process.isPaused || len(receiver.process.backlog) > 0 || receiver.handler == nil:
+		receiver.process.Post(c.scheduleDelivery)
+	case c.output[0].arrival > c.process.Now():
+		c.scheduleDelivery()
+	case c.output[0].err != nil:
+		receiver.fail(c.output[0].err)
+	default:
+		data := c.takeArrivedData()
+		if c.tap != nil {
+			c.tap(data) // may pause or kill the receiver
+		}
+		receiver.process.runStep(func() {
+			if !receiver.isClosed() && !receiver.isReset {
+				receiver.handler.OnData(data)
+			}
+		})
+		c.scheduleDelivery()
+	}
+}
+
+func (c *conn) takeArrivedData() (data []byte) {
+	limit := maxReadSize
+	if random := c.network.world.random; random.IntN(splitOdds) == 0 {
+		limit = 1 + random.IntN(min(limit, c.outputSize))
+	}
+	for len(data) < limit && len(c.output) > 0 && c.output[0].err == nil && c.output[0].arrival <= c.process.Now() {
+		first := &c.output[0]
+		size := min(len(first.data), limit-len(data))
+		data = append(data, first.data[:size]...)
+		if first.data = first.data[size:]; len(first.data) == 0 {
+			c.output = c.output[1:]
+		}
+	}
+	wasBuffered := c.Buffered() > 0
+	if c.outputSize -= len(data); wasBuffered && c.Buffered() == 0 {
+		c.network.world.schedule(c.process, c.network.drawDelay(c.peer.route), func() {
+			if !c.isClosed() && !c.isMoving && c.Buffered() == 0 {
+				c.handler.OnDrained()
+			}
+		})
+	}
+	return data
+}

@@ -1,0 +1,248 @@
+// Package tlsconn runs crypto/tls over an [env.Conn].
+//
+// crypto/tls cannot suspend a handshake, so a handshake has a goroutine. After
+// it, records are processed on the loop and an idle connection has no goroutine.
+package tlsconn
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+// ErrHandshake is wrapped by the error of a connection whose handshake failed.
+var ErrHandshake = errors.New("TLS handshake failed")
+
+const maxRecordSize = 16 << 10
+
+var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, 8*maxRecordSize)) }}
+
+// Conn is an encrypted [env.Conn]. Writes are buffered until the handshake
+// completes. The handshake has no timeout of its own: the owner aborts the Conn.
+type Conn struct {
+	loop      env.Loop
+	raw       env.Conn
+	handler   env.ConnHandler
+	session   *tls.Conn
+	transport transport
+
+	earlyOutput   []byte // plaintext written during the handshake
+	isEstablished bool
+	isReadPaused  bool
+	isClosed      bool
+	isDecrypting  bool
+	pendingMove   func() // a MoveTo that waits for decrypt to return
+}
+
+// Server starts the server side of TLS on raw. The caller must make
+// [Conn.TransportHandler] the handler of raw.
+func Server(loop env.Loop, raw env.Conn, config *tls.Config, handler env.ConnHandler) *Conn {
+	return ServerWithInput(loop, raw, config, handler, nil)
+}
+
+// ServerWithInput is like [Server] for a caller that has already read input, the
+// start of the TLS stream, from raw.
+func ServerWithInput(loop env.Loop, raw env.Conn, config *tls.Config, handler env.ConnHandler, input []byte) *Conn {
+	return start(loop, raw, handler, input, func(transport net.Conn) *tls.Conn { return tls.Server(transport, config) })
+}
+
+// Client is like [Server], for the client side.
+func Client(loop env.Loop, raw env.Conn, config *tls.Config, handler env.ConnHandler) *Conn {
+	return start(loop, raw, handler, nil, func(transport net.Conn) *tls.Conn { return tls.Client(transport, config) })
+}
+
+func start(loop env.Loop, raw env.Conn, handler env.ConnHandler, input []byte, newSession func(net.Conn) *tls.Conn) *Conn {
+	c := &Conn{loop: loop, raw: raw, handler: handler}
+	raw.SetReadPaused(true)
+	c.transport.handshake = &handshakePipe{
+		send:         func(data []byte) { loop.Post(func() { raw.Write(data) }) },
+		requestChunk: func() { loop.Post(func() { raw.SetReadPaused(false) }) },
+		chunks:       make(chan []byte, 1),
+		input:        bytes.Clone(input),
+	}
+	c.session = newSession(&c.transport)
+	go func() {
+		err := c.session.Handshake()
+		loop.Post(func() { c.finishHandshake(err) })
+	}()
+	return c
+}
+
+func (c *Conn) finishHandshake(err error) {
+	if c.isClosed {
+		return
+	}
+	if err != nil {
+		c.fail(fmt.Errorf("%w: %w", ErrHandshake, err))
+		return
+	}
+	c.transport.input, c.transport.handshake = c.transport.handshake.input, nil
+	c.isEstablished = true
+	c.raw.SetReadPaused(c.isReadPaused)
+	if earlyOutput := c.earlyOutput; len(earlyOutput) > 0 {
+		c.earlyOutput = nil
+		if c.Write(earlyOutput); c.Buffered() == 0 {
+			c.handler.OnDrained()
+		}
+	}
+	c.decrypt()
+}
+
+// decrypt delivers the plaintext of the complete records that have arrived.
+func (c *Conn) decrypt() {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	c.isDecrypting = true
+	var err error
+	for err == nil && !c.isClosed && !c.isReadPaused && c.pendingMove == nil {
+		plaintext := (*buffer)[:0]
+		for err == nil && cap(plaintext)-len(plaintext) >= maxRecordSize {
+			var size int
+			size, err = c.session.Read(plaintext[len(plaintext):cap(plaintext)])
+			plaintext = plaintext[:len(plaintext)+size]
+		}
+		if len(plaintext) > 0 {
+			c.handler.OnData(plaintext)
+		}
+	}
+	c.isDecrypting = false
+	c.transport.retainInput()
+	if move := c.pendingMove; move != nil {
+		// crypto/tls repeats a permanent error, so the target loop will see it.
+		c.pendingMove = nil
+		move()
+	} else if err != nil && !errors.Is(err, errWouldBlock) {
+		c.fail(err)
+	}
+}
+
+func (c *Conn) fail(err error) {
+	if c.markClosed() {
+		c.raw.Close() // lets the peer read the alert
+		c.handler.OnClose(err)
+	}
+}
+
+// markClosed reports whether c was open.
+func (c *Conn) markClosed() bool {
+	if c.isClosed {
+		return false
+	}
+	c.isClosed, c.earlyOutput = true, nil
+	if !c.isEstablished {
+		c.transport.handshake.close()
+	}
+	return true
+}
+
+// sendRecords sends the records that produce writes to the session, in one write.
+func (c *Conn) sendRecords(produce func()) {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	c.transport.output = append((*buffer)[:0], c.transport.output...)
+	produce()
+	c.raw.Write(c.transport.output)
+	c.transport.output = nil
+}
+
+// Write implements [env.Conn].
+func (c *Conn) Write(data []byte) {
+	switch {
+	case c.isClosed:
+	case c.isEstablished:
+		// The transport never fails, and reading reports a failed session.
+		c.sendRecords(func() { _, _ = c.session.Write(data) })
+	default:
+		c.earlyOutput = append(c.earlyOutput, data...)
+	}
+}
+
+// Buffered implements [env.Conn].
+func (c *Conn) Buffered() int { return len(c.earlyOutput) + c.raw.Buffered() }
+
+// SetReadPaused implements [env.Conn].
+func (c *Conn) SetReadPaused(paused bool) {
+	if c.isEstablished && paused != c.isReadPaused {
+		c.raw.SetReadPaused(paused)
+		if !paused {
+			c.loop.Defer(c.decrypt)
+		}
+	}
+	c.isReadPaused = paused
+}
+
+// SetHandler implements [env.Conn].
+func (c *Conn) SetHandler(handler env.ConnHandler) { c.handler = handler }
+
+// MoveTo implements [env.Conn]. The handshake must have completed.
+func (c *Conn) MoveTo(target env.Loop, adopt func(env.Conn) env.ConnHandler) {
+	if c.isDecrypting {
+		c.pendingMove = func() { c.MoveTo(target, adopt) }
+		return
+	}
+	// Deferring lets a decrypt that is already deferred on this loop run first, as a no-op.
+	wasReadPaused := c.isReadPaused
+	c.SetReadPaused(true)
+	c.loop.Defer(func() {
+		c.raw.MoveTo(target, func(raw env.Conn) env.ConnHandler {
+			c.loop, c.raw = target, raw
+			c.SetReadPaused(wasReadPaused)
+			c.handler = adopt(c)
+			return c.TransportHandler()
+		})
+	})
+}
+
+// RemoteAddr implements [env.Conn].
+func (c *Conn) RemoteAddr() netip.AddrPort { return c.raw.RemoteAddr() }
+
+// Close implements [env.Conn]. During the handshake it discards the buffered bytes.
+func (c *Conn) Close() {
+	if c.markClosed() && c.isEstablished {
+		c.sendRecords(func() { _ = c.session.CloseWrite() })
+	}
+	c.raw.Close()
+}
+
+// Abort implements [env.Conn].
+func (c *Conn) Abort() {
+	c.markClosed()
+	c.raw.Abort()
+}
+
+// TransportHandler returns the handler for the underlying connection.
+func (c *Conn) TransportHandler() env.ConnHandler { return transportHandler{c} }
+
+type transportHandler struct{ *Conn }
+
+func (c transportHandler) OnData(data []byte) {
+	if c.isEstablished {
+		c.transport.addInput(data)
+		c.decrypt()
+	} else {
+		c.raw.SetReadPaused(true)
+		c.transport.handshake.chunks <- bytes.Clone(data)
+	}
+}
+
+func (c transportHandler) OnDrained() {
+	if c.isEstablished {
+		c.handler.OnDrained()
+	}
+}
+
+func (c transportHandler) OnClose(err error) {
+	if c.isEstablished {
+		c.fail(err)
+	} else {
+		// The handshake first reads what has arrived, which may be an alert with the cause.
+		c.transport.handshake.close()
+		c.transport.closeError = err
+	}
+}

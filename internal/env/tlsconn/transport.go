@@ -1,0 +1,87 @@
+package tlsconn
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"syscall"
+	"time"
+)
+
+// errWouldBlock is a temporary net.Error. After one, crypto/tls keeps a partial
+// record and continues with it on the next read.
+const errWouldBlock = syscall.EAGAIN
+
+// transport is the in-memory net.Conn below a tls.Conn.
+type transport struct {
+	net.Conn // nil: crypto/tls calls only the methods below
+
+	handshake  *handshakePipe // nil once the handshake has completed
+	input      []byte
+	output     []byte
+	closeError error // set if the peer closed during the handshake
+}
+
+func (t *transport) Read(buffer []byte) (int, error) {
+	switch {
+	case t.handshake != nil:
+		return t.handshake.read(buffer)
+	case len(t.input) > 0:
+		size := copy(buffer, t.input)
+		t.input = t.input[size:]
+		return size, nil
+	case t.closeError != nil:
+		return 0, t.closeError
+	}
+	return 0, errWouldBlock
+}
+
+func (t *transport) Write(data []byte) (int, error) {
+	if t.handshake != nil {
+		t.handshake.send(bytes.Clone(data))
+	} else {
+		t.output = append(t.output, data...)
+	}
+	return len(data), nil
+}
+
+func (*transport) SetWriteDeadline(time.Time) error { return nil }
+
+// addInput borrows data until retainInput.
+func (t *transport) addInput(data []byte) {
+	if len(t.input) > 0 {
+		data = append(t.input, data...)
+	}
+	t.input = data
+}
+
+func (t *transport) retainInput() { t.input = append([]byte(nil), t.input...) }
+
+// handshakePipe passes bytes between the loop and the handshake goroutine. The
+// loop reads one chunk per request, so a peer cannot make input accumulate.
+type handshakePipe struct {
+	send         func(data []byte)
+	requestChunk func()
+	chunks       chan []byte // capacity 1; the loop sends and closes
+	isClosed     bool        // used by the loop
+	input        []byte      // used by the goroutine: the unread part of the last chunk
+}
+
+func (p *handshakePipe) read(buffer []byte) (int, error) {
+	if len(p.input) == 0 {
+		p.requestChunk()
+		if p.input = <-p.chunks; len(p.input) == 0 {
+			return 0, io.EOF
+		}
+	}
+	size := copy(buffer, p.input)
+	p.input = p.input[size:]
+	return size, nil
+}
+
+func (p *handshakePipe) close() {
+	if !p.isClosed {
+		p.isClosed = true
+		close(p.chunks)
+	}
+}

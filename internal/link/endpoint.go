@@ -1,0 +1,132 @@
+// Package link carries protocol messages between two processes over TCP.
+//
+// A link starts with a versioned handshake, frames each message with its length
+// and type, and coalesces everything sent during one loop iteration into one
+// write. It delivers messages in order until it closes; it never reconnects or
+// resends. Keepalives make silence mean failure.
+package link
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// Silence is counted in ticks and not in elapsed time, so that a process which
+// was itself paused reads its sockets before it blames its peers.
+const (
+	tickInterval     = 200 * time.Millisecond
+	keepaliveTicks   = 2
+	dataSilenceTicks = 6
+	// The other classes hold up no edit, so they tolerate more.
+	otherSilenceTicks = 25
+)
+
+// ErrReincarnated closes the links of an endpoint that takes a new incarnation.
+var ErrReincarnated = errors.New("link: this node took a new incarnation")
+
+// Endpoint creates and owns the links of one loop. It must be used only on that loop.
+type Endpoint struct {
+	loop      env.Loop
+	identity  protocol.Identity
+	tlsConfig *tls.Config
+	logger    *slog.Logger
+	links     list.List
+	listeners []env.Listener
+	ticker    env.Timer
+	codec     wire.Codec
+	isClosed  bool
+}
+
+// NewEndpoint returns an endpoint that presents identity. Its links are plaintext if tlsConfig is nil.
+func NewEndpoint(loop env.Loop, identity protocol.Identity, tlsConfig *tls.Config, logger *slog.Logger) *Endpoint {
+	e := &Endpoint{loop: loop, identity: identity, tlsConfig: tlsConfig, logger: logger}
+	e.ticker = env.Repeat(loop, tickInterval, func() {
+		for _, l := range e.listLinks() {
+			l.tick()
+		}
+	})
+	return e
+}
+
+// Loop returns the endpoint's loop.
+func (e *Endpoint) Loop() env.Loop { return e.loop }
+
+// Identity returns the identity that new links present.
+func (e *Endpoint) Identity() protocol.Identity { return e.identity }
+
+// SetCluster makes new links refuse peers of any other cluster.
+func (e *Endpoint) SetCluster(cluster protocol.ClusterID) { e.identity.Cluster = cluster }
+
+// Reincarnate fails every link with [ErrReincarnated] and presents incarnation from now on.
+func (e *Endpoint) Reincarnate(incarnation protocol.Incarnation) {
+	e.identity.Incarnation = incarnation
+	for _, l := range e.listLinks() {
+		l.Fail(ErrReincarnated)
+	}
+}
+
+// Listen accepts links on address. accept runs after the peer's handshake and
+// returns the link's handler, or nil to refuse the peer.
+func (e *Endpoint) Listen(address string, accept func(*Link) Handler) (env.Listener, error) {
+	listener, err := e.loop.Listen(address, func(conn env.Conn) env.ConnHandler {
+		l := e.newLink(protocol.ClassControl)
+		l.accept = accept
+		return l.setConn(conn, tlsconn.Server)
+	})
+	if err != nil {
+		return nil, err
+	}
+	e.listeners = append(e.listeners, listener)
+	return listener, nil
+}
+
+// Dial opens a link, on which messages can be sent at once. Unless expected is
+// zero, a listener with another incarnation refuses the link and handles none of them.
+func (e *Endpoint) Dial(address string, expected protocol.Incarnation, class protocol.LinkClass, handler Handler) *Link {
+	l := e.newLink(class)
+	l.handler = handler
+	conn := e.loop.Dial(address, nil)
+	conn.SetHandler(l.setConn(conn, tlsconn.Client))
+	l.sendHello(expected)
+	if e.isClosed {
+		l.release()
+		l.conn.Abort()
+	}
+	return l
+}
+
+// Close closes every listener and link, without calling their handlers. Links
+// that are dialed later are closed from the start.
+func (e *Endpoint) Close() {
+	e.isClosed = true
+	e.ticker.Stop()
+	for _, listener := range e.listeners {
+		listener.Close()
+	}
+	for _, l := range e.listLinks() {
+		l.Close()
+	}
+}
+
+func (e *Endpoint) newLink(class protocol.LinkClass) *Link {
+	l := &Link{endpoint: e, class: class, lastReceived: e.loop.Now()}
+	l.flushCallback = l.flush
+	l.element = e.links.PushBack(l)
+	return l
+}
+
+func (e *Endpoint) listLinks() []*Link {
+	links := make([]*Link, 0, e.links.Len())
+	for element := e.links.Front(); element != nil; element = element.Next() {
+		links = append(links, element.Value.(*Link))
+	}
+	return links
+}

@@ -1,0 +1,70 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// ErrRefused is wrapped by the error of a link whose handshake one end rejected.
+var ErrRefused = errors.New("link: refused")
+
+func (l *Link) sendHello(expected protocol.Incarnation) {
+	l.Send(&protocol.Hello{
+		MinVersion: protocol.MinVersion,
+		MaxVersion: protocol.Version,
+		Class:      l.class,
+		Sender:     l.endpoint.identity,
+		Expected:   expected,
+	})
+}
+
+// completeHandshake handles the peer's first message, which the decoder has
+// checked to be a Hello or a Refusal.
+func (l *Link) completeHandshake(message protocol.Message) {
+	if refusal, ok := message.(*protocol.Refusal); ok {
+		l.Fail(fmt.Errorf("%w by the peer: %s", ErrRefused, refusal.Reason))
+		return
+	}
+	hello := message.(*protocol.Hello)
+	if err := checkHello(hello, l.endpoint.identity); err != nil {
+		l.refuse(err)
+		return
+	}
+	l.peer, l.version = hello.Sender, min(hello.MaxVersion, protocol.Version)
+	if l.accept == nil {
+		return
+	}
+	l.class = hello.Class
+	l.sendHello(0)
+	if l.handler = l.accept(l); l.handler == nil {
+		l.output = l.output[:0] // the refusal replaces the Hello
+		l.refuse(fmt.Errorf("%s %q does not accept this link from %s %q",
+			l.endpoint.identity.Role, l.endpoint.identity.Node, l.peer.Role, l.peer.Node))
+	}
+}
+
+func (l *Link) refuse(reason error) {
+	if l.accept == nil {
+		l.Fail(fmt.Errorf("%w: %w", ErrRefused, reason))
+		return
+	}
+	l.Send(&protocol.Refusal{Reason: reason.Error()})
+	l.Close()
+}
+
+func checkHello(hello *protocol.Hello, self protocol.Identity) error {
+	peer := hello.Sender
+	switch {
+	case hello.MinVersion > protocol.Version || hello.MaxVersion < protocol.MinVersion:
+		return fmt.Errorf("node %q supports protocol versions %d to %d, and node %q supports %d to %d",
+			peer.Node, hello.MinVersion, hello.MaxVersion, self.Node, protocol.MinVersion, protocol.Version)
+	case peer.Cluster != 0 && self.Cluster != 0 && peer.Cluster != self.Cluster:
+		return fmt.Errorf("node %q belongs to cluster %016x, and node %q to cluster %016x",
+			peer.Node, peer.Cluster, self.Node, self.Cluster)
+	case hello.Expected != 0 && hello.Expected != self.Incarnation:
+		return fmt.Errorf("node %q has incarnation %v, not %v", self.Node, self.Incarnation, hello.Expected)
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package link
+
+import (
+	"container/list"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// congestionThreshold is the backlog at which a sender should wait for OnDrained.
+	congestionThreshold = 1 << 20
+	// maxBacklog fails a link whose sender does not wait.
+	maxBacklog = 4 * protocol.MaxMessageSize
+	// maxRetainedOutput is the largest output buffer that a link keeps between flushes.
+	maxRetainedOutput = 256 << 10
+)
+
+// ErrSilent closes a link whose peer has stopped sending keepalives.
+var ErrSilent = errors.New("link: the peer is silent")
+
+// Handler receives the events of a link.
+type Handler interface {
+	// OnMessage delivers a message, which the handler may retain. Its byte slices
+	// share memory with other messages, so long-lived data should be cloned.
+	OnMessage(l *Link, message protocol.Message)
+	// OnClose reports that the link failed or that the peer closed it.
+	OnClose(l *Link, err error)
+}
+
+// DrainHandler is a Handler that stops sending while its link is congested.
+type DrainHandler interface {
+	Handler
+	// OnDrained reports that a link which was congested has no backlog.
+	OnDrained(l *Link)
+}
+
+// Link is one connection. No method calls the handler before it returns.
+type Link struct {
+	endpoint *Endpoint
+	element  *list.Element // in endpoint.links; nil once closed
+	conn     env.Conn
+	handler  Handler
+	accept   func(*Link) Handler // nil on the dialing side
+
+	class   protocol.LinkClass
+	peer    protocol.Identity
+	version uint32 // zero until the peer's Hello
+
+	output        []byte
+	flushCallback func()
+	wasCongested  bool
+	idleTicks     int
+
+	decoder      Decoder
+	isReadPaused bool
+	lastReceived env.Instant
+	silentTicks  int
+}
+
+// Peer returns the identity of the other end, which is zero until it has been established.
+func (l *Link) Peer() protocol.Identity { return l.peer }
+
+// Class returns the class that the dialer chose.
+func (l *Link) Class() protocol.LinkClass { return l.class }
+
+// IsEstablished reports whether the handshake has completed.
+func (l *Link) IsEstablished() bool { return l.version != 0 }
+
+// IsClosed reports whether the link has closed or failed.
+func (l *Link) IsClosed() bool { return l.element == nil }
+
+// LastReceived returns when bytes last arrived, or else when the link was created.
+func (l *Link) LastReceived() env.Instant { return l.lastReceived }
+
+// Backlog returns the number of sent bytes that the kernel has not accepted.
+func (l *Link) Backlog() int { return len(l.output) + l.conn.Buffered() }
+
+// IsCongested reports whether the sender should wait for [DrainHandler.OnDrained].
+func (l *Link) IsCongested() bool { return l.Backlog() >= congestionThreshold }
+
+// SetReadPaused stops or resumes reading. Messages that were already read are still delivered.
+func (l *Link) SetReadPaused(paused bool) {
+	l.isReadPaused = paused
+	l.conn.SetReadPaused(paused)
+}
+
+// Send encodes message before it returns, so the caller may reuse it. On a closed link it does nothing.
+func (l *Link) Send(message protocol.Message) {
+	if l.IsClosed() {
+		return
+	}
+	start := len(l.output)
+	if start == 0 {
+		l.endpoint.loop.Defer(l.flushCallback)
+	}
+	l.output = l.endpoint.codec.Append(append(l.output, 0, 0, 0, 0, byte(message.Type())), message)
+	size := len(l.output) - start - headerSize
+	binary.LittleEndian.PutUint32(l.output[start:], uint32(size))
+
+	switch backlog := l.Backlog(); {
+	case size > protocol.MaxMessageSize:
+		l.Fail(fmt.Errorf("link: %T has %d bytes, above the limit of %d", message, size, protocol.MaxMessageSize))
+	case backlog > maxBacklog:
+		l.Fail(fmt.Errorf("link: the backlog of %d bytes is above the limit of %d", backlog, maxBacklog))
+	case backlog >= congestionThreshold:
+		l.wasCongested = true
+	}
+}
+
+// Close sends the pending messages and closes the link. The handler gets no further calls.
+func (l *Link) Close() {
+	l.handler = nil
+	if !l.IsClosed() {
+		l.flush()
+		l.release()
+		l.conn.Close()
+	}
+}
+
+// Fail resets the link and reports err to the handler's OnClose.
+func (l *Link) Fail(err error) {
+	if l.IsClosed() {
+		return
+	}
+	l.release()
+	l.conn.Abort()
+	l.endpoint.loop.Defer(func() {
+		if l.handler != nil && !l.endpoint.isClosed {
+			l.handler.OnClose(l, err)
+		}
+	})
+}
+
+func (l *Link) release() {
+	l.endpoint.links.Remove(l.element)
+	l.element, l.output = nil, nil
+}
+
+// setConn runs the link over conn, through TLS if configured, and returns the handler for conn.
+func (l *Link) setConn(conn env.Conn, startTLS func(env.Loop, env.Conn, *tls.Config, env.ConnHandler) *tlsconn.Conn) env.ConnHandler {
+	if l.endpoint.tlsConfig == nil {
+		l.conn = conn
+		return connHandler{l}
+	}
+	secured := startTLS(l.endpoint.loop, conn, l.endpoint.tlsConfig, connHandler{l})
+	l.conn = secured
+	return secured.TransportHandler()
+}
+
+func (l *Link) flush() {
+	if len(l.output) == 0 {
+		return
+	}
+	l.conn.Write(l.output)
+	l.idleTicks = 0
+	if l.output = l.output[:0]; cap(l.output) > maxRetainedOutput {
+		l.output = nil
+	}
+	if l.wasCongested {
+		// Posting keeps a bulk sender from occupying the loop with deferred flushes.
+		l.endpoint.loop.Post(l.notifyDrained)
+	}
+}
+
+func (l *Link) notifyDrained() {
+	if !l.wasCongested || l.IsClosed() || l.conn.Buffered() > 0 {
+		return
+	}
+	l.wasCongested = l.IsCongested()
+	if handler, ok := l.handler.(DrainHandler); ok && !l.wasCongested {
+		handler.OnDrained(l)
+	}
+}
+
+func (l *Link) tick() {
+	silenceLimit := otherSilenceTicks
+	if l.class == protocol.ClassData {
+		silenceLimit = dataSilenceTicks
+	}
+	if !l.isReadPaused {
+		l.silentTicks++
+	}
+	l.idleTicks++
+	if l.silentTicks > silenceLimit {
+		l.Fail(ErrSilent)
+	} else if l.idleTicks >= keepaliveTicks && l.IsEstablished() {
+		l.Send(&protocol.Keepalive{})
+	}
+}
+
+// connHandler keeps the methods of env.ConnHandler out of the API of Link.
+type connHandler struct{ *Link }
+
+func (l connHandler) OnDrained() { l.notifyDrained() }
+
+func (l connHandler) OnClose(err error) {
+	if errors.Is(err, tlsconn.ErrHandshake) && l.accept != nil {
+		l.endpoint.logger.Debug("refused a link", "remote_address", l.conn.RemoteAddr(), "error", err)
+	}
+	l.Fail(err)
+}
+
+func (l connHandler) OnData(data []byte) {
+	l.lastReceived, l.silentTicks = l.endpoint.loop.Now(), 0
+	err := l.decoder.Feed(data, func(message protocol.Message) bool {
+		if !l.IsEstablished() {
+			l.completeHandshake(message)
+		} else if message.Type() != protocol.TypeKeepalive {
+			l.handler.OnMessage(l.Link, message)
+		}
+		return !l.IsClosed()
+	})
+	if err != nil {
+		l.Fail(err)
+	}
+}

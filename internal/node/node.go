@@ -1,0 +1,40 @@
+// Package node defines what the four roles have in common, so that the command
+// line and the simulator start and stop them in the same way.
+package node
+
+import (
+	"crypto/tls"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Config is the part of a role's configuration that every role has.
+type Config struct {
+	ID protocol.NodeID
+	// ListenAddress is where the node accepts links, or for a gateway, clients.
+	ListenAddress string
+	// AdvertiseAddress is the address by which others reach ListenAddress.
+	AdvertiseAddress string
+	// Controllers lists the advertised addresses of all controllers.
+	Controllers []string
+	// Zone and Machine are the node's failure domains.
+	Zone, Machine string
+	// Build identifies the executable.
+	Build string
+	// LinkTLS authenticates both ends of every link. Nil means plaintext.
+	LinkTLS *tls.Config
+	Logger  *slog.Logger
+	// Metrics receives the role's collectors. It may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Node is a running role. Its methods must be called on the role's first loop.
+type Node interface {
+	// CheckReady returns nil if the node serves, or else the reason why it does not.
+	CheckReady() error
+	// Shutdown hands the node's work to others, releases its resources and calls done.
+	Shutdown(done func(error))
+}

@@ -1,0 +1,61 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// Blob stands for a payload above [MaxInlineSendSize]. Only this marker is
+// committed. The bytes stay in the memory of the host that produced them, also
+// after the room has moved, and the gateway reads them over a bulk link at the
+// rate of the receiving socket. That socket's later output waits behind the blob.
+// If the blob is lost, that socket alone closes with 1013.
+type Blob struct {
+	Host    Incarnation
+	Address string
+	ID      uint64
+	Size    uint64
+	// Parts is the payload, in immutable segments that blobs may share. It is not encoded.
+	Parts [][]byte
+}
+
+func (b *Blob) VisitFields(c *wire.Codec) {
+	wire.Fixed64(c, &b.Host)
+	wire.String(c, &b.Address)
+	wire.Uint(c, &b.ID)
+	wire.Uint(c, &b.Size)
+}
+
+// BlobRead asks a host for one chunk of a blob. Reads are answered in order.
+type BlobRead struct {
+	Blob, Offset, Length uint64
+}
+
+func (*BlobRead) Type() MessageType { return TypeBlobRead }
+
+func (m *BlobRead) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.Blob)
+	wire.Uint(c, &m.Offset)
+	wire.Uint(c, &m.Length)
+}
+
+// BlobData answers a BlobRead in full. Data is empty if the host no longer has the blob.
+type BlobData struct {
+	Blob, Offset uint64
+	Data         []byte
+}
+
+func (*BlobData) Type() MessageType { return TypeBlobData }
+
+func (m *BlobData) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.Blob)
+	wire.Uint(c, &m.Offset)
+	wire.Bytes(c, &m.Data)
+}
+
+// BlobRelease tells a host that a blob will not be read again. A host also
+// releases a blob that has not been read for a while.
+type BlobRelease struct {
+	Blob uint64
+}
+
+func (*BlobRelease) Type() MessageType { return TypeBlobRelease }
+
+func (m *BlobRelease) VisitFields(c *wire.Codec) { wire.Uint(c, &m.Blob) }

@@ -1,0 +1,104 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// EventKind says what happened at a gateway.
+type EventKind uint8
+
+const (
+	// EventFrame is a complete WebSocket message: Binary and Payload.
+	EventFrame EventKind = iota
+	// EventOpen is a new WebSocket: Request. Its frames may follow at once.
+	EventOpen
+	// EventClose is the last event of a WebSocket: Code, and the reason in Payload.
+	// It has no effect on a socket that the room has already closed.
+	EventClose
+	// EventRequest is an HTTP request: Request, and the body in Payload.
+	EventRequest
+)
+
+// Event is one numbered input of a stream. Kind says which fields are used.
+type Event struct {
+	Kind    EventKind
+	Binary  bool
+	Code    CloseCode
+	Socket  SocketID
+	Payload []byte
+	Request *Request
+}
+
+// eventOverhead approximates the memory of an event apart from its variable-length fields.
+const eventOverhead = 64
+
+// Size returns the bytes that e counts against flow-control windows and buffer limits.
+func (e *Event) Size() int {
+	size := eventOverhead + len(e.Payload)
+	if request := e.Request; request != nil {
+		size += len(request.Path) + len(request.Query) + len(request.Claims)
+		for _, field := range request.Header {
+			size += len(field.Name) + len(field.Value)
+		}
+	}
+	return size
+}
+
+func (e *Event) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &e.Kind)
+	wire.Uint(c, &e.Socket)
+	wire.Bytes(c, &e.Payload)
+	switch e.Kind {
+	case EventFrame:
+		wire.Bool(c, &e.Binary)
+	case EventClose:
+		wire.Uint(c, &e.Code)
+	case EventOpen, EventRequest:
+		if wire.Optional(c, &e.Request); e.Request == nil {
+			c.Fail()
+		}
+	default:
+		c.Fail()
+	}
+}
+
+// Request describes the HTTP request behind an EventOpen or an EventRequest.
+type Request struct {
+	Method string
+	// Path is the decoded URL path after "/rooms/TYPE/NAME/". For a WebSocket it
+	// is the path of the addressed child, or empty for the root.
+	Path       string
+	Query      string
+	Header     []HeaderField
+	RemoteAddr string
+	// Subject and Claims (a JSON object) come from the verified token. They are
+	// empty for an anonymous client.
+	Subject string
+	Claims  []byte
+	// Session is the secret ID of a roomd.v1 session, or empty for a plain
+	// WebSocket. The room counts a session's committed frames across its sockets.
+	Session string
+	// Resume says that Session must exist and belong to Subject. The room closes
+	// the session's previous socket first, so that the count is final.
+	Resume bool
+}
+
+func (r *Request) VisitFields(c *wire.Codec) {
+	wire.String(c, &r.Method)
+	wire.String(c, &r.Path)
+	wire.String(c, &r.Query)
+	wire.List(c, &r.Header)
+	wire.String(c, &r.RemoteAddr)
+	wire.String(c, &r.Subject)
+	wire.Bytes(c, &r.Claims)
+	wire.String(c, &r.Session)
+	wire.Bool(c, &r.Resume)
+}
+
+// HeaderField is one HTTP header line.
+type HeaderField struct {
+	Name, Value string
+}
+
+func (f *HeaderField) VisitFields(c *wire.Codec) {
+	wire.String(c, &f.Name)
+	wire.String(c, &f.Value)
+}

@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// ClusterID is drawn at random when a cluster is initialized. Zero means unknown.
+type ClusterID uint64
+
+// NodeID is the operator's name for a node, such as "host-0". It survives restarts.
+type NodeID string
+
+// Incarnation identifies one membership of a node. A node draws a new one when
+// it starts and after it has been removed from the view. Zero means none.
+type Incarnation uint64
+
+// NewIncarnation draws a nonzero incarnation.
+func NewIncarnation(random *rand.Rand) Incarnation { return Incarnation(random.Uint64() | 1) }
+
+func (i Incarnation) String() string { return fmt.Sprintf("%016x", uint64(i)) }
+
+// Role is the function of a process.
+type Role string
+
+// The roles. RoleAdmin is a command-line client, which is never a member.
+const (
+	RoleGateway    Role = "gateway"
+	RoleHost       Role = "host"
+	RoleStore      Role = "store"
+	RoleController Role = "controller"
+	RoleAdmin      Role = "admin"
+)
+
+// Epoch numbers the ownerships of a room, from 1. It is never reused.
+type Epoch uint64
+
+// RoomID names a room, as "TYPE/NAME".
+type RoomID string
+
+// SystemRoom holds the controllers' state, and its owner is the active
+// controller. It has no slash, so no client can name it.
+const SystemRoom RoomID = "system"
+
+// Type returns the name of the room's type.
+func (r RoomID) Type() string {
+	roomType, _, _ := strings.Cut(string(r), "/")
+	return roomType
+}
+
+// Name returns the part after the type.
+func (r RoomID) Name() string {
+	_, name, _ := strings.Cut(string(r), "/")
+	return name
+}
+
+// Hash returns a hash of r. It selects the shard, so it is part of the disk format.
+func (r RoomID) Hash() uint64 { return xxhash.Sum64String(string(r)) }
+
+// ShardID identifies a Raft group. Rooms hash to the data shards, numbered from 1.
+type ShardID uint32
+
+// SystemShard holds only [SystemRoom].
+const SystemShard ShardID = 0
+
+// Shard returns the shard that stores r in a cluster with dataShardCount data shards.
+func (r RoomID) Shard(dataShardCount int) ShardID {
+	if r == SystemRoom {
+		return SystemShard
+	}
+	return 1 + ShardID(r.Hash()%uint64(dataShardCount))
+}
+
+// StreamID identifies a stream within a gateway incarnation. It is nonzero and
+// never reused, and a room's later streams have higher IDs.
+type StreamID uint64
+
+// SocketID identifies a WebSocket or an HTTP request within a gateway
+// incarnation. It is nonzero and never reused.
+type SocketID uint64
+
+// SocketKey identifies a WebSocket or an HTTP request within the cluster.
+type SocketKey struct {
+	Gateway Incarnation
+	ID      SocketID
+}
+
+func (k *SocketKey) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &k.ID)
+	if k.ID != 0 {
+		wire.Fixed64(c, &k.Gateway)
+	}
+}

@@ -1,0 +1,58 @@
+package protocol
+
+import "time"
+
+// Limits that more than one role enforces or relies on. Sizes are in bytes.
+const (
+	// MaxRoomIDSize bounds a RoomID, type included.
+	MaxRoomIDSize = 320
+	// MaxFrameSize is the highest frame size limit that a gateway can be given,
+	// and the largest payload of a broadcast or an HTTP body.
+	MaxFrameSize = 4 << 20
+	// MaxInlineSendSize is the largest payload for a single socket that is stored
+	// in the outbox. A larger one travels as a [Blob].
+	MaxInlineSendSize = 128 << 10
+	// MaxTurnSize bounds the writes and inline outputs of one turn.
+	MaxTurnSize = 16 << 20
+	// MaxPresenceSize bounds a presence value.
+	MaxPresenceSize = 4 << 10
+	// MaxBlobChunkSize bounds [BlobRead.Length].
+	MaxBlobChunkSize = 256 << 10
+)
+
+// Flow control from gateway to host. A gateway sends a further event only while
+// the events that it has sent and that no watermark covers are below all three
+// windows. Advancing the watermark therefore returns credit.
+const (
+	StreamWindowEvents = 256
+	StreamWindowBytes  = 512 << 10
+	LinkWindowBytes    = 16 << 20
+)
+
+const (
+	// HandoffDeadline is how long delivery may pause for a stream without an
+	// owner before the gateway closes its sockets.
+	HandoffDeadline = 2 * time.Second
+	// StallTimeout is how long an attached owner may leave events uncommitted
+	// without progress before the gateway closes the stream's sockets.
+	StallTimeout = 10 * time.Second
+)
+
+// CloseCode is a WebSocket close status.
+type CloseCode uint16
+
+// The close codes that the runtime uses. CloseNoStatus and CloseAbnormal appear
+// only in close events, never in a Close frame.
+const (
+	CloseNormal          CloseCode = 1000
+	CloseGoingAway       CloseCode = 1001
+	CloseProtocolError   CloseCode = 1002
+	CloseNoStatus        CloseCode = 1005
+	CloseAbnormal        CloseCode = 1006
+	CloseInvalidUTF8     CloseCode = 1007
+	ClosePolicyViolation CloseCode = 1008
+	CloseFrameTooLarge   CloseCode = 1009
+	CloseHandlerFailed   CloseCode = 1011
+	CloseGatewayDraining CloseCode = 1012
+	CloseTryAgainLater   CloseCode = 1013
+)

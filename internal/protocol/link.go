@@ -1,0 +1,74 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// Messages that package link exchanges on its own behalf.
+const (
+	TypeHello MessageType = 1 + iota
+	TypeRefusal
+	TypeKeepalive
+)
+
+func init() {
+	register[Hello]()
+	register[Refusal]()
+	register[Keepalive]()
+}
+
+// LinkClass separates traffic onto different connections, so that a large
+// transfer delays neither edits nor heartbeats.
+type LinkClass uint8
+
+// The link classes.
+const (
+	ClassControl LinkClass = iota // heartbeats, views and administration
+	ClassData                     // edits and whatever they wait for
+	ClassBulk                     // blobs, large loads, cache copies and snapshots
+)
+
+// Identity says which process is at one end of a link.
+type Identity struct {
+	Cluster     ClusterID
+	Node        NodeID
+	Role        Role
+	Incarnation Incarnation
+}
+
+// Hello is the first message in each direction. The dialer sends further
+// messages without waiting for the listener's Hello.
+type Hello struct {
+	MinVersion, MaxVersion uint32
+	Class                  LinkClass
+	Sender                 Identity
+	// Expected is the incarnation that the dialer intends to reach, or zero for any.
+	Expected Incarnation
+}
+
+func (*Hello) Type() MessageType { return TypeHello }
+
+func (m *Hello) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.MinVersion)
+	wire.Uint(c, &m.MaxVersion)
+	wire.Uint(c, &m.Class)
+	wire.Fixed64(c, &m.Sender.Cluster)
+	wire.String(c, &m.Sender.Node)
+	wire.String(c, &m.Sender.Role)
+	wire.Fixed64(c, &m.Sender.Incarnation)
+	wire.Fixed64(c, &m.Expected)
+}
+
+// Refusal answers an unacceptable Hello, and is the last message of the link.
+type Refusal struct {
+	Reason string
+}
+
+func (*Refusal) Type() MessageType { return TypeRefusal }
+
+func (m *Refusal) VisitFields(c *wire.Codec) { wire.String(c, &m.Reason) }
+
+// Keepalive is sent on an otherwise idle link, so that silence implies failure.
+type Keepalive struct{}
+
+func (*Keepalive) Type() MessageType { return TypeKeepalive }
+
+func (*Keepalive) VisitFields(*wire.Codec) {}

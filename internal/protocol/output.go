@@ -1,0 +1,92 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// OutputKind says what a gateway does with an output.
+type OutputKind uint8
+
+const (
+	// OutputSend sends a frame to Socket: Binary, and Payload or Blob.
+	OutputSend OutputKind = iota
+	// OutputBroadcast sends a frame (Binary, Payload) to every accepted socket
+	// except Socket. If Tags is not empty, a socket needs at least one of them.
+	OutputBroadcast
+	// OutputAccept is the first output for Socket, unless the room refuses it with
+	// OutputClose. For a session, FrameCount is the number of frames that it has
+	// committed, and Resumed is false if the room had no such session and began a new one.
+	OutputAccept
+	// OutputSetTags replaces the Tags of Socket.
+	OutputSetTags
+	// OutputClose closes Socket with Code and the reason in Payload. The room has
+	// run its close event and discards its remaining frames. For a session, only
+	// frames up to FrameCount may be acknowledged. If the handler of a frame
+	// failed, EventSeq is that frame's stream sequence number, from which the
+	// gateway derives the frame number that it puts in the reason.
+	OutputClose
+	// OutputResponse answers the HTTP request Socket: Status, Header and Payload.
+	OutputResponse
+	// OutputPresence is the presence value of Socket (Binary, Payload, and the
+	// version in EventSeq). A value is logged only when a commit moves the
+	// watermark past its event before its own gateway has acknowledged it,
+	// because a crash could then lose the only copy.
+	OutputPresence
+	// OutputClearPresence discards the presence value of Socket, delivered or not.
+	OutputClearPresence
+)
+
+// Output is one numbered effect of a turn. Kind says which fields are used.
+type Output struct {
+	// Seq numbers the room's outputs from 1, across epochs.
+	Seq        uint64
+	Kind       OutputKind
+	Binary     bool
+	Resumed    bool
+	Code       CloseCode
+	Status     uint16
+	Socket     SocketKey
+	Payload    []byte
+	Blob       *Blob
+	Tags       []string
+	Header     []HeaderField
+	FrameCount uint64
+	EventSeq   uint64
+}
+
+// IsFor reports whether the stream of gateway needs o.
+func (o *Output) IsFor(gateway Incarnation) bool {
+	return o.Socket.Gateway == gateway ||
+		o.Kind == OutputBroadcast || o.Kind == OutputPresence || o.Kind == OutputClearPresence
+}
+
+func (o *Output) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &o.Seq)
+	wire.Uint(c, &o.Kind)
+	o.Socket.VisitFields(c)
+	wire.Bytes(c, &o.Payload)
+	switch o.Kind {
+	case OutputSend:
+		wire.Bool(c, &o.Binary)
+		wire.Optional(c, &o.Blob)
+	case OutputBroadcast:
+		wire.Bool(c, &o.Binary)
+		wire.ListFunc(c, &o.Tags, wire.String)
+	case OutputAccept:
+		wire.Uint(c, &o.FrameCount)
+		wire.Bool(c, &o.Resumed)
+	case OutputSetTags:
+		wire.ListFunc(c, &o.Tags, wire.String)
+	case OutputClose:
+		wire.Uint(c, &o.Code)
+		wire.Uint(c, &o.FrameCount)
+		wire.Uint(c, &o.EventSeq)
+	case OutputResponse:
+		wire.Uint(c, &o.Status)
+		wire.List(c, &o.Header)
+	case OutputPresence:
+		wire.Bool(c, &o.Binary)
+		wire.Uint(c, &o.EventSeq)
+	case OutputClearPresence:
+	default:
+		c.Fail()
+	}
+}

@@ -1,0 +1,160 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// Messages between a store and its clients, which are hosts and controllers.
+const (
+	TypeStoreRequest MessageType = 48 + iota
+	TypeStoreReply
+	TypeActivate
+)
+
+func init() {
+	register[StoreRequest]()
+	register[StoreReply]()
+	register[Activate]()
+}
+
+// Operation is the kind of a [Command].
+//
+// Every replica checks a command's condition when it applies the log entry. It
+// checks the epoch first, and only then recognizes a retry, which it answers
+// with StatusOK and no effect. Every command is therefore safe to resend.
+type Operation uint8
+
+const (
+	// OpCommit applies Batch, if Epoch is current and owned and CommitSeq is the next.
+	OpCommit Operation = iota
+	// OpAcquire makes Owner the owner under the next epoch, with View and
+	// Activation, and returns the header and the outbox. It requires that the room
+	// is unowned; or is Owner's under a lower Activation; or is Replace's, and View
+	// is newer than the header's OwnerView. If the header already has Owner and
+	// Activation, it is a retry. Otherwise the result is StatusOwned.
+	OpAcquire
+	// OpTransfer makes Owner the owner under the next epoch, with View and
+	// Activation, if Epoch is current and owned and CommitSeq is the last applied
+	// commit. If the header has Epoch+1, Owner and Activation, it is a retry.
+	OpTransfer
+	// OpRelease leaves the room unowned, under the condition of OpTransfer.
+	OpRelease
+	// OpLoad reads Range, if Epoch is current and commit CommitSeq has been applied.
+	// It is not logged.
+	OpLoad
+	// OpInspect returns the header, which is zero for a room that never existed.
+	// The read is linearizable, so an owner can confirm its epoch with it.
+	OpInspect
+)
+
+// Command is one operation on one room. Operation says which fields are used.
+type Command struct {
+	Operation Operation
+	Room      RoomID
+	Epoch     Epoch
+	CommitSeq uint64
+	Batch     Batch
+	Range     KeyRange
+
+	Owner Incarnation
+	// View is a view that lists Owner and does not list Replace.
+	View ViewVersion
+	// Activation increases with each ownership that Owner attempts.
+	Activation uint64
+	Replace    Incarnation
+}
+
+func (m *Command) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.Operation)
+	wire.String(c, &m.Room)
+	wire.Uint(c, &m.Epoch)
+	wire.Uint(c, &m.CommitSeq)
+	switch m.Operation {
+	case OpCommit:
+		m.Batch.VisitFields(c)
+	case OpAcquire, OpTransfer:
+		wire.Fixed64(c, &m.Owner)
+		wire.Uint(c, &m.View)
+		wire.Uint(c, &m.Activation)
+		wire.Fixed64(c, &m.Replace)
+	case OpLoad:
+		m.Range.VisitFields(c)
+	case OpRelease, OpInspect:
+	default:
+		c.Fail()
+	}
+}
+
+// Status is the outcome of a [Command].
+type Status uint8
+
+// StatusOK, StatusFenced and StatusOwned are final. After the others, the client resends.
+const (
+	StatusOK        Status = iota // a write is fsynced on a quorum and applied
+	StatusFenced                  // the epoch is superseded or released; an earlier copy of the command may have applied
+	StatusOwned                   // Result.Header names the owner that prevents the OpAcquire
+	StatusGap                     // an earlier commit has not been applied
+	StatusNotLeader               // StoreReply.Leader may name the shard's leader
+	StatusBusy                    // a queue is full
+	StatusDiskFull                // the store accepts no writes until it has free space
+)
+
+// Result is the answer to a [Command].
+type Result struct {
+	Status Status
+	Header *RoomHeader     // OpAcquire and OpInspect
+	Outbox []OutboxSegment // a successful OpAcquire
+	Page   Page            // OpLoad
+}
+
+func (r *Result) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &r.Status)
+	wire.Optional(c, &r.Header)
+	wire.List(c, &r.Outbox)
+	r.Page.VisitFields(c)
+}
+
+// StoreRequest submits a command to the leader of the room's shard.
+type StoreRequest struct {
+	ID uint64
+	// Background says that no client waits for the command, so it gets a smaller share.
+	Background bool
+	Command    Command
+}
+
+func (*StoreRequest) Type() MessageType { return TypeStoreRequest }
+
+func (m *StoreRequest) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	wire.Bool(c, &m.Background)
+	m.Command.VisitFields(c)
+}
+
+// StoreReply answers the StoreRequest with the same ID, on the same link.
+type StoreReply struct {
+	ID     uint64
+	Result Result
+	Leader NodeID
+}
+
+func (*StoreReply) Type() MessageType { return TypeStoreReply }
+
+func (m *StoreReply) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	m.Result.VisitFields(c)
+	wire.String(c, &m.Leader)
+}
+
+// Activate asks a host to acquire a room that has a due alarm or a removed owner.
+// A shard leader sends it on a control link that it dials, at a bounded rate, and
+// repeats it while the cause lasts. It has no reply.
+type Activate struct {
+	Room RoomID
+	// Owner is the owner in the room's header, or zero.
+	Owner Incarnation
+}
+
+func (*Activate) Type() MessageType { return TypeActivate }
+
+func (m *Activate) VisitFields(c *wire.Codec) {
+	wire.String(c, &m.Room)
+	wire.Fixed64(c, &m.Owner)
+}

@@ -1,0 +1,238 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// Messages between a gateway and a host, on a data link that the gateway dials.
+//
+// A stream is one gateway incarnation's attachment to one room. A gateway has at
+// most one live stream per room: attaching a higher StreamID ends the lower one.
+//
+//	gateway                              host
+//	   Attach, then all retained Events -->    acquires the room if necessary
+//	<-- Attached, or Detach
+//	<-- Outputs after Attach.OutputAck         resent from the outbox
+//	   Events -->                              drops duplicates, runs turns, commits
+//	<-- Outputs, with the watermark            gateway releases retained events
+//
+// Each Attach of a stream has a higher Attempt, and the host echoes it in
+// [StreamHeader]. The gateway ignores messages of other attempts. The host ignores
+// an Attach below the attempt that it knows, and Events that do not arrive on
+// the link of the latest Attach. Closing a link detaches all its streams.
+const (
+	TypeAttach MessageType = 16 + iota
+	TypeAttached
+	TypeDetach
+	TypeEvents
+	TypeOutputs
+	TypePresence
+	TypeBlobRead
+	TypeBlobData
+	TypeBlobRelease
+)
+
+func init() {
+	register[Attach]()
+	register[Attached]()
+	register[Detach]()
+	register[Events]()
+	register[Outputs]()
+	register[Presence]()
+	register[BlobRead]()
+	register[BlobData]()
+	register[BlobRelease]()
+}
+
+// Attach asks a host to serve a stream.
+type Attach struct {
+	Room    RoomID
+	Stream  StreamID
+	Attempt uint32
+	// Epoch is the highest epoch of Room that the gateway has seen. A host that
+	// holds a lower one has lost the room, or is about to receive it.
+	Epoch Epoch
+	// View is a view that lists the gateway. A host whose own view is at least as
+	// new and does not list the gateway knows that it was removed.
+	View ViewVersion
+	// PreviousOwner is the host that last served the stream, or zero. If it has
+	// been removed, the receiver can replace it with a single Acquire.
+	PreviousOwner Incarnation
+	// OutputAck is the Seq of the last output that the stream received, or zero.
+	OutputAck uint64
+	// End asks the host to end the stream instead: to run a close event for each
+	// of its sockets that is still open, and to answer DetachEnded once that has
+	// committed. The gateway has no sockets on the stream and sends no more events.
+	End bool
+	// Presence holds the latest values of the stream's own sockets.
+	Presence []PresenceValue
+}
+
+func (*Attach) Type() MessageType { return TypeAttach }
+
+func (m *Attach) VisitFields(c *wire.Codec) {
+	wire.String(c, &m.Room)
+	wire.Uint(c, &m.Stream)
+	wire.Uint(c, &m.Attempt)
+	wire.Uint(c, &m.Epoch)
+	wire.Uint(c, &m.View)
+	wire.Fixed64(c, &m.PreviousOwner)
+	wire.Uint(c, &m.OutputAck)
+	wire.Bool(c, &m.End)
+	wire.List(c, &m.Presence)
+}
+
+// StreamHeader starts every message from a host about a stream. The gateway
+// refuses a message whose Epoch is below the highest that it has seen for the room.
+type StreamHeader struct {
+	Stream  StreamID
+	Attempt uint32
+	Epoch   Epoch
+}
+
+func (h *StreamHeader) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &h.Stream)
+	wire.Uint(c, &h.Attempt)
+	wire.Uint(c, &h.Epoch)
+}
+
+// Attached says that the sender owns the room and serves the stream.
+type Attached struct {
+	StreamHeader
+	AutoResponses []AutoResponse
+}
+
+func (*Attached) Type() MessageType { return TypeAttached }
+
+func (m *Attached) VisitFields(c *wire.Codec) {
+	m.StreamHeader.VisitFields(c)
+	wire.List(c, &m.AutoResponses)
+}
+
+// AutoResponse makes the gateway answer a text frame equal to Request by itself.
+type AutoResponse struct {
+	Request, Response string
+}
+
+func (r *AutoResponse) VisitFields(c *wire.Codec) {
+	wire.String(c, &r.Request)
+	wire.String(c, &r.Response)
+}
+
+// DetachReason says why a host does not serve a stream, and what the gateway does next.
+type DetachReason uint8
+
+const (
+	// DetachRedirect means that Detach.Owner has the room. The gateway attaches there.
+	DetachRedirect DetachReason = iota
+	// DetachRetry means that the host lost the room or saw a gap in the events.
+	// The gateway attaches again.
+	DetachRetry
+	// DetachRefused means that the host will not take the room: it is draining,
+	// overloaded, or older than the room's schema. The gateway tries another host.
+	DetachRefused
+	// DetachEnded means that the stream has ended durably, or that its gateway was
+	// removed. The gateway closes any sockets with 1013 and forgets the stream.
+	DetachEnded
+	// DetachOutputLost means that the outbox no longer has output that the stream
+	// needs. The gateway closes its sockets with 1013 and ends the stream.
+	DetachOutputLost
+	// DetachUnknownType means that no host has the room's type. The gateway closes
+	// the sockets with 1008 and forgets the stream.
+	DetachUnknownType
+)
+
+// Detach refuses an Attach or ends an attachment. Its Epoch is the highest
+// committed epoch that the sender knows, or zero. With a stale Epoch it only
+// ends the attempt: the gateway does not follow the redirect.
+type Detach struct {
+	StreamHeader
+	Reason DetachReason
+	// Owner and Address are set for DetachRedirect, so that following it does not
+	// depend on the gateway's view.
+	Owner   Incarnation
+	Address string
+}
+
+func (*Detach) Type() MessageType { return TypeDetach }
+
+func (m *Detach) VisitFields(c *wire.Codec) {
+	m.StreamHeader.VisitFields(c)
+	wire.Uint(c, &m.Reason)
+	wire.Fixed64(c, &m.Owner)
+	wire.String(c, &m.Address)
+}
+
+// Events carries consecutive events of a stream, which numbers them from 1, and
+// its acknowledgments. A stream with nothing to send acknowledges lazily, with no events.
+type Events struct {
+	Stream StreamID
+	// OutputAck is the Seq of the last output that the stream received.
+	OutputAck uint64
+	// PresenceAck is the highest Version that the stream has received for a
+	// presence value of one of its own sockets.
+	PresenceAck uint64
+	FirstSeq    uint64
+	Events      []Event
+}
+
+func (*Events) Type() MessageType { return TypeEvents }
+
+func (m *Events) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.Stream)
+	wire.Uint(c, &m.OutputAck)
+	wire.Uint(c, &m.PresenceAck)
+	wire.Uint(c, &m.FirstSeq)
+	wire.List(c, &m.Events)
+}
+
+// Outputs carries committed outputs in Seq order. Seq is per room, so a stream
+// sees gaps where an output was for another gateway. A new stream may get
+// broadcasts that precede its first OutputAccept, which reach no socket.
+type Outputs struct {
+	StreamHeader
+	Outputs []Output
+	// Watermark says that the stream's events up to this number have committed,
+	// and that all their outputs are in this message or an earlier one.
+	Watermark uint64
+}
+
+func (*Outputs) Type() MessageType { return TypeOutputs }
+
+func (m *Outputs) VisitFields(c *wire.Codec) {
+	m.StreamHeader.VisitFields(c)
+	wire.List(c, &m.Outputs)
+	wire.Uint(c, &m.Watermark)
+}
+
+// Presence carries presence values, which bypass the output gate. A host sends a
+// new value to every attached stream, and all current values after Attached. It
+// sends none for a socket whose open has not committed or whose close has run.
+//
+// The gateway keeps the highest Version per Source until OutputClearPresence, and
+// delivers it once to every accepted socket other than Source, later ones included.
+type Presence struct {
+	StreamHeader
+	Values []PresenceValue
+}
+
+func (*Presence) Type() MessageType { return TypePresence }
+
+func (m *Presence) VisitFields(c *wire.Codec) {
+	m.StreamHeader.VisitFields(c)
+	wire.List(c, &m.Values)
+}
+
+// PresenceValue is the frame that represents a socket to the room's other sockets.
+type PresenceValue struct {
+	Source SocketKey
+	// Version is the stream sequence number of the event that set the value.
+	Version uint64
+	Binary  bool
+	Payload []byte
+}
+
+func (v *PresenceValue) VisitFields(c *wire.Codec) {
+	v.Source.VisitFields(c)
+	wire.Uint(c, &v.Version)
+	wire.Bool(c, &v.Binary)
+	wire.Bytes(c, &v.Payload)
+}

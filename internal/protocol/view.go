@@ -1,0 +1,97 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// ViewVersion numbers the views of a cluster from 1.
+type ViewVersion uint64
+
+// View is the membership of a cluster and the placement of its shards. The active
+// controller commits a view before it publishes it, so a version has one content.
+// An incarnation that has left the view never returns. A View is immutable.
+type View struct {
+	Cluster ClusterID
+	Version ViewVersion
+	Members []Member
+	// Shards is indexed by ShardID, so it starts with the system shard.
+	Shards []ShardPlacement
+}
+
+// DataShardCount returns the number of shards that rooms hash to.
+func (v *View) DataShardCount() int { return len(v.Shards) - 1 }
+
+func (v *View) VisitFields(c *wire.Codec) {
+	wire.Fixed64(c, &v.Cluster)
+	wire.Uint(c, &v.Version)
+	wire.List(c, &v.Members)
+	wire.List(c, &v.Shards)
+}
+
+// MemberState says what work a member may be given.
+type MemberState uint8
+
+const (
+	// MemberActive takes new work.
+	MemberActive MemberState = iota
+	// MemberDraining serves what it has and hands it to other members.
+	MemberDraining
+	// MemberDown is a store that does not heartbeat. Unlike the other roles, a
+	// store stays in the view until it is decommissioned, because its disk matters.
+	MemberDown
+)
+
+// Member is one node in a view.
+type Member struct {
+	ID          NodeID
+	Role        Role
+	Incarnation Incarnation
+	State       MemberState
+	// Address is where the node accepts links, or for a gateway, clients.
+	Address string
+	// Zone and Machine are the node's failure domains.
+	Zone, Machine string
+	// Build identifies the node's executable.
+	Build string
+	// JoinedView is the first view that listed Incarnation.
+	JoinedView ViewVersion
+	// Weight is a host's relative share of new rooms.
+	Weight uint32
+	// RoomTypes lists what a host can run.
+	RoomTypes []RoomType
+}
+
+func (m *Member) VisitFields(c *wire.Codec) {
+	wire.String(c, &m.ID)
+	wire.String(c, &m.Role)
+	wire.Fixed64(c, &m.Incarnation)
+	wire.Uint(c, &m.State)
+	wire.String(c, &m.Address)
+	wire.String(c, &m.Zone)
+	wire.String(c, &m.Machine)
+	wire.String(c, &m.Build)
+	wire.Uint(c, &m.JoinedView)
+	wire.Uint(c, &m.Weight)
+	wire.List(c, &m.RoomTypes)
+}
+
+// RoomType is a room type that an application defines, with its schema version.
+type RoomType struct {
+	Name   string
+	Schema uint32
+}
+
+func (t *RoomType) VisitFields(c *wire.Codec) {
+	wire.String(c, &t.Name)
+	wire.Uint(c, &t.Schema)
+}
+
+// ShardPlacement is the desired state of a shard. The shard's leader changes the
+// Raft configuration and transfers leadership until they match it.
+type ShardPlacement struct {
+	Stores          []NodeID
+	PreferredLeader NodeID
+}
+
+func (p *ShardPlacement) VisitFields(c *wire.Codec) {
+	wire.ListFunc(c, &p.Stores, wire.String)
+	wire.String(c, &p.PreferredLeader)
+}
