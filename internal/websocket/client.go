@@ -1,0 +1,126 @@
+package websocket
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// maxClientMessageSize bounds the messages that a [Client] accepts.
+const maxClientMessageSize = 1 << 30
+
+// ClientHandler receives the events of a [Client].
+type ClientHandler interface {
+	// OnOpen reports that the handshake has completed.
+	OnOpen()
+	// OnMessage delivers a data message. The handler must not retain payload.
+	OnMessage(payload []byte, isBinary bool)
+	// OnClose is the last event. After a Close frame from the server, err is nil.
+	// Otherwise code is CloseAbnormal, and err may be an *Error or a *RefusalError.
+	OnClose(code protocol.CloseCode, reason string, err error)
+}
+
+// DialOptions describes the request that opens a [Client].
+type DialOptions struct {
+	// Address is the server's host:port, and Target the escaped path and query.
+	Address, Target string
+	Subprotocol     string
+	Header          http.Header
+}
+
+// Client runs the codec on a connection of an event loop, for the load
+// generator, the simulator and tests. It answers pings and Close frames.
+type Client struct {
+	loop      env.Loop
+	conn      env.Conn
+	handler   ClientHandler    // nil once closed
+	handshake *ClientHandshake // nil once open
+	decoder   Decoder
+	isClosing bool // a Close frame was sent
+}
+
+// Dial starts to open a WebSocket.
+func Dial(loop env.Loop, options DialOptions, handler ClientHandler) *Client {
+	handshake, request := NewClientHandshake(loop.Rand(), options.Address, options.Target, options.Subprotocol, options.Header)
+	c := &Client{loop: loop, handler: handler, handshake: handshake, decoder: NewClientDecoder(maxClientMessageSize)}
+	c.conn = loop.Dial(options.Address, clientConnHandler{c})
+	c.conn.Write(request)
+	return c
+}
+
+// Conn returns the connection, to pause reading, check its buffer or write raw frames.
+func (c *Client) Conn() env.Conn { return c.conn }
+
+// Send writes a data message. It must not be called before OnOpen.
+func (c *Client) Send(payload []byte, isBinary bool) { c.writeFrame(GetDataOpcode(isBinary), payload) }
+
+// Close starts the closing handshake. OnClose reports the server's answer.
+func (c *Client) Close(code protocol.CloseCode, reason string) {
+	c.writeFrame(OpClose, EncodeClose(code, reason))
+	c.isClosing = true
+}
+
+// Abort resets the connection. The handler gets no further calls.
+func (c *Client) Abort() {
+	c.handler = nil
+	c.conn.Abort()
+}
+
+func (c *Client) writeFrame(opcode Opcode, payload []byte) {
+	if !c.isClosing {
+		buffer := make([]byte, 0, MaxHeaderSize+len(payload))
+		c.conn.Write(AppendMaskedFrame(buffer, opcode, true, c.loop.Rand().Uint32(), payload))
+	}
+}
+
+func (c *Client) finish(code protocol.CloseCode, reason string, err error) {
+	handler := c.handler
+	c.handler = nil
+	c.conn.Close()
+	handler.OnClose(code, reason, err)
+}
+
+// clientConnHandler keeps the methods of env.ConnHandler out of the API of Client.
+type clientConnHandler struct{ *Client }
+
+func (clientConnHandler) OnDrained() {}
+
+func (c clientConnHandler) OnClose(err error) {
+	if violation, ok := errors.AsType[*Error](err); ok {
+		c.Close(violation.Code, violation.Reason)
+	}
+	c.finish(protocol.CloseAbnormal, "", err)
+}
+
+func (c clientConnHandler) OnData(data []byte) {
+	if c.handshake != nil {
+		rest, isComplete, err := c.handshake.Feed(data)
+		if err != nil {
+			c.OnClose(err)
+		}
+		if !isComplete {
+			return
+		}
+		data, c.handshake = rest, nil
+		c.handler.OnOpen()
+	}
+	for len(data) > 0 && c.handler != nil {
+		message, rest, err := c.decoder.Decode(data)
+		if err != nil {
+			c.OnClose(err)
+			return
+		}
+		switch data = rest; message.Opcode {
+		case OpText, OpBinary:
+			c.handler.OnMessage(message.Payload, message.Opcode == OpBinary)
+		case OpPing:
+			c.writeFrame(OpPong, message.Payload)
+		case OpClose:
+			code, reason := DecodeClose(message.Payload)
+			c.Close(code, "")
+			c.finish(code, reason, nil)
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package websocket
+
+import (
+	"encoding/binary"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/gobwas/ws"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Message is a reassembled data message or a control frame.
+type Message struct {
+	Opcode  Opcode
+	Payload []byte
+}
+
+// Decoder splits one direction of a connection into validated messages. Between
+// messages it holds no buffer.
+type Decoder struct {
+	partial        *partialMessage
+	maxMessageSize int32
+	side           ws.State
+}
+
+// partialMessage is the state of a message that spans several frames or reads.
+type partialMessage struct {
+	headerBytes [MaxHeaderSize]byte
+	headerSize  int // bytes collected in headerBytes
+	header      ws.Header
+	hasHeader   bool
+	offset      int    // payload bytes of the current frame that were received
+	opcode      Opcode // of the data message in progress, or OpNone
+	data        []byte
+	control     []byte
+}
+
+// NewServerDecoder returns a decoder for the frames that a server receives.
+func NewServerDecoder(maxMessageSize int) Decoder {
+	return Decoder{maxMessageSize: int32(maxMessageSize), side: ws.StateServerSide}
+}
+
+// NewClientDecoder returns a decoder for the frames that a client receives.
+func NewClientDecoder(maxMessageSize int) Decoder {
+	return Decoder{maxMessageSize: int32(maxMessageSize), side: ws.StateClientSide}
+}
+
+// Buffered returns the number of bytes held for an incomplete data message. They
+// are allocated as they arrive, never on the strength of a declared length.
+func (d *Decoder) Buffered() int {
+	if d.partial == nil {
+		return 0
+	}
+	return len(d.partial.data)
+}
+
+// Decode consumes data up to the end of the next message and returns the rest.
+// If data ends first, the message's Opcode is OpNone and rest is empty. Decode
+// unmasks data in place, and the payload may alias it. An error is final.
+func (d *Decoder) Decode(data []byte) (message Message, rest []byte, err *Error) {
+	if d.partial == nil {
+		if len(data) == 0 {
+			return Message{}, nil, nil
+		}
+		header, size := parseHeader(data)
+		if size > 0 && header.Fin && uint64(header.Length) <= uint64(len(data)-size) {
+			if err := d.checkHeader(header); err != nil {
+				return Message{}, nil, err
+			}
+			end := size + int(header.Length)
+			message = Message{header.OpCode, data[size:end:end]}
+			unmaskPayload(header, message.Payload, 0)
+			return message, data[end:], checkMessage(message)
+		}
+		d.partial = new(partialMessage)
+	}
+	for len(data) > 0 && message.Opcode == OpNone {
+		if !d.partial.hasHeader {
+			if data, err = d.readHeader(data); err != nil || !d.partial.hasHeader {
+				return Message{}, nil, err
+			}
+		}
+		message, data = d.partial.readPayload(data)
+	}
+	if message.Opcode != OpNone && d.partial.opcode == OpNone {
+		d.partial = nil
+	}
+	return message, data, checkMessage(message)
+}
+
+func (d *Decoder) readHeader(data []byte) (rest []byte, err *Error) {
+	p := d.partial
+	copied := copy(p.headerBytes[p.headerSize:], data)
+	header, size := parseHeader(p.headerBytes[:p.headerSize+copied])
+	if size == 0 {
+		p.headerSize += copied
+		return nil, nil
+	}
+	if err := d.checkHeader(header); err != nil {
+		return nil, err
+	}
+	rest = data[size-p.headerSize:]
+	p.header, p.hasHeader, p.headerSize, p.offset = header, true, 0, 0
+	if header.OpCode == OpText || header.OpCode == OpBinary {
+		p.opcode = header.OpCode
+	}
+	return rest, nil
+}
+
+// readPayload consumes payload of the current frame, and returns the message that it completes, if any.
+func (p *partialMessage) readPayload(data []byte) (message Message, rest []byte) {
+	size := min(len(data), int(p.header.Length)-p.offset)
+	unmaskPayload(p.header, data[:size], p.offset)
+	p.offset += size
+	p.hasHeader = p.offset < int(p.header.Length)
+	isComplete := !p.hasHeader && p.header.Fin
+
+	if p.header.OpCode.IsControl() {
+		if p.control = append(p.control, data[:size]...); isComplete {
+			message, p.control = Message{p.header.OpCode, p.control}, nil
+		}
+	} else if p.data = append(p.data, data[:size]...); isComplete {
+		message, p.opcode, p.data = Message{p.opcode, p.data}, OpNone, nil
+	}
+	return message, data[size:]
+}
+
+func (d *Decoder) checkHeader(header ws.Header) *Error {
+	state := d.side
+	if d.partial != nil && d.partial.opcode != OpNone {
+		state = state.Set(ws.StateFragmented)
+	}
+	if header.Length < 0 {
+		return &Error{protocol.CloseProtocolError, ws.ErrHeaderLengthMSB.Error()}
+	}
+	if err := ws.CheckHeader(header, state); err != nil {
+		return &Error{protocol.CloseProtocolError, err.Error()}
+	}
+	if !header.OpCode.IsControl() && header.Length > int64(d.maxMessageSize)-int64(d.Buffered()) {
+		return &Error{protocol.CloseFrameTooLarge, fmt.Sprintf("frame too large: the limit is %d bytes", d.maxMessageSize)}
+	}
+	return nil
+}
+
+func checkMessage(message Message) *Error {
+	switch {
+	case message.Opcode == OpText && !utf8.Valid(message.Payload):
+		return &Error{protocol.CloseInvalidUTF8, "invalid UTF-8 in a text frame"}
+	case message.Opcode == OpClose:
+		return checkClosePayload(message.Payload)
+	}
+	return nil
+}
+
+func unmaskPayload(header ws.Header, payload []byte, offset int) {
+	if header.Masked {
+		ws.Cipher(payload, header.Mask, offset)
+	}
+}
+
+// parseHeader returns the header at the start of data and its size, which is 0 if data is too short.
+func parseHeader(data []byte) (header ws.Header, size int) {
+	if len(data) < ws.MinHeaderSize {
+		return header, 0
+	}
+	header = ws.Header{
+		Fin:    data[0]&finalBit != 0,
+		Rsv:    data[0] >> 4 & 0x7,
+		OpCode: Opcode(data[0] & 0xf),
+		Masked: data[1]&maskBit != 0,
+		Length: int64(data[1] &^ maskBit),
+	}
+	switch {
+	case header.Length < length16:
+		size = 2
+	case header.Length == length16 && len(data) >= 4:
+		header.Length, size = int64(binary.BigEndian.Uint16(data[2:])), 4
+	case header.Length == length64 && len(data) >= 10:
+		header.Length, size = int64(binary.BigEndian.Uint64(data[2:])), 10
+	default:
+		return header, 0
+	}
+	if header.Masked {
+		if copy(header.Mask[:], data[size:]) < len(header.Mask) {
+			return header, 0
+		}
+		size += len(header.Mask)
+	}
+	return header, size
+}
