@@ -169,7 +169,7 @@ func (l *Loop) wait() (events []readiness, posted []func()) {
 }
 
 func (l *Loop) runDeferred() {
-	for index := 0; index < len(l.deferred); index++ { // callbacks may defer more
+	for index := 0; index < len(l.deferred); index++ { //nolint:intrange // callbacks may defer more
 		l.deferred[index]()
 	}
 	clear(l.deferred)

@@ -60,7 +60,11 @@ func (p *poller) remove(fd int) { _ = p.control(unix.EPOLL_CTL_DEL, fd, 0) }
 func (p *poller) wake() { _, _ = unix.Write(p.wakeFD, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
 
 func (p *poller) wait(timeout time.Duration) []readiness {
-	count, err := unix.EpollWait(p.fd, p.raw[:], int((timeout + time.Millisecond - 1).Milliseconds()))
+	if timeout > 0 && timeout < time.Millisecond {
+		// epoll_wait counts whole milliseconds, so ppoll waits for the remainder.
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(timeout))), nil)
+	}
+	count, err := unix.EpollWait(p.fd, p.raw[:], int(timeout.Milliseconds()))
 	if err != nil && !isTransient(err) {
 		panic(os.NewSyscallError("epoll_wait", err))
 	}

@@ -1,0 +1,130 @@
+package link_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// peer is an endpoint that records the events of its links.
+type peer struct {
+	*link.Endpoint
+	process    *simenv.Process
+	messages   []protocol.Message
+	drainCount int
+	closeError error
+}
+
+func (p *peer) OnMessage(_ *link.Link, m protocol.Message) { p.messages = append(p.messages, m) }
+func (p *peer) OnClose(_ *link.Link, err error)            { p.closeError = err }
+func (p *peer) OnDrained(*link.Link)                       { p.drainCount++ }
+
+const (
+	hostAddress     = "host:1"
+	hostIncarnation = 7
+)
+
+func startPeers(t *testing.T) (world *simenv.World, gateway, host *peer) {
+	world = simenv.NewWorld(1)
+	newPeer := func(role protocol.Role, incarnation protocol.Incarnation) *peer {
+		process := world.NewProcess(string(role))
+		identity := protocol.Identity{Cluster: 1, Node: protocol.NodeID(role), Role: role, Incarnation: incarnation}
+		return &peer{process: process, Endpoint: link.NewEndpoint(process, identity, nil, slog.New(slog.DiscardHandler))}
+	}
+	gateway, host = newPeer(protocol.RoleGateway, 3), newPeer(protocol.RoleHost, hostIncarnation)
+	_, err := host.Listen(hostAddress, func(l *link.Link) link.Handler {
+		if l.Class() == protocol.ClassControl {
+			return nil
+		}
+		return host
+	})
+	require.NoError(t, err)
+	return world, gateway, host
+}
+
+func TestMessagesArriveInOrderThroughCongestion(t *testing.T) {
+	world, gateway, host := startPeers(t)
+	l := gateway.Dial(hostAddress, hostIncarnation, protocol.ClassBulk, gateway)
+	var sent []protocol.Message
+	for offset := uint64(0); !l.IsCongested(); offset++ {
+		sent = append(sent, &protocol.BlobData{Offset: offset, Data: make([]byte, 1+offset*997)})
+		l.Send(sent[offset])
+	}
+	world.RunFor(time.Minute)
+	assert.Equal(t, sent, host.messages)
+	assert.Equal(t, 1, gateway.drainCount)
+	assert.Equal(t, protocol.RoleHost, l.Peer().Role)
+	assert.False(t, l.IsClosed(), "keepalives keep an idle link open")
+}
+
+func TestRefusedLinkDeliversNothingAndNamesCause(t *testing.T) {
+	for expectedError, dial := range map[string]func(*peer) *link.Link{
+		"has incarnation": func(p *peer) *link.Link { return p.Dial(hostAddress, 9, protocol.ClassData, p) },
+		"does not accept": func(p *peer) *link.Link { return p.Dial(hostAddress, 0, protocol.ClassControl, p) },
+		"belongs to cluster": func(p *peer) *link.Link {
+			p.SetCluster(2)
+			return p.Dial(hostAddress, 0, protocol.ClassData, p)
+		},
+	} {
+		world, gateway, host := startPeers(t)
+		dial(gateway).Send(&protocol.BlobRelease{})
+		world.RunFor(time.Second)
+		assert.ErrorIs(t, gateway.closeError, link.ErrRefused)
+		assert.ErrorContains(t, gateway.closeError, expectedError)
+		assert.Empty(t, host.messages)
+	}
+}
+
+func TestSilentPeerFailsDataLinkBeforeHandoffDeadline(t *testing.T) {
+	world, gateway, host := startPeers(t)
+	gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)
+	world.RunFor(time.Second)
+	host.process.Pause()
+	world.RunFor(1500 * time.Millisecond)
+	assert.ErrorIs(t, gateway.closeError, link.ErrSilent)
+}
+
+func TestOwnPauseIsNotPeerSilence(t *testing.T) {
+	world, gateway, host := startPeers(t)
+	l := gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)
+	world.RunFor(time.Second)
+	host.process.Pause()
+	gateway.process.Pause()
+	world.RunFor(time.Minute)
+	gateway.process.Resume()
+	host.process.Resume()
+	world.RunFor(5 * time.Second)
+	assert.False(t, l.IsClosed())
+}
+
+func TestReincarnateFailsEveryLink(t *testing.T) {
+	world, gateway, host := startPeers(t)
+	gateway.Dial(hostAddress, hostIncarnation, protocol.ClassData, gateway)
+	world.RunFor(time.Second)
+	host.Reincarnate(11)
+	world.RunFor(10 * time.Millisecond)
+	assert.ErrorIs(t, host.closeError, link.ErrReincarnated)
+	assert.Error(t, gateway.closeError)
+}
+
+func TestIncompatibleVersionIsRefused(t *testing.T) {
+	world, gateway, _ := startPeers(t)
+	var reply replyRecorder
+	hello := &protocol.Hello{MinVersion: protocol.Version + 1, MaxVersion: protocol.Version + 2}
+	gateway.process.Dial(hostAddress, &reply).Write(appendFrame(nil, hello))
+	world.RunFor(time.Second)
+	assert.Contains(t, string(reply), "supports protocol versions")
+}
+
+type replyRecorder []byte
+
+func (r *replyRecorder) OnData(data []byte) { *r = append(*r, data...) }
+func (*replyRecorder) OnDrained()           {}
+func (*replyRecorder) OnClose(error)        {}
