@@ -7,12 +7,16 @@ const (
 	TypeStoreRequest MessageType = 48 + iota
 	TypeStoreReply
 	TypeActivate
+	TypeLeaderQuery
+	TypeLeaderReport
 )
 
 func init() {
 	register[StoreRequest]()
 	register[StoreReply]()
 	register[Activate]()
+	register[LeaderQuery]()
+	register[LeaderReport]()
 }
 
 // Operation is the kind of a [Command].
@@ -38,12 +42,15 @@ const (
 	// OpRelease leaves the room unowned, under the condition of OpTransfer.
 	OpRelease
 	// OpLoad reads Range, if Epoch is current and commit CommitSeq has been applied.
-	// It is not logged.
+	// The page may also reflect later commits of Epoch.
 	OpLoad
 	// OpInspect returns the header, which is zero for a room that never existed.
 	// The read is linearizable, so an owner can confirm its epoch with it.
 	OpInspect
 )
+
+// IsRead reports whether o never changes a room.
+func (o Operation) IsRead() bool { return o == OpLoad || o == OpInspect }
 
 // Command is one operation on one room. Operation says which fields are used.
 type Command struct {
@@ -157,4 +164,38 @@ func (*Activate) Type() MessageType { return TypeActivate }
 func (m *Activate) VisitFields(c *wire.Codec) {
 	wire.String(c, &m.Room)
 	wire.Fixed64(c, &m.Owner)
+}
+
+// LeaderQuery asks a store who leads Shards. A client sends it for the shards whose
+// leader it does not know, or whose leader is slow to answer.
+type LeaderQuery struct {
+	Shards []ShardID
+}
+
+func (*LeaderQuery) Type() MessageType { return TypeLeaderQuery }
+
+func (m *LeaderQuery) VisitFields(c *wire.Codec) { wire.ListFunc(c, &m.Shards, wire.Uint) }
+
+// LeaderReport answers a LeaderQuery.
+type LeaderReport struct {
+	Leaders []ShardLeader
+}
+
+func (*LeaderReport) Type() MessageType { return TypeLeaderReport }
+
+func (m *LeaderReport) VisitFields(c *wire.Codec) { wire.List(c, &m.Leaders) }
+
+// ShardLeader is what one store knows about the leader of a shard.
+type ShardLeader struct {
+	Shard ShardID
+	// Leader is empty if the store knows of none.
+	Leader NodeID
+	// Term is the Raft term in which the reporting store itself serves as leader, or zero.
+	Term uint64
+}
+
+func (l *ShardLeader) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &l.Shard)
+	wire.String(c, &l.Leader)
+	wire.Uint(c, &l.Term)
 }

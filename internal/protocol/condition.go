@@ -1,0 +1,75 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/safeguard"
+
+// CheckCommand evaluates the condition that [Operation] documents against h.
+// hasEffect is false for a refusal, a read and a retry.
+func (h *RoomHeader) CheckCommand(command *Command) (status Status, hasEffect bool) {
+	switch command.Operation {
+	case OpInspect:
+		return StatusOK, false
+	case OpAcquire:
+		return h.checkAcquire(command)
+	case OpTransfer:
+		if h.Epoch == command.Epoch+1 && h.Owner == command.Owner && h.Activation == command.Activation {
+			return StatusOK, false
+		}
+	case OpRelease:
+		if h.Epoch == command.Epoch && h.Owner == 0 {
+			return StatusOK, false
+		}
+	case OpCommit, OpLoad:
+	}
+	if (h.Epoch != command.Epoch || h.Owner == 0) && !safeguard.IsRemoved(safeguard.StoreEpochCheck) {
+		return StatusFenced, false
+	}
+	return h.checkCommitSeq(command)
+}
+
+func (h *RoomHeader) checkAcquire(command *Command) (status Status, hasEffect bool) {
+	switch {
+	case h.Owner == 0:
+		return StatusOK, true
+	case h.Owner == command.Owner && h.Activation <= command.Activation:
+		return StatusOK, h.Activation < command.Activation
+	case h.Owner == command.Replace && h.OwnerView < command.View:
+		return StatusOK, true
+	default:
+		return StatusOwned, false
+	}
+}
+
+func (h *RoomHeader) checkCommitSeq(command *Command) (status Status, hasEffect bool) {
+	expectedSeq := h.CommitSeq
+	if command.Operation == OpCommit {
+		expectedSeq++
+	}
+	switch {
+	case command.CommitSeq > expectedSeq:
+		return StatusGap, false
+	case command.CommitSeq == expectedSeq:
+		return StatusOK, command.Operation != OpLoad
+	case command.Operation == OpTransfer || command.Operation == OpRelease:
+		// The owner has committed since, so it has abandoned this command.
+		return StatusFenced, false
+	default:
+		return StatusOK, false
+	}
+}
+
+// ApplyCommand changes h by a command for which [RoomHeader.CheckCommand] reported an effect.
+func (h *RoomHeader) ApplyCommand(command *Command) {
+	switch command.Operation {
+	case OpCommit:
+		h.ApplyBatch(&command.Batch)
+	case OpAcquire, OpTransfer:
+		if command.Operation == OpAcquire && h.Owner != 0 && h.Owner != command.Owner {
+			h.TakeoverCount++
+		}
+		h.Epoch++
+		h.Owner, h.OwnerView, h.Activation = command.Owner, command.View, command.Activation
+	case OpRelease:
+		h.Owner = 0
+	case OpLoad, OpInspect:
+	}
+}

@@ -1,0 +1,200 @@
+// Package storeclient submits commands to the stores and delivers their final results.
+//
+// The client keeps each shard's unanswered commands in submission order. Every
+// command is safe to resend, so when the leader changes it sends them all again.
+//
+// Slowness alone never causes a resend. When a shard's oldest command is overdue,
+// the client asks the shard's replicas who leads, which costs one small message
+// per store, and switches only to a store that leads in a later term. A stopped or
+// partitioned leader is thus replaced one query interval after the election, while
+// an overloaded leader gets no duplicate work.
+package storeclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// MaxDataLinkLoadBytes is the highest [protocol.KeyRange.MaxBytes] of a load that
+	// shares a link with commits. Larger loads use a bulk link.
+	MaxDataLinkLoadBytes = 128 << 10
+	// unreachableTimeout is longer than an election, during which replicas still name the failed leader.
+	unreachableTimeout = time.Second
+	// latencySmoothing is the inverse weight of a new sample in the commit latency.
+	latencySmoothing = 16
+	// latencyLifetime is how long the commit latency stays valid without a new sample.
+	latencyLifetime = time.Second
+)
+
+// Client must be used only on its endpoint's loop. No method calls a callback
+// before it returns, and every method may be called from a callback.
+type Client struct {
+	loop     env.Loop
+	endpoint *link.Endpoint
+
+	view        *protocol.View
+	addresses   map[protocol.NodeID]string
+	connections map[connectionKey]*connection
+
+	shards map[protocol.ShardID]*shard
+	// activeShards includes every shard with unanswered requests.
+	activeShards []*shard
+	// unrouted holds the requests whose shard the view does not list.
+	unrouted []*Request
+	// attempts maps the ID of each request's latest transmission to the request.
+	attempts map[uint64]*Request
+	lastID   uint64
+
+	timer    env.Timer
+	wakeTime env.Instant // zero while timer is stopped
+
+	commitLatency  time.Duration
+	lastCommitTime env.Instant
+	isClosed       bool
+}
+
+// New returns a client that dials through endpoint. It holds commands until it has a view.
+func New(endpoint *link.Endpoint) *Client {
+	c := &Client{
+		loop:        endpoint.Loop(),
+		endpoint:    endpoint,
+		view:        &protocol.View{},
+		connections: map[connectionKey]*connection{},
+		shards:      map[protocol.ShardID]*shard{},
+		attempts:    map[uint64]*Request{},
+	}
+	c.timer = c.loop.AfterFunc(queryInterval, c.checkShards)
+	c.timer.Stop()
+	return c
+}
+
+// SetView supplies the stores' addresses and the shards' replicas. The version is
+// ignored. A provisional view that has only Shards[0] reaches the system room.
+func (c *Client) SetView(view *protocol.View) {
+	c.view = view
+	c.addresses = map[protocol.NodeID]string{}
+	for index := range view.Members {
+		if member := &view.Members[index]; member.Role == protocol.RoleStore {
+			c.addresses[member.ID] = member.Address
+		}
+	}
+	unrouted := c.unrouted
+	c.unrouted = nil
+	for _, request := range unrouted {
+		c.routeRequest(request)
+	}
+}
+
+// Submit sends command until it has a final result, which is StatusOK, StatusFenced
+// or StatusOwned, and then calls done once. There is no timeout, so the caller bounds
+// its outstanding commands. The slices in command must not change until then.
+//
+// A room's commands other than OpLoad and OpInspect apply and complete in submission
+// order. If one needs a commit that is neither applied nor outstanding, for example
+// a canceled one, its result is StatusFenced.
+func (c *Client) Submit(command protocol.Command, done func(protocol.Result)) *Request {
+	return c.submitRequest(&Request{message: protocol.StoreRequest{Command: command}, done: done})
+}
+
+// SubmitBackground is like Submit, for a command that no client waits for.
+func (c *Client) SubmitBackground(command protocol.Command, done func(protocol.Result)) *Request {
+	return c.submitRequest(&Request{message: protocol.StoreRequest{Command: command, Background: true}, done: done})
+}
+
+// GetCommitLatency returns the smoothed time from Submit to the result of recent
+// commits, or zero if there were none.
+func (c *Client) GetCommitLatency() time.Duration {
+	if c.loop.Now().Sub(c.lastCommitTime) > latencyLifetime {
+		return 0
+	}
+	return c.commitLatency
+}
+
+// IsReachable reports false while a shard has outstanding commands and this process
+// cannot reach its leader. A shard whose replicas report that it has no leader counts
+// as reachable, because no other process would fare better.
+func (c *Client) IsReachable() bool {
+	return !slices.ContainsFunc(c.activeShards, func(s *shard) bool {
+		return s.requests.first != nil && c.loop.Now().Sub(s.lastContactTime) > unreachableTimeout
+	})
+}
+
+// Close closes the client's links. No callback runs afterwards.
+func (c *Client) Close() {
+	c.isClosed = true
+	c.timer.Stop()
+	for _, connection := range c.listConnections() {
+		connection.link.Close()
+	}
+}
+
+func (c *Client) submitRequest(request *Request) *Request {
+	request.client, request.order, request.submitTime = c, c.allocateID(), c.loop.Now()
+	c.routeRequest(request)
+	return request
+}
+
+func (c *Client) allocateID() uint64 {
+	c.lastID++
+	return c.lastID
+}
+
+func (c *Client) routeRequest(request *Request) {
+	if c.isClosed {
+		return
+	}
+	room, dataShardCount := request.getRoom(), c.view.DataShardCount()
+	if dataShardCount < 0 || dataShardCount == 0 && room != protocol.SystemRoom {
+		c.unrouted = append(c.unrouted, request)
+		return
+	}
+	id := room.Shard(dataShardCount)
+	s := c.shards[id]
+	if s == nil {
+		s = newShard(c, id)
+		c.shards[id] = s
+	}
+	s.addRequest(request)
+}
+
+func (c *Client) completeRequest(request *Request, result *protocol.Result) {
+	if request.message.Command.Operation == protocol.OpCommit && !request.message.Background {
+		now := c.loop.Now()
+		latency := now.Sub(request.submitTime)
+		if previous := c.GetCommitLatency(); previous != 0 {
+			latency = previous + (latency-previous)/latencySmoothing
+		}
+		c.commitLatency, c.lastCommitTime = latency, now
+	}
+	done := request.done
+	request.Cancel()
+	done(*result)
+}
+
+// scheduleCheck makes checkShards run no later than deadline.
+func (c *Client) scheduleCheck(deadline env.Instant) {
+	if c.wakeTime == 0 || deadline < c.wakeTime {
+		c.wakeTime = deadline
+		c.timer.Reset(deadline.Sub(c.loop.Now()))
+	}
+}
+
+// checkShards sends the retries and the leader queries that are due.
+func (c *Client) checkShards() {
+	c.wakeTime = 0
+	c.activeShards = slices.DeleteFunc(c.activeShards, func(s *shard) bool {
+		s.isActive = s.requests.first != nil
+		return !s.isActive
+	})
+	now := c.loop.Now()
+	for _, s := range c.activeShards {
+		s.resendDeferred(now)
+		s.queryLeaderIfDue(now)
+		c.scheduleCheck(now.Add(queryInterval))
+	}
+}

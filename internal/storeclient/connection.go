@@ -1,0 +1,96 @@
+package storeclient
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+type connectionKey struct {
+	store protocol.NodeID
+	class protocol.LinkClass
+}
+
+// connection is the client's end of one link to a store.
+type connection struct {
+	connectionKey
+	client *Client
+	link   *link.Link
+	// unsentIDs are the attempts that wait for the congested link to drain.
+	unsentIDs deque.Deque[uint64]
+	query     protocol.LeaderQuery
+}
+
+func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) *connection {
+	key := connectionKey{store, class}
+	conn := c.connections[key]
+	if conn == nil {
+		conn = &connection{connectionKey: key, client: c}
+		// Any incarnation is accepted, because a store can restart while no controller publishes views.
+		conn.link = c.endpoint.Dial(c.addresses[store], 0, class, conn)
+		c.connections[key] = conn
+	}
+	return conn
+}
+
+func (c *Client) listConnections() []*connection {
+	return slices.SortedFunc(maps.Values(c.connections), func(a, b *connection) int {
+		return cmp.Or(cmp.Compare(a.store, b.store), cmp.Compare(a.class, b.class))
+	})
+}
+
+func (c *connection) sendRequest(request *Request) {
+	if c.unsentIDs.Len() > 0 || c.link.IsCongested() {
+		c.unsentIDs.PushBack(request.message.ID)
+	} else {
+		c.link.Send(&request.message)
+	}
+}
+
+// queryLeader adds id to the query that is sent at the end of this loop iteration.
+func (c *connection) queryLeader(id protocol.ShardID) {
+	if c.query.Shards = append(c.query.Shards, id); len(c.query.Shards) > 1 {
+		return
+	}
+	c.client.loop.Defer(func() {
+		c.link.Send(&c.query)
+		c.query.Shards = c.query.Shards[:0]
+	})
+}
+
+func (c *connection) OnDrained(*link.Link) {
+	for c.unsentIDs.Len() > 0 && !c.link.IsCongested() {
+		if request := c.client.attempts[c.unsentIDs.PopFront()]; request != nil {
+			c.link.Send(&request.message)
+		}
+	}
+}
+
+func (c *connection) OnMessage(_ *link.Link, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.StoreReply:
+		if request := c.client.attempts[message.ID]; request != nil {
+			request.shard.handleReply(request, message)
+		}
+	case *protocol.LeaderReport:
+		for _, report := range message.Leaders {
+			if s := c.client.shards[report.Shard]; s != nil {
+				s.handleReport(c.store, report)
+			}
+		}
+	}
+}
+
+func (c *connection) OnClose(*link.Link, error) {
+	delete(c.client.connections, c.connectionKey)
+	for _, s := range c.client.activeShards {
+		if s.leader == c.store {
+			s.clearLeader()
+		}
+	}
+}

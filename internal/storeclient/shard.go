@@ -1,0 +1,216 @@
+package storeclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// queryInterval is the age at which a command is overdue, and the longest time between leader queries.
+	queryInterval = 40 * time.Millisecond
+	// minRetryDelay is about as long as a leadership transfer.
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+	// maxRedirects ends a cycle of stores that name each other as the leader.
+	maxRedirects = 2
+)
+
+// shard holds the unanswered requests of one shard and tracks its leader.
+type shard struct {
+	client   *Client
+	id       protocol.ShardID
+	requests requestList
+	isActive bool // listed in client.activeShards
+
+	// leader receives the requests. While it is empty, they wait.
+	leader protocol.NodeID
+	// leaderTerm is the term that leader reported, or zero.
+	leaderTerm uint64
+	// hint is the leader that another store last named. The view may not list it as a replica.
+	hint            protocol.NodeID
+	redirectCount   int
+	queryTime       env.Instant
+	queryDelay      time.Duration
+	lastContactTime env.Instant
+
+	// deferredRooms has the order of each room's oldest write that the leader refused
+	// temporarily. That write and the room's later ones are resent at retryTime.
+	deferredRooms map[protocol.RoomID]uint64
+	hasDeferred   bool
+	retryTime     env.Instant
+	retryDelay    time.Duration
+}
+
+func newShard(client *Client, id protocol.ShardID) *shard {
+	s := &shard{client: client, id: id, deferredRooms: map[protocol.RoomID]uint64{}}
+	if preferred := client.view.Shards[id].PreferredLeader; client.addresses[preferred] != "" {
+		s.leader = preferred
+	}
+	return s
+}
+
+func (s *shard) addRequest(request *Request) {
+	now := s.client.loop.Now()
+	if s.requests.first == nil {
+		s.lastContactTime = now
+	}
+	request.shard = s
+	s.requests.pushBack(request)
+	if !s.isActive {
+		s.isActive = true
+		s.client.activeShards = append(s.client.activeShards, s)
+		s.client.scheduleCheck(now.Add(queryInterval))
+	}
+	if s.leader == "" {
+		s.client.scheduleCheck(max(now, s.queryTime))
+	} else if !s.isDeferred(request) {
+		s.sendRequest(request)
+	}
+}
+
+func (s *shard) sendRequest(request *Request) {
+	request.abandonAttempt()
+	request.message.ID = s.client.allocateID()
+	s.client.attempts[request.message.ID] = request
+	s.client.getConnection(s.leader, request.getLinkClass()).sendRequest(request)
+}
+
+func (s *shard) handleReply(request *Request, reply *protocol.StoreReply) {
+	status := reply.Result.Status
+	if status == protocol.StatusNotLeader {
+		s.followRedirect(reply.Leader)
+		return
+	}
+	s.lastContactTime, s.redirectCount, s.queryDelay = s.client.loop.Now(), 0, 0
+	isFinal := status == protocol.StatusOK || status == protocol.StatusFenced || status == protocol.StatusOwned
+	switch {
+	case s.isDeferred(request):
+		request.abandonAttempt()
+	case isFinal:
+		s.client.completeRequest(request, &reply.Result)
+	case status == protocol.StatusGap && !request.isRead():
+		if first := s.requests.findFirstWrite(request.getRoom()); first != request {
+			s.deferRequest(first)
+		} else {
+			s.client.completeRequest(request, &protocol.Result{Status: protocol.StatusFenced})
+		}
+	default:
+		s.deferRequest(request)
+	}
+}
+
+func (s *shard) isDeferred(request *Request) bool {
+	firstOrder, isFound := s.deferredRooms[request.getRoom()]
+	return isFound && request.order >= firstOrder && !request.isRead()
+}
+
+// deferRequest schedules a resend, with exponential backoff while refusals continue.
+func (s *shard) deferRequest(request *Request) {
+	request.abandonAttempt()
+	if !request.isRead() {
+		s.deferredRooms[request.getRoom()] = request.order
+	}
+	if s.hasDeferred {
+		return
+	}
+	now := s.client.loop.Now()
+	if now.Sub(s.retryTime) > maxRetryDelay {
+		s.retryDelay = 0
+	}
+	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
+	jitter := time.Duration(s.client.loop.Rand().Int64N(int64(s.retryDelay / 2)))
+	s.hasDeferred, s.retryTime = true, now.Add(s.retryDelay-jitter)
+	s.client.scheduleCheck(s.retryTime)
+}
+
+func (s *shard) resendDeferred(now env.Instant) {
+	if !s.hasDeferred {
+		return
+	}
+	if now < s.retryTime {
+		s.client.scheduleCheck(s.retryTime)
+		return
+	}
+	for request := s.requests.first; request != nil; request = request.next {
+		if request.message.ID == 0 || s.isDeferred(request) {
+			s.sendRequest(request)
+		}
+	}
+	s.clearDeferred()
+}
+
+func (s *shard) clearDeferred() {
+	s.hasDeferred = false
+	clear(s.deferredRooms)
+}
+
+func (s *shard) followRedirect(leader protocol.NodeID) {
+	s.hint = leader
+	if s.redirectCount++; s.redirectCount > maxRedirects || leader == s.leader || s.client.addresses[leader] == "" {
+		s.clearLeader()
+	} else {
+		s.setLeader(leader, 0)
+	}
+}
+
+func (s *shard) setLeader(leader protocol.NodeID, term uint64) {
+	s.leader, s.leaderTerm = leader, term
+	s.clearDeferred()
+	for request := s.requests.first; request != nil; request = request.next {
+		s.sendRequest(request)
+	}
+}
+
+func (s *shard) clearLeader() {
+	s.leader, s.leaderTerm = "", 0
+	s.clearDeferred()
+	for request := s.requests.first; request != nil; request = request.next {
+		request.abandonAttempt()
+	}
+	s.scheduleQuery(s.client.loop.Now())
+}
+
+func (s *shard) scheduleQuery(now env.Instant) {
+	s.queryDelay = min(max(2*s.queryDelay, minRetryDelay), queryInterval)
+	s.queryTime = now.Add(s.queryDelay)
+	s.client.scheduleCheck(s.queryTime)
+}
+
+func (s *shard) queryLeaderIfDue(now env.Instant) {
+	switch {
+	case s.leader != "" && now.Sub(s.requests.first.submitTime) < queryInterval:
+		return
+	case now < s.queryTime:
+		s.client.scheduleCheck(s.queryTime)
+		return
+	case s.leader == "":
+		s.scheduleQuery(now)
+	default:
+		s.queryTime = now.Add(queryInterval)
+	}
+	candidates := append([]protocol.NodeID{s.leader, s.hint}, s.client.view.Shards[s.id].Stores...)
+	slices.Sort(candidates)
+	for _, store := range slices.Compact(candidates) {
+		if s.client.addresses[store] != "" {
+			s.client.getConnection(store, protocol.ClassData).queryLeader(s.id)
+		}
+	}
+}
+
+func (s *shard) handleReport(reporter protocol.NodeID, report protocol.ShardLeader) {
+	if report.Leader == "" || report.Leader == reporter {
+		s.lastContactTime = s.client.loop.Now()
+	} else {
+		s.hint = report.Leader
+	}
+	switch {
+	case report.Term <= s.leaderTerm:
+	case reporter == s.leader:
+		s.leaderTerm = report.Term
+	default:
+		s.setLeader(reporter, report.Term)
+	}
+}
