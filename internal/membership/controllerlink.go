@@ -1,0 +1,165 @@
+package membership
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// redialTicks is how many heartbeat intervals a link may be silent. A new
+	// connection recovers from a partition sooner than TCP's retransmission backoff.
+	redialTicks = 15
+	// activeTimeout is how long after an active controller's acknowledgment the
+	// agent disregards the standbys.
+	activeTimeout = 250 * time.Millisecond
+)
+
+// controllerLink is an agent's conversation with the controller at one address.
+type controllerLink struct {
+	agent   *Agent
+	address string
+
+	link            *link.Link // nil while disconnected
+	lastError       error
+	lastHeartbeat   env.Instant
+	lastReport      []byte
+	silentTicks     int
+	isViewRequested bool
+}
+
+// maintainLink dials if the link is closed or silent, and reports whether it did.
+func (c *controllerLink) maintainLink() bool {
+	if c.silentTicks++; c.link != nil {
+		if c.silentTicks <= redialTicks {
+			return false
+		}
+		c.lastError = link.ErrSilent
+		c.close()
+	}
+	c.lastReport, c.silentTicks, c.isViewRequested = nil, 0, false
+	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
+	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf()})
+	return true
+}
+
+func (c *controllerLink) close() {
+	if c.link != nil {
+		c.link.Close()
+		c.link = nil
+	}
+}
+
+func (c *controllerLink) sendHeartbeat() {
+	if c.link == nil {
+		return
+	}
+	a := c.agent
+	c.lastHeartbeat = a.loop.Now()
+	heartbeat := protocol.Heartbeat{SentAt: int64(c.lastHeartbeat), UnlistedThrough: a.unlistedThrough, Intent: a.intent}
+	if a.view != nil {
+		heartbeat.Cluster, heartbeat.View = a.view.Cluster, a.view.Version
+	}
+	c.link.Send(&heartbeat)
+}
+
+func (c *controllerLink) sendReport(report *protocol.Report, encoded []byte) {
+	if c.link != nil && !bytes.Equal(encoded, c.lastReport) {
+		c.lastReport = encoded
+		c.link.Send(report)
+	}
+}
+
+func (c *controllerLink) OnClose(_ *link.Link, err error) { c.link, c.lastError = nil, err }
+
+func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
+	a := c.agent
+	c.silentTicks, c.lastError = 0, nil
+	switch message := message.(type) {
+	case *protocol.HeartbeatAck:
+		c.handleAck(message)
+	case *protocol.ViewSnapshot:
+		c.isViewRequested = false
+		a.acceptView(&message.View)
+		c.sendHeartbeat()
+	case *protocol.ViewDelta:
+		c.handleDelta(message)
+	case *protocol.ViewRequest:
+		if a.view != nil {
+			l.Send(&protocol.ViewSnapshot{View: *a.view.View})
+		}
+	case *protocol.StoreDirectory:
+		if a.config.OnStoreDirectory != nil {
+			a.config.OnStoreDirectory(message.Stores)
+		}
+	case *protocol.Order:
+		c.handleOrder(l, message)
+	default:
+		l.Fail(fmt.Errorf("unexpected message %T from controller %s", message, c.address))
+	}
+}
+
+func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
+	a := c.agent
+	if ack.IsActive {
+		a.lastActiveAck = max(a.lastActiveAck, env.Instant(ack.SentAt))
+	} else if a.lastActiveAck != 0 && a.loop.Now().Sub(a.lastActiveAck) < activeTimeout {
+		return
+	}
+	if ack.Notice != a.notice && ack.Notice != "" && ack.IsActive {
+		a.config.Logger.Warn("waiting for the controller", "reason", ack.Notice)
+	}
+	a.notice = ack.Notice
+
+	switch {
+	case ack.View > a.getVersion():
+		c.requestView()
+	case ack.View < a.getVersion() || !ack.IsActive:
+	case a.Self() != nil:
+		a.lastConfirmed = max(a.lastConfirmed, env.Instant(ack.SentAt))
+	case a.unlistedThrough == 0 && a.intent == protocol.IntentServe:
+		a.unlistedThrough = ack.View
+		c.sendHeartbeat()
+	}
+}
+
+func (c *controllerLink) handleDelta(delta *protocol.ViewDelta) {
+	a := c.agent
+	switch {
+	case delta.Version <= a.getVersion():
+	case a.view == nil || delta.Version > a.view.Version+1:
+		c.requestView()
+	default:
+		if view, err := delta.ApplyTo(a.view.View); err != nil {
+			c.link.Fail(err)
+		} else {
+			a.acceptView(view)
+		}
+	}
+}
+
+func (c *controllerLink) requestView() {
+	if !c.isViewRequested {
+		c.isViewRequested = true
+		c.link.Send(&protocol.ViewRequest{})
+	}
+}
+
+func (c *controllerLink) handleOrder(l *link.Link, order *protocol.Order) {
+	reply := func(body []byte, err error) {
+		message := &protocol.OrderReply{ID: order.ID, Body: body}
+		if err != nil {
+			message.Error = err.Error()
+		}
+		l.Send(message)
+	}
+	if c.agent.config.OnOrder == nil {
+		reply(nil, fmt.Errorf("node %q executes no orders", c.agent.config.ID))
+		return
+	}
+	c.agent.config.OnOrder(order, reply)
+}

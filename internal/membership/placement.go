@@ -1,0 +1,78 @@
+package membership
+
+import (
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// weightClass holds the hosts of one weight. Within it the highest hash has the
+// best score, so placement takes one logarithm per class instead of one per host.
+type weightClass struct {
+	weight     uint32
+	candidates []candidate
+}
+
+type candidate struct {
+	seed   uint64
+	schema uint32
+	member *protocol.Member
+}
+
+// PlaceRoom chooses a host for room by weighted rendezvous hashing, among the
+// active hosts that run its type with at least minSchema and are not excluded.
+// It returns nil if there is none.
+func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...protocol.Incarnation) *protocol.Member {
+	roomHash := room.Hash()
+	var best *protocol.Member
+	var bestScore float64
+	for _, class := range v.byRoomType[room.Type()] {
+		var winner *protocol.Member
+		var highestHash uint64
+		for _, host := range class.candidates {
+			hash := mixBits(roomHash ^ host.seed)
+			if hash >= highestHash && host.schema >= minSchema && !slices.Contains(excluded, host.member.Incarnation) {
+				winner, highestHash = host.member, hash
+			}
+		}
+		if winner == nil {
+			continue
+		}
+		uniform := (float64(highestHash>>12) + 0.5) / (1 << 52)
+		if score := float64(class.weight) / -math.Log(uniform); score > bestScore {
+			best, bestScore = winner, score
+		}
+	}
+	return best
+}
+
+// indexHosts groups the active hosts by room type and weight. A zero weight counts as 1.
+func indexHosts(hosts []*protocol.Member) map[string][]weightClass {
+	byRoomType := make(map[string][]weightClass)
+	for _, host := range hosts {
+		if host.State != protocol.MemberActive {
+			continue
+		}
+		weight, seed := max(host.Weight, 1), xxhash.Sum64String(string(host.ID))
+		for _, roomType := range host.RoomTypes {
+			classes := byRoomType[roomType.Name]
+			index := slices.IndexFunc(classes, func(class weightClass) bool { return class.weight == weight })
+			if index < 0 {
+				index, classes = len(classes), append(classes, weightClass{weight: weight})
+				byRoomType[roomType.Name] = classes
+			}
+			classes[index].candidates = append(classes[index].candidates, candidate{seed, roomType.Schema, host})
+		}
+	}
+	return byRoomType
+}
+
+// mixBits is the finalizer of SplitMix64.
+func mixBits(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,47 @@
+package membership
+
+import "github.com/mabrook-studio/roomd/internal/protocol"
+
+// View is a [protocol.View] with indexes. It is immutable, so loops may share it.
+// Callers must not modify the members and slices that its methods return.
+type View struct {
+	*protocol.View
+	byID          map[protocol.NodeID]*protocol.Member
+	byIncarnation map[protocol.Incarnation]*protocol.Member
+	byRole        map[protocol.Role][]*protocol.Member
+	byRoomType    map[string][]weightClass
+}
+
+// NewView indexes view, which must not be modified afterwards.
+func NewView(view *protocol.View) *View {
+	v := &View{
+		View:          view,
+		byID:          make(map[protocol.NodeID]*protocol.Member, len(view.Members)),
+		byIncarnation: make(map[protocol.Incarnation]*protocol.Member, len(view.Members)),
+		byRole:        make(map[protocol.Role][]*protocol.Member),
+	}
+	for index := range view.Members {
+		member := &view.Members[index]
+		v.byID[member.ID] = member
+		v.byIncarnation[member.Incarnation] = member
+		v.byRole[member.Role] = append(v.byRole[member.Role], member)
+	}
+	v.byRoomType = indexHosts(v.byRole[protocol.RoleHost])
+	return v
+}
+
+// FindByID returns the member with id, or nil.
+func (v *View) FindByID(id protocol.NodeID) *protocol.Member { return v.byID[id] }
+
+// FindByIncarnation returns the member with incarnation, or nil.
+func (v *View) FindByIncarnation(incarnation protocol.Incarnation) *protocol.Member {
+	return v.byIncarnation[incarnation]
+}
+
+// ListMembers returns the members with role, in any state, in the order of the view.
+func (v *View) ListMembers(role protocol.Role) []*protocol.Member { return v.byRole[role] }
+
+// IsRemoved reports whether v proves the removal of an incarnation that view listedIn listed.
+func (v *View) IsRemoved(incarnation protocol.Incarnation, listedIn protocol.ViewVersion) bool {
+	return v.Version > listedIn && v.byIncarnation[incarnation] == nil
+}

@@ -1,0 +1,202 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// Messages on the control link that every node dials to every controller.
+const (
+	TypeRegistration MessageType = 128 + iota
+	TypeHeartbeat
+	TypeHeartbeatAck
+	TypeReport
+	TypeViewRequest
+	TypeViewSnapshot
+	TypeViewDelta
+	TypeStoreDirectory
+	TypeOrder
+	TypeOrderReply
+)
+
+func init() {
+	register[Registration]()
+	register[Heartbeat]()
+	register[HeartbeatAck]()
+	register[Report]()
+	register[ViewRequest]()
+	register[ViewSnapshot]()
+	register[ViewDelta]()
+	register[StoreDirectory]()
+	register[Order]()
+	register[OrderReply]()
+}
+
+// Registration is a node's first message. The controller sets the member's State and JoinedView.
+type Registration struct {
+	Member Member
+}
+
+func (*Registration) Type() MessageType { return TypeRegistration }
+
+func (m *Registration) VisitFields(c *wire.Codec) { m.Member.VisitFields(c) }
+
+// Intent is what a node asks to become of its membership.
+type Intent uint8
+
+// The intents. An incarnation's intent never decreases.
+const (
+	IntentServe Intent = iota
+	IntentDrain
+	IntentLeave
+)
+
+// Heartbeat shows that a node is alive.
+type Heartbeat struct {
+	// SentAt is a reading of the node's clock, which the acknowledgment echoes.
+	SentAt int64
+	// Cluster and View identify the node's newest view. They are zero if it has none.
+	Cluster ClusterID
+	View    ViewVersion
+	// UnlistedThrough, if nonzero, asks for admission, and asserts that no view up
+	// to this version listed the incarnation. A controller therefore needs to
+	// remember only recent removals in order never to readmit an incarnation.
+	UnlistedThrough ViewVersion
+	Intent          Intent
+}
+
+func (*Heartbeat) Type() MessageType { return TypeHeartbeat }
+
+func (m *Heartbeat) VisitFields(c *wire.Codec) {
+	wire.Int(c, &m.SentAt)
+	wire.Fixed64(c, &m.Cluster)
+	wire.Uint(c, &m.View)
+	wire.Uint(c, &m.UnlistedThrough)
+	wire.Uint(c, &m.Intent)
+}
+
+// HeartbeatAck answers a [Heartbeat].
+type HeartbeatAck struct {
+	SentAt int64
+	// View is the controller's newest view.
+	View ViewVersion
+	// IsActive says that the store has recently confirmed the controller's epoch.
+	IsActive bool
+	// Notice says why the node's admission or drain is not granted.
+	Notice string
+}
+
+func (*HeartbeatAck) Type() MessageType { return TypeHeartbeatAck }
+
+func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
+	wire.Int(c, &m.SentAt)
+	wire.Uint(c, &m.View)
+	wire.Bool(c, &m.IsActive)
+	wire.String(c, &m.Notice)
+}
+
+// ViewRequest asks for a [ViewSnapshot]. Either end sends it when the other has a
+// newer view, which is how a controller without a disk finds the system shard.
+type ViewRequest struct{}
+
+func (*ViewRequest) Type() MessageType { return TypeViewRequest }
+
+func (*ViewRequest) VisitFields(*wire.Codec) {}
+
+// ViewSnapshot carries a whole view.
+type ViewSnapshot struct {
+	View
+}
+
+func (*ViewSnapshot) Type() MessageType { return TypeViewSnapshot }
+
+// StoreDirectory tells a store the registrations of the stores that heartbeat. It
+// is an unversioned hint, by which stores that restarted at new addresses find
+// each other while the system shard is down and no view can be committed.
+type StoreDirectory struct {
+	Stores []Member
+}
+
+func (*StoreDirectory) Type() MessageType { return TypeStoreDirectory }
+
+func (m *StoreDirectory) VisitFields(c *wire.Codec) { wire.List(c, &m.Stores) }
+
+// OrderKind is the kind of an [Order].
+type OrderKind uint8
+
+const (
+	// OrderMove makes a host move Room to Target, or if Target is zero, to a host
+	// that it chooses. The host replies once the move has succeeded or failed.
+	OrderMove OrderKind = iota
+	// OrderShed makes a host move rooms until Shares are met or no room fits the
+	// rest of a share. The host replies once those moves have ended.
+	OrderShed
+	// OrderDescribe makes a host reply with a JSON object that describes Room.
+	OrderDescribe
+	// OrderBootstrap makes an empty store durably join the cluster of View, which
+	// has version 1, as an initial voter of the shards that View places on it. It
+	// succeeds without effect on a store of that cluster, and fails on any other.
+	OrderBootstrap
+	// OrderForceRecover makes a store's replica of Shard the shard's only voter,
+	// accepting the loss of whatever only the other replicas had.
+	OrderForceRecover
+)
+
+// Order is a controller's command to a node. Kind says which fields are used.
+type Order struct {
+	ID       uint64
+	Kind     OrderKind
+	Room     RoomID
+	Target   Incarnation
+	Resource Resource
+	Shares   []ShedShare
+	View     *View
+	Shard    ShardID
+}
+
+func (*Order) Type() MessageType { return TypeOrder }
+
+func (m *Order) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	wire.Uint(c, &m.Kind)
+	wire.String(c, &m.Room)
+	wire.Fixed64(c, &m.Target)
+	wire.Uint(c, &m.Resource)
+	wire.List(c, &m.Shares)
+	wire.Optional(c, &m.View)
+	wire.Uint(c, &m.Shard)
+}
+
+// Resource is a dimension of a host's load.
+type Resource uint8
+
+// The resources.
+const (
+	ResourceCPU Resource = iota
+	ResourceMemory
+)
+
+// ShedShare is the part of a host's load that should move to one target.
+type ShedShare struct {
+	Target Incarnation
+	// Permille is relative to the use of the resource by all rooms of the source.
+	Permille uint32
+}
+
+func (s *ShedShare) VisitFields(c *wire.Codec) {
+	wire.Fixed64(c, &s.Target)
+	wire.Uint(c, &s.Permille)
+}
+
+// OrderReply answers the [Order] with the same ID, on the same link.
+type OrderReply struct {
+	ID uint64
+	// Error is empty on success.
+	Error string
+	Body  []byte
+}
+
+func (*OrderReply) Type() MessageType { return TypeOrderReply }
+
+func (m *OrderReply) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	wire.String(c, &m.Error)
+	wire.Bytes(c, &m.Body)
+}

@@ -1,0 +1,74 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// ViewDelta turns the view with Version-1 into the view with Version.
+type ViewDelta struct {
+	Cluster ClusterID
+	Version ViewVersion
+	// Removed is applied before Members, which are added or replace those with the same ID.
+	Removed []NodeID
+	Members []Member
+	Shards  []ShardChange
+}
+
+func (*ViewDelta) Type() MessageType { return TypeViewDelta }
+
+func (d *ViewDelta) VisitFields(c *wire.Codec) {
+	wire.Fixed64(c, &d.Cluster)
+	wire.Uint(c, &d.Version)
+	wire.ListFunc(c, &d.Removed, wire.String)
+	wire.List(c, &d.Members)
+	wire.List(c, &d.Shards)
+}
+
+// IsEmpty reports whether d changes only the version.
+func (d *ViewDelta) IsEmpty() bool { return len(d.Removed)+len(d.Members)+len(d.Shards) == 0 }
+
+// ApplyTo returns the successor of base, with its members sorted by ID.
+func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
+	if base.Cluster != d.Cluster || base.Version+1 != d.Version {
+		return nil, fmt.Errorf("delta %d of cluster %016x does not follow view %d of cluster %016x",
+			d.Version, d.Cluster, base.Version, base.Cluster)
+	}
+	isSuperseded := make(map[NodeID]bool, len(d.Removed)+len(d.Members))
+	for _, id := range d.Removed {
+		isSuperseded[id] = true
+	}
+	for _, member := range d.Members {
+		isSuperseded[member.ID] = true
+	}
+	members := append(make([]Member, 0, len(base.Members)+len(d.Members)), base.Members...)
+	members = slices.DeleteFunc(members, func(m Member) bool { return isSuperseded[m.ID] })
+	members = append(members, d.Members...)
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+
+	shards := base.Shards
+	if len(d.Shards) > 0 {
+		shards = slices.Clone(shards)
+	}
+	for _, change := range d.Shards {
+		if int(change.Shard) >= len(shards) {
+			return nil, fmt.Errorf("delta %d changes shard %d, but the view has %d shards", d.Version, change.Shard, len(shards))
+		}
+		shards[change.Shard] = change.Placement
+	}
+	return &View{Cluster: d.Cluster, Version: d.Version, Members: members, Shards: shards}, nil
+}
+
+// ShardChange replaces the placement of a shard.
+type ShardChange struct {
+	Shard     ShardID
+	Placement ShardPlacement
+}
+
+func (s *ShardChange) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &s.Shard)
+	s.Placement.VisitFields(c)
+}
