@@ -1,0 +1,192 @@
+// Package devcluster runs a cluster on the loopback interface, one process per
+// node, for "roomd dev", benchmarks and multi-process tests.
+//
+// A node depends on nothing but its command line, which the manifest records, so
+// other programs can kill and restart nodes with or without the launcher.
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	logDirectoryName = "logs"
+	// gatewayStopTimeout is how long Stop lets the gateways send Close frames.
+	gatewayStopTimeout = time.Second
+)
+
+// Cluster is a set of running nodes. Its methods are safe for concurrent use.
+type Cluster struct {
+	config   Config
+	lockFile *os.File
+	stopOnce sync.Once
+
+	mutex   sync.Mutex
+	members []*member
+	// isServing is set once the manifest exists, which then follows every change.
+	isServing bool
+	isStopped bool
+}
+
+// Start starts a cluster, initializes it if its data directory is new, and
+// returns when every node is ready. ctx bounds only the start.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if err := makeAbsolute(&config.Binary, &config.DataDirectory, &config.CredentialsDirectory); err != nil {
+		return nil, err
+	}
+	lockFile, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{config: config, lockFile: lockFile}
+	if err := c.start(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func makeAbsolute(paths ...*string) error {
+	for _, path := range paths {
+		if *path == "" {
+			continue
+		}
+		absolute, err := filepath.Abs(*path)
+		if err != nil {
+			return err
+		}
+		*path = absolute
+	}
+	return nil
+}
+
+func lockDataDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Join(directory, logDirectoryName), 0o700); err != nil {
+		return nil, fmt.Errorf("create data-dir: %w", err)
+	}
+	file, err := os.Create(filepath.Join(directory, "cluster.lock"))
+	if err != nil {
+		return nil, fmt.Errorf("lock data-dir: %w", err)
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data directory %s is in use by another cluster; stop it or choose another --data-dir", directory)
+		}
+		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
+	}
+	return file, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	processes, err := c.launchInitialMembers()
+	if err != nil {
+		return err
+	}
+	if err := c.waitUntilServing(ctx, processes); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isServing = true
+	return c.publishManifest()
+}
+
+func (c *Cluster) launchInitialMembers() ([]*process, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, role := range roles {
+		for range c.config.getNodeCount(role) {
+			if _, err := c.addMember(role); err != nil {
+				return nil, err
+			}
+		}
+	}
+	c.removeManifest() // A launcher that was killed leaves one.
+	var processes []*process
+	for _, m := range c.members {
+		m.Args = c.buildArgs(c.config.Binary, m.Node)
+		if err := c.launchMember(m); err != nil {
+			return nil, err
+		}
+		processes = append(processes, m.process)
+	}
+	return processes, nil
+}
+
+// GetManifest returns the current nodes.
+func (c *Cluster) GetManifest() Manifest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.buildManifest()
+}
+
+func (c *Cluster) buildManifest() Manifest {
+	manifest := Manifest{CredentialsDirectory: c.config.CredentialsDirectory}
+	for _, m := range c.members {
+		manifest.Nodes = append(manifest.Nodes, m.Node)
+	}
+	return manifest
+}
+
+func (c *Cluster) publishManifest() error {
+	if !c.isServing || c.isStopped {
+		return nil
+	}
+	return c.buildManifest().write(c.config.DataDirectory)
+}
+
+func (c *Cluster) removeManifest() { os.Remove(filepath.Join(c.config.DataDirectory, ManifestName)) }
+
+// Stop ends every node, waits for the processes and removes the manifest. Only
+// the gateways shut down gracefully: the other roles have no node to hand over
+// to, and everything that they acknowledged is on disk.
+func (c *Cluster) Stop() { c.stopOnce.Do(c.stopMembers) }
+
+func (c *Cluster) stopMembers() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isStopped = true
+	if c.isServing {
+		c.removeManifest()
+	}
+	var all, gateways []*process
+	for _, m := range c.members {
+		if m.process == nil {
+			continue
+		}
+		all = append(all, m.process)
+		if m.Role == protocol.RoleGateway {
+			gateways = append(gateways, m.process)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), gatewayStopTimeout)
+	defer cancel()
+	endProcesses(ctx, gateways, syscall.SIGTERM)
+	endProcesses(context.Background(), all, syscall.SIGKILL)
+	// Closing alone would leave the lock to a child between its fork and its exec.
+	_ = syscall.Flock(int(c.lockFile.Fd()), syscall.LOCK_UN)
+	c.lockFile.Close()
+}
+
+// endProcesses signals all of processes, and then waits until they have exited or ctx ends.
+func endProcesses(ctx context.Context, processes []*process, signal syscall.Signal) {
+	for _, p := range processes {
+		p.sendSignal(signal)
+	}
+	for _, p := range processes {
+		_ = p.waitForExit(ctx)
+	}
+}

@@ -1,0 +1,79 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Config describes a cluster. Start from [NewConfig].
+type Config struct {
+	// Binary is the path of an executable that calls roomd.Main.
+	Binary string
+	// DataDirectory holds the manifest, the logs and the stores' data.
+	DataDirectory string
+	// BasePort is the first of the [PortCount] ports that the cluster may use.
+	BasePort int
+
+	StoreCount, HostCount, GatewayCount, ControllerCount int
+	// ShardCount applies to a new cluster. Zero means the default of "roomd init".
+	ShardCount int
+
+	// RestartOnExit restarts a node that exits, unless a method of [Cluster] ended it.
+	RestartOnExit bool
+	// CredentialsDirectory, if set, makes every link use TLS.
+	CredentialsDirectory string
+	// ExtraArgs, if set, returns flags to append to a node's command line.
+	ExtraArgs func(Node) []string
+	// AdvertiseAddress, if set, returns the address by which other nodes reach
+	// the node's Address, such as that of a proxy.
+	AdvertiseAddress func(Node) string
+	// Logger receives exits and restarts.
+	Logger *slog.Logger
+}
+
+// NewConfig returns the default configuration.
+func NewConfig(binary, dataDirectory string, basePort int) Config {
+	return Config{
+		Binary:          binary,
+		DataDirectory:   dataDirectory,
+		BasePort:        basePort,
+		StoreCount:      3,
+		HostCount:       3,
+		GatewayCount:    2,
+		ControllerCount: 2,
+		Logger:          slog.New(slog.DiscardHandler),
+	}
+}
+
+var roles = []protocol.Role{protocol.RoleController, protocol.RoleStore, protocol.RoleHost, protocol.RoleGateway}
+
+func (c *Config) getNodeCount(role protocol.Role) int {
+	return map[protocol.Role]int{
+		protocol.RoleController: c.ControllerCount,
+		protocol.RoleStore:      c.StoreCount,
+		protocol.RoleHost:       c.HostCount,
+		protocol.RoleGateway:    c.GatewayCount,
+	}[role]
+}
+
+func (c *Config) validate() error {
+	if c.DataDirectory == "" {
+		return errors.New("data-dir is empty; expected a directory path")
+	}
+	if c.BasePort < 1 || c.BasePort > maxBasePort {
+		return fmt.Errorf("base-port is %d; expected 1 to %d", c.BasePort, maxBasePort)
+	}
+	for _, role := range roles {
+		if count, limit := c.getNodeCount(role), portLayouts[role].capacity; count < 1 || count > limit {
+			return fmt.Errorf("%ss is %d; expected 1 to %d", role, count, limit)
+		}
+	}
+	if c.HostCount+c.StoreCount > maxHostsAndStores {
+		return fmt.Errorf("hosts is %d and stores is %d; at most %d of both together fit in %d ports",
+			c.HostCount, c.StoreCount, maxHostsAndStores, PortCount)
+	}
+	return nil
+}

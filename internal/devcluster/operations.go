@@ -1,0 +1,126 @@
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"syscall"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// updateMember calls update with the mutex held, and returns the node's process.
+func (c *Cluster) updateMember(id string, update func(*member) error) (*process, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m, err := c.findMember(id)
+	if err != nil {
+		return nil, err
+	}
+	err = update(m)
+	return m.process, err
+}
+
+func (c *Cluster) signalNode(id string, signal syscall.Signal) (*process, error) {
+	return c.updateMember(id, func(m *member) error {
+		if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+			m.isExitExpected = true
+		}
+		m.process.sendSignal(signal)
+		return nil
+	})
+}
+
+// PauseNode sends SIGSTOP.
+func (c *Cluster) PauseNode(id string) error {
+	_, err := c.signalNode(id, syscall.SIGSTOP)
+	return err
+}
+
+// ResumeNode sends SIGCONT.
+func (c *Cluster) ResumeNode(id string) error {
+	_, err := c.signalNode(id, syscall.SIGCONT)
+	return err
+}
+
+// KillNode sends SIGKILL and waits for the exit. The node stays down until [Cluster.StartNode].
+func (c *Cluster) KillNode(id string) error {
+	p, err := c.signalNode(id, syscall.SIGKILL)
+	if err != nil {
+		return err
+	}
+	return p.waitForExit(context.Background())
+}
+
+// StopNode sends SIGTERM and waits for the exit, whose status must be zero. The
+// node stays down until [Cluster.StartNode].
+func (c *Cluster) StopNode(ctx context.Context, id string) error {
+	p, err := c.signalNode(id, syscall.SIGTERM)
+	if err != nil {
+		return err
+	}
+	return p.waitForSuccess(ctx)
+}
+
+// StartNode starts a node that is down, and waits until it is ready. A binary
+// that is not empty replaces the node's executable.
+func (c *Cluster) StartNode(ctx context.Context, id, binary string) error {
+	if err := makeAbsolute(&binary); err != nil {
+		return err
+	}
+	p, err := c.updateMember(id, func(m *member) error {
+		m.Args = slices.Concat([]string{cmp.Or(binary, m.Args[0])}, m.Args[1:])
+		return c.launchMember(m)
+	})
+	if err != nil {
+		return err
+	}
+	return p.waitUntilReady(ctx)
+}
+
+// RestartNode is [Cluster.StopNode] followed by [Cluster.StartNode].
+func (c *Cluster) RestartNode(ctx context.Context, id, binary string) error {
+	if err := c.StopNode(ctx, id); err != nil {
+		return err
+	}
+	return c.StartNode(ctx, id, binary)
+}
+
+// AddNode starts one more store, host or gateway, waits until it is ready and
+// returns its ID. An empty binary means Config.Binary.
+func (c *Cluster) AddNode(ctx context.Context, role protocol.Role, binary string) (string, error) {
+	if err := makeAbsolute(&binary); err != nil {
+		return "", err
+	}
+	p, err := c.launchNewMember(role, cmp.Or(binary, c.config.Binary))
+	if err != nil {
+		return "", err
+	}
+	return p.node.ID, p.waitUntilReady(ctx)
+}
+
+func (c *Cluster) launchNewMember(role protocol.Role, binary string) (*process, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m, err := c.addMember(role)
+	if err != nil {
+		return nil, err
+	}
+	m.Args = c.buildArgs(binary, m.Node)
+	err = c.launchMember(m)
+	if m.process == nil {
+		c.removeMember(m.ID)
+	}
+	return m.process, err
+}
+
+// RemoveNode is [Cluster.StopNode], after which the node leaves the manifest.
+func (c *Cluster) RemoveNode(ctx context.Context, id string) error {
+	if err := c.StopNode(ctx, id); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeMember(id)
+	return c.publishManifest()
+}

@@ -1,0 +1,87 @@
+package devcluster
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// PortCount is the size of a cluster's port range. The lower half has the ports
+// for links and clients, and the upper half the same nodes' monitoring ports.
+const PortCount = 200
+
+const (
+	monitoringPortOffset = PortCount / 2
+	maxBasePort          = 1<<16 - PortCount
+	maxHostsAndStores    = 55
+
+	// Reserved ranges end below the ephemeral ports of Linux and macOS, so that
+	// no outgoing connection takes the port of a node while it restarts.
+	firstReservablePort = 20000
+	firstEphemeralPort  = 32768
+)
+
+// portLayouts makes a port depend only on the node's ID, so a node keeps its
+// address when the node counts change. Hosts and stores grow toward each other.
+var portLayouts = map[protocol.Role]struct{ offset, step, capacity int }{
+	protocol.RoleGateway:    {offset: 0, step: 1, capacity: 40},
+	protocol.RoleController: {offset: 40, step: 1, capacity: 5},
+	protocol.RoleHost:       {offset: 45, step: 1, capacity: maxHostsAndStores},
+	protocol.RoleStore:      {offset: 99, step: -1, capacity: maxHostsAndStores},
+}
+
+// GetAddress returns the listen address of a role's node number index.
+func GetAddress(basePort int, role protocol.Role, index int) string {
+	layout := portLayouts[role]
+	return formatLoopbackAddress(basePort + layout.offset + index*layout.step)
+}
+
+func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// ReservePorts finds [PortCount] consecutive free ports. No other caller, in any
+// process, gets them until release is called or the process ends: the lock is a
+// listener on the port before the range.
+func ReservePorts() (basePort int, release func(), err error) {
+	for lockPort := firstReservablePort; lockPort+PortCount < firstEphemeralPort; lockPort += PortCount + 1 {
+		lock, err := net.Listen("tcp", formatLoopbackAddress(lockPort))
+		if err != nil {
+			continue
+		}
+		if isRangeFree(lockPort + 1) {
+			return lockPort + 1, func() { lock.Close() }, nil
+		}
+		lock.Close()
+	}
+	return 0, nil, fmt.Errorf("no %d consecutive ports are free between %d and %d", PortCount, firstReservablePort, firstEphemeralPort)
+}
+
+func isRangeFree(basePort int) bool {
+	for offset := range PortCount {
+		if checkAddressFree(formatLoopbackAddress(basePort+offset)) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func checkAddressFree(address string) error {
+	// A child that is forked meanwhile would hold the listener until its exec.
+	forkMutex.Lock()
+	defer forkMutex.Unlock()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+func checkNodePortsFree(node Node) error {
+	for _, address := range []string{node.Address, node.MonitoringAddress} {
+		if err := checkAddressFree(address); err != nil {
+			return fmt.Errorf("%s cannot start: %w; free the port or choose another --base-port", node.ID, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package devcluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	readinessPollInterval = 20 * time.Millisecond
+	defaultReplicaCount   = 3
+)
+
+// readinessClient keeps no connections, because nodes restart, and uses no proxy.
+var readinessClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+func (c *Cluster) waitUntilServing(ctx context.Context, processes []*process) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.runInit(groupContext) })
+	failures := make([]error, len(processes))
+	for index, p := range processes {
+		group.Go(func() error {
+			failures[index] = p.waitUntilReady(groupContext)
+			return failures[index]
+		})
+	}
+	err := group.Wait()
+	if err != nil && ctx.Err() != nil {
+		// No node failed first, so any of them may be the one that the others wait for.
+		return fmt.Errorf("the cluster did not start: %w", errors.Join(append([]error{context.Cause(ctx)}, failures...)...))
+	}
+	return err
+}
+
+// runInit runs "roomd init", which has no effect on an initialized cluster.
+func (c *Cluster) runInit(ctx context.Context) error {
+	args := append([]string{
+		c.config.Binary, "init", "--if-not-exists", "--timeout", "0",
+		"--stores", strconv.Itoa(c.config.StoreCount),
+		"--replicas", strconv.Itoa(min(c.config.StoreCount, defaultReplicaCount)),
+	}, c.GetManifest().buildConnectionArgs()...)
+	if c.config.ShardCount != 0 {
+		args = append(args, "--shards", strconv.Itoa(c.config.ShardCount))
+	}
+	p, err := startProcess(Node{ID: "init", Args: args, LogFile: filepath.Join(c.config.DataDirectory, logDirectoryName, "init.log")})
+	if err != nil {
+		return err
+	}
+	defer endProcesses(context.Background(), []*process{p}, syscall.SIGKILL)
+	return p.waitForSuccess(ctx)
+}
+
+func (p *process) waitUntilReady(ctx context.Context) error {
+	reason := errors.New("no response from /readyz")
+	for {
+		err := p.checkReady(ctx)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil {
+			reason = err
+		}
+		select {
+		case <-p.exited:
+			return p.describeExit()
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready: %w; see %s", p.node.ID, reason, p.node.LogFile)
+		case <-time.After(readinessPollInterval):
+		}
+	}
+}
+
+func (p *process) checkReady(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.node.MonitoringAddress+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := readinessClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	reason, _ := io.ReadAll(response.Body)
+	return errors.New(string(bytes.TrimSpace(reason)))
+}
