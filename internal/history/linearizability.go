@@ -1,0 +1,152 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// The search is exponential in the worst case. A budget of steps, unlike a
+// timeout, keeps the cost linear and the result deterministic.
+const (
+	maxOperationsPerKey = 2048
+	stepsPerOperation   = 64
+)
+
+// never is the return time of a write with an unknown outcome.
+const never = math.MaxInt64
+
+// registers views each key of a room as a register that edits write and snapshots
+// read. It is a second opinion on [Room] that uses only values and real-time order.
+type registers struct {
+	logicalTime int64
+	objects     map[string]*objectOperations
+	// readCalls has the call times of each socket's unanswered dial and gets.
+	readCalls map[int][]int64
+}
+
+type objectOperations struct {
+	writes map[string][]*porcupine.Operation // by key; Input is the written Digest
+	reads  []snapshotRead
+}
+
+type snapshotRead struct {
+	callTime, returnTime int64
+	snapshot             Record
+}
+
+func newRegisters() *registers {
+	return &registers{objects: map[string]*objectOperations{}, readCalls: map[int][]int64{}}
+}
+
+func (g *registers) getObject(path string) *objectOperations {
+	if g.objects[path] == nil {
+		g.objects[path] = &objectOperations{writes: map[string][]*porcupine.Operation{}}
+	}
+	return g.objects[path]
+}
+
+// observe adds a record that [Room.Observe] accepted, with the edit that it returned.
+func (g *registers) observe(record *Record, edit *Edit) {
+	g.logicalTime++
+	switch record.Kind {
+	case KindDial, KindSendGet:
+		g.readCalls[record.Socket] = append(g.readCalls[record.Socket], g.logicalTime)
+	case KindClose, KindDisconnect:
+		delete(g.readCalls, record.Socket)
+	case KindSnapshot:
+		calls, target := g.readCalls[record.Socket], g.getObject(record.Object)
+		target.reads = append(target.reads, snapshotRead{calls[0], g.logicalTime, *record})
+		g.readCalls[record.Socket] = calls[1:]
+	case KindSendEdit:
+		operation := &porcupine.Operation{Input: record.Value, Call: g.logicalTime, Return: never}
+		writes := g.getObject(record.Object).writes
+		writes[record.Key] = append(writes[record.Key], operation)
+		edit.Annotation = operation
+	case KindAck, KindUpdate:
+		operation := edit.Annotation.(*porcupine.Operation)
+		operation.Return = min(operation.Return, g.logicalTime)
+	}
+}
+
+// check adds the result of the search to the report of room.
+func (g *registers) check(room *Room) {
+	for _, path := range slices.Sorted(maps.Keys(g.objects)) {
+		target := g.objects[path]
+		target.assignAppendKeys()
+		for _, key := range slices.Sorted(maps.Keys(target.writes)) {
+			switch target.checkKey(key, len(target.reads)) {
+			case porcupine.Unknown:
+				room.report.SkippedKeyCount++
+			case porcupine.Ok:
+				room.report.LinearizedKeyCount++
+			case porcupine.Illegal:
+				readCount := 1
+				for target.checkKey(key, readCount) != porcupine.Illegal {
+					readCount++
+				}
+				room.fail(Durability, "linearizability",
+					fmt.Sprintf("no order of the writes to key %q of object %q explains the snapshots up to this one", key, path),
+					&target.reads[readCount-1].snapshot)
+				return
+			}
+		}
+	}
+}
+
+// assignAppendKeys moves each append from the empty key to the key under which a snapshot shows it.
+func (o *objectOperations) assignAppendKeys() {
+	appends := map[Digest]*porcupine.Operation{}
+	for _, operation := range o.writes[""] {
+		appends[operation.Input.(Digest)] = operation
+	}
+	for _, read := range o.reads {
+		for key, value := range read.snapshot.Entries {
+			if operation := appends[value]; operation != nil {
+				o.writes[key] = append(o.writes[key], operation)
+				delete(appends, value)
+			}
+		}
+	}
+	delete(o.writes, "")
+}
+
+// checkKey searches for a linearization of the writes to key and the first readCount reads.
+func (o *objectOperations) checkKey(key string, readCount int) porcupine.CheckResult {
+	if readCount+len(o.writes[key]) > maxOperationsPerKey {
+		return porcupine.Unknown
+	}
+	var operations []porcupine.Operation
+	isRead := map[Digest]bool{}
+	for _, read := range o.reads[:readCount] {
+		value := read.snapshot.Entries[key]
+		isRead[value] = true
+		operations = append(operations, porcupine.Operation{Output: value, Call: read.callTime, Return: read.returnTime})
+	}
+	for _, operation := range o.writes[key] {
+		// An unread write with an unknown outcome can always be ordered last.
+		if operation.Return != never || isRead[operation.Input.(Digest)] {
+			operations = append(operations, *operation)
+		}
+	}
+	budget := stepsPerOperation * len(operations)
+	register := porcupine.Model{
+		Init: func() any { return Digest(0) },
+		Step: func(value, written, read any) (bool, any) {
+			if budget--; written != nil {
+				return budget >= 0, written
+			}
+			return budget >= 0 && read == value, value
+		},
+	}
+	switch {
+	case porcupine.CheckOperations(register, operations):
+		return porcupine.Ok
+	case budget < 0:
+		return porcupine.Unknown
+	}
+	return porcupine.Illegal
+}

@@ -1,0 +1,111 @@
+package history
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gammazero/deque"
+)
+
+// presence is the state of the rules on cursors and leaves.
+type presence struct {
+	peers map[string]*peer
+	// nameCount counts the entries that peers has ever had.
+	nameCount int
+	// closed has the closed peers in order, until they can be forgotten.
+	closed deque.Deque[*peer]
+}
+
+// peer is a socket as the other sockets see it.
+type peer struct {
+	name string
+	// socket is nil until the socket learns its own name, which it may never do.
+	socket *socket
+	// cursor is the latest cursor sent.
+	cursor            Record
+	cursorLogicalTime int64
+	// closed and firstLeave are nil until they happen.
+	closed, firstLeave *Record
+	receipts           map[int]receipt // by the number of the receiving socket
+}
+
+// receipt is the latest frame about a peer that one socket has received.
+type receipt struct {
+	kind   Kind
+	cursor uint64
+	time   time.Duration
+}
+
+// getPeer returns the peer that record names.
+func (r *Room) getPeer(record *Record) *peer {
+	p := r.presence.peers[record.Peer]
+	if p == nil {
+		p = &peer{name: record.Peer, receipts: map[int]receipt{}}
+		r.presence.peers[p.name] = p
+		if r.presence.nameCount++; r.presence.nameCount > r.dialCount {
+			r.fail(Delivery, "unknown-peer", fmt.Sprintf("peer %q never dialed, or left long ago", p.name), record)
+		}
+	}
+	return p
+}
+
+// registerPeer gives s the name in its first snapshot.
+func (r *Room) registerPeer(s *socket, snapshot *Record) {
+	s.peer = r.getPeer(snapshot)
+	if snapshot.Peer == "" || s.peer.socket != nil {
+		r.fail(Delivery, "peer-name", fmt.Sprintf("socket name %q is empty or not unique", snapshot.Peer), snapshot)
+	}
+	s.peer.socket = s
+}
+
+func (r *Room) observePresence(s *socket, record *Record) {
+	p := r.getPeer(record)
+	previous := p.receipts[s.number]
+	p.receipts[s.number] = receipt{record.Kind, record.ID, record.Time}
+	fail := func(rule, message string) {
+		earlier := Record{Time: previous.time, Room: r.name, Socket: s.number, Kind: previous.kind, ID: previous.cursor, Peer: p.name}
+		r.fail(Delivery, rule, message, &earlier, record)
+	}
+	switch {
+	case previous.kind == KindLeave && record.Kind == KindLeave:
+		fail("duplicate-leave", "a socket received two leaves of one peer")
+	case previous.kind == KindLeave:
+		fail("cursor-after-leave", "a socket received a cursor of a peer that had left")
+	case record.Kind == KindLeave:
+		if p.firstLeave == nil {
+			p.firstLeave = new(*record)
+		}
+	case record.ID <= previous.cursor:
+		fail("cursor-order", fmt.Sprintf("a socket received cursor %d after cursor %d", record.ID, previous.cursor))
+	case record.ID > p.cursor.ID:
+		fail("unsent-cursor", fmt.Sprintf("a socket received cursor %d, but the last one sent is %d", record.ID, p.cursor.ID))
+	}
+}
+
+// closePeer notes that the socket of p has ended, and forgets the peers whose
+// leave every socket received and that closed more than LeaveTimeout ago.
+func (r *Room) closePeer(p *peer, record *Record) {
+	p.closed = new(*record)
+	closed := &r.presence.closed
+	for closed.Len() > 0 && record.Time-closed.Front().closed.Time > r.options.LeaveTimeout {
+		if oldest := closed.PopFront(); r.findSocket(oldest.isLeaveDue) == nil {
+			delete(r.presence.peers, oldest.name)
+		}
+	}
+	closed.PushBack(p)
+}
+
+// isLeaveDue reports whether receiver lacks the leave of p, which has closed. A
+// client learns of a close later than the room may, so the leave is due only if
+// the room provably had both sockets at once.
+func (p *peer) isLeaveDue(receiver *socket) bool {
+	return receiver.hasJoined() &&
+		(receiver.joinedBy < p.socket.presentAfter || receiver.joinVersion < p.socket.version) &&
+		p.receipts[receiver.number].kind != KindLeave
+}
+
+// isCursorDue reports whether receiver lacks the latest cursor of p, and had joined when it was sent.
+func (p *peer) isCursorDue(receiver *socket) bool {
+	return receiver.hasJoined() && receiver != p.socket && receiver.joinedBy < p.cursorLogicalTime &&
+		p.receipts[receiver.number].cursor != p.cursor.ID
+}

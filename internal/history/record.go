@@ -1,0 +1,140 @@
+// Package history records what whiteboard clients sent and received, and checks
+// the record against roomd's promises.
+//
+// The whiteboard numbers the edits of a room, so a history states its own serial
+// order and no search is needed: [Room] verifies each record in constant
+// amortized time, and forgets a version once every socket has passed it. The load
+// generator runs one Room per room while it measures. [Checker] and [Check] run the
+// same code on a complete history, and add a linearizability check that does not
+// rely on the version numbers.
+//
+// A recorder must meet these conditions:
+//   - A room is empty when its history begins, and all its sockets are recorded.
+//   - The records of a room are in the order of one clock. A record of sending
+//     precedes the write, and a record of receiving follows the read.
+//   - Edits whose outcome is unknown at the same time differ in their [Change], and
+//     an appended value is unique in its object.
+//   - A socket sends nothing before its first snapshot.
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Kind says what a [Record] describes, and which of its fields are used.
+type Kind uint8
+
+const (
+	// KindDial begins a socket. IsSlowReader exempts it from the limit on pauses.
+	KindDial Kind = iota + 1
+	// KindSendEdit is an edit: ID, Change.
+	KindSendEdit
+	// KindSendGet requests a snapshot: ID, Object.
+	KindSendGet
+	// KindSendCursor is a cursor. ID is its value, which increases on each socket.
+	KindSendCursor
+	// KindDisconnect ends a socket by the client's choice.
+	KindDisconnect
+
+	// KindSnapshot is a received snapshot: Object, Version, Epoch, Entries. The
+	// first of a socket has the socket's own name in Peer, and later ones have an ID.
+	KindSnapshot
+	// KindAck is a received acknowledgment: ID, Version, Epoch.
+	KindAck
+	// KindUpdate is a received edit of another socket: Change, Version, Epoch.
+	KindUpdate
+	// KindCursor is a received cursor: Peer, and its value in ID.
+	KindCursor
+	// KindLeave is a received notice that Peer has closed.
+	KindLeave
+	// KindError is a received error or an undecodable frame: Detail.
+	KindError
+	// KindClose ends a socket, or a failed dial, against the client's will: Code, Detail.
+	KindClose
+
+	// KindEnd is the last record of a room. The recorder asserts that no fault was
+	// active while it waited for the frames that are still missing.
+	KindEnd
+	// KindStaleDisk says that the store named by Detail restarted on an old, empty
+	// or corrupt disk. It belongs to no room.
+	KindStaleDisk
+)
+
+var kindNames = []string{
+	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
+	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (k *Kind) UnmarshalText(text []byte) error {
+	index := slices.Index(kindNames, string(text))
+	if index <= 0 {
+		return fmt.Errorf("kind %q is not one of %v", text, kindNames[1:])
+	}
+	*k = Kind(index)
+	return nil
+}
+
+// Op is the operation of an edit.
+type Op string
+
+// The whiteboard's operations.
+const (
+	OpPut    Op = "put"
+	OpDelete Op = "delete"
+	OpAppend Op = "append"
+)
+
+// Digest stands for a JSON value. Zero means no value.
+type Digest uint64
+
+// ComputeDigest returns the digest of the JSON text value. It has 53 bits, so
+// that every JSON parser reads it exactly.
+func ComputeDigest(value []byte) Digest { return Digest(xxhash.Sum64(value)>>11 | 1) }
+
+// Change is the content of an edit. The sender of an append leaves Key empty.
+type Change struct {
+	Op     Op     `json:"op,omitempty"`
+	Object string `json:"object,omitempty"`
+	Key    string `json:"key,omitempty"`
+	Value  Digest `json:"value,omitempty"`
+}
+
+// toSent returns c as its sender wrote it.
+func (c Change) toSent() Change {
+	if c.Op == OpAppend {
+		c.Key = ""
+	}
+	return c
+}
+
+// Record is one event at a client.
+type Record struct {
+	// Time is measured from any origin that the room's records share.
+	Time time.Duration `json:"time_ns"`
+	Room string        `json:"room,omitempty"`
+	// Socket numbers the dials of a room. A client that reconnects has a new number.
+	Socket       int                `json:"socket,omitempty"`
+	Kind         Kind               `json:"kind"`
+	IsSlowReader bool               `json:"slow_reader,omitempty"`
+	Code         protocol.CloseCode `json:"code,omitempty"`
+	ID           uint64             `json:"id,omitempty"`
+	Change
+	Version uint64            `json:"version,omitempty"`
+	Epoch   protocol.Epoch    `json:"epoch,omitempty"`
+	Entries map[string]Digest `json:"entries,omitempty"`
+	// Peer is the server's name for a socket.
+	Peer   string `json:"peer,omitempty"`
+	Detail string `json:"detail,omitempty"`
+}
