@@ -79,6 +79,10 @@ type Request struct {
 	// Resume says that Session must exist and belong to Subject. The room closes
 	// the session's previous socket first, so that the count is final.
 	Resume bool
+	// FallbackSession is set with Resume. If Session does not exist, the room begins
+	// a new session under this ID. Reusing the expired ID would make a second
+	// attempt look like a successful resume with no committed frames.
+	FallbackSession string
 }
 
 func (r *Request) VisitFields(c *wire.Codec) {
@@ -91,6 +95,7 @@ func (r *Request) VisitFields(c *wire.Codec) {
 	wire.Bytes(c, &r.Claims)
 	wire.String(c, &r.Session)
 	wire.Bool(c, &r.Resume)
+	wire.String(c, &r.FallbackSession)
 }
 
 // HeaderField is one HTTP header line.
