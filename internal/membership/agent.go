@@ -36,7 +36,7 @@ type Config struct {
 	// InitialView is the view that a store has persisted, or nil. It is not passed to OnView.
 	InitialView *protocol.View
 
-	// BuildReport returns the node's condition, which is encoded at once.
+	// BuildReport returns the node's condition, which the agent may modify and does not retain.
 	BuildReport func() protocol.Report
 	// OnView delivers views in increasing order, possibly with gaps. The first
 	// ones do not list this node.
@@ -202,6 +202,9 @@ func (a *Agent) sendReport() {
 		return
 	}
 	report := a.config.BuildReport()
+	if report.Store != nil {
+		report.Store.Compact()
+	}
 	encoded := wire.Append(nil, &report)
 	for _, controller := range a.controllers {
 		controller.sendReport(&report, encoded)

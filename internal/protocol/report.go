@@ -66,7 +66,7 @@ type StoreReport struct {
 	DiskUsedBytes, DiskFreeBytes uint64
 	// IsDiskFull says that the store refuses writes.
 	IsDiskFull bool
-	Replicas   []ReplicaReport
+	Replicas   []ReplicaStatus
 }
 
 func (r *StoreReport) VisitFields(c *wire.Codec) {
@@ -77,31 +77,16 @@ func (r *StoreReport) VisitFields(c *wire.Codec) {
 	wire.List(c, &r.Replicas)
 }
 
-// ReplicaReport is the condition of a store's replica of a shard. A healthy
-// follower's takes a few bytes.
-type ReplicaReport struct {
-	Shard    ShardID
-	Term     uint64
-	IsLeader bool
-	// Only a leader's lists are sent. Lagging has the voters that do not count
-	// toward a quorum now, because they are silent, recovering or far behind.
-	Voters, Learners, Lagging []NodeID
-	// WaitReason says why the replica does not take part in its shard, if it does not.
-	WaitReason string
-	// LastTerm and LastIndex are the end of the log. They select the replica for a
-	// forced recovery, and may be zero while the replica knows of a leader.
-	LastTerm, LastIndex uint64
-}
-
-func (r *ReplicaReport) VisitFields(c *wire.Codec) {
-	wire.Uint(c, &r.Shard)
-	wire.Uint(c, &r.Term)
-	if wire.Bool(c, &r.IsLeader); r.IsLeader {
-		wire.ListFunc(c, &r.Voters, wire.String)
-		wire.ListFunc(c, &r.Learners, wire.String)
-		wire.ListFunc(c, &r.Lagging, wire.String)
+// Compact clears the fields that controllers do not use. The report of a healthy
+// store then takes a few bytes per follower, and does not change with each commit.
+func (r *StoreReport) Compact() {
+	for index := range r.Replicas {
+		replica := &r.Replicas[index]
+		if replica.Leader != "" {
+			replica.LastTerm, replica.LastIndex, replica.AppliedIndex = 0, 0, 0
+		}
+		if replica.State != ReplicaLeader {
+			replica.Leader, replica.Voters, replica.Learners = "", nil, nil
+		}
 	}
-	wire.String(c, &r.WaitReason)
-	wire.Uint(c, &r.LastTerm)
-	wire.Uint(c, &r.LastIndex)
 }

@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// greetingTimeout is how long an attempt waits for an active controller's greeting.
+	greetingTimeout = time.Second
+	retryInterval   = 100 * time.Millisecond
+)
+
+// call is one request in progress. Each attempt dials every controller and sends
+// the request to only one, so a paused controller neither delays it nor runs it later.
+type call struct {
+	client        *Client
+	endpoint      *link.Endpoint
+	request       protocol.AdminRequest
+	allowsStandby bool
+	done          func(body []byte, err error) // nil once finished
+
+	timer      env.Timer
+	candidates []*candidate
+	chosen     *candidate
+	waitReason string
+}
+
+// candidate is the link to one controller during an attempt.
+type candidate struct {
+	call      *call
+	address   string
+	link      *link.Link
+	isStandby bool
+	// reason says why the controller is not the active one. It is empty until that is known.
+	reason string
+}
+
+func (c *call) dialControllers() {
+	if len(c.client.Controllers) == 0 {
+		c.finish(nil, errors.New("the list of controller addresses is empty"))
+		return
+	}
+	for _, address := range c.client.Controllers {
+		controller := &candidate{call: c, address: address}
+		controller.link = c.endpoint.Dial(address, 0, protocol.ClassControl, controller)
+		c.candidates = append(c.candidates, controller)
+	}
+	c.timer = c.client.Loop.AfterFunc(greetingTimeout, c.proceedWithoutActive)
+}
+
+func (c *call) proceedWithoutActive() {
+	index := slices.IndexFunc(c.candidates, func(controller *candidate) bool { return controller.isStandby })
+	switch controller := c.candidates[max(index, 0)]; {
+	case controller.isStandby && c.allowsStandby:
+		c.sendRequest(controller)
+	case controller.reason == "":
+		c.retry(fmt.Sprintf("controller %s does not answer", controller.address))
+	default:
+		c.retry(controller.reason)
+	}
+}
+
+func (c *call) sendRequest(controller *candidate) {
+	c.timer.Stop()
+	c.chosen = controller
+	controller.link.Send(&c.request)
+}
+
+func (c *call) retry(reason string) {
+	for _, controller := range c.candidates {
+		controller.link.Close()
+	}
+	if reason != c.waitReason && c.client.OnWait != nil {
+		c.client.OnWait(reason)
+	}
+	c.candidates, c.chosen, c.waitReason = nil, nil, reason
+	c.timer.Stop()
+	c.timer = c.client.Loop.AfterFunc(retryInterval, c.dialControllers)
+}
+
+func (c *call) cancel(cause error) {
+	if c.waitReason == "" {
+		c.waitReason = fmt.Sprintf("request %q has no reply", c.request.Method)
+	}
+	c.finish(nil, fmt.Errorf("%s: %w", c.waitReason, cause))
+}
+
+func (c *call) finish(body []byte, err error) {
+	if done := c.done; done != nil {
+		c.done = nil
+		c.timer.Stop()
+		c.endpoint.Close()
+		done(body, err)
+	}
+}
+
+func (c *candidate) OnMessage(_ *link.Link, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.AdminGreeting:
+		if c.isStandby = message.StandbyReason != ""; c.isStandby {
+			c.reject(fmt.Sprintf("controller %s is not active: %s", c.address, message.StandbyReason))
+		} else if c.call.chosen == nil {
+			c.call.sendRequest(c)
+		}
+	case *protocol.AdminReply:
+		switch {
+		case message.IsRetryable:
+			c.call.retry(message.Error)
+		case message.Error != "":
+			c.call.finish(nil, errors.New(message.Error))
+		default:
+			c.call.finish(message.Body, nil)
+		}
+	}
+}
+
+func (c *candidate) OnClose(_ *link.Link, err error) {
+	c.isStandby = false
+	c.reject(fmt.Sprintf("cannot reach controller %s: %v", c.address, err))
+}
+
+func (c *candidate) reject(reason string) {
+	c.reason = reason
+	isUndecided := func(other *candidate) bool { return other.reason == "" }
+	if c.call.chosen == c {
+		c.call.retry(reason)
+	} else if c.call.chosen == nil && !slices.ContainsFunc(c.call.candidates, isUndecided) {
+		c.call.proceedWithoutActive()
+	}
+}

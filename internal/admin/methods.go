@@ -1,0 +1,157 @@
+// Package admin defines the operations that an operator asks of the controllers,
+// and a client for them. Every method is safe to repeat.
+package admin
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Method names an operation and fixes the types of its request and result.
+type Method[Request, Result any] struct {
+	Name string
+	// AllowsStandby says that any controller serves the method if none is active.
+	AllowsStandby bool
+}
+
+var (
+	// Init creates the cluster. It has no effect on one that exists.
+	Init = Method[InitRequest, InitResult]{Name: "init", AllowsStandby: true}
+	// GetStatus describes the cluster.
+	GetStatus = Method[struct{}, Status]{Name: "status", AllowsStandby: true}
+	// Drain starts to move every room off a host. Repeat it to follow the progress.
+	Drain = Method[DrainRequest, DrainProgress]{Name: "drain"}
+	// Undrain cancels the drain of a host or the decommissioning of a store.
+	Undrain = Method[NodeRequest, struct{}]{Name: "undrain"}
+	// Move moves a room, and returns once it has moved.
+	Move = Method[MoveRequest, MoveResult]{Name: "move"}
+	// Inspect describes a room.
+	Inspect = Method[InspectRequest, RoomDescription]{Name: "inspect"}
+	// Decommission starts to move every replica off a store. Repeat it to follow the
+	// progress. The store leaves the view once it has no replica and has stopped.
+	Decommission = Method[NodeRequest, DecommissionProgress]{Name: "decommission"}
+	// CheckStop reports whether every shard would keep a quorum without a store.
+	CheckStop = Method[NodeRequest, StopCheck]{Name: "check-stop", AllowsStandby: true}
+	// ForceRecover restarts a shard that has lost its quorum from one replica. It
+	// can lose acknowledged writes, and is refused while the shard has a leader.
+	ForceRecover = Method[ForceRecoverRequest, ForceRecoverResult]{Name: "force-recover", AllowsStandby: true}
+)
+
+// The default and the limit of [InitRequest.ShardCount].
+const (
+	DefaultShardCount = 16
+	MaxShardCount     = 4096
+)
+
+// InitRequest is the request of [Init].
+type InitRequest struct {
+	// StoreCount is the number of empty stores to wait for.
+	StoreCount int `json:"store_count"`
+	// ShardCount is the number of data shards, which never changes. Zero means the default.
+	ShardCount int `json:"shard_count"`
+}
+
+// InitResult is the result of [Init].
+type InitResult struct {
+	Cluster    string `json:"cluster"`
+	StoreCount int    `json:"store_count"`
+	ShardCount int    `json:"shard_count"`
+	// AlreadyInitialized says that the cluster existed before the request.
+	AlreadyInitialized bool `json:"already_initialized"`
+}
+
+// NodeRequest names the node that a method applies to.
+type NodeRequest struct {
+	Node protocol.NodeID `json:"node"`
+}
+
+// DrainRequest is the request of [Drain].
+type DrainRequest struct {
+	Host protocol.NodeID `json:"host"`
+	// Incarnation is empty at first, and then that of the previous result, so that
+	// polling does not drain a process that has replaced the original one.
+	Incarnation string `json:"incarnation,omitempty"`
+}
+
+// DrainProgress is the result of [Drain].
+type DrainProgress struct {
+	Host        protocol.NodeID `json:"host"`
+	Incarnation string          `json:"incarnation"`
+	// RoomCount is the number of rooms that remain.
+	RoomCount  uint64 `json:"room_count"`
+	IsComplete bool   `json:"complete"`
+	// WaitReason says why the drain has not started. It starts only if the request is repeated.
+	WaitReason string `json:"wait_reason,omitempty"`
+}
+
+// MoveRequest is the request of [Move].
+type MoveRequest struct {
+	Room protocol.RoomID `json:"room"`
+	// Target is empty for any other host.
+	Target protocol.NodeID `json:"target,omitempty"`
+}
+
+// MoveResult is the result of [Move]. Source equals Target if the room was already there.
+type MoveResult struct {
+	Room   protocol.RoomID `json:"room"`
+	Source protocol.NodeID `json:"source"`
+	Target protocol.NodeID `json:"target"`
+	Epoch  protocol.Epoch  `json:"epoch"`
+}
+
+// InspectRequest is the request of [Inspect].
+type InspectRequest struct {
+	Room protocol.RoomID `json:"room"`
+}
+
+// RoomDescription is the result of [Inspect].
+type RoomDescription struct {
+	Room  protocol.RoomID  `json:"room"`
+	Shard protocol.ShardID `json:"shard"`
+	Epoch protocol.Epoch   `json:"epoch"`
+	// Owner is empty if the room is released or its owner has been removed.
+	Owner         protocol.NodeID `json:"owner"`
+	CommitSeq     uint64          `json:"commit_seq"`
+	OutputSeq     uint64          `json:"output_seq"`
+	Schema        uint32          `json:"schema"`
+	TakeoverCount uint32          `json:"takeover_count"`
+	AlarmTime     time.Time       `json:"alarm_time,omitzero"`
+	// Gateways lists the gateways with an open stream to the room.
+	Gateways []protocol.NodeID `json:"gateways,omitempty"`
+	// Runtime is the owner's description, a JSON object. RuntimeError says why it is missing.
+	Runtime      json.RawMessage `json:"runtime,omitempty"`
+	RuntimeError string          `json:"runtime_error,omitempty"`
+}
+
+// DecommissionProgress is the result of [Decommission].
+type DecommissionProgress struct {
+	Store protocol.NodeID `json:"store"`
+	// ReplicaCount is the number of shards that may still depend on the store.
+	ReplicaCount int  `json:"replica_count"`
+	IsComplete   bool `json:"complete"`
+}
+
+// StopCheck is the result of [CheckStop].
+type StopCheck struct {
+	Store  protocol.NodeID `json:"store"`
+	IsSafe bool            `json:"safe"`
+	// Reasons has an entry for each shard that needs the store.
+	Reasons []string `json:"reasons,omitempty"`
+}
+
+// ForceRecoverRequest is the request of [ForceRecover].
+type ForceRecoverRequest struct {
+	Shard protocol.ShardID `json:"shard"`
+	// Store is empty for the reachable replica with the most recent log.
+	Store protocol.NodeID `json:"store,omitempty"`
+}
+
+// ForceRecoverResult identifies the replica that [ForceRecover] chose.
+type ForceRecoverResult struct {
+	Shard     protocol.ShardID `json:"shard"`
+	Store     protocol.NodeID  `json:"store"`
+	LastTerm  uint64           `json:"last_term"`
+	LastIndex uint64           `json:"last_index"`
+}

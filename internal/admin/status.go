@@ -1,0 +1,93 @@
+package admin
+
+import "github.com/mabrook-studio/roomd/internal/protocol"
+
+// Status is the cluster as one controller sees it.
+type Status struct {
+	// Cluster is empty if the controller knows of no initialized cluster.
+	Cluster string               `json:"cluster"`
+	View    protocol.ViewVersion `json:"view"`
+	// Controller is the controller that answered.
+	Controller protocol.NodeID `json:"controller"`
+	IsActive   bool            `json:"active"`
+	// Nodes is sorted by ID, and Shards by number, from the system shard.
+	Nodes  []NodeStatus  `json:"nodes"`
+	Shards []ShardStatus `json:"shards"`
+	// Problems describes whatever needs attention. It is empty in a healthy cluster.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// NodeState summarizes the condition of a node.
+type NodeState string
+
+// The node states.
+const (
+	NodeActive   NodeState = "active"
+	NodeStandby  NodeState = "standby"  // a controller that is not active
+	NodeJoining  NodeState = "joining"  // heartbeats and is not in the view
+	NodeDraining NodeState = "draining" // for a store: is being decommissioned
+	NodeDown     NodeState = "down"     // is in the view and does not heartbeat
+)
+
+// NodeStatus describes a node. The counts of other roles are zero.
+type NodeStatus struct {
+	ID          protocol.NodeID `json:"id"`
+	Role        protocol.Role   `json:"role"`
+	State       NodeState       `json:"state"`
+	Incarnation string          `json:"incarnation"`
+	Address     string          `json:"address"`
+	Zone        string          `json:"zone,omitempty"`
+	Machine     string          `json:"machine,omitempty"`
+	Build       string          `json:"build,omitempty"`
+	// View is the newest view that the node has.
+	View protocol.ViewVersion `json:"view"`
+	// Notice says why the node's admission or drain is not granted.
+	Notice string `json:"notice,omitempty"`
+
+	// Hosts and gateways.
+	RoomCount   uint64 `json:"room_count"`
+	SocketCount uint64 `json:"socket_count"`
+
+	// Hosts.
+	Weight         uint32 `json:"weight,omitempty"`
+	CPUPermille    uint32 `json:"cpu_permille,omitempty"`
+	MemoryPermille uint32 `json:"memory_permille,omitempty"`
+	MemoryBytes    uint64 `json:"memory_bytes,omitempty"`
+	// ActiveRoomCount counts the rooms that are not hibernated.
+	ActiveRoomCount uint64 `json:"active_room_count,omitempty"`
+	MovedInCount    uint64 `json:"moved_in_count,omitempty"`
+	MovedOutCount   uint64 `json:"moved_out_count,omitempty"`
+
+	// Stores.
+	ReplicaCount  int    `json:"replica_count,omitempty"`
+	LeaderCount   int    `json:"leader_count,omitempty"`
+	DiskUsedBytes uint64 `json:"disk_used_bytes,omitempty"`
+	DiskFreeBytes uint64 `json:"disk_free_bytes,omitempty"`
+}
+
+// ShardState summarizes the condition of a shard.
+type ShardState string
+
+// The shard states.
+const (
+	ShardHealthy     ShardState = "healthy"
+	ShardMoving      ShardState = "moving"      // its voters differ from its placement
+	ShardDegraded    ShardState = "degraded"    // a voter is unreachable or behind
+	ShardUnavailable ShardState = "unavailable" // it has no leader
+)
+
+// ShardStatus describes a shard.
+type ShardStatus struct {
+	Shard protocol.ShardID `json:"shard"`
+	State ShardState       `json:"state"`
+	// Stores is the desired placement. The other lists are the leader's.
+	Stores   []protocol.NodeID `json:"stores"`
+	Leader   protocol.NodeID   `json:"leader"`
+	Term     uint64            `json:"term"`
+	Voters   []protocol.NodeID `json:"voters,omitempty"`
+	Learners []protocol.NodeID `json:"learners,omitempty"`
+	// Lagging lists the voters that are unreachable or behind.
+	Lagging []protocol.NodeID `json:"lagging,omitempty"`
+	// WaitReasons says what the replicas wait for, each as "STORE: REASON".
+	WaitReasons []string `json:"wait_reasons,omitempty"`
+}
