@@ -1,13 +1,116 @@
 package roomd
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func init() { app.RegisterBuilder(newApplication) }
 
-func newApplication([]*Type) (app.Application, error) {
-	return nil, errors.ErrUnsupported
+// application implements [app.Application]. It holds the root types, by name.
+type application map[string]*rootType
+
+// rootType is a validated root [Type].
+type rootType struct {
+	*Type
+	childTypes     map[string]*Type
+	autoResponses  []protocol.AutoResponse
+	maxStorageSize int64
+}
+
+var typeNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+func newApplication(types []*Type) (app.Application, error) {
+	if len(types) == 0 {
+		return nil, errors.New("roomd: an application needs at least one room type")
+	}
+	if _, err := indexTypes(types); err != nil {
+		return nil, fmt.Errorf("roomd: %w", err)
+	}
+	roots := application{}
+	for _, definition := range types {
+		root, err := newRootType(definition)
+		if err != nil {
+			return nil, fmt.Errorf("roomd: type %q: %w", definition.Name, err)
+		}
+		roots[definition.Name] = root
+	}
+	return roots, nil
+}
+
+// indexTypes validates the fields that root and child types share.
+func indexTypes(types []*Type) (map[string]*Type, error) {
+	byName := make(map[string]*Type, len(types))
+	for index, definition := range types {
+		switch {
+		case definition == nil:
+			return nil, fmt.Errorf("type at index %d is nil", index)
+		case !typeNamePattern.MatchString(definition.Name):
+			return nil, fmt.Errorf("type name %q does not match %s", definition.Name, typeNamePattern)
+		case definition.New == nil:
+			return nil, fmt.Errorf("type %q has no New function", definition.Name)
+		case byName[definition.Name] != nil:
+			return nil, fmt.Errorf("type name %q is used twice", definition.Name)
+		}
+		byName[definition.Name] = definition
+	}
+	return byName, nil
+}
+
+func newRootType(definition *Type) (*rootType, error) {
+	if definition.MaxStorageSize < 0 {
+		return nil, fmt.Errorf("MaxStorageSize %d is negative", definition.MaxStorageSize)
+	}
+	childTypes, err := indexTypes(definition.ChildTypes)
+	if err != nil {
+		return nil, fmt.Errorf("ChildTypes: %w", err)
+	}
+	for _, child := range definition.ChildTypes {
+		if len(child.ChildTypes) > 0 || child.Schema != 0 || len(child.AutoResponses) > 0 || child.MaxStorageSize != 0 {
+			return nil, fmt.Errorf("child type %q sets ChildTypes, Schema, AutoResponses or MaxStorageSize, "+
+				"which only a root type may set", child.Name)
+		}
+	}
+	root := &rootType{
+		Type:           definition,
+		childTypes:     childTypes,
+		maxStorageSize: cmp.Or(definition.MaxStorageSize, DefaultMaxStorageSize),
+	}
+	for _, request := range slices.Sorted(maps.Keys(definition.AutoResponses)) {
+		response := definition.AutoResponses[request]
+		if err := cmp.Or(
+			Text(request).validate("AutoResponses request size", MaxAutoResponseSize),
+			Text(response).validate("AutoResponses response size", MaxAutoResponseSize),
+		); err != nil {
+			return nil, err
+		}
+		root.autoResponses = append(root.autoResponses, protocol.AutoResponse{Request: request, Response: response})
+	}
+	return root, nil
+}
+
+func (a application) RoomTypes() []protocol.RoomType {
+	var types []protocol.RoomType
+	for _, name := range slices.Sorted(maps.Keys(a)) {
+		types = append(types, protocol.RoomType{Name: name, Schema: a[name].Schema})
+	}
+	return types
+}
+
+func (a application) AutoResponses(roomType string) []protocol.AutoResponse {
+	if root := a[roomType]; root != nil {
+		return root.autoResponses
+	}
+	return nil
+}
+
+func (a application) NewRoom(config app.RoomConfig) app.Room {
+	return newRoom(a[config.ID.Type()], config)
 }

@@ -1,8 +1,113 @@
 package roomd
 
-// Type defines a kind of object.
+import (
+	"fmt"
+	"net/http"
+)
+
+// Type defines a kind of object: a room, which clients reach at /rooms/NAME/ID, or
+// a child within a room. It must not be modified after it is passed to [Main].
 type Type struct {
-	Name          string
-	Schema        uint32
+	// Name identifies the type in URLs and in stored data. It has 1 to 64 ASCII
+	// letters, digits, hyphens and underscores.
+	Name string
+
+	// New returns the in-memory instance of an object. It runs before the object's
+	// first event, and again after hibernation, a move, a crash or a failed turn.
+	// An instance must therefore hold only what it can rebuild from storage.
+	New func(object Object) (Handler, error)
+
+	// Migrate converts the storage of an object that last ran under fromSchema to
+	// the root type's Schema. It runs once per object, before New, as part of the
+	// first turn that uses the object. It may be nil.
+	Migrate func(object Object, fromSchema uint32) error
+
+	// Tasks holds the functions that [Object.StartTask] can run, by name.
+	Tasks map[string]TaskFunc
+
+	// The remaining fields apply to a whole room, and are set only on a root type.
+
+	// ChildTypes lists the types of the room's children, at any depth.
+	ChildTypes []*Type
+
+	// Schema is the version of the room's stored data. Increase it when earlier code
+	// could not read what the current code writes: a room never runs under a lower
+	// Schema than the one that it was written under.
+	Schema uint32
+
+	// AutoResponses maps text frames to replies that the gateway sends by itself,
+	// without waking the room. Use it for application-level heartbeats.
 	AutoResponses map[string]string
+
+	// MaxStorageSize limits [Object.MeasureRoomSize], in bytes. Zero means
+	// [DefaultMaxStorageSize].
+	MaxStorageSize int64
 }
+
+// Handler is the in-memory instance of an object. Embed [BaseHandler] and
+// implement the methods that the object needs.
+//
+// The handlers of a room and its children never run concurrently. Each event is a
+// turn, whose writes and outputs commit atomically. If a method returns an error
+// or panics, the turn is rolled back and the room's instances are discarded.
+// Handlers must not block: use [Object.StartTask] for I/O.
+type Handler interface {
+	// OnOpen handles a new WebSocket. An error refuses the socket, which then gets
+	// no OnClose. The close code is 1011, unless the error is a [CloseError].
+	OnOpen(object Object, socket Socket, request *Request) error
+
+	// OnFrame handles a WebSocket message. A socket's frames arrive in order, and
+	// each commits once. An error closes the socket as it does in OnOpen, and none
+	// of the socket's later frames run. frame.Data is valid until OnFrame returns.
+	OnFrame(object Object, socket Socket, frame Frame) error
+
+	// OnClose runs once for each accepted socket, whichever side closed it, and also
+	// if its gateway crashed. The socket's tags and attachment are still readable.
+	OnClose(object Object, socket Socket, status CloseStatus) error
+
+	// OnChildOpen authorizes a WebSocket for /rooms/TYPE/ID/PATH. It runs on each
+	// ancestor of the addressed child, from the root down, and name is the next
+	// element of PATH. It may create that child. An error refuses the socket as it
+	// does in OnOpen. Only the addressed child receives the socket's other events.
+	OnChildOpen(object Object, name string, request *Request) error
+
+	// OnRequest handles an HTTP request for /rooms/TYPE/ID or a path below it. It
+	// runs only on the root. An error is answered with status 500.
+	OnRequest(object Object, request *Request) (Response, error)
+
+	// OnAlarm handles the alarm of [Object.SetAlarm]. After an error it is retried
+	// up to [MaxAlarmRetries] times, with a delay that doubles from 2 seconds.
+	OnAlarm(object Object, alarm Alarm) error
+
+	// OnTaskResult handles the outcome of [Object.StartTask]. After an error the
+	// result is discarded.
+	OnTaskResult(object Object, result TaskResult) error
+}
+
+// BaseHandler provides the default for every method of [Handler].
+type BaseHandler struct{}
+
+// OnOpen accepts the socket.
+func (BaseHandler) OnOpen(Object, Socket, *Request) error { return nil }
+
+// OnFrame ignores the frame.
+func (BaseHandler) OnFrame(Object, Socket, Frame) error { return nil }
+
+// OnClose does nothing.
+func (BaseHandler) OnClose(Object, Socket, CloseStatus) error { return nil }
+
+// OnChildOpen refuses the socket with code 1008, so children are private by default.
+func (BaseHandler) OnChildOpen(_ Object, name string, _ *Request) error {
+	return &CloseError{Code: ClosePolicyViolation, Reason: fmt.Sprintf("child %q does not accept sockets", name)}
+}
+
+// OnRequest answers with status 404.
+func (BaseHandler) OnRequest(Object, *Request) (Response, error) {
+	return newErrorResponse(http.StatusNotFound), nil
+}
+
+// OnAlarm does nothing.
+func (BaseHandler) OnAlarm(Object, Alarm) error { return nil }
+
+// OnTaskResult discards the result.
+func (BaseHandler) OnTaskResult(Object, TaskResult) error { return nil }

@@ -1,7 +1,147 @@
-// Package whiteboard is a shared whiteboard.
+// Package whiteboard is a shared whiteboard: a map of JSON values that clients edit
+// together, with nested child objects for its chat log and embedded documents.
+//
+// README.md in this directory specifies its frames. Every edit, on any object, adds
+// 1 to the room's version, so a client can verify that it missed nothing.
 package whiteboard
 
-import "github.com/mabrook-studio/roomd"
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"github.com/mabrook-studio/roomd"
+)
 
 // Type is the room type "whiteboard".
-var Type = &roomd.Type{Name: "whiteboard"}
+var Type = &roomd.Type{
+	Name:       "whiteboard",
+	New:        newBoard,
+	ChildTypes: []*roomd.Type{{Name: documentTypeName, New: newDocument}},
+}
+
+const documentTypeName = "document"
+
+// The storage keys. The version sorts first, so it loads with the room's first page.
+const (
+	versionKey  = "V" // on the root: 8 bytes, big-endian
+	entryPrefix = "e" // + key: the JSON value
+)
+
+// frameBufferSize is the size of the stack buffer in which small frames are encoded.
+const frameBufferSize = 512
+
+// board is the root object. It handles every socket, and is a document itself.
+type board struct {
+	document
+	version uint64
+}
+
+func newBoard(room roomd.Object) (roomd.Handler, error) {
+	stored, err := room.Storage().Get(versionKey)
+	if err != nil || stored == nil {
+		return &board{}, err
+	}
+	return &board{version: binary.BigEndian.Uint64(stored)}, nil
+}
+
+func (b *board) OnOpen(room roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
+	entries, err := b.snapshot.getParts(room)
+	if err != nil {
+		return err
+	}
+	return sendSnapshot(socket, `"socket":"`+socket.ID()+`"`, "", revision{b.version, room.Epoch()}, entries)
+}
+
+func (b *board) OnClose(room roomd.Object, socket roomd.Socket, _ roomd.CloseStatus) error {
+	return room.Broadcast(roomd.Text(`{"type":"leave","socket":"` + socket.ID() + `"}`))
+}
+
+func (b *board) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
+	var command command
+	err := command.parseFrame(frame)
+	if err == nil {
+		// A call that exceeds a limit has no effect, so the socket can stay open.
+		if err = b.runCommand(room, socket, &command); !errors.Is(err, roomd.ErrLimitExceeded) {
+			return err
+		}
+	}
+	return socket.Send(roomd.Frame{Data: encodeError(command.id, err)})
+}
+
+func (b *board) runCommand(room roomd.Object, socket roomd.Socket, command *command) error {
+	switch command.op {
+	case opCursor:
+		return socket.SetPresence(roomd.Frame{Data: appendCursor(make([]byte, 0, frameBufferSize), socket.ID(), command.value)})
+	case opGet:
+		return b.handleGet(room, socket, command)
+	default:
+		return b.handleEdit(room, socket, command)
+	}
+}
+
+func (b *board) handleEdit(room roomd.Object, socket roomd.Socket, command *command) error {
+	object, target, err := b.resolvePath(room, command.object, ensureDocument)
+	if err != nil {
+		return err
+	}
+	if err := target.applyEdit(object, command, b.version+1); err != nil {
+		return err
+	}
+	b.version++
+	buffer := make([]byte, 0, frameBufferSize)
+	// The version has a fixed size, so the storage limit cannot refuse it after the edit.
+	if err := room.Storage().Put(versionKey, binary.BigEndian.AppendUint64(buffer, b.version)); err != nil {
+		return err
+	}
+	current := revision{b.version, object.Epoch()}
+	if err := socket.Send(roomd.Frame{Data: appendAck(buffer, command, current)}); err != nil {
+		return err
+	}
+	return room.BroadcastExcept(socket, roomd.Frame{Data: appendUpdate(buffer, command, current)})
+}
+
+func (b *board) handleGet(room roomd.Object, socket roomd.Socket, command *command) error {
+	fields := `"id":` + command.id
+	object, target, err := b.resolvePath(room, command.object, roomd.Object.GetChild)
+	if errors.Is(err, roomd.ErrNotFound) {
+		return sendSnapshot(socket, fields, command.object, revision{b.version, room.Epoch()}, nil)
+	} else if err != nil {
+		return err
+	}
+	var entries []roomd.Part
+	var hasMore bool
+	if command.page == (roomd.Range{}) {
+		entries, err = target.snapshot.getParts(object)
+	} else {
+		entries, hasMore, err = encodePage(object, command.page)
+	}
+	if err != nil {
+		return err
+	}
+	if hasMore {
+		fields += `,"more":true`
+	}
+	return sendSnapshot(socket, fields, command.object, revision{b.version, object.Epoch()}, entries)
+}
+
+// resolvePath follows path from the root, with one call of getChild per element.
+func (b *board) resolvePath(
+	room roomd.Object, path string, getChild func(parent roomd.Object, name string) (roomd.Object, error),
+) (object roomd.Object, target *document, err error) {
+	if path == "" {
+		return room, &b.document, nil
+	}
+	object = room
+	for name := range strings.SplitSeq(path, "/") {
+		if object, err = getChild(object, name); err != nil {
+			return object, nil, err
+		}
+	}
+	target, err = roomd.GetInstance[*document](object)
+	return object, target, err
+}
+
+func ensureDocument(parent roomd.Object, name string) (roomd.Object, error) {
+	return parent.EnsureChild(documentTypeName, name)
+}

@@ -103,6 +103,9 @@ type Event struct {
 // Effects accumulates the results of turns. The byte slices in it are immutable.
 type Effects struct {
 	Writes []protocol.Write
+	// LazyWriteCount is the number of Writes that only count a session's frames.
+	// They must commit with the watermark, and need not commit sooner.
+	LazyWriteCount int
 	// Outputs have no Seq yet. A Blob has only Size and Parts. Every close of a
 	// socket emits OutputClearPresence, ahead of the close handler's outputs.
 	Outputs []protocol.Output

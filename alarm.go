@@ -1,0 +1,95 @@
+package roomd
+
+import (
+	"errors"
+	"time"
+)
+
+// firstAlarmRetryDelay doubles with each further retry.
+const firstAlarmRetryDelay = 2 * time.Second
+
+// Alarm describes a call of [Handler.OnAlarm].
+type Alarm struct {
+	// RetryCount is the number of earlier attempts at this occurrence that failed.
+	RetryCount int
+}
+
+// SetAlarm schedules [Handler.OnAlarm] for dueTime, rounded up to a millisecond, and
+// replaces the object's previous alarm. A time in the past is due at once.
+//
+// The alarm is stored: it wakes a room that has no sockets, and survives a restart
+// of the cluster. It is cleared in the turn that handles it, so each occurrence
+// commits once.
+func (o Object) SetAlarm(dueTime time.Time) error {
+	if err := o.checkHandle(); err != nil {
+		return err
+	}
+	if dueTime.IsZero() {
+		return errors.New("roomd: SetAlarm with a zero dueTime; use DeleteAlarm to cancel an alarm")
+	}
+	o.state.room.replaceAlarm(o.state.prefix, &o.state.record, max(1, dueTime.Add(time.Millisecond-1).UnixMilli()), 0)
+	return nil
+}
+
+// GetAlarm returns when the object's alarm is due, or the zero time if it has none.
+func (o Object) GetAlarm() (time.Time, error) {
+	if err := o.checkHandle(); err != nil || o.state.record.alarmTime == 0 {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(o.state.record.alarmTime), nil
+}
+
+// DeleteAlarm cancels the object's alarm, if it has one.
+func (o Object) DeleteAlarm() error {
+	if err := o.checkHandle(); err != nil {
+		return err
+	}
+	o.state.room.replaceAlarm(o.state.prefix, &o.state.record, 0, 0)
+	return nil
+}
+
+// replaceAlarm updates an object's record and timer. A zero alarmTime clears the alarm.
+func (r *room) replaceAlarm(prefix string, record *objectRecord, alarmTime int64, retryCount int) {
+	if record.alarmTime == alarmTime && record.alarmRetryCount == retryCount {
+		return
+	}
+	if record.alarmTime != 0 {
+		r.deleteTimer(timer{record.alarmTime, timerAlarm, prefix})
+	}
+	if alarmTime != 0 {
+		r.addTimer(timer{alarmTime, timerAlarm, prefix})
+	}
+	record.alarmTime, record.alarmRetryCount = alarmTime, retryCount
+	r.writeRecord(prefix+objectRecordInfix, record)
+}
+
+// runAlarm ignores a timer that disagrees with its object's record. Deleting an
+// object leaves such timers, because finding them would need a scan of its subtree.
+func (r *room) runAlarm(due timer) error {
+	return r.callObject(due.subject, func(handler Handler, object Object) error {
+		record := &object.state.record
+		if record.alarmTime != due.time {
+			return nil
+		}
+		alarm := Alarm{RetryCount: record.alarmRetryCount}
+		r.replaceAlarm(due.subject, record, 0, 0)
+		return handler.OnAlarm(object, alarm)
+	})
+}
+
+// retryAlarm works on the stored record, because loading the object may be what failed.
+func (r *room) retryAlarm(due timer) {
+	var record objectRecord
+	if !r.readRecord(due.subject+objectRecordInfix, &record) || record.alarmTime != due.time {
+		return
+	}
+	if record.alarmRetryCount == MaxAlarmRetries {
+		r.config.Logger.Error("alarm discarded after its last retry", "room", r.config.ID, "object", record.name)
+		r.replaceAlarm(due.subject, &record, 0, 0)
+		return
+	}
+	// Up to 25% of jitter spreads the retries of rooms that failed together.
+	delay := firstAlarmRetryDelay.Milliseconds() << record.alarmRetryCount
+	delay += int64(r.config.ID.Hash() % uint64(delay/4))
+	r.replaceAlarm(due.subject, &record, r.turn.getUnixMilli()+delay, record.alarmRetryCount+1)
+}

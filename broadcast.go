@@ -1,0 +1,153 @@
+package roomd
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Recipients narrows a broadcast. The zero value selects every socket of the object.
+type Recipients struct {
+	// Tags, unless empty, selects the sockets that have at least one of them.
+	Tags []string
+	// Except, unless zero, is excluded.
+	Except Socket
+}
+
+// Broadcast sends frame to the object's sockets once the turn has committed. An
+// object's sockets are those addressed to it or to one of its descendants, so the
+// root's are all sockets of the room. Gateways do the fan-out: the cost to the room
+// does not depend on the number of sockets.
+func (o Object) Broadcast(frame Frame) error { return o.BroadcastTo(Recipients{}, frame) }
+
+// BroadcastExcept is like [Object.Broadcast], and omits one socket.
+func (o Object) BroadcastExcept(except Socket, frame Frame) error {
+	return o.BroadcastTo(Recipients{Except: except}, frame)
+}
+
+// BroadcastTo is like [Object.Broadcast], for the selected sockets.
+func (o Object) BroadcastTo(recipients Recipients, frame Frame) error {
+	err := cmp.Or(o.checkHandle(), frame.validate("broadcast size", MaxBroadcastSize), validateTags(recipients.Tags))
+	if err != nil {
+		return err
+	}
+	output := protocol.Output{Kind: protocol.OutputBroadcast, Binary: frame.Binary, Payload: copyBytes(frame.Data)}
+	if except := recipients.Except; except.state != nil {
+		if err := except.checkHandle(); err != nil {
+			return err
+		}
+		output.Socket = except.state.address.SocketKey
+	}
+	for _, tag := range recipients.Tags {
+		output.Tags = append(output.Tags, getScopedTag(o.state.prefix, tag))
+	}
+	if len(output.Tags) == 0 && o.state.parent != nil {
+		output.Tags = []string{getScopedTag(o.state.prefix, "")}
+	}
+	o.state.room.turn.emitOutput(output)
+	return o.state.room.turn.checkSize()
+}
+
+// ListSockets iterates over the object's open sockets (see [Object.Broadcast]) that
+// have tag, or over all of them if tag is empty. An error is the last element.
+func (o Object) ListSockets(tag string) iter.Seq2[Socket, error] {
+	return func(yield func(Socket, error) bool) {
+		if err := cmp.Or(o.checkHandle(), checkLimit("tag size", len(tag), MaxTagSize)); err != nil {
+			yield(Socket{}, err)
+			return
+		}
+		for socket := range o.state.scanSockets(tag) {
+			if !yield(socket.newHandle(), nil) {
+				return
+			}
+			if err := o.checkHandle(); err != nil {
+				yield(Socket{}, err)
+				return
+			}
+		}
+	}
+}
+
+// GetSocket returns the object's open socket (see [Object.Broadcast]) with the
+// given [Socket.ID], or [ErrNotFound].
+func (o Object) GetSocket(id string) (Socket, error) {
+	if err := o.checkHandle(); err != nil {
+		return Socket{}, err
+	}
+	var address socketAddress
+	if _, err := fmt.Sscanf(id, socketIDFormat, &address.Gateway, &address.stream, &address.ID); err != nil {
+		return Socket{}, ErrNotFound
+	}
+	socket := o.state.room.findSocket(address)
+	if socket == nil || socket.id != id || !strings.HasPrefix(socket.record.objectPrefix, o.state.prefix) {
+		return Socket{}, ErrNotFound
+	}
+	return socket.newHandle(), nil
+}
+
+func validateTags(tags []string) error {
+	for index, tag := range tags {
+		if tag == "" {
+			return fmt.Errorf("roomd: tag at index %d is empty", index)
+		}
+		if err := checkLimit("tag size", len(tag), MaxTagSize); err != nil {
+			return err
+		}
+	}
+	return checkLimit("tag count", len(tags), MaxTagCount)
+}
+
+// getScopedTag names the sockets of an object that have tag, or all of them if tag
+// is empty. It serves both as the tag that gateways match and as a prefix of the index.
+func getScopedTag(objectPrefix, tag string) string {
+	return objectPrefix + tagInfix + string(binary.AppendUvarint(nil, uint64(len(tag)))) + tag
+}
+
+// listScopedTags returns the socket's tags within its object and each ancestor. The
+// root's empty tag would match every socket, so it is implicit and costs nothing.
+func (s *socketState) listScopedTags() (scopedTags []string) {
+	for prefix := s.record.objectPrefix; ; {
+		for _, tag := range s.record.tags {
+			scopedTags = append(scopedTags, getScopedTag(prefix, tag))
+		}
+		var object objectRecord
+		if prefix == rootPrefix || !s.room.readRecord(prefix+objectRecordInfix, &object) {
+			return scopedTags
+		}
+		scopedTags = append(scopedTags, getScopedTag(prefix, ""))
+		prefix = object.parentPrefix
+	}
+}
+
+// publishTags adds the socket's tags to the index and sends them to its gateway.
+func (s *socketState) publishTags() {
+	scopedTags := s.listScopedTags()
+	for _, scopedTag := range scopedTags {
+		s.room.putKey(scopedTag+s.address.toKey(), "")
+	}
+	s.room.turn.emitOutput(protocol.Output{Kind: protocol.OutputSetTags, Socket: s.address.SocketKey, Tags: scopedTags})
+}
+
+func (s *socketState) unindexTags() {
+	for _, scopedTag := range s.listScopedTags() {
+		s.room.deleteKey(scopedTag + s.address.toKey())
+	}
+}
+
+func (o *objectState) scanSockets(tag string) iter.Seq[*socketState] {
+	indexPrefix := ""
+	if tag != "" || o.parent != nil {
+		indexPrefix = getScopedTag(o.prefix, tag)
+	}
+	return func(yield func(*socketState) bool) {
+		for key := range o.room.scanPrefix(indexPrefix + socketPrefix) {
+			if !yield(o.room.findSocket(parseSocketKey(key[len(indexPrefix):]))) {
+				return
+			}
+		}
+	}
+}

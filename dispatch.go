@@ -1,0 +1,135 @@
+package roomd
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
+	outputCount := len(effects.Outputs)
+	err := event.Failure
+	if err == nil {
+		err = r.runTransaction(event, effects, func() error {
+			if err := r.dispatchEvent(event); err != nil {
+				return err
+			}
+			return r.runCloseHandlers()
+		})
+	} else {
+		r.decodedState = decodedState{}
+	}
+	if err != nil && r.loadError == nil {
+		r.handleFailure(event, effects, err)
+	}
+	if event.Kind == app.EventTaskResult {
+		r.markTaskFinished(event.TaskResult.(TaskResult).ID)
+	}
+	// A stream's sockets close one per turn, until a turn finds none.
+	effects.Repeat = event.Kind == app.EventStreamEnd && len(effects.Outputs) > outputCount
+	return r.loadError
+}
+
+func (r *room) dispatchEvent(event *app.Event) error {
+	switch {
+	case event.Kind == app.EventAlarm:
+		return r.runDueTimer()
+	case event.Kind == app.EventTaskResult:
+		return r.deliverTaskResult(event.TaskResult.(TaskResult))
+	case isInput(event, protocol.EventFrame):
+		return r.handleFrame(event)
+	case isInput(event, protocol.EventOpen):
+		return r.handleOpen(event)
+	case isInput(event, protocol.EventRequest):
+		return r.handleRequest(event)
+	default:
+		r.handleDisconnect(event)
+		return nil
+	}
+}
+
+// handleFailure consumes an event whose turn was rolled back because of cause.
+func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error) {
+	r.logFailure(cause)
+	// Closing the sender of a frame is a new event, whose handler is still owed a run.
+	if isInput(event, protocol.EventFrame) {
+		err := r.runTransaction(event, effects, func() error {
+			if r.consumeEvent(event, cause); event.Failure != nil {
+				r.deferCloseHandlers()
+			}
+			return r.runCloseHandlers()
+		})
+		if err == nil {
+			return
+		}
+		r.logFailure(err)
+	}
+	err := r.runTransaction(event, effects, func() error {
+		r.consumeEvent(event, cause)
+		return nil
+	})
+	if err == nil || r.loadError != nil {
+		return
+	}
+	// This build cannot read the stored state, so it must not modify it either.
+	if event.Kind == app.EventAlarm {
+		effects.AlarmTime, effects.AlarmChanged = event.Time.Add(unreadableRoomRetryDelay).UnixMilli(), true
+	} else if event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose {
+		effects.Outputs = append(effects.Outputs, newFailureOutput(event, cause))
+	}
+}
+
+// consumeEvent is the counterpart of dispatchEvent that runs no application code.
+func (r *room) consumeEvent(event *app.Event, cause error) {
+	switch {
+	case event.Kind == app.EventAlarm:
+		r.consumeDueTimer()
+	case event.Kind == app.EventTaskResult:
+		r.deleteKey(getTaskKey(event.TaskResult.(TaskResult).ID))
+	case isInput(event, protocol.EventFrame):
+		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
+			socket.closeWithOutput(newFailureOutput(event, cause))
+		}
+	case isInput(event, protocol.EventOpen), isInput(event, protocol.EventRequest):
+		r.turn.emitOutput(newFailureOutput(event, cause))
+	default:
+		r.handleDisconnect(event)
+	}
+}
+
+// newFailureOutput tells the sender of an open, a frame or a request that it failed.
+// Only a CloseError is disclosed to the client.
+func newFailureOutput(event *app.Event, cause error) protocol.Output {
+	sender := getSenderAddress(event).SocketKey
+	if event.Input.Kind == protocol.EventRequest {
+		return newErrorResponse(http.StatusInternalServerError).toOutput(sender)
+	}
+	if status, found := findCloseStatus(cause); found {
+		return status.toOutput(sender)
+	}
+	output := CloseStatus{Code: CloseHandlerFailed, Reason: "handler failed"}.toOutput(sender)
+	if event.Input.Kind == protocol.EventFrame {
+		output.EventSeq = event.Seq
+	}
+	return output
+}
+
+// findCloseStatus returns the status of the valid CloseError that err wraps, if any.
+func findCloseStatus(err error) (status CloseStatus, found bool) {
+	if closeError, found := errors.AsType[*CloseError](err); found && closeError != nil && validateCloseCode(closeError.Code) == nil {
+		return CloseStatus(*closeError), true
+	}
+	return CloseStatus{}, false
+}
+
+func (r *room) logFailure(err error) {
+	if _, isDeliberate := findCloseStatus(err); !isDeliberate && r.loadError == nil {
+		r.config.Logger.Error("turn failed and was rolled back", "room", r.config.ID, "error", err)
+	}
+}
+
+func isInput(event *app.Event, kind protocol.EventKind) bool {
+	return event.Kind == app.EventInput && event.Input.Kind == kind
+}

@@ -1,0 +1,128 @@
+package whiteboard
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/mabrook-studio/roomd"
+)
+
+const (
+	opPut    = "put"
+	opDelete = "delete"
+	opAppend = "append"
+	opGet    = "get"
+	opCursor = "cursor"
+)
+
+const (
+	// maxPutKeySize leaves room below roomd.MaxKeySize for a generated key that sorts higher.
+	maxPutKeySize = 1024
+	// maxIDSize admits every signed and unsigned 64-bit integer.
+	maxIDSize = 20
+)
+
+// command is a frame from a client.
+type command struct {
+	op string
+	// id is the JSON text of an integer, or empty.
+	id     string
+	object string
+	key    string
+	hasKey bool
+	// value is JSON text within the frame, or nil.
+	value []byte
+	// page holds the paging fields of a get, with bounds that are storage keys.
+	page roomd.Range
+}
+
+// parseFrame fills c. It sets c.id if it can, even when it returns an error.
+func (c *command) parseFrame(frame roomd.Frame) (err error) {
+	if frame.Binary || !json.Valid(frame.Data) {
+		return errors.New("frame is not JSON text")
+	}
+	root := gjson.ParseBytes(frame.Data)
+	if !root.IsObject() {
+		return errors.New("frame is not a JSON object")
+	}
+	root.ForEach(func(name, value gjson.Result) bool {
+		if name.Str == "value" {
+			c.value = frame.Data[value.Index:][:len(value.Raw)]
+		} else if expectedType, isValid := c.setField(name.Str, &value); !isValid {
+			err = fmt.Errorf("%s must be %s, not %.40s", name.Str, expectedType, value.Raw)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return c.validateFields()
+}
+
+// setField ignores unknown fields.
+func (c *command) setField(name string, value *gjson.Result) (expectedType string, isValid bool) {
+	switch name {
+	case "op":
+		c.op = value.Str
+	case "object":
+		c.object = value.Str
+	case "key":
+		c.key, c.hasKey = value.Str, true
+	case "after":
+		c.page.Start = entryPrefix + value.Str + "\x00"
+	case "before":
+		c.page.End = entryPrefix + value.Str
+	case "id":
+		if isValid = value.Type == gjson.Number && len(value.Raw) <= maxIDSize && !strings.ContainsAny(value.Raw, ".eE"); isValid {
+			c.id = value.Raw
+		}
+		return "an integer of at most 20 characters", isValid
+	case "limit":
+		limit, err := strconv.ParseInt(value.Raw, 10, 32)
+		c.page.Limit = int(limit)
+		return "a positive 32-bit integer", err == nil && limit > 0
+	case "reverse":
+		c.page.Reverse = value.Type == gjson.True
+		return "a boolean", value.IsBool()
+	default:
+		return "", true
+	}
+	return "a string", value.Type == gjson.String
+}
+
+func (c *command) validateFields() error {
+	needsKey := c.op == opPut || c.op == opDelete
+	needsValue := c.op == opPut || c.op == opAppend || c.op == opCursor
+	switch {
+	case !needsKey && !needsValue && c.op != opGet:
+		return fmt.Errorf("op must be put, delete, append, get or cursor, not %.40q", c.op)
+	case c.id == "" && c.op != opCursor:
+		return fmt.Errorf("op %s needs an id", c.op)
+	case needsKey && !c.hasKey:
+		return fmt.Errorf("op %s needs a key", c.op)
+	case needsValue && c.value == nil:
+		return fmt.Errorf("op %s needs a value", c.op)
+	case c.op == opPut && len(c.key) > maxPutKeySize:
+		return fmt.Errorf("key size is %d, maximum is %d", len(c.key), maxPutKeySize)
+	case c.object != "":
+		return validatePath(c.object)
+	}
+	return nil
+}
+
+func validatePath(path string) error {
+	if depth := strings.Count(path, "/") + 1; depth > roomd.MaxChildDepth {
+		return fmt.Errorf("object depth is %d, maximum is %d", depth, roomd.MaxChildDepth)
+	}
+	for name := range strings.SplitSeq(path, "/") {
+		if err := roomd.ValidateChildName(name); err != nil {
+			return fmt.Errorf("object: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package roomd
+
+import "github.com/mabrook-studio/roomd/internal/keycache"
+
+// sizeBoundSlack is how far the stored bound is set above the current size, so
+// that few turns have to write it.
+const sizeBoundSlack = 64 << 10
+
+// storageMeter tracks the size of the keys and values of a room's objects.
+//
+// An exact count would cost a read before each write and a counter in each commit.
+// Instead size is an upper bound: a write is assumed to replace nothing but what
+// the cache holds. Only when the bound reaches the limit is the room measured, so
+// a write is never refused on an estimate.
+type storageMeter struct {
+	size int64
+	// isExact is set by a measurement. Writes then read first, which keeps size exact.
+	isExact bool
+}
+
+func isMetered(key string) bool { return key[0] == rootPrefix[0] }
+
+func (r *room) putKey(key, value string) {
+	r.prepareWrite(key)
+	r.meterWrite(key, len(key)+len(value), r.cache.Put(key, value))
+	r.turn.addEffectSize(len(key) + len(value))
+}
+
+func (r *room) deleteKey(key string) {
+	r.prepareWrite(key)
+	r.meterWrite(key, 0, r.cache.Delete(key))
+	r.turn.addEffectSize(len(key))
+}
+
+func (r *room) deleteKeyRange(start, end string) {
+	r.meterWrite(start, 0, r.cache.DeleteRange(start, end))
+	r.turn.addEffectSize(len(start) + len(end))
+}
+
+func (r *room) prepareWrite(key string) {
+	if r.meter.isExact && isMetered(key) {
+		r.cache.Get(key)
+	}
+}
+
+func (r *room) meterWrite(key string, addedSize int, replaced keycache.Replaced) {
+	if isMetered(key) {
+		r.meter.size += int64(addedSize - replaced.Size)
+		r.meter.isExact = r.meter.isExact && replaced.IsExact
+	}
+}
+
+// checkStorageLimit refuses a value of valueSize bytes for key if it would grow the room beyond its limit.
+func (r *room) checkStorageLimit(key string, valueSize int) error {
+	growth, limit := int64(len(key)+valueSize), r.definition.maxStorageSize
+	if r.meter.size+growth <= limit {
+		return nil
+	}
+	if previous, found := r.cache.Get(key); found {
+		growth = int64(valueSize - len(previous))
+	}
+	if growth <= 0 {
+		return nil
+	}
+	return checkLimit("room storage size", r.measureStorage()+growth, limit)
+}
+
+func (r *room) measureStorage() int64 {
+	if !r.meter.isExact {
+		var size int64
+		for key, value := range r.scanPrefix(rootPrefix) {
+			size += int64(len(key) + len(value))
+		}
+		r.meter = storageMeter{size: size, isExact: true}
+	}
+	return r.meter.size
+}
+
+// updateSizeBound keeps the stored bound at or slightly above the size.
+func (r *room) updateSizeBound() {
+	if slack := r.record.sizeBound - r.meter.size; slack < 0 || slack > 2*sizeBoundSlack {
+		r.record.sizeBound = r.meter.size + sizeBoundSlack
+	}
+}

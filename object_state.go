@@ -1,0 +1,180 @@
+package roomd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// objectState is a loaded object.
+type objectState struct {
+	room       *room
+	definition *Type
+	prefix     string
+	path       string
+	depth      int
+	record     objectRecord
+	parent     *objectState
+	children   map[string]*objectState // the loaded ones, by name
+
+	// handler is nil until an event or a call needs the instance.
+	handler        Handler
+	instanceSize   int
+	isConstructing bool
+	// isUsed says that a turn obtained a handle since the last eviction.
+	isUsed     bool
+	isUnloaded bool
+}
+
+func (o *objectState) newHandle() Object {
+	o.isUsed = true
+	return Object{o, o.room.turn.turnStamp}
+}
+
+func (o *objectState) saveRecord() { o.room.writeRecord(o.prefix+objectRecordInfix, &o.record) }
+
+// failTurn makes err fail the turn even if the handler ignores it, because
+// application code stopped midway and its partial writes must not commit.
+func (r *room) failTurn(err error) error {
+	r.turn.failure = cmp.Or(r.turn.failure, err)
+	return err
+}
+
+// activateRoot is like activateObject, and creates the root if the room has none.
+func (r *room) activateRoot() (*objectState, error) {
+	if _, exists := r.cache.Get(rootPrefix + objectRecordInfix); !exists {
+		r.createObject(rootPrefix, objectRecord{id: r.allocateID()})
+	}
+	return r.activateObject(rootPrefix)
+}
+
+func (r *room) createObject(prefix string, record objectRecord) {
+	record.schema, record.creationEpoch = r.definition.Schema, r.config.Epoch
+	r.writeRecord(prefix+objectRecordInfix, &record)
+}
+
+// activateObject loads an existing object and constructs its instance.
+func (r *room) activateObject(prefix string) (*objectState, error) {
+	object, err := r.loadObject(prefix)
+	if err != nil {
+		return nil, err
+	}
+	return object, object.ensureHandler()
+}
+
+// callObject delivers an event to the object at prefix. It discards the event if
+// the object has been deleted, which the migration of an ancestor may do just now.
+func (r *room) callObject(prefix string, call func(Handler, Object) error) error {
+	object, err := r.activateObject(prefix)
+	if err == nil {
+		return call(object.handler, object.newHandle())
+	}
+	if errors.Is(err, ErrNotFound) {
+		return r.turn.failure
+	}
+	return err
+}
+
+// loadObject loads and migrates an existing object and its ancestors.
+func (r *room) loadObject(prefix string) (*objectState, error) {
+	if object := r.objects[prefix]; object != nil {
+		return object, nil
+	}
+	object := &objectState{room: r, definition: r.definition.Type, prefix: prefix}
+	if !r.readRecord(prefix+objectRecordInfix, &object.record) {
+		return nil, ErrNotFound
+	}
+	if prefix != rootPrefix {
+		parent := r.objects[object.record.parentPrefix]
+		if parent == nil {
+			// The parent's migration may load or delete this object, so start again after it.
+			if _, err := r.loadObject(object.record.parentPrefix); err != nil {
+				return nil, err
+			}
+			return r.loadObject(prefix)
+		}
+		if err := parent.attachChild(object); err != nil {
+			return nil, err
+		}
+	}
+	r.objects[prefix] = object
+	if err := object.migrateSchema(); err != nil {
+		return nil, r.failTurn(fmt.Errorf("roomd: migrate object %q: %w", object.path, err))
+	}
+	return object, nil
+}
+
+func (o *objectState) attachChild(child *objectState) error {
+	child.parent, child.depth = o, o.depth+1
+	child.path = strings.TrimPrefix(o.path+"/"+child.record.name, "/")
+	if child.definition = o.room.definition.childTypes[child.record.typeName]; child.definition == nil {
+		return fmt.Errorf("roomd: stored child %q has type %q, which is not in ChildTypes", child.path, child.record.typeName)
+	}
+	if o.children == nil {
+		o.children = map[string]*objectState{}
+	}
+	o.children[child.record.name] = child
+	return nil
+}
+
+func (o *objectState) migrateSchema() error {
+	storedSchema, currentSchema := o.record.schema, o.room.definition.Schema
+	if storedSchema == currentSchema {
+		return nil
+	}
+	if storedSchema > currentSchema {
+		return fmt.Errorf("stored schema %d is above the type's Schema %d", storedSchema, currentSchema)
+	}
+	o.record.schema = currentSchema
+	o.saveRecord()
+	if o.definition.Migrate == nil {
+		return nil
+	}
+	handle := o.newHandle()
+	if err := o.definition.Migrate(handle, storedSchema); err != nil {
+		return err
+	}
+	return handle.checkHandle()
+}
+
+func (o *objectState) ensureHandler() error {
+	if o.handler != nil {
+		return nil
+	}
+	if o.isConstructing {
+		return fmt.Errorf("roomd: instance of object %q is needed by its own New function", o.path)
+	}
+	handle := o.newHandle()
+	o.isConstructing = true
+	handler, err := o.definition.New(handle)
+	o.isConstructing = false
+	if err = cmp.Or(err, handle.checkHandle()); err != nil {
+		return o.room.failTurn(fmt.Errorf("roomd: construct object %q: %w", o.path, err))
+	}
+	o.handler = handler
+	return nil
+}
+
+func (o *objectState) unloadSubtree() {
+	for _, child := range o.children {
+		child.unloadSubtree()
+	}
+	o.isUnloaded = true
+	o.room.instanceSize -= o.instanceSize
+	delete(o.room.objects, o.prefix)
+	if o.parent != nil {
+		delete(o.parent.children, o.record.name)
+	}
+}
+
+// evictIdleChildren unloads the descendants whose whole subtree is unused.
+func (o *objectState) evictIdleChildren() {
+	for _, child := range o.children {
+		if child.evictIdleChildren(); !child.isUsed && len(child.children) == 0 {
+			child.unloadSubtree()
+			o.room.cache.Evict(child.prefix, getPrefixEnd(child.prefix))
+		}
+		child.isUsed = false
+	}
+}

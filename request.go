@@ -1,0 +1,102 @@
+package roomd
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Request is an HTTP request to a room, or the upgrade request of a WebSocket.
+type Request struct {
+	Method string
+	// Path is the decoded URL path after "/rooms/TYPE/ID/", or empty.
+	Path       string
+	Query      url.Values
+	Header     http.Header
+	RemoteAddr string
+	// Subject is the "sub" claim of the token that the gateway verified, and Claims
+	// is the JSON object of all its claims. Both are empty for an anonymous client.
+	Subject string
+	Claims  json.RawMessage
+	Body    []byte
+}
+
+// Response answers a [Request]. It is sent once the turn has committed.
+type Response struct {
+	// Status is in 200-599. Zero means 200.
+	Status int
+	Header http.Header
+	Body   []byte
+}
+
+func newRequest(event *protocol.Event) *Request {
+	source := event.Request
+	request := &Request{
+		Method:     source.Method,
+		Path:       source.Path,
+		Query:      (&url.URL{RawQuery: source.Query}).Query(),
+		Header:     make(http.Header, len(source.Header)),
+		RemoteAddr: source.RemoteAddr,
+		Subject:    source.Subject,
+		Claims:     bytes.Clone(source.Claims),
+		Body:       bytes.Clone(event.Payload),
+	}
+	for _, field := range source.Header {
+		request.Header.Add(field.Name, field.Value)
+	}
+	return request
+}
+
+func (r *room) handleRequest(event *app.Event) error {
+	root, err := r.activateRoot()
+	if err != nil {
+		return err
+	}
+	response, err := root.handler.OnRequest(root.newHandle(), newRequest(&event.Input))
+	if err = cmp.Or(err, response.validate()); err != nil {
+		return err
+	}
+	r.turn.emitOutput(response.toOutput(getSenderAddress(event).SocketKey))
+	return nil
+}
+
+func newErrorResponse(status int) Response {
+	header := http.Header{"Content-Type": {"text/plain; charset=utf-8"}}
+	return Response{Status: status, Header: header, Body: []byte(http.StatusText(status) + "\n")}
+}
+
+func (r Response) validate() error {
+	if r.Status != 0 && (r.Status < 200 || r.Status > 599) {
+		return fmt.Errorf("roomd: response status %d is not in 200-599", r.Status)
+	}
+	for name, values := range r.Header {
+		for _, value := range values {
+			if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+				return fmt.Errorf("roomd: response header %q has an invalid name or value", name)
+			}
+		}
+	}
+	return checkLimit("response body size", len(r.Body), MaxResponseSize)
+}
+
+func (r Response) toOutput(socket protocol.SocketKey) protocol.Output {
+	output := protocol.Output{
+		Kind: protocol.OutputResponse, Socket: socket, Status: uint16(cmp.Or(r.Status, http.StatusOK)), Payload: copyBytes(r.Body),
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
+		for _, value := range r.Header[name] {
+			output.Header = append(output.Header, protocol.HeaderField{Name: name, Value: value})
+		}
+	}
+	return output
+}

@@ -1,0 +1,57 @@
+package roomd
+
+import (
+	"crypto/sha256"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// A roomd.v1 session counts the committed frames of a client across its sockets, so
+// that the client knows which frames to resend. Sessions outlive the deletion of
+// the room: otherwise the frame that deleted it would be resent to its successor.
+
+// sessionHashSize is the number of bytes of the hash in a session's key.
+const sessionHashSize = 16
+
+// getSessionKey binds a session to its subject, so the same ID under another subject
+// is another session. Hashing also keeps the secret ID out of the store.
+func getSessionKey(request *protocol.Request) string {
+	hash := sha256.Sum256([]byte(encodeUint64(uint64(len(request.Subject))) + request.Subject + request.Session))
+	return sessionPrefix + string(hash[:sessionHashSize])
+}
+
+func (r *room) readSession(key string) (session *sessionRecord, found bool) {
+	session = new(sessionRecord)
+	return session, r.readRecord(key, session)
+}
+
+// attachSession resumes or begins a session on the socket at address. It closes the
+// session's previous socket, so that frameCount is final.
+func (r *room) attachSession(key string, address socketAddress) (frameCount uint64, isResumed bool) {
+	session, isResumed := r.readSession(key)
+	if session.socketKey != "" {
+		previous := r.findSocket(parseSocketKey(session.socketKey))
+		previous.closeWithStatus(CloseStatus{Code: CloseTryAgainLater, Reason: "session resumed on another socket"})
+		session, _ = r.readSession(key)
+	}
+	if isResumed {
+		r.deleteTimer(timer{session.expiryTime, timerSessionExpiry, key})
+	}
+	r.writeRecord(key, &sessionRecord{frameCount: session.frameCount, socketKey: address.toKey()})
+	return session.frameCount, isResumed
+}
+
+func (r *room) countSessionFrame(key string) {
+	session, _ := r.readSession(key)
+	session.frameCount++
+	r.writeRecord(key, session)
+	r.turn.lazyWriteCount++
+}
+
+// detachSession starts the timeout of a session whose socket has closed.
+func (r *room) detachSession(key string) {
+	session, _ := r.readSession(key)
+	session.socketKey, session.expiryTime = "", r.turn.getUnixMilli()+SessionTimeout.Milliseconds()
+	r.writeRecord(key, session)
+	r.addTimer(timer{session.expiryTime, timerSessionExpiry, key})
+}

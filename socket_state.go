@@ -1,0 +1,208 @@
+package roomd
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// socketIDFormat formats the gateway, stream and socket ID of an address.
+const socketIDFormat = "%x-%x-%x"
+
+// socketAddress identifies a socket. Its key groups sockets by gateway and stream,
+// so the end of a stream finds them without a scan.
+type socketAddress struct {
+	protocol.SocketKey
+	stream protocol.StreamID
+}
+
+func getSenderAddress(event *app.Event) socketAddress {
+	return socketAddress{protocol.SocketKey{Gateway: event.Gateway, ID: event.Input.Socket}, event.Stream}
+}
+
+func (a socketAddress) toKey() string {
+	return socketPrefix + encodeUint64(uint64(a.Gateway)) + encodeUint64(uint64(a.stream)) + encodeUint64(uint64(a.ID))
+}
+
+func parseSocketKey(key string) (address socketAddress) {
+	fields := key[len(socketPrefix):]
+	address.Gateway = protocol.Incarnation(decodeUint64(fields))
+	address.stream = protocol.StreamID(decodeUint64(fields[8:]))
+	address.ID = protocol.SocketID(decodeUint64(fields[16:]))
+	return address
+}
+
+// socketState is a loaded socket. A socket is open exactly while its record exists,
+// which is what limits it to one close event.
+type socketState struct {
+	room     *room
+	address  socketAddress
+	id       string
+	record   socketRecord
+	isClosed bool
+}
+
+func (r *room) newSocketState(address socketAddress, record socketRecord) *socketState {
+	id := fmt.Sprintf(socketIDFormat, uint64(address.Gateway), address.stream, address.ID)
+	return &socketState{room: r, address: address, id: id, record: record}
+}
+
+func (s *socketState) newHandle() Socket { return Socket{s, s.room.turn.number} }
+
+func (s *socketState) saveRecord() { s.room.writeRecord(s.address.toKey(), &s.record) }
+
+// findSocket returns the open socket at address, or nil.
+func (r *room) findSocket(address socketAddress) *socketState {
+	if socket := r.sockets[address]; socket != nil {
+		return socket
+	}
+	var record socketRecord
+	if r.readRecord(address.toKey(), &record) {
+		r.sockets[address] = r.newSocketState(address, record)
+	}
+	return r.sockets[address]
+}
+
+func (r *room) handleOpen(event *app.Event) error {
+	address, source := getSenderAddress(event), event.Input.Request
+	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: address.SocketKey}
+	record := socketRecord{subject: source.Subject}
+	if source.Session != "" {
+		record.sessionKey = getSessionKey(source)
+		accept.FrameCount, accept.Resumed = r.attachSession(record.sessionKey, address)
+		// The application sees the session's previous socket close before this one opens.
+		if err := r.runCloseHandlers(); err != nil {
+			return err
+		}
+	}
+	request := newRequest(&event.Input)
+	object, err := r.routeOpen(request)
+	if err != nil {
+		return err
+	}
+	record.objectPrefix = object.prefix
+	socket := r.newSocketState(address, record)
+	r.sockets[address], r.turn.sender = socket, socket
+	socket.saveRecord()
+	r.turn.emitOutput(accept)
+	if object.parent != nil {
+		socket.publishTags()
+	}
+	return object.handler.OnOpen(object.newHandle(), socket.newHandle(), request)
+}
+
+// routeOpen activates the object at request.Path, with the consent of each ancestor.
+func (r *room) routeOpen(request *Request) (*objectState, error) {
+	object, err := r.activateRoot()
+	if err != nil || request.Path == "" {
+		return object, err
+	}
+	for name := range strings.SplitSeq(request.Path, "/") {
+		notFound := &CloseError{Code: ClosePolicyViolation, Reason: fmt.Sprintf("child %q does not exist", name)}
+		if ValidateChildName(name) != nil || object.depth == MaxChildDepth {
+			return nil, notFound
+		}
+		if err := object.handler.OnChildOpen(object.newHandle(), name, request); err != nil {
+			return nil, err
+		}
+		prefix, found := object.findChildPrefix(name)
+		if !found {
+			return nil, notFound
+		}
+		if object, err = r.activateObject(prefix); err != nil {
+			return nil, err
+		}
+	}
+	return object, nil
+}
+
+func (r *room) handleFrame(event *app.Event) error {
+	socket := r.findSocket(getSenderAddress(event))
+	if socket == nil {
+		return nil // The room closed or refused the socket while this frame was in flight.
+	}
+	return r.callObject(socket.record.objectPrefix, func(handler Handler, object Object) error {
+		if socket.isClosed {
+			return nil // New or Migrate closed it.
+		}
+		r.turn.sender = socket
+		if socket.record.sessionKey != "" {
+			r.countSessionFrame(socket.record.sessionKey)
+		}
+		payload := event.Input.Payload
+		// The capacity is clipped because the payload may share a buffer with later events.
+		frame := Frame{Data: payload[:len(payload):len(payload)], Binary: event.Input.Binary}
+		return handler.OnFrame(object, socket.newHandle(), frame)
+	})
+}
+
+// handleDisconnect removes the socket of a close event, or one socket of an ended stream.
+func (r *room) handleDisconnect(event *app.Event) {
+	if event.Kind == app.EventInput {
+		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
+			socket.removeRecord(CloseStatus{Code: int(event.Input.Code), Reason: string(event.Input.Payload)})
+		}
+		return
+	}
+	gatewayPrefix := socketPrefix + encodeUint64(uint64(event.Gateway))
+	for key := range r.cache.Ascend(gatewayPrefix, getPrefixEnd(gatewayPrefix+encodeUint64(uint64(event.Stream)))) {
+		r.findSocket(parseSocketKey(key)).removeRecord(CloseStatus{Code: CloseAbnormal})
+		break
+	}
+}
+
+func (s *socketState) closeWithStatus(status CloseStatus) {
+	s.closeWithOutput(status.toOutput(s.address.SocketKey))
+}
+
+// closeWithOutput closes the socket from the room's side.
+func (s *socketState) closeWithOutput(output protocol.Output) {
+	if s.record.sessionKey != "" {
+		session, _ := s.room.readSession(s.record.sessionKey)
+		output.FrameCount = session.frameCount
+	}
+	s.room.turn.emitOutput(output)
+	s.removeRecord(CloseStatus{Code: int(output.Code), Reason: string(output.Payload)})
+}
+
+// removeRecord deletes the socket's stored state and queues its close event.
+func (s *socketState) removeRecord(status CloseStatus) {
+	r, key := s.room, s.address.toKey()
+	s.isClosed = true
+	delete(r.sockets, s.address)
+	r.deleteKey(key)
+	s.unindexTags()
+	if s.record.sessionKey != "" {
+		r.detachSession(s.record.sessionKey)
+	}
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.address.SocketKey})
+	r.turn.pendingCloses = append(r.turn.pendingCloses, closeRecord{socketKey: key, socket: s.record, status: status})
+}
+
+// runCloseHandlers drains the queue of close events, which the handlers may extend.
+func (r *room) runCloseHandlers() error {
+	for len(r.turn.pendingCloses) > 0 {
+		closed := r.turn.pendingCloses[0]
+		r.turn.pendingCloses = r.turn.pendingCloses[1:]
+		socket := r.newSocketState(parseSocketKey(closed.socketKey), closed.socket)
+		socket.isClosed = true
+		if err := r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
+			return handler.OnClose(object, socket.newHandle(), closed.status)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deferCloseHandlers moves the queued close events to timers, for a turn that must
+// not run application code.
+func (r *room) deferCloseHandlers() {
+	for _, closed := range r.turn.pendingCloses {
+		r.writeRecord(timer{r.turn.getUnixMilli(), timerClose, closed.socketKey}.toKey(), &closed)
+		r.turn.timersChanged = true
+	}
+	r.turn.pendingCloses = nil
+}

@@ -1,0 +1,133 @@
+package roomd
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+)
+
+// taskCheckInterval is the period of the timer that exists while tasks are stored.
+// It gives a later owner a turn in which to report them, even if no client acts.
+const taskCheckInterval = 2 * time.Second
+
+// TaskFunc does blocking work, such as an HTTP call, on its own goroutine while the
+// room handles other events. ctx is canceled when the host loses the room. A panic
+// is reported as the task's error.
+type TaskFunc func(ctx context.Context, task Task) (output []byte, err error)
+
+// Task describes one run of a [TaskFunc].
+type Task struct {
+	// ID is unique within the room. With RoomID it can serve as an idempotency key.
+	ID     uint64
+	RoomID string
+	// Epoch is the [Object.Epoch] that started the task.
+	Epoch uint64
+	Input []byte
+}
+
+// TaskResult is the outcome of a task.
+type TaskResult struct {
+	// ID, Name and Input are those of the call to [Object.StartTask].
+	ID    uint64
+	Name  string
+	Input []byte
+	// Output and Err are what the function returned, or Err is [ErrTaskInterrupted].
+	Output []byte
+	Err    error
+}
+
+type startedTask struct {
+	id  uint64
+	run app.Task
+}
+
+// StartTask runs the function with the given name in the object's [Type.Tasks], once
+// the turn has committed, and returns the task's ID.
+//
+// The function runs at most once. Unless the object is deleted, it gets exactly one
+// [Handler.OnTaskResult]: with the function's result, or with [ErrTaskInterrupted]
+// if the room changed hosts first. The handler may then start the task again.
+func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
+	if err := o.checkHandle(); err != nil {
+		return 0, err
+	}
+	r, function := o.state.room, o.state.definition.Tasks[name]
+	if function == nil {
+		return 0, fmt.Errorf("roomd: task %q is not in the Tasks of type %q", name, o.TypeName())
+	}
+	if err := cmp.Or(
+		checkLimit("task input size", len(input), MaxTaskInputSize),
+		checkLimit("task count", len(r.listStoredTasks())+1, MaxTaskCount),
+	); err != nil {
+		return 0, err
+	}
+	task := Task{ID: r.allocateID(), RoomID: o.RoomID(), Epoch: o.Epoch(), Input: copyBytes(input)}
+	r.writeRecord(getTaskKey(task.ID), &taskRecord{o.state.prefix, o.state.record.id, name, string(input)})
+	if !r.record.hasTaskTimer {
+		r.scheduleTaskCheck(taskCheckInterval)
+	}
+	r.turn.tasks = append(r.turn.tasks, startedTask{task.ID, func(ctx context.Context) any {
+		output, err := runTask(ctx, function, task)
+		return TaskResult{ID: task.ID, Output: output, Err: err}
+	}})
+	return task.ID, r.turn.checkSize()
+}
+
+func runTask(ctx context.Context, function TaskFunc, task Task) (output []byte, err error) {
+	defer recoverPanic(&err)
+	return function(ctx, task)
+}
+
+func getTaskKey(id uint64) string { return taskPrefix + encodeUint64(id) }
+
+func (r *room) listStoredTasks() (ids []uint64) {
+	for key := range r.scanPrefix(taskPrefix) {
+		ids = append(ids, decodeUint64(key[len(taskPrefix):]))
+	}
+	return ids
+}
+
+func (r *room) markTaskFinished(id uint64) {
+	r.runningTasks = slices.DeleteFunc(r.runningTasks, func(running uint64) bool { return running == id })
+}
+
+// deliverTaskResult deletes the task's record, which limits a task to one result.
+func (r *room) deliverTaskResult(result TaskResult) error {
+	var task taskRecord
+	if !r.readRecord(getTaskKey(result.ID), &task) {
+		return nil
+	}
+	r.deleteKey(getTaskKey(result.ID))
+	result.Name, result.Input = task.name, []byte(task.input)
+	return r.callObject(task.objectPrefix, func(handler Handler, object Object) error {
+		if object.state.record.id != task.objectID {
+			return nil
+		}
+		return handler.OnTaskResult(object, result)
+	})
+}
+
+func (r *room) scheduleTaskCheck(delay time.Duration) {
+	r.addTimer(timer{time: r.turn.getUnixMilli() + delay.Milliseconds(), kind: timerTaskCheck})
+	r.record.hasTaskTimer = true
+}
+
+// checkTasks handles the task timer. It finds a stored task that is not running
+// here, and schedules the next check if there is any stored task.
+func (r *room) checkTasks() (interruptedID uint64, found bool) {
+	ids := r.listStoredTasks()
+	for _, id := range ids {
+		if !slices.Contains(r.runningTasks, id) {
+			r.scheduleTaskCheck(0)
+			return id, true
+		}
+	}
+	if r.record.hasTaskTimer = false; len(ids) > 0 {
+		r.scheduleTaskCheck(taskCheckInterval)
+	}
+	return 0, false
+}

@@ -1,0 +1,90 @@
+package roomd
+
+import "time"
+
+// unreadableRoomRetryDelay postpones the timers of a room whose stored state this build cannot read.
+const unreadableRoomRetryDelay = time.Minute
+
+// timerKind is part of the key layout.
+type timerKind byte
+
+const (
+	timerNone          timerKind = iota
+	timerAlarm                   // the subject is an object's prefix
+	timerSessionExpiry           // the subject is a session's key
+	timerTaskCheck               // no subject
+	timerClose                   // the subject is a socket's key, and the value a closeRecord
+)
+
+// timer is stored work that needs a turn without any input. Timers sort by time,
+// and the host and the store know only the earliest.
+type timer struct {
+	time    int64 // Unix milliseconds, above zero
+	kind    timerKind
+	subject string
+}
+
+func (t timer) toKey() string {
+	return timerPrefix + encodeUint64(uint64(t.time)) + string([]byte{byte(t.kind)}) + t.subject
+}
+
+func (r *room) addTimer(t timer) {
+	r.putKey(t.toKey(), "")
+	r.turn.timersChanged = true
+}
+
+func (r *room) deleteTimer(t timer) {
+	r.deleteKey(t.toKey())
+	r.turn.timersChanged = true
+}
+
+// findEarliestTimer returns the zero timer if there is none.
+func (r *room) findEarliestTimer() timer {
+	for key := range r.scanPrefix(timerPrefix) {
+		fields := key[len(timerPrefix):]
+		return timer{int64(decodeUint64(fields)), timerKind(fields[8]), fields[9:]}
+	}
+	return timer{}
+}
+
+// takeDueTimer deletes and returns the earliest timer if it is due, with its value.
+func (r *room) takeDueTimer() (due timer, value string) {
+	if due = r.findEarliestTimer(); due.kind == timerNone || due.time > r.turn.getUnixMilli() {
+		return timer{}, ""
+	}
+	value, _ = r.cache.Get(due.toKey())
+	r.deleteTimer(due)
+	return due, value
+}
+
+func (r *room) runDueTimer() error {
+	switch due, value := r.takeDueTimer(); due.kind {
+	case timerAlarm:
+		return r.runAlarm(due)
+	case timerSessionExpiry:
+		r.deleteKey(due.subject)
+	case timerTaskCheck:
+		if id, found := r.checkTasks(); found {
+			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
+		}
+	case timerClose:
+		var closed closeRecord
+		r.decodeRecord(value, &closed)
+		r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+	}
+	return nil
+}
+
+// consumeDueTimer handles the timer for which runDueTimer failed.
+func (r *room) consumeDueTimer() {
+	switch due, _ := r.takeDueTimer(); due.kind {
+	case timerAlarm:
+		r.retryAlarm(due)
+	case timerSessionExpiry:
+		r.deleteKey(due.subject)
+	case timerTaskCheck:
+		if id, found := r.checkTasks(); found {
+			r.deleteKey(getTaskKey(id))
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package roomd
+
+import (
+	"cmp"
+	"fmt"
+	"runtime/debug"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// effectOverhead is what a write or an output counts against MaxTurnSize, beyond its data.
+	effectOverhead = 32
+	// maxRetainedOutputs bounds the output capacity that is kept between turns.
+	maxRetainedOutputs = 4
+)
+
+// turnStamp ties a handle to one turn.
+type turnStamp struct {
+	number   uint64
+	unixNano int64
+}
+
+// turn holds the uncommitted effects of a transaction, apart from its writes, which the cache logs.
+type turn struct {
+	turnStamp
+	// sender is the socket whose open or frame is being handled, and eventSeq that event's number.
+	sender   *socketState
+	eventSeq uint64
+
+	outputs        []protocol.Output
+	presence       protocol.PresenceValue
+	tasks          []startedTask
+	lazyWriteCount int
+	size           int
+	// pendingCloses holds the sockets that were closed and whose OnClose has yet to run.
+	pendingCloses []closeRecord
+	timersChanged bool
+	nextTimerTime int64
+	// failure fails the turn even if the handler ignores it.
+	failure error
+}
+
+func (t *turn) addEffectSize(dataSize int) { t.size += effectOverhead + dataSize }
+
+func (t *turn) checkSize() error { return checkLimit("turn size", t.size, MaxTurnSize) }
+
+func (t *turn) getUnixMilli() int64 { return t.unixNano / 1e6 }
+
+func (t *turn) emitOutput(output protocol.Output) {
+	size := len(output.Payload)
+	for _, tag := range output.Tags {
+		size += len(tag)
+	}
+	for _, field := range output.Header {
+		size += len(field.Name) + len(field.Value)
+	}
+	t.addEffectSize(size)
+	t.outputs = append(t.outputs, output)
+}
+
+// runTransaction runs body atomically: it either appends all effects, or returns an
+// error and leaves the stored state unchanged.
+func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func() error) error {
+	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
+	r.turn.eventSeq = event.Seq
+	r.turn.timersChanged = event.Kind == app.EventAlarm
+
+	r.activeTurn.Store(r.turn.number)
+	err := r.runProtected(body)
+	r.activeTurn.Store(0)
+
+	if err = cmp.Or(r.loadError, err); err == nil {
+		r.commitTurn(effects)
+	} else {
+		r.cache.Rollback()
+		r.decodedState = decodedState{}
+	}
+	clear(r.turn.outputs)
+	if r.turn = (turn{turnStamp: r.turn.turnStamp, outputs: r.turn.outputs[:0]}); cap(r.turn.outputs) > maxRetainedOutputs {
+		r.turn.outputs = nil
+	}
+	return err
+}
+
+// runProtected runs every step of a transaction that can fail, and converts a panic to an error.
+func (r *room) runProtected(body func() error) (err error) {
+	defer recoverPanic(&err)
+	if err := r.loadRoomRecord(); err != nil {
+		return err
+	}
+	initialRecord := r.record
+	if err := body(); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.turn.failure, r.turn.checkSize()); err != nil {
+		return err
+	}
+	if r.updateSizeBound(); r.record != initialRecord {
+		r.writeRecord(roomKey, &r.record)
+	}
+	if r.turn.timersChanged {
+		r.turn.nextTimerTime = r.findEarliestTimer().time
+	}
+	return nil
+}
+
+func recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+	}
+}
+
+func (r *room) commitTurn(effects *app.Effects) {
+	effects.Writes = r.cache.Commit(effects.Writes)
+	effects.LazyWriteCount += r.turn.lazyWriteCount
+	effects.Outputs = append(effects.Outputs, r.turn.outputs...)
+	if r.turn.presence.Source.ID != 0 && !r.turn.sender.isClosed {
+		effects.Presence = append(effects.Presence, r.turn.presence)
+	}
+	for _, task := range r.turn.tasks {
+		r.runningTasks = append(r.runningTasks, task.id)
+		effects.Tasks = append(effects.Tasks, task.run)
+	}
+	if r.turn.timersChanged {
+		effects.AlarmTime, effects.AlarmChanged = r.turn.nextTimerTime, true
+	}
+}
