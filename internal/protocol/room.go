@@ -177,6 +177,11 @@ type KeyRange struct {
 	MaxBytes uint32
 }
 
+// Contains reports whether key is in the range.
+func (r *KeyRange) Contains(key []byte) bool {
+	return bytes.Compare(key, r.Start) >= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) < 0)
+}
+
 func (r *KeyRange) VisitFields(c *wire.Codec) {
 	wire.Bytes(c, &r.Start)
 	wire.Bytes(c, &r.End)

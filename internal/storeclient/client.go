@@ -23,8 +23,7 @@ const (
 	// MaxDataLinkLoadBytes is the highest [protocol.KeyRange.MaxBytes] of a load that
 	// shares a link with commits. Larger loads use a bulk link.
 	MaxDataLinkLoadBytes = 128 << 10
-	// unreachableTimeout is longer than an election, during which replicas still name the failed leader.
-	unreachableTimeout = time.Second
+	unreachableTimeout   = 500 * time.Millisecond
 	// latencySmoothing is the inverse weight of a new sample in the commit latency.
 	latencySmoothing = 16
 	// latencyLifetime is how long the commit latency stays valid without a new sample.
@@ -40,6 +39,8 @@ type Client struct {
 	view        *protocol.View
 	addresses   map[protocol.NodeID]string
 	connections map[connectionKey]*connection
+	// lastReportTimes has when each store last answered a leader query.
+	lastReportTimes map[protocol.NodeID]env.Instant
 
 	shards map[protocol.ShardID]*shard
 	// activeShards includes every shard with unanswered requests.
@@ -61,12 +62,13 @@ type Client struct {
 // New returns a client that dials through endpoint. It holds commands until it has a view.
 func New(endpoint *link.Endpoint) *Client {
 	c := &Client{
-		loop:        endpoint.Loop(),
-		endpoint:    endpoint,
-		view:        &protocol.View{},
-		connections: map[connectionKey]*connection{},
-		shards:      map[protocol.ShardID]*shard{},
-		attempts:    map[uint64]*Request{},
+		loop:            endpoint.Loop(),
+		endpoint:        endpoint,
+		view:            &protocol.View{},
+		connections:     map[connectionKey]*connection{},
+		lastReportTimes: map[protocol.NodeID]env.Instant{},
+		shards:          map[protocol.ShardID]*shard{},
+		attempts:        map[uint64]*Request{},
 	}
 	c.timer = c.loop.AfterFunc(queryInterval, c.checkShards)
 	c.timer.Stop()
@@ -94,7 +96,7 @@ func (c *Client) SetView(view *protocol.View) {
 // or StatusOwned, and then calls done once. There is no timeout, so the caller bounds
 // its outstanding commands. The slices in command must not change until then.
 //
-// A room's commands other than OpLoad and OpInspect apply and complete in submission
+// A room's commands other than OpLoad and OpInspect are sent and complete in submission
 // order. If one needs a commit that is neither applied nor outstanding, for example
 // a canceled one, its result is StatusFenced.
 func (c *Client) Submit(command protocol.Command, done func(protocol.Result)) *Request {
@@ -115,14 +117,23 @@ func (c *Client) GetCommitLatency() time.Duration {
 	return c.commitLatency
 }
 
-// IsReachable reports false while a shard has outstanding commands and this process
-// cannot reach its leader. A shard whose replicas report that it has no leader counts
-// as reachable, because no other process would fare better.
-func (c *Client) IsReachable() bool {
-	return !slices.ContainsFunc(c.activeShards, func(s *shard) bool {
-		return s.requests.first != nil && c.loop.Now().Sub(s.lastContactTime) > unreachableTimeout
-	})
+// ListUnreachableStores returns, sorted, the stores that have been silent for half a second
+// and may lead a shard whose commands are waiting. A slow store is reachable. So is any store
+// of a shard whose replicas report that it has no leader, where no other client would fare better.
+func (c *Client) ListUnreachableStores() []protocol.NodeID {
+	var stores []protocol.NodeID
+	deadline := c.loop.Now().Add(-unreachableTimeout)
+	for _, s := range c.activeShards {
+		if s.requests.first != nil && s.lastContactTime < deadline {
+			stores = append(stores, s.listCandidates()...)
+		}
+	}
+	slices.Sort(stores)
+	return slices.DeleteFunc(slices.Compact(stores), func(store protocol.NodeID) bool { return c.lastReportTimes[store] >= deadline })
 }
+
+// IsReachable reports whether [Client.ListUnreachableStores] is empty.
+func (c *Client) IsReachable() bool { return len(c.ListUnreachableStores()) == 0 }
 
 // Close closes the client's links. No callback runs afterwards.
 func (c *Client) Close() {

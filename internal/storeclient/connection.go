@@ -78,6 +78,7 @@ func (c *connection) OnMessage(_ *link.Link, message protocol.Message) {
 			request.shard.handleReply(request, message)
 		}
 	case *protocol.LeaderReport:
+		c.client.lastReportTimes[c.store] = c.client.loop.Now()
 		for _, report := range message.Leaders {
 			if s := c.client.shards[report.Shard]; s != nil {
 				s.handleReport(c.store, report)

@@ -191,13 +191,16 @@ func (s *shard) queryLeaderIfDue(now env.Instant) {
 	default:
 		s.queryTime = now.Add(queryInterval)
 	}
-	candidates := append([]protocol.NodeID{s.leader, s.hint}, s.client.view.Shards[s.id].Stores...)
-	slices.Sort(candidates)
-	for _, store := range slices.Compact(candidates) {
-		if s.client.addresses[store] != "" {
-			s.client.getConnection(store, protocol.ClassData).queryLeader(s.id)
-		}
+	for _, store := range s.listCandidates() {
+		s.client.getConnection(store, protocol.ClassData).queryLeader(s.id)
 	}
+}
+
+// listCandidates returns the stores with a known address that may lead the shard.
+func (s *shard) listCandidates() []protocol.NodeID {
+	stores := append([]protocol.NodeID{s.leader, s.hint}, s.client.view.Shards[s.id].Stores...)
+	slices.Sort(stores)
+	return slices.DeleteFunc(slices.Compact(stores), func(store protocol.NodeID) bool { return s.client.addresses[store] == "" })
 }
 
 func (s *shard) handleReport(reporter protocol.NodeID, report protocol.ShardLeader) {

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const saveRetryDelay = time.Second
+
+// clusterState is what the store knows about the other stores and the shards.
+type clusterState struct {
+	// view is the newest view whose cluster, stores and shards are durable. Replication
+	// sees no other, so the directory never holds data of a cluster that it does not name.
+	view *protocol.View
+	// pendingView is a newer view that waits to be saved.
+	pendingView *protocol.View
+	// onSaved runs after the next attempt to save a view.
+	onSaved []func(error)
+	// storeDirectory overrides the addresses in view.
+	storeDirectory []protocol.Member
+}
+
+func (s *Store) joinCluster() {
+	s.agent = membership.StartAgent(s.endpoint, membership.Config{
+		Config:      s.config.Config,
+		InitialView: s.cluster.view,
+		BuildReport: s.buildReport,
+		OnView:      func(view *membership.View) { s.adoptView(view.View) },
+		OnOrder: func(order *protocol.Order, reply func([]byte, error)) {
+			s.executeOrder(order, func(err error) { reply(nil, err) })
+		},
+		OnStoreDirectory: func(stores []protocol.Member) {
+			s.cluster.storeDirectory = stores
+			s.updateReplicaView()
+		},
+	})
+	s.updateReplicaView()
+}
+
+func (s *Store) adoptView(view *protocol.View) {
+	c := &s.cluster
+	if c.pendingView == nil {
+		c.pendingView = view
+		s.savePendingView()
+	} else if view.Version > c.pendingView.Version {
+		c.pendingView = view
+	}
+}
+
+func (s *Store) savePendingView() {
+	view := s.cluster.pendingView
+	if s.cluster.view != nil && hasSameStorage(s.cluster.view, view) {
+		s.finishSave(view, nil)
+		return
+	}
+	var err error
+	s.loop.Go(func() { err = s.directory.saveView(view) }, func() { s.finishSave(view, err) })
+}
+
+func (s *Store) finishSave(view *protocol.View, err error) {
+	if s.isClosed() {
+		return
+	}
+	c := &s.cluster
+	for _, callback := range c.onSaved {
+		callback(err)
+	}
+	c.onSaved = nil
+	if err != nil {
+		s.config.Logger.Error("cannot save the view", "view", view.Version, "error", err)
+		s.loop.AfterFunc(saveRetryDelay, func() {
+			if !s.isClosed() {
+				s.savePendingView()
+			}
+		})
+		return
+	}
+	c.view = view
+	s.updateReplicaView()
+	if c.pendingView == view {
+		c.pendingView = nil
+	} else {
+		s.savePendingView()
+	}
+}
+
+// hasSameStorage reports whether a and b have the same stores and shards. Most views
+// change only hosts, and saving those would delay the log's syncs during a deploy.
+func hasSameStorage(a, b *protocol.View) bool {
+	listStores := func(view *protocol.View) []protocol.Member {
+		return slices.DeleteFunc(slices.Clone(view.Members), func(member protocol.Member) bool { return member.Role != protocol.RoleStore })
+	}
+	return reflect.DeepEqual(a.Shards, b.Shards) && reflect.DeepEqual(listStores(a), listStores(b))
+}
+
+func (s *Store) updateReplicaView() {
+	if s.cluster.view == nil {
+		return
+	}
+	view := *s.cluster.view
+	view.Members = slices.Clone(view.Members)
+	for _, store := range s.cluster.storeDirectory {
+		if index := slices.IndexFunc(view.Members, func(member protocol.Member) bool { return member.ID == store.ID }); index >= 0 {
+			view.Members[index].Address = store.Address
+		}
+	}
+	s.replicas.SetView(&view)
+}
+
+func (s *Store) executeOrder(order *protocol.Order, done func(error)) {
+	switch {
+	case order.Kind == protocol.OrderBootstrap && order.View != nil:
+		s.bootstrapCluster(order.View, done)
+	case order.Kind == protocol.OrderForceRecover:
+		done(s.replicas.ForceRecover(order.Shard))
+	default:
+		done(fmt.Errorf("store %q cannot execute an order of kind %d", s.config.ID, order.Kind))
+	}
+}
+
+func (s *Store) bootstrapCluster(view *protocol.View, done func(error)) {
+	if cluster := s.endpoint.Identity().Cluster; cluster != 0 && cluster != view.Cluster {
+		done(fmt.Errorf("data directory %s of store %q belongs to cluster %016x, not to %016x",
+			s.config.DataDir, s.config.ID, cluster, view.Cluster))
+		return
+	}
+	if current := s.agent.View(); current != nil && current.Version > view.Version {
+		// The cluster already runs. If this disk is empty it may have lost votes, so it must join as a learner.
+		done(nil)
+		return
+	}
+	s.endpoint.SetCluster(view.Cluster)
+	s.cluster.onSaved = append(s.cluster.onSaved, func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			s.replicas.Bootstrap(view, done)
+		}
+	})
+	s.adoptView(view)
+}
+
+func (s *Store) buildReport() protocol.Report {
+	return protocol.Report{Store: &protocol.StoreReport{
+		Cluster:       s.endpoint.Identity().Cluster,
+		DiskUsedBytes: s.resources.diskUsage.UsedBytes,
+		DiskFreeBytes: s.resources.diskUsage.AvailBytes,
+		IsDiskFull:    s.resources.isDiskFull,
+		Replicas:      s.replicas.GetStatus(),
+	}}
+}

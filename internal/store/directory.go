@@ -1,0 +1,181 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/roomstate"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// The contents of a data directory.
+const (
+	lockFile       = "LOCK"
+	logDirectory   = "raft-log"
+	roomsDirectory = "room-state"
+)
+
+// identityFiles are equal copies, because the rest of the directory is unusable without one.
+var identityFiles = []string{"IDENTITY", "IDENTITY.copy"}
+
+// checksumSize is the size of the XXH64 checksum that starts an identity file.
+const checksumSize = 8
+
+// identity says whose data a directory holds. Every format keeps formatVersion first.
+type identity struct {
+	formatVersion uint32
+	node          protocol.NodeID
+	// view names the cluster, and has its latest stores and shards. It is nil until the store joins one.
+	view *protocol.View
+}
+
+func (i *identity) VisitFields(c *wire.Codec) {
+	if wire.Uint(c, &i.formatVersion); i.formatVersion == roomstate.FormatVersion {
+		wire.String(c, &i.node)
+		wire.Optional(c, &i.view)
+	}
+}
+
+// dataDirectory is a locked data directory.
+type dataDirectory struct {
+	config *Config
+	lock   io.Closer
+}
+
+// openDataDirectory locks the directory, checks that it is this node's, and returns its view, if any.
+func openDataDirectory(config *Config) (*dataDirectory, *protocol.View, error) {
+	if err := createDirectory(config.FS, config.DataDir); err != nil {
+		return nil, nil, err
+	}
+	d := &dataDirectory{config: config}
+	var err error
+	if d.lock, err = config.FS.Lock(d.getPath(lockFile)); err != nil {
+		if _, isOpenError := errors.AsType[*fs.PathError](err); !isOpenError {
+			err = fmt.Errorf("it is in use by another store: %w", err)
+		}
+		return nil, nil, err
+	}
+	view, err := d.loadView()
+	if err != nil {
+		d.close()
+		return nil, nil, err
+	}
+	return d, view, nil
+}
+
+func (d *dataDirectory) getPath(name string) string {
+	return d.config.FS.PathJoin(d.config.DataDir, name)
+}
+
+func (d *dataDirectory) close() { _ = d.lock.Close() }
+
+func (d *dataDirectory) loadView() (*protocol.View, error) {
+	var copies []identity
+	for _, name := range identityFiles {
+		stored, err := d.readIdentity(name)
+		if err == nil {
+			copies = append(copies, stored)
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, wire.ErrMalformed) {
+			return nil, err
+		}
+	}
+	if len(copies) == 0 {
+		return nil, d.initialize()
+	}
+	switch stored := copies[0]; {
+	case stored.formatVersion != roomstate.FormatVersion:
+		return nil, fmt.Errorf("it has format version %d, and this build reads version %d", stored.formatVersion, roomstate.FormatVersion)
+	case stored.node != d.config.ID:
+		return nil, fmt.Errorf("it belongs to node %q, not to %q", stored.node, d.config.ID)
+	case len(copies) < len(identityFiles):
+		return stored.view, d.saveView(stored.view)
+	default:
+		return stored.view, nil
+	}
+}
+
+// initialize makes the directory that of an empty store. Data without an identity
+// could be any cluster's, so it is renamed and not used.
+func (d *dataDirectory) initialize() error {
+	for _, name := range []string{logDirectory, roomsDirectory} {
+		target, err := roomstate.QuarantineDirectory(d.config.FS, d.getPath(name))
+		if err == nil {
+			d.config.Logger.Error("the identity files are missing or corrupt, so the store starts empty", "renamed_to", target)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return d.saveView(nil)
+}
+
+func (d *dataDirectory) readIdentity(name string) (stored identity, err error) {
+	file, err := d.config.FS.Open(d.getPath(name))
+	if err != nil {
+		return stored, err
+	}
+	data, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return stored, err
+	}
+	if len(data) < checksumSize || binary.LittleEndian.Uint64(data) != xxhash.Sum64(data[checksumSize:]) {
+		return stored, wire.ErrMalformed
+	}
+	err = wire.Decode(data[checksumSize:], &stored)
+	return stored, err
+}
+
+// saveView replaces the identity files atomically and durably. It blocks.
+func (d *dataDirectory) saveView(view *protocol.View) error {
+	data := wire.Append(make([]byte, checksumSize), &identity{roomstate.FormatVersion, d.config.ID, view})
+	binary.LittleEndian.PutUint64(data, xxhash.Sum64(data[checksumSize:]))
+	for _, name := range identityFiles {
+		if err := replaceFile(d.config.FS, d.getPath(name), string(data)); err != nil {
+			return err
+		}
+	}
+	return syncDirectory(d.config.FS, d.config.DataDir)
+}
+
+// replaceFile takes a string because [vfs.File.Write] may modify its argument.
+func replaceFile(fileSystem vfs.FS, path, content string) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(content))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return fileSystem.Rename(temporaryPath, path)
+}
+
+// createDirectory durably creates path and its missing ancestors.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,96 @@
+package roomstate
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	writeOverheadBytes = int(unsafe.Sizeof(protocol.Write{}))
+	// dirtyRoomBytes exceeds the memory of a room, so that the limit on dirty bytes also
+	// limits the number of records that a checkpoint encodes on the loop.
+	dirtyRoomBytes = 2 << 10
+)
+
+// Apply applies an entry from an [EntryBuilder], and retains data. Unless report is nil, it
+// receives the result of each command in order, which is valid only during the call.
+func (m *Machine) Apply(id protocol.ShardID, data []byte, report func(protocol.Result)) {
+	if err := m.applyEntry(m.getShard(id), data, report); err != nil && !m.getShard(id).isDamaged {
+		m.markDamaged(id, fmt.Errorf("apply a log entry: %w", err))
+	}
+}
+
+func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)) error {
+	if s.isDamaged {
+		return errDamaged
+	}
+	data, err := stripVersion(data)
+	if err != nil {
+		return err
+	}
+	m.addDirtyBytes(s, len(data))
+	for command := &m.command; len(data) > 0; {
+		if data, err = decodeCommand(&m.codec, data, command); err != nil {
+			return err
+		}
+		r, err := m.getRoom(s, command.Room)
+		if err != nil {
+			return err
+		}
+		status, hasEffect := r.header.CheckCommand(command)
+		if hasEffect {
+			m.applyCommand(r, command)
+		}
+		if report != nil {
+			report(r.buildResult(command.Operation, status))
+		}
+	}
+	return nil
+}
+
+func (m *Machine) applyCommand(r *room, command *protocol.Command) {
+	s := r.shard
+	if r.changeCount++; r.changeCount == 1 {
+		m.removeFromCache(r)
+		s.dirtyRooms = append(s.dirtyRooms, r)
+		m.addDirtyBytes(s, dirtyRoomBytes)
+	}
+	oldOwner, oldAlarmTime, oldIndexWriteCount := r.header.Owner, r.header.Metadata.AlarmTime, len(s.indexWrites)
+	r.header.ApplyCommand(command)
+	s.updateIndexes(r, oldOwner, oldAlarmTime)
+	if command.Operation == protocol.OpCommit {
+		r.applyBatch(&command.Batch)
+	}
+	m.addDirtyBytes(s, (len(command.Batch.Writes)+len(s.indexWrites)-oldIndexWriteCount)*writeOverheadBytes)
+}
+
+func (m *Machine) addDirtyBytes(s *shard, count int) {
+	s.dirtyBytes += count
+	m.dirtyBytes += count
+}
+
+func (r *room) applyBatch(batch *protocol.Batch) {
+	r.writes = append(r.writes, batch.Writes...)
+	trimCount := 0
+	for trimCount < len(r.outbox) && r.outbox[trimCount].LastSeq <= batch.TrimSeq {
+		trimCount++
+	}
+	r.outbox = slices.Delete(r.outbox, 0, trimCount)
+	if batch.Outbox.LastSeq != 0 {
+		r.outbox = append(r.outbox, batch.Outbox)
+	}
+}
+
+func (r *room) buildResult(operation protocol.Operation, status protocol.Status) protocol.Result {
+	result := protocol.Result{Status: status}
+	if operation == protocol.OpAcquire || operation == protocol.OpInspect {
+		result.Header = &r.header
+	}
+	if operation == protocol.OpAcquire && status == protocol.StatusOK {
+		result.Outbox = r.outbox
+	}
+	return result
+}

@@ -1,0 +1,159 @@
+package roomstate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+const (
+	// stagingDirectory, inside the database's directory, holds tables until they are ingested.
+	stagingDirectory = "staging"
+	// memTableSize is small because every write is an ingestion, which bypasses the memtable.
+	memTableSize    = 32 << 10
+	bloomBitsPerKey = 10
+)
+
+var errClosed = errors.New("roomstate: the database is closed")
+
+// database is a Pebble instance that can be closed while jobs and iterators are outstanding.
+type database struct {
+	pebble  *pebble.DB
+	options *pebble.Options
+	staging string
+	// tableCount names the staged tables.
+	tableCount atomic.Uint64
+	// corruption and backgroundError are set by Pebble's goroutines and polled by the loop.
+	corruption, backgroundError atomic.Pointer[error]
+	// iterators belongs to the loop.
+	iterators map[*pebble.Iterator]struct{}
+
+	// mutex is held shared by each running job, and exclusively by the loop to set isClosed.
+	mutex    sync.RWMutex
+	isClosed bool
+}
+
+func openDatabase(config *Config) (*database, error) {
+	d := &database{staging: config.FS.PathJoin(config.Directory, stagingDirectory), iterators: map[*pebble.Iterator]struct{}{}}
+	d.options = &pebble.Options{
+		FS:                 config.FS,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          int64(config.CacheBytes),
+		DisableWAL:         true,
+		MemTableSize:       memTableSize,
+		Logger:             pebbleLogger{config.Logger},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.corruption.Store(&info.Details) },
+			BackgroundError: func(err error) { d.backgroundError.Store(&err) },
+		},
+	}
+	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	d.options.EnsureDefaults()
+	var err error
+	if d.pebble, err = pebble.Open(config.Directory, d.options); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(config.FS.RemoveAll(d.staging), config.FS.MkdirAll(d.staging, 0o700)); err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+// runJob runs work unless d is closed, and keeps d open meanwhile.
+func (d *database) runJob(work func() error) error {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if d.isClosed {
+		return errClosed
+	}
+	return work()
+}
+
+// readValue decodes the value of key into value, which stays zero if key is absent.
+func (d *database) readValue(key []byte, value wire.Value) error {
+	data, closer, err := d.pebble.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(wire.Decode(bytes.Clone(data), value), closer.Close())
+}
+
+// openIterator performs no I/O. It returns nil if d is closed, in which case no job runs to use it.
+func (d *database) openIterator(bounds span) *pebble.Iterator {
+	if d.isClosed {
+		return nil
+	}
+	iterator, _ := d.pebble.NewIter(&pebble.IterOptions{LowerBound: bounds.start, UpperBound: bounds.end}) // never fails on a DB
+	d.iterators[iterator] = struct{}{}
+	return iterator
+}
+
+func (d *database) closeIterator(iterator *pebble.Iterator) {
+	if _, isOpen := d.iterators[iterator]; isOpen {
+		delete(d.iterators, iterator)
+		_ = iterator.Close() // repeats the error that its reader has seen
+	}
+}
+
+// close waits for the running jobs. Later ones fail with errClosed.
+func (d *database) close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return
+	}
+	d.isClosed = true
+	for iterator := range d.iterators {
+		d.closeIterator(iterator)
+	}
+	_ = d.pebble.Close() // every write is already durable
+}
+
+// isCorruption reports whether err, from an open database, means that its files are damaged or missing.
+func isCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, wire.ErrMalformed)
+}
+
+// isEnvironmentError reports whether the operating system refused an operation on a
+// file that exists, for example for lack of space, permission or descriptors.
+func isEnvironmentError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist)
+}
+
+// QuarantineDirectory renames directory to an unused name, which it returns. The
+// files are kept because no other store may have a copy.
+func QuarantineDirectory(fileSystem vfs.FS, directory string) (string, error) {
+	for number := 1; ; number++ {
+		target := fmt.Sprintf("%s.corrupt-%d", directory, number)
+		if _, err := fileSystem.Stat(target); err != nil {
+			return target, fileSystem.Rename(directory, target)
+		}
+	}
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble reported an error", "error", fmt.Sprintf(format, arguments...))
+}
+
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,127 @@
+package roomstate
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// FormatVersion numbers the encoding of keys, records, log entries and snapshot
+// chunks. Entries and chunks start with it, because they travel between stores.
+const FormatVersion = 1
+
+// A Pebble key is the shard (4 bytes, big-endian), a section and the suffix given here.
+const (
+	sectionIndex    = 'i' // an index key; the value is empty
+	sectionOwners   = 'o' // none; the value is ownerCounts
+	sectionRecords  = 'r' // the room ID; the value is a record
+	sectionValues   = 'v' // the room ID with its length, a zero byte and the room's key
+	sectionPosition = 'z' // none; it sorts last, so that a restore can append it
+)
+
+// The first byte of an index key. An 8-byte big-endian value and the room ID follow.
+const (
+	indexAlarm = 'a'
+	indexOwner = 'o'
+
+	indexPrefixSize = 9
+)
+
+func encodeShardPrefix(shard protocol.ShardID) []byte {
+	return binary.BigEndian.AppendUint32(nil, uint32(shard))
+}
+
+func encodeSectionKey(shard protocol.ShardID, section byte) []byte {
+	return append(encodeShardPrefix(shard), section)
+}
+
+func encodeRecordKey(shard protocol.ShardID, room protocol.RoomID) []byte {
+	return append(encodeSectionKey(shard, sectionRecords), room...)
+}
+
+func encodeIndexKey(index byte, value uint64, room protocol.RoomID) []byte {
+	key := append(make([]byte, 0, indexPrefixSize+len(room)), index)
+	return append(binary.BigEndian.AppendUint64(key, value), room...)
+}
+
+// keySpace is the Pebble prefix of an ordered key space: a room's values or a shard's indexes.
+type keySpace []byte
+
+func newValueSpace(shard protocol.ShardID, room protocol.RoomID) keySpace {
+	return append(binary.BigEndian.AppendUint32(encodeSectionKey(shard, sectionValues), uint32(len(room))), room...)
+}
+
+func newIndexSpace(shard protocol.ShardID) keySpace { return encodeSectionKey(shard, sectionIndex) }
+
+func (s keySpace) encodeKey(key []byte) []byte { return slices.Concat(s, []byte{0}, key) }
+
+func (s keySpace) decodeKey(stored []byte) []byte { return stored[len(s)+1:] }
+
+// encodeSpan returns the Pebble keys of [start, end). An empty end means no upper bound.
+func (s keySpace) encodeSpan(start, end []byte) span {
+	if len(end) == 0 {
+		return span{s.encodeKey(start), slices.Concat(s, []byte{1})}
+	}
+	return span{s.encodeKey(start), s.encodeKey(end)}
+}
+
+// record is all of a room but its values.
+type record struct {
+	header protocol.RoomHeader
+	outbox []protocol.OutboxSegment
+}
+
+func (r *record) VisitFields(c *wire.Codec) {
+	r.header.VisitFields(c)
+	wire.List(c, &r.outbox)
+}
+
+// commandLengthSize is the size of the little-endian length before each command of an entry.
+const commandLengthSize = 4
+
+// EntryBuilder encodes commands as log entries. The zero value is ready to use.
+type EntryBuilder struct {
+	codec wire.Codec
+	data  []byte
+}
+
+// AddCommand appends command to the current entry.
+func (b *EntryBuilder) AddCommand(command *protocol.Command) {
+	start := len(b.data)
+	b.data = b.codec.Append(append(b.data, make([]byte, commandLengthSize)...), command)
+	binary.LittleEndian.PutUint32(b.data[start:], uint32(len(b.data)-start-commandLengthSize))
+}
+
+// FinishEntry returns the current entry, in new memory, and starts another.
+func (b *EntryBuilder) FinishEntry() []byte {
+	entry := slices.Concat([]byte{FormatVersion}, b.data)
+	b.data = b.data[:0]
+	return entry
+}
+
+// decodeCommand decodes the first command in data and returns the remaining bytes.
+func decodeCommand(codec *wire.Codec, data []byte, command *protocol.Command) ([]byte, error) {
+	if len(data) < commandLengthSize {
+		return nil, wire.ErrMalformed
+	}
+	end := commandLengthSize + int(binary.LittleEndian.Uint32(data))
+	if end > len(data) {
+		return nil, wire.ErrMalformed
+	}
+	*command = protocol.Command{}
+	return data[end:], codec.Decode(data[commandLengthSize:end], command)
+}
+
+// stripVersion checks and removes the first byte of an entry or a chunk.
+func stripVersion(data []byte) ([]byte, error) {
+	if len(data) == 0 {
+		return nil, wire.ErrMalformed
+	}
+	if data[0] != FormatVersion {
+		return nil, fmt.Errorf("format version %d is unknown; this build reads version %d", data[0], FormatVersion)
+	}
+	return data[1:], nil
+}

@@ -1,0 +1,221 @@
+// Package roomstate is the replicated state machine of a store: the rooms of all
+// its shards, in memory and in one Pebble database.
+//
+// The Raft log already makes an entry durable, so applying one touches only memory:
+// it updates the room's header and outbox and appends the writes to a list. Sorting
+// those lists is left to the two consumers, which run off the loop. A load merges a
+// list with Pebble's keys. A checkpoint reduces all lists to their net effect, writes
+// it to an sstable together with the log positions, and has Pebble ingest the table.
+// Pebble therefore always holds exactly the state at the stored positions, and never
+// sees a value that was overwritten or an output that was trimmed between checkpoints.
+package roomstate
+
+import (
+	"bytes"
+	"container/list"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/replication"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// healthCheckInterval is how often the machine polls for errors of Pebble's goroutines.
+const healthCheckInterval = time.Second
+
+var errDamaged = errors.New("roomstate: the shard is damaged and waits for a snapshot")
+
+// Config configures a [Machine]. Every field is required.
+type Config struct {
+	Loop      env.Loop
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// CacheBytes bounds the cache of unchanged rooms, and separately Pebble's block cache.
+	CacheBytes int
+	// OnDamage reports that the state of shard is lost until a snapshot replaces it.
+	OnDamage func(shard protocol.ShardID, cause error)
+}
+
+// Machine implements the storage methods of [replication.StateMachine]. It must be used only on its loop.
+type Machine struct {
+	config Config
+	db     *database
+	shards map[protocol.ShardID]*shard
+	// dirtyBytes estimates the memory that the next checkpoint will free.
+	dirtyBytes int
+	// cache lists the unchanged rooms that are in memory, least recently used first.
+	cache      list.List
+	cacheBytes int
+
+	healthTimer env.Timer
+	isClosed    bool
+
+	// The scratch space of Apply.
+	codec   wire.Codec
+	command protocol.Command
+}
+
+// shard is the part of a shard's state that is in memory.
+type shard struct {
+	id protocol.ShardID
+	// rooms has the rooms in dirtyRooms and the shard's rooms in the cache.
+	rooms       map[protocol.RoomID]*room
+	dirtyRooms  []*room
+	dirtyBytes  int
+	indexWrites writeLog
+	owners      ownerCounts
+	// alarmLowerBound is at most the earliest time in the alarm index.
+	alarmLowerBound uint64
+	isDamaged       bool
+}
+
+// Open opens the database and returns the position of each stored shard. It reads no
+// room. A corrupt database is renamed and replaced by an empty one.
+func Open(config Config) (*Machine, []replication.Position, error) {
+	m := &Machine{config: config}
+	positions, err := m.loadDatabase()
+	if err != nil && !isEnvironmentError(err) { // Pebble does not mark every damaged file as corruption
+		if err = m.quarantineDatabase(err); err == nil {
+			positions, err = m.loadDatabase()
+		}
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the room database in %s: %w", config.Directory, err)
+	}
+	m.healthTimer = env.Repeat(config.Loop, healthCheckInterval, m.checkHealth)
+	return m, positions, nil
+}
+
+// GetDirtyBytes estimates the memory that a checkpoint would free.
+func (m *Machine) GetDirtyBytes() int { return m.dirtyBytes }
+
+// GetCacheBytes estimates the memory of the cached, unchanged rooms.
+func (m *Machine) GetCacheBytes() int { return m.cacheBytes }
+
+// Close closes the database without a checkpoint. No callback runs afterwards.
+func (m *Machine) Close() {
+	m.isClosed = true
+	m.healthTimer.Stop()
+	m.db.close()
+}
+
+func (m *Machine) loadDatabase() (positions []replication.Position, err error) {
+	if m.db, err = openDatabase(&m.config); err != nil {
+		return nil, err
+	}
+	m.shards = map[protocol.ShardID]*shard{}
+	if positions, err = m.loadShards(); err != nil {
+		m.db.close()
+	}
+	return positions, err
+}
+
+func (m *Machine) loadShards() ([]replication.Position, error) {
+	iterator := m.db.openIterator(span{})
+	defer m.db.closeIterator(iterator)
+	var positions []replication.Position
+	for isValid := iterator.Last(); isValid; { // a shard's last key is its position
+		id := protocol.ShardID(binary.BigEndian.Uint32(iterator.Key()))
+		encoded, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		positions = append(positions, replication.Position{Shard: id, Encoded: bytes.Clone(encoded)})
+		if err := m.db.readValue(encodeSectionKey(id, sectionOwners), &m.getShard(id).owners); err != nil {
+			return nil, err
+		}
+		isValid = iterator.SeekLT(encodeShardPrefix(id))
+	}
+	slices.Reverse(positions)
+	return positions, iterator.Error()
+}
+
+func (m *Machine) getShard(id protocol.ShardID) *shard {
+	s := m.shards[id]
+	if s == nil {
+		s = &shard{id: id, rooms: map[protocol.RoomID]*room{}}
+		m.shards[id] = s
+	}
+	return s
+}
+
+// evictShard discards all that is in memory of the shard id.
+func (m *Machine) evictShard(id protocol.ShardID) {
+	s := m.getShard(id)
+	for _, r := range s.rooms {
+		m.removeFromCache(r)
+	}
+	m.dirtyBytes -= s.dirtyBytes
+	delete(m.shards, id)
+}
+
+// runJob runs work off the loop. It fails if db has been replaced by the time of done.
+func (m *Machine) runJob(db *database, work func() error, done func(error)) {
+	var err error
+	m.config.Loop.Go(func() { err = db.runJob(work) }, func() {
+		switch {
+		case m.isClosed:
+			return
+		case db.isClosed:
+			err = errClosed
+		case isCorruption(err):
+			m.replaceDatabase(err)
+		}
+		done(err)
+	})
+}
+
+func (m *Machine) checkHealth() {
+	if cause := m.db.corruption.Load(); cause != nil {
+		m.replaceDatabase(*cause)
+	} else if err := m.db.backgroundError.Swap(nil); err != nil {
+		m.config.Logger.Error("a background operation of the room database failed", "error", *err)
+	}
+}
+
+// replaceDatabase gives up every shard and continues with an empty database. Repairing
+// less would not work: a table spans many shards, and its compaction would fail forever.
+func (m *Machine) replaceDatabase(cause error) {
+	m.db.corruption.Store(&cause) // makes checkHealth retry after a failure
+	if !m.db.isClosed {
+		m.db.close()
+		for _, id := range slices.Sorted(maps.Keys(m.shards)) {
+			m.markDamaged(id, cause)
+		}
+	}
+	var db *database
+	err := m.quarantineDatabase(cause)
+	if !isEnvironmentError(err) {
+		db, err = openDatabase(&m.config)
+	}
+	if err != nil {
+		m.config.Logger.Error("cannot replace the corrupt room database", "directory", m.config.Directory, "error", err)
+		return
+	}
+	m.db = db
+}
+
+func (m *Machine) quarantineDatabase(cause error) error {
+	target, err := QuarantineDirectory(m.config.FS, m.config.Directory)
+	if err == nil {
+		m.config.Logger.Error("the room database is corrupt and will be restored from the other replicas; delete renamed_to after that",
+			"renamed_to", target, "error", cause)
+	}
+	return err
+}
+
+func (m *Machine) markDamaged(id protocol.ShardID, cause error) {
+	m.evictShard(id)
+	m.getShard(id).isDamaged = true
+	m.config.OnDamage(id, cause)
+}

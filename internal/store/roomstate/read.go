@@ -1,0 +1,84 @@
+package roomstate
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// maxPageBytes caps [protocol.KeyRange.MaxBytes], so that a page fits in a message.
+const maxPageBytes = 4 << 20
+
+// Load reads a page of room's values as they are at the time of the call. It checks no condition.
+func (m *Machine) Load(id protocol.ShardID, room protocol.RoomID, keyRange protocol.KeyRange, done func(protocol.Page, error)) {
+	var log writeLog
+	if r := m.getShard(id).rooms[room]; r != nil {
+		log = r.writes
+	}
+	m.readPage(newValueSpace(id, room), log, keyRange, done)
+}
+
+// readPage merges log with the stored keys of space, off the loop.
+func (m *Machine) readPage(space keySpace, log writeLog, keyRange protocol.KeyRange, done func(protocol.Page, error)) {
+	bounds := space.encodeSpan(keyRange.Start, keyRange.End)
+	if bounds.isEmpty() {
+		bounds.end = bounds.start
+	}
+	// An iterator is a snapshot. Opening it here keeps later checkpoints out of the page.
+	db := m.db
+	iterator := db.openIterator(bounds)
+	builder := pageBuilder{space: space, remainingBytes: int(min(keyRange.MaxBytes, maxPageBytes))}
+	m.runJob(db, func() error {
+		return builder.mergeKeys(iterator, newOverlay(space, log, keyRange), keyRange.Reverse)
+	}, func(err error) {
+		db.closeIterator(iterator)
+		done(builder.page, err)
+	})
+}
+
+type pageBuilder struct {
+	space          keySpace
+	page           protocol.Page
+	remainingBytes int
+}
+
+func (b *pageBuilder) mergeKeys(iterator *pebble.Iterator, recent *overlay, isReverse bool) error {
+	seekFirst, advance, direction := iterator.First, iterator.Next, 1
+	points := recent.points
+	if isReverse {
+		seekFirst, advance, direction = iterator.Last, iterator.Prev, -1
+		slices.Reverse(points)
+	}
+	for hasStored := seekFirst(); (hasStored || len(points) > 0) && !b.page.More; {
+		if !hasStored || len(points) > 0 && direction*bytes.Compare(points[0].key, iterator.Key()) <= 0 {
+			if points[0].write.Kind == protocol.WritePut {
+				b.addEntry(points[0].write.Key, points[0].write.Value)
+			}
+			if hasStored && bytes.Equal(points[0].key, iterator.Key()) {
+				hasStored = advance()
+			}
+			points = points[1:]
+			continue
+		}
+		if !recent.isInDeletedSpan(iterator.Key()) {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			b.addEntry(bytes.Clone(b.space.decodeKey(iterator.Key())), bytes.Clone(value))
+		}
+		hasStored = advance()
+	}
+	return iterator.Error()
+}
+
+// addEntry appends an entry, or sets More if the page is full.
+func (b *pageBuilder) addEntry(key, value []byte) {
+	if b.page.More = b.remainingBytes <= 0 && len(b.page.Entries) > 0; !b.page.More {
+		b.page.Entries = append(b.page.Entries, protocol.Entry{Key: key, Value: value})
+		b.remainingBytes -= len(key) + len(value)
+	}
+}

@@ -1,0 +1,84 @@
+package roomstate
+
+import (
+	"container/list"
+	"unsafe"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// roomOverheadBytes covers a room, its map entry and its list element.
+const roomOverheadBytes = int(unsafe.Sizeof(room{})+unsafe.Sizeof(list.Element{})) + 48
+
+// room is either dirty, which keeps it in memory until a checkpoint, or in the cache.
+type room struct {
+	record
+	id     protocol.RoomID
+	shard  *shard
+	writes writeLog
+	// changeCount is the number of applied commands that no checkpoint has stored.
+	changeCount  int
+	cacheElement *list.Element
+}
+
+func (r *room) estimateSize() int {
+	size := roomOverheadBytes + len(r.id) + len(r.header.Metadata.HostState) +
+		cap(r.header.Streams)*int(unsafe.Sizeof(protocol.StreamState{})) +
+		cap(r.outbox)*int(unsafe.Sizeof(protocol.OutboxSegment{}))
+	for _, segment := range r.outbox {
+		size += len(segment.Data)
+	}
+	return size
+}
+
+// GetHeader returns the header of room, which the caller must not modify or retain.
+func (m *Machine) GetHeader(id protocol.ShardID, room protocol.RoomID) (*protocol.RoomHeader, error) {
+	r, err := m.getRoom(m.getShard(id), room)
+	if err != nil {
+		return nil, err
+	}
+	return &r.header, nil
+}
+
+// getRoom reads Pebble on a cache miss. This is the only read on the loop: entries
+// apply in order, and each needs its rooms' headers.
+func (m *Machine) getRoom(s *shard, id protocol.RoomID) (*room, error) {
+	if r := s.rooms[id]; r != nil {
+		if r.cacheElement != nil {
+			m.cache.MoveToBack(r.cacheElement)
+		}
+		return r, nil
+	}
+	if s.isDamaged {
+		return nil, errDamaged
+	}
+	r := &room{id: id, shard: s}
+	if err := m.db.runJob(func() error { return m.db.readValue(encodeRecordKey(s.id, id), &r.record) }); err != nil {
+		if isCorruption(err) {
+			m.replaceDatabase(err)
+		}
+		return nil, err
+	}
+	s.rooms[id] = r
+	m.addToCache(r)
+	return r, nil
+}
+
+// addToCache evicts other rooms as needed, but never r.
+func (m *Machine) addToCache(r *room) {
+	m.cacheBytes += r.estimateSize()
+	for m.cacheBytes > m.config.CacheBytes && m.cache.Len() > 0 {
+		oldest := m.cache.Front().Value.(*room)
+		m.removeFromCache(oldest)
+		delete(oldest.shard.rooms, oldest.id)
+	}
+	r.cacheElement = m.cache.PushBack(r)
+}
+
+func (m *Machine) removeFromCache(r *room) {
+	if r.cacheElement != nil {
+		m.cache.Remove(r.cacheElement)
+		m.cacheBytes -= r.estimateSize()
+		r.cacheElement = nil
+	}
+}

@@ -1,0 +1,213 @@
+// Package store is the role that keeps ownership records and room state.
+//
+// Package replication orders the log entries of each shard, and package roomstate
+// applies them. This package connects the two to the cluster: it queues and batches
+// the clients' commands, answers reads, asks hosts to activate the rooms that no
+// client would wake, and stops accepting writes before disk or memory run out.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/replication"
+	"github.com/mabrook-studio/roomd/internal/store/roomstate"
+)
+
+// Store is a running store. It must be used only on its loop.
+type Store struct {
+	loop    env.Loop
+	config  Config
+	metrics *metrics
+
+	directory *dataDirectory
+	rooms     *roomstate.Machine
+	endpoint  *link.Endpoint
+	replicas  *replication.Node
+	agent     *membership.Agent
+
+	cluster   clusterState
+	resources resourceState
+	// leaders has the shards that this store leads.
+	leaders   map[protocol.ShardID]*leader
+	proposer  proposer
+	loader    loader
+	activator activator
+	// reply is reused, which saves an allocation per command.
+	reply protocol.StoreReply
+
+	// closers release the resources above, in reverse order.
+	closers        []func()
+	isShuttingDown bool
+}
+
+// Start opens the data directory and starts to serve. A store that has been part of
+// a cluster finds its peers and serves without a controller.
+func Start(loop env.Loop, config Config) (*Store, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.setDefaults()
+	s := &Store{loop: loop, config: config, metrics: newMetrics(config.Metrics), leaders: map[protocol.ShardID]*leader{}}
+	s.proposer.store, s.loader.store = s, s
+	s.activator = activator{store: s, hostLinks: map[protocol.Incarnation]*link.Link{}}
+	if err := s.openStorage(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("data directory %s: %w", config.DataDir, err)
+	}
+	listener, err := s.endpoint.Listen(config.ListenAddress, s.acceptLink)
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, listener.Addr())
+	s.joinCluster()
+	s.measureDisk()
+	s.closers = append(s.closers,
+		s.agent.Close,
+		env.Repeat(loop, diskCheckInterval, s.measureDisk).Stop,
+		env.Repeat(loop, config.CheckpointInterval, s.checkpointIfDirty).Stop,
+		env.Repeat(loop, activationInterval, s.activator.refillBudget).Stop,
+	)
+	return s, nil
+}
+
+// CheckReady implements [node.Node].
+func (s *Store) CheckReady() error {
+	switch {
+	case s.isShuttingDown:
+		return errors.New("shutting down")
+	case s.cluster.view == nil:
+		return errors.Join(errors.New("not part of a cluster yet"), s.agent.CheckReady())
+	case s.resources.isDiskFull:
+		return fmt.Errorf("the disk of %s has only %d free bytes", s.config.DataDir, s.resources.diskUsage.AvailBytes)
+	}
+	for _, status := range s.replicas.GetStatus() {
+		if status.WaitReason != "" {
+			return fmt.Errorf("shard %d: %s", status.Shard, status.WaitReason)
+		}
+	}
+	return nil
+}
+
+// Shutdown implements [node.Node]. It hands over the store's leaderships first.
+func (s *Store) Shutdown(done func(error)) {
+	s.isShuttingDown = true
+	s.replicas.HandOverLeaderships(func() {
+		s.agent.Leave(func() {
+			s.Close()
+			done(nil)
+		})
+	})
+}
+
+// Close frees the store's resources at once, without a handover.
+func (s *Store) Close() {
+	for _, closeResource := range slices.Backward(s.closers) {
+		closeResource()
+	}
+	s.closers = nil
+}
+
+func (s *Store) isClosed() bool { return s.closers == nil }
+
+func (s *Store) openStorage() (err error) {
+	if s.directory, s.cluster.view, err = openDataDirectory(&s.config); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.directory.close)
+
+	var positions []replication.Position
+	s.rooms, positions, err = roomstate.Open(roomstate.Config{
+		Loop:       s.loop,
+		FS:         s.config.FS,
+		Directory:  s.directory.getPath(roomsDirectory),
+		Logger:     s.config.Logger,
+		CacheBytes: s.config.CacheBytes,
+		OnDamage:   func(shard protocol.ShardID, cause error) { s.replicas.ReportCorruption(shard, cause) },
+	})
+	if err != nil {
+		return err
+	}
+	self := protocol.Identity{Node: s.config.ID, Role: protocol.RoleStore, Incarnation: protocol.NewIncarnation(s.loop.Rand())}
+	s.endpoint = link.NewEndpoint(s.loop, self, s.config.LinkTLS, s.config.Logger)
+	s.closers = append(s.closers, s.rooms.Close, s.endpoint.Close)
+
+	s.replicas, err = replication.Open(replication.Config{
+		Endpoint:        s.endpoint,
+		FS:              s.config.FS,
+		Directory:       s.directory.getPath(logDirectory),
+		StateMachine:    stateMachine{s.rooms, s},
+		Positions:       positions,
+		Logger:          s.config.Logger,
+		Metrics:         s.config.Metrics,
+		SegmentSize:     s.config.LogSegmentBytes,
+		CheckpointBytes: s.config.CheckpointBytes,
+	})
+	if err == nil {
+		s.closers = append(s.closers, s.replicas.Close)
+	}
+	return err
+}
+
+func (s *Store) acceptLink(l *link.Link) link.Handler {
+	switch role := l.Peer().Role; {
+	case role == protocol.RoleHost || role == protocol.RoleController:
+		return clientHandler{s}
+	case role == protocol.RoleStore && s.isOwnCluster(l):
+		return s.replicas.AcceptLink(l)
+	default:
+		return nil
+	}
+}
+
+// isOwnCluster is stricter than the handshake, which accepts an end that has no cluster yet.
+func (s *Store) isOwnCluster(l *link.Link) bool {
+	return s.cluster.view != nil && l.Peer().Cluster == s.cluster.view.Cluster
+}
+
+// stateMachine adds the store's reactions to the room state.
+type stateMachine struct {
+	*roomstate.Machine
+	store *Store
+}
+
+func (m stateMachine) Apply(shard protocol.ShardID, data []byte, proposal replication.Proposal) {
+	if round, isLocal := proposal.(*round); isLocal {
+		m.Machine.Apply(shard, data, round.answerNext)
+		round.finish(protocol.StatusNotLeader) // requests remain only if the shard is damaged
+	} else {
+		m.Machine.Apply(shard, data, nil)
+	}
+	m.store.checkMemory()
+}
+
+func (m stateMachine) Checkpoint(positions []replication.Position, done func(error)) {
+	s := m.store
+	startTime := s.loop.Now()
+	s.resources.isCheckpointRequested = true
+	m.Machine.Checkpoint(positions, func(err error) {
+		s.metrics.checkpointDuration.Observe(s.loop.Now().Sub(startTime).Seconds())
+		done(err)
+		s.resources.isCheckpointRequested = err != nil // replication retries on its own
+		s.checkMemory()
+	})
+}
+
+func (m stateMachine) OnLeadershipChange(shard protocol.ShardID, isLeader bool) {
+	s := m.store
+	if previous := s.leaders[shard]; previous != nil {
+		delete(s.leaders, shard)
+		previous.refuseQueued()
+	}
+	if isLeader {
+		s.leaders[shard] = newLeader(s, shard)
+	}
+	s.metrics.ledShards.Set(float64(len(s.leaders)))
+}
