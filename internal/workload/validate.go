@@ -1,0 +1,144 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// MinEditSize is the size of a value that holds only what makes it unique.
+const MinEditSize = 16
+
+const (
+	maxDuration  = 30 * 24 * time.Hour
+	maxRoomCount = 10_000_000
+	maxRate      = 1e9
+)
+
+// Names become parts of URLs and JSON strings without escaping.
+var (
+	namePattern = regexp.MustCompile(`^[\w-]{1,64}$`)
+	pathPattern = regexp.MustCompile(`^[\w-]+(/[\w-]+)*$`)
+)
+
+func (c *Class) setDefaults(index int) {
+	c.Name = cmp.Or(c.Name, fmt.Sprintf("class%d", index))
+	c.Activity = cmp.Or(c.Activity, NewConstant(1))
+	c.EditSize = cmp.Or(c.EditSize, NewConstant(128))
+	c.KeyCount = cmp.Or(c.KeyCount, 32)
+	c.MaxUnanswered = cmp.Or(c.MaxUnanswered, 1024)
+	c.SlowReaders.Pause = cmp.Or(c.SlowReaders.Pause, 5*time.Second)
+	if len(c.Children) == 0 {
+		c.Children = []string{"chat", "doc-1", "doc-1/comments"}
+	}
+}
+
+// FindClass returns the class called name, the first class if name is empty, or nil.
+func (w *Workload) FindClass(name string) *Class {
+	index := slices.IndexFunc(w.Classes, func(class Class) bool { return name == "" || class.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &w.Classes[index]
+}
+
+// validator collects errors that name a key under prefix.
+type validator struct {
+	prefix   string
+	failures []error
+}
+
+func (v *validator) require(isValid bool, key string, value any, expected string) {
+	if !isValid {
+		v.failures = append(v.failures, fmt.Errorf("%s%s is %q, expected %s", v.prefix, key, fmt.Sprint(value), expected))
+	}
+}
+
+func requireRange[T cmp.Ordered](v *validator, key string, value, low, high T) {
+	v.require(value >= low && value <= high, key, value, fmt.Sprintf("%v to %v", low, high))
+}
+
+// Validate returns an error that names each invalid key.
+func (w *Workload) Validate() error {
+	v := &validator{}
+	requireRange(v, "warmup", w.Warmup, 0, maxDuration)
+	requireRange(v, "duration", w.Duration, time.Millisecond, maxDuration)
+	v.require(len(w.Classes) > 0, "classes", w.Classes, "at least one class")
+	for index := range w.Classes {
+		class := &w.Classes[index]
+		v.prefix = fmt.Sprintf("classes[%d].", index)
+		v.require(namePattern.MatchString(class.Name) && w.FindClass(class.Name) == class,
+			"name", class.Name, "a unique name of up to 64 letters, digits, - and _")
+		class.validate(v)
+	}
+	for index, event := range w.Schedule {
+		v.prefix = fmt.Sprintf("schedule[%d].", index)
+		event.validate(v, w)
+	}
+	return errors.Join(v.failures...)
+}
+
+func (c *Class) validate(v *validator) {
+	requireRange(v, "rooms", c.RoomCount, 1, maxRoomCount)
+	c.Sockets.validate(v, "sockets", 1, 100_000)
+	c.StateSize.validate(v, "state_size", 0, 512<<20)
+	requireRange(v, "edit_rate", c.EditRate, 0, maxRate)
+	c.Activity.validate(v, "activity", 0, maxRate)
+	if c.RankOffset != nil {
+		requireRange(v, "rank_offset", *c.RankOffset, 0, maxRoomCount)
+	}
+	requireRange(v, "idle_share", c.IdleShare, 0, 1)
+	if c.Bursts != (Bursts{}) {
+		requireRange(v, "bursts.period", c.Bursts.Period, time.Millisecond, maxDuration)
+		requireRange(v, "bursts.duration", c.Bursts.Duration, time.Millisecond, c.Bursts.Period)
+		requireRange(v, "bursts.factor", c.Bursts.Factor, 1, 1000)
+	}
+	c.EditSize.validate(v, "edit_size", MinEditSize, 4<<20)
+	requireRange(v, "keys", c.KeyCount, 1, 1_000_000)
+	for index, path := range c.Children {
+		v.require(pathPattern.MatchString(path), fmt.Sprintf("children[%d]", index), path, "a path such as doc-1/comments")
+	}
+	requireRange(v, "child_share", c.ChildShare, 0, 1)
+	requireRange(v, "delete_share", c.DeleteShare, 0, 1)
+	v.require(c.AppendShare >= 0 && c.AppendShare+c.DeleteShare <= 1, "append_share", c.AppendShare, "0 to 1 - delete_share")
+	requireRange(v, "cursors_per_edit", c.CursorsPerEdit, 0, 100_000)
+	requireRange(v, "gets_per_edit", c.GetsPerEdit, 0, 100_000)
+	requireRange(v, "max_unanswered", c.MaxUnanswered, 1, 1_000_000)
+	requireRange(v, "session_duration", c.SessionDuration, 0, maxDuration)
+	requireRange(v, "slow_readers.share", c.SlowReaders.Share, 0, 1)
+	requireRange(v, "slow_readers.pause", c.SlowReaders.Pause, time.Millisecond, maxDuration)
+}
+
+func (d Distribution) validate(v *validator, key string, low, high Quantity) {
+	if d == NewConstant(d.Min) {
+		requireRange(v, key, d.Min, low, high)
+		return
+	}
+	requireRange(v, key+".min", d.Min, low, high)
+	requireRange(v, key+".max", d.Max, max(d.Min, d.Mean), high)
+	if d.Median != 0 || d.Mean != 0 {
+		v.require(d.Median > 0 && d.Median >= d.Min, key+".median", d.Median, "a positive value of at least min")
+		requireRange(v, key+".mean", d.Mean, d.Median, high)
+	}
+}
+
+func (e Event) validate(v *validator, w *Workload) {
+	requireRange(v, "at", e.At, 0, w.Duration)
+	switch e.Action {
+	case ActionMove:
+		v.require(w.FindClass(e.Class) != nil, "class", e.Class, "the name of a class")
+		requireRange(v, "rooms", e.RoomCount, 1, maxRoomCount)
+		requireRange(v, "rate", e.Rate, 0, maxRate)
+	case ActionDeploy:
+		requireRange(v, "spares", e.SpareCount, 0, 1000)
+		requireRange(v, "parallelism", e.Parallelism, 0, 1000)
+	case ActionDrain, ActionRestart, ActionKill, ActionPause:
+		v.require(e.Node != "", "node", e.Node, "a node ID such as host-0")
+		v.require(e.Duration > 0 || e.Duration == 0 && e.Action != ActionPause, "duration", e.Duration, "a positive duration")
+	default:
+		v.require(false, "action", e.Action, "move, drain, restart, deploy, kill or pause")
+	}
+}
