@@ -1,0 +1,188 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// checkpointState orders the changes of the state machine's durable state.
+type checkpointState struct {
+	// operations run one at a time. The first one is in progress, until it calls finish.
+	operations deque.Deque[func(finish func())]
+
+	// isQueued says that a checkpoint which has not begun is among the operations. waiters wait for it.
+	isQueued bool
+	waiters  []func(error)
+	// logBytes were appended since the last checkpoint began, and coveredBytes
+	// before that, if it has not succeeded yet.
+	logBytes, coveredBytes int
+	finishedAt             tick
+	err                    error
+}
+
+func (n *Node) enqueueOperation(operation func(finish func())) {
+	operations := &n.checkpoints.operations
+	if operations.PushBack(operation); operations.Len() == 1 {
+		n.deferCallback(n.runOperation)
+	}
+}
+
+func (n *Node) runOperation() {
+	operations := &n.checkpoints.operations
+	operations.Front()(func() {
+		if operations.PopFront(); operations.Len() > 0 {
+			n.deferCallback(n.runOperation)
+		}
+	})
+}
+
+// guardCallback returns a callback for the state machine that does nothing once the node has closed.
+func (n *Node) guardCallback(callback func(error)) func(error) {
+	return func(err error) {
+		if !n.isClosed {
+			callback(err)
+		}
+	}
+}
+
+// RequestCheckpoint starts a checkpoint soon, for a state machine that needs to free memory.
+func (n *Node) RequestCheckpoint() {
+	if n.checkpoints.err == nil { // otherwise tickCheckpoints retries at its own rate
+		n.queueCheckpoint()
+	}
+}
+
+// requestCheckpoint calls done with the result of a checkpoint that begins after this call.
+func (n *Node) requestCheckpoint(done func(error)) {
+	n.checkpoints.waiters = append(n.checkpoints.waiters, done)
+	n.RequestCheckpoint()
+}
+
+func (n *Node) queueCheckpoint() {
+	if !n.checkpoints.isQueued {
+		n.checkpoints.isQueued = true
+		n.enqueueOperation(n.runCheckpoint)
+	}
+}
+
+func (n *Node) countLogBytes(size int) {
+	if n.checkpoints.logBytes += size; n.checkpoints.logBytes >= n.config.CheckpointBytes {
+		n.RequestCheckpoint()
+	}
+}
+
+func (n *Node) tickCheckpoints() {
+	c := &n.checkpoints
+	elapsed := n.now - max(c.finishedAt, firstTick)
+	if c.operations.Len() == 0 && (c.err != nil && elapsed >= checkpointRetryInterval || c.logBytes > 0 && elapsed >= checkpointInterval) {
+		n.queueCheckpoint()
+	}
+}
+
+func (n *Node) runCheckpoint(finish func()) {
+	c := &n.checkpoints
+	waiters := c.waiters
+	c.isQueued, c.waiters = false, nil
+	c.coveredBytes, c.logBytes = c.coveredBytes+c.logBytes, 0
+
+	var encoded []Position
+	positions := map[*group]position{}
+	for _, g := range n.sortedGroups {
+		if g.phase == phaseCreating || g.phase == phaseRunning && g.applied != g.durable.applied {
+			positions[g], encoded = g.position, append(encoded, g.encode(g.shard))
+		}
+	}
+	releaseLog := n.rewriteLogTails()
+	n.machine.Checkpoint(encoded, n.guardCallback(func(err error) {
+		if err != nil && c.err == nil {
+			n.logger.Error("a checkpoint failed, so the store refuses writes", "error", err)
+		}
+		if c.err, c.finishedAt = err, n.now; err == nil {
+			n.completeCheckpoint(positions)
+			n.wal.AfterSync(releaseLog)
+		}
+		finish()
+		for _, done := range waiters {
+			done(err)
+		}
+	}))
+}
+
+// rewriteLogTails logs again whatever the checkpoint that is about to begin does not
+// cover, so that idle shards hold on to no segment. It returns the function that
+// releases the earlier records, once the new ones and the checkpoint are durable.
+func (n *Node) rewriteLogTails() (releaseLog func()) {
+	if !n.isLogAvailable() {
+		return func() {}
+	}
+	sequence := n.wal.GetNextSequence()
+	n.wal.Append(&record{kind: recordStartup})
+	for _, g := range n.sortedGroups {
+		if g.phase == phaseRunning {
+			g.appendRecord(g.applied.Index)
+		} else if g.phase != phaseCreating {
+			g.appendRecord(g.durable.applied.Index)
+		}
+	}
+	return func() { n.wal.Release(sequence) }
+}
+
+func (n *Node) completeCheckpoint(positions map[*group]position) {
+	n.checkpoints.coveredBytes = 0
+	n.metrics.checkpoints.Inc()
+	for _, g := range n.sortedGroups {
+		if p, ok := positions[g]; ok {
+			if g.durable = p; g.phase == phaseCreating {
+				g.startRecovery()
+			}
+		}
+	}
+	n.compactEntries()
+	if !slices.ContainsFunc(n.sortedGroups, func(g *group) bool { return g.damage != nil }) {
+		n.wal.EndQuarantine()
+	}
+}
+
+// compactEntries frees the checkpointed entries that no replica is likely to need. If
+// the others exceed the memory limit, the largest logs lose those too.
+func (n *Node) compactEntries() {
+	excess := -2 * n.config.CheckpointBytes
+	for _, g := range n.sortedGroups {
+		g.log.compact(min(g.durable.applied.Index, g.estimateReplicatedIndex()))
+		excess += g.log.size
+	}
+	largestFirst := slices.Clone(n.sortedGroups)
+	slices.SortStableFunc(largestFirst, func(a, b *group) int { return cmp.Compare(b.log.size, a.log.size) })
+	for _, g := range largestFirst {
+		// The receiver of a snapshot needs the entries that follow it, or it starts over.
+		isSending := slices.ContainsFunc(n.senders, func(s *snapshotSender) bool { return s.group == g })
+		if excess > 0 && !isSending || excess > maxCheckpointBacklog {
+			excess -= g.log.size
+			g.log.compact(g.durable.applied.Index)
+			excess += g.log.size
+		}
+	}
+}
+
+// estimateReplicatedIndex returns an index that every member probably has.
+func (g *group) estimateReplicatedIndex() uint64 {
+	index := g.applied.Index
+	if g.leader != nil {
+		for _, f := range g.leader.followers {
+			if !f.isLost {
+				index = min(index, f.match)
+			}
+		}
+		return index
+	}
+	// A follower may become the leader. Live members trail by one flow control window at most.
+	isDown := func(r protocol.Replica) bool { return r.Node != g.node.id && !g.node.getPeer(r.Node).isAlive() }
+	if slices.ContainsFunc(g.configuration.Replicas, isDown) {
+		return 0
+	}
+	return index - min(index, maxInflightMessages)
+}

@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+)
+
+// Config configures a [Node]. Zero tuning values mean defaults.
+type Config struct {
+	// Endpoint dials the other stores, and supplies the loop and the node's ID.
+	Endpoint *link.Endpoint
+	// AdvertiseAddress is where this node accepts links. Its peers prefer it to their view's.
+	AdvertiseAddress string
+	// FS and Directory locate the log. The directory is created if it is missing.
+	FS        vfs.FS
+	Directory string
+
+	StateMachine StateMachine
+	// Positions lists the durable position of each shard in StateMachine. If the
+	// state machine has lost its data, the list is empty and the peers restore it.
+	Positions []Position
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+
+	// SegmentSize is the size in bytes at which the log starts another file. The default is 8 MiB.
+	SegmentSize int
+	// CheckpointBytes is the amount of log in bytes that triggers a checkpoint. Twice
+	// that amount is kept in memory for replicas that lag. The default is 64 MiB.
+	CheckpointBytes int
+}
+
+func (c *Config) applyDefaults() error {
+	if c.SegmentSize < 0 || c.CheckpointBytes < 0 {
+		return fmt.Errorf("replication: SegmentSize (%d) and CheckpointBytes (%d) must not be negative", c.SegmentSize, c.CheckpointBytes)
+	}
+	c.SegmentSize = cmp.Or(c.SegmentSize, 8<<20)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 64<<20)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return nil
+}
+
+// tick is the node's unit of time. Counting ticks, unlike reading the clock, does not
+// make a process that was itself paused blame its peers or its disk.
+type tick int64
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// firstTick is late enough that every timeout since tick zero has expired.
+	firstTick tick = 1 << 20
+
+	// leaderTimeout is the silence after which a follower seeks another leader.
+	leaderTimeout tick = 8
+	// quorumTimeout is the silence of a quorum after which a leader steps down.
+	quorumTimeout tick = 10
+	// confirmationTimeout is the silence after which a leader sends a Raft heartbeat.
+	confirmationTimeout tick = 3
+	// minCampaignInterval is the least time between two campaigns.
+	minCampaignInterval tick = 3
+	redialInterval      tick = 2
+
+	// maxCurrentLag is how far a replica that counts as caught up may trail the commit index.
+	maxCurrentLag tick = 10
+	// maxTransferLag is the same for the target of a transfer, which blocks proposals until it catches up.
+	maxTransferLag        tick = 3
+	transferTimeout       tick = 6
+	transferRetryInterval tick = 20
+	handoverTimeout       tick = 60
+
+	// stallTimeout is the duration of one log write at which the disk counts as stalled.
+	stallTimeout tick = 20
+	// diskHealthyInterval is how long a disk must work again before its node asks to lead.
+	diskHealthyInterval tick = 40
+
+	checkpointInterval      tick = 1200
+	checkpointRetryInterval tick = 10
+
+	recoveryQueryInterval   tick = 2
+	leaderlessQueryInterval tick = 10
+	// fenceDelay is how long a recovery waits for all voters before it proceeds with enough of them.
+	fenceDelay tick = 8
+
+	snapshotRetryInterval tick = 4
+	// snapshotTimeout bounds the wait for one reply of a snapshot's receiver.
+	snapshotTimeout tick = 1200
+)
+
+// Limits on memory. Sizes are in bytes.
+const (
+	maxAppendSize       = 1 << 20  // per message, unless one entry is larger
+	maxInflightMessages = 256      // per follower
+	maxInflightBytes    = 8 << 20  // per follower
+	maxUncommittedBytes = 32 << 20 // per shard
+	maxProposalCount    = 1 << 16  // per shard
+	maxReadCount        = 1 << 16  // per shard
+	maxLinkBacklog      = 32 << 20 // per peer
+	maxUnsyncedBytes    = 64 << 20
+	// maxCheckpointBacklog is how far the log may grow beyond Config.CheckpointBytes.
+	maxCheckpointBacklog = 256 << 20
+
+	maxSnapshotCount        = 4 // in each direction
+	maxSnapshotCountPerPeer = 2
+)

@@ -1,0 +1,244 @@
+package replication
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+)
+
+// TestRandomFaults checks, through testMachine, that replicas agree, that no applied
+// value is lost, that reads are linearizable, and that the cluster repairs itself.
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NotPanics(t, func() { runRandomFaults(t, seed) })
+		})
+	}
+}
+
+func TestSeedDeterminesExecution(t *testing.T) {
+	for seed := range uint64(3) {
+		first, second := runRandomFaults(t, seed), runRandomFaults(t, seed)
+		require.Equal(t, first.history, second.history)
+		require.Equal(t, first.world.StepCount(), second.world.StepCount())
+	}
+}
+
+type diskFault int
+
+const (
+	diskIntact diskFault = iota
+	diskOld
+	diskEmpty
+	diskLogCorrupt
+	diskLogDeleted
+	diskLogOld
+	diskStateCorrupt
+	diskStateDeleted
+	diskStateOld
+	diskFaultCount
+)
+
+// faultRound is a period of faults between two settled states. One store's disk may
+// lose data in it, which is what a shard with three replicas tolerates.
+type faultRound struct {
+	*testCluster
+	diskFault diskFault
+	victim    *testStore
+	backup    testDisk
+}
+
+func runRandomFaults(t *testing.T, seed uint64) *testCluster {
+	c := newCluster(t, seed, 3+int(seed%4), 3, 3)
+	c.checkpointBytes = 4 << 10 << (seed / 4 % 5)
+	c.bootstrap()
+	random := c.world.Rand()
+	backups := map[*testStore]testDisk{}
+	for range 4 {
+		for _, s := range c.stores {
+			if _, ok := backups[s]; !ok || random.IntN(2) == 0 {
+				backups[s] = s.disk.clone()
+			}
+		}
+		victim := c.chooseStore()
+		round := &faultRound{c, diskFault(random.IntN(int(diskFaultCount))), victim, backups[victim]}
+		for range 5 + random.IntN(20) {
+			round.injectFault()
+			c.runLoad(time.Duration(random.Int64N(int64(time.Millisecond) << random.IntN(12))))
+		}
+		c.healAll()
+		round.recoverBlockedShards()
+		c.waitUntilSettled()
+	}
+	return c
+}
+
+func (c *testCluster) chooseStore() *testStore { return c.stores[c.world.Rand().IntN(len(c.stores))] }
+
+func (c *testCluster) chooseShard() protocol.ShardID {
+	return protocol.ShardID(c.world.Rand().IntN(len(c.view.Shards)))
+}
+
+// runLoad writes to and reads from every store that believes that it leads.
+func (c *testCluster) runLoad(duration time.Duration) {
+	random := c.world.Rand()
+	for deadline := c.world.Elapsed() + duration; c.world.Elapsed() < deadline; {
+		shard := c.chooseShard()
+		for _, s := range c.stores {
+			if !s.isRunning() || !s.node.IsLeader(shard) {
+				continue
+			}
+			for range random.IntN(3) {
+				s.propose(shard)
+			}
+			if random.IntN(3) == 0 {
+				s.read(shard)
+			}
+		}
+		c.world.RunFor(min(deadline-c.world.Elapsed(), time.Duration(random.Int64N(int64(20*time.Millisecond)))))
+	}
+}
+
+func (c *testCluster) healAll() {
+	c.world.Network.Heal()
+	for _, s := range c.stores {
+		s.heal()
+	}
+}
+
+func (s *testStore) heal() {
+	s.isDiskFull = false
+	if s.process.IsDead() {
+		s.start()
+	}
+	s.process.DiskLatency = simenv.Latency{Min: 200 * time.Microsecond, Max: time.Millisecond}
+	s.process.Resume()
+	s.deliverView()
+}
+
+func (r *faultRound) injectFault() {
+	random, s := r.world.Rand(), r.chooseStore()
+	switch choice := random.IntN(22); {
+	case choice == 0:
+		s.kill()
+	case choice == 1:
+		s.powerOff()
+	case choice == 2:
+		s.restartWithDisk(s.disk)
+	case choice == 3:
+		r.cycleAllPower()
+	case choice == 4:
+		s.process.Pause()
+	case choice == 5:
+		r.isolate(s)
+	case choice == 6:
+		r.blockRoute(s, r.chooseStore())
+	case choice == 7:
+		r.world.Network.ResetConnections(func(_, _ *simenv.Process) bool { return random.IntN(3) == 0 })
+	case choice == 8:
+		r.world.Network.SetLatency(string(s.id), string(r.chooseStore().id), simenv.Latency{Max: 300 * time.Millisecond})
+	case choice == 9:
+		s.process.DiskLatency = simenv.Latency{Max: time.Millisecond << random.IntN(13)}
+	case choice == 10:
+		s.isDiskFull = true
+	case choice == 11 || choice == 12:
+		r.moveShard()
+	case choice == 13 || choice == 14:
+		r.damageDisk()
+	case choice == 15:
+		r.backup = r.victim.disk.clone()
+	case choice == 16:
+		r.world.Network.Heal()
+	case choice == 17 || choice == 18:
+		r.healAll()
+	default:
+		s.heal()
+	}
+}
+
+func (c *testCluster) cycleAllPower() {
+	for _, s := range c.stores {
+		s.powerOff()
+	}
+	for _, s := range c.stores {
+		s.start()
+	}
+}
+
+// moveShard places a shard on three to five random stores, and tells most stores.
+func (c *testCluster) moveShard() {
+	random, stores := c.world.Rand(), slices.Clone(c.stores)
+	random.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	c.changePlacement(c.chooseShard(), stores[:min(len(stores), 3+random.IntN(3))]...)
+	for _, s := range c.stores {
+		if random.IntN(5) > 0 {
+			s.deliverView()
+		}
+	}
+}
+
+func (r *faultRound) damageDisk() {
+	s := r.victim
+	switch r.diskFault {
+	case diskOld:
+		s.restartWithDisk(r.backup)
+	case diskEmpty:
+		s.restartWithDisk(newTestDisk())
+	case diskLogCorrupt:
+		s.powerOff()
+		s.flipLogBit()
+		s.start()
+	case diskLogDeleted:
+		s.restartWithDisk(testDisk{newTestDisk().log, s.disk.shards})
+	case diskLogOld:
+		s.restartWithDisk(testDisk{r.backup.log, s.disk.shards})
+	case diskStateCorrupt:
+		if s.isRunning() {
+			s.node.ReportCorruption(r.chooseShard(), errors.New("checksum mismatch"))
+		}
+	case diskStateDeleted:
+		s.restartWithDisk(testDisk{s.disk.log, newTestDisk().shards})
+	case diskStateOld:
+		s.restartWithDisk(testDisk{s.disk.log, r.backup.shards})
+	}
+}
+
+// recoverBlockedShards acts as the operator in the one case that needs one: the victim
+// has no trace of its replica, and another replica has restarted. Only one disk has lost
+// data, so forcing the best replica must lose nothing.
+func (r *faultRound) recoverBlockedShards() {
+	if r.diskFault != diskEmpty && r.diskFault != diskOld && r.diskFault != diskStateDeleted && r.diskFault != diskStateOld {
+		return
+	}
+	r.world.RunFor(10 * time.Second)
+	for shard := range protocol.ShardID(len(r.view.Shards)) {
+		var best *testStore
+		var isBlocked bool
+		for _, s := range r.stores {
+			if g := s.node.groups[shard]; g != nil && s != r.victim {
+				isBlocked = isBlocked || strings.HasSuffix(g.getWaitReason(), fmt.Sprintf("no data on [%s]", r.victim.id))
+				if best == nil || best.node.groups[shard].log.getEnd().IsBehind(g.log.getEnd()) {
+					best = s
+				}
+			}
+		}
+		if isBlocked && r.findLeader(shard) == nil {
+			require.NoError(r.t, best.node.ForceRecover(shard))
+		}
+	}
+}

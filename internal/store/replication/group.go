@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"maps"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// phase is the stage of a replica's life. Only a running replica handles Raft messages.
+type phase uint8
+
+const (
+	phaseCreating   phase = iota // its first position is not durable yet
+	phaseRecovering              // it waits for its peers' reports
+	phaseRunning
+	phaseInstalling // a snapshot is replacing its state
+	phaseDamaged    // it keeps its data until it is replaced or removed
+	phaseDropping   // it has ended
+)
+
+// group is this node's replica of one shard.
+type group struct {
+	node  *Node
+	shard protocol.ShardID
+	phase phase
+	// damage is the reason for phaseDamaged.
+	damage error
+
+	// position is what the state machine has applied, and durable is its last checkpoint.
+	position
+	durable position
+	hardState
+	log entryLog
+	// syncedVersion is the last configuration whose commitment is recorded on disk.
+	syncedVersion uint64
+
+	// raft is nil except in phaseRunning.
+	raft        *raft.RawNode
+	isScheduled bool // the group is in node.readyGroups
+	// routes locates the other members, and senders that the configuration does not list yet.
+	routes map[protocol.ReplicaID]*peer
+
+	election electionState
+	recovery recoveryState
+	// leader is nil unless the replica led when its last Ready was processed.
+	leader *leaderState
+}
+
+// raftLogger discards the library's log, which narrates every election. Its panics remain.
+var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+func newGroup(n *Node, shard protocol.ShardID, initial position) *group {
+	g := &group{node: n, shard: shard, routes: map[protocol.ReplicaID]*peer{}}
+	g.setDurablePosition(initial)
+	return g
+}
+
+// setDurablePosition moves a group that is not running to a state that the state machine has stored.
+func (g *group) setDurablePosition(p position) {
+	g.position, g.durable, g.syncedVersion = p, p, p.configuration.Version
+	g.log.setBase(p.applied)
+	g.commit = max(g.commit, p.applied.Index)
+	g.raiseTerm(p.applied.Term)
+	g.setConfiguration(p.configuration)
+}
+
+func (g *group) setConfiguration(c configuration) {
+	g.configuration = c
+	g.recovery.observeConfiguration(c)
+	maps.DeleteFunc(g.routes, func(id protocol.ReplicaID, _ *peer) bool { return c.hasRemoved(id) })
+	for _, r := range c.Replicas {
+		if r.Node != g.node.id {
+			g.routes[r.ID] = g.node.getPeer(r.Node)
+		}
+	}
+}
+
+// startRaft starts a new Raft follower from the group's state.
+func (g *group) startRaft() {
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID:      g.id,
+		Storage: raftStorage{g},
+		Applied: g.applied.Index,
+		Logger:  raftLogger,
+		// Without ticks, CheckQuorum makes a follower ignore candidates until ForgetLeader.
+		HeartbeatTick:             1,
+		ElectionTick:              2,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             maxAppendSize,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("replication: start shard %d: %v", g.shard, err))
+	}
+	g.phase, g.raft = phaseRunning, rawNode
+	g.election = electionState{term: g.term, leaderLostAt: g.node.now, campaignAt: g.node.now + minCampaignInterval}
+	if g.getPlacement().PreferredLeader == g.node.id {
+		g.election.campaignAt = g.node.now
+	}
+	g.schedule()
+}
+
+// stop discards the Raft instance. What it had not yet handed over in a Ready was
+// neither sent nor acknowledged, so this is as safe as a crash.
+func (g *group) stop(next phase) {
+	g.phase, g.raft, g.election = next, nil, electionState{}
+	g.schedule()
+}
+
+// schedule arranges for processReady to run after the current batch of events.
+func (g *group) schedule() {
+	if g.isScheduled {
+		return
+	}
+	n := g.node
+	g.isScheduled = true
+	if n.readyGroups = append(n.readyGroups, g); len(n.readyGroups) == 1 {
+		n.loop.Defer(n.processReadyGroups)
+	}
+}
+
+func (g *group) step(message *raftpb.Message) {
+	_ = g.raft.Step(message) // it refuses only responses from replicas that are no members
+	g.schedule()
+}
+
+// stepLocal injects a message that Raft would otherwise generate on a tick. RawNode
+// accepts those only from its storage threads.
+func (g *group) stepLocal(kind raftpb.MessageType, term uint64) {
+	g.step(&raftpb.Message{Type: &kind, From: new(raft.LocalAppendThread), Term: &term})
+}
+
+// raiseTerm makes the replica a follower in term, unless it has reached that term.
+func (g *group) raiseTerm(term uint64) {
+	switch {
+	case term <= g.term:
+	case g.raft == nil:
+		g.term, g.vote = term, 0
+	default:
+		g.stepLocal(raftpb.MsgStorageAppendResp, term) // without an index, only its term has an effect
+		g.processReady()
+	}
+}
+
+func (g *group) getPlacement() protocol.ShardPlacement { return g.node.getPlacement(g.shard) }
+
+// getPlacement returns the desired placement of shard, which is empty if it is not known.
+func (n *Node) getPlacement(shard protocol.ShardID) protocol.ShardPlacement {
+	if int(shard) >= len(n.view.Shards) {
+		return protocol.ShardPlacement{}
+	}
+	return n.view.Shards[shard]
+}

@@ -1,0 +1,70 @@
+package replication
+
+import (
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// sendHeartbeats tells each peer which shards this node leads it in or follows it in.
+// Heartbeats decide only when elections happen, never what commits or is read.
+func (n *Node) sendHeartbeats() {
+	for _, g := range n.sortedGroups {
+		if g.leader != nil {
+			for _, f := range g.leader.followers {
+				f.peer.addLeadership(g, f.id)
+			}
+		} else if p := g.routes[g.election.leaderID]; p != nil {
+			p.addLeadership(g, g.id)
+		}
+	}
+	for _, p := range n.orderedPeers {
+		if p.control != nil {
+			p.sendHeartbeat()
+		} else if n.now-p.dialedAt >= redialInterval {
+			p.connect()
+		}
+		p.leaderships = p.leaderships[:0]
+	}
+}
+
+func (p *peer) addLeadership(g *group, follower protocol.ReplicaID) {
+	p.leaderships = append(p.leaderships, protocol.Leadership{Shard: g.shard, Term: g.term, Follower: follower, Commit: g.commit})
+}
+
+func (p *peer) sendHeartbeat() {
+	n := p.node
+	p.control.Send(&protocol.PeerHeartbeat{
+		Session:     n.session,
+		View:        n.view.Version,
+		Address:     n.config.AdvertiseAddress,
+		CanLead:     n.canLead(),
+		Leaderships: p.leaderships,
+	})
+}
+
+func (p *peer) onHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat) {
+	n := p.node
+	isReturning := !p.isAlive() || heartbeat.Session != p.session
+	isNewProcess := heartbeat.Session != p.session
+	p.heartbeatLink, p.heardAt = l, n.now
+	p.session, p.viewVersion, p.canLead = heartbeat.Session, heartbeat.View, heartbeat.CanLead
+	p.advertisesAddress = heartbeat.Address != ""
+	p.setAddress(heartbeat.Address)
+	if isReturning {
+		p.aliveSince = n.now
+	}
+	if isNewProcess {
+		p.connect()
+	}
+	for _, leadership := range heartbeat.Leaderships {
+		g := n.groups[leadership.Shard]
+		if g == nil || g.term != leadership.Term {
+			continue
+		}
+		if f := g.getFollower(leadership.Follower); f != nil {
+			f.confirmedAt, f.commit = n.now, leadership.Commit
+		} else if leadership.Follower == g.id {
+			g.election.leaderHeardAt = n.now
+		}
+	}
+}

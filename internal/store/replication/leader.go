@@ -1,0 +1,172 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/gammazero/deque"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// leaderState lasts for one term in which the replica leads.
+type leaderState struct {
+	term uint64
+	// isAnnounced says that an entry of term is applied and the state machine has been told.
+	isAnnounced bool
+	followers   []*follower
+	proposals   deque.Deque[Proposal]
+	reads       readState
+	// proposedVersion is that of the last configuration which this leader proposed.
+	proposedVersion uint64
+
+	transferTarget    *follower
+	transferStartedAt tick
+}
+
+// follower is what a leader knows of another member.
+type follower struct {
+	id   protocol.ReplicaID
+	peer *peer
+
+	// confirmedAt is when the replica last showed that it follows this leader.
+	addedAt, confirmedAt tick
+	// match is Raft's match index at the last tick, and commit the replica's reported commit index.
+	match, commit uint64
+	// The replica has everything that was committed at caughtUpAt. The next such
+	// measurement is for targetIndex, the commit index at targetSetAt.
+	caughtUpAt, targetSetAt tick
+	targetIndex             uint64
+
+	// expectsProbe says that Raft's next append locates the end of the replica's log.
+	expectsProbe  bool
+	needsSnapshot bool
+	snapshotAt    tick // the earliest time for the next snapshot
+	// isLost says that the replica's store does not have it intact.
+	isLost bool
+}
+
+func (g *group) beginLeadership() {
+	g.leader = &leaderState{term: g.term}
+	g.updateFollowers()
+	g.node.metrics.elections.Inc()
+}
+
+func (g *group) endLeadership() {
+	leader := g.leader
+	g.leader = nil
+	if leader != nil && leader.isAnnounced {
+		leader.failRequests()
+		g.node.machine.OnLeadershipChange(g.shard, false)
+	}
+}
+
+// isRaftLeader is exact also while a Ready is outstanding.
+func (g *group) isRaftLeader() bool {
+	return g.raft != nil && g.raft.BasicStatus().RaftState == raft.StateLeader
+}
+
+// getLedGroup returns the group of shard if the state machine has been told that it leads.
+func (n *Node) getLedGroup(shard protocol.ShardID) *group {
+	if g := n.groups[shard]; g != nil && g.leader != nil && g.leader.isAnnounced {
+		return g
+	}
+	return nil
+}
+
+// onLeaderProgress runs when a leader has applied its first entries or a configuration.
+func (g *group) onLeaderProgress() {
+	if g.applied.Term != g.leader.term || !g.isRaftLeader() {
+		return
+	}
+	if !g.leader.isAnnounced {
+		g.leader.isAnnounced = true
+		g.node.machine.OnLeadershipChange(g.shard, true)
+		return
+	}
+	g.stepLocal(raftpb.MsgBeat, 0) // followers apply a configuration once they know that it is committed
+	g.requestReadIndex()           // the voters that a read waits for may be gone
+	g.reconcile()
+}
+
+func (g *group) updateFollowers() {
+	l, now := g.leader, g.node.now
+	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !g.configuration.hasReplica(f.id) })
+	for _, r := range g.configuration.Replicas {
+		if r.ID != g.id && g.getFollower(r.ID) == nil {
+			l.followers = append(l.followers, &follower{
+				id: r.ID, peer: g.node.getPeer(r.Node), isLost: r.Node == g.node.id,
+				addedAt: now, targetSetAt: now, targetIndex: g.commit,
+			})
+		}
+	}
+}
+
+// getFollower returns nil unless the group leads and id is another member.
+func (g *group) getFollower(id protocol.ReplicaID) *follower {
+	if g.leader != nil {
+		for _, f := range g.leader.followers {
+			if f.id == id {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+// isWithinLag reports whether the replica is reachable and has what was committed maxLag ago.
+func (f *follower) isWithinLag(maxLag tick) bool {
+	now := f.peer.node.now
+	isConfirmed := f.confirmedAt >= f.peer.aliveSince && now-f.confirmedAt < leaderTimeout
+	return isConfirmed && !f.isLost && f.peer.isAlive() && now-f.caughtUpAt <= maxLag
+}
+
+// isCurrent reports whether r is the leader, or is reachable and caught up.
+func (g *group) isCurrent(r protocol.Replica) bool {
+	return r.ID == g.id || g.getFollower(r.ID).isWithinLag(maxCurrentLag)
+}
+
+func (g *group) isLost(r protocol.Replica) bool { return r.ID != g.id && g.getFollower(r.ID).isLost }
+
+func (g *group) tickLeader() {
+	hasQuorum := g.configuration.hasQuorum(func(r protocol.Replica) bool {
+		f := g.getFollower(r.ID)
+		return r.ID == g.id || g.node.now-max(f.addedAt, f.confirmedAt) < quorumTimeout
+	})
+	if !hasQuorum {
+		// The first check clears Raft's own record of activity, so the second one fails.
+		g.stepLocal(raftpb.MsgCheckQuorum, 0)
+		g.stepLocal(raftpb.MsgCheckQuorum, 0)
+		return
+	}
+	if g.measureFollowers() || len(g.leader.reads.active) > 0 {
+		g.stepLocal(raftpb.MsgBeat, 0)
+	}
+	if g.leader.isAnnounced {
+		g.expireTransfer()
+		g.reconcile()
+	}
+}
+
+// measureFollowers updates each follower's lag, and reports whether one needs a Raft
+// heartbeat: it does not know its leader, or it lacks entries or the commit index and
+// no appends are bringing them.
+func (g *group) measureFollowers() (needsHeartbeat bool) {
+	now := g.node.now
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		f := g.getFollower(id)
+		if f == nil {
+			return
+		}
+		isBehind := progress.Match < g.log.getLastIndex() || f.commit < g.commit
+		if f.peer.isAlive() && (isBehind && progress.Match == f.match || now-f.confirmedAt >= confirmationTimeout) {
+			needsHeartbeat = true
+		}
+		if f.match = progress.Match; f.match >= f.targetIndex {
+			f.caughtUpAt, f.targetSetAt, f.targetIndex = f.targetSetAt, now, g.commit
+		}
+	})
+	return needsHeartbeat
+}

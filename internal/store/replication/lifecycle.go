@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// generationShift is the position, in a configuration's version, of the number that
+	// ForceRecover raises. That takes it past every version and ID of the lost replicas.
+	generationShift   = 24
+	dropRetryInterval = time.Second
+)
+
+// Bootstrap creates this node's replicas of a new cluster, from the view that
+// every initial store is given, and calls done once they are durable. It implies
+// SetView. It leaves existing replicas as they are, so it can be repeated.
+//
+// The new replicas recover like restarted ones. A shard therefore starts once its
+// stores are bootstrapped, and bootstrapping a store that lost its disk is a rollback.
+func (n *Node) Bootstrap(view *protocol.View, done func(error)) {
+	n.SetView(view)
+	n.deferCallback(func() {
+		n.wal.AfterSync(func() { // the startup record precedes the first position
+			for shard, placement := range view.Shards {
+				n.bootstrapShard(protocol.ShardID(shard), placement.Stores)
+			}
+			n.requestCheckpoint(done)
+		})
+	})
+}
+
+func (n *Node) bootstrapShard(shard protocol.ShardID, stores []protocol.NodeID) {
+	id := protocol.ReplicaID(slices.Index(stores, n.id) + 1)
+	if id <= n.lastCreated[shard] || n.groups[shard] != nil || !slices.Contains(n.getPlacement(shard).Stores, n.id) {
+		return
+	}
+	replicas := make([]protocol.Replica, len(stores))
+	for index, store := range stores {
+		replicas[index] = protocol.Replica{ID: protocol.ReplicaID(index + 1), Node: store, IsVoter: true}
+	}
+	n.createGroup(shard, position{
+		id:            id,
+		applied:       protocol.EntryID{Term: 1, Index: 1},
+		configuration: newConfiguration(uint64(len(stores)), replicas),
+	})
+}
+
+// createGroup adds a replica that starts after the next checkpoint.
+func (n *Node) createGroup(shard protocol.ShardID, initial position) {
+	n.lastCreated[shard] = initial.id
+	n.addGroup(shard, initial)
+	n.RequestCheckpoint()
+}
+
+// ForceRecover makes this node's replica the only voter of shard, with whatever
+// data it has. It can lose acknowledged writes, so only an operator may ask for it.
+// The other replicas delete their data once they hear of the new configuration.
+func (n *Node) ForceRecover(shard protocol.ShardID) error {
+	if int(shard) >= len(n.view.Shards) {
+		return fmt.Errorf("replication: shard %d is not among the %d shards of this store's view", shard, len(n.view.Shards))
+	}
+	if err := n.checkWritable(); err != nil {
+		return err
+	}
+	n.logger.Warn("forcing the recovery of a shard", "shard", shard)
+	n.enqueueOperation(func(finish func()) {
+		n.replaceBySoleVoter(shard)
+		finish()
+	})
+	return nil
+}
+
+func (n *Node) replaceBySoleVoter(shard protocol.ShardID) {
+	var last protocol.EntryID
+	generation := uint64(n.view.Version) // stands in for a configuration that was lost with the disk
+	if g := n.groups[shard]; g != nil {
+		if g.phase == phaseDropping {
+			return // the shard has a quorum elsewhere
+		}
+		g.stop(phaseInstalling)
+		g.processReady()
+		for _, entry := range g.log.getSuffix(g.applied.Index) {
+			if !isConfigurationEntry(entry) && len(entry.Data) > 0 {
+				n.machine.Apply(shard, entry.Data, nil)
+			}
+			if g.phase != phaseInstalling {
+				return // the state is unreadable
+			}
+			g.applied = getEntryID(entry)
+		}
+		last = protocol.EntryID{Term: g.term, Index: g.applied.Index}
+		generation = max(generation, max(g.id, g.recovery.newest.Version)>>generationShift)
+	}
+	id := (generation + 1) << generationShift
+	n.createGroup(shard, position{
+		id:            id,
+		applied:       protocol.EntryID{Term: last.Term + 1, Index: last.Index + 1},
+		configuration: newConfiguration(id, []protocol.Replica{{ID: id, Node: n.id, IsVoter: true}}),
+	})
+}
+
+// ReportCorruption stops the replica of shard, whose stored state is damaged. Nothing
+// more is applied to it or checkpointed until a peer's snapshot has replaced it.
+func (n *Node) ReportCorruption(shard protocol.ShardID, cause error) {
+	if g := n.groups[shard]; g != nil {
+		g.markDamaged(fmt.Errorf("its state is corrupt: %w", cause))
+	}
+}
+
+func (g *group) markDamaged(cause error) {
+	if g.phase == phaseDamaged || g.phase == phaseDropping {
+		return
+	}
+	g.node.logger.Error("a replica is damaged and waits to be replaced", "shard", g.shard, "replica", g.id, "cause", cause)
+	g.node.metrics.damagedReplicas.Inc()
+	g.damage = cause
+	g.stop(phaseDamaged)
+	g.persistState(func() {})
+}
+
+// isSafeToDrop reports whether a quorum durably knows that this replica was removed.
+// Until then the remaining voters may restart into a configuration that needs its vote.
+func (g *group) isSafeToDrop() bool {
+	r := &g.recovery
+	isIdle := g.phase == phaseRunning || g.phase == phaseRecovering || g.phase == phaseDamaged
+	return isIdle && r.newest.hasRemoved(g.id) && !g.node.isReceiving(g.shard) &&
+		r.newest.hasQuorum(func(member protocol.Replica) bool {
+			report := r.getReport(member)
+			return report != nil && !report.IsDamaged && report.IsDurable && configuration{report.Configuration}.hasRemoved(g.id)
+		})
+}
+
+// drop deletes the replica. The log records that first, so that a restart does not
+// take the missing state for damage.
+func (g *group) drop() {
+	g.stop(phaseDropping)
+	g.persistState(g.deleteState)
+}
+
+func (g *group) deleteState() {
+	n := g.node
+	n.enqueueOperation(func(finish func()) {
+		n.machine.Drop(g.shard, n.guardCallback(func(err error) {
+			if err != nil {
+				n.logger.Warn("cannot delete a removed replica", "shard", g.shard, "error", err)
+				n.loop.AfterFunc(dropRetryInterval, g.deleteState)
+			} else {
+				n.removeGroup(g)
+			}
+			finish()
+		}))
+	})
+}

@@ -1,0 +1,122 @@
+package replication
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var errRolledBack = errors.New("it lacks entries that it had acknowledged")
+
+func (g *group) sendRaftMessage(message *raftpb.Message) {
+	n, p := g.node, g.routes[message.GetTo()]
+	if p == nil || g.interceptMessage(message) {
+		return
+	}
+	encoded := &n.messageBuffer
+	*encoded = protocol.RaftMessage{
+		Shard: g.shard, Kind: uint8(message.GetType()), From: g.id, To: message.GetTo(),
+		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
+		Reject: message.GetReject(), RejectHint: message.GetRejectHint(),
+		Context: message.Context, Entries: n.encodeEntries(message.Entries),
+	}
+	if message.GetType() == raftpb.MsgHeartbeat {
+		if encoded.LogTerm = g.log.getID(encoded.Commit).Term; encoded.LogTerm == 0 {
+			encoded.Commit = 0
+		}
+	}
+	p.send(encoded)
+}
+
+// interceptMessage reports whether a leader's message is handled without sending it.
+func (g *group) interceptMessage(message *raftpb.Message) bool {
+	f := g.getFollower(message.GetTo())
+	switch {
+	case message.GetType() == raftpb.MsgSnap:
+		if f != nil {
+			f.needsSnapshot = true
+		}
+		return true
+	case message.GetType() == raftpb.MsgApp && f != nil:
+		// Raft announces each commit index with an empty append, which doubles the
+		// messages per entry. The next entry or Raft heartbeat carries it instead.
+		isAnnouncement := len(message.Entries) == 0 && !f.expectsProbe
+		f.expectsProbe = false
+		return isAnnouncement
+	}
+	return false
+}
+
+func (n *Node) onRaftMessage(p *peer, message *protocol.RaftMessage) {
+	g := n.groups[message.Shard]
+	if g == nil || g.id != message.To || g.phase == phaseDamaged {
+		report := n.buildReport(protocol.ReplicaQuery{Shard: message.Shard})
+		report.Missing = message.To
+		p.send(report)
+		return
+	}
+	if message.From == 0 || message.From == g.id || message.Term == 0 {
+		return
+	}
+	g.routes[message.From], g.recovery.lastSender = p, p.id
+	kind := raftpb.MessageType(message.Kind)
+	if kind != raftpb.MsgApp && kind != raftpb.MsgAppResp {
+		g.processReady() // admitMessage needs the current log and term
+	}
+	if g.raft == nil || !g.admitMessage(kind, message) {
+		return
+	}
+	if message.Term == g.term {
+		g.observeSender(kind, message)
+	}
+	g.step(&raftpb.Message{
+		Type: &kind, From: &message.From, To: &message.To,
+		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
+		Reject: &message.Reject, RejectHint: &message.RejectHint,
+		Context: message.Context, Entries: decodeEntries(message.Index, message.Entries),
+	})
+}
+
+// admitMessage reports whether Raft may see message.
+func (g *group) admitMessage(kind raftpb.MessageType, message *protocol.RaftMessage) bool {
+	n := g.node
+	switch kind {
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		return true
+	case raftpb.MsgApp:
+		return n.isLogAvailable() && n.checkWritable() == nil
+	case raftpb.MsgHeartbeat:
+		// Raft trusts that a follower still has what it acknowledged. It would panic on
+		// a shorter log, and commit the wrong entries of a different one.
+		if message.Term >= g.term && message.Commit > g.commit && !g.log.hasEntry(protocol.EntryID{Term: message.LogTerm, Index: message.Commit}) {
+			g.markDamaged(errRolledBack)
+			return false
+		}
+		return true
+	case raftpb.MsgPreVote:
+		// Adopting the sender's term means that a term begins only once a quorum has
+		// reached the previous one. Recovery's fence relies on that.
+		g.raiseTerm(message.Term - 1)
+		return g.raft != nil && n.isLogAvailable() && !g.preemptCandidate(message) && g.mayVoteFor(message)
+	case raftpb.MsgVote:
+		return n.isLogAvailable() && g.mayVoteFor(message)
+	case raftpb.MsgTimeoutNow:
+		return g.canCampaign()
+	}
+	return false
+}
+
+// observeSender records that the sender of a message of the current term is alive.
+func (g *group) observeSender(kind raftpb.MessageType, message *protocol.RaftMessage) {
+	switch kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		g.election.leaderHeardAt = g.node.now
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if f := g.getFollower(message.From); f != nil {
+			f.confirmedAt, f.isLost = g.node.now, false
+			f.expectsProbe = f.expectsProbe || message.Reject || kind == raftpb.MsgHeartbeatResp
+		}
+	}
+}

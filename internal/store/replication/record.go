@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// formatVersion is the first byte of every position and log record.
+const formatVersion uint8 = 1
+
+// Position says which prefix of a shard's log a state reflects. The state machine
+// stores it and hands it back in [Config.Positions].
+type Position struct {
+	Shard protocol.ShardID
+	// Encoded is opaque. It holds the applied index and term and the Raft configuration.
+	Encoded []byte
+}
+
+// position is the content of a [Position]. A replica exists from the moment that its
+// first position is durable, and writes log records only after that.
+type position struct {
+	id            protocol.ReplicaID
+	applied       protocol.EntryID
+	configuration configuration
+}
+
+func (p *position) VisitFields(c *wire.Codec) {
+	wire.Uint(c, new(formatVersion))
+	wire.Uint(c, &p.id)
+	p.applied.VisitFields(c)
+	p.configuration.VisitFields(c)
+}
+
+func (p *position) encode(shard protocol.ShardID) Position {
+	return Position{Shard: shard, Encoded: wire.Append(nil, p)}
+}
+
+// hardState is Raft's persistent state. A change of commit alone is not written.
+type hardState struct {
+	term, vote, commit uint64
+}
+
+type recordKind uint8
+
+const (
+	recordIntact  recordKind = iota
+	recordDamaged            // the replica must never take part again
+	recordDropped            // the replica's state is being deleted
+	recordStartup            // concerns no replica; tells a log without replicas from a deleted one
+)
+
+// record is an element of the write-ahead log. It states a replica's whole hard state,
+// and that its log is the one which ends at previous, followed by entries. Each record
+// thus shows by itself whether earlier ones that matter are missing.
+type record struct {
+	kind    recordKind
+	shard   protocol.ShardID
+	replica protocol.ReplicaID
+	hardState
+	previous protocol.EntryID
+	entries  []protocol.LogEntry
+}
+
+func (r *record) VisitFields(c *wire.Codec) {
+	wire.Uint(c, new(formatVersion))
+	wire.Uint(c, &r.kind)
+	wire.Uint(c, &r.shard)
+	wire.Uint(c, &r.replica)
+	wire.Uint(c, &r.term)
+	wire.Uint(c, &r.vote)
+	wire.Uint(c, &r.commit)
+	r.previous.VisitFields(c)
+	wire.List(c, &r.entries)
+}
+
+// decodeVersioned decodes a position or a record.
+func decodeVersioned(data []byte, value wire.Value) error {
+	if len(data) > 0 && data[0] != formatVersion {
+		return fmt.Errorf("the format version is %d, and this build reads version %d", data[0], formatVersion)
+	}
+	return wire.Decode(data, value)
+}
+
+// appendRecord logs the hard state and the entries whose index is above after. It returns the record's size.
+func (g *group) appendRecord(after uint64) int {
+	r := record{
+		shard: g.shard, replica: g.id, hardState: g.hardState,
+		previous: g.log.getID(after), entries: g.node.encodeEntries(g.log.getSuffix(after)),
+	}
+	switch g.phase {
+	case phaseDamaged:
+		r.kind = recordDamaged
+	case phaseDropping:
+		r.kind = recordDropped
+	}
+	return g.node.wal.Append(&r)
+}
+
+// persistState logs the hard state, and calls done once it is durable.
+func (g *group) persistState(done func()) {
+	g.node.countLogBytes(g.appendRecord(g.log.getLastIndex()))
+	g.node.wal.AfterSync(done)
+}

@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+)
+
+// recoveryState is what a replica has learned from its peers' reports.
+//
+// A replica that starts from disk may have forgotten votes and acknowledgments. Each
+// of those mattered only as part of a quorum, so reports from a set of other voters
+// that intersects every quorum bound them all. Until it has those reports the replica
+// drops every Raft message. Afterwards it acts as if it had voted in the highest term,
+// and had acknowledged the best log, that any of them reported.
+type recoveryState struct {
+	startedAt tick
+	// newest is the last configuration that is known to be committed anywhere.
+	newest configuration
+	// reports holds each store's latest answer to a query of this process.
+	reports map[protocol.NodeID]*protocol.ReplicaReport
+	// lastSender sent the last Raft message. It may be in no configuration known here.
+	lastSender protocol.NodeID
+
+	// fenceTerm is nonzero once the recovery has stopped waiting for all voters.
+	fenceTerm uint64
+	// isComplete says that votedTerm is final.
+	isComplete bool
+	// The replica votes only in terms above votedTerm, and for logs that are not behind minLogEnd.
+	votedTerm uint64
+	minLogEnd protocol.EntryID
+}
+
+func (r *recoveryState) observeConfiguration(c configuration) {
+	if c.Version > r.newest.Version {
+		r.newest = c
+	}
+}
+
+// getReport returns the report that speaks for member, or nil. A successor on the same
+// store does, because it began from a snapshot that was taken after member was lost. An
+// empty store does not: it knows nothing of what member had acknowledged.
+func (r *recoveryState) getReport(member protocol.Replica) *protocol.ReplicaReport {
+	if report := r.reports[member.Node]; report != nil && report.Replica >= member.ID {
+		return report
+	}
+	return nil
+}
+
+func (g *group) startRecovery() {
+	if safeguard.IsRemoved(safeguard.ReplicaRecovery) {
+		g.startRaft()
+		return
+	}
+	g.phase, g.recovery.startedAt = phaseRecovering, g.node.now
+	g.recovery.observeConfiguration(g.getCommittedConfiguration())
+	g.sendQueries()
+	g.advanceRecovery()
+}
+
+// advanceRecovery completes the recovery if the reports suffice.
+func (g *group) advanceRecovery() {
+	r := &g.recovery
+	if r.isComplete && g.isLogVerified() || !r.isComplete && g.phase != phaseRecovering {
+		return
+	}
+	term, logEnd, commit := g.summarizeReports()
+	if logEnd.Index < commit || !r.newest.hasAllVoters(g.hasAnswered) && !g.fenceSilentVoters(term) {
+		return
+	}
+	// Later reports are as valid as the first ones. They lower minLogEnd if the only
+	// copy of an uncommitted entry has been lost since.
+	r.minLogEnd = logEnd
+	if r.isComplete {
+		return
+	}
+	r.isComplete, r.votedTerm = true, term
+	g.raiseTerm(term)
+	g.persistState(func() {
+		if g.phase == phaseRecovering {
+			g.startRaft()
+		}
+	})
+}
+
+func (g *group) hasAnswered(member protocol.Replica) bool {
+	return member.Node == g.node.id || g.recovery.getReport(member) != nil
+}
+
+// summarizeReports returns the maxima over this replica and the voters' reports. A
+// damaged replica can supply no entries, so its log does not count, but no recovery
+// completes while it alone has entries that it knows to be committed.
+func (g *group) summarizeReports() (term uint64, logEnd protocol.EntryID, commit uint64) {
+	term, logEnd = g.term, g.log.getEnd()
+	for _, member := range g.recovery.newest.Replicas {
+		if report := g.recovery.getReport(member); report != nil && isVoter(member) {
+			term, commit = max(term, report.Term), max(commit, report.Commit.Index)
+			if !report.IsDamaged && logEnd.IsBehind(report.LogEnd) {
+				logEnd = report.LogEnd
+			}
+		}
+	}
+	return term, logEnd, commit
+}
+
+// fenceSilentVoters reports whether the recovery can do without the voters that have not answered.
+//
+// A silent voter may hold a forgotten vote or acknowledgment of this replica, and could
+// complete a quorum with it after the others have answered. So the others first move to
+// a later term than it can have. That is highestTerm+2, because a term begins only once
+// a quorum has reached the previous one.
+func (g *group) fenceSilentVoters(highestTerm uint64) bool {
+	r := &g.recovery
+	isIntersecting := r.newest.intersectsEveryQuorum(func(member protocol.Replica) bool {
+		report := r.getReport(member)
+		return report != nil && !report.IsDamaged && report.Query.FenceTerm == r.fenceTerm
+	})
+	if r.fenceTerm != 0 {
+		return isIntersecting
+	}
+	if isIntersecting && !r.isComplete && g.node.now-r.startedAt >= fenceDelay {
+		r.fenceTerm = highestTerm + 2
+		g.sendQueries()
+	}
+	return false
+}
+
+// isLogVerified reports whether the replica has everything that it may have
+// acknowledged before it restarted, and so may vote for itself.
+func (g *group) isLogVerified() bool { return !g.log.getEnd().IsBehind(g.recovery.minLogEnd) }
+
+func (g *group) mayVoteFor(request *protocol.RaftMessage) bool {
+	return request.Term > g.recovery.votedTerm && !getLogEnd(request).IsBehind(g.recovery.minLogEnd)
+}

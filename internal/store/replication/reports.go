@@ -1,0 +1,120 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// tickQueries makes a replica without a leader ask its peers for their state. That is
+// how it recovers, and how it learns of configurations that it has missed.
+func (g *group) tickQueries() {
+	now := g.node.now
+	switch g.phase {
+	case phaseRecovering:
+		if now%recoveryQueryInterval == 0 || now-g.recovery.startedAt < fenceDelay {
+			g.sendQueries()
+		}
+	case phaseRunning, phaseDamaged:
+		if now%leaderlessQueryInterval == 0 && (g.election.leaderID == raft.None || g.recovery.newest.hasRemoved(g.id)) {
+			g.sendQueries()
+		}
+	}
+}
+
+func (g *group) sendQueries() {
+	n, r := g.node, &g.recovery
+	stores := slices.Concat(r.newest.listNodes(isVoter), g.getPlacement().Stores, []protocol.NodeID{r.lastSender})
+	slices.Sort(stores)
+	for _, store := range slices.Compact(stores) {
+		if p := n.peers[store]; p != nil {
+			p.send(&protocol.ReplicaQuery{Shard: g.shard, Nonce: n.session, FenceTerm: r.fenceTerm})
+		}
+	}
+}
+
+// onQuery answers also for a replica that is recovering, or else a shard could never
+// restart after all its replicas lost power.
+func (n *Node) onQuery(p *peer, query protocol.ReplicaQuery) {
+	g := n.groups[query.Shard]
+	if g != nil {
+		g.processReady()
+	}
+	switch {
+	case g == nil || query.FenceTerm == 0 || g.phase == phaseDamaged:
+		p.send(n.buildReport(query))
+	case (g.phase == phaseRunning || g.phase == phaseRecovering) && n.isLogAvailable():
+		g.raiseTerm(query.FenceTerm)
+		report := n.buildReport(query)
+		g.persistState(func() { p.send(report) })
+	}
+}
+
+func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport {
+	g := n.groups[query.Shard]
+	if g == nil || g.phase == phaseCreating {
+		return &protocol.ReplicaReport{Query: query}
+	}
+	committed := g.getCommittedConfiguration()
+	return &protocol.ReplicaReport{
+		Query:         query,
+		Replica:       g.id,
+		IsDamaged:     g.damage != nil,
+		Term:          g.term,
+		LogEnd:        g.log.getEnd(),
+		Commit:        g.log.getID(g.commit),
+		Configuration: committed.ShardConfiguration,
+		IsDurable:     committed.Version <= g.syncedVersion,
+	}
+}
+
+// getCommittedConfiguration includes a change that is committed and not applied yet.
+func (g *group) getCommittedConfiguration() configuration {
+	for _, entry := range slices.Backward(g.log.getRange(g.applied.Index, min(g.commit, g.log.getLastIndex()))) {
+		if isConfigurationEntry(entry) {
+			_, committed := decodeChange(entry)
+			return committed
+		}
+	}
+	return g.configuration
+}
+
+func (g *group) onReport(p *peer, report *protocol.ReplicaReport) {
+	r := &g.recovery
+	r.observeConfiguration(configuration{report.Configuration})
+	if f := g.getFollower(report.Missing); f != nil && f.peer == p {
+		// A learner is missing until its first snapshot. Its store refuses that if it is lost.
+		if isLearner(g.configuration.getReplica(f.id)) && report.Replica < f.id {
+			f.needsSnapshot = true
+		} else {
+			f.isLost = true
+		}
+	}
+	if report.Query.Nonce != g.node.session {
+		return
+	}
+	if r.reports == nil {
+		r.reports = map[protocol.NodeID]*protocol.ReplicaReport{}
+	}
+	r.reports[p.id] = report
+	g.processReady()
+	if g.isSafeToDrop() {
+		g.drop()
+		return
+	}
+	g.adoptCommit(report)
+	g.advanceRecovery()
+}
+
+// adoptCommit lets a replica without a leader apply a configuration that it has in its
+// log and that a peer knows to be committed. Under the older one it may be unable to
+// win, because removed voters have deleted their data.
+func (g *group) adoptCommit(report *protocol.ReplicaReport) {
+	if g.raft != nil && g.election.leaderID == raft.None && report.Configuration.Version > g.configuration.Version &&
+		report.Commit.Index > g.commit && g.log.hasEntry(report.Commit) {
+		g.commit = report.Commit.Index
+		g.startRaft()
+	}
+}

@@ -1,0 +1,180 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// snapshotReceiver handles one bulk link. Its snapshot either advances a replica that
+// lags, or creates a replica, in place of any that is damaged or removed.
+type snapshotReceiver struct {
+	node     *Node
+	link     *link.Link
+	shard    protocol.ShardID
+	position position
+	// writer is nil before the offer is accepted and after the transfer ends.
+	writer    SnapshotWriter
+	isWriting bool
+}
+
+// offerVerdict is what a node can do with a snapshot at one moment.
+type offerVerdict uint8
+
+const (
+	offerAcceptable offerVerdict = iota
+	offerPremature               // the sender should try again later
+	offerRedundant               // the replica has applied at least as much
+	offerForLostReplica
+)
+
+func (n *Node) isReceiving(shard protocol.ShardID) bool {
+	return slices.ContainsFunc(n.receivers, func(r *snapshotReceiver) bool { return r.shard == shard })
+}
+
+func (r *snapshotReceiver) evaluateOffer() offerVerdict {
+	n, g, offered := r.node, r.node.groups[r.shard], r.position
+	recipient := offered.configuration.getReplica(offered.id)
+	switch {
+	case recipient.Node != n.id:
+		return offerPremature
+	case g == nil || g.id < offered.id:
+		if recipient.Session != n.session || offered.id <= n.lastCreated[r.shard] {
+			return offerForLostReplica
+		}
+		if g != nil && (g.phase == phaseDropping || g.phase != phaseDamaged && !offered.configuration.hasRemoved(g.id)) {
+			return offerPremature
+		}
+	case g.id > offered.id || g.phase == phaseDamaged:
+		return offerForLostReplica
+	case g.phase != phaseRunning:
+		return offerPremature
+	case g.applied.Index >= offered.applied.Index:
+		return offerRedundant
+	}
+	return offerAcceptable
+}
+
+// checkOffer reports whether the snapshot is acceptable, and otherwise ends the transfer.
+func (r *snapshotReceiver) checkOffer() bool {
+	verdict := offerPremature
+	if r.node.isLogAvailable() {
+		verdict = r.evaluateOffer()
+	}
+	switch verdict {
+	case offerPremature:
+		r.finish()
+	case offerRedundant:
+		r.node.wal.AfterSync(func() { r.finishWithResult(protocol.SnapshotInstalled) })
+	case offerForLostReplica:
+		r.finishWithResult(protocol.SnapshotReplicaLost)
+	}
+	return verdict == offerAcceptable
+}
+
+func (r *snapshotReceiver) OnMessage(_ *link.Link, message protocol.Message) {
+	if r.node.isClosed {
+		return
+	}
+	if offer, ok := message.(*protocol.SnapshotOffer); ok && r.position.id == 0 {
+		r.onOffer(offer)
+	} else if chunk, ok := message.(*protocol.SnapshotChunk); ok && r.writer != nil && !r.isWriting {
+		r.onChunk(chunk)
+	} else {
+		r.finish()
+	}
+}
+
+func (r *snapshotReceiver) OnClose(*link.Link, error) { r.finish() }
+
+func (r *snapshotReceiver) onOffer(offer *protocol.SnapshotOffer) {
+	n := r.node
+	r.shard = offer.Shard
+	r.position = position{id: offer.To, applied: offer.Applied, configuration: configuration{offer.Configuration}}
+	if n.isReceiving(r.shard) || len(n.receivers) >= maxSnapshotCount || n.disk.isPaused {
+		r.finish()
+	} else if r.checkOffer() {
+		n.receivers = append(n.receivers, r)
+		r.writer = n.machine.BeginRestore(r.shard)
+		n.wal.AfterSync(r.requestChunk) // the startup record precedes the first position
+	}
+}
+
+func (r *snapshotReceiver) requestChunk() {
+	r.link.Send(&protocol.SnapshotReply{Result: protocol.SnapshotContinue})
+}
+
+func (r *snapshotReceiver) onChunk(chunk *protocol.SnapshotChunk) {
+	n := r.node
+	r.isWriting = true
+	r.writer.Write(chunk.Data, n.guardCallback(func(err error) {
+		if err == nil && chunk.IsLast {
+			n.enqueueOperation(r.install)
+			return
+		}
+		r.isWriting = false
+		if err != nil {
+			n.logger.Warn("cannot store a snapshot", "shard", r.shard, "error", err)
+		}
+		if err != nil || r.link.IsClosed() {
+			r.finish()
+		} else {
+			r.requestChunk()
+		}
+	}))
+}
+
+func (r *snapshotReceiver) install(finishOperation func()) {
+	n, g := r.node, r.node.groups[r.shard]
+	if r.isWriting = false; !r.checkOffer() {
+		finishOperation()
+		return
+	}
+	if g != nil && g.phase != phaseDamaged {
+		g.stop(phaseInstalling)
+		g.processReady()
+	}
+	r.isWriting, n.lastCreated[r.shard] = true, r.position.id
+	r.writer.Commit(r.position.encode(r.shard), n.guardCallback(func(err error) {
+		defer finishOperation()
+		r.isWriting, r.writer = false, nil
+		if err != nil {
+			n.logger.Warn("cannot install a snapshot", "shard", r.shard, "error", err)
+			if g != nil { // it is unknown which of the two states the state machine has
+				g.markDamaged(fmt.Errorf("installing a snapshot failed: %w", err))
+			}
+			r.finish()
+			return
+		}
+		if g != nil && g.id == r.position.id {
+			g.damage = nil // corruption reported meanwhile concerned the replaced state
+			g.setDurablePosition(r.position)
+		} else {
+			g = n.addGroup(r.shard, r.position)
+		}
+		g.startRaft()
+		n.countLogBytes(g.appendRecord(g.applied.Index))
+		n.metrics.installedSnapshots.Inc()
+		r.finishWithResult(protocol.SnapshotInstalled)
+	}))
+}
+
+func (r *snapshotReceiver) finishWithResult(result protocol.SnapshotResult) {
+	r.link.Send(&protocol.SnapshotReply{Result: result})
+	r.finish()
+}
+
+// finish ends the transfer. If a write is in progress, its completion calls finish again.
+func (r *snapshotReceiver) finish() {
+	r.link.Close()
+	if r.isWriting || r.node.isClosed {
+		return
+	}
+	if r.writer != nil {
+		r.writer.Abort()
+		r.writer = nil
+	}
+	r.node.receivers = cloneWithout(r.node.receivers, r)
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// snapshotSender streams a shard's last checkpoint to one follower, one chunk at a time.
+type snapshotSender struct {
+	group    *group
+	follower *follower
+	applied  protocol.EntryID
+	reader   SnapshotReader
+	link     *link.Link
+
+	repliedAt  tick
+	isReading  bool
+	isFinished bool
+}
+
+func (n *Node) tickSnapshots() {
+	for _, s := range n.senders {
+		if !s.isNeeded() || !s.follower.peer.isAlive() || n.now-s.repliedAt >= snapshotTimeout {
+			s.finish()
+		}
+	}
+	n.startSnapshots()
+}
+
+func (n *Node) startSnapshots() {
+	for _, g := range n.sortedGroups {
+		if g.leader == nil || g.raft == nil {
+			continue
+		}
+		for _, f := range g.leader.followers {
+			if f.needsSnapshot && !f.isLost && n.now >= f.snapshotAt && f.peer.isAlive() && n.canSendSnapshot(f) {
+				s := &snapshotSender{group: g, follower: f, repliedAt: n.now}
+				n.senders = append(n.senders, s)
+				if !g.durable.configuration.hasReplica(f.id) {
+					n.RequestCheckpoint()
+				}
+				n.enqueueOperation(s.sendOffer)
+			}
+		}
+	}
+}
+
+func (n *Node) canSendSnapshot(f *follower) bool {
+	var countToPeer int
+	for _, s := range n.senders {
+		if s.follower == f {
+			return false
+		}
+		if s.follower.peer == f.peer {
+			countToPeer++
+		}
+	}
+	return len(n.senders) < maxSnapshotCount && countToPeer < maxSnapshotCountPerPeer
+}
+
+// isNeeded reports whether the leadership and the membership that started the transfer still last.
+func (s *snapshotSender) isNeeded() bool {
+	return !s.isFinished && s.group.raft != nil && s.group.getFollower(s.follower.id) == s.follower
+}
+
+func (s *snapshotSender) sendOffer(finishOperation func()) {
+	defer finishOperation()
+	g, n := s.group, s.group.node
+	if !s.isNeeded() || !g.durable.configuration.hasReplica(s.follower.id) {
+		s.finish()
+		return
+	}
+	s.applied, s.reader = g.durable.applied, n.machine.OpenSnapshot(g.shard)
+	s.link = n.config.Endpoint.Dial(s.follower.peer.address, 0, protocol.ClassBulk, s)
+	s.link.Send(&protocol.SnapshotOffer{
+		Shard: g.shard, To: s.follower.id, Applied: s.applied, Configuration: g.durable.configuration.ShardConfiguration,
+	})
+}
+
+func (s *snapshotSender) OnMessage(_ *link.Link, message protocol.Message) {
+	g, n := s.group, s.group.node
+	reply, ok := message.(*protocol.SnapshotReply)
+	if !ok || s.isReading || !s.isNeeded() {
+		s.finish()
+		return
+	}
+	switch reply.Result {
+	case protocol.SnapshotContinue:
+		s.repliedAt, s.isReading = n.now, true
+		s.reader.Read(s.sendChunk)
+		return
+	case protocol.SnapshotInstalled:
+		s.follower.needsSnapshot = false
+		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &s.follower.id, Term: &g.leader.term, Index: &s.applied.Index})
+		g.raft.ReportSnapshot(s.follower.id, raft.SnapshotFinish)
+	case protocol.SnapshotReplicaLost:
+		s.follower.isLost = true
+	}
+	s.finish()
+	n.startSnapshots()
+}
+
+func (s *snapshotSender) OnClose(*link.Link, error) { s.finish() }
+
+func (s *snapshotSender) sendChunk(chunk []byte, isLast bool, err error) {
+	n := s.group.node
+	s.isReading = false
+	if err != nil {
+		n.logger.Warn("cannot read a snapshot", "shard", s.group.shard, "error", err)
+	}
+	if err != nil || !s.isNeeded() {
+		s.finish()
+		return
+	}
+	n.metrics.snapshotBytes.Add(float64(len(chunk)))
+	s.link.Send(&protocol.SnapshotChunk{Data: chunk, IsLast: isLast})
+}
+
+// finish ends the transfer. If a read is in progress, its completion calls finish again.
+func (s *snapshotSender) finish() {
+	n := s.group.node
+	s.isFinished = true
+	if s.link != nil {
+		s.link.Close()
+	}
+	if s.isReading || n.isClosed {
+		return
+	}
+	if s.reader != nil {
+		s.reader.Close()
+		s.reader = nil
+	}
+	s.follower.snapshotAt = n.now + snapshotRetryInterval
+	n.senders = cloneWithout(n.senders, s)
+}

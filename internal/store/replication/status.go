@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// IsLeader reports what [StateMachine.OnLeadershipChange] last reported for shard.
+func (n *Node) IsLeader(shard protocol.ShardID) bool { return n.getLedGroup(shard) != nil }
+
+// GetLeader returns the store that probably leads shard, or "" if none is known.
+func (n *Node) GetLeader(shard protocol.ShardID) protocol.NodeID {
+	g := n.groups[shard]
+	switch {
+	case g == nil:
+		return ""
+	case g.leader != nil && g.leader.transferTarget != nil:
+		return g.leader.transferTarget.peer.id
+	}
+	return g.getLeaderNode()
+}
+
+// GetTerm returns the Raft term of this node's replica of shard, or zero if it has none.
+func (n *Node) GetTerm(shard protocol.ShardID) uint64 {
+	if g := n.groups[shard]; g != nil {
+		return g.term
+	}
+	return 0
+}
+
+func (g *group) getLeaderNode() protocol.NodeID {
+	if p := g.routes[g.election.leaderID]; p != nil {
+		return p.id
+	}
+	return g.configuration.getReplica(g.election.leaderID).Node
+}
+
+// GetStatus describes each replica on this node, in shard order.
+func (n *Node) GetStatus() []protocol.ReplicaStatus {
+	statuses := make([]protocol.ReplicaStatus, 0, len(n.sortedGroups))
+	for _, g := range n.sortedGroups {
+		if g.phase != phaseDropping {
+			statuses = append(statuses, g.getStatus())
+		}
+	}
+	return statuses
+}
+
+func (g *group) getStatus() protocol.ReplicaStatus {
+	end := g.log.getEnd()
+	status := protocol.ReplicaStatus{
+		Shard:        g.shard,
+		State:        g.getState(),
+		Leader:       g.getLeaderNode(),
+		Term:         g.term,
+		LastTerm:     end.Term,
+		LastIndex:    end.Index,
+		AppliedIndex: g.applied.Index,
+		Voters:       g.configuration.listNodes(isVoter),
+		Learners:     g.configuration.listNodes(isLearner),
+		WaitReason:   g.getWaitReason(),
+	}
+	if status.State == protocol.ReplicaLeader {
+		status.CurrentVoters = g.configuration.listNodes(func(r protocol.Replica) bool { return isVoter(r) && g.isCurrent(r) })
+	}
+	return status
+}
+
+func (g *group) getState() protocol.ReplicaState {
+	switch {
+	case g.damage != nil:
+		return protocol.ReplicaDamaged
+	case g.phase == phaseCreating || g.phase == phaseRecovering:
+		return protocol.ReplicaRecovering
+	case g.leader != nil && g.leader.isAnnounced:
+		return protocol.ReplicaLeader
+	case isLearner(g.configuration.getReplica(g.id)):
+		return protocol.ReplicaLearner
+	}
+	return protocol.ReplicaFollower
+}
+
+func (g *group) getWaitReason() string {
+	n, r := g.node, &g.recovery
+	switch {
+	case g.damage != nil:
+		return fmt.Sprintf("the replica waits for a leader to replace it, because %v", g.damage)
+	case n.wal.Err() != nil:
+		return fmt.Sprintf("the log cannot be written: %v", n.wal.Err())
+	case n.checkpoints.err != nil:
+		return fmt.Sprintf("the state cannot be written: %v", n.checkpoints.err)
+	case !n.isLogAvailable():
+		return "the disk is stalled"
+	case r.newest.hasRemoved(g.id):
+		return "the replica was removed, and keeps its data until a quorum confirms that"
+	case g.phase == phaseRecovering && !r.isComplete:
+		return g.explainRecovery()
+	case g.phase != phaseRunning:
+		return "the replica is writing its state to disk"
+	case g.election.leaderID != raft.None:
+		return ""
+	case !g.isLogVerified():
+		return fmt.Sprintf("no leader: the replica has restarted, and votes only for a log that reaches index %d of term %d",
+			r.minLogEnd.Index, r.minLogEnd.Term)
+	}
+	return fmt.Sprintf("no leader: an election needs a majority of %v", g.configuration.listNodes(isVoter))
+}
+
+func (g *group) explainRecovery() string {
+	r := &g.recovery
+	listUnanswered := func(isEmpty bool) []protocol.NodeID {
+		return r.newest.listNodes(func(member protocol.Replica) bool {
+			return isVoter(member) && !g.hasAnswered(member) && (r.reports[member.Node] != nil) == isEmpty
+		})
+	}
+	const prefix = "the replica has restarted and cannot verify that its disk is current: "
+	if silent := listUnanswered(false); len(silent) > 0 {
+		return fmt.Sprintf(prefix+"no answer from %v", silent)
+	}
+	if empty := listUnanswered(true); len(empty) > 0 {
+		return fmt.Sprintf(prefix+"no data on %v", empty)
+	}
+	return prefix + "only a damaged replica has the last committed entries"
+}

@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const handoverPollInterval = 10 * time.Millisecond
+
+// HandOverLeaderships transfers every leadership and stops seeking new ones. It
+// calls done when the node leads no shard that another can lead, or after a timeout.
+func (n *Node) HandOverLeaderships(done func()) {
+	n.isHandingOver = true
+	deadline := n.now + handoverTimeout
+	var timer env.Timer
+	timer = env.Repeat(n.loop, handoverPollInterval, func() {
+		if n.isClosed {
+			timer.Stop()
+		} else if n.now >= deadline || !slices.ContainsFunc(n.sortedGroups, (*group).hasSuccessor) {
+			timer.Stop()
+			done()
+		}
+	})
+}
+
+// canLead reports whether the node accepts leadership transfers and keeps its leaderships.
+func (n *Node) canLead() bool {
+	return !n.isHandingOver && n.now-n.disk.failedAt >= diskHealthyInterval
+}
+
+func (g *group) hasSuccessor() bool {
+	return g.leader != nil && slices.ContainsFunc(g.leader.followers, g.canSucceed)
+}
+
+func (g *group) canSucceed(f *follower) bool {
+	return g.configuration.getReplica(f.id).IsVoter && !f.isLost && f.peer.isAlive() && f.peer.canLead
+}
+
+// chooseTransferTarget returns the follower that should lead instead of this replica, or nil.
+func (g *group) chooseTransferTarget() (target *follower) {
+	n, followers := g.node, g.leader.followers
+	mustTransfer := !n.canLead() || !g.configuration.getReplica(g.id).IsVoter
+	for offset := range followers {
+		f := followers[(offset+int(g.shard))%len(followers)] // spreads a node's shards over its peers
+		// A peer with an older view might transfer the leadership back.
+		isPreferred := f.peer.id == g.getPlacement().PreferredLeader && f.peer.viewVersion >= n.view.Version
+		if (isPreferred || mustTransfer && target == nil) && g.canSucceed(f) && f.isWithinLag(maxTransferLag) {
+			target = f
+		}
+	}
+	return target
+}
+
+// startTransfer transfers the leadership if another replica should have it.
+func (g *group) startTransfer() {
+	l, now := g.leader, g.node.now
+	if now-l.transferStartedAt < transferRetryInterval {
+		return
+	}
+	if target := g.chooseTransferTarget(); target != nil && g.isRaftLeader() {
+		l.transferTarget, l.transferStartedAt = target, now
+		g.raft.TransferLeader(target.id)
+		g.schedule()
+	}
+}
+
+func (g *group) expireTransfer() {
+	l := g.leader
+	if l.transferTarget != nil && g.node.now-l.transferStartedAt >= transferTimeout && g.isRaftLeader() {
+		l.transferTarget = nil
+		g.raft.TransferLeader(g.id) // a transfer to the leader itself cancels the pending one
+	}
+}
