@@ -15,9 +15,19 @@ const sessionHashSize = 16
 
 // getSessionKey binds a session to its subject, so the same ID under another subject
 // is another session. Hashing also keeps the secret ID out of the store.
-func getSessionKey(request *protocol.Request) string {
-	hash := sha256.Sum256([]byte(encodeUint64(uint64(len(request.Subject))) + request.Subject + request.Session))
+func getSessionKey(subject, id string) string {
+	hash := sha256.Sum256([]byte(encodeUint64(uint64(len(subject))) + subject + id))
 	return sessionPrefix + string(hash[:sessionHashSize])
+}
+
+// chooseSessionKey never revives an expired ID. A client that missed the notice of
+// expiry would resume it at a count of zero, and apply its frames twice.
+func (r *room) chooseSessionKey(request *protocol.Request) string {
+	key := getSessionKey(request.Subject, request.Session)
+	if _, exists := r.cache.Get(key); request.Resume && !exists {
+		return getSessionKey(request.Subject, request.FallbackSession)
+	}
+	return key
 }
 
 func (r *room) readSession(key string) (session *sessionRecord, found bool) {

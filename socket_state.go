@@ -70,7 +70,7 @@ func (r *room) handleOpen(event *app.Event) error {
 	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: address.SocketKey}
 	record := socketRecord{subject: source.Subject}
 	if source.Session != "" {
-		record.sessionKey = getSessionKey(source)
+		record.sessionKey = r.chooseSessionKey(source)
 		accept.FrameCount, accept.Resumed = r.attachSession(record.sessionKey, address)
 		// The application sees the session's previous socket close before this one opens.
 		if err := r.runCloseHandlers(); err != nil {

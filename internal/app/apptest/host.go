@@ -1,0 +1,81 @@
+// Package apptest runs one room without a cluster: turns commit at once to a store
+// in memory. It is the base of package roomtest, and of tests that inspect effects.
+package apptest
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const handoffChunkSize = 256 << 10
+
+// Host stands for every successive owner of one room.
+type Host struct {
+	Application app.Application
+	Room        app.Room
+	Store       Store
+	Epoch       protocol.Epoch
+	Now         time.Time
+	// AlarmTime is the committed [protocol.RoomMetadata.AlarmTime].
+	AlarmTime int64
+	// Tasks holds the tasks that the current activation has started.
+	Tasks []app.Task
+	// LoadError, unless nil, fails every load.
+	LoadError error
+
+	t      testing.TB
+	id     protocol.RoomID
+	logger *slog.Logger
+}
+
+// NewHost activates an empty room at epoch 1, on January 1, 2030 UTC.
+func NewHost(t testing.TB, application app.Application, id protocol.RoomID, logger *slog.Logger) *Host {
+	host := &Host{Application: application, Epoch: 1, Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), t: t, id: id, logger: logger}
+	host.ReloadRoom()
+	return host
+}
+
+// RunTurn runs event at h.Now and commits its effects.
+func (h *Host) RunTurn(event app.Event) *app.Effects {
+	var effects app.Effects
+	event.Time = h.Now
+	if err := h.Room.RunTurn(&event, &effects); err != nil {
+		h.t.Fatalf("run turn: %v", err)
+	}
+	h.Store.ApplyWrites(effects.Writes)
+	h.Tasks = append(h.Tasks, effects.Tasks...)
+	if effects.AlarmChanged {
+		h.AlarmTime = effects.AlarmTime
+	}
+	return &effects
+}
+
+// ReloadRoom discards everything that is not stored, and keeps the epoch.
+func (h *Host) ReloadRoom() {
+	load := func(keys protocol.KeyRange) (protocol.Page, error) { return h.Store.Load(keys), h.LoadError }
+	h.Room = h.Application.NewRoom(app.RoomConfig{ID: h.id, Epoch: h.Epoch, IsEmpty: h.Store.Keys.Len() == 0, Load: load, Logger: h.logger})
+	h.Tasks = nil
+}
+
+// CrashRoom activates the room under the next epoch with an empty cache.
+func (h *Host) CrashRoom() {
+	h.Epoch++
+	h.ReloadRoom()
+}
+
+// MoveRoom activates the room under the next epoch with a copy of its cache.
+func (h *Host) MoveRoom() {
+	snapshot := h.Room.ExportCache()
+	h.CrashRoom()
+	for more := true; more; {
+		var chunk []byte
+		chunk, more = snapshot.NextChunk(handoffChunkSize)
+		if err := h.Room.ImportCache(chunk); err != nil {
+			h.t.Fatalf("import cache: %v", err)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package roomtest
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// Client is the client's end of a WebSocket.
+type Client struct {
+	room        *Room
+	id          protocol.SocketID
+	tags        []string
+	received    []*protocol.Output
+	presence    *roomd.Frame
+	closeStatus roomd.CloseStatus
+}
+
+// Connect opens an anonymous WebSocket to the root.
+func (r *Room) Connect() *Client { return r.ConnectWith(roomd.Request{}) }
+
+// ConnectWith opens a WebSocket with the given upgrade request, whose Path addresses
+// a child. If the room refuses it, the client's [Client.CloseStatus] says why.
+func (r *Room) ConnectWith(request roomd.Request) *Client {
+	client := &Client{room: r, id: r.gateway.allocateSocketID()}
+	r.gateway.clients[client.id] = client
+	r.runInput(newRequestEvent(protocol.EventOpen, client.id, request))
+	return client
+}
+
+// SendRequest sends an HTTP request, whose Method defaults to GET.
+func (r *Room) SendRequest(request roomd.Request) roomd.Response {
+	r.runInput(newRequestEvent(protocol.EventRequest, r.gateway.allocateSocketID(), request))
+	return r.gateway.lastResponse
+}
+
+func newRequestEvent(kind protocol.EventKind, id protocol.SocketID, source roomd.Request) protocol.Event {
+	request := &protocol.Request{
+		Method:     cmp.Or(source.Method, http.MethodGet),
+		Path:       source.Path,
+		Query:      source.Query.Encode(),
+		RemoteAddr: source.RemoteAddr,
+		Subject:    source.Subject,
+		Claims:     source.Claims,
+	}
+	for name, values := range source.Header {
+		for _, value := range values {
+			request.Header = append(request.Header, protocol.HeaderField{Name: name, Value: value})
+		}
+	}
+	return protocol.Event{Kind: kind, Socket: id, Request: request, Payload: source.Body}
+}
+
+// Send sends a frame. It fails the test if the socket is closed.
+func (c *Client) Send(frame roomd.Frame) {
+	if !c.IsOpen() {
+		c.room.t.Helper()
+		c.room.t.Fatalf("roomtest: Send on a socket that closed with status %+v", c.closeStatus)
+	}
+	c.room.runInput(protocol.Event{Kind: protocol.EventFrame, Socket: c.id, Binary: frame.Binary, Payload: bytes.Clone(frame.Data)})
+}
+
+// SendText sends a text frame.
+func (c *Client) SendText(text string) {
+	c.room.t.Helper()
+	c.Send(roomd.Text(text))
+}
+
+// Receive returns the frames that have arrived since the previous call, other than presence.
+func (c *Client) Receive() (frames []roomd.Frame) {
+	for _, output := range c.received {
+		frames = append(frames, copyFrame(output))
+	}
+	c.received = nil
+	return frames
+}
+
+// ReceiveText is like [Client.Receive], and returns the payloads as strings.
+func (c *Client) ReceiveText() (texts []string) {
+	for _, frame := range c.Receive() {
+		texts = append(texts, string(frame.Data))
+	}
+	return texts
+}
+
+// ListPresence returns the presence on which the client converges: the latest value
+// of each other open socket that has one, in the order in which they connected.
+func (c *Client) ListPresence() (frames []roomd.Frame) {
+	clients := c.room.gateway.clients
+	for _, id := range slices.Sorted(maps.Keys(clients)) {
+		if other := clients[id]; other != c && other.presence != nil {
+			frames = append(frames, *other.presence)
+		}
+	}
+	return frames
+}
+
+// Close closes the socket from the client's side, unless it is closed. The code
+// [roomd.CloseAbnormal] stands for a lost connection.
+func (c *Client) Close(code int, reason string) {
+	if c.IsOpen() {
+		c.closeStatus = roomd.CloseStatus{Code: cmp.Or(code, roomd.CloseNoStatus), Reason: reason}
+		delete(c.room.gateway.clients, c.id)
+		c.room.runInput(protocol.Event{
+			Kind: protocol.EventClose, Socket: c.id, Code: protocol.CloseCode(c.closeStatus.Code), Payload: []byte(reason),
+		})
+	}
+}
+
+// IsOpen reports whether the room accepted the socket and neither side has closed it.
+func (c *Client) IsOpen() bool { return c.closeStatus.Code == 0 }
+
+// CloseStatus returns why the socket closed, or the zero value while it is open.
+func (c *Client) CloseStatus() roomd.CloseStatus { return c.closeStatus }

@@ -1,0 +1,81 @@
+package roomtest
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// streamID is the only stream of each gateway.
+const streamID = 1
+
+// gateway delivers a room's outputs to its clients.
+type gateway struct {
+	incarnation  protocol.Incarnation
+	eventSeq     uint64
+	lastSocketID protocol.SocketID
+	clients      map[protocol.SocketID]*Client // the open ones
+	lastResponse roomd.Response
+}
+
+func newGateway(incarnation protocol.Incarnation) gateway {
+	return gateway{incarnation: incarnation, clients: map[protocol.SocketID]*Client{}}
+}
+
+func (g *gateway) allocateSocketID() protocol.SocketID {
+	g.lastSocketID++
+	return g.lastSocketID
+}
+
+func (g *gateway) deliverEffects(effects *app.Effects) {
+	for index := range effects.Outputs {
+		g.deliverOutput(&effects.Outputs[index])
+	}
+	for _, value := range effects.Presence {
+		g.clients[value.Source.ID].presence = &roomd.Frame{Data: value.Payload, Binary: value.Binary}
+	}
+}
+
+func (g *gateway) deliverOutput(output *protocol.Output) {
+	if !output.IsFor(g.incarnation) {
+		return
+	}
+	switch client := g.clients[output.Socket.ID]; output.Kind {
+	case protocol.OutputSend:
+		client.received = append(client.received, output)
+	case protocol.OutputBroadcast:
+		g.deliverBroadcast(output)
+	case protocol.OutputSetTags:
+		client.tags = output.Tags
+	case protocol.OutputClose:
+		client.closeStatus = roomd.CloseStatus{Code: int(output.Code), Reason: string(output.Payload)}
+		delete(g.clients, client.id)
+	case protocol.OutputResponse:
+		g.lastResponse = roomd.Response{Status: int(output.Status), Header: http.Header{}, Body: output.Payload}
+		for _, field := range output.Header {
+			g.lastResponse.Header.Add(field.Name, field.Value)
+		}
+	}
+}
+
+func (g *gateway) deliverBroadcast(output *protocol.Output) {
+	isSelected := func(tag string) bool { return slices.Contains(output.Tags, tag) }
+	for id, client := range g.clients {
+		isExcluded := output.Socket == protocol.SocketKey{Gateway: g.incarnation, ID: id}
+		if !isExcluded && (len(output.Tags) == 0 || slices.ContainsFunc(client.tags, isSelected)) {
+			client.received = append(client.received, output)
+		}
+	}
+}
+
+// copyFrame returns the frame of a send or a broadcast.
+func copyFrame(output *protocol.Output) roomd.Frame {
+	if output.Blob != nil {
+		return roomd.Frame{Data: bytes.Join(output.Blob.Parts, nil), Binary: output.Binary}
+	}
+	return roomd.Frame{Data: bytes.Clone(output.Payload), Binary: output.Binary}
+}

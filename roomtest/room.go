@@ -1,0 +1,173 @@
+// Package roomtest unit-tests a room type in process, without a cluster.
+//
+// It runs the production object runtime over a store in memory. Every call returns
+// once its turns have committed and their output has been delivered, and time passes
+// only in [Room.AdvanceClock], so tests neither wait nor poll.
+//
+//	room := roomtest.New(t, chat.Type)
+//	alice, bob := room.Connect(), room.Connect()
+//	room.Crash()
+//	alice.SendText("hello")
+//	received := bob.ReceiveText() // ["hello"]
+//
+// The most common defect in a room type is state that lives only in its instance.
+// [Run] finds it by repeating a test with the instances discarded before every turn.
+//
+// A Room and its clients are not safe for concurrent use.
+package roomtest
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// maxAlarmsPerInstant detects an alarm that keeps scheduling itself for the current time.
+const maxAlarmsPerInstant = 100_000
+
+// Room is a room with the ID "test". Its clock starts on January 1, 2030 UTC.
+type Room struct {
+	t       testing.TB
+	host    *apptest.Host
+	gateway gateway
+	// beforeTurn, unless nil, discards the instances.
+	beforeTurn func(*Room)
+	failures   []error
+}
+
+// New returns an empty room. It fails the test if roomType is invalid.
+func New(t testing.TB, roomType *roomd.Type) *Room {
+	t.Helper()
+	room := &Room{t: t, gateway: newGateway(1)}
+	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: room.recordFailure}))
+	room.host = apptest.NewHost(t, newApplication(t, roomType), protocol.RoomID(roomType.Name+"/test"), logger)
+	return room
+}
+
+// Run runs test four times, as subtests with a new room each: once undisturbed, and
+// once each with [Room.Hibernate], [Room.Move] and [Room.Crash] before every turn.
+// A room is left undisturbed while it has a pending task. The epoch differs between
+// the runs; nothing else that a client observes should.
+func Run(t *testing.T, roomType *roomd.Type, test func(t *testing.T, room *Room)) {
+	t.Helper()
+	for _, mode := range []struct {
+		name       string
+		beforeTurn func(*Room)
+	}{{"undisturbed", nil}, {"hibernate", (*Room).Hibernate}, {"move", (*Room).Move}, {"crash", (*Room).Crash}} {
+		t.Run(mode.name, func(t *testing.T) {
+			room := New(t, roomType)
+			room.beforeTurn = mode.beforeTurn
+			test(t, room)
+		})
+	}
+}
+
+func newApplication(t testing.TB, roomType *roomd.Type) app.Application {
+	t.Helper()
+	application, err := app.New(roomType)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return application
+}
+
+// Hibernate discards the room's instances and cached keys, and keeps its epoch. As
+// on a host, it has no effect while a task is pending.
+func (r *Room) Hibernate() {
+	if len(r.host.Tasks) == 0 {
+		r.host.ReloadRoom()
+	}
+}
+
+// Move hands the room to another host: the epoch increases, the instances are
+// discarded, the cached keys are transferred, and pending tasks are interrupted.
+func (r *Room) Move() { r.host.MoveRoom() }
+
+// Crash is like [Room.Move], except that the next host starts from the store alone.
+func (r *Room) Crash() { r.host.CrashRoom() }
+
+// Deploy moves the room to a host that runs another version of its type.
+func (r *Room) Deploy(roomType *roomd.Type) {
+	r.t.Helper()
+	r.host.Application = newApplication(r.t, roomType)
+	r.Move()
+}
+
+// CrashGateway disconnects every client without a Close frame.
+func (r *Room) CrashGateway() {
+	crashed := r.gateway
+	r.gateway = newGateway(crashed.incarnation + 1)
+	for _, client := range crashed.clients {
+		client.closeStatus = roomd.CloseStatus{Code: roomd.CloseAbnormal}
+	}
+	for repeat := true; repeat; {
+		repeat = r.runTurn(app.Event{Kind: app.EventStreamEnd, Gateway: crashed.incarnation, Stream: streamID}).Repeat
+	}
+	r.AdvanceClock(0)
+}
+
+// Now returns the time of the room's clock.
+func (r *Room) Now() time.Time { return r.host.Now }
+
+// AdvanceClock advances the clock by duration, and runs each alarm at its due time.
+// An interrupted task is reported within 2 seconds.
+func (r *Room) AdvanceClock(duration time.Duration) {
+	end := r.host.Now.Add(duration)
+	for count := 0; r.host.AlarmTime != 0 && r.host.AlarmTime <= end.UnixMilli(); count++ {
+		if dueTime := time.UnixMilli(r.host.AlarmTime); dueTime.After(r.host.Now) {
+			r.host.Now, count = dueTime, 0
+		} else if count == maxAlarmsPerInstant {
+			r.t.Fatalf("roomtest: %d alarms were due at %v; an alarm probably schedules itself without a delay", count, r.host.Now)
+		}
+		r.runTurn(app.Event{Kind: app.EventAlarm})
+	}
+	r.host.Now = end
+}
+
+// RunTasks runs the pending tasks in the order in which they were started, delivers
+// their results, and returns their number. Tasks that these results start stay pending.
+func (r *Room) RunTasks() int {
+	count := len(r.host.Tasks)
+	for range count {
+		r.runTurn(app.Event{Kind: app.EventTaskResult, TaskResult: r.host.Tasks[0](r.t.Context())})
+		r.host.Tasks = r.host.Tasks[1:]
+	}
+	r.AdvanceClock(0)
+	return count
+}
+
+// TakeFailures returns the errors and panics that failed a turn since the previous
+// call, other than a [roomd.CloseError]. They are also written to the test's log.
+func (r *Room) TakeFailures() []error {
+	failures := r.failures
+	r.failures = nil
+	return failures
+}
+
+func (r *Room) recordFailure(_ []string, attribute slog.Attr) slog.Attr {
+	if err, isError := attribute.Value.Any().(error); isError {
+		r.failures = append(r.failures, err)
+	}
+	return attribute
+}
+
+func (r *Room) runTurn(event app.Event) *app.Effects {
+	if r.beforeTurn != nil && len(r.host.Tasks) == 0 {
+		r.beforeTurn(r)
+	}
+	effects := r.host.RunTurn(event)
+	r.gateway.deliverEffects(effects)
+	return effects
+}
+
+// runInput runs an event from the gateway, and then the alarms that are due.
+func (r *Room) runInput(input protocol.Event) {
+	r.gateway.eventSeq++
+	r.runTurn(app.Event{Gateway: r.gateway.incarnation, Stream: streamID, Seq: r.gateway.eventSeq, Input: input})
+	r.AdvanceClock(0)
+}
