@@ -108,7 +108,7 @@ func (m *modelTest) runScan() {
 		remaining.Reverse, scan = true, m.cache.Descend
 	}
 	for key, value := range scan(start, end) {
-		require.Equal(m, m.model.ReadPage(remaining).Entries, []protocol.Entry{{Key: []byte(key), Value: []byte(value)}})
+		require.Equal(m, m.model.ReadPage(remaining).Entries[0], protocol.Entry{Key: []byte(key), Value: []byte(value)})
 		if remaining.Reverse {
 			remaining.End = []byte(key)
 		} else {

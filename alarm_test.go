@@ -1,0 +1,61 @@
+package roomd_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/mabrook-studio/roomd"
+)
+
+func TestAlarmsRunOnceInTimeOrderWithoutSockets(t *testing.T) {
+	runInAllModes(t, func(f *fixture) {
+		start := f.Now()
+		f.runTurn(func(root roomd.Object) {
+			f.NoError(errors.Join(
+				root.SetAlarm(start.Add(time.Second)), root.SetAlarm(start.Add(3*time.Second)),
+				ensurePath(root, "a", "b").SetAlarm(start.Add(2*time.Second+1)),
+				ensurePath(root, "canceled").SetAlarm(start), ensurePath(root, "canceled").DeleteAlarm(),
+				ensurePath(root, "overdue").SetAlarm(time.Unix(-1, 0)),
+			))
+			f.ErrorContains(root.SetAlarm(time.Time{}), "zero dueTime")
+		})
+		f.AdvanceClock(2 * time.Second)
+		f.requireEvents("/overdue alarm 0")
+		f.runTurn(func(root roomd.Object) { f.Equal(3*time.Second, must(root.GetAlarm()).Sub(start)) })
+		f.AdvanceClock(time.Hour)
+		f.requireEvents("/a/b alarm 0", "/ alarm 0")
+		f.runTurn(func(root roomd.Object) { f.Zero(must(root.GetAlarm())) })
+	})
+}
+
+func TestAlarmHandlerCanSetTheNextAlarm(t *testing.T) {
+	runInAllModes(t, func(f *fixture) {
+		f.onAlarm = func(root roomd.Object) error { return root.SetAlarm(root.Now().Add(time.Minute)) }
+		f.NoError(f.tryTurn(f.onAlarm))
+		f.AdvanceClock(time.Hour)
+		f.Len(f.takeEvents(), 60)
+	})
+}
+
+func TestFailingAlarmIsRetriedWithBackoffAndThenDiscarded(t *testing.T) {
+	runInAllModes(t, func(f *fixture) {
+		var times []time.Time
+		f.onAlarm = func(child roomd.Object) error {
+			times = append(times, child.Now())
+			return errors.Join(child.Storage().Put("key", nil), errInjected)
+		}
+		f.runTurn(func(root roomd.Object) { f.NoError(ensurePath(root, "a").SetAlarm(root.Now().Add(time.Second))) })
+		f.AdvanceClock(24 * time.Hour)
+		f.requireEvents("/a alarm 0", "/a alarm 1", "/a alarm 2", "/a alarm 3", "/a alarm 4", "/a alarm 5", "/a alarm 6")
+		f.Len(f.TakeFailures(), 1+roomd.MaxAlarmRetries)
+		for retry := range roomd.MaxAlarmRetries {
+			delay := 2 * time.Second << retry
+			f.WithinRange(times[retry+1], times[retry].Add(delay), times[retry].Add(delay*5/4))
+		}
+		f.runTurn(func(root roomd.Object) {
+			f.Zero(must(ensurePath(root, "a").GetAlarm()))
+			f.Empty(listKeys(ensurePath(root, "a"), roomd.Range{}))
+		})
+	})
+}

@@ -1,0 +1,38 @@
+package roomd_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestInvalidTypesAreRefused(t *testing.T) {
+	for expected, modify := range map[string]func(*roomd.Type){
+		`type name "a/b"`:          func(root *roomd.Type) { root.Name = "a/b" },
+		"has no New function":      func(root *roomd.Type) { root.New = nil },
+		"type at index 1 is nil":   func(root *roomd.Type) { root.ChildTypes[1] = nil },
+		`"node" is used twice`:     func(root *roomd.Type) { root.ChildTypes[1].Name = "node" },
+		"only a root type may set": func(root *roomd.Type) { root.ChildTypes[0].Schema = 1 },
+		"MaxStorageSize -1":        func(root *roomd.Type) { root.MaxStorageSize = -1 },
+		"response size is 2049":    func(root *roomd.Type) { root.AutoResponses = map[string]string{"": strings.Repeat("x", 2049)} },
+	} {
+		root := newRecorder().newType()
+		modify(root)
+		require.ErrorContains(t, getError(app.New(root)), expected)
+	}
+	require.ErrorContains(t, getError(app.New[*roomd.Type]()), "at least one room type")
+}
+
+func TestApplicationListsItsTypesAndAutoResponsesInOrder(t *testing.T) {
+	first, second, longest := newRecorder().newType(), newRecorder().newType(), strings.Repeat("x", roomd.MaxAutoResponseSize)
+	second.Name, second.Schema, second.AutoResponses = "other", 3, map[string]string{longest: longest, "ping": "pong"}
+	application := must(app.New(first, second))
+	require.Equal(t, []protocol.RoomType{{Name: "other", Schema: 3}, {Name: "root"}}, application.RoomTypes())
+	require.Equal(t, []protocol.AutoResponse{{Request: "ping", Response: "pong"}, {Request: longest, Response: longest}},
+		application.AutoResponses("other"))
+}

@@ -1,0 +1,93 @@
+package roomd_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// sessionTest runs each turn on a new host, in turn after hibernation, a move and a crash.
+type sessionTest struct {
+	*apptest.Host
+	*recorder
+	turnCount int
+}
+
+func newSessionTest(t *testing.T) *sessionTest {
+	host, handler := newHost(t)
+	test := &sessionTest{Host: host, recorder: handler}
+	test.runEvent(newOpenEvent(1, protocol.Request{Subject: "alice", Session: "secret"}))
+	for range 3 {
+		effects := test.runEvent(newFrameEvent(1, ""))
+		require.Equal(t, []int{1, 1}, []int{len(effects.Writes), effects.LazyWriteCount})
+	}
+	return test
+}
+
+func (s *sessionTest) runEvent(event app.Event) *app.Effects {
+	[]func(){s.ReloadRoom, s.MoveRoom, s.CrashRoom}[s.turnCount%3]()
+	s.turnCount++
+	return s.RunTurn(event)
+}
+
+// resumeSession returns the Resumed and FrameCount fields of the accept.
+func (s *sessionTest) resumeSession(socket protocol.SocketID, subject, session string) string {
+	request := protocol.Request{Subject: subject, Session: session, Resume: true, FallbackSession: fmt.Sprint("fallback-", socket)}
+	outputs := s.runEvent(newOpenEvent(socket, request)).Outputs
+	return fmt.Sprint(outputs[len(outputs)-1].Resumed, outputs[len(outputs)-1].FrameCount)
+}
+
+func TestResumeClosesThePreviousSocketAndMakesItsCountFinal(t *testing.T) {
+	test := newSessionTest(t)
+	test.onOpen = func(roomd.Object, roomd.Socket, *roomd.Request) error {
+		require.Equal(t, []string{"/ close alice 1013"}, test.takeEvents(), "the close precedes the open")
+		return nil
+	}
+	require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
+	require.Zero(t, *test.runEvent(newFrameEvent(1, "late")))
+	require.Zero(t, *test.runEvent(newCloseEvent(1)))
+	test.runEvent(newFrameEvent(2, ""))
+	require.Equal(t, "true 4", test.resumeSession(3, "alice", "secret"))
+	require.Zero(t, test.AlarmTime, "an attached session does not expire")
+}
+
+func TestAnotherSubjectCannotResumeASession(t *testing.T) {
+	test := newSessionTest(t)
+	require.Equal(t, "false 0", test.resumeSession(2, "bob", "secret"))
+	require.Equal(t, "false 0", test.resumeSession(3, "alic", "esecret"))
+	require.Empty(t, test.takeEvents())
+}
+
+func TestExpiredSessionIsNeverResumed(t *testing.T) {
+	test := newSessionTest(t)
+	test.runEvent(newCloseEvent(1))
+	test.Now = test.Now.Add(roomd.SessionTimeout - time.Millisecond)
+	test.runEvent(app.Event{Kind: app.EventAlarm})
+	require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
+
+	test.runEvent(newCloseEvent(2))
+	test.Now = test.Now.Add(roomd.SessionTimeout)
+	require.Equal(t, test.Now.UnixMilli(), test.AlarmTime)
+	test.runEvent(app.Event{Kind: app.EventAlarm})
+	require.Equal(t, "false 0", test.resumeSession(3, "alice", "secret"))
+	require.Equal(t, "false 0", test.resumeSession(4, "alice", "secret"), "the client missed the first answer")
+	require.Equal(t, "true 0", test.resumeSession(5, "alice", "fallback-4"))
+}
+
+func TestSessionCountsAFrameOnlyIfItCommits(t *testing.T) {
+	test := newSessionTest(t)
+	test.onFrame = func(roomd.Object, roomd.Socket) error { return errInjected }
+	require.EqualValues(t, 3, test.runEvent(newFrameEvent(1, "")).Outputs[0].FrameCount)
+	require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
+
+	test.onFrame = func(root roomd.Object, _ roomd.Socket) error { return root.Delete() }
+	require.EqualValues(t, 4, test.runEvent(newFrameEvent(2, "")).Outputs[0].FrameCount)
+	require.Equal(t, "true 4", test.resumeSession(3, "alice", "secret"), "the deletion must not be resent")
+}
