@@ -1,0 +1,165 @@
+package host
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// viewWaitTimeout bounds how long an activation waits for a view that another node has seen.
+const viewWaitTimeout = 200 * time.Millisecond
+
+// checkCapacity returns the reason why the host takes no further room, or nil.
+func (h *Host) checkCapacity() error {
+	if err := h.CheckReady(); err != nil {
+		return err
+	}
+	if len(h.roomsByID) > h.config.MaxRooms { // the candidate is already counted
+		return fmt.Errorf("the host has reached its limit of %d rooms", h.config.MaxRooms)
+	}
+	return nil
+}
+
+func (r *room) checkSchema(required uint32) error {
+	schema, isKnown := r.host.schemas[r.id.Type()]
+	if !isKnown {
+		return fmt.Errorf("the host does not have room type %q", r.id.Type())
+	}
+	if schema < required {
+		return fmt.Errorf("the room has schema version %d, newer than the host's version %d", required, schema)
+	}
+	return nil
+}
+
+func (h *Host) allocateActivation() uint64 {
+	h.lastActivation++
+	return h.lastActivation
+}
+
+// activate tries to become the owner. previousOwner is a hint, which may be zero.
+func (r *room) activate(previousOwner protocol.Incarnation) {
+	h := r.host
+	r.awaitView(func() bool { return h.agent.Self() != nil }, func() {
+		switch {
+		case h.agent.Self() == nil:
+			r.drop(protocol.Detach{Reason: protocol.DetachRefused})
+		case h.checkCapacity() != nil:
+			// Refusing at once could strand the room: if the store names this
+			// host as its owner, every other host redirects here.
+			r.submit(protocol.Command{Operation: protocol.OpInspect}, func(result protocol.Result) { r.resolveOwner(result.Header) })
+		case h.agent.View().FindByIncarnation(previousOwner) == nil:
+			r.acquire(previousOwner)
+		default:
+			r.acquire(0)
+		}
+	})
+}
+
+// acquire submits an OpAcquire. replace is zero, or absent from the current view.
+func (r *room) acquire(replace protocol.Incarnation) {
+	h := r.host
+	command := protocol.Command{
+		Operation: protocol.OpAcquire, Owner: h.agent.Incarnation(), View: h.agent.View().Version,
+		Activation: h.allocateActivation(), Replace: replace,
+	}
+	r.submit(command, func(result protocol.Result) {
+		if result.Status != protocol.StatusOK {
+			r.resolveOwner(result.Header)
+			return
+		}
+		h.metrics.acquiredRooms.Inc()
+		r.startServing(result.Header, result.Outbox)
+	})
+}
+
+// resolveOwner acquires, redirects or refuses, given a header that this activation did not write.
+func (r *room) resolveOwner(header *protocol.RoomHeader) {
+	h := r.host
+	// A gateway that left the owner may have seen its removal before this host.
+	neededView := header.OwnerView
+	for _, waiting := range r.waitingAttaches {
+		if waiting.attach.PreviousOwner == header.Owner {
+			neededView = max(neededView, waiting.attach.View)
+		}
+	}
+	h.agent.NoteVersion(neededView)
+	r.awaitView(func() bool { return h.agent.View().Version >= neededView }, func() {
+		view := h.agent.View()
+		owner := view.FindByIncarnation(header.Owner)
+		isAvailable := header.Owner == 0 || view.IsRemoved(header.Owner, header.OwnerView)
+		detach := protocol.Detach{StreamHeader: protocol.StreamHeader{Epoch: header.Epoch}, Reason: protocol.DetachRefused}
+		switch {
+		case header.Owner == h.agent.Incarnation():
+			r.acquire(0)
+		case isAvailable && h.checkCapacity() == nil && r.checkSchema(header.Metadata.Schema) == nil:
+			r.acquire(header.Owner)
+		case owner != nil:
+			detach.Reason, detach.Owner, detach.Address = protocol.DetachRedirect, owner.Incarnation, owner.Address
+			r.drop(detach)
+		default:
+			r.drop(detach)
+		}
+	})
+}
+
+// awaitView calls resume once isSatisfied holds or viewWaitTimeout has passed,
+// unless the room is dropped first.
+func (r *room) awaitView(isSatisfied func() bool, resume func()) {
+	h := r.host
+	deadline := h.loop.Now().Add(viewWaitTimeout)
+	var check func()
+	check = func() {
+		switch {
+		case r.phase == phaseDropped:
+		case isSatisfied() || h.loop.Now() >= deadline:
+			resume()
+		default:
+			h.viewWaiters = append(h.viewWaiters, check)
+		}
+	}
+	check()
+}
+
+func (h *Host) resumeViewWaiters() {
+	waiters := h.viewWaiters
+	h.viewWaiters = nil
+	for _, check := range waiters {
+		check()
+	}
+}
+
+// reactivate drops the room and starts over from the store's record, keeping the waiting attaches.
+func (r *room) reactivate() {
+	waiting := r.takeWaitingAttaches()
+	r.drop(protocol.Detach{Reason: protocol.DetachRetry})
+	replayAttaches(waiting)
+}
+
+// release gives up the ownership, and calls done when the store no longer records it.
+func (r *room) release(done func()) {
+	r.phase = phaseLeaving
+	r.host.metrics.releasedRooms.Inc()
+	r.submit(protocol.Command{Operation: protocol.OpRelease}, func(protocol.Result) { done() })
+}
+
+// activateInBackground activates a room that has work to do and no gateway asking for it.
+func (h *Host) activateInBackground(id protocol.RoomID, previousOwner protocol.Incarnation) {
+	if r := h.roomsByID[id]; r != nil {
+		h.maintenance.addRoom(r)
+	} else if _, isKnown := h.schemas[id.Type()]; isKnown && !h.isClosed {
+		h.addRoom(id).activate(previousOwner)
+	}
+}
+
+// activateHandler handles the links of stores, and those of controllers, which only probe.
+type activateHandler struct{ host *Host }
+
+func (a activateHandler) OnMessage(_ *link.Link, message protocol.Message) {
+	if request, ok := message.(*protocol.Activate); ok {
+		a.host.activateInBackground(request.Room, request.Owner)
+	}
+}
+
+func (activateHandler) OnClose(*link.Link, error) {}

@@ -1,0 +1,246 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+)
+
+const (
+	// maxInFlightCommits bounds a room's pipeline. Further turns join the pending commit.
+	maxInFlightCommits = 4
+	// maxUncommittedBytes stops a room's turns until the store catches up.
+	maxUncommittedBytes = 2 << 20
+	// lazyCommitDelay is how long turns that only set presence may stay uncommitted.
+	lazyCommitDelay = 500 * time.Millisecond
+	// A lazy commit is submitted early, before a gateway runs out of window.
+	maxLazyEvents = protocol.StreamWindowEvents / 4
+	maxLazyBytes  = protocol.StreamWindowBytes / 4
+	// writeOverhead approximates the memory of a write apart from its key and value.
+	writeOverhead = 56
+)
+
+// pendingCommit accumulates the effects of turns until they are submitted. The
+// states of dirty streams are added then.
+type pendingCommit struct {
+	writes   []protocol.Write
+	outputs  []protocol.Output
+	metadata *protocol.RoomMetadata
+	// deletedStreams removes the states of removed gateways.
+	deletedStreams []protocol.StreamState
+	// presence lists the values that the turns set.
+	presence []*presenceEntry
+	// callbacks run once the commit is acknowledged.
+	callbacks  []func()
+	size       int
+	inputBytes int
+	isUrgent   bool // it is submitted as soon as the pipeline has room
+	isLazy     bool // the lazy timer is running
+}
+
+// commitQueue lists the rooms to commit at the end of the loop's iteration, so
+// that all the batches which a room runs in one iteration share a commit.
+type commitQueue struct {
+	rooms         []*room
+	flushCallback func()
+}
+
+func measureWrites(writes []protocol.Write) (size int) {
+	for index := range writes {
+		size += writeOverhead + len(writes[index].Key) + len(writes[index].Value)
+	}
+	return size
+}
+
+// getMetadata returns the metadata as of the last turn.
+func (r *room) getMetadata() *protocol.RoomMetadata {
+	if r.activity != nil && r.activity.pending.metadata != nil {
+		return r.activity.pending.metadata
+	}
+	return &r.header.Metadata
+}
+
+// editMetadata returns metadata that the next commit writes.
+func (r *room) editMetadata() *protocol.RoomMetadata {
+	pending := &r.wake().pending
+	if pending.metadata == nil {
+		pending.metadata = new(r.header.Metadata)
+	}
+	return pending.metadata
+}
+
+func (r *room) getLastOutputSeq() uint64 {
+	return r.header.OutputSeq + uint64(len(r.activity.pending.outputs))
+}
+
+// addOutputs numbers outputs and copies them to the pending commit.
+func (r *room) addOutputs(outputs ...protocol.Output) {
+	pending := &r.activity.pending
+	for index := range outputs {
+		outputs[index].Seq = r.getLastOutputSeq() + uint64(index) + 1
+	}
+	pending.outputs = append(pending.outputs, outputs...)
+	pending.size += measureOutputs(outputs)
+}
+
+func (r *room) addWrites(writes []protocol.Write) {
+	if len(writes) == 0 {
+		return
+	}
+	pending := &r.activity.pending
+	pending.writes = append(pending.writes, writes...)
+	pending.size += measureWrites(writes)
+	if schema := r.activity.instance.schema; r.getMetadata().Schema != schema {
+		r.editMetadata().Schema = schema
+	}
+	if r.outgoing != nil {
+		r.outgoing.recordWrites(writes)
+	}
+}
+
+// afterCommit commits everything so far, and then runs callback if the room still serves.
+func (r *room) afterCommit(callback func()) {
+	r.requestCommit()
+	r.activity.pending.callbacks = append(r.activity.pending.callbacks, callback)
+}
+
+func (r *room) requestCommit() {
+	pending, queue := &r.wake().pending, &r.host.commits
+	if pending.isUrgent {
+		return
+	}
+	pending.isUrgent = true
+	if queue.rooms = append(queue.rooms, r); len(queue.rooms) == 1 {
+		r.host.loop.Defer(queue.flushCallback)
+	}
+}
+
+func (r *room) requestLazyCommit() {
+	a := r.activity
+	if a.pending.isLazy || a.pending.isUrgent {
+		return
+	}
+	a.pending.isLazy = true
+	if a.lazyTimer != nil {
+		a.lazyTimer.Reset(lazyCommitDelay)
+		return
+	}
+	a.lazyTimer = r.host.loop.AfterFunc(lazyCommitDelay, func() {
+		if a.pending.isLazy {
+			r.requestCommit()
+		}
+	})
+}
+
+func (h *Host) flushCommits() {
+	for index := 0; index < len(h.commits.rooms); index++ { // submitting may queue further rooms
+		h.commits.rooms[index].advancePipeline()
+	}
+	h.commits.rooms = truncate(h.commits.rooms)
+}
+
+// advancePipeline submits the pending commit or the waiting load, if it is their turn.
+func (r *room) advancePipeline() {
+	a := r.activity
+	if a == nil || r.phase != phaseServing {
+		return
+	}
+	if a.pending.isUrgent && a.inFlightCount < maxInFlightCommits {
+		r.submitCommit()
+	}
+	if a.waitingLoad != nil && a.inFlightCount == 0 {
+		r.submitLoad()
+	}
+}
+
+// submittedCommit is what must be released when the store acknowledges a commit.
+type submittedCommit struct {
+	streams   []protocol.StreamState
+	outputs   []protocol.Output
+	callbacks []func()
+}
+
+func (r *room) submitCommit() {
+	h, a := r.host, r.activity
+	batch := r.buildBatch()
+	commit := submittedCommit{streams: batch.Streams, outputs: a.pending.outputs, callbacks: a.pending.callbacks}
+	size, submitTime := a.pending.size, h.loop.Now()
+	r.header.ApplyBatch(&batch)
+	a.pending = pendingCommit{presence: truncate(a.pending.presence)}
+	a.inFlightCount++
+	a.inFlightBytes += size
+
+	r.submit(protocol.Command{Operation: protocol.OpCommit, Batch: batch}, func(result protocol.Result) {
+		if result.Status != protocol.StatusOK {
+			// The room's own transfer can fence a resent commit. Its result then decides.
+			if r.phase == phaseServing {
+				r.dropFenced()
+			}
+			return
+		}
+		latency := h.loop.Now().Sub(submitTime)
+		h.storeLatency.addSample(latency)
+		h.metrics.commitSeconds.Observe(latency.Seconds())
+		a.inFlightCount--
+		a.inFlightBytes -= size
+		if !safeguard.IsRemoved(safeguard.OutputGate) {
+			r.releaseCommit(commit)
+		}
+		r.advancePipeline()
+		r.runTurns()
+	})
+	if safeguard.IsRemoved(safeguard.OutputGate) {
+		r.releaseCommit(commit)
+	}
+}
+
+// buildBatch completes the pending commit, and moves its outputs to the outbox.
+func (r *room) buildBatch() protocol.Batch {
+	r.logUnacknowledgedPresence()
+	batch := protocol.Batch{TrimSeq: r.outbox.trimSeq, ResetTakeovers: r.endProbation()}
+	pending := &r.activity.pending
+	batch.Writes, batch.Metadata, batch.Streams = pending.writes, pending.metadata, pending.deletedStreams
+	r.outbox.staleBytes = 0
+	for _, s := range r.streams {
+		if s.isDirty {
+			batch.Streams, s.isDirty = append(batch.Streams, s.state), false
+		}
+	}
+	if len(pending.outputs) > 0 {
+		segment := r.appendSegment(pending.outputs)
+		r.outbox.uncommittedBytes += segment.size
+		batch.Outbox = r.host.encodeSegment(segment)
+	}
+	return batch
+}
+
+// releaseCommit opens the output gate for an acknowledged commit.
+func (r *room) releaseCommit(commit submittedCommit) {
+	if outputs := commit.outputs; len(outputs) > 0 {
+		r.outbox.committedSeq = outputs[len(outputs)-1].Seq
+		r.outbox.uncommittedBytes -= measureOutputs(outputs)
+		r.recordCommittedOpens(outputs)
+	}
+	for _, state := range commit.streams {
+		r.applyCommittedState(state)
+	}
+	for _, s := range r.streams {
+		s.flush()
+	}
+	r.trimOutbox()
+	for _, callback := range commit.callbacks {
+		if r.phase == phaseServing {
+			callback()
+		}
+	}
+}
+
+// hasUnsubmittedChanges reports whether the room's memory has changes that no commit carries yet.
+func (r *room) hasUnsubmittedChanges() bool {
+	if a := r.activity; a != nil && (a.pending.isUrgent || a.pending.isLazy) {
+		return true
+	}
+	return r.hasPassedProbation() || slices.ContainsFunc(r.streams, func(s *stream) bool { return s.isDirty })
+}

@@ -1,0 +1,108 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/node"
+)
+
+// Config configures a host. A zero tuning value selects its default.
+type Config struct {
+	node.Config
+	// Application provides the room types.
+	Application app.Application
+
+	// IdleTimeout is how long a room stays in memory without an event. It then
+	// hibernates, or is released if it has no sockets. The default is 10 s.
+	IdleTimeout time.Duration
+	// TurnTimeout is how long a turn may compute without finishing or loading.
+	// The default is 5 s.
+	TurnTimeout time.Duration
+	// ShutdownTimeout is how long Shutdown waits while no room leaves, for example
+	// because there is no other host. The default is 25 s.
+	ShutdownTimeout time.Duration
+
+	// MaxRooms bounds the owned rooms, hibernated ones included. The default is 1,000,000.
+	MaxRooms int
+	// MaxCacheBytes bounds the cached state of all rooms. Above it, the least
+	// recently used rooms hibernate. The default is 2 GiB.
+	MaxCacheBytes int
+	// MaxOutboxBytes bounds the output that one room retains for gateways that have
+	// not acknowledged it. The default and maximum is 8 MiB.
+	MaxOutboxBytes int
+	// MaxBlobBytes bounds the large sends that gateways have not read yet. The default is 1 GiB.
+	MaxBlobBytes int
+
+	// MovePacing selects how drains and shedding are throttled. The default is
+	// PacingAdaptive; journal/drain-pacing.md compares the alternatives.
+	MovePacing Pacing
+	// MoveRate is the number of moves per second under PacingFixed, and the most
+	// under PacingAdaptive. The default is 6,000.
+	MoveRate int
+	// ColdHandoff makes the target of a move reload state from the store instead of
+	// receiving the cache. It saves traffic between hosts, and is off because the
+	// first edit after a move then waits for the loads. Use it only for comparison;
+	// see journal/planned-moves.md.
+	ColdHandoff bool
+
+	// MeasureUsage returns the process's use of resources since the previous call. It
+	// runs off the loop, once per second. If it is nil, the host is never asked to shed.
+	MeasureUsage func() Usage
+	// RequestExit is called once if the process should be replaced, because turns that
+	// timed out are still running. The receiver should call Shutdown and exit with an
+	// error. It may be nil.
+	RequestExit func(reason error)
+}
+
+// Pacing is a policy for throttling moves.
+type Pacing string
+
+const (
+	// PacingAdaptive slows down while the latency of the store or a target is elevated.
+	PacingAdaptive Pacing = "adaptive"
+	// PacingFixed starts moves at Config.MoveRate.
+	PacingFixed Pacing = "fixed"
+	// PacingUnthrottled starts all moves at once.
+	PacingUnthrottled Pacing = "unthrottled"
+)
+
+// maxOutboxBytes keeps the reply to an OpAcquire, which also holds the outputs of
+// the commits that were in flight, below protocol.MaxMessageSize.
+const maxOutboxBytes = 8 << 20
+
+func (c *Config) applyDefaults() error {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.MovePacing = cmp.Or(c.MovePacing, PacingAdaptive)
+	switch {
+	case c.Application == nil:
+		return errors.New("host: Application is nil")
+	case !slices.Contains([]Pacing{PacingAdaptive, PacingFixed, PacingUnthrottled}, c.MovePacing):
+		return fmt.Errorf("host: MovePacing is %q, expected %q, %q or %q", c.MovePacing, PacingAdaptive, PacingFixed, PacingUnthrottled)
+	case c.MaxOutboxBytes > maxOutboxBytes:
+		return fmt.Errorf("host: MaxOutboxBytes is %d, above the maximum of %d", c.MaxOutboxBytes, maxOutboxBytes)
+	}
+	return errors.Join(
+		applyDefault("IdleTimeout", &c.IdleTimeout, 10*time.Second),
+		applyDefault("TurnTimeout", &c.TurnTimeout, 5*time.Second),
+		applyDefault("ShutdownTimeout", &c.ShutdownTimeout, 25*time.Second),
+		applyDefault("MaxRooms", &c.MaxRooms, 1_000_000),
+		applyDefault("MaxCacheBytes", &c.MaxCacheBytes, 2<<30),
+		applyDefault("MaxOutboxBytes", &c.MaxOutboxBytes, maxOutboxBytes),
+		applyDefault("MaxBlobBytes", &c.MaxBlobBytes, 1<<30),
+		applyDefault("MoveRate", &c.MoveRate, 6000),
+	)
+}
+
+func applyDefault[T int | time.Duration](name string, value *T, defaultValue T) error {
+	if *value < 0 {
+		return fmt.Errorf("host: %s is %v, expected a positive value, or zero for the default", name, *value)
+	}
+	*value = cmp.Or(*value, defaultValue)
+	return nil
+}

@@ -1,0 +1,99 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/storeclient"
+)
+
+const (
+	// probeDelay is how long the active controller may be silent before the host
+	// asks the store whether it still owns its rooms.
+	probeDelay = 400 * time.Millisecond
+	// isolationTimeout is how long a host serves without confirmation from either.
+	// It exceeds a store's election, during which neither can confirm anything.
+	isolationTimeout = 1500 * time.Millisecond
+	probesPerTick    = 4
+	maxProbes        = probesPerTick * int(isolationTimeout/tickInterval)
+)
+
+var errIsolated = errors.New("neither a controller nor the store confirms the host's membership")
+
+// contactMonitor detaches all streams when the host may have been removed without
+// being told. Fencing alone protects the state, but a room that commits nothing
+// would never notice it, and its viewers would silently miss the new owner's output.
+type contactMonitor struct {
+	host          *Host
+	lastConfirmed env.Instant
+	// lostRoomTime is when a probe found a room under another owner, which implies a
+	// removal. Only a controller's later confirmation outweighs that.
+	lostRoomTime env.Instant
+	probes       deque.Deque[*storeclient.Request]
+	isIsolated   bool
+}
+
+func (m *contactMonitor) reset() {
+	m.cancelProbes(0)
+	*m = contactMonitor{host: m.host}
+}
+
+func (m *contactMonitor) check() {
+	h, now := m.host, m.host.loop.Now()
+	if h.agent.Self() == nil {
+		return
+	}
+	if h.agent.LastConfirmed() > m.lostRoomTime {
+		m.lostRoomTime = 0
+	}
+	m.lastConfirmed = max(cmp.Or(m.lastConfirmed, now), h.agent.LastConfirmed())
+	if now.Sub(h.agent.LastConfirmed()) > probeDelay {
+		m.cancelProbes(maxProbes - probesPerTick)
+		for range max(1, min(probesPerTick, len(h.rooms.items))) {
+			m.sendProbe()
+		}
+	}
+
+	wasIsolated := m.isIsolated
+	m.isIsolated = m.lostRoomTime != 0 || now.Sub(m.lastConfirmed) > isolationTimeout
+	if m.isIsolated && !wasIsolated {
+		h.logger.Warn("detaching all streams", "reason", errIsolated)
+		for _, g := range h.gatewayLinks.items {
+			g.Fail(errIsolated)
+		}
+	} else if wasIsolated && !m.isIsolated {
+		h.logger.Info("membership is confirmed again")
+	}
+}
+
+// sendProbe inspects a random room. A host without rooms only tests that the store answers.
+func (m *contactMonitor) sendProbe() {
+	h, sendTime := m.host, m.host.loop.Now()
+	var r *room
+	command := protocol.Command{Operation: protocol.OpInspect, Room: protocol.SystemRoom}
+	if rooms := h.rooms.items; len(rooms) > 0 {
+		r = rooms[h.loop.Rand().IntN(len(rooms))]
+		command.Room = r.id
+	}
+	m.probes.PushBack(h.store.Submit(command, func(result protocol.Result) {
+		if r == nil || r.phase != phaseServing || result.Header.Epoch <= r.header.Epoch {
+			m.lastConfirmed = max(m.lastConfirmed, sendTime)
+			return
+		}
+		if result.Header.Owner != h.agent.Incarnation() {
+			m.lostRoomTime = h.loop.Now()
+		}
+		r.dropFenced()
+	}))
+}
+
+func (m *contactMonitor) cancelProbes(keptCount int) {
+	for m.probes.Len() > keptCount {
+		m.probes.PopFront().Cancel()
+	}
+}

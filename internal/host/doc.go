@@ -1,0 +1,19 @@
+// Package host runs rooms. It owns everything about a room that is distributed,
+// and leaves objects, keys and sockets to an [app.Application].
+//
+// An edit takes this path:
+//
+//	gatewaylink.go  routes a gateway's message to its stream
+//	stream.go       drops duplicate events and queues the rest
+//	turn.go         runs the queue in batches, on an executor
+//	commit.go       submits the effects, without waiting for earlier commits
+//	outbox.go       sends the outputs of acknowledged commits
+//
+// A room's state in memory is speculative: it includes turns that the store has
+// not acknowledged. Nothing but presence leaves the host before that
+// acknowledgment, and gateways retain events until then, so a room can be dropped
+// at any moment. That is the response to every failure. The next owner starts from
+// the stored header, and the gateways replay the rest.
+//
+// All state belongs to one event loop, except that of an executor while it computes.
+package host

@@ -1,0 +1,159 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// controllerTimeout is how long Shutdown waits for a silent controller to grant the drain.
+	controllerTimeout = 500 * time.Millisecond
+	// blobGracePeriod is how long a host without rooms waits for its blobs to be read.
+	blobGracePeriod = 5 * time.Second
+	// shutdownLogTicks is the period of the message about a shutdown that makes no progress.
+	shutdownLogTicks = 5 * ticksPerSecond
+)
+
+var errDraining = errors.New("the host is draining")
+
+// shutdown is the progress of [Host.Shutdown].
+type shutdown struct {
+	callbacks    []func(error)
+	minRoomCount int
+	stalledTicks int // since minRoomCount last fell
+	isLeaving    bool
+}
+
+// Shutdown implements [node.Node]. It moves every room to another host, leaves the
+// cluster and closes the host. If no room has left for Config.ShutdownTimeout, it
+// gives up with an error. The remaining rooms then lose nothing that was
+// acknowledged, and continue when a host takes them over.
+func (h *Host) Shutdown(done func(error)) {
+	if h.isClosed {
+		h.loop.Defer(func() { done(nil) })
+		return
+	}
+	if h.shutdown == nil {
+		h.shutdown = &shutdown{minRoomCount: len(h.rooms.items)}
+		h.agent.RequestDrain()
+		h.mover.updateDrain()
+		h.loop.Defer(h.advanceShutdown)
+	}
+	h.shutdown.callbacks = append(h.shutdown.callbacks, done)
+}
+
+// isDraining reports whether the host gives away its rooms and takes no others.
+// During Shutdown it serves normally until the controller grants the drain, unless
+// there is no controller.
+func (h *Host) isDraining() bool {
+	if self := h.agent.Self(); self != nil && self.State == protocol.MemberDraining {
+		return true
+	}
+	return h.shutdown != nil &&
+		(h.shutdown.isLeaving || h.mover.isEvacuating || h.loop.Now().Sub(h.agent.LastConfirmed()) > controllerTimeout)
+}
+
+// updateDrain starts or cancels the evacuation of all rooms.
+func (m *mover) updateDrain() {
+	h := m.host
+	if h.isDraining() == m.isEvacuating {
+		return
+	}
+	if m.isEvacuating = !m.isEvacuating; m.isEvacuating {
+		h.logger.Info("draining", "room_count", len(h.rooms.items))
+		for _, r := range h.rooms.items {
+			m.drainRoom(r)
+		}
+	}
+}
+
+// drainRoom queues r for evacuation, if the host is draining.
+func (m *mover) drainRoom(r *room) {
+	if m.isEvacuating && r.phase == phaseServing {
+		m.queueMove(moveRequest{room: r})
+	}
+}
+
+// evacuateRoom moves r, or releases it if nothing needs it to have an owner.
+func (m *mover) evacuateRoom(r *room) {
+	if !m.isEvacuating || r.phase != phaseServing {
+		return
+	}
+	member := m.chooseTarget(r)
+	switch {
+	case r.isReleasable() && (member == nil || !r.hasImminentAlarm()):
+		m.releaseRoom(r)
+	case member == nil || r.outgoing != nil:
+		m.postponed = append(m.postponed, r)
+	default:
+		r.startMove(member, func(err error) {
+			if err != nil {
+				m.postponed = append(m.postponed, r)
+			}
+		})
+	}
+}
+
+func (r *room) isReleasable() bool { return len(r.streams) == 0 && r.isQuiescent() }
+
+func (m *mover) releaseRoom(r *room) {
+	m.releasing.add(r)
+	r.release(r.reactivate)
+}
+
+// tickShutdown reports a shutdown that makes no progress, and eventually ends it.
+func (h *Host) tickShutdown() {
+	s := h.shutdown
+	if s == nil || s.isLeaving {
+		return
+	}
+	roomCount := len(h.rooms.items)
+	if s.stalledTicks++; roomCount < s.minRoomCount {
+		s.minRoomCount, s.stalledTicks = roomCount, 0
+	}
+	if roomCount > 0 && s.stalledTicks%shutdownLogTicks == ticksPerSecond {
+		h.logger.Warn("shutdown is waiting to move rooms", "room_count", roomCount,
+			"reason", h.explainStall(), "shutdown_timeout", h.config.ShutdownTimeout)
+	}
+	h.advanceShutdown()
+}
+
+func (h *Host) explainStall() string {
+	if !h.hasActivePeer() {
+		return "there is no other active host; start one to keep the sockets open"
+	}
+	return cmp.Or(h.agent.Notice(), "the other hosts refuse the rooms, or the store is unavailable")
+}
+
+func (h *Host) advanceShutdown() {
+	s := h.shutdown
+	if s.isLeaving || h.isClosed {
+		return
+	}
+	stalledFor := time.Duration(s.stalledTicks) * tickInterval
+	isInUse := func(r *room) bool { return !r.isReleasable() }
+	switch roomCount := len(h.rooms.items); {
+	case roomCount == 0 || !h.hasActivePeer() && !slices.ContainsFunc(h.rooms.items, isInUse):
+		if len(h.blobs.blobs) == 0 || stalledFor >= blobGracePeriod {
+			h.leaveCluster(nil)
+		}
+	case stalledFor >= h.config.ShutdownTimeout:
+		h.leaveCluster(fmt.Errorf("host: %d rooms did not move within the shutdown timeout of %v: %s",
+			roomCount, h.config.ShutdownTimeout, h.explainStall()))
+	}
+}
+
+func (h *Host) leaveCluster(err error) {
+	h.shutdown.isLeaving = true
+	h.agent.Leave(func() {
+		h.Close()
+		for _, done := range h.shutdown.callbacks {
+			done(err)
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package host
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// executorPool reuses coroutines, whose stacks have already grown, and enforces the turn timeout.
+type executorPool struct {
+	host *Host
+	all  orderedSet[*executor]
+	idle []*executor
+	// abandonedCount is the number of turns that timed out and are still running.
+	abandonedCount   int
+	hasRequestedExit bool
+}
+
+func (p *executorPool) takeExecutor() *executor {
+	if count := len(p.idle); count > 0 {
+		e := p.idle[count-1]
+		p.idle = p.idle[:count-1]
+		return e
+	}
+	e := &executor{pool: p}
+	e.work, e.done = e.resumeCoroutine, e.finishComputing
+	e.next, e.stop = iter.Pull(e.runCoroutine)
+	p.all.add(e)
+	return e
+}
+
+func (p *executorPool) returnExecutor(e *executor) {
+	if e.isAbandoned {
+		p.abandonedCount--
+	}
+	if len(p.idle) == maxIdleExecutors {
+		p.all.remove(e)
+		e.stop()
+		return
+	}
+	e.resetEffects()
+	e.batch = batch{events: truncate(e.events), effects: e.effects}
+	e.room, e.isAbandoned = nil, false
+	p.idle = append(p.idle, e)
+}
+
+// checkTimeouts abandons the turns that exceed the turn timeout. It counts ticks
+// and not elapsed time, so that a pause of the process is not blamed on a turn.
+func (p *executorPool) checkTimeouts() {
+	for _, e := range p.all.items {
+		turn := e.currentTurn.Load()
+		if !e.isComputing || e.isAbandoned || turn == 0 {
+			continue
+		}
+		e.isInterrupted.Store(true) // a batch of slow turns must not hold back their output
+		if turn != e.observedTurn {
+			e.observedTurn, e.stalledTicks = turn, 0
+			continue
+		}
+		if e.stalledTicks++; time.Duration(e.stalledTicks)*tickInterval < p.host.config.TurnTimeout {
+			continue
+		}
+		e.isAbandoned = true
+		p.abandonedCount++
+		if r := e.room; r != nil {
+			e.cancel()
+			r.failTurn(int(turn) - 1 - e.collectedCount)
+		}
+	}
+}
+
+// close ends every coroutine that is not running. The others end in finishComputing.
+func (p *executorPool) close() {
+	for _, e := range p.all.items {
+		if e.mutex.TryLock() {
+			e.stop()
+			e.mutex.Unlock()
+		}
+	}
+}
+
+// checkAbandonedTurns asks for the process to be replaced, which is the only way to
+// end a goroutine. The last host continues instead, because its rooms could not move.
+func (h *Host) checkAbandonedTurns() {
+	p := &h.executors
+	if p.abandonedCount == 0 || p.hasRequestedExit || h.config.RequestExit == nil || !h.hasActivePeer() {
+		return
+	}
+	p.hasRequestedExit = true
+	h.config.RequestExit(fmt.Errorf("host: %d turns exceeded the turn timeout of %v and are still running",
+		p.abandonedCount, h.config.TurnTimeout))
+}
+
+// hasActivePeer reports whether another host takes rooms.
+func (h *Host) hasActivePeer() bool {
+	view := h.agent.View()
+	return view != nil && slices.ContainsFunc(view.ListMembers(protocol.RoleHost), func(host *protocol.Member) bool {
+		return host.State == protocol.MemberActive && host.Incarnation != h.agent.Incarnation()
+	})
+}

@@ -1,0 +1,86 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxStaleOutboxBytes is how much acknowledged output a hibernating room may leave
+	// in the store. Trimming less is not worth a commit.
+	maxStaleOutboxBytes = 4 << 10
+	// minReleaseAlarmDelay keeps a room without streams owned if its alarm is this near.
+	minReleaseAlarmDelay = time.Minute
+)
+
+// hibernateIdleRooms checks a tenth of the awake rooms, so each about once per second.
+func (h *Host) hibernateIdleRooms() {
+	now := h.loop.Now()
+	// Descending, because hibernation moves the last room to the current index.
+	for index := len(h.awakeRooms.items) - 1 - h.tickCount%ticksPerSecond; index >= 0; index -= ticksPerSecond {
+		r := h.awakeRooms.items[index]
+		a := r.activity
+		switch {
+		case now.Sub(a.lastUsed) >= h.config.IdleTimeout && r.isQuiescent():
+			r.hibernate()
+		case now.Sub(a.lastEviction) >= h.config.IdleTimeout && a.instance != nil && r.isBetweenBatches():
+			a.lastEviction = now
+			a.instance.EvictIdle()
+			r.updateCacheBytes()
+		}
+	}
+}
+
+// isQuiescent reports whether the room serves and has no work in progress.
+func (r *room) isQuiescent() bool {
+	if r.phase != phaseServing || r.outgoing != nil || !r.isBetweenBatches() {
+		return false
+	}
+	a := r.activity
+	return a == nil || len(a.queue) == 0 && a.inFlightCount == 0 && a.taskCount == 0 && !a.pending.isUrgent
+}
+
+// hibernate frees the activity of a quiescent room. If a commit is needed first, a
+// later check continues.
+func (r *room) hibernate() {
+	if r.hasUnsubmittedChanges() || r.outbox.staleBytes > maxStaleOutboxBytes || len(r.streams) == 0 && r.outbox.staleBytes > 0 {
+		r.requestCommit()
+		return
+	}
+	r.host.metrics.hibernations.Inc()
+	r.discardActivity()
+	if len(r.outbox.segments) == 0 {
+		r.outbox.segments = nil
+	}
+	if len(r.presence) == 0 {
+		r.presence = nil
+	}
+	if len(r.streams) == 0 && !r.hasImminentAlarm() {
+		r.release(r.reactivate)
+	}
+}
+
+func (r *room) hasImminentAlarm() bool {
+	delay, hasAlarm := r.getAlarmDelay()
+	return hasAlarm && delay < minReleaseAlarmDelay
+}
+
+// relieveMemoryPressure discards the least recently used instances, down to 90% of
+// the limit so that the sort is not repeated on every tick.
+func (h *Host) relieveMemoryPressure() {
+	if h.cacheBytes <= h.config.MaxCacheBytes {
+		return
+	}
+	rooms := h.awakeRooms.copyItems()
+	slices.SortFunc(rooms, func(a, b *room) int { return cmp.Compare(a.activity.lastUsed, b.activity.lastUsed) })
+	for _, r := range rooms {
+		if h.cacheBytes <= h.config.MaxCacheBytes/10*9 {
+			return
+		}
+		if a := r.activity; a.instance != nil && a.taskCount == 0 && r.isBetweenBatches() {
+			h.metrics.cacheEvictions.Inc()
+			r.discardInstance()
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/node"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/storeclient"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// tickInterval is the period of the host's housekeeping. No tick visits a hibernated room.
+const (
+	tickInterval   = 100 * time.Millisecond
+	ticksPerSecond = int(time.Second / tickInterval)
+)
+
+// Host is a running host. Its methods must be called on its loop.
+type Host struct {
+	loop      env.Loop
+	config    Config
+	logger    *slog.Logger
+	metrics   *metrics
+	schemas   map[string]uint32 // by room type
+	endpoint  *link.Endpoint
+	agent     *membership.Agent
+	store     *storeclient.Client
+	ticker    env.Timer
+	tickCount int
+	isClosed  bool
+
+	roomsByID      map[protocol.RoomID]*room
+	rooms          orderedSet[*room]
+	awakeRooms     orderedSet[*room]
+	lastActivation uint64
+	viewWaiters    []func() // activations that continue at the next view or tick
+	cacheBytes     int
+	outboxBytes    int
+
+	gatewayLinks orderedSet[*gatewayLink]
+	// gatewayViews maps each gateway that a room refers to, to a view that lists it.
+	gatewayViews map[protocol.Incarnation]protocol.ViewVersion
+
+	executors    executorPool
+	commits      commitQueue
+	storeLatency latencyTracker
+	blobs        blobStore
+	maintenance  maintenanceQueue
+	quarantine   quarantine
+	contact      contactMonitor
+	mover        mover
+	shutdown     *shutdown // nil until Shutdown
+
+	usage            Usage
+	isMeasuringUsage bool
+
+	// Buffers that the hot path reuses.
+	codec           wire.Codec
+	encodedOutputs  []byte
+	outputsMessage  protocol.Outputs
+	presenceMessage protocol.Presence
+}
+
+var _ node.Node = (*Host)(nil)
+
+// Start starts a host. It must be called on loop.
+func Start(loop env.Loop, config Config) (*Host, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	h := &Host{
+		loop:         loop,
+		config:       config,
+		logger:       config.Logger,
+		metrics:      newMetrics(config.Metrics),
+		schemas:      make(map[string]uint32),
+		roomsByID:    make(map[protocol.RoomID]*room),
+		gatewayViews: make(map[protocol.Incarnation]protocol.ViewVersion),
+	}
+	h.commits.flushCallback = h.flushCommits
+	h.mover.pacer = newPacer(&config)
+	h.executors.host, h.blobs.host, h.maintenance.host, h.contact.host, h.mover.host = h, h, h, h, h
+	roomTypes := config.Application.RoomTypes()
+	for _, roomType := range roomTypes {
+		h.schemas[roomType.Name] = roomType.Schema
+	}
+
+	identity := protocol.Identity{Node: config.ID, Role: protocol.RoleHost, Incarnation: protocol.NewIncarnation(loop.Rand())}
+	h.endpoint = link.NewEndpoint(loop, identity, config.LinkTLS, config.Logger)
+	listener, err := h.endpoint.Listen(config.ListenAddress, h.acceptLink)
+	if err != nil {
+		h.endpoint.Close()
+		return nil, fmt.Errorf("host: %w", err)
+	}
+	h.config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, listener.Addr())
+	h.store = storeclient.New(h.endpoint)
+	h.agent = membership.StartAgent(h.endpoint, membership.Config{
+		Config:      h.config.Config,
+		RoomTypes:   roomTypes,
+		BuildReport: h.buildReport,
+		OnView:      h.applyView,
+		OnRemoved:   func(protocol.Incarnation) { h.dropRooms() },
+		OnOrder:     h.executeOrder,
+	})
+	h.ticker = env.Repeat(loop, tickInterval, h.tick)
+	return h, nil
+}
+
+// CheckReady implements [node.Node].
+func (h *Host) CheckReady() error {
+	switch err := h.agent.CheckReady(); {
+	case err != nil:
+		return err
+	case h.contact.isIsolated:
+		return errIsolated
+	case h.isDraining():
+		return errDraining
+	}
+	return nil
+}
+
+// Close stops the host at once, without handing over its rooms.
+func (h *Host) Close() {
+	if h.isClosed {
+		return
+	}
+	h.isClosed = true
+	h.ticker.Stop()
+	h.agent.Close()
+	h.store.Close()
+	h.endpoint.Close()
+	h.executors.close()
+	h.dropRooms()
+}
+
+func (h *Host) acceptLink(l *link.Link) link.Handler {
+	switch role := l.Peer().Role; {
+	case role == protocol.RoleHost:
+		return &sourceLink{host: h}
+	case role != protocol.RoleGateway:
+		return activateHandler{h}
+	case l.Class() == protocol.ClassBulk:
+		return &h.blobs
+	case h.contact.isIsolated:
+		return nil
+	default:
+		return h.newGatewayLink(l)
+	}
+}
+
+func (h *Host) applyView(view *membership.View) {
+	h.store.SetView(view.View)
+	h.resumeViewWaiters()
+	h.maintenance.checkGateways(view)
+	h.mover.applyView(view)
+}
+
+func (h *Host) tick() {
+	h.tickCount++
+	h.resumeViewWaiters()
+	h.contact.check()
+	h.executors.checkTimeouts()
+	h.storeLatency.updateBaseline()
+	h.hibernateIdleRooms()
+	h.relieveMemoryPressure()
+	h.mover.tick()
+	if h.tickCount%ticksPerSecond == 0 {
+		h.blobs.expireBlobs()
+		h.measureUsage()
+		h.updateGauges()
+		h.checkAbandonedTurns()
+	}
+	h.tickShutdown()
+}
+
+// dropRooms forgets everything that the host holds under its incarnation.
+func (h *Host) dropRooms() {
+	for _, r := range h.rooms.copyItems() {
+		r.drop(protocol.Detach{Reason: protocol.DetachRetry})
+	}
+	h.blobs = blobStore{host: h}
+	h.contact.reset()
+}

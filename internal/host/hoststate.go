@@ -1,0 +1,53 @@
+package host
+
+import (
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// hostStateFormat is the version of the encoding of hostState.
+const hostStateFormat = 1
+
+// hostState is the content of protocol.RoomMetadata.HostState. Most rooms have none.
+type hostState struct {
+	// PrunedView is the newest view under which the state of a removed gateway was
+	// deleted. Under an older view, a delayed copy of that gateway's stream would look new.
+	PrunedView protocol.ViewVersion
+	Markers    []attemptMarker
+}
+
+func (s *hostState) VisitFields(c *wire.Codec) {
+	visitFormat(c, hostStateFormat)
+	wire.Uint(c, &s.PrunedView)
+	wire.List(c, &s.Markers)
+}
+
+func (r *room) decodeHostState() (state hostState, err error) {
+	if data := r.getMetadata().HostState; len(data) > 0 {
+		decoded := new(hostState)
+		err = wire.Decode(data, decoded)
+		state = *decoded
+	}
+	return state, err
+}
+
+func (r *room) checkHostState() error {
+	if _, err := r.decodeHostState(); err != nil {
+		return fmt.Errorf("the room's host state is not in format %d", hostStateFormat)
+	}
+	return nil
+}
+
+func (r *room) getHostState() hostState {
+	state, _ := r.decodeHostState() // startServing has checked it
+	return state
+}
+
+// editHostState applies edit to the state that the next commit writes.
+func (r *room) editHostState(edit func(*hostState)) {
+	state := r.getHostState()
+	edit(&state)
+	r.editMetadata().HostState = wire.Append(nil, &state)
+}

@@ -1,0 +1,38 @@
+package host
+
+import "time"
+
+const (
+	// recentSmoothing is the weight of the recent average relative to one sample.
+	recentSmoothing = 8
+	// The baseline follows the recent average with a time constant of 10 s upward,
+	// and of 1 s downward.
+	baselineRiseTicks = 100
+	baselineFallTicks = 10
+	// latencySlack keeps scheduling noise on a fast store from counting as elevated.
+	latencySlack = time.Millisecond
+)
+
+// latencyTracker tells whether a latency is above its usual level, whatever that
+// is on the hardware. The zero value is ready to use.
+type latencyTracker struct {
+	recent, baseline time.Duration
+}
+
+func (t *latencyTracker) addSample(latency time.Duration) {
+	if t.baseline == 0 {
+		t.recent, t.baseline = latency, latency
+	}
+	t.recent += (latency - t.recent) / recentSmoothing
+}
+
+// updateBaseline must be called on every tick.
+func (t *latencyTracker) updateBaseline() {
+	if difference := t.recent - t.baseline; difference > 0 {
+		t.baseline += min(difference, t.baseline) / baselineRiseTicks
+	} else {
+		t.baseline += difference / baselineFallTicks
+	}
+}
+
+func (t *latencyTracker) isElevated() bool { return t.recent > t.baseline+t.baseline/4+latencySlack }

@@ -1,0 +1,160 @@
+package host
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// Maintenance starts in maintenanceRoomsPerStep rooms per interval, which is
+	// 2,000 per second, and in a quarter of that while the store is slow.
+	maintenanceInterval     = 10 * time.Millisecond
+	maintenanceRoomsPerStep = 20
+	// scannedRoomsPerStep bounds the search for the rooms of a removed gateway.
+	scannedRoomsPerStep = 1000
+	// maxAlarmDelay bounds an alarm's timer, and thus the effect of a step of the wall clock.
+	maxAlarmDelay = time.Hour
+)
+
+// maintenanceQueue paces the work that can come due in many rooms at once and that
+// no client waits for: alarms, and the close events of a removed gateway.
+type maintenanceQueue struct {
+	host        *Host
+	rooms       deque.Deque[*room]
+	unscanned   []*room // may refer to a removed gateway
+	isScheduled bool
+}
+
+func (q *maintenanceQueue) addRoom(r *room) {
+	if !r.isMaintenanceQueued {
+		r.isMaintenanceQueued = true
+		q.rooms.PushBack(r)
+		q.scheduleStep(0)
+	}
+}
+
+// checkGateways starts a scan of all rooms if view removes a gateway that any of them refers to.
+func (q *maintenanceQueue) checkGateways(view *membership.View) {
+	h := q.host
+	gatewayCount := len(h.gatewayViews)
+	maps.DeleteFunc(h.gatewayViews, view.IsRemoved)
+	if len(h.gatewayViews) < gatewayCount {
+		q.unscanned = h.rooms.copyItems()
+		q.scheduleStep(0)
+	}
+}
+
+func (q *maintenanceQueue) scheduleStep(delay time.Duration) {
+	if !q.isScheduled {
+		q.isScheduled = true
+		q.host.loop.AfterFunc(delay, q.runStep)
+	}
+}
+
+func (q *maintenanceQueue) runStep() {
+	q.isScheduled = false
+	if len(q.unscanned) == 0 && q.rooms.Len() == 0 {
+		q.unscanned = nil
+		return
+	}
+	q.scheduleStep(maintenanceInterval)
+
+	scanCount := min(len(q.unscanned), scannedRoomsPerStep)
+	for _, r := range q.unscanned[:scanCount] {
+		if r.hasRemovedGateway() {
+			q.addRoom(r)
+		}
+	}
+	q.unscanned = dropPrefix(q.unscanned, scanCount)
+
+	roomCount := maintenanceRoomsPerStep
+	if q.host.storeLatency.isElevated() {
+		roomCount /= 4
+	}
+	for range min(roomCount, q.rooms.Len()) {
+		r := q.rooms.PopFront()
+		r.isMaintenanceQueued = false
+		if r.phase == phaseServing {
+			r.forgetRemovedGateways()
+			r.queueAlarmIfDue()
+			r.runTurns()
+		}
+	}
+}
+
+func (h *Host) isGatewayRemoved(state protocol.StreamState) bool {
+	return h.agent.View().IsRemoved(state.Gateway, state.GatewayView)
+}
+
+func (r *room) hasRemovedGateway() bool {
+	return slices.ContainsFunc(r.header.Streams, r.host.isGatewayRemoved) ||
+		slices.ContainsFunc(r.streams, func(s *stream) bool { return r.host.isGatewayRemoved(s.state) })
+}
+
+// forgetRemovedGateways ends the streams of removed gateways. Once those ends have
+// committed, the room is queued again and deletes the gateways' states.
+func (r *room) forgetRemovedGateways() {
+	h, hasLiveStream := r.host, false
+	for _, s := range r.streams {
+		if h.isGatewayRemoved(s.state) {
+			s.end()
+			hasLiveStream = true
+		}
+	}
+	if hasLiveStream || !r.hasRemovedGateway() {
+		return
+	}
+	r.editHostState(func(state *hostState) { state.PrunedView = max(state.PrunedView, h.agent.View().Version) })
+	pending := &r.activity.pending
+	for _, state := range r.header.Streams {
+		if h.isGatewayRemoved(state) {
+			pending.deletedStreams = append(pending.deletedStreams, protocol.StreamState{Gateway: state.Gateway})
+		}
+	}
+	r.requestCommit()
+}
+
+// getAlarmDelay returns the time until the room's alarm, and whether it has one.
+func (r *room) getAlarmDelay() (time.Duration, bool) {
+	alarmTime := r.getMetadata().AlarmTime
+	if alarmTime == 0 {
+		return 0, false
+	}
+	return max(0, time.UnixMilli(alarmTime).Sub(r.host.loop.WallTime())), true
+}
+
+func (r *room) scheduleAlarm() {
+	if r.alarmTimer != nil {
+		r.alarmTimer.Stop()
+		r.alarmTimer = nil
+	}
+	if delay, hasAlarm := r.getAlarmDelay(); hasAlarm {
+		r.alarmTimer = r.host.loop.AfterFunc(min(delay, maxAlarmDelay), r.handleAlarmTimer)
+	}
+}
+
+// handleAlarmTimer paces the alarms that would have to load their room.
+func (r *room) handleAlarmTimer() {
+	if r.activity == nil || r.activity.instance == nil {
+		r.host.maintenance.addRoom(r)
+		return
+	}
+	r.queueAlarmIfDue()
+	r.runTurns()
+}
+
+func (r *room) queueAlarmIfDue() {
+	if delay, hasAlarm := r.getAlarmDelay(); !hasAlarm || delay > 0 {
+		r.scheduleAlarm()
+	} else if a := r.wake(); !a.isAlarmQueued {
+		a.isAlarmQueued = true
+		r.queueEvent(nil, app.Event{Kind: app.EventAlarm})
+	}
+}

@@ -1,0 +1,78 @@
+package host
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	rooms, awakeRooms, abandonedTurns  prometheus.Gauge
+	cacheBytes, outboxBytes, blobBytes prometheus.Gauge
+	turns, duplicateEvents, loads      prometheus.Counter
+	turnTimeouts, crashingEvents       prometheus.Counter
+	acquiredRooms, releasedRooms       prometheus.Counter
+	fencedRooms, lostOutputStreams     prometheus.Counter
+	hibernations, cacheEvictions       prometheus.Counter
+	refusedBlobs, copiedBytes          prometheus.Counter
+	commitSeconds, movePauseSeconds    prometheus.Histogram
+	moveWindow                         prometheus.Gauge
+	moves                              *prometheus.CounterVec
+	moveStepSeconds                    *prometheus.HistogramVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	const prefix = "roomd_host_"
+	factory := promauto.With(registerer)
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	describeLatency := func(name, help string) prometheus.HistogramOpts {
+		return prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16)}
+	}
+	return &metrics{
+		rooms:          newGauge("rooms", "Rooms that the host owns or is acquiring."),
+		awakeRooms:     newGauge("awake_rooms", "Rooms that are not hibernated."),
+		abandonedTurns: newGauge("abandoned_turns", "Turns that timed out and are still running."),
+		cacheBytes:     newGauge("cache_bytes", "Estimated size of the cached state of all rooms."),
+		outboxBytes:    newGauge("outbox_bytes", "Output that gateways have not acknowledged."),
+		blobBytes:      newGauge("blob_bytes", "Large sends that gateways have not read."),
+		moveWindow:     newGauge("move_window", "Concurrent moves that adaptive pacing allows."),
+
+		turns:             newCounter("turns_total", "Events that rooms have handled."),
+		duplicateEvents:   newCounter("duplicate_events_total", "Replayed events that were dropped."),
+		loads:             newCounter("loads_total", "Pages read from the store."),
+		turnTimeouts:      newCounter("turn_timeouts_total", "Turns that exceeded the turn timeout."),
+		crashingEvents:    newCounter("crashing_events_total", "Events that were discarded because they crashed hosts."),
+		acquiredRooms:     newCounter("acquired_rooms_total", "Rooms acquired from the store, excluding planned moves."),
+		releasedRooms:     newCounter("released_rooms_total", "Rooms left without an owner."),
+		fencedRooms:       newCounter("fenced_rooms_total", "Rooms dropped because their epoch was superseded."),
+		lostOutputStreams: newCounter("lost_output_streams_total", "Streams that fell behind their room's outbox."),
+		hibernations:      newCounter("hibernations_total", "Rooms that hibernated because they were idle."),
+		cacheEvictions:    newCounter("cache_evictions_total", "Room caches discarded under memory pressure."),
+		refusedBlobs:      newCounter("refused_blobs_total", "Large sends discarded at the memory limit."),
+		copiedBytes:       newCounter("move_copied_bytes_total", "Cached state sent to the targets of moves."),
+
+		commitSeconds: factory.NewHistogram(describeLatency("commit_seconds", "Time from submitting a commit to its acknowledgment.")),
+		movePauseSeconds: factory.NewHistogram(describeLatency("move_pause_seconds",
+			"Pause of a room that moved here: the steps transfer and attach, without one network hop.")),
+		moveStepSeconds: factory.NewHistogramVec(describeLatency("move_step_seconds",
+			"Duration of the steps of a move. The room serves during admission and copy, and pauses during transfer and attach."),
+			[]string{"step"}),
+		moves: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "moves_total", Help: "Planned moves by result: sent, received or failed.",
+		}, []string{"result"}),
+	}
+}
+
+func (h *Host) updateGauges() {
+	h.metrics.rooms.Set(float64(len(h.rooms.items)))
+	h.metrics.awakeRooms.Set(float64(len(h.awakeRooms.items)))
+	h.metrics.abandonedTurns.Set(float64(h.executors.abandonedCount))
+	h.metrics.cacheBytes.Set(float64(h.cacheBytes))
+	h.metrics.outboxBytes.Set(float64(h.outboxBytes))
+	h.metrics.blobBytes.Set(float64(h.blobs.size))
+	h.metrics.moveWindow.Set(h.mover.pacer.window)
+}

@@ -1,0 +1,225 @@
+package host
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// A copy has at most maxUnacknowledgedChunks chunks in flight, so a large room
+	// occupies neither the loop nor the bulk link for long.
+	chunkBytes              = 64 << 10
+	maxUnacknowledgedChunks = 4
+	// maxDeltaBytes bounds the writes that follow the snapshot, and so their share of
+	// the pause. A room that writes more during the copy moves without its cache.
+	maxDeltaBytes = 4 << 20
+	// moveStepTimeout is how long the source waits for the target's next message.
+	moveStepTimeout = 2 * time.Second
+)
+
+// moveStep is the progress of a move. The room serves in every step but the last.
+type moveStep uint8
+
+const (
+	stepAdmission moveStep = iota // waiting for the target's admission
+	stepExport                    // waiting for a turn boundary, to snapshot the cache
+	stepCopy                      // sending the snapshot
+	stepStop                      // waiting for a turn boundary, to stop
+	stepTransfer                  // waiting for the store
+)
+
+// outgoingMove is the source's side of a planned move.
+type outgoingMove struct {
+	room      *room
+	id        protocol.HandoffID
+	target    *target
+	schema    uint32 // what the target is known to support
+	admission *protocol.HandoffAdmission
+	done      func(error)
+
+	step         moveStep
+	stepStart    env.Instant
+	lastProgress env.Instant
+
+	snapshot             app.CacheSnapshot // nil once it has been sent
+	unacknowledgedChunks int
+	hasCache             bool // the snapshot and delta add up to the room's cache
+	delta                []protocol.Write
+	deltaBytes           int
+}
+
+// startMove offers a serving room to member, and calls done with the outcome.
+func (r *room) startMove(member *protocol.Member, done func(error)) {
+	h, now := r.host, r.host.loop.Now()
+	h.mover.lastMoveNumber++
+	m := &outgoingMove{
+		room: r, id: protocol.HandoffID{Room: r.id, Number: h.mover.lastMoveNumber},
+		target: h.mover.getTarget(member), done: done, stepStart: now, lastProgress: now,
+	}
+	for _, roomType := range member.RoomTypes {
+		if roomType.Name == r.id.Type() {
+			m.schema = roomType.Schema
+		}
+	}
+	r.outgoing = m
+	h.mover.outgoing.add(m)
+	m.target.send(protocol.ClassData, &protocol.HandoffOffer{
+		HandoffID: m.id, Epoch: r.header.Epoch, Schema: r.getMetadata().Schema,
+		Address: h.config.AdvertiseAddress, View: h.agent.View().Version,
+	})
+}
+
+// observeStep records the duration of the step that has just ended, and returns it.
+func (m *outgoingMove) observeStep(name string) time.Duration {
+	h := m.room.host
+	now := h.loop.Now()
+	duration := now.Sub(m.stepStart)
+	h.metrics.moveStepSeconds.WithLabelValues(name).Observe(duration.Seconds())
+	m.stepStart = now
+	return duration
+}
+
+func (m *outgoingMove) handleAdmission(admission *protocol.HandoffAdmission) {
+	if m.step == stepAdmission {
+		m.observeStep("admission")
+		m.admission = admission
+		m.awaitTurnBoundary(stepExport)
+	}
+}
+
+func (m *outgoingMove) awaitTurnBoundary(step moveStep) {
+	m.step = step
+	if a := m.room.activity; a != nil && a.executor != nil {
+		a.executor.isInterrupted.Store(true)
+	}
+	m.room.runTurns()
+}
+
+// advance takes the steps that need a turn boundary.
+func (m *outgoingMove) advance() {
+	r := m.room
+	switch {
+	case m.step == stepExport && r.activity != nil && r.activity.instance != nil && !r.host.config.ColdHandoff:
+		m.step, m.hasCache, m.snapshot = stepCopy, true, r.activity.instance.ExportCache()
+		m.sendChunks()
+	case m.step == stepExport || m.step == stepStop:
+		m.transfer()
+	}
+}
+
+func (m *outgoingMove) sendChunks() {
+	h := m.room.host
+	m.lastProgress = h.loop.Now()
+	for m.snapshot != nil && m.unacknowledgedChunks < maxUnacknowledgedChunks {
+		chunk, hasMore := m.snapshot.NextChunk(chunkBytes)
+		if !hasMore {
+			m.snapshot = nil
+		}
+		m.unacknowledgedChunks++
+		h.metrics.copiedBytes.Add(float64(len(chunk)))
+		m.target.send(protocol.ClassBulk, &protocol.HandoffChunk{HandoffID: m.id, Data: chunk})
+	}
+}
+
+func (m *outgoingMove) handleCopied() {
+	if m.step != stepCopy {
+		return
+	}
+	m.unacknowledgedChunks--
+	if m.sendChunks(); m.unacknowledgedChunks == 0 {
+		m.awaitTurnBoundary(stepStop)
+	}
+}
+
+// recordWrites keeps the writes of turns that ran after the snapshot.
+func (m *outgoingMove) recordWrites(writes []protocol.Write) {
+	if !m.hasCache {
+		return
+	}
+	m.delta = append(m.delta, writes...)
+	if m.deltaBytes += measureWrites(writes); m.deltaBytes > maxDeltaBytes {
+		m.hasCache, m.delta = false, nil
+	}
+}
+
+// transfer stops the room, and pipelines the OpTransfer behind its last commit.
+// Events that have not run are discarded, and the gateways replay them.
+func (m *outgoingMove) transfer() {
+	r := m.room
+	if required := r.getMetadata().Schema; required > m.schema { // a turn has migrated the room since the offer
+		m.abort(fmt.Errorf("the room has schema version %d, newer than the target's version %d", required, m.schema))
+		return
+	}
+	m.observeStep("copy")
+	m.step = stepTransfer
+	if r.hasUnsubmittedChanges() {
+		r.wake()
+		r.submitCommit()
+	}
+	r.phase = phaseLeaving
+	command := protocol.Command{
+		Operation: protocol.OpTransfer, Owner: m.target.incarnation, View: m.admission.View, Activation: m.admission.Activation,
+	}
+	r.submit(command, func(result protocol.Result) {
+		if result.Status == protocol.StatusOK {
+			m.complete()
+		} else {
+			r.dropFenced()
+		}
+	})
+}
+
+// complete hands the room to the target and redirects the gateways at the same
+// time. Their attaches take two hops, so they normally find the target serving.
+func (m *outgoingMove) complete() {
+	r, h := m.room, m.room.host
+	pause := m.observeStep("transfer")
+	h.storeLatency.addSample(pause)
+
+	commit := protocol.HandoffCommit{HandoffID: m.id, Header: r.header, HasCache: m.hasCache, Writes: m.delta, PauseNanoseconds: int64(pause)}
+	header := &commit.Header
+	header.Epoch++
+	header.Owner, header.OwnerView, header.Activation = m.target.incarnation, m.admission.View, m.admission.Activation
+	for index := range r.outbox.segments {
+		commit.Outbox = append(commit.Outbox, h.encodeSegment(&r.outbox.segments[index]))
+	}
+	m.target.send(protocol.ClassData, &commit)
+
+	m.finish(nil)
+	r.drop(protocol.Detach{
+		StreamHeader: protocol.StreamHeader{Epoch: header.Epoch},
+		Reason:       protocol.DetachRedirect, Owner: m.target.incarnation, Address: m.target.address,
+	})
+}
+
+// abort ends the move. Unless the transfer has been submitted, the room serves on, unaffected.
+func (m *outgoingMove) abort(err error) {
+	if l := m.target.links[protocol.ClassData]; l != nil {
+		l.Send(&protocol.HandoffAbort{HandoffID: m.id, Reason: err.Error()})
+	}
+	m.finish(err)
+}
+
+// handleTargetFailure aborts the move, unless its outcome is already up to the store.
+func (m *outgoingMove) handleTargetFailure(err error) {
+	if m.step != stepTransfer {
+		m.target.retryTime = m.room.host.loop.Now().Add(targetRetryDelay)
+		m.abort(fmt.Errorf("target %s: %w", m.target.id, err))
+	}
+}
+
+func (m *outgoingMove) checkTimeout(now env.Instant) {
+	if (m.step == stepAdmission || m.step == stepCopy) && now.Sub(m.lastProgress) > moveStepTimeout {
+		m.handleTargetFailure(fmt.Errorf("no answer within %v", moveStepTimeout))
+	}
+}
+
+func (m *outgoingMove) finish(err error) {
+	m.room.outgoing = nil
+	m.room.host.mover.recordOutcome(m, err)
+	m.done(err)
+}

@@ -1,0 +1,173 @@
+package host
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// handoffWaitTimeout is how long redirected gateways wait for the HandoffCommit,
+	// which normally precedes them, before the target asks the store instead.
+	handoffWaitTimeout = 200 * time.Millisecond
+	// ownerCheckDelay is when the target of an interrupted move checks whether the
+	// transfer committed after all. No gateway may be left to ask for the room.
+	ownerCheckDelay = 3 * time.Second
+)
+
+// incomingMove is the target's side of a planned move.
+type incomingMove struct {
+	offer    *protocol.HandoffOffer
+	source   *link.Link
+	instance *instance // holds the chunks so far
+	// isCacheInvalid says that a chunk could not be imported, for example because
+	// another version encoded it. The room then loads from the store.
+	isCacheInvalid bool
+	timer          env.Timer // runs while attaches wait
+}
+
+// arrival is what the first attach after a move needs in order to measure the pause.
+type arrival struct {
+	time        env.Instant
+	sourcePause time.Duration
+}
+
+// sourceLink handles a link that another host dialed.
+type sourceLink struct{ host *Host }
+
+func (s *sourceLink) OnMessage(l *link.Link, message protocol.Message) {
+	h := s.host
+	switch message := message.(type) {
+	case *protocol.HandoffOffer:
+		h.handleOffer(l, message)
+	case *protocol.HandoffChunk:
+		if r := h.findIncoming(l, message.HandoffID); r != nil {
+			r.importChunk(message.Data)
+			l.Send(&protocol.HandoffCopied{HandoffID: message.HandoffID})
+		}
+	case *protocol.HandoffCommit:
+		if r := h.findIncoming(l, message.HandoffID); r != nil {
+			r.completeIncoming(message)
+		} else {
+			h.activateInBackground(message.Room, 0)
+		}
+	case *protocol.HandoffAbort:
+		if r := h.findIncoming(l, message.HandoffID); r != nil {
+			r.interruptIncoming()
+		}
+	}
+}
+
+func (s *sourceLink) OnClose(l *link.Link, _ error) {
+	for _, r := range s.host.mover.incoming.copyItems() {
+		if r.incoming.source == l {
+			r.interruptIncoming()
+		}
+	}
+}
+
+func (h *Host) findIncoming(l *link.Link, id protocol.HandoffID) *room {
+	r := h.roomsByID[id.Room]
+	if r == nil || r.incoming == nil || r.incoming.offer.HandoffID != id || r.incoming.source.Peer().Incarnation != l.Peer().Incarnation {
+		return nil
+	}
+	return r
+}
+
+func (h *Host) handleOffer(l *link.Link, offer *protocol.HandoffOffer) {
+	if r := h.roomsByID[offer.Room]; r != nil {
+		l.Send(&protocol.HandoffAbort{HandoffID: offer.HandoffID, Reason: "the room is already " + r.phase.String() + " there"})
+		return
+	}
+	r := h.addRoom(offer.Room)
+	r.incoming = &incomingMove{offer: offer, source: l}
+	h.mover.incoming.add(r)
+	h.agent.NoteVersion(offer.View)
+	r.awaitView(func() bool { return h.agent.Self() != nil }, func() {
+		if err := cmp.Or(h.checkCapacity(), r.checkSchema(offer.Schema)); err != nil {
+			l.Send(&protocol.HandoffAbort{HandoffID: offer.HandoffID, Reason: err.Error()})
+			r.takeIncoming()
+			r.reactivate()
+			return
+		}
+		l.Send(&protocol.HandoffAdmission{
+			HandoffID: offer.HandoffID, View: h.agent.View().Version, Activation: h.allocateActivation(),
+			IsBusy: h.storeLatency.isElevated(),
+		})
+	})
+}
+
+func (r *room) importChunk(chunk []byte) {
+	move := r.incoming
+	if move.isCacheInvalid {
+		return
+	}
+	if move.instance == nil {
+		move.instance = r.newInstance(move.offer.Epoch+1, false)
+	}
+	if err := move.instance.ImportCache(chunk); err != nil {
+		r.host.logger.Warn("discarding the cache of a moved room", "room", r.id, "error", err)
+		move.instance, move.isCacheInvalid = nil, true
+	}
+}
+
+// handleEarlyAttach handles an Attach that precedes the HandoffCommit.
+func (r *room) handleEarlyAttach(g *gatewayLink, attach *protocol.Attach) {
+	move := r.incoming
+	if attach.Epoch <= move.offer.Epoch { // the source still serves, possibly for a long copy
+		g.refuseAttach(attach, protocol.Detach{
+			StreamHeader: protocol.StreamHeader{Epoch: move.offer.Epoch},
+			Reason:       protocol.DetachRedirect, Owner: move.source.Peer().Incarnation, Address: move.offer.Address,
+		})
+		return
+	}
+	r.holdAttach(g, attach)
+	if move.timer == nil {
+		move.timer = r.host.loop.AfterFunc(handoffWaitTimeout, r.interruptIncoming)
+	}
+}
+
+func (r *room) completeIncoming(commit *protocol.HandoffCommit) {
+	h := r.host
+	if move := r.takeIncoming(); commit.HasCache && move.instance != nil {
+		move.instance.ImportWrites(commit.Writes)
+		r.wake().instance = move.instance
+		r.updateCacheBytes()
+	}
+	h.mover.movedInCount++
+	h.metrics.moves.WithLabelValues("received").Inc()
+	r.arrival = &arrival{time: h.loop.Now(), sourcePause: time.Duration(commit.PauseNanoseconds)}
+	r.startServing(&commit.Header, commit.Outbox)
+}
+
+// observeArrival records the pause of a move, when the first of the room's streams returns.
+func (r *room) observeArrival() {
+	if r.arrival == nil {
+		return
+	}
+	wait := r.host.loop.Now().Sub(r.arrival.time)
+	r.host.metrics.moveStepSeconds.WithLabelValues("attach").Observe(wait.Seconds())
+	r.host.metrics.movePauseSeconds.Observe((r.arrival.sourcePause + wait).Seconds())
+	r.arrival = nil
+}
+
+// interruptIncoming gives up a move whose transfer may or may not commit, and leaves
+// the decision to the store.
+func (r *room) interruptIncoming() {
+	h, id := r.host, r.id
+	r.reactivate()
+	h.loop.AfterFunc(ownerCheckDelay, func() { h.activateInBackground(id, 0) })
+}
+
+func (r *room) takeIncoming() *incomingMove {
+	move := r.incoming
+	if move.timer != nil {
+		move.timer.Stop()
+	}
+	r.incoming = nil
+	r.host.mover.incoming.remove(r)
+	return move
+}

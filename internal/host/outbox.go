@@ -1,0 +1,216 @@
+package host
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+const (
+	// outputOverhead approximates the memory of an output apart from its payload.
+	outputOverhead = 160
+	// targetMessageBytes is the size at which a message to a gateway is cut, so that
+	// congestion is noticed between messages.
+	targetMessageBytes = 256 << 10
+	// Once the outboxes of a host hold maxHostOutboxBytes, each is limited to minOutboxBytes.
+	maxHostOutboxBytes = 512 << 20
+	minOutboxBytes     = 32 << 10
+)
+
+// outbox holds the outputs of submitted commits until every stream has them.
+type outbox struct {
+	segments []outboxSegment
+	size     int
+	// committedSeq is the output gate: no later output may leave the host.
+	committedSeq     uint64
+	uncommittedBytes int
+	// trimSeq is the last output that was removed from memory. The store follows
+	// with the next commit, and until then holds staleBytes more.
+	trimSeq    uint64
+	staleBytes int
+}
+
+// outboxSegment holds the outputs of one commit, of which there is at least one.
+type outboxSegment struct {
+	outputs []protocol.Output
+	lastSeq uint64
+	size    int
+}
+
+// segmentFormat is the version of the encoding of protocol.OutboxSegment.Data.
+const segmentFormat = 1
+
+func (s *outboxSegment) VisitFields(c *wire.Codec) {
+	visitFormat(c, segmentFormat)
+	wire.List(c, &s.outputs)
+}
+
+// visitFormat writes the version of a stored encoding, and refuses to read any other.
+func visitFormat(c *wire.Codec, supported uint8) {
+	format := supported
+	if wire.Uint(c, &format); format != supported {
+		c.Fail()
+	}
+}
+
+func measureOutputs(outputs []protocol.Output) (size int) {
+	for index := range outputs {
+		size += outputOverhead + len(outputs[index].Payload)
+	}
+	return size
+}
+
+func (r *room) appendSegment(outputs []protocol.Output) *outboxSegment {
+	segment := outboxSegment{outputs: outputs, lastSeq: outputs[len(outputs)-1].Seq, size: measureOutputs(outputs)}
+	r.outbox.segments = append(r.outbox.segments, segment)
+	r.outbox.size += segment.size
+	r.host.outboxBytes += segment.size
+	return &r.outbox.segments[len(r.outbox.segments)-1]
+}
+
+func (h *Host) encodeSegment(segment *outboxSegment) protocol.OutboxSegment {
+	h.encodedOutputs = h.codec.Append(h.encodedOutputs[:0], segment)
+	return protocol.OutboxSegment{LastSeq: segment.lastSeq, Data: bytes.Clone(h.encodedOutputs)}
+}
+
+// restoreOutbox installs the committed outputs of earlier owners.
+func (r *room) restoreOutbox(segments []protocol.OutboxSegment) error {
+	r.outbox.committedSeq, r.outbox.trimSeq = r.header.OutputSeq, r.header.OutputSeq
+	for _, stored := range segments {
+		var segment outboxSegment
+		if err := wire.Decode(bytes.Clone(stored.Data), &segment); err != nil || len(segment.outputs) == 0 {
+			return fmt.Errorf("outbox segment %d is not in format %d", stored.LastSeq, segmentFormat)
+		}
+		r.appendSegment(segment.outputs)
+		r.outbox.trimSeq = min(r.outbox.trimSeq, segment.outputs[0].Seq-1)
+		r.replayLoggedPresence(segment.outputs)
+	}
+	return nil
+}
+
+// listSegmentsAfter returns the segments that have an output above seq.
+func (o *outbox) listSegmentsAfter(seq uint64) []outboxSegment {
+	return o.segments[sort.Search(len(o.segments), func(index int) bool { return o.segments[index].lastSeq > seq }):]
+}
+
+// isSubscribed reports whether the stream is sent output and presence. A stream
+// that is not in the stored header is not, because a later owner would not know
+// that it must be told when a presence value is cleared.
+func (s *stream) isSubscribed() bool {
+	return s.link != nil && s.committedWatermark > 0 && !s.isEnding
+}
+
+// flush sends the stream whatever it lacks, as far as its link allows.
+func (s *stream) flush() {
+	if !s.isSubscribed() {
+		return
+	}
+	for s.scannedSeq < s.room.outbox.committedSeq || s.sentWatermark < s.committedWatermark {
+		if s.blockIfCongested() {
+			return
+		}
+		s.sendOutputs()
+	}
+	if s.needsPresence && !s.blockIfCongested() {
+		s.sendAllPresence()
+	}
+}
+
+// blockIfCongested reports whether the stream must wait, and then arranges a later flush.
+func (s *stream) blockIfCongested() bool {
+	if !s.isBlocked && s.link.IsCongested() {
+		s.isBlocked = true
+		s.link.blockedStreams = append(s.link.blockedStreams, s)
+	}
+	return s.isBlocked
+}
+
+// sendOutputs sends one message of committed outputs.
+func (s *stream) sendOutputs() {
+	box, message := &s.room.outbox, &s.room.host.outputsMessage
+	size, throughSeq := 0, max(s.scannedSeq, box.committedSeq)
+	for _, segment := range box.listSegmentsAfter(s.scannedSeq) {
+		if segment.lastSeq > throughSeq {
+			break
+		}
+		for index := range segment.outputs {
+			if output := &segment.outputs[index]; output.Seq > s.scannedSeq && output.IsFor(s.state.Gateway) {
+				message.Outputs = append(message.Outputs, *output)
+				s.lastSentSeq = output.Seq
+			}
+		}
+		if size += segment.size; size >= targetMessageBytes {
+			throughSeq = segment.lastSeq
+		}
+	}
+	s.scannedSeq = throughSeq
+	message.StreamHeader, message.Watermark = s.buildHeader(), s.sentWatermark
+	if s.scannedSeq >= box.committedSeq {
+		message.Watermark = s.committedWatermark
+	}
+	if len(message.Outputs) > 0 || message.Watermark > s.sentWatermark {
+		s.link.Send(message)
+	}
+	s.sentWatermark, message.Outputs = message.Watermark, truncate(message.Outputs)
+	s.settleOutput()
+}
+
+func (s *stream) settleOutput() {
+	s.settledSeq = max(s.settledSeq, s.outputAck)
+	if s.outputAck >= s.lastSentSeq {
+		s.settledSeq = max(s.settledSeq, s.scannedSeq)
+	}
+}
+
+// trimOutbox removes the segments that every stream has, and then the oldest ones
+// while the committed segments after them exceed the limit.
+func (r *room) trimOutbox() {
+	h, box := r.host, &r.outbox
+	settledSeq := box.committedSeq
+	for _, s := range r.streams {
+		if s.needsOutput() {
+			settledSeq = min(settledSeq, s.settledSeq)
+		}
+	}
+	limit := h.config.MaxOutboxBytes
+	if h.outboxBytes > maxHostOutboxBytes {
+		limit = min(limit, minOutboxBytes)
+	}
+	// A room that is leaving can no longer record what its streams lose.
+	for len(box.segments) > 0 && r.phase == phaseServing {
+		oldest := box.segments[0]
+		if oldest.lastSeq > settledSeq && box.size-box.uncommittedBytes-oldest.size <= limit {
+			return
+		}
+		for _, s := range r.streams {
+			s.recordTrim(oldest.outputs)
+		}
+		box.segments, box.trimSeq = dropPrefix(box.segments, 1), oldest.lastSeq
+		box.size -= oldest.size
+		box.staleBytes += oldest.size
+		h.outboxBytes -= oldest.size
+	}
+}
+
+// recordTrim raises TrimmedSeq for the outputs that an Attach could still ask for.
+// An acknowledged OutputClearPresence counts too, so that a delayed Attach cannot
+// restore the value that it cleared.
+func (s *stream) recordTrim(outputs []protocol.Output) {
+	if !s.needsOutput() {
+		return
+	}
+	for index := range outputs {
+		output := &outputs[index]
+		isMissing := output.Seq > s.settledSeq && output.IsFor(s.state.Gateway)
+		clearsOwnValue := output.Kind == protocol.OutputClearPresence && output.Socket.Gateway == s.state.Gateway
+		if isMissing || clearsOwnValue && output.Seq <= s.outputAck {
+			s.state.TrimmedSeq, s.isDirty = output.Seq, true
+		}
+	}
+	if s.isSubscribed() && s.state.TrimmedSeq > s.scannedSeq {
+		s.reportLostOutput()
+	}
+}

@@ -1,0 +1,184 @@
+package host
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// presenceEntry is the current presence value of a socket.
+type presenceEntry struct {
+	protocol.PresenceValue
+	// isPending says that the entry is in pendingCommit.presence.
+	isPending bool
+	// isWithheld says that a value was not sent, because the socket's open had not committed.
+	isWithheld bool
+}
+
+// storePresence records value, and returns nil if a newer one is known.
+func (r *room) storePresence(value protocol.PresenceValue) *presenceEntry {
+	entry := r.presence[value.Source]
+	if entry == nil {
+		if r.presence == nil {
+			r.presence = make(map[protocol.SocketKey]*presenceEntry)
+		}
+		entry = &presenceEntry{}
+		r.presence[value.Source] = entry
+	} else if entry.Version > value.Version {
+		return nil
+	}
+	entry.PresenceValue = value
+	return entry
+}
+
+// applyPresence records the values that turns set, and sends them without waiting for the commit.
+func (r *room) applyPresence(effects *app.Effects) {
+	a := r.activity
+	for _, value := range effects.Presence {
+		if entry := r.storePresence(value); entry != nil && !entry.isPending {
+			entry.isPending = true
+			a.pending.presence = append(a.pending.presence, entry)
+		}
+	}
+	for index := range effects.Outputs {
+		switch output := &effects.Outputs[index]; output.Kind {
+		case protocol.OutputAccept:
+			if a.openingSockets == nil {
+				a.openingSockets = make(map[protocol.SocketKey]struct{})
+			}
+			a.openingSockets[output.Socket] = struct{}{}
+		case protocol.OutputClearPresence:
+			delete(r.presence, output.Socket)
+		}
+	}
+	r.broadcastPresence(slices.DeleteFunc(effects.Presence, func(value protocol.PresenceValue) bool {
+		entry := r.presence[value.Source]
+		if entry == nil || entry.Version != value.Version {
+			return true
+		}
+		entry.isWithheld = r.isOpening(value.Source)
+		return entry.isWithheld
+	}))
+}
+
+func (r *room) isOpening(socket protocol.SocketKey) bool {
+	if r.activity == nil {
+		return false
+	}
+	_, isOpening := r.activity.openingSockets[socket]
+	return isOpening
+}
+
+func (r *room) recordCommittedOpens(outputs []protocol.Output) {
+	for index := range outputs {
+		if outputs[index].Kind == protocol.OutputAccept {
+			delete(r.activity.openingSockets, outputs[index].Socket)
+		}
+	}
+}
+
+// logUnacknowledgedPresence adds to the pending commit the values that their own
+// gateway may not have. The commit ends the replay of their events.
+func (r *room) logUnacknowledgedPresence() {
+	for _, entry := range r.activity.pending.presence {
+		isAcknowledged := !entry.isWithheld && slices.ContainsFunc(r.streams, func(s *stream) bool {
+			return s.state.Gateway == entry.Source.Gateway && !s.state.Ended && s.presenceAck >= entry.Version
+		})
+		entry.isPending, entry.isWithheld = false, false
+		if !isAcknowledged && r.presence[entry.Source] == entry {
+			r.addOutputs(protocol.Output{
+				Kind: protocol.OutputPresence, Socket: entry.Source, EventSeq: entry.Version, Binary: entry.Binary, Payload: entry.Payload,
+			})
+		}
+	}
+}
+
+// replayLoggedPresence applies outputs that an earlier owner committed.
+func (r *room) replayLoggedPresence(outputs []protocol.Output) {
+	for _, output := range outputs {
+		switch output.Kind {
+		case protocol.OutputPresence:
+			r.storePresence(protocol.PresenceValue{
+				Source: output.Socket, Version: output.EventSeq, Binary: output.Binary, Payload: bytes.Clone(output.Payload),
+			})
+		case protocol.OutputClearPresence:
+			delete(r.presence, output.Socket)
+		}
+	}
+}
+
+// restorePresence accepts the values that a gateway offers, except those of sockets
+// whose close the gateway has not seen yet.
+func (s *stream) restorePresence(attach *protocol.Attach) {
+	if len(attach.Presence) == 0 {
+		return
+	}
+	r := s.room
+	isCleared := make(map[protocol.SocketKey]bool)
+	findClears := func(outputs []protocol.Output) {
+		for index := range outputs {
+			if outputs[index].Kind == protocol.OutputClearPresence {
+				isCleared[outputs[index].Socket] = true
+			}
+		}
+	}
+	for _, segment := range r.outbox.listSegmentsAfter(attach.OutputAck) {
+		findClears(segment.outputs)
+	}
+	if r.activity != nil {
+		findClears(r.activity.pending.outputs)
+	}
+	var restored []protocol.PresenceValue
+	for _, value := range attach.Presence {
+		if known := r.presence[value.Source]; !isCleared[value.Source] && (known == nil || known.Version < value.Version) {
+			value.Payload = bytes.Clone(value.Payload)
+			r.storePresence(value)
+			restored = append(restored, value)
+		}
+	}
+	r.broadcastPresence(restored)
+}
+
+// broadcastPresence sends values to every stream. A congested stream instead gets
+// all current values later, so older values do not queue up.
+func (r *room) broadcastPresence(values []protocol.PresenceValue) {
+	if len(values) == 0 {
+		return
+	}
+	for _, s := range r.streams {
+		if !s.isSubscribed() || s.needsPresence || s.blockIfCongested() {
+			s.needsPresence = true
+		} else {
+			s.sendPresence(values)
+		}
+	}
+}
+
+// sendAllPresence sends the current values in ascending version, so that a
+// PresenceAck covers every lower version even if the link fails midway.
+func (s *stream) sendAllPresence() {
+	const valuesPerMessage = targetMessageBytes / protocol.MaxPresenceSize
+	s.needsPresence = false
+	values := make([]protocol.PresenceValue, 0, len(s.room.presence))
+	for source, entry := range s.room.presence {
+		if !s.room.isOpening(source) {
+			values = append(values, entry.PresenceValue)
+		}
+	}
+	slices.SortFunc(values, func(a, b protocol.PresenceValue) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Source.Gateway, b.Source.Gateway), cmp.Compare(a.Source.ID, b.Source.ID))
+	})
+	for chunk := range slices.Chunk(values, valuesPerMessage) {
+		s.sendPresence(chunk)
+	}
+}
+
+func (s *stream) sendPresence(values []protocol.PresenceValue) {
+	message := &s.room.host.presenceMessage
+	message.StreamHeader, message.Values = s.buildHeader(), values
+	s.link.Send(message)
+	message.Values = nil
+}

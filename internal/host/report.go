@@ -1,0 +1,27 @@
+package host
+
+import "github.com/mabrook-studio/roomd/internal/protocol"
+
+func (h *Host) measureUsage() {
+	measure := h.config.MeasureUsage
+	if measure == nil || h.isMeasuringUsage {
+		return
+	}
+	h.isMeasuringUsage = true
+	var usage Usage
+	h.loop.Go(func() { usage = measure() }, func() { h.usage, h.isMeasuringUsage = usage, false })
+}
+
+func (h *Host) buildReport() protocol.Report {
+	return protocol.Report{Host: &protocol.HostReport{
+		RoomCount:       uint64(len(h.rooms.items)),
+		ActiveRoomCount: uint64(len(h.awakeRooms.items)),
+		CPUPermille:     h.usage.CPUPermille,
+		MemoryPermille:  h.usage.MemoryPermille,
+		MemoryBytes:     h.usage.MemoryBytes,
+		MovedInCount:    h.mover.movedInCount,
+		MovedOutCount:   h.mover.movedOutCount,
+
+		UnreachableStores: h.store.ListUnreachableStores(),
+	}}
+}

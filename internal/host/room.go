@@ -1,0 +1,199 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// phase is the stage of one ownership of a room. It only advances.
+type phase uint8
+
+const (
+	phaseActivating phase = iota // waiting for the store, a view, or the source of a move
+	phaseServing
+	phaseLeaving // an OpTransfer or OpRelease is outstanding
+	phaseDropped
+)
+
+func (p phase) String() string {
+	return [...]string{"activating", "serving", "leaving", "dropped"}[p]
+}
+
+// room is one ownership of a room, from the attempt to acquire it until it is
+// dropped. Its fields are what a hibernated room costs; the rest is in activity.
+type room struct {
+	host                *Host
+	id                  protocol.RoomID
+	phase               phase
+	isMaintenanceQueued bool
+
+	// header is what the store will hold once the submitted commits have applied.
+	header protocol.RoomHeader
+	// streams holds the streams whose end has not committed, in order of creation.
+	streams  []*stream
+	outbox   outbox
+	presence map[protocol.SocketKey]*presenceEntry
+
+	// waitingAttaches are answered once it is known who owns the room.
+	waitingAttaches []*waitingAttach
+	alarmTimer      env.Timer
+	probationEnd    env.Instant
+
+	activity *activity // nil while the room is hibernated
+	outgoing *outgoingMove
+	incoming *incomingMove
+	arrival  *arrival
+}
+
+// activity is the state of a room that is awake.
+type activity struct {
+	instance     *instance // nil until a turn needs it
+	cacheBytes   int
+	lastUsed     env.Instant
+	lastEviction env.Instant
+	work         workMeter
+
+	// queue holds the events whose effects have not been collected. An executor
+	// works on a copy of its first elements.
+	queue         []queuedEvent
+	executor      *executor // nil between batches
+	isHeld        bool      // the next batch is already scheduled, or waits for an attempt marker
+	isAlarmQueued bool
+	marker        *attemptMarker // of the running turn, if it has one
+
+	pending       pendingCommit
+	lazyTimer     env.Timer
+	inFlightCount int
+	inFlightBytes int
+	// waitingLoad is the range that the suspended turn needs, until it is submitted.
+	waitingLoad *protocol.KeyRange
+
+	// openingSockets holds the sockets whose OutputAccept has not committed.
+	openingSockets map[protocol.SocketKey]struct{}
+
+	taskCount   int
+	taskContext context.Context
+	cancelTasks context.CancelFunc
+}
+
+func (h *Host) addRoom(id protocol.RoomID) *room {
+	r := &room{host: h, id: id}
+	h.roomsByID[id] = r
+	h.rooms.add(r)
+	return r
+}
+
+// wake returns the room's activity, which it creates if the room is hibernated.
+func (r *room) wake() *activity {
+	if r.activity == nil {
+		now := r.host.loop.Now()
+		r.activity = &activity{lastUsed: now, lastEviction: now}
+		r.host.awakeRooms.add(r)
+	}
+	return r.activity
+}
+
+// startServing begins the ownership that header records.
+func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.OutboxSegment) {
+	h := r.host
+	r.header, r.phase = *header, phaseServing
+	r.header.Metadata.HostState = bytes.Clone(header.Metadata.HostState)
+	if err := errors.Join(r.checkSchema(header.Metadata.Schema), r.checkHostState(), r.restoreOutbox(segments)); err != nil {
+		h.logger.Warn("cannot run a room", "room", r.id, "error", err)
+		r.release(func() { r.drop(protocol.Detach{Reason: protocol.DetachRefused}) })
+		return
+	}
+	r.probationEnd = h.loop.Now().Add(probationDuration)
+	for _, state := range header.Streams {
+		h.gatewayViews[state.Gateway] = state.GatewayView
+		if !state.Ended {
+			r.streams = append(r.streams, restoreStream(r, state))
+		}
+	}
+	r.scheduleAlarm()
+	if r.hasRemovedGateway() {
+		h.maintenance.addRoom(r)
+	}
+	replayAttaches(r.takeWaitingAttaches())
+	if r.phase != phaseServing {
+		return
+	}
+	if len(r.streams) == 0 {
+		r.wake() // only awake rooms are considered for release
+	}
+	h.mover.drainRoom(r)
+}
+
+// drop ends the ownership in memory, and sends detach to every stream that is
+// attached or waiting. It is safe at any moment. Outstanding commits may still apply.
+func (r *room) drop(detach protocol.Detach) {
+	if r.phase == phaseDropped {
+		return
+	}
+	h := r.host
+	r.phase = phaseDropped
+	delete(h.roomsByID, r.id)
+	h.rooms.remove(r)
+
+	detach.Epoch = max(detach.Epoch, r.header.Epoch)
+	for _, s := range r.streams {
+		s.detach(detach)
+	}
+	for _, waiting := range r.takeWaitingAttaches() {
+		waiting.link.refuseAttach(waiting.attach, detach)
+	}
+	if r.alarmTimer != nil {
+		r.alarmTimer.Stop()
+	}
+	if r.activity != nil {
+		r.discardActivity()
+	}
+	h.outboxBytes -= r.outbox.size
+	r.streams, r.outbox, r.presence = nil, outbox{}, nil
+	h.quarantine.leave(r)
+	h.mover.forgetRoom(r)
+}
+
+// dropFenced drops a room whose epoch has been superseded.
+func (r *room) dropFenced() {
+	r.host.metrics.fencedRooms.Inc()
+	r.host.logger.Debug("lost a room to a newer epoch", "room", r.id, "epoch", r.header.Epoch)
+	r.drop(protocol.Detach{Reason: protocol.DetachRetry})
+}
+
+func (r *room) discardActivity() {
+	a := r.activity
+	if a.executor != nil {
+		a.executor.cancel()
+	}
+	if a.lazyTimer != nil {
+		a.lazyTimer.Stop()
+	}
+	if a.cancelTasks != nil {
+		a.cancelTasks()
+	}
+	r.discardInstance()
+	r.activity = nil
+	r.host.awakeRooms.remove(r)
+}
+
+// submit sends a command about the room to the store, conditional on the room's
+// epoch and last commit. The command is background work if no client can be waiting for it.
+func (r *room) submit(command protocol.Command, done func(protocol.Result)) {
+	command.Room, command.Epoch, command.CommitSeq = r.id, r.header.Epoch, r.header.CommitSeq
+	deliver := func(result protocol.Result) {
+		if r.phase != phaseDropped {
+			done(result)
+		}
+	}
+	if len(r.waitingAttaches) > 0 || slices.ContainsFunc(r.streams, (*stream).isAttached) {
+		r.host.store.Submit(command, deliver)
+	} else {
+		r.host.store.SubmitBackground(command, deliver)
+	}
+}

@@ -1,0 +1,86 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// workPeriodTicks is the half-life of a workMeter.
+	workPeriodTicks = 2 * ticksPerSecond
+	// The relative costs of a turn, of sending one output or presence value to one
+	// gateway, and of a byte. They only have to rank rooms.
+	turnWork     = 2000
+	deliveryWork = 200
+	byteWork     = 1
+)
+
+// workMeter estimates a room's recent CPU use from what it did, which is cheaper
+// than timing it and the same in the simulator.
+type workMeter struct {
+	work, period int
+}
+
+func (m *workMeter) getWork(tickCount int) int {
+	return m.work >> (tickCount/workPeriodTicks - m.period)
+}
+
+func (m *workMeter) addWork(tickCount, work int) {
+	m.work, m.period = m.getWork(tickCount)+work, tickCount/workPeriodTicks
+}
+
+func estimateWork(effects *app.Effects, eventCount, streamCount int) int {
+	return turnWork*eventCount + deliveryWork*streamCount*(len(effects.Outputs)+len(effects.Presence)) +
+		byteWork*(measureWrites(effects.Writes)+measureOutputs(effects.Outputs))
+}
+
+// shedCandidate is a room with its use of the resource that is being shed.
+type shedCandidate struct {
+	room *room
+	load int
+}
+
+// listShedCandidates returns the movable rooms, largest first, and the load of all rooms.
+func (h *Host) listShedCandidates(resource protocol.Resource) (candidates []shedCandidate, totalLoad int) {
+	for _, r := range h.awakeRooms.items {
+		load := r.activity.cacheBytes
+		if resource == protocol.ResourceCPU {
+			load = r.activity.work.getWork(h.tickCount)
+		}
+		totalLoad += load
+		if load > 0 && r.phase == phaseServing && r.outgoing == nil && r.activity.taskCount == 0 { // a move interrupts tasks
+			candidates = append(candidates, shedCandidate{r, load})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b shedCandidate) int { return cmp.Compare(b.load, a.load) })
+	return candidates, totalLoad
+}
+
+// shedLoad fills each share with the largest rooms that fit, which takes few moves.
+// It never exceeds a share, because that would only move the overload.
+func (h *Host) shedLoad(order *protocol.Order, done func()) {
+	candidates, totalLoad := h.listShedCandidates(order.Resource)
+	remaining := make([]int, len(order.Shares))
+	for index, share := range order.Shares {
+		remaining[index] = totalLoad * int(share.Permille) / 1000
+	}
+	moveCount := 0
+	finishMove := func(error) {
+		if moveCount--; moveCount == 0 {
+			done()
+		}
+	}
+	for _, candidate := range candidates {
+		if index := slices.IndexFunc(remaining, func(load int) bool { return load >= candidate.load }); index >= 0 {
+			remaining[index] -= candidate.load
+			moveCount++
+			h.mover.queueMove(moveRequest{room: candidate.room, target: order.Shares[index].Target, done: finishMove})
+		}
+	}
+	if moveCount == 0 {
+		done()
+	}
+}

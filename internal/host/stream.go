@@ -1,0 +1,220 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+)
+
+// maxUncommittedEvents bounds a stream's events in memory. A gateway that
+// observes its window stays well below it.
+const maxUncommittedEvents = 2 * protocol.StreamWindowEvents
+
+// stream is one gateway incarnation's attachment to a room.
+type stream struct {
+	room *room
+	link *gatewayLink // nil while the stream is detached
+	// state reflects the turns that have run. It is written by the next commit if isDirty is set.
+	state protocol.StreamState
+
+	receivedSeq        uint64 // the last event that was queued
+	committedWatermark uint64
+	sentWatermark      uint64
+	presenceAck        uint64
+
+	// Positions in the room's output. They differ because some outputs are for other gateways.
+	outputAck   uint64 // the last output that the gateway reported
+	settledSeq  uint64 // the gateway has every output that it needs up to here
+	lastSentSeq uint64 // the last output that was sent
+	scannedSeq  uint64 // every needed output up to here was sent
+
+	attempt       uint32
+	isDirty       bool
+	isEnding      bool // its EventStreamEnd is queued or has run
+	isBlocked     bool // it is in link.blockedStreams
+	needsPresence bool // it must be sent all presence values
+}
+
+func restoreStream(r *room, state protocol.StreamState) *stream {
+	return &stream{room: r, state: state, receivedSeq: state.Watermark, committedWatermark: state.Watermark}
+}
+
+func (s *stream) isAttached() bool { return s.link != nil }
+
+// needsOutput reports whether the stream can have sockets in the room.
+func (s *stream) needsOutput() bool { return s.state.Watermark > 0 && !s.state.Ended }
+
+func (s *stream) buildHeader() protocol.StreamHeader {
+	return protocol.StreamHeader{Stream: s.state.ID, Attempt: s.attempt, Epoch: s.room.header.Epoch}
+}
+
+func (r *room) findStream(gateway protocol.Incarnation, id protocol.StreamID) *stream {
+	for _, s := range r.streams {
+		if s.state.Gateway == gateway && s.state.ID == id {
+			return s
+		}
+	}
+	return nil
+}
+
+func (r *room) attachStream(g *gatewayLink, attach *protocol.Attach) {
+	s := r.findStream(g.gateway, attach.Stream)
+	refusal := protocol.Detach{StreamHeader: protocol.StreamHeader{Epoch: r.header.Epoch}}
+	switch {
+	case s != nil:
+		if attach.Attempt >= s.attempt {
+			r.observeArrival()
+			s.attach(g, attach)
+		}
+	case r.hasStreamEnded(g.gateway, attach.Stream):
+		refusal.Reason = protocol.DetachEnded
+		g.refuseAttach(attach, refusal)
+	case max(attach.View, r.host.agent.View().Version) < r.getHostState().PrunedView:
+		r.host.agent.NoteVersion(r.getHostState().PrunedView)
+		refusal.Reason = protocol.DetachRetry
+		g.refuseAttach(attach, refusal)
+	default:
+		r.addStream(g.gateway, attach).attach(g, attach)
+	}
+	r.runTurns()
+}
+
+// hasStreamEnded reports whether id, which is not in r.streams, was used before or has a successor.
+func (r *room) hasStreamEnded(gateway protocol.Incarnation, id protocol.StreamID) bool {
+	covers := func(state protocol.StreamState) bool { return state.Gateway == gateway && state.ID >= id }
+	return slices.ContainsFunc(r.header.Streams, covers) ||
+		slices.ContainsFunc(r.streams, func(s *stream) bool { return covers(s.state) })
+}
+
+// addStream creates a stream and ends the gateway's earlier ones. Their close
+// events are ahead of its events in the queue, so they have run by the time that
+// its state replaces theirs in the header.
+func (r *room) addStream(gateway protocol.Incarnation, attach *protocol.Attach) *stream {
+	for _, earlier := range r.streams {
+		if earlier.state.Gateway == gateway {
+			earlier.end()
+		}
+	}
+	s := &stream{room: r, state: protocol.StreamState{Gateway: gateway, GatewayView: attach.View, ID: attach.Stream}}
+	r.streams = append(r.streams, s)
+	r.host.gatewayViews[gateway] = attach.View
+	return s
+}
+
+func (s *stream) attach(g *gatewayLink, attach *protocol.Attach) {
+	r := s.room
+	s.unlink()
+	s.link, s.attempt, g.streams[attach.Stream] = g, attach.Attempt, s
+	if attach.End {
+		s.end()
+	}
+	if s.isEnding {
+		return // DetachEnded follows the commit
+	}
+	if attach.OutputAck < s.state.TrimmedSeq {
+		s.reportLostOutput()
+		return
+	}
+	g.Send(&protocol.Attached{StreamHeader: s.buildHeader(), AutoResponses: r.host.config.Application.AutoResponses(r.id.Type())})
+	s.sentWatermark, s.needsPresence = 0, true
+	if attach.OutputAck >= s.outputAck {
+		s.restorePresence(attach)
+		s.outputAck = attach.OutputAck
+	}
+	s.settledSeq = max(s.settledSeq, s.outputAck)
+	if safeguard.IsRemoved(safeguard.OutboxReplay) {
+		s.settledSeq = max(s.settledSeq, r.outbox.committedSeq)
+	}
+	s.lastSentSeq, s.scannedSeq = s.outputAck, s.settledSeq
+	s.flush()
+	r.trimOutbox()
+}
+
+// detach ends the attachment, if there is one, and tells the gateway why.
+func (s *stream) detach(message protocol.Detach) {
+	if s.link != nil {
+		message.Stream, message.Attempt = s.state.ID, s.attempt
+		message.Epoch = max(message.Epoch, s.room.header.Epoch)
+		s.link.Send(&message)
+		s.unlink()
+	}
+}
+
+func (s *stream) unlink() {
+	if s.link != nil {
+		delete(s.link.streams, s.state.ID)
+		s.link, s.isBlocked = nil, false
+	}
+}
+
+func (s *stream) reportLostOutput() {
+	s.room.host.metrics.lostOutputStreams.Inc()
+	s.detach(protocol.Detach{Reason: protocol.DetachOutputLost})
+}
+
+// end queues the close events of the stream's sockets.
+func (s *stream) end() {
+	if !s.isEnding {
+		s.isEnding = true
+		s.room.queueEvent(s, app.Event{Kind: app.EventStreamEnd, Gateway: s.state.Gateway, Stream: s.state.ID})
+	}
+}
+
+func (s *stream) receiveEvents(message *protocol.Events) {
+	r := s.room
+	s.presenceAck = max(s.presenceAck, message.PresenceAck)
+	if message.OutputAck > s.outputAck {
+		s.outputAck = message.OutputAck
+		s.settleOutput()
+		r.trimOutbox()
+	}
+	if len(message.Events) == 0 || s.isEnding || r.phase != phaseServing {
+		return
+	}
+	if message.FirstSeq > s.receivedSeq+1 || message.FirstSeq+uint64(len(message.Events)) > s.committedWatermark+maxUncommittedEvents {
+		s.detach(protocol.Detach{Reason: protocol.DetachRetry})
+		return
+	}
+	for index, input := range message.Events {
+		seq := message.FirstSeq + uint64(index)
+		if seq <= s.receivedSeq && !safeguard.IsRemoved(safeguard.Deduplication) {
+			r.host.metrics.duplicateEvents.Inc()
+			continue
+		}
+		s.receivedSeq = max(s.receivedSeq, seq)
+		r.queueEvent(s, app.Event{Kind: app.EventInput, Gateway: s.state.Gateway, Stream: s.state.ID, Seq: seq, Input: input})
+	}
+	r.runTurns()
+}
+
+// recordTurn notes that event has run. Its outputs have not been numbered yet.
+func (s *stream) recordTurn(event *app.Event) {
+	s.isDirty = true
+	if event.Kind == app.EventStreamEnd {
+		s.state.Ended = true
+		return
+	}
+	if s.state.Watermark == 0 {
+		s.settledSeq = s.room.getLastOutputSeq() // earlier output precedes its first socket
+		s.scannedSeq = s.settledSeq
+	}
+	s.state.Watermark = max(s.state.Watermark, event.Seq)
+}
+
+// applyCommittedState acts on a stream state that the store has acknowledged.
+func (r *room) applyCommittedState(state protocol.StreamState) {
+	s := r.findStream(state.Gateway, state.ID)
+	if s == nil {
+		return
+	}
+	s.committedWatermark = state.Watermark
+	if state.Ended {
+		s.detach(protocol.Detach{Reason: protocol.DetachEnded})
+		r.streams = slices.DeleteFunc(r.streams, func(other *stream) bool { return other == s })
+		if r.host.isGatewayRemoved(state) {
+			r.host.maintenance.addRoom(r)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"errors"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// targetRetryDelay is how long a target that refused or failed a move is offered no other.
+const targetRetryDelay = 200 * time.Millisecond
+
+// target is another host, to which this one moves rooms.
+type target struct {
+	host        *Host
+	id          protocol.NodeID
+	incarnation protocol.Incarnation
+	address     string
+	links       [protocol.ClassBulk + 1]*link.Link // by class; dialed on demand
+	retryTime   env.Instant
+}
+
+func (m *mover) getTarget(member *protocol.Member) *target {
+	t := m.targets[member.Incarnation]
+	if t == nil {
+		if m.targets == nil {
+			m.targets = make(map[protocol.Incarnation]*target)
+		}
+		t = &target{host: m.host, id: member.ID, incarnation: member.Incarnation, address: member.Address}
+		m.targets[member.Incarnation] = t
+	}
+	return t
+}
+
+// isBackingOff reports whether a recent move to incarnation failed.
+func (m *mover) isBackingOff(incarnation protocol.Incarnation) bool {
+	t := m.targets[incarnation]
+	return t != nil && m.host.loop.Now() < t.retryTime
+}
+
+// chooseTarget returns the host that gateways would choose for r without this one, or nil.
+func (m *mover) chooseTarget(r *room) *protocol.Member {
+	excluded := []protocol.Incarnation{m.host.agent.Incarnation()}
+	for {
+		member := m.host.agent.View().PlaceRoom(r.id, r.getMetadata().Schema, excluded...)
+		if member == nil || !m.isBackingOff(member.Incarnation) {
+			return member
+		}
+		excluded = append(excluded, member.Incarnation)
+	}
+}
+
+func (t *target) send(class protocol.LinkClass, message protocol.Message) {
+	if t.links[class] == nil {
+		t.links[class] = t.host.endpoint.Dial(t.address, t.incarnation, class, t)
+	}
+	t.links[class].Send(message)
+}
+
+func (t *target) findMove(id protocol.HandoffID) *outgoingMove {
+	if r := t.host.roomsByID[id.Room]; r != nil && r.outgoing != nil && r.outgoing.id == id {
+		return r.outgoing
+	}
+	return nil
+}
+
+func (t *target) OnMessage(_ *link.Link, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.HandoffAdmission:
+		if move := t.findMove(message.HandoffID); move != nil {
+			move.handleAdmission(message)
+		}
+	case *protocol.HandoffCopied:
+		if move := t.findMove(message.HandoffID); move != nil {
+			move.handleCopied()
+		}
+	case *protocol.HandoffAbort:
+		if move := t.findMove(message.HandoffID); move != nil {
+			move.handleTargetFailure(errors.New(message.Reason))
+		}
+	}
+}
+
+func (t *target) OnClose(l *link.Link, err error) {
+	t.links[l.Class()] = nil
+	for _, move := range t.host.mover.outgoing.copyItems() {
+		if move.target == t {
+			move.handleTargetFailure(err)
+		}
+	}
+}

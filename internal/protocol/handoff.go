@@ -1,0 +1,145 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/wire"
+
+// Messages of a planned move, on a data link and a bulk link that the source dials.
+//
+//	source                            target
+//	   HandoffOffer -->                            the room keeps serving
+//	<-- HandoffAdmission
+//	   HandoffChunk ... -->                        bulk link; only if the room has a cache
+//	<-- HandoffCopied
+//	   stops at a turn boundary and commits OpTransfer
+//	   HandoffCommit -->                           the source also redirects its gateways
+//
+// HandoffCommit is sent only after the store has acknowledged the transfer. A copied
+// cache is therefore used only if ownership changed at exactly the state that it
+// describes. Without that message the target discards the copy and asks the store.
+const (
+	TypeHandoffOffer MessageType = 96 + iota
+	TypeHandoffAdmission
+	TypeHandoffChunk
+	TypeHandoffCopied
+	TypeHandoffCommit
+	TypeHandoffAbort
+)
+
+func init() {
+	register[HandoffOffer]()
+	register[HandoffAdmission]()
+	register[HandoffChunk]()
+	register[HandoffCopied]()
+	register[HandoffCommit]()
+	register[HandoffAbort]()
+}
+
+// HandoffID identifies one attempt to move a room. It starts every handoff message.
+type HandoffID struct {
+	Room RoomID
+	// Number is unique within the source's incarnation.
+	Number uint64
+}
+
+func (id *HandoffID) VisitFields(c *wire.Codec) {
+	wire.String(c, &id.Room)
+	wire.Uint(c, &id.Number)
+}
+
+// HandoffOffer asks a host to take a room. The answer is HandoffAdmission or HandoffAbort.
+type HandoffOffer struct {
+	HandoffID
+	// Epoch is the source's. The target's will be the next.
+	Epoch Epoch
+	// Schema is the lowest [RoomType.Schema] that the target needs.
+	Schema uint32
+	// Address is the source's, to which the target redirects gateways until the transfer.
+	Address string
+	// View is a view that lists the target.
+	View ViewVersion
+}
+
+func (*HandoffOffer) Type() MessageType { return TypeHandoffOffer }
+
+func (m *HandoffOffer) VisitFields(c *wire.Codec) {
+	m.HandoffID.VisitFields(c)
+	wire.Uint(c, &m.Epoch)
+	wire.Uint(c, &m.Schema)
+	wire.String(c, &m.Address)
+	wire.Uint(c, &m.View)
+}
+
+// HandoffAdmission accepts an offer, and supplies the fields of the OpTransfer.
+type HandoffAdmission struct {
+	HandoffID
+	View       ViewVersion
+	Activation uint64
+	// IsBusy asks the source to slow down, because the target's commit latency is elevated.
+	IsBusy bool
+}
+
+func (*HandoffAdmission) Type() MessageType { return TypeHandoffAdmission }
+
+func (m *HandoffAdmission) VisitFields(c *wire.Codec) {
+	m.HandoffID.VisitFields(c)
+	wire.Uint(c, &m.View)
+	wire.Uint(c, &m.Activation)
+	wire.Bool(c, &m.IsBusy)
+}
+
+// HandoffChunk carries the next part of a snapshot of the room's cache.
+type HandoffChunk struct {
+	HandoffID
+	Data []byte
+}
+
+func (*HandoffChunk) Type() MessageType { return TypeHandoffChunk }
+
+func (m *HandoffChunk) VisitFields(c *wire.Codec) {
+	m.HandoffID.VisitFields(c)
+	wire.Bytes(c, &m.Data)
+}
+
+// HandoffCopied says that the target has imported one more chunk.
+type HandoffCopied struct {
+	HandoffID
+}
+
+func (*HandoffCopied) Type() MessageType { return TypeHandoffCopied }
+
+// HandoffCommit says that the transfer has committed. It takes the place of the
+// result of an OpAcquire.
+type HandoffCommit struct {
+	HandoffID
+	Header RoomHeader
+	Outbox []OutboxSegment
+	// HasCache says that the chunks, followed by Writes, are the room's cache as of Header.
+	HasCache bool
+	Writes   []Write
+	// PauseNanoseconds is how long the room has been stopped.
+	PauseNanoseconds int64
+}
+
+func (*HandoffCommit) Type() MessageType { return TypeHandoffCommit }
+
+func (m *HandoffCommit) VisitFields(c *wire.Codec) {
+	m.HandoffID.VisitFields(c)
+	m.Header.VisitFields(c)
+	wire.List(c, &m.Outbox)
+	wire.Bool(c, &m.HasCache)
+	wire.List(c, &m.Writes)
+	wire.Int(c, &m.PauseNanoseconds)
+}
+
+// HandoffAbort refuses an offer or ends a move. Either end may send it. A source
+// that has already submitted the transfer ignores it.
+type HandoffAbort struct {
+	HandoffID
+	Reason string
+}
+
+func (*HandoffAbort) Type() MessageType { return TypeHandoffAbort }
+
+func (m *HandoffAbort) VisitFields(c *wire.Codec) {
+	m.HandoffID.VisitFields(c)
+	wire.String(c, &m.Reason)
+}
