@@ -9,6 +9,7 @@
 package env
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -121,4 +122,20 @@ type ConnHandler interface {
 	OnDrained()
 	// OnClose reports that the connection failed, or with io.EOF that the peer closed it.
 	OnClose(err error)
+}
+
+// ReadLimiter is a ConnHandler that bounds each read, so that many connections
+// together cannot overshoot a memory limit before they are paused. Over TLS, a
+// read can exceed the limit by one record.
+type ReadLimiter interface {
+	// GetReadLimit is called when input is ready. It may return 0 only after pausing reads.
+	GetReadLimit() int
+}
+
+// GetReadLimit returns how many bytes handler accepts in the next OnData.
+func GetReadLimit(handler ConnHandler) int {
+	if limiter, ok := handler.(ReadLimiter); ok {
+		return limiter.GetReadLimit()
+	}
+	return math.MaxInt
 }

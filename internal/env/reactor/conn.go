@@ -114,7 +114,11 @@ func (c *conn) onReady(event readiness) {
 }
 
 func (c *conn) receive() {
-	size, err := receive(c.fd, c.loop.readBuffer)
+	limit := min(env.GetReadLimit(c.handler), readBufferSize)
+	if limit == 0 || !c.hasDescriptor() {
+		return
+	}
+	size, err := receive(c.fd, c.loop.readBuffer[:limit])
 	switch {
 	case err != nil:
 		if !isTransient(err) {

@@ -170,7 +170,11 @@ func (c *conn) deliver() {
 	case c.output[0].err != nil:
 		receiver.fail(c.output[0].err)
 	default:
-		data := c.takeArrivedData()
+		limit := min(env.GetReadLimit(receiver.handler), maxReadSize)
+		if limit == 0 {
+			return
+		}
+		data := c.takeArrivedData(limit)
 		if c.tap != nil {
 			c.tap(data) // may pause or kill the receiver
 		}
@@ -183,8 +187,7 @@ func (c *conn) deliver() {
 	}
 }
 
-func (c *conn) takeArrivedData() (data []byte) {
-	limit := maxReadSize
+func (c *conn) takeArrivedData(limit int) (data []byte) {
 	if random := c.network.world.random; random.IntN(splitOdds) == 0 {
 		limit = 1 + random.IntN(min(limit, c.outputSize))
 	}

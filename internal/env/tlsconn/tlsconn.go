@@ -221,6 +221,13 @@ func (c *Conn) TransportHandler() env.ConnHandler { return transportHandler{c} }
 
 type transportHandler struct{ *Conn }
 
+func (c transportHandler) GetReadLimit() int {
+	if !c.isEstablished {
+		return maxRecordSize
+	}
+	return env.GetReadLimit(c.handler)
+}
+
 func (c transportHandler) OnData(data []byte) {
 	if c.isEstablished {
 		c.transport.addInput(data)
