@@ -1,10 +1,12 @@
 package websocket
 
 import (
+	"crypto/tls"
 	"errors"
 	"net/http"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -28,6 +30,8 @@ type DialOptions struct {
 	Address, Target string
 	Subprotocol     string
 	Header          http.Header
+	// TLS, if set, secures the connection. It must name the server.
+	TLS *tls.Config
 }
 
 // Client runs the codec on a connection of an event loop, for the load
@@ -46,6 +50,11 @@ func Dial(loop env.Loop, options DialOptions, handler ClientHandler) *Client {
 	handshake, request := NewClientHandshake(loop.Rand(), options.Address, options.Target, options.Subprotocol, options.Header)
 	c := &Client{loop: loop, handler: handler, handshake: handshake, decoder: NewClientDecoder(maxClientMessageSize)}
 	c.conn = loop.Dial(options.Address, clientConnHandler{c})
+	if options.TLS != nil {
+		secured := tlsconn.Client(loop, c.conn, options.TLS, clientConnHandler{c})
+		c.conn.SetHandler(secured.TransportHandler())
+		c.conn = secured
+	}
 	c.conn.Write(request)
 	return c
 }

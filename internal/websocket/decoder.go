@@ -55,6 +55,15 @@ func (d *Decoder) Buffered() int {
 	return len(d.partial.data)
 }
 
+// GetSizeBound returns an upper bound on the final size of the incomplete data
+// message, which is exact in its last frame. Buffered must be positive.
+func (d *Decoder) GetSizeBound() int {
+	if p := d.partial; p.hasHeader && p.header.Fin && !p.header.OpCode.IsControl() {
+		return len(p.data) + int(p.header.Length) - p.offset
+	}
+	return int(d.maxMessageSize)
+}
+
 // Decode consumes data up to the end of the next message and returns the rest.
 // If data ends first, the message's Opcode is OpNone and rest is empty. Decode
 // unmasks data in place, and the payload may alias it. An error is final.

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	blobChunkSize = 128 << 10
+	// maxBlobReads bounds the chunks in flight on one link, however many sockets join at once.
+	maxBlobReads = 32
+)
+
+// blobLink is a worker's bulk link to one host. A socket requests one chunk at a
+// time, when its connection has drained, and the chunk goes out as a WebSocket
+// fragment. A blob therefore counts against no output limit.
+type blobLink struct {
+	worker *worker
+	host   protocol.Incarnation
+	link   *link.Link
+	// reads is answered in order. The first maxBlobReads have been sent.
+	reads deque.Deque[blobRead]
+}
+
+type blobRead struct {
+	socket  *socket
+	message protocol.BlobRead
+}
+
+func (w *worker) connectBlobHost(blob *protocol.Blob) *blobLink {
+	b := w.blobLinks[blob.Host]
+	if b == nil {
+		b = &blobLink{worker: w, host: blob.Host}
+		b.link = w.endpoint.Dial(blob.Address, blob.Host, protocol.ClassBulk, b)
+		w.blobLinks[blob.Host] = b
+	}
+	return b
+}
+
+func (w *worker) releaseBlob(blob *protocol.Blob) {
+	w.connectBlobHost(blob).link.Send(&protocol.BlobRelease{Blob: blob.ID})
+}
+
+func (s *socket) requestBlobChunk(blob *protocol.Blob) {
+	if s.isReadingBlob {
+		return
+	}
+	s.isReadingBlob = true
+	b, offset := s.stream.worker.connectBlobHost(blob), uint64(s.fragmentOffset)
+	b.reads.PushBack(blobRead{s, protocol.BlobRead{Blob: blob.ID, Offset: offset, Length: min(blobChunkSize, blob.Size-offset)}})
+	b.sendRead(b.reads.Len() - 1)
+}
+
+func (b *blobLink) sendRead(index int) {
+	if index < min(maxBlobReads, b.reads.Len()) {
+		b.link.Send(new(b.reads.At(index).message))
+	}
+}
+
+// OnMessage implements link.Handler.
+func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
+	chunk, ok := message.(*protocol.BlobData)
+	if !ok {
+		return
+	}
+	if b.reads.Len() == 0 || b.reads.Front().message.Blob != chunk.Blob || b.reads.Front().message.Offset != chunk.Offset {
+		l.Fail(errors.New("the host sent a blob chunk that was not requested"))
+		return
+	}
+	read := b.reads.PopFront()
+	b.sendRead(maxBlobReads - 1)
+	read.complete(chunk.Data)
+}
+
+// OnClose implements link.Handler.
+func (b *blobLink) OnClose(*link.Link, error) {
+	delete(b.worker.blobLinks, b.host)
+	for b.reads.Len() > 0 {
+		b.reads.PopFront().complete(nil)
+	}
+}
+
+func (r blobRead) complete(data []byte) {
+	s := r.socket
+	if !s.isReadingBlob { // its output was discarded
+		return
+	}
+	if uint64(len(data)) != r.message.Length {
+		s.abort(closeBlobLost)
+		return
+	}
+	w, u := s.stream.worker, s.firstUnicast
+	isFinal := r.message.Offset+r.message.Length == u.blob.Size
+	w.writeBuffer = w.writeBuffer[:0]
+	s.appendFragment(&u.frame, data, isFinal)
+	s.writeBuffer()
+	if s.isReadingBlob = false; isFinal {
+		s.popUnicast()
+	}
+	s.markDirty()
+}

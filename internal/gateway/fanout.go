@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+const (
+	// queuedOverhead approximates the memory of a queued output apart from its payload.
+	queuedOverhead = 64
+	// notSubscribed is the log index of a socket that the room has not accepted.
+	notSubscribed = math.MaxUint64
+
+	// The cost of flushing is counted in bytes copied. A system call costs about as
+	// much as writeCost bytes, and a look at a socket with nothing to write visitCost.
+	writeCost = 16 << 10
+	visitCost = 256
+	// roomFlushBudget and workerFlushBudget bound the flushing of one loop iteration.
+	roomFlushBudget   = 32 * writeCost
+	workerFlushBudget = 2048 * writeCost
+	// maxRoundBytes is the amount of broadcasts per round above which the room's input is held back.
+	maxRoundBytes = 64 << 10
+)
+
+// frame is a WebSocket message to send. Its payload is immutable and may be shared.
+type frame struct {
+	payload []byte
+	opcode  websocket.Opcode
+	// isData marks the room's own messages, which a session wraps in an envelope.
+	isData bool
+}
+
+// broadcast is an entry of a room's log. One that is not data goes only to sessions.
+type broadcast struct {
+	frame
+	tags        []string
+	excluded    protocol.SocketID
+	startOffset int // fanout.logBytes before this entry
+	readerCount int // sockets that have not passed it
+}
+
+func (b *broadcast) isFor(s *socket) bool {
+	if b.excluded == s.id || !b.isData && s.session == nil {
+		return false
+	}
+	return len(b.tags) == 0 || slices.ContainsFunc(b.tags, func(tag string) bool { return slices.Contains(s.tags, tag) })
+}
+
+// fanout is the part of a stream that delivers output to sockets.
+//
+// Admitting a broadcast takes constant time: it is appended to a log. Flushing
+// goes round the sockets, a slice per loop iteration, and gives each one all that
+// it has not seen in one write. When a round takes longer than the interval between
+// broadcasts, the frames per write grow, and the system calls per second do not.
+type fanout struct {
+	worker  *worker
+	sockets socketRing
+	output  budget
+
+	log             []broadcast
+	logStart        uint64 // the index of log[0]
+	logBytes        int    // of all entries ever appended
+	subscriberCount int32
+	sessionCount    int32
+	presence        *presenceTable
+
+	// A round visits every socket. remainingVisits is reset by each broadcast.
+	remainingVisits int
+	roundStartBytes int
+	// The sockets with output of their own are linked by nextDirty, and go ahead of the round.
+	firstDirty, lastDirty *socket
+	isFlushQueued         bool
+}
+
+func newFanout(w *worker) fanout {
+	return fanout{worker: w, sockets: socketRing{kind: roomRing}, output: budget{limit: w.config.RoomOutputLimit, parent: &w.output}}
+}
+
+func (f *fanout) getLogEnd() uint64 { return f.logStart + uint64(len(f.log)) }
+
+func (f *fanout) appendBroadcast(entry broadcast) {
+	if f.subscriberCount == 0 {
+		return
+	}
+	entry.startOffset, entry.readerCount = f.logBytes, int(f.subscriberCount)
+	f.log = append(f.log, entry)
+	f.logBytes += len(entry.payload) + queuedOverhead
+	f.output.addBytes(len(entry.payload) + queuedOverhead)
+	f.startRound()
+}
+
+// trimLog drops the entries that every socket has passed.
+func (f *fanout) trimLog() {
+	for len(f.log) > 0 && f.log[0].readerCount == 0 {
+		f.output.addBytes(-len(f.log[0].payload) - queuedOverhead)
+		f.log[0] = broadcast{}
+		f.log = f.log[1:]
+		f.logStart++
+	}
+	if len(f.log) == 0 {
+		f.log = nil
+	}
+}
+
+// subscribe makes the socket receive presence, and the broadcasts from now on.
+func (s *socket) subscribe() {
+	if !s.isSubscribed() {
+		s.logIndex = s.stream.getLogEnd()
+		s.stream.subscriberCount++
+		s.markDirty()
+	}
+}
+
+func (s *socket) isSubscribed() bool { return s.logIndex != notSubscribed }
+
+func (s *socket) unsubscribe() {
+	if f := &s.stream.fanout; s.isSubscribed() {
+		for index := s.logIndex; index < f.getLogEnd(); index++ {
+			f.log[index-f.logStart].readerCount--
+		}
+		s.logIndex = notSubscribed
+		f.subscriberCount--
+		f.trimLog()
+	}
+}
+
+func (f *fanout) removeSocket(s *socket) {
+	// The removal reorders the ring, so a round in progress must be a full one again.
+	if f.sockets.removeSocket(s); f.remainingVisits > 0 {
+		f.remainingVisits = f.sockets.Len()
+	}
+}
+
+func (f *fanout) isLagging() bool {
+	return f.remainingVisits > 0 && f.logBytes-f.roundStartBytes > maxRoundBytes
+}
+
+func (f *fanout) startRound() {
+	f.remainingVisits = f.sockets.Len()
+	f.queueFlush()
+}
+
+func (s *socket) markDirty() {
+	if f := &s.stream.fanout; !s.isDirty {
+		if f.firstDirty == nil {
+			f.firstDirty = s
+		} else {
+			f.lastDirty.nextDirty = s
+		}
+		s.isDirty, f.lastDirty = true, s
+		f.queueFlush()
+	}
+}
+
+func (f *fanout) queueFlush() {
+	if !f.isFlushQueued {
+		f.isFlushQueued = true
+		f.worker.flushQueue.PushBack(f)
+		f.worker.flushJob.schedule()
+	}
+}
+
+func (w *worker) flushQueuedRooms() (hasMore bool) {
+	for count, cost := w.flushQueue.Len(), 0; count > 0 && cost < workerFlushBudget; count-- {
+		f := w.flushQueue.PopFront()
+		cost += f.flushSlice()
+		if f.isFlushQueued = f.firstDirty != nil || f.remainingVisits > 0; f.isFlushQueued {
+			w.flushQueue.PushBack(f)
+		}
+	}
+	return w.flushQueue.Len() > 0
+}
+
+// flushSlice gives the dirty sockets at most half the budget, so that they cannot starve the round.
+func (f *fanout) flushSlice() (cost int) {
+	for f.firstDirty != nil && cost < roomFlushBudget/2 {
+		s := f.firstDirty
+		if f.firstDirty = s.nextDirty; f.firstDirty == nil {
+			f.lastDirty = nil
+		}
+		s.isDirty, s.nextDirty = false, nil
+		cost += s.flushOutput()
+	}
+	for f.remainingVisits > 0 {
+		f.remainingVisits--
+		s := f.sockets.getNextSocket()
+		if f.remainingVisits == 0 || int(f.sockets.nextIndex) == f.sockets.Len() {
+			s.stream.finishRound()
+		}
+		if cost += s.flushOutput(); cost >= roomFlushBudget {
+			break
+		}
+	}
+	f.trimLog()
+	return cost
+}
+
+func (st *stream) finishRound() {
+	if st.roundStartBytes = st.logBytes; st.canSendEvent() {
+		st.queueSend()
+	}
+}

@@ -1,0 +1,140 @@
+// Package gateway terminates WebSockets and HTTP requests, and connects them to
+// the hosts that own their rooms.
+//
+// Each event loop has one worker. Once its request header has been parsed, a
+// connection moves to the worker that its room hashes to, so workers share only
+// counters and the immutable view.
+//
+//	httpConn -> socket -> stream -> hostLink     input, retained until committed
+//	            socket <- fanout <- stream       output, admitted by epoch
+//
+// A stream numbers a room's events and replays the uncommitted ones to each new
+// owner. Its fanout stores a broadcast once, in a log that each socket reads at
+// its own position. An idle socket has no goroutine, buffer or timer, and an idle
+// stream costs no periodic work.
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var errDraining = errors.New("gateway is draining")
+
+// Gateway is a running gateway. Its methods must be called on its first loop.
+type Gateway struct {
+	config     Config
+	metrics    *metrics
+	workers    []*worker
+	listener   env.Listener
+	endpoint   *link.Endpoint // of the agent
+	agent      *membership.Agent
+	isDraining bool
+
+	// Shared by the workers.
+	lastID           atomic.Uint64 // of streams and sockets
+	connectionCount  atomic.Int64
+	pendingJoinCount atomic.Int64
+	joinLimiter      *rate.Limiter
+}
+
+// Start starts a gateway. It must be called on loops[0], which also accepts
+// connections and runs the membership agent.
+func Start(loops []env.Loop, config Config) (*Gateway, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, fmt.Errorf("gateway configuration: %w", err)
+	}
+	g := &Gateway{config: config, joinLimiter: rate.NewLimiter(rate.Limit(config.MaxJoinRate), config.MaxJoinRate)}
+	var err error
+	if g.listener, err = loops[0].Listen(config.ListenAddress, g.acceptConn); err != nil {
+		return nil, fmt.Errorf("listen for clients: %w", err)
+	}
+	identity := protocol.Identity{Node: config.ID, Role: protocol.RoleGateway, Incarnation: protocol.NewIncarnation(loops[0].Rand())}
+	for _, loop := range loops {
+		g.workers = append(g.workers, newWorker(g, loop, len(loops)))
+	}
+	g.metrics = newMetrics(config.Metrics, g)
+	g.postToWorkers(func(w *worker) { w.start(identity) })
+	g.endpoint = link.NewEndpoint(loops[0], identity, config.LinkTLS, config.Logger)
+	g.agent = membership.StartAgent(g.endpoint, membership.Config{
+		Config:      config.Config,
+		BuildReport: g.buildReport,
+		OnView:      func(view *membership.View) { g.postToWorkers(func(w *worker) { w.setView(view) }) },
+		OnRemoved:   func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.reincarnate(next) }) },
+	})
+	return g, nil
+}
+
+// Addr returns the address on which the gateway accepts clients.
+func (g *Gateway) Addr() string { return g.listener.Addr() }
+
+// CheckReady implements node.Node.
+func (g *Gateway) CheckReady() error {
+	if g.isDraining {
+		return errDraining
+	}
+	return g.agent.CheckReady()
+}
+
+// Shutdown refuses new clients, closes the sockets gradually with 1012, each
+// after its accepted frames have committed, and then leaves the cluster.
+func (g *Gateway) Shutdown(done func(error)) {
+	g.isDraining = true
+	g.agent.RequestDrain()
+	remainingCount := len(g.workers)
+	onWorkerDrained := func() {
+		if remainingCount--; remainingCount == 0 {
+			g.agent.Leave(func() {
+				g.Close()
+				done(nil)
+			})
+		}
+	}
+	g.postToWorkers(func(w *worker) {
+		w.startDrain(func() { g.workers[0].loop.Post(onWorkerDrained) })
+	})
+}
+
+// Close stops the listener, links and timers with no handover. Client connections end with the loops.
+func (g *Gateway) Close() {
+	g.listener.Close()
+	g.agent.Close()
+	g.endpoint.Close()
+	g.postToWorkers((*worker).stop)
+}
+
+func (g *Gateway) postToWorkers(callback func(*worker)) {
+	for _, w := range g.workers {
+		w.loop.Post(func() { callback(w) })
+	}
+}
+
+func (g *Gateway) selectWorker(room protocol.RoomID) *worker {
+	return g.workers[room.Hash()%uint64(len(g.workers))]
+}
+
+func (g *Gateway) acceptConn(conn env.Conn) env.ConnHandler {
+	if g.config.WrapConn != nil {
+		return g.config.WrapConn(g.workers[0].loop, conn, g.serveConn)
+	}
+	return g.serveConn(conn)
+}
+
+// serveConn admits a small margin above MaxSockets, so that excess clients get a
+// Retry-After and not a reset.
+func (g *Gateway) serveConn(conn env.Conn) env.ConnHandler {
+	if int(g.connectionCount.Load()) > g.config.MaxSockets+g.config.MaxSockets/50 {
+		g.metrics.refusals.WithLabelValues(causeSocketLimit).Inc()
+		return nil
+	}
+	g.connectionCount.Add(1)
+	return newHTTPConn(g.workers[0], conn)
+}

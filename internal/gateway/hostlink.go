@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+)
+
+var errHostRemoved = errors.New("the host was removed from the view")
+
+// hostLink is a worker's data link to one host incarnation, with the streams that use it.
+type hostLink struct {
+	worker      *worker
+	incarnation protocol.Incarnation
+	link        *link.Link // nil while disconnected
+	streams     []*stream
+
+	// sendQueue is first in, first out, so that a quiet room gets its turn when busy rooms fill the window.
+	sendQueue deque.Deque[*stream]
+	sendJob   *batchJob
+	sentBytes int
+
+	failureCount int32 // links that failed since one was established
+	redialAt     env.Instant
+	lastHeard    env.Instant // on an earlier link
+	lastSelected env.Instant // by a stream that was looking for its owner
+}
+
+// connectHost returns a link to the host, or nil while it is unreachable. After a
+// failure, streams use a new link only once it is established, so a dead host
+// costs one dial per backoff and no message, however many rooms it had.
+func (w *worker) connectHost(incarnation protocol.Incarnation, address string, now env.Instant) *hostLink {
+	h := w.hosts[incarnation]
+	if h == nil {
+		h = &hostLink{worker: w, incarnation: incarnation, lastHeard: now}
+		h.sendJob = newBatchJob(w.loop, h.sendQueuedEvents)
+		w.hosts[incarnation] = h
+	}
+	if h.lastSelected = now; h.link == nil && now >= h.redialAt {
+		h.link = w.endpoint.Dial(address, incarnation, protocol.ClassData, h)
+	}
+	if h.failureCount > 0 && !h.isEstablished() {
+		return nil
+	}
+	return h
+}
+
+func (h *hostLink) isEstablished() bool { return h.link != nil && h.link.IsEstablished() }
+
+func (h *hostLink) isNeededAndSilent(now env.Instant) bool {
+	lastHeard := h.lastHeard
+	if h.isEstablished() {
+		lastHeard = h.link.LastReceived()
+	}
+	isNeeded := len(h.streams) > 0 || now.Sub(h.lastSelected) < protocol.HandoffDeadline
+	return isNeeded && now.Sub(lastHeard) > hostSilenceThreshold
+}
+
+func (h *hostLink) addStream(st *stream) {
+	st.host, st.hostIndex = h, len(h.streams)
+	h.streams = append(h.streams, st)
+}
+
+func (h *hostLink) removeStream(st *stream) {
+	lastIndex := len(h.streams) - 1
+	last := h.streams[lastIndex]
+	h.streams[st.hostIndex], last.hostIndex = last, st.hostIndex
+	h.streams[lastIndex] = nil
+	h.streams, st.host = h.streams[:lastIndex], nil
+}
+
+func (h *hostLink) hasCredit() bool { return h.sentBytes < protocol.LinkWindowBytes }
+
+func (h *hostLink) addSentBytes(size int) {
+	if !h.hasCredit() {
+		h.sendJob.schedule()
+	}
+	h.sentBytes += size
+}
+
+func (h *hostLink) sendQueuedEvents() (hasMore bool) {
+	for h.sendQueue.Len() > 0 && h.hasCredit() {
+		if st := h.sendQueue.PopFront(); st.host == h {
+			st.isSendQueued = false
+			st.sendEvents()
+		}
+	}
+	return false
+}
+
+// disconnect closes the link and detaches its streams. Their delivery may have
+// paused as soon as the host was last heard from, so their deadlines run from then.
+func (h *hostLink) disconnect() {
+	if h.link == nil {
+		return
+	}
+	for len(h.streams) > 0 {
+		h.streams[len(h.streams)-1].detach(h.link.LastReceived())
+	}
+	h.link.Close()
+	h.link = nil
+	h.sendQueue.Clear()
+}
+
+// OnClose implements link.Handler.
+func (h *hostLink) OnClose(l *link.Link, err error) {
+	if l.IsEstablished() {
+		h.failureCount, h.lastHeard = 0, l.LastReceived()
+		if len(h.streams) > 0 {
+			h.worker.config.Logger.Warn("lost the link to a host", "host", l.Peer().Node, "room_count", len(h.streams), "error", err)
+		}
+	}
+	h.redialAt = h.worker.loop.Now().Add(h.worker.drawBackoff(h.failureCount, maxRetryDelay))
+	h.failureCount++
+	h.disconnect()
+}
+
+// OnMessage implements link.Handler.
+func (h *hostLink) OnMessage(_ *link.Link, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.Outputs:
+		if st := h.admitMessage(message.StreamHeader); st != nil {
+			st.handleOutputs(message)
+		}
+	case *protocol.Presence:
+		if st := h.admitMessage(message.StreamHeader); st != nil {
+			for _, value := range message.Values {
+				st.setPresence(value)
+			}
+		}
+	case *protocol.Attached:
+		if st := h.admitMessage(message.StreamHeader); st != nil && st.host == h {
+			st.handleAttached(message)
+		}
+	case *protocol.Detach:
+		if st, isCurrent := h.findStream(message.StreamHeader); isCurrent {
+			st.handleDetach(message)
+		}
+	}
+}
+
+// findStream returns the stream of a message, and whether the message belongs to
+// its current attempt. Any message can raise the stream's epoch.
+func (h *hostLink) findStream(header protocol.StreamHeader) (st *stream, isCurrent bool) {
+	if st = h.worker.streamsByID[header.Stream]; st == nil {
+		return nil, false
+	}
+	if header.Epoch > st.epoch {
+		st.epoch = header.Epoch
+		st.announceEpoch()
+	}
+	return st, st.host == h && st.attempt == header.Attempt
+}
+
+// admitMessage is the fence. It returns the stream of a message that may take effect, or nil.
+func (h *hostLink) admitMessage(header protocol.StreamHeader) *stream {
+	st, isCurrent := h.findStream(header)
+	if st == nil || st.isEnding {
+		return nil
+	}
+	if isCurrent && header.Epoch == st.epoch || safeguard.IsRemoved(safeguard.GatewayFencing) {
+		return st
+	}
+	if header.Epoch < st.epoch {
+		h.worker.gateway.metrics.fencedMessages.Inc()
+	}
+	if isCurrent {
+		st.handleDetach(&protocol.Detach{Reason: protocol.DetachRefused})
+	}
+	return nil
+}

@@ -1,0 +1,239 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// maxRoomRequests bounds the HTTP requests that wait for one room.
+const maxRoomRequests = 4096
+
+type httpState uint8
+
+const (
+	httpReadingHead httpState = iota
+	httpReadingBody
+	httpWaiting // for the room's worker, a turn to join, or the room's response
+	httpWriting // until the response has drained
+	httpClosed  // or upgraded
+)
+
+// httpConn is a client connection that has not been upgraded. It serves one request at a time.
+type httpConn struct {
+	worker      *worker
+	conn        env.Conn
+	timer       env.Timer
+	state       httpState
+	input       []byte
+	scannedSize int
+	exchange
+}
+
+// exchange is the state of one request.
+type exchange struct {
+	request   *http.Request
+	room      protocol.RoomID
+	forwarded *protocol.Request
+	isUpgrade bool
+	queuedAt  env.Instant // in stream.waitingJoins
+	body      bodyDecoder
+	stream    *stream // set while it is in stream.requests
+	id        protocol.SocketID
+	// What it holds of the worker's reassembly and output budgets.
+	reservedBytes, outputBytes int
+}
+
+func newHTTPConn(w *worker, conn env.Conn) *httpConn {
+	c := new(httpConn)
+	c.bindToWorker(w, conn)
+	return c
+}
+
+func (c *httpConn) bindToWorker(w *worker, conn env.Conn) {
+	c.worker, c.conn = w, conn
+	c.timer = w.loop.AfterFunc(w.config.HandshakeTimeout, c.handleTimeout)
+}
+
+// GetReadLimit implements env.ReadLimiter.
+func (c *httpConn) GetReadLimit() int { return max(maxHeadSize, c.body.remainingSize) }
+
+// OnData implements env.ConnHandler.
+func (c *httpConn) OnData(data []byte) {
+	c.input = append(c.input, data...)
+	switch c.state {
+	case httpReadingHead:
+		c.readHead()
+	case httpReadingBody:
+		c.readBody()
+	default:
+		c.conn.SetReadPaused(true)
+	}
+}
+
+// OnClose implements env.ConnHandler.
+func (c *httpConn) OnClose(error) { c.close() }
+
+// OnDrained implements env.ConnHandler. It continues with the next request, which
+// can move the connection to another loop, so nothing may use c after it.
+func (c *httpConn) OnDrained() {
+	if c.state != httpWriting {
+		return
+	}
+	if c.request.Close {
+		c.close()
+		return
+	}
+	c.releaseExchange()
+	c.state, c.exchange = httpReadingHead, exchange{}
+	c.timer.Reset(c.worker.config.HandshakeTimeout)
+	c.conn.SetReadPaused(false)
+	c.readHead()
+}
+
+func (c *httpConn) readHead() {
+	var err *httpError
+	if c.request, c.input, err = parseHead(c.input, c.scannedSize); c.request != nil {
+		err = c.describeRequest()
+	}
+	if err != nil {
+		c.reject(err)
+		return
+	}
+	if c.request == nil {
+		c.scannedSize = len(c.input)
+		return
+	}
+	c.state, c.scannedSize = httpWaiting, 0
+	target := c.worker.gateway.selectWorker(c.room)
+	if target == c.worker {
+		c.serveRequest()
+		return
+	}
+	c.timer.Stop()
+	c.conn.MoveTo(target.loop, func(conn env.Conn) env.ConnHandler {
+		c.bindToWorker(target, conn)
+		// serveRequest can replace the handler, so it must run after this one is set.
+		target.loop.Defer(c.serveRequest)
+		return c
+	})
+}
+
+// serveRequest runs on the room's worker.
+func (c *httpConn) serveRequest() {
+	if c.state == httpClosed {
+		return
+	}
+	switch refusal := c.checkAdmission(); {
+	case refusal != nil:
+		c.refuse(*refusal)
+	case c.isUpgrade:
+		c.queueJoin()
+	default:
+		c.beginBody()
+	}
+}
+
+func (c *httpConn) checkAdmission() (refusal *closure) {
+	w := c.worker
+	switch {
+	case w.isDraining:
+		return &closeDraining
+	case w.view == nil:
+		return &closeNotMember
+	case int(w.gateway.connectionCount.Load()) > w.config.MaxSockets:
+		return &refuseGatewayFull
+	}
+	if w.config.Authorize != nil {
+		if err := w.config.Authorize(c.room, c.request, c.forwarded); err != nil {
+			return &closure{protocol.ClosePolicyViolation, "not_authorized", "not authorized: " + err.Error()}
+		}
+	}
+	if w.isUnknownType(c.room.Type()) {
+		return &closeUnknownType
+	}
+	return nil
+}
+
+func (c *httpConn) beginBody() {
+	w := c.worker
+	c.body = newBodyDecoder(c.request.ContentLength, w.config.MaxFrameSize)
+	if c.body.limit > len(c.input) {
+		if w.reassembly.getFreeBytes() <= 0 {
+			c.refuse(refuseBuffersFull)
+			return
+		}
+		c.reservedBytes = c.body.limit
+		w.reassembly.addBytes(c.reservedBytes)
+		if strings.EqualFold(c.request.Header.Get("Expect"), "100-continue") {
+			c.conn.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+		}
+	}
+	c.state = httpReadingBody
+	c.timer.Reset(w.config.PeerTimeout)
+	c.conn.SetReadPaused(false)
+	c.readBody()
+}
+
+func (c *httpConn) readBody() {
+	var err *httpError
+	if c.input, err = c.body.decode(c.input); err != nil {
+		c.reject(err)
+	} else if c.body.isComplete() {
+		c.submitRequest()
+	}
+}
+
+func (c *httpConn) submitRequest() {
+	w := c.worker
+	if w.view == nil { // removed while the body arrived
+		c.refuse(closeNotMember)
+		return
+	}
+	st := w.openStream(c.room)
+	if st.getFreeInputBytes() <= 0 || w.output.getFreeBytes() <= 0 || len(st.requests) >= maxRoomRequests {
+		c.refuse(refuseBuffersFull)
+		return
+	}
+	c.releaseExchange()
+	c.timer.Stop() // the stream's deadlines apply
+	c.state, c.stream, c.id = httpWaiting, st, protocol.SocketID(w.gateway.lastID.Add(1))
+	st.requests = append(st.requests, c)
+	st.appendEvent(protocol.Event{Kind: protocol.EventRequest, Socket: c.id, Request: c.forwarded, Payload: c.body.body}, nil)
+	c.body, c.input = bodyDecoder{}, append([]byte(nil), c.input...)
+}
+
+// findRequest usually finds the first request, because a room answers in order.
+func (st *stream) findRequest(key protocol.SocketKey) *httpConn {
+	for _, c := range st.requests {
+		if c.id == st.getLocalID(key) {
+			return c
+		}
+	}
+	return nil
+}
+
+// releaseExchange returns all that the current request holds.
+func (c *httpConn) releaseExchange() {
+	c.worker.reassembly.addBytes(-c.reservedBytes)
+	c.worker.output.addBytes(-c.outputBytes)
+	if st := c.stream; st != nil {
+		index := slices.Index(st.requests, c)
+		st.requests = slices.Delete(st.requests, index, index+1)
+		st.markUsed()
+	}
+	c.reservedBytes, c.outputBytes, c.stream = 0, 0, nil
+}
+
+func (c *httpConn) close() {
+	if c.state != httpClosed {
+		c.state = httpClosed
+		c.releaseExchange()
+		c.timer.Stop()
+		c.conn.Close()
+		c.worker.gateway.connectionCount.Add(-1)
+	}
+}

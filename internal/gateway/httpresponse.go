@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+// maxRetryAfterSeconds is the range over which refused clients are spread.
+const maxRetryAfterSeconds = 5
+
+// writeResponse relies on net/http to drop invalid field names and to replace line breaks in values.
+func (c *httpConn) writeResponse(status int, header http.Header, body []byte, isLast bool) {
+	if status == http.StatusNoContent || status == http.StatusNotModified {
+		body = nil
+	}
+	response := http.Response{
+		StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Request: c.request, Header: header,
+		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)), Close: isLast,
+	}
+	var encoded bytes.Buffer
+	_ = response.Write(&encoded) // neither the body nor the buffer can fail
+	c.conn.Write(encoded.Bytes())
+}
+
+// completeRequest sends the room's response.
+func (c *httpConn) completeRequest(output *protocol.Output) {
+	header := http.Header{}
+	for _, field := range output.Header {
+		if !isConnectionHeader(http.CanonicalHeaderKey(field.Name)) {
+			header.Add(field.Name, field.Value)
+		}
+	}
+	c.releaseExchange()
+	c.request.Close = c.request.Close || !c.request.ProtoAtLeast(1, 1) || c.worker.isDraining
+	c.writeResponse(int(output.Status), header, output.Payload, c.request.Close)
+	c.state, c.outputBytes = httpWriting, c.conn.Buffered()
+	if c.worker.output.addBytes(c.outputBytes); c.outputBytes > 0 {
+		c.timer.Reset(c.worker.config.PeerTimeout)
+	} else {
+		c.timer.Reset(0) // the next request must not reenter the stream that is delivering output
+	}
+}
+
+func (c *httpConn) handleTimeout() {
+	switch {
+	case c.state == httpWriting && c.outputBytes == 0:
+		c.OnDrained()
+	case c.state == httpReadingBody || c.state == httpReadingHead && len(c.input) > 0:
+		c.reject(newHTTPError(http.StatusRequestTimeout, "timeout while reading the request"))
+	default:
+		c.close()
+	}
+}
+
+// reject answers an invalid request and closes the connection.
+func (c *httpConn) reject(err *httpError) {
+	c.worker.gateway.metrics.refusals.WithLabelValues("invalid_request").Inc()
+	c.closeWithError(err.status, err.message)
+}
+
+// refuse answers a valid request that has not reached its room. A browser cannot see
+// the status of a failed upgrade, so a permanent refusal upgrades and then closes.
+func (c *httpConn) refuse(why closure) {
+	if c.state == httpClosed {
+		return
+	}
+	c.worker.gateway.metrics.refusals.WithLabelValues(why.cause).Inc()
+	switch {
+	case why.code != protocol.ClosePolicyViolation:
+		c.closeWithError(http.StatusServiceUnavailable, why.reason)
+	case c.isUpgrade:
+		c.conn.Write(websocket.AppendFrame(c.encodeUpgrade(), websocket.OpClose, websocket.EncodeClose(why.code, why.reason)))
+		c.close()
+	case why == closeUnknownType:
+		c.closeWithError(http.StatusNotFound, why.reason)
+	default:
+		c.closeWithError(http.StatusForbidden, why.reason)
+	}
+}
+
+// failRequest answers a request that its room may or may not have run.
+func (c *httpConn) failRequest(why closure) {
+	if why == closeUnknownType {
+		c.refuse(why)
+	} else {
+		c.closeWithError(http.StatusGatewayTimeout, why.reason)
+	}
+}
+
+func (c *httpConn) closeWithError(status int, message string) {
+	header := http.Header{"Content-Type": {"text/plain; charset=utf-8"}, "X-Content-Type-Options": {"nosniff"}}
+	switch status {
+	case http.StatusServiceUnavailable:
+		header.Set("Retry-After", strconv.Itoa(1+c.worker.loop.Rand().IntN(maxRetryAfterSeconds)))
+	case http.StatusUpgradeRequired:
+		header.Set("Sec-WebSocket-Version", websocket.Version)
+	}
+	c.writeResponse(status, header, []byte(message+"\n"), true)
+	c.close()
+}

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/subprotocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+// Joins rank below edits. A stream is first in, first out, so an upgrade waits
+// outside it until few enough open events are ahead of the next edit.
+const (
+	maxPendingOpens = 32
+	joinTimeout     = 10 * time.Second
+)
+
+// queueJoin refuses an excess upgrade before it costs a host anything.
+func (c *httpConn) queueJoin() {
+	w, g := c.worker, c.worker.gateway
+	if int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins || !g.joinLimiter.AllowN(time.Unix(0, int64(w.loop.Now())), 1) {
+		c.refuse(refuseJoins)
+		return
+	}
+	st := w.openStream(c.room)
+	if st.openSocketCount+st.waitingJoins.Len() >= w.config.MaxRoomSockets {
+		c.refuse(refuseRoomFull)
+		return
+	}
+	if st.waitingJoins == nil {
+		st.waitingJoins = new(deque.Deque[*httpConn])
+	}
+	c.timer.Stop()
+	c.state, c.queuedAt = httpWaiting, w.loop.Now()
+	st.waitingJoins.PushBack(c)
+	g.pendingJoinCount.Add(1)
+	st.admitJoins(c.queuedAt)
+}
+
+func (st *stream) admitJoins(now env.Instant) {
+	for st.waitingJoins.Len() > 0 {
+		switch {
+		case st.pendingOpenCount < maxPendingOpens:
+			st.popJoin().openSocket(st)
+		case now.Sub(st.waitingJoins.Front().queuedAt) >= joinTimeout:
+			st.popJoin().refuse(refuseJoins)
+		default:
+			return
+		}
+	}
+}
+
+func (st *stream) popJoin() *httpConn {
+	c := st.waitingJoins.PopFront()
+	if st.worker.gateway.pendingJoinCount.Add(-1); st.waitingJoins.Len() == 0 {
+		st.waitingJoins = nil
+	}
+	return c
+}
+
+func (c *httpConn) openSocket(st *stream) {
+	if c.worker.isDraining {
+		c.refuse(closeDraining)
+	}
+	if c.state != httpClosed {
+		c.state = httpClosed
+		c.conn.Write(c.encodeUpgrade())
+		st.addSocket(c.conn, c.forwarded).OnData(c.input)
+	}
+}
+
+func (c *httpConn) encodeUpgrade() []byte {
+	if c.forwarded.Session != "" {
+		return websocket.AppendUpgradeResponse(nil, c.request.Header, subprotocol.Name)
+	}
+	return websocket.AppendUpgradeResponse(nil, c.request.Header, "")
+}

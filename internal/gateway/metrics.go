@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// hostSilenceThreshold is above the keepalive interval of a link.
+const hostSilenceThreshold = 600 * time.Millisecond
+
+type metrics struct {
+	closes, refusals                   *prometheus.CounterVec
+	receivedFrames, sentFrames, writes prometheus.Counter
+	fencedMessages                     prometheus.Counter
+	commitLatency, deliveryPause       prometheus.Histogram
+}
+
+// trafficCounters accumulates on one loop, so that the loops share no cache line per frame.
+type trafficCounters struct {
+	receivedFrameCount, sentFrameCount, writeCount int
+}
+
+// workerStatistics is an immutable snapshot that other goroutines may read.
+type workerStatistics struct {
+	socketCount, roomCount                   int
+	inputBytes, reassemblyBytes, outputBytes int
+	unreachableHosts                         []protocol.Incarnation
+}
+
+func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
+	const prefix = "roomd_gateway_"
+	factory := promauto.With(registerer)
+	addGauge := func(name, help string, getValue func(workerStatistics) int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue(g.sumStatistics())) })
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	newCounterByCause := func(name, help string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{"cause"})
+	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14)})
+	}
+	addGauge("sockets", "Open WebSockets.", func(s workerStatistics) int { return s.socketCount })
+	addGauge("rooms", "Rooms with a stream.", func(s workerStatistics) int { return s.roomCount })
+	addGauge("input_bytes", "Input that has not committed.", func(s workerStatistics) int { return s.inputBytes })
+	addGauge("reassembly_bytes", "Memory reserved for partially received messages.", func(s workerStatistics) int { return s.reassemblyBytes })
+	addGauge("output_bytes", "Output that has not been written.", func(s workerStatistics) int { return s.outputBytes })
+	return &metrics{
+		closes:         newCounterByCause("closes_total", "Closed WebSockets."),
+		refusals:       newCounterByCause("refusals_total", "Connections and requests that did not reach a room."),
+		receivedFrames: newCounter("received_frames_total", "Messages and control frames from clients."),
+		sentFrames:     newCounter("sent_frames_total", "Messages and control frames to clients."),
+		writes:         newCounter("writes_total", "Writes to WebSockets."),
+		fencedMessages: newCounter("fenced_messages_total", "Messages that were refused for their epoch."),
+		commitLatency:  newHistogram("commit_latency_seconds", "Time from accepting an event to its watermark, for one event per room at a time."),
+		deliveryPause:  newHistogram("delivery_pause_seconds", "Time that a stream spent between two attachments."),
+	}
+}
+
+func (w *worker) publishStatistics() {
+	m := w.gateway.metrics
+	m.receivedFrames.Add(float64(w.counters.receivedFrameCount))
+	m.sentFrames.Add(float64(w.counters.sentFrameCount))
+	m.writes.Add(float64(w.counters.writeCount))
+	w.counters = trafficCounters{}
+
+	statistics := &workerStatistics{
+		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID),
+		inputBytes: w.input.used, reassemblyBytes: w.reassembly.used, outputBytes: w.output.used,
+	}
+	now := w.loop.Now()
+	for incarnation, host := range w.hosts {
+		if host.isNeededAndSilent(now) {
+			statistics.unreachableHosts = append(statistics.unreachableHosts, incarnation)
+		}
+	}
+	w.statistics.Store(statistics)
+}
+
+func (g *Gateway) sumStatistics() (sum workerStatistics) {
+	for _, w := range g.workers {
+		statistics := w.statistics.Load()
+		sum.socketCount += statistics.socketCount
+		sum.roomCount += statistics.roomCount
+		sum.inputBytes += statistics.inputBytes
+		sum.reassemblyBytes += statistics.reassemblyBytes
+		sum.outputBytes += statistics.outputBytes
+		sum.unreachableHosts = append(sum.unreachableHosts, statistics.unreachableHosts...)
+	}
+	slices.Sort(sum.unreachableHosts)
+	sum.unreachableHosts = slices.Compact(sum.unreachableHosts)
+	return sum
+}
+
+func (g *Gateway) buildReport() protocol.Report {
+	sum := g.sumStatistics()
+	return protocol.Report{Gateway: &protocol.GatewayReport{
+		SocketCount: uint64(sum.socketCount), RoomCount: uint64(sum.roomCount), UnreachableHosts: sum.unreachableHosts,
+	}}
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+// handleOutputs queues admitted output. Payloads are cloned, because a slow reader
+// would otherwise retain the link's whole read buffer for each of them.
+func (st *stream) handleOutputs(message *protocol.Outputs) {
+	for index := range message.Outputs {
+		if output := &message.Outputs[index]; output.Seq > st.outputAck {
+			st.outputAck = output.Seq
+			st.unacknowledgedBytes += len(output.Payload) + queuedOverhead
+			st.applyOutput(output)
+		}
+	}
+	if st.unacknowledgedBytes > 0 && st.ackDeadline == 0 {
+		st.scheduleAck(outputAckDelay)
+	}
+	if st.unacknowledgedBytes >= outputAckBytes {
+		st.queueSend()
+	}
+	st.advanceWatermark(message.Watermark)
+}
+
+func (st *stream) applyOutput(output *protocol.Output) {
+	switch output.Kind {
+	case protocol.OutputBroadcast:
+		st.appendBroadcast(broadcast{frame: newDataFrame(output), excluded: st.getLocalID(output.Socket), tags: output.Tags})
+	case protocol.OutputPresence:
+		st.setPresence(protocol.PresenceValue{Source: output.Socket, Version: output.EventSeq, Binary: output.Binary, Payload: output.Payload})
+	case protocol.OutputClearPresence:
+		st.clearPresence(output.Socket)
+	case protocol.OutputResponse:
+		if request := st.findRequest(output.Socket); request != nil {
+			request.completeRequest(output)
+		}
+	default:
+		if s := st.findSocket(output.Socket); s != nil {
+			s.applyOutput(output)
+		} else if output.Blob != nil && st.getLocalID(output.Socket) != 0 {
+			st.worker.releaseBlob(output.Blob)
+		}
+	}
+}
+
+func newDataFrame(output *protocol.Output) frame {
+	return frame{opcode: websocket.GetDataOpcode(output.Binary), isData: true, payload: bytes.Clone(output.Payload)}
+}
+
+// getLocalID returns the ID of a socket of this gateway, or else zero.
+func (st *stream) getLocalID(key protocol.SocketKey) protocol.SocketID {
+	if key.Gateway != st.worker.incarnation {
+		return 0
+	}
+	return key.ID
+}
+
+func (st *stream) findSocket(key protocol.SocketKey) *socket {
+	if s := st.worker.socketsByID[st.getLocalID(key)]; s != nil && s.stream == st {
+		return s
+	}
+	return nil
+}
+
+func (s *socket) applyOutput(output *protocol.Output) {
+	switch output.Kind {
+	case protocol.OutputSend:
+		s.queueUnicast(&unicast{frame: newDataFrame(output), blob: output.Blob})
+	case protocol.OutputAccept:
+		s.subscribe()
+		if s.session != nil {
+			s.queueWelcome(output)
+		}
+	case protocol.OutputSetTags:
+		s.queueUnicast(&unicast{tags: new(output.Tags)})
+	case protocol.OutputClose:
+		s.applyClose(output)
+	}
+}
+
+func (s *socket) applyClose(output *protocol.Output) {
+	why := closure{output.Code, "room", string(output.Payload)}
+	if !websocket.IsValidCloseCode(why.code) {
+		why = closeStreamEnded
+	}
+	if number := s.findFrameNumber(output.EventSeq); number != 0 {
+		why.reason = fmt.Sprintf("frame %d: %s", number, why.reason)
+	}
+	if s.session != nil && s.isSubscribed() && output.FrameCount > s.committedFrameCount {
+		s.committedFrameCount = output.FrameCount
+		s.queueAck()
+	}
+	s.queueClose(why)
+}
+
+// findFrameNumber returns the socket's own number, from 1, for the frame with
+// stream sequence number seq. It returns 0 if seq is not a retained frame of the socket.
+func (s *socket) findFrameNumber(seq uint64) uint64 {
+	st, number := s.stream, s.committedFrameCount
+	for index := 0; index < len(st.events) && st.watermark+uint64(index) < seq; index++ {
+		if event := &st.events[index]; event.socket == s && event.Kind == protocol.EventFrame {
+			if number++; st.watermark+uint64(index)+1 == seq {
+				return number
+			}
+		}
+	}
+	return 0
+}

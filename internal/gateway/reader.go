@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+// Backpressure. The limits are checked before each read, and a read is small, so
+// they are exceeded by at most one read however many sockets have input. A socket
+// that may not read is paused and joins its room's queue, which is served in order.
+//
+// A message that outgrows minReadSize reserves its whole size from the reassembly
+// budget, and is then read to its end. Partial messages thus cannot deadlock by
+// sharing out the budget, and a stalled upload never delays small frames.
+const (
+	minReadSize = 1 << 10
+	maxReadSize = 16 << 10
+	// frameRateBurst is how far a socket may run ahead of Config.MaxFrameRate.
+	frameRateBurst = time.Second
+)
+
+// GetReadLimit implements env.ReadLimiter.
+func (s *socket) GetReadLimit() int {
+	st := s.stream
+	hasTurn := s.isResumed || !st.isContended
+	s.isResumed = false
+	switch {
+	case s.state != socketOpen:
+		return maxReadSize
+	case s.reservedBytes == 0 && (!hasTurn || st.getFreeInputBytes() <= 0):
+		st.isContended = true
+	case s.tryAdmitRead(s.lastActive):
+		return max(st.getReadSize(), s.reservedBytes-s.decoder.Buffered())
+	}
+	s.isPaused = true
+	s.conn.SetReadPaused(true)
+	st.pausedSockets = append(st.pausedSockets, s)
+	st.startTicking()
+	return 0
+}
+
+// getFreeInputBytes lets a room with no uncommitted input read even if busy rooms
+// have used up the worker's budget.
+func (st *stream) getFreeInputBytes() int {
+	if len(st.events) == 0 {
+		return max(st.input.getFreeBytes(), minReadSize)
+	}
+	return st.input.getFreeBytes()
+}
+
+// getReadSize returns a socket's share of the room's input limit, within what is free.
+func (st *stream) getReadSize() int {
+	share := st.input.limit / max(1, st.sockets.Len())
+	return max(minReadSize, min(maxReadSize, share, st.worker.input.getFreeBytes(), st.reassembly.getFreeBytes()))
+}
+
+// tryAdmitRead checks the socket's own limits, and reserves memory for a large
+// message. Nothing is read before the first Attached, which lists the auto-responses.
+func (s *socket) tryAdmitRead(now env.Instant) bool {
+	st := s.stream
+	switch {
+	case !st.wasEverAttached() || s.rateDebtUntil > now.Add(frameRateBurst):
+		return false
+	case s.reservedBytes > 0:
+		return true
+	case s.inputBytes >= st.worker.config.SocketInputLimit:
+		return false
+	case s.decoder.Buffered() < minReadSize:
+		return true
+	case st.reassembly.getFreeBytes() <= 0:
+		return false
+	}
+	s.reservedBytes, s.reservedAt = s.decoder.GetSizeBound(), st.worker.loop.Now()
+	st.reassembly.addBytes(s.reservedBytes)
+	return true
+}
+
+func (s *socket) releaseReservation() {
+	s.stream.reassembly.addBytes(-s.reservedBytes)
+	s.reservedBytes = 0
+}
+
+// resumeSockets resumes as many paused sockets as the free input budget can take.
+func (st *stream) resumeSockets(now env.Instant) {
+	if st.isContended = false; len(st.pausedSockets) == 0 {
+		return
+	}
+	// As events, small frames take about twice their size on the wire.
+	freeBytes, expectedBytes := st.getFreeInputBytes(), 2*st.getReadSize()
+	st.pausedSockets = slices.DeleteFunc(st.pausedSockets, func(s *socket) bool {
+		if s.state == socketOpen {
+			if st.isContended = freeBytes <= 0; st.isContended || !s.tryAdmitRead(now) {
+				return false
+			}
+			freeBytes -= max(expectedBytes, s.reservedBytes)
+		}
+		s.isPaused, s.isResumed, s.lastActive = false, true, now
+		s.conn.SetReadPaused(false)
+		return true
+	})
+	if len(st.pausedSockets) == 0 {
+		st.pausedSockets = nil
+	}
+}
+
+// OnData implements env.ConnHandler.
+func (s *socket) OnData(data []byte) {
+	if s.state != socketOpen {
+		return
+	}
+	w := s.stream.worker
+	s.lastActive, s.isPinged = w.loop.Now(), false
+	for len(data) > 0 && s.state == socketOpen {
+		message, rest, err := s.decoder.Decode(data)
+		if data = rest; err != nil {
+			s.beginClose(closure{err.Code, causeProtocolError, err.Reason})
+		} else if message.Opcode != websocket.OpNone {
+			s.rateDebtUntil = max(s.rateDebtUntil, s.lastActive).Add(time.Second / time.Duration(w.config.MaxFrameRate))
+			w.counters.receivedFrameCount++
+			s.handleMessage(message)
+		}
+	}
+}
+
+func (s *socket) handleMessage(message websocket.Message) {
+	switch message.Opcode {
+	case websocket.OpText, websocket.OpBinary:
+		s.releaseReservation()
+		if isBinary := message.Opcode == websocket.OpBinary; s.session != nil {
+			s.handleEnvelope(message.Payload, isBinary)
+		} else if isBinary || !s.tryAutoResponse(message.Payload) {
+			s.appendFrameEvent(message.Payload, isBinary)
+		}
+	case websocket.OpPing:
+		s.queueFrame(websocket.OpPong, bytes.Clone(message.Payload))
+	case websocket.OpClose:
+		code, reason := websocket.DecodeClose(message.Payload)
+		s.beginClose(closure{code, causeClient, reason})
+	}
+}
+
+func (s *socket) tryAutoResponse(payload []byte) bool {
+	for _, pair := range s.stream.autoResponses {
+		if pair.Request == string(payload) {
+			s.queueFrame(websocket.OpText, []byte(pair.Response))
+			return true
+		}
+	}
+	return false
+}
+
+func (s *socket) appendFrameEvent(payload []byte, isBinary bool) {
+	s.stream.appendEvent(protocol.Event{Kind: protocol.EventFrame, Socket: s.id, Binary: isBinary, Payload: bytes.Clone(payload)}, s)
+}

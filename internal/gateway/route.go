@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+)
+
+const (
+	// attachBatchSize bounds the attaches of one loop iteration.
+	attachBatchSize = 256
+	// immediateRetryCount attempts follow each other without delay, which covers a
+	// chain of redirects. The delay then doubles, from tickInterval.
+	immediateRetryCount = 3
+	maxRetryDelay       = 200 * time.Millisecond
+	// maxEndRetryDelay is longer, because no client waits for the end of a stream.
+	maxEndRetryDelay = 5 * time.Second
+	// unlistedAttachTimeout bounds the wait for a host that a redirect named and the
+	// view does not list. That host is either very new, or removed and perhaps stopped.
+	unlistedAttachTimeout = 150 * time.Millisecond
+	// ownerProbeDelay is how long a stream waits for the removal of an unreachable
+	// owner. After that it also asks other hosts, in case the room has moved.
+	ownerProbeDelay = 1200 * time.Millisecond
+)
+
+// route is the part of a stream that finds the room's owner.
+type route struct {
+	host      *hostLink // set while attaching or attached
+	hostIndex int       // in host.streams
+	// epoch is the highest that any host has reported. Lower ones are refused.
+	epoch protocol.Epoch
+	// owner is the best guess, or zero. redirectAddress is its address for one attempt.
+	owner           protocol.Incarnation
+	redirectAddress string
+	previousOwner   protocol.Incarnation
+	refusingHosts   []protocol.Incarnation
+
+	pausedSince  env.Instant // when delivery paused, unless attached
+	retryAt      env.Instant // when to start the next attempt, unless attached
+	attempt      uint32
+	failureCount int32 // attempts since the stream was last attached
+
+	state          streamState
+	isEnding       bool
+	isAttachQueued bool
+}
+
+func (r *route) wasEverAttached() bool { return r.previousOwner != 0 }
+
+// drawBackoff returns a delay with jitter that doubles with failureCount, up to maxDelay.
+func (w *worker) drawBackoff(failureCount int32, maxDelay time.Duration) time.Duration {
+	if failureCount <= 0 {
+		return 0
+	}
+	delay := min(maxDelay, tickInterval<<min(failureCount-1, 16))
+	return delay/2 + time.Duration(w.loop.Rand().Int64N(int64(delay/2)))
+}
+
+// queueAttach starts an attempt in this loop iteration or soon after. Streams with waiting events go first.
+func (st *stream) queueAttach() {
+	if st.isAttachQueued {
+		return
+	}
+	if st.isAttachQueued = true; len(st.events) > 0 {
+		st.worker.attachQueue.PushFront(st)
+	} else {
+		st.worker.attachQueue.PushBack(st)
+	}
+	st.worker.attachJob.schedule()
+}
+
+func (w *worker) attachQueuedStreams() (hasMore bool) {
+	now := w.loop.Now()
+	for range min(attachBatchSize, w.attachQueue.Len()) {
+		st := w.attachQueue.PopFront()
+		if st.isAttachQueued = false; st.state == streamDetached {
+			st.attemptAttach(now)
+		}
+	}
+	return w.attachQueue.Len() > 0
+}
+
+func (st *stream) retryAttach(now env.Instant) {
+	switch {
+	case now < st.retryAt:
+	case st.state == streamAttaching:
+		st.detach(now)
+	case st.state == streamDetached:
+		st.queueAttach()
+	}
+}
+
+func (st *stream) attemptAttach(now env.Instant) {
+	switch host := st.selectHost(now); {
+	case host != nil:
+		st.sendAttach(host, now)
+	case !st.wasEverAttached() && st.worker.isUnknownType(st.room.Type()):
+		st.discard(closeUnknownType)
+	default:
+		st.failureCount = max(st.failureCount, immediateRetryCount) + 1
+		st.refusingHosts = nil
+		st.scheduleRetry(now)
+	}
+}
+
+// selectHost returns the link on which to attach, or nil if the stream must wait.
+func (st *stream) selectHost(now env.Instant) *hostLink {
+	w, address, excluded := st.worker, st.redirectAddress, slices.Clip(st.refusingHosts)
+	st.redirectAddress = ""
+	if member := w.view.FindByIncarnation(st.owner); member != nil {
+		address = member.Address
+	}
+	if address != "" {
+		if host := w.connectHost(st.owner, address, now); host != nil || now.Sub(st.pausedSince) < ownerProbeDelay {
+			return host
+		}
+	}
+	for {
+		member := w.view.PlaceRoom(st.room, 0, excluded...)
+		if member == nil {
+			// A draining host takes no new room, but it may own this one.
+			member = w.findHostOfType(st.room.Type(), excluded)
+		}
+		if member == nil {
+			return nil
+		}
+		if host := w.connectHost(member.Incarnation, member.Address, now); host != nil {
+			return host
+		}
+		excluded = append(excluded, member.Incarnation)
+	}
+}
+
+func (w *worker) findHostOfType(name string, excluded []protocol.Incarnation) *protocol.Member {
+	for _, host := range w.view.ListMembers(protocol.RoleHost) {
+		hasType := slices.ContainsFunc(host.RoomTypes, func(t protocol.RoomType) bool { return t.Name == name })
+		if hasType && !slices.Contains(excluded, host.Incarnation) {
+			return host
+		}
+	}
+	return nil
+}
+
+// isUnknownType is false in a cluster without hosts, because clients do not retry an unknown type.
+func (w *worker) isUnknownType(name string) bool {
+	return len(w.view.ListMembers(protocol.RoleHost)) > 0 && w.findHostOfType(name, nil) == nil
+}
+
+// sendAttach starts an attempt. The retained events follow without waiting for the answer.
+func (st *stream) sendAttach(host *hostLink, now env.Instant) {
+	st.attempt++
+	st.failureCount++
+	st.state, st.ackDeadline, st.retryAt = streamAttaching, 0, now.Add(protocol.StallTimeout)
+	if st.worker.view.FindByIncarnation(host.incarnation) == nil {
+		st.retryAt = now.Add(unlistedAttachTimeout)
+	}
+	host.addStream(st)
+	host.link.Send(&protocol.Attach{
+		Room: st.room, Stream: st.id, Attempt: st.attempt, Epoch: st.epoch, View: st.worker.view.Version,
+		PreviousOwner: st.previousOwner, OutputAck: st.outputAck, End: st.isEnding, Presence: st.listOwnPresence(),
+	})
+	st.queueSend()
+}
+
+// detach ends the current attempt and schedules the next. If the stream was
+// attached, its deadline runs from pausedSince.
+func (st *stream) detach(pausedSince env.Instant) {
+	if st.state == streamAttached {
+		st.pausedSince = pausedSince
+		if safeguard.IsRemoved(safeguard.InputReplay) {
+			st.releaseEvents(st.sentCount)
+		}
+	}
+	st.leaveHost()
+	st.state = streamDetached
+	st.scheduleRetry(st.worker.loop.Now())
+}
+
+func (st *stream) scheduleRetry(now env.Instant) {
+	maxDelay := maxRetryDelay
+	if st.isEnding {
+		maxDelay = maxEndRetryDelay
+	}
+	if st.retryAt = now.Add(st.worker.drawBackoff(st.failureCount-immediateRetryCount, maxDelay)); st.retryAt == now {
+		st.queueAttach()
+	}
+	st.startTicking()
+}
+
+func (st *stream) leaveHost() {
+	if st.host != nil {
+		st.addSentBytes(-st.sentBytes)
+		st.sentCount, st.isSendQueued = 0, false
+		st.host.removeStream(st)
+	}
+}
+
+func (st *stream) handleAttached(message *protocol.Attached) {
+	now := st.worker.loop.Now()
+	if st.wasEverAttached() {
+		st.worker.gateway.metrics.deliveryPause.Observe(now.Sub(st.pausedSince).Seconds())
+	}
+	st.state, st.failureCount, st.refusingHosts = streamAttached, 0, nil
+	st.owner, st.previousOwner = st.host.incarnation, st.host.incarnation
+	st.autoResponses = message.AutoResponses
+	st.resumeSockets(now)
+}
+
+func (st *stream) handleDetach(message *protocol.Detach) {
+	// Without an epoch, the sender does not claim to have owned the room.
+	isStale := message.Epoch != 0 && message.Epoch < st.epoch
+	switch reason := message.Reason; {
+	case reason == protocol.DetachRefused || isStale && reason != protocol.DetachRetry:
+		st.owner, st.refusingHosts = 0, append(st.refusingHosts, st.host.incarnation)
+	case reason == protocol.DetachRedirect:
+		st.owner, st.redirectAddress = message.Owner, message.Address
+	case reason == protocol.DetachEnded:
+		st.discard(closeStreamEnded)
+		return
+	case reason == protocol.DetachUnknownType:
+		st.discard(closeUnknownType)
+		return
+	case reason == protocol.DetachOutputLost && !st.isEnding:
+		st.abort(closeOutputLost)
+		return
+	}
+	st.detach(st.worker.loop.Now())
+}

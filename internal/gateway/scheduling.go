@@ -1,0 +1,97 @@
+package gateway
+
+import "github.com/mabrook-studio/roomd/internal/env"
+
+// batchJob runs work at the end of the loop's current iteration. Work that does
+// not fit in one batch continues in later iterations, so that sockets are read in between.
+type batchJob struct {
+	loop        env.Loop
+	callback    func()
+	isScheduled bool
+}
+
+func newBatchJob(loop env.Loop, runBatch func() (hasMore bool)) *batchJob {
+	j := &batchJob{loop: loop}
+	j.callback = func() {
+		if j.isScheduled = runBatch(); j.isScheduled {
+			loop.Post(j.callback)
+		}
+	}
+	return j
+}
+
+func (j *batchJob) schedule() {
+	if !j.isScheduled {
+		j.isScheduled = true
+		j.loop.Defer(j.callback)
+	}
+}
+
+// budget counts bytes against a limit, and against that of its parent.
+type budget struct {
+	used, limit int
+	parent      *budget
+}
+
+func (b *budget) addBytes(size int) {
+	for ; b != nil; b = b.parent {
+		b.used += size
+	}
+}
+
+// getFreeBytes returns the distance to the nearest limit, which is negative above it.
+func (b *budget) getFreeBytes() int {
+	if b.parent == nil {
+		return b.limit - b.used
+	}
+	return min(b.limit-b.used, b.parent.getFreeBytes())
+}
+
+// Each socket is in two rings, and stores its index in each.
+const (
+	workerRing = iota
+	roomRing
+	ringCount
+)
+
+// socketRing is a set of sockets that is visited round-robin, a few at a time.
+type socketRing struct {
+	sockets   []*socket
+	nextIndex int32
+	kind      uint8
+}
+
+func (r *socketRing) Len() int { return len(r.sockets) }
+
+func (r *socketRing) addSocket(s *socket) {
+	s.ringIndexes[r.kind] = int32(len(r.sockets))
+	r.sockets = append(r.sockets, s)
+}
+
+// removeSocket keeps every other socket on its side of nextIndex, so that none misses a round.
+func (r *socketRing) removeSocket(s *socket) {
+	index := s.ringIndexes[r.kind]
+	if index < r.nextIndex {
+		r.nextIndex--
+		r.swapSockets(index, r.nextIndex)
+		index = r.nextIndex
+	}
+	last := len(r.sockets) - 1
+	r.swapSockets(index, int32(last))
+	r.sockets[last] = nil
+	r.sockets = r.sockets[:last]
+}
+
+func (r *socketRing) swapSockets(i, j int32) {
+	r.sockets[i], r.sockets[j] = r.sockets[j], r.sockets[i]
+	r.sockets[i].ringIndexes[r.kind], r.sockets[j].ringIndexes[r.kind] = i, j
+}
+
+// getNextSocket advances the round. The ring must not be empty.
+func (r *socketRing) getNextSocket() *socket {
+	if int(r.nextIndex) == len(r.sockets) {
+		r.nextIndex = 0
+	}
+	r.nextIndex++
+	return r.sockets[r.nextIndex-1]
+}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/subprotocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+// session marks a socket that speaks roomd.v1. The room stores the session's frame
+// count, so a gateway needs only the IDs, and only until it has sent the welcome.
+//
+// The client and the room must count the same frames. Every data message therefore
+// goes to the room, also one that matches an auto-response.
+type session struct {
+	id, fallbackID string
+}
+
+func (s *socket) handleEnvelope(data []byte, isBinary bool) {
+	message, err := subprotocol.Decode(data, isBinary)
+	switch {
+	case err != nil:
+	case message.Kind == subprotocol.KindPing:
+		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindPong}.Append(nil))
+	case message.Kind != subprotocol.KindData:
+		err = fmt.Errorf("%s: unexpected message of kind %q", subprotocol.Name, message.Kind)
+	case !s.isSubscribed():
+		err = fmt.Errorf("%s: data before the welcome", subprotocol.Name)
+	default:
+		s.appendFrameEvent(message.Payload, isBinary)
+	}
+	if err != nil {
+		s.beginClose(closure{protocol.CloseProtocolError, causeProtocolError, fmt.Sprintf("%.*s", websocket.MaxCloseReasonSize, err)})
+	}
+}
+
+func (s *socket) queueWelcome(accept *protocol.Output) {
+	welcome := &subprotocol.Welcome{
+		Session: s.session.id, Resumed: accept.Resumed, Committed: accept.FrameCount,
+		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.config.MaxFrameSize - 1,
+	}
+	if !accept.Resumed {
+		welcome.Session = cmp.Or(s.session.fallbackID, s.session.id)
+	}
+	*s.session, s.committedFrameCount = session{}, accept.FrameCount
+	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindWelcome, Welcome: welcome}.Append(nil))
+}
+
+// acknowledgeFrame counts a frame that the watermark has passed. Once the room has
+// closed the socket, the watermark also passes frames that it discarded.
+func (s *socket) acknowledgeFrame() {
+	if s.state < socketFlushing {
+		if s.committedFrameCount++; s.session != nil {
+			s.queueAck()
+		}
+	}
+}
+
+// queueAck puts the acknowledgment behind all the output of the frames that it covers.
+func (s *socket) queueAck() {
+	if last := s.lastUnicast; last != nil && last.ackNumber != 0 && last.logIndex == s.stream.getLogEnd() {
+		last.ackNumber = s.committedFrameCount
+	} else {
+		s.queueUnicast(&unicast{ackNumber: s.committedFrameCount})
+	}
+}
+
+func (s *socket) appendAck(number uint64) {
+	var buffer [24]byte
+	payload := subprotocol.Message{Kind: subprotocol.KindAck, Number: number}.Append(buffer[:0])
+	s.appendFragment(&frame{opcode: websocket.OpText}, payload, true)
+}
+
+func (st *stream) announceEpoch() {
+	if st.sessionCount > 0 {
+		payload := subprotocol.Message{Kind: subprotocol.KindEpoch, Number: uint64(st.epoch)}.Append(nil)
+		st.appendBroadcast(broadcast{frame: frame{opcode: websocket.OpText, payload: payload}})
+	}
+}

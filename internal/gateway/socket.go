@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+// socketState only increases. A socket that leaves socketOpen for a reason of its own
+// or its client's appends its one close event; otherwise the room closed it, or
+// closes it when the stream ends.
+type socketState uint8
+
+const (
+	socketOpen socketState = iota
+	// socketCommitting discards input, and delays its Close frame until the frames
+	// that it accepted have committed. It still gets output.
+	socketCommitting
+	// socketFlushing has its Close frame queued, and sends the output ahead of it.
+	socketFlushing
+	socketClosed
+)
+
+// socket is a client's WebSocket.
+type socket struct {
+	conn   env.Conn
+	stream *stream
+	id     protocol.SocketID
+
+	// Output.
+	logIndex                  uint64 // of the next broadcast, or notSubscribed
+	firstUnicast, lastUnicast *unicast
+	unicastBytes              int
+	fragmentOffset            int // bytes of the current message that were written
+	presenceSerial            uint64
+	session                   *session // nil without the subprotocol
+	state                     socketState
+	isDirty, isReadingBlob    bool
+	nextDirty                 *socket
+	tags                      []string
+
+	// Input.
+	decoder             websocket.Decoder
+	inputBytes          int // of uncommitted frames
+	committedFrameCount uint64
+	reservedBytes       int // of the reassembly budget
+	reservedAt          env.Instant
+	rateDebtUntil       env.Instant // when the frames so far would have arrived at MaxFrameRate
+	lastActive          env.Instant
+	isPaused, isResumed bool
+	isPinged            bool
+
+	pendingClose *closure // set in socketCommitting
+	ringIndexes  [ringCount]int32
+}
+
+// addSocket takes over conn after its upgrade, and appends the open event.
+func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
+	w := st.worker
+	s := &socket{
+		conn: conn, stream: st, id: protocol.SocketID(w.gateway.lastID.Add(1)), logIndex: notSubscribed,
+		decoder: websocket.NewServerDecoder(w.config.MaxFrameSize), lastActive: w.loop.Now(),
+	}
+	if request.Session != "" {
+		s.session = &session{id: request.Session, fallbackID: request.FallbackSession}
+		st.sessionCount++
+	}
+	w.socketsByID[s.id] = s
+	w.sockets.addSocket(s)
+	st.sockets.addSocket(s)
+	st.openSocketCount++
+	conn.SetHandler(s)
+	conn.SetReadPaused(false)
+	st.appendEvent(protocol.Event{Kind: protocol.EventOpen, Socket: s.id, Request: request}, s)
+	return s
+}
+
+// beginClose closes the socket in order: its frames commit, their output is sent,
+// and then the Close frame. If the frames cannot commit, the code becomes 1013.
+func (s *socket) beginClose(why closure) {
+	if s.state == socketOpen {
+		s.appendCloseEvent(why)
+		s.pendingClose = &why
+		s.finishCloseIfCommitted()
+	}
+}
+
+func (s *socket) appendCloseEvent(why closure) {
+	if s.state == socketOpen {
+		s.stopInput()
+		s.stream.appendEvent(protocol.Event{Kind: protocol.EventClose, Socket: s.id, Code: why.code, Payload: []byte(why.reason)}, s)
+	}
+}
+
+func (s *socket) stopInput() {
+	s.state, s.decoder = socketCommitting, websocket.Decoder{}
+	s.releaseReservation()
+}
+
+func (s *socket) finishCloseIfCommitted() {
+	if s.state == socketCommitting && s.inputBytes == 0 {
+		s.queueClose(*s.pendingClose)
+	}
+}
+
+// queueClose puts the Close frame behind the queued output, and admits no more.
+func (s *socket) queueClose(why closure) {
+	if s.state >= socketFlushing {
+		return
+	}
+	st := s.stream
+	s.stopInput()
+	s.state = socketFlushing
+	delete(st.worker.socketsByID, s.id)
+	st.openSocketCount--
+	st.markUsed()
+	st.worker.gateway.metrics.closes.WithLabelValues(why.cause).Inc()
+	s.queueFrame(websocket.OpClose, websocket.EncodeClose(why.code, why.reason))
+}
+
+// abort replaces the queued output with a Close frame. The accepted frames still commit.
+func (s *socket) abort(why closure) {
+	if s.state == socketFlushing && !s.isSubscribed() && s.firstUnicast == s.lastUnicast {
+		return // at most its Close frame is left
+	}
+	s.appendCloseEvent(why)
+	s.queueClose(why)
+	s.discardOutput()
+	s.queueFrame(websocket.OpClose, websocket.EncodeClose(why.code, why.reason))
+}
+
+// release closes the connection of a socket in socketFlushing.
+func (s *socket) release() {
+	st := s.stream
+	s.state = socketClosed
+	s.discardOutput()
+	s.conn.Close()
+	st.removeSocket(s)
+	st.worker.sockets.removeSocket(s)
+	st.worker.gateway.connectionCount.Add(-1)
+	if s.session != nil {
+		st.sessionCount--
+	}
+}
+
+// checkLiveness pings a silent client, and closes the socket if it stays silent.
+func (s *socket) checkLiveness(now env.Instant) {
+	timeout := s.stream.worker.config.PeerTimeout
+	switch silence := now.Sub(s.lastActive); {
+	case s.isPaused && s.state == socketOpen:
+		s.lastActive = now // it has unread input
+	case silence >= timeout && s.state == socketFlushing:
+		s.release()
+	case silence >= timeout && s.isPinged:
+		s.appendCloseEvent(closure{code: protocol.CloseAbnormal, reason: closePeerTimeout.reason})
+		s.abort(closePeerTimeout)
+	case s.reservedBytes > 0 && now.Sub(s.reservedAt) >= timeout:
+		s.beginClose(closeMessageTimeout)
+	case silence >= timeout/2 && !s.isPinged && s.state == socketOpen:
+		// The client gets half the timeout to answer, even if this process was paused.
+		s.isPinged, s.lastActive = true, now.Add(-timeout/2)
+		s.queueFrame(websocket.OpPing, nil)
+	}
+}
+
+// OnDrained implements env.ConnHandler. A client that reads is alive, although a
+// ping may be queued behind its output.
+func (s *socket) OnDrained() {
+	s.lastActive = s.stream.worker.loop.Now()
+	s.markDirty()
+}
+
+// OnClose implements env.ConnHandler.
+func (s *socket) OnClose(error) {
+	why := closure{code: protocol.CloseAbnormal, cause: causeConnectionLost}
+	s.appendCloseEvent(why)
+	s.queueClose(why)
+	s.release()
+}

@@ -1,0 +1,302 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+)
+
+const (
+	// streamLinger keeps a stream without clients attached, for the next request or reconnect.
+	streamLinger = time.Second
+	// outputAckDelay and presenceAckDelay are how long an acknowledgment waits for events to carry it.
+	outputAckDelay   = 250 * time.Millisecond
+	presenceAckDelay = 50 * time.Millisecond
+	// outputAckBytes is the amount of output that is acknowledged without delay, which keeps the outbox short.
+	outputAckBytes = 64 << 10
+)
+
+type streamState uint8
+
+const (
+	streamDetached  streamState = iota // waits for retryAt or in the attach queue
+	streamAttaching                    // Attach was sent to host
+	streamAttached
+	streamForgotten // its closed sockets may still be sending their last output
+)
+
+// retainedEvent is an event that no watermark covers yet.
+type retainedEvent struct {
+	protocol.Event
+	socket *socket // nil for an HTTP request
+}
+
+// stream is this gateway's attachment to one room. See package protocol for the conversation.
+type stream struct {
+	fanout
+	route
+	room protocol.RoomID
+	id   protocol.StreamID
+
+	// events starts at number watermark+1. The first sentCount were sent in this attempt.
+	events               []retainedEvent
+	watermark            uint64
+	sentCount, sentBytes int
+	lastProgress         env.Instant // when the watermark advanced, or events became non-empty
+	// The commit latency is measured for one event at a time.
+	sampledSeq uint64
+	sampledAt  env.Instant
+
+	outputAck, presenceAck uint64
+	unacknowledgedBytes    int
+	ackDeadline            env.Instant // zero if the host has both acknowledgments
+	autoResponses          []protocol.AutoResponse
+
+	input, reassembly budget
+	pausedSockets     []*socket
+	isContended       bool // sockets wait in pausedSockets for the input budget
+
+	openSocketCount  int         // sockets that can still get output
+	requests         []*httpConn // waiting for a response
+	waitingJoins     *deque.Deque[*httpConn]
+	pendingOpenCount int // open events in events
+	lastUsed         env.Instant
+
+	isTicking, isSendQueued bool
+}
+
+// openStream returns the stream for a new client of room.
+func (w *worker) openStream(room protocol.RoomID) *stream {
+	previous := w.streamsByRoom[room]
+	if previous != nil && !previous.isEnding {
+		return previous
+	}
+	st := &stream{
+		fanout:     newFanout(w),
+		room:       room,
+		id:         protocol.StreamID(w.gateway.lastID.Add(1)),
+		input:      budget{limit: w.config.RoomInputLimit, parent: &w.input},
+		reassembly: budget{limit: w.config.RoomReassemblyLimit, parent: &w.reassembly},
+	}
+	if previous != nil {
+		// Attaching or ending the new stream also ends the previous one.
+		st.epoch, st.owner, st.previousOwner = previous.epoch, previous.owner, previous.previousOwner
+		previous.forget()
+	}
+	w.streamsByRoom[room], w.streamsByID[st.id] = st, st
+	st.pausedSince = w.loop.Now()
+	st.markUsed()
+	st.queueAttach()
+	return st
+}
+
+func (st *stream) hasClients() bool {
+	return st.openSocketCount > 0 || len(st.requests) > 0 || st.waitingJoins.Len() > 0
+}
+
+func (st *stream) markUsed() {
+	st.lastUsed = st.worker.loop.Now()
+	st.startTicking()
+}
+
+func (st *stream) startTicking() {
+	if w := st.worker; !st.isTicking {
+		if len(w.tickingStreams) == 0 {
+			w.ticker.Reset(tickInterval)
+		}
+		st.isTicking, w.tickingStreams = true, append(w.tickingStreams, st)
+	}
+}
+
+func (st *stream) needsTicks() bool {
+	isIdle := st.state == streamAttached && st.openSocketCount > 0 && st.ackDeadline == 0 &&
+		len(st.events) == 0 && len(st.pausedSockets) == 0
+	return !isIdle && st.state != streamForgotten
+}
+
+func (st *stream) handleTick(now env.Instant) {
+	switch {
+	case st.state == streamForgotten:
+		return
+	case st.isEnding:
+	case st.state != streamAttached && st.hasClients() && now.Sub(st.pausedSince) >= protocol.HandoffDeadline-tickInterval &&
+		!safeguard.IsRemoved(safeguard.HandoffDeadline):
+		st.abort(closeHandoffTimeout)
+	case len(st.events) > 0 && now.Sub(st.lastProgress) >= protocol.StallTimeout:
+		st.abort(closeStalled)
+	case len(st.events) == 0 && !st.hasClients() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining):
+		st.beginEnd()
+	}
+	st.retryAttach(now)
+	st.admitJoins(now)
+	st.resumeSockets(now)
+	if st.canSendEvent() || st.isAckDue(now) {
+		st.queueSend()
+	}
+}
+
+// appendEvent numbers event and retains it until it has committed.
+func (st *stream) appendEvent(event protocol.Event, s *socket) {
+	if st.sampledAt == 0 {
+		st.sampledSeq, st.sampledAt = st.watermark+uint64(len(st.events))+1, st.worker.loop.Now()
+	}
+	if len(st.events) == 0 {
+		st.lastProgress = st.sampledAt
+	}
+	st.events = append(st.events, retainedEvent{event, s})
+	st.accountEvent(&st.events[len(st.events)-1], +1)
+	st.startTicking()
+	st.queueSend()
+}
+
+// accountEvent counts event against the limits, or with sign -1, stops counting it.
+func (st *stream) accountEvent(event *retainedEvent, sign int) {
+	size := sign * event.Size()
+	switch event.Kind {
+	case protocol.EventFrame:
+		event.socket.inputBytes += size
+	case protocol.EventOpen:
+		st.pendingOpenCount += sign
+		st.worker.gateway.pendingJoinCount.Add(int64(sign))
+	}
+	st.input.addBytes(size)
+}
+
+// advanceWatermark releases the events up to watermark, whose outputs are already queued.
+func (st *stream) advanceWatermark(watermark uint64) {
+	if watermark <= st.watermark {
+		return
+	}
+	count := int(min(watermark-st.watermark, uint64(len(st.events))))
+	committed := st.events[:count]
+	for index := range committed {
+		if event := &committed[index]; event.Kind == protocol.EventFrame {
+			event.socket.acknowledgeFrame()
+		}
+	}
+	st.releaseEvents(count)
+	st.watermark, st.lastProgress = watermark, st.worker.loop.Now()
+	if st.sampledAt != 0 && st.sampledSeq <= watermark {
+		st.worker.gateway.metrics.commitLatency.Observe(st.lastProgress.Sub(st.sampledAt).Seconds())
+		st.sampledAt = 0
+	}
+	st.admitJoins(st.lastProgress)
+	if len(st.events) == 0 {
+		st.resumeSockets(st.lastProgress)
+	} else if st.canSendEvent() {
+		st.queueSend()
+	}
+}
+
+// releaseEvents removes the first count events.
+func (st *stream) releaseEvents(count int) {
+	for index := range count {
+		event := &st.events[index]
+		st.accountEvent(event, -1)
+		if st.sentCount > 0 {
+			st.sentCount--
+			st.addSentBytes(-event.Size())
+		}
+		if event.socket != nil {
+			event.socket.finishCloseIfCommitted()
+		}
+	}
+	clear(st.events[:count])
+	if st.events = st.events[count:]; len(st.events) == 0 {
+		st.events = nil
+	}
+}
+
+func (st *stream) addSentBytes(size int) {
+	st.sentBytes += size
+	st.host.addSentBytes(size)
+}
+
+// canSendEvent also holds events back while the room produces output faster than
+// this gateway can write it, which would otherwise close sockets that do read.
+func (st *stream) canSendEvent() bool {
+	return st.sentCount < min(len(st.events), protocol.StreamWindowEvents) &&
+		st.sentBytes < protocol.StreamWindowBytes && !st.isLagging()
+}
+
+func (st *stream) isAckDue(now env.Instant) bool { return st.ackDeadline != 0 && now >= st.ackDeadline }
+
+func (st *stream) scheduleAck(delay time.Duration) {
+	if deadline := st.worker.loop.Now().Add(delay); st.ackDeadline == 0 || deadline < st.ackDeadline {
+		st.ackDeadline = deadline
+		st.startTicking()
+	}
+}
+
+func (st *stream) queueSend() {
+	if st.host != nil && !st.isSendQueued {
+		st.isSendQueued = true
+		st.host.sendQueue.PushBack(st)
+		st.host.sendJob.schedule()
+	}
+}
+
+// sendEvents sends the events that the windows allow, with the acknowledgments.
+func (st *stream) sendEvents() {
+	message := &st.worker.eventsMessage
+	*message = protocol.Events{
+		Stream: st.id, OutputAck: st.outputAck, PresenceAck: st.presenceAck,
+		FirstSeq: st.watermark + uint64(st.sentCount) + 1, Events: message.Events[:0],
+	}
+	for st.canSendEvent() && st.host.hasCredit() {
+		event := &st.events[st.sentCount].Event
+		message.Events = append(message.Events, *event)
+		st.sentCount++
+		st.addSentBytes(event.Size())
+	}
+	if len(message.Events) > 0 || st.ackDeadline != 0 {
+		st.host.link.Send(message)
+		st.ackDeadline, st.unacknowledgedBytes = 0, 0
+		clear(message.Events)
+	}
+}
+
+// abort closes the stream's clients and then ends it, so that the room runs their close events.
+func (st *stream) abort(why closure) {
+	st.closeClients(why)
+	st.beginEnd()
+}
+
+// discard closes the clients of a stream that no room holds.
+func (st *stream) discard(why closure) {
+	st.closeClients(why)
+	st.forget()
+}
+
+// closeClients abandons the uncommitted events, and tells every client that could have sent one.
+func (st *stream) closeClients(why closure) {
+	for _, s := range st.sockets.sockets {
+		s.queueClose(why)
+	}
+	for _, request := range slices.Clone(st.requests) {
+		request.failRequest(why)
+	}
+	for st.waitingJoins.Len() > 0 {
+		st.popJoin().refuse(why)
+	}
+	st.releaseEvents(len(st.events))
+	st.pausedSockets = nil
+}
+
+func (st *stream) beginEnd() {
+	st.isEnding, st.failureCount = true, 0
+	st.detach(st.worker.loop.Now())
+	st.queueAttach()
+}
+
+func (st *stream) forget() {
+	st.leaveHost()
+	st.state = streamForgotten
+	delete(st.worker.streamsByRoom, st.room)
+	delete(st.worker.streamsByID, st.id)
+}

@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// tickInterval is the resolution of the streams' deadlines and retries.
+	tickInterval = 10 * time.Millisecond
+	// sweepInterval is the time between the steps of a sweep, which checks the
+	// liveness of every socket sweepsPerPeerTimeout times per Config.PeerTimeout.
+	sweepInterval        = 100 * time.Millisecond
+	sweepsPerPeerTimeout = 6
+)
+
+// worker is the part of a gateway that runs on one loop.
+type worker struct {
+	gateway  *Gateway
+	config   *Config
+	loop     env.Loop
+	endpoint *link.Endpoint
+	// view is nil unless it lists incarnation.
+	view        *membership.View
+	incarnation protocol.Incarnation
+	isDraining  bool
+
+	streamsByRoom map[protocol.RoomID]*stream
+	streamsByID   map[protocol.StreamID]*stream
+	socketsByID   map[protocol.SocketID]*socket // those that can still get output
+	sockets       socketRing
+	hosts         map[protocol.Incarnation]*hostLink
+	blobLinks     map[protocol.Incarnation]*blobLink
+
+	input, reassembly, output budget
+
+	// tickingStreams holds the streams that wait for something.
+	tickingStreams     []*stream
+	ticker, sweepTimer env.Timer
+	attachQueue        deque.Deque[*stream]
+	flushQueue         deque.Deque[*fanout]
+	attachJob          *batchJob
+	flushJob           *batchJob
+
+	// Scratch space, valid during one call.
+	writeBuffer   []byte
+	eventsMessage protocol.Events
+
+	counters   trafficCounters
+	statistics atomic.Pointer[workerStatistics]
+}
+
+func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
+	w := &worker{
+		gateway:       g,
+		config:        &g.config,
+		loop:          loop,
+		streamsByRoom: map[protocol.RoomID]*stream{},
+		streamsByID:   map[protocol.StreamID]*stream{},
+		socketsByID:   map[protocol.SocketID]*socket{},
+		sockets:       socketRing{kind: workerRing},
+		hosts:         map[protocol.Incarnation]*hostLink{},
+		blobLinks:     map[protocol.Incarnation]*blobLink{},
+		input:         budget{limit: max(1, g.config.InputLimit/workerCount)},
+		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
+		output:        budget{limit: max(1, g.config.OutputLimit/workerCount)},
+	}
+	w.attachJob = newBatchJob(loop, w.attachQueuedStreams)
+	w.flushJob = newBatchJob(loop, w.flushQueuedRooms)
+	w.statistics.Store(new(workerStatistics))
+	return w
+}
+
+func (w *worker) start(identity protocol.Identity) {
+	w.incarnation = identity.Incarnation
+	w.endpoint = link.NewEndpoint(w.loop, identity, w.config.LinkTLS, w.config.Logger)
+	w.ticker = w.loop.AfterFunc(tickInterval, w.tickStreams)
+	w.sweepTimer = env.Repeat(w.loop, sweepInterval, w.sweepSockets)
+}
+
+func (w *worker) stop() {
+	w.ticker.Stop()
+	w.sweepTimer.Stop()
+	w.endpoint.Close()
+}
+
+// setView reroutes at once the streams of removed hosts, and those that had no route.
+func (w *worker) setView(view *membership.View) {
+	if view.FindByIncarnation(w.incarnation) == nil {
+		return
+	}
+	w.view = view
+	w.endpoint.SetCluster(view.Cluster)
+	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
+		if view.FindByIncarnation(incarnation) == nil {
+			w.hosts[incarnation].disconnect()
+			delete(w.hosts, incarnation)
+		}
+	}
+	for _, incarnation := range slices.Sorted(maps.Keys(w.blobLinks)) {
+		if view.FindByIncarnation(incarnation) == nil {
+			w.blobLinks[incarnation].link.Fail(errHostRemoved)
+		}
+	}
+	for _, st := range w.tickingStreams {
+		if st.state == streamDetached {
+			st.queueAttach()
+		}
+	}
+}
+
+// reincarnate closes every socket, because the rooms have committed or will commit their closes.
+func (w *worker) reincarnate(next protocol.Incarnation) {
+	for _, id := range slices.Sorted(maps.Keys(w.streamsByID)) {
+		w.streamsByID[id].discard(closeGatewayRemoved)
+	}
+	w.view, w.incarnation = nil, next
+	clear(w.hosts)
+	w.endpoint.Reincarnate(next)
+}
+
+func (w *worker) tickStreams() {
+	now := w.loop.Now()
+	for _, st := range w.tickingStreams {
+		st.handleTick(now)
+	}
+	w.tickingStreams = slices.DeleteFunc(w.tickingStreams, func(st *stream) bool {
+		st.isTicking = st.needsTicks()
+		return !st.isTicking
+	})
+	if len(w.tickingStreams) > 0 {
+		w.ticker.Reset(tickInterval)
+	}
+}
+
+func (w *worker) sweepSockets() {
+	now := w.loop.Now()
+	stepCount := max(1, int(w.config.PeerTimeout/sweepsPerPeerTimeout/sweepInterval))
+	for range (w.sockets.Len() + stepCount - 1) / stepCount {
+		w.sockets.getNextSocket().checkLiveness(now)
+	}
+	w.publishStatistics()
+}

@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/subprotocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+// maxFragmentSize is the size at which a write ends and a message is fragmented.
+// A connection copies what the kernel does not accept, and nothing more is written
+// until it has drained, so this bounds the output that a socket does not share.
+const maxFragmentSize = 64 << 10
+
+// unicast is an output for one socket: a frame, a blob, an acknowledgment or a change of tags.
+type unicast struct {
+	frame
+	blob      *protocol.Blob
+	tags      *[]string
+	ackNumber uint64
+	// logIndex orders it after the broadcasts below that index, and before the others.
+	logIndex uint64
+	next     *unicast
+}
+
+func (s *socket) queueUnicast(u *unicast) {
+	u.logIndex = s.stream.getLogEnd()
+	if s.firstUnicast == nil {
+		s.firstUnicast = u
+	} else {
+		s.lastUnicast.next = u
+	}
+	s.lastUnicast = u
+	s.addUnicastBytes(len(u.payload) + queuedOverhead)
+	s.markDirty()
+}
+
+func (s *socket) queueFrame(opcode websocket.Opcode, payload []byte) {
+	s.queueUnicast(&unicast{frame: frame{opcode: opcode, payload: payload}})
+}
+
+func (s *socket) popUnicast() {
+	u := s.firstUnicast
+	if s.firstUnicast = u.next; u.next == nil {
+		s.lastUnicast = nil
+	}
+	s.addUnicastBytes(-len(u.payload) - queuedOverhead)
+	if u.blob != nil {
+		s.stream.worker.releaseBlob(u.blob)
+	}
+}
+
+func (s *socket) addUnicastBytes(size int) {
+	s.unicastBytes += size
+	s.stream.output.addBytes(size)
+}
+
+// discardOutput drops all queued output. Only a Close frame may follow.
+func (s *socket) discardOutput() {
+	for s.firstUnicast != nil {
+		s.popUnicast()
+	}
+	s.fragmentOffset, s.isReadingBlob = 0, false
+	s.unsubscribe()
+}
+
+func (s *socket) getQueuedBytes() int {
+	if f := &s.stream.fanout; s.logIndex < f.getLogEnd() {
+		return s.unicastBytes + f.logBytes - f.log[s.logIndex-f.logStart].startOffset
+	}
+	return s.unicastBytes
+}
+
+// flushOutput writes until the socket has no output or is blocked, and returns the cost.
+func (s *socket) flushOutput() (cost int) {
+	if s.state == socketClosed {
+		return visitCost
+	}
+	w := s.stream.worker
+	// If the room is over its limit, it is too late to find out whether the socket would read.
+	if s.stream.output.getFreeBytes() < 0 && s.getQueuedBytes() > w.config.SocketOutputLimit {
+		s.abort(closeSlowReader)
+	}
+	for hasMore := true; hasMore && s.conn.Buffered() == 0; {
+		w.writeBuffer = w.writeBuffer[:0]
+		if hasMore = s.fillWriteBuffer(); len(w.writeBuffer) > 0 {
+			cost += s.writeBuffer()
+		}
+	}
+	switch {
+	case s.state == socketFlushing && s.firstUnicast == nil && s.conn.Buffered() == 0:
+		s.release()
+	case s.isSlowReader():
+		s.abort(closeSlowReader)
+	}
+	return cost + visitCost
+}
+
+func (s *socket) writeBuffer() (cost int) {
+	w := s.stream.worker
+	s.conn.Write(w.writeBuffer)
+	w.counters.writeCount++
+	return writeCost + len(w.writeBuffer)
+}
+
+// isSlowReader reports whether a blocked socket is above its own limit, or above
+// its equal share of a room's or worker's limit that has been reached.
+func (s *socket) isSlowReader() bool {
+	queuedBytes, st, w := s.getQueuedBytes(), s.stream, s.stream.worker
+	return queuedBytes > w.config.SocketOutputLimit ||
+		st.output.used > st.output.limit && queuedBytes > st.output.limit/st.sockets.Len() ||
+		w.output.used > w.output.limit && queuedBytes > w.output.limit/w.sockets.Len()
+}
+
+// fillWriteBuffer merges the log and the socket's unicasts, and reports whether it stopped at a full buffer.
+func (s *socket) fillWriteBuffer() (hasMore bool) {
+	f := &s.stream.fanout
+	for len(f.worker.writeBuffer) < maxFragmentSize {
+		switch u := s.firstUnicast; {
+		case u != nil && u.logIndex <= s.logIndex:
+			if u.blob != nil {
+				s.requestBlobChunk(u.blob)
+				return false
+			}
+			if s.appendUnicast(u) {
+				s.popUnicast()
+			}
+		case s.logIndex < f.getLogEnd():
+			if entry := &f.log[s.logIndex-f.logStart]; !entry.isFor(s) || s.appendFrame(&entry.frame) {
+				entry.readerCount--
+				s.logIndex++
+			}
+		default:
+			return f.presence != nil && s.isSubscribed() && s.appendPresence()
+		}
+	}
+	return true
+}
+
+func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
+	switch {
+	case u.tags != nil:
+		s.tags = *u.tags
+		return true
+	case u.ackNumber != 0:
+		s.appendAck(u.ackNumber)
+		return true
+	case u.opcode == websocket.OpClose:
+		s.unsubscribe()
+	}
+	return s.appendFrame(&u.frame)
+}
+
+// appendFrame appends the next fragment of f to the write buffer.
+func (s *socket) appendFrame(f *frame) (isComplete bool) {
+	rest := f.payload[s.fragmentOffset:]
+	isComplete = len(rest) <= maxFragmentSize
+	s.appendFragment(f, rest[:min(len(rest), maxFragmentSize)], isComplete)
+	return isComplete
+}
+
+func (s *socket) appendFragment(f *frame, fragment []byte, isFinal bool) {
+	w := s.stream.worker
+	switch {
+	case s.fragmentOffset > 0:
+		w.writeBuffer = websocket.AppendHeader(w.writeBuffer, websocket.OpContinuation, isFinal, len(fragment))
+	case s.session != nil && f.isData:
+		w.writeBuffer = append(websocket.AppendHeader(w.writeBuffer, f.opcode, isFinal, 1+len(fragment)), byte(subprotocol.KindData))
+	default:
+		w.writeBuffer = websocket.AppendHeader(w.writeBuffer, f.opcode, isFinal, len(fragment))
+	}
+	w.writeBuffer = append(w.writeBuffer, fragment...)
+	if s.fragmentOffset += len(fragment); isFinal {
+		s.fragmentOffset = 0
+		w.counters.sentFrameCount++
+	}
+}

@@ -1,0 +1,115 @@
+// Package subprotocol encodes the envelope of the WebSocket subprotocol roomd.v1,
+// which adds acknowledgments, epochs and resume. docs/protocol.md specifies it.
+//
+// The first byte of a message is its [Kind]. Application data follows that byte
+// unchanged, in a text or a binary message, and is numbered implicitly. Every
+// other kind is a text message.
+package subprotocol
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+)
+
+const (
+	// Name is the value of Sec-WebSocket-Protocol.
+	Name = "roomd.v1"
+	// SessionParameter is the query parameter that names the session to resume.
+	SessionParameter = "roomd_session"
+
+	sessionIDLength = 32
+)
+
+// Kind is the type of a message.
+type Kind byte
+
+const (
+	// KindData carries Payload to or from the room.
+	KindData Kind = 'm'
+	// KindWelcome is the server's answer to the upgrade: Welcome.
+	KindWelcome Kind = 'w'
+	// KindAck says that the session's frames up to Number have committed.
+	KindAck Kind = 'a'
+	// KindEpoch says that later messages come from the owner with epoch Number.
+	KindEpoch Kind = 'e'
+	// KindPing asks the gateway for a KindPong. Browsers cannot send or see WebSocket pings.
+	KindPing Kind = 'p'
+	// KindPong answers KindPing.
+	KindPong Kind = 'q'
+)
+
+// Welcome tells a client where its session stands.
+type Welcome struct {
+	Session string `json:"session"`
+	// Resumed is false for a new session, also if the requested one has expired.
+	Resumed bool `json:"resumed"`
+	// Committed is the number of the session's frames that have committed. No
+	// further frame of an earlier socket ever will.
+	Committed uint64 `json:"committed"`
+	Epoch     uint64 `json:"epoch"`
+	// MaxFrameSize is the largest payload that the gateway accepts.
+	MaxFrameSize int `json:"max_frame_size"`
+}
+
+// Message is a decoded envelope. Kind says which fields are used.
+type Message struct {
+	Kind    Kind
+	Payload []byte
+	Number  uint64
+	Welcome *Welcome
+}
+
+// Append appends the encoding of m.
+func (m Message) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(m.Kind))
+	switch m.Kind {
+	case KindAck, KindEpoch:
+		return strconv.AppendUint(buffer, m.Number, 10)
+	case KindWelcome:
+		encoded, _ := json.Marshal(m.Welcome) // its fields always encode
+		return append(buffer, encoded...)
+	default:
+		return append(buffer, m.Payload...)
+	}
+}
+
+// Decode parses a WebSocket message. Payload aliases data. An unknown kind is
+// not an error, because clients must ignore it.
+func Decode(data []byte, isBinary bool) (m Message, err error) {
+	if len(data) == 0 {
+		return m, errors.New(Name + ": empty message")
+	}
+	m.Kind = Kind(data[0])
+	switch body := data[1:]; {
+	case isBinary && m.Kind != KindData:
+		err = errors.New("expected a text message")
+	case m.Kind == KindAck || m.Kind == KindEpoch:
+		m.Number, err = strconv.ParseUint(string(body), 10, 64)
+	case m.Kind == KindWelcome:
+		m.Welcome = new(Welcome)
+		err = json.Unmarshal(body, m.Welcome)
+	default:
+		m.Payload = body
+	}
+	if err != nil {
+		return Message{}, fmt.Errorf("%s: invalid message of kind %q: %w", Name, m.Kind, err)
+	}
+	return m, nil
+}
+
+// NewSessionID draws a session ID of 128 bits.
+func NewSessionID(random *rand.Rand) string {
+	return fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
+}
+
+// CheckSessionID validates the form of id. Its error omits id, which is a secret.
+func CheckSessionID(id string) error {
+	if _, err := hex.DecodeString(id); err != nil || len(id) != sessionIDLength {
+		return fmt.Errorf("the parameter %s must be %d hexadecimal digits", SessionParameter, sessionIDLength)
+	}
+	return nil
+}
