@@ -39,7 +39,7 @@ func (m *Machine) Checkpoint(positions []replication.Position, done func(error))
 		for _, c := range changes {
 			c.writeTo(table)
 		}
-		return table.ingestTables()
+		return table.db.commitCheckpoint(table)
 	}, func(err error) {
 		for _, c := range changes {
 			if err == nil && m.shards[c.shard.id] == c.shard {

@@ -29,9 +29,11 @@ var errClosed = errors.New("roomstate: the database is closed")
 
 // database is a Pebble instance that can be closed while jobs and iterators are outstanding.
 type database struct {
-	pebble  *pebble.DB
-	options *pebble.Options
-	staging string
+	pebble             *pebble.DB
+	options            *pebble.Options
+	directory, staging string
+	// lastCheckpoint belongs to the checkpoint in progress.
+	lastCheckpoint checkpointNumber
 	// tableCount names the staged tables.
 	tableCount atomic.Uint64
 	// corruption and backgroundError are set by Pebble's goroutines and polled by the loop.
@@ -45,7 +47,11 @@ type database struct {
 }
 
 func openDatabase(config *Config) (*database, error) {
-	d := &database{staging: config.FS.PathJoin(config.Directory, stagingDirectory), iterators: map[*pebble.Iterator]struct{}{}}
+	d := &database{
+		directory: config.Directory,
+		staging:   config.FS.PathJoin(config.Directory, stagingDirectory),
+		iterators: map[*pebble.Iterator]struct{}{},
+	}
 	d.options = &pebble.Options{
 		FS:                 config.FS,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -60,7 +66,10 @@ func openDatabase(config *Config) (*database, error) {
 	}
 	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	d.options.EnsureDefaults()
-	var err error
+	err := d.checkRollback()
+	if err != nil {
+		return nil, err
+	}
 	if d.pebble, err = pebble.Open(config.Directory, d.options); err != nil {
 		return nil, err
 	}

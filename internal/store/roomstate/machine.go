@@ -121,7 +121,7 @@ func (m *Machine) loadDatabase() (positions []replication.Position, err error) {
 }
 
 func (m *Machine) loadShards() ([]replication.Position, error) {
-	iterator := m.db.openIterator(span{})
+	iterator := m.db.openIterator(span{end: checkpointNumberKey})
 	defer m.db.closeIterator(iterator)
 	var positions []replication.Position
 	for isValid := iterator.Last(); isValid; { // a shard's last key is its position

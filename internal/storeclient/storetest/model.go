@@ -35,7 +35,7 @@ func (r *Room) Execute(command *protocol.Command) protocol.Result {
 		result.Outbox = slices.Clone(r.Outbox)
 	}
 	if status == protocol.StatusOK && command.Operation == protocol.OpLoad {
-		result.Page = r.readPage(command.Range)
+		result.Page = r.ReadPage(command.Range)
 	}
 	return result
 }
@@ -60,7 +60,8 @@ func (r *Room) applyBatch(batch *protocol.Batch) {
 	}
 }
 
-func (r *Room) readPage(keyRange protocol.KeyRange) protocol.Page {
+// ReadPage returns the first page of keyRange.
+func (r *Room) ReadPage(keyRange protocol.KeyRange) protocol.Page {
 	keys := slices.Sorted(maps.Keys(r.Values))
 	if keyRange.Reverse {
 		slices.Reverse(keys)
