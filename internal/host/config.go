@@ -12,38 +12,37 @@ import (
 	"github.com/mabrook-studio/roomd/internal/node"
 )
 
-// Config configures a host. A zero tuning value selects its default.
+// Config configures a host. A zero tuning value selects that of [DefaultConfig].
 type Config struct {
 	node.Config
 	// Application provides the room types.
 	Application app.Application
 
 	// IdleTimeout is how long a room stays in memory without an event. It then
-	// hibernates, or is released if it has no sockets. The default is 10 s.
+	// hibernates, or is released if it has no sockets.
 	IdleTimeout time.Duration
 	// TurnTimeout is how long a turn may compute without finishing or loading.
-	// The default is 5 s.
 	TurnTimeout time.Duration
 	// ShutdownTimeout is how long Shutdown waits while no room leaves, for example
-	// because there is no other host. The default is 25 s.
+	// because there is no other host.
 	ShutdownTimeout time.Duration
 
-	// MaxRooms bounds the owned rooms, hibernated ones included. The default is 1,000,000.
+	// MaxRooms bounds the owned rooms, hibernated ones included.
 	MaxRooms int
 	// MaxCacheBytes bounds the cached state of all rooms. Above it, the least
-	// recently used rooms hibernate. The default is 2 GiB.
+	// recently used rooms hibernate.
 	MaxCacheBytes int
 	// MaxOutboxBytes bounds the output that one room retains for gateways that have
-	// not acknowledged it. The default and maximum is 8 MiB.
+	// not acknowledged it. The default is also the maximum.
 	MaxOutboxBytes int
-	// MaxBlobBytes bounds the large sends that gateways have not read yet. The default is 1 GiB.
+	// MaxBlobBytes bounds the large sends that gateways have not read yet.
 	MaxBlobBytes int
 
-	// MovePacing selects how drains and shedding are throttled. The default is
-	// PacingAdaptive; journal/drain-pacing.md compares the alternatives.
+	// MovePacing selects how drains and shedding are throttled.
+	// journal/drain-pacing.md compares the alternatives.
 	MovePacing Pacing
 	// MoveRate is the number of moves per second under PacingFixed, and the most
-	// under PacingAdaptive. The default is 6,000.
+	// under PacingAdaptive.
 	MoveRate int
 	// ColdHandoff makes the target of a move reload state from the store instead of
 	// receiving the cache. It saves traffic between hosts, and is off because the
@@ -76,9 +75,25 @@ const (
 // the commits that were in flight, below protocol.MaxMessageSize.
 const maxOutboxBytes = 8 << 20
 
+// DefaultConfig returns the default of every tuning value.
+func DefaultConfig() Config {
+	return Config{
+		IdleTimeout:     10 * time.Second,
+		TurnTimeout:     5 * time.Second,
+		ShutdownTimeout: 25 * time.Second,
+		MaxRooms:        1_000_000,
+		MaxCacheBytes:   2 << 30,
+		MaxOutboxBytes:  maxOutboxBytes,
+		MaxBlobBytes:    1 << 30,
+		MovePacing:      PacingAdaptive,
+		MoveRate:        6000,
+	}
+}
+
 func (c *Config) applyDefaults() error {
+	defaults := DefaultConfig()
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.MovePacing = cmp.Or(c.MovePacing, PacingAdaptive)
+	c.MovePacing = cmp.Or(c.MovePacing, defaults.MovePacing)
 	switch {
 	case c.Application == nil:
 		return errors.New("host: Application is nil")
@@ -88,14 +103,14 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("host: MaxOutboxBytes is %d, above the maximum of %d", c.MaxOutboxBytes, maxOutboxBytes)
 	}
 	return errors.Join(
-		applyDefault("IdleTimeout", &c.IdleTimeout, 10*time.Second),
-		applyDefault("TurnTimeout", &c.TurnTimeout, 5*time.Second),
-		applyDefault("ShutdownTimeout", &c.ShutdownTimeout, 25*time.Second),
-		applyDefault("MaxRooms", &c.MaxRooms, 1_000_000),
-		applyDefault("MaxCacheBytes", &c.MaxCacheBytes, 2<<30),
-		applyDefault("MaxOutboxBytes", &c.MaxOutboxBytes, maxOutboxBytes),
-		applyDefault("MaxBlobBytes", &c.MaxBlobBytes, 1<<30),
-		applyDefault("MoveRate", &c.MoveRate, 6000),
+		applyDefault("IdleTimeout", &c.IdleTimeout, defaults.IdleTimeout),
+		applyDefault("TurnTimeout", &c.TurnTimeout, defaults.TurnTimeout),
+		applyDefault("ShutdownTimeout", &c.ShutdownTimeout, defaults.ShutdownTimeout),
+		applyDefault("MaxRooms", &c.MaxRooms, defaults.MaxRooms),
+		applyDefault("MaxCacheBytes", &c.MaxCacheBytes, defaults.MaxCacheBytes),
+		applyDefault("MaxOutboxBytes", &c.MaxOutboxBytes, defaults.MaxOutboxBytes),
+		applyDefault("MaxBlobBytes", &c.MaxBlobBytes, defaults.MaxBlobBytes),
+		applyDefault("MoveRate", &c.MoveRate, defaults.MoveRate),
 	)
 }
 

@@ -109,14 +109,13 @@ func (e *executor) runCoroutine(yield func(struct{}) bool) {
 func (e *executor) runBatch() {
 	defer e.currentTurn.Store(0)
 	for index := range e.events {
-		event := &e.events[index]
 		e.currentTurn.Store(int32(index) + 1)
-		if err := e.instance.RunTurn(event, &e.effects); err != nil {
+		if err := e.instance.RunTurn(&e.events[index], &e.effects); err != nil {
 			return // only a canceled batch has errors
 		}
 		e.hasEffects = true
-		if e.effects.Repeat && event.Kind == app.EventStreamEnd {
-			return // a repeated alarm is still due, so it is queued again behind other events
+		if e.effects.Repeat {
+			return // the event stays at the head of the queue
 		}
 		e.consumedCount++
 		e.size += measureWrites(e.effects.Writes[e.measuredWrites:]) + measureOutputs(e.effects.Outputs[e.measuredOutputs:])
@@ -165,7 +164,7 @@ func (e *executor) deliverEffects() {
 		return
 	}
 	r, eventCount := e.room, e.consumedCount-e.collectedCount
-	if e.consumedCount < len(e.events) && e.effects.Repeat && !e.isLoading && e.events[e.consumedCount].Kind == app.EventStreamEnd {
+	if e.effects.Repeat {
 		r.activity.queue[eventCount].Failure = nil // it applies to one turn of a repeated event
 	}
 	r.clearMarker()

@@ -67,6 +67,7 @@ func (r *room) startMove(member *protocol.Member, done func(error)) {
 	}
 	r.outgoing = m
 	h.mover.outgoing.add(m)
+	m.target.recordOffer()
 	m.target.send(protocol.ClassData, &protocol.HandoffOffer{
 		HandoffID: m.id, Epoch: r.header.Epoch, Schema: r.getMetadata().Schema,
 		Address: h.config.AdvertiseAddress, View: h.agent.View().Version,
@@ -86,6 +87,7 @@ func (m *outgoingMove) observeStep(name string) time.Duration {
 func (m *outgoingMove) handleAdmission(admission *protocol.HandoffAdmission) {
 	if m.step == stepAdmission {
 		m.observeStep("admission")
+		m.target.recordAdmission()
 		m.admission = admission
 		m.awaitTurnBoundary(stepExport)
 	}
@@ -207,7 +209,7 @@ func (m *outgoingMove) abort(err error) {
 // handleTargetFailure aborts the move, unless its outcome is already up to the store.
 func (m *outgoingMove) handleTargetFailure(err error) {
 	if m.step != stepTransfer {
-		m.target.retryTime = m.room.host.loop.Now().Add(targetRetryDelay)
+		m.target.recordFailure()
 		m.abort(fmt.Errorf("target %s: %w", m.target.id, err))
 	}
 }

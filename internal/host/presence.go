@@ -59,7 +59,9 @@ func (r *room) applyPresence(effects *app.Effects) {
 		if entry == nil || entry.Version != value.Version {
 			return true
 		}
-		entry.isWithheld = r.isOpening(value.Source)
+		if entry.isWithheld = r.isOpening(value.Source); entry.isWithheld {
+			r.requestCommit() // it follows the open as an OutputPresence
+		}
 		return entry.isWithheld
 	}))
 }

@@ -19,7 +19,22 @@ type target struct {
 	incarnation protocol.Incarnation
 	address     string
 	links       [protocol.ClassBulk + 1]*link.Link // by class; dialed on demand
-	retryTime   env.Instant
+	// After a failure the target gets one offer at a time until it admits one, so
+	// that unanswered offers do not fill the pacer's window.
+	hasFailed bool
+	retryTime env.Instant
+}
+
+func (t *target) recordOffer() {
+	if t.hasFailed {
+		t.retryTime = t.host.loop.Now().Add(2 * moveStepTimeout)
+	}
+}
+
+func (t *target) recordAdmission() { t.hasFailed, t.retryTime = false, 0 }
+
+func (t *target) recordFailure() {
+	t.hasFailed, t.retryTime = true, t.host.loop.Now().Add(targetRetryDelay)
 }
 
 func (m *mover) getTarget(member *protocol.Member) *target {

@@ -1,0 +1,163 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestStartRejectsInvalidConfig(t *testing.T) {
+	for expected, config := range map[string]Config{
+		`MovePacing is "fast"`:       {MovePacing: "fast"},
+		"IdleTimeout is -1s":         {IdleTimeout: -time.Second},
+		"MaxOutboxBytes is 16777216": {MaxOutboxBytes: 16 << 20},
+	} {
+		config.Application = &testApplication{}
+		_, err := Start(simenv.NewWorld(1).NewProcess("host"), config)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestCompetingHostRedirectsToOwner(t *testing.T) {
+	c := newCluster(t)
+	hosts := []*testHost{c.addHost(Config{}), c.addHost(Config{})}
+	var streams []*testStream
+	for index, h := range hosts {
+		streams = append(streams, c.addGateway().newStream(testRoom))
+		streams[index].attachTo(h)
+	}
+	streams[0].waitForCommit()
+	streams[1].waitForCommit()
+	require.EqualValues(t, 1, c.getHeader().Epoch)
+	require.Equal(t, []protocol.DetachReason{protocol.DetachRedirect}, slices.Concat(streams[0].detaches, streams[1].detaches))
+}
+
+func TestHostWaitsForViewThatGatewayHasSeen(t *testing.T) {
+	c := newCluster(t)
+	owner, next := c.addHost(Config{}), c.addHost(Config{})
+	s := c.addGateway().join(testRoom, owner)
+	c.Network.SetLatency("controller", next.process.Machine(), simenv.Latency{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond})
+	c.killHost(owner)
+	s.attach.View = c.controller.View().Version
+	s.attachTo(next)
+	s.commit("add")
+	require.Empty(t, s.detaches)
+}
+
+func TestUnknownRoomTypeIsRefusedWithoutStoreRecord(t *testing.T) {
+	c := newCluster(t)
+	s := c.addGateway().newStream("missing/test")
+	s.attachTo(c.addHost(Config{}))
+	s.waitForDetach(protocol.DetachUnknownType)
+	require.Empty(t, c.store.Rooms)
+}
+
+func TestFullHostRefusesNewRoomsButRecoversItsOwn(t *testing.T) {
+	c := newCluster(t)
+	h, g := c.addHost(Config{MaxRooms: 2}), c.addGateway()
+	g.joinRooms(2, h)
+	s := g.newStream(testRoom)
+	s.attachTo(h)
+	s.waitForDetach(protocol.DetachRefused)
+
+	*c.getHeader() = protocol.RoomHeader{Epoch: 5, Owner: h.agent.Incarnation(), OwnerView: 2, Activation: 1}
+	s.commit("add")
+	require.EqualValues(t, 6, s.attach.Epoch)
+}
+
+func TestOlderCodeNeverRunsNewerRoom(t *testing.T) {
+	c := newCluster(t)
+	upgraded, old := c.addHost(Config{Application: &testApplication{schema: 2}}), c.addHost(Config{})
+	s := c.addGateway().join(testRoom, upgraded)
+	require.ErrorContains(t, c.startMove(upgraded, old).wait(), "schema version 2")
+
+	c.killHost(upgraded)
+	s.send("add")
+	c.RunFor(time.Second)
+	require.Contains(t, s.detaches, protocol.DetachRefused)
+	require.Zero(t, old.application.turnCount)
+	c.addHost(Config{Application: &testApplication{schema: 2}})
+	s.requireCounts(1)
+}
+
+func TestResumedStaleOwnerHasNoEffect(t *testing.T) {
+	c := newCluster(t)
+	stale, next := c.addHost(Config{}), c.addHost(Config{})
+	s := c.addGateway().join(testRoom, stale)
+	oldIncarnation := stale.agent.Incarnation()
+	stale.process.Pause()
+	s.send("add")
+	c.controller.RemoveMember(stale.config.ID)
+	s.attach.View = c.controller.View().Version
+	s.attachTo(next)
+	s.commit("add")
+	c.RunFor(10 * time.Second)
+
+	stale.process.Resume()
+	c.RunFor(2 * time.Second)
+	require.NoError(t, stale.CheckReady())
+	require.NotEqual(t, oldIncarnation, stale.agent.Incarnation())
+	require.Empty(t, stale.roomsByID)
+	s.requireCounts(2)
+	require.Equal(t, "2", c.getStoredValue(testRoom, "count"))
+	require.NoError(t, c.startMove(next, stale).wait())
+}
+
+func TestFencedOwnerServesNoStaleRead(t *testing.T) {
+	c := newCluster(t)
+	s := c.addGateway().join(testRoom, c.addHost(Config{}))
+	c.getHeader().Epoch++
+	s.send("get")
+	s.waitForDetach(protocol.DetachRetry)
+	require.Empty(t, s.listOutputs(protocol.OutputSend))
+}
+
+func TestIdleOwnerDetachesWhenCutOff(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	c.partition("controller", h.process.Machine())
+	c.RunFor(20 * time.Second)
+	s.commit("add")
+	require.Empty(t, s.detaches, "the store's confirmation is enough")
+
+	c.partition("store", h.process.Machine())
+	require.Less(t, c.measureDuration(func() { s.waitForDetach(protocol.DetachRetry) }), 2*time.Second)
+	c.RunFor(time.Second)
+	require.False(t, s.isAttached)
+	c.Network.Heal()
+	s.commit("add")
+	s.requireCounts(2)
+}
+
+func TestIdleOwnerLearnsOfRemovalFromStore(t *testing.T) {
+	c := newCluster(t)
+	removed, next := c.addHost(Config{}), c.addHost(Config{})
+	viewer := c.addGateway().join(testRoom, removed)
+	c.partition("controller", removed.process.Machine())
+	c.controller.RemoveMember(removed.config.ID)
+	c.RunFor(10 * time.Millisecond)
+	c.addGateway().join(testRoom, next).commit("add")
+	require.Less(t, c.measureDuration(func() { viewer.requireCounts(1) }), time.Second)
+}
+
+func TestSocketsCloseAfterHostAndGatewayDie(t *testing.T) {
+	c := newCluster(t)
+	owner, next, g := c.addHost(Config{}), c.addHost(Config{}), c.addGateway()
+	g.join(testRoom, owner)
+	g.process.Kill()
+	c.killHost(owner)
+	c.RunFor(10 * time.Millisecond)
+	c.store.SendActivate(next.config.AdvertiseAddress, testRoom)
+	c.RunFor(30 * time.Second)
+	c.controller.RemoveMember(g.id)
+	c.waitUntil("the room is released", func() bool { return c.getHeader().Owner == 0 })
+	require.Equal(t, "1", c.getStoredValue(testRoom, "closes"))
+	require.Empty(t, c.getHeader().Streams)
+	require.Empty(t, c.store.GetRoom(testRoom).Outbox)
+}

@@ -1,0 +1,128 @@
+package host
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func (c *testCluster) drainHost(h *testHost) time.Duration {
+	c.t.Helper()
+	c.controller.SetMemberState(h.config.ID, protocol.MemberDraining)
+	return c.measureDuration(func() { c.waitUntil("the host is empty", func() bool { return len(h.roomsByID) == 0 }) })
+}
+
+func TestDrainSpreadsRoomsAndCanBeUndone(t *testing.T) {
+	c := newCluster(t)
+	source, first, second, g := c.addHost(Config{}), c.addHost(Config{}), c.addHost(Config{}), c.addGateway()
+	streams := g.joinRooms(200, source)
+	g.join(testRoom, source).end(source)
+	for _, s := range streams {
+		s.send("add")
+	}
+	c.drainHost(source)
+	for _, s := range streams {
+		s.commit("add")
+		s.requireCounts(2)
+		require.EqualValues(t, 2, s.attach.Epoch)
+	}
+	require.InDelta(t, len(first.roomsByID), len(second.roomsByID), 60)
+	require.Zero(t, c.getHeader().Owner, "a room without streams is released")
+	require.ErrorIs(t, source.CheckReady(), errDraining)
+
+	c.controller.SetMemberState(source.config.ID, protocol.MemberActive)
+	c.RunFor(10 * time.Millisecond)
+	require.Empty(t, g.join(testRoom, source).detaches)
+}
+
+func TestDrainPacing(t *testing.T) {
+	const roomCount = 1000
+	measureDrain := func(config Config, storeLatency time.Duration) time.Duration {
+		c := newCluster(t)
+		source, _ := c.addHost(config), c.addHost(Config{})
+		c.addGateway().joinRooms(roomCount, source)
+		c.RunFor(15 * time.Second)
+		c.store.Latency = storeLatency
+		return c.drainHost(source)
+	}
+	const usual, elevated = time.Millisecond, 10 * time.Millisecond
+	require.Less(t, measureDrain(Config{}, usual), 300*time.Millisecond)
+	require.Greater(t, measureDrain(Config{}, elevated), 2*time.Second)
+	require.InEpsilon(t, time.Second, measureDrain(Config{MovePacing: PacingFixed, MoveRate: roomCount}, elevated), 0.05)
+	require.Less(t, measureDrain(Config{MovePacing: PacingUnthrottled}, elevated), 50*time.Millisecond)
+}
+
+func TestDrainAvoidsUnresponsiveTarget(t *testing.T) {
+	c := newCluster(t)
+	source, unreachable, reachable := c.addHost(Config{}), c.addHost(Config{}), c.addHost(Config{})
+	c.addGateway().joinRooms(5000, source)
+	c.partition(source.process.Machine(), unreachable.process.Machine())
+	require.Less(t, c.drainHost(source), 4*time.Second)
+	require.Len(t, reachable.roomsByID, 5000)
+}
+
+func TestShutdownWorksWithoutController(t *testing.T) {
+	c := newCluster(t)
+	first, second, remaining := c.addHost(Config{}), c.addHost(Config{}), c.addHost(Config{})
+	streams := c.addGateway().joinRooms(50, first)
+	for _, h := range c.hosts {
+		c.partition("controller", h.process.Machine())
+	}
+	firstShutdown, secondShutdown := c.startShutdown(first), c.startShutdown(second)
+	require.NoError(t, firstShutdown.wait())
+	require.NoError(t, secondShutdown.wait())
+	require.Len(t, remaining.roomsByID, 50)
+	for _, s := range streams {
+		s.commit("add")
+	}
+}
+
+func TestLastHostServesUntilAnotherArrives(t *testing.T) {
+	c := newCluster(t)
+	last := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, last)
+	shutdown := c.startShutdown(last)
+	c.RunFor(10 * time.Second)
+	s.commit("add")
+	require.False(t, shutdown.isDone)
+
+	next := c.addHost(Config{ShutdownTimeout: time.Second})
+	require.NoError(t, shutdown.wait())
+	require.Nil(t, c.controller.View().FindByID(last.config.ID))
+	s.commit("add")
+	require.ErrorContains(t, c.startShutdown(next).wait(), "there is no other active host")
+}
+
+func TestSheddingMovesLargestRoomsThatFit(t *testing.T) {
+	for resource, frame := range map[protocol.Resource]func(size int) []string{
+		protocol.ResourceCPU:    func(size int) []string { return slices.Repeat([]string{"add"}, 20*size) },
+		protocol.ResourceMemory: func(size int) []string { return []string{fmt.Sprint("grow ", size)} },
+	} {
+		c := newCluster(t)
+		source, target := c.addHost(Config{}), c.addHost(Config{})
+		streams := c.addGateway().joinRooms(4, source)
+		for index, size := range []int{10, 5, 3, 2} {
+			streams[index].commit(frame(size)...)
+		}
+		result := &outcome{cluster: c}
+		order := protocol.Order{Kind: protocol.OrderShed, Resource: resource, Shares: []protocol.ShedShare{{Target: target.agent.Incarnation(), Permille: 380}}}
+		c.controller.SendOrder(source.config.ID, order, func(*protocol.OrderReply) { result.set(nil) })
+		require.NoError(t, result.wait())
+		require.Equal(t, []protocol.RoomID{"counter/1", "counter/3"}, slices.Sorted(maps.Keys(target.roomsByID)))
+	}
+}
+
+func TestReportCarriesUsage(t *testing.T) {
+	measureUsage, err := NewUsageMeter()
+	require.NoError(t, err)
+	c := newCluster(t)
+	h := c.addHost(Config{MeasureUsage: measureUsage})
+	c.RunFor(2 * time.Second)
+	require.Positive(t, c.controller.Reports[h.config.ID].Host.MemoryBytes)
+}

@@ -1,0 +1,87 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/storeclient/storetest"
+)
+
+func TestPresenceBypassesStoreAndCommitsLazily(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	sender, viewer := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
+	commitCount := c.interceptOperation(protocol.OpCommit, storetest.Execute)
+	for index := range 20 {
+		sender.send(fmt.Sprint("cursor ", index))
+		c.RunFor(5 * time.Millisecond)
+		require.Equal(t, []string{strconv.Itoa(index)}, viewer.listCursors())
+	}
+	require.Zero(t, *commitCount)
+	sender.waitForCommit()
+	require.Equal(t, 1, *commitCount)
+	require.Empty(t, sender.listOutputs(protocol.OutputPresence), "an acknowledged value is not logged")
+
+	late := c.addGateway().join(testRoom, h)
+	c.RunFor(5 * time.Millisecond)
+	require.Equal(t, []string{"19"}, late.listCursors())
+}
+
+func TestPresenceDoesNotExhaustWindow(t *testing.T) {
+	c := newCluster(t)
+	s := c.addGateway().join(testRoom, c.addHost(Config{}))
+	s.send(slices.Repeat([]string{"cursor 1"}, 2000)...)
+	require.Less(t, c.measureDuration(func() { s.commit("add") }), lazyCommitDelay)
+}
+
+func TestPresenceWaitsForOpenToCommit(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	viewer, sender := c.addGateway().join(testRoom, h), c.addGateway().newStream(testRoom)
+	c.store.Stall()
+	sender.attachTo(h)
+	sender.send("cursor early")
+	c.RunFor(50 * time.Millisecond)
+	require.Empty(t, viewer.listCursors())
+	c.store.Resume()
+	c.RunFor(20 * time.Millisecond)
+	require.Equal(t, []string{"early"}, viewer.listCursors())
+}
+
+func TestPresenceConvergesAfterCrash(t *testing.T) {
+	c := newCluster(t)
+	owner, next := c.addHost(Config{}), c.addHost(Config{})
+	acknowledged, unacknowledged := c.addGateway().join(testRoom, owner), c.addGateway().join(testRoom, owner)
+	acknowledged.commit("cursor acknowledged")
+	c.Network.SetBlocked(owner.process.Machine(), unacknowledged.gateway.process.Machine(), true)
+	unacknowledged.send("cursor unacknowledged", "add")
+	c.RunFor(20 * time.Millisecond)
+	c.killHost(owner)
+	unacknowledged.waitForCommit()
+
+	late := c.addGateway().join(testRoom, next)
+	c.RunFor(20 * time.Millisecond)
+	require.Equal(t, []string{"acknowledged", "unacknowledged"}, late.listCursors())
+}
+
+func TestPresenceOfClosedSocketIsDropped(t *testing.T) {
+	c := newCluster(t)
+	owner, _ := c.addHost(Config{}), c.addHost(Config{})
+	sender, viewer := c.addGateway().join(testRoom, owner), c.addGateway().join(testRoom, owner)
+	sender.commit("cursor 1")
+	// The sender's gateway misses the close, so it offers the value to the next owner.
+	c.Network.SetBlocked(owner.process.Machine(), sender.gateway.process.Machine(), true)
+	sender.send("cursor 2", "close")
+	c.RunFor(20 * time.Millisecond)
+	c.killHost(owner)
+	sender.waitForCommit()
+	c.RunFor(20 * time.Millisecond)
+	require.Empty(t, viewer.listCursors())
+	require.Empty(t, sender.listCursors())
+}

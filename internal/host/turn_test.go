@@ -1,0 +1,135 @@
+package host
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/storeclient/storetest"
+)
+
+func TestLoadSeesUnacknowledgedWrites(t *testing.T) {
+	c := newCluster(t)
+	s := c.addGateway().join(testRoom, c.addHost(Config{}))
+	c.interceptOperation(protocol.OpCommit, storetest.HoldRequest)
+	s.send("add", "add", "reload", "add", "reload")
+	c.RunFor(50 * time.Millisecond)
+	c.store.Resume()
+	s.requireCounts(5)
+}
+
+func TestStalledRoomIsBoundedAndDelaysNoOther(t *testing.T) {
+	c := newCluster(t)
+	h, g := c.addHost(Config{}), c.addGateway()
+	flooded, other := g.join(testRoom, h), g.join("counter/other", h)
+	c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+		if request.Command.Room == testRoom {
+			return storetest.HoldRequest
+		}
+		return storetest.Execute
+	}
+	flooded.send(slices.Repeat([]string{"add 100000"}, 100)...)
+	c.RunFor(100 * time.Millisecond)
+	require.Less(t, c.measureDuration(func() { other.commit("add") }), 5*time.Millisecond)
+	require.Less(t, h.application.turnCount, 30)
+	c.store.Resume()
+	flooded.requireCounts(100)
+}
+
+func TestTurnTimeoutFailsOnlyThatEvent(t *testing.T) {
+	c := newCluster(t)
+	var exitReason error
+	h := c.addHost(Config{TurnTimeout: time.Second, RequestExit: func(reason error) { exitReason = reason }})
+	sender, other := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
+	sender.send("add", "reload", "add", "hang", "add")
+	c.RunFor(10 * time.Millisecond)
+	other.commit("add")
+	other.requireCounts(4)
+	sender.waitForCommit()
+	require.Equal(t, protocol.CloseHandlerFailed, sender.listOutputs(protocol.OutputClose)[0].Code)
+
+	c.RunFor(5 * time.Second)
+	require.NoError(t, exitReason, "the last host keeps serving")
+	c.addHost(Config{})
+	c.waitUntil("the host asks to exit", func() bool { return exitReason != nil })
+	require.NoError(t, c.startShutdown(h).wait())
+	other.commit("add")
+	other.requireCounts(5)
+}
+
+func TestEventThatCrashesHostsIsConsumed(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newSeededCluster(t, seed)
+		h, g := c.addHost(Config{}), c.addGateway()
+		sender := g.join(testRoom, h)
+		innocents := append(g.joinRooms(10, h), c.addGateway().join(testRoom, h))
+		sender.send("crash")
+		editCount := 0
+		for ; sender.watermark < 2; editCount++ {
+			for _, s := range innocents {
+				s.send("add")
+			}
+			if c.RunFor(5 * time.Millisecond); h.process.IsDead() {
+				require.LessOrEqual(t, len(c.hosts), markerTakeoverCount+maxMarkedAttempts)
+				c.killHost(h)
+				h = c.addHost(Config{})
+			}
+		}
+		require.Equal(t, protocol.CloseHandlerFailed, sender.listOutputs(protocol.OutputClose)[0].Code)
+		for _, s := range innocents {
+			s.requireCounts(editCount)
+			require.Empty(t, s.listOutputs(protocol.OutputClose))
+		}
+		c.RunFor(15 * time.Second)
+		for id, stored := range c.store.Rooms {
+			require.Zero(t, stored.Header.TakeoverCount, id)
+		}
+	}
+}
+
+func TestTaskStartsAfterItsCommit(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	c.store.Stall()
+	s.send("task")
+	c.RunFor(100 * time.Millisecond)
+	require.Empty(t, h.application.taskContexts)
+	c.store.Resume()
+	s.requireCounts(1)
+}
+
+func TestMoveCancelsTaskAndDiscardsItsResult(t *testing.T) {
+	c := newCluster(t)
+	source, target := c.addHost(Config{}), c.addHost(Config{})
+	source.process.DiskLatency = simenv.Latency{Min: time.Minute, Max: time.Minute}
+	s := c.addGateway().join(testRoom, source)
+	s.commit("task")
+	c.RunFor(30 * time.Second)
+	require.Len(t, source.awakeRooms.items, 1, "a running task prevents hibernation")
+	require.NoError(t, c.startMove(source, target).wait())
+	c.RunFor(time.Minute)
+	require.ErrorIs(t, source.application.taskContexts[0].Err(), context.Canceled)
+	s.requireCounts(0)
+}
+
+func TestCloseEndsSuspendedTurns(t *testing.T) {
+	goroutineCount := runtime.NumGoroutine()
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	streams := c.addGateway().joinRooms(100, h)
+	c.store.Stall()
+	for _, s := range streams {
+		s.send("reload")
+	}
+	c.RunFor(10 * time.Millisecond)
+	require.Greater(t, runtime.NumGoroutine(), goroutineCount+50)
+	h.Close()
+	require.Eventually(t, func() bool { return runtime.NumGoroutine() < goroutineCount+10 }, testTimeout, time.Millisecond)
+}
