@@ -149,6 +149,9 @@ func (o *objectState) ensureHandler() error {
 	o.isConstructing = true
 	handler, err := o.definition.New(handle)
 	o.isConstructing = false
+	if err == nil && handler == nil {
+		err = fmt.Errorf("the New function of type %q returned a nil Handler", o.definition.Name)
+	}
 	if err = cmp.Or(err, handle.checkHandle()); err != nil {
 		return o.room.failTurn(fmt.Errorf("roomd: construct object %q: %w", o.path, err))
 	}

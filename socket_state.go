@@ -2,6 +2,7 @@ package roomd
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -131,9 +132,8 @@ func (r *room) handleFrame(event *app.Event) error {
 		if socket.record.sessionKey != "" {
 			r.countSessionFrame(socket.record.sessionKey)
 		}
-		payload := event.Input.Payload
 		// The capacity is clipped because the payload may share a buffer with later events.
-		frame := Frame{Data: payload[:len(payload):len(payload)], Binary: event.Input.Binary}
+		frame := Frame{Data: slices.Clip(event.Input.Payload), Binary: event.Input.Binary}
 		return handler.OnFrame(object, socket.newHandle(), frame)
 	})
 }

@@ -2,6 +2,7 @@ package whiteboard
 
 import (
 	"sort"
+	"sync"
 
 	"github.com/tidwall/gjson"
 
@@ -14,6 +15,11 @@ const segmentSize = 64 << 10
 
 // maxPageSize ends a page, whose encoding is not shared, once it has this many bytes.
 const maxPageSize = 1 << 20
+
+// encodingBuffer holds a segment and the half that follows it, unless values are large.
+type encodingBuffer [2 * segmentSize]byte
+
+var encodingBuffers = sync.Pool{New: func() any { return new(encodingBuffer) }}
 
 // snapshotCache holds the JSON encoding of a document's entries, in immutable
 // segments that all snapshots share. An edit invalidates only its own segment.
@@ -85,7 +91,9 @@ func refreshSegments(object roomd.Object, previous []segment) (segments []segmen
 // appendSegments encodes the entries in keys. It splits a segment only once half a
 // segment follows the split, so that repeated insertions leave no tiny segments.
 func appendSegments(segments []segment, object roomd.Object, keys roomd.Range) ([]segment, error) {
-	var data []byte
+	buffer := encodingBuffers.Get().(*encodingBuffer)
+	defer encodingBuffers.Put(buffer)
+	data := buffer[:0]
 	var startKey, splitKey string
 	splitOffset := 0
 	for entry, err := range object.Storage().List(keys) {

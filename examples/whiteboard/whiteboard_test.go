@@ -210,7 +210,9 @@ func FuzzFrame(f *testing.F) {
 		sender, peer := room.Connect(), room.Connect()
 		sender.SendText(frame)
 		require.True(t, sender.IsOpen())
-		for _, text := range slices.Concat(sender.ReceiveText(), peer.ReceiveText(), room.Connect().ReceiveText()) {
+		replies := sender.ReceiveText()
+		require.Equal(t, !json.Valid([]byte(frame)), slices.Contains(replies, `{"type":"error","message":"frame is not JSON text"}`))
+		for _, text := range slices.Concat(replies, peer.ReceiveText(), room.Connect().ReceiveText()) {
 			require.True(t, json.Valid([]byte(text)), text)
 		}
 	})
