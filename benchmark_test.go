@@ -16,7 +16,7 @@ import (
 // BenchmarkTurn times one operation per turn, in rooms with few and many of each resource.
 func BenchmarkTurn(b *testing.B) {
 	for _, count := range []int{100, 10_000} {
-		host, handler := newHost(b)
+		host, handler := newHost()
 		value := make([]byte, 100)
 		handler.onOpen = func(root roomd.Object, socket roomd.Socket, request *roomd.Request) error {
 			name := request.Subject

@@ -84,7 +84,7 @@ func TestNothingOfADeletedObjectReachesItsSuccessor(t *testing.T) {
 }
 
 func TestStaleEventsDoNotRecreateADeletedRoom(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	handler.onChildOpen = func(parent roomd.Object, name string) error {
 		return errors.Join(parent.SetAlarm(parent.Now()), ensurePath(parent, name).SetAlarm(parent.Now()))
 	}
@@ -130,7 +130,7 @@ func TestSocketForAChildNeedsTheConsentOfEveryAncestor(t *testing.T) {
 }
 
 func TestIdleChildrenAreEvictedIndividually(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	host.RunTurn(newOpenEvent(1, protocol.Request{}))
 	useChild := func(names ...string) {
 		handler.onFrame = func(root roomd.Object, _ roomd.Socket) error {

@@ -198,9 +198,9 @@ func ensurePath(object roomd.Object, names ...string) roomd.Object {
 }
 
 // newHost returns a room for tests that need events or effects that roomtest hides.
-func newHost(t testing.TB) (*apptest.Host, *recorder) {
+func newHost() (*apptest.Host, *recorder) {
 	handler := newRecorder()
-	return apptest.NewHost(t, must(app.New(handler.newType())), "root/test", slog.New(slog.DiscardHandler)), handler
+	return apptest.NewHost(must(app.New(handler.newType())), "root/test", slog.New(slog.DiscardHandler)), handler
 }
 
 func newOpenEvent(socket protocol.SocketID, request protocol.Request) app.Event {

@@ -100,10 +100,13 @@ type closeRecord struct {
 	socketKey string
 	socket    socketRecord
 	status    CloseStatus
+	// lastID is that of the room when the socket closed. A root with a higher ID is a successor.
+	lastID uint64
 }
 
 func (r *closeRecord) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.socketKey)
+	wire.Uint(c, &r.lastID)
 	wire.Int(c, &r.status.Code)
 	wire.String(c, &r.status.Reason)
 	r.socket.VisitFields(c)

@@ -21,7 +21,7 @@ type sessionTest struct {
 }
 
 func newSessionTest(t *testing.T) *sessionTest {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	test := &sessionTest{Host: host, recorder: handler}
 	test.runEvent(newOpenEvent(1, protocol.Request{Subject: "alice", Session: "secret"}))
 	for range 3 {

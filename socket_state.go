@@ -178,7 +178,7 @@ func (s *socketState) removeRecord(status CloseStatus) {
 		r.detachSession(s.record.sessionKey)
 	}
 	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.address.SocketKey})
-	r.turn.pendingCloses = append(r.turn.pendingCloses, closeRecord{socketKey: key, socket: s.record, status: status})
+	r.turn.pendingCloses = append(r.turn.pendingCloses, closeRecord{key, s.record, status, r.record.lastID})
 }
 
 // runCloseHandlers drains the queue of close events, which the handlers may extend.
@@ -189,6 +189,9 @@ func (r *room) runCloseHandlers() error {
 		socket := r.newSocketState(parseSocketKey(closed.socketKey), closed.socket)
 		socket.isClosed = true
 		if err := r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
+			if object.state.record.id > closed.lastID {
+				return nil
+			}
 			return handler.OnClose(object, socket.newHandle(), closed.status)
 		}); err != nil {
 			return err

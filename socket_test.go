@@ -81,7 +81,7 @@ func TestFailingCloseHandlerStillRemovesItsSocket(t *testing.T) {
 }
 
 func TestStreamEndClosesNoSocketOfALaterStreamOrAnotherGateway(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	for index, source := range [][2]uint64{{1, 1}, {1, 255}, {1, 256}, {2, 1}} {
 		event := newOpenEvent(protocol.SocketID(10-index), protocol.Request{Subject: fmt.Sprint(source)})
 		event.Gateway, event.Stream = protocol.Incarnation(source[0]), protocol.StreamID(source[1])
@@ -139,7 +139,7 @@ func TestBroadcastAndListSelectSocketsByObjectAndTag(t *testing.T) {
 
 func TestEffectsOfJoinBroadcastAndLeaveDoNotGrowWithTheSocketCount(t *testing.T) {
 	measureEffects := func(socketCount protocol.SocketID) (size int) {
-		host, handler := newHost(t)
+		host, handler := newHost()
 		handler.onOpen = func(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error { return socket.SetTags("tag") }
 		handler.onFrame = func(root roomd.Object, _ roomd.Socket) error { return root.Broadcast(roomd.Text("frame")) }
 		for socket := range socketCount {
@@ -160,7 +160,7 @@ func TestEffectsOfJoinBroadcastAndLeaveDoNotGrowWithTheSocketCount(t *testing.T)
 }
 
 func TestOnlyAnOpenSenderSetsPresence(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	host.RunTurn(newOpenEvent(1, protocol.Request{}))
 	host.RunTurn(newOpenEvent(2, protocol.Request{}))
 	handler.onFrame = func(root roomd.Object, socket roomd.Socket) error {

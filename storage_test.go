@@ -50,7 +50,7 @@ func TestRangesSelectKeysInOrder(t *testing.T) {
 }
 
 func TestSmallRoomWakesInOneLoadAndMovesInNone(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	handler.onFrame = func(root roomd.Object, socket roomd.Socket) error {
 		child := ensurePath(root, "a", "b")
 		key := fmt.Sprint(len(listKeys(child, roomd.Range{Reverse: true})))

@@ -54,7 +54,7 @@ func TestNextOwnerIsToldOfInterruptedTasksWithoutAnyClient(t *testing.T) {
 }
 
 func TestTaskIsReportedOnceEvenIfItsHandlerFailsOrItsResultIsLate(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	handler.onFrame = func(root roomd.Object, _ roomd.Socket) error { return getError(root.StartTask("echo", nil)) }
 	handler.onTaskResult = func(roomd.Object, roomd.TaskResult) error { return errInjected }
 	host.RunTurn(newOpenEvent(1, protocol.Request{}))

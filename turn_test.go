@@ -47,7 +47,7 @@ func TestFailedTurnIsRolledBackAndClosesOnlyTheSender(t *testing.T) {
 }
 
 func TestFramesAfterARoomSideCloseAreNotDispatched(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "alice"}))
 	handler.onFrame = func(roomd.Object, roomd.Socket) error { return errInjected }
 	failing := newFrameEvent(1, "5")
@@ -61,7 +61,7 @@ func TestFramesAfterARoomSideCloseAreNotDispatched(t *testing.T) {
 }
 
 func TestEventThatCrashedAHostRunsNoCodeAndItsCloseEventFollows(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "alice"}))
 	host.CrashRoom()
 	event := newFrameEvent(1, "fatal")
@@ -75,6 +75,21 @@ func TestEventThatCrashedAHostRunsNoCodeAndItsCloseEventFollows(t *testing.T) {
 	host.RunTurn(app.Event{Kind: app.EventAlarm})
 	require.Equal(t, []string{"/ close alice 1011"}, handler.takeEvents())
 	require.Zero(t, host.AlarmTime)
+}
+
+func TestDeferredCloseEventDoesNotReachTheSuccessorOfADeletedRoom(t *testing.T) {
+	host, handler := newHost()
+	handler.onFrame = func(root roomd.Object, _ roomd.Socket) error { return root.Delete() }
+	fatal := newFrameEvent(1, "fatal")
+	fatal.Failure = errInjected
+	for _, event := range []app.Event{
+		newOpenEvent(1, protocol.Request{Subject: "alice"}), newOpenEvent(2, protocol.Request{Subject: "bob"}),
+		fatal, newFrameEvent(2, "delete"), newOpenEvent(3, protocol.Request{}),
+	} {
+		host.RunTurn(event)
+	}
+	host.RunTurn(app.Event{Kind: app.EventAlarm})
+	require.Equal(t, []string{"/ frame delete", "/ close bob 1000"}, handler.takeEvents())
 }
 
 func TestFailingConstructorConsumesEvents(t *testing.T) {
@@ -91,7 +106,7 @@ func TestFailingConstructorConsumesEvents(t *testing.T) {
 }
 
 func TestFailedLoadEndsTheTurnEvenIfTheHandlerRecovers(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	handler.onOpen = func(root roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
 		return errors.Join(root.Storage().Put("a", make([]byte, 1<<20)), root.Storage().Put("b", nil))
 	}
@@ -110,7 +125,7 @@ func TestFailedLoadEndsTheTurnEvenIfTheHandlerRecovers(t *testing.T) {
 }
 
 func TestRoomWithANewerLayoutIsNotModified(t *testing.T) {
-	host, handler := newHost(t)
+	host, handler := newHost()
 	host.Store.Keys.Set("a", "\x02")
 	host.CrashRoom()
 	effects := host.RunTurn(newOpenEvent(1, protocol.Request{}))

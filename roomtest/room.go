@@ -32,7 +32,7 @@ const maxAlarmsPerInstant = 100_000
 
 // Room is a room with the ID "test". Its clock starts on January 1, 2030 UTC.
 type Room struct {
-	t       testing.TB
+	t       reporter
 	host    *apptest.Host
 	gateway gateway
 	// beforeTurn, unless nil, discards the instances.
@@ -40,12 +40,17 @@ type Room struct {
 	failures   []error
 }
 
-// New returns an empty room. It fails the test if roomType is invalid.
+// New returns an empty room. It fails the test if roomType is invalid. In an
+// example, which has no test, t is nil and a failure panics.
 func New(t testing.TB, roomType *roomd.Type) *Room {
-	t.Helper()
 	room := &Room{t: t, gateway: newGateway(1)}
-	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: room.recordFailure}))
-	room.host = apptest.NewHost(t, newApplication(t, roomType), protocol.RoomID(roomType.Name+"/test"), logger)
+	if t == nil {
+		room.t = panicReporter{}
+	}
+	room.t.Helper()
+	application := newApplication(room.t, roomType)
+	logger := slog.New(slog.NewTextHandler(room.t.Output(), &slog.HandlerOptions{ReplaceAttr: room.recordFailure}))
+	room.host = apptest.NewHost(application, protocol.RoomID(roomType.Name+"/test"), logger)
 	return room
 }
 
@@ -67,11 +72,11 @@ func Run(t *testing.T, roomType *roomd.Type, test func(t *testing.T, room *Room)
 	}
 }
 
-func newApplication(t testing.TB, roomType *roomd.Type) app.Application {
+func newApplication(t reporter, roomType *roomd.Type) app.Application {
 	t.Helper()
 	application, err := app.New(roomType)
 	if err != nil {
-		t.Fatal(err)
+		t.Fatalf("%v", err)
 	}
 	return application
 }

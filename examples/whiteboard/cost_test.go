@@ -16,7 +16,7 @@ import (
 func newFilledHost(t testing.TB, object string, entryCount, valueSize int) *apptest.Host {
 	application, err := app.New(whiteboard.Type)
 	require.NoError(t, err)
-	host := apptest.NewHost(t, application, "whiteboard/test", nil)
+	host := apptest.NewHost(application, "whiteboard/test", nil)
 	host.RunTurn(newSocketEvent(protocol.EventOpen, 1))
 	for index := range entryCount {
 		host.RunTurn(newPutEvent(object, index, valueSize))

@@ -4,7 +4,6 @@ package apptest
 
 import (
 	"log/slog"
-	"testing"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -27,24 +26,23 @@ type Host struct {
 	// LoadError, unless nil, fails every load.
 	LoadError error
 
-	t      testing.TB
 	id     protocol.RoomID
 	logger *slog.Logger
 }
 
 // NewHost activates an empty room at epoch 1, on January 1, 2030 UTC.
-func NewHost(t testing.TB, application app.Application, id protocol.RoomID, logger *slog.Logger) *Host {
-	host := &Host{Application: application, Epoch: 1, Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), t: t, id: id, logger: logger}
+func NewHost(application app.Application, id protocol.RoomID, logger *slog.Logger) *Host {
+	host := &Host{Application: application, Epoch: 1, Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), id: id, logger: logger}
 	host.ReloadRoom()
 	return host
 }
 
-// RunTurn runs event at h.Now and commits its effects.
+// RunTurn runs event at h.Now and commits its effects. It panics if a load fails.
 func (h *Host) RunTurn(event app.Event) *app.Effects {
 	var effects app.Effects
 	event.Time = h.Now
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
-		h.t.Fatalf("run turn: %v", err)
+		panic(err)
 	}
 	h.Store.ApplyWrites(effects.Writes)
 	h.Tasks = append(h.Tasks, effects.Tasks...)
@@ -75,7 +73,7 @@ func (h *Host) MoveRoom() {
 		var chunk []byte
 		chunk, more = snapshot.NextChunk(handoffChunkSize)
 		if err := h.Room.ImportCache(chunk); err != nil {
-			h.t.Fatalf("import cache: %v", err)
+			panic(err)
 		}
 	}
 }
