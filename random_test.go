@@ -157,7 +157,7 @@ func (r *randomRoom) runOperation(object roomd.Object, name string) error {
 		return sockets[0].Close(4000, "")
 	default:
 		socket := sockets[r.random.IntN(len(sockets))]
-		state := fmt.Sprint(must(socket.GetTags()), must(socket.GetAttachment()))
+		state := fmt.Sprint(must(socket.GetTags()), string(must(socket.GetAttachment())))
 		return errors.Join(socket.Send(roomd.Text(state)), socket.SetTags(name), socket.SetAttachment([]byte(name)))
 	}
 }

@@ -17,9 +17,9 @@ change affects only its own rows.
 | edit, join and leave, 10 KiB | 109, 90, 79 | 42, 52, 44 | pooled encoding buffer |
 | edit, join and leave, 1 MiB | 543, 419, 364 | 220, 231, 192 | pooled encoding buffer |
 
-The validator of gjson recurses without a depth limit, so a frame of megabytes of `[` would grow the
-stack accordingly. Frames with more than 10,000 opening brackets therefore still go to `json.Valid`.
-`FuzzFrame` compares the two validators.
+A wrong guess: the first version assumed that gjson recurses without a limit, and kept `json.Valid` for frames
+with many brackets. Its source has the same limit of 10,000 levels, so that fallback was removed. `FuzzFrame`
+compares the two validators, and found no difference in about 645,000 executions.
 
 ## Snapshots
 

@@ -1,8 +1,6 @@
 package whiteboard
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -26,8 +24,6 @@ const (
 	maxPutKeySize = 1024
 	// maxIDSize admits every signed and unsigned 64-bit integer.
 	maxIDSize = 20
-	// maxNestingDepth is the limit of encoding/json.
-	maxNestingDepth = 10_000
 )
 
 // command is a frame from a client.
@@ -46,7 +42,7 @@ type command struct {
 
 // parseFrame fills c. It sets c.id if it can, even when it returns an error.
 func (c *command) parseFrame(frame roomd.Frame) (err error) {
-	if frame.Binary || !isValidJSON(frame.Data) {
+	if frame.Binary || !gjson.ValidBytes(frame.Data) {
 		return errors.New("frame is not JSON text")
 	}
 	root := gjson.ParseBytes(frame.Data)
@@ -65,15 +61,6 @@ func (c *command) parseFrame(frame roomd.Frame) (err error) {
 		return err
 	}
 	return c.validateFields()
-}
-
-// isValidJSON is equivalent to [json.Valid]. The validator of gjson is several times
-// faster but recurses without a limit, so it gets only input that cannot nest deeply.
-func isValidJSON(data []byte) bool {
-	if len(data) > maxNestingDepth && bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) > maxNestingDepth {
-		return json.Valid(data)
-	}
-	return gjson.ValidBytes(data)
 }
 
 // setField ignores unknown fields.

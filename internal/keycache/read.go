@@ -76,13 +76,15 @@ func (c *Cache) loadBackward(end string, pageSize int) {
 	c.loadPage(start, end, true, pageSize)
 }
 
+// loadPage reads from a gap between complete ranges. A deletion makes its keys
+// complete, so the page cannot restore a key that an uncommitted write deleted.
 func (c *Cache) loadPage(start, end string, reverse bool, pageSize int) {
 	page := c.load(protocol.KeyRange{Start: []byte(start), End: []byte(end), Reverse: reverse, MaxBytes: uint32(pageSize)})
 	// Evicting before the merge guarantees that the caller finds the page.
 	c.evictExcess()
 	for _, entry := range page.Entries {
 		key, value := copyEntry(entry.Key, entry.Value)
-		if _, isCached := c.entries.Get(key); !isCached && !c.complete.contains(key) {
+		if _, isCached := c.entries.Get(key); !isCached {
 			c.setEntry(key, value)
 		}
 	}
