@@ -37,6 +37,9 @@ func (w *worker) connectBlobHost(blob *protocol.Blob) *blobLink {
 		b = &blobLink{worker: w, host: blob.Host}
 		b.link = w.endpoint.Dial(blob.Address, blob.Host, protocol.ClassBulk, b)
 		w.blobLinks[blob.Host] = b
+		if w.view == nil || w.view.FindByIncarnation(blob.Host) == nil && w.hosts[blob.Host] == nil {
+			b.link.Fail(errHostRemoved) // a stopped host would accept the connection and never answer
+		}
 	}
 	return b
 }

@@ -13,41 +13,41 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// Config configures a gateway. A zero limit means its default. Sizes are in
-// bytes, and the limits for the whole gateway are divided equally among its loops.
+// Config configures a gateway. A zero limit means that of [DefaultConfig]. Sizes are
+// in bytes, and the byte limits for the whole gateway are divided equally among its loops.
 type Config struct {
 	node.Config
 
-	// MaxFrameSize bounds a client's message and an HTTP request body. Default: 1 MiB + 4 KiB.
+	// MaxFrameSize bounds a client's message and an HTTP request body.
 	MaxFrameSize int
-	// MaxFrameRate is the frames per second above which a socket is read more slowly. Default: 20,000.
+	// MaxFrameRate is the frames per second above which a socket is read more slowly.
 	MaxFrameRate int
 	// MaxSockets bounds client connections. The default and maximum is 90% of the
 	// descriptor limit, which leaves the rest for links.
 	MaxSockets int
-	// MaxRoomSockets bounds one room's sockets on this gateway. Default: 20,000.
+	// MaxRoomSockets bounds one room's sockets on this gateway.
 	MaxRoomSockets int
-	// MaxJoinRate bounds upgrades per second. Default: 20,000.
+	// MaxJoinRate bounds upgrades per second.
 	MaxJoinRate int
-	// MaxPendingJoins bounds the upgrades whose open event has not committed. Default: 16,384.
+	// MaxPendingJoins bounds the upgrades whose open event has not committed.
 	MaxPendingJoins int
 
 	// SocketInputLimit, RoomInputLimit and InputLimit are the amounts of uncommitted
-	// input at which reading stops. Defaults: 512 KiB, 2 MiB and 256 MiB.
+	// input at which reading stops.
 	SocketInputLimit, RoomInputLimit, InputLimit int
 	// RoomReassemblyLimit and ReassemblyLimit are the same for partially received
-	// messages. Defaults: 16 MiB and 256 MiB.
+	// messages.
 	RoomReassemblyLimit, ReassemblyLimit int
 	// SocketOutputLimit, RoomOutputLimit and OutputLimit are the amounts of queued
-	// output at which slow readers are closed. Defaults: 8 MiB, 64 MiB and 1 GiB.
+	// output at which slow readers are closed.
 	SocketOutputLimit, RoomOutputLimit, OutputLimit int
 
-	// HandshakeTimeout bounds the wait for a request header, also on a keep-alive connection. Default: 10 s.
+	// HandshakeTimeout bounds the wait for a request header, also on a keep-alive connection.
 	HandshakeTimeout time.Duration
 	// PeerTimeout is how long a client may be silent, or take to transfer one message
-	// or HTTP body. It is pinged after half that time. Default: 60 s.
+	// or HTTP body. It is pinged after half that time.
 	PeerTimeout time.Duration
-	// DrainDuration is the longest time over which Shutdown spreads its closes. Default: 15 s.
+	// DrainDuration is the longest time over which Shutdown spreads its closes.
 	DrainDuration time.Duration
 
 	// WrapConn, if set, adds layers such as PROXY protocol and TLS below HTTP. It
@@ -62,6 +62,28 @@ type Config struct {
 	Authorize func(room protocol.RoomID, request *http.Request, forwarded *protocol.Request) error
 }
 
+// DefaultConfig returns the default limits. MaxSockets depends on the process, so it stays zero.
+func DefaultConfig() Config {
+	return Config{
+		MaxFrameSize:        1<<20 + 4<<10,
+		MaxFrameRate:        20_000,
+		MaxRoomSockets:      20_000,
+		MaxJoinRate:         20_000,
+		MaxPendingJoins:     16_384,
+		SocketInputLimit:    512 << 10,
+		RoomInputLimit:      2 << 20,
+		InputLimit:          256 << 20,
+		RoomReassemblyLimit: 16 << 20,
+		ReassemblyLimit:     256 << 20,
+		SocketOutputLimit:   8 << 20,
+		RoomOutputLimit:     64 << 20,
+		OutputLimit:         1 << 30,
+		HandshakeTimeout:    10 * time.Second,
+		PeerTimeout:         time.Minute,
+		DrainDuration:       15 * time.Second,
+	}
+}
+
 func (c *Config) applyDefaults() error {
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
@@ -74,24 +96,25 @@ func (c *Config) applyDefaults() error {
 	if c.MaxFrameSize > protocol.MaxFrameSize {
 		return fmt.Errorf("MaxFrameSize is %d, above the maximum of %d", c.MaxFrameSize, protocol.MaxFrameSize)
 	}
+	defaults := DefaultConfig()
 	return errors.Join(
-		setDefault("MaxFrameSize", &c.MaxFrameSize, 1<<20+4<<10),
-		setDefault("MaxFrameRate", &c.MaxFrameRate, 20_000),
+		setDefault("MaxFrameSize", &c.MaxFrameSize, defaults.MaxFrameSize),
+		setDefault("MaxFrameRate", &c.MaxFrameRate, defaults.MaxFrameRate),
 		setDefault("MaxSockets", &c.MaxSockets, socketLimit),
-		setDefault("MaxRoomSockets", &c.MaxRoomSockets, 20_000),
-		setDefault("MaxJoinRate", &c.MaxJoinRate, 20_000),
-		setDefault("MaxPendingJoins", &c.MaxPendingJoins, 16_384),
-		setDefault("SocketInputLimit", &c.SocketInputLimit, 512<<10),
-		setDefault("RoomInputLimit", &c.RoomInputLimit, 2<<20),
-		setDefault("InputLimit", &c.InputLimit, 256<<20),
-		setDefault("RoomReassemblyLimit", &c.RoomReassemblyLimit, 16<<20),
-		setDefault("ReassemblyLimit", &c.ReassemblyLimit, 256<<20),
-		setDefault("SocketOutputLimit", &c.SocketOutputLimit, 8<<20),
-		setDefault("RoomOutputLimit", &c.RoomOutputLimit, 64<<20),
-		setDefault("OutputLimit", &c.OutputLimit, 1<<30),
-		setDefault("HandshakeTimeout", &c.HandshakeTimeout, 10*time.Second),
-		setDefault("PeerTimeout", &c.PeerTimeout, time.Minute),
-		setDefault("DrainDuration", &c.DrainDuration, 15*time.Second),
+		setDefault("MaxRoomSockets", &c.MaxRoomSockets, defaults.MaxRoomSockets),
+		setDefault("MaxJoinRate", &c.MaxJoinRate, defaults.MaxJoinRate),
+		setDefault("MaxPendingJoins", &c.MaxPendingJoins, defaults.MaxPendingJoins),
+		setDefault("SocketInputLimit", &c.SocketInputLimit, defaults.SocketInputLimit),
+		setDefault("RoomInputLimit", &c.RoomInputLimit, defaults.RoomInputLimit),
+		setDefault("InputLimit", &c.InputLimit, defaults.InputLimit),
+		setDefault("RoomReassemblyLimit", &c.RoomReassemblyLimit, defaults.RoomReassemblyLimit),
+		setDefault("ReassemblyLimit", &c.ReassemblyLimit, defaults.ReassemblyLimit),
+		setDefault("SocketOutputLimit", &c.SocketOutputLimit, defaults.SocketOutputLimit),
+		setDefault("RoomOutputLimit", &c.RoomOutputLimit, defaults.RoomOutputLimit),
+		setDefault("OutputLimit", &c.OutputLimit, defaults.OutputLimit),
+		setDefault("HandshakeTimeout", &c.HandshakeTimeout, defaults.HandshakeTimeout),
+		setDefault("PeerTimeout", &c.PeerTimeout, defaults.PeerTimeout),
+		setDefault("DrainDuration", &c.DrainDuration, defaults.DrainDuration),
 	)
 }
 

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http/httputil"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const upgradeHead = "GET /rooms/board/a HTTP/1.1\r\nHost: h\r\nUpgrade: WebSocket\r\nConnection: keep-alive, Upgrade\r\n" +
+	"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n"
+
+// rawClient records the bytes of a connection.
+type rawClient struct {
+	env.Conn
+	received string
+	isClosed bool
+}
+
+func (r *rawClient) OnData(data []byte) { r.received += string(data) }
+func (r *rawClient) OnClose(error)      { r.isClosed = true }
+func (*rawClient) OnDrained()           {}
+
+func (c *cluster) sendRaw(request string) *rawClient {
+	r := new(rawClient)
+	r.Conn = c.clientProcess.Dial(gatewayAddress, r)
+	r.Write([]byte(request))
+	c.conns = append(c.conns, r.Conn)
+	c.RunFor(time.Second)
+	return r
+}
+
+func TestUpgradeAndPingMatchExamplesOfRFC(t *testing.T) {
+	r := startCluster(t, Config{}).sendRaw(upgradeHead + "\x89\x85\x37\xfa\x21\x3d\x7f\x9f\x4d\x51\x58")
+	assert.Contains(t, r.received, "Sec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n\x8a\x05Hello")
+}
+
+func TestPipelinedRequestsCrossLoopsOnOneConnection(t *testing.T) {
+	c := startCluster(t, Config{})
+	var requests, expected strings.Builder
+	for index := range 10 {
+		fmt.Fprintf(&requests, "POST /rooms/board/%d/a%%20b?x=1 HTTP/1.1\r\nX-User: alice\r\nContent-Length: 1\r\n\r\n%d", index, index)
+		fmt.Fprintf(&expected, "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n%d", index)
+	}
+	r := c.sendRaw(requests.String())
+	assert.Equal(t, expected.String(), r.received)
+	assert.Equal(t, &protocol.Request{
+		Method: "POST", Path: "a b", Query: "x=1", RemoteAddr: r.RemoteAddr().String(),
+		Header: []protocol.HeaderField{{Name: "X-User", Value: "alice"}},
+	}, c.host.attachments[0].events[0].Request)
+
+	r.Write([]byte(upgradeHead))
+	c.RunFor(settleTime)
+	assert.Contains(t, r.received, "101 Switching Protocols")
+}
+
+func TestChunkedBodyAfterContinue(t *testing.T) {
+	c := startCluster(t, Config{MaxFrameSize: 5})
+	r := c.sendRaw("PUT /rooms/board/a HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n")
+	assert.Equal(t, "HTTP/1.1 100 Continue\r\n\r\n", r.received)
+	r.Write([]byte("2;x=y\r\nhe\r\n3\r\nllo\r\n0\r\nX-Trailer: 1\r\n\r\n"))
+	c.RunFor(settleTime)
+	assert.True(t, strings.HasSuffix(r.received, "\r\n\r\nhello"), r.received)
+	assert.True(t, r.isClosed)
+}
+
+func TestLargeResponseDrainsBeforeNextRequest(t *testing.T) {
+	body := strings.Repeat("x", 1<<20)
+	request := fmt.Sprintf("POST /rooms/board/a HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	assert.Equal(t, 2, strings.Count(startCluster(t, Config{}).sendRaw(request+request).received, body))
+}
+
+func TestRoomCannotInjectResponseHeader(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.host.isHolding = true
+	r := c.sendRaw("HEAD /rooms/board/a HTTP/1.1\r\n\r\n")
+	a := c.host.getLastAttachment()
+	a.committedCount++
+	a.sendOutputs(protocol.Output{Kind: protocol.OutputResponse, Socket: a.getSocket(0), Status: 200, Payload: []byte("body"), Header: []protocol.HeaderField{
+		{Name: "X-Name", Value: "a\r\nSet-Cookie: b"}, {Name: "content-length", Value: "99"}, {Name: "Bad\r\nName", Value: "c"},
+	}})
+	c.RunFor(settleTime)
+	assert.Equal(t, "HTTP/1.1 200 OK\r\nContent-Length: 4\r\nX-Name: a  Set-Cookie: b\r\n\r\n", r.received)
+}
+
+func TestFailedRequestsGetStatusAndReason(t *testing.T) {
+	const chunked = "POST /rooms/board/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+	longestID := strings.Repeat("x", protocol.MaxRoomIDSize-len("board/"))
+	c := startCluster(t, Config{MaxFrameSize: 5})
+	c.host.onAttach, c.host.isHolding = ignoreAttach, true
+	for _, test := range [][2]string{
+		{"nonsense\r\n\r\n", "400.*invalid HTTP"},
+		{"GET /rooms/board HTTP/1.1\r\n\r\n", "404.*/rooms/TYPE/ID"},
+		{"GET /rooms/chess/a HTTP/1.1\r\n\r\n", "404.*unknown room type"},
+		{"GET /rooms/board/a%2Fb HTTP/1.1\r\n\r\n", "400.*slashes"},
+		{"GET /rooms/board/a%00 HTTP/1.1\r\n\r\n", "400.*control characters"},
+		{"GET /rooms/board/" + longestID + "x HTTP/1.1\r\n\r\n", "400.*321 bytes"},
+		{"GET /rooms/board/" + longestID + " HTTP/1.1\r\n\r\n", "504.*handoff timeout"},
+		{"GET /" + strings.Repeat("x", maxHeadSize), "431.*16384 bytes"},
+		{"POST /rooms/board/a HTTP/1.1\r\nContent-Length: 6\r\n\r\n", "413.*5 bytes"},
+		{chunked + "3\r\nabc\r\n3\r\n", "413.*5 bytes"},
+		{chunked + "-1\r\n", "400.*chunk size"},
+		{chunked + "1\r\nab\r\n", "400.*declared size"},
+		{strings.Replace(upgradeHead, ": 13", ": 8", 1), "426.*Version: 13"},
+		{strings.Replace(upgradeHead, "dGhl", "", 1), "400.*Sec-WebSocket-Key"},
+		{"GET /rooms", "408.*timeout"},
+	} {
+		r := c.sendRaw(test[0])
+		c.waitUntil(func() bool { return r.isClosed })
+		assert.Regexp(t, "(?s)^HTTP/1.1 "+test[1], r.received)
+	}
+}
+
+// FuzzBodyDecoder checks that splitting the input changes nothing, and compares the result with net/http.
+func FuzzBodyDecoder(f *testing.F) {
+	f.Add([]byte("2;x\r\nhe\r\n3\r\nllo\r\n0\r\nA: b\r\n\r\nnext"), uint16(7))
+	f.Fuzz(func(t *testing.T, input []byte, split uint16) {
+		whole, pieces := newBodyDecoder(-1, 64), newBodyDecoder(-1, 64)
+		_, wholeErr := whole.decode(input)
+		offset := int(split) % (len(input) + 1)
+		rest, err := pieces.decode(input[:offset])
+		if err == nil {
+			_, err = pieces.decode(input[offset-len(rest):])
+		}
+		require.Equal(t, wholeErr, err)
+		require.Equal(t, whole, pieces)
+		if expected, err := io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(input))); err == nil && whole.isComplete() {
+			require.Equal(t, string(expected), string(whole.body))
+		}
+	})
+}
+
+// FuzzConnection checks that no input harms another socket or leaks anything.
+func FuzzConnection(f *testing.F) {
+	f.Add(upgradeHead + string(encodeFrames(3, 2)))
+	f.Add(strings.Replace(upgradeHead, "Host: h", "Sec-WebSocket-Protocol: roomd.v1", 1) + "\x81\x81\x00\x00\x00\x00p")
+	f.Add("POST /rooms/board/a/b?c HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n" + upgradeHead)
+	f.Fuzz(func(t *testing.T, input string) {
+		c := startCluster(t, Config{})
+		bystander := c.openSocket(testRoom)
+		c.sendRaw(input)
+		require.True(t, bystander.isOpen)
+	})
+}

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/websocket"
+)
+
+func expectRetryAfter(t *testing.T, client *client) string {
+	t.Helper()
+	var refusal *websocket.RefusalError
+	require.ErrorAs(t, client.err, &refusal)
+	assert.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
+	assert.NotEmpty(t, refusal.Header.Get("Retry-After"))
+	return refusal.Header.Get("Retry-After")
+}
+
+func encodeFrames(payloadSize, count int) []byte {
+	return bytes.Repeat(websocket.AppendMaskedFrame(nil, websocket.OpBinary, true, 1, make([]byte, payloadSize)), count)
+}
+
+func TestFloodStaysWithinRoomLimitAndIsServedFairly(t *testing.T) {
+	const socketCount, frameCount, limit = 5000, 40, 512 << 10
+	c := startCluster(t, Config{RoomInputLimit: limit})
+	clients := c.openSockets(testRoom, socketCount)
+	a, st := c.host.getLastAttachment(), c.getStream(testRoom)
+	require.Len(t, a.events, socketCount)
+	for _, client := range clients {
+		client.Conn().Write(encodeFrames(128, frameCount))
+	}
+	peakBytes := 0
+	c.waitUntil(func() bool {
+		peakBytes = max(peakBytes, st.input.used)
+		return len(a.events) == socketCount*(1+frameCount)
+	})
+	assert.Less(t, peakBytes, limit+2*minReadSize)
+	assert.Zero(t, countClosed(clients))
+
+	isServed := map[protocol.SocketID]bool{}
+	for _, event := range a.events[socketCount:][:socketCount*frameCount/2] {
+		isServed[event.Socket] = true
+	}
+	assert.Equal(t, socketCount, len(isServed), "sockets that were served in the first half")
+}
+
+func TestFloodingSocketsDoNotBlockOthers(t *testing.T) {
+	const inputLimit = 512 << 10
+	c := startCluster(t, Config{SocketInputLimit: 64 << 10, InputLimit: inputLimit})
+	flooder, neighbor, quiet := c.openSocket(testRoom), c.openSocket(testRoom), c.openSocket("board/quiet")
+	var others []*client
+	for index := range 40 {
+		others = append(others, c.openSocket(fmt.Sprint("board/", index)))
+	}
+	c.host.isHolding = true
+	flooder.Conn().Write(encodeFrames(500, 1000))
+	c.RunFor(time.Second)
+	assert.Positive(t, flooder.Conn().Buffered(), "TCP pushes back")
+	neighbor.sendText("same room")
+	c.RunFor(settleTime)
+	assert.Contains(t, c.host.attachments[0].describeEvents(), "same room")
+
+	for _, other := range others {
+		other.Conn().Write(encodeFrames(500, 200))
+	}
+	c.RunFor(time.Second)
+	assert.InEpsilon(t, inputLimit, c.gateway.sumStatistics().inputBytes, 0.1)
+	quiet.sendText("other room")
+	c.RunFor(settleTime)
+	assert.Equal(t, []string{"open", "other room"}, c.host.attachments[1].describeEvents())
+}
+
+func TestPartialFramesAreBoundedAndDoNotDeadlock(t *testing.T) {
+	const socketCount, frameSize, limit = 50, 200_000, 500_000
+	c := startCluster(t, Config{RoomReassemblyLimit: limit})
+	alice, uploaders := c.openSocket(testRoom), c.openSockets(testRoom, socketCount)
+	frame := encodeFrames(frameSize, 1)
+	for _, uploader := range uploaders {
+		uploader.Conn().Write(frame[:frameSize])
+	}
+	c.RunFor(time.Second)
+	bufferedBytes := 0
+	for _, s := range c.getStream(testRoom).sockets.sockets {
+		bufferedBytes += s.decoder.Buffered()
+	}
+	assert.Less(t, bufferedBytes, limit+frameSize+socketCount*maxReadSize)
+
+	a := c.host.getLastAttachment()
+	alice.sendText("small")
+	c.RunFor(settleTime)
+	assert.Contains(t, a.describeEvents(), "small")
+	for _, uploader := range uploaders {
+		uploader.Conn().Write(frame[frameSize:])
+	}
+	c.RunFor(2 * time.Second)
+	assert.Equal(t, 2*(1+socketCount), len(a.events))
+}
+
+func TestTrickledMessageTimesOut(t *testing.T) {
+	c := startCluster(t, Config{PeerTimeout: 6 * time.Second})
+	alice := c.openSocket(testRoom)
+	alice.sendRawFrame(websocket.OpText, false, strings.Repeat("x", 2*minReadSize))
+	for range 8 {
+		c.RunFor(time.Second)
+		alice.sendRawFrame(websocket.OpContinuation, false, "x")
+	}
+	c.expectClose(alice, protocol.CloseTryAgainLater, "timeout while receiving")
+}
+
+func TestFrameRateSlowsSocketWithoutLoss(t *testing.T) {
+	c := startCluster(t, Config{MaxFrameRate: 100})
+	c.openSocket(testRoom).Conn().Write(encodeFrames(900, 500))
+	c.RunFor(2 * time.Second)
+	a := c.host.getLastAttachment()
+	assert.InDelta(t, 300, len(a.events), 25)
+	c.RunFor(3 * time.Second)
+	assert.Equal(t, 501, len(a.events))
+}
+
+func TestSocketLimitsAdmitExactlyTheLimit(t *testing.T) {
+	c := startCluster(t, Config{MaxSockets: 3, MaxRoomSockets: 2})
+	admitted := c.openSockets(testRoom, 2)
+	expectRetryAfter(t, c.openSocket(testRoom))
+	admitted = append(admitted, c.openSocket("board/b"))
+	expectRetryAfter(t, c.openSocket("board/b"))
+	assert.Zero(t, countClosed(admitted))
+
+	admitted[0].Abort()
+	c.RunFor(settleTime)
+	assert.True(t, c.openSocket(testRoom).isOpen)
+}
+
+func TestExcessUpgradesGetJitteredRetryAfter(t *testing.T) {
+	for _, config := range []Config{{MaxJoinRate: 50}, {MaxPendingJoins: 50}} {
+		c := startCluster(t, config)
+		c.host.isHolding = true
+		clients := c.openSockets(testRoom, 100)
+		assert.Equal(t, 50, countClosed(clients))
+		delays := map[string]bool{}
+		for _, client := range clients {
+			if client.isClosed() {
+				delays[expectRetryAfter(t, client)] = true
+			}
+		}
+		assert.Greater(t, len(delays), 2)
+	}
+}
+
+func TestEditOvertakesWaitingJoins(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	c.host.isHolding = true
+	joining := c.openSockets(testRoom, 1000)
+	alice.sendText("edit")
+	c.RunFor(settleTime)
+	a := c.host.getLastAttachment()
+	assert.Equal(t, "edit", a.describeEvents()[1+maxPendingOpens])
+
+	c.host.isHolding = false
+	a.commitEvents()
+	c.RunFor(time.Second)
+	assert.Len(t, a.events, 2+len(joining))
+}
