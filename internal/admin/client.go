@@ -64,7 +64,7 @@ func startCall[Request, Result any](client *Client, method Method[Request, Resul
 	c := &call{
 		client:        client,
 		endpoint:      link.NewEndpoint(client.Loop, identity, client.LinkTLS, slog.New(slog.DiscardHandler)),
-		request:       protocol.AdminRequest{Method: method.Name, Body: body},
+		request:       protocol.AdminRequest{CallID: client.Loop.Rand().Uint32(), Method: method.Name, Body: body},
 		allowsStandby: method.AllowsStandby,
 		done: func(body []byte, err error) {
 			var result Result

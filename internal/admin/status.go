@@ -45,7 +45,9 @@ type NodeStatus struct {
 	Notice string `json:"notice,omitempty"`
 
 	// Hosts and gateways.
-	RoomCount   uint64 `json:"room_count"`
+	RoomCount uint64 `json:"room_count"`
+
+	// Gateways.
 	SocketCount uint64 `json:"socket_count"`
 
 	// Hosts.

@@ -60,11 +60,14 @@ type Agent struct {
 	ticker      env.Timer
 	tickCount   int
 
-	view            *View
-	unlistedThrough protocol.ViewVersion
-	intent          protocol.Intent
-	lastConfirmed   env.Instant
-	lastActiveAck   env.Instant
+	view             *View
+	unlistedThrough  protocol.ViewVersion
+	intent           protocol.Intent
+	lastConfirmed    env.Instant
+	lastActiveAck    env.Instant // as lastConfirmed, whether or not the node was a member
+	activeController *controllerLink
+	// unansweredTicks counts the heartbeats since an active controller answered.
+	unansweredTicks int
 	notice          string
 	onLeft          func()
 }
@@ -74,8 +77,7 @@ type Agent struct {
 func StartAgent(endpoint *link.Endpoint, config Config) *Agent {
 	a := &Agent{loop: endpoint.Loop(), endpoint: endpoint, config: config}
 	if config.InitialView != nil {
-		a.view = NewView(config.InitialView)
-		endpoint.SetCluster(a.view.Cluster)
+		a.setView(config.InitialView)
 	}
 	for _, address := range config.Controllers {
 		a.controllers = append(a.controllers, &controllerLink{agent: a, address: address})
@@ -179,9 +181,12 @@ func (a *Agent) getVersion() protocol.ViewVersion {
 	return a.view.Version
 }
 
+func (a *Agent) needsController() bool { return a.unansweredTicks >= controllerTimeoutTicks }
+
 func (a *Agent) tick() {
 	isReportDue := a.tickCount%int(ReportInterval/HeartbeatInterval) == 0
 	a.tickCount++
+	a.unansweredTicks++
 	for _, controller := range a.controllers {
 		isReportDue = controller.maintainLink() || isReportDue
 	}
@@ -219,8 +224,7 @@ func (a *Agent) acceptView(view *protocol.View) {
 	// A view that the agent skipped may have listed an incarnation that asked to join.
 	wasMember := a.Self() != nil
 	mayHaveBeenMember := wasMember || a.unlistedThrough != 0 && view.Version > a.unlistedThrough+1
-	a.view = NewView(view)
-	a.endpoint.SetCluster(view.Cluster)
+	a.setView(view)
 
 	switch self := a.Self(); {
 	case a.intent == protocol.IntentLeave && (self == nil || self.State == protocol.MemberDown):
@@ -238,6 +242,11 @@ func (a *Agent) acceptView(view *protocol.View) {
 	if a.config.OnView != nil && len(a.controllers) > 0 {
 		a.config.OnView(a.view)
 	}
+}
+
+func (a *Agent) setView(view *protocol.View) {
+	a.view = NewView(view)
+	a.endpoint.SetCluster(view.Cluster)
 }
 
 func (a *Agent) reincarnate() {

@@ -3,7 +3,6 @@ package membership
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
@@ -14,9 +13,9 @@ const (
 	// redialTicks is how many heartbeat intervals a link may be silent. A new
 	// connection recovers from a partition sooner than TCP's retransmission backoff.
 	redialTicks = 15
-	// activeTimeout is how long after an active controller's acknowledgment the
-	// agent disregards the standbys.
-	activeTimeout = 250 * time.Millisecond
+	// controllerTimeoutTicks is how many heartbeat intervals without an answer from
+	// an active controller make a node ask for a takeover.
+	controllerTimeoutTicks = 4
 )
 
 // controllerLink is an agent's conversation with the controller at one address.
@@ -60,7 +59,10 @@ func (c *controllerLink) sendHeartbeat() {
 	}
 	a := c.agent
 	c.lastHeartbeat = a.loop.Now()
-	heartbeat := protocol.Heartbeat{SentAt: int64(c.lastHeartbeat), UnlistedThrough: a.unlistedThrough, Intent: a.intent}
+	heartbeat := protocol.Heartbeat{
+		SentAt: int64(c.lastHeartbeat), UnlistedThrough: a.unlistedThrough,
+		Intent: a.intent, NeedsController: a.needsController(),
+	}
 	if a.view != nil {
 		heartbeat.Cluster, heartbeat.View = a.view.Cluster, a.view.Version
 	}
@@ -74,7 +76,13 @@ func (c *controllerLink) sendReport(report *protocol.Report, encoded []byte) {
 	}
 }
 
-func (c *controllerLink) OnClose(_ *link.Link, err error) { c.link, c.lastError = nil, err }
+func (c *controllerLink) OnClose(_ *link.Link, err error) {
+	c.link, c.lastError = nil, err
+	if a := c.agent; a.activeController == c {
+		// One redial may fail before the node asks for a takeover.
+		a.activeController, a.unansweredTicks = nil, max(a.unansweredTicks, controllerTimeoutTicks-2)
+	}
+}
 
 func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 	a := c.agent
@@ -105,10 +113,18 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 
 func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 	a := c.agent
-	if ack.IsActive {
-		a.lastActiveAck = max(a.lastActiveAck, env.Instant(ack.SentAt))
-	} else if a.lastActiveAck != 0 && a.loop.Now().Sub(a.lastActiveAck) < activeTimeout {
-		return
+	switch {
+	case ack.IsActive:
+		neededController := a.needsController()
+		a.activeController, a.unansweredTicks = c, 0
+		a.lastActiveAck = env.Instant(ack.SentAt).Add(-ack.EpochAge)
+		if neededController {
+			a.sendHeartbeats() // withdraws the request before another standby acts on it
+		}
+	case a.activeController == c:
+		a.activeController, a.unansweredTicks = nil, controllerTimeoutTicks-2
+	case a.activeController != nil && !a.needsController():
+		return // the active controller pushes views, and knows the reason for a notice
 	}
 	if ack.Notice != a.notice && ack.Notice != "" && ack.IsActive {
 		a.config.Logger.Warn("waiting for the controller", "reason", ack.Notice)
@@ -120,8 +136,8 @@ func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 		c.requestView()
 	case ack.View < a.getVersion() || !ack.IsActive:
 	case a.Self() != nil:
-		a.lastConfirmed = max(a.lastConfirmed, env.Instant(ack.SentAt))
-	case a.unlistedThrough == 0 && a.intent == protocol.IntentServe:
+		a.lastConfirmed = max(a.lastConfirmed, a.lastActiveAck)
+	case a.unlistedThrough == 0 && a.intent == protocol.IntentServe && a.endpoint.Identity().Role != protocol.RoleController:
 		a.unlistedThrough = ack.View
 		c.sendHeartbeat()
 	}
@@ -154,6 +170,9 @@ func (c *controllerLink) handleOrder(l *link.Link, order *protocol.Order) {
 		message := &protocol.OrderReply{ID: order.ID, Body: body}
 		if err != nil {
 			message.Error = err.Error()
+		} else if order.Kind == protocol.OrderBootstrap && c.agent.view == nil {
+			c.agent.setView(order.View)
+			c.agent.sendHeartbeats()
 		}
 		l.Send(message)
 	}

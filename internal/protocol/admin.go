@@ -28,6 +28,8 @@ func (m *AdminGreeting) VisitFields(c *wire.Codec) { wire.String(c, &m.StandbyRe
 
 // AdminRequest calls a method of package admin. Body is JSON.
 type AdminRequest struct {
+	// CallID is random, and the same in every retry.
+	CallID uint32
 	Method string
 	Body   []byte
 }
@@ -35,6 +37,7 @@ type AdminRequest struct {
 func (*AdminRequest) Type() MessageType { return TypeAdminRequest }
 
 func (m *AdminRequest) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.CallID)
 	wire.String(c, &m.Method)
 	wire.Bytes(c, &m.Body)
 }

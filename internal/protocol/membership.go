@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mabrook-studio/roomd/internal/wire"
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
 
 // Messages on the control link that every node dials to every controller.
 const (
@@ -60,6 +64,8 @@ type Heartbeat struct {
 	// remember only recent removals in order never to readmit an incarnation.
 	UnlistedThrough ViewVersion
 	Intent          Intent
+	// NeedsController says that no active controller answers the node.
+	NeedsController bool
 }
 
 func (*Heartbeat) Type() MessageType { return TypeHeartbeat }
@@ -70,6 +76,7 @@ func (m *Heartbeat) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.View)
 	wire.Uint(c, &m.UnlistedThrough)
 	wire.Uint(c, &m.Intent)
+	wire.Bool(c, &m.NeedsController)
 }
 
 // HeartbeatAck answers a [Heartbeat].
@@ -77,8 +84,9 @@ type HeartbeatAck struct {
 	SentAt int64
 	// View is the controller's newest view.
 	View ViewVersion
-	// IsActive says that the store has recently confirmed the controller's epoch.
+	// IsActive says that the store confirmed the controller's epoch EpochAge ago.
 	IsActive bool
+	EpochAge time.Duration
 	// Notice says why the node's admission or drain is not granted.
 	Notice string
 }
@@ -89,6 +97,7 @@ func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
 	wire.Int(c, &m.SentAt)
 	wire.Uint(c, &m.View)
 	wire.Bool(c, &m.IsActive)
+	wire.Int(c, &m.EpochAge)
 	wire.String(c, &m.Notice)
 }
 

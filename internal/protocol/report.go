@@ -22,8 +22,8 @@ func (m *Report) VisitFields(c *wire.Codec) {
 type HostReport struct {
 	// RoomCount counts the owned rooms, and ActiveRoomCount those that are not hibernated.
 	RoomCount, ActiveRoomCount uint64
-	SocketCount                uint64
-	// CPUPermille and MemoryPermille are the recent use of what the host may use.
+	// CPUPermille and MemoryPermille are the recent use of what the host may use,
+	// and may exceed 1000.
 	CPUPermille, MemoryPermille uint32
 	MemoryBytes                 uint64
 	// MovedInCount and MovedOutCount are running totals of planned moves.
@@ -36,7 +36,6 @@ type HostReport struct {
 func (r *HostReport) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &r.RoomCount)
 	wire.Uint(c, &r.ActiveRoomCount)
-	wire.Uint(c, &r.SocketCount)
 	wire.Uint(c, &r.CPUPermille)
 	wire.Uint(c, &r.MemoryPermille)
 	wire.Uint(c, &r.MemoryBytes)

@@ -28,9 +28,6 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 	wire.List(c, &d.Shards)
 }
 
-// IsEmpty reports whether d changes only the version.
-func (d *ViewDelta) IsEmpty() bool { return len(d.Removed)+len(d.Members)+len(d.Shards) == 0 }
-
 // ApplyTo returns the successor of base, with its members sorted by ID.
 func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
 	if base.Cluster != d.Cluster || base.Version+1 != d.Version {

@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// storeDirectory holds one connected process per store ID. The view cannot serve
+// this purpose: recording a store's new address in it needs the system shard,
+// whose replicas need each other's addresses first.
+type storeDirectory struct {
+	stores  []*peer
+	version uint64
+}
+
+func (d *storeDirectory) findStore(id protocol.NodeID) *peer {
+	if index := slices.IndexFunc(d.stores, func(p *peer) bool { return p.ID == id }); index >= 0 {
+		return d.stores[index]
+	}
+	return nil
+}
+
+func (d *storeDirectory) isStoreAlive(id protocol.NodeID) bool {
+	store := d.findStore(id)
+	return store != nil && store.isAlive()
+}
+
+// updateDirectory recomputes the directory and sends it to the stores that lack it.
+func (c *Controller) updateDirectory() {
+	next := storeDirectory{version: c.directory.version + 1}
+	for _, p := range c.peers.all {
+		if p.Role == protocol.RoleStore && p.session != nil && p.wasHeard &&
+			!c.isForeign(p) && c.findLiveHolder(p) == nil && next.findStore(p.ID) == nil {
+			next.stores = append(next.stores, p)
+		}
+	}
+	if !slices.Equal(next.stores, c.directory.stores) {
+		c.directory = next
+		c.routeStoreClient()
+	}
+	for _, p := range c.directory.stores {
+		if p.session.directoryVersion == c.directory.version {
+			continue
+		}
+		var message protocol.StoreDirectory
+		for _, store := range c.directory.stores {
+			message.Stores = append(message.Stores, store.Member)
+		}
+		p.session.directoryVersion = c.directory.version
+		p.session.link.Send(&message)
+	}
+}
+
+// routeStoreClient gives the store client the view's shards with the directory's addresses.
+func (c *Controller) routeStoreClient() {
+	if c.view == nil {
+		return
+	}
+	routes := protocol.View{Cluster: c.view.Cluster, Version: c.view.Version, Shards: c.view.Shards}
+	for _, member := range c.view.ListMembers(protocol.RoleStore) {
+		route := *member
+		if store := c.directory.findStore(member.ID); store != nil {
+			route.Address, route.Incarnation, route.State = store.Address, store.Incarnation, protocol.MemberActive
+		}
+		routes.Members = append(routes.Members, route)
+	}
+	c.store.SetView(&routes)
+}
+
+// hasSystemMajority reports whether more than half of the system shard's voters are alive and match.
+func (c *Controller) hasSystemMajority(matches func(*peer) bool) bool {
+	if c.view == nil {
+		return false
+	}
+	// The voters differ from the placement during a change, and after a forced recovery.
+	voters, term := c.view.Shards[protocol.SystemShard].Stores, uint64(0)
+	for _, p := range c.directory.stores {
+		replica := p.findReplica(protocol.SystemShard)
+		if p.isAlive() && replica != nil && replica.State == protocol.ReplicaLeader && replica.Term >= term {
+			voters, term = replica.Voters, replica.Term
+		}
+	}
+	return 2*countFunc(c.directory.stores, func(p *peer) bool {
+		return p.isAlive() && matches(p) && slices.Contains(voters, p.ID)
+	}) > len(voters)
+}

@@ -1,0 +1,114 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// admitDrains grants the drains that hosts and gateways request for themselves.
+func (c *Controller) admitDrains(d *draft) {
+	for _, p := range c.peers.all {
+		if p.heartbeat.Intent != protocol.IntentDrain || p.Role == protocol.RoleStore || !d.hasState(p, protocol.MemberActive) {
+			continue
+		}
+		// A gateway, or a host without rooms, needs nothing of the other hosts.
+		if p.notice = ""; p.host.RoomCount > 0 {
+			if p.notice = c.checkDrainTarget(d, p); p.notice == "" {
+				p.notice = c.checkDrainLimit(d)
+			}
+		}
+		if p.notice == "" {
+			c.startDrain(d, p)
+		}
+	}
+}
+
+func (c *Controller) startDrain(d *draft, p *peer) {
+	d.editListing(p).State = protocol.MemberDraining
+	c.config.Logger.Info("draining a node", "node_id", p.ID, "view", d.Version)
+}
+
+// findStrandedRoomType returns a room type of host that no other serving host runs, or nil.
+func (c *Controller) findStrandedRoomType(d *draft, host *peer) *protocol.RoomType {
+	for _, needed := range host.RoomTypes {
+		isCompatible := func(offered protocol.RoomType) bool {
+			return offered.Name == needed.Name && offered.Schema >= needed.Schema
+		}
+		if !slices.ContainsFunc(c.peers.members[protocol.RoleHost], func(other *peer) bool {
+			return other != host && other.isServing() && d.hasState(other, protocol.MemberActive) &&
+				slices.ContainsFunc(other.RoomTypes, isCompatible)
+		}) {
+			return &needed
+		}
+	}
+	return nil
+}
+
+// checkDrainTarget returns the reason why host's rooms have nowhere to go, or "".
+func (c *Controller) checkDrainTarget(d *draft, host *peer) string {
+	if stranded := c.findStrandedRoomType(d, host); stranded != nil {
+		return fmt.Sprintf("host %q is the last host that can run room type %q with schema %d; start another host to drain it",
+			host.ID, stranded.Name, stranded.Schema)
+	}
+	return ""
+}
+
+// checkDrainLimit returns the reason why no further drain may start, or "". The
+// limit of a third keeps the load of the remaining hosts within 1.5 times its usual value.
+func (c *Controller) checkDrainLimit(d *draft) string {
+	hosts := c.peers.members[protocol.RoleHost]
+	limit := (len(hosts) + 2) / 3
+	if countFunc(hosts, func(p *peer) bool { return p.host.RoomCount > 0 && d.hasState(p, protocol.MemberDraining) }) >= limit {
+		return fmt.Sprintf("waiting for another drain to finish: at most %d of %d hosts drain at once", limit, len(hosts))
+	}
+	return ""
+}
+
+func (c *Controller) serveDrain(call *adminCall, request admin.DrainRequest) {
+	progress := admin.DrainProgress{Host: request.Host, Incarnation: request.Incarnation}
+	c.editView(call, &progress, func(d *draft) error {
+		host, err := c.findMemberWithRole(request.Host, protocol.RoleHost)
+		hasLeft := err != nil || d.getListing(host) == nil
+		switch {
+		case request.Incarnation != "" && (hasLeft || host.Incarnation.String() != request.Incarnation):
+			progress.IsComplete = true
+			return nil
+		case err != nil:
+			return err
+		case hasLeft:
+			return newRetryableError("host %q is being removed", host.ID)
+		}
+		progress.Incarnation, progress.RoomCount = host.Incarnation.String(), host.host.RoomCount
+		if d.hasState(host, protocol.MemberDraining) {
+			// An earlier report may omit rooms that arrived just before the drain began.
+			progress.IsComplete = progress.RoomCount == 0 && host.drainingFor > membership.ReportInterval+tickInterval
+			return nil
+		}
+		if reason := c.checkDrainTarget(d, host); reason != "" {
+			return errors.New(reason)
+		}
+		if progress.WaitReason = c.checkDrainLimit(d); progress.WaitReason == "" {
+			c.startDrain(d, host)
+		}
+		return nil
+	})
+}
+
+func (c *Controller) serveUndrain(call *adminCall, request admin.NodeRequest) {
+	c.editView(call, struct{}{}, func(d *draft) error {
+		switch p := c.findMember(request.Node); {
+		case p == nil:
+			return fmt.Errorf("the cluster has no node %q", request.Node)
+		case p.heartbeat.Intent != protocol.IntentServe && p.Role != protocol.RoleStore:
+			return fmt.Errorf("%s %q is shutting down, so its drain cannot be canceled", p.Role, p.ID)
+		case d.hasState(p, protocol.MemberDraining):
+			d.editListing(p).State = protocol.MemberActive
+		}
+		return nil
+	})
+}

@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const gaugeInterval = time.Second
+
+type metrics struct {
+	active, viewVersion                     prometheus.Gauge
+	nodes, shards                           *prometheus.GaugeVec
+	takeovers, shedOrders, placementChanges prometheus.Counter
+	evictions                               *prometheus.CounterVec
+	lastUpdate                              env.Instant
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		active: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "roomd_controller_active", Help: "1 if this controller is the active one, else 0.",
+		}),
+		viewVersion: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "roomd_controller_view_version", Help: "Version of the newest view that this controller has.",
+		}),
+		nodes: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "roomd_controller_nodes", Help: "Nodes by role and state.",
+		}, []string{"role", "state"}),
+		shards: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "roomd_controller_shards", Help: "Shards by state.",
+		}, []string{"state"}),
+		takeovers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "roomd_controller_takeovers_total", Help: "Times that this controller became active.",
+		}),
+		shedOrders: factory.NewCounter(prometheus.CounterOpts{
+			Name: "roomd_controller_shed_orders_total", Help: "Orders to hosts to shed load.",
+		}),
+		placementChanges: factory.NewCounter(prometheus.CounterOpts{
+			Name: "roomd_controller_placement_changes_total", Help: "Changes to a shard's stores or preferred leader.",
+		}),
+		evictions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "roomd_controller_evictions_total", Help: "Nodes removed as failed, by role and reason.",
+		}, []string{"role", "reason"}),
+	}
+}
+
+func (c *Controller) updateMetrics() {
+	m := c.metrics
+	if c.config.Metrics == nil || c.view == nil || c.loop.Now().Sub(m.lastUpdate) < gaugeInterval {
+		return
+	}
+	m.lastUpdate = c.loop.Now()
+	if c.IsActive() {
+		m.active.Set(1)
+	} else {
+		m.active.Set(0)
+	}
+	m.viewVersion.Set(float64(c.view.Version))
+	for _, role := range []protocol.Role{protocol.RoleGateway, protocol.RoleHost, protocol.RoleStore} {
+		for _, state := range []admin.NodeState{admin.NodeActive, admin.NodeJoining, admin.NodeDraining, admin.NodeDown} {
+			count := countFunc(c.peers.all, func(p *peer) bool { return p.Role == role && p.getState() == state })
+			m.nodes.WithLabelValues(string(role), string(state)).Set(float64(count))
+		}
+	}
+	shards := c.describeShards()
+	for _, state := range []admin.ShardState{admin.ShardHealthy, admin.ShardMoving, admin.ShardDegraded, admin.ShardUnavailable} {
+		count := countFunc(shards, func(shard admin.ShardStatus) bool { return shard.State == state })
+		m.shards.WithLabelValues(string(state)).Set(float64(count))
+	}
+}

@@ -1,0 +1,116 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// suspicionTimeout is the silence after which a peer's reports are disregarded
+// and it is given no work.
+const suspicionTimeout = 350 * time.Millisecond
+
+// peer is what a controller knows of one incarnation that is connected or in the view.
+type peer struct {
+	// Member is the registration, whose State, JoinedView and Weight are meaningless.
+	protocol.Member
+	// listing is the peer's entry in the view, or nil.
+	listing *protocol.Member
+	// session is nil while the peer is disconnected.
+	session   *session
+	heartbeat protocol.Heartbeat
+	// The latest report. Those of the other roles are zero.
+	host    protocol.HostReport
+	gateway protocol.GatewayReport
+	store   protocol.StoreReport
+	// notice says why the peer's admission or drain is not granted.
+	notice string
+
+	liveness
+	load hostLoad
+}
+
+func (p *peer) isAlive() bool { return p.session != nil && p.wasHeard && p.silence < suspicionTimeout }
+
+func (p *peer) hasState(state protocol.MemberState) bool {
+	return p.listing != nil && p.listing.State == state
+}
+
+// isServing reports whether p may be given work.
+func (p *peer) isServing() bool {
+	return p.isAlive() && p.hasState(protocol.MemberActive) && p.heartbeat.Intent == protocol.IntentServe
+}
+
+// peerTable holds the peers in a deterministic order.
+type peerTable struct {
+	all           []*peer
+	byIncarnation map[protocol.Incarnation]*peer
+	// members has the peers in the view, in its order.
+	members map[protocol.Role][]*peer
+}
+
+func newPeerTable() peerTable {
+	return peerTable{byIncarnation: make(map[protocol.Incarnation]*peer)}
+}
+
+func (t *peerTable) findOrAdd(registration protocol.Member) *peer {
+	p := t.byIncarnation[registration.Incarnation]
+	if p == nil {
+		p = &peer{Member: registration}
+		t.byIncarnation[p.Incarnation] = p
+		t.all = append(t.all, p)
+	}
+	return p
+}
+
+func (t *peerTable) setView(view *membership.View) {
+	for _, p := range t.all {
+		p.listing = nil
+	}
+	t.members = make(map[protocol.Role][]*peer)
+	for index, member := range view.Members {
+		p := t.findOrAdd(member)
+		p.listing = &view.Members[index]
+		t.members[p.Role] = append(t.members[p.Role], p)
+	}
+}
+
+// prune forgets the peers that are neither connected nor in the view.
+func (t *peerTable) prune() {
+	t.all = slices.DeleteFunc(t.all, func(p *peer) bool {
+		if p.session != nil || p.listing != nil {
+			return false
+		}
+		p.stopProbe()
+		delete(t.byIncarnation, p.Incarnation)
+		return true
+	})
+}
+
+// findMember returns the peer that the view lists under id, or nil.
+func (c *Controller) findMember(id protocol.NodeID) *peer {
+	if member := c.view.FindByID(id); member != nil {
+		return c.peers.byIncarnation[member.Incarnation]
+	}
+	return nil
+}
+
+func countFunc[T any](elements []T, matches func(T) bool) (count int) {
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
+}
+
+func filterFunc[T any](elements []T, matches func(T) bool) (selected []T) {
+	for _, element := range elements {
+		if matches(element) {
+			selected = append(selected, element)
+		}
+	}
+	return selected
+}

@@ -1,0 +1,86 @@
+package controller
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// The system room has one key per member and per shard, so that a commit is as
+// small as its delta. The header sorts first, so its format is checked first.
+const (
+	headerKey       = "header"
+	memberKeyPrefix = "member/"
+	shardKeyPrefix  = "shard/"
+
+	recordFormat = 1
+	loadPageSize = 64 << 10
+)
+
+type viewHeader struct {
+	format  uint32
+	cluster protocol.ClusterID
+	version protocol.ViewVersion
+}
+
+func (h *viewHeader) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &h.format)
+	wire.Fixed64(c, &h.cluster)
+	wire.Uint(c, &h.version)
+}
+
+// encodeDelta returns the writes that apply delta to the system room.
+func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
+	var writes []protocol.Write
+	putValue := func(key []byte, value wire.Value) {
+		writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: key, Value: wire.Append(nil, value)})
+	}
+	putValue([]byte(headerKey), &viewHeader{recordFormat, delta.Cluster, delta.Version})
+	for _, id := range delta.Removed {
+		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(memberKeyPrefix + id)})
+	}
+	for _, member := range delta.Members {
+		putValue([]byte(memberKeyPrefix+member.ID), &member)
+	}
+	for _, change := range delta.Shards {
+		putValue(binary.BigEndian.AppendUint32([]byte(shardKeyPrefix), uint32(change.Shard)), &change.Placement)
+	}
+	return writes
+}
+
+// encodeView returns the writes that replace the content of the system room with view.
+func encodeView(view *protocol.View) []protocol.Write {
+	delta := protocol.ViewDelta{Cluster: view.Cluster, Version: view.Version, Members: view.Members}
+	for shard, placement := range view.Shards {
+		delta.Shards = append(delta.Shards, protocol.ShardChange{Shard: protocol.ShardID(shard), Placement: placement})
+	}
+	return append([]protocol.Write{{Kind: protocol.WriteDeleteRange}}, encodeDelta(&delta)...)
+}
+
+// decodeEntries adds entries of the system room, which must come in key order, to view.
+func decodeEntries(entries []protocol.Entry, view *protocol.View) error {
+	for _, entry := range entries {
+		var err error
+		switch key := string(entry.Key); {
+		case key == headerKey:
+			var header viewHeader
+			if err = wire.Decode(entry.Value, &header); header.format != recordFormat {
+				return fmt.Errorf("the system room has format %d, and this build supports only format %d", header.format, recordFormat)
+			}
+			view.Cluster, view.Version = header.cluster, header.version
+		case strings.HasPrefix(key, memberKeyPrefix):
+			view.Members = append(view.Members, protocol.Member{})
+			err = wire.Decode(entry.Value, &view.Members[len(view.Members)-1])
+		case strings.HasPrefix(key, shardKeyPrefix):
+			view.Shards = append(view.Shards, protocol.ShardPlacement{})
+			err = wire.Decode(entry.Value, &view.Shards[len(view.Shards)-1])
+		}
+		if err != nil {
+			return fmt.Errorf("key %q of the system room: %w", entry.Key, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// lookUpRoom passes the header and the owner of room to found, or fails call. The
+// owner is nil if no member owns the room.
+func (c *Controller) lookUpRoom(call *adminCall, room protocol.RoomID, found func(header *protocol.RoomHeader, owner *peer)) {
+	if room.Type() == "" || room.Name() == "" || len(room) > protocol.MaxRoomIDSize {
+		call.finish(nil, fmt.Errorf("room %.400q must have the form TYPE/ID and at most %d bytes", room, protocol.MaxRoomIDSize))
+		return
+	}
+	call.cancel = c.inspectRoom(room, func(header *protocol.RoomHeader) {
+		switch {
+		case header.Epoch == 0:
+			call.finish(nil, fmt.Errorf("room %q does not exist", room))
+		case c.view.FindByIncarnation(header.Owner) == nil:
+			found(header, nil)
+		default:
+			found(header, c.peers.byIncarnation[header.Owner])
+		}
+	})
+}
+
+func (c *Controller) serveMove(call *adminCall, request admin.MoveRequest) {
+	order := protocol.Order{Kind: protocol.OrderMove, Room: request.Room}
+	if request.Target != "" {
+		target, err := c.findMemberWithRole(request.Target, protocol.RoleHost)
+		if err == nil && !target.isServing() {
+			err = fmt.Errorf("target host %q is draining or does not heartbeat", target.ID)
+		}
+		if err != nil {
+			call.finish(nil, err)
+			return
+		}
+		order.Target = target.Incarnation
+	}
+	c.lookUpRoom(call, request.Room, func(header *protocol.RoomHeader, source *peer) {
+		switch {
+		case source == nil:
+			call.finish(nil, fmt.Errorf("room %q is not on any host; it is placed when a client connects", request.Room))
+		case source.Incarnation == order.Target:
+			call.finish(admin.MoveResult{Room: request.Room, Source: source.ID, Target: source.ID, Epoch: header.Epoch}, nil)
+		default:
+			c.orderMove(call, source, order)
+		}
+	})
+}
+
+// orderMove takes the outcome from the store, since the ownership record is the truth.
+func (c *Controller) orderMove(call *adminCall, source *peer, order protocol.Order) {
+	c.sendOrder(source, order, func(_ []byte, err error) {
+		if err != nil || call.link.IsClosed() {
+			call.finish(nil, err)
+			return
+		}
+		c.lookUpRoom(call, order.Room, func(header *protocol.RoomHeader, owner *peer) {
+			result := admin.MoveResult{Room: order.Room, Source: source.ID, Epoch: header.Epoch}
+			if owner != nil {
+				result.Target = owner.ID
+			}
+			call.finish(result, nil)
+		})
+	})
+}
+
+func (c *Controller) serveInspect(call *adminCall, request admin.InspectRequest) {
+	c.lookUpRoom(call, request.Room, func(header *protocol.RoomHeader, owner *peer) {
+		description := c.describeRoom(request.Room, header)
+		if owner == nil {
+			call.finish(description, nil)
+			return
+		}
+		description.Owner = owner.ID
+		c.sendOrder(owner, protocol.Order{Kind: protocol.OrderDescribe, Room: request.Room}, func(body []byte, err error) {
+			if description.Runtime = body; err != nil {
+				description.RuntimeError = err.Error()
+			}
+			call.finish(description, nil)
+		})
+	})
+}
+
+func (c *Controller) describeRoom(room protocol.RoomID, header *protocol.RoomHeader) admin.RoomDescription {
+	description := admin.RoomDescription{
+		Room: room, Shard: room.Shard(c.view.DataShardCount()), Epoch: header.Epoch,
+		CommitSeq: header.CommitSeq, OutputSeq: header.OutputSeq,
+		Schema: header.Metadata.Schema, TakeoverCount: header.TakeoverCount,
+	}
+	if header.Metadata.AlarmTime != 0 {
+		description.AlarmTime = time.UnixMilli(header.Metadata.AlarmTime).UTC()
+	}
+	for _, stream := range header.Streams {
+		if gateway := c.view.FindByIncarnation(stream.Gateway); gateway != nil && !stream.Ended {
+			description.Gateways = append(description.Gateways, gateway.ID)
+		}
+	}
+	return description
+}

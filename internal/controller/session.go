@@ -1,0 +1,145 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// orderTimeout bounds the wait for a node's reply to an order.
+const orderTimeout = time.Minute
+
+// session is a link from a node's agent.
+type session struct {
+	controller *Controller
+	link       *link.Link
+	peer       *peer // nil until the registration
+
+	isViewRequested  bool
+	directoryVersion uint64
+	lastOrderID      uint64
+	orderCallbacks   map[uint64]func(body []byte, err error)
+}
+
+func (s *session) OnMessage(l *link.Link, message protocol.Message) {
+	if s.peer == nil {
+		s.register(message)
+		return
+	}
+	c := s.controller
+	switch message := message.(type) {
+	case *protocol.Heartbeat:
+		s.peer.heartbeat = *message
+		s.peer.recordHeartbeat()
+		s.acknowledge(message)
+	case *protocol.Report:
+		s.recordReport(message)
+	case *protocol.ViewRequest:
+		if c.getVersion() > 1 {
+			l.Send(&protocol.ViewSnapshot{View: *c.view.View})
+		}
+	case *protocol.ViewSnapshot:
+		s.isViewRequested = false
+		c.learnView(membership.NewView(&message.View))
+	case *protocol.OrderReply:
+		var err error
+		if message.Error != "" {
+			err = fmt.Errorf("%s %q: %s", s.peer.Role, s.peer.ID, message.Error)
+		}
+		s.finishOrder(message.ID, message.Body, err)
+	default:
+		l.Fail(fmt.Errorf("unexpected message %T", message))
+	}
+}
+
+func (s *session) OnClose(_ *link.Link, err error) {
+	if s.peer == nil {
+		return
+	}
+	s.peer.session = nil
+	s.controller.probeIfDisconnected(s.peer)
+	for _, id := range slices.Sorted(maps.Keys(s.orderCallbacks)) {
+		s.finishOrder(id, nil, newRetryableError("lost the link to %s %q: %v", s.peer.Role, s.peer.ID, err))
+	}
+}
+
+func (s *session) register(message protocol.Message) {
+	registration, ok := message.(*protocol.Registration)
+	if !ok || registration.Member.ID == "" || registration.Member.Incarnation == 0 {
+		s.link.Fail(errors.New("the first message is not a registration with an ID and an incarnation"))
+		return
+	}
+	p := s.controller.peers.findOrAdd(registration.Member)
+	if previous := p.session; previous != nil {
+		previous.link.Close()
+		previous.OnClose(previous.link, errors.New("the node has reconnected"))
+	}
+	s.peer, p.session = p, s
+}
+
+func (s *session) acknowledge(heartbeat *protocol.Heartbeat) {
+	c := s.controller
+	ack := protocol.HeartbeatAck{SentAt: heartbeat.SentAt}
+	switch {
+	case c.isForeign(s.peer):
+		ack.Notice = c.describeForeign(s.peer)
+	case c.getVersion() <= 1:
+		ack.Notice = c.describeStandby()
+	case c.IsActive():
+		ack.View, ack.Notice = c.view.Version, s.peer.notice
+		ack.IsActive, ack.EpochAge = true, c.loop.Now().Sub(c.term.lastConfirmed)
+	default:
+		ack.View = c.view.Version
+	}
+	s.link.Send(&ack)
+}
+
+func (c *Controller) describeForeign(p *peer) string {
+	return fmt.Sprintf("%s %q belongs to cluster %016x, not to cluster %016x", p.Role, p.ID, p.heartbeat.Cluster, c.view.Cluster)
+}
+
+func (s *session) recordReport(report *protocol.Report) {
+	switch {
+	case report.Host != nil:
+		s.peer.host = *report.Host
+	case report.Gateway != nil:
+		s.peer.gateway = *report.Gateway
+	case report.Store != nil:
+		s.peer.store = *report.Store
+	}
+}
+
+// sendOrder sends order to p and calls done once, immediately if p is disconnected.
+func (c *Controller) sendOrder(p *peer, order protocol.Order, done func(body []byte, err error)) {
+	s := p.session
+	if s == nil {
+		done(nil, newRetryableError("%s %q is not connected", p.Role, p.ID))
+		return
+	}
+	if s.orderCallbacks == nil {
+		s.orderCallbacks = make(map[uint64]func([]byte, error))
+	}
+	s.lastOrderID++
+	order.ID = s.lastOrderID
+	timer := c.loop.AfterFunc(orderTimeout, func() {
+		s.finishOrder(order.ID, nil, fmt.Errorf("%s %q did not reply within %v", p.Role, p.ID, orderTimeout))
+	})
+	s.orderCallbacks[order.ID] = func(body []byte, err error) {
+		timer.Stop()
+		done(body, err)
+	}
+	s.link.Send(&order)
+}
+
+func (s *session) finishOrder(id uint64, body []byte, err error) {
+	if callback := s.orderCallbacks[id]; callback != nil && !s.controller.isClosed {
+		delete(s.orderCallbacks, id)
+		callback(body, err)
+	}
+}

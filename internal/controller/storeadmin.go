@@ -1,0 +1,98 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func (c *Controller) serveDecommission(call *adminCall, request admin.NodeRequest) {
+	progress := admin.DecommissionProgress{Store: request.Node}
+	c.editView(call, &progress, func(d *draft) error {
+		store, err := c.findMemberWithRole(request.Node, protocol.RoleStore)
+		switch {
+		case err != nil && slices.Contains(c.term.decommissioned, request.Node):
+			progress.IsComplete = true
+			return nil
+		case err != nil:
+			return err
+		case d.getListing(store) == nil:
+			return newRetryableError("store %q is restarting", store.ID)
+		}
+		progress.ReplicaCount = countDependentShards(c.describeShards(), store)
+		progress.IsComplete = progress.ReplicaCount == 0
+		if d.hasState(store, protocol.MemberDraining) {
+			return nil
+		}
+		remainingCount := countFunc(c.peers.members[protocol.RoleStore], func(p *peer) bool {
+			return p != store && d.hasState(p, protocol.MemberActive)
+		})
+		if remainingCount < dataReplicaCount && !progress.IsComplete {
+			return fmt.Errorf("decommissioning store %q would leave %d running stores for %d replicas; add a store first",
+				store.ID, remainingCount, dataReplicaCount)
+		}
+		c.startDrain(d, store)
+		return nil
+	})
+}
+
+func (c *Controller) serveCheckStop(call *adminCall, request admin.NodeRequest) {
+	store, err := c.findMemberWithRole(request.Node, protocol.RoleStore)
+	if err != nil {
+		call.finish(nil, err)
+		return
+	}
+	check := admin.StopCheck{Store: store.ID}
+	for _, shard := range c.describeShards() {
+		remainingCount := countFunc(shard.Voters, func(id protocol.NodeID) bool {
+			return id != store.ID && !slices.Contains(shard.Lagging, id) && c.directory.isStoreAlive(id)
+		})
+		if shard.State == admin.ShardUnavailable && (slices.Contains(shard.Stores, store.ID) || store.findReplica(shard.Shard) != nil) {
+			check.Reasons = append(check.Reasons, fmt.Sprintf("shard %d has no leader", shard.Shard))
+		} else if slices.Contains(shard.Voters, store.ID) && 2*remainingCount <= len(shard.Voters) {
+			check.Reasons = append(check.Reasons,
+				fmt.Sprintf("shard %d would have %d current voters of %d", shard.Shard, remainingCount, len(shard.Voters)))
+		}
+	}
+	check.IsSafe = len(check.Reasons) == 0
+	call.finish(check, nil)
+}
+
+func (c *Controller) serveForceRecover(call *adminCall, request admin.ForceRecoverRequest) {
+	store, err := c.chooseSurvivor(request)
+	if err != nil {
+		call.finish(nil, err)
+		return
+	}
+	replica := store.findReplica(request.Shard)
+	result := admin.ForceRecoverResult{Shard: request.Shard, Store: store.ID, LastTerm: replica.LastTerm, LastIndex: replica.LastIndex}
+	c.config.Logger.Warn("forcing the recovery of a shard", "shard", request.Shard, "node_id", store.ID)
+	c.sendOrder(store, protocol.Order{Kind: protocol.OrderForceRecover, Shard: request.Shard}, func(_ []byte, err error) {
+		call.finish(result, err)
+	})
+}
+
+// chooseSurvivor returns the store from which request should recover its shard.
+func (c *Controller) chooseSurvivor(request admin.ForceRecoverRequest) (*peer, error) {
+	if int(request.Shard) >= len(c.view.Shards) {
+		return nil, fmt.Errorf("shard %d does not exist: the cluster has shards 0 to %d", request.Shard, c.view.DataShardCount())
+	}
+	if leader := c.describeShards()[request.Shard].Leader; leader != "" {
+		return nil, fmt.Errorf("shard %d needs no recovery: store %q leads it", request.Shard, leader)
+	}
+	candidates := filterFunc(c.directory.stores, func(p *peer) bool {
+		return p.isAlive() && p.findReplica(request.Shard) != nil && (request.Store == "" || p.ID == request.Store)
+	})
+	if len(candidates) == 0 && request.Store != "" {
+		return nil, fmt.Errorf("store %q is not running or has no replica of shard %d", request.Store, request.Shard)
+	} else if len(candidates) == 0 {
+		return nil, fmt.Errorf("no running store has a replica of shard %d", request.Shard)
+	}
+	return slices.MaxFunc(candidates, func(a, b *peer) int {
+		first, second := a.findReplica(request.Shard), b.findReplica(request.Shard)
+		return cmp.Or(cmp.Compare(first.LastTerm, second.LastTerm), cmp.Compare(first.LastIndex, second.LastIndex))
+	}), nil
+}

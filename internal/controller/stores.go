@@ -1,0 +1,144 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// storeDownTimeout only labels a store. Raft fails over by itself, and sooner.
+	storeDownTimeout = 2 * time.Second
+	// At most max(minConcurrentMoves, half the number of stores) shards copy data at once.
+	minConcurrentMoves = 4
+	// maxLeaderChanges bounds the leadership transfers per planInterval.
+	maxLeaderChanges = 4
+)
+
+func (c *Controller) updateStoreStates(d *draft) {
+	for _, p := range c.peers.members[protocol.RoleStore] {
+		isLeaving := p.heartbeat.Intent == protocol.IntentLeave
+		switch {
+		case p.hasState(protocol.MemberActive) && (isLeaving || c.detector.distrust == 0 && c.isTimedOut(p, storeDownTimeout)):
+			d.editListing(p).State = protocol.MemberDown
+			if !isLeaving {
+				c.config.Logger.Warn("a store is down", "node_id", p.ID, "view", d.Version)
+			}
+		case p.hasState(protocol.MemberDown) && p.isAlive() && !isLeaving:
+			d.editListing(p).State = protocol.MemberActive
+		}
+	}
+}
+
+// placeShards takes the next steps toward the ideal layout: repairs first, then
+// balance. The shards' leaders carry them out, and their reports pace the next ones.
+func (c *Controller) placeShards(d *draft) {
+	if c.detector.distrust > 0 {
+		return
+	}
+	shards, l := c.describeShards(), c.buildLayout(d)
+	// A move that waits for an unavailable store copies nothing, and must not block repairs.
+	isCopying := func(shard admin.ShardStatus) bool {
+		return shard.State == admin.ShardMoving && !slices.ContainsFunc(shard.Stores, func(id protocol.NodeID) bool {
+			return !slices.Contains(shard.Voters, id) && !c.directory.isStoreAlive(id)
+		})
+	}
+	moveBudget := max(minConcurrentMoves, len(l.stores)/2) - countFunc(shards, isCopying)
+	leaderBudget := maxLeaderChanges
+	isChanged := make([]bool, len(shards))
+	applyStep := func(step func(protocol.ShardID) bool, budget *int, states ...admin.ShardState) {
+		for _, shard := range shards {
+			if *budget > 0 && !isChanged[shard.Shard] && slices.Contains(states, shard.State) && step(shard.Shard) {
+				*budget--
+				isChanged[shard.Shard] = true
+				d.Shards = append(d.Shards, protocol.ShardChange{Shard: shard.Shard, Placement: l.shards[shard.Shard].getPlacement()})
+			}
+		}
+	}
+	applyStep(l.repairShard, &moveBudget, admin.ShardDegraded, admin.ShardMoving)
+	applyStep(l.repairShard, &moveBudget, admin.ShardHealthy)
+	applyStep(l.balanceReplicas, &moveBudget, admin.ShardHealthy)
+	applyStep(l.balanceLeader, &leaderBudget, admin.ShardHealthy)
+	c.metrics.placementChanges.Add(float64(len(d.Shards)))
+
+	// A decommissioned store stays listed while it runs, or it would join again as a new one.
+	for _, p := range c.peers.members[protocol.RoleStore] {
+		if d.hasState(p, protocol.MemberDraining) && c.isTimedOut(p, storeDownTimeout) && countDependentShards(shards, p) == 0 {
+			d.removeMember(p)
+			c.term.decommissioned = append(c.term.decommissioned, p.ID)
+			c.config.Logger.Info("removing a decommissioned store", "node_id", p.ID, "view", d.Version)
+		}
+	}
+}
+
+func (c *Controller) buildLayout(d *draft) *layout {
+	var stores []*layoutStore
+	for _, p := range c.peers.members[protocol.RoleStore] {
+		store := &layoutStore{Member: p.listing}
+		switch {
+		case d.hasState(p, protocol.MemberDraining) || d.getListing(p) != nil && c.isTimedOut(p, c.config.StoreReplaceDelay):
+			store.condition = storeRetired
+		case !p.isServing() || p.store.IsDiskFull:
+			store.condition = storeUnavailable
+		}
+		stores = append(stores, store)
+	}
+	return newLayout(stores, c.view.Shards)
+}
+
+// countDependentShards counts the shards that have, or may have, a voter on store.
+func countDependentShards(shards []admin.ShardStatus, store *peer) int {
+	return countFunc(shards, func(shard admin.ShardStatus) bool {
+		return slices.Contains(shard.Stores, store.ID) || slices.Contains(shard.Voters, store.ID) ||
+			shard.State == admin.ShardUnavailable && (!store.isAlive() || store.findReplica(shard.Shard) != nil)
+	})
+}
+
+// findReplica returns the store's report on its replica of shard, or nil.
+func (p *peer) findReplica(shard protocol.ShardID) *protocol.ReplicaStatus {
+	for index := range p.store.Replicas {
+		if replica := &p.store.Replicas[index]; replica.Shard == shard {
+			return replica
+		}
+	}
+	return nil
+}
+
+// describeShards combines the view with the reports of the live stores.
+func (c *Controller) describeShards() []admin.ShardStatus {
+	shards := make([]admin.ShardStatus, len(c.view.Shards))
+	for index, placement := range c.view.Shards {
+		shards[index] = admin.ShardStatus{Shard: protocol.ShardID(index), State: admin.ShardUnavailable, Stores: placement.Stores}
+	}
+	for _, p := range filterFunc(c.directory.stores, (*peer).isAlive) {
+		for _, replica := range p.store.Replicas {
+			if int(replica.Shard) >= len(shards) {
+				continue
+			}
+			shard := &shards[replica.Shard]
+			if replica.WaitReason != "" {
+				shard.WaitReasons = append(shard.WaitReasons, string(p.ID)+": "+replica.WaitReason)
+			}
+			if replica.State == protocol.ReplicaLeader && replica.Term >= shard.Term {
+				recordLeader(shard, p.ID, &replica)
+			}
+		}
+	}
+	return shards
+}
+
+func recordLeader(shard *admin.ShardStatus, leader protocol.NodeID, replica *protocol.ReplicaStatus) {
+	shard.Leader, shard.Term, shard.Learners = leader, replica.Term, replica.Learners
+	shard.Voters = slices.Sorted(slices.Values(replica.Voters))
+	shard.Lagging = filterFunc(shard.Voters, func(id protocol.NodeID) bool { return !slices.Contains(replica.CurrentVoters, id) })
+	switch {
+	case !slices.Equal(shard.Voters, shard.Stores) || len(shard.Learners) > 0:
+		shard.State = admin.ShardMoving
+	case len(shard.Lagging) > 0:
+		shard.State = admin.ShardDegraded
+	default:
+		shard.State = admin.ShardHealthy
+	}
+}

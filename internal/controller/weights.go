@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// baseWeight is the weight of every host that a deploy does not prefer, so that
+	// a delta has to list only the preferred ones.
+	baseWeight = 100
+	// maxFillRatio limits a preferred host's rooms, relative to the mean after the drains.
+	maxFillRatio = 1.15
+	// maxPreferredLoad is the CPU or memory use above which a host is not preferred.
+	maxPreferredLoad = 800
+	// minOverflowShare is the share of rooms that the other hosts get, since their weight is not zero.
+	minOverflowShare = 0.005
+)
+
+// updateWeights steers the rooms of draining hosts to hosts that the deploy has
+// already restarted, so that a room rarely moves twice.
+func (c *Controller) updateWeights(d *draft) {
+	var active, draining []*peer
+	var totalRoomCount, movingRoomCount float64
+	for _, p := range c.peers.all {
+		if p.Role != protocol.RoleHost || p.listing == nil && d.getListing(p) == nil {
+			continue
+		}
+		totalRoomCount += float64(p.host.RoomCount)
+		if d.hasState(p, protocol.MemberActive) {
+			active = append(active, p)
+			continue
+		}
+		movingRoomCount += float64(p.host.RoomCount) // includes the hosts that d evicts
+		if d.hasState(p, protocol.MemberDraining) && p.host.RoomCount > 0 {
+			draining = append(draining, p)
+		}
+	}
+	var weights map[*peer]uint32
+	if len(draining) > 0 && len(active) > 0 {
+		limit := maxFillRatio * totalRoomCount / float64(len(active))
+		weights = computeWeights(selectUpgradedHosts(d, active, draining), len(active), movingRoomCount, limit)
+	}
+	for _, p := range active {
+		if weight := max(weights[p], baseWeight); weight != d.getListing(p).Weight {
+			d.editListing(p).Weight = weight
+		}
+	}
+}
+
+// selectUpgradedHosts returns the hosts with spare capacity that joined after the
+// oldest draining host. If some of those run another build, it returns only them.
+func selectUpgradedHosts(d *draft, active, draining []*peer) []*peer {
+	oldest := slices.MinFunc(draining, func(a, b *peer) int { return cmp.Compare(a.listing.JoinedView, b.listing.JoinedView) })
+	restarted := filterFunc(active, func(p *peer) bool {
+		return d.getListing(p).JoinedView > oldest.listing.JoinedView && p.isAlive() &&
+			p.heartbeat.Intent == protocol.IntentServe && max(p.host.CPUPermille, p.host.MemoryPermille) < maxPreferredLoad
+	})
+	if upgraded := filterFunc(restarted, func(p *peer) bool { return p.Build != oldest.Build }); len(upgraded) > 0 {
+		return upgraded
+	}
+	return restarted
+}
+
+// computeWeights returns weights under which movingRoomCount rooms fill the
+// emptiest preferred hosts to a common level of at most limit. The remaining rooms
+// spread evenly over the other active hosts, which have baseWeight.
+func computeWeights(preferred []*peer, activeCount int, movingRoomCount, limit float64) map[*peer]uint32 {
+	slices.SortStableFunc(preferred, func(a, b *peer) int { return cmp.Compare(a.host.RoomCount, b.host.RoomCount) })
+	level, filledCount, ownedRoomCount := limit, 0, 0.0
+	for _, p := range preferred {
+		if float64(p.host.RoomCount) >= level {
+			break
+		}
+		filledCount++
+		ownedRoomCount += float64(p.host.RoomCount)
+		level = min(limit, (ownedRoomCount+movingRoomCount)/float64(filledCount))
+	}
+	overflow := max(movingRoomCount+ownedRoomCount-level*float64(filledCount), minOverflowShare*movingRoomCount)
+	overflowPerHost := overflow / float64(max(activeCount-filledCount, 1))
+	weights := make(map[*peer]uint32, filledCount)
+	for _, p := range preferred[:filledCount] {
+		weights[p] = uint32(baseWeight * (level - float64(p.host.RoomCount)) / overflowPerHost)
+	}
+	return weights
+}
