@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strconv"
 
 	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
@@ -11,6 +12,8 @@ import (
 
 // Quantity is a number, which a file may write as a size such as "10KiB".
 type Quantity float64
+
+func (q Quantity) String() string { return strconv.FormatFloat(float64(q), 'f', -1, 64) }
 
 // UnmarshalYAML implements [yaml.Unmarshaler].
 func (q *Quantity) UnmarshalYAML(node *yaml.Node) error {

@@ -137,7 +137,9 @@ func (e Event) validate(v *validator, w *Workload) {
 		requireRange(v, "parallelism", e.Parallelism, 0, 1000)
 	case ActionDrain, ActionRestart, ActionKill, ActionPause:
 		v.require(e.Node != "", "node", e.Node, "a node ID such as host-0")
-		v.require(e.Duration > 0 || e.Duration == 0 && e.Action != ActionPause, "duration", e.Duration, "a positive duration")
+		v.require(e.Duration != 0 || e.Action != ActionPause, "duration", e.Duration, "a positive duration")
+		// The checks after the load assume that no fault is active.
+		requireRange(v, "duration", e.Duration, 0, max(w.Duration-e.At, 0))
 	default:
 		v.require(false, "action", e.Action, "move, drain, restart, deploy, kill or pause")
 	}
