@@ -106,8 +106,8 @@ func parseGateways(texts []string) (gateways []*url.URL, err error) {
 	}
 	for _, text := range texts {
 		gateway, err := url.Parse(text)
-		if err != nil || gateway.Scheme != "ws" || gateway.Port() == "" {
-			return nil, fmt.Errorf("gateway URL is %q, expected ws://HOST:PORT", text)
+		if err != nil || gateway.Scheme != "ws" && gateway.Scheme != "wss" || gateway.Port() == "" {
+			return nil, fmt.Errorf("gateway URL is %q, expected ws://HOST:PORT or wss://HOST:PORT", text)
 		}
 		gateways = append(gateways, gateway)
 	}

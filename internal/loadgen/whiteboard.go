@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -39,8 +40,12 @@ func NewWhiteboardDialect(loop env.Loop) Dialect { return &whiteboardDialect{loo
 
 func (d *whiteboardDialect) Dial(gateway *url.URL, room string, handler SocketHandler) Socket {
 	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/whiteboard/" + room, RawQuery: gateway.RawQuery}
+	options := websocket.DialOptions{Address: gateway.Host, Target: target.RequestURI()}
+	if gateway.Scheme == "wss" {
+		options.TLS = &tls.Config{ServerName: gateway.Hostname()}
+	}
 	s := &whiteboardSocket{dialect: d, handler: handler}
-	s.Client = websocket.Dial(d.loop, websocket.DialOptions{Address: gateway.Host, Target: target.RequestURI()}, s)
+	s.Client = websocket.Dial(d.loop, options, s)
 	return s
 }
 
