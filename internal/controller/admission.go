@@ -53,6 +53,7 @@ func (c *Controller) admitPeers(d *draft) {
 			d.removeMember(predecessor)
 		}
 		d.changed[p], admitted[p.ID] = &listing, true
+		delete(c.term.suspects, p.ID)
 		c.config.Logger.Info("admitting a node", "node_id", p.ID, "incarnation", p.Incarnation, "view", d.Version)
 	}
 }

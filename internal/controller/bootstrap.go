@@ -73,6 +73,9 @@ func (c *Controller) planBootstrap(request admin.InitRequest, callID uint32) (*p
 	if len(stores) < request.StoreCount {
 		return nil, nil, newRetryableError("waiting for stores: %d of %d are connected", len(stores), request.StoreCount)
 	}
+	if c.detector.uptime < suspicionTimeout {
+		return nil, nil, newRetryableError("waiting for the nodes of any existing cluster to connect")
+	}
 	// The high half tells a retry of this call, at any controller, that it created the
 	// cluster. The low half distinguishes the plans of one call.
 	plan := &protocol.View{Cluster: protocol.ClusterID(callID)<<32 | protocol.ClusterID(c.loop.Rand().Uint32()|1), Version: 1}

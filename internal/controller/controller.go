@@ -168,11 +168,11 @@ func (c *Controller) acceptLink(l *link.Link) link.Handler {
 
 func (c *Controller) tick() {
 	now := c.loop.Now()
+	c.peers.prune()
+	c.updateDirectory()
 	c.advanceDetector(now.Sub(c.lastTick) - tickInterval)
 	c.lastTick = now
-	c.peers.prune()
 	c.requestNewerView()
-	c.updateDirectory()
 	if c.term == nil {
 		c.considerTakeover()
 	} else {

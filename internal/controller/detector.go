@@ -24,10 +24,26 @@ const (
 
 // detector is a controller's estimate of its own reliability as an observer.
 type detector struct {
+	uptime    time.Duration
 	allowance time.Duration
-	// distrust is positive while the controller is cut off from the stores, and for
-	// as long again afterwards, because TCP's backoff delays heartbeats that long.
-	distrust time.Duration
+	// Each is positive while the controller may be cut off from the role.
+	storeIsolation, hostIsolation, gatewayIsolation isolation
+}
+
+// isolation is positive while the controller misses most nodes of a role, and for
+// as long again afterwards, because TCP's backoff delays some heartbeats that long.
+type isolation time.Duration
+
+func (i *isolation) advance(hearsEnough bool) {
+	if remaining := time.Duration(*i); hearsEnough {
+		*i = isolation(max(remaining-tickInterval, 0))
+	} else {
+		*i = isolation(min(max(remaining+tickInterval, suspicionTimeout), reconnectTimeout))
+	}
+}
+
+func (c *Controller) isHalfAlive(role protocol.Role) bool {
+	return 2*countFunc(c.peers.members[role], (*peer).isAlive) >= len(c.peers.members[role])
 }
 
 // liveness is the failure detector's state for one peer.
@@ -66,11 +82,10 @@ func extendAllowance(allowance, lateness time.Duration) time.Duration {
 func (c *Controller) advanceDetector(lateness time.Duration) {
 	d := &c.detector
 	d.allowance = extendAllowance(max(d.allowance-allowanceDecay, 0), lateness)
-	if c.view == nil || c.hasSystemMajority((*peer).isAlive) {
-		d.distrust = max(d.distrust-tickInterval, 0)
-	} else {
-		d.distrust = min(max(d.distrust+tickInterval, suspicionTimeout), reconnectTimeout)
-	}
+	d.uptime += tickInterval
+	d.storeIsolation.advance(c.view == nil || c.hasSystemMajority((*peer).isAlive))
+	d.hostIsolation.advance(c.isHalfAlive(protocol.RoleHost))
+	d.gatewayIsolation.advance(c.isHalfAlive(protocol.RoleGateway))
 	for _, p := range c.peers.all {
 		p.silence += tickInterval
 		p.allowance = max(p.allowance-allowanceDecay, 0)
@@ -98,8 +113,8 @@ type probe struct {
 }
 
 func (c *Controller) probeIfDisconnected(p *peer) {
-	isDue := p.Role == protocol.RoleHost && p.wasHeard || c.isTimedOut(p, c.config.HostTimeout)
-	if p.session != nil || p.listing == nil || p.Role == protocol.RoleStore || p.isRefusing || !isDue {
+	isDue := p.Role == protocol.RoleHost && p.wasHeard || p.silence >= suspicionTimeout
+	if p.session != nil || p.listing == nil || p.isRefusing || !isDue {
 		return
 	}
 	if p.probe == nil || c.loop.Now().Sub(p.probe.started) >= probeTimeout {

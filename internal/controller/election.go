@@ -42,8 +42,9 @@ type term struct {
 	// edits are operators' changes that wait for the next view.
 	edits []*viewEdit
 
-	removals    removalLog
-	evictions   evictionBudget
+	removals removalLog
+	// suspects has the hosts that were evicted on suspicion, and when they may rejoin.
+	suspects    map[protocol.NodeID]env.Instant
 	quarantines map[protocol.NodeID]quarantine
 	shedder     shedder
 	// decommissioned lists the stores that this term has removed.
@@ -109,7 +110,7 @@ func (c *Controller) acquireSystemRoom(header *protocol.RoomHeader) {
 		}
 		t := &term{
 			epoch: result.Header.Epoch, commitSeq: result.Header.CommitSeq, lastConfirmed: submitted,
-			quarantines: make(map[protocol.NodeID]quarantine),
+			suspects: make(map[protocol.NodeID]env.Instant), quarantines: make(map[protocol.NodeID]quarantine),
 		}
 		c.loadSystemRoom(t, new(protocol.View), nil)
 	})

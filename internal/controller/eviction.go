@@ -2,7 +2,6 @@ package controller
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -10,7 +9,7 @@ import (
 )
 
 const (
-	// evictionWindow is the period in which at most half of the hosts are evicted on suspicion.
+	// evictionWindow is how long a host that could rejoin counts against the eviction budget.
 	evictionWindow = 5 * time.Second
 	// partitionTimeout lets the other nodes report a failure that is not specific to one host.
 	partitionTimeout = 400 * time.Millisecond
@@ -33,17 +32,13 @@ var (
 	causeGatewayPartition = cause{"gateway_partition", "gateways that reach other hosts cannot reach it"}
 )
 
-// evictionBudget holds the times of the recent evictions that rest on suspicion.
-type evictionBudget []env.Instant
-
-// trySpend records an eviction if that leaves at least as many hosts as the window has lost.
-func (b *evictionBudget) trySpend(now env.Instant, remainingHostCount int) bool {
-	*b = slices.DeleteFunc(*b, func(evicted env.Instant) bool { return now.Sub(evicted) > evictionWindow })
-	if len(*b) >= remainingHostCount {
-		return false
-	}
-	*b = append(*b, now)
-	return true
+// hasEvictionBudget reports whether one more eviction on suspicion would leave at
+// least as many live hosts as there are recent suspects that have not rejoined.
+func (c *Controller) hasEvictionBudget(remainingHostCount int) bool {
+	maps.DeleteFunc(c.term.suspects, func(_ protocol.NodeID, mayRejoin env.Instant) bool {
+		return c.loop.Now().Sub(mayRejoin) > evictionWindow
+	})
+	return len(c.term.suspects) < remainingHostCount
 }
 
 type quarantine struct {
@@ -64,7 +59,6 @@ func (c *Controller) evict(d *draft, p *peer, why cause) {
 func (c *Controller) evictHosts(d *draft) {
 	hosts := c.peers.members[protocol.RoleHost]
 	aliveCount := countFunc(hosts, (*peer).isAlive)
-	isHalfAlive := 2*aliveCount >= len(hosts)
 	reports := c.tallyReachability()
 	for _, p := range hosts {
 		partitionCause, isPartitioned := reports.findPartition(p)
@@ -75,14 +69,15 @@ func (c *Controller) evictHosts(d *draft) {
 		case d.getListing(p) == nil:
 		case p.isRefusing:
 			c.evict(d, p, causeExit)
-		case c.detector.distrust > 0 || aliveCount == 0:
+		case c.detector.storeIsolation > 0 || aliveCount == 0:
 		case c.isTimedOut(p, c.config.HostTimeout):
 			if reports.isMissed[p.Incarnation] || p.hasState(protocol.MemberDraining) ||
-				isHalfAlive && c.term.evictions.trySpend(c.loop.Now(), aliveCount) {
+				c.detector.hostIsolation == 0 && c.hasEvictionBudget(aliveCount) {
+				c.term.suspects[p.ID] = c.loop.Now()
 				c.evict(d, p, causeSilence)
 			}
 		case p.partitionedFor > partitionTimeout+max(p.allowance, c.detector.allowance):
-			if c.findStrandedRoomType(d, p) == nil && c.term.evictions.trySpend(c.loop.Now(), aliveCount-1) {
+			if c.findStrandedRoomType(d, p) == nil && c.hasEvictionBudget(aliveCount-1) {
 				aliveCount--
 				c.evict(d, p, partitionCause)
 				c.startQuarantine(p.ID, partitionCause)
@@ -98,6 +93,7 @@ func (c *Controller) startQuarantine(id protocol.NodeID, why cause) {
 	maps.DeleteFunc(quarantines, func(_ protocol.NodeID, q quarantine) bool { return now.Sub(q.end) > maxQuarantine })
 	duration := min(max(2*quarantines[id].duration, minQuarantine), maxQuarantine)
 	quarantines[id] = quarantine{end: now.Add(duration), duration: duration, cause: why}
+	c.term.suspects[id] = quarantines[id].end
 }
 
 // reachability is a tally of what the live hosts and gateways cannot reach.
@@ -160,12 +156,10 @@ func (r *reachability) findPartition(host *peer) (cause, bool) {
 func (c *Controller) evictGateways(d *draft) {
 	gateways := c.peers.members[protocol.RoleGateway]
 	silentCount := len(gateways) - countFunc(gateways, (*peer).isAlive)
-	hosts := c.peers.members[protocol.RoleHost]
-	hearsHosts := 2*countFunc(hosts, (*peer).isAlive) >= len(hosts)
-	hearsGateways := 2*silentCount <= len(gateways)
+	hearsHosts, hearsGateways := c.detector.hostIsolation == 0, c.detector.gatewayIsolation == 0
 	for _, p := range gateways {
 		switch {
-		case d.getListing(p) == nil || c.detector.distrust > 0 || !c.isTimedOut(p, c.config.GatewayTimeout):
+		case d.getListing(p) == nil || c.detector.storeIsolation > 0 || !c.isTimedOut(p, c.config.GatewayTimeout):
 		case p.isRefusing:
 			c.evict(d, p, causeExit)
 		case hearsGateways, hearsHosts && (silentCount == 1 || c.isTimedOut(p, massGatewayTimeoutFactor*c.config.GatewayTimeout)):

@@ -21,7 +21,7 @@ func (c *Controller) updateStoreStates(d *draft) {
 	for _, p := range c.peers.members[protocol.RoleStore] {
 		isLeaving := p.heartbeat.Intent == protocol.IntentLeave
 		switch {
-		case p.hasState(protocol.MemberActive) && (isLeaving || c.detector.distrust == 0 && c.isTimedOut(p, storeDownTimeout)):
+		case p.hasState(protocol.MemberActive) && (isLeaving || c.detector.storeIsolation == 0 && c.isTimedOut(p, storeDownTimeout)):
 			d.editListing(p).State = protocol.MemberDown
 			if !isLeaving {
 				c.config.Logger.Warn("a store is down", "node_id", p.ID, "view", d.Version)
@@ -35,7 +35,7 @@ func (c *Controller) updateStoreStates(d *draft) {
 // placeShards takes the next steps toward the ideal layout: repairs first, then
 // balance. The shards' leaders carry them out, and their reports pace the next ones.
 func (c *Controller) placeShards(d *draft) {
-	if c.detector.distrust > 0 {
+	if c.detector.storeIsolation > 0 {
 		return
 	}
 	shards, l := c.describeShards(), c.buildLayout(d)

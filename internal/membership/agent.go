@@ -127,7 +127,10 @@ func (a *Agent) CheckReady() error {
 // RequestDrain asks to be marked [protocol.MemberDraining], until a view grants it.
 func (a *Agent) RequestDrain() {
 	a.intent = max(a.intent, protocol.IntentDrain)
-	a.sendHeartbeats()
+	a.loop.Defer(func() {
+		a.sendReport() // admission depends on the room count
+		a.sendHeartbeats()
+	})
 }
 
 // Leave asks for removal from the view, or for a store, to be marked down. It
