@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/safeguard"
 )
@@ -43,7 +45,7 @@ type pendingCommit struct {
 // commitQueue lists the rooms to commit at the end of the loop's iteration, so
 // that all the batches which a room runs in one iteration share a commit.
 type commitQueue struct {
-	rooms         []*room
+	rooms         deque.Deque[*room]
 	flushCallback func()
 }
 
@@ -112,7 +114,7 @@ func (r *room) requestCommit() {
 		return
 	}
 	pending.isUrgent = true
-	if queue.rooms = append(queue.rooms, r); len(queue.rooms) == 1 {
+	if queue.rooms.PushBack(r); queue.rooms.Len() == 1 {
 		r.host.loop.Defer(queue.flushCallback)
 	}
 }
@@ -135,10 +137,16 @@ func (r *room) requestLazyCommit() {
 }
 
 func (h *Host) flushCommits() {
-	for index := 0; index < len(h.commits.rooms); index++ { // submitting may queue further rooms
-		h.commits.rooms[index].advancePipeline()
+	for h.commits.rooms.Len() > 0 {
+		h.commits.rooms.PopFront().advancePipeline()
 	}
-	h.commits.rooms = truncate(h.commits.rooms)
+}
+
+// isPipelineFull reports whether turns must wait for an acknowledgment. On a host
+// with too much output, each room gets only one commit at a time.
+func (r *room) isPipelineFull() bool {
+	a := r.activity
+	return a.pending.size+a.inFlightBytes >= maxUncommittedBytes || a.inFlightCount > 0 && r.host.outboxBytes > maxHostOutboxBytes
 }
 
 // advancePipeline submits the pending commit or the waiting load, if it is their turn.

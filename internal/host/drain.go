@@ -112,15 +112,12 @@ func (h *Host) tickShutdown() {
 	if s == nil || s.isLeaving {
 		return
 	}
-	roomCount := len(h.rooms.items)
-	if s.stalledTicks++; roomCount < s.minRoomCount {
-		s.minRoomCount, s.stalledTicks = roomCount, 0
-	}
-	if roomCount > 0 && s.stalledTicks%shutdownLogTicks == ticksPerSecond {
+	s.stalledTicks++
+	h.advanceShutdown()
+	if roomCount := len(h.rooms.items); roomCount > 0 && s.stalledTicks%shutdownLogTicks == ticksPerSecond {
 		h.logger.Warn("shutdown is waiting to move rooms", "room_count", roomCount,
 			"reason", h.explainStall(), "shutdown_timeout", h.config.ShutdownTimeout)
 	}
-	h.advanceShutdown()
 }
 
 func (h *Host) explainStall() string {
@@ -135,9 +132,13 @@ func (h *Host) advanceShutdown() {
 	if s.isLeaving || h.isClosed {
 		return
 	}
+	roomCount := len(h.rooms.items)
+	if roomCount < s.minRoomCount {
+		s.minRoomCount, s.stalledTicks = roomCount, 0
+	}
 	stalledFor := time.Duration(s.stalledTicks) * tickInterval
 	isInUse := func(r *room) bool { return !r.isReleasable() }
-	switch roomCount := len(h.rooms.items); {
+	switch {
 	case roomCount == 0 || !h.hasActivePeer() && !slices.ContainsFunc(h.rooms.items, isInUse):
 		if len(h.blobs.blobs) == 0 || stalledFor >= blobGracePeriod {
 			h.leaveCluster(nil)

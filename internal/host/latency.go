@@ -17,6 +17,7 @@ const (
 // is on the hardware. The zero value is ready to use.
 type latencyTracker struct {
 	recent, baseline time.Duration
+	hasNewSample     bool
 }
 
 func (t *latencyTracker) addSample(latency time.Duration) {
@@ -24,10 +25,15 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 		t.recent, t.baseline = latency, latency
 	}
 	t.recent += (latency - t.recent) / recentSmoothing
+	t.hasNewSample = true
 }
 
 // updateBaseline must be called on every tick.
 func (t *latencyTracker) updateBaseline() {
+	if !t.hasNewSample { // an old spike says nothing about the present
+		t.recent = (t.recent + t.baseline) / 2
+	}
+	t.hasNewSample = false
 	if difference := t.recent - t.baseline; difference > 0 {
 		t.baseline += min(difference, t.baseline) / baselineRiseTicks
 	} else {

@@ -72,7 +72,7 @@ func (r *room) runTurns() {
 		r.outgoing.advance()
 	}
 	a := r.activity
-	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || a.pending.size+a.inFlightBytes >= maxUncommittedBytes {
+	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || r.isPipelineFull() {
 		return
 	}
 	if a.queue[0].isSuspect && r.header.TakeoverCount >= markerTakeoverCount {
