@@ -31,13 +31,14 @@ var errDraining = errors.New("gateway is draining")
 
 // Gateway is a running gateway. Its methods must be called on its first loop.
 type Gateway struct {
-	config     Config
-	metrics    *metrics
-	workers    []*worker
-	listener   env.Listener
-	endpoint   *link.Endpoint // of the agent
-	agent      *membership.Agent
-	isDraining bool
+	config        Config
+	metrics       *metrics
+	workers       []*worker
+	listener      env.Listener
+	endpoint      *link.Endpoint // of the agent
+	agent         *membership.Agent
+	excessLimiter *rate.Limiter
+	isDraining    bool
 
 	// Shared by the workers.
 	lastID           atomic.Uint64 // of streams and sockets
@@ -53,6 +54,8 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("gateway configuration: %w", err)
 	}
 	g := &Gateway{config: config, joinLimiter: rate.NewLimiter(rate.Limit(config.MaxJoinRate), config.MaxJoinRate)}
+	excessBurst := 1 + config.MaxSockets/50
+	g.excessLimiter = rate.NewLimiter(rate.Limit(float64(excessBurst)/config.HandshakeTimeout.Seconds()), excessBurst)
 	var err error
 	if g.listener, err = loops[0].Listen(config.ListenAddress, g.acceptConn); err != nil {
 		return nil, fmt.Errorf("listen for clients: %w", err)
@@ -128,10 +131,11 @@ func (g *Gateway) acceptConn(conn env.Conn) env.ConnHandler {
 	return g.serveConn(conn)
 }
 
-// serveConn admits a small margin above MaxSockets, so that excess clients get a
-// Retry-After and not a reset.
+// serveConn admits a few connections above MaxSockets, to give them a Retry-After,
+// and resets the others. A refused connection holds its descriptor until the client
+// closes it or a timeout passes, so it is their rate that must be bounded.
 func (g *Gateway) serveConn(conn env.Conn) env.ConnHandler {
-	if int(g.connectionCount.Load()) > g.config.MaxSockets+g.config.MaxSockets/50 {
+	if int(g.connectionCount.Load()) >= g.config.MaxSockets && !takeToken(g.excessLimiter, g.workers[0].loop) {
 		g.metrics.refusals.WithLabelValues(causeSocketLimit).Inc()
 		return nil
 	}

@@ -202,7 +202,7 @@ func (c *httpConn) submitRequest() {
 	c.timer.Stop() // the stream's deadlines apply
 	c.state, c.stream, c.id = httpWaiting, st, protocol.SocketID(w.gateway.lastID.Add(1))
 	st.requests = append(st.requests, c)
-	st.appendEvent(protocol.Event{Kind: protocol.EventRequest, Socket: c.id, Request: c.forwarded, Payload: c.body.body}, nil)
+	st.appendEvent(retainedEvent{Event: protocol.Event{Kind: protocol.EventRequest, Socket: c.id, Request: c.forwarded, Payload: c.body.body}})
 	c.body, c.input = bodyDecoder{}, append([]byte(nil), c.input...)
 }
 

@@ -99,6 +99,9 @@ func (c *httpConn) describeRequest() *httpError {
 	}
 	request.RemoteAddr = c.conn.RemoteAddr().String()
 	c.room, c.forwarded = room, &protocol.Request{Method: request.Method, Path: path, Query: request.URL.RawQuery, RemoteAddr: request.RemoteAddr}
+	if request.Host != "" {
+		request.Header.Set("Host", request.Host) // net/http moves it out of the header
+	}
 	for _, name := range slices.Sorted(maps.Keys(request.Header)) {
 		if !isConnectionHeader(name) {
 			for _, value := range request.Header[name] {

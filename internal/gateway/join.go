@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gammazero/deque"
+	"golang.org/x/time/rate"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/subprotocol"
@@ -20,7 +21,7 @@ const (
 // queueJoin refuses an excess upgrade before it costs a host anything.
 func (c *httpConn) queueJoin() {
 	w, g := c.worker, c.worker.gateway
-	if int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins || !g.joinLimiter.AllowN(time.Unix(0, int64(w.loop.Now())), 1) {
+	if int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins || !takeToken(g.joinLimiter, w.loop) {
 		c.refuse(refuseJoins)
 		return
 	}
@@ -37,6 +38,11 @@ func (c *httpConn) queueJoin() {
 	st.waitingJoins.PushBack(c)
 	g.pendingJoinCount.Add(1)
 	st.admitJoins(c.queuedAt)
+}
+
+// takeToken runs limiter on the clock of loop.
+func takeToken(limiter *rate.Limiter, loop env.Loop) bool {
+	return limiter.AllowN(time.Unix(0, int64(loop.Now())), 1)
 }
 
 func (st *stream) admitJoins(now env.Instant) {

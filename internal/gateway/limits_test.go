@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -168,4 +170,16 @@ func TestEditOvertakesWaitingJoins(t *testing.T) {
 	a.commitEvents()
 	c.RunFor(time.Second)
 	assert.Len(t, a.events, 2+len(joining))
+}
+
+func TestExcessConnectionsCannotUseUpDescriptors(t *testing.T) {
+	c := startCluster(t, Config{MaxSockets: 100})
+	c.openSockets(testRoom, 100)
+	resetCount := 0
+	for _, client := range c.openSockets(testRoom, 100) {
+		if errors.Is(client.err, syscall.ECONNRESET) {
+			resetCount++
+		}
+	}
+	assert.InDelta(t, 96, resetCount, 3)
 }

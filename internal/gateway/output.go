@@ -88,26 +88,12 @@ func (s *socket) applyClose(output *protocol.Output) {
 	if !websocket.IsValidCloseCode(why.code) {
 		why = closeStreamEnded
 	}
-	if number := s.findFrameNumber(output.EventSeq); number != 0 {
-		why.reason = fmt.Sprintf("frame %d: %s", number, why.reason)
-	}
-	if s.session != nil && s.isSubscribed() && output.FrameCount > s.committedFrameCount {
-		s.committedFrameCount = output.FrameCount
-		s.queueAck()
-	}
-	s.queueClose(why)
-}
-
-// findFrameNumber returns the socket's own number, from 1, for the frame with
-// stream sequence number seq. It returns 0 if seq is not a retained frame of the socket.
-func (s *socket) findFrameNumber(seq uint64) uint64 {
-	st, number := s.stream, s.committedFrameCount
-	for index := 0; index < len(st.events) && st.watermark+uint64(index) < seq; index++ {
-		if event := &st.events[index]; event.socket == s && event.Kind == protocol.EventFrame {
-			if number++; st.watermark+uint64(index)+1 == seq {
-				return number
-			}
+	// The frame that failed is still retained, because its output precedes its watermark.
+	if st := s.stream; output.EventSeq > st.watermark && output.EventSeq <= st.watermark+uint64(len(st.events)) {
+		if failed := &st.events[output.EventSeq-st.watermark-1]; failed.socket == s && failed.Kind == protocol.EventFrame {
+			why.reason = fmt.Sprintf("frame %d: %s", failed.frameNumber, why.reason)
 		}
 	}
-	return 0
+	s.acknowledgeFrames(output.FrameCount)
+	s.queueClose(why)
 }

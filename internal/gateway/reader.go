@@ -147,6 +147,7 @@ func (s *socket) handleMessage(message websocket.Message) {
 func (s *socket) tryAutoResponse(payload []byte) bool {
 	for _, pair := range s.stream.autoResponses {
 		if pair.Request == string(payload) {
+			s.frameCount++
 			s.queueFrame(websocket.OpText, []byte(pair.Response))
 			return true
 		}
@@ -155,5 +156,7 @@ func (s *socket) tryAutoResponse(payload []byte) bool {
 }
 
 func (s *socket) appendFrameEvent(payload []byte, isBinary bool) {
-	s.stream.appendEvent(protocol.Event{Kind: protocol.EventFrame, Socket: s.id, Binary: isBinary, Payload: bytes.Clone(payload)}, s)
+	s.frameCount++
+	event := protocol.Event{Kind: protocol.EventFrame, Socket: s.id, Binary: isBinary, Payload: bytes.Clone(payload)}
+	s.stream.appendEvent(retainedEvent{event, s, s.frameCount})
 }

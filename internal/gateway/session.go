@@ -44,26 +44,21 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 	if !accept.Resumed {
 		welcome.Session = cmp.Or(s.session.fallbackID, s.session.id)
 	}
-	*s.session, s.committedFrameCount = session{}, accept.FrameCount
+	*s.session, s.frameCount = session{}, accept.FrameCount
 	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindWelcome, Welcome: welcome}.Append(nil))
 }
 
-// acknowledgeFrame counts a frame that the watermark has passed. Once the room has
-// closed the socket, the watermark also passes frames that it discarded.
-func (s *socket) acknowledgeFrame() {
-	if s.state < socketFlushing {
-		if s.committedFrameCount++; s.session != nil {
-			s.queueAck()
-		}
+// acknowledgeFrames queues an acknowledgment behind all the output of the frames up to
+// number. Once the room has closed the socket, the watermark also passes frames that
+// the room discarded, so none is acknowledged any more.
+func (s *socket) acknowledgeFrames(number uint64) {
+	if s.session == nil || s.state >= socketFlushing || !s.isSubscribed() || number == 0 {
+		return
 	}
-}
-
-// queueAck puts the acknowledgment behind all the output of the frames that it covers.
-func (s *socket) queueAck() {
 	if last := s.lastUnicast; last != nil && last.ackNumber != 0 && last.logIndex == s.stream.getLogEnd() {
-		last.ackNumber = s.committedFrameCount
+		last.ackNumber = number
 	} else {
-		s.queueUnicast(&unicast{ackNumber: s.committedFrameCount})
+		s.queueUnicast(&unicast{ackNumber: number})
 	}
 }
 

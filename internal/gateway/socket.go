@@ -41,9 +41,9 @@ type socket struct {
 
 	// Input.
 	decoder             websocket.Decoder
-	inputBytes          int // of uncommitted frames
-	committedFrameCount uint64
-	reservedBytes       int // of the reassembly budget
+	inputBytes          int    // of uncommitted frames
+	frameCount          uint64 // data messages, as the client counts them
+	reservedBytes       int    // of the reassembly budget
 	reservedAt          env.Instant
 	rateDebtUntil       env.Instant // when the frames so far would have arrived at MaxFrameRate
 	lastActive          env.Instant
@@ -71,7 +71,7 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	st.openSocketCount++
 	conn.SetHandler(s)
 	conn.SetReadPaused(false)
-	st.appendEvent(protocol.Event{Kind: protocol.EventOpen, Socket: s.id, Request: request}, s)
+	st.appendEvent(retainedEvent{Event: protocol.Event{Kind: protocol.EventOpen, Socket: s.id, Request: request}, socket: s})
 	return s
 }
 
@@ -88,7 +88,8 @@ func (s *socket) beginClose(why closure) {
 func (s *socket) appendCloseEvent(why closure) {
 	if s.state == socketOpen {
 		s.stopInput()
-		s.stream.appendEvent(protocol.Event{Kind: protocol.EventClose, Socket: s.id, Code: why.code, Payload: []byte(why.reason)}, s)
+		event := protocol.Event{Kind: protocol.EventClose, Socket: s.id, Code: why.code, Payload: []byte(why.reason)}
+		s.stream.appendEvent(retainedEvent{Event: event, socket: s})
 	}
 }
 

@@ -34,6 +34,8 @@ const (
 type retainedEvent struct {
 	protocol.Event
 	socket *socket // nil for an HTTP request
+	// frameNumber is the position of a frame among those of its socket or session, from 1.
+	frameNumber uint64
 }
 
 // stream is this gateway's attachment to one room. See package protocol for the conversation.
@@ -141,15 +143,15 @@ func (st *stream) handleTick(now env.Instant) {
 }
 
 // appendEvent numbers event and retains it until it has committed.
-func (st *stream) appendEvent(event protocol.Event, s *socket) {
+func (st *stream) appendEvent(event retainedEvent) {
 	if st.sampledAt == 0 {
 		st.sampledSeq, st.sampledAt = st.watermark+uint64(len(st.events))+1, st.worker.loop.Now()
 	}
 	if len(st.events) == 0 {
 		st.lastProgress = st.sampledAt
 	}
-	st.events = append(st.events, retainedEvent{event, s})
-	st.accountEvent(&st.events[len(st.events)-1], +1)
+	st.events = append(st.events, event)
+	st.accountEvent(&event, +1)
 	st.startTicking()
 	st.queueSend()
 }
@@ -176,7 +178,7 @@ func (st *stream) advanceWatermark(watermark uint64) {
 	committed := st.events[:count]
 	for index := range committed {
 		if event := &committed[index]; event.Kind == protocol.EventFrame {
-			event.socket.acknowledgeFrame()
+			event.socket.acknowledgeFrames(event.frameNumber)
 		}
 	}
 	st.releaseEvents(count)
