@@ -11,6 +11,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
+// keepaliveInterval is when TCP probes an idle connection, as package net configures it.
+const keepaliveInterval = 15 * time.Second
+
 // Network models TCP between machines. Bytes arrive in order and may be split or
 // coalesced. A blocked route holds them until it is healed, as retransmission does.
 type Network struct {
@@ -18,9 +21,9 @@ type Network struct {
 	Latency Latency
 	// WindowSize is how many unread bytes the kernels hold per direction of a connection.
 	WindowSize int
-	// Tap, if set, is called for each direction of a new connection. The function
-	// that it returns, if any, sees the bytes just before the receiver does.
-	Tap func(from, to *Process) func(data []byte)
+	// Tap, if set, is called for each new connection. The functions that it
+	// returns, if any, see the bytes of one direction just before the receiver does.
+	Tap func(dialer, listener *Process) (toListener, toDialer func(data []byte))
 
 	world     *World
 	listeners map[string]*listener
@@ -115,6 +118,7 @@ func (n *Network) removeProcess(process *Process, isSilent bool) {
 		if isSilent {
 			c.discardOutput(0)
 			c.release()
+			n.world.schedule(nil, keepaliveInterval, func() { c.send(segment{err: syscall.ECONNRESET}) })
 		} else {
 			c.Abort()
 		}
@@ -181,7 +185,7 @@ func (n *Network) connect(dialer *conn, address string) {
 		accepted := n.newConn(l.process, reverse)
 		dialer.peer, accepted.peer = accepted, dialer
 		if n.Tap != nil {
-			dialer.tap, accepted.tap = n.Tap(dialer.process, l.process), n.Tap(l.process, dialer.process)
+			dialer.tap, accepted.tap = n.Tap(dialer.process, l.process)
 		}
 		l.process.Post(func() {
 			if l.isOpen() {

@@ -63,7 +63,7 @@ func (p *Process) Resume() {
 // Kill ends the process, like SIGKILL: peers receive what the kernel had accepted, and then a reset.
 func (p *Process) Kill() { p.end(false) }
 
-// PowerOff ends the process silently: a peer is reset only when it next sends.
+// PowerOff ends the process silently: a peer is reset only when it next sends data or a TCP keepalive.
 func (p *Process) PowerOff() { p.end(true) }
 
 func (p *Process) end(isSilent bool) {

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// monitor decodes the traffic of every link and passes it to the rooms' ledgers.
+// It sees violations that have not reached a client, at the step that causes them.
+type monitor struct {
+	sim     *simulation
+	digest  *xxhash.Digest
+	ledgers map[protocol.RoomID]*ledger
+	// roomIDs lists the rooms that a gateway has attached, in that order.
+	roomIDs []protocol.RoomID
+}
+
+func newMonitor(s *simulation) *monitor {
+	m := &monitor{sim: s, digest: xxhash.New(), ledgers: map[protocol.RoomID]*ledger{}}
+	s.world.Network.Tap = m.tapConnection
+	return m
+}
+
+func (m *monitor) getLedger(room protocol.RoomID) *ledger {
+	if m.ledgers[room] == nil {
+		m.ledgers[room] = newLedger(m.sim, room)
+		if room != protocol.SystemRoom {
+			m.roomIDs = append(m.roomIDs, room)
+		}
+	}
+	return m.ledgers[room]
+}
+
+func (m *monitor) tapConnection(dialer, listener *simenv.Process) (toListener, toDialer func([]byte)) {
+	from, to := m.sim.cluster.findMachine(dialer.Machine()), m.sim.cluster.findMachine(listener.Machine())
+	if from == nil || to == nil {
+		return nil, nil
+	}
+	c := &conversation{monitor: m, commands: map[uint64]observedCommand{}, streams: map[protocol.StreamID]*ledger{}}
+	return c.newTap(from, to), c.newTap(to, from)
+}
+
+// conversation matches the replies of one link to their requests.
+type conversation struct {
+	*monitor
+	commands map[uint64]observedCommand
+	streams  map[protocol.StreamID]*ledger
+}
+
+func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
+	var decoder link.Decoder
+	var incarnation protocol.Incarnation
+	deliver := func(message protocol.Message) bool {
+		if hello, ok := message.(*protocol.Hello); ok {
+			incarnation = hello.Sender.Incarnation
+		}
+		if logger := c.sim.logger; logger.Enabled(context.Background(), slog.LevelDebug) {
+			logger.Debug(fmt.Sprintf("%s -> %s %T %.600s", sender.name, receiver.name, message, fmt.Sprintf("%+v", message)))
+		}
+		c.observe(message, incarnation)
+		c.sim.checkTrigger(message.Type(), sender, receiver)
+		return true
+	}
+	return func(data []byte) {
+		_, _ = c.digest.Write(binary.AppendVarint(make([]byte, 0, binary.MaxVarintLen64), int64(c.sim.world.Now())))
+		_, _ = c.digest.Write(data)
+		if err := decoder.Feed(data, deliver); err != nil {
+			c.sim.fail("%s sent %s: %w", sender.name, receiver.name, err)
+		}
+	}
+}
+
+func (c *conversation) observe(message protocol.Message, sender protocol.Incarnation) {
+	switch message := message.(type) {
+	case *protocol.StoreRequest:
+		if _, isResent := c.commands[message.ID]; !isResent {
+			c.commands[message.ID] = c.getLedger(message.Command.Room).observeCommand(&message.Command)
+		}
+	case *protocol.StoreReply:
+		if command, ok := c.commands[message.ID]; ok && message.Result.Status == protocol.StatusOK {
+			c.getLedger(command.Room).observeSuccess(command, &message.Result)
+		}
+	case *protocol.Attach:
+		c.streams[message.Stream] = c.getLedger(message.Room)
+	case *protocol.Attached:
+		c.streams[message.Stream].observeOwner(message.Epoch, sender)
+	case *protocol.Outputs:
+		c.streams[message.Stream].observeOutputs(message, sender)
+	}
+}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+)
+
+// shape is the size and tuning of a simulated cluster. Small limits make rare
+// paths, such as snapshots and cache eviction, common. Zero selects a role's default.
+type shape struct {
+	controllerCount, storeCount, hostCount, gatewayCount int
+	shardCount, gatewayLoopCount                         int
+
+	networkLatency, diskLatency, computeLatency simenv.Latency
+	tcpWindowSize                               int
+
+	checkpointBytes, logSegmentBytes, storeCacheBytes int
+	hostCacheBytes                                    int
+	idleTimeout, gatewayTimeout, storeReplaceDelay    time.Duration
+}
+
+func drawShape(random *rand.Rand, profile profile) shape {
+	drawLatency := func(limits ...time.Duration) simenv.Latency {
+		limit := pick(random, limits...)
+		return simenv.Latency{Min: limit / 10, Max: limit}
+	}
+	s := shape{
+		controllerCount:  pick(random, 2, 2, 3),
+		storeCount:       pick(random, 3, 3, 3, 4, 5),
+		hostCount:        pick(random, 2, 3, 3, 4),
+		gatewayCount:     pick(random, 1, 2, 2, 3),
+		shardCount:       pick(random, 1, 2, 4),
+		gatewayLoopCount: pick(random, 1, 1, 2),
+
+		networkLatency: drawLatency(200*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+		diskLatency:    drawLatency(300*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		computeLatency: drawLatency(20*time.Microsecond, 20*time.Microsecond, 3*time.Millisecond),
+		tcpWindowSize:  pick(random, 64<<10, 256<<10, 1<<20),
+
+		checkpointBytes: pick(random, 64<<10, 256<<10, 4<<20),
+		logSegmentBytes: pick(random, 8<<10, 32<<10),
+		storeCacheBytes: pick(random, 1<<10, 1<<20),
+		hostCacheBytes:  pick(random, 0, 0, 64<<10),
+		idleTimeout:     pick(random, 0, 100*time.Millisecond, time.Second),
+	}
+	if !profile.keepsSocketsOpen {
+		s.gatewayTimeout = pick(random, 0, 2*time.Second, 4*time.Second, 4*time.Second)
+		s.storeReplaceDelay = pick(random, 0, 2*time.Second)
+	}
+	return s
+}

@@ -1,0 +1,62 @@
+package sim_test
+
+import (
+	"flag"
+	"io"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mabrook-studio/roomd/internal/sim"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seed-count", 100, "the number of seeds of TestSeeds")
+	traceRun  = flag.Bool("trace-run", false, "print the faults, logs and messages of each run")
+)
+
+// forEachSeed calls check in parallel for count seeds.
+func forEachSeed(first, count uint64, check func(seed uint64)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for offset := range count {
+		group.Go(func() error {
+			check(first + offset)
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+func checkSeed(t *testing.T, seed uint64) sim.Result {
+	var trace io.Writer
+	if *traceRun {
+		trace = t.Output()
+	}
+	result := sim.Run(seed, trace)
+	if result.Err != nil {
+		t.Errorf("seed %d (%s): %v", seed, result.Profile, result.Err)
+	}
+	return result
+}
+
+func TestSeeds(t *testing.T) {
+	var editCount, faultCount atomic.Int64
+	forEachSeed(*firstSeed, *seedCount, func(seed uint64) {
+		result := checkSeed(t, seed)
+		editCount.Add(result.EditCount)
+		faultCount.Add(int64(result.FaultCount))
+	})
+	t.Logf("%d seeds, %d edits, %d faults", *seedCount, editCount.Load(), faultCount.Load())
+	assert.Positive(t, editCount.Load())
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	forEachSeed(*firstSeed, *seedCount/5, func(seed uint64) {
+		assert.Equal(t, sim.Run(seed, nil).Digest, sim.Run(seed, nil).Digest, "seed %d", seed)
+	})
+}
