@@ -45,7 +45,7 @@ func (c *Controller) admitPeers(d *draft) {
 			continue
 		}
 		listing := p.Member
-		listing.State, listing.JoinedView = protocol.MemberActive, d.Version
+		listing.JoinedView = d.Version
 		if predecessor := c.findMember(p.ID); predecessor != nil {
 			if p.Role == protocol.RoleStore && d.hasState(predecessor, protocol.MemberDraining) {
 				listing.State = protocol.MemberDraining

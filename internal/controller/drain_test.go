@@ -42,6 +42,16 @@ func TestDrainReportsProgressAndCanBeCanceled(t *testing.T) {
 	assert.Equal(t, protocol.MemberActive, c.view.FindByID("host-0").State, "polling must not drain the next process")
 }
 
+func TestEvictionDoesNotCancelADrain(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-0"})
+	c.nodes["host-0"].Pause()
+	c.waitUntilRemoved(time.Second, "host-0")
+	c.nodes["host-0"].Resume()
+	c.waitUntilAllJoined(time.Second)
+	assert.Equal(t, protocol.MemberDraining, c.view.FindByID("host-0").State)
+}
+
 func TestLastHostIsNotDrained(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	host := c.nodes["host-0"]

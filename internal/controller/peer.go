@@ -14,7 +14,7 @@ const suspicionTimeout = 350 * time.Millisecond
 
 // peer is what a controller knows of one incarnation that is connected or in the view.
 type peer struct {
-	// Member is the registration, whose State, JoinedView and Weight are meaningless.
+	// Member is the registration, which does not change with the view.
 	protocol.Member
 	// listing is the peer's entry in the view, or nil.
 	listing *protocol.Member

@@ -21,6 +21,8 @@ const (
 	// transferMargin is how far one transfer may take a host past the mean. It lets
 	// a few hosts fill a new one, in a fleet where none is much above the mean.
 	transferMargin = 0.05
+	// maxReceiverLoad is the use of either resource above which a host receives nothing.
+	maxReceiverLoad = 900
 )
 
 // band is a range of loads, relative to the mean.
@@ -100,15 +102,15 @@ func planShedding(hosts []*peer, now env.Instant) (protocol.Resource, []*balance
 			means[resource] += load / float64(len(hosts))
 		}
 	}
-	// A host that is busy in either resource receives nothing, so that balancing one
-	// resource does not undo the other.
+	// A host that is still busy after it has shed has a room that is too large to
+	// move. It would only shed again whatever it received.
 	mayReceive := func(p *peer) bool {
 		for resource, load := range p.load.smoothed {
-			if load > max(idleLoads[resource], targetBand.high*means[resource]) {
+			if p.load.receivesFrom != 0 && load > max(idleLoads[resource], targetBand.high*means[resource]) {
 				return false
 			}
 		}
-		return now >= p.load.receivesFrom
+		return now >= p.load.receivesFrom && slices.Max(p.load.smoothed[:]) < maxReceiverLoad
 	}
 	for _, resource := range []protocol.Resource{protocol.ResourceMemory, protocol.ResourceCPU} {
 		var balances []*balance

@@ -133,7 +133,7 @@ func TestIdleOrBalancedClusterMovesNothing(t *testing.T) {
 }
 
 func TestHotRoomDoesNotCirculate(t *testing.T) {
-	m := startLoadModel(t, 3, roomLoad{100, 100})
+	m := startLoadModel(t, 3, roomLoad{100, 400})
 	hotRoom := roomLoad{800, 10}
 	m.rooms["host-0"] = append(m.rooms["host-0"], hotRoom)
 	m.RunFor(40 * time.Second)

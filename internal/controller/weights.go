@@ -34,7 +34,7 @@ func (c *Controller) updateWeights(d *draft) {
 			continue
 		}
 		movingRoomCount += float64(p.host.RoomCount) // includes the hosts that d evicts
-		if d.hasState(p, protocol.MemberDraining) && p.host.RoomCount > 0 {
+		if p.listing != nil && d.hasState(p, protocol.MemberDraining) && p.host.RoomCount > 0 {
 			draining = append(draining, p)
 		}
 	}

@@ -43,7 +43,7 @@ type Config struct {
 	OnView func(*View)
 	// OnRemoved reports that the incarnation has ended. The endpoint already has
 	// the next one, and the node must drop all that it held under the old one.
-	// OnView follows, and the agent then rejoins unless it was draining.
+	// OnView follows, and the agent then rejoins unless it has requested a drain.
 	OnRemoved func(next protocol.Incarnation)
 	// OnOrder executes order and calls reply once, at any later time or at once.
 	OnOrder func(order *protocol.Order, reply func(body []byte, err error))
@@ -60,9 +60,11 @@ type Agent struct {
 	ticker      env.Timer
 	tickCount   int
 
-	view             *View
-	unlistedThrough  protocol.ViewVersion
-	intent           protocol.Intent
+	view            *View
+	unlistedThrough protocol.ViewVersion
+	intent          protocol.Intent
+	// inheritedState is the state in which the previous incarnation was removed.
+	inheritedState   protocol.MemberState
 	lastConfirmed    env.Instant
 	lastActiveAck    env.Instant // as lastConfirmed, whether or not the node was a member
 	activeController *controllerLink
@@ -225,7 +227,8 @@ func (a *Agent) acceptView(view *protocol.View) {
 		return
 	}
 	// A view that the agent skipped may have listed an incarnation that asked to join.
-	wasMember := a.Self() != nil
+	previous := a.Self()
+	wasMember := previous != nil
 	mayHaveBeenMember := wasMember || a.unlistedThrough != 0 && view.Version > a.unlistedThrough+1
 	a.setView(view)
 
@@ -238,6 +241,9 @@ func (a *Agent) acceptView(view *protocol.View) {
 			a.unlistedThrough, a.notice, a.lastConfirmed = 0, "", a.lastActiveAck
 		}
 	case mayHaveBeenMember:
+		if wasMember {
+			a.inheritedState = previous.State
+		}
 		a.reincarnate()
 	case a.unlistedThrough != 0:
 		a.unlistedThrough = view.Version
@@ -272,6 +278,6 @@ func (a *Agent) describeSelf() protocol.Member {
 	return protocol.Member{
 		ID: identity.Node, Role: identity.Role, Incarnation: identity.Incarnation,
 		Address: a.config.AdvertiseAddress, Zone: a.config.Zone, Machine: a.config.Machine,
-		Build: a.config.Build, RoomTypes: a.config.RoomTypes,
+		Build: a.config.Build, RoomTypes: a.config.RoomTypes, State: a.inheritedState,
 	}
 }

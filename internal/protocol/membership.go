@@ -33,7 +33,8 @@ func init() {
 	register[OrderReply]()
 }
 
-// Registration is a node's first message. The controller sets the member's State and JoinedView.
+// Registration is a node's first message. The member's State is that of the process's
+// previous incarnation, so that an eviction does not cancel an operator's drain.
 type Registration struct {
 	Member Member
 }
