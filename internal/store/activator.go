@@ -26,7 +26,7 @@ const (
 // so rooms that no host can run do not block those behind them.
 type activator struct {
 	store *Store
-	// budget is the number of index entries that may still be examined.
+	// budget is the number of index entries that may still be examined. A deficit carries over.
 	budget float64
 	// remainingShards have not had their turn in the current cycle.
 	remainingShards []protocol.ShardID
@@ -47,7 +47,7 @@ type indexScan struct {
 func newIndexScan() indexScan { return indexScan{sendTimes: map[roomstate.IndexEntry]env.Instant{}} }
 
 func (a *activator) refillBudget() {
-	a.budget = min(a.budget, 0) + float64(a.store.config.ActivationRate)*activationInterval.Seconds()
+	a.budget = min(a.budget, 0) + a.getIntervalBudget()
 	a.scanNextShard()
 }
 
@@ -88,7 +88,14 @@ func (a *activator) scanOwners(l *leader) bool {
 		s.rooms.ScanOwners(l.shard, isUnlisted, scan.cursor, a.getScanLimit(), a.newScanCallback(l, scan))
 }
 
-func (a *activator) getScanLimit() int { return min(max(int(a.budget), 1), maxScanEntries) }
+func (a *activator) getIntervalBudget() float64 {
+	return float64(a.store.config.ActivationRate) * activationInterval.Seconds()
+}
+
+// getScanLimit ignores the remaining budget, or the same shard could get the remainder of every interval.
+func (a *activator) getScanLimit() int {
+	return min(max(int(a.getIntervalBudget()), 1), maxScanEntries)
+}
 
 func (a *activator) newScanCallback(l *leader, scan *indexScan) func([]roomstate.IndexEntry, error) {
 	return func(entries []roomstate.IndexEntry, err error) {

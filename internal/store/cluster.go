@@ -110,6 +110,10 @@ func (s *Store) updateReplicaView() {
 		}
 	}
 	s.replicas.SetView(&view)
+	if view.Version == 1 {
+		// A crash may have interrupted the bootstrap order. Repeating it is safe, and replication logs a failure.
+		s.replicas.Bootstrap(&view, func(error) {})
+	}
 }
 
 func (s *Store) executeOrder(order *protocol.Order, done func(error)) {
@@ -127,11 +131,6 @@ func (s *Store) bootstrapCluster(view *protocol.View, done func(error)) {
 	if cluster := s.endpoint.Identity().Cluster; cluster != 0 && cluster != view.Cluster {
 		done(fmt.Errorf("data directory %s of store %q belongs to cluster %016x, not to %016x",
 			s.config.DataDir, s.config.ID, cluster, view.Cluster))
-		return
-	}
-	if current := s.agent.View(); current != nil && current.Version > view.Version {
-		// The cluster already runs. If this disk is empty it may have lost votes, so it must join as a learner.
-		done(nil)
 		return
 	}
 	s.endpoint.SetCluster(view.Cluster)

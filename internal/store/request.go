@@ -113,17 +113,8 @@ func (s *Store) reportLeaders(l *link.Link, query *protocol.LeaderQuery) {
 	for index, shard := range query.Shards {
 		report.Leaders[index] = protocol.ShardLeader{Shard: shard, Leader: s.replicas.GetLeader(shard)}
 		if s.leaders[shard] != nil {
-			report.Leaders[index].Term = s.getTerm(shard)
+			report.Leaders[index].Term = s.replicas.GetTerm(shard)
 		}
 	}
 	l.Send(&report)
-}
-
-func (s *Store) getTerm(shard protocol.ShardID) uint64 {
-	for _, status := range s.replicas.GetStatus() {
-		if status.Shard == shard {
-			return status.Term
-		}
-	}
-	return 0
 }

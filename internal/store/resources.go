@@ -76,5 +76,6 @@ func (s *Store) checkpointIfDirty() {
 }
 
 func (s *Store) updateAppendPause() {
+	s.replicas.SetAppendsPaused(s.resources.isDiskFull || s.resources.isMemoryFull)
 	s.proposer.deferFlush()
 }

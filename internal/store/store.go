@@ -57,16 +57,10 @@ func Start(loop env.Loop, config Config) (*Store, error) {
 	s := &Store{loop: loop, config: config, metrics: newMetrics(config.Metrics), leaders: map[protocol.ShardID]*leader{}}
 	s.proposer.store, s.loader.store = s, s
 	s.activator = activator{store: s, hostLinks: map[protocol.Incarnation]*link.Link{}}
-	if err := s.openStorage(); err != nil {
-		s.Close()
-		return nil, fmt.Errorf("data directory %s: %w", config.DataDir, err)
-	}
-	listener, err := s.endpoint.Listen(config.ListenAddress, s.acceptLink)
-	if err != nil {
+	if err := s.openResources(); err != nil {
 		s.Close()
 		return nil, err
 	}
-	s.config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, listener.Addr())
 	s.joinCluster()
 	s.measureDisk()
 	s.closers = append(s.closers,
@@ -117,12 +111,22 @@ func (s *Store) Close() {
 
 func (s *Store) isClosed() bool { return s.closers == nil }
 
-func (s *Store) openStorage() (err error) {
+func (s *Store) openResources() (err error) {
 	if s.directory, s.cluster.view, err = openDataDirectory(&s.config); err != nil {
+		return fmt.Errorf("data directory %s: %w", s.config.DataDir, err)
+	}
+	self := protocol.Identity{Node: s.config.ID, Role: protocol.RoleStore, Incarnation: protocol.NewIncarnation(s.loop.Rand())}
+	s.endpoint = link.NewEndpoint(s.loop, self, s.config.LinkTLS, s.config.Logger)
+	s.closers = append(s.closers, s.directory.close, s.endpoint.Close)
+	listener, err := s.endpoint.Listen(s.config.ListenAddress, s.acceptLink)
+	if err != nil {
 		return err
 	}
-	s.closers = append(s.closers, s.directory.close)
+	s.config.AdvertiseAddress = cmp.Or(s.config.AdvertiseAddress, listener.Addr())
+	return s.openReplicas()
+}
 
+func (s *Store) openReplicas() (err error) {
 	var positions []replication.Position
 	s.rooms, positions, err = roomstate.Open(roomstate.Config{
 		Loop:       s.loop,
@@ -135,20 +139,19 @@ func (s *Store) openStorage() (err error) {
 	if err != nil {
 		return err
 	}
-	self := protocol.Identity{Node: s.config.ID, Role: protocol.RoleStore, Incarnation: protocol.NewIncarnation(s.loop.Rand())}
-	s.endpoint = link.NewEndpoint(s.loop, self, s.config.LinkTLS, s.config.Logger)
-	s.closers = append(s.closers, s.rooms.Close, s.endpoint.Close)
+	s.closers = append(s.closers, s.rooms.Close)
 
 	s.replicas, err = replication.Open(replication.Config{
-		Endpoint:        s.endpoint,
-		FS:              s.config.FS,
-		Directory:       s.directory.getPath(logDirectory),
-		StateMachine:    stateMachine{s.rooms, s},
-		Positions:       positions,
-		Logger:          s.config.Logger,
-		Metrics:         s.config.Metrics,
-		SegmentSize:     s.config.LogSegmentBytes,
-		CheckpointBytes: s.config.CheckpointBytes,
+		Endpoint:         s.endpoint,
+		AdvertiseAddress: s.config.AdvertiseAddress,
+		FS:               s.config.FS,
+		Directory:        s.directory.getPath(logDirectory),
+		StateMachine:     stateMachine{s.rooms, s},
+		Positions:        positions,
+		Logger:           s.config.Logger,
+		Metrics:          s.config.Metrics,
+		SegmentSize:      s.config.LogSegmentBytes,
+		CheckpointBytes:  s.config.CheckpointBytes,
 	})
 	if err == nil {
 		s.closers = append(s.closers, s.replicas.Close)

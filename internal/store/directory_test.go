@@ -1,0 +1,54 @@
+package store_test
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/node"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store"
+)
+
+func startOnDisk(id protocol.NodeID, directory string) (*store.Store, error) {
+	config := store.Config{Config: node.Config{ID: id, ListenAddress: "store:1"}, DataDir: directory}
+	return store.Start(simenv.NewWorld(1).NewProcess("store"), config)
+}
+
+func TestUnusableDataDirectoryIsRefused(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "new", "data")
+	first, err := startOnDisk("store-0", directory)
+	require.NoError(t, err)
+	_, err = startOnDisk("store-0", directory)
+	require.ErrorContains(t, err, directory+": it is in use")
+	first.Close()
+
+	_, err = startOnDisk("store-1", directory)
+	require.ErrorContains(t, err, `it belongs to node "store-0", not to "store-1"`)
+	_, err = startOnDisk("store-0", filepath.Join(directory, "IDENTITY"))
+	require.ErrorContains(t, err, "not a directory")
+
+	content := []byte{99, 1, 2, 3}
+	content = append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(content)), content...)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "IDENTITY"), content, 0o600))
+	_, err = startOnDisk("store-0", directory)
+	require.ErrorContains(t, err, "format version 99")
+}
+
+func TestStoreRefusesAnotherClusterEvenWithOneCorruptIdentity(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	n := c.nodes[0]
+	c.powerOff(n)
+	flipByte(t, n.disk, dataDir+"/IDENTITY", 20)
+	c.startNode(n)
+	c.waitUntilReady()
+	_, err := n.disk.Stat(dataDir + "/room-state.corrupt-1")
+	require.ErrorIs(t, err, os.ErrNotExist)
+	order := protocol.Order{Kind: protocol.OrderBootstrap, View: &protocol.View{Cluster: 8, Version: 1}}
+	require.Contains(t, c.sendOrder(n.config.ID, order), "belongs to cluster 0000000000000007")
+}
