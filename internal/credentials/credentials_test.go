@@ -1,0 +1,94 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func createDirectory(t *testing.T) string {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, Create(directory, time.Hour))
+	return directory
+}
+
+func loadConfig(t *testing.T, directory string) *tls.Config {
+	config, err := Load(directory)
+	require.NoError(t, err)
+	return config
+}
+
+func readFile(t *testing.T, directory, name string) []byte {
+	content, err := os.ReadFile(filepath.Join(directory, name))
+	require.NoError(t, err)
+	return content
+}
+
+func runHandshake(t *testing.T, client, server *tls.Config) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	clientConn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer clientConn.Close()
+	serverConn, err := listener.Accept()
+	require.NoError(t, err)
+	defer serverConn.Close()
+	serverResult := make(chan error)
+	go func() { serverResult <- tls.Server(serverConn, server).Handshake() }()
+	return errors.Join(tls.Client(clientConn, client).Handshake(), <-serverResult)
+}
+
+func TestOnlyHoldersOfTheCredentialsConnect(t *testing.T) {
+	member := loadConfig(t, createDirectory(t))
+	require.NoError(t, runHandshake(t, member, member))
+
+	foreign := member.Clone()
+	foreign.Certificates = loadConfig(t, createDirectory(t)).Certificates
+	require.Error(t, runHandshake(t, foreign, member))
+	require.ErrorContains(t, runHandshake(t, member, foreign), "unknown authority")
+
+	outdated := member.Clone()
+	outdated.MinVersion, outdated.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+	require.ErrorContains(t, runHandshake(t, outdated, member), "version")
+}
+
+func TestConcatenatedAuthoritiesAllowRotation(t *testing.T) {
+	previous, next := createDirectory(t), createDirectory(t)
+	both := slices.Concat(readFile(t, previous, AuthorityFile), readFile(t, next, AuthorityFile))
+	for _, directory := range []string{previous, next} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, AuthorityFile), both, 0o600))
+	}
+	require.NoError(t, runHandshake(t, loadConfig(t, previous), loadConfig(t, next)))
+}
+
+func TestCreateKeepsExistingCredentials(t *testing.T) {
+	directory := createDirectory(t)
+	key := readFile(t, directory, KeyFile)
+	require.ErrorContains(t, Create(directory, time.Hour), "already contains credentials")
+	require.Equal(t, key, readFile(t, directory, KeyFile))
+}
+
+func TestKeyIsReadableOnlyByItsOwner(t *testing.T) {
+	info, err := os.Stat(filepath.Join(createDirectory(t), KeyFile))
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode().Perm())
+}
+
+func TestLoadRefusesExpiredCredentials(t *testing.T) {
+	directory := t.TempDir()
+	blocks, err := generateBlocks(time.Now().Add(-2*time.Hour), time.Hour)
+	require.NoError(t, err)
+	for name, block := range blocks {
+		require.NoError(t, writeBlock(filepath.Join(directory, name), block))
+	}
+	_, err = Load(directory)
+	require.ErrorContains(t, err, "expired")
+}
