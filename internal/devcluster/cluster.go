@@ -40,7 +40,7 @@ type Cluster struct {
 // Start starts a cluster, initializes it if its data directory is new, and
 // returns when every node is ready. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	if err := makeAbsolute(&config.Binary, &config.DataDirectory, &config.CredentialsDirectory); err != nil {
@@ -74,11 +74,11 @@ func makeAbsolute(paths ...*string) error {
 
 func lockDataDirectory(directory string) (*os.File, error) {
 	if err := os.MkdirAll(filepath.Join(directory, logDirectoryName), 0o700); err != nil {
-		return nil, fmt.Errorf("create data-dir: %w", err)
+		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
 	file, err := os.Create(filepath.Join(directory, "cluster.lock"))
 	if err != nil {
-		return nil, fmt.Errorf("lock data-dir: %w", err)
+		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		file.Close()
@@ -107,7 +107,7 @@ func (c *Cluster) start(ctx context.Context) error {
 func (c *Cluster) launchInitialMembers() ([]*process, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, role := range roles {
+	for _, role := range Roles {
 		for range c.config.getNodeCount(role) {
 			if _, err := c.addMember(role); err != nil {
 				return nil, err

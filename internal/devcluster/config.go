@@ -8,6 +8,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// DefaultControllerCount gives the active controller one standby.
+const DefaultControllerCount = 2
+
 // Config describes a cluster. Start from [NewConfig].
 type Config struct {
 	// Binary is the path of an executable that calls roomd.Main.
@@ -43,12 +46,13 @@ func NewConfig(binary, dataDirectory string, basePort int) Config {
 		StoreCount:      3,
 		HostCount:       3,
 		GatewayCount:    2,
-		ControllerCount: 2,
+		ControllerCount: DefaultControllerCount,
 		Logger:          slog.New(slog.DiscardHandler),
 	}
 }
 
-var roles = []protocol.Role{protocol.RoleController, protocol.RoleStore, protocol.RoleHost, protocol.RoleGateway}
+// Roles lists the roles in the order in which their nodes start.
+var Roles = []protocol.Role{protocol.RoleController, protocol.RoleStore, protocol.RoleHost, protocol.RoleGateway}
 
 func (c *Config) getNodeCount(role protocol.Role) int {
 	return map[protocol.Role]int{
@@ -59,20 +63,21 @@ func (c *Config) getNodeCount(role protocol.Role) int {
 	}[role]
 }
 
-func (c *Config) validate() error {
+// Validate checks the settings. Its errors name them as the flags of "roomd dev".
+func (c *Config) Validate() error {
 	if c.DataDirectory == "" {
-		return errors.New("data-dir is empty; expected a directory path")
+		return errors.New("--data-dir is empty; expected a directory path")
 	}
 	if c.BasePort < 1 || c.BasePort > maxBasePort {
-		return fmt.Errorf("base-port is %d; expected 1 to %d", c.BasePort, maxBasePort)
+		return fmt.Errorf("--base-port is %d; expected 1 to %d", c.BasePort, maxBasePort)
 	}
-	for _, role := range roles {
+	for _, role := range Roles {
 		if count, limit := c.getNodeCount(role), portLayouts[role].capacity; count < 1 || count > limit {
-			return fmt.Errorf("%ss is %d; expected 1 to %d", role, count, limit)
+			return fmt.Errorf("--%ss is %d; expected 1 to %d", role, count, limit)
 		}
 	}
 	if c.HostCount+c.StoreCount > maxHostsAndStores {
-		return fmt.Errorf("hosts is %d and stores is %d; at most %d of both together fit in %d ports",
+		return fmt.Errorf("--hosts is %d and --stores is %d; at most %d of both together fit in %d ports",
 			c.HostCount, c.StoreCount, maxHostsAndStores, PortCount)
 	}
 	return nil

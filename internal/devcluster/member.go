@@ -99,6 +99,9 @@ func (c *Cluster) buildArgs(binary string, node Node) []string {
 	if node.DataDirectory != "" {
 		args = append(args, "--data-dir", node.DataDirectory)
 	}
+	if node.Role == protocol.RoleGateway {
+		args = append(args, "--loops", "1") // The default assumes a machine per gateway.
+	}
 	if c.config.ExtraArgs != nil {
 		args = append(args, c.config.ExtraArgs(node)...)
 	}

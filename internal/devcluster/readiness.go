@@ -15,10 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	readinessPollInterval = 20 * time.Millisecond
-	defaultReplicaCount   = 3
-)
+const readinessPollInterval = 20 * time.Millisecond
 
 // readinessClient keeps no connections, because nodes restart, and uses no proxy.
 var readinessClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
@@ -44,9 +41,8 @@ func (c *Cluster) waitUntilServing(ctx context.Context, processes []*process) er
 // runInit runs "roomd init", which has no effect on an initialized cluster.
 func (c *Cluster) runInit(ctx context.Context) error {
 	args := append([]string{
-		c.config.Binary, "init", "--if-not-exists", "--timeout", "0",
+		c.config.Binary, "init", "--timeout", "0",
 		"--stores", strconv.Itoa(c.config.StoreCount),
-		"--replicas", strconv.Itoa(min(c.config.StoreCount, defaultReplicaCount)),
 	}, c.GetManifest().buildConnectionArgs()...)
 	if c.config.ShardCount != 0 {
 		args = append(args, "--shards", strconv.Itoa(c.config.ShardCount))

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// getDefaultAddress returns the address of a role's first node in the default dev cluster.
+func getDefaultAddress(role protocol.Role) string {
+	return devcluster.GetAddress(defaultBasePort, role, 0)
+}
+
+func checkAddress(flagName, address string) error {
+	_, portText, splitErr := net.SplitHostPort(address)
+	if port, err := strconv.ParseUint(portText, 10, 16); splitErr != nil || err != nil || port == 0 {
+		return newUsageError("--%s: invalid address %q: expected HOST:PORT with a port from 1 to 65535", flagName, address)
+	}
+	return nil
+}
+
+// normalizeControllers validates addresses and removes spaces and duplicates.
+func normalizeControllers(addresses []string) ([]string, error) {
+	if len(addresses) == 0 {
+		return nil, newUsageError("--controllers is empty; expected the address of every controller")
+	}
+	var normalized []string
+	for _, address := range addresses {
+		address = strings.TrimSpace(address)
+		if err := checkAddress("controllers", address); err != nil {
+			return nil, err
+		}
+		if !slices.Contains(normalized, address) {
+			normalized = append(normalized, address)
+		}
+	}
+	return normalized, nil
+}
+
+// isLoopback resolves no name, because the answer could change after the check.
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+func isWildcard(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "" || net.ParseIP(host).IsUnspecified()
+}

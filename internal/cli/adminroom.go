@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/tidwall/gjson"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// parseRoom accepts TYPE/ID, or only ID if the application has a single room type.
+func parseRoom(application app.Application, argument string) (protocol.RoomID, error) {
+	room := protocol.RoomID(argument)
+	if types := application.RoomTypes(); len(types) == 1 && !strings.Contains(argument, "/") {
+		room = protocol.RoomID(types[0].Name + "/" + argument)
+	}
+	if room.Type() == "" || room.Name() == "" {
+		return "", newUsageError("invalid ROOM %q: expected TYPE/ID", argument)
+	}
+	return room, nil
+}
+
+func newMoveCommand(application app.Application) *cobra.Command {
+	var target string
+	c := newAdminCommand("move ROOM", "Move the room TYPE/ID to another host", func(c *adminCommand, args []string) error {
+		room, err := parseRoom(application, args[0])
+		if err != nil {
+			return err
+		}
+		result, err := callMethod(c, admin.Move, admin.MoveRequest{Room: room, Target: protocol.NodeID(target)})
+		if err != nil {
+			return err
+		}
+		if result.Source == result.Target {
+			return c.printSummary(result, "%s is already on %s, at epoch %d.", room, result.Target, result.Epoch)
+		}
+		return c.printSummary(result, "Moved %s from %s to %s, at epoch %d.", room, result.Source, result.Target, result.Epoch)
+	})
+	c.Flags().StringVar(&target, "to", "", "target `host` (default any other host)")
+	return c.Command
+}
+
+func newInspectCommand(application app.Application) *cobra.Command {
+	return newAdminCommand("inspect ROOM", "Show the owner and the state of the room TYPE/ID", func(c *adminCommand, args []string) error {
+		room, err := parseRoom(application, args[0])
+		if err != nil {
+			return err
+		}
+		description, err := callMethod(c, admin.Inspect, admin.InspectRequest{Room: room})
+		if err != nil {
+			return err
+		}
+		return c.printResult(description, func(w io.Writer) { writeRoomDescription(w, description) })
+	}).Command
+}
+
+func writeRoomDescription(w io.Writer, room admin.RoomDescription) {
+	writeRow(w, "room", room.Room)
+	writeRow(w, "owner", room.Owner)
+	writeRow(w, "epoch", room.Epoch)
+	writeRow(w, "shard", room.Shard)
+	writeRow(w, "gateways", joinNodeIDs(room.Gateways))
+	writeRow(w, "commit_seq", room.CommitSeq)
+	writeRow(w, "output_seq", room.OutputSeq)
+	writeRow(w, "schema", room.Schema)
+	writeRow(w, "takeover_count", room.TakeoverCount)
+	if !room.AlarmTime.IsZero() {
+		writeRow(w, "alarm_time", room.AlarmTime.Format(time.RFC3339))
+	}
+	if room.RuntimeError != "" {
+		writeRow(w, "runtime_error", room.RuntimeError)
+	}
+	for key, value := range gjson.ParseBytes(room.Runtime).ForEach {
+		writeRow(w, "runtime."+key.String(), value)
+	}
+}

@@ -1,0 +1,128 @@
+// Package cli implements the command line of every binary that calls roomd.Main.
+//
+// Flags are the only definition of a setting. Environment variables and the
+// configuration file are applied to them before a command runs, so all three
+// sources share names, parsing and validation.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+)
+
+const (
+	exitFailure = 1
+	exitUsage   = 2
+	// exitSignalBase plus a signal's number is the status by which shells report that signal.
+	exitSignalBase = 128
+)
+
+// duplicateSignalWindow is the time within which two signals count as one. Wrappers
+// such as timeout(1) signal both the process and its group.
+const duplicateSignalWindow = 100 * time.Millisecond
+
+// usageError is an error in a command's arguments or settings.
+type usageError struct{ error }
+
+func newUsageError(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// Run executes the command line args, which starts with the program's name, and
+// returns the exit status.
+func Run(application app.Application, args []string, stdout, stderr io.Writer) int {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	defer handleSignals(cancel)()
+
+	root := newRootCommand(filepath.Base(args[0]), application)
+	root.SetArgs(args[1:])
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	hasValidSettings := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := applySettings(command)
+		hasValidSettings = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintf(stderr, "%s: %s\n", command.CommandPath(), strings.TrimSpace(err.Error()))
+	if !hasValidSettings || errors.As(err, &usageError{}) {
+		fmt.Fprintf(stderr, "Run \"%s --help\" for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	return exitFailure
+}
+
+// handleSignals calls cancel at the first SIGINT or SIGTERM, and exits at the second.
+func handleSignals(cancel context.CancelCauseFunc) (stop func()) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	go func() {
+		if first, ok := <-signals; ok {
+			cancel(fmt.Errorf("received signal: %s", first))
+		}
+		firstTime := time.Now()
+		for next := range signals {
+			if time.Since(firstTime) > duplicateSignalWindow {
+				os.Exit(exitSignalBase + int(next.(syscall.Signal)))
+			}
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+	}
+}
+
+func newRootCommand(name string, application app.Application) *cobra.Command {
+	root := &cobra.Command{
+		Use:           name,
+		Short:         "Host stateful rooms with live WebSockets, and move them without closing a socket",
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().String(configFlag, "", "YAML `file` with values for flags; each flag --some-name also reads ROOMD_SOME_NAME")
+	root.SetFlagErrorFunc(describeFlagError)
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	addGroup("Development", newDevCommand(application))
+	addGroup("Nodes", newGatewayCommand(), newHostCommand(application), newStoreCommand(), newControllerCommand())
+	addGroup("Administration",
+		newCredentialsCommand(), newInitCommand(), newStatusCommand(),
+		newDrainCommand(), newUndrainCommand(), newMoveCommand(application), newInspectCommand(application),
+		newDecommissionCommand(), newCheckStopCommand(), newForceRecoverCommand())
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+// requireArgs accepts exactly the positional arguments that the command's Use names.
+func requireArgs(command *cobra.Command, args []string) error {
+	names := strings.Fields(command.Use)[1:]
+	switch {
+	case len(args) < len(names):
+		return fmt.Errorf("missing argument %s", names[len(args)])
+	case len(args) > len(names):
+		return fmt.Errorf("unexpected argument %q", args[len(names)])
+	}
+	return nil
+}

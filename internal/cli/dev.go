@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+	"github.com/spf13/cobra"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	defaultDevDirectory = ".roomd"
+	defaultBasePort     = 8080
+	defaultStartTimeout = 2 * time.Minute
+	parentPollInterval  = 100 * time.Millisecond
+)
+
+type devCommand struct {
+	*cobra.Command
+	application       app.Application
+	config            devcluster.Config
+	isRestartDisabled bool
+	startTimeout      time.Duration
+	roleFlags         map[protocol.Role]*[]string
+}
+
+func newDevCommand(application app.Application) *cobra.Command {
+	c := &devCommand{
+		application:  application,
+		config:       devcluster.NewConfig("", defaultDevDirectory, defaultBasePort),
+		startTimeout: defaultStartTimeout,
+		roleFlags:    map[protocol.Role]*[]string{},
+	}
+	c.Command = &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster, one process per node, until Ctrl-C",
+		Args:  requireArgs,
+		RunE:  func(*cobra.Command, []string) error { return c.runCluster(c.Context()) },
+	}
+	flags, config := c.Flags(), &c.config
+	flags.SortFlags = false
+	flags.StringVar(&config.DataDirectory, "data-dir", config.DataDirectory, "`directory` for the data, the logs and cluster.json")
+	flags.Var(newCountValue(&config.BasePort), "base-port", fmt.Sprintf("first `port` of the %d that the cluster may use", devcluster.PortCount))
+	flags.Var(newCountValue(&config.StoreCount), "stores", "number of stores")
+	flags.Var(newCountValue(&config.HostCount), "hosts", "number of hosts")
+	flags.Var(newCountValue(&config.GatewayCount), "gateways", "number of gateways")
+	flags.Var(newCountValue(&config.ControllerCount), "controllers", "number of controllers")
+	flags.Var(newCountValue(&config.ShardCount), "shards", "number of shards in a new cluster (default that of init)")
+	flags.BoolVar(&c.isRestartDisabled, "no-restart", false, "leave a node that exits down")
+	flags.Var(newDurationValue(&c.startTimeout), "start-timeout", "time limit for all nodes to become ready")
+	addCredentialsFlag(flags, &config.CredentialsDirectory)
+	for _, role := range devcluster.Roles {
+		c.roleFlags[role] = flags.StringArray(string(role)+"-flag", nil, fmt.Sprintf("extra `flag` for every %s, such as --log-level=debug; repeatable", role))
+	}
+	return c.Command
+}
+
+func (c *devCommand) runCluster(ctx context.Context) error {
+	if err := c.completeConfig(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go cancelWhenGoRunExits(ctx, cancel)
+
+	startContext, cancelStart := withOptionalTimeout(ctx, "start-timeout", c.startTimeout)
+	defer cancelStart()
+	cluster, err := devcluster.Start(startContext, c.config)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil // Ctrl-C during the start is an ordinary stop.
+		}
+		return err
+	}
+	defer cluster.Stop()
+	c.printSummary(c.OutOrStdout(), cluster.GetManifest())
+	<-ctx.Done()
+	return nil
+}
+
+func (c *devCommand) completeConfig() (err error) {
+	if err := c.config.Validate(); err != nil {
+		return usageError{err}
+	}
+	var sharedFlags []string
+	if path := getConfigPath(c.Command); path != "" {
+		if path, err = filepath.Abs(path); err != nil {
+			return err
+		}
+		sharedFlags = []string{"--" + configFlag, path}
+	}
+	c.config.ExtraArgs = func(node devcluster.Node) []string { return slices.Concat(sharedFlags, *c.roleFlags[node.Role]) }
+	c.config.RestartOnExit = !c.isRestartDisabled
+	c.config.Logger = slog.New(slog.NewTextHandler(c.ErrOrStderr(), nil))
+	c.config.Binary, err = os.Executable()
+	return err
+}
+
+func (c *devCommand) printSummary(w io.Writer, manifest devcluster.Manifest) {
+	fmt.Fprintf(w, "The cluster is serving with %d nodes. Ctrl-C stops it.\n\n", len(manifest.Nodes))
+	for _, roomType := range c.application.RoomTypes() {
+		fmt.Fprintf(w, "  %s/rooms/%s/demo\n", manifest.ListGatewayURLs()[0], roomType.Name)
+	}
+	fmt.Fprintf(w, "\n%s lists the nodes, their addresses and their logs.\n", filepath.Join(c.config.DataDirectory, devcluster.ManifestName))
+}
+
+// cancelWhenGoRunExits makes SIGTERM to "go run" stop the cluster: the go command
+// exits on that signal without forwarding it.
+func cancelWhenGoRunExits(ctx context.Context, cancel context.CancelFunc) {
+	parent := process.Process{Pid: int32(os.Getppid())}
+	if name, _ := parent.Name(); name != "go" {
+		return
+	}
+	for os.Getppid() == int(parent.Pid) && ctx.Err() == nil {
+		time.Sleep(parentPollInterval)
+	}
+	cancel()
+}

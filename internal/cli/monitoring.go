@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const (
+	probeTimeout          = 5 * time.Second
+	monitoringReadTimeout = 10 * time.Second
+	monitoringIdleTimeout = 2 * time.Minute
+)
+
+var errLoopUnresponsive = fmt.Errorf("the event loop did not respond within %s", probeTimeout)
+
+// newMonitoringHandler serves a node's metrics, probes and profiles. checkReady runs on loop.
+func newMonitoringHandler(registry *prometheus.Registry, loop env.Loop, checkReady func() error) http.Handler {
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", newProbeHandler(loop, func() error { return nil }))
+	mux.Handle("GET /readyz", newProbeHandler(loop, checkReady))
+	// /debug/pprof/cmdline is omitted, because a command line can hold secrets.
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func newProbeHandler(loop env.Loop, check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeoutCause(request.Context(), probeTimeout, errLoopUnresponsive)
+		defer cancel()
+		if err := callOnLoop(ctx, loop, check); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}
+
+func startMonitoringServer(listener net.Listener, handler http.Handler) {
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: monitoringReadTimeout, IdleTimeout: monitoringIdleTimeout}
+	go func() { _ = server.Serve(listener) }()
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"regexp"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/reactor"
+	"github.com/mabrook-studio/roomd/internal/node"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// nodeCommand runs one node of any role.
+type nodeCommand struct {
+	*cobra.Command
+	settings  nodeSettings
+	loopCount int
+	// start starts the role. It runs on the first of loops.
+	start func(loops []env.Loop) (node.Node, error)
+	// exitRequests receives the reason if the role asks for the process to be replaced.
+	exitRequests chan error
+}
+
+// newNodeCommand returns a command that fills in config before it calls start.
+func newNodeCommand(role protocol.Role, description string, config *node.Config) *nodeCommand {
+	c := &nodeCommand{settings: nodeSettings{role: role, config: config}, loopCount: 1, exitRequests: make(chan error, 1)}
+	c.Command = &cobra.Command{
+		Use:   string(role),
+		Short: description,
+		Args:  requireArgs,
+		RunE:  func(*cobra.Command, []string) error { return c.runNode(c.Context()) },
+	}
+	c.settings.addFlags(c.Flags())
+	return c
+}
+
+// runNode serves until ctx ends, and then shuts the node down.
+func (c *nodeCommand) runNode(ctx context.Context) error {
+	config := c.settings.config
+	err := c.settings.completeConfig(c.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(config.Logger) // For the application's own logs.
+	registry := prometheus.NewRegistry()
+	config.Metrics = registry
+
+	// A busy monitoring port must fail the start before the node joins the cluster.
+	var monitoringListener net.Listener
+	if address := c.settings.monitoringAddress; address != "" {
+		if monitoringListener, err = net.Listen("tcp", address); err != nil {
+			return fmt.Errorf("--monitoring-listen: %w", err)
+		}
+		defer monitoringListener.Close()
+	}
+	loop, role, err := c.startRole()
+	if err != nil {
+		return c.replaceFieldNames(err)
+	}
+	if monitoringListener != nil {
+		startMonitoringServer(monitoringListener, newMonitoringHandler(registry, loop, role.CheckReady))
+	}
+	config.Logger.Info("started", "address", config.ListenAddress, "version", getVersion(), "build", config.Build)
+
+	var failure error
+	select {
+	case <-ctx.Done():
+		config.Logger.Info("shutting down; a second signal exits at once", "cause", context.Cause(ctx))
+	case failure = <-c.exitRequests:
+		config.Logger.Error("shutting down", "cause", failure)
+	}
+	return errors.Join(failure, awaitOnLoop(context.Background(), loop, func(done func(error)) {
+		// The extra iteration lets the loop flush the role's last messages before the process exits.
+		role.Shutdown(func(err error) { loop.Defer(func() { loop.Post(func() { done(err) }) }) })
+	}))
+}
+
+// startRole returns the role with its first loop. The loops run until the process exits.
+func (c *nodeCommand) startRole() (_ env.Loop, role node.Node, err error) {
+	loops := make([]env.Loop, max(c.loopCount, 1))
+	for index := range loops {
+		if loops[index], err = reactor.Start(); err != nil {
+			return nil, nil, fmt.Errorf("start an event loop: %w", err)
+		}
+	}
+	err = callOnLoop(context.Background(), loops[0], func() (err error) {
+		role, err = c.start(loops)
+		return err
+	})
+	return loops[0], role, err
+}
+
+var (
+	fieldNamePattern    = regexp.MustCompile(`\b([A-Z][a-z]+){2,} is `)
+	wordBoundaryPattern = regexp.MustCompile(`([a-z])([A-Z])`)
+)
+
+// replaceFieldNames turns a role's "MaxRooms is ..." into "--max-rooms is ...".
+// Each tuning flag is named after its Config field.
+func (c *nodeCommand) replaceFieldNames(err error) error {
+	message := fieldNamePattern.ReplaceAllStringFunc(err.Error(), func(match string) string {
+		name := strings.ToLower(wordBoundaryPattern.ReplaceAllString(strings.Fields(match)[0], "$1-$2"))
+		if c.Flag(name) == nil {
+			return match
+		}
+		return "--" + name + " is "
+	})
+	if message == err.Error() {
+		return err
+	}
+	return newUsageError("%s", message)
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"regexp"
+
+	"github.com/spf13/pflag"
+
+	"github.com/mabrook-studio/roomd/internal/node"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// nodeSettings holds the flags that every role has.
+type nodeSettings struct {
+	role                 protocol.Role
+	config               *node.Config
+	credentialsDirectory string
+	monitoringAddress    string
+	logLevel             slog.Level
+	logFormat            string
+}
+
+func (s *nodeSettings) addFlags(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.StringVar((*string)(&s.config.ID), "id", "", "`name` of this node, unique in the cluster (default ROLE-HOSTNAME-PORT)")
+	flags.StringVar(&s.config.ListenAddress, "listen", getDefaultAddress(s.role), "`address` to listen on")
+	flags.StringVar(&s.config.AdvertiseAddress, "advertise", "", "`address` by which others reach this node (default --listen)")
+	flags.StringSliceVar(&s.config.Controllers, "controllers", []string{getDefaultAddress(protocol.RoleController)}, "advertised `addresses` of all controllers")
+	addCredentialsFlag(flags, &s.credentialsDirectory)
+	flags.StringVar(&s.config.Zone, "zone", "", "`name` of this node's failure domain, such as an availability zone")
+	flags.StringVar(&s.config.Machine, "machine", "", "`name` of this node's machine (default HOSTNAME)")
+	flags.StringVar(&s.monitoringAddress, "monitoring-listen", "", "`address` for /metrics, /healthz, /readyz and /debug/pprof/; \":PORT\" binds to loopback (default off)")
+	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.StringVar(&s.logFormat, "log-format", "text", "`format` of the log: text or json")
+}
+
+// completeConfig validates the settings and fills in the rest of config.
+func (s *nodeSettings) completeConfig(logOutput io.Writer) (err error) {
+	if err := s.resolveAddresses(); err != nil {
+		return err
+	}
+	config := s.config
+	addresses := append([]string{config.ListenAddress, config.AdvertiseAddress}, config.Controllers...)
+	if config.LinkTLS, err = loadLinkTLS(s.credentialsDirectory, addresses); err != nil {
+		return err
+	}
+	if err := s.resolveIdentity(); err != nil {
+		return err
+	}
+	config.Logger, err = s.newLogger(logOutput)
+	return err
+}
+
+func (s *nodeSettings) resolveAddresses() (err error) {
+	config := s.config
+	if err := checkAddress("listen", config.ListenAddress); err != nil {
+		return err
+	}
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.ListenAddress)
+	if err := checkAddress("advertise", config.AdvertiseAddress); err != nil {
+		return err
+	}
+	// No node dials a gateway.
+	if s.role != protocol.RoleGateway && isWildcard(config.AdvertiseAddress) {
+		return newUsageError("other nodes cannot dial %q; set --advertise to this node's address", config.AdvertiseAddress)
+	}
+	if s.monitoringAddress != "" {
+		if err := checkAddress("monitoring-listen", s.monitoringAddress); err != nil {
+			return err
+		}
+		host, port, _ := net.SplitHostPort(s.monitoringAddress)
+		s.monitoringAddress = net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
+	}
+	config.Controllers, err = normalizeControllers(config.Controllers)
+	return err
+}
+
+func (s *nodeSettings) resolveIdentity() error {
+	config := s.config
+	hostname, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	_, port, _ := net.SplitHostPort(config.ListenAddress)
+	config.ID = cmp.Or(config.ID, protocol.NodeID(fmt.Sprintf("%s-%s-%s", s.role, hostname, port)))
+	if !nodeIDPattern.MatchString(string(config.ID)) {
+		return newUsageError(`--id: invalid value %q: expected up to 128 letters, digits, ".", "_" and "-", starting with a letter or digit`, config.ID)
+	}
+	config.Machine = cmp.Or(config.Machine, hostname)
+	config.Build, err = computeBuildID()
+	return err
+}
+
+func (s *nodeSettings) newLogger(output io.Writer) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: s.logLevel}
+	var handler slog.Handler
+	switch s.logFormat {
+	case "text":
+		handler = slog.NewTextHandler(output, options)
+	case "json":
+		handler = slog.NewJSONHandler(output, options)
+	default:
+		return nil, newUsageError("--log-format: invalid value %q: expected text or json", s.logFormat)
+	}
+	return slog.New(handler).With("node", s.config.ID), nil
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/controller"
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway"
+	"github.com/mabrook-studio/roomd/internal/host"
+	"github.com/mabrook-studio/roomd/internal/node"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store"
+)
+
+// coresPerGatewayLoop keeps the default loop count low: each loop has its own link
+// to every host, so more loops make smaller batches.
+const coresPerGatewayLoop = 4
+
+func newGatewayCommand() *cobra.Command {
+	config := gateway.DefaultConfig()
+	c := newNodeCommand(protocol.RoleGateway, "Run a gateway, which holds the clients' sockets", &config.Config)
+	c.start = func(loops []env.Loop) (node.Node, error) { return gateway.Start(loops, config) }
+	c.loopCount = max(runtime.GOMAXPROCS(0)/coresPerGatewayLoop, 1)
+	flags := c.Flags()
+	flags.Var(newCountValue(&c.loopCount), "loops", "number of event loops, each of which uses up to one core")
+	flags.Var(newSizeValue(&config.MaxFrameSize), "max-frame-size", "largest message or HTTP body from a client")
+	flags.Var(newCountValue(&config.MaxFrameRate), "max-frame-rate", "frames per second above which a socket is read more slowly")
+	flags.Var(newCountValue(&config.MaxSockets), "max-sockets", "most client connections (default 90% of the descriptor limit)")
+	flags.Var(newCountValue(&config.MaxRoomSockets), "max-room-sockets", "most sockets of one room on this gateway")
+	flags.Var(newCountValue(&config.MaxJoinRate), "max-join-rate", "most upgrades per second")
+	flags.Var(newCountValue(&config.MaxPendingJoins), "max-pending-joins", "most upgrades whose open event has not committed")
+	flags.Var(newSizeValue(&config.SocketInputLimit), "socket-input-limit", "uncommitted input of one socket at which reading stops")
+	flags.Var(newSizeValue(&config.RoomInputLimit), "room-input-limit", "uncommitted input of one room at which reading stops")
+	flags.Var(newSizeValue(&config.InputLimit), "input-limit", "total uncommitted input at which reading stops")
+	flags.Var(newSizeValue(&config.RoomReassemblyLimit), "room-reassembly-limit", "partial messages of one room at which reading stops")
+	flags.Var(newSizeValue(&config.ReassemblyLimit), "reassembly-limit", "total partial messages at which reading stops")
+	flags.Var(newSizeValue(&config.SocketOutputLimit), "socket-output-limit", "queued output of one socket at which it is closed")
+	flags.Var(newSizeValue(&config.RoomOutputLimit), "room-output-limit", "queued output of one room at which slow readers are closed")
+	flags.Var(newSizeValue(&config.OutputLimit), "output-limit", "total queued output at which slow readers are closed")
+	flags.Var(newDurationValue(&config.HandshakeTimeout), "handshake-timeout", "time limit for a request header")
+	flags.Var(newDurationValue(&config.PeerTimeout), "peer-timeout", "silence after which a client is closed; it is pinged after half of it")
+	flags.Var(newDurationValue(&config.DrainDuration), "drain-duration", "longest time over which SIGTERM spreads the closing of sockets")
+	return c.Command
+}
+
+func newHostCommand(application app.Application) *cobra.Command {
+	config := host.DefaultConfig()
+	c := newNodeCommand(protocol.RoleHost, "Run a host, which executes rooms", &config.Config)
+	config.Application = application
+	config.RequestExit = func(reason error) { c.exitRequests <- reason }
+	c.start = func(loops []env.Loop) (_ node.Node, err error) {
+		if config.MeasureUsage, err = host.NewUsageMeter(); err != nil {
+			return nil, err
+		}
+		return host.Start(loops[0], config)
+	}
+	flags := c.Flags()
+	flags.Var(newDurationValue(&config.IdleTimeout), "idle-timeout", "time without an event after which a room leaves memory")
+	flags.Var(newDurationValue(&config.TurnTimeout), "turn-timeout", "time limit for one handler")
+	flags.Var(newDurationValue(&config.ShutdownTimeout), "shutdown-timeout", "time without progress after which the drain of SIGTERM fails")
+	flags.Var(newCountValue(&config.MaxRooms), "max-rooms", "most rooms, including hibernated ones")
+	flags.Var(newSizeValue(&config.MaxCacheBytes), "max-cache-bytes", "cached state above which the least recently used rooms hibernate")
+	flags.Var(newSizeValue(&config.MaxOutboxBytes), "max-outbox-bytes", "output that one room retains for gateways that are behind")
+	flags.Var(newSizeValue(&config.MaxBlobBytes), "max-blob-bytes", "total of the large sends that gateways have not read yet")
+	flags.StringVar((*string)(&config.MovePacing), "move-pacing", string(config.MovePacing), "throttling `policy` of drains: adaptive, fixed or unthrottled")
+	flags.Var(newCountValue(&config.MoveRate), "move-rate", "most moves per second")
+	flags.BoolVar(&config.ColdHandoff, "cold-handoff", false, "reload moved rooms from the store, for comparison in benchmarks")
+	return c.Command
+}
+
+func newStoreCommand() *cobra.Command {
+	config := store.Config{
+		CacheBytes:         store.DefaultCacheBytes,
+		CheckpointBytes:    store.DefaultCheckpointBytes,
+		CheckpointInterval: store.DefaultCheckpointInterval,
+		ActivationRate:     store.DefaultActivationRate,
+	}
+	c := newNodeCommand(protocol.RoleStore, "Run a store, which replicates room state on disk", &config.Config)
+	c.start = func(loops []env.Loop) (node.Node, error) {
+		if config.DataDir == "" {
+			return nil, newUsageError("--data-dir is required")
+		}
+		return store.Start(loops[0], config)
+	}
+	flags := c.Flags()
+	flags.StringVar(&config.DataDir, "data-dir", "", "`directory` of this store's data (required)")
+	flags.Var(newSizeValue(&config.CacheBytes), "cache-bytes", "size of the room header cache, and of the block cache")
+	flags.Var(newSizeValue(&config.CheckpointBytes), "checkpoint-bytes", "memory of recent changes that starts a checkpoint")
+	flags.Var(newDurationValue(&config.CheckpointInterval), "checkpoint-interval", "longest time from a change to a checkpoint")
+	flags.Var(newSizeValue(&config.DiskReserveBytes), "disk-reserve-bytes",
+		"free space below which writes are refused (default "+formatSize(store.DefaultDiskReserveBytes)+", or a quarter of a small disk)")
+	flags.Var(newCountValue(&config.ActivationRate), "activation-rate", "most rooms per second that alarms and lost hosts activate")
+	return c.Command
+}
+
+func newControllerCommand() *cobra.Command {
+	config := controller.DefaultConfig()
+	c := newNodeCommand(protocol.RoleController, "Run a controller, which tracks membership and places shards", &config.Config)
+	c.start = func(loops []env.Loop) (node.Node, error) { return controller.Start(loops[0], config) }
+	flags := c.Flags()
+	flags.Var(newDurationValue(&config.HostTimeout), "host-timeout", "silence after which a host's rooms go to other hosts")
+	flags.Var(newDurationValue(&config.GatewayTimeout), "gateway-timeout", "silence after which a gateway's sockets count as closed")
+	flags.Var(newDurationValue(&config.StoreReplaceDelay), "store-replace-delay", "silence after which a store's replicas are rebuilt elsewhere")
+	flags.BoolVar(&config.DisableLoadShedding, "disable-load-shedding", false, "never move rooms to balance load")
+	return c.Command
+}

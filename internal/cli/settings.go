@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const (
+	configFlag        = "config"
+	environmentPrefix = "ROOMD_"
+	// sourceAnnotation marks a flag whose value did not come from the command line.
+	sourceAnnotation = "source"
+)
+
+// expectedValues describes each flag type whose parser's own error does not.
+var expectedValues = map[string]string{
+	"bool":     "true or false",
+	"duration": "a duration with a unit, such as 500ms, 10s or 1h30m",
+	"float64":  "a number",
+	"int":      "an integer",
+	"uint32":   "an integer from 0 to 4294967295",
+}
+
+// applySettings gives each flag that the command line omits its value from the
+// environment, or else from the configuration file.
+func applySettings(command *cobra.Command) error {
+	flags := command.Flags()
+	var failures []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed && isSetting(flag) {
+			failures = append(failures, setFlag(flags, flag, variable, value))
+		}
+	})
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	if path := getConfigPath(command); path != "" {
+		return applyConfigFile(command, path)
+	}
+	return nil
+}
+
+func getConfigPath(command *cobra.Command) string { return command.Flag(configFlag).Value.String() }
+
+// isSetting excludes --help and --version.
+func isSetting(flag *pflag.Flag) bool { return flag.Annotations[cobra.FlagSetByCobraAnnotation] == nil }
+
+func isOnCommandLine(flag *pflag.Flag) bool {
+	return flag.Changed && flag.Annotations[sourceAnnotation] == nil
+}
+
+// setFlag parses value into flag. source names the value's origin in an error.
+func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, source, value string) error {
+	if err := flags.Set(flag.Name, value); err != nil {
+		return describeInvalidValue(source, flag, value, errors.Unwrap(err))
+	}
+	return flags.SetAnnotation(flag.Name, sourceAnnotation, []string{source})
+}
+
+// describeFlagError words an error of the command line like those of the other sources.
+func describeFlagError(_ *cobra.Command, err error) error {
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok {
+		return describeInvalidValue("--"+invalid.GetFlag().Name, invalid.GetFlag(), invalid.GetValue(), invalid.Unwrap())
+	}
+	return err
+}
+
+func describeInvalidValue(source string, flag *pflag.Flag, value string, cause error) error {
+	if expected, ok := expectedValues[flag.Value.Type()]; ok && !errors.Is(cause, strconv.ErrRange) && !errors.Is(cause, errNegative) {
+		cause = errors.New("expected " + expected)
+	}
+	return fmt.Errorf("%s: invalid value %q: %w", source, value, cause)
+}
