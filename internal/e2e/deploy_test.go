@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestRollingRestartOfHostsClosesNoSocket(t *testing.T) {
+	cluster := startCluster(t)
+	load := startLoad(t, cluster.GetManifest())
+	before := cluster.inspectRoom(getLoadRoom(0))
+	require.NoError(t, cluster.DeployHosts(newContext(t), devcluster.Deployment{}))
+	require.Greater(t, cluster.inspectRoom(getLoadRoom(0)).Epoch, before.Epoch)
+	load.stopAndVerify()
+}
+
+func TestDeployWithSparesReplacesTheBinary(t *testing.T) {
+	cluster := startCluster(t)
+	load := startLoad(t, cluster.GetManifest())
+	nextBinary := filepath.Join(t.TempDir(), "roomd")
+	require.NoError(t, os.Symlink(binaryPath, nextBinary))
+	require.NoError(t, cluster.DeployHosts(newContext(t), devcluster.Deployment{Binary: nextBinary, SpareCount: 2, Parallelism: 2}))
+	hosts := cluster.GetManifest().ListNodes(protocol.RoleHost)
+	require.Len(t, hosts, 3)
+	for _, host := range hosts {
+		require.Equal(t, nextBinary, host.Args[0], host.ID)
+	}
+	load.stopAndVerify()
+}
+
+func TestRollingRestartOfStoresAndControllersClosesNoSocket(t *testing.T) {
+	cluster := startCluster(t)
+	load := startLoad(t, cluster.GetManifest())
+	for _, role := range []protocol.Role{protocol.RoleStore, protocol.RoleController} {
+		for _, node := range cluster.GetManifest().ListNodes(role) {
+			require.NoError(t, cluster.RestartNode(newContext(t), node.ID, ""))
+		}
+	}
+	load.stopAndVerify()
+}
+
+func TestStoppedGatewayClosesItsSocketsRetryably(t *testing.T) {
+	cluster := startCluster(t)
+	gatewayURLs := cluster.GetManifest().ListGatewayURLs()
+	client := joinRoom(t, gatewayURLs[0], "whiteboard/demo")
+	client.putEntry("key", "value")
+	ctx, stopResult := newContext(t), make(chan error, 1)
+	go func() { stopResult <- cluster.StopNode(ctx, "gateway-0") }()
+	client.requireClose(websocket.StatusServiceRestart, "draining")
+	require.NoError(t, <-stopResult)
+	require.Equal(t, map[string]string{"key": "value"}, joinRoom(t, gatewayURLs[1], "whiteboard/demo").snapshot.Entries)
+}
+
+func TestSecondSignalEndsAShutdown(t *testing.T) {
+	cluster := startCluster(t)
+	manifest := cluster.GetManifest()
+	node := manifest.ListNodes(protocol.RoleHost)[0]
+	require.NoError(t, cluster.KillNode(node.ID))
+	host := startProcess(t, node.LogFile, node.Args...)
+	waitUntilReady(t, node)
+	joinRoom(t, manifest.ListGatewayURLs()[0], "whiteboard/demo")
+	cluster.runAdmin("move", "whiteboard/demo", "--to", node.ID).requireSuccess()
+
+	// Without stores, the host cannot transfer its room.
+	for _, store := range manifest.ListNodes(protocol.RoleStore) {
+		require.NoError(t, cluster.PauseNode(store.ID))
+	}
+	require.NoError(t, host.Process.Signal(syscall.SIGTERM))
+	host.waitForOutput("shutting down")
+	time.Sleep(300 * time.Millisecond) // A signal that follows at once counts as a duplicate.
+	require.Equal(t, 128+int(syscall.SIGTERM), host.endWithSignal(syscall.SIGTERM))
+}
