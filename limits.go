@@ -66,8 +66,8 @@ var (
 	ErrNotFound = errors.New("roomd: not found")
 	// ErrSocketClosed is returned for an operation that needs an open socket.
 	ErrSocketClosed = errors.New("roomd: socket is closed")
-	// ErrTaskInterrupted is the [TaskResult.Err] of a task whose room moved, or whose
-	// host crashed, before its result committed. The task may have run in part or in full.
+	// ErrTaskInterrupted is the [TaskResult.Err] of a task whose room changed hosts, or had a
+	// turn time out, before its result committed. The task may have run in part or in full.
 	ErrTaskInterrupted = errors.New("roomd: task interrupted")
 )
 
