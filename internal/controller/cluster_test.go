@@ -76,6 +76,7 @@ func newTestCluster(t testing.TB, seed uint64, controllerCount int, config Confi
 	c.client = &admin.Client{Loop: c.NewProcess("operator"), Controllers: c.config.Controllers}
 	for index := range controllerCount {
 		c.startController(index)
+		c.RunFor(time.Duration(c.Rand().Int64N(int64(tickInterval))))
 	}
 	return c
 }

@@ -155,14 +155,13 @@ func (r *reachability) findPartition(host *peer) (cause, bool) {
 // gateway makes every room that it had sockets in commit their close events.
 func (c *Controller) evictGateways(d *draft) {
 	gateways := c.peers.members[protocol.RoleGateway]
-	silentCount := len(gateways) - countFunc(gateways, (*peer).isAlive)
 	hearsHosts, hearsGateways := c.detector.hostIsolation == 0, c.detector.gatewayIsolation == 0
 	for _, p := range gateways {
 		switch {
 		case d.getListing(p) == nil || c.detector.storeIsolation > 0 || !c.isTimedOut(p, c.config.GatewayTimeout):
 		case p.isRefusing:
 			c.evict(d, p, causeExit)
-		case hearsGateways, hearsHosts && (silentCount == 1 || c.isTimedOut(p, massGatewayTimeoutFactor*c.config.GatewayTimeout)):
+		case hearsGateways, hearsHosts && (len(gateways) == 1 || c.isTimedOut(p, massGatewayTimeoutFactor*c.config.GatewayTimeout)):
 			c.evict(d, p, causeSilence)
 		}
 	}

@@ -51,11 +51,15 @@ func TestIncarnationThatNeverSawItsAdmissionDoesNotReturn(t *testing.T) {
 		first := host.agent.Incarnation()
 		c.waitUntil(time.Second, "the admission starts", func() bool { return c.findActive().term.isCommitting })
 		c.partition("host-3", listIDs(protocol.RoleController, 3)...)
-		c.RunFor(7 * time.Second)
+		c.RunFor(800*time.Millisecond + time.Duration(seed/2)*time.Second) // the links outlast only the shortest
 		require.True(t, c.removed[first])
 		if seed%2 == 0 {
 			c.findActive().Kill()
 		}
+		for _, controller := range c.controllers {
+			c.Network.SetBlocked("host-3", controller.Machine(), false)
+		}
+		c.assertViewIsStable(3 * time.Second) // the host asks for admission and hears nothing
 		c.Network.Heal()
 		c.waitUntilAllJoined(3 * time.Second)
 		assert.NotEqual(t, first, host.agent.Incarnation())
