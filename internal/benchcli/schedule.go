@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/credentials"
 	"github.com/mabrook-studio/roomd/internal/devcluster"
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
 	"github.com/mabrook-studio/roomd/internal/loadgen"
@@ -146,6 +147,11 @@ func (s *schedule) moveRooms(ctx context.Context, event workload.Event) error {
 	defer loop.Stop()
 	manifest := s.target.getManifest()
 	client := &admin.Client{Loop: loop, Controllers: manifest.ListControllerAddresses()}
+	if manifest.CredentialsDirectory != "" {
+		if client.LinkTLS, err = credentials.Load(manifest.CredentialsDirectory); err != nil {
+			return err
+		}
+	}
 	class, start := s.config.Workload.FindClass(event.Class), time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(maxConcurrentMoves, class.RoomCount))

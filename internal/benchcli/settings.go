@@ -31,7 +31,7 @@ type benchSettings struct {
 	gatewayURLs   []string
 
 	cluster                   devcluster.Config
-	nodeArgs                  []string
+	nodeFlags                 map[protocol.Role]*[]string
 	serverCPUs, generatorCPUs string
 
 	loopCount                      int
@@ -69,7 +69,10 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 	flags.IntVar(&s.cluster.ControllerCount, "controller-count", s.cluster.ControllerCount, "controllers of the temporary cluster")
 	flags.IntVar(&s.cluster.ShardCount, "shard-count", 0, `shards of the temporary cluster (default: that of "roomd init")`)
 	flags.StringVar(&s.cluster.Binary, "server-binary", "", "the executable of the temporary cluster (default: this one)")
-	flags.StringArrayVar(&s.nodeArgs, "node-arg", nil, "`ROLE=ARGUMENT` to add to the command line of each node with that role")
+	s.nodeFlags = map[protocol.Role]*[]string{}
+	for _, role := range serverRoles {
+		s.nodeFlags[role] = flags.StringArray(string(role)+"-flag", nil, fmt.Sprintf("a `flag` for each %s of the temporary cluster", role))
+	}
 	flags.StringVar(&s.serverCPUs, "server-cpus", "", "pin the temporary cluster to this CPU `list`, such as 0-3 (needs taskset)")
 	flags.StringVar(&s.generatorCPUs, "generator-cpus", "", "pin the generator to this CPU `list` (needs taskset)")
 
@@ -84,7 +87,8 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 	s.output.addFlags(flags)
 
 	for _, name := range []string{
-		"store-count", "host-count", "gateway-count", "controller-count", "shard-count", "server-binary", "node-arg", "server-cpus",
+		"store-count", "host-count", "gateway-count", "controller-count", "shard-count", "server-binary", "server-cpus",
+"store-flag", "host-flag", "gateway-flag", "controller-flag",
 	} {
 		command.MarkFlagsMutuallyExclusive("data-dir", "gateways", name)
 	}
@@ -146,25 +150,8 @@ func (s *benchSettings) validate(load *workload.Workload) error {
 	case s.spareHostCount != 0 && !s.hasRollingDeploy:
 		return errors.New("--spare-hosts needs --rolling-deploy")
 	}
-	for _, argument := range s.nodeArgs {
-		switch role, value, _ := strings.Cut(argument, "="); protocol.Role(role) {
-		case protocol.RoleGateway, protocol.RoleHost, protocol.RoleStore, protocol.RoleController:
-			if value != "" {
-				continue
-			}
-		}
-		return fmt.Errorf("--node-arg is %q, expected ROLE=ARGUMENT, such as host=--log-level=debug", argument)
-	}
 	return errors.Join(
 		validateCPUList("--server-cpus", s.serverCPUs), validateCPUList("--generator-cpus", s.generatorCPUs), validateCheckOptions(s.checkOptions))
 }
 
-// listNodeArgs returns the values of --node-arg for the role of node.
-func (s *benchSettings) listNodeArgs(node devcluster.Node) (args []string) {
-	for _, argument := range s.nodeArgs {
-		if value, matches := strings.CutPrefix(argument, string(node.Role)+"="); matches {
-			args = append(args, value)
-		}
-	}
-	return args
-}
+func (s *benchSettings) listNodeFlags(node devcluster.Node) []string { return *s.nodeFlags[node.Role] }

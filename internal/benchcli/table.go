@@ -27,7 +27,7 @@ func (s *summary) String() string {
 	s.writeCloses(output)
 	if f != nil {
 		if f.MoveCount > 0 {
-			fmt.Fprintf(output, "Moves: %d of %d rooms, %.2f per room, %.0f/s, longest pause %v ms\n",
+			fmt.Fprintf(output, "Moves: %d in %d rooms, %.2f per room, %.0f/s, longest pause %v ms\n",
 				f.MoveCount, f.MovedRoomCount, f.MovesPerRoom, f.MoveRate, f.LongestPause)
 		}
 		f.writeLatencies(output)

@@ -64,7 +64,7 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 	}
 	defer releasePorts()
 	config := b.settings.cluster
-	config.DataDirectory, config.BasePort, config.ExtraArgs = directory, basePort, b.settings.listNodeArgs
+	config.DataDirectory, config.BasePort, config.ExtraArgs = directory, basePort, b.settings.listNodeFlags
 	config.Logger = slog.New(slog.NewTextHandler(b.progress, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	if config.Binary, err = b.prepareBinary(directory); err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 // roleGenerator labels the usage of this process.
 const roleGenerator protocol.Role = "generator"
 
-var meteredRoles = []protocol.Role{protocol.RoleGateway, protocol.RoleHost, protocol.RoleStore, protocol.RoleController, roleGenerator}
+var serverRoles = []protocol.Role{protocol.RoleGateway, protocol.RoleHost, protocol.RoleStore, protocol.RoleController}
 
 // roleUsage is what the processes of one role used during the measurement.
 type roleUsage struct {
@@ -77,7 +77,7 @@ func (m *usageMeter) takeSample() {
 
 func (m *usageMeter) listUsage() (usage []roleUsage) {
 	elapsed := m.lastTime.Sub(m.firstTime).Seconds()
-	for _, role := range meteredRoles {
+	for _, role := range append(serverRoles, roleGenerator) {
 		if elapsed > 0 && m.peakRSS[role] > 0 {
 			usage = append(usage, roleUsage{role, m.cpuSeconds[role] / elapsed, m.peakRSS[role], m.latestRSS[role] - m.initialRSS[role]})
 		}

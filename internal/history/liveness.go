@@ -20,12 +20,17 @@ type omission struct {
 // IsComplete reports whether waiting longer cannot change the verdicts: the open
 // sockets have received every frame that is due, or the room has already failed.
 func (r *Room) IsComplete() bool {
+	_, isFound := r.findFirstOmission()
+	return !isFound
+}
+
+func (r *Room) findFirstOmission() (omission, bool) {
 	if !r.hasFailed {
-		for range r.findOmissions() {
-			return false
+		for missing := range r.findOmissions() {
+			return missing, true
 		}
 	}
-	return true
+	return omission{}, false
 }
 
 func (r *Room) observeEnd(record *Record) {

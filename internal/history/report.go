@@ -88,6 +88,8 @@ type Report struct {
 	// IncompleteRoomCount counts the rooms whose history ended while frames were
 	// missing but not yet overdue. Only their safety was checked.
 	IncompleteRoomCount int `json:"incomplete_room_count"`
+	// IncompleteExample describes one of those frames.
+	IncompleteExample string `json:"incomplete_example,omitempty"`
 	// LinearizedKeyCount counts the keys that the linearizability search decided,
 	// and SkippedKeyCount those that exceeded its budget.
 	LinearizedKeyCount int `json:"linearized_key_count"`
@@ -107,6 +109,7 @@ func (r *Report) Merge(other *Report) {
 	r.RoomCount += other.RoomCount
 	r.RecordCount += other.RecordCount
 	r.IncompleteRoomCount += other.IncompleteRoomCount
+	r.IncompleteExample = cmp.Or(r.IncompleteExample, other.IncompleteExample)
 	r.LinearizedKeyCount += other.LinearizedKeyCount
 	r.SkippedKeyCount += other.SkippedKeyCount
 	r.RecorderError = cmp.Or(r.RecorderError, other.RecorderError)
@@ -145,7 +148,8 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "Linearizability search: %d keys decided, %d over its budget.\n", r.LinearizedKeyCount, r.SkippedKeyCount)
 	}
 	if r.IncompleteRoomCount > 0 {
-		fmt.Fprintf(&text, "%d of %d rooms ended with frames missing but not yet overdue.\n", r.IncompleteRoomCount, r.RoomCount)
+		fmt.Fprintf(&text, "%d of %d rooms ended with frames missing but not yet overdue: %s.\n",
+			r.IncompleteRoomCount, r.RoomCount, r.IncompleteExample)
 	}
 	return text.String()
 }

@@ -135,8 +135,10 @@ func (r *Room) observeFrame(s *socket, record *Record) *Edit {
 
 // Finish checks what is still unsettled and returns the room's report. No record may follow.
 func (r *Room) Finish() *Report {
-	if !r.IsComplete() {
+	if missing, isFound := r.findFirstOmission(); isFound {
 		r.report.IncompleteRoomCount = 1
+		r.report.IncompleteExample = fmt.Sprintf("in room %q, socket %d lacks %s after the %s of socket %d",
+			r.name, missing.receiver.number, missing.frame, missing.cause.Kind, missing.cause.Socket)
 	}
 	for entry := range r.versions.Iter() {
 		entry.socketCount = 0
