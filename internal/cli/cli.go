@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/benchcli"
 )
 
 const (
@@ -105,7 +106,7 @@ func newRootCommand(name string, application app.Application) *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	addGroup("Development", newDevCommand(application))
+	addGroup("Development", newDevCommand(application), benchcli.NewBenchCommand(), benchcli.NewCheckCommand())
 	addGroup("Nodes", newGatewayCommand(), newHostCommand(application), newStoreCommand(), newControllerCommand())
 	addGroup("Administration",
 		newCredentialsCommand(), newInitCommand(), newStatusCommand(),

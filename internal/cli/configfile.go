@@ -120,6 +120,9 @@ func (e configEntry) applyTo(flags *pflag.FlagSet) error {
 	if _, isList := flag.Value.(pflag.SliceValue); isList && e.value.Kind == yaml.SequenceNode {
 		values = e.value.Content
 	}
+	if len(values) == 0 {
+		return fmt.Errorf("%s: the list is empty; expected at least one value", e.source)
+	}
 	for _, value := range values {
 		value = resolveAlias(value)
 		if value.Kind != yaml.ScalarNode || isNull(value) {

@@ -71,7 +71,11 @@ func (c *devCommand) runCluster(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go cancelWhenGoRunExits(ctx, cancel)
+	// "go run" deletes the executable when it exits, and exits on SIGTERM without forwarding it.
+	if parentPID := os.Getppid(); isGoCommand(parentPID) {
+		c.config.IsBinaryTemporary = true
+		go cancelWhenParentExits(ctx, parentPID, cancel)
+	}
 
 	startContext, cancelStart := withOptionalTimeout(ctx, "start-timeout", c.startTimeout)
 	defer cancelStart()
@@ -114,14 +118,13 @@ func (c *devCommand) printSummary(w io.Writer, manifest devcluster.Manifest) {
 	fmt.Fprintf(w, "\n%s lists the nodes, their addresses and their logs.\n", filepath.Join(c.config.DataDirectory, devcluster.ManifestName))
 }
 
-// cancelWhenGoRunExits makes SIGTERM to "go run" stop the cluster: the go command
-// exits on that signal without forwarding it.
-func cancelWhenGoRunExits(ctx context.Context, cancel context.CancelFunc) {
-	parent := process.Process{Pid: int32(os.Getppid())}
-	if name, _ := parent.Name(); name != "go" {
-		return
-	}
-	for os.Getppid() == int(parent.Pid) && ctx.Err() == nil {
+func isGoCommand(pid int) bool {
+	name, _ := (&process.Process{Pid: int32(pid)}).Name()
+	return name == "go"
+}
+
+func cancelWhenParentExits(ctx context.Context, parentPID int, cancel context.CancelFunc) {
+	for os.Getppid() == parentPID && ctx.Err() == nil {
 		time.Sleep(parentPollInterval)
 	}
 	cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"regexp"
@@ -21,8 +22,9 @@ import (
 // nodeCommand runs one node of any role.
 type nodeCommand struct {
 	*cobra.Command
-	settings  nodeSettings
-	loopCount int
+	settings       nodeSettings
+	loopCount      int
+	printsSettings bool
 	// start starts the role. It runs on the first of loops.
 	start func(loops []env.Loop) (node.Node, error)
 	// exitRequests receives the reason if the role asks for the process to be replaced.
@@ -39,6 +41,7 @@ func newNodeCommand(role protocol.Role, description string, config *node.Config)
 		RunE:  func(*cobra.Command, []string) error { return c.runNode(c.Context()) },
 	}
 	c.settings.addFlags(c.Flags())
+	c.Flags().BoolVar(&c.printsSettings, "print-settings", false, "print each setting with its source, and exit")
 	return c
 }
 
@@ -48,6 +51,9 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 	err := c.settings.completeConfig(c.ErrOrStderr())
 	if err != nil {
 		return err
+	}
+	if c.printsSettings {
+		return printTable(c.OutOrStdout(), func(w io.Writer) { writeSettings(w, c.Flags()) })
 	}
 	slog.SetDefault(config.Logger) // For the application's own logs.
 	registry := prometheus.NewRegistry()

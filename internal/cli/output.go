@@ -25,14 +25,19 @@ func addOutputFlags(command *cobra.Command) *printer {
 	return p
 }
 
-// printResult prints result as JSON, or else calls writeText and aligns the rows that it writes.
+// printResult prints result as JSON, or else the table that writeText writes.
 func (p *printer) printResult(result any, writeText func(io.Writer)) error {
 	if p.isJSON {
 		encoder := json.NewEncoder(p.command.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(result)
 	}
-	table := tabwriter.NewWriter(p.command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	return printTable(p.command.OutOrStdout(), writeText)
+}
+
+// printTable aligns the rows that writeText writes.
+func printTable(output io.Writer, writeText func(io.Writer)) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	writeText(table)
 	return table.Flush()
 }

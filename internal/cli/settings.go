@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -77,4 +78,19 @@ func describeInvalidValue(source string, flag *pflag.Flag, value string, cause e
 		cause = errors.New("expected " + expected)
 	}
 	return fmt.Errorf("%s: invalid value %q: %w", source, value, cause)
+}
+
+func writeSettings(w io.Writer, flags *pflag.FlagSet) {
+	writeRow(w, "SETTING", "VALUE", "SOURCE")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		switch {
+		case !isSetting(flag):
+		case !flag.Changed:
+			writeRow(w, flag.Name, flag.Value, "default")
+		case isOnCommandLine(flag):
+			writeRow(w, flag.Name, flag.Value, "command line")
+		default:
+			writeRow(w, flag.Name, flag.Value, flag.Annotations[sourceAnnotation][0])
+		}
+	})
 }

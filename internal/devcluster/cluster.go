@@ -7,8 +7,6 @@ package devcluster
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -72,24 +70,6 @@ func makeAbsolute(paths ...*string) error {
 	return nil
 }
 
-func lockDataDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(filepath.Join(directory, logDirectoryName), 0o700); err != nil {
-		return nil, fmt.Errorf("--data-dir: %w", err)
-	}
-	file, err := os.Create(filepath.Join(directory, "cluster.lock"))
-	if err != nil {
-		return nil, fmt.Errorf("--data-dir: %w", err)
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		file.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("data directory %s is in use by another cluster; stop it or choose another --data-dir", directory)
-		}
-		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
-	}
-	return file, nil
-}
-
 func (c *Cluster) start(ctx context.Context) error {
 	processes, err := c.launchInitialMembers()
 	if err != nil {
@@ -113,6 +93,9 @@ func (c *Cluster) launchInitialMembers() ([]*process, error) {
 				return nil, err
 			}
 		}
+	}
+	if err := c.prepareDataDirectory(); err != nil {
+		return nil, err
 	}
 	c.removeManifest() // A launcher that was killed leaves one.
 	var processes []*process

@@ -15,6 +15,9 @@ const DefaultControllerCount = 2
 type Config struct {
 	// Binary is the path of an executable that calls roomd.Main.
 	Binary string
+	// IsBinaryTemporary makes the nodes run a copy of Binary in the data directory,
+	// so that their command lines still work after Binary has been deleted.
+	IsBinaryTemporary bool
 	// DataDirectory holds the manifest, the logs and the stores' data.
 	DataDirectory string
 	// BasePort is the first of the [PortCount] ports that the cluster may use.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -77,11 +76,10 @@ func TestDrainEmptiesEveryHostButTheLast(t *testing.T) {
 		require.Equal(t, "host-2", cluster.inspectRoom(getLoadRoom(index)).Owner)
 	}
 
-	lastDrain := startProcess(t, filepath.Join(t.TempDir(), "drain.log"), binaryPath, "drain", "host-2", "--data-dir", cluster.dataDirectory)
-	lastDrain.waitForOutput("Waiting: ")
+	cluster.runAdmin("drain", "host-2").requireFailure("last host")
 	load.waitForProgress()
 	cluster.runAdmin("undrain", "host-0").requireSuccess()
-	lastDrain.waitForOutput("host-2 is drained")
+	cluster.runAdmin("drain", "host-2").requireSuccess()
 	require.Equal(t, "host-0", cluster.inspectRoom(getLoadRoom(0)).Owner)
 	load.stopAndVerify()
 }
@@ -107,7 +105,7 @@ func TestDecommissionReplacesAStoreUnderLoad(t *testing.T) {
 func TestForceRecoverRestartsShardsFromOneStore(t *testing.T) {
 	cluster := startCluster(t)
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
-	cluster.runAdmin("force-recover", "1", "--accept-data-loss").requireFailure("leader")
+	cluster.runAdmin("force-recover", "1", "--accept-data-loss").requireFailure("needs no recovery")
 
 	// With store-2 down, the acknowledgment shows that store-0 has the write.
 	require.NoError(t, cluster.StopNode(newContext(t), "store-2"))

@@ -40,7 +40,7 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 		const finalFrameWithReservedOpcode, maskedEmptyPayload = 0x83, 0x80
 		_, err := transport.Write([]byte{finalFrameWithReservedOpcode, maskedEmptyPayload, 1, 2, 3, 4})
 		require.NoError(t, err)
-		client.requireClose(websocket.StatusProtocolError, "opcode")
+		client.requireClose(websocket.StatusProtocolError, "reserved")
 	})
 	t.Run("invalid UTF-8", func(t *testing.T) {
 		client := joinRoom(t, gatewayURL, busyRoom)

@@ -106,3 +106,30 @@ func TestDevRefusesResourcesInUse(t *testing.T) {
 	require.Equal(t, manifest, fixture.readManifest())
 	joinRoom(t, manifest.ListGatewayURLs()[0], "whiteboard/demo").putEntry("key", "value")
 }
+
+func TestDevRefusesToOmitAStoreThatHasData(t *testing.T) {
+	fixture := newDevFixture(t)
+	dev, manifest := fixture.startDev()
+	joinRoom(t, manifest.ListGatewayURLs()[0], "whiteboard/demo").putEntry("key", "value")
+	require.Zero(t, dev.endWithSignal(syscall.SIGTERM))
+	runCommand(t, append(fixture.buildArgs(), "--stores=1")...).requireFailure("--stores is 1, which omits the data")
+
+	_, manifest = fixture.startDev("--stores=4", "--hosts=1", "--controllers=1")
+	require.Equal(t, 1, joinRoom(t, manifest.ListGatewayURLs()[0], "whiteboard/demo").snapshot.Version)
+}
+
+func TestDevStopsWithGoRun(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux names a script's process after the script")
+	}
+	// Like the go command, this script exits on SIGTERM without forwarding it.
+	goCommand := filepath.Join(t.TempDir(), "go")
+	require.NoError(t, os.WriteFile(goCommand, []byte("#!/bin/sh\n\"$@\" &\nwait\n"), 0o700))
+	fixture := newDevFixture(t)
+	parent := startProcess(t, goCommand+".log", append([]string{goCommand, binaryPath}, fixture.buildArgs()...)...)
+	parent.waitForOutput("serving")
+	nodes := fixture.readManifest().Nodes
+	require.Contains(t, nodes[0].Args[0], fixture.dataDirectory, "the executable must outlive go run")
+	parent.endWithSignal(syscall.SIGTERM)
+	waitUntilPortsFree(t, nodes...)
+}

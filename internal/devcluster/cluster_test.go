@@ -1,0 +1,81 @@
+package devcluster
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Package e2e tests clusters that start. These tests cover those that do not.
+
+func reserveTestPorts(t *testing.T) int {
+	basePort, release, err := ReservePorts()
+	require.NoError(t, err)
+	t.Cleanup(release)
+	return basePort
+}
+
+func newScriptConfig(t *testing.T, script string) Config {
+	binary := filepath.Join(t.TempDir(), "roomd")
+	require.NoError(t, os.WriteFile(binary, []byte("#!/bin/sh\n"+script), 0o700))
+	return NewConfig(binary, t.TempDir(), reserveTestPorts(t))
+}
+
+func TestReservedRangesAreDisjoint(t *testing.T) {
+	first, second := reserveTestPorts(t), reserveTestPorts(t)
+	require.GreaterOrEqual(t, max(first, second)-min(first, second), PortCount)
+	require.Less(t, max(first, second)+PortCount, firstEphemeralPort)
+}
+
+func TestLargestClusterUsesEachPortOnce(t *testing.T) {
+	config := NewConfig("roomd", "data", 1000)
+	config.GatewayCount, config.ControllerCount, config.HostCount, config.StoreCount = 40, 5, 46, 9
+	require.NoError(t, config.Validate())
+	cluster := Cluster{config: config}
+	var expected, actual []string
+	for offset := range PortCount {
+		expected = append(expected, formatLoopbackAddress(config.BasePort+offset))
+	}
+	for _, role := range Roles {
+		for index := range config.getNodeCount(role) {
+			node := cluster.describeNode(role, index)
+			actual = append(actual, node.Address, node.MonitoringAddress)
+		}
+	}
+	require.ElementsMatch(t, expected, actual)
+}
+
+func TestStartReportsTheOutputOfANodeThatExits(t *testing.T) {
+	config := newScriptConfig(t, `if [ "$3" = host-1 ]; then echo "invalid setting" >&2; exit 2; fi; exec sleep 600`)
+	for range 2 { // The second start shows that the first released the data directory.
+		_, err := Start(t.Context(), config)
+		require.ErrorContains(t, err, "host-1 ended with exit status 2")
+		require.ErrorContains(t, err, "ends with:\ninvalid setting")
+	}
+}
+
+func TestStartNamesTheNodesThatAreNotReady(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err := Start(ctx, newScriptConfig(t, "exec sleep 600"))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorContains(t, err, "store-2 is not ready")
+}
+
+func TestBusyPortKeepsThePreviousManifest(t *testing.T) {
+	config := newScriptConfig(t, "")
+	require.NoError(t, Manifest{}.write(config.DataDirectory))
+	listener, err := net.Listen("tcp", formatLoopbackAddress(config.BasePort+1))
+	require.NoError(t, err)
+	defer listener.Close()
+
+	_, err = Start(t.Context(), config)
+	require.ErrorContains(t, err, "gateway-1 cannot start")
+	require.ErrorContains(t, err, listener.Addr().String())
+	require.FileExists(t, filepath.Join(config.DataDirectory, ManifestName))
+}

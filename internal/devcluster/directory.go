@@ -1,0 +1,56 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func lockDataDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Join(directory, logDirectoryName), 0o700); err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
+	file, err := os.Create(filepath.Join(directory, "cluster.lock"))
+	if err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data directory %s is in use by another cluster; stop it or choose another --data-dir", directory)
+		}
+		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
+	}
+	return file, nil
+}
+
+func (c *Cluster) prepareDataDirectory() error {
+	omitted := c.describeNode(protocol.RoleStore, c.config.StoreCount)
+	if _, err := os.Stat(omitted.DataDirectory); err == nil {
+		return fmt.Errorf("--stores is %d, which omits the data in %s; raise --stores, or delete that directory if %s is decommissioned",
+			c.config.StoreCount, omitted.DataDirectory, omitted.ID)
+	}
+	if c.config.IsBinaryTemporary {
+		return c.copyBinary()
+	}
+	return nil
+}
+
+func (c *Cluster) copyBinary() error {
+	content, err := os.ReadFile(c.config.Binary)
+	if err != nil {
+		return err
+	}
+	directory := filepath.Join(c.config.DataDirectory, "executable")
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	c.config.Binary = filepath.Join(directory, filepath.Base(c.config.Binary))
+	return renameio.WriteFile(c.config.Binary, content, 0o700, renameio.WithTempDir(directory))
+}
