@@ -138,7 +138,7 @@ func (c *testCluster) formatStatus() string {
 	fmt.Fprintf(&text, "placement: %v\n", c.view.Shards)
 	for _, s := range c.stores {
 		for _, status := range s.node.GetStatus() {
-			fmt.Fprintf(&text, "%s, replica %d: %+v\n", s.id, s.getReplicaID(status.Shard), status)
+			fmt.Fprintf(&text, "%s, replica %d: %+v %v\n", s.id, s.getReplicaID(status.Shard), status, s.node.groups[status.Shard].configuration)
 		}
 	}
 	return text.String()

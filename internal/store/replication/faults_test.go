@@ -133,7 +133,9 @@ func (s *testStore) heal() {
 
 func (r *faultRound) injectFault() {
 	random, s := r.world.Rand(), r.chooseStore()
-	switch choice := random.IntN(22); {
+	choice := random.IntN(22)
+	r.t.Logf("%v: fault %d on %s (disk fault %d on %s)", r.world.Elapsed(), choice, s.id, r.diskFault, r.victim.id)
+	switch {
 	case choice == 0:
 		s.kill()
 	case choice == 1:
@@ -238,6 +240,7 @@ func (r *faultRound) recoverBlockedShards() {
 			}
 		}
 		if isBlocked && r.findLeader(shard) == nil {
+			r.t.Logf("%v: forcing shard %d on %s\n%s", r.world.Elapsed(), shard, best.id, r.formatStatus())
 			require.NoError(r.t, best.node.ForceRecover(shard))
 		}
 	}

@@ -86,7 +86,10 @@ func (g *group) admitMessage(kind raftpb.MessageType, message *protocol.RaftMess
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		return true
 	case raftpb.MsgApp:
-		return n.isLogAvailable() && n.checkWritable() == nil
+		// A new leader serves no reads until its first entry commits, so a replica that
+		// is nearly caught up takes that entry also while it refuses others.
+		startsTerm := g.log.getEnd().Term < message.Term && message.Commit <= g.log.getLastIndex()+uint64(len(message.Entries))
+		return n.isLogAvailable() && (n.checkWritable() == nil || startsTerm)
 	case raftpb.MsgHeartbeat:
 		// Raft trusts that a follower still has what it acknowledged. It would panic on
 		// a shorter log, and commit the wrong entries of a different one.
@@ -99,9 +102,10 @@ func (g *group) admitMessage(kind raftpb.MessageType, message *protocol.RaftMess
 		// Adopting the sender's term means that a term begins only once a quorum has
 		// reached the previous one. Recovery's fence relies on that.
 		g.raiseTerm(message.Term - 1)
-		return g.raft != nil && n.isLogAvailable() && !g.preemptCandidate(message) && g.mayVoteFor(message)
+		return g.raft != nil && n.isLogAvailable() && !g.preemptCandidate(message) && g.mayVoteForLog(getLogEnd(message))
 	case raftpb.MsgVote:
-		return n.isLogAvailable() && g.mayVoteFor(message)
+		// Pre-votes are not limited by votedTerm, so that a candidate can get past it.
+		return n.isLogAvailable() && message.Term > g.recovery.votedTerm && g.mayVoteForLog(getLogEnd(message))
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()
 	}

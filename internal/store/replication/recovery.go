@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/safeguard"
 )
@@ -67,6 +69,9 @@ func (g *group) advanceRecovery() {
 	if logEnd.Index < commit || !r.newest.hasAllVoters(g.hasAnswered) && !g.fenceSilentVoters(term) {
 		return
 	}
+	if g.isUnconfirmedSoleVoter() {
+		return
+	}
 	// Later reports are as valid as the first ones. They lower minLogEnd if the only
 	// copy of an uncommitted entry has been lost since.
 	r.minLogEnd = logEnd
@@ -84,6 +89,20 @@ func (g *group) advanceRecovery() {
 
 func (g *group) hasAnswered(member protocol.Replica) bool {
 	return member.Node == g.node.id || g.recovery.getReport(member) != nil
+}
+
+// isUnconfirmedSoleVoter reports whether the replica has no other voter to ask, and a
+// store of the placement that has not answered may know of voters that were added later.
+func (g *group) isUnconfirmedSoleVoter() bool {
+	isFromDisk := g.node.lastCreated[g.shard] != g.id
+	return isFromDisk && g.recovery.newest.isSoleVoter(g.id) && (len(g.getPlacement().Stores) == 0 || len(g.listSilentStores()) > 0)
+}
+
+// listSilentStores returns the other stores of the placement that have answered no query.
+func (g *group) listSilentStores() []protocol.NodeID {
+	return slices.DeleteFunc(slices.Clone(g.getPlacement().Stores), func(store protocol.NodeID) bool {
+		return store == g.node.id || g.recovery.reports[store] != nil
+	})
 }
 
 // summarizeReports returns the maxima over this replica and the voters' reports. A
@@ -126,8 +145,6 @@ func (g *group) fenceSilentVoters(highestTerm uint64) bool {
 
 // isLogVerified reports whether the replica has everything that it may have
 // acknowledged before it restarted, and so may vote for itself.
-func (g *group) isLogVerified() bool { return !g.log.getEnd().IsBehind(g.recovery.minLogEnd) }
+func (g *group) isLogVerified() bool { return g.mayVoteForLog(g.log.getEnd()) }
 
-func (g *group) mayVoteFor(request *protocol.RaftMessage) bool {
-	return request.Term > g.recovery.votedTerm && !getLogEnd(request).IsBehind(g.recovery.minLogEnd)
-}
+func (g *group) mayVoteForLog(end protocol.EntryID) bool { return !end.IsBehind(g.recovery.minLogEnd) }

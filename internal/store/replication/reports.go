@@ -14,6 +14,7 @@ func (g *group) tickQueries() {
 	now := g.node.now
 	switch g.phase {
 	case phaseRecovering:
+		g.advanceRecovery()
 		if now%recoveryQueryInterval == 0 || now-g.recovery.startedAt < fenceDelay {
 			g.sendQueries()
 		}

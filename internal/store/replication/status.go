@@ -103,8 +103,7 @@ func (g *group) getWaitReason() string {
 	case g.election.leaderID != raft.None:
 		return ""
 	case !g.isLogVerified():
-		return fmt.Sprintf("no leader: the replica has restarted, and votes only for a log that reaches index %d of term %d",
-			r.minLogEnd.Index, r.minLogEnd.Term)
+		return g.explainRecovery()
 	}
 	return fmt.Sprintf("no leader: an election needs a majority of %v", g.configuration.listNodes(isVoter))
 }
@@ -116,12 +115,22 @@ func (g *group) explainRecovery() string {
 			return isVoter(member) && !g.hasAnswered(member) && (r.reports[member.Node] != nil) == isEmpty
 		})
 	}
-	const prefix = "the replica has restarted and cannot verify that its disk is current: "
-	if silent := listUnanswered(false); len(silent) > 0 {
-		return fmt.Sprintf(prefix+"no answer from %v", silent)
+	silent, empty := listUnanswered(false), listUnanswered(true)
+	if g.isUnconfirmedSoleVoter() {
+		silent = g.listSilentStores()
 	}
-	if empty := listUnanswered(true); len(empty) > 0 {
-		return fmt.Sprintf(prefix+"no data on %v", empty)
+	var cause string
+	switch {
+	case len(g.getPlacement().Stores) == 0:
+		cause = "the store has no view"
+	case len(silent) > 0:
+		cause = fmt.Sprintf("no answer from %v", silent)
+	case len(empty) > 0:
+		cause = fmt.Sprintf("no data on %v", empty)
+	case r.isComplete:
+		cause = fmt.Sprintf("no leader has index %d of term %d, which a peer reported", r.minLogEnd.Index, r.minLogEnd.Term)
+	default:
+		cause = "only a damaged replica has the last committed entries"
 	}
-	return prefix + "only a damaged replica has the last committed entries"
+	return "the replica has restarted and cannot verify that its disk is current: " + cause
 }

@@ -1,0 +1,199 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func matchAllConnections(_, _ *simenv.Process) bool { return true }
+
+func TestFailedLeaderIsReplacedQuickly(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		fail    func(*testStore)
+		timeout time.Duration
+	}{
+		{"killed", (*testStore).kill, 20 * time.Millisecond},
+		{"powered off", (*testStore).powerOff, 500 * time.Millisecond},
+		{"paused", func(s *testStore) { s.process.Pause() }, 500 * time.Millisecond},
+		{"cut off", func(s *testStore) { s.cluster.isolate(s) }, 500 * time.Millisecond},
+		{"unable to receive", func(s *testStore) {
+			for _, other := range s.cluster.stores {
+				s.cluster.blockRoute(other, s)
+			}
+		}, time.Second},
+		{"stalled disk", func(s *testStore) {
+			s.process.DiskLatency = simenv.Latency{Min: time.Hour, Max: time.Hour}
+			s.propose(0)
+		}, 1200 * time.Millisecond},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var longest time.Duration
+			for seed := range uint64(20) {
+				cluster := newCluster(t, seed, 3, 12, 3)
+				cluster.bootstrap()
+				cluster.runLoad(time.Duration(seed) * 13 * time.Millisecond)
+				failed, start := cluster.stores[0], cluster.world.Elapsed()
+				test.fail(failed)
+				for shard := range protocol.ShardID(12) {
+					cluster.waitUntil(5*time.Second, "another store leads", func() bool {
+						leader := cluster.findLeader(shard)
+						return leader != nil && leader != failed
+					})
+				}
+				longest = max(longest, cluster.world.Elapsed()-start)
+			}
+			t.Logf("longest failover: %v", longest)
+			require.LessOrEqual(t, longest, test.timeout)
+		})
+	}
+}
+
+func TestHealthyLeaderIsNotDeposed(t *testing.T) {
+	for name, disturb := range map[string]func(cluster *testCluster, leader, follower *testStore){
+		"paused follower":    func(_ *testCluster, _, follower *testStore) { follower.process.Pause() },
+		"restarted follower": func(_ *testCluster, _, follower *testStore) { follower.restart() },
+		"isolated follower":  func(cluster *testCluster, _, follower *testStore) { cluster.isolate(follower) },
+		"one-way partition":  (*testCluster).blockRoute,
+		"all paused": func(cluster *testCluster, _, _ *testStore) {
+			for _, s := range cluster.stores {
+				s.process.Pause()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, a, b, _ := startTriple(t)
+			term := a.node.GetTerm(0)
+			disturb(cluster, a, b)
+			cluster.runLoad(10 * time.Second)
+			cluster.healAll()
+			cluster.waitUntilSettled()
+			require.Equal(t, term, a.node.GetTerm(0))
+		})
+	}
+}
+
+func TestElectionCompletesOnSlowDisks(t *testing.T) {
+	cluster, a, _, _ := startTriple(t)
+	for _, s := range cluster.stores {
+		s.process.DiskLatency = simenv.Latency{Min: 400 * time.Millisecond, Max: 600 * time.Millisecond}
+	}
+	a.kill()
+	cluster.commitValues(0, 1)
+}
+
+func TestRaftMessageCounts(t *testing.T) {
+	var messageCount int
+	cluster := newCluster(t, 1, 3, 100, 3)
+	newTap := func() func([]byte) {
+		var decoder link.Decoder
+		return func(data []byte) {
+			require.NoError(t, decoder.Feed(data, func(message protocol.Message) bool {
+				if message.Type() != protocol.TypePeerHeartbeat && message.Type() != protocol.TypeKeepalive {
+					messageCount++
+				}
+				return true
+			}))
+		}
+	}
+	cluster.world.Network.Tap = func(_, _ *simenv.Process) (toListener, toDialer func([]byte)) { return newTap(), newTap() }
+	cluster.bootstrap()
+	cluster.world.RunFor(time.Second)
+
+	messageCount = 0
+	cluster.world.RunFor(10 * time.Second)
+	require.Zero(t, messageCount, "idle shards send nothing")
+	cluster.commitValues(0, 1000)
+	require.InDelta(t, 4000, messageCount, 40, "an entry takes one append and one response per follower")
+}
+
+func TestHandOverLeaderships(t *testing.T) {
+	cluster := startCluster(t, 3, 12, 3)
+	leaving, isDone := cluster.stores[0], false
+	leaving.node.HandOverLeaderships(func() { isDone = true })
+	require.True(t, cluster.world.RunUntil(200*time.Millisecond, func() bool { return isDone }))
+	for _, delay := range []time.Duration{10 * time.Millisecond, 5 * time.Second} {
+		cluster.world.RunFor(delay)
+		for shard := range protocol.ShardID(12) {
+			require.NotNil(t, cluster.findLeader(shard))
+			require.False(t, leaving.node.IsLeader(shard))
+		}
+	}
+}
+
+func TestProposalsAreRefusedOrFail(t *testing.T) {
+	cluster, a, b, _ := startTriple(t)
+	require.ErrorIs(t, b.propose(0).err, ErrNotLeader)
+	require.ErrorIs(t, a.propose(9).err, ErrNotLeader)
+	require.ErrorContains(t, a.node.Propose(0, nil, nil), "0 bytes")
+
+	cluster.isolate(a)
+	outstanding := a.propose(0)
+	require.NoError(t, outstanding.err)
+	require.ErrorIs(t, a.node.Propose(0, make([]byte, maxUncommittedBytes), nil), ErrBusy)
+	cluster.world.RunFor(time.Second)
+	require.ErrorIs(t, outstanding.err, ErrNotLeader)
+}
+
+func TestFullDisksRefuseWritesUntilSpaceReturns(t *testing.T) {
+	cluster, a, _, _ := startTriple(t)
+	for _, s := range cluster.stores {
+		s.isDiskFull = true
+	}
+	first := a.propose(0)
+	cluster.world.RunFor(5 * time.Second)
+	require.False(t, first.isApplied)
+	require.ErrorIs(t, a.propose(0).err, ErrDiskFull)
+	require.Contains(t, a.getStatus(0).WaitReason, "no space left")
+	read := a.read(0)
+	cluster.world.RunFor(10 * time.Millisecond)
+	require.Equal(t, &testRead{isDone: true}, read)
+
+	cluster.healAll()
+	cluster.waitUntilSettled()
+	cluster.cycleAllPower()
+	cluster.waitUntilSettled()
+}
+
+func TestPausedAppendsMoveLeadership(t *testing.T) {
+	cluster, a, _, _ := startTriple(t)
+	a.node.SetAppendsPaused(true)
+	require.ErrorIs(t, a.propose(0).err, ErrDiskFull)
+	lastIndex := a.getStatus(0).LastIndex
+	cluster.commitValues(0, 10)
+	require.Equal(t, lastIndex+1, a.getStatus(0).LastIndex, "it takes only the entry that starts the new term")
+	a.node.SetAppendsPaused(false)
+	cluster.waitUntilSettled()
+}
+
+func TestLogStaysBoundedWithIdleShardsAndStoppedFollower(t *testing.T) {
+	cluster := startCluster(t, 3, 10, 3)
+	leader, stopped := cluster.stores[0], cluster.stores[2]
+	stopped.kill()
+	cluster.commitValues(0, 5000)
+	names, err := leader.disk.log.List(logDirectory)
+	require.NoError(t, err)
+	require.Less(t, len(names), 10)
+	require.Less(t, leader.node.groups[0].log.size, 4*cluster.checkpointBytes)
+
+	stopped.start()
+	cluster.waitUntilSettled()
+	require.Equal(t, 1, stopped.restoreCount, "only the busy shard needs a snapshot")
+	cluster.cycleAllPower()
+	cluster.waitUntilSettled()
+}
+
+func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
+	cluster, _, _, c := startTriple(t)
+	c.kill()
+	cluster.commitValues(0, 150) // spans a checkpoint
+	c.start()
+	cluster.waitUntilSettled()
+	require.Zero(t, c.restoreCount)
+}

@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestShardFollowsPlacement(t *testing.T) {
+	cluster := startCluster(t, 6, 1, 3)
+	s, oldID := cluster.stores, cluster.stores[0].getReplicaID(0)
+	for _, stores := range [][]*testStore{s[3:], s[1:], s[2:3], s[4:], s[:3]} {
+		cluster.setPlacement(0, stores...)
+		cluster.runLoad(time.Second)
+		cluster.waitUntilSettled()
+	}
+	require.Greater(t, s[0].getReplicaID(0), oldID)
+	require.Empty(t, s[5].disk.shards)
+}
+
+func TestDeadStoreIsReplacedAndDeletesItsReplicaWhenItReturns(t *testing.T) {
+	cluster := startCluster(t, 4, 1, 3)
+	dead := cluster.stores[0]
+	dead.powerOff()
+	cluster.setPlacement(0, cluster.stores[1:]...)
+	cluster.waitUntilSettled()
+	dead.start()
+	cluster.waitUntilSettled()
+	require.Empty(t, dead.disk.shards)
+}
+
+func TestVoterStaysUntilItsReplacementHasCaughtUp(t *testing.T) {
+	cluster := startCluster(t, 4, 1, 3)
+	s := cluster.stores
+	s[3].isDiskFull = true
+	cluster.setPlacement(0, s[0], s[1], s[3])
+	cluster.runLoad(5 * time.Second)
+	require.Equal(t, newPlacement(s[:3]).Stores, s[0].getStatus(0).CurrentVoters)
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}
+
+func TestFaultAtEachStepOfMembershipChange(t *testing.T) {
+	for name, inject := range map[string]func(*testStore){
+		"kill":       (*testStore).kill,
+		"partition":  func(s *testStore) { s.cluster.isolate(s) },
+		"power loss": func(s *testStore) { s.cluster.cycleAllPower() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The move adds three learners, and then enters and leaves a joint configuration.
+			for version := uint64(4); version <= 8; version++ {
+				cluster := startCluster(t, 6, 1, 3)
+				cluster.setPlacement(0, cluster.stores[3:]...)
+				require.True(t, cluster.world.RunUntil(5*time.Second, func() bool {
+					leader := cluster.findLeader(0)
+					return leader != nil && leader.node.groups[0].configuration.Version >= version
+				}))
+				inject(cluster.findLeader(0))
+				cluster.runLoad(3 * time.Second)
+				cluster.healAll()
+				cluster.waitUntilSettled()
+			}
+		})
+	}
+}
