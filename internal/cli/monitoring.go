@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -16,6 +17,7 @@ import (
 )
 
 const (
+	readinessLogInterval  = 5 * time.Second
 	probeTimeout          = 5 * time.Second
 	monitoringReadTimeout = 10 * time.Second
 	monitoringIdleTimeout = 2 * time.Minute
@@ -53,4 +55,20 @@ func newProbeHandler(loop env.Loop, check func() error) http.HandlerFunc {
 func startMonitoringServer(listener net.Listener, handler http.Handler) {
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: monitoringReadTimeout, IdleTimeout: monitoringIdleTimeout}
 	go func() { _ = server.Serve(listener) }()
+}
+
+// logUnreadiness logs each new reason for which the node is not ready, so that a
+// wrong address or certificate shows without monitoring. It must be called on loop.
+func logUnreadiness(loop env.Loop, logger *slog.Logger, checkReady func() error) env.Timer {
+	loggedReason := ""
+	return env.Repeat(loop, readinessLogInterval, func() {
+		switch err := checkReady(); {
+		case err == nil && loggedReason != "":
+			loggedReason = ""
+			logger.Info("ready")
+		case err != nil && err.Error() != loggedReason:
+			loggedReason = err.Error()
+			logger.Warn("not ready", "reason", err)
+		}
+	})
 }

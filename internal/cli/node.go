@@ -76,6 +76,9 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 	}
 	config.Logger.Info("started", "address", config.ListenAddress, "version", getVersion(), "build", config.Build)
 
+	var readinessTimer env.Timer
+	loop.Post(func() { readinessTimer = logUnreadiness(loop, config.Logger, role.CheckReady) })
+
 	var failure error
 	select {
 	case <-ctx.Done():
@@ -84,6 +87,7 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 		config.Logger.Error("shutting down", "cause", failure)
 	}
 	return errors.Join(failure, awaitOnLoop(context.Background(), loop, func(done func(error)) {
+		readinessTimer.Stop()
 		// The extra iteration lets the loop flush the role's last messages before the process exits.
 		role.Shutdown(func(err error) { loop.Defer(func() { loop.Post(func() { done(err) }) }) })
 	}))

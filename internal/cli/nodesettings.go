@@ -38,7 +38,8 @@ func (s *nodeSettings) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.config.Machine, "machine", "", "`name` of this node's machine (default HOSTNAME)")
 	flags.StringVar(&s.monitoringAddress, "monitoring-listen", "", "`address` for /metrics, /healthz, /readyz and /debug/pprof/; \":PORT\" binds to loopback (default off)")
 	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	flags.StringVar(&s.logFormat, "log-format", "text", "`format` of the log: text or json")
+	s.logFormat = "text"
+	flags.Var(newChoiceValue(&s.logFormat, "text", "json"), "log-format", "`format` of the log: text or json")
 }
 
 // completeConfig validates the settings and fills in the rest of config.
@@ -54,8 +55,8 @@ func (s *nodeSettings) completeConfig(logOutput io.Writer) (err error) {
 	if err := s.resolveIdentity(); err != nil {
 		return err
 	}
-	config.Logger, err = s.newLogger(logOutput)
-	return err
+	config.Logger = slog.New(s.newLogHandler(logOutput)).With("node", config.ID)
+	return nil
 }
 
 func (s *nodeSettings) resolveAddresses() (err error) {
@@ -98,16 +99,10 @@ func (s *nodeSettings) resolveIdentity() error {
 	return err
 }
 
-func (s *nodeSettings) newLogger(output io.Writer) (*slog.Logger, error) {
+func (s *nodeSettings) newLogHandler(output io.Writer) slog.Handler {
 	options := &slog.HandlerOptions{Level: s.logLevel}
-	var handler slog.Handler
-	switch s.logFormat {
-	case "text":
-		handler = slog.NewTextHandler(output, options)
-	case "json":
-		handler = slog.NewJSONHandler(output, options)
-	default:
-		return nil, newUsageError("--log-format: invalid value %q: expected text or json", s.logFormat)
+	if s.logFormat == "json" {
+		return slog.NewJSONHandler(output, options)
 	}
-	return slog.New(handler).With("node", s.config.ID), nil
+	return slog.NewTextHandler(output, options)
 }

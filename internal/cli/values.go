@@ -2,7 +2,9 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,6 +55,29 @@ func newDurationValue(target *time.Duration) pflag.Value {
 
 func newSizeValue[T int | int64](target *T) pflag.Value {
 	return quantityValue[T]{target, "size", parseSize[T], formatSize[T]}
+}
+
+// choiceValue is a flag value that is one of a few lowercase words.
+type choiceValue[T ~string] struct {
+	target  *T
+	choices []T
+}
+
+func newChoiceValue[T ~string](target *T, choices ...T) pflag.Value {
+	return choiceValue[T]{target, choices}
+}
+
+func (choiceValue[T]) Type() string { return "choice" }
+
+func (v choiceValue[T]) String() string { return string(*v.target) }
+
+func (v choiceValue[T]) Set(text string) error {
+	choice := T(strings.ToLower(text))
+	if !slices.Contains(v.choices, choice) {
+		return fmt.Errorf("expected one of %q", v.choices)
+	}
+	*v.target = choice
+	return nil
 }
 
 // parseDuration accepts Go's syntax, spaces, and the units d, w and y.

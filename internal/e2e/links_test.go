@@ -34,11 +34,10 @@ func TestLinkTLSAdmitsOnlyTheClustersCredentials(t *testing.T) {
 	foreign, foreignAuthority := createCredentials(t)
 	require.NoError(t, os.WriteFile(filepath.Join(foreign, credentials.AuthorityFile), slices.Concat(foreignAuthority, ownAuthority), 0o600))
 	controller := cluster.GetManifest().ListControllerAddresses()[0]
-	runCommand(t, "status", "--timeout=2s", "--controllers", controller, "--credentials-dir", foreign).requireFailure("certificate")
-	runCommand(t, "status", "--timeout=2s", "--controllers", controller).requireFailure("cannot reach controller")
-
 	foreignHost := startProcess(t, filepath.Join(t.TempDir(), "foreign.log"), binaryPath, "host", "--id=foreign",
 		"--listen", devcluster.GetAddress(reservePorts(t), protocol.RoleHost, 0), "--controllers", controller, "--credentials-dir", foreign)
+	runCommand(t, "status", "--timeout=2s", "--controllers", controller, "--credentials-dir", foreign).requireFailure("certificate")
+	runCommand(t, "status", "--timeout=2s", "--controllers", controller).requireFailure("cannot reach controller")
 	foreignHost.waitForOutput("certificate")
 	require.Zero(t, cluster.getStatus().findNode("foreign"))
 	load.stopAndVerify()
