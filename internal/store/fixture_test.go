@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	room           protocol.RoomID = "board/a"
-	dataDir                        = "/var/roomd"
-	dataShardCount                 = 2
+	room protocol.RoomID = "board/a"
+
+	dataDir        = "/var/roomd"
+	dataShardCount = 2
 
 	hostA, hostB protocol.Incarnation = 101, 103
 )

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	directory  = "/rooms"
+	directory  = "rooms"
 	cacheBytes = 2 << 10
 )
 

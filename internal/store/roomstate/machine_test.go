@@ -186,7 +186,8 @@ func TestDamagedFileLeadsToRepairAndNeverToAWrongAnswer(t *testing.T) {
 // BenchmarkCommit measures all that a replica spends on a 128-byte edit of a new key, checkpoints included.
 func BenchmarkCommit(b *testing.B) {
 	const roomCount, entryCommandCount = 2000, 16
-	f := openFixture(b, vfs.NewMem(), 1)
+	b.Chdir(b.TempDir())
+	f := openFixture(b, vfs.Default, 1)
 	rooms := make([]protocol.RoomID, roomCount)
 	for index := range rooms {
 		rooms[index] = protocol.RoomID(fmt.Sprint("whiteboard/room-", index))
@@ -210,6 +211,7 @@ func BenchmarkCommit(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	var checkpointNanoseconds float64
+	startCPU := readCPUNanoseconds(b)
 	for _, entry := range entries {
 		if f.machine.Apply(1, entry, nil); f.machine.GetDirtyBytes() >= 32<<20 {
 			startTime := b.Elapsed()
@@ -218,4 +220,12 @@ func BenchmarkCommit(b *testing.B) {
 		}
 	}
 	b.ReportMetric(checkpointNanoseconds/float64(b.N), "checkpoint-ns/op")
+	f.machine.Close() // waits for compactions
+	b.ReportMetric((readCPUNanoseconds(b)-startCPU)/float64(b.N), "cpu-ns/op")
+}
+
+func readCPUNanoseconds(b *testing.B) float64 {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return float64(usage.Utime.Nano() + usage.Stime.Nano())
 }
