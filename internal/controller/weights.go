@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -17,6 +18,8 @@ const (
 	maxPreferredLoad = 800
 	// minOverflowShare is the share of rooms that the other hosts get, since their weight is not zero.
 	minOverflowShare = 0.005
+	// weightTolerance is the relative error that is not worth a view.
+	weightTolerance = 0.05
 )
 
 // updateWeights steers the rooms of draining hosts to hosts that the deploy has
@@ -44,7 +47,8 @@ func (c *Controller) updateWeights(d *draft) {
 		weights = computeWeights(selectUpgradedHosts(d, active, draining), len(active), movingRoomCount, limit)
 	}
 	for _, p := range active {
-		if weight := max(weights[p], baseWeight); weight != d.getListing(p).Weight {
+		weight, current := max(weights[p], baseWeight), d.getListing(p).Weight
+		if weight != current && (weight == baseWeight || math.Abs(float64(current)/float64(weight)-1) > weightTolerance) {
 			d.editListing(p).Weight = weight
 		}
 	}
