@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/admin"
@@ -21,6 +22,16 @@ func isStore(_ *simulation, m *machine) bool { return m.role == protocol.RoleSto
 
 func mayRestart(s *simulation, m *machine) bool {
 	return m.role != protocol.RoleStore || s.faults.staleStore == nil || s.faults.staleStore == m
+}
+
+func mayLoseData(s *simulation, m *machine) bool {
+	return isStore(s, m) && s.faults.staleStore == nil && s.cluster.isHealthy()
+}
+
+func (s *simulation) stopStaleStore(m *machine) {
+	s.faults.staleStore = m
+	s.faults.staleDiskCount++
+	m.powerOff()
 }
 
 // Faults of processes.
@@ -128,10 +139,9 @@ var (
 	}}
 	staleDiskFault = fault{
 		"stale disk",
-		func(s *simulation, m *machine) bool { return isStore(s, m) && s.cluster.isHealthy() },
+		mayLoseData,
 		func(s *simulation, m *machine) func() {
-			s.faults.staleStore = m
-			m.powerOff()
+			s.stopStaleStore(m)
 			kind := pick(s.random, "old", "old", "empty", "log bit flip", "table bit flip")
 			s.logger.Info("damaging a disk", "node", m.name, "kind", kind)
 			switch kind {
@@ -147,6 +157,27 @@ var (
 			return m.start
 		},
 	}
+	// staleQuorumFault lets the target commit with only one peer, then rolls the target's
+	// disk back and leaves it only the peers that missed those commits.
+	staleQuorumFault = fault{"stale quorum", mayLoseData, func(s *simulation, m *machine) func() {
+		peers := slices.DeleteFunc(s.cluster.listMachines(protocol.RoleStore), func(peer *machine) bool { return peer == m })
+		s.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		s.faults.staleStore = m
+		backup, heal, hasEnded := m.disk.cloneSyncedState(), isolationFault.inject(s, peers[0]), false
+		s.world.AfterFunc(s.drawDuration(50*time.Millisecond, 2*time.Second), func() {
+			if !hasEnded {
+				s.stopStaleStore(m)
+				m.disk.files = backup
+				heal()
+				heal = isolationFault.inject(s, peers[1])
+				m.start()
+			}
+		})
+		return func() {
+			hasEnded = true
+			heal()
+		}
+	}}
 	storeSetFault = fault{"add a store and decommission another", isStore, func(s *simulation, m *machine) func() {
 		const maxStoreCount = 5
 		c := s.cluster

@@ -7,12 +7,18 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/history"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
 	minFaultDuration = 10 * time.Millisecond
 	maxFaultDuration = 10 * time.Second
+
+	// maxOutagePause allows for the gateway's timer resolution and the network.
+	maxOutagePause = protocol.HandoffDeadline + 200*time.Millisecond
+	// maxCombinedPause allows for a gateway that is paused, and so cannot close its sockets.
+	maxCombinedPause = history.DefaultMaxPause + faultPhaseDuration
 )
 
 // profile is a family of fault schedules, with what the cluster promises under it.
@@ -33,14 +39,18 @@ var (
 	allRoles    = append([]protocol.Role{protocol.RoleGateway}, serverRoles...)
 
 	singleFaults = []fault{killFault, powerLossFault, pauseFault, isolationFault, resetFault, restartFault, clockStepFault}
+	outageFaults = []fault{killFault, powerLossFault, pauseFault, isolationFault}
+	diskFaults   = []fault{staleDiskFault, staleQuorumFault}
 	allFaults    = slices.Concat(singleFaults, []fault{
 		oneWayIsolationFault, brokenRouteFault, partitionFault, delayFault, slowDiskFault, fullDiskFault,
-		staleDiskFault, staleDiskFault, totalPowerLossFault, storeSetFault,
+		staleDiskFault, staleQuorumFault, totalPowerLossFault, storeSetFault,
 	})
 
 	profiles = []profile{
 		{name: "deploy", faults: []fault{restartFault}, roles: serverRoles, keepsSocketsOpen: true, maxPause: protocol.HandoffDeadline},
 		{name: "single", faults: singleFaults, roles: serverRoles, keepsSocketsOpen: true, maxPause: protocol.HandoffDeadline},
+		{name: "outage", faults: outageFaults, roles: []protocol.Role{protocol.RoleHost, protocol.RoleController}, maxPause: maxOutagePause},
+		{name: "disks", faults: diskFaults, roles: []protocol.Role{protocol.RoleStore}, maxPause: maxCombinedPause},
 		{name: "hosts", faults: allFaults, roles: []protocol.Role{protocol.RoleHost, protocol.RoleGateway}, maxPause: maxCombinedPause},
 		{name: "stores", faults: allFaults, roles: []protocol.Role{protocol.RoleStore}, maxPause: maxCombinedPause},
 		{name: "combined", faults: allFaults, roles: allRoles, maxPause: maxCombinedPause},
@@ -62,7 +72,8 @@ type faultState struct {
 	trigger protocol.MessageType
 	// staleStore may still lack data that it had acknowledged. Until it has been
 	// repaired no other store restarts, because the shard would then wait for an operator.
-	staleStore *machine
+	staleStore     *machine
+	staleDiskCount int64
 }
 
 func (s *simulation) beginFaults() {
@@ -118,7 +129,7 @@ func (s *simulation) checkTrigger(messageType protocol.MessageType, sender, rece
 
 func (s *simulation) injectFault(target *machine) {
 	state, isHealthy := &s.faults, s.cluster.isHealthy()
-	if isHealthy {
+	if isHealthy && state.activeCount == 0 {
 		state.staleStore = nil
 	}
 	if !state.isEnabled || !slices.Contains(s.profile.roles, target.role) ||
@@ -128,6 +139,9 @@ func (s *simulation) injectFault(target *machine) {
 	applicable := slices.DeleteFunc(slices.Clone(s.profile.faults), func(f fault) bool {
 		return f.appliesTo != nil && !f.appliesTo(s, target)
 	})
+	if len(applicable) == 0 {
+		return
+	}
 	chosen, duration := pick(s.random, applicable...), s.drawDuration(minFaultDuration, maxFaultDuration)
 	s.logger.Info("fault begins", "fault", chosen.name, "target", target.name, "duration", duration)
 	state.count++

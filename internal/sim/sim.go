@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
@@ -53,9 +54,10 @@ type simulation struct {
 	monitor *monitor
 	clients []client
 
-	faults     faultState
-	editCount  int64
-	violations []error
+	faults        faultState
+	editCount     int64
+	violations    []error
+	failedFormats []string
 }
 
 // client is a workload that verifies what it observes.
@@ -66,7 +68,7 @@ type client interface {
 	beginLoad()
 	// isDone reports whether the client has finished waiting for what it is owed.
 	isDone() bool
-	// verify returns the violations. isDone must be true.
+	// verify returns the violations. Unless isDone is true, it checks only safety.
 	verify() error
 }
 
@@ -109,11 +111,10 @@ func (s *simulation) run() {
 		c.beginLoad()
 	}
 	s.beginFaults()
-	s.world.RunUntil(faultPhaseDuration, s.hasFailed)
+	s.world.RunFor(faultPhaseDuration)
 	s.endFaults()
-	if !s.waitUntil("the cluster is healthy again", s.cluster.isHealthy) ||
-		!s.waitUntil("the clients are done", s.allClients(client.isDone)) {
-		return
+	if s.waitUntil("the cluster is healthy again", s.cluster.isHealthy) {
+		s.waitUntil("the clients are done", s.allClients(client.isDone))
 	}
 	for _, c := range s.clients {
 		if err := c.verify(); err != nil {
@@ -133,17 +134,22 @@ func (s *simulation) allClients(condition func(client) bool) func() bool {
 	}
 }
 
-// waitUntil runs until condition holds, and reports whether the run can continue.
+// waitUntil runs until condition holds, and reports whether it does.
 func (s *simulation) waitUntil(description string, condition func() bool) bool {
-	if !s.world.RunUntil(recoveryTimeout, func() bool { return s.hasFailed() || condition() }) {
+	holds := s.world.RunUntil(recoveryTimeout, condition)
+	if !holds {
 		s.fail("timed out waiting until %s; %s", description, s.cluster.describeProblems())
 	}
-	return !s.hasFailed()
+	return holds
 }
 
-func (s *simulation) hasFailed() bool { return len(s.violations) > 0 }
-
+// fail records the first violation with each format. The run continues, so that
+// the report also has the effect on clients.
 func (s *simulation) fail(format string, arguments ...any) {
+	if slices.Contains(s.failedFormats, format) {
+		return
+	}
+	s.failedFormats = append(s.failedFormats, format)
 	err := fmt.Errorf(format, arguments...)
 	s.logger.Error("violation", "error", err)
 	s.violations = append(s.violations, fmt.Errorf("at %v: %w", s.world.Elapsed(), err))

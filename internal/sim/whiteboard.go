@@ -12,9 +12,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/workload"
 )
 
-// maxCombinedPause allows for a gateway that is paused, and so cannot close its sockets.
-const maxCombinedPause = history.DefaultMaxPause + faultPhaseDuration
-
 // workloadTemplate has busy rooms, and quiet ones that hibernate and are released.
 const workloadTemplate = `
 seed: %d
@@ -85,10 +82,15 @@ func (c *whiteboardClient) beginLoad()    { c.generator.BeginLoad(0) }
 func (c *whiteboardClient) isDone() bool  { return c.generator.IsDone() }
 
 func (c *whiteboardClient) verify() error {
-	result := c.generator.GetResult()
 	c.sim.editCount += c.generator.GetProgress().EditCount
-	err := c.checker.Finish().Err()
-	if err == nil && result.DisconnectedClientCount+result.UnauditedRoomCount+result.Report.IncompleteRoomCount > 0 {
+	report := c.checker.Finish()
+	report.AddStaleDisks(c.sim.faults.staleDiskCount)
+	err := report.Err()
+	if err != nil || !c.isDone() {
+		return err
+	}
+	result := c.generator.GetResult()
+	if result.DisconnectedClientCount+result.UnauditedRoomCount+result.Report.IncompleteRoomCount > 0 {
 		err = fmt.Errorf("after the faults, %d clients are disconnected, %d rooms cannot be read and %d rooms lack frames",
 			result.DisconnectedClientCount, result.UnauditedRoomCount, result.Report.IncompleteRoomCount)
 	}

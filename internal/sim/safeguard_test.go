@@ -1,0 +1,46 @@
+//go:build roomd_unsafe
+
+package sim_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+	"github.com/mabrook-studio/roomd/internal/sim"
+)
+
+// TestRemovedSafeguardIsCaught shows that the checks can fail: without each
+// safeguard, the clients' history alone must violate the promise that it protects.
+func TestRemovedSafeguardIsCaught(t *testing.T) {
+	const maxSeedCount = 2000
+	for name, promise := range map[safeguard.Name]string{
+		safeguard.Fsync:           "P1",
+		safeguard.StoreEpochCheck: "P1",
+		safeguard.OutputGate:      "P1",
+		safeguard.Deduplication:   "P2",
+		safeguard.InputReplay:     "P2",
+		safeguard.OutboxReplay:    "P2",
+		safeguard.GatewayFencing:  "P3",
+		safeguard.ChildOwnership:  "P4",
+		safeguard.HandoffDeadline: "P5",
+		safeguard.ReplicaRecovery: "P6",
+	} {
+		t.Run(string(name), func(t *testing.T) {
+			t.Setenv("ROOMD_REMOVE_SAFEGUARD", string(name))
+			var isCaught atomic.Bool
+			forEachSeed(1, maxSeedCount, func(seed uint64) {
+				if isCaught.Load() {
+					return
+				}
+				if err := sim.Run(seed, nil).Err; err != nil && strings.Contains(err.Error(), promise+" ") && !isCaught.Swap(true) {
+					t.Logf("seed %d violates %s", seed, promise)
+				}
+			})
+			assert.True(t, isCaught.Load(), "none of %d seeds violates %s", maxSeedCount, promise)
+		})
+	}
+}
