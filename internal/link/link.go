@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
@@ -202,6 +203,9 @@ func (l connHandler) OnDrained() { l.notifyDrained() }
 func (l connHandler) OnClose(err error) {
 	if errors.Is(err, tlsconn.ErrHandshake) && l.accept != nil {
 		l.endpoint.logger.Debug("refused a link", "remote_address", l.conn.RemoteAddr(), "error", err)
+	}
+	if errors.Is(err, io.EOF) && !l.IsEstablished() {
+		err = fmt.Errorf("%w before the handshake; check that both ends or neither use TLS", err)
 	}
 	l.Fail(err)
 }

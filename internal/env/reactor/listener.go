@@ -17,6 +17,9 @@ const (
 	maxAcceptsPerIteration = 32
 	// acceptRetryDelay is the pause after a failure such as running out of descriptors.
 	acceptRetryDelay = 50 * time.Millisecond
+	// maxUnsentBytes bounds what the kernel queues for a slow reader. Without it the
+	// kernel holds megabytes per socket, which the owner's limits cannot see.
+	maxUnsentBytes = 128 << 10
 )
 
 type listener struct {
@@ -67,6 +70,7 @@ func (s *listener) onReady(readiness) {
 			return
 		}
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		c := &conn{loop: s.loop, remote: convertAddress(address)}
 		c.open(fd)
 		c.adopt(s.accept)
