@@ -127,9 +127,10 @@ func (s *socket) unsubscribe() {
 	}
 }
 
-func (f *fanout) removeSocket(s *socket) {
-	// The removal reorders the ring, so a round in progress must be a full one again.
-	if f.sockets.removeSocket(s); f.remainingVisits > 0 {
+// extendRound must follow every change of the ring, which can put a socket that
+// has not been visited beyond the end of the round in progress.
+func (f *fanout) extendRound() {
+	if f.remainingVisits > 0 {
 		f.remainingVisits = f.sockets.Len()
 	}
 }

@@ -92,6 +92,20 @@ func TestClosesDuringRoundSkipNoSocket(t *testing.T) {
 	}
 }
 
+func TestJoinDuringRoundSkipsNoSocket(t *testing.T) {
+	c := startCluster(t, Config{})
+	viewers := c.openSockets(testRoom, 3)
+	a := c.host.getLastAttachment()
+	a.sendOutputs(newBroadcast("first")) // the next round starts behind the viewers
+	c.host.isHolding = true
+	c.openSockets(testRoom, maxPendingOpens+1)
+	a.commitEvents(newBroadcast("second")) // also admits the waiting join
+	c.RunFor(settleTime)
+	for _, viewer := range viewers {
+		assert.Equal(t, []string{"first", "second"}, viewer.messages)
+	}
+}
+
 func TestOutputLimitsCloseOnlySlowReader(t *testing.T) {
 	for _, config := range []Config{{SocketOutputLimit: 1 << 20}, {RoomOutputLimit: 1 << 20}, {OutputLimit: 2 << 20}} {
 		c := startCluster(t, config)

@@ -102,7 +102,9 @@ func (h *hostLink) disconnect() {
 	for len(h.streams) > 0 {
 		h.streams[len(h.streams)-1].detach(h.link.LastReceived())
 	}
-	h.link.Close()
+	if !safeguard.IsRemoved(safeguard.GatewayFencing) {
+		h.link.Close()
+	}
 	h.link = nil
 	h.sendQueue.Clear()
 }

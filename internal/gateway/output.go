@@ -5,15 +5,18 @@ import (
 	"fmt"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
 	"github.com/mabrook-studio/roomd/internal/websocket"
 )
 
 // handleOutputs queues admitted output. Payloads are cloned, because a slow reader
 // would otherwise retain the link's whole read buffer for each of them.
 func (st *stream) handleOutputs(message *protocol.Outputs) {
+	// Deduplication also stops most output of an old owner, so it is part of the fence.
+	isUnfenced := safeguard.IsRemoved(safeguard.GatewayFencing) && message.Epoch < st.epoch
 	for index := range message.Outputs {
-		if output := &message.Outputs[index]; output.Seq > st.outputAck {
-			st.outputAck = output.Seq
+		if output := &message.Outputs[index]; output.Seq > st.outputAck || isUnfenced {
+			st.outputAck = max(st.outputAck, output.Seq)
 			st.unacknowledgedBytes += len(output.Payload) + queuedOverhead
 			st.applyOutput(output)
 		}

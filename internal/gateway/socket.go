@@ -68,6 +68,7 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	w.socketsByID[s.id] = s
 	w.sockets.addSocket(s)
 	st.sockets.addSocket(s)
+	st.extendRound()
 	st.openSocketCount++
 	conn.SetHandler(s)
 	conn.SetReadPaused(false)
@@ -136,7 +137,8 @@ func (s *socket) release() {
 	s.state = socketClosed
 	s.discardOutput()
 	s.conn.Close()
-	st.removeSocket(s)
+	st.sockets.removeSocket(s)
+	st.extendRound()
 	st.worker.sockets.removeSocket(s)
 	st.worker.gateway.connectionCount.Add(-1)
 	if s.session != nil {
