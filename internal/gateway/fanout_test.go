@@ -97,6 +97,7 @@ func TestJoinDuringRoundSkipsNoSocket(t *testing.T) {
 	viewers := c.openSockets(testRoom, 3)
 	a := c.host.getLastAttachment()
 	a.sendOutputs(newBroadcast("first")) // the next round starts behind the viewers
+	c.RunFor(settleTime)
 	c.host.isHolding = true
 	c.openSockets(testRoom, maxPendingOpens+1)
 	a.commitEvents(newBroadcast("second")) // also admits the waiting join
