@@ -135,38 +135,38 @@ func (r *faultRound) injectFault() {
 	random, s := r.world.Rand(), r.chooseStore()
 	choice := random.IntN(22)
 	r.t.Logf("%v: fault %d on %s (disk fault %d on %s)", r.world.Elapsed(), choice, s.id, r.diskFault, r.victim.id)
-	switch {
-	case choice == 0:
+	switch choice {
+	case 0:
 		s.kill()
-	case choice == 1:
+	case 1:
 		s.powerOff()
-	case choice == 2:
+	case 2:
 		s.restartWithDisk(s.disk)
-	case choice == 3:
+	case 3:
 		r.cycleAllPower()
-	case choice == 4:
+	case 4:
 		s.process.Pause()
-	case choice == 5:
+	case 5:
 		r.isolate(s)
-	case choice == 6:
+	case 6:
 		r.blockRoute(s, r.chooseStore())
-	case choice == 7:
+	case 7:
 		r.world.Network.ResetConnections(func(_, _ *simenv.Process) bool { return random.IntN(3) == 0 })
-	case choice == 8:
+	case 8:
 		r.world.Network.SetLatency(string(s.id), string(r.chooseStore().id), simenv.Latency{Max: 300 * time.Millisecond})
-	case choice == 9:
+	case 9:
 		s.process.DiskLatency = simenv.Latency{Max: time.Millisecond << random.IntN(13)}
-	case choice == 10:
+	case 10:
 		s.isDiskFull = true
-	case choice == 11 || choice == 12:
+	case 11, 12:
 		r.moveShard()
-	case choice == 13 || choice == 14:
+	case 13, 14:
 		r.damageDisk()
-	case choice == 15:
+	case 15:
 		r.backup = r.victim.disk.clone()
-	case choice == 16:
+	case 16:
 		r.world.Network.Heal()
-	case choice == 17 || choice == 18:
+	case 17, 18:
 		r.healAll()
 	default:
 		s.heal()

@@ -127,7 +127,11 @@ func (g *group) markDamaged(cause error) {
 func (g *group) isSafeToDrop() bool {
 	r := &g.recovery
 	isIdle := g.phase == phaseRunning || g.phase == phaseRecovering || g.phase == phaseDamaged
-	return isIdle && r.newest.hasRemoved(g.id) && !g.node.isReceiving(g.shard) &&
+	// This replica's reports speak for a lost voter on the same store.
+	isSuccessor := slices.ContainsFunc(r.newest.Replicas, func(member protocol.Replica) bool {
+		return member.Node == g.node.id && isVoter(member)
+	})
+	return isIdle && !isSuccessor && r.newest.hasRemoved(g.id) && !g.node.isReceiving(g.shard) &&
 		r.newest.hasQuorum(func(member protocol.Replica) bool {
 			report := r.getReport(member)
 			return report != nil && !report.IsDamaged && report.IsDurable && configuration{report.Configuration}.hasRemoved(g.id)

@@ -35,6 +35,9 @@ func (n *Node) loadGroups() (err error) {
 	if err != nil {
 		return err
 	}
+	if l.gapCount > 0 {
+		n.logger.Error("the log has corrupt records", "directory", n.config.Directory, "gap_count", l.gapCount)
+	}
 	n.wal.Append(&record{kind: recordStartup})
 	for _, g := range n.sortedGroups {
 		l.finishReplay(l.replays[g.shard])
@@ -63,10 +66,7 @@ type replay struct {
 	isSuperseded bool
 }
 
-func (l *loader) OnGap() {
-	l.gapCount++
-	l.node.logger.Error("the log has corrupt records", "directory", l.node.config.Directory)
-}
+func (l *loader) OnGap() { l.gapCount++ }
 
 func (l *loader) OnRecord(data []byte) error {
 	var decoded record

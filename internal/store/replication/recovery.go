@@ -48,6 +48,10 @@ func (r *recoveryState) getReport(member protocol.Replica) *protocol.ReplicaRepo
 	return nil
 }
 
+func isReportedIntact(member protocol.Replica, report *protocol.ReplicaReport) bool {
+	return report != nil && report.Replica == member.ID && !report.IsDamaged
+}
+
 func (g *group) startRecovery() {
 	if safeguard.IsRemoved(safeguard.ReplicaRecovery) {
 		g.startRaft()
@@ -106,14 +110,14 @@ func (g *group) listSilentStores() []protocol.NodeID {
 }
 
 // summarizeReports returns the maxima over this replica and the voters' reports. A
-// damaged replica can supply no entries, so its log does not count, but no recovery
-// completes while it alone has entries that it knows to be committed.
+// damaged replica or its successor cannot lead, so its log does not count, but no
+// recovery completes while it alone has entries that it knows to be committed.
 func (g *group) summarizeReports() (term uint64, logEnd protocol.EntryID, commit uint64) {
 	term, logEnd = g.term, g.log.getEnd()
 	for _, member := range g.recovery.newest.Replicas {
 		if report := g.recovery.getReport(member); report != nil && isVoter(member) {
 			term, commit = max(term, report.Term), max(commit, report.Commit.Index)
-			if !report.IsDamaged && logEnd.IsBehind(report.LogEnd) {
+			if isReportedIntact(member, report) && logEnd.IsBehind(report.LogEnd) {
 				logEnd = report.LogEnd
 			}
 		}
@@ -131,7 +135,7 @@ func (g *group) fenceSilentVoters(highestTerm uint64) bool {
 	r := &g.recovery
 	isIntersecting := r.newest.intersectsEveryQuorum(func(member protocol.Replica) bool {
 		report := r.getReport(member)
-		return report != nil && !report.IsDamaged && report.Query.FenceTerm == r.fenceTerm
+		return isReportedIntact(member, report) && report.Query.FenceTerm == r.fenceTerm
 	})
 	if r.fenceTerm != 0 {
 		return isIntersecting

@@ -1,0 +1,40 @@
+# Recovering a replica whose disk may be old
+
+**Problem.** Raft assumes that a replica remembers its votes and acknowledgments. An old disk forgets both and cannot
+tell. In the source of etcd/raft 3.7.0, `commitTo` panics on a log that is too short, and nothing checks a log that is
+long enough but different. So every restart asks the peers first (docs/replication.md).
+
+## Decisions
+
+These were reasoned, not measured.
+
+- **Does an empty store's answer count?** If so, "replace a disk, then restart another store" needs no operator. But that
+  state cannot be told from an empty disk, an old disk and a lagging third replica, where serving loses acknowledged
+  writes (`TestEmptyStoreDoesNotVerifyOldDisk`). It does not count.
+- **Does a damaged replica's answer count?** Yes, or one bit flip during a power loss would need an operator. Its term
+  and commit index count. Its log end does not, because it cannot lead and would block every vote.
+- **Answers that intersect every quorum are not enough with five replicas.** C acknowledges an entry to leader A, is
+  rolled back, and hears B, D and E, none of which has it. B then receives it, A commits, and C, D and E elect a leader
+  without it. Waiting for all four would remove the benefit of five replicas. Incarnation vectors on every message
+  would burden the common path. Instead, a recovery without some voter first raises the others' terms, for one election.
+- **Detecting a rollback.** Comparing with the leader's match index during recovery misses acknowledgments in flight.
+  A Raft heartbeat carries the term of its commit index instead, and the follower checks it.
+- **Creating a replica.** "The recipient is a learner in the snapshot" would let a wiped store create the same ID twice.
+  A learner is bound to the session of the store process instead.
+- **Deleting a replica.** A committed removal is not enough: the remaining voters can restart into the joint
+  configuration and need the removed ones' votes. A quorum must have recorded the commitment.
+
+## Bugs, all found by `TestRandomFaults`
+
+| Seeds | Symptom | Cause and fix |
+|---|---|---|
+| 623, 3239, 3684 | Stale reads and a lost write | A disk was rolled back to just after a forced recovery, when its replica was the sole voter and so asked nobody. A sole voter now waits for its placement's stores |
+| 768, 1108, 1373 | No leader | The only electable replica had a lower term. Its pre-votes were dropped as "already voted", so it never advanced. That limit now applies only to votes |
+| 1641, 1861, 2145, 3656 | A wait with a misleading reason | The store that reported the best log was emptied afterwards. The wait is right, and its reason now names that store |
+| 5404 | No leader | A learner answered for the lost voter on its store, and had the longest log. Its log no longer counts |
+| 9924 | A needless wait | A removed learner deleted itself while it was the only trace of a lost voter |
+
+**A wrong guess.** The first test assumed that an old disk always repairs itself, and avoided restarts beside an empty
+one. Three of 300 seeds waited forever, with no data on one store: a disk that predates a replica is empty for that
+shard. The test now allows restarts beside every disk fault. It forces a recovery only if a shard gives exactly that
+reason, and checks that nothing is lost.
