@@ -2,7 +2,6 @@ package controller
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -18,8 +17,6 @@ const (
 	maxPreferredLoad = 800
 	// minOverflowShare is the share of rooms that the other hosts get, since their weight is not zero.
 	minOverflowShare = 0.005
-	// weightTolerance is the relative error that is not worth a view.
-	weightTolerance = 0.05
 )
 
 // updateWeights steers the rooms of draining hosts to hosts that the deploy has
@@ -47,8 +44,7 @@ func (c *Controller) updateWeights(d *draft) {
 		weights = computeWeights(selectUpgradedHosts(d, active, draining), len(active), movingRoomCount, limit)
 	}
 	for _, p := range active {
-		weight, current := max(weights[p], baseWeight), d.getListing(p).Weight
-		if weight != current && (weight == baseWeight || math.Abs(float64(current)/float64(weight)-1) > weightTolerance) {
+		if weight := max(weights[p], baseWeight); weight != d.getListing(p).Weight {
 			d.editListing(p).Weight = weight
 		}
 	}
