@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -11,18 +12,30 @@ import (
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
 
-// maxRoundsInFlight bounds the unapplied entries of a shard. Requests that arrive
-// meanwhile share the next entry, so entries grow with load and their rate does not.
-const maxRoundsInFlight = 2
+// A round is one log entry, and a flush proposes the rounds of all shards that have requests.
+// Requests that arrive while a limit is reached share the next flush. Entries therefore grow
+// with load, and the rate of messages and syncs grows neither with load nor with shards.
+const (
+	// maxRoundsInFlight bounds the unapplied entries of a shard.
+	maxRoundsInFlight = 2
+	// maxFlushesInFlight bounds the flushes that are newer than the newest finished round.
+	maxFlushesInFlight = 2
+	// maxFlushDelay bounds how long shards that are slow or have no quorum can delay the others.
+	maxFlushDelay = 5 * time.Millisecond
+)
 
 // proposer turns the queued requests of the led shards into log entries.
 type proposer struct {
 	store *Store
-	// scheduled lists the shards that propose at the end of this loop iteration.
+	// scheduled lists the shards that propose in the next flush.
 	scheduled       deque.Deque[*leader]
 	isFlushDeferred bool
-	queuedBytes     [classCount]int
-	builder         roomstate.EntryBuilder
+	// Flushes are numbered from 1.
+	lastFlush, lastFinishedFlush uint64
+	// delayTimer runs while maxFlushesInFlight is reached.
+	delayTimer  env.Timer
+	queuedBytes [classCount]int
+	builder     roomstate.EntryBuilder
 }
 
 func (p *proposer) scheduleRound(l *leader) {
@@ -34,24 +47,41 @@ func (p *proposer) scheduleRound(l *leader) {
 }
 
 func (p *proposer) deferFlush() {
-	if !p.isFlushDeferred {
+	if !p.isFlushDeferred && p.scheduled.Len() > 0 && p.lastFlush-p.lastFinishedFlush < maxFlushesInFlight {
 		p.isFlushDeferred = true
 		p.store.loop.Defer(p.proposeRounds)
 	}
 }
 
 func (p *proposer) proposeRounds() {
+	flush := p.lastFlush + 1
 	for p.scheduled.Len() > 0 && !p.store.resources.isMemoryFull && !p.store.isClosed() {
 		l := p.scheduled.PopFront()
 		if l.isScheduled = false; l.hasQueued() {
+			p.lastFlush = flush
 			p.proposeRound(l.dequeueRound())
 			p.scheduleRound(l)
 		}
 	}
 	p.isFlushDeferred = false
+	if p.lastFlush-p.lastFinishedFlush == maxFlushesInFlight {
+		p.delayTimer = p.store.loop.AfterFunc(maxFlushDelay, func() { p.finishFlush(p.lastFinishedFlush + 1) })
+	}
+}
+
+func (p *proposer) finishFlush(flush uint64) {
+	if flush <= p.lastFinishedFlush {
+		return
+	}
+	p.lastFinishedFlush = flush
+	if p.delayTimer != nil {
+		p.delayTimer.Stop()
+	}
+	p.deferFlush()
 }
 
 func (p *proposer) proposeRound(next *round) {
+	next.flush = p.lastFlush
 	for _, r := range next.requests {
 		p.builder.AddCommand(&r.Command)
 	}
@@ -66,6 +96,7 @@ type round struct {
 	leader    *leader
 	requests  []request
 	startTime env.Instant
+	flush     uint64
 }
 
 // Fail implements [replication.Proposal].
@@ -86,6 +117,7 @@ func (r *round) finish(status protocol.Status) {
 		r.answerNext(protocol.Result{Status: status})
 	}
 	r.leader.roundCount--
+	s.proposer.finishFlush(r.flush)
 	s.proposer.scheduleRound(r.leader)
 }
 

@@ -18,7 +18,7 @@ const (
 // Apply applies an entry from an [EntryBuilder], and retains data. Unless report is nil, it
 // receives the result of each command in order, which is valid only during the call.
 func (m *Machine) Apply(id protocol.ShardID, data []byte, report func(protocol.Result)) {
-	if err := m.applyEntry(m.getShard(id), data, report); err != nil && !m.getShard(id).isDamaged {
+	if err := m.applyEntry(m.getShard(id), data, report); err != nil {
 		m.markDamaged(id, fmt.Errorf("apply a log entry: %w", err))
 	}
 }

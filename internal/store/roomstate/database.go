@@ -23,6 +23,13 @@ const (
 	// memTableSize is small because every write is an ingestion, which bypasses the memtable.
 	memTableSize    = 32 << 10
 	bloomBitsPerKey = 10
+	blockSize       = 32 << 10
+	// A checkpoint spans all rooms, so each compaction of level 0 rewrites the whole base
+	// level. These values make that rarer; see journal/room-state.md.
+	l0CompactionThreshold = 16
+	baseLevelBytes        = 256 << 20
+	// l0StopWritesThreshold does not apply to ingestion, but Pebble requires it to be the higher one.
+	l0StopWritesThreshold = 1000
 )
 
 var errClosed = errors.New("roomstate: the database is closed")
@@ -38,8 +45,11 @@ type database struct {
 	tableCount atomic.Uint64
 	// corruption and backgroundError are set by Pebble's goroutines and polled by the loop.
 	corruption, backgroundError atomic.Pointer[error]
-	// iterators belongs to the loop.
-	iterators map[*pebble.Iterator]struct{}
+
+	// These fields belong to the loop.
+	iterators     map[*pebble.Iterator]struct{}
+	restores      map[*tableWriter]struct{}
+	isQuarantined bool
 
 	// mutex is held shared by each running job, and exclusively by the loop to set isClosed.
 	mutex    sync.RWMutex
@@ -51,20 +61,25 @@ func openDatabase(config *Config) (*database, error) {
 		directory: config.Directory,
 		staging:   config.FS.PathJoin(config.Directory, stagingDirectory),
 		iterators: map[*pebble.Iterator]struct{}{},
+		restores:  map[*tableWriter]struct{}{},
 	}
 	d.options = &pebble.Options{
-		FS:                 config.FS,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          int64(config.CacheBytes),
-		DisableWAL:         true,
-		MemTableSize:       memTableSize,
-		Logger:             pebbleLogger{config.Logger},
+		FS:                    config.FS,
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		CacheSize:             int64(config.CacheBytes),
+		DisableWAL:            true,
+		MemTableSize:          memTableSize,
+		L0CompactionThreshold: l0CompactionThreshold,
+		L0StopWritesThreshold: l0StopWritesThreshold,
+		LBaseMaxBytes:         baseLevelBytes,
+		Logger:                pebbleLogger{config.Logger},
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.corruption.Store(&info.Details) },
 			BackgroundError: func(err error) { d.backgroundError.Store(&err) },
 		},
 	}
 	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	d.options.Levels[0].BlockSize = blockSize
 	d.options.EnsureDefaults()
 	err := d.checkRollback()
 	if err != nil {
@@ -128,6 +143,9 @@ func (d *database) close() {
 	d.isClosed = true
 	for iterator := range d.iterators {
 		d.closeIterator(iterator)
+	}
+	for table := range d.restores {
+		table.closeTable() // an open table has a goroutine
 	}
 	_ = d.pebble.Close() // every write is already durable
 }

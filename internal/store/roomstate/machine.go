@@ -42,7 +42,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// CacheBytes bounds the cache of unchanged rooms, and separately Pebble's block cache.
 	CacheBytes int
-	// OnDamage reports that the state of shard is lost until a snapshot replaces it.
+	// OnDamage reports that the state of shard is lost until a snapshot replaces it. It may repeat.
 	OnDamage func(shard protocol.ShardID, cause error)
 }
 
@@ -193,16 +193,23 @@ func (m *Machine) replaceDatabase(cause error) {
 			m.markDamaged(id, cause)
 		}
 	}
-	var db *database
-	err := m.quarantineDatabase(cause)
-	if !isEnvironmentError(err) {
-		db, err = openDatabase(&m.config)
-	}
-	if err != nil {
+	if err := m.openEmptyDatabase(cause); err != nil {
 		m.config.Logger.Error("cannot replace the corrupt room database", "directory", m.config.Directory, "error", err)
-		return
 	}
-	m.db = db
+}
+
+func (m *Machine) openEmptyDatabase(cause error) error {
+	if !m.db.isQuarantined {
+		if err := m.quarantineDatabase(cause); isEnvironmentError(err) {
+			return err
+		}
+		m.db.isQuarantined = true
+	}
+	db, err := openDatabase(&m.config)
+	if err == nil {
+		m.db = db
+	}
+	return err
 }
 
 func (m *Machine) quarantineDatabase(cause error) error {

@@ -100,17 +100,21 @@ func TestEntryOfAnUnknownVersionStopsItsShard(t *testing.T) {
 	f := openFixture(t, vfs.NewMem(), 1)
 	f.machine.Apply(1, []byte{roomstate.FormatVersion + 1}, nil)
 	require.Empty(t, f.applyCommands(1, protocol.Command{Operation: protocol.OpInspect}))
-	require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
+	require.Equal(t, []protocol.ShardID{1, 1}, f.damagedShards, "no entry is skipped silently")
+}
+
+func newFault(kind errorfs.OpKind, errno syscall.Errno) *errorfs.Toggle {
+	return &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == kind {
+			return errno
+		}
+		return nil
+	})}
 }
 
 func TestCheckpointOnAFullDiskCanBeRepeated(t *testing.T) {
 	for _, failingKind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData} {
-		fault := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == failingKind {
-				return syscall.ENOSPC
-			}
-			return nil
-		})}
+		fault := newFault(failingKind, syscall.ENOSPC)
 		fileSystem := errorfs.Wrap(vfs.NewMem(), fault)
 		f := openFixture(t, fileSystem, 1)
 		writes, entries := generateWrites(100, 1000)
@@ -122,6 +126,20 @@ func TestCheckpointOnAFullDiskCanBeRepeated(t *testing.T) {
 		require.NoError(t, f.writeCheckpoint(1))
 		f.machine.Close()
 		openFixture(t, fileSystem, 1).requireEntries(entries)
+	}
+}
+
+func TestOnlyAnUnreadableSectorMakesALoadDamageItsShard(t *testing.T) {
+	for errno, expected := range map[syscall.Errno][]protocol.ShardID{syscall.EIO: {1}, syscall.ENOMEM: nil} {
+		fault := newFault(errorfs.OpFileReadAt, errno)
+		f := openFixture(t, errorfs.Wrap(vfs.NewMem(), fault), 1)
+		writes, _ := generateWrites(100, 1000)
+		f.createRoom(1, room, writes...)
+		require.NoError(t, f.writeCheckpoint(1))
+		fault.On()
+		_, err := f.loadRoom(1, room)
+		require.ErrorIs(t, err, errno)
+		require.Equal(t, expected, f.damagedShards)
 	}
 }
 

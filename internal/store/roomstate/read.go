@@ -2,7 +2,9 @@ package roomstate
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,7 +20,12 @@ func (m *Machine) Load(id protocol.ShardID, room protocol.RoomID, keyRange proto
 	if r := m.getShard(id).rooms[room]; r != nil {
 		log = r.writes
 	}
-	m.readPage(newValueSpace(id, room), log, keyRange, done)
+	m.readPage(newValueSpace(id, room), log, keyRange, func(page protocol.Page, err error) {
+		if errors.Is(err, syscall.EIO) { // retrying an unreadable sector would block the room forever
+			m.markDamaged(id, err)
+		}
+		done(page, err)
+	})
 }
 
 // readPage merges log with the stored keys of space, off the loop.

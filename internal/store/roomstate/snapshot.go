@@ -25,7 +25,9 @@ func (m *Machine) OpenSnapshot(id protocol.ShardID) replication.SnapshotReader {
 
 // BeginRestore implements [replication.StateMachine].
 func (m *Machine) BeginRestore(id protocol.ShardID) replication.SnapshotWriter {
-	return &snapshotWriter{machine: m, shard: id, table: tableWriter{db: m.db}}
+	w := &snapshotWriter{machine: m, shard: id, table: tableWriter{db: m.db}}
+	m.db.restores[&w.table] = struct{}{}
+	return w
 }
 
 // Drop implements [replication.StateMachine].
@@ -123,6 +125,7 @@ func (w *snapshotWriter) Commit(position replication.Position, done func(error))
 		w.table.setKey(encodeSectionKey(w.shard, sectionPosition), position.Encoded)
 		return w.table.replaceShard(w.shard)
 	}, func(err error) {
+		delete(w.table.db.restores, &w.table)
 		if err == nil {
 			w.machine.evictShard(w.shard)
 			w.machine.getShard(w.shard).owners = w.owners
@@ -131,4 +134,9 @@ func (w *snapshotWriter) Commit(position replication.Position, done func(error))
 	})
 }
 
-func (w *snapshotWriter) Abort() { w.machine.config.Loop.Go(w.table.discardTables, func() {}) }
+func (w *snapshotWriter) Abort() {
+	w.machine.runJob(w.table.db, func() error {
+		w.table.discardTables()
+		return nil
+	}, func(error) { delete(w.table.db.restores, &w.table) })
+}
