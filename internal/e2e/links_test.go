@@ -37,7 +37,7 @@ func TestLinkTLSAdmitsOnlyTheClustersCredentials(t *testing.T) {
 	foreignHost := startProcess(t, filepath.Join(t.TempDir(), "foreign.log"), binaryPath, "host", "--id=foreign",
 		"--listen", devcluster.GetAddress(reservePorts(t), protocol.RoleHost, 0), "--controllers", controller, "--credentials-dir", foreign)
 	runCommand(t, "status", "--timeout=2s", "--controllers", controller, "--credentials-dir", foreign).requireFailure("certificate")
-	runCommand(t, "status", "--timeout=2s", "--controllers", controller).requireFailure("cannot reach controller")
+	runCommand(t, "status", "--timeout=2s", "--controllers", controller).requireFailure("use TLS")
 	foreignHost.waitForOutput("certificate")
 	require.Zero(t, cluster.getStatus().findNode("foreign"))
 	load.stopAndVerify()
