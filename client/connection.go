@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/mabrook-studio/roomd/internal/subprotocol"
+)
+
+const (
+	tokenParameter = "token"
+	// maxReceiveSize is roomd.MaxSendSize, plus the kind byte.
+	maxReceiveSize = 512<<20 + 1
+)
+
+// connection is one WebSocket of a Socket.
+type connection struct {
+	socket    *Socket
+	transport *websocket.Conn
+	liveness  livenessMonitor
+}
+
+// runConnection makes one attempt, and serves the resulting connection until it ends.
+// Its writer has stopped when it returns, so two connections never share the buffer.
+func (s *Socket) runConnection(ctx context.Context, attemptIndex int) (openDuration time.Duration, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var goroutines sync.WaitGroup
+	defer func() {
+		cancel(err)
+		goroutines.Wait()
+		err = context.Cause(ctx)
+	}()
+	connectTimer := time.AfterFunc(s.options.ConnectTimeout, func() { cancel(errConnectTimeout) })
+	defer connectTimer.Stop()
+
+	c, err := s.dialGateway(ctx, attemptIndex)
+	if err != nil {
+		return 0, err
+	}
+	defer c.transport.CloseNow() //nolint:errcheck // The connection has already failed.
+	welcome, err := c.readWelcome(ctx)
+	if err != nil {
+		return 0, err
+	}
+	connectTimer.Stop()
+	openTime := time.Now()
+	if err := c.handleWelcome(welcome); err != nil {
+		return 0, err
+	}
+	pings := make(chan struct{}, 1)
+	goroutines.Go(func() { c.writeMessages(ctx, welcome.MaxFrameSize, pings) })
+	goroutines.Go(func() { cancel(c.liveness.waitForTimeout(ctx, s.options.LivenessTimeout, pings)) })
+	err = c.readMessages(ctx)
+	return time.Since(openTime), err
+}
+
+func (s *Socket) buildURL(ctx context.Context, attemptIndex int) (*url.URL, error) {
+	rawURL, err := s.options.GetURL(ctx, attemptIndex)
+	if err != nil {
+		return nil, fmt.Errorf("GetURL: %w", err)
+	}
+	roomURL, err := parseRoomURL(rawURL)
+	if err != nil {
+		return nil, fmt.Errorf("GetURL: %w", err)
+	}
+	query := roomURL.Query()
+	if s.options.GetToken != nil {
+		token, err := s.options.GetToken(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("GetToken: %w", err)
+		}
+		query.Set(tokenParameter, token)
+	}
+	if s.sessionID != "" {
+		query.Set(subprotocol.SessionParameter, s.sessionID)
+	}
+	roomURL.RawQuery = query.Encode()
+	return roomURL, nil
+}
+
+func (s *Socket) dialGateway(ctx context.Context, attemptIndex int) (*connection, error) {
+	roomURL, err := s.buildURL(ctx, attemptIndex)
+	if err != nil {
+		return nil, err
+	}
+	//nolint:bodyclose // websocket.Dial owns the response body.
+	transport, _, err := websocket.Dial(ctx, roomURL.String(), &websocket.DialOptions{
+		HTTPClient: s.options.HTTPClient, HTTPHeader: s.options.Header, Subprotocols: []string{subprotocol.Name},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", roomURL.Host, omitURL(err))
+	}
+	transport.SetReadLimit(maxReceiveSize)
+	return &connection{socket: s, transport: transport}, nil
+}
+
+func (c *connection) readMessage(ctx context.Context) (message subprotocol.Message, isBinary bool, err error) {
+	c.liveness.isReading.Store(true)
+	defer c.liveness.isReading.Store(false)
+	messageType, reader, err := c.transport.Reader(ctx)
+	if err != nil {
+		return message, false, err
+	}
+	data, err := io.ReadAll(io.TeeReader(reader, &c.liveness))
+	if err != nil {
+		return message, false, err
+	}
+	isBinary = messageType == websocket.MessageBinary
+	if message, err = subprotocol.Decode(data, isBinary); err != nil {
+		return message, false, fmt.Errorf("%w: %w", errProtocol, err)
+	}
+	return message, isBinary, nil
+}
+
+func (c *connection) readWelcome(ctx context.Context) (*subprotocol.Welcome, error) {
+	for {
+		message, _, err := c.readMessage(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case message.Kind != subprotocol.KindWelcome:
+		case message.Welcome.Session == "":
+			return nil, fmt.Errorf("%w: the welcome has no session", errProtocol)
+		default:
+			return message.Welcome, nil
+		}
+	}
+}
+
+func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
+	s := c.socket
+	isFirst := s.sessionID == ""
+	hasExpired := !isFirst && !welcome.Resumed
+	s.sessionID = welcome.Session
+	s.epoch.Store(welcome.Epoch)
+	err := s.updateBuffer(func() error {
+		if hasExpired {
+			s.buffer.endSession(ErrSessionExpired)
+		}
+		if err := s.buffer.acknowledgeMessages(welcome.Committed); err != nil {
+			return err
+		}
+		s.buffer.requeueInFlight()
+		s.transport = c.transport
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if hasExpired && s.options.OnExpire != nil {
+		s.options.OnExpire()
+	}
+	if s.options.OnOpen != nil {
+		s.options.OnOpen(s, welcome.Resumed)
+	}
+	if isFirst {
+		close(s.opened)
+	}
+	return nil
+}
+
+func (c *connection) readMessages(ctx context.Context) error {
+	s := c.socket
+	for {
+		message, isBinary, err := c.readMessage(ctx)
+		switch {
+		case err != nil:
+			return err
+		case message.Kind == subprotocol.KindData && s.options.OnMessage != nil:
+			s.options.OnMessage(s, Message{Data: message.Payload, Binary: isBinary})
+		case message.Kind == subprotocol.KindAck:
+			if err := s.updateBuffer(func() error { return s.buffer.acknowledgeMessages(message.Number) }); err != nil {
+				return err
+			}
+		case message.Kind == subprotocol.KindEpoch && message.Number > s.Epoch():
+			if s.epoch.Store(message.Number); s.options.OnEpoch != nil {
+				s.options.OnEpoch(message.Number)
+			}
+		}
+	}
+}
+
+// writeMessages stops at the first error without reporting it: the reader may still
+// receive a Close frame, which says more.
+func (c *connection) writeMessages(ctx context.Context, maxFrameSize int, pings <-chan struct{}) {
+	s := c.socket
+	for err := error(nil); err == nil; {
+		s.mutex.Lock()
+		message, found := s.buffer.takeNextMessage(maxFrameSize)
+		s.mutex.Unlock()
+		if found {
+			err = c.transport.Write(ctx, message.messageType, message.encoded)
+			continue
+		}
+		select {
+		case <-s.writable:
+		case <-pings:
+			err = c.transport.Write(ctx, websocket.MessageText, subprotocol.Message{Kind: subprotocol.KindPing}.Append(nil))
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,164 @@
+// Package client connects Go programs to rooms.
+//
+// A [Socket] speaks the WebSocket subprotocol roomd.v1. It keeps each message until
+// the room has committed it, and reconnects through any of several gateways, so
+// messages apply in order and exactly once even if a gateway crashes.
+//
+// The room's messages are not replayed. Each connection is a new socket to the room,
+// whose open handler should send the current state.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"github.com/coder/websocket"
+
+	"github.com/mabrook-studio/roomd/internal/subprotocol"
+)
+
+// Message is a WebSocket message. Data must be UTF-8 unless Binary is set.
+type Message struct {
+	Data   []byte
+	Binary bool
+}
+
+// Text returns a text message.
+func Text(text string) Message { return Message{Data: []byte(text)} }
+
+// Socket is a session with one room, across any number of connections. Its methods
+// are safe for concurrent use.
+type Socket struct {
+	options Options
+	cancel  context.CancelFunc
+	// opened is closed at the first welcome, and done when runConnections returns.
+	opened, done chan struct{}
+	// writable tells the writer that the buffer may have a message for it.
+	writable chan struct{}
+	epoch    atomic.Uint64
+
+	// These belong to the goroutine of runConnections.
+	sessionID        string
+	lastAttemptError error
+
+	mutex  sync.Mutex
+	buffer sendBuffer
+	// transport is nil unless the room has accepted the current connection.
+	transport *websocket.Conn
+	// err is set once, when the socket ends.
+	err error
+}
+
+// Dial connects to a room. It retries until the room accepts a connection, the server
+// sends a terminal close code, or ctx ends. ctx has no effect after Dial returns.
+func Dial(ctx context.Context, options Options) (*Socket, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, fmt.Errorf("client: %w", err)
+	}
+	socketContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s := &Socket{
+		options: options, cancel: cancel, buffer: sendBuffer{maxCost: options.MaxBufferedBytes},
+		opened: make(chan struct{}), done: make(chan struct{}), writable: make(chan struct{}, 1),
+	}
+	go func() {
+		defer close(s.done)
+		defer cancel()
+		s.markClosed(fmt.Errorf("%w: %w", ErrClosed, s.runConnections(socketContext)))
+	}()
+	select {
+	case <-s.opened:
+		return s, nil
+	case <-s.done:
+		return nil, s.Err()
+	case <-ctx.Done():
+		cancel()
+		<-s.done
+		return nil, fmt.Errorf("client: dial: %w", errors.Join(ctx.Err(), s.lastAttemptError))
+	}
+}
+
+// Send is [Socket.Enqueue] followed by [Receipt.Wait].
+func (s *Socket) Send(ctx context.Context, message Message) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	receipt, err := s.Enqueue(message)
+	if err != nil {
+		return err
+	}
+	return receipt.Wait(ctx)
+}
+
+// Enqueue queues a copy of message, also while disconnected. It does not block.
+// Messages apply in the order in which they were queued.
+func (s *Socket) Enqueue(message Message) (*Receipt, error) {
+	messageType := websocket.MessageText
+	if message.Binary {
+		messageType = websocket.MessageBinary
+	} else if !utf8.Valid(message.Data) {
+		return nil, errors.New("client: Message.Data is not UTF-8, and Message.Binary is false")
+	}
+	envelope := subprotocol.Message{Kind: subprotocol.KindData, Payload: message.Data}
+	pending := pendingMessage{messageType, envelope.Append(make([]byte, 0, 1+len(message.Data))), &Receipt{done: make(chan struct{})}}
+	if err := s.updateBuffer(func() error { return s.buffer.addMessage(pending) }); err != nil {
+		return nil, err
+	}
+	return pending.receipt, nil
+}
+
+// Epoch returns the room's latest known epoch, which grows when it changes hosts.
+func (s *Socket) Epoch() uint64 { return s.epoch.Load() }
+
+// Done is closed once the socket has ended and its last callback has returned.
+func (s *Socket) Done() <-chan struct{} { return s.done }
+
+// Err returns nil until the socket ends, and then an error that wraps [ErrClosed].
+func (s *Socket) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err
+}
+
+// Close ends the socket with code 1000. Pending messages fail with [ErrClosed], so
+// wait for their receipts first. The error is that of the closing handshake.
+func (s *Socket) Close() error {
+	defer s.cancel()
+	if transport := s.markClosed(ErrClosed); transport != nil {
+		return transport.Close(websocket.StatusNormalClosure, "")
+	}
+	return nil
+}
+
+// markClosed ends the socket, unless it has ended, and returns the connection to close.
+func (s *Socket) markClosed(cause error) *websocket.Conn {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return nil
+	}
+	s.err = cause
+	s.buffer.endSession(cause)
+	return s.transport
+}
+
+// updateBuffer calls update with the mutex held and wakes the writer, unless the socket has ended.
+func (s *Socket) updateBuffer(update func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return s.err
+	}
+	defer sendSignal(s.writable)
+	return update()
+}
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,111 @@
+// The envelope and close codes of roomd.v1, as docs/protocol.md specifies them.
+
+export const SUBPROTOCOL = "roomd.v1";
+export const SESSION_PARAMETER = "roomd_session";
+export const TOKEN_PARAMETER = "token";
+export const PING = "p";
+
+export const CLOSE_NORMAL = 1000;
+export const CLOSE_PROTOCOL_ERROR = 1002;
+export const CLOSE_ABNORMAL = 1006;
+const CLOSE_HANDLER_FAILED = 1011;
+const RETRYABLE_CLOSE_CODES = [1001, 1005, CLOSE_ABNORMAL, CLOSE_HANDLER_FAILED, 1012, 1013, 1014, 1015];
+const MAX_CLOSE_REASON_SIZE = 123;
+
+const DATA = "m";
+const textEncoder = new TextEncoder();
+
+export type Payload = string | ArrayBuffer | ArrayBufferView;
+
+export interface CloseStatus {
+  code: number;
+  reason: string;
+}
+
+export interface Welcome {
+  session: string;
+  resumed: boolean;
+  committed: number;
+  epoch: number;
+  max_frame_size: number;
+}
+
+export type ServerMessage =
+  | { kind: "data"; data: string | ArrayBuffer }
+  | { kind: "welcome"; welcome: Welcome }
+  | { kind: "ack"; committedCount: number }
+  | { kind: "epoch"; epoch: number }
+  | { kind: "pong" | "unknown" };
+
+export interface DataFrame {
+  encoded: string | Uint8Array<ArrayBuffer>;
+  payloadSize: number;
+}
+
+function measureUtf8Size(text: string): number {
+  return textEncoder.encode(text).length;
+}
+
+/** Wraps a copy of `payload`, so the caller may reuse its buffer. */
+export function encodeData(payload: Payload): DataFrame {
+  if (typeof payload === "string") {
+    return { encoded: DATA + payload, payloadSize: measureUtf8Size(payload) };
+  }
+  const view = payload instanceof ArrayBuffer ? new DataView(payload) : payload;
+  if (!ArrayBuffer.isView(view)) {
+    const type = Object.prototype.toString.call(payload);
+    throw new TypeError(`data is ${type}; expected a string, an ArrayBuffer or an ArrayBufferView`);
+  }
+  const encoded = new Uint8Array(1 + view.byteLength);
+  encoded[0] = DATA.charCodeAt(0);
+  encoded.set(new Uint8Array(view.buffer, view.byteOffset, view.byteLength), 1);
+  return { encoded, payloadSize: view.byteLength };
+}
+
+/** Throws if `message` is malformed. */
+export function decodeMessage(message: string | ArrayBuffer): ServerMessage {
+  if (typeof message !== "string") {
+    const isData = new Uint8Array(message)[0] === DATA.charCodeAt(0);
+    return isData ? { kind: "data", data: message.slice(1) } : { kind: "unknown" };
+  }
+  const body = message.slice(1);
+  switch (message[0]) {
+    case DATA:
+      return { kind: "data", data: body };
+    case "w":
+      return { kind: "welcome", welcome: JSON.parse(body) as Welcome };
+    case "a":
+      return { kind: "ack", committedCount: Number(body) };
+    case "e":
+      return { kind: "epoch", epoch: Number(body) };
+    case "q":
+      return { kind: "pong" };
+    default:
+      return { kind: "unknown" };
+  }
+}
+
+/** Returns the number of the message whose handler failed, if `status` names one. */
+export function parseFailedNumber({ code, reason }: CloseStatus): number | undefined {
+  const match = code === CLOSE_HANDLER_FAILED ? /^frame (\d+):/.exec(reason) : null;
+  return match ? Number(match[1]) : undefined;
+}
+
+export function isApplicationCode(code: number): boolean {
+  return Number.isInteger(code) && code >= 3000 && code <= 4999;
+}
+
+export function isRetryableCode(code: number): boolean {
+  return RETRYABLE_CLOSE_CODES.includes(code);
+}
+
+/** Throws unless a browser can send the status. */
+export function validateCloseStatus({ code, reason }: CloseStatus): void {
+  if (code !== CLOSE_NORMAL && !isApplicationCode(code)) {
+    throw new RangeError(`code is ${code}; expected 1000, or 3000 to 4999`);
+  }
+  const reasonSize = measureUtf8Size(reason);
+  if (reasonSize > MAX_CLOSE_REASON_SIZE) {
+    throw new RangeError(`reason has ${reasonSize} bytes; the maximum is ${MAX_CLOSE_REASON_SIZE}`);
+  }
+}

@@ -1,0 +1,234 @@
+import { Backoff } from "./backoff.js";
+import { SendError } from "./errors.js";
+import { RoomEventTarget } from "./events.js";
+import { LivenessMonitor } from "./liveness.js";
+import { createUrlProvider, parseRoomUrl, resolveOptions } from "./options.js";
+import type { RoomSocketOptions, Settings, UrlProvider, UrlSource } from "./options.js";
+import * as protocol from "./protocol.js";
+import type { CloseStatus, Payload, ServerMessage, Welcome } from "./protocol.js";
+import { SendBuffer } from "./send-buffer.js";
+
+/** One connection attempt, and the connection that results from it. */
+interface Connection {
+  transport?: WebSocket;
+  /** Set once the room has accepted the connection. */
+  accepted?: { time: number; maxFrameSize: number };
+}
+
+/**
+ * A socket to a room that reconnects by itself, and whose messages apply in order and exactly once.
+ *
+ * ```ts
+ * const socket = new RoomSocket("ws://127.0.0.1:8080/rooms/chat/lobby");
+ * socket.onmessage = (event) => console.log(event.data);
+ * await socket.send("hello");
+ * ```
+ */
+export class RoomSocket extends RoomEventTarget {
+  static readonly CONNECTING = 0;
+  static readonly OPEN = 1;
+  static readonly CLOSING = 2;
+  static readonly CLOSED = 3;
+
+  readonly #settings: Settings;
+  readonly #provideUrl: UrlProvider;
+  readonly #buffer: SendBuffer;
+  readonly #backoff: Backoff;
+  readonly #liveness = new LivenessMonitor();
+  /** Events of any other connection are ignored. */
+  #connection?: Connection;
+  /** The connect timeout, or the delay before the next attempt. */
+  #timer?: ReturnType<typeof setTimeout>;
+  #attemptCount = 0;
+  #sessionId?: string;
+  #epoch = 0;
+  #requestedClose?: CloseStatus;
+  #isClosed = false;
+
+  constructor(url: UrlSource, options: RoomSocketOptions = {}) {
+    super();
+    this.#settings = resolveOptions(options);
+    this.#provideUrl = createUrlProvider(url);
+    this.#buffer = new SendBuffer(this.#settings.maxBufferedBytes);
+    this.#backoff = new Backoff(this.#settings);
+    this.#startAttempt();
+  }
+
+  /** As on `WebSocket`, except that it returns to `CONNECTING` during a reconnect. */
+  get readyState(): 0 | 1 | 2 | 3 {
+    if (this.#isClosed) return RoomSocket.CLOSED;
+    if (this.#requestedClose) return RoomSocket.CLOSING;
+    return this.#connection?.accepted ? RoomSocket.OPEN : RoomSocket.CONNECTING;
+  }
+
+  /** The size in bytes of the messages that are not yet acknowledged. */
+  get bufferedAmount(): number {
+    return this.#buffer.payloadSize;
+  }
+
+  /** The room's latest known epoch, which grows when it changes hosts. It is 0 before the first `open` event. */
+  get epoch(): number {
+    return this.#epoch;
+  }
+
+  /**
+   * Queues `data`, also while disconnected. Resolves once the room has committed it, or rejects with a
+   * {@link SendError}.
+   */
+  send(data: Payload): Promise<void> {
+    return new Promise((resolve, reject) => {
+      if (this.readyState >= RoomSocket.CLOSING) throw new SendError("closed", "the socket is closed");
+      this.#buffer.addMessage({ frame: protocol.encodeData(data), resolve, reject });
+      this.#flushBuffer();
+    });
+  }
+
+  /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
+  close(code: number = protocol.CLOSE_NORMAL, reason = ""): void {
+    const status = { code, reason };
+    protocol.validateCloseStatus(status);
+    if (this.readyState >= RoomSocket.CLOSING) return;
+    this.#requestedClose = status;
+    if (this.#connection?.accepted) {
+      this.#flushBuffer();
+    } else {
+      this.#releaseConnection();
+      queueMicrotask(() => this.#finishClose(status));
+    }
+  }
+
+  #startAttempt(): void {
+    const connection: Connection = (this.#connection = {});
+    this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
+    this.#openTransport(connection).catch((error: unknown) => {
+      if (connection !== this.#connection) return;
+      this.emitEvent("error", { error });
+      this.#abortConnection(String(error));
+    });
+  }
+
+  async #buildUrl(): Promise<string> {
+    const url = parseRoomUrl(await this.#provideUrl(this.#attemptCount++));
+    const { token } = this.#settings;
+    if (token) url.searchParams.set(protocol.TOKEN_PARAMETER, typeof token === "string" ? token : await token());
+    if (this.#sessionId) url.searchParams.set(protocol.SESSION_PARAMETER, this.#sessionId);
+    return url.href;
+  }
+
+  async #openTransport(connection: Connection): Promise<void> {
+    const url = await this.#buildUrl();
+    if (connection !== this.#connection) return;
+    const transport = (connection.transport = new this.#settings.WebSocket(url, protocol.SUBPROTOCOL) as WebSocket);
+    transport.binaryType = "arraybuffer";
+    transport.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      this.#runHandler(connection, () => this.#handleMessage(protocol.decodeMessage(data)));
+    };
+    transport.onerror = (event) => {
+      const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
+      this.#runHandler(connection, () => this.emitEvent("error", { error }));
+    };
+    transport.onclose = ({ code, reason }) => {
+      this.#runHandler(connection, () => this.#handleDisconnect({ code, reason }));
+    };
+  }
+
+  /** Runs `handler` if `connection` is current. After an exception the numbering is uncertain, so the socket ends. */
+  #runHandler(connection: Connection, handler: () => void): void {
+    if (connection !== this.#connection) return;
+    try {
+      handler();
+    } catch (error) {
+      this.emitEvent("error", { error });
+      this.#finishClose({ code: protocol.CLOSE_PROTOCOL_ERROR, reason: String(error) });
+    }
+  }
+
+  #handleMessage(message: ServerMessage): void {
+    this.#liveness.recordMessage(message.kind === "pong");
+    switch (message.kind) {
+      case "data":
+        this.emitEvent("message", { data: message.data });
+        break;
+      case "ack":
+        this.#buffer.acknowledgeMessages(message.committedCount);
+        this.#flushBuffer();
+        break;
+      case "welcome":
+        this.#handleWelcome(message.welcome);
+        break;
+      case "epoch":
+        if (message.epoch > this.#epoch) this.emitEvent("epoch", { epoch: (this.#epoch = message.epoch) });
+        break;
+    }
+  }
+
+  #handleWelcome(welcome: Welcome): void {
+    const connection = this.#connection as Connection;
+    if (connection.accepted) throw new Error("the server sent a second welcome");
+    const hasExpired = this.#sessionId !== undefined && !welcome.resumed;
+    if (hasExpired) this.#buffer.endSession("session-expired", "the session expired");
+    this.#buffer.acknowledgeMessages(welcome.committed);
+    this.#buffer.requeueInFlight();
+    this.#sessionId = welcome.session;
+    this.#epoch = welcome.epoch;
+
+    clearTimeout(this.#timer);
+    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size };
+    this.#liveness.startChecks(
+      this.#settings.livenessTimeoutMs,
+      () => connection.transport?.send(protocol.PING),
+      () => this.#abortConnection("liveness timeout"),
+    );
+    this.#flushBuffer();
+    if (hasExpired) this.emitEvent("expire", {});
+    if (this.readyState === RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
+  }
+
+  #flushBuffer(): void {
+    const { transport, accepted } = this.#connection ?? {};
+    if (!transport || !accepted) return;
+    for (let frame; (frame = this.#buffer.takeNextFrame(accepted.maxFrameSize)); ) transport.send(frame.encoded);
+    if (this.#requestedClose && this.#buffer.messageCount === 0) {
+      transport.close(this.#requestedClose.code, this.#requestedClose.reason);
+    }
+  }
+
+  #abortConnection(reason: string): void {
+    this.#handleDisconnect({ code: protocol.CLOSE_ABNORMAL, reason });
+  }
+
+  #handleDisconnect(status: CloseStatus): void {
+    const accepted = this.#connection?.accepted;
+    this.#releaseConnection();
+    const failedNumber = accepted && protocol.parseFailedNumber(status);
+    if (failedNumber !== undefined) this.#buffer.failMessage(failedNumber, status.reason);
+    const isRetryable = protocol.isApplicationCode(status.code)
+      ? this.#settings.shouldReconnect?.(status)
+      : protocol.isRetryableCode(status.code);
+    if (!isRetryable || this.#requestedClose) {
+      this.#finishClose(status);
+      return;
+    }
+    const delayMs = this.#backoff.drawDelayMs(accepted ? performance.now() - accepted.time : 0);
+    this.#timer = setTimeout(() => this.#startAttempt(), delayMs);
+    this.emitEvent("reconnecting", { ...status, delayMs });
+  }
+
+  #releaseConnection(): void {
+    const transport: (WebSocket & { terminate?: () => void }) | undefined = this.#connection?.transport;
+    this.#connection = undefined;
+    clearTimeout(this.#timer);
+    this.#liveness.stopChecks();
+    // With "ws", close would keep the process alive for 30 seconds if the peer is silent.
+    if (transport?.terminate) transport.terminate();
+    else transport?.close();
+  }
+
+  #finishClose(status: CloseStatus): void {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    this.#releaseConnection();
+    this.#buffer.endSession("closed", `the socket closed with code ${status.code} and reason "${status.reason}"`);
+    this.emitEvent("close", status);
+  }
+}

@@ -1,0 +1,58 @@
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+export const runCommand = promisify(execFile);
+export const repositoryDirectory = join(import.meta.dirname, "../../..");
+
+/** Only ends a test that would hang. It is not a latency target. */
+const WAIT_TIMEOUT_MS = 60_000;
+
+export async function waitUntil(condition) {
+  const deadline = Date.now() + WAIT_TIMEOUT_MS;
+  while (!(await condition())) {
+    if (Date.now() > deadline) throw new Error(`${condition} is false after ${WAIT_TIMEOUT_MS} ms`);
+    await sleep(10);
+  }
+}
+
+/** A multi-process cluster under `roomd dev`, with the room types of internal/clienttest/server. */
+export class Cluster {
+  #directory = mkdtempSync(join(tmpdir(), "roomd-"));
+  #binary = join(this.#directory, "server");
+  #process;
+  /** The standard output of `dev`. */
+  output = "";
+
+  async startNodes(...flags) {
+    await runCommand("go", ["build", "-o", this.#binary, "./internal/clienttest/server"], { cwd: repositoryDirectory });
+    const args = ["dev", "--data-dir", this.#directory, "--shards=2", ...flags];
+    this.#process = spawn(this.#binary, args, { stdio: ["ignore", "pipe", "inherit"] });
+    process.once("exit", () => this.#process.kill());
+    this.#process.stdout.on("data", (chunk) => (this.output += chunk));
+    await waitUntil(() => this.output.includes("cluster.json"));
+  }
+
+  async stopNodes() {
+    if (this.#process?.kill()) await once(this.#process, "exit");
+    rmSync(this.#directory, { recursive: true });
+  }
+
+  listNodes(role) {
+    const { nodes } = JSON.parse(readFileSync(join(this.#directory, "cluster.json")));
+    return nodes.filter((node) => node.role === role);
+  }
+
+  listRoomUrls(room) {
+    return this.listNodes("gateway").map((gateway) => `${gateway.url}/rooms/${room}`);
+  }
+
+  async runAdmin(...args) {
+    const { stdout } = await runCommand(this.#binary, [...args, "--json", "--data-dir", this.#directory]);
+    return JSON.parse(stdout);
+  }
+}

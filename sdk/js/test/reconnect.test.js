@@ -1,0 +1,134 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as runMicrotasks } from "node:timers/promises";
+import { RoomSocket } from "@roomd/client";
+import { openSocket } from "./socket.js";
+
+const ROOM_URL = "ws://gateway.invalid/rooms/recorder/room";
+
+/** Opens a socket on fake timers and a fake transport, whose server side the test controls. */
+async function openFakeSocket(t, { url = ROOM_URL, ...options } = {}) {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const transports = [];
+  class FakeWebSocket {
+    sent = [];
+    constructor(url) {
+      this.url = url;
+      transports.push(this);
+    }
+    send(message) {
+      this.sent.push(message);
+    }
+    close() {}
+  }
+  const client = {
+    ...openSocket(t, url, { WebSocket: FakeWebSocket, initialBackoffMs: 100, maxBackoffMs: 800, ...options }),
+    transports,
+    receiveMessage: (data) => transports.at(-1).onmessage({ data }),
+    receiveWelcome() {
+      const welcome = { session: "id", resumed: transports.length > 1, committed: 0, epoch: 1, max_frame_size: 1e6 };
+      client.receiveMessage(`w${JSON.stringify(welcome)}`);
+    },
+    receiveClose: (code) => transports.at(-1).onclose({ code, reason: "" }),
+    async advanceTime(durationMs) {
+      for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) t.mock.timers.tick(100);
+      await runMicrotasks();
+    },
+  };
+  await runMicrotasks();
+  return client;
+}
+
+test("backoff grows with jitter, and resets only after a stable connection", async (t) => {
+  const client = await openFakeSocket(t);
+  const steps = [[0, 100], [0, 200], [9900, 400], [0, 800], [0, 800], [10_000, 100]];
+  for (const [openDurationMs, upperBoundMs] of steps) {
+    client.receiveWelcome();
+    await client.advanceTime(openDurationMs);
+    client.receiveClose(1013);
+    const { delayMs } = client.events.reconnecting.at(-1);
+    assert.ok(delayMs >= upperBoundMs / 2 && delayMs <= upperBoundMs, `${delayMs} for the bound ${upperBoundMs}`);
+    await client.advanceTime(upperBoundMs);
+  }
+  assert.equal(new Set(client.events.reconnecting.map((event) => event.delayMs)).size, steps.length);
+});
+
+for (const code of [1000, 1002, 1003, 1007, 1008, 1009]) {
+  test(`close code ${code} ends the socket`, async (t) => {
+    const client = await openFakeSocket(t, { shouldReconnect: () => true });
+    client.receiveWelcome();
+    const send = client.socket.send("hello");
+    client.receiveClose(code);
+    await assert.rejects(send, { code: "closed", mayHaveCommitted: true });
+    await client.advanceTime(60_000);
+    assert.equal(client.transports.length, 1);
+    assert.deepEqual(client.events.close.map((event) => event.code), [code]);
+  });
+}
+
+test("providers run for each attempt, and one that throws or hangs is retried", async (t) => {
+  const tokens = [() => Promise.reject(new Error("offline")), () => new Promise(() => {}), () => "a&b"];
+  const client = await openFakeSocket(t, { url: (index) => `${ROOM_URL}?attempt=${index}`, token: () => tokens.shift()() });
+  assert.equal(client.events.error[0].error.message, "offline");
+  await client.advanceTime(100);
+  await client.advanceTime(15_300);
+  assert.deepEqual(client.transports.map((transport) => transport.url), [`${ROOM_URL}?attempt=2&token=a%26b`]);
+});
+
+test("close during a provider call opens no connection", async (t) => {
+  let resolveToken;
+  const client = await openFakeSocket(t, { token: () => new Promise((resolve) => (resolveToken = resolve)) });
+  const send = client.socket.send("hello");
+  client.socket.close();
+  resolveToken("token");
+  await assert.rejects(send, { code: "closed", mayHaveCommitted: false });
+  await client.advanceTime(60_000);
+  assert.deepEqual([client.transports.length, client.events.close.length], [0, 1]);
+});
+
+test("a pong keeps the connection, and a timeout doubles the next one", async (t) => {
+  const client = await openFakeSocket(t);
+  client.receiveWelcome();
+  await client.advanceTime(25_000);
+  assert.deepEqual(client.transports[0].sent, ["p"]);
+  client.receiveMessage("q");
+  for (const [index, timeoutMs] of [30_000, 60_000].entries()) {
+    await client.advanceTime(timeoutMs - 100);
+    assert.equal(client.events.reconnecting.length, index);
+    await client.advanceTime(1000);
+    assert.equal(client.events.reconnecting[index].reason, "liveness timeout");
+    client.receiveWelcome();
+  }
+});
+
+test("the send buffer is bounded, also for empty messages", async (t) => {
+  const client = await openFakeSocket(t, { maxBufferedBytes: 256 });
+  const sends = [client.socket.send(""), client.socket.send("")];
+  await assert.rejects(client.socket.send(""), { code: "buffer-full" });
+  await assert.rejects(client.socket.send("x".repeat(129)), { code: "too-large" });
+  client.receiveWelcome();
+  client.receiveMessage("a2");
+  sends.push(client.socket.send("x".repeat(128)));
+  client.receiveMessage("a3");
+  await Promise.all(sends);
+});
+
+test("unknown kinds are ignored, and an impossible acknowledgment ends the socket", async (t) => {
+  const client = await openFakeSocket(t);
+  client.receiveWelcome();
+  const send = client.socket.send("hello");
+  client.receiveMessage("z");
+  assert.equal(client.socket.readyState, RoomSocket.OPEN);
+  client.receiveMessage("a2");
+  await assert.rejects(send, { code: "closed", message: /1002.*named message 2/ });
+});
+
+test("invalid arguments are named", async (t) => {
+  const { socket } = await openFakeSocket(t);
+  assert.throws(() => openSocket(t, []), /url is an empty array/);
+  assert.throws(() => openSocket(t, "ftp://gateway.invalid"), /scheme "ftp:"/);
+  assert.throws(() => openSocket(t, ROOM_URL, { maxBackoffMs: Infinity }), /maxBackoffMs is Infinity/);
+  assert.throws(() => socket.close(1006), /code is 1006/);
+  await assert.rejects(socket.send({}), /data is \[object Object\]/);
+});
