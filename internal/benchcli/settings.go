@@ -88,7 +88,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 
 	for _, name := range []string{
 		"store-count", "host-count", "gateway-count", "controller-count", "shard-count", "server-binary", "server-cpus",
-"store-flag", "host-flag", "gateway-flag", "controller-flag",
+		"store-flag", "host-flag", "gateway-flag", "controller-flag",
 	} {
 		command.MarkFlagsMutuallyExclusive("data-dir", "gateways", name)
 	}

@@ -95,8 +95,15 @@ func (f *figures) writeEvents(output io.Writer) {
 	}
 	for _, event := range f.Events {
 		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%v\t%v\t%v\t%d\n", event.Label, event.StartSeconds, event.DurationSeconds,
-			event.Deliveries.P99, event.UnmovedEdits.P99, event.MoveEdits.P99, event.MoveEdits.Count)
+			formatP99(event.Deliveries), formatP99(event.UnmovedEdits), formatP99(event.MoveEdits), event.MoveEdits.Count)
 	}
+}
+
+func formatP99(p percentiles) string {
+	if p.Count == 0 {
+		return "-"
+	}
+	return p.P99.String()
 }
 
 func (f *figures) writeUsage(output io.Writer) {

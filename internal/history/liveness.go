@@ -34,14 +34,13 @@ func (r *Room) findFirstOmission() (omission, bool) {
 }
 
 func (r *Room) observeEnd(record *Record) {
-	silence := record.Time - r.lastTime
+	silence := record.Time - r.lastTime - record.RecorderStall
 	for missing := range r.findOmissions() {
 		if silence > missing.timeout {
 			r.fail(Delivery, missing.rule,
 				fmt.Sprintf("socket %d is open and lacks %s after %v of silence", missing.receiver.number, missing.frame, silence.Round(time.Millisecond)),
 				&missing.receiver.last, missing.cause, record)
-		}
-		if r.checkPause(missing.receiver, record); r.hasFailed {
+			r.checkPause(missing.receiver, record)
 			return
 		}
 	}

@@ -137,4 +137,7 @@ type Record struct {
 	// Peer is the server's name for a socket.
 	Peer   string `json:"peer,omitempty"`
 	Detail string `json:"detail,omitempty"`
+	// RecorderStall is how long the recorder itself was too busy to read, since the
+	// socket's previous frame with a version. It does not count against time limits.
+	RecorderStall time.Duration `json:"recorder_stall_ns,omitempty"`
 }

@@ -189,7 +189,7 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		return
 	}
 	if cause := r.findDueFrame(s); cause != nil {
-		if pause := record.Time - max(cause.Time, s.last.Time); pause > r.options.MaxPause {
+		if pause := record.Time - max(cause.Time, s.last.Time) - record.RecorderStall; pause > r.options.MaxPause {
 			r.fail(BoundedPause, "long-pause",
 				fmt.Sprintf("socket %d stayed open for %v without a frame that was due, limit %v",
 					s.number, pause.Round(time.Millisecond), r.options.MaxPause),

@@ -37,6 +37,8 @@ type client struct {
 	// sessionStart is the joinTime of the user's first socket. It survives
 	// reconnects, and is never while a new user is joining.
 	sessionStart time.Duration
+	// stallTotal is the reading of the loop's stallMeter at the latest frame with a version.
+	stallTotal time.Duration
 
 	// connectionTimer is the join timeout or the backoff, and behaviorTimer ends a
 	// session or toggles a slow reader.
@@ -63,7 +65,11 @@ func (c *client) hasJoined() bool { return c.joinTime != never }
 // observe completes record and passes it to the room.
 func (c *client) observe(record *history.Record) {
 	record.Time, record.Socket = c.worker.getTime(), c.socketNumber
-	c.room.observe(c, record)
+	stallTotal := c.worker.stalls.getTotal(record.Time)
+	if record.RecorderStall = stallTotal - c.stallTotal; record.Epoch != 0 {
+		c.stallTotal = stallTotal
+	}
+	c.worker.observe(c, record)
 }
 
 func (c *client) dial() {

@@ -31,8 +31,8 @@ type Socket interface {
 
 // SocketHandler receives the events of a [Socket].
 type SocketHandler interface {
-	// OnFrame delivers a decoded frame. The handler overwrites its Time, Room and
-	// Socket, and does not retain it.
+	// OnFrame delivers a decoded frame. The handler overwrites its Time, Room,
+	// Socket and RecorderStall, and does not retain it.
 	OnFrame(record *history.Record)
 	// OnClose reports a close or a failed dial. retryAfter is the delay that the server asked for, or zero.
 	OnClose(code protocol.CloseCode, reason string, retryAfter time.Duration)

@@ -96,7 +96,7 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 	}
 	g.unsettledLoopCount.Store(int64(len(loops)))
 	g.runningLoopCount.Store(int64(len(loops)))
-	g.postToWorkers((*worker).admitClients)
+	g.postToWorkers((*worker).start)
 	return g, nil
 }
 

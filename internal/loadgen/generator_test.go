@@ -154,6 +154,23 @@ func TestUnsentEditsAreInfinitelyLate(t *testing.T) {
 	assert.InEpsilon(t, 500, result.Edits.InfiniteCount, 0.15)
 }
 
+func TestLongPauseIsAViolationUnlessTheGeneratorStalled(t *testing.T) {
+	const busyRoom, pause = `{duration: 2s, classes: [{rooms: 1, sockets: 2, edit_rate: 5000}]}`, 20 * time.Second
+	f := newFixture(t, 1, busyRoom)
+	result := f.runWithFault(t, func() { f.model.moveRoom("class0-0", pause) })
+	assert.ErrorContains(t, result.Report.Err(), "long-pause")
+
+	f = newFixture(t, 1, busyRoom)
+	process := f.model.loop.(*simenv.Process)
+	result = f.runWithFault(t, func() {
+		process.Pause()
+		f.world.AfterFunc(pause, process.Resume)
+	})
+	assert.NoError(t, result.Report.Err())
+	assert.InEpsilon(t, pause, result.GeneratorLateness.MaxFinite, 0.01)
+	assert.InEpsilon(t, pause, result.Edits.MaxFinite, 0.01)
+}
+
 func TestDroppedFramesAreViolations(t *testing.T) {
 	for _, kind := range []history.Kind{history.KindAck, history.KindUpdate, history.KindCursor, history.KindLeave} {
 		f := newFixture(t, 1, mixedWorkload)

@@ -44,16 +44,35 @@ func newRoom(config *Config, plan workload.Room) *room {
 	return r
 }
 
-// observe verifies and measures a record of c, before c changes its own state.
-func (r *room) observe(c *client, record *history.Record) {
-	r.mutex.Lock()
-	if r.isFinished {
-		r.mutex.Unlock()
+// observation is a record of a client, taken before the client changed its own state.
+type observation struct {
+	client *client
+	record history.Record
+	timing *editTiming
+}
+
+// observe verifies and measures observations of the clients of w.
+func (r *room) observe(w *worker, observations []observation) {
+	if !r.trackObservations(w, observations) {
 		return
 	}
-	timing := r.trackRecord(c, record, r.checkRecord(c.worker, record))
-	r.mutex.Unlock()
-	c.measureFrame(record, timing)
+	for index := range observations {
+		o := &observations[index]
+		o.client.measureFrame(&o.record, o.timing)
+	}
+}
+
+func (r *room) trackObservations(w *worker, observations []observation) (isRunning bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFinished {
+		return false
+	}
+	for index := range observations {
+		o := &observations[index]
+		o.timing = r.trackRecord(o.client, &o.record, r.checkRecord(w, &o.record))
+	}
+	return true
 }
 
 func (r *room) checkRecord(w *worker, record *history.Record) *history.Edit {
@@ -103,7 +122,8 @@ func (r *room) getLastRecordTime() time.Duration {
 func (r *room) finish(w *worker) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.checkRecord(w, &history.Record{Time: w.getTime(), Kind: history.KindEnd})
+	now := w.getTime()
+	r.checkRecord(w, &history.Record{Time: now, Kind: history.KindEnd, RecorderStall: w.stalls.getTotal(now) - r.clients[0].stallTotal})
 	r.isFinished = true
 	for _, c := range r.clients {
 		r.beginOutage(c) // whatever it lacks now is undelivered

@@ -9,6 +9,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/history"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// These limits per loop keep setup and settling from overloading the cluster.
 	maxConcurrentSetups = 32
 	maxConcurrentAudits = 128
+
+	maxBatchLength = 1024
 
 	// settleDelay keeps the audits from delaying the last measured edits.
 	settleDelay        = 250 * time.Millisecond
@@ -31,11 +34,14 @@ type worker struct {
 	generator *Generator
 	loop      env.Loop
 	dialect   Dialect
+	stalls    stallMeter
 	result    *Result
 	clients   []*client
 	// rooms are the unsettled rooms whose first client is on this loop.
 	rooms       []*room
 	valueBuffer []byte
+	// batch has observations of one room that it has not checked yet.
+	batch []observation
 
 	setupQueue             deque.Deque[*client]
 	setupCount, auditCount int
@@ -57,6 +63,11 @@ func newWorker(g *Generator, loop env.Loop) *worker {
 	}
 }
 
+func (w *worker) start() {
+	w.stalls.start(w.loop, w.getTime)
+	w.admitClients()
+}
+
 func (w *worker) getTime() time.Duration { return w.loop.Now().Sub(w.generator.origin) }
 
 // getInterval returns the interval of the timeline that contains moment, or nil outside the measurement.
@@ -65,6 +76,29 @@ func (w *worker) getInterval(moment time.Duration) *Interval {
 		return nil
 	}
 	return &w.result.Timeline[(moment-w.measurementStart)/w.result.IntervalDuration]
+}
+
+// observe passes a record of c to its room. The broadcasts of a room that spans
+// loops are batched, because contending for its mutex once per frame is slower
+// than using one loop. Checking a receipt late never causes a false violation.
+func (w *worker) observe(c *client, record *history.Record) {
+	if len(w.batch) > 0 && w.batch[0].client.room != c.room {
+		w.flushBatch()
+	}
+	w.batch = append(w.batch, observation{client: c, record: *record})
+	isBroadcast := record.Kind == history.KindUpdate || record.Kind == history.KindCursor || record.Kind == history.KindLeave
+	if !isBroadcast || len(c.room.clients) <= maxRoomSocketsPerLoop || len(w.batch) == maxBatchLength {
+		w.flushBatch()
+	} else if len(w.batch) == 1 {
+		w.loop.Defer(w.flushBatch)
+	}
+}
+
+func (w *worker) flushBatch() {
+	if len(w.batch) > 0 {
+		w.batch[0].client.room.observe(w, w.batch)
+		w.batch = w.batch[:0]
+	}
 }
 
 func (w *worker) admitClients() {
@@ -136,6 +170,7 @@ func (w *worker) settleRoom(r *room) bool {
 
 func (w *worker) stop() {
 	w.setupCount = maxConcurrentSetups // admits nobody
+	w.stalls.timer.Stop()
 	for _, c := range w.clients {
 		c.stop()
 	}
