@@ -31,6 +31,8 @@ type group struct {
 	phase phase
 	// damage is the reason for phaseDamaged.
 	damage error
+	// isAppliedStateLost says that the state machine may no longer reflect position.
+	isAppliedStateLost bool
 
 	// position is what the state machine has applied, and durable is its last checkpoint.
 	position

@@ -63,6 +63,9 @@ func (n *Node) ForceRecover(shard protocol.ShardID) error {
 	if int(shard) >= len(n.view.Shards) {
 		return fmt.Errorf("replication: shard %d is not among the %d shards of this store's view", shard, len(n.view.Shards))
 	}
+	if g := n.groups[shard]; g != nil && g.isAppliedStateLost {
+		return fmt.Errorf("replication: restart the store first, so that it reloads shard %d: %w", shard, g.damage)
+	}
 	if err := n.checkWritable(); err != nil {
 		return err
 	}
@@ -78,8 +81,9 @@ func (n *Node) replaceBySoleVoter(shard protocol.ShardID) {
 	var last protocol.EntryID
 	generation := uint64(n.view.Version) // stands in for a configuration that was lost with the disk
 	if g := n.groups[shard]; g != nil {
-		if g.phase == phaseDropping {
-			return // the shard has a quorum elsewhere
+		if g.phase == phaseDropping || g.isAppliedStateLost {
+			n.logger.Error("cannot force the recovery of a replica that was just removed or found corrupt", "shard", shard)
+			return
 		}
 		g.stop(phaseInstalling)
 		g.processReady()
@@ -107,6 +111,7 @@ func (n *Node) replaceBySoleVoter(shard protocol.ShardID) {
 // more is applied to it or checkpointed until a peer's snapshot has replaced it.
 func (n *Node) ReportCorruption(shard protocol.ShardID, cause error) {
 	if g := n.groups[shard]; g != nil {
+		g.isAppliedStateLost = true
 		g.markDamaged(fmt.Errorf("its state is corrupt: %w", cause))
 	}
 }

@@ -160,6 +160,7 @@ func TestDamagedReplicaKeepsLastCopy(t *testing.T) {
 	b.restartWithDisk(newTestDisk())
 	c.restartWithDisk(newTestDisk())
 	a.node.ReportCorruption(0, errors.New("checksum mismatch"))
+	require.ErrorContains(t, a.node.ForceRecover(0), "restart the store first")
 	for range 5 {
 		a.node.RequestCheckpoint()
 		cluster.requireUnavailable(0)

@@ -142,14 +142,13 @@ func (r *snapshotReceiver) install(finishOperation func()) {
 		r.isWriting, r.writer = false, nil
 		if err != nil {
 			n.logger.Warn("cannot install a snapshot", "shard", r.shard, "error", err)
-			if g != nil { // it is unknown which of the two states the state machine has
-				g.markDamaged(fmt.Errorf("installing a snapshot failed: %w", err))
-			}
+			// It is unknown which of the two states the state machine has.
+			n.ReportCorruption(r.shard, fmt.Errorf("installing a snapshot failed: %w", err))
 			r.finish()
 			return
 		}
 		if g != nil && g.id == r.position.id {
-			g.damage = nil // corruption reported meanwhile concerned the replaced state
+			g.damage, g.isAppliedStateLost = nil, false // corruption reported meanwhile concerned the replaced state
 			g.setDurablePosition(r.position)
 		} else {
 			g = n.addGroup(r.shard, r.position)
