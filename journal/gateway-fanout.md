@@ -15,9 +15,13 @@ A broadcast is appended once. A round gives each socket all that it has not seen
 per loop iteration. The payload is shared, but the frame header is written per socket, which lets
 sessions and fragmentation use the same log.
 
-Measured: 30-37 ns per delivery without system calls (`BenchmarkEdit`). On real sockets, `hot-room`
-gave 10-14 frames per write and `flood` about 190. Those runs shared 32 cores with a load average
-of 60-90, so they show the batching and say nothing about latency.
+Measured: 30-37 ns per delivery without system calls (`BenchmarkEdit`). On real sockets, with one room
+of 5,000 at 200 edits/s on two gateways of one loop each, three 6-second runs gave a p50 of 16, 16 and
+19 ms and a p99 of 36, 36 and 47 ms. The client was a minimal gorilla/websocket program that counted
+frames without verifying them, on 32 cores with a load average of about 35.
+
+`roomd bench` reported a p99 of 0.7-8 s for the same room at that time. The first guess was the busy
+machine, but half its CPU was idle in one such run, and the generator itself ran 0.2-2.5 s late.
 
 A hot room keeps its loop busy, because a round starts as soon as the last one ends. Pacing rounds
 would trade latency for CPU, and has not been tried.
@@ -33,7 +37,7 @@ Partial messages have a budget of their own. In a common one, many half-received
 it with nothing able to complete.
 
 In that `flood` run, 3,283 sockets closed as slow readers and some frames arrived 13 s late. The
-likely cause is that the starved generator read more slowly than the gateways wrote. That is not
+likely cause is that the generator read more slowly than the gateways wrote. That is not
 confirmed. With 20 flooding sockets, none closed.
 
 ## Bugs
