@@ -51,3 +51,9 @@ A removed incarnation must never return, even if it never saw the view that admi
 A bounded list of tombstones would make that only probable. Instead the node states through
 which view it knows that it was not listed, and takes a new incarnation if it skips a view
 while it waits. The controller remembers only the removals of its own term.
+
+A standby must be able to force a shard's recovery, since the system shard may be the one that
+is lost. The first version accepted the command if no store reported a leader at that instant.
+`TestForceRecoverRestartsShardsFromOneStore` showed that it then also accepted it for a healthy
+shard during an election, which can lose writes. The controller now watches the shard for
+3 seconds, and refuses if a leader appears or a replica still follows one.

@@ -35,7 +35,8 @@ var (
 	// CheckStop reports whether every shard would keep a quorum without a store.
 	CheckStop = Method[NodeRequest, StopCheck]{Name: "check-stop", AllowsStandby: true}
 	// ForceRecover restarts a shard that has lost its quorum from one replica. It
-	// can lose acknowledged writes, and is refused while the shard has a leader.
+	// can lose acknowledged writes, so it first watches the shard for 3 seconds, and
+	// is refused if the shard has a leader at any time.
 	ForceRecover = Method[ForceRecoverRequest, ForceRecoverResult]{Name: "force-recover", AllowsStandby: true}
 )
 

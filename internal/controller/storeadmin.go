@@ -4,10 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
+
+// leaderlessTimeout is how long a shard must be seen without a leader before its
+// recovery is forced. A healthy shard has none during an election or a transfer.
+const leaderlessTimeout = 3 * time.Second
 
 func (c *Controller) serveDecommission(call *adminCall, request admin.NodeRequest) {
 	progress := admin.DecommissionProgress{Store: request.Node}
@@ -62,10 +68,30 @@ func (c *Controller) serveCheckStop(call *adminCall, request admin.NodeRequest) 
 }
 
 func (c *Controller) serveForceRecover(call *adminCall, request admin.ForceRecoverRequest) {
-	store, err := c.chooseSurvivor(request)
-	if err != nil {
-		call.finish(nil, err)
-		return
+	var leaderlessFor time.Duration
+	var ticker env.Timer
+	ticker = env.Repeat(c.loop, tickInterval, func() {
+		store, err := c.chooseSurvivor(request)
+		if leaderlessFor += tickInterval; err == nil && leaderlessFor < leaderlessTimeout {
+			return
+		}
+		ticker.Stop()
+		if err != nil {
+			call.finish(nil, err)
+		} else if !c.isClosed {
+			c.forceRecovery(call, request, store)
+		}
+	})
+	call.cancel = ticker.Stop
+}
+
+func (c *Controller) forceRecovery(call *adminCall, request admin.ForceRecoverRequest, store *peer) {
+	for _, p := range filterFunc(c.directory.stores, (*peer).isAlive) {
+		if replica := p.findReplica(request.Shard); replica != nil && replica.WaitReason == "" {
+			call.finish(nil, fmt.Errorf("shard %d needs no recovery: store %q follows a leader that controller %q cannot reach",
+				request.Shard, p.ID, c.config.ID))
+			return
+		}
 	}
 	replica := store.findReplica(request.Shard)
 	result := admin.ForceRecoverResult{Shard: request.Shard, Store: store.ID, LastTerm: replica.LastTerm, LastIndex: replica.LastIndex}

@@ -147,6 +147,27 @@ func TestStoreIsSafeToStopOnlyIfEveryShardKeepsAQuorum(t *testing.T) {
 	assert.Contains(t, check.Reasons, "shard 0 would have 1 current voters of 3")
 }
 
+func TestForcedRecoveryIsRefusedWhileAShardHasAQuorum(t *testing.T) {
+	for name, hideLeader := range map[string]func(*testCluster, protocol.NodeID){
+		"during an election": func(c *testCluster, leader protocol.NodeID) {
+			c.nodes[leader].Pause()
+			c.AfterFunc(2*time.Second, c.nodes[leader].Kill)
+		},
+		"with a leader cut off from the controllers": func(c *testCluster, leader protocol.NodeID) {
+			c.partition(string(leader), listIDs(protocol.RoleController, 2)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startStoreCluster(t, 3)
+			hideLeader(c, c.view.Shards[1].PreferredLeader)
+			c.RunFor(time.Second)
+			require.Equal(t, admin.ShardUnavailable, c.findActive().GetStatus().Shards[1].State)
+			_, err := callMethod(c, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1})
+			require.ErrorContains(t, err, "shard 1 needs no recovery")
+		})
+	}
+}
+
 func TestForcedRecoveryChoosesTheLongestLog(t *testing.T) {
 	c := startStoreCluster(t, 5)
 	_, err := callMethod(c, admin.ForceRecover, admin.ForceRecoverRequest{})
