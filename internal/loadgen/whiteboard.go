@@ -26,7 +26,8 @@ type whiteboardDialect struct {
 	buffer []byte
 	// recentFrames is a direct-mapped cache. The sockets of a room receive the same
 	// bytes, so a broadcast is decoded once and only hashed for the other sockets.
-	recentFrames [512]decodedFrame
+	// It must span the backlog of a busy room, or falling behind multiplies the cost of a frame.
+	recentFrames [16384]*decodedFrame
 }
 
 type decodedFrame struct {
@@ -69,12 +70,19 @@ func (*whiteboardSocket) OnOpen() {}
 
 func (s *whiteboardSocket) OnMessage(payload []byte, _ bool) {
 	hash := xxhash.Sum64(payload)
-	frame := &s.dialect.recentFrames[hash%uint64(len(s.dialect.recentFrames))]
+	slot := &s.dialect.recentFrames[hash%uint64(len(s.dialect.recentFrames))]
+	if *slot == nil {
+		*slot = &decodedFrame{}
+	}
+	frame := *slot
 	if frame.hash != hash {
 		*frame = decodedFrame{hash, decodeFrame(payload)}
 	}
 	if s.handler != nil && frame.record.Kind != 0 {
 		s.handler.OnFrame(&frame.record)
+	}
+	if frame.record.Kind == history.KindSnapshot {
+		*frame = decodedFrame{} // large, and never repeated
 	}
 }
 
