@@ -71,7 +71,7 @@ func (c *Controller) serveForceRecover(call *adminCall, request admin.ForceRecov
 	var leaderlessFor time.Duration
 	var ticker env.Timer
 	ticker = env.Repeat(c.loop, tickInterval, func() {
-		store, err := c.chooseSurvivor(request)
+		err := c.checkLeaderless(request.Shard)
 		if leaderlessFor += tickInterval; err == nil && leaderlessFor < leaderlessTimeout {
 			return
 		}
@@ -79,13 +79,28 @@ func (c *Controller) serveForceRecover(call *adminCall, request admin.ForceRecov
 		if err != nil {
 			call.finish(nil, err)
 		} else if !c.isClosed {
-			c.forceRecovery(call, request, store)
+			c.forceRecovery(call, request)
 		}
 	})
 	call.cancel = ticker.Stop
 }
 
-func (c *Controller) forceRecovery(call *adminCall, request admin.ForceRecoverRequest, store *peer) {
+func (c *Controller) checkLeaderless(shard protocol.ShardID) error {
+	if int(shard) >= len(c.view.Shards) {
+		return fmt.Errorf("shard %d does not exist: the cluster has shards 0 to %d", shard, c.view.DataShardCount())
+	}
+	if leader := c.describeShards()[shard].Leader; leader != "" {
+		return fmt.Errorf("shard %d needs no recovery: store %q leads it", shard, leader)
+	}
+	return nil
+}
+
+func (c *Controller) forceRecovery(call *adminCall, request admin.ForceRecoverRequest) {
+	store, err := c.chooseSurvivor(request)
+	if err != nil {
+		call.finish(nil, err)
+		return
+	}
 	for _, p := range filterFunc(c.directory.stores, (*peer).isAlive) {
 		if replica := p.findReplica(request.Shard); replica != nil && replica.WaitReason == "" {
 			call.finish(nil, fmt.Errorf("shard %d needs no recovery: store %q follows a leader that controller %q cannot reach",
@@ -103,12 +118,6 @@ func (c *Controller) forceRecovery(call *adminCall, request admin.ForceRecoverRe
 
 // chooseSurvivor returns the store from which request should recover its shard.
 func (c *Controller) chooseSurvivor(request admin.ForceRecoverRequest) (*peer, error) {
-	if int(request.Shard) >= len(c.view.Shards) {
-		return nil, fmt.Errorf("shard %d does not exist: the cluster has shards 0 to %d", request.Shard, c.view.DataShardCount())
-	}
-	if leader := c.describeShards()[request.Shard].Leader; leader != "" {
-		return nil, fmt.Errorf("shard %d needs no recovery: store %q leads it", request.Shard, leader)
-	}
 	candidates := filterFunc(c.directory.stores, func(p *peer) bool {
 		return p.isAlive() && p.findReplica(request.Shard) != nil && (request.Store == "" || p.ID == request.Store)
 	})
