@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"regexp"
 	"slices"
@@ -73,8 +74,8 @@ func newRootType(definition *Type) (*rootType, error) {
 		return nil, fmt.Errorf("ChildTypes: %w", err)
 	}
 	for _, child := range definition.ChildTypes {
-		if len(child.ChildTypes) > 0 || child.Schema != 0 || len(child.AutoResponses) > 0 || child.MaxStorageSize != 0 {
-			return nil, fmt.Errorf("child type %q sets ChildTypes, Schema, AutoResponses or MaxStorageSize, "+
+		if len(child.ChildTypes) > 0 || child.Schema != 0 || len(child.AutoResponses) > 0 || child.MaxStorageSize != 0 || child.DevPage != nil {
+			return nil, fmt.Errorf("child type %q sets ChildTypes, Schema, AutoResponses, MaxStorageSize or DevPage, "+
 				"which only a root type may set", child.Name)
 		}
 	}
@@ -109,6 +110,17 @@ func (a application) AutoResponses(roomType string) []protocol.AutoResponse {
 		return root.autoResponses
 	}
 	return nil
+}
+
+// ListDevPages implements devpage.Source.
+func (a application) ListDevPages() map[string]fs.FS {
+	pages := map[string]fs.FS{}
+	for name, root := range a {
+		if root.DevPage != nil {
+			pages[name] = root.DevPage
+		}
+	}
+	return pages
 }
 
 func (a application) NewRoom(config app.RoomConfig) app.Room {

@@ -2,6 +2,7 @@ package roomd
 
 import (
 	"fmt"
+	"io/fs"
 	"net/http"
 )
 
@@ -42,6 +43,10 @@ type Type struct {
 	// MaxStorageSize limits [Object.MeasureRoomSize], in bytes. Zero means
 	// [DefaultMaxStorageSize].
 	MaxStorageSize int64
+
+	// DevPage holds index.html and the other files of a web page, which the dev
+	// command serves at /NAME/. No other command uses it. It may be nil.
+	DevPage fs.FS
 }
 
 // Handler is the in-memory instance of an object. Embed [BaseHandler] and

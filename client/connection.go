@@ -43,8 +43,9 @@ func (s *Socket) runConnection(ctx context.Context, attemptIndex int) (openDurat
 	if err != nil {
 		return 0, err
 	}
-	defer c.transport.CloseNow() //nolint:errcheck // The connection has already failed.
-	welcome, err := c.readWelcome(ctx)
+	// Reads and writes get no cancelable context, which would cost a registration per frame.
+	context.AfterFunc(ctx, func() { _ = c.transport.CloseNow() })
+	welcome, err := c.readWelcome()
 	if err != nil {
 		return 0, err
 	}
@@ -56,7 +57,7 @@ func (s *Socket) runConnection(ctx context.Context, attemptIndex int) (openDurat
 	pings := make(chan struct{}, 1)
 	goroutines.Go(func() { c.writeMessages(ctx, welcome.MaxFrameSize, pings) })
 	goroutines.Go(func() { cancel(c.liveness.waitForTimeout(ctx, s.options.LivenessTimeout, pings)) })
-	err = c.readMessages(ctx)
+	err = c.readMessages()
 	return time.Since(openTime), err
 }
 
@@ -100,10 +101,10 @@ func (s *Socket) dialGateway(ctx context.Context, attemptIndex int) (*connection
 	return &connection{socket: s, transport: transport}, nil
 }
 
-func (c *connection) readMessage(ctx context.Context) (message subprotocol.Message, isBinary bool, err error) {
+func (c *connection) readMessage() (message subprotocol.Message, isBinary bool, err error) {
 	c.liveness.isReading.Store(true)
 	defer c.liveness.isReading.Store(false)
-	messageType, reader, err := c.transport.Reader(ctx)
+	messageType, reader, err := c.transport.Reader(context.Background())
 	if err != nil {
 		return message, false, err
 	}
@@ -118,9 +119,9 @@ func (c *connection) readMessage(ctx context.Context) (message subprotocol.Messa
 	return message, isBinary, nil
 }
 
-func (c *connection) readWelcome(ctx context.Context) (*subprotocol.Welcome, error) {
+func (c *connection) readWelcome() (*subprotocol.Welcome, error) {
 	for {
-		message, _, err := c.readMessage(ctx)
+		message, _, err := c.readMessage()
 		switch {
 		case err != nil:
 			return nil, err
@@ -165,10 +166,10 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 	return nil
 }
 
-func (c *connection) readMessages(ctx context.Context) error {
+func (c *connection) readMessages() error {
 	s := c.socket
 	for {
-		message, isBinary, err := c.readMessage(ctx)
+		message, isBinary, err := c.readMessage()
 		switch {
 		case err != nil:
 			return err
@@ -195,13 +196,13 @@ func (c *connection) writeMessages(ctx context.Context, maxFrameSize int, pings 
 		message, found := s.buffer.takeNextMessage(maxFrameSize)
 		s.mutex.Unlock()
 		if found {
-			err = c.transport.Write(ctx, message.messageType, message.encoded)
+			err = c.transport.Write(context.Background(), message.messageType, message.encoded)
 			continue
 		}
 		select {
 		case <-s.writable:
 		case <-pings:
-			err = c.transport.Write(ctx, websocket.MessageText, subprotocol.Message{Kind: subprotocol.KindPing}.Append(nil))
+			err = c.transport.Write(context.Background(), websocket.MessageText, subprotocol.Message{Kind: subprotocol.KindPing}.Append(nil))
 		case <-ctx.Done():
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/examples/whiteboard/web"
 )
 
 // Type is the room type "whiteboard".
@@ -18,6 +19,7 @@ var Type = &roomd.Type{
 	Name:       "whiteboard",
 	New:        newBoard,
 	ChildTypes: []*roomd.Type{{Name: documentTypeName, New: newDocument}},
+	DevPage:    web.Files,
 }
 
 const documentTypeName = "document"

@@ -9,20 +9,23 @@ const MAX_TIMEOUT_FACTOR = 16;
  * doubles the next, until a pong arrives: otherwise a large snapshot would be restarted forever.
  */
 export class LivenessMonitor {
-  #timer?: ReturnType<typeof setInterval>;
+  #timer?: ReturnType<typeof setTimeout>;
   #silentCheckCount = 0;
   #timeoutFactor = 1;
 
   startChecks(timeoutMs: number, sendPing: () => void, onTimeout: () => void): void {
-    this.#silentCheckCount = 0;
-    this.#timer = setInterval(() => {
+    const scheduleCheck = () => (this.#timer = setTimeout(checkSilence, timeoutMs / CHECKS_PER_TIMEOUT));
+    const checkSilence = () => {
+      scheduleCheck();
       if (++this.#silentCheckCount === CHECKS_PER_TIMEOUT / 2) {
         sendPing();
       } else if (this.#silentCheckCount >= CHECKS_PER_TIMEOUT * this.#timeoutFactor) {
         this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
         onTimeout();
       }
-    }, timeoutMs / CHECKS_PER_TIMEOUT);
+    };
+    this.#silentCheckCount = 0;
+    scheduleCheck();
   }
 
   recordMessage(isPong: boolean): void {
@@ -31,6 +34,6 @@ export class LivenessMonitor {
   }
 
   stopChecks(): void {
-    clearInterval(this.#timer);
+    clearTimeout(this.#timer);
   }
 }

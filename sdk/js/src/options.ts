@@ -54,7 +54,7 @@ export function resolveOptions(options: RoomSocketOptions): Settings {
     }
     limits[name] = value;
   }
-  const WebSocket = options.WebSocket ?? (globalThis.WebSocket as WebSocketConstructor | undefined);
+  const WebSocket = options.WebSocket ?? globalThis.WebSocket;
   if (!WebSocket) {
     throw new TypeError('options.WebSocket is required without a global WebSocket; pass that of the package "ws"');
   }

@@ -14,6 +14,7 @@ const MAX_CLOSE_REASON_SIZE = 123;
 
 const DATA = "m";
 const textEncoder = new TextEncoder();
+const scratchBuffer = new Uint8Array(64 << 10);
 
 export type Payload = string | ArrayBuffer | ArrayBufferView;
 
@@ -42,8 +43,15 @@ export interface DataFrame {
   payloadSize: number;
 }
 
+/** Encodes into a reused buffer, because allocating one per message would dominate the cost of `send`. */
 function measureUtf8Size(text: string): number {
-  return textEncoder.encode(text).length;
+  let size = 0;
+  for (let offset = 0; offset < text.length; ) {
+    const { read, written } = textEncoder.encodeInto(text.slice(offset), scratchBuffer);
+    offset += read;
+    size += written;
+  }
+  return size;
 }
 
 /** Wraps a copy of `payload`, so the caller may reuse its buffer. */

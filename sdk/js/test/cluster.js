@@ -51,6 +51,11 @@ export class Cluster {
     return this.listNodes("gateway").map((gateway) => `${gateway.url}/rooms/${room}`);
   }
 
+  readLogs() {
+    const nodes = ["gateway", "host", "store", "controller"].flatMap((role) => this.listNodes(role));
+    return nodes.map((node) => readFileSync(node.log_file, "utf8")).join("");
+  }
+
   async runAdmin(...args) {
     const { stdout } = await runCommand(this.#binary, [...args, "--json", "--data-dir", this.#directory]);
     return JSON.parse(stdout);

@@ -1,0 +1,24 @@
+import { Board } from "./board.js";
+import { callDev, enableControls, showConnection, showPlacement } from "./cluster.js";
+import { shareCursors } from "./cursors.js";
+import { findElement } from "./dom.js";
+import { Room } from "./room.js";
+import { showChat, showDocument } from "./sidebar.js";
+
+const COLOR_COUNT = 5;
+
+const parameters = new URLSearchParams(location.search);
+const roomName = parameters.get("room") || "demo";
+const roomPath = `/rooms/whiteboard/${encodeURIComponent(roomName)}`;
+const name = parameters.get("name") || `Guest ${Math.floor(Math.random() * 1000)}`;
+const user = { name, color: [...name].reduce((sum, character) => sum + character.codePointAt(0), 0) % COLOR_COUNT };
+findElement("#room-name").textContent = `whiteboard / ${roomName}`;
+
+const { gateways, hosts } = await callDev("GET", "/cluster");
+const room = new Room(gateways.map((gateway) => gateway + roomPath));
+shareCursors(room, new Board(room), user);
+showDocument(room);
+showChat(room, user);
+showConnection(room);
+showPlacement(room, roomPath, hosts);
+enableControls(roomPath);

@@ -1,0 +1,508 @@
+// Code generated from sdk/js by make bundle. DO NOT EDIT.
+
+// sdk/js/src/errors.ts
+var SendError = class extends Error {
+  constructor(code, message, mayHaveCommitted = false) {
+    super(message);
+    this.code = code;
+    this.mayHaveCommitted = mayHaveCommitted;
+  }
+  code;
+  mayHaveCommitted;
+  name = "SendError";
+};
+
+// sdk/js/src/backoff.ts
+var Backoff = class {
+  #settings;
+  #failureCount = 0;
+  constructor(settings) {
+    this.#settings = settings;
+  }
+  /** Returns the delay after a connection that was open for `openDurationMs`, which is 0 for a failed attempt. */
+  drawDelayMs(openDurationMs) {
+    const { initialBackoffMs, maxBackoffMs, stableDurationMs } = this.#settings;
+    if (openDurationMs >= stableDurationMs) this.#failureCount = 0;
+    const upperBoundMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs);
+    return upperBoundMs * (1 + Math.random()) / 2;
+  }
+};
+
+// sdk/js/src/events.ts
+var TypedEventTarget = EventTarget;
+var RoomEventTarget = class extends TypedEventTarget {
+  onopen = null;
+  onmessage = null;
+  onepoch = null;
+  onreconnecting = null;
+  onexpire = null;
+  onerror = null;
+  onclose = null;
+  constructor() {
+    super();
+    for (const type of ["open", "message", "epoch", "reconnecting", "expire", "error", "close"]) {
+      this.addEventListener(type, (event) => this[`on${type}`]?.(event));
+    }
+  }
+  emitEvent(type, fields) {
+    this.dispatchEvent(Object.assign(new Event(type), fields));
+  }
+};
+
+// sdk/js/src/liveness.ts
+var CHECKS_PER_TIMEOUT = 6;
+var MAX_TIMEOUT_FACTOR = 16;
+var LivenessMonitor = class {
+  #timer;
+  #silentCheckCount = 0;
+  #timeoutFactor = 1;
+  startChecks(timeoutMs, sendPing, onTimeout) {
+    const scheduleCheck = () => this.#timer = setTimeout(checkSilence, timeoutMs / CHECKS_PER_TIMEOUT);
+    const checkSilence = () => {
+      scheduleCheck();
+      if (++this.#silentCheckCount === CHECKS_PER_TIMEOUT / 2) {
+        sendPing();
+      } else if (this.#silentCheckCount >= CHECKS_PER_TIMEOUT * this.#timeoutFactor) {
+        this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
+        onTimeout();
+      }
+    };
+    this.#silentCheckCount = 0;
+    scheduleCheck();
+  }
+  recordMessage(isPong) {
+    this.#silentCheckCount = 0;
+    if (isPong) this.#timeoutFactor = 1;
+  }
+  stopChecks() {
+    clearTimeout(this.#timer);
+  }
+};
+
+// sdk/js/src/options.ts
+var DEFAULT_LIMITS = {
+  maxBufferedBytes: 16 << 20,
+  initialBackoffMs: 250,
+  maxBackoffMs: 15e3,
+  stableDurationMs: 1e4,
+  connectTimeoutMs: 15e3,
+  livenessTimeoutMs: 3e4
+};
+var MAX_LIMIT = 2 ** 31 - 1;
+function resolveOptions(options) {
+  const limits = { ...DEFAULT_LIMITS };
+  for (const name of Object.keys(limits)) {
+    const value = options[name] ?? limits[name];
+    if (!(value > 0 && value <= MAX_LIMIT)) {
+      throw new RangeError(`options.${name} is ${value}; expected a number above 0, up to ${MAX_LIMIT}`);
+    }
+    limits[name] = value;
+  }
+  const WebSocket = options.WebSocket ?? globalThis.WebSocket;
+  if (!WebSocket) {
+    throw new TypeError('options.WebSocket is required without a global WebSocket; pass that of the package "ws"');
+  }
+  return { ...options, ...limits, WebSocket };
+}
+function parseRoomUrl(source) {
+  const url = new URL(source);
+  url.protocol = url.protocol.replace(/^http/, "ws");
+  if (url.protocol !== "ws:" && url.protocol !== "wss:") {
+    throw new TypeError(`url has the scheme "${url.protocol}"; expected ws:, wss:, http: or https:`);
+  }
+  url.hash = "";
+  return url;
+}
+function createUrlProvider(source) {
+  if (typeof source === "function") return source;
+  const urls = [source].flat().map(parseRoomUrl);
+  if (urls.length === 0) throw new TypeError("url is an empty array; expected at least one URL");
+  const firstIndex = Math.floor(Math.random() * urls.length);
+  return (attemptIndex) => urls[(firstIndex + attemptIndex) % urls.length];
+}
+
+// sdk/js/src/protocol.ts
+var SUBPROTOCOL = "roomd.v1";
+var SESSION_PARAMETER = "roomd_session";
+var TOKEN_PARAMETER = "token";
+var PING = "p";
+var CLOSE_NORMAL = 1e3;
+var CLOSE_PROTOCOL_ERROR = 1002;
+var CLOSE_ABNORMAL = 1006;
+var CLOSE_HANDLER_FAILED = 1011;
+var RETRYABLE_CLOSE_CODES = [1001, 1005, CLOSE_ABNORMAL, CLOSE_HANDLER_FAILED, 1012, 1013, 1014, 1015];
+var MAX_CLOSE_REASON_SIZE = 123;
+var DATA = "m";
+var textEncoder = new TextEncoder();
+var scratchBuffer = new Uint8Array(64 << 10);
+function measureUtf8Size(text) {
+  let size = 0;
+  for (let offset = 0; offset < text.length; ) {
+    const { read, written } = textEncoder.encodeInto(text.slice(offset), scratchBuffer);
+    offset += read;
+    size += written;
+  }
+  return size;
+}
+function encodeData(payload) {
+  if (typeof payload === "string") {
+    return { encoded: DATA + payload, payloadSize: measureUtf8Size(payload) };
+  }
+  const view = payload instanceof ArrayBuffer ? new DataView(payload) : payload;
+  if (!ArrayBuffer.isView(view)) {
+    const type = Object.prototype.toString.call(payload);
+    throw new TypeError(`data is ${type}; expected a string, an ArrayBuffer or an ArrayBufferView`);
+  }
+  const encoded = new Uint8Array(1 + view.byteLength);
+  encoded[0] = DATA.charCodeAt(0);
+  encoded.set(new Uint8Array(view.buffer, view.byteOffset, view.byteLength), 1);
+  return { encoded, payloadSize: view.byteLength };
+}
+function decodeMessage(message) {
+  if (typeof message !== "string") {
+    const isData = new Uint8Array(message)[0] === DATA.charCodeAt(0);
+    return isData ? { kind: "data", data: message.slice(1) } : { kind: "unknown" };
+  }
+  const body = message.slice(1);
+  switch (message[0]) {
+    case DATA:
+      return { kind: "data", data: body };
+    case "w":
+      return { kind: "welcome", welcome: JSON.parse(body) };
+    case "a":
+      return { kind: "ack", committedCount: Number(body) };
+    case "e":
+      return { kind: "epoch", epoch: Number(body) };
+    case "q":
+      return { kind: "pong" };
+    default:
+      return { kind: "unknown" };
+  }
+}
+function parseFailedNumber({ code, reason }) {
+  const match = code === CLOSE_HANDLER_FAILED ? /^frame (\d+):/.exec(reason) : null;
+  return match ? Number(match[1]) : void 0;
+}
+function isApplicationCode(code) {
+  return Number.isInteger(code) && code >= 3e3 && code <= 4999;
+}
+function isRetryableCode(code) {
+  return RETRYABLE_CLOSE_CODES.includes(code);
+}
+function validateCloseStatus({ code, reason }) {
+  if (code !== CLOSE_NORMAL && !isApplicationCode(code)) {
+    throw new RangeError(`code is ${code}; expected 1000, or 3000 to 4999`);
+  }
+  const reasonSize = measureUtf8Size(reason);
+  if (reasonSize > MAX_CLOSE_REASON_SIZE) {
+    throw new RangeError(`reason has ${reasonSize} bytes; the maximum is ${MAX_CLOSE_REASON_SIZE}`);
+  }
+}
+
+// sdk/js/src/queue.ts
+var Queue = class {
+  /** The oldest items, in reverse order. */
+  #front = [];
+  #back = [];
+  get length() {
+    return this.#front.length + this.#back.length;
+  }
+  pushBack(item) {
+    this.#back.push(item);
+  }
+  pushFront(item) {
+    this.#front.push(item);
+  }
+  popFront() {
+    if (this.#front.length === 0) [this.#front, this.#back] = [this.#back.reverse(), this.#front];
+    return this.#front.pop();
+  }
+  /** Empties the queue and returns its items, oldest first. */
+  takeAll() {
+    return this.#front.splice(0).reverse().concat(this.#back.splice(0));
+  }
+};
+
+// sdk/js/src/send-buffer.ts
+var MESSAGE_OVERHEAD = 128;
+var MAX_IN_FLIGHT_BYTES = 4 << 20;
+function getCost(frame) {
+  return frame.payloadSize + MESSAGE_OVERHEAD;
+}
+var SendBuffer = class {
+  #inFlight = new Queue();
+  #unsent = new Queue();
+  #maxCost;
+  #totalCost = 0;
+  #inFlightCost = 0;
+  #committedCount = 0;
+  constructor(maxBufferedBytes) {
+    this.#maxCost = maxBufferedBytes;
+  }
+  get messageCount() {
+    return this.#inFlight.length + this.#unsent.length;
+  }
+  get payloadSize() {
+    return this.#totalCost - this.messageCount * MESSAGE_OVERHEAD;
+  }
+  /** Throws if the message does not fit. */
+  addMessage(message) {
+    const cost = getCost(message.frame);
+    if (this.#totalCost + cost > this.#maxCost) {
+      throw new SendError(
+        cost > this.#maxCost ? "too-large" : "buffer-full",
+        `the send buffer would hold ${this.#totalCost + cost} bytes; maxBufferedBytes is ${this.#maxCost}`
+      );
+    }
+    this.#totalCost += cost;
+    this.#unsent.pushBack(message);
+  }
+  /** Puts the next message in flight if the window allows it. Rejects messages above `maxFrameSize`. */
+  takeNextFrame(maxFrameSize) {
+    if (this.#inFlightCost >= MAX_IN_FLIGHT_BYTES) return void 0;
+    for (let message; message = this.#unsent.popFront(); ) {
+      const { frame } = message;
+      if (frame.payloadSize <= maxFrameSize) {
+        this.#inFlight.pushBack(message);
+        this.#inFlightCost += getCost(frame);
+        return frame;
+      }
+      const description = `data has ${frame.payloadSize} bytes; the gateway's maximum is ${maxFrameSize}`;
+      this.#settleMessage(message, new SendError("too-large", description));
+    }
+    return void 0;
+  }
+  /** Resolves the messages up to number `committedCount`. */
+  acknowledgeMessages(committedCount) {
+    this.#checkNumber(committedCount, this.#committedCount);
+    for (; this.#committedCount < committedCount; this.#committedCount++) this.#settleOldest();
+  }
+  /** Rejects message `failedNumber`. Earlier messages have committed, and later ones did not run. */
+  failMessage(failedNumber, reason) {
+    this.#checkNumber(failedNumber, this.#committedCount + 1);
+    this.acknowledgeMessages(failedNumber - 1);
+    this.#settleOldest(new SendError("handler-failed", reason));
+    this.requeueInFlight();
+  }
+  /** Marks the messages in flight as unsent. The caller knows that none of them can commit. */
+  requeueInFlight() {
+    for (const message of this.#inFlight.takeAll().reverse()) this.#unsent.pushFront(message);
+    this.#inFlightCost = 0;
+  }
+  /** Rejects every message, and restarts the numbering. */
+  endSession(code, description) {
+    const inFlightError = new SendError(code, `${description}; the message may have committed`, true);
+    const unsentError = new SendError(code, `${description}; the message did not commit`);
+    for (const message of this.#inFlight.takeAll()) this.#settleMessage(message, inFlightError);
+    for (const message of this.#unsent.takeAll()) this.#settleMessage(message, unsentError);
+    this.#inFlightCost = this.#committedCount = 0;
+  }
+  #checkNumber(number, minimum) {
+    const maximum = this.#committedCount + this.#inFlight.length;
+    if (!Number.isInteger(number) || number < minimum || number > maximum) {
+      throw new RangeError(`the server named message ${number}; expected ${minimum} to ${maximum}`);
+    }
+  }
+  #settleOldest(error) {
+    const message = this.#inFlight.popFront();
+    this.#inFlightCost -= getCost(message.frame);
+    this.#settleMessage(message, error);
+  }
+  #settleMessage(message, error) {
+    this.#totalCost -= getCost(message.frame);
+    if (error) message.reject(error);
+    else message.resolve();
+  }
+};
+
+// sdk/js/src/room-socket.ts
+var RoomSocket = class _RoomSocket extends RoomEventTarget {
+  static CONNECTING = 0;
+  static OPEN = 1;
+  static CLOSING = 2;
+  static CLOSED = 3;
+  #settings;
+  #provideUrl;
+  #buffer;
+  #backoff;
+  #liveness = new LivenessMonitor();
+  /** Events of any other connection are ignored. */
+  #connection;
+  /** The connect timeout, or the delay before the next attempt. */
+  #timer;
+  #attemptCount = 0;
+  #sessionId;
+  #epoch = 0;
+  #requestedClose;
+  #isClosed = false;
+  constructor(url, options = {}) {
+    super();
+    this.#settings = resolveOptions(options);
+    this.#provideUrl = createUrlProvider(url);
+    this.#buffer = new SendBuffer(this.#settings.maxBufferedBytes);
+    this.#backoff = new Backoff(this.#settings);
+    this.#startAttempt();
+  }
+  /** As on `WebSocket`, except that it returns to `CONNECTING` during a reconnect. */
+  get readyState() {
+    if (this.#isClosed) return _RoomSocket.CLOSED;
+    if (this.#requestedClose) return _RoomSocket.CLOSING;
+    return this.#connection?.accepted ? _RoomSocket.OPEN : _RoomSocket.CONNECTING;
+  }
+  /** The size in bytes of the messages that are not yet acknowledged. */
+  get bufferedAmount() {
+    return this.#buffer.payloadSize;
+  }
+  /** The room's latest known epoch, which grows when it changes hosts. It is 0 before the first `open` event. */
+  get epoch() {
+    return this.#epoch;
+  }
+  /**
+   * Queues `data`, also while disconnected. Resolves once the room has committed it, or rejects with a
+   * {@link SendError}.
+   */
+  send(data) {
+    return new Promise((resolve, reject) => {
+      if (this.readyState >= _RoomSocket.CLOSING) throw new SendError("closed", "the socket is closed");
+      this.#buffer.addMessage({ frame: encodeData(data), resolve, reject });
+      this.#flushBuffer();
+    });
+  }
+  /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
+  close(code = CLOSE_NORMAL, reason = "") {
+    const status = { code, reason };
+    validateCloseStatus(status);
+    if (this.readyState >= _RoomSocket.CLOSING) return;
+    this.#requestedClose = status;
+    if (this.#connection?.accepted) {
+      this.#flushBuffer();
+    } else {
+      this.#releaseConnection();
+      queueMicrotask(() => this.#finishClose(status));
+    }
+  }
+  #startAttempt() {
+    const connection = this.#connection = {};
+    this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
+    this.#openTransport(connection).catch((error) => {
+      if (connection !== this.#connection) return;
+      this.emitEvent("error", { error });
+      this.#abortConnection(String(error));
+    });
+  }
+  async #buildUrl() {
+    const url = parseRoomUrl(await this.#provideUrl(this.#attemptCount++));
+    const { token } = this.#settings;
+    if (token) url.searchParams.set(TOKEN_PARAMETER, typeof token === "string" ? token : await token());
+    if (this.#sessionId) url.searchParams.set(SESSION_PARAMETER, this.#sessionId);
+    return url.href;
+  }
+  async #openTransport(connection) {
+    const url = await this.#buildUrl();
+    if (connection !== this.#connection) return;
+    const transport = connection.transport = new this.#settings.WebSocket(url, SUBPROTOCOL);
+    transport.binaryType = "arraybuffer";
+    transport.onmessage = ({ data }) => {
+      this.#runHandler(connection, () => this.#handleMessage(decodeMessage(data)));
+    };
+    transport.onerror = (event) => {
+      const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
+      this.#runHandler(connection, () => this.emitEvent("error", { error }));
+    };
+    transport.onclose = ({ code, reason }) => {
+      this.#runHandler(connection, () => this.#handleDisconnect({ code, reason }));
+    };
+  }
+  /** Runs `handler` if `connection` is current. After an exception the numbering is uncertain, so the socket ends. */
+  #runHandler(connection, handler) {
+    if (connection !== this.#connection) return;
+    try {
+      handler();
+    } catch (error) {
+      this.emitEvent("error", { error });
+      this.#finishClose({ code: CLOSE_PROTOCOL_ERROR, reason: String(error) });
+    }
+  }
+  #handleMessage(message) {
+    this.#liveness.recordMessage(message.kind === "pong");
+    switch (message.kind) {
+      case "data":
+        this.emitEvent("message", { data: message.data });
+        break;
+      case "ack":
+        this.#buffer.acknowledgeMessages(message.committedCount);
+        this.#flushBuffer();
+        break;
+      case "welcome":
+        this.#handleWelcome(message.welcome);
+        break;
+      case "epoch":
+        if (message.epoch > this.#epoch) this.emitEvent("epoch", { epoch: this.#epoch = message.epoch });
+        break;
+    }
+  }
+  #handleWelcome(welcome) {
+    const connection = this.#connection;
+    if (connection.accepted) throw new Error("the server sent a second welcome");
+    const hasExpired = this.#sessionId !== void 0 && !welcome.resumed;
+    if (hasExpired) this.#buffer.endSession("session-expired", "the session expired");
+    this.#buffer.acknowledgeMessages(welcome.committed);
+    this.#buffer.requeueInFlight();
+    this.#sessionId = welcome.session;
+    this.#epoch = welcome.epoch;
+    clearTimeout(this.#timer);
+    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size };
+    this.#liveness.startChecks(
+      this.#settings.livenessTimeoutMs,
+      () => connection.transport?.send(PING),
+      () => this.#abortConnection("liveness timeout")
+    );
+    this.#flushBuffer();
+    if (hasExpired) this.emitEvent("expire", {});
+    if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
+  }
+  #flushBuffer() {
+    const { transport, accepted } = this.#connection ?? {};
+    if (!transport || !accepted) return;
+    for (let frame; frame = this.#buffer.takeNextFrame(accepted.maxFrameSize); ) transport.send(frame.encoded);
+    if (this.#requestedClose && this.#buffer.messageCount === 0) {
+      transport.close(this.#requestedClose.code, this.#requestedClose.reason);
+    }
+  }
+  #abortConnection(reason) {
+    this.#handleDisconnect({ code: CLOSE_ABNORMAL, reason });
+  }
+  #handleDisconnect(status) {
+    const accepted = this.#connection?.accepted;
+    this.#releaseConnection();
+    const failedNumber = accepted && parseFailedNumber(status);
+    if (failedNumber !== void 0) this.#buffer.failMessage(failedNumber, status.reason);
+    const isRetryable = isApplicationCode(status.code) ? this.#settings.shouldReconnect?.(status) : isRetryableCode(status.code);
+    if (!isRetryable || this.#requestedClose) {
+      this.#finishClose(status);
+      return;
+    }
+    const delayMs = this.#backoff.drawDelayMs(accepted ? performance.now() - accepted.time : 0);
+    this.#timer = setTimeout(() => this.#startAttempt(), delayMs);
+    this.emitEvent("reconnecting", { ...status, delayMs });
+  }
+  #releaseConnection() {
+    const transport = this.#connection?.transport;
+    this.#connection = void 0;
+    clearTimeout(this.#timer);
+    this.#liveness.stopChecks();
+    if (transport?.terminate) transport.terminate();
+    else transport?.close();
+  }
+  #finishClose(status) {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    this.#releaseConnection();
+    this.#buffer.endSession("closed", `the socket closed with code ${status.code} and reason "${status.reason}"`);
+    this.emitEvent("close", status);
+  }
+};
+export {
+  RoomSocket,
+  SendError
+};
