@@ -16,6 +16,9 @@ const (
 	headerSize = 5
 	// maxHandshakeSize bounds the first message, which anyone can send.
 	maxHandshakeSize = 4 << 10
+	// minGrowth is what a declared length alone can allocate. The rest of a large
+	// message is allocated in proportion to the bytes that have arrived.
+	minGrowth = 256 << 10
 )
 
 var errNotALink = errors.New("link: the peer did not start with a roomd handshake; " +
@@ -44,7 +47,9 @@ func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 			return err
 		}
 		if missing := headerSize + size - len(data); missing > 0 {
-			data = slices.Grow(data, missing)
+			if cap(data)-len(data) < min(missing, minGrowth) {
+				data = slices.Grow(data, min(missing, minGrowth+3*len(data)))
+			}
 			break
 		}
 		body := data[headerSize : headerSize+size]
