@@ -1,7 +1,8 @@
 // Package tlsconn runs crypto/tls over an [env.Conn].
 //
 // crypto/tls cannot suspend a handshake, so a handshake has a goroutine. After
-// it, records are processed on the loop and an idle connection has no goroutine.
+// it, records are processed on the loop and an idle connection has neither a
+// goroutine nor a buffer.
 package tlsconn
 
 import (
@@ -11,7 +12,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"sync"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 )
@@ -21,7 +21,7 @@ var ErrHandshake = errors.New("TLS handshake failed")
 
 const maxRecordSize = 16 << 10
 
-var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, 8*maxRecordSize)) }}
+var errTooManyKeyUpdates = errors.New("the peer requested too many TLS key updates")
 
 // Conn is an encrypted [env.Conn]. Writes are buffered until the handshake
 // completes. The handshake has no timeout of its own: the owner aborts the Conn.
@@ -98,6 +98,7 @@ func (c *Conn) finishHandshake(err error) {
 func (c *Conn) decrypt() {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
+	recordBuffer := c.lendRecordBuffer()
 	c.isDecrypting = true
 	var err error
 	for err == nil && !c.isClosed && !c.isReadPaused && c.pendingMove == nil {
@@ -112,7 +113,10 @@ func (c *Conn) decrypt() {
 		}
 	}
 	c.isDecrypting = false
-	c.transport.retainInput()
+	c.reclaimRecordBuffer(recordBuffer)
+	if len(c.transport.output) > maxRecordSize { // the replies wait for the next Write
+		err = errTooManyKeyUpdates
+	}
 	if move := c.pendingMove; move != nil {
 		// crypto/tls repeats a permanent error, so the target loop will see it.
 		c.pendingMove = nil
@@ -124,6 +128,7 @@ func (c *Conn) decrypt() {
 
 func (c *Conn) fail(err error) {
 	if c.markClosed() {
+		c.raw.Write(c.transport.output)
 		c.raw.Close() // lets the peer read the alert
 		c.handler.OnClose(err)
 	}

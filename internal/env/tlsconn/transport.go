@@ -47,15 +47,13 @@ func (t *transport) Write(data []byte) (int, error) {
 
 func (*transport) SetWriteDeadline(time.Time) error { return nil }
 
-// addInput borrows data until retainInput.
+// addInput borrows data until reclaimRecordBuffer.
 func (t *transport) addInput(data []byte) {
 	if len(t.input) > 0 {
 		data = append(t.input, data...)
 	}
 	t.input = data
 }
-
-func (t *transport) retainInput() { t.input = append([]byte(nil), t.input...) }
 
 // handshakePipe passes bytes between the loop and the handshake goroutine. The
 // loop reads one chunk per request, so a peer cannot make input accumulate.
