@@ -10,20 +10,20 @@ import (
 )
 
 const (
-	blobChunkSize = 128 << 10
+	fragmentsPerBlobChunk = 2
 	// maxBlobReads bounds the chunks in flight on one link, however many sockets join at once.
 	maxBlobReads = 32
 )
 
 // blobLink is a worker's bulk link to one host. A socket requests one chunk at a
 // time, when its connection has drained, and the chunk goes out as a WebSocket
-// fragment. A blob therefore counts against no output limit.
+// fragment. Only that chunk counts against an output limit.
 type blobLink struct {
 	worker *worker
 	host   protocol.Incarnation
 	link   *link.Link
 	// reads is answered in order. The first maxBlobReads have been sent.
-	reads deque.Deque[blobRead]
+	reads deque.Deque[*blobRead]
 }
 
 type blobRead struct {
@@ -54,13 +54,15 @@ func (s *socket) requestBlobChunk(blob *protocol.Blob) {
 	}
 	s.isReadingBlob = true
 	b, offset := s.stream.worker.connectBlobHost(blob), uint64(s.fragmentOffset)
-	b.reads.PushBack(blobRead{s, protocol.BlobRead{Blob: blob.ID, Offset: offset, Length: min(blobChunkSize, blob.Size-offset)}})
+	b.reads.PushBack(&blobRead{s, protocol.BlobRead{Blob: blob.ID, Offset: offset, Length: blob.Size - offset}})
 	b.sendRead(b.reads.Len() - 1)
 }
 
 func (b *blobLink) sendRead(index int) {
 	if index < min(maxBlobReads, b.reads.Len()) {
-		b.link.Send(new(b.reads.At(index).message))
+		message := &b.reads.At(index).message
+		message.Length = min(message.Length, uint64(fragmentsPerBlobChunk*b.worker.getFragmentSize()))
+		b.link.Send(message)
 	}
 }
 
@@ -87,7 +89,7 @@ func (b *blobLink) OnClose(*link.Link, error) {
 	}
 }
 
-func (r blobRead) complete(data []byte) {
+func (r *blobRead) complete(data []byte) {
 	s := r.socket
 	if !s.isReadingBlob { // its output was discarded
 		return

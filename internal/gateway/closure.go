@@ -32,8 +32,9 @@ var (
 	closeMessageTimeout = closure{protocol.CloseTryAgainLater, "peer_timeout", "timeout while receiving a message"}
 	closeUnknownType    = closure{protocol.ClosePolicyViolation, "unknown_type", "unknown room type"}
 
-	refuseGatewayFull = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the gateway is at its socket limit"}
-	refuseRoomFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the room is at its socket limit"}
-	refuseJoins       = closure{protocol.CloseTryAgainLater, causeOverload, "overload: too many joins"}
-	refuseBuffersFull = closure{protocol.CloseTryAgainLater, causeOverload, "overload: the buffers for this room are full"}
+	refuseGatewayFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the gateway is at its socket limit"}
+	refuseRoomFull       = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the room is at its socket limit"}
+	refuseJoins          = closure{protocol.CloseTryAgainLater, causeOverload, "overload: too many joins"}
+	refuseKeyUnavailable = closure{protocol.CloseTryAgainLater, "key_unavailable", "the key of the token cannot be fetched now"}
+	refuseBuffersFull    = closure{protocol.CloseTryAgainLater, causeOverload, "overload: the buffers for this room are full"}
 )

@@ -1,14 +1,15 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
+	"net/netip"
 	"syscall"
 	"time"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/node"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -31,6 +32,11 @@ type Config struct {
 	MaxJoinRate int
 	// MaxPendingJoins bounds the upgrades whose open event has not committed.
 	MaxPendingJoins int
+	// MaxHandshakeRate bounds TLS handshakes per second.
+	MaxHandshakeRate int
+	// MaxPendingHandshakes bounds a loop's connections that have yet to send a request
+	// header. All new connections are on the first loop.
+	MaxPendingHandshakes int
 
 	// SocketInputLimit, RoomInputLimit and InputLimit are the amounts of uncommitted
 	// input at which reading stops.
@@ -50,37 +56,38 @@ type Config struct {
 	// DrainDuration is the longest time over which Shutdown spreads its closes.
 	DrainDuration time.Duration
 
-	// WrapConn, if set, adds layers such as PROXY protocol and TLS below HTTP. It
-	// returns the handler of conn, and calls serve with the wrapped connection, at once
-	// or later, to get that one's handler. serve returns nil to refuse the connection.
-	// The wrapped connection must support MoveTo.
-	WrapConn func(loop env.Loop, conn env.Conn, serve func(env.Conn) env.ConnHandler) env.ConnHandler
+	// TLS, if set, secures every client connection.
+	TLS *tls.Config
+	// TrustedProxies are the peers that must send a PROXY protocol header. No other peer may.
+	TrustedProxies []netip.Prefix
 	// Authorize, if set, checks a request before any room wakes. It may set the
 	// Subject and Claims of forwarded, and remove credentials from it. The client
-	// gets an error's text with close code 1008 or status 403. It is called on any
-	// loop and must not block.
+	// gets an error's text with close code 1008 or status 403, or for
+	// auth.ErrUnavailable, status 503. It is called concurrently, and may block.
 	Authorize func(room protocol.RoomID, request *http.Request, forwarded *protocol.Request) error
 }
 
 // DefaultConfig returns the default limits. MaxSockets depends on the process, so it stays zero.
 func DefaultConfig() Config {
 	return Config{
-		MaxFrameSize:        1<<20 + 4<<10,
-		MaxFrameRate:        20_000,
-		MaxRoomSockets:      20_000,
-		MaxJoinRate:         20_000,
-		MaxPendingJoins:     16_384,
-		SocketInputLimit:    512 << 10,
-		RoomInputLimit:      2 << 20,
-		InputLimit:          256 << 20,
-		RoomReassemblyLimit: 16 << 20,
-		ReassemblyLimit:     256 << 20,
-		SocketOutputLimit:   8 << 20,
-		RoomOutputLimit:     64 << 20,
-		OutputLimit:         1 << 30,
-		HandshakeTimeout:    10 * time.Second,
-		PeerTimeout:         time.Minute,
-		DrainDuration:       15 * time.Second,
+		MaxFrameSize:         1<<20 + 4<<10,
+		MaxFrameRate:         20_000,
+		MaxRoomSockets:       20_000,
+		MaxJoinRate:          20_000,
+		MaxPendingJoins:      16_384,
+		MaxHandshakeRate:     2_000,
+		MaxPendingHandshakes: 8_192,
+		SocketInputLimit:     512 << 10,
+		RoomInputLimit:       2 << 20,
+		InputLimit:           256 << 20,
+		RoomReassemblyLimit:  16 << 20,
+		ReassemblyLimit:      256 << 20,
+		SocketOutputLimit:    8 << 20,
+		RoomOutputLimit:      64 << 20,
+		OutputLimit:          1 << 30,
+		HandshakeTimeout:     10 * time.Second,
+		PeerTimeout:          time.Minute,
+		DrainDuration:        15 * time.Second,
 	}
 }
 
@@ -104,6 +111,8 @@ func (c *Config) applyDefaults() error {
 		setDefault("MaxRoomSockets", &c.MaxRoomSockets, defaults.MaxRoomSockets),
 		setDefault("MaxJoinRate", &c.MaxJoinRate, defaults.MaxJoinRate),
 		setDefault("MaxPendingJoins", &c.MaxPendingJoins, defaults.MaxPendingJoins),
+		setDefault("MaxHandshakeRate", &c.MaxHandshakeRate, defaults.MaxHandshakeRate),
+		setDefault("MaxPendingHandshakes", &c.MaxPendingHandshakes, defaults.MaxPendingHandshakes),
 		setDefault("SocketInputLimit", &c.SocketInputLimit, defaults.SocketInputLimit),
 		setDefault("RoomInputLimit", &c.RoomInputLimit, defaults.RoomInputLimit),
 		setDefault("InputLimit", &c.InputLimit, defaults.InputLimit),

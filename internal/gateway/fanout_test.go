@@ -197,7 +197,7 @@ func TestBlobAboveOutputLimitHoldsBackOnlyItsSocket(t *testing.T) {
 func TestManySocketsShareBulkLinkWindow(t *testing.T) {
 	c := startCluster(t, Config{})
 	clients := c.openSockets(testRoom, 2*maxBlobReads)
-	a, snapshot := c.host.getLastAttachment(), bytes.Repeat([]byte("x"), 2*blobChunkSize)
+	a, snapshot := c.host.getLastAttachment(), bytes.Repeat([]byte("x"), 2*fragmentsPerBlobChunk*maxFragmentSize)
 	for index := range clients {
 		a.sendBlob(a.getSocket(index), snapshot)
 	}

@@ -31,14 +31,15 @@ var errDraining = errors.New("gateway is draining")
 
 // Gateway is a running gateway. Its methods must be called on its first loop.
 type Gateway struct {
-	config        Config
-	metrics       *metrics
-	workers       []*worker
-	listener      env.Listener
-	endpoint      *link.Endpoint // of the agent
-	agent         *membership.Agent
-	excessLimiter *rate.Limiter
-	isDraining    bool
+	config           Config
+	metrics          *metrics
+	workers          []*worker
+	listener         env.Listener
+	endpoint         *link.Endpoint // of the agent
+	agent            *membership.Agent
+	excessLimiter    *rate.Limiter
+	handshakeLimiter *rate.Limiter
+	isDraining       bool
 
 	// Shared by the workers.
 	lastID           atomic.Uint64 // of streams and sockets
@@ -56,6 +57,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 	g := &Gateway{config: config, joinLimiter: rate.NewLimiter(rate.Limit(config.MaxJoinRate), config.MaxJoinRate)}
 	excessBurst := 1 + config.MaxSockets/50
 	g.excessLimiter = rate.NewLimiter(rate.Limit(float64(excessBurst)/config.HandshakeTimeout.Seconds()), excessBurst)
+	g.handshakeLimiter = rate.NewLimiter(rate.Limit(config.MaxHandshakeRate), config.MaxHandshakeRate)
 	var err error
 	if g.listener, err = loops[0].Listen(config.ListenAddress, g.acceptConn); err != nil {
 		return nil, fmt.Errorf("listen for clients: %w", err)
@@ -122,23 +124,4 @@ func (g *Gateway) postToWorkers(callback func(*worker)) {
 
 func (g *Gateway) selectWorker(room protocol.RoomID) *worker {
 	return g.workers[room.Hash()%uint64(len(g.workers))]
-}
-
-func (g *Gateway) acceptConn(conn env.Conn) env.ConnHandler {
-	if g.config.WrapConn != nil {
-		return g.config.WrapConn(g.workers[0].loop, conn, g.serveConn)
-	}
-	return g.serveConn(conn)
-}
-
-// serveConn admits a few connections above MaxSockets, to give them a Retry-After,
-// and resets the others. A refused connection holds its descriptor until the client
-// closes it or a timeout passes, so it is their rate that must be bounded.
-func (g *Gateway) serveConn(conn env.Conn) env.ConnHandler {
-	if int(g.connectionCount.Load()) >= g.config.MaxSockets && !takeToken(g.excessLimiter, g.workers[0].loop) {
-		g.metrics.refusals.WithLabelValues(causeSocketLimit).Inc()
-		return nil
-	}
-	g.connectionCount.Add(1)
-	return newHTTPConn(g.workers[0], conn)
 }

@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"container/list"
+	"errors"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -16,6 +20,7 @@ type httpState uint8
 
 const (
 	httpReadingHead httpState = iota
+	httpReadingProxyHeader
 	httpReadingBody
 	httpWaiting // for the room's worker, a turn to join, or the room's response
 	httpWriting // until the response has drained
@@ -24,12 +29,15 @@ const (
 
 // httpConn is a client connection that has not been upgraded. It serves one request at a time.
 type httpConn struct {
-	worker      *worker
-	conn        env.Conn
-	timer       env.Timer
-	state       httpState
-	input       []byte
-	scannedSize int
+	worker        *worker
+	conn          env.Conn
+	timer         env.Timer
+	state         httpState
+	input         []byte
+	scannedSize   int
+	clientAddress netip.AddrPort
+	needsTLS      bool
+	handshake     *list.Element // in worker.pendingHandshakes
 	exchange
 }
 
@@ -47,12 +55,6 @@ type exchange struct {
 	reservedBytes, outputBytes int
 }
 
-func newHTTPConn(w *worker, conn env.Conn) *httpConn {
-	c := new(httpConn)
-	c.bindToWorker(w, conn)
-	return c
-}
-
 func (c *httpConn) bindToWorker(w *worker, conn env.Conn) {
 	c.worker, c.conn = w, conn
 	c.timer = w.loop.AfterFunc(w.config.HandshakeTimeout, c.handleTimeout)
@@ -64,10 +66,19 @@ func (c *httpConn) GetReadLimit() int { return max(maxHeadSize, c.body.remaining
 // OnData implements env.ConnHandler.
 func (c *httpConn) OnData(data []byte) {
 	c.input = append(c.input, data...)
-	switch c.state {
-	case httpReadingHead:
+	c.readInput()
+}
+
+func (c *httpConn) readInput() {
+	switch {
+	case len(c.input) == 0:
+	case c.state == httpReadingProxyHeader:
+		c.readProxyHeader()
+	case c.needsTLS:
+		c.startTLS()
+	case c.state == httpReadingHead:
 		c.readHead()
-	case httpReadingBody:
+	case c.state == httpReadingBody:
 		c.readBody()
 	default:
 		c.conn.SetReadPaused(true)
@@ -75,7 +86,13 @@ func (c *httpConn) OnData(data []byte) {
 }
 
 // OnClose implements env.ConnHandler.
-func (c *httpConn) OnClose(error) { c.close() }
+func (c *httpConn) OnClose(err error) {
+	if errors.Is(err, tlsconn.ErrHandshake) {
+		c.worker.config.Logger.Debug("refused a client", "remote_address", c.clientAddress, "error", err)
+		c.worker.gateway.metrics.refusals.WithLabelValues("tls_handshake").Inc()
+	}
+	c.close()
+}
 
 // OnDrained implements env.ConnHandler. It continues with the next request, which
 // can move the connection to another loop, so nothing may use c after it.
@@ -90,6 +107,7 @@ func (c *httpConn) OnDrained() {
 	c.releaseExchange()
 	c.state, c.exchange = httpReadingHead, exchange{}
 	c.timer.Reset(c.worker.config.HandshakeTimeout)
+	c.beginHandshake()
 	c.conn.SetReadPaused(false)
 	c.readHead()
 }
@@ -108,6 +126,7 @@ func (c *httpConn) readHead() {
 		return
 	}
 	c.state, c.scannedSize = httpWaiting, 0
+	c.endHandshake()
 	target := c.worker.gateway.selectWorker(c.room)
 	if target == c.worker {
 		c.serveRequest()
@@ -120,42 +139,6 @@ func (c *httpConn) readHead() {
 		target.loop.Defer(c.serveRequest)
 		return c
 	})
-}
-
-// serveRequest runs on the room's worker.
-func (c *httpConn) serveRequest() {
-	if c.state == httpClosed {
-		return
-	}
-	switch refusal := c.checkAdmission(); {
-	case refusal != nil:
-		c.refuse(*refusal)
-	case c.isUpgrade:
-		c.queueJoin()
-	default:
-		c.beginBody()
-	}
-}
-
-func (c *httpConn) checkAdmission() (refusal *closure) {
-	w := c.worker
-	switch {
-	case w.isDraining:
-		return &closeDraining
-	case w.view == nil:
-		return &closeNotMember
-	case int(w.gateway.connectionCount.Load()) > w.config.MaxSockets:
-		return &refuseGatewayFull
-	}
-	if w.config.Authorize != nil {
-		if err := w.config.Authorize(c.room, c.request, c.forwarded); err != nil {
-			return &closure{protocol.ClosePolicyViolation, "not_authorized", "not authorized: " + err.Error()}
-		}
-	}
-	if w.isUnknownType(c.room.Type()) {
-		return &closeUnknownType
-	}
-	return nil
 }
 
 func (c *httpConn) beginBody() {
@@ -228,9 +211,17 @@ func (c *httpConn) releaseExchange() {
 	c.reservedBytes, c.outputBytes, c.stream = 0, 0, nil
 }
 
+// abort resets the connection, which frees its descriptor and its unsent output at once.
+func (c *httpConn) abort(cause string) {
+	c.worker.gateway.metrics.refusals.WithLabelValues(cause).Inc()
+	c.conn.Abort()
+	c.close()
+}
+
 func (c *httpConn) close() {
 	if c.state != httpClosed {
 		c.state = httpClosed
+		c.endHandshake()
 		c.releaseExchange()
 		c.timer.Stop()
 		c.conn.Close()

@@ -22,6 +22,8 @@ import (
 const (
 	// maxHeadSize bounds a request line with its header.
 	maxHeadSize = 16 << 10
+	// maxHeaderFields bounds the memory of a parsed header, in which an empty field takes 100 bytes.
+	maxHeaderFields = 128
 	// maxChunkLineSize bounds the size line of a chunk, and a trailer field.
 	maxChunkLineSize = 1 << 10
 )
@@ -57,6 +59,9 @@ func parseHead(input []byte, scannedSize int) (request *http.Request, rest []byt
 		return nil, input, nil
 	}
 	size := start + index + len(headEnd)
+	if fieldCount := bytes.Count(input[:start+index], []byte("\n")); fieldCount > maxHeaderFields {
+		return nil, nil, newHTTPError(http.StatusRequestHeaderFieldsTooLarge, "the request header has %d fields, above the limit of %d", fieldCount, maxHeaderFields)
+	}
 	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(input[:size]), size))
 	if err != nil {
 		return nil, nil, newHTTPError(http.StatusBadRequest, "invalid HTTP request: %v", err)
@@ -97,7 +102,7 @@ func (c *httpConn) describeRequest() *httpError {
 	if request.ContentLength > int64(c.worker.config.MaxFrameSize) {
 		return newBodySizeError(c.worker.config.MaxFrameSize)
 	}
-	request.RemoteAddr = c.conn.RemoteAddr().String()
+	request.RemoteAddr = c.clientAddress.String()
 	c.room, c.forwarded = room, &protocol.Request{Method: request.Method, Path: path, Query: request.URL.RawQuery, RemoteAddr: request.RemoteAddr}
 	if request.Host != "" {
 		request.Header.Set("Host", request.Host) // net/http moves it out of the header

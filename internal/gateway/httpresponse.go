@@ -39,10 +39,13 @@ func (c *httpConn) completeRequest(output *protocol.Output) {
 	c.request.Close = c.request.Close || !c.request.ProtoAtLeast(1, 1) || c.worker.isDraining
 	c.writeResponse(int(output.Status), header, output.Payload, c.request.Close)
 	c.state, c.outputBytes = httpWriting, c.conn.Buffered()
-	if c.worker.output.addBytes(c.outputBytes); c.outputBytes > 0 {
-		c.timer.Reset(c.worker.config.PeerTimeout)
-	} else {
+	switch c.worker.output.addBytes(c.outputBytes); {
+	case c.outputBytes == 0:
 		c.timer.Reset(0) // the next request must not reenter the stream that is delivering output
+	case c.worker.output.getFreeBytes()+c.outputBytes <= 0: // the budget ran out after the request was admitted
+		c.abort(closeSlowReader.cause)
+	default:
+		c.timer.Reset(c.worker.config.PeerTimeout)
 	}
 }
 
@@ -50,6 +53,8 @@ func (c *httpConn) handleTimeout() {
 	switch {
 	case c.state == httpWriting && c.outputBytes == 0:
 		c.OnDrained()
+	case c.state == httpWriting:
+		c.abort(closeSlowReader.cause)
 	case c.state == httpReadingBody || c.state == httpReadingHead && len(c.input) > 0:
 		c.reject(newHTTPError(http.StatusRequestTimeout, "timeout while reading the request"))
 	default:
@@ -93,7 +98,11 @@ func (c *httpConn) failRequest(why closure) {
 }
 
 func (c *httpConn) closeWithError(status int, message string) {
-	header := http.Header{"Content-Type": {"text/plain; charset=utf-8"}, "X-Content-Type-Options": {"nosniff"}}
+	header := http.Header{
+		"Content-Type": {"text/plain; charset=utf-8"}, "X-Content-Type-Options": {"nosniff"},
+		// Without these, a page on another origin could not tell 403 from 503.
+		"Access-Control-Allow-Origin": {"*"}, "Access-Control-Expose-Headers": {"Retry-After"},
+	}
 	switch status {
 	case http.StatusServiceUnavailable:
 		header.Set("Retry-After", strconv.Itoa(1+c.worker.loop.Rand().IntN(maxRetryAfterSeconds)))

@@ -78,7 +78,7 @@ func (s *socket) appendPresence() (hasMore bool) {
 		first = element
 	}
 	for element := first; element != nil; element = element.Next() {
-		if len(s.stream.worker.writeBuffer) >= maxFragmentSize {
+		if len(s.stream.worker.writeBuffer) >= s.stream.worker.getFragmentSize() {
 			return true
 		}
 		entry := getPresenceEntry(element)

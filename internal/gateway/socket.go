@@ -36,6 +36,7 @@ type socket struct {
 	session                   *session // nil without the subprotocol
 	state                     socketState
 	isDirty, isReadingBlob    bool
+	backlogBytes              int32 // in conn after the last write, until it has drained
 	nextDirty                 *socket
 	tags                      []string
 
@@ -136,7 +137,11 @@ func (s *socket) release() {
 	st := s.stream
 	s.state = socketClosed
 	s.discardOutput()
+	if s.conn.Buffered() > 0 {
+		s.conn.Abort() // Close would keep the buffer
+	}
 	s.conn.Close()
+	s.setBacklogBytes(0)
 	st.sockets.removeSocket(s)
 	st.extendRound()
 	st.worker.sockets.removeSocket(s)
@@ -170,6 +175,7 @@ func (s *socket) checkLiveness(now env.Instant) {
 // ping may be queued behind its output.
 func (s *socket) OnDrained() {
 	s.lastActive = s.stream.worker.loop.Now()
+	s.setBacklogBytes(0)
 	s.markDirty()
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -42,6 +43,11 @@ type worker struct {
 	blobLinks     map[protocol.Incarnation]*blobLink
 
 	input, reassembly, output budget
+	// backlogBytes is the part of output that is in the buffers of blocked sockets.
+	backlogBytes int
+
+	pendingHandshakes  list.List // of *httpConn, oldest first
+	authorizationCount int
 
 	// tickingStreams holds the streams that wait for something.
 	tickingStreams     []*stream

@@ -6,10 +6,22 @@ import (
 	"github.com/mabrook-studio/roomd/internal/websocket"
 )
 
-// maxFragmentSize is the size at which a write ends and a message is fragmented.
+const (
+	maxFragmentSize = 64 << 10
+	minFragmentSize = 2 << 10
+)
+
+// getFragmentSize returns the size at which a write ends and a message is fragmented.
 // A connection copies what the kernel does not accept, and nothing more is written
-// until it has drained, so this bounds the output that a socket does not share.
-const maxFragmentSize = 64 << 10
+// until it has drained, so a blocked socket holds up to two fragments of its own. When
+// those fill a quarter of the output limit, fragments shrink. Closing sockets instead
+// would fail a crowd that downloads one large snapshot over slow networks.
+func (w *worker) getFragmentSize() int {
+	if w.backlogBytes > w.output.limit/4 {
+		return minFragmentSize
+	}
+	return maxFragmentSize
+}
 
 // unicast is an output for one socket: a frame, a blob, an acknowledgment or a change of tags.
 type unicast struct {
@@ -98,8 +110,18 @@ func (s *socket) flushOutput() (cost int) {
 func (s *socket) writeBuffer() (cost int) {
 	w := s.stream.worker
 	s.conn.Write(w.writeBuffer)
+	s.setBacklogBytes(s.conn.Buffered())
 	w.counters.writeCount++
 	return writeCost + len(w.writeBuffer)
+}
+
+// setBacklogBytes counts the connection's buffer against the worker's output limit.
+func (s *socket) setBacklogBytes(size int) {
+	if change := size - int(s.backlogBytes); change != 0 {
+		s.backlogBytes = int32(size)
+		s.stream.worker.backlogBytes += change
+		s.stream.worker.output.addBytes(change)
+	}
 }
 
 // isSlowReader reports whether a blocked socket is above its own limit, or above
@@ -114,7 +136,7 @@ func (s *socket) isSlowReader() bool {
 // fillWriteBuffer merges the log and the socket's unicasts, and reports whether it stopped at a full buffer.
 func (s *socket) fillWriteBuffer() (hasMore bool) {
 	f := &s.stream.fanout
-	for len(f.worker.writeBuffer) < maxFragmentSize {
+	for len(f.worker.writeBuffer) < f.worker.getFragmentSize() {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
 			if u.blob != nil {
@@ -152,9 +174,9 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 
 // appendFrame appends the next fragment of f to the write buffer.
 func (s *socket) appendFrame(f *frame) (isComplete bool) {
-	rest := f.payload[s.fragmentOffset:]
-	isComplete = len(rest) <= maxFragmentSize
-	s.appendFragment(f, rest[:min(len(rest), maxFragmentSize)], isComplete)
+	rest, fragmentSize := f.payload[s.fragmentOffset:], s.stream.worker.getFragmentSize()
+	isComplete = len(rest) <= fragmentSize
+	s.appendFragment(f, rest[:min(len(rest), fragmentSize)], isComplete)
 	return isComplete
 }
 

@@ -1,0 +1,76 @@
+// Package auth decides which clients may use a room: by the origin of their page,
+// and by a JSON Web Token that names the room.
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// TokenParameter carries the token for browsers, which cannot add a header to a WebSocket.
+const TokenParameter = "token"
+
+// ErrUnavailable means that a token can be neither accepted nor refused now, so the client should retry.
+var ErrUnavailable = errors.New("the token's key cannot be fetched now")
+
+// Policy admits requests. It is safe for concurrent use.
+type Policy struct {
+	Origins Origins
+	// FindKey returns the keys that may have signed a token. If it is nil, every
+	// client is anonymous, and any credentials are left for the application to check.
+	FindKey jwt.Keyfunc
+	// Issuer and Audience, if set, are required as the claims "iss" and "aud".
+	Issuer, Audience string
+	// AllowsAnonymous admits a request without a token. An invalid token is still refused.
+	AllowsAnonymous bool
+}
+
+// Authorize checks a request for room, and replaces the token in forwarded with its
+// claims. It can block while it fetches a key. An error's text is meant for the client.
+func (p *Policy) Authorize(room protocol.RoomID, request *http.Request, forwarded *protocol.Request) error {
+	if origin := request.Header.Get("Origin"); origin != "" && !p.Origins.isAllowed(origin, request.Host) {
+		return fmt.Errorf("origin %.60q is not in --allowed-origins", origin)
+	}
+	if p.FindKey == nil {
+		return nil
+	}
+	token := findToken(request)
+	removeTokens(forwarded)
+	switch {
+	case token == "" && p.AllowsAnonymous:
+		return nil
+	case token == "":
+		return fmt.Errorf("no token in the Authorization header or the query parameter %q", TokenParameter)
+	}
+	claims, err := p.verifyToken(token)
+	if err != nil {
+		return err
+	}
+	if !claims.grantsRoom(room) {
+		return errors.New(`the token's "rooms" and "room_prefixes" do not include this room`)
+	}
+	forwarded.Subject, forwarded.Claims = claims.Subject, claims.encoded
+	return nil
+}
+
+func findToken(request *http.Request) string {
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return request.URL.Query().Get(TokenParameter)
+}
+
+func removeTokens(forwarded *protocol.Request) {
+	query, _ := url.ParseQuery(forwarded.Query) // a room would not see the malformed pairs either
+	query.Del(TokenParameter)
+	forwarded.Query = query.Encode()
+	forwarded.Header = slices.DeleteFunc(forwarded.Header, func(field protocol.HeaderField) bool { return field.Name == "Authorization" })
+}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/mabrook-studio/roomd/internal/auth"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// maxPendingAuthorizations bounds a worker's concurrent calls of Config.Authorize.
+const maxPendingAuthorizations = 4096
+
+// serveRequest runs on the room's worker. A signature takes as long to verify as
+// many edits take to forward, and its key may have to be fetched, so authorization
+// runs off the loop.
+func (c *httpConn) serveRequest() {
+	switch w := c.worker; {
+	case c.state == httpClosed:
+	case w.config.Authorize == nil:
+		c.admitRequest(nil)
+	case w.authorizationCount >= maxPendingAuthorizations:
+		c.refuse(refuseJoins)
+	default:
+		var err error
+		w.authorizationCount++
+		w.loop.Go(func() { err = w.config.Authorize(c.room, c.request, c.forwarded) }, func() {
+			w.authorizationCount--
+			c.admitRequest(err)
+		})
+	}
+}
+
+// admitRequest is the last step before a room learns of the request.
+func (c *httpConn) admitRequest(authorizationError error) {
+	switch w := c.worker; {
+	case c.state == httpClosed:
+	case errors.Is(authorizationError, auth.ErrUnavailable):
+		c.refuse(refuseKeyUnavailable)
+	case authorizationError != nil:
+		c.refuse(closure{protocol.ClosePolicyViolation, "not_authorized", "not authorized: " + authorizationError.Error()})
+	case w.isDraining:
+		c.refuse(closeDraining)
+	case w.view == nil:
+		c.refuse(closeNotMember)
+	case int(w.gateway.connectionCount.Load()) > w.config.MaxSockets:
+		c.refuse(refuseGatewayFull)
+	case w.isUnknownType(c.room.Type()):
+		c.refuse(closeUnknownType)
+	case c.isUpgrade:
+		c.queueJoin()
+	default:
+		c.beginBody()
+	}
+}
