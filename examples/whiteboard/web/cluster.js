@@ -17,9 +17,13 @@ export function showConnection(room) {
   let openCount = 0;
   room.socket.addEventListener("open", () => {
     showState("Connected");
+    if (openCount > 0) showNotice("Reconnected.");
     findElement("#reconnects").textContent = openCount++;
   });
-  room.socket.addEventListener("reconnecting", () => showState("Reconnecting"));
+  room.socket.addEventListener("reconnecting", () => {
+    showState("Reconnecting");
+    if (openCount > 0) showNotice("There is no connection to a gateway. Edits are queued until it returns.");
+  });
   room.socket.addEventListener("close", ({ code, reason }) => {
     showState("Closed");
     showNotice(`The socket closed with code ${code}: ${reason}`);
