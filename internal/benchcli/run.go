@@ -75,6 +75,7 @@ func (b *benchmark) newGeneratorConfig(t *target) loadgen.Config {
 	return loadgen.Config{
 		Workload:      b.workload,
 		Gateways:      t.gatewayURLs,
+		Authorities:   t.authorities,
 		RoomPrefix:    "bench-" + runID + "-",
 		Index:         b.settings.generatorIndex,
 		Count:         b.settings.generatorCount,

@@ -33,6 +33,7 @@ type benchSettings struct {
 	cluster                   devcluster.Config
 	nodeFlags                 map[protocol.Role]*[]string
 	serverCPUs, generatorCPUs string
+	usesTLS                   bool
 
 	loopCount                      int
 	generatorIndex, generatorCount int
@@ -69,6 +70,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 	flags.IntVar(&s.cluster.ControllerCount, "controller-count", s.cluster.ControllerCount, "controllers of the temporary cluster")
 	flags.IntVar(&s.cluster.ShardCount, "shard-count", 0, `shards of the temporary cluster (default: that of "roomd init")`)
 	flags.StringVar(&s.cluster.Binary, "server-binary", "", "the executable of the temporary cluster (default: this one)")
+	flags.BoolVar(&s.usesTLS, "tls", false, "encrypt the client connections and the links of the temporary cluster")
 	s.nodeFlags = map[protocol.Role]*[]string{}
 	for _, role := range serverRoles {
 		s.nodeFlags[role] = flags.StringArray(string(role)+"-flag", nil, fmt.Sprintf("a `flag` for each %s of the temporary cluster", role))
@@ -88,7 +90,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 
 	for _, name := range []string{
 		"store-count", "host-count", "gateway-count", "controller-count", "shard-count", "server-binary", "server-cpus",
-		"store-flag", "host-flag", "gateway-flag", "controller-flag",
+		"store-flag", "host-flag", "gateway-flag", "controller-flag", "tls",
 	} {
 		command.MarkFlagsMutuallyExclusive("data-dir", "gateways", name)
 	}

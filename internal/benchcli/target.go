@@ -2,16 +2,24 @@ package benchcli
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/mabrook-studio/roomd/internal/credentials"
 	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // target is the cluster under test.
 type target struct {
 	gatewayURLs []string
+	// authorities is nil unless the benchmark created the gateways' certificate.
+	authorities *x509.CertPool
 	// getManifest returns no nodes for a cluster that is known only by its URLs.
 	getManifest func() devcluster.Manifest
 	// cluster is nil unless the benchmark started it.
@@ -69,12 +77,43 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 	if config.Binary, err = b.prepareBinary(directory); err != nil {
 		return nil, err
 	}
+	t := new(target)
+	if b.settings.usesTLS {
+		if t.authorities, err = enableTLS(&config); err != nil {
+			return nil, err
+		}
+	}
 	cluster, err := devcluster.Start(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Stop()
-	return b.runLoad(ctx, &target{gatewayURLs: cluster.GetManifest().ListGatewayURLs(), getManifest: cluster.GetManifest, cluster: cluster})
+	t.cluster, t.getManifest = cluster, cluster.GetManifest
+	for _, url := range cluster.GetManifest().ListGatewayURLs() {
+		if b.settings.usesTLS {
+			url = strings.Replace(url, "ws://", "wss://", 1)
+		}
+		t.gatewayURLs = append(t.gatewayURLs, url)
+	}
+	return b.runLoad(ctx, t)
+}
+
+// enableTLS creates certificates for links and gateways, and returns a pool that trusts the gateways.
+func enableTLS(config *devcluster.Config) (*x509.CertPool, error) {
+	directory := filepath.Join(config.DataDirectory, "credentials")
+	if err := credentials.Create(directory, 365*24*time.Hour); err != nil {
+		return nil, err
+	}
+	certificatePath, keyPath := filepath.Join(directory, "gateway.crt"), filepath.Join(directory, "gateway.key")
+	listOtherArgs := config.ExtraArgs
+	config.CredentialsDirectory = directory
+	config.ExtraArgs = func(node devcluster.Node) []string {
+		if node.Role != protocol.RoleGateway {
+			return listOtherArgs(node)
+		}
+		return slices.Concat(listOtherArgs(node), []string{"--tls-cert-file", certificatePath, "--tls-key-file", keyPath})
+	}
+	return credentials.CreateLoopbackServer(certificatePath, keyPath)
 }
 
 func (b *benchmark) prepareBinary(directory string) (binary string, err error) {

@@ -17,6 +17,7 @@ package loadgen
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/url"
@@ -33,6 +34,8 @@ type Config struct {
 	Workload *workload.Workload
 	// Gateways are URLs such as "ws://127.0.0.1:8080". Each dial picks one at random.
 	Gateways []string
+	// Authorities verifies wss:// gateways. The default is the system's.
+	Authorities *x509.CertPool
 	// RoomPrefix starts the name of every room. The rooms must not exist yet.
 	RoomPrefix string
 	// The generator runs part number Index of a workload that is split Count ways.
@@ -78,7 +81,7 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 	config.Count = cmp.Or(config.Count, 1)
 	config.SettleTimeout = cmp.Or(config.SettleTimeout, cmp.Or(config.CheckOptions.MaxPause, history.DefaultMaxPause)+time.Second)
 	if config.NewDialect == nil {
-		config.NewDialect = NewWhiteboardDialect
+		config.NewDialect = func(loop env.Loop) Dialect { return NewWhiteboardDialect(loop, config.Authorities) }
 	}
 	if config.Index < 0 || config.Index >= config.Count {
 		return nil, fmt.Errorf("generator index is %d, expected at least 0 and less than count %d", config.Index, config.Count)

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -22,8 +23,9 @@ import (
 
 // whiteboardDialect speaks the whiteboard's JSON frames over plain WebSockets.
 type whiteboardDialect struct {
-	loop   env.Loop
-	buffer []byte
+	loop        env.Loop
+	authorities *x509.CertPool
+	buffer      []byte
 	// recentFrames is a direct-mapped cache. The sockets of a room receive the same
 	// bytes, so a broadcast is decoded once and only hashed for the other sockets.
 	// It must span the backlog of a busy room, or falling behind multiplies the cost of a frame.
@@ -37,13 +39,15 @@ type decodedFrame struct {
 
 // NewWhiteboardDialect returns the dialect of roomd's whiteboard. The query of a
 // gateway URL, such as a token, is passed on with every dial.
-func NewWhiteboardDialect(loop env.Loop) Dialect { return &whiteboardDialect{loop: loop} }
+func NewWhiteboardDialect(loop env.Loop, authorities *x509.CertPool) Dialect {
+	return &whiteboardDialect{loop: loop, authorities: authorities}
+}
 
 func (d *whiteboardDialect) Dial(gateway *url.URL, room string, handler SocketHandler) Socket {
 	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/whiteboard/" + room, RawQuery: gateway.RawQuery}
 	options := websocket.DialOptions{Address: gateway.Host, Target: target.RequestURI()}
 	if gateway.Scheme == "wss" {
-		options.TLS = &tls.Config{ServerName: gateway.Hostname()}
+		options.TLS = &tls.Config{ServerName: gateway.Hostname(), RootCAs: d.authorities}
 	}
 	s := &whiteboardSocket{dialect: d, handler: handler}
 	s.Client = websocket.Dial(d.loop, options, s)
