@@ -27,7 +27,7 @@ type trafficCounters struct {
 
 // workerStatistics is an immutable snapshot that other goroutines may read.
 type workerStatistics struct {
-	socketCount, roomCount                   int
+	socketCount, roomCount, linkCount        int
 	inputBytes, reassemblyBytes, outputBytes int
 	unreachableHosts                         []protocol.Incarnation
 }
@@ -49,6 +49,7 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 	}
 	addGauge("sockets", "Open WebSockets.", func(s workerStatistics) int { return s.socketCount })
 	addGauge("rooms", "Rooms with a stream.", func(s workerStatistics) int { return s.roomCount })
+	addGauge("host_links", "Open links to hosts.", func(s workerStatistics) int { return s.linkCount })
 	addGauge("input_bytes", "Input that has not committed.", func(s workerStatistics) int { return s.inputBytes })
 	addGauge("reassembly_bytes", "Memory reserved for partially received messages.", func(s workerStatistics) int { return s.reassemblyBytes })
 	addGauge("output_bytes", "Output that has not been written.", func(s workerStatistics) int { return s.outputBytes })
@@ -72,7 +73,7 @@ func (w *worker) publishStatistics() {
 	w.counters = trafficCounters{}
 
 	statistics := &workerStatistics{
-		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID),
+		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID), linkCount: w.endpoint.LinkCount(),
 		inputBytes: w.input.used, reassemblyBytes: w.reassembly.used, outputBytes: w.output.used,
 	}
 	now := w.loop.Now()
@@ -89,6 +90,7 @@ func (g *Gateway) sumStatistics() (sum workerStatistics) {
 		statistics := w.statistics.Load()
 		sum.socketCount += statistics.socketCount
 		sum.roomCount += statistics.roomCount
+		sum.linkCount += statistics.linkCount
 		sum.inputBytes += statistics.inputBytes
 		sum.reassemblyBytes += statistics.reassemblyBytes
 		sum.outputBytes += statistics.outputBytes

@@ -62,6 +62,9 @@ func (e *Endpoint) Loop() env.Loop { return e.loop }
 // Identity returns the identity that new links present.
 func (e *Endpoint) Identity() protocol.Identity { return e.identity }
 
+// LinkCount returns the number of links that have not closed.
+func (e *Endpoint) LinkCount() int { return e.links.Len() }
+
 // SetCluster makes new links refuse peers of any other cluster.
 func (e *Endpoint) SetCluster(cluster protocol.ClusterID) { e.identity.Cluster = cluster }
 

@@ -56,6 +56,7 @@ type Agent struct {
 	loop        env.Loop
 	endpoint    *link.Endpoint
 	config      Config
+	metrics     metrics
 	controllers []*controllerLink
 	ticker      env.Timer
 	tickCount   int
@@ -77,7 +78,7 @@ type Agent struct {
 // StartAgent starts to heartbeat under the identity of endpoint, which must have
 // an incarnation. The agent sets the endpoint's cluster and later incarnations.
 func StartAgent(endpoint *link.Endpoint, config Config) *Agent {
-	a := &Agent{loop: endpoint.Loop(), endpoint: endpoint, config: config}
+	a := &Agent{loop: endpoint.Loop(), endpoint: endpoint, config: config, metrics: newMetrics(config.Metrics)}
 	if config.InitialView != nil {
 		a.setView(config.InitialView)
 	}
@@ -192,6 +193,7 @@ func (a *Agent) tick() {
 	isReportDue := a.tickCount%int(ReportInterval/HeartbeatInterval) == 0
 	a.tickCount++
 	a.unansweredTicks++
+	a.metrics.links.Set(float64(a.endpoint.LinkCount()))
 	for _, controller := range a.controllers {
 		isReportDue = controller.maintainLink() || isReportDue
 	}
@@ -256,6 +258,8 @@ func (a *Agent) acceptView(view *protocol.View) {
 func (a *Agent) setView(view *protocol.View) {
 	a.view = NewView(view)
 	a.endpoint.SetCluster(view.Cluster)
+	a.metrics.viewVersion.Set(float64(view.Version))
+	a.metrics.viewTimestamp.SetToCurrentTime()
 }
 
 func (a *Agent) reincarnate() {
