@@ -67,6 +67,9 @@ func (t *peerTable) findOrAdd(registration protocol.Member) *peer {
 
 func (t *peerTable) setView(view *membership.View) {
 	for _, p := range t.all {
+		if p.listing == nil && view.FindByIncarnation(p.Incarnation) != nil {
+			p.notice = "" // another controller may have admitted it
+		}
 		p.listing = nil
 	}
 	t.members = make(map[protocol.Role][]*peer)

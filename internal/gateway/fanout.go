@@ -43,7 +43,7 @@ type broadcast struct {
 }
 
 func (b *broadcast) isFor(s *socket) bool {
-	if b.excluded == s.id || !b.isData && s.session == nil {
+	if b.excluded == s.id || s.hasLeftRoom || !b.isData && s.session == nil {
 		return false
 	}
 	return len(b.tags) == 0 || slices.ContainsFunc(b.tags, func(tag string) bool { return slices.Contains(s.tags, tag) })

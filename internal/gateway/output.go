@@ -18,6 +18,7 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 		if output := &message.Outputs[index]; output.Seq > st.outputAck || isUnfenced {
 			st.outputAck = max(st.outputAck, output.Seq)
 			st.unacknowledgedBytes += len(output.Payload) + queuedOverhead
+			st.endPause()
 			st.applyOutput(output)
 		}
 	}
@@ -38,6 +39,10 @@ func (st *stream) applyOutput(output *protocol.Output) {
 		st.setPresence(protocol.PresenceValue{Source: output.Socket, Version: output.EventSeq, Binary: output.Binary, Payload: output.Payload})
 	case protocol.OutputClearPresence:
 		st.clearPresence(output.Socket)
+		// Every close has this output. The socket may still wait for the watermark.
+		if s := st.findSocket(output.Socket); s != nil && s.state == socketCommitting {
+			s.queueUnicast(&unicast{leavesRoom: true})
+		}
 	case protocol.OutputResponse:
 		if request := st.findRequest(output.Socket); request != nil {
 			request.completeRequest(output)

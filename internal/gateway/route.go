@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,7 +39,12 @@ type route struct {
 	previousOwner   protocol.Incarnation
 	refusingHosts   []protocol.Incarnation
 
-	pausedSince  env.Instant // when delivery paused, unless attached
+	// pausedSince is when delivery paused for lack of an owner, or zero. While events
+	// wait, only progress ends the pause: a new owner can attach and fail without any.
+	pausedSince env.Instant
+	// lastOwnPresence shows progress on frames that only set presence, whose watermark comes late.
+	lastOwnPresence env.Instant
+
 	retryAt      env.Instant // when to start the next attempt, unless attached
 	attempt      uint32
 	failureCount int32 // attempts since the stream was last attached
@@ -166,10 +172,13 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 }
 
 // detach ends the current attempt and schedules the next. If the stream was
-// attached, its deadline runs from pausedSince.
+// attached, its deadline runs from pausedSince, or from when its events began to wait.
 func (st *stream) detach(pausedSince env.Instant) {
 	if st.state == streamAttached {
-		st.pausedSince = pausedSince
+		if len(st.events) > 0 {
+			pausedSince = min(pausedSince, max(st.lastProgress, st.lastOwnPresence))
+		}
+		st.pausedSince = cmp.Or(st.pausedSince, pausedSince)
 		if safeguard.IsRemoved(safeguard.InputReplay) {
 			st.releaseEvents(st.sentCount)
 		}
@@ -200,13 +209,22 @@ func (st *stream) leaveHost() {
 
 func (st *stream) handleAttached(message *protocol.Attached) {
 	now := st.worker.loop.Now()
-	if st.wasEverAttached() {
-		st.worker.gateway.metrics.deliveryPause.Observe(now.Sub(st.pausedSince).Seconds())
-	}
 	st.state, st.failureCount, st.refusingHosts = streamAttached, 0, nil
+	if !st.wasEverAttached() {
+		st.pausedSince = 0
+	} else if len(st.events) == 0 {
+		st.endPause()
+	}
 	st.owner, st.previousOwner = st.host.incarnation, st.host.incarnation
 	st.autoResponses = message.AutoResponses
 	st.resumeSockets(now)
+}
+
+func (st *stream) endPause() {
+	if st.pausedSince != 0 && st.state == streamAttached {
+		st.worker.gateway.metrics.deliveryPause.Observe(st.worker.loop.Now().Sub(st.pausedSince).Seconds())
+		st.pausedSince = 0
+	}
 }
 
 func (st *stream) handleDetach(message *protocol.Detach) {

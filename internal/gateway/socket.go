@@ -37,6 +37,7 @@ type socket struct {
 	state                     socketState
 	isDirty, isReadingBlob    bool
 	backlogBytes              int32 // in conn after the last write, until it has drained
+	hasLeftRoom               bool  // later broadcasts follow its close event
 	nextDirty                 *socket
 	tags                      []string
 

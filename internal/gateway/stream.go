@@ -126,7 +126,7 @@ func (st *stream) handleTick(now env.Instant) {
 	case st.state == streamForgotten:
 		return
 	case st.isEnding:
-	case st.state != streamAttached && st.hasClients() && now.Sub(st.pausedSince) >= protocol.HandoffDeadline-tickInterval &&
+	case st.pausedSince != 0 && st.hasClients() && now.Sub(st.pausedSince) >= protocol.HandoffDeadline-tickInterval &&
 		!safeguard.IsRemoved(safeguard.HandoffDeadline):
 		st.abort(closeHandoffTimeout)
 	case len(st.events) > 0 && now.Sub(st.lastProgress) >= protocol.StallTimeout:
@@ -181,6 +181,7 @@ func (st *stream) advanceWatermark(watermark uint64) {
 			event.socket.acknowledgeFrames(event.frameNumber)
 		}
 	}
+	st.endPause()
 	st.releaseEvents(count)
 	st.watermark, st.lastProgress = watermark, st.worker.loop.Now()
 	if st.sampledAt != 0 && st.sampledSeq <= watermark {

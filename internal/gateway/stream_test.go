@@ -181,6 +181,34 @@ func TestSilentLinkClosesReceiveOnlySocketWithinDeadline(t *testing.T) {
 	c.waitUntil(func() bool { return c.host.getLastAttachment().End })
 }
 
+func TestAttachWithoutProgressDoesNotRestartDeadline(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	c.host.isHolding = true
+	alice.sendText("edit")
+	start := c.Now()
+	for range 3 {
+		c.host.getLastAttachment().sendDetach(protocol.DetachRetry)
+		c.RunFor(600 * time.Millisecond)
+	}
+	c.expectClose(alice, protocol.CloseTryAgainLater, "handoff timeout")
+	assert.LessOrEqual(t, c.Now().Sub(start), protocol.HandoffDeadline+time.Millisecond)
+}
+
+func TestClosingSocketGetsNoBroadcastAfterItsCloseEvent(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	c.host.isHolding = true
+	alice.sendText("edit", "invalid UTF-8: \xff")
+	c.RunFor(settleTime)
+	c.host.isHolding = false
+	owner := c.host.getLastAttachment()
+	closed := protocol.Output{Kind: protocol.OutputClearPresence, Socket: owner.getSocket(0)}
+	owner.commitEvents(newBroadcast("before"), closed, newBroadcast("after"))
+	c.expectClose(alice, protocol.CloseInvalidUTF8, "UTF-8")
+	assert.Equal(t, []string{"before"}, alice.messages)
+}
+
 func TestSlowAttachedOwnerGetsStallTimeoutInsteadOfDeadline(t *testing.T) {
 	c := startCluster(t, Config{})
 	alice := c.openSocket(testRoom)

@@ -23,12 +23,14 @@ func (w *worker) getFragmentSize() int {
 	return maxFragmentSize
 }
 
-// unicast is an output for one socket: a frame, a blob, an acknowledgment or a change of tags.
+// unicast is an output for one socket: a frame, a blob, an acknowledgment, or a change
+// of the broadcasts that it gets.
 type unicast struct {
 	frame
-	blob      *protocol.Blob
-	tags      *[]string
-	ackNumber uint64
+	blob       *protocol.Blob
+	tags       *[]string
+	ackNumber  uint64
+	leavesRoom bool
 	// logIndex orders it after the broadcasts below that index, and before the others.
 	logIndex uint64
 	next     *unicast
@@ -162,6 +164,9 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 	switch {
 	case u.tags != nil:
 		s.tags = *u.tags
+		return true
+	case u.leavesRoom:
+		s.hasLeftRoom = true
 		return true
 	case u.ackNumber != 0:
 		s.appendAck(u.ackNumber)

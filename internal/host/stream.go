@@ -34,6 +34,7 @@ type stream struct {
 	isDirty       bool
 	isEnding      bool // its EventStreamEnd is queued or has run
 	isBlocked     bool // it is in link.blockedStreams
+	needsProgress bool // its next commit ends the gateway's handoff deadline, so it is not lazy
 	needsPresence bool // it must be sent all presence values
 }
 
@@ -118,7 +119,7 @@ func (s *stream) attach(g *gatewayLink, attach *protocol.Attach) {
 		return
 	}
 	g.Send(&protocol.Attached{StreamHeader: s.buildHeader(), AutoResponses: r.host.config.Application.AutoResponses(r.id.Type())})
-	s.sentWatermark, s.needsPresence = 0, true
+	s.sentWatermark, s.needsPresence, s.needsProgress = 0, true, true
 	if attach.OutputAck >= s.outputAck {
 		s.restorePresence(attach)
 		s.outputAck = attach.OutputAck

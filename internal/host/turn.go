@@ -121,7 +121,8 @@ func (r *room) applyEffects(effects *app.Effects, eventCount int) {
 		if s := event.stream; s != nil {
 			s.recordTurn(&event.Event)
 			a.pending.inputBytes += event.Input.Size()
-			isLazy = isLazy && s.state.Watermark-s.committedWatermark < maxLazyEvents
+			isLazy = isLazy && !s.needsProgress && s.state.Watermark-s.committedWatermark < maxLazyEvents
+			s.needsProgress = false
 		} else if event.Kind == app.EventAlarm {
 			a.isAlarmQueued = false
 		}

@@ -55,6 +55,17 @@ func TestSeeds(t *testing.T) {
 	assert.Positive(t, editCount.Load())
 }
 
+// TestSeedsThatFoundBugs keeps those seeds' configurations and workloads in the suite.
+// Any change to the roles alters a seed's execution, so each bug also has a direct test.
+func TestSeedsThatFoundBugs(t *testing.T) {
+	seeds := []uint64{
+		30614, 71153, // an attach without progress restarted the handoff deadline
+		70686,  // a controller kept a refusal for a node that another had admitted
+		110429, // a closing socket got broadcasts from after its close event
+	}
+	forEachSeed(0, uint64(len(seeds)), func(index uint64) { checkSeed(t, seeds[index]) })
+}
+
 func TestSeedReproducesRun(t *testing.T) {
 	forEachSeed(*firstSeed, *seedCount/5, func(seed uint64) {
 		assert.Equal(t, sim.Run(seed, nil).Digest, sim.Run(seed, nil).Digest, "seed %d", seed)
