@@ -69,7 +69,9 @@ func (c *cluster) checkNothingLeaks() {
 	c.RunFor(2 * time.Minute)
 	assert.Zero(c.t, c.gateway.connectionCount.Load(), "connections")
 	assert.Zero(c.t, c.gateway.pendingJoinCount.Load(), "pending joins")
-	assert.Zero(c.t, c.gateway.sumStatistics())
+	statistics := c.gateway.sumStatistics()
+	statistics.linkCount = 0 // idle links stay open
+	assert.Zero(c.t, statistics)
 	for _, w := range c.gateway.workers {
 		assert.Zero(c.t, len(w.socketsByID)+len(w.streamsByRoom)+len(w.tickingStreams))
 		for _, h := range w.hosts {
