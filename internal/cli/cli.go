@@ -21,6 +21,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/benchcli"
+	"github.com/mabrook-studio/roomd/internal/chaos"
 )
 
 const (
@@ -106,7 +107,7 @@ func newRootCommand(name string, application app.Application) *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	addGroup("Development", newDevCommand(application), benchcli.NewBenchCommand(), benchcli.NewCheckCommand())
+	addGroup("Development", newDevCommand(application), benchcli.NewBenchCommand(), benchcli.NewCheckCommand(), chaos.NewCommand())
 	addGroup("Nodes", newGatewayCommand(), newHostCommand(application), newStoreCommand(), newControllerCommand())
 	addGroup("Administration",
 		newCredentialsCommand(), newInitCommand(), newStatusCommand(),

@@ -15,6 +15,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
+	"github.com/mabrook-studio/roomd/internal/faultfile"
 	"github.com/mabrook-studio/roomd/internal/node"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -25,6 +26,9 @@ type nodeCommand struct {
 	settings       nodeSettings
 	loopCount      int
 	printsSettings bool
+	faultFilePath  string
+	// faults is nil unless faultFilePath is set.
+	faults *faultfile.Injector
 	// start starts the role. It runs on the first of loops.
 	start func(loops []env.Loop) (node.Node, error)
 	// exitRequests receives the reason if the role asks for the process to be replaced.
@@ -42,6 +46,8 @@ func newNodeCommand(role protocol.Role, description string, config *node.Config)
 	}
 	c.settings.addFlags(c.Flags())
 	c.Flags().BoolVar(&c.printsSettings, "print-settings", false, "print each setting with its source, and exit")
+	c.Flags().StringVar(&c.faultFilePath, faultfile.Flag, "", "local `file` from which tests inject disk and clock faults")
+	c.Flag(faultfile.Flag).Hidden = true
 	return c
 }
 
@@ -99,6 +105,14 @@ func (c *nodeCommand) startRole() (_ env.Loop, role node.Node, err error) {
 	for index := range loops {
 		if loops[index], err = reactor.Start(); err != nil {
 			return nil, nil, fmt.Errorf("start an event loop: %w", err)
+		}
+	}
+	if c.faultFilePath != "" {
+		logger := c.settings.config.Logger
+		logger.Warn("fault injection is enabled", "fault_file", c.faultFilePath)
+		c.faults = faultfile.Watch(c.faultFilePath, logger)
+		for index, loop := range loops {
+			loops[index] = c.faults.WrapLoop(loop)
 		}
 	}
 	err = callOnLoop(context.Background(), loops[0], func() (err error) {

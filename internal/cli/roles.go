@@ -3,6 +3,7 @@ package cli
 import (
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -83,6 +84,9 @@ func newStoreCommand() *cobra.Command {
 	c.start = func(loops []env.Loop) (node.Node, error) {
 		if config.DataDir == "" {
 			return nil, newUsageError("--data-dir is required")
+		}
+		if c.faults != nil {
+			config.FS = c.faults.WrapFS(vfs.Default)
 		}
 		return store.Start(loops[0], config)
 	}

@@ -55,6 +55,23 @@ func (c *Cluster) runInit(ctx context.Context) error {
 	return p.waitForSuccess(ctx)
 }
 
+// CheckReady returns nil if every node is running and ready, or else the first one's reason.
+func (c *Cluster) CheckReady(ctx context.Context) error {
+	for _, node := range c.GetManifest().Nodes {
+		p, err := c.updateMember(node.ID, func(*member) error { return nil })
+		if err != nil {
+			return err
+		}
+		if p.hasExited() {
+			return p.describeExit()
+		}
+		if err := p.checkReady(ctx); err != nil {
+			return fmt.Errorf("%s is not ready: %w", node.ID, err)
+		}
+	}
+	return nil
+}
+
 func (p *process) waitUntilReady(ctx context.Context) error {
 	reason := errors.New("no response from /readyz")
 	for {
