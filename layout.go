@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/keycache"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/wire"
@@ -20,9 +21,10 @@ const (
 	roomKey       = "a" // roomRecord
 	timerPrefix   = "b" // + time + kind + subject: see timer
 	socketPrefix  = "c" // + gateway + stream + socket ID: socketRecord
-	sessionPrefix = "d" // + hash of subject and session ID: sessionRecord
 	taskPrefix    = "e" // + task ID: taskRecord
 	rootPrefix    = "o" // the prefix of the root object
+
+	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
 )
 
 // The keys below an object's prefix. A child's prefix extends its parent's, so one

@@ -60,7 +60,10 @@ func (r *room) countSessionFrame(key string) {
 
 // detachSession starts the timeout of a session whose socket has closed.
 func (r *room) detachSession(key string) {
-	session, _ := r.readSession(key)
+	session, found := r.readSession(key)
+	if !found {
+		return // The socket is from a backup, whose sessions are not restored.
+	}
 	session.socketKey, session.expiryTime = "", r.turn.getUnixMilli()+SessionTimeout.Milliseconds()
 	r.writeRecord(key, session)
 	r.addTimer(timer{session.expiryTime, timerSessionExpiry, key})

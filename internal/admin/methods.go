@@ -119,6 +119,8 @@ type RoomDescription struct {
 	Schema        uint32          `json:"schema"`
 	TakeoverCount uint32          `json:"takeover_count"`
 	AlarmTime     time.Time       `json:"alarm_time,omitzero"`
+	// IsRestoring says that a restore or an import of the room has started and not finished.
+	IsRestoring bool `json:"restoring,omitempty"`
 	// Gateways lists the gateways with an open stream to the room.
 	Gateways []protocol.NodeID `json:"gateways,omitempty"`
 	// Runtime is the owner's description, a JSON object. RuntimeError says why it is missing.

@@ -124,3 +124,6 @@ type Effects struct {
 // Task is blocking work. Its context is canceled when the activation ends, and
 // its result is then discarded. It does not panic.
 type Task func(ctx context.Context) (result any)
+
+// SessionKeyPrefix starts the keys of a room's roomd.v1 sessions, which a restore omits.
+const SessionKeyPrefix = "d"

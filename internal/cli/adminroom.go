@@ -69,6 +69,9 @@ func writeRoomDescription(w io.Writer, room admin.RoomDescription) {
 	writeRow(w, "output_seq", room.OutputSeq)
 	writeRow(w, "schema", room.Schema)
 	writeRow(w, "takeover_count", room.TakeoverCount)
+	if room.IsRestoring {
+		writeRow(w, "restoring", "the room is unavailable until a restore or an import of it finishes")
+	}
 	if !room.AlarmTime.IsZero() {
 		writeRow(w, "alarm_time", room.AlarmTime.Format(time.RFC3339))
 	}

@@ -113,6 +113,7 @@ func newRootCommand(name string, application app.Application) *cobra.Command {
 		newCredentialsCommand(), newInitCommand(), newStatusCommand(),
 		newDrainCommand(), newUndrainCommand(), newMoveCommand(application), newInspectCommand(application),
 		newDecommissionCommand(), newCheckStopCommand(), newForceRecoverCommand())
+	addGroup("Backups", newBackupCommands(application)...)
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -90,7 +90,7 @@ func (c *Controller) describeRoom(room protocol.RoomID, header *protocol.RoomHea
 	description := admin.RoomDescription{
 		Room: room, Shard: room.Shard(c.view.DataShardCount()), Epoch: header.Epoch,
 		CommitSeq: header.CommitSeq, OutputSeq: header.OutputSeq,
-		Schema: header.Metadata.Schema, TakeoverCount: header.TakeoverCount,
+		Schema: header.Metadata.Schema, TakeoverCount: header.TakeoverCount, IsRestoring: header.IsRestoring(),
 	}
 	if header.Metadata.AlarmTime != 0 {
 		description.AlarmTime = time.UnixMilli(header.Metadata.AlarmTime).UTC()

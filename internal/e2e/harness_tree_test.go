@@ -33,7 +33,7 @@ func init() {
 //	POST PATH?alarm=UNIX_MS    sets the alarm, which stores "alarm" = "fired"
 //	GET PATH                   returns the treeNode
 //
-// A frame is stored under "frame".
+// A frame is stored under "frame". A socket with ?record_close stores its close code under "close".
 var treeType = &roomd.Type{
 	Name: "tree", Schema: 2, New: newTreeHandler,
 	ChildTypes: []*roomd.Type{{Name: "node", New: newTreeHandler}},
@@ -48,6 +48,21 @@ type treeNode struct {
 type treeHandler struct{ roomd.BaseHandler }
 
 func newTreeHandler(roomd.Object) (roomd.Handler, error) { return treeHandler{}, nil }
+
+func (treeHandler) OnOpen(_ roomd.Object, socket roomd.Socket, request *roomd.Request) error {
+	if !request.Query.Has("record_close") {
+		return nil
+	}
+	return socket.SetAttachment([]byte("close"))
+}
+
+func (treeHandler) OnClose(object roomd.Object, socket roomd.Socket, status roomd.CloseStatus) error {
+	key, err := socket.GetAttachment()
+	if len(key) == 0 {
+		return err
+	}
+	return object.Storage().Put(string(key), []byte(strconv.Itoa(status.Code)))
+}
 
 func (treeHandler) OnFrame(object roomd.Object, _ roomd.Socket, frame roomd.Frame) error {
 	return object.Storage().Put("frame", frame.Data)

@@ -76,6 +76,10 @@ func (r *room) acquire(replace protocol.Incarnation) {
 
 // resolveOwner acquires, redirects or refuses, given a header that this activation did not write.
 func (r *room) resolveOwner(header *protocol.RoomHeader) {
+	if header.IsRestoring() {
+		r.drop(protocol.Detach{Reason: protocol.DetachRefused})
+		return
+	}
 	h := r.host
 	// A gateway that left the owner may have seen its removal before this host.
 	neededView := header.OwnerView
@@ -153,12 +157,18 @@ func (h *Host) activateInBackground(id protocol.RoomID, previousOwner protocol.I
 	}
 }
 
-// activateHandler handles the links of stores, and those of controllers, which only probe.
+// activateHandler handles the links of stores and restores, and those of controllers, which only probe.
 type activateHandler struct{ host *Host }
 
-func (a activateHandler) OnMessage(_ *link.Link, message protocol.Message) {
-	if request, ok := message.(*protocol.Activate); ok {
-		a.host.activateInBackground(request.Room, request.Owner)
+func (a activateHandler) OnMessage(l *link.Link, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.Activate:
+		a.host.activateInBackground(message.Room, message.Owner)
+	case *protocol.Fence:
+		if r := a.host.roomsByID[message.Room]; r != nil && r.header.Epoch < message.Epoch {
+			r.dropFenced()
+		}
+		l.Send(message)
 	}
 }
 

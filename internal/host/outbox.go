@@ -207,7 +207,7 @@ func (s *stream) recordTrim(outputs []protocol.Output) {
 		isMissing := output.Seq > s.settledSeq && output.IsFor(s.state.Gateway)
 		clearsOwnValue := output.Kind == protocol.OutputClearPresence && output.Socket.Gateway == s.state.Gateway
 		if isMissing || clearsOwnValue && output.Seq <= s.outputAck {
-			s.state.TrimmedSeq, s.isDirty = output.Seq, true
+			s.state.TrimmedSeq, s.isDirty = max(s.state.TrimmedSeq, output.Seq), true
 		}
 	}
 	if s.isSubscribed() && s.state.TrimmedSeq > s.scannedSeq {

@@ -116,7 +116,7 @@ func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.Out
 		}
 	}
 	r.scheduleAlarm()
-	if r.hasRemovedGateway() {
+	if r.endRevokedStreams() || r.hasRemovedGateway() {
 		h.maintenance.addRoom(r)
 	}
 	replayAttaches(r.takeWaitingAttaches())
@@ -127,6 +127,18 @@ func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.Out
 		r.wake() // only awake rooms are considered for release
 	}
 	h.mover.drainRoom(r)
+}
+
+// endRevokedStreams queues the close events of the sockets that were open in a restored
+// backup, ahead of any other event. It reports whether there are any.
+func (r *room) endRevokedStreams() (isFound bool) {
+	for _, s := range r.streams {
+		if s.state.TrimmedSeq == protocol.RevokedSeq {
+			s.end()
+			isFound = true
+		}
+	}
+	return isFound
 }
 
 // drop ends the ownership in memory, and sends detach to every stream that is

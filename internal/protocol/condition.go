@@ -10,6 +10,8 @@ func (h *RoomHeader) CheckCommand(command *Command) (status Status, hasEffect bo
 		return StatusOK, false
 	case OpAcquire:
 		return h.checkAcquire(command)
+	case OpRestore:
+		return h.checkRestore(command)
 	case OpTransfer:
 		if h.Epoch == command.Epoch+1 && h.Owner == command.Owner && h.Activation == command.Activation {
 			return StatusOK, false
@@ -36,6 +38,17 @@ func (h *RoomHeader) checkAcquire(command *Command) (status Status, hasEffect bo
 		return StatusOK, true
 	default:
 		return StatusOwned, false
+	}
+}
+
+func (h *RoomHeader) checkRestore(command *Command) (status Status, hasEffect bool) {
+	switch {
+	case h.Epoch == command.NextEpoch && h.Owner == command.Owner:
+		return StatusOK, false
+	case h.Epoch == command.Epoch && h.Epoch < command.NextEpoch:
+		return StatusOK, true
+	default:
+		return StatusFenced, false
 	}
 }
 
@@ -68,8 +81,12 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 		}
 		h.Epoch++
 		h.Owner, h.OwnerView, h.Activation = command.Owner, command.View, command.Activation
+	case OpRestore:
+		h.Epoch, h.Owner, h.OwnerView, h.Activation = command.NextEpoch, command.Owner, restoreView, 0
 	case OpRelease:
-		h.Owner = 0
+		if h.Owner = 0; h.IsRestoring() {
+			h.OwnerView = 0
+		}
 	case OpLoad, OpInspect:
 	}
 }

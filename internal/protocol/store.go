@@ -47,6 +47,10 @@ const (
 	// OpInspect returns the header, which is zero for a room that never existed.
 	// The read is linearizable, so an owner can confirm its epoch with it.
 	OpInspect
+	// OpRestore makes Owner the owner under NextEpoch, if Epoch is current, whoever owns
+	// it. No OpAcquire succeeds until Owner releases or transfers the room. If the header
+	// has NextEpoch and Owner, it is a retry. It returns the header with either status.
+	OpRestore
 )
 
 // IsRead reports whether o never changes a room.
@@ -67,6 +71,7 @@ type Command struct {
 	// Activation increases with each ownership that Owner attempts.
 	Activation uint64
 	Replace    Incarnation
+	NextEpoch  Epoch
 }
 
 func (m *Command) VisitFields(c *wire.Codec) {
@@ -84,6 +89,9 @@ func (m *Command) VisitFields(c *wire.Codec) {
 		wire.Fixed64(c, &m.Replace)
 	case OpLoad:
 		m.Range.VisitFields(c)
+	case OpRestore:
+		wire.Fixed64(c, &m.Owner)
+		wire.Uint(c, &m.NextEpoch)
 	case OpRelease, OpInspect:
 	default:
 		c.Fail()
@@ -107,7 +115,7 @@ const (
 // Result is the answer to a [Command].
 type Result struct {
 	Status Status
-	Header *RoomHeader     // OpAcquire and OpInspect
+	Header *RoomHeader     // OpAcquire, OpInspect and OpRestore
 	Outbox []OutboxSegment // a successful OpAcquire
 	Page   Page            // OpLoad
 }

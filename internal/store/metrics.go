@@ -9,7 +9,7 @@ import (
 
 var operationLabels = [...]string{
 	protocol.OpCommit: "commit", protocol.OpAcquire: "acquire", protocol.OpTransfer: "transfer",
-	protocol.OpRelease: "release", protocol.OpLoad: "load", protocol.OpInspect: "inspect",
+	protocol.OpRelease: "release", protocol.OpLoad: "load", protocol.OpInspect: "inspect", protocol.OpRestore: "restore",
 }
 
 var statusLabels = [...]string{

@@ -39,6 +39,8 @@ type Store struct {
 	proposer  proposer
 	loader    loader
 	activator activator
+	// exportCount is the number of snapshots that backups are reading.
+	exportCount int
 	// reply is reused, which saves an allocation per command.
 	reply protocol.StoreReply
 
@@ -163,6 +165,8 @@ func (s *Store) acceptLink(l *link.Link) link.Handler {
 	switch role := l.Peer().Role; {
 	case role == protocol.RoleHost || role == protocol.RoleController:
 		return clientHandler{s}
+	case role == protocol.RoleAdmin && s.isOwnCluster(l):
+		return &adminHandler{clientHandler: clientHandler{s}}
 	case role == protocol.RoleStore && s.isOwnCluster(l):
 		return s.replicas.AcceptLink(l)
 	default:

@@ -86,7 +86,7 @@ func (r *room) applyBatch(batch *protocol.Batch) {
 
 func (r *room) buildResult(operation protocol.Operation, status protocol.Status) protocol.Result {
 	result := protocol.Result{Status: status}
-	if operation == protocol.OpAcquire || operation == protocol.OpInspect {
+	if operation == protocol.OpAcquire || operation == protocol.OpInspect || operation == protocol.OpRestore {
 		result.Header = &r.header
 	}
 	if operation == protocol.OpAcquire && status == protocol.StatusOK {

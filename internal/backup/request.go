@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// requestLink is a link whose peer answers each message, in order.
+type requestLink struct {
+	link    *link.Link
+	waiters deque.Deque[chan<- response]
+	err     error
+}
+
+type response struct {
+	message protocol.Message
+	err     error
+}
+
+// dialLink must run on the loop.
+func (c *Client) dialLink(address string, class protocol.LinkClass) *requestLink {
+	l := &requestLink{}
+	l.link = c.endpoint.Dial(address, 0, class, l)
+	return l
+}
+
+func (l *requestLink) OnMessage(_ *link.Link, message protocol.Message) {
+	if l.waiters.Len() > 0 {
+		l.waiters.PopFront() <- response{message: message}
+	}
+}
+
+func (l *requestLink) OnClose(_ *link.Link, err error) {
+	l.err = fmt.Errorf("the link closed: %w", err)
+	for l.waiters.Len() > 0 {
+		l.waiters.PopFront() <- response{err: l.err}
+	}
+}
+
+// sendRequest sends request on l and waits for the answer.
+func sendRequest[Reply protocol.Message](ctx context.Context, c *Client, l *requestLink, request protocol.Message) (reply Reply, err error) {
+	responses := make(chan response, 1)
+	c.runOnLoop(func() {
+		if l.err != nil {
+			responses <- response{err: l.err}
+			return
+		}
+		l.waiters.PushBack(responses)
+		l.link.Send(request)
+	})
+	select {
+	case received := <-responses:
+		reply, isExpected := received.message.(Reply)
+		if received.err == nil && !isExpected {
+			return reply, fmt.Errorf("the answer to a %T is a %T", request, received.message)
+		}
+		return reply, received.err
+	case <-ctx.Done():
+		return reply, context.Cause(ctx)
+	}
+}
+
+// submitCommand waits for the final result of command. The stores give live edits precedence over it.
+func (c *Client) submitCommand(ctx context.Context, command protocol.Command) (protocol.Result, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	results := make(chan protocol.Result, 1)
+	c.config.Admin.Loop.Post(func() { c.stores.SubmitBackground(command, func(result protocol.Result) { results <- result }) })
+	select {
+	case result := <-results:
+		return result, nil
+	case <-ctx.Done():
+		shard := command.Room.Shard(len(c.status.Load().Shards) - 1)
+		return protocol.Result{}, fmt.Errorf("shard %d accepts no write: %w", shard, context.Cause(ctx))
+	}
+}

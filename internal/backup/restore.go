@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	maxConcurrentRooms = 512
+	// maxBufferedBytes bounds the parts that have been read and not committed.
+	maxBufferedBytes = 4 << 20
+	// maxListedRooms bounds [RestoreReport.ExistingRooms].
+	maxListedRooms = 100
+)
+
+// RestoreOptions configures [Client.RestoreRooms].
+type RestoreOptions struct {
+	// Overwrite replaces the rooms that exist. Otherwise they are left unchanged.
+	Overwrite bool
+	// Source, unless it is empty, selects one room of the file, which is restored as Target.
+	Source, Target protocol.RoomID
+}
+
+// RestoreReport is the outcome of a restore. Each room is in one of the counts.
+type RestoreReport struct {
+	RestoredCount int `json:"restored_count"`
+	// PreviouslyRestoredCount counts the unchanged rooms that an earlier restore wrote after the file was made.
+	PreviouslyRestoredCount int `json:"previously_restored_count"`
+	// ExistingCount counts the other unchanged rooms, and ExistingRooms lists the first of them.
+	ExistingCount int               `json:"existing_count"`
+	ExistingRooms []protocol.RoomID `json:"existing_rooms,omitempty"`
+}
+
+// restorer is one run of [Client.RestoreRooms], with a goroutine per room in progress.
+type restorer struct {
+	*Client
+	options RestoreOptions
+	// owner identifies the run in the headers of its rooms.
+	owner         protocol.Incarnation
+	bufferedBytes *semaphore.Weighted
+
+	mutex  sync.Mutex
+	report RestoreReport
+}
+
+// RestoreRooms writes the rooms of input, which has passed [VerifyFile], to the cluster.
+// After a failure or the end of ctx it starts no further room, but tries to finish those
+// that it has started, because they are unavailable until then.
+func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options RestoreOptions) (RestoreReport, error) {
+	r := &restorer{Client: c, options: options, bufferedBytes: semaphore.NewWeighted(maxBufferedBytes)}
+	c.runOnLoop(func() { r.owner = protocol.NewIncarnation(c.config.Admin.Loop.Rand()) })
+	rooms, ctx := errgroup.WithContext(ctx)
+	rooms.SetLimit(maxConcurrentRooms)
+	uncanceled := context.WithoutCancel(ctx)
+
+	var parts chan *protocol.RoomPart // nil between rooms
+	readError := readParts(input, func(part *protocol.RoomPart) error {
+		if options.Source != "" && part.Room != options.Source {
+			return context.Cause(ctx)
+		}
+		if err := c.limitRate(ctx, part); err != nil && parts == nil {
+			return err
+		}
+		_ = r.bufferedBytes.Acquire(uncanceled, getBufferShare(part)) // fails only if its context ends
+		if parts == nil {
+			roomParts := make(chan *protocol.RoomPart, 1)
+			rooms.Go(func() error { return r.restoreRoom(uncanceled, cmp.Or(options.Target, part.Room), roomParts) })
+			parts = roomParts
+		}
+		if parts <- part; !part.Page.More {
+			close(parts)
+			parts = nil
+		}
+		return nil
+	})
+	if parts != nil {
+		close(parts)
+	}
+	err := cmp.Or(rooms.Wait(), readError)
+	return r.report, err
+}
+
+func getBufferShare(part *protocol.RoomPart) int64 {
+	return int64(min(measurePart(part), maxBufferedBytes))
+}
+
+// restoreRoom receives all of parts, also after a failure.
+func (r *restorer) restoreRoom(ctx context.Context, id protocol.RoomID, parts <-chan *protocol.RoomPart) (err error) {
+	room := roomWriter{restorer: r, id: id}
+	for part := range parts {
+		if err == nil {
+			err = room.writePart(ctx, part)
+		}
+		if err == nil && !part.Page.More {
+			r.countRoom(&room, part)
+		}
+		r.bufferedBytes.Release(getBufferShare(part))
+	}
+	if err != nil {
+		return fmt.Errorf("room %q: %w", id, err)
+	}
+	return nil
+}
+
+func (r *restorer) countRoom(room *roomWriter, part *protocol.RoomPart) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := &r.report
+	switch {
+	case !room.isSkipped:
+		report.RestoredCount++
+	case room.header.Epoch >= part.Epoch+epochGap:
+		report.PreviouslyRestoredCount++
+	default:
+		if report.ExistingCount++; report.ExistingCount <= maxListedRooms {
+			report.ExistingRooms = append(report.ExistingRooms, room.id)
+		}
+	}
+	r.config.OnProgress(report.RestoredCount + report.PreviouslyRestoredCount + report.ExistingCount)
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/backup"
+)
+
+const (
+	defaultBackupRate      = 32 << 20
+	defaultBackupTimeout   = 30 * time.Second
+	backupProgressInterval = 2 * time.Second
+)
+
+// backupCommand is a command that copies rooms to or from a file.
+type backupCommand struct {
+	*adminCommand
+	overwrite bool
+	maxRate   int
+}
+
+func newBackupCommands(application app.Application) []*cobra.Command {
+	const replacesFile = "replace FILE if it exists"
+	return []*cobra.Command{
+		newBackupCommand("backup FILE", "Write every room to a file, while the cluster serves", replacesFile, runBackup),
+		newBackupCommand("restore FILE", "Create the rooms of a backup", "replace the rooms that exist, and close their sockets", runRestore),
+		newBackupCommand("export ROOM FILE", "Write the room TYPE/ID to a file", replacesFile,
+			func(c *backupCommand, args []string) error { return runExport(c, application, args) }),
+		newBackupCommand("import ROOM FILE", "Create the room TYPE/ID from an export", "replace ROOM if it exists, and close its sockets",
+			func(c *backupCommand, args []string) error { return runImport(c, application, args) }),
+		newCheckBackupCommand(),
+	}
+}
+
+func newBackupCommand(use, description, overwriteUsage string, run func(*backupCommand, []string) error) *cobra.Command {
+	c := &backupCommand{maxRate: defaultBackupRate}
+	c.adminCommand = newAdminCommand(use, description, func(_ *adminCommand, args []string) error { return run(c, args) })
+	c.timeout, c.Flag("timeout").DefValue = defaultBackupTimeout, defaultBackupTimeout.String()
+	c.Flags().BoolVar(&c.overwrite, "overwrite", false, overwriteUsage)
+	c.Flags().Var(newSizeValue(&c.maxRate), "max-rate", "most keys and values per second, in bytes; 0 means unlimited")
+	return c.Command
+}
+
+func (c *backupCommand) connectClient() (*backup.Client, error) {
+	progressTime := time.Now()
+	return backup.Connect(c.Context(), backup.Config{Admin: &c.client, Timeout: c.timeout, MaxRate: c.maxRate, OnProgress: func(roomCount int) {
+		if time.Since(progressTime) >= backupProgressInterval {
+			progressTime = time.Now()
+			c.printProgress("%d rooms finished", roomCount)
+		}
+	}})
+}
+
+func runBackup(c *backupCommand, args []string) error {
+	return c.writeFile(args[0], func(client *backup.Client, file io.Writer) (backup.Report, error) {
+		return client.WriteBackup(c.Context(), file)
+	})
+}
+
+func runExport(c *backupCommand, application app.Application, args []string) error {
+	room, err := parseRoom(application, args[0])
+	if err != nil {
+		return err
+	}
+	return c.writeFile(args[1], func(client *backup.Client, file io.Writer) (backup.Report, error) {
+		return client.ExportRoom(c.Context(), room, file)
+	})
+}
+
+// writeFile creates path only once its content is complete and durable.
+func (c *backupCommand) writeFile(path string, write func(*backup.Client, io.Writer) (backup.Report, error)) error {
+	if err := c.checkOutputPath(path); err != nil {
+		return err
+	}
+	client, err := c.connectClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	report, err := write(client, file)
+	if err = errors.Join(err, c.checkOutputPath(path)); err != nil {
+		return err
+	}
+	if err := errors.Join(file.CloseAtomicallyReplace(), directory.Sync()); err != nil {
+		return err
+	}
+	err = c.printSummary(report, "Wrote %s to %s.", describeContents(report.Contents), path)
+	if len(report.RestoringRooms) > 0 {
+		return fmt.Errorf("the file omits these rooms, whose restore has not finished: %q", report.RestoringRooms)
+	}
+	return err
+}
+
+func (c *backupCommand) checkOutputPath(path string) error {
+	switch info, err := os.Lstat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s is not a regular file", path)
+	case !c.overwrite:
+		return fmt.Errorf("%s exists; pass --overwrite to replace it", path)
+	}
+	return nil
+}
+
+func describeContents(contents backup.Contents) string {
+	return fmt.Sprintf("%s with %d bytes of keys and values", formatRoomCount(contents.RoomCount), contents.ByteCount)
+}
+
+func formatRoomCount(count int) string {
+	if count == 1 {
+		return "1 room"
+	}
+	return fmt.Sprintf("%d rooms", count)
+}

@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"math"
+
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+// Messages of backups and restores, on links that an administration command dials.
+const (
+	TypeExportRequest MessageType = 192 + iota
+	TypeExportReply
+	TypeFence
+)
+
+func init() {
+	register[ExportRequest]()
+	register[ExportReply]()
+	register[Fence]()
+}
+
+const (
+	// restoreView is the OwnerView after an OpRestore. No view is newer, so no host can replace the owner.
+	restoreView ViewVersion = math.MaxUint64
+	// RevokedSeq is the TrimmedSeq of a stream that the room's next owner must end.
+	RevokedSeq = math.MaxUint64
+)
+
+// IsRestoring reports whether a restore owns the room, whose keys may be incomplete.
+func (h *RoomHeader) IsRestoring() bool { return h.OwnerView == restoreView }
+
+// ExportRequest asks the leader of Shard for the next parts of the rooms in [Start, End).
+// An empty End means no upper bound. The first request on a link takes a linearizable
+// snapshot, which the later ones continue to read. One request is outstanding at a time.
+type ExportRequest struct {
+	Shard      ShardID
+	Start, End RoomID
+}
+
+func (*ExportRequest) Type() MessageType { return TypeExportRequest }
+
+func (m *ExportRequest) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.Shard)
+	wire.String(c, &m.Start)
+	wire.String(c, &m.End)
+}
+
+// ExportReply answers an ExportRequest. Rooms are in the order of their IDs.
+type ExportReply struct {
+	// Error, unless it is empty, says why this link cannot continue. Another one may.
+	Error  string
+	Parts  []RoomPart
+	IsLast bool
+	// RestoringRooms are omitted from Parts, because their keys may be incomplete.
+	RestoringRooms []RoomID
+}
+
+func (*ExportReply) Type() MessageType { return TypeExportReply }
+
+func (m *ExportReply) VisitFields(c *wire.Codec) {
+	wire.String(c, &m.Error)
+	wire.List(c, &m.Parts)
+	wire.Bool(c, &m.IsLast)
+	wire.ListFunc(c, &m.RestoringRooms, wire.String)
+}
+
+// RoomPart is consecutive keys of a room, with the fields of its header that a
+// restore needs. Its encoding is also that of a record in a backup file.
+type RoomPart struct {
+	Room RoomID
+	// Index numbers the parts of one snapshot of the room, from 0.
+	Index     uint32
+	Epoch     Epoch
+	AlarmTime int64
+	Schema    uint32
+	Streams   []StreamState
+	// Page.More is set unless this is the room's last part.
+	Page Page
+}
+
+func (p *RoomPart) VisitFields(c *wire.Codec) {
+	wire.String(c, &p.Room)
+	wire.Uint(c, &p.Index)
+	wire.Uint(c, &p.Epoch)
+	wire.Int(c, &p.AlarmTime)
+	wire.Uint(c, &p.Schema)
+	wire.List(c, &p.Streams)
+	p.Page.VisitFields(c)
+}
+
+// Fence tells a host that Room has reached Epoch, which an idle owner would not
+// notice. The host drops any earlier ownership, and then sends the message back.
+type Fence struct {
+	Room  RoomID
+	Epoch Epoch
+}
+
+func (*Fence) Type() MessageType { return TypeFence }
+
+func (m *Fence) VisitFields(c *wire.Codec) {
+	wire.String(c, &m.Room)
+	wire.Uint(c, &m.Epoch)
+}

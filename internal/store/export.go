@@ -1,0 +1,83 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/roomstate"
+)
+
+// maxExports bounds the snapshots that backups retain, and their share of the disk.
+const maxExports = 4
+
+var errOverlappingExport = errors.New("store: an ExportRequest arrived before the previous one was answered")
+
+// adminHandler serves a link of an administration command, which has at most one export.
+type adminHandler struct {
+	clientHandler
+	export    *roomstate.Export
+	isReading bool
+}
+
+func (h *adminHandler) OnMessage(l *link.Link, message protocol.Message) {
+	switch request, isExport := message.(*protocol.ExportRequest); {
+	case !isExport:
+		h.clientHandler.OnMessage(l, message)
+	case h.isReading:
+		l.Fail(errOverlappingExport)
+	case h.export != nil:
+		h.readExport(l)
+	default:
+		h.openExport(l, request)
+	}
+}
+
+func (h *adminHandler) OnClose(*link.Link, error) {
+	if !h.isReading {
+		h.closeExport()
+	}
+}
+
+func (h *adminHandler) openExport(l *link.Link, request *protocol.ExportRequest) {
+	h.isReading = true
+	h.replicas.ReadBarrier(request.Shard, func(err error) {
+		if err == nil && h.exportCount == maxExports {
+			err = fmt.Errorf("the limit of %d concurrent exports is reached", maxExports)
+		}
+		if err == nil {
+			h.export, err = h.rooms.OpenExport(request)
+		}
+		if err != nil {
+			h.finishRead(l, nil, err)
+			return
+		}
+		h.exportCount++
+		h.readExport(l)
+	})
+}
+
+func (h *adminHandler) readExport(l *link.Link) {
+	h.isReading = true
+	h.export.Read(func(reply *protocol.ExportReply, err error) { h.finishRead(l, reply, err) })
+}
+
+func (h *adminHandler) finishRead(l *link.Link, reply *protocol.ExportReply, err error) {
+	h.isReading = false
+	if err != nil {
+		reply = &protocol.ExportReply{Error: err.Error()}
+	}
+	l.Send(reply)
+	if err != nil || reply.IsLast || l.IsClosed() {
+		h.closeExport()
+	}
+}
+
+func (h *adminHandler) closeExport() {
+	if h.export != nil {
+		h.export.Close()
+		h.export = nil
+		h.exportCount--
+	}
+}

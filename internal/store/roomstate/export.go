@@ -1,0 +1,148 @@
+package roomstate
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+const (
+	// exportBytes is the size at which a part ends, and so does a reply.
+	exportBytes = 256 << 10
+	// partOverheadBytes bounds the number of empty rooms in a reply.
+	partOverheadBytes = 256
+)
+
+// Export reads a shard's rooms as they were when it was opened. Until it is closed, it
+// retains the tables of that moment and the writes that were not checkpointed.
+type Export struct {
+	machine         *Machine
+	db              *database
+	shard           protocol.ShardID
+	records, values *pebble.Iterator
+	hasStarted      bool
+	// dirtyRooms is sorted, and takes precedence over records.
+	dirtyRooms []exportedRoom
+
+	// The position within a room that continues in another part, if part.Page.More is set.
+	part    protocol.RoomPart
+	recent  *overlay
+	nextKey []byte
+}
+
+type exportedRoom struct {
+	id     protocol.RoomID
+	record []byte
+	writes writeLog
+}
+
+// OpenExport takes a snapshot of the rooms that request selects. It performs no I/O.
+func (m *Machine) OpenExport(request *protocol.ExportRequest) (*Export, error) {
+	s := m.getShard(request.Shard)
+	if s.isDamaged {
+		return nil, errDamaged
+	}
+	bounds := span{encodeRecordKey(s.id, request.Start), encodeSectionKey(s.id, sectionRecords+1)}
+	if request.End != "" {
+		bounds.end = encodeRecordKey(s.id, max(request.Start, request.End))
+	}
+	// A checkpoint may be ingested between the two iterators. It changes only dirty rooms, and to the same effect as their writes.
+	e := &Export{machine: m, db: m.db, shard: s.id, records: m.db.openIterator(bounds), values: m.db.openIterator(span{})}
+	for _, r := range s.dirtyRooms {
+		if r.id >= request.Start && (request.End == "" || r.id < request.End) {
+			e.dirtyRooms = append(e.dirtyRooms, exportedRoom{r.id, m.codec.Append(nil, &record{header: r.header}), r.writes})
+		}
+	}
+	return e, nil
+}
+
+// Read yields the next parts. One Read is in progress at a time.
+func (e *Export) Read(done func(*protocol.ExportReply, error)) {
+	reply := &protocol.ExportReply{}
+	e.machine.runJob(e.db, func() error { return e.fillReply(reply) }, func(err error) { done(reply, err) })
+}
+
+// Close releases the snapshot. It must not be called during a Read.
+func (e *Export) Close() {
+	e.db.closeIterator(e.records)
+	e.db.closeIterator(e.values)
+}
+
+func (e *Export) fillReply(reply *protocol.ExportReply) error {
+	if !e.hasStarted {
+		e.hasStarted = true
+		e.records.First()
+		slices.SortFunc(e.dirtyRooms, func(a, b exportedRoom) int { return cmp.Compare(a.id, b.id) })
+	}
+	for size := 0; size < exportBytes; size += partOverheadBytes {
+		if !e.part.Page.More {
+			room, isFound, err := e.takeNextRoom()
+			if reply.IsLast = !isFound; err != nil || !isFound {
+				return err
+			}
+			var stored record
+			if err := wire.Decode(room.record, &stored); err != nil {
+				return err
+			}
+			if stored.header.IsRestoring() {
+				reply.RestoringRooms = append(reply.RestoringRooms, room.id)
+				continue
+			}
+			e.beginRoom(room, &stored.header)
+		}
+		pageBytes, err := e.readPage()
+		if err != nil {
+			return err
+		}
+		reply.Parts = append(reply.Parts, e.part)
+		e.part.Index++
+		size += pageBytes
+	}
+	return nil
+}
+
+func (e *Export) takeNextRoom() (room exportedRoom, isFound bool, err error) {
+	if isFound = e.records.Valid(); isFound {
+		room.id = protocol.RoomID(e.records.Key()[len(encodeRecordKey(e.shard, "")):])
+	}
+	if len(e.dirtyRooms) > 0 && (!isFound || e.dirtyRooms[0].id <= room.id) {
+		if isFound && e.dirtyRooms[0].id == room.id {
+			e.records.Next()
+		}
+		room, e.dirtyRooms, isFound = e.dirtyRooms[0], e.dirtyRooms[1:], true
+	} else if isFound {
+		room.record, err = e.records.ValueAndErr()
+		room.record = bytes.Clone(room.record)
+		e.records.Next()
+	}
+	return room, isFound, cmp.Or(err, e.records.Error())
+}
+
+func (e *Export) beginRoom(room exportedRoom, header *protocol.RoomHeader) {
+	e.part = protocol.RoomPart{
+		Room: room.id, Epoch: header.Epoch, Streams: header.Streams,
+		AlarmTime: header.Metadata.AlarmTime, Schema: header.Metadata.Schema,
+	}
+	e.recent, e.nextKey = newOverlay(newValueSpace(e.shard, room.id), room.writes, protocol.KeyRange{}), nil
+}
+
+// readPage sets part.Page to the keys from nextKey, and advances past them.
+func (e *Export) readPage() (size int, err error) {
+	space := newValueSpace(e.shard, e.part.Room)
+	bounds := space.encodeSpan(e.nextKey, nil)
+	e.values.SetBounds(bounds.start, bounds.end)
+	for len(e.recent.points) > 0 && bytes.Compare(e.recent.points[0].key, bounds.start) < 0 {
+		e.recent.points = e.recent.points[1:]
+	}
+	builder := pageBuilder{space: space, remainingBytes: exportBytes}
+	err = builder.mergeKeys(e.values, e.recent, false)
+	if e.part.Page = builder.page; builder.page.More {
+		e.nextKey = slices.Concat(builder.page.Entries[len(builder.page.Entries)-1].Key, []byte{0})
+	}
+	return exportBytes - builder.remainingBytes, err
+}
