@@ -1,7 +1,8 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+CLIENT_BUNDLE := internal/devpage/client.js
 
-.PHONY: build dev test race lint format vet-darwin check clean
+.PHONY: build dev test race lint format vet-darwin build-js bundle lint-js test-js test-browser screenshot check clean
 
 build:
 	go build -o bin/roomd ./cmd/roomd
@@ -24,11 +25,34 @@ format: $(GOLANGCI_LINT)
 vet-darwin:
 	GOOS=darwin GOARCH=arm64 go vet ./...
 
+# The targets from here to screenshot need Node 20.19 or later, and the last two also Chromium.
+build-js: node_modules/.package-lock.json
+	npm run --silent build
+
+bundle: node_modules/.package-lock.json
+	npm run --silent bundle -- --outfile=$(CLIENT_BUNDLE)
+
+lint-js: build-js
+	npm run --silent lint
+	npm run --silent bundle | cmp - $(CLIENT_BUNDLE) || { echo "$(CLIENT_BUNDLE) is stale; run make bundle" >&2; exit 1; }
+
+test-js: build-js
+	npm test
+
+test-browser: build-js
+	npm run test:browser
+
+screenshot: build-js
+	SCREENSHOT=docs/whiteboard.png npm run test:browser
+
 # Everything that CI runs.
-check: test race lint vet-darwin
+check: test race lint vet-darwin lint-js test-js test-browser
 
 clean:
-	rm -rf bin
+	rm -rf node_modules sdk/js/dist bin
 
 bin/tools/%/golangci-lint:
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+
+node_modules/.package-lock.json: package-lock.json
+	npm ci --ignore-scripts

@@ -72,3 +72,5 @@ require (
 	golang.org/x/net v0.65.0 // indirect
 	golang.org/x/text v0.45.0 // indirect
 )
+
+ignore node_modules

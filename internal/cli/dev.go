@@ -87,7 +87,11 @@ func (c *devCommand) runCluster(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Stop()
-	c.printSummary(c.OutOrStdout(), cluster.GetManifest())
+	pageURLs, err := c.servePages(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	c.printSummary(c.OutOrStdout(), cluster.GetManifest(), pageURLs)
 	<-ctx.Done()
 	return nil
 }
@@ -110,10 +114,13 @@ func (c *devCommand) completeConfig() (err error) {
 	return err
 }
 
-func (c *devCommand) printSummary(w io.Writer, manifest devcluster.Manifest) {
+func (c *devCommand) printSummary(w io.Writer, manifest devcluster.Manifest, pageURLs []string) {
 	fmt.Fprintf(w, "The cluster is serving with %d nodes. Ctrl-C stops it.\n\n", len(manifest.Nodes))
 	for _, roomType := range c.application.RoomTypes() {
 		fmt.Fprintf(w, "  %s/rooms/%s/demo\n", manifest.ListGatewayURLs()[0], roomType.Name)
+	}
+	for _, url := range pageURLs {
+		fmt.Fprintf(w, "\nOpen %s in a browser.\n", url)
 	}
 	fmt.Fprintf(w, "\n%s lists the nodes, their addresses and their logs.\n", filepath.Join(c.config.DataDirectory, devcluster.ManifestName))
 }

@@ -16,6 +16,7 @@ const (
 	monitoringPortOffset = PortCount / 2
 	maxBasePort          = 1<<16 - PortCount
 	maxHostsAndStores    = 55
+	pagePortOffset       = 44
 
 	// Reserved ranges end below the ephemeral ports of Linux and macOS, so that
 	// no outgoing connection takes the port of a node while it restarts.
@@ -27,7 +28,7 @@ const (
 // address when the node counts change. Hosts and stores grow toward each other.
 var portLayouts = map[protocol.Role]struct{ offset, step, capacity int }{
 	protocol.RoleGateway:    {offset: 0, step: 1, capacity: 40},
-	protocol.RoleController: {offset: 40, step: 1, capacity: 5},
+	protocol.RoleController: {offset: 40, step: 1, capacity: 4},
 	protocol.RoleHost:       {offset: 45, step: 1, capacity: maxHostsAndStores},
 	protocol.RoleStore:      {offset: 99, step: -1, capacity: maxHostsAndStores},
 }
@@ -37,6 +38,9 @@ func GetAddress(basePort int, role protocol.Role, index int) string {
 	layout := portLayouts[role]
 	return formatLoopbackAddress(basePort + layout.offset + index*layout.step)
 }
+
+// GetPageAddress returns the address at which "roomd dev" serves web pages. No node uses it.
+func GetPageAddress(basePort int) string { return formatLoopbackAddress(basePort + pagePortOffset) }
 
 func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
