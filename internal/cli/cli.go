@@ -110,7 +110,7 @@ func newRootCommand(name string, application app.Application) *cobra.Command {
 	addGroup("Development", newDevCommand(application), benchcli.NewBenchCommand(), benchcli.NewCheckCommand(), chaos.NewCommand())
 	addGroup("Nodes", newGatewayCommand(), newHostCommand(application), newStoreCommand(), newControllerCommand())
 	addGroup("Administration",
-		newCredentialsCommand(), newInitCommand(), newStatusCommand(),
+		newCredentialsCommand(), newTokenCommand(), newInitCommand(), newStatusCommand(),
 		newDrainCommand(), newUndrainCommand(), newMoveCommand(application), newInspectCommand(application),
 		newDecommissionCommand(), newCheckStopCommand(), newForceRecoverCommand())
 	addGroup("Backups", newBackupCommands(application)...)

@@ -33,11 +33,23 @@ func newMonitoringHandler(registry *prometheus.Registry, loop env.Loop, checkRea
 	mux.Handle("GET /healthz", newProbeHandler(loop, func() error { return nil }))
 	mux.Handle("GET /readyz", newProbeHandler(loop, checkReady))
 	// /debug/pprof/cmdline is omitted, because a command line can hold secrets.
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", requireLoopbackPeer(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", requireLoopbackPeer(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/symbol", requireLoopbackPeer(pprof.Symbol))
+	mux.HandleFunc("/debug/pprof/trace", requireLoopbackPeer(pprof.Trace))
 	return mux
+}
+
+// requireLoopbackPeer keeps profiles from the network that scrapes metrics. They
+// reveal stacks, and a trace or a goroutine dump slows the node.
+func requireLoopbackPeer(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		if !isLoopback(request.RemoteAddr) {
+			http.Error(w, "profiles are served only over loopback; use an SSH tunnel or kubectl port-forward", http.StatusForbidden)
+			return
+		}
+		handler(w, request)
+	}
 }
 
 func newProbeHandler(loop env.Loop, check func() error) http.HandlerFunc {

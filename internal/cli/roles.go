@@ -23,7 +23,14 @@ const coresPerGatewayLoop = 4
 func newGatewayCommand() *cobra.Command {
 	config := gateway.DefaultConfig()
 	c := newNodeCommand(protocol.RoleGateway, "Run a gateway, which holds the clients' sockets", &config.Config)
-	c.start = func(loops []env.Loop) (node.Node, error) { return gateway.Start(loops, config) }
+	var access clientAccessSettings
+	access.addFlags(c.Command)
+	c.start = func(loops []env.Loop) (node.Node, error) {
+		if err := access.completeConfig(c.Context(), &config); err != nil {
+			return nil, err
+		}
+		return gateway.Start(loops, config)
+	}
 	c.loopCount = max(runtime.GOMAXPROCS(0)/coresPerGatewayLoop, 1)
 	flags := c.Flags()
 	flags.Var(newCountValue(&c.loopCount), "loops", "number of event loops, each of which uses up to one core")
@@ -33,6 +40,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.Var(newCountValue(&config.MaxRoomSockets), "max-room-sockets", "most sockets of one room on this gateway")
 	flags.Var(newCountValue(&config.MaxJoinRate), "max-join-rate", "most upgrades per second")
 	flags.Var(newCountValue(&config.MaxPendingJoins), "max-pending-joins", "most upgrades whose open event has not committed")
+	flags.Var(newCountValue(&config.MaxHandshakeRate), "max-handshake-rate", "most TLS handshakes per second")
+	flags.Var(newCountValue(&config.MaxPendingHandshakes), "max-pending-handshakes", "connections without a complete request header above which the oldest is reset")
 	flags.Var(newSizeValue(&config.SocketInputLimit), "socket-input-limit", "uncommitted input of one socket at which reading stops")
 	flags.Var(newSizeValue(&config.RoomInputLimit), "room-input-limit", "uncommitted input of one room at which reading stops")
 	flags.Var(newSizeValue(&config.InputLimit), "input-limit", "total uncommitted input at which reading stops")
@@ -41,7 +50,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.Var(newSizeValue(&config.SocketOutputLimit), "socket-output-limit", "queued output of one socket at which it is closed")
 	flags.Var(newSizeValue(&config.RoomOutputLimit), "room-output-limit", "queued output of one room at which slow readers are closed")
 	flags.Var(newSizeValue(&config.OutputLimit), "output-limit", "total queued output at which slow readers are closed")
-	flags.Var(newDurationValue(&config.HandshakeTimeout), "handshake-timeout", "time limit for a request header")
+	flags.Var(newDurationValue(&config.HandshakeTimeout), "handshake-timeout", "time limit for the PROXY header, the TLS handshake and a request header together")
 	flags.Var(newDurationValue(&config.PeerTimeout), "peer-timeout", "silence after which a client is closed; it is pinged after half of it")
 	flags.Var(newDurationValue(&config.DrainDuration), "drain-duration", "longest time over which SIGTERM spreads the closing of sockets")
 	return c.Command
