@@ -39,6 +39,9 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if filepath.Base(os.Args[0]) == edgeBinaryName {
+		roomd.Main(echoType, limitsType)
+	}
 	if os.Getenv(mainVariable) != "" {
 		roomd.Main(whiteboard.Type)
 	}

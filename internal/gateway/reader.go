@@ -66,6 +66,8 @@ func (s *socket) tryAdmitRead(now env.Instant) bool {
 	switch {
 	case !st.wasEverAttached() || s.rateDebtUntil > now.Add(frameRateBurst):
 		return false
+	case s.isDirty && (s.unicastBytes > st.worker.config.SocketOutputLimit || st.output.getFreeBytes() < 0):
+		return false // pings would queue more output before the flush finds the slow readers
 	case s.reservedBytes > 0:
 		return true
 	case s.inputBytes >= st.worker.config.SocketInputLimit:
