@@ -13,6 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/gateway"
 	"github.com/mabrook-studio/roomd/internal/host"
 	"github.com/mabrook-studio/roomd/internal/node"
+	"github.com/mabrook-studio/roomd/internal/probe/proberoom"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -90,7 +91,7 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 			CacheBytes: shape.storeCacheBytes, CheckpointBytes: shape.checkpointBytes, LogSegmentBytes: shape.logSegmentBytes,
 		})
 	case protocol.RoleHost:
-		application, err := app.New(whiteboard.Type)
+		application, err := app.New(whiteboard.Type, proberoom.Type)
 		if err != nil {
 			return nil, err
 		}

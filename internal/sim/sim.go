@@ -103,7 +103,7 @@ func (s *simulation) run() {
 	if !s.waitUntil("the new cluster is healthy", s.cluster.isHealthy) {
 		return
 	}
-	s.clients = []client{newWhiteboardClient(s)}
+	s.clients = []client{newWhiteboardClient(s), &probeClient{sim: s}}
 	if !s.waitUntil("the clients are connected", s.allClients(client.isReady)) {
 		return
 	}
