@@ -20,8 +20,8 @@ application state). They were not measured again.
 ## Decision
 
 The first. It is the only one measured within both budgets, and it keeps the standard crypto/tls.
-Sockets and links share a loop, so an edit takes no lock and no wake-up. TLS and PROXY protocol wrap
-`env.Conn` below HTTP (`Config.WrapConn`), so the codec does not know of them.
+Sockets and links share a loop, so an edit takes no lock and no wake-up. TLS wraps
+`env.Conn` below HTTP, so the codec does not know of it.
 
 Less of gobwas/ws is used than expected: header validation and masking. Its header reader and its
 upgrader need an `io.Reader` that blocks until more input arrives, and the upgrader cannot serve the plain HTTP
