@@ -1,10 +1,11 @@
 package client_test
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
-	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -69,8 +70,7 @@ func TestMoveRaisesTheEpochAndKeepsTheConnection(t *testing.T) {
 	c := joinRoom(t, client.Options{})
 	verifyUnderLoad(t, c, func() {
 		epoch := c.Epoch()
-		output, err := exec.CommandContext(newContext(t), clusterConfig.Binary, "move", c.room, "--data-dir", clusterConfig.DataDirectory).CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		runRoomd(t, "move", c.room, "--data-dir", clusterConfig.DataDirectory)
 		waitUntil(t, func() bool { return c.announcedEpoch.Load() > epoch })
 	})
 	require.EqualValues(t, 1, c.openCount.Load(), c.lastFailure.Load())
@@ -137,6 +137,23 @@ func TestExpiryFailsPendingMessagesAndStartsANewSession(t *testing.T) {
 	verifyExpiry(t, joinRoom(t, client.Options{}), func(query url.Values) {
 		query.Set(subprotocol.SessionParameter, strings.Repeat("0", 32))
 	})
+}
+
+func TestOnlyTheSameSubjectResumesASession(t *testing.T) {
+	room := "recorder/" + rand.Text()
+	issueToken := func(subject string) string {
+		return runRoomd(t, "token", "--jwt-secret-file", getSecretPath(), "--subject", subject, "--room", room)
+	}
+	ownToken, otherToken := issueToken("owner"), issueToken("other")
+	c := joinRoom(t, client.Options{URLs: listRoomURLs(room), GetToken: func(context.Context) (string, error) { return ownToken, nil }})
+	c.getConn().Close()
+	require.NoError(t, c.sendText("resumed"))
+
+	verifyExpiry(t, c, func(query url.Values) { query.Set("token", otherToken) })
+
+	c.editQuery.Store(new(func(query url.Values) { query.Set("token", "invalid") }))
+	c.getConn().Close()
+	require.Equal(t, websocket.StatusPolicyViolation, websocket.CloseStatus(c.sendText("refused")))
 }
 
 func TestMessagesApplyExactlyOnceAcrossGatewayCrashes(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -59,6 +61,15 @@ func runWithCluster(m *testing.M) error {
 	defer release()
 	clusterConfig = devcluster.NewConfig(os.Args[0], directory, basePort)
 	clusterConfig.ShardCount = 2
+	if err := os.WriteFile(getSecretPath(), []byte(rand.Text()+rand.Text()), 0o600); err != nil {
+		return err
+	}
+	clusterConfig.ExtraArgs = func(node devcluster.Node) []string {
+		if node.Role != protocol.RoleGateway {
+			return nil
+		}
+		return []string{"--allow-anonymous", "--jwt-secret-file", getSecretPath()}
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	if cluster, err = devcluster.Start(ctx, clusterConfig); err != nil {
@@ -67,6 +78,14 @@ func runWithCluster(m *testing.M) error {
 	defer cluster.Stop()
 	m.Run()
 	return nil
+}
+
+func getSecretPath() string { return filepath.Join(clusterConfig.DataDirectory, "jwt-secret") }
+
+func runRoomd(t *testing.T, args ...string) string {
+	output, err := exec.CommandContext(newContext(t), clusterConfig.Binary, args...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return strings.TrimSpace(string(output))
 }
 
 func listRoomURLs(room string) (urls []string) {

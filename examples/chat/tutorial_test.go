@@ -79,7 +79,6 @@ func TestTutorialRunsAsASeparateModule(t *testing.T) {
 		cluster, err := devcluster.Start(ctx, devcluster.NewConfig(filepath.Join(directory, "chat"), filepath.Join(directory, ".roomd"), basePort))
 		require.NoError(t, err)
 		t.Cleanup(cluster.Stop)
-		//nolint:bodyclose // websocket.Dial owns the response body.
 		socket, _, err := websocket.Dial(ctx, cluster.GetManifest().ListGatewayURLs()[0]+"/rooms/chat/lobby", nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.CloseNow() })

@@ -34,7 +34,7 @@ func TestReservedRangesAreDisjoint(t *testing.T) {
 
 func TestLargestClusterUsesEachPortOnce(t *testing.T) {
 	config := NewConfig("roomd", "data", 1000)
-	config.GatewayCount, config.ControllerCount, config.HostCount, config.StoreCount = 40, 5, 46, 9
+	config.GatewayCount, config.ControllerCount, config.HostCount, config.StoreCount = 40, 4, 46, 9
 	require.NoError(t, config.Validate())
 	cluster := Cluster{config: config}
 	var expected, actual []string
@@ -47,6 +47,8 @@ func TestLargestClusterUsesEachPortOnce(t *testing.T) {
 			actual = append(actual, node.Address, node.MonitoringAddress)
 		}
 	}
+	// The page server has no monitoring endpoints, so that port stays unused.
+	actual = append(actual, GetPageAddress(config.BasePort), GetPageAddress(config.BasePort+monitoringPortOffset))
 	require.ElementsMatch(t, expected, actual)
 }
 

@@ -1,6 +1,7 @@
 import { execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -24,13 +25,17 @@ export async function waitUntil(condition) {
 export class Cluster {
   #directory = mkdtempSync(join(tmpdir(), "roomd-"));
   #binary = join(this.#directory, "server");
+  #secretPath = join(this.#directory, "jwt-secret");
   #process;
   /** The standard output of `dev`. */
   output = "";
 
-  async startNodes(...flags) {
+  /** With `acceptsTokens`, the gateways verify a token if a client sends one. */
+  async startNodes({ acceptsTokens = false } = {}) {
     await runCommand("go", ["build", "-o", this.#binary, "./internal/clienttest/server"], { cwd: repositoryDirectory });
-    const args = ["dev", "--data-dir", this.#directory, "--shards=2", ...flags];
+    writeFileSync(this.#secretPath, randomUUID(), { mode: 0o600 });
+    const tokenFlags = ["--gateway-flag=--allow-anonymous", `--gateway-flag=--jwt-secret-file=${this.#secretPath}`];
+    const args = ["dev", "--data-dir", this.#directory, "--shards=2", ...(acceptsTokens ? tokenFlags : [])];
     this.#process = spawn(this.#binary, args, { stdio: ["ignore", "pipe", "inherit"] });
     process.once("exit", () => this.#process.kill());
     this.#process.stdout.on("data", (chunk) => (this.output += chunk));
@@ -54,6 +59,11 @@ export class Cluster {
   readLogs() {
     const nodes = ["gateway", "host", "store", "controller"].flatMap((role) => this.listNodes(role));
     return nodes.map((node) => readFileSync(node.log_file, "utf8")).join("");
+  }
+
+  async issueToken(subject, room) {
+    const args = ["token", "--jwt-secret-file", this.#secretPath, "--subject", subject, "--room", room];
+    return (await runCommand(this.#binary, args)).stdout.trim();
   }
 
   async runAdmin(...args) {

@@ -8,12 +8,12 @@ import { Cluster, waitUntil } from "./cluster.js";
 import { openSocket } from "./socket.js";
 
 const cluster = new Cluster();
-before(() => cluster.startNodes());
+before(() => cluster.startNodes({ acceptsTokens: true }));
 after(() => cluster.stopNodes());
 
 /** Joins a new recorder room. `editUrl` can change the URL of each attempt. */
-async function joinRoom(t, { editUrl = (url) => url, ...options } = {}) {
-  const client = { room: `recorder/${randomUUID()}` };
+async function joinRoom(t, { room = `recorder/${randomUUID()}`, editUrl = (url) => url, ...options } = {}) {
+  const client = { room };
   class ObservedWebSocket extends WebSocket {
     constructor(url, protocol) {
       super(editUrl(url), protocol);
@@ -144,6 +144,21 @@ test("expiry rejects the pending messages and starts a new session", async (t) =
   // A room deletes an expired session, so an unknown ID is equivalent.
   const editUrl = (url) => url.replace(/(?<=roomd_session=)\w+/, "0".repeat(32));
   await verifyExpiry(await joinRoom(t, { editUrl }));
+});
+
+test("only the same subject resumes a session, and an invalid token is terminal", async (t) => {
+  const room = "recorder/private";
+  let token = await cluster.issueToken("owner", room);
+  const client = await joinRoom(t, { room, token: () => token });
+  client.transport.terminate();
+  await client.socket.send("resumed");
+
+  token = await cluster.issueToken("other", room);
+  await verifyExpiry(client);
+
+  token = "invalid";
+  client.transport.terminate();
+  assert.equal((await once(client.socket, "close"))[0].code, 1008);
 });
 
 test("close completes the pending sends", async (t) => {
