@@ -84,12 +84,7 @@ func (s *Store) CheckReady() error {
 	case s.resources.isDiskFull:
 		return fmt.Errorf("the disk of %s has only %d free bytes", s.config.DataDir, s.resources.diskUsage.AvailBytes)
 	}
-	for _, status := range s.replicas.GetStatus() {
-		if status.WaitReason != "" {
-			return fmt.Errorf("shard %d: %s", status.Shard, status.WaitReason)
-		}
-	}
-	return nil
+	return s.replicas.CheckReady()
 }
 
 // Shutdown implements [node.Node]. It hands over the store's leaderships first.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -36,6 +37,28 @@ func (g *group) getLeaderNode() protocol.NodeID {
 		return p.id
 	}
 	return g.configuration.getReplica(g.election.leaderID).Node
+}
+
+// CheckReady returns nil if this node counts towards the quorum of every shard that
+// is placed on it, so that a rolling restart may go on to the next store.
+func (n *Node) CheckReady() error {
+	for _, status := range n.GetStatus() {
+		if status.WaitReason != "" {
+			return fmt.Errorf("shard %d: %s", status.Shard, status.WaitReason)
+		}
+	}
+	for shard, placement := range n.view.Shards {
+		switch g := n.groups[protocol.ShardID(shard)]; {
+		case !slices.Contains(placement.Stores, n.id):
+		case g == nil || g.phase != phaseRunning:
+			return fmt.Errorf("shard %d: the store has not received its replica yet", shard)
+		case !g.configuration.getReplica(g.id).IsVoter || g.configuration.isJoint():
+			return fmt.Errorf("shard %d: the voters are still changing", shard)
+		case !g.isLogVerified():
+			return fmt.Errorf("shard %d: the replica is catching up", shard)
+		}
+	}
+	return nil
 }
 
 // GetStatus describes each replica on this node, in shard order.
