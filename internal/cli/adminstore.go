@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -45,28 +44,4 @@ func newCheckStopCommand() *cobra.Command {
 		})
 		return errors.Join(err, fmt.Errorf("%s is not safe to stop", check.Store))
 	}).Command
-}
-
-func newForceRecoverCommand() *cobra.Command {
-	const consentFlag = "accept-data-loss"
-	var store string
-	var acceptsDataLoss bool
-	c := newAdminCommand("force-recover SHARD", "Restart a shard that lost its quorum from one replica; can lose writes", func(c *adminCommand, args []string) error {
-		shard, err := strconv.ParseUint(args[0], 10, 32)
-		if err != nil {
-			return newUsageError("invalid SHARD %q: expected a shard number that the status command lists", args[0])
-		}
-		if !acceptsDataLoss || !isOnCommandLine(c.Flag(consentFlag)) {
-			return newUsageError("acknowledged writes that only the other replicas of shard %d hold would be lost; "+
-				"restart those stores if possible, or else pass --%s", shard, consentFlag)
-		}
-		result, err := callMethod(c, admin.ForceRecover, admin.ForceRecoverRequest{Shard: protocol.ShardID(shard), Store: protocol.NodeID(store)})
-		if err != nil {
-			return err
-		}
-		return c.printSummary(result, "Shard %d restarts from %s, at term %d and index %d.", result.Shard, result.Store, result.LastTerm, result.LastIndex)
-	})
-	c.Flags().StringVar(&store, "from", "", "`store` whose replica to keep (default the reachable one with the most recent log)")
-	c.Flags().BoolVar(&acceptsDataLoss, consentFlag, false, "confirm that acknowledged writes may be lost; read only from the command line")
-	return c.Command
 }

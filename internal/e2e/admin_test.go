@@ -1,7 +1,7 @@
 package e2e
 
 import (
-	"strconv"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -111,11 +111,19 @@ func TestForceRecoverRestartsShardsFromOneStore(t *testing.T) {
 	require.NoError(t, cluster.StopNode(newContext(t), "store-2"))
 	joinRoom(t, gatewayURL, "whiteboard/demo").putEntry("key", "value")
 	require.NoError(t, cluster.KillNode("store-1"))
-	for shard := range 1 + testShardCount {
-		cluster.waitForStatus(func(status clusterStatus) bool { return status.Shards[shard].State == "unavailable" })
-		cluster.runAdmin("force-recover", strconv.Itoa(shard), "--accept-data-loss").requireSuccess()
-		cluster.waitForStatus(func(status clusterStatus) bool { return status.Shards[shard].Leader == "store-0" })
+	waitForEveryShard := func(leader string) {
+		cluster.waitForStatus(func(status clusterStatus) bool {
+			return !slices.ContainsFunc(status.Shards, func(shard shardStatus) bool { return shard.Leader != leader })
+		})
 	}
+	waitForEveryShard("")
+	cluster.runAdmin("force-recover", "all").requireFailure("--accept-data-loss")
+	cluster.runAdmin("force-recover", "1", "--accept-data-loss").requireSuccess()
+	cluster.waitForStatus(func(status clusterStatus) bool { return status.Shards[1].Leader == "store-0" })
+	var recovered []struct{ Shard int }
+	cluster.queryAdmin(&recovered, "force-recover", "all", "--accept-data-loss")
+	require.Equal(t, []struct{ Shard int }{{0}, {2}, {3}, {4}}, recovered)
+	waitForEveryShard("store-0")
 	cluster.waitForActiveController()
 	waitUntilReady(t, cluster.GetManifest().ListNodes(protocol.RoleHost)...)
 	require.Equal(t, map[string]string{"key": "value"}, joinRoom(t, gatewayURL, "whiteboard/demo").snapshot.Entries)
