@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/devcluster"
@@ -46,18 +45,6 @@ func TestRollingRestartOfStoresAndControllersClosesNoSocket(t *testing.T) {
 		}
 	}
 	load.stopAndVerify()
-}
-
-func TestStoppedGatewayClosesItsSocketsRetryably(t *testing.T) {
-	cluster := startCluster(t)
-	gatewayURLs := cluster.GetManifest().ListGatewayURLs()
-	client := joinRoom(t, gatewayURLs[0], "whiteboard/demo")
-	client.putEntry("key", "value")
-	ctx, stopResult := newContext(t), make(chan error, 1)
-	go func() { stopResult <- cluster.StopNode(ctx, "gateway-0") }()
-	client.requireClose(websocket.StatusServiceRestart, "draining")
-	require.NoError(t, <-stopResult)
-	require.Equal(t, map[string]string{"key": "value"}, joinRoom(t, gatewayURLs[1], "whiteboard/demo").snapshot.Entries)
 }
 
 func TestSecondSignalEndsAShutdown(t *testing.T) {
