@@ -11,9 +11,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/mabrook-studio/roomd/internal/admin"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/node"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/statuspage"
 )
 
 const (
@@ -26,7 +31,7 @@ const (
 var errLoopUnresponsive = fmt.Errorf("the event loop did not respond within %s", probeTimeout)
 
 // newMonitoringHandler serves a node's metrics, probes and profiles. checkReady runs on loop.
-func newMonitoringHandler(registry *prometheus.Registry, loop env.Loop, checkReady func() error) http.Handler {
+func newMonitoringHandler(registry *prometheus.Registry, loop env.Loop, checkReady func() error) *http.ServeMux {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
@@ -52,16 +57,47 @@ func requireLoopbackPeer(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+func runProbe(ctx context.Context, loop env.Loop, check func() error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errLoopUnresponsive)
+	defer cancel()
+	return callOnLoop(ctx, loop, check)
+}
+
 func newProbeHandler(loop env.Loop, check func() error) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeoutCause(request.Context(), probeTimeout, errLoopUnresponsive)
-		defer cancel()
-		if err := callOnLoop(ctx, loop, check); err != nil {
+		if err := runProbe(request.Context(), loop, check); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ok")
 	}
+}
+
+func registerNodeMetrics(role protocol.Role, config *node.Config, loop env.Loop, checkReady func() error) {
+	factory := promauto.With(config.Metrics)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "roomd_node_info", Help: "Always 1. The labels describe the node.",
+		ConstLabels: prometheus.Labels{"id": string(config.ID), "role": string(role), "build": config.Build},
+	}).Set(1)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "roomd_node_ready", Help: "1 if /readyz succeeds, else 0."}, func() float64 {
+		if runProbe(context.Background(), loop, checkReady) != nil {
+			return 0
+		}
+		return 1
+	})
+}
+
+// statusSource is a role that can describe the cluster.
+type statusSource interface{ GetStatus() admin.Status }
+
+func newStatusPageHandler(loop env.Loop, source statusSource) http.Handler {
+	return statuspage.NewHandler(func(ctx context.Context) (admin.Status, error) {
+		var status admin.Status
+		if err := runProbe(ctx, loop, func() error { status = source.GetStatus(); return nil }); err != nil {
+			return admin.Status{}, err // The loop may still write status.
+		}
+		return status, nil
+	})
 }
 
 func startMonitoringServer(listener net.Listener, handler http.Handler) {

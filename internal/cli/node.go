@@ -78,7 +78,12 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 		return c.replaceFieldNames(err)
 	}
 	if monitoringListener != nil {
-		startMonitoringServer(monitoringListener, newMonitoringHandler(registry, loop, role.CheckReady))
+		registerNodeMetrics(c.settings.role, config, loop, role.CheckReady)
+		mux := newMonitoringHandler(registry, loop, role.CheckReady)
+		if source, ok := role.(statusSource); ok {
+			mux.Handle("GET /{$}", newStatusPageHandler(loop, source))
+		}
+		startMonitoringServer(monitoringListener, mux)
 	}
 	config.Logger.Info("started", "address", config.ListenAddress, "version", getVersion(), "build", config.Build)
 

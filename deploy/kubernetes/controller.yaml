@@ -1,0 +1,45 @@
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: controller}
+spec:
+  replicas: 3 # roomd.yaml lists each one.
+  serviceName: controller
+  podManagementPolicy: Parallel
+  minReadySeconds: 5
+  selector: {matchLabels: {role: controller}}
+  template:
+    metadata: {labels: {role: controller}}
+    spec:
+      terminationGracePeriodSeconds: 30
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {role: controller}}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: {matchLabels: {role: controller}}
+      containers:
+        - name: roomd
+          image: roomd
+          args: [controller, "--advertise=$(ROOMD_ID).controller:8120"]
+          resources:
+            requests: {cpu: "1", memory: 512Mi}
+            limits: {memory: 1Gi}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: controller}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {role: controller}}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: controller}
+spec:
+  selector: {role: controller}
+  clusterIP: None
+  publishNotReadyAddresses: true
