@@ -1,11 +1,25 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+VERSION ?= $(shell git describe --tags --always --dirty)
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 CLIENT_BUNDLE := internal/devpage/client.js
 
-.PHONY: build dev test race lint format vet-darwin build-js bundle lint-js test-js test-browser screenshot check clean
+.PHONY: build release dev test race lint format vet-darwin build-js bundle lint-js test-js test-browser screenshot check clean
 
 build:
 	go build -o bin/roomd ./cmd/roomd
+
+# Writes an archive per platform, and their checksums, to dist/.
+release:
+	rm -rf dist
+	set -e; for platform in $(PLATFORMS); do \
+		name=roomd-$(VERSION)-$$platform; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/bin/ ./cmd/roomd ./deploy/fleet; \
+		git archive HEAD README.md CHANGELOG.md docs deploy ':!*.go' | tar -x -C dist/$$name; \
+		tar -czf dist/$$name.tar.gz -C dist $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
 
 dev:
 	go run ./cmd/roomd dev
@@ -49,7 +63,7 @@ screenshot: build-js
 check: test race lint vet-darwin lint-js test-js test-browser
 
 clean:
-	rm -rf node_modules sdk/js/dist bin
+	rm -rf node_modules sdk/js/dist bin dist
 
 bin/tools/%/golangci-lint:
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*

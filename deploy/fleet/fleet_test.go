@@ -1,0 +1,107 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func writeTestFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o700))
+	return path
+}
+
+func TestExampleInventoryGivesEachNodeItsOwnPorts(t *testing.T) {
+	v, err := readInventory("inventory.yaml")
+	require.NoError(t, err)
+	require.Equal(t, "rooms-0.internal:8100,rooms-1.internal:8100,rooms-2.internal:8100", v.formatControllers())
+	host := v.listByRole(roleHost)[3]
+	require.Equal(t, []string{"host-10-1", "b", "rooms-10.internal:8201", "127.0.0.1:8701"},
+		[]string{host.getID(), host.machine.zone, v.getAddress(host), v.getMonitoringAddress(host)})
+}
+
+func TestInvalidInventoryNamesTheValue(t *testing.T) {
+	for content, expectedError := range map[string]string{
+		`machines: 3`:               "field machines not found",
+		`base_port: 65000`:          "base_port is 65000",
+		`flags: {hosts: []}`:        `role "hosts"`,
+		`groups: [{machines: 3-1}]`: `machines is "3-1"`,
+		`groups: [{machines: 1}]`:   "no group has a controller",
+
+		`groups: [{machines: 1, processes: {host: 1}}]`:   "machine 1 has no address",
+		`groups: [{machines: 1, processes: {host: 101}}]`: "processes.host of machine 1 is 101",
+	} {
+		_, err := readInventory(writeTestFile(t, content))
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestRestartsOfOneMachineAreFarApart(t *testing.T) {
+	v, err := readInventory("inventory.yaml")
+	require.NoError(t, err)
+	hosts := v.listByRole(roleHost)
+	offsets := planRestarts(hosts, time.Minute, 3)
+	for index, host := range hosts {
+		expectedBatch := index/2/3 + 5*host.slot
+		require.Equal(t, time.Duration(expectedBatch)*6*time.Second, offsets[host], host.getID())
+	}
+}
+
+func TestJobsAffectOnlyTheProcessesThatWereStarted(t *testing.T) {
+	outputDirectory := t.TempDir()
+	flags := []string{
+		"--machine=0", "--output-dir", outputDirectory,
+		"--binary", writeTestFile(t, "#!/bin/sh\nexec sleep 60\n"),
+		"--inventory", writeTestFile(t, `{address: 127.0.0.1, groups: [{machines: 0-1, processes: {controller: 1, host: 1}}]}`),
+	}
+	runJob := func(args ...string) error {
+		command := newRootCommand()
+		command.SilenceErrors = true
+		command.SetArgs(append(args, flags...))
+		return command.Execute()
+	}
+	findPID := func(role string) int {
+		pid, err := (&launcher{outputDirectory: outputDirectory}).findPID(process{machine: &machine{}, role: role})
+		require.NoError(t, err)
+		return pid
+	}
+	t.Cleanup(func() { require.NoError(t, runJob("stop", "--kill")) })
+
+	// A stale file names a running process: this one.
+	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, "host-0-0.pid"), []byte(strconv.Itoa(os.Getpid())), 0o600))
+	require.Zero(t, findPID(roleHost))
+
+	require.NoError(t, runJob("start"))
+	controllerPID, hostPID := findPID(roleController), findPID(roleHost)
+	require.NoFileExists(t, filepath.Join(outputDirectory, "host-1-0.pid"))
+	require.ErrorContains(t, runJob("rolling-restart", "--start-at=1"), "not restarted")
+	require.Equal(t, hostPID, findPID(roleHost))
+
+	require.NoError(t, runJob("stop", "--role=host"))
+	require.Zero(t, findPID(roleHost))
+	require.NoError(t, runJob("start"))
+	require.NotContains(t, []int{0, hostPID}, findPID(roleHost))
+	require.Equal(t, controllerPID, findPID(roleController))
+}
+
+func TestSummaryMeasuresARestartedProcessFromItsStart(t *testing.T) {
+	newSample := func(seconds int64, startTime, cpuSeconds, turnCount, viewTime float64) sample {
+		return sample{Role: roleHost, Time: time.Unix(seconds, 0), Series: map[string]float64{
+			startTimeSeries: startTime, cpuSeries: cpuSeconds, "roomd_host_turns_total": turnCount, viewVersionSeries: 7, viewTimeSeries: viewTime,
+		}}
+	}
+	first := newSample(100, 50, 20, 9000, 60)
+	before := map[string]sample{"steady": first, "restarted": first, "lost": first}
+	after := map[string]sample{"steady": newSample(110, 50, 25, 19000, 106), "restarted": newSample(110, 105, 1.5, 3000, 106.25)}
+	var output bytes.Buffer
+	writeSummary(&output, before, after, true)
+	require.Contains(t, output.String(), "host\t2\t1\t1\t0.80\t")
+	require.Contains(t, output.String(), "turns/s per busy core of nodes\t2000.00\n")
+	require.Contains(t, output.String(), "view 7\t2 nodes, median 0 ms, max 250 ms")
+}
