@@ -64,7 +64,7 @@ func openDatabase(config *Config) (*database, error) {
 		restores:  map[*tableWriter]struct{}{},
 	}
 	d.options = &pebble.Options{
-		FS:                    config.FS,
+		FS:                    manifestFS{config.FS, config.Logger},
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		CacheSize:             int64(config.CacheBytes),
 		DisableWAL:            true,

@@ -57,8 +57,9 @@ type Machine struct {
 	cache      list.List
 	cacheBytes int
 
-	healthTimer env.Timer
-	isClosed    bool
+	healthTimer, scrubTimer env.Timer
+	scrubCursor             uint64
+	isClosed                bool
 
 	// The scratch space of Apply.
 	codec   wire.Codec
@@ -93,6 +94,7 @@ func Open(config Config) (*Machine, []replication.Position, error) {
 		return nil, nil, fmt.Errorf("open the room database in %s: %w", config.Directory, err)
 	}
 	m.healthTimer = env.Repeat(config.Loop, healthCheckInterval, m.checkHealth)
+	m.scrubCursor, m.scrubTimer = scrubStart, config.Loop.AfterFunc(0, m.runScrubStep)
 	return m, positions, nil
 }
 
@@ -106,6 +108,7 @@ func (m *Machine) GetCacheBytes() int { return m.cacheBytes }
 func (m *Machine) Close() {
 	m.isClosed = true
 	m.healthTimer.Stop()
+	m.scrubTimer.Stop()
 	m.db.close()
 }
 

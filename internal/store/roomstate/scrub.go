@@ -1,0 +1,87 @@
+package roomstate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// A scrub verifies the checksums of every table. Without it, damage in data that nobody
+// reads stays hidden until another replica is lost and needs that data for its repair.
+// A pass begins at startup, and then scrubPassInterval after the previous one has ended.
+const (
+	scrubStepBytes    = 16 << 20
+	scrubStepInterval = time.Second
+	scrubPassInterval = 6 * time.Hour
+	// scrubStart is the cursor of a new pass, which goes from the newest file to the oldest.
+	scrubStart uint64 = math.MaxUint64
+)
+
+func (m *Machine) runScrubStep() {
+	db, cursor := m.db, m.scrubCursor
+	m.runJob(db, func() (err error) {
+		cursor, err = db.verifyTables(cursor)
+		return err
+	}, func(err error) {
+		if err != nil && !db.isClosed { // runJob has handled corruption
+			m.config.Logger.Error("cannot verify a table of the room database", "error", err)
+		}
+		if m.scrubCursor = cursor; cursor == scrubStart {
+			m.scrubTimer.Reset(scrubPassInterval)
+		} else {
+			m.scrubTimer.Reset(scrubStepInterval)
+		}
+	})
+}
+
+// verifyTables reads about scrubStepBytes of the files with numbers below cursor, and returns the next cursor.
+func (d *database) verifyTables(cursor uint64) (uint64, error) {
+	levels, err := d.pebble.SSTables()
+	if err != nil {
+		return cursor, err
+	}
+	var numbers []uint64
+	for _, table := range slices.Concat(levels...) {
+		if number := uint64(table.BackingSSTNum); number < cursor {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	var totalSize int64
+	for _, number := range slices.Backward(slices.Compact(numbers)) {
+		size, err := d.verifyTable(d.options.FS.PathJoin(d.directory, fmt.Sprintf("%06d.sst", number)))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a compaction may have deleted the file
+			return number, fmt.Errorf("table %06d: %w", number, err)
+		}
+		if totalSize += size; totalSize >= scrubStepBytes {
+			return number, nil
+		}
+	}
+	return scrubStart, nil
+}
+
+// verifyTable bypasses the block cache, so it evicts nothing from it.
+func (d *database) verifyTable(path string) (size int64, err error) {
+	file, err := d.options.FS.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		_ = file.Close()
+		return 0, err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, d.options.MakeReaderOptions())
+	if err != nil {
+		_ = readable.Close()
+		return 0, err
+	}
+	defer reader.Close()
+	return readable.Size(), reader.ValidateBlockChecksums()
+}

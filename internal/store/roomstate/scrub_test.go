@@ -1,0 +1,56 @@
+package roomstate_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// openFixtureWithTable returns a function that damages a block which only a load of the room would read.
+func openFixtureWithTable(t *testing.T, fileSystem *vfs.MemFS) (_ *fixture, flipBit func()) {
+	f := openFixture(t, fileSystem, 1)
+	writes, _ := generateWrites(2000, 500)
+	f.createRoom(1, room, writes...)
+	require.NoError(t, f.writeCheckpoint(1))
+	names, err := fileSystem.List(directory)
+	require.NoError(t, err)
+	table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	return f, func() {
+		file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, table), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		defer file.Close()
+		info, err := file.Stat()
+		require.NoError(t, err)
+		value := make([]byte, 1)
+		_, err = file.ReadAt(value, info.Size()/2)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{value[0] ^ 1}, info.Size()/2)
+		require.NoError(t, err)
+	}
+}
+
+func TestDamageInUnreadDataIsFoundAtStartup(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	f, flipBit := openFixtureWithTable(t, fileSystem)
+	f.machine.Close()
+	flipBit()
+	f = openFixture(t, fileSystem, 1)
+	require.Len(t, f.positions, 1)
+	f.world.RunFor(time.Second)
+	require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
+}
+
+func TestDamageInUnreadDataIsFoundWhileRunning(t *testing.T) {
+	f, flipBit := openFixtureWithTable(t, vfs.NewMem())
+	f.world.RunFor(7 * time.Hour)
+	require.Empty(t, f.damagedShards)
+	flipBit()
+	f.world.RunFor(7 * time.Hour)
+	require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
+}
