@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,9 @@ import (
 
 // rollbackAge is how much a rolled-back disk forgets. It exceeds an election, so that it covers commits.
 const rollbackAge = 1500 * time.Millisecond
+
+// quarantinePattern matches the damaged files that a store keeps but no longer reads.
+var quarantinePattern = regexp.MustCompile(`\.(corrupt-|damaged)`)
 
 func (f *fault) slowDisk(ctx context.Context) error {
 	delay := drawDuration(f.random, 20*time.Millisecond, 5*time.Second)
@@ -93,7 +97,7 @@ func (f *fault) restoreBackup() error {
 func flipRandomBit(random *rand.Rand, directory string) (string, error) {
 	var paths []string
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
+		if err == nil && entry.Type().IsRegular() && !quarantinePattern.MatchString(path) {
 			paths = append(paths, path)
 		}
 		return err

@@ -25,10 +25,13 @@ type (
 		State       string `json:"state"`
 		RoomCount   int    `json:"room_count"`
 		SocketCount int    `json:"socket_count"`
+		LeaderCount int    `json:"leader_count"`
+		Incarnation string `json:"incarnation"`
 	}
 	shardStatus struct {
-		State  string `json:"state"`
-		Leader string `json:"leader"`
+		State  string   `json:"state"`
+		Leader string   `json:"leader"`
+		Voters []string `json:"voters"`
 	}
 	roomDescription struct {
 		Owner    string   `json:"owner"`

@@ -42,6 +42,9 @@ func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == edgeBinaryName {
 		roomd.Main(echoType, limitsType)
 	}
+	if os.Getenv(mainVariable) == faultyType.Name {
+		roomd.Main(whiteboard.Type, faultyType)
+	}
 	if os.Getenv(mainVariable) != "" {
 		roomd.Main(whiteboard.Type)
 	}

@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"syscall"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// faultyType echoes frames, except for the two that trigger its bugs.
+var faultyType = &roomd.Type{Name: "faulty", New: func(roomd.Object) (roomd.Handler, error) { return faultyHandler{}, nil }}
+
+type faultyHandler struct{ roomd.BaseHandler }
+
+func (faultyHandler) OnFrame(room roomd.Object, _ roomd.Socket, frame roomd.Frame) error {
+	switch string(frame.Data) {
+	case "overflow":
+		slog.Info("overflowing the stack")
+		_ = syscall.Close(syscall.Stderr) // The harness fails a test whose logs have a crash report.
+		debug.SetMaxStack(1 << 20)
+		return fmt.Errorf("the recursion ended at depth %d", recurseForever(1))
+	case "loop":
+		for { //nolint:staticcheck // The busy loop is the bug under test.
+		}
+	}
+	return room.Broadcast(frame)
+}
+
+func recurseForever(depth int) int {
+	if depth == 0 {
+		return 0
+	}
+	return recurseForever(depth+1) + 1
+}
+
+func (c *whiteboardClient) sendText(text string) {
+	require.NoError(c.t, c.Write(newContext(c.t), websocket.MessageText, []byte(text)))
+}
+
+func (c *whiteboardClient) requireEcho() {
+	c.t.Helper()
+	c.sendText("echo")
+	_, data, err := c.Read(newContext(c.t))
+	require.NoError(c.t, err)
+	require.Equal(c.t, "echo", string(data))
+}
+
+func startFaultyCluster(t *testing.T, hostCount int) *testCluster {
+	t.Setenv(mainVariable, faultyType.Name)
+	return startCluster(t, func(config *devcluster.Config) {
+		config.HostCount, config.RestartOnExit = hostCount, true
+		config.ExtraArgs = func(node devcluster.Node) []string {
+			return map[protocol.Role][]string{protocol.RoleHost: {"--turn-timeout", "2s"}}[node.Role]
+		}
+	})
+}
+
+func TestHandlerThatLoopsForeverClosesOnlyItsSocket(t *testing.T) {
+	cluster := startFaultyCluster(t, 3)
+	load := startLoad(t, cluster.GetManifest())
+	sender, peer := dialRoom(t, load.gatewayURLs[0], "faulty/room", nil), dialRoom(t, load.gatewayURLs[1], "faulty/room", nil)
+	peer.requireEcho()
+	owner := cluster.inspectRoom("faulty/room").Owner
+	incarnation := cluster.getStatus().findNode(owner).Incarnation
+	sender.sendText("loop")
+	load.waitForProgress()
+	sender.requireClose(websocket.StatusInternalError, "")
+	// Only a new process ends the loop.
+	cluster.waitForStatus(func(status clusterStatus) bool {
+		return status.findNode(owner).State == "active" && status.findNode(owner).Incarnation != incarnation
+	})
+	peer.requireEcho()
+	load.stopAndVerify()
+}
+
+func TestHandlerThatOverflowsTheStackClosesOnlyItsSocket(t *testing.T) {
+	cluster := startFaultyCluster(t, 5) // The frame crashes four hosts before it is discarded.
+	load := startLoad(t, cluster.GetManifest())
+	sender, peer := dialRoom(t, load.gatewayURLs[0], "faulty/room", nil), dialRoom(t, load.gatewayURLs[1], "faulty/room", nil)
+	peer.requireEcho()
+	owner := cluster.inspectRoom("faulty/room").Owner
+	sender.sendText("overflow")
+	cluster.waitForLog(owner, "overflowing the stack")
+	sender.requireClose(websocket.StatusInternalError, "")
+	peer.requireEcho()
+	load.stopAndVerify()
+}
