@@ -5,8 +5,8 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
-import { chromium } from "playwright-core";
-import { Cluster, runCommand, waitUntil } from "../../sdk/js/test/cluster.js";
+import { launchChromium } from "../../sdk/js/test/browser/chromium.js";
+import { Cluster, waitUntil } from "../../sdk/js/test/cluster.js";
 import { openSocket } from "../../sdk/js/test/socket.js";
 
 const cluster = new Cluster();
@@ -16,10 +16,7 @@ let browser, pageUrl, firstPage, secondPage;
 before(async () => {
   await cluster.startNodes();
   [pageUrl] = cluster.output.match(/http:\S+\/whiteboard\//);
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? (await runCommand("which", ["chromium"])).stdout.trim(),
-    args: ["--host-resolver-rules=MAP rebinding.test 127.0.0.1", "--no-proxy-server"],
-  });
+  browser = await launchChromium("--host-resolver-rules=MAP rebinding.test 127.0.0.1");
   firstPage = await openPage({ name: "Grace" });
   secondPage = await openPage({ name: "Linus" });
 });
