@@ -38,3 +38,19 @@ These were reasoned, not measured.
 one. Three of 300 seeds waited forever, with no data on one store: a disk that predates a replica is empty for that
 shard. The test now allows restarts beside every disk fault. It forces a recovery only if a shard gives exactly that
 reason, and checks that nothing is lost.
+
+## Independent review
+
+- **Five replicas lost acknowledged writes with two old disks and a partition.** The leader commits with C and D and is
+  cut off. C and D restart on old disks, and each counts the other among the three answers that it needs. In
+  `TestTwoOldDisksOfFiveDoNotVerifyEachOther` they elected a leader at index 4 after index 6 had been applied. The
+  random test damages one disk at a time, so it could not find this. A report now says whether its sender is verified.
+  Ignoring unverified senders always would block five replicas after one empty disk and a power loss, so they are
+  ignored only while a store is silent. The cost: after a power loss on all five, the shard waits for all five.
+- **Damaged replicas' answers** are safe with one faulty disk, by reasoning: the other member of each quorum reports its
+  whole log. With an old disk as well, entries beyond the damaged replica's commit index can be lost.
+- **Membership changes** are safe, by reasoning: the entry that leaves a joint configuration carries the commit index
+  of the one that entered it to a quorum of the old voters. `TestOldDiskRecoversAgainstTheNewestConfiguration` was missing.
+- **The random test's exception was too wide.** It forced a recovery on the strength of the product's own wait reason,
+  so it would have accepted a needless wait, such as five replicas blocked by one empty disk. It now checks that the
+  victim lacks the voter and that the remaining voters cannot intersect every quorum.

@@ -196,6 +196,8 @@ type ReplicaReport struct {
 	Configuration ShardConfiguration
 	// IsDurable says that the replica would still know that after a crash.
 	IsDurable bool
+	// IsUnverified says that the replica has restarted, and may lack entries that it had acknowledged.
+	IsUnverified bool
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -210,6 +212,7 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 	m.Commit.VisitFields(c)
 	m.Configuration.VisitFields(c)
 	wire.Bool(c, &m.IsDurable)
+	wire.Bool(c, &m.IsUnverified)
 }
 
 // SnapshotOffer starts the transfer of a shard's state, on a bulk link of its own. The

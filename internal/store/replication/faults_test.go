@@ -241,7 +241,24 @@ func (r *faultRound) recoverBlockedShards() {
 		}
 		if isBlocked && r.findLeader(shard) == nil {
 			r.t.Logf("%v: forcing shard %d on %s\n%s", r.world.Elapsed(), shard, best.id, r.formatStatus())
+			require.True(r.t, r.isBlockJustified(shard), "shard %d is blocked needlessly", shard)
 			require.NoError(r.t, best.node.ForceRecover(shard))
 		}
 	}
+}
+
+// isBlockJustified does not rely on the wait reason. The victim must really lack a voter,
+// and a replica that has restarted must be unable to intersect every quorum without that one.
+func (r *faultRound) isBlockJustified(shard protocol.ShardID) bool {
+	remnant := r.victim.node.groups[shard]
+	return slices.ContainsFunc(r.stores, func(s *testStore) bool {
+		g := s.node.groups[shard]
+		if s == r.victim || g == nil || g.phase != phaseRecovering && g.isLogVerified() {
+			return false
+		}
+		return !g.recovery.newest.intersectsEveryQuorum(func(voter protocol.Replica) bool {
+			isLost := voter.Node == r.victim.id && (remnant == nil || remnant.id < voter.ID)
+			return voter.Node != s.id && !isLost
+		})
+	})
 }

@@ -131,11 +131,18 @@ func (g *group) summarizeReports() (term uint64, logEnd protocol.EntryID, commit
 // complete a quorum with it after the others have answered. So the others first move to
 // a later term than it can have. That is highestTerm+2, because a term begins only once
 // a quorum has reached the previous one.
+//
+// A silent voter may also have the only intact copy of an entry, so two replicas whose
+// disks may both be old do not verify each other in its absence. If every store answers,
+// and some are merely empty, waiting would reveal nothing more.
 func (g *group) fenceSilentVoters(highestTerm uint64) bool {
 	r := &g.recovery
+	haveAllStoresAnswered := r.newest.hasAllVoters(func(member protocol.Replica) bool {
+		return member.Node == g.node.id || r.reports[member.Node] != nil
+	})
 	isIntersecting := r.newest.intersectsEveryQuorum(func(member protocol.Replica) bool {
 		report := r.getReport(member)
-		return isReportedIntact(member, report) && report.Query.FenceTerm == r.fenceTerm
+		return isReportedIntact(member, report) && report.Query.FenceTerm == r.fenceTerm && (haveAllStoresAnswered || !report.IsUnverified)
 	})
 	if r.fenceTerm != 0 {
 		return isIntersecting

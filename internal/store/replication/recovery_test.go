@@ -210,3 +210,54 @@ func TestOldDiskOfSoleVoterWaitsForPlacement(t *testing.T) {
 	cluster.healAll()
 	cluster.waitUntilSettled()
 }
+
+func TestTwoOldDisksOfFiveDoNotVerifyEachOther(t *testing.T) {
+	cluster := startCluster(t, 5, 1, 5)
+	leader, first, second := cluster.stores[0], cluster.stores[1], cluster.stores[2]
+	firstBackup, secondBackup := first.disk.clone(), second.disk.clone()
+	cluster.blockRoute(leader, cluster.stores[3])
+	cluster.blockRoute(leader, cluster.stores[4])
+	cluster.commitValues(0, 3)
+	cluster.isolate(leader)
+	first.restartWithDisk(firstBackup)
+	second.restartWithDisk(secondBackup)
+
+	cluster.requireUnavailable(0)
+	require.Contains(t, first.getStatus(0).WaitReason, "no answer from [store-0]")
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}
+
+func TestFiveReplicasRecoverFromPowerLossBesideAnEmptyDisk(t *testing.T) {
+	cluster := startCluster(t, 5, 1, 5)
+	cluster.commitValues(0, 3)
+	cluster.stores[0].restartWithDisk(newTestDisk())
+	cluster.cycleAllPower()
+	cluster.waitUntilSettled()
+}
+
+func TestOldDiskRecoversAgainstTheNewestConfiguration(t *testing.T) {
+	cluster := startCluster(t, 5, 1, 3)
+	restarted, stale, removed, added := cluster.stores[0], cluster.stores[1], cluster.stores[2], cluster.stores[3:]
+	backup := restarted.disk.clone()
+	cluster.isolate(stale)
+	for _, s := range added { // without their confirmation, the removed replica keeps its data
+		cluster.blockRoute(s, removed)
+	}
+	cluster.setPlacement(0, restarted, added[0], added[1])
+	cluster.waitUntil(10*time.Second, "the change completes", func() bool {
+		return restarted.node.groups[0].configuration.hasRemoved(stale.getReplicaID(0)) &&
+			restarted.node.groups[0].configuration.hasRemoved(removed.getReplicaID(0))
+	})
+	cluster.commitValues(0, 3)
+
+	restarted.powerOff()
+	cluster.world.Network.ResetConnections(matchAllConnections)
+	cluster.world.Network.Heal()
+	cluster.isolate(added[0])
+	cluster.isolate(added[1])
+	restarted.restartWithDisk(backup) // all voters of its configuration answer
+	cluster.requireUnavailable(0)
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}
