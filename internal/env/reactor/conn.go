@@ -53,7 +53,7 @@ func (l *Loop) Dial(address string, handler env.ConnHandler) env.Conn {
 	l.Go(func() {
 		defer cancel()
 		var socket net.Conn
-		if socket, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address); err == nil {
+		if socket, err = new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
 			remote = socket.RemoteAddr().(*net.TCPAddr).AddrPort()
 			fd, err = takeDescriptor(socket.(*net.TCPConn))
 		}

@@ -11,7 +11,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// keepaliveInterval is when TCP probes an idle connection, as package net configures it.
+// keepaliveInterval is when TCP probes an idle connection, as package net configures it. Only
+// dialers benefit here, so that a listener's own timeouts have to detect its dead peers.
 const keepaliveInterval = 15 * time.Second
 
 // Network models TCP between machines. Bytes arrive in order and may be split or
@@ -118,7 +119,9 @@ func (n *Network) removeProcess(process *Process, isSilent bool) {
 		if isSilent {
 			c.discardOutput(0)
 			c.release()
-			n.world.schedule(nil, keepaliveInterval, func() { c.send(segment{err: syscall.ECONNRESET}) })
+			if !c.isDialer {
+				n.world.schedule(nil, keepaliveInterval, func() { c.send(segment{err: syscall.ECONNRESET}) })
+			}
 		} else {
 			c.Abort()
 		}
