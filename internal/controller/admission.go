@@ -49,6 +49,8 @@ func (c *Controller) admitPeers(d *draft) {
 		if predecessor := c.findMember(p.ID); predecessor != nil {
 			if p.Role == protocol.RoleStore && d.hasState(predecessor, protocol.MemberDraining) {
 				listing.State = protocol.MemberDraining
+			} else if p.Role == protocol.RoleStore {
+				listing.State = protocol.MemberActive // its drain may have been canceled while it was down
 			}
 			d.removeMember(predecessor)
 		}

@@ -81,6 +81,10 @@ func StartAgent(endpoint *link.Endpoint, config Config) *Agent {
 	a := &Agent{loop: endpoint.Loop(), endpoint: endpoint, config: config, metrics: newMetrics(config.Metrics)}
 	if config.InitialView != nil {
 		a.setView(config.InitialView)
+		// A decommissioned store that restarts must not be given shards again.
+		if previous := a.view.FindByID(endpoint.Identity().Node); previous != nil && previous.State == protocol.MemberDraining {
+			a.inheritedState = previous.State
+		}
 	}
 	for _, address := range config.Controllers {
 		a.controllers = append(a.controllers, &controllerLink{agent: a, address: address})
