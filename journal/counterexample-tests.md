@@ -11,7 +11,7 @@ Each execution below defeats an implementation that lacks one rule. Test names o
 | All replicas restart with unequal logs, and each waits for a leader before it votes | replication: `PowerLossOnAllStoresWithUnequalLogs` |
 | Every node loses power just after an acknowledgment | store: `StoresServeWithoutAControllerAfterAPowerLoss`; wal: `SyncedRecordsSurvivePowerLoss` |
 | One node loses power while the leader is paused | replication: `PowerLossOnOneStoreWhileLeaderIsPaused` |
-| A minority of the disks is corrupt or old | replication: `BitFlipsOnLeaderDuringPowerLossOnAllStores`, `TwoOldDisksOfFiveDoNotVerifyEachOther`; store: `DamagedStoreIsRepairedByItsPeers`; roomstate: `ScrubberFindsCorruptionThatNothingReads` |
+| A minority of the disks is corrupt or old | replication: `BitFlipsOnLeaderDuringPowerLossOnAllStores`, `TwoOldDisksOfFiveDoNotVerifyEachOther`; store: `DamagedStoreIsRepairedByItsPeers`; roomstate: `DamageInUnreadDataIsFoundWhileRunning` |
 | The leader is killed or cut off during a membership change | replication: `FaultAtEachStepOfMembershipChange`, `RandomFaults` |
 
 ## Ownership
