@@ -188,3 +188,11 @@ func TestStalledAndExcessTLSHandshakesAreDropped(t *testing.T) {
 	}
 	requireEcho(t, cluster.openSocket("echo/a", nil), "hello")
 }
+
+func TestOversizedTLSHandshakeEndsBeforeItsTimeout(t *testing.T) {
+	conn := startTLSEdgeCluster(t, "--handshake-timeout=1h").dialTCP()
+	const fullRecordHeader, longHelloHeader = "\x16\x03\x01\x40\x00", "\x01\x00\xff\xff"
+	fmt.Fprint(conn, fullRecordHeader+longHelloHeader+strings.Repeat("x", 16<<10-len(fullRecordHeader+longHelloHeader)))
+	_, err := io.ReadAll(conn)
+	require.NoError(t, err)
+}

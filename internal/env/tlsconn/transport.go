@@ -2,6 +2,7 @@ package tlsconn
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"syscall"
@@ -11,6 +12,10 @@ import (
 // errWouldBlock is a temporary net.Error. After one, crypto/tls keeps a partial
 // record and continues with it on the next read.
 const errWouldBlock = syscall.EAGAIN
+
+// maxHandshakeSize bounds what a peer that never finishes can make a handshake hold.
+// It is several times a ClientHello or a certificate chain.
+const maxHandshakeSize = 16 << 10
 
 // transport is the in-memory net.Conn below a tls.Conn.
 type transport struct {
@@ -63,17 +68,22 @@ type handshakePipe struct {
 	chunks       chan []byte // capacity 1; the loop sends and closes
 	isClosed     bool        // used by the loop
 	input        []byte      // used by the goroutine: the unread part of the last chunk
+	readSize     int         // used by the goroutine
 }
 
 func (p *handshakePipe) read(buffer []byte) (int, error) {
 	if len(p.input) == 0 {
+		if p.readSize >= maxHandshakeSize {
+			return 0, fmt.Errorf("the peer's messages are above the limit of %d bytes", maxHandshakeSize)
+		}
+		p.input = nil // frees the chunk during the wait
 		p.requestChunk()
 		if p.input = <-p.chunks; len(p.input) == 0 {
 			return 0, io.EOF
 		}
 	}
 	size := copy(buffer, p.input)
-	p.input = p.input[size:]
+	p.input, p.readSize = p.input[size:], p.readSize+size
 	return size, nil
 }
 
