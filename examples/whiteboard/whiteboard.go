@@ -90,13 +90,21 @@ func (b *board) handleEdit(room roomd.Object, socket roomd.Socket, command *comm
 	if err := target.applyEdit(object, command, b.version+1); err != nil {
 		return err
 	}
+	if err := b.publishEdit(room, socket, command, object.Epoch()); err != nil {
+		// Only a failed turn reverts the edit, so OnFrame must not see ErrLimitExceeded.
+		return errors.New("whiteboard: publish an edit: " + err.Error())
+	}
+	return nil
+}
+
+// publishEdit counts, acknowledges and broadcasts an edit that has been applied.
+func (b *board) publishEdit(room roomd.Object, socket roomd.Socket, command *command, epoch uint64) error {
 	b.version++
 	buffer := make([]byte, 0, frameBufferSize)
-	// The version has a fixed size, so the storage limit cannot refuse it after the edit.
 	if err := room.Storage().Put(versionKey, binary.BigEndian.AppendUint64(buffer, b.version)); err != nil {
 		return err
 	}
-	current := revision{b.version, object.Epoch()}
+	current := revision{b.version, epoch}
 	if err := socket.Send(roomd.Frame{Data: appendAck(buffer, command, current)}); err != nil {
 		return err
 	}
