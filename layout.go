@@ -18,11 +18,11 @@ const layoutVersion = 1
 // The key space of a room. The room record sorts first and is read first, so its
 // read-ahead loads the whole of a small room.
 const (
-	roomKey       = "a" // roomRecord
-	timerPrefix   = "b" // + time + kind + subject: see timer
-	socketPrefix  = "c" // + gateway + stream + socket ID: socketRecord
-	taskPrefix    = "e" // + task ID: taskRecord
-	rootPrefix    = "o" // the prefix of the root object
+	roomKey      = "a" // roomRecord
+	timerPrefix  = "b" // + time + kind + subject: see timer
+	socketPrefix = "c" // + gateway + stream + socket ID: socketRecord
+	taskPrefix   = "e" // + task ID: taskRecord
+	rootPrefix   = "o" // the prefix of the root object
 
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
 )
@@ -44,8 +44,8 @@ type roomRecord struct {
 	lastID uint64
 	// sizeBound is an upper bound of the storage size: see storageMeter.
 	sizeBound int64
-	// hasTaskTimer says that a timer of kind timerTaskCheck exists.
-	hasTaskTimer bool
+	// taskCheckTime is the time of the one timer of kind timerTaskCheck, or zero.
+	taskCheckTime uint64
 }
 
 func (r *roomRecord) VisitFields(c *wire.Codec) {
@@ -54,7 +54,7 @@ func (r *roomRecord) VisitFields(c *wire.Codec) {
 	}
 	wire.Uint(c, &r.lastID)
 	wire.Int(c, &r.sizeBound)
-	wire.Bool(c, &r.hasTaskTimer)
+	wire.Uint(c, &r.taskCheckTime)
 }
 
 type objectRecord struct {

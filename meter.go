@@ -1,10 +1,18 @@
 package roomd
 
-import "github.com/mabrook-studio/roomd/internal/keycache"
+import (
+	"math"
+
+	"github.com/mabrook-studio/roomd/internal/keycache"
+)
 
 // sizeBoundSlack is how far the stored bound is set above the current size, so
 // that few turns have to write it.
 const sizeBoundSlack = 64 << 10
+
+// maxMeteredRangeSize bounds what a measured room reads before it deletes a range. A
+// larger range makes the size inexact, but also frees this much before the next measurement.
+const maxMeteredRangeSize = 8 << 20
 
 // storageMeter tracks the size of the keys and values of a room's objects.
 //
@@ -13,9 +21,10 @@ const sizeBoundSlack = 64 << 10
 // the cache holds. Only when the bound reaches the limit is the room measured, so
 // a write is never refused on an estimate.
 type storageMeter struct {
-	size int64
-	// isExact is set by a measurement. Writes then read first, which keeps size exact.
+	size    int64
 	isExact bool
+	// wasMeasured makes writes read first, which keeps size exact.
+	wasMeasured bool
 }
 
 func isMetered(key string) bool { return key[0] == rootPrefix[0] }
@@ -33,21 +42,34 @@ func (r *room) deleteKey(key string) {
 }
 
 func (r *room) deleteKeyRange(start, end string) {
+	if r.meter.wasMeasured && isMetered(start) {
+		r.measureRange(start, end, maxMeteredRangeSize)
+	}
 	r.meterWrite(start, 0, r.cache.DeleteRange(start, end))
 	r.turn.addEffectSize(len(start) + len(end))
 }
 
 func (r *room) prepareWrite(key string) {
-	if r.meter.isExact && isMetered(key) {
+	if r.meter.wasMeasured && isMetered(key) {
 		r.cache.Get(key)
 	}
 }
 
 func (r *room) meterWrite(key string, addedSize int, replaced keycache.Replaced) {
 	if isMetered(key) {
-		r.meter.size += int64(addedSize - replaced.Size)
-		r.meter.isExact = r.meter.isExact && replaced.IsExact
+		growth := int64(addedSize - replaced.Size)
+		r.meter.size += growth
+		r.turn.storageGrowth += growth
+		if !replaced.IsExact {
+			r.meter.isExact, r.turn.hasInexactWrite = false, true
+		}
 	}
+}
+
+// rollbackMeter keeps a measurement, or every turn that fails in a full room would repeat it.
+func (r *room) rollbackMeter() {
+	r.meter.size -= r.turn.storageGrowth
+	r.meter.isExact = r.meter.isExact && !r.turn.hasInexactWrite
 }
 
 // checkStorageLimit refuses a value of valueSize bytes for key if it would grow the room beyond its limit.
@@ -67,13 +89,20 @@ func (r *room) checkStorageLimit(key string, valueSize int) error {
 
 func (r *room) measureStorage() int64 {
 	if !r.meter.isExact {
-		var size int64
-		for key, value := range r.scanPrefix(rootPrefix) {
-			size += int64(len(key) + len(value))
-		}
-		r.meter = storageMeter{size: size, isExact: true}
+		size := r.measureRange(rootPrefix, getPrefixEnd(rootPrefix), math.MaxInt64)
+		r.meter = storageMeter{size: size, isExact: true, wasMeasured: true}
 	}
 	return r.meter.size
+}
+
+// measureRange reads [start, end) into the cache, up to about maxSize bytes, and returns their number.
+func (r *room) measureRange(start, end string, maxSize int64) (size int64) {
+	for key, value := range r.cache.Ascend(start, end) {
+		if size += int64(len(key) + len(value)); size >= maxSize {
+			break
+		}
+	}
+	return size
 }
 
 // updateSizeBound keeps the stored bound at or slightly above the size.

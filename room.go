@@ -36,6 +36,7 @@ type room struct {
 	activeTurn atomic.Uint64
 	// runningTasks holds the IDs of the tasks that this value started and that have no result yet.
 	runningTasks []uint64
+	meter        storageMeter
 
 	decodedState
 }
@@ -44,7 +45,6 @@ type room struct {
 type decodedState struct {
 	isLoaded bool
 	record   roomRecord
-	meter    storageMeter
 	objects  map[string]*objectState // by prefix; includes the ancestors of each element
 	sockets  map[socketAddress]*socketState
 	// instanceSize is the sum of the sizes given to [Object.SetMemorySize].
@@ -78,7 +78,9 @@ func (r *room) loadRoomRecord() error {
 	if r.readRecord(roomKey, &r.record); r.record.layoutVersion != layoutVersion {
 		return fmt.Errorf("roomd: stored layout version is %d, this build supports %d", r.record.layoutVersion, layoutVersion)
 	}
-	r.meter.size = r.record.sizeBound
+	if !r.meter.isExact {
+		r.meter.size = r.record.sizeBound
+	}
 	r.objects = map[string]*objectState{}
 	r.sockets = map[socketAddress]*socketState{}
 	r.isLoaded = true

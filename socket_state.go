@@ -1,6 +1,7 @@
 package roomd
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -94,18 +95,27 @@ func (r *room) handleOpen(event *app.Event) error {
 	return object.handler.OnOpen(object.newHandle(), socket.newHandle(), request)
 }
 
+// defaultRefusal refuses a socket without a decision of application code. Any client can
+// cause one, so it must not cost a large room the construction of new instances.
+type defaultRefusal struct{ *CloseError }
+
+func (e defaultRefusal) Unwrap() error { return e.CloseError }
+
 // routeOpen activates the object at request.Path, with the consent of each ancestor.
 func (r *room) routeOpen(request *Request) (*objectState, error) {
+	initialTurnSize := r.turn.size
 	object, err := r.activateRoot()
 	if err != nil || request.Path == "" {
 		return object, err
 	}
 	for name := range strings.SplitSeq(request.Path, "/") {
 		notFound := &CloseError{Code: ClosePolicyViolation, Reason: fmt.Sprintf("child %q does not exist", name)}
-		if ValidateChildName(name) != nil || object.depth == MaxChildDepth {
-			return nil, notFound
+		if err = (defaultRefusal{notFound}); ValidateChildName(name) == nil && object.depth < MaxChildDepth {
+			err = object.handler.OnChildOpen(object.newHandle(), name, request)
 		}
-		if err := object.handler.OnChildOpen(object.newHandle(), name, request); err != nil {
+		if err != nil {
+			_, isDefault := errors.AsType[defaultRefusal](err)
+			r.turn.keepsInstances = isDefault && object.parent == nil && r.turn.size == initialTurnSize && len(r.turn.outputs) == 0
 			return nil, err
 		}
 		prefix, found := object.findChildPrefix(name)
@@ -204,7 +214,7 @@ func (r *room) runCloseHandlers() error {
 // not run application code.
 func (r *room) deferCloseHandlers() {
 	for _, closed := range r.turn.pendingCloses {
-		r.writeRecord(timer{r.turn.getUnixMilli(), timerClose, closed.socketKey}.toKey(), &closed)
+		r.writeRecord(timer{alwaysDue, timerClose, closed.socketKey}.toKey(), &closed)
 		r.turn.timersChanged = true
 	}
 	r.turn.pendingCloses = nil

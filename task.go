@@ -67,7 +67,7 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 	}
 	task := Task{ID: r.allocateID(), RoomID: o.RoomID(), Epoch: o.Epoch(), Input: copyBytes(input)}
 	r.writeRecord(getTaskKey(task.ID), &taskRecord{o.state.prefix, o.state.record.id, name, string(input)})
-	if !r.record.hasTaskTimer {
+	if r.record.taskCheckTime == 0 {
 		r.scheduleTaskCheck(taskCheckInterval)
 	}
 	r.turn.tasks = append(r.turn.tasks, startedTask{task.ID, func(ctx context.Context) any {
@@ -112,8 +112,17 @@ func (r *room) deliverTaskResult(result TaskResult) error {
 }
 
 func (r *room) scheduleTaskCheck(delay time.Duration) {
-	r.addTimer(timer{time: r.turn.getUnixMilli() + delay.Milliseconds(), kind: timerTaskCheck})
-	r.record.hasTaskTimer = true
+	check := timer{time: r.turn.getUnixMilli() + delay.Milliseconds(), kind: timerTaskCheck}
+	r.addTimer(check)
+	r.record.taskCheckTime = uint64(check.time)
+}
+
+// correctTaskCheck reschedules a check that was scheduled by a clock that was ahead.
+func (r *room) correctTaskCheck() {
+	if checkTime := int64(r.record.taskCheckTime); checkTime > r.turn.getUnixMilli()+taskCheckInterval.Milliseconds() {
+		r.deleteTimer(timer{time: checkTime, kind: timerTaskCheck})
+		r.scheduleTaskCheck(0)
+	}
 }
 
 // checkTasks handles the task timer. It finds a stored task that is not running
@@ -126,7 +135,7 @@ func (r *room) checkTasks() (interruptedID uint64, found bool) {
 			return id, true
 		}
 	}
-	if r.record.hasTaskTimer = false; len(ids) > 0 {
+	if r.record.taskCheckTime = 0; len(ids) > 0 {
 		r.scheduleTaskCheck(taskCheckInterval)
 	}
 	return 0, false

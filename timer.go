@@ -6,6 +6,9 @@ import "time"
 const unreadableRoomRetryDelay = time.Minute
 
 // timerKind is part of the key layout.
+// alwaysDue is the time of a timer that no clock can delay.
+const alwaysDue = 1
+
 type timerKind byte
 
 const (

@@ -40,6 +40,11 @@ type turn struct {
 	nextTimerTime int64
 	// failure fails the turn even if the handler ignores it.
 	failure error
+	// keepsInstances says that the turn failed before it changed any decodedState.
+	keepsInstances bool
+	// storageGrowth is what the turn's writes added to the storageMeter.
+	storageGrowth   int64
+	hasInexactWrite bool
 }
 
 func (t *turn) addEffectSize(dataSize int) { t.size += effectOverhead + dataSize }
@@ -75,7 +80,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 		r.commitTurn(effects)
 	} else {
 		r.cache.Rollback()
-		r.decodedState = decodedState{}
+		if r.rollbackMeter(); !r.turn.keepsInstances {
+			r.decodedState = decodedState{}
+		}
 	}
 	clear(r.turn.outputs)
 	if r.turn = (turn{turnStamp: r.turn.turnStamp, outputs: r.turn.outputs[:0]}); cap(r.turn.outputs) > maxRetainedOutputs {
@@ -97,6 +104,7 @@ func (r *room) runProtected(body func() error) (err error) {
 	if err := cmp.Or(r.turn.failure, r.turn.checkSize()); err != nil {
 		return err
 	}
+	r.correctTaskCheck()
 	if r.updateSizeBound(); r.record != initialRecord {
 		r.writeRecord(roomKey, &r.record)
 	}

@@ -70,7 +70,7 @@ func TestEventThatCrashedAHostRunsNoCodeAndItsCloseEventFollows(t *testing.T) {
 	require.Empty(t, handler.takeEvents())
 	require.Equal(t, 1, handler.constructionCount[""])
 
-	require.Equal(t, host.Now.UnixMilli(), host.AlarmTime)
+	require.Equal(t, int64(1), host.AlarmTime, "the close event must be due on every clock")
 	host.CrashRoom()
 	host.RunTurn(app.Event{Kind: app.EventAlarm})
 	require.Equal(t, []string{"/ close alice 1011"}, handler.takeEvents())

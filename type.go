@@ -103,7 +103,7 @@ func (BaseHandler) OnClose(Object, Socket, CloseStatus) error { return nil }
 
 // OnChildOpen refuses the socket with code 1008, so children are private by default.
 func (BaseHandler) OnChildOpen(_ Object, name string, _ *Request) error {
-	return &CloseError{Code: ClosePolicyViolation, Reason: fmt.Sprintf("child %q does not accept sockets", name)}
+	return defaultRefusal{&CloseError{Code: ClosePolicyViolation, Reason: fmt.Sprintf("child %q does not accept sockets", name)}}
 }
 
 // OnRequest answers with status 404.

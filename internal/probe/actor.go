@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"github.com/mabrook-studio/roomd/internal/subprotocol"
 )
 
 // actor is a user who sends bursts of commands over a series of connections.
@@ -23,6 +21,7 @@ type session struct {
 	// commands omits those whose handler is known to have failed.
 	commands       []Command
 	committedCount int
+	hasExpired     bool
 }
 
 func startActor(r *round, hasSession bool) {
@@ -35,9 +34,16 @@ func startActor(r *round, hasSession bool) {
 	a.runStep()
 }
 
+func (a *actor) isFinished() bool {
+	if a.session == nil {
+		return !a.isLoading()
+	}
+	return a.session.hasExpired || !a.isLoading() && a.session.committedCount == len(a.session.commands)
+}
+
 func (a *actor) runStep() {
 	switch c := a.current; {
-	case !a.isLoading() && (a.session == nil || a.session.committedCount == len(a.session.commands)):
+	case a.isFinished():
 		if c != nil {
 			c.beginClose()
 		}
@@ -82,18 +88,13 @@ func (a *actor) checkConnections(model *Model) error {
 		}
 		applied = append(applied, socket.inputs...)
 	}
-	if a.session != nil && !slices.Equal(applied, a.session.commands) {
-		return fmt.Errorf("a session applied %v, expected %v", applied, a.session.commands)
+	if a.session == nil {
+		return nil
 	}
-	return nil
-}
-
-func (s *session) handleWelcome(welcome *subprotocol.Welcome) error {
-	if welcome.Resumed != (s.id != "") {
-		return fmt.Errorf("the welcome for session %q is %+v", s.id, welcome)
+	if len(applied) < a.session.committedCount {
+		return fmt.Errorf("a session applied %d frames, but %d were acknowledged", len(applied), a.session.committedCount)
 	}
-	s.id = welcome.Session
-	return s.setCommittedCount(int(welcome.Committed))
+	return checkPrefix("a session's applied frame", applied, a.session.commands)
 }
 
 func (s *session) setCommittedCount(count int) error {

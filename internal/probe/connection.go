@@ -139,10 +139,21 @@ func (c *connection) handleEnvelope(payload []byte, isBinary bool) error {
 	case message.Kind == subprotocol.KindAck:
 		return c.session.setCommittedCount(int(message.Number))
 	case message.Kind == subprotocol.KindWelcome:
-		c.isWritable, err = true, c.session.handleWelcome(message.Welcome)
-		for _, command := range c.session.commands[c.session.committedCount:] {
-			c.sendCommand(command)
-		}
+		return c.handleWelcome(message.Welcome)
+	}
+	return err
+}
+
+func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
+	if c.session.id != "" && !welcome.Resumed {
+		c.session.hasExpired = true
+		c.expiredSessionCount++
+		return nil
+	}
+	c.session.id, c.isWritable = welcome.Session, true
+	err := c.session.setCommittedCount(int(welcome.Committed))
+	for _, command := range c.session.commands[c.session.committedCount:] {
+		c.sendCommand(command)
 	}
 	return err
 }

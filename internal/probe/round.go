@@ -183,7 +183,8 @@ func (r *round) verifyUnattendedAlarm(setEvent Event) {
 	r.loop.AfterFunc(alarmTimeout+time.Second, func() {
 		r.fetchLog(func(log Log, _ *Model) {
 			if !slices.ContainsFunc(log.Events, func(event Event) bool {
-				return event.Kind == KindAlarm && event.Number > setEvent.Number && event.Time < log.Time-time.Second.Milliseconds()
+				age := time.UnixMilli(log.Time).Sub(time.UnixMilli(event.Time)) // negative if a clock was ahead
+				return event.Kind == KindAlarm && event.Number > setEvent.Number && age.Abs() > time.Second
 			}) {
 				r.endRound(fmt.Errorf("the alarm of %+v did not fire in the room without clients", setEvent))
 			}
