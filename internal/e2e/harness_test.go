@@ -39,6 +39,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	runProbeMainIfNamed()
 	if filepath.Base(os.Args[0]) == edgeBinaryName {
 		roomd.Main(echoType, limitsType)
 	}
