@@ -4,8 +4,14 @@ package main
 import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
+	"github.com/mabrook-studio/roomd/internal/chaos"
+	"github.com/mabrook-studio/roomd/internal/probe/proberoom"
 )
 
 func main() {
-	roomd.Main(whiteboard.Type)
+	types := []*roomd.Type{whiteboard.Type}
+	if chaos.IsProbeRequested() {
+		types = append(types, proberoom.Type)
+	}
+	roomd.Main(types...)
 }

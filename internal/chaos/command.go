@@ -94,7 +94,7 @@ func (s *settings) runCommand(ctx context.Context, stdout, stderr io.Writer) err
 
 func (s *settings) executeWithHistory(ctx context.Context, r *run, directory string) error {
 	binary, err := os.Executable()
-	if err != nil {
+	if err := errors.Join(err, os.Setenv(probeVariable, "1")); err != nil {
 		return err
 	}
 	file, err := os.Create(cmp.Or(s.historyPath, filepath.Join(directory, "history.jsonl")))

@@ -11,19 +11,39 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/history"
 	"github.com/mabrook-studio/roomd/internal/loadgen"
+	"github.com/mabrook-studio/roomd/internal/probe"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // result is the output of a run. Offsets count from StartTime.
 type result struct {
-	Seed      uint64                                `json:"seed"`
-	Profile   string                                `json:"profile"`
-	StartTime time.Time                             `json:"start_time"`
-	Rounds    []roundResult                         `json:"rounds"`
-	Closes    map[protocol.CloseCode]loadgen.Closes `json:"closes,omitempty"`
-	Report    *history.Report                       `json:"report"`
+	Seed        uint64                                `json:"seed"`
+	Profile     string                                `json:"profile"`
+	StartTime   time.Time                             `json:"start_time"`
+	Rounds      []roundResult                         `json:"rounds"`
+	Closes      map[protocol.CloseCode]loadgen.Closes `json:"closes,omitempty"`
+	Report      *history.Report                       `json:"report"`
+	ObjectModel objectModelResult                     `json:"object_model"`
 	// Failures is empty if the run passed.
 	Failures []string `json:"failures,omitempty"`
+}
+
+// objectModelResult is the verdict of package probe.
+type objectModelResult struct {
+	IsViolated  bool               `json:"violated"`
+	EventCounts map[probe.Kind]int `json:"event_counts"`
+}
+
+func (r objectModelResult) String() string {
+	if r.IsViolated {
+		return "VIOLATED"
+	}
+	total := 0
+	for _, count := range r.EventCounts {
+		total += count
+	}
+	return fmt.Sprintf("%d events verified, including %d alarms, %d task results and %d closes",
+		total, r.EventCounts[probe.KindAlarm], r.EventCounts[probe.KindTaskResult], r.EventCounts[probe.KindClose])
 }
 
 type roundResult struct {
@@ -96,7 +116,7 @@ func (r *result) String() string {
 	for _, code := range slices.Sorted(maps.Keys(r.Closes)) {
 		fmt.Fprintf(output, "%d sockets closed with code %d, such as %q\n", r.Closes[code].Count, code, r.Closes[code].ExampleReason)
 	}
-	fmt.Fprint(output, r.Report)
+	fmt.Fprintf(output, "%vObject model: %v.\n", r.Report, r.ObjectModel)
 	if len(r.Failures) == 0 {
 		fmt.Fprintf(output, "\nPassed: no violation, and the cluster recovered from each of %d rounds.\n", len(r.Rounds))
 	}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
 	"github.com/mabrook-studio/roomd/internal/history"
 	"github.com/mabrook-studio/roomd/internal/loadgen"
+	"github.com/mabrook-studio/roomd/internal/probe"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/workload"
 )
@@ -48,6 +50,7 @@ type run struct {
 	workload  *workload.Workload
 	generator *loadgen.Generator
 	checker   *history.Checker
+	probe     *probe.Client
 	startTime time.Time
 	result    result
 }
@@ -64,24 +67,30 @@ func (r *run) execute(ctx context.Context, binary, directory string) error {
 	if err := r.setUp(ctx, binary); err != nil {
 		return err
 	}
+	r.startProbe()
 	r.generator.BeginLoad(0)
 	r.startTime = time.Now()
 	if err = r.runRounds(ctx); err == nil {
+		r.callOnLoop(r.probe.Finish)
 		sleepFor(ctx, r.duration-time.Since(r.startTime))
-		err = waitUntil(ctx, r.checkClientsDone)
+		err = errors.Join(waitUntil(ctx, r.checkClientsDone), waitUntil(ctx, r.checkProbeDone))
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	r.result.addFailure(err)
 	r.result.addFailure(r.cluster.checkLogs())
-	finished := make(chan struct{})
-	loop.Post(func() {
-		defer close(finished)
-		r.collectVerdicts()
-	})
-	<-finished
+	r.callOnLoop(r.collectVerdicts)
 	return nil
+}
+
+func (r *run) callOnLoop(callback func()) {
+	done := make(chan struct{})
+	r.loop.Post(func() {
+		defer close(done)
+		callback()
+	})
+	<-done
 }
 
 func (r *run) setUp(ctx context.Context, binary string) error {
@@ -90,6 +99,9 @@ func (r *run) setUp(ctx context.Context, binary string) error {
 	}
 	if _, err := r.cluster.waitUntilHealthy(ctx); err != nil {
 		return fmt.Errorf("the new cluster is not healthy: %w", err)
+	}
+	if err := r.checkProbeType(ctx); err != nil {
+		return err
 	}
 	if err := r.startLoad(); err != nil {
 		return err
@@ -176,6 +188,9 @@ func (r *run) waitForStep(ctx context.Context, planned plannedFault) bool {
 func (r *run) collectVerdicts() {
 	r.result.StartTime, r.result.Report, r.checker = r.startTime, r.checker.Finish(), nil
 	r.result.addFailure(r.result.Report.Err())
+	violations := r.probe.Verify()
+	r.result.ObjectModel = objectModelResult{IsViolated: violations != nil, EventCounts: maps.Clone(r.probe.GetEventCounts())}
+	r.result.addFailure(violations)
 	if r.generator.IsDone() {
 		r.result.addLoad(r.generator.GetResult(), r.profile)
 	}

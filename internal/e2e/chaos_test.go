@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -25,16 +28,30 @@ func setTemporaryDirectory(t *testing.T) string {
 	return directory
 }
 
+// runChaos sets no timeout, because the command bounds each of its own waits.
+func runChaos(t *testing.T, flags ...string) (*history.Report, error) {
+	t.Helper()
+	var stderr bytes.Buffer
+	command := exec.CommandContext(t.Context(), binaryPath, append([]string{"chaos", "--json"}, flags...)...)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%w\n%s\n%s", err, &stderr, output)
+	}
+	var result struct{ Report *history.Report }
+	require.NoError(t, json.Unmarshal(output, &result), err)
+	return result.Report, err
+}
+
 func TestChaosExercisesEveryPromise(t *testing.T) {
 	setTemporaryDirectory(t)
 	historyPath := filepath.Join(t.TempDir(), "history.jsonl")
-	output := runCommand(t, "chaos", "--seed=1", "--duration=15s", "--json", "--history", historyPath).requireSuccess()
-	var result struct{ Report history.Report }
-	require.NoError(t, json.Unmarshal([]byte(output), &result))
-	for index, verdict := range result.Report.Verdicts {
+	report, err := runChaos(t, "--seed=1", "--duration=15s", "--history", historyPath)
+	require.NoError(t, err)
+	for index, verdict := range report.Verdicts {
 		require.Positive(t, verdict.EvidenceCount, "P%d", index+1)
 	}
-	require.NotContains(t, runCommand(t, "check", historyPath).requireSuccess(), "not exercised")
+	require.NotContains(t, runCommand(t, "check", "--max-pause=19s", historyPath).requireSuccess(), "not exercised")
 }
 
 func TestInterruptedChaosLeavesNoProcessOrFile(t *testing.T) {
