@@ -19,7 +19,9 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
+	"github.com/mabrook-studio/roomd/internal/chaos"
 	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/probe/proberoom"
 )
 
 const (
@@ -42,6 +44,9 @@ func TestMain(m *testing.M) {
 	runProbeMainIfNamed()
 	if filepath.Base(os.Args[0]) == edgeBinaryName {
 		roomd.Main(echoType, limitsType)
+	}
+	if chaos.IsProbeRequested() {
+		roomd.Main(whiteboard.Type, proberoom.Type)
 	}
 	if os.Getenv(mainVariable) == faultyType.Name {
 		roomd.Main(whiteboard.Type, faultyType)
