@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +44,6 @@ A run that violates a promise has no figures and exits with status 1.`,
 			if err := pinGenerator(settings.generatorCPUs); err != nil {
 				return err
 			}
-			debug.SetGCPercent(garbageCollectionPercent)
 			b := &benchmark{settings: &settings, workload: load, progress: command.ErrOrStderr()}
 			result, err := b.measure(command.Context())
 			if err != nil {
@@ -55,7 +53,7 @@ A run that violates a promise has no figures and exits with status 1.`,
 		},
 	}
 	settings.addFlags(command)
-	command.AddCommand(newMergeCommand())
+	command.AddCommand(newMergeCommand(), newChildCommand())
 	return command
 }
 

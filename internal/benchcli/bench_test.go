@@ -70,7 +70,8 @@ schedule:
 	require.NoError(t, err)
 	figures := gjson.Get(output, "figures")
 	assert.EqualValues(t, 10, figures.Get("moved_room_count").Int())
-	assert.Positive(t, figures.Get("edits_that_met_a_move.count").Int())
+	assert.Positive(t, figures.Get("edits_near_a_move.count").Int())
+	assert.GreaterOrEqual(t, figures.Get("move_pauses.count").Int(), int64(20))
 	assert.Positive(t, figures.Get(`usage.#(role="all servers").cores`).Float())
 	remaining, err := os.ReadDir(temporaryDirectory)
 	require.NoError(t, err)
@@ -157,4 +158,10 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 		_, err := runCommand(t, args...)
 		assert.ErrorContains(t, err, expected)
 	}
+}
+
+func TestProcessesDivideTheWorkload(t *testing.T) {
+	output, err := runCommand(t, "bench", "--processes=3", "--rooms=7", "--rate=100", "--warmup=0s", "--duration=1s", "--json")
+	require.NoError(t, err)
+	assert.EqualValues(t, 35, gjson.Get(output, "socket_count").Int())
 }

@@ -87,7 +87,7 @@ func newChart(result *runResult) *chart {
 	c.addSeries("maximum", "#b8bec6", 1, getDeliveries)
 	c.addSeries("p50", "#009e73", 0.5, getDeliveries)
 	c.addSeries("p99", "#0072b2", 0.99, getDeliveries)
-	c.addSeries("p99 of edits that met a move", "#d55e00", 0.99, func(i *loadgen.Interval) *loadgen.Histogram { return &i.MoveEdits })
+	c.addSeries("p99 of edits near a move", "#d55e00", 0.99, func(i *loadgen.Interval) *loadgen.Histogram { return &i.MoveEdits })
 	for index, event := range result.Events {
 		x := c.computeX(event.Start)
 		c.Events = append(c.Events, chartEvent{event.getLabel(), x, max(c.computeX(event.End)-x, 1), float64(14 * (1 + index%4))})

@@ -17,10 +17,13 @@ const resultFormat = "roomd-bench-result/1"
 type runResult struct {
 	Format   string          `json:"format"`
 	Load     *loadgen.Result `json:"load"`
+	Moves    moveResult      `json:"moves,omitzero"`
 	Events   []eventResult   `json:"events,omitempty"`
 	Usage    []roleUsage     `json:"usage,omitempty"`
 	Search   *searchResult   `json:"search,omitempty"`
 	Warnings []string        `json:"warnings,omitempty"`
+
+	hostFaultTimes []int64 // in Unix nanoseconds
 }
 
 // getFailure returns the violations and the failed events, or nil.
@@ -85,15 +88,19 @@ func mergeResultFiles(paths []string) (*runResult, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := merged.Load.Merge(result.Load); err != nil {
+		if err := merged.merge(result); err != nil {
 			return nil, fmt.Errorf("result file %s: %w", path, err)
-		}
-		merged.Events = append(merged.Events, result.Events...)
-		merged.Warnings = append(merged.Warnings, result.Warnings...)
-		// Every generator of a local cluster meters the same servers, and itself last.
-		if len(merged.Usage) > 0 && len(result.Usage) > 0 {
-			merged.Usage[len(merged.Usage)-1].add(result.Usage[len(result.Usage)-1])
 		}
 	}
 	return merged, nil
+}
+
+func (r *runResult) merge(other *runResult) error {
+	r.Events = append(r.Events, other.Events...)
+	r.Warnings = append(r.Warnings, other.Warnings...)
+	// Every generator of a local cluster meters the same servers, and itself last.
+	if len(r.Usage) > 0 && len(other.Usage) > 0 {
+		r.Usage[len(r.Usage)-1].add(other.Usage[len(other.Usage)-1])
+	}
+	return r.Load.Merge(other.Load)
 }

@@ -1,11 +1,11 @@
 package benchcli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -17,6 +17,7 @@ import (
 const (
 	maxDefaultLoopCount = 12
 	maxLoopCount        = 1024
+	maxProcessCount     = 256
 
 	pollInterval     = 50 * time.Millisecond
 	progressInterval = 2 * time.Second
@@ -29,6 +30,20 @@ const (
 // runLoad runs the workload and its schedule on t.
 func (b *benchmark) runLoad(ctx context.Context, t *target) (*runResult, error) {
 	config := b.newGeneratorConfig(t)
+	if b.settings.processCount > 1 {
+		return b.runWithChildren(ctx, t, config)
+	}
+	return b.runGenerator(ctx, t, config, func() (time.Time, error) {
+		if b.settings.startUnixTime != 0 {
+			return time.Unix(b.settings.startUnixTime, 0), nil
+		}
+		return time.Now().Add(pollInterval), nil
+	})
+}
+
+// runGenerator runs this process's part of the workload. After the setup, chooseStartTime says when the load starts.
+func (b *benchmark) runGenerator(ctx context.Context, t *target, config loadgen.Config, chooseStartTime func() (time.Time, error)) (*runResult, error) {
+	debug.SetGCPercent(garbageCollectionPercent)
 	events, err := newSchedule(t, &config)
 	if err != nil {
 		return nil, err
@@ -36,7 +51,7 @@ func (b *benchmark) runLoad(ctx context.Context, t *target) (*runResult, error) 
 	config.CheckOptions.MaxPause += events.sumGatewayPauses()
 
 	var loops []env.Loop
-	for range cmp.Or(b.settings.loopCount, min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxDefaultLoopCount)) {
+	for range b.settings.getLoopCount() {
 		loop, err := reactor.Start()
 		if err != nil {
 			return nil, err
@@ -50,7 +65,10 @@ func (b *benchmark) runLoad(ctx context.Context, t *target) (*runResult, error) 
 		return nil, err
 	}
 	result := &runResult{Format: resultFormat}
-	loadStart, err := b.waitForSetup(ctx, generator, result)
+	if err := b.waitForSetup(ctx, generator, result); err != nil {
+		return nil, err
+	}
+	loadStart, err := chooseStartTime()
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +81,7 @@ func (b *benchmark) runLoad(ctx context.Context, t *target) (*runResult, error) 
 	if result.Events = <-eventResults; err != nil {
 		return nil, err
 	}
-	result.Load, result.Usage = generator.GetResult(), meter.listUsage()
+	result.Load, result.Usage, result.hostFaultTimes = generator.GetResult(), meter.listUsage(), events.listHostFaultTimes(result.Events, measurementStart)
 	return result, nil
 }
 
@@ -73,15 +91,16 @@ func (b *benchmark) newGeneratorConfig(t *target) loadgen.Config {
 		runID = fmt.Sprint(b.settings.startUnixTime)
 	}
 	return loadgen.Config{
-		Workload:      b.workload,
-		Gateways:      t.gatewayURLs,
-		Authorities:   t.authorities,
-		RoomPrefix:    "bench-" + runID + "-",
-		Index:         b.settings.generatorIndex,
-		Count:         b.settings.generatorCount,
-		CheckOptions:  b.settings.checkOptions,
-		SettleTimeout: b.settings.settleTimeout,
-		OnRecord:      b.onRecord,
+		Workload:       b.workload,
+		Gateways:       t.gatewayURLs,
+		Authorities:    t.authorities,
+		RoomPrefix:     "bench-" + runID + "-",
+		Index:          b.settings.generatorIndex,
+		Count:          b.settings.generatorCount,
+		CheckOptions:   b.settings.checkOptions,
+		SettleTimeout:  b.settings.settleTimeout,
+		OnRecord:       b.onRecord,
+		KeepsEditSpans: t.moveTracePath != "",
 	}
 }
 
@@ -100,8 +119,8 @@ func pollUntil(ctx context.Context, isDone func() bool, showProgress func()) err
 	return nil
 }
 
-// waitForSetup returns the time at which the load starts. With --start-at, it does not wait past that time.
-func (b *benchmark) waitForSetup(ctx context.Context, generator *loadgen.Generator, result *runResult) (time.Time, error) {
+// waitForSetup returns when every socket has joined. With --start-at, it does not wait past that time.
+func (b *benchmark) waitForSetup(ctx context.Context, generator *loadgen.Generator, result *runResult) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var progress loadgen.Progress
@@ -122,18 +141,17 @@ func (b *benchmark) waitForSetup(ctx context.Context, generator *loadgen.Generat
 		b.printProgress("setup: %d of %d sockets joined", progress.ReadyCount, progress.SocketCount)
 	})
 	if err != nil {
-		return time.Time{}, err
+		return err
 	}
 	if progress = generator.GetProgress(); progress.ReadyCount < progress.SocketCount {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("generator %d had joined only %d of %d sockets at --start-at",
 			b.settings.generatorIndex, progress.ReadyCount, progress.SocketCount))
 	}
 	b.printProgress("setup: %d sockets joined in %v", progress.ReadyCount, time.Since(setupStart).Round(pollInterval))
-	if hasStartTime {
-		return startTime, nil
+	if !hasStartTime {
+		runtime.GC() // of the setup's garbage, which would otherwise be collected during the measurement
 	}
-	runtime.GC() // of the setup's garbage, which would otherwise be collected during the measurement
-	return time.Now().Add(pollInterval), nil
+	return nil
 }
 
 func (b *benchmark) waitForLoad(ctx context.Context, generator *loadgen.Generator, meter *usageMeter, measurementStart time.Time) error {

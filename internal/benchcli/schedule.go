@@ -3,6 +3,7 @@ package benchcli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/credentials"
 	"github.com/mabrook-studio/roomd/internal/devcluster"
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
+	"github.com/mabrook-studio/roomd/internal/faultfile"
 	"github.com/mabrook-studio/roomd/internal/loadgen"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/workload"
@@ -57,7 +59,7 @@ func newSchedule(t *target, config *loadgen.Config) (*schedule, error) {
 			return nil, fmt.Errorf("schedule[%d].action is move, which cannot be combined with --gateways", index)
 		case !isMove && t.cluster == nil:
 			return nil, fmt.Errorf("a %s needs a cluster that bench starts itself; omit --data-dir and --gateways", event.Action)
-		case event.Node != "" && !hasNode(nodes, event.Node):
+		case event.Node != "" && event.Node != workload.ActiveController && !hasNode(nodes, event.Node):
 			return nil, fmt.Errorf("schedule[%d].node is %q, but the cluster has no such node", index, event.Node)
 		}
 	}
@@ -111,15 +113,34 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 }
 
 func (s *schedule) performEvent(ctx context.Context, event workload.Event) error {
+	if event.Node == workload.ActiveController {
+		err := s.callControllers(func(client *admin.Client) error {
+			status, err := admin.Call(ctx, client, admin.GetStatus, struct{}{})
+			if err != nil || !status.IsActive {
+				return cmp.Or(err, errors.New("no controller is active"))
+			}
+			event.Node = string(status.Controller)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	switch cluster := s.target.cluster; event.Action {
 	case workload.ActionMove:
-		return s.moveRooms(ctx, event)
+		return s.callControllers(func(client *admin.Client) error { return s.moveRooms(ctx, client, event) })
 	case workload.ActionDrain:
 		return cluster.StopNode(ctx, event.Node)
 	case workload.ActionRestart:
 		return cluster.RestartNode(ctx, event.Node, "")
 	case workload.ActionDeploy:
-		return cluster.DeployHosts(ctx, devcluster.Deployment{SpareCount: event.SpareCount, Parallelism: event.Parallelism})
+		return s.deployHosts(ctx, event)
+	case workload.ActionSlowDisk:
+		return injectFault(ctx, event,
+			func(string) error {
+				return faultfile.Write(s.target.faultFilePath, faultfile.Settings{SyncDelay: event.Delay})
+			},
+			func(string) error { return faultfile.Write(s.target.faultFilePath, faultfile.Settings{}) })
 	case workload.ActionKill:
 		return injectFault(ctx, event, cluster.KillNode, func(id string) error { return cluster.StartNode(ctx, id, "") })
 	default:
@@ -138,8 +159,28 @@ func injectFault(ctx context.Context, event workload.Event, begin, end func(id s
 	return end(event.Node)
 }
 
-// moveRooms moves the rooms of a class in order, from the first again if there are too few.
-func (s *schedule) moveRooms(ctx context.Context, event workload.Event) error {
+// deployHosts starts one deploy after another until the event's duration has passed.
+func (s *schedule) deployHosts(ctx context.Context, event workload.Event) error {
+	for index, start := 0, time.Now(); ; index++ {
+		deployment := devcluster.Deployment{Binary: s.target.deployBinaries[index%2], SpareCount: event.SpareCount, Parallelism: event.Parallelism}
+		if err := s.target.cluster.DeployHosts(ctx, deployment); err != nil || time.Since(start) >= event.Duration {
+			return err
+		}
+	}
+}
+
+// listHostFaultTimes returns when hosts were killed or paused, in Unix nanoseconds.
+func (s *schedule) listHostFaultTimes(results []eventResult, origin time.Time) (times []int64) {
+	hosts := s.target.getManifest().ListNodes(protocol.RoleHost)
+	for _, event := range results {
+		if (event.Action == workload.ActionKill || event.Action == workload.ActionPause) && hasNode(hosts, event.Node) {
+			times = append(times, origin.Add(event.Start).UnixNano())
+		}
+	}
+	return times
+}
+
+func (s *schedule) callControllers(call func(*admin.Client) error) error {
 	loop, err := reactor.Start()
 	if err != nil {
 		return err
@@ -152,6 +193,11 @@ func (s *schedule) moveRooms(ctx context.Context, event workload.Event) error {
 			return err
 		}
 	}
+	return call(client)
+}
+
+// moveRooms moves the rooms of a class in order, from the first again if there are too few.
+func (s *schedule) moveRooms(ctx context.Context, client *admin.Client, event workload.Event) (err error) {
 	class, start := s.config.Workload.FindClass(event.Class), time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(maxConcurrentMoves, class.RoomCount))
@@ -159,7 +205,7 @@ func (s *schedule) moveRooms(ctx context.Context, event workload.Event) error {
 		if err = context.Cause(ctx); event.Rate > 0 {
 			err = sleepUntil(ctx, start.Add(time.Duration(float64(index)/event.Rate*float64(time.Second))))
 		}
-		room := protocol.RoomID("whiteboard/" + s.config.RoomPrefix + class.GetRoomName(index%class.RoomCount))
+		room := getRoomID(s.config.RoomPrefix + class.GetRoomName(index%class.RoomCount))
 		group.Go(func() error {
 			_, err := admin.Call(ctx, client, admin.Move, admin.MoveRequest{Room: room})
 			return err

@@ -1,8 +1,10 @@
 package benchcli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"time"
 
@@ -33,9 +35,10 @@ type benchSettings struct {
 	cluster                   devcluster.Config
 	nodeFlags                 map[protocol.Role]*[]string
 	serverCPUs, generatorCPUs string
+	deployBinary              string
 	usesTLS                   bool
 
-	loopCount                      int
+	loopCount, processCount        int
 	generatorIndex, generatorCount int
 	startUnixTime                  int64
 
@@ -70,6 +73,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 	flags.IntVar(&s.cluster.ControllerCount, "controller-count", s.cluster.ControllerCount, "controllers of the temporary cluster")
 	flags.IntVar(&s.cluster.ShardCount, "shard-count", 0, `shards of the temporary cluster (default: that of "roomd init")`)
 	flags.StringVar(&s.cluster.Binary, "server-binary", "", "the executable of the temporary cluster (default: this one)")
+	flags.StringVar(&s.deployBinary, "deploy-binary", "", "the executable that a deploy installs; repeated deploys alternate with --server-binary")
 	flags.BoolVar(&s.usesTLS, "tls", false, "encrypt the client connections and the links of the temporary cluster")
 	s.nodeFlags = map[protocol.Role]*[]string{}
 	for _, role := range serverRoles {
@@ -79,6 +83,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 	flags.StringVar(&s.generatorCPUs, "generator-cpus", "", "pin the generator to this CPU `list` (needs taskset)")
 
 	flags.IntVar(&s.loopCount, "loops", 0, fmt.Sprintf("event loops of the generator (default: 3/4 of its CPUs, at most %d)", maxDefaultLoopCount))
+	flags.IntVar(&s.processCount, "processes", 1, "split the workload between this many generator processes on this machine")
 	flags.IntVar(&s.generatorCount, "count", 1, "split the workload between this many generators")
 	flags.IntVar(&s.generatorIndex, "index", 0, "the number of this generator, from 0")
 	flags.Int64Var(&s.startUnixTime, "start-at", 0, "start the load at this Unix time in `seconds`, the same for every generator")
@@ -90,9 +95,12 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 
 	for _, name := range []string{
 		"store-count", "host-count", "gateway-count", "controller-count", "shard-count", "server-binary", "server-cpus",
-		"store-flag", "host-flag", "gateway-flag", "controller-flag", "tls",
+		"store-flag", "host-flag", "gateway-flag", "controller-flag", "tls", "deploy-binary",
 	} {
 		command.MarkFlagsMutuallyExclusive("data-dir", "gateways", name)
+	}
+	for _, name := range []string{"count", "start-at", "history", "tls"} {
+		command.MarkFlagsMutuallyExclusive("processes", name)
 	}
 	command.MarkFlagsMutuallyExclusive("max-p99", "history")
 	command.MarkFlagsMutuallyExclusive("max-p99", "start-at")
@@ -131,6 +139,11 @@ func applyOverride[T any](flags *pflag.FlagSet, name string, field *T, value T) 
 	}
 }
 
+// getLoopCount returns the number of loops of each generator process.
+func (s *benchSettings) getLoopCount() int {
+	return cmp.Or(s.loopCount, max(min(runtime.GOMAXPROCS(0)*3/4, maxDefaultLoopCount)/s.processCount, 1))
+}
+
 func (s *benchSettings) startsCluster() bool { return s.dataDirectory == "" && len(s.gatewayURLs) == 0 }
 
 func (s *benchSettings) validate(load *workload.Workload) error {
@@ -143,6 +156,8 @@ func (s *benchSettings) validate(load *workload.Workload) error {
 		return fmt.Errorf("--start-at is %d, expected a Unix time after the current one, %d", s.startUnixTime, time.Now().Unix())
 	case s.loopCount < 0 || s.loopCount > maxLoopCount:
 		return fmt.Errorf("--loops is %d, expected 1 to %d", s.loopCount, maxLoopCount)
+	case s.processCount < 1 || s.processCount > maxProcessCount:
+		return fmt.Errorf("--processes is %d, expected 1 to %d", s.processCount, maxProcessCount)
 	case s.maxP99 < 0:
 		return fmt.Errorf("--max-p99 is %v, expected a positive duration", s.maxP99)
 	case s.settleTimeout < 0:

@@ -39,14 +39,17 @@ type figures struct {
 	Edits             percentiles   `json:"edits"`
 	UnmovedEdits      percentiles   `json:"edits_in_unmoved_rooms"`
 	MoveEdits         percentiles   `json:"edits_that_met_a_move"`
-	BusyMoveEdits     percentiles   `json:"edits_that_met_a_move_in_a_busy_room"`
+	NearMoveEdits     percentiles   `json:"edits_near_a_move"`
+	BusyMoveEdits     percentiles   `json:"edits_near_a_move_in_a_busy_room"`
+	MovePauses        percentiles   `json:"move_pauses"`
 	Cursors           percentiles   `json:"cursors"`
 	Joins             percentiles   `json:"joins"`
 	GeneratorLateness percentiles   `json:"generator_lateness"`
 
-	MoveCount      int     `json:"move_count"`
-	MovedRoomCount int     `json:"moved_room_count"`
-	MovesPerRoom   float64 `json:"moves_per_room"`
+	MoveCount          int     `json:"move_count"`
+	UnplannedMoveCount int     `json:"unplanned_move_count"`
+	MovedRoomCount     int     `json:"moved_room_count"`
+	MovesPerRoom       float64 `json:"moves_per_room"`
 	// MoveRate is over the time that scheduled events took, or else over the measurement.
 	MoveRate     float64 `json:"moves_per_second"`
 	LongestPause latency `json:"longest_pause_ms"`
@@ -67,7 +70,7 @@ type eventFigures struct {
 	DurationSeconds float64     `json:"duration_seconds"`
 	Deliveries      percentiles `json:"deliveries"`
 	UnmovedEdits    percentiles `json:"edits_in_unmoved_rooms"`
-	MoveEdits       percentiles `json:"edits_that_met_a_move"`
+	NearMoveEdits   percentiles `json:"edits_near_a_move"`
 }
 
 type usageFigures struct {
@@ -153,20 +156,23 @@ func computeFigures(result *runResult) *figures {
 	load := result.Load
 	total := load.SumIntervals(0, load.Duration)
 	f := &figures{
-		Deliveries:        computePercentiles(&total.Deliveries),
-		Edits:             computePercentiles(&load.Edits),
-		UnmovedEdits:      computePercentiles(&total.UnmovedEdits),
-		MoveEdits:         computePercentiles(&total.MoveEdits),
-		BusyMoveEdits:     computePercentiles(&load.BusyMoveEdits),
-		Cursors:           computePercentiles(&load.Cursors),
-		Joins:             computePercentiles(&load.Joins),
-		GeneratorLateness: computePercentiles(&load.GeneratorLateness),
-		MoveCount:         load.MoveCount,
-		MovedRoomCount:    load.MovedRoomCount,
-		MovesPerRoom:      divideOrZero(float64(load.MoveCount), float64(load.Report.RoomCount)),
-		MoveRate:          float64(load.MoveCount) / cmp.Or(sumEventTime(result.Events), load.Duration).Seconds(),
-		LongestPause:      latency(load.LongestPause),
-		Events:            computeEventFigures(result),
+		Deliveries:         computePercentiles(&total.Deliveries),
+		Edits:              computePercentiles(&load.Edits),
+		UnmovedEdits:       computePercentiles(&total.UnmovedEdits),
+		MoveEdits:          computePercentiles(&result.Moves.Edits),
+		MovePauses:         computePercentiles(&result.Moves.Pauses),
+		UnplannedMoveCount: result.Moves.UnplannedCount,
+		NearMoveEdits:      computePercentiles(&total.MoveEdits),
+		BusyMoveEdits:      computePercentiles(&load.BusyMoveEdits),
+		Cursors:            computePercentiles(&load.Cursors),
+		Joins:              computePercentiles(&load.Joins),
+		GeneratorLateness:  computePercentiles(&load.GeneratorLateness),
+		MoveCount:          load.MoveCount,
+		MovedRoomCount:     load.MovedRoomCount,
+		MovesPerRoom:       divideOrZero(float64(load.MoveCount), float64(load.Report.RoomCount)),
+		MoveRate:           float64(load.MoveCount) / cmp.Or(sumEventTime(result.Events), load.Duration).Seconds(),
+		LongestPause:       latency(load.LongestPause),
+		Events:             computeEventFigures(result),
 	}
 	f.EditRate = float64(f.Edits.Count-f.Edits.UndeliveredCount) / load.Duration.Seconds()
 	f.DeliveryRate = float64(f.Deliveries.Count-f.Deliveries.UndeliveredCount) / load.Duration.Seconds()

@@ -30,6 +30,9 @@ func (s *summary) String() string {
 			fmt.Fprintf(output, "Moves: %d in %d rooms, %.2f per room, %.0f/s, longest pause %v ms\n",
 				f.MoveCount, f.MovedRoomCount, f.MovesPerRoom, f.MoveRate, f.LongestPause)
 		}
+		if f.UnplannedMoveCount > 0 {
+			fmt.Fprintf(output, "  %d after the eviction of a host\n", f.UnplannedMoveCount)
+		}
 		f.writeLatencies(output)
 		f.writeEvents(output)
 		f.writeUsage(output)
@@ -74,7 +77,9 @@ func (f *figures) writeLatencies(output io.Writer) {
 		writeRow("  unmoved rooms", f.UnmovedEdits)
 	}
 	writeRow("  met a move", f.MoveEdits)
-	writeRow("  met a move, busy room", f.BusyMoveEdits)
+	writeRow("  near a move", f.NearMoveEdits)
+	writeRow("  near a move, busy room", f.BusyMoveEdits)
+	writeRow("pause of a move", f.MovePauses)
 	writeRow("cursor to each peer", f.Cursors)
 	writeRow("join", f.Joins)
 	writeRow("generator lateness", f.GeneratorLateness)
@@ -91,11 +96,11 @@ func formatSizeClass(minSocketCount int) string {
 
 func (f *figures) writeEvents(output io.Writer) {
 	if len(f.Events) > 0 {
-		fmt.Fprintln(output, "\nEVENT\tSTART (s)\tDURATION (s)\tP99 TO EACH PEER\tP99 UNMOVED\tP99 MET A MOVE\tMET A MOVE")
+		fmt.Fprintln(output, "\nEVENT\tSTART (s)\tDURATION (s)\tP50 TO EACH PEER\tP99\tMAX\tP99 UNMOVED\tP99 NEAR A MOVE")
 	}
 	for _, event := range f.Events {
-		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%v\t%v\t%v\t%d\n", event.Label, event.StartSeconds, event.DurationSeconds,
-			formatP99(event.Deliveries), formatP99(event.UnmovedEdits), formatP99(event.MoveEdits), event.MoveEdits.Count)
+		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%v\t%v\t%v\t%v\t%v\n", event.Label, event.StartSeconds, event.DurationSeconds,
+			event.Deliveries.P50, formatP99(event.Deliveries), event.Deliveries.Max, formatP99(event.UnmovedEdits), formatP99(event.NearMoveEdits))
 	}
 }
 

@@ -1,8 +1,10 @@
 package benchcli
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,7 +14,10 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/credentials"
 	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/faultfile"
+	"github.com/mabrook-studio/roomd/internal/movetrace"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/workload"
 )
 
 // target is the cluster under test.
@@ -24,6 +29,10 @@ type target struct {
 	getManifest func() devcluster.Manifest
 	// cluster is nil unless the benchmark started it.
 	cluster *devcluster.Cluster
+	// The hosts of that cluster write moveTracePath and its stores follow faultFilePath, if they are set.
+	moveTracePath, faultFilePath string
+	// deployBinaries has the executables that successive deploys install.
+	deployBinaries [2]string
 }
 
 // runOnce runs the workload on the cluster that the flags select.
@@ -74,10 +83,22 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 	config := b.settings.cluster
 	config.DataDirectory, config.BasePort, config.ExtraArgs = directory, basePort, b.settings.listNodeFlags
 	config.Logger = slog.New(slog.NewTextHandler(b.progress, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	if config.Binary, err = b.prepareBinary(directory); err != nil {
+	if config.Binary, err = b.prepareBinary(config.Binary, directory); err != nil {
 		return nil, err
 	}
-	t := new(target)
+	deployBinary, err := b.prepareBinary(cmp.Or(b.settings.deployBinary, b.settings.cluster.Binary), filepath.Join(directory, "deploy"))
+	if err != nil {
+		return nil, err
+	}
+	t := &target{deployBinaries: [2]string{deployBinary, config.Binary}}
+	if b.settings.cluster.Binary == "" { // another build may lack the flag
+		t.moveTracePath = filepath.Join(directory, "moves.jsonl")
+		addRoleArgs(&config, protocol.RoleHost, "--"+movetrace.Flag, t.moveTracePath)
+	}
+	if slices.ContainsFunc(b.workload.Schedule, func(e workload.Event) bool { return e.Action == workload.ActionSlowDisk }) {
+		t.faultFilePath = filepath.Join(directory, "faults.json")
+		addRoleArgs(&config, protocol.RoleStore, "--"+faultfile.Flag, t.faultFilePath)
+	}
 	if b.settings.usesTLS {
 		if t.authorities, err = enableTLS(&config); err != nil {
 			return nil, err
@@ -95,7 +116,27 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 		}
 		t.gatewayURLs = append(t.gatewayURLs, url)
 	}
-	return b.runLoad(ctx, t)
+	result, err := b.runLoad(ctx, t)
+	if err != nil || t.moveTracePath == "" {
+		return result, err
+	}
+	pauses, err := movetrace.ReadPauses(t.moveTracePath)
+	result.Moves = measureMoves(pauses, result.Load.EditSpans, result.hostFaultTimes)
+	if count := len(result.Load.EditSpans); int64(count) < result.Load.SumIntervals(0, result.Load.Duration).MoveEdits.GetCount() {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(`"met a move" considers only %d of the edits near a move`, count))
+	}
+	result.Load.EditSpans = nil
+	return result, err
+}
+
+func addRoleArgs(config *devcluster.Config, role protocol.Role, args ...string) {
+	listOtherArgs := config.ExtraArgs
+	config.ExtraArgs = func(node devcluster.Node) []string {
+		if node.Role != role {
+			return listOtherArgs(node)
+		}
+		return slices.Concat(listOtherArgs(node), args)
+	}
 }
 
 // enableTLS creates certificates for links and gateways, and returns a pool that trusts the gateways.
@@ -105,25 +146,23 @@ func enableTLS(config *devcluster.Config) (*x509.CertPool, error) {
 		return nil, err
 	}
 	certificatePath, keyPath := filepath.Join(directory, "gateway.crt"), filepath.Join(directory, "gateway.key")
-	listOtherArgs := config.ExtraArgs
 	config.CredentialsDirectory = directory
-	config.ExtraArgs = func(node devcluster.Node) []string {
-		if node.Role != protocol.RoleGateway {
-			return listOtherArgs(node)
-		}
-		return slices.Concat(listOtherArgs(node), []string{"--tls-cert-file", certificatePath, "--tls-key-file", keyPath})
-	}
+	addRoleArgs(config, protocol.RoleGateway, "--tls-cert-file", certificatePath, "--tls-key-file", keyPath)
 	return credentials.CreateLoopbackServer(certificatePath, keyPath)
 }
 
-func (b *benchmark) prepareBinary(directory string) (binary string, err error) {
-	if binary = b.settings.cluster.Binary; binary == "" {
+// prepareBinary returns an executable that runs binary, or this program if that is empty. It may create directory.
+func (b *benchmark) prepareBinary(binary, directory string) (_ string, err error) {
+	if binary == "" {
 		binary, err = os.Executable()
 	} else {
 		binary, err = filepath.Abs(binary)
 	}
 	if err != nil || b.settings.serverCPUs == "" {
 		return binary, err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
 	}
 	return writePinningScript(directory, binary, b.settings.serverCPUs)
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway"
 	"github.com/mabrook-studio/roomd/internal/host"
+	"github.com/mabrook-studio/roomd/internal/movetrace"
 	"github.com/mabrook-studio/roomd/internal/node"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
@@ -78,8 +81,27 @@ func newHostCommand(application app.Application) *cobra.Command {
 	flags.Var(newChoiceValue(&config.MovePacing, host.PacingAdaptive, host.PacingFixed, host.PacingUnthrottled),
 		"move-pacing", "throttling `policy` of drains: adaptive, fixed or unthrottled")
 	flags.Var(newCountValue(&config.MoveRate), "move-rate", "most moves per second")
+	addMoveTraceFlag(c.Command, &config)
 	flags.BoolVar(&config.ColdHandoff, "cold-handoff", false, "reload moved rooms from the store, for comparison in benchmarks")
 	return c.Command
+}
+
+// addMoveTraceFlag adds the hidden flag with which "bench" finds the edits that met a move.
+func addMoveTraceFlag(command *cobra.Command, config *host.Config) {
+	path := command.Flags().String(movetrace.Flag, "", "local `file` to which the times of moves are appended")
+	command.Flag(movetrace.Flag).Hidden = true
+	runHost := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if *path == "" {
+			return runHost(command, args)
+		}
+		trace, err := movetrace.NewWriter(*path)
+		if err != nil {
+			return fmt.Errorf("--%s: %w", movetrace.Flag, err)
+		}
+		config.TraceMove = trace.AddRecord
+		return errors.Join(runHost(command, args), trace.Flush())
+	}
 }
 
 func newStoreCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/movetrace"
 	"github.com/mabrook-studio/roomd/internal/node"
 )
 
@@ -57,6 +58,8 @@ type Config struct {
 	// timed out are still running. The receiver should call Shutdown and exit with an
 	// error. It may be nil.
 	RequestExit func(reason error)
+	// TraceMove receives the times at which rooms stop and resume. It must not block, and may be nil.
+	TraceMove func(movetrace.Record)
 }
 
 // Pacing is a policy for throttling moves.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/movetrace"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -72,6 +73,12 @@ func (r *room) startMove(member *protocol.Member, done func(error)) {
 		HandoffID: m.id, Epoch: r.header.Epoch, Schema: r.getMetadata().Schema,
 		Address: h.config.AdvertiseAddress, View: h.agent.View().Version,
 	})
+}
+
+func (r *room) traceMove(epoch protocol.Epoch, isStop bool) {
+	if h := r.host; h.config.TraceMove != nil {
+		h.config.TraceMove(movetrace.Record{Room: r.id, Epoch: epoch, IsStop: isStop, UnixNano: h.loop.WallTime().UnixNano()})
+	}
 }
 
 // observeStep records the duration of the step that has just ended, and returns it.
@@ -157,6 +164,7 @@ func (m *outgoingMove) transfer() {
 		return
 	}
 	m.observeStep("copy")
+	r.traceMove(r.header.Epoch+1, true)
 	m.step = stepTransfer
 	if r.hasUnsubmittedChanges() {
 		r.wake()

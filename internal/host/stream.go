@@ -65,6 +65,9 @@ func (r *room) attachStream(g *gatewayLink, attach *protocol.Attach) {
 	refusal := protocol.Detach{StreamHeader: protocol.StreamHeader{Epoch: r.header.Epoch}}
 	switch {
 	case s != nil:
+		if s.attempt == 0 { // it was last attached to another owner
+			r.traceMove(r.header.Epoch, false)
+		}
 		if attach.Attempt >= s.attempt {
 			r.observeArrival()
 			s.attach(g, attach)

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,7 @@ type Config struct {
 	// Gateways are URLs such as "ws://127.0.0.1:8080". Each dial picks one at random.
 	Gateways []string
 	// Authorities verifies wss:// gateways. The default is the system's.
-	Authorities *x509.CertPool
+	Authorities *x509.CertPool `json:"-"`
 	// RoomPrefix starts the name of every room. The rooms must not exist yet.
 	RoomPrefix string
 	// The generator runs part number Index of a workload that is split Count ways.
@@ -47,17 +48,20 @@ type Config struct {
 	// leave, it must exceed CheckOptions.LeaveTimeout.
 	SettleTimeout time.Duration
 	// OnRecord receives the history. It is called from every loop, and must not retain the record.
-	OnRecord func(*history.Record)
+	OnRecord func(*history.Record) `json:"-"`
 	// NewDialect returns the wire protocol for one loop. The default is [NewWhiteboardDialect].
-	NewDialect func(env.Loop) Dialect
+	NewDialect func(env.Loop) Dialect `json:"-"`
+	// KeepsEditSpans fills [Result.EditSpans].
+	KeepsEditSpans bool
 }
 
 // Generator is one run of a workload. Its methods may be called from any goroutine.
 type Generator struct {
-	config   Config
-	gateways []*url.URL
-	origin   env.Instant // of every time.Duration that denotes a moment
-	workers  []*worker
+	config     Config
+	gateways   []*url.URL
+	origin     env.Instant // of every time.Duration that denotes a moment
+	wallOrigin time.Time
+	workers    []*worker
 
 	socketCount        int
 	readyClientCount   atomic.Int64
@@ -90,13 +94,11 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Generator{config: config, gateways: gateways, origin: loops[0].Now()}
+	g := &Generator{config: config, gateways: gateways, origin: loops[0].Now(), wallOrigin: loops[0].WallTime()}
 	for _, loop := range loops {
 		g.workers = append(g.workers, newWorker(g, loop))
 	}
-	for index, plan := range config.Workload.PlanRooms(config.Index, config.Count) {
-		g.addRoom(index, plan)
-	}
+	g.addRooms(config.Workload.PlanRooms(config.Index, config.Count))
 	g.unsettledLoopCount.Store(int64(len(loops)))
 	g.runningLoopCount.Store(int64(len(loops)))
 	g.postToWorkers((*worker).start)
@@ -121,10 +123,33 @@ func parseGateways(texts []string) (gateways []*url.URL, err error) {
 // loop would take longer to read its sockets than the cluster takes to write them.
 const maxRoomSocketsPerLoop = 1250
 
-func (g *Generator) addRoom(roomIndex int, plan workload.Room) {
+// addRooms keeps the other rooms off the loops of the very large ones if it can.
+// They would otherwise measure how long those loops are busy, and not the cluster.
+func (g *Generator) addRooms(plans []workload.Room) {
+	largeLoopCount := 0
+	for _, plan := range plans {
+		if plan.SocketCount > maxRoomSocketsPerLoop {
+			largeLoopCount += (plan.SocketCount-1)/maxRoomSocketsPerLoop + 1
+		}
+	}
+	largeWorkers, smallWorkers := g.workers, g.workers
+	hasSmallRoom := slices.ContainsFunc(plans, func(plan workload.Room) bool { return plan.SocketCount <= maxRoomSocketsPerLoop })
+	if count := min(largeLoopCount, len(g.workers)*3/4); count > 0 && hasSmallRoom {
+		largeWorkers, smallWorkers = g.workers[:count], g.workers[count:]
+	}
+	for index, plan := range plans {
+		if plan.SocketCount > maxRoomSocketsPerLoop {
+			g.addRoom(largeWorkers, index, plan)
+		} else {
+			g.addRoom(smallWorkers, index, plan)
+		}
+	}
+}
+
+func (g *Generator) addRoom(workers []*worker, roomIndex int, plan workload.Room) {
 	r := newRoom(&g.config, plan)
 	for index := range plan.SocketCount {
-		w := g.workers[(roomIndex+index/maxRoomSocketsPerLoop)%len(g.workers)]
+		w := workers[(roomIndex+index/maxRoomSocketsPerLoop)%len(workers)]
 		c := newClient(w, r, index)
 		r.clients, w.clients = append(r.clients, c), append(w.clients, c)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/history"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // editTiming annotates an edit that is not settled yet.
@@ -14,8 +15,11 @@ type editTiming struct {
 	scheduledTime, sendTime time.Duration
 	// lastReceiptTime is when the latest socket got the edit's ack or update.
 	lastReceiptTime time.Duration
-	isUndelivered   bool
-	move            moveEvidence
+	// firstReceiptTime and epoch are set once the edit has settled with a version.
+	firstReceiptTime time.Duration
+	epoch            protocol.Epoch
+	isUndelivered    bool
+	move             moveEvidence
 }
 
 // outage is a range of versions that a client missed because its socket was closed.
@@ -110,6 +114,7 @@ func (r *room) countSettledEdit(edit *history.Edit) {
 	r.countMissedDeliveries(r.worker, timing.scheduledTime, missedCount)
 	timing.isUndelivered = missedCount > 0
 	timing.lastReceiptTime = max(timing.lastReceiptTime, edit.FirstReceiptTime)
+	timing.firstReceiptTime, timing.epoch = edit.FirstReceiptTime, edit.Epoch
 	r.moves.addEdit(r.worker, edit, timing)
 }
 

@@ -13,17 +13,30 @@ import (
 // which the room counts as busy.
 const BusyGap = 5 * time.Millisecond
 
+// maxEditSpansPerLoop bounds the memory of [Result.EditSpans].
+const maxEditSpansPerLoop = 1 << 20
+
+// EditSpan is an edit that may have met a move. Its times are Unix nanoseconds.
+type EditSpan struct {
+	Room string `json:"room"`
+	// Epoch is zero if the edit was never applied.
+	Epoch        protocol.Epoch `json:"epoch"`
+	Scheduled    int64          `json:"scheduled_ns"`
+	FirstReceipt int64          `json:"first_receipt_ns"`
+	Latency      time.Duration  `json:"latency_ns"`
+}
+
 // moveEvidence says how closely an edit is tied to a move.
 type moveEvidence uint8
 
 const (
 	roomNotMoved moveEvidence = iota
 	roomMovedEarlier
-	metMove
-	metMoveWhileBusy
+	nearMove
+	nearMoveWhileBusy
 )
 
-// moveTracker finds the edits of a room that met a move: those outstanding at
+// moveTracker finds the edits of a room that may have met a move: those outstanding at
 // any time between the room's stop on the old owner and its first output from the
 // new one. Clients see neither moment, only bounds. The stop follows the sending
 // of the old epoch's last edit, and the first output precedes the first receipt of
@@ -33,6 +46,7 @@ const (
 // move are counted although they probably missed it. Such edits dilute the
 // percentiles, so the moves of busy rooms are also reported alone.
 type moveTracker struct {
+	roomName string
 	// baseEpoch is the highest epoch seen before the measurement.
 	baseEpoch, highestEpoch protocol.Epoch
 	highestEpochTime        time.Duration
@@ -75,7 +89,7 @@ func (t *moveTracker) addEdit(w *worker, edit *history.Edit, timing *editTiming)
 	}
 	t.previousEpoch, t.previousReceiptTime = edit.Epoch, edit.FirstReceiptTime
 	for t.recent.Len() > 0 && t.recent.Front().lastReceiptTime < timing.sendTime {
-		w.measureEdit(t.recent.PopFront())
+		t.measureEdit(w, t.recent.PopFront())
 	}
 	t.recent.PushBack(timing)
 }
@@ -85,8 +99,8 @@ func (t *moveTracker) markMove(w *worker, edit *history.Edit, timing *editTiming
 	if t.moveEnd = edit.FirstReceiptTime; edit.Epoch == t.highestEpoch {
 		t.moveEnd = t.highestEpochTime
 	}
-	if t.moveEvidence = metMove; timing.scheduledTime-t.previousReceiptTime <= BusyGap {
-		t.moveEvidence = metMoveWhileBusy
+	if t.moveEvidence = nearMove; timing.scheduledTime-t.previousReceiptTime <= BusyGap {
+		t.moveEvidence = nearMoveWhileBusy
 	}
 	for earlier := range t.recent.Iter() {
 		earlier.move = max(earlier.move, t.moveEvidence)
@@ -100,14 +114,14 @@ func (t *moveTracker) markMove(w *worker, edit *history.Edit, timing *editTiming
 func (t *moveTracker) addLostEdit(w *worker, scheduledTime time.Duration) {
 	timing := editTiming{scheduledTime: scheduledTime, isUndelivered: true}
 	if t.highestEpoch > t.baseEpoch {
-		timing.move = metMoveWhileBusy
+		timing.move = nearMoveWhileBusy
 	}
-	w.measureEdit(&timing)
+	t.measureEdit(w, &timing)
 }
 
 func (t *moveTracker) finish(w *worker) {
 	for timing := range t.recent.Iter() {
-		w.measureEdit(timing)
+		t.measureEdit(w, timing)
 	}
 	if t.highestEpoch > t.baseEpoch {
 		w.result.MoveCount += int(t.highestEpoch - t.baseEpoch)
@@ -116,7 +130,7 @@ func (t *moveTracker) finish(w *worker) {
 }
 
 // measureEdit adds an edit to the per-edit figures, once no later move can concern it.
-func (w *worker) measureEdit(timing *editTiming) {
+func (t *moveTracker) measureEdit(w *worker, timing *editTiming) {
 	interval := w.getInterval(timing.scheduledTime)
 	if interval == nil {
 		return
@@ -129,10 +143,16 @@ func (w *worker) measureEdit(timing *editTiming) {
 	if timing.move == roomNotMoved {
 		interval.UnmovedEdits.Add(latency)
 	}
-	if timing.move >= metMove {
+	if timing.move >= nearMove {
 		interval.MoveEdits.Add(latency)
+		if g := w.generator; g.config.KeepsEditSpans && len(w.result.EditSpans) < maxEditSpansPerLoop {
+			w.result.EditSpans = append(w.result.EditSpans, EditSpan{
+				Room: t.roomName, Epoch: timing.epoch, Latency: latency,
+				Scheduled: g.wallOrigin.Add(timing.scheduledTime).UnixNano(), FirstReceipt: g.wallOrigin.Add(timing.firstReceiptTime).UnixNano(),
+			})
+		}
 	}
-	if timing.move == metMoveWhileBusy {
+	if timing.move == nearMoveWhileBusy {
 		w.result.BusyMoveEdits.Add(latency)
 	}
 }

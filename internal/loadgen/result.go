@@ -60,6 +60,9 @@ type Result struct {
 	// LongestPause is the longest time that a moving room had an edit outstanding and gave no output.
 	LongestPause time.Duration `json:"longest_pause_ns"`
 
+	// EditSpans lists the edits of [Interval.MoveEdits], up to a limit, if Config.KeepsEditSpans is set.
+	EditSpans []EditSpan `json:"edit_spans,omitempty"`
+
 	// Closes counts the sockets that the cluster closed, except those of slow readers.
 	Closes               map[protocol.CloseCode]Closes `json:"closes"`
 	SlowReaderCloseCount int                           `json:"slow_reader_close_count"`
@@ -144,6 +147,7 @@ func (r *Result) add(other *Result) {
 	for index := range r.Timeline {
 		r.Timeline[index].add(&other.Timeline[index])
 	}
+	r.EditSpans = append(r.EditSpans, other.EditSpans...)
 	r.MoveCount += other.MoveCount
 	r.MovedRoomCount += other.MovedRoomCount
 	r.LongestPause = max(r.LongestPause, other.LongestPause)

@@ -135,12 +135,16 @@ func (e Event) validate(v *validator, w *Workload) {
 	case ActionDeploy:
 		requireRange(v, "spares", e.SpareCount, 0, 1000)
 		requireRange(v, "parallelism", e.Parallelism, 0, 1000)
+		requireRange(v, "duration", e.Duration, 0, max(w.Duration-e.At, 0))
+	case ActionSlowDisk:
+		requireRange(v, "delay", e.Delay, time.Microsecond, time.Minute)
+		requireRange(v, "duration", e.Duration, time.Millisecond, max(w.Duration-e.At, 0))
 	case ActionDrain, ActionRestart, ActionKill, ActionPause:
 		v.require(e.Node != "", "node", e.Node, "a node ID such as host-0")
 		v.require(e.Duration != 0 || e.Action != ActionPause, "duration", e.Duration, "a positive duration")
 		// The checks after the load assume that no fault is active.
 		requireRange(v, "duration", e.Duration, 0, max(w.Duration-e.At, 0))
 	default:
-		v.require(false, "action", e.Action, "move, drain, restart, deploy, kill or pause")
+		v.require(false, "action", e.Action, "move, drain, restart, deploy, kill, pause or slow-disk")
 	}
 }

@@ -86,13 +86,17 @@ type Action string
 
 // The actions, with the fields of [Event] that they use.
 const (
-	ActionMove    Action = "move"    // RoomCount rooms of Class, at Rate per second
-	ActionDrain   Action = "drain"   // SIGTERM to Node, which stays down
-	ActionRestart Action = "restart" // SIGTERM to Node, which starts again
-	ActionDeploy  Action = "deploy"  // every host, with SpareCount and Parallelism
-	ActionKill    Action = "kill"    // SIGKILL to Node, which starts again after Duration if that is set
-	ActionPause   Action = "pause"   // SIGSTOP to Node, and SIGCONT after Duration
+	ActionMove     Action = "move"      // RoomCount rooms of Class, at Rate per second
+	ActionDrain    Action = "drain"     // SIGTERM to Node, which stays down
+	ActionRestart  Action = "restart"   // SIGTERM to Node, which starts again
+	ActionDeploy   Action = "deploy"    // every host, with SpareCount and Parallelism, and repeatedly for Duration
+	ActionKill     Action = "kill"      // SIGKILL to Node, which starts again after Duration if that is set
+	ActionPause    Action = "pause"     // SIGSTOP to Node, and SIGCONT after Duration
+	ActionSlowDisk Action = "slow-disk" // every store's syncs take Delay longer, for Duration
 )
+
+// ActiveController, as the Node of an event, selects the controller that is active at that time.
+const ActiveController = "active-controller"
 
 // Event is an entry of the schedule. At counts from the end of the warmup.
 type Event struct {
@@ -100,6 +104,7 @@ type Event struct {
 	Action      Action        `yaml:"action"`
 	Node        string        `yaml:"node"`
 	Duration    time.Duration `yaml:"duration"`
+	Delay       time.Duration `yaml:"delay"`
 	Class       string        `yaml:"class"`
 	RoomCount   int           `yaml:"rooms"`
 	Rate        float64       `yaml:"rate"`
