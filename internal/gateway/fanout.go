@@ -19,8 +19,9 @@ const (
 	writeCost = 16 << 10
 	visitCost = 256
 	// roomFlushBudget and workerFlushBudget bound the flushing of one loop iteration.
+	// Input waits for the iteration to end, and output that stays queued shares its writes.
 	roomFlushBudget   = 32 * writeCost
-	workerFlushBudget = 2048 * writeCost
+	workerFlushBudget = 256 * writeCost
 	// maxRoundBytes is the amount of broadcasts per round above which the room's input is held back.
 	maxRoundBytes = 64 << 10
 )
