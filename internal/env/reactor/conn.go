@@ -119,6 +119,9 @@ func (c *conn) receive() {
 		return
 	}
 	size, err := receive(c.fd, c.loop.readBuffer[:limit])
+	if size == readBufferSize {
+		c.loop.hasBacklog = true
+	}
 	switch {
 	case err != nil:
 		if !isTransient(err) {
@@ -147,6 +150,7 @@ func (c *conn) send(data []byte) []byte {
 }
 
 func (c *conn) sendBacklog() {
+	c.loop.hasBacklog = true
 	if c.backlog = c.send(c.backlog); len(c.backlog) > 0 {
 		return
 	}

@@ -3,7 +3,8 @@
 // Client sockets, links, timers and application turns share one goroutine, so an
 // edit crosses a process without a lock or a wake-up. An iteration handles ready
 // sockets, posted callbacks, due timers and computations, and then runs the
-// deferred callbacks, which flush what those produced.
+// deferred callbacks, which flush what those produced. Under load, iterations are
+// paced so that each one has a batch of events.
 package reactor
 
 import (
@@ -12,6 +13,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 )
@@ -41,9 +44,12 @@ type Loop struct {
 	timers     timerHeap
 	deferred   []func()
 	compute    computeQueue
+	pacer      pacer
 	spare      []func() // the previous array of posted
 	isStopping bool
 	stopped    chan struct{}
+	// hasBacklog says that this iteration reached a limit on I/O, so the next one starts without a pause.
+	hasBacklog bool
 
 	mutex     sync.Mutex // guards the fields below
 	posted    []func()
@@ -64,6 +70,7 @@ func Start() (*Loop, error) {
 		random:     rand.New(rand.NewChaCha8(seed)),
 		stopped:    make(chan struct{}),
 	}
+	l.pacer.startIteration(l.Now())
 	go l.run()
 	return l, nil
 }
@@ -146,26 +153,45 @@ func (l *Loop) run() {
 
 // wait blocks until there is something to do, and returns the ready descriptors and posted callbacks.
 func (l *Loop) wait() (events []readiness, posted []func()) {
-	timeout := time.Minute
-	if len(l.deferred) > 0 || l.compute.jobs.Len() > 0 {
-		timeout = 0
-	} else if len(l.timers) > 0 {
-		timeout = min(timeout, max(0, l.timers[0].deadline.Sub(l.Now())))
+	if pause := l.pacer.finishIteration(l.Now()); pause > 0 && !l.hasBacklog {
+		l.sleepIfIdle(pause)
 	}
 	l.mutex.Lock()
-	if len(l.posted) > 0 {
-		timeout = 0
-	}
+	timeout := l.getTimeout()
 	l.isWaiting = timeout > 0
 	l.mutex.Unlock()
 
 	events = l.poller.wait(timeout)
+	l.pacer.startIteration(l.Now())
+	l.hasBacklog = len(events) >= maxEventsPerWait-1 // one may have been the wake-up
 
 	l.mutex.Lock()
 	l.isWaiting = false
 	posted, l.posted = l.posted, l.spare
 	l.mutex.Unlock()
 	return events, posted
+}
+
+// sleepIfIdle ignores sockets and posts for at most pause. It delays no timer and no queued work.
+func (l *Loop) sleepIfIdle(pause time.Duration) {
+	l.mutex.Lock()
+	pause = min(pause, l.getTimeout())
+	l.mutex.Unlock()
+	if pause > 0 {
+		// time.Sleep would round up to a millisecond and wake other threads.
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(pause))))
+	}
+}
+
+// getTimeout returns the time until the loop has work other than I/O. The caller holds l.mutex.
+func (l *Loop) getTimeout() time.Duration {
+	switch {
+	case len(l.posted) > 0 || len(l.deferred) > 0 || l.compute.jobs.Len() > 0:
+		return 0
+	case len(l.timers) > 0:
+		return min(max(l.timers[0].deadline.Sub(l.Now()), 0), time.Minute)
+	}
+	return time.Minute
 }
 
 func (l *Loop) runDeferred() {
