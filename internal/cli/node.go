@@ -16,6 +16,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
 	"github.com/mabrook-studio/roomd/internal/faultfile"
+	"github.com/mabrook-studio/roomd/internal/gcpacer"
 	"github.com/mabrook-studio/roomd/internal/node"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -73,6 +74,7 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 		}
 		defer monitoringListener.Close()
 	}
+	go gcpacer.Run(ctx)
 	loop, role, err := c.startRole()
 	if err != nil {
 		return c.replaceFieldNames(err)

@@ -1,0 +1,88 @@
+// Package gcpacer adapts garbage collection to a process's allocation rate.
+//
+// Go's default lets the heap double between collections. A busy node with a small
+// live heap then collects many times per second, and a node that has become idle
+// keeps its garbage for minutes. The pacer gives the first more headroom, and returns
+// the memory of the second to the operating system. See journal/throughput.md.
+package gcpacer
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	sampleInterval = 250 * time.Millisecond
+	// The heap may grow by headroomSamples intervals of allocation, up to maxHeadroomBytes,
+	// if that is more than Go's default allows.
+	headroomSamples  = 8
+	maxHeadroomBytes = 128 << 20
+	defaultPercent   = 100
+	// minHeapBytes is the runtime's smallest heap goal, which it also scales by the percentage.
+	minHeapBytes = 4 << 20
+
+	// A process is idle in an interval in which it allocates less than maxIdleBytes.
+	maxIdleBytes = 256 << 10
+	// minIdleTime is how long a process is idle before each release of memory.
+	minIdleTime = 5 * time.Second
+	// idleTimePerReleaseTime keeps the releases of a large heap below 0.2% of the time.
+	idleTimePerReleaseTime = 500
+)
+
+// Run paces the collector until ctx ends. If GOGC is set, it returns at once.
+// GOMEMLIMIT applies in either case.
+func Run(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	p := newPacer()
+	for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
+		metrics.Read(samples)
+		previousPercent := p.percent
+		p.addSample(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+		if p.percent != previousPercent {
+			debug.SetGCPercent(p.percent)
+		}
+		if p.isReleaseDue() {
+			start := time.Now()
+			debug.FreeOSMemory()
+			p.recordRelease(time.Since(start))
+		}
+	}
+}
+
+// pacer is the policy, without effects on the runtime.
+type pacer struct {
+	percent                    int
+	allocatedBytes             uint64
+	idleTime, requiredIdleTime time.Duration
+	// headroomBytes is a moving sum of the last headroomSamples intervals.
+	headroomBytes uint64
+}
+
+func newPacer() *pacer { return &pacer{percent: defaultPercent, requiredIdleTime: minIdleTime} }
+
+// addSample takes the bytes allocated since the process started, and the size of the live heap.
+func (p *pacer) addSample(allocatedBytes, liveBytes uint64) {
+	newBytes := allocatedBytes - p.allocatedBytes
+	p.allocatedBytes = allocatedBytes
+	if p.idleTime += sampleInterval; newBytes >= maxIdleBytes {
+		p.idleTime = 0
+	}
+	p.headroomBytes = min(p.headroomBytes-p.headroomBytes/headroomSamples+newBytes, maxHeadroomBytes)
+	percent := max(int(100*p.headroomBytes/max(liveBytes, minHeapBytes)), defaultPercent)
+	// Each change stops the world, so small ones are skipped.
+	if percent == defaultPercent || percent > p.percent*3/2 || percent < p.percent*2/3 {
+		p.percent = percent
+	}
+}
+
+func (p *pacer) isReleaseDue() bool { return p.idleTime >= p.requiredIdleTime }
+
+func (p *pacer) recordRelease(duration time.Duration) {
+	p.idleTime, p.requiredIdleTime = 0, max(duration*idleTimePerReleaseTime, minIdleTime)
+}
