@@ -160,9 +160,13 @@ func (s *socket) markDirty() {
 func (f *fanout) queueFlush() {
 	if !f.isFlushQueued {
 		f.isFlushQueued = true
-		f.worker.flushQueue.PushBack(f)
-		f.worker.flushJob.schedule()
+		f.worker.flushDelayer.addRoom(f)
 	}
+}
+
+func (w *worker) scheduleFlush(f *fanout) {
+	w.flushQueue.PushBack(f)
+	w.flushJob.schedule()
 }
 
 func (w *worker) flushQueuedRooms() (hasMore bool) {
