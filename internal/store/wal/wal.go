@@ -46,7 +46,8 @@ type Log struct {
 
 	// open accepts records. inFlight is being written, or waits for a retry.
 	open, inFlight pendingBatch
-	spareBuffer    []byte
+	// buffers has the memory of the last two batches, indexed by the parity of their sequence numbers.
+	buffers        [2][]byte
 	nextSequence   uint64 // of open
 	syncedSequence uint64
 	firstNeeded    uint64
@@ -89,7 +90,7 @@ func Open(loop env.Loop, options Options, replayer Replayer) (*Log, error) {
 // bounds the log's memory by checking [Log.GetPendingBytes].
 func (l *Log) Append(record wire.Value) int {
 	if l.open.data == nil {
-		l.open.data, l.spareBuffer = newBatch(l.spareBuffer, l.nextSequence), nil
+		l.open.data = newBatch(l.buffers[l.nextSequence%2], l.nextSequence)
 		l.loop.Defer(l.flush)
 	}
 	start := len(l.open.data)
@@ -174,7 +175,7 @@ func (l *Log) completeInFlight() {
 		l.inFlight.callbacks[index]()
 	}
 	if cap(l.inFlight.data) <= maxRetainedBuffer {
-		l.spareBuffer = l.inFlight.data
+		l.buffers[l.syncedSequence%2] = l.inFlight.data
 	}
 	clear(l.inFlight.callbacks)
 	l.inFlight = pendingBatch{callbacks: l.inFlight.callbacks[:0]}
