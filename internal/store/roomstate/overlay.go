@@ -2,7 +2,6 @@ package roomstate
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -33,26 +32,27 @@ type overlay struct {
 }
 
 type point struct {
-	key      []byte
-	write    *protocol.Write
-	logIndex int
+	key   []byte
+	write *protocol.Write
 }
 
 // newOverlay returns the effect of log on the keys of space that are in keyRange.
 func newOverlay(space keySpace, log writeLog, keyRange protocol.KeyRange) *overlay {
 	o := &overlay{}
+	// Busy rooms overwrite few keys many times, so only the last write of a key is encoded and sorted.
+	isOverwritten := map[string]bool{}
 	for index := len(log) - 1; index >= 0; index-- { // deletedSpans holds only later writes
 		write := &log[index]
 		if write.Kind == protocol.WriteDeleteRange {
 			o.deleteSpan(space.encodeSpan(write.Key, write.Value))
-		} else if keyRange.Contains(write.Key) {
+		} else if keyRange.Contains(write.Key) && !isOverwritten[string(write.Key)] {
+			isOverwritten[string(write.Key)] = true
 			if key := space.encodeKey(write.Key); !o.isInDeletedSpan(key) {
-				o.points = append(o.points, point{key, write, index})
+				o.points = append(o.points, point{key, write})
 			}
 		}
 	}
-	slices.SortFunc(o.points, func(a, b point) int { return cmp.Or(bytes.Compare(a.key, b.key), b.logIndex-a.logIndex) })
-	o.points = slices.CompactFunc(o.points, func(a, b point) bool { return bytes.Equal(a.key, b.key) })
+	slices.SortFunc(o.points, func(a, b point) int { return bytes.Compare(a.key, b.key) })
 	return o
 }
 
