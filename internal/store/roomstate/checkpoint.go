@@ -4,9 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
+)
+
+const (
+	// checkpointPauseFactor is the pause after staging a shard, as a multiple of the time that it took.
+	checkpointPauseFactor = 3
+	maxCheckpointPause    = 20 * time.Millisecond
 )
 
 // shardChanges is an immutable copy of what a checkpoint stores for one shard. The
@@ -35,18 +42,36 @@ func (m *Machine) Checkpoint(positions []replication.Position, done func(error))
 	}
 	slices.SortFunc(changes, func(a, b *shardChanges) int { return cmp.Compare(a.shard.id, b.shard.id) })
 	table := &tableWriter{db: m.db}
-	m.runJob(table.db, func() error {
-		for _, c := range changes {
-			c.writeTo(table)
-		}
-		return table.db.commitCheckpoint(table)
-	}, func(err error) {
+	table.db.openTables[table] = struct{}{}
+	m.writeChanges(table, changes, m.dirtyBytes*3/2, func(err error) {
+		delete(table.db.openTables, table)
 		for _, c := range changes {
 			if err == nil && m.shards[c.shard.id] == c.shard {
 				m.releaseChanges(c)
 			}
 		}
 		done(err)
+	})
+}
+
+// writeChanges stages one shard per job, and then commits the checkpoint. It pauses between
+// jobs, so that commits do not compete with a burst of work, until the dirty bytes reach urgentBytes.
+func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urgentBytes int, done func(error)) {
+	if len(changes) == 0 {
+		m.runJob(table.db, func() error { return table.db.commitCheckpoint(table) }, done)
+		return
+	}
+	loop := m.config.Loop
+	start := loop.Now()
+	m.runJob(table.db, func() error {
+		changes[0].writeTo(table)
+		return nil
+	}, func(error) { // the last job reports any error
+		var pause time.Duration
+		if m.dirtyBytes < urgentBytes {
+			pause = min(checkpointPauseFactor*loop.Now().Sub(start), maxCheckpointPause)
+		}
+		loop.AfterFunc(pause, func() { m.writeChanges(table, changes[1:], urgentBytes, done) })
 	})
 }
 

@@ -48,7 +48,7 @@ type database struct {
 
 	// These fields belong to the loop.
 	iterators     map[*pebble.Iterator]struct{}
-	restores      map[*tableWriter]struct{}
+	openTables    map[*tableWriter]struct{}
 	isQuarantined bool
 
 	// mutex is held shared by each running job, and exclusively by the loop to set isClosed.
@@ -58,10 +58,10 @@ type database struct {
 
 func openDatabase(config *Config) (*database, error) {
 	d := &database{
-		directory: config.Directory,
-		staging:   config.FS.PathJoin(config.Directory, stagingDirectory),
-		iterators: map[*pebble.Iterator]struct{}{},
-		restores:  map[*tableWriter]struct{}{},
+		directory:  config.Directory,
+		staging:    config.FS.PathJoin(config.Directory, stagingDirectory),
+		iterators:  map[*pebble.Iterator]struct{}{},
+		openTables: map[*tableWriter]struct{}{},
 	}
 	d.options = &pebble.Options{
 		FS:                    manifestFS{config.FS, config.Logger},
@@ -144,7 +144,7 @@ func (d *database) close() {
 	for iterator := range d.iterators {
 		d.closeIterator(iterator)
 	}
-	for table := range d.restores {
+	for table := range d.openTables {
 		table.closeTable() // an open table has a goroutine
 	}
 	_ = d.pebble.Close() // every write is already durable

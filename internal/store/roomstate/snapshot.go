@@ -26,7 +26,7 @@ func (m *Machine) OpenSnapshot(id protocol.ShardID) replication.SnapshotReader {
 // BeginRestore implements [replication.StateMachine].
 func (m *Machine) BeginRestore(id protocol.ShardID) replication.SnapshotWriter {
 	w := &snapshotWriter{machine: m, shard: id, table: tableWriter{db: m.db}}
-	m.db.restores[&w.table] = struct{}{}
+	m.db.openTables[&w.table] = struct{}{}
 	return w
 }
 
@@ -125,7 +125,7 @@ func (w *snapshotWriter) Commit(position replication.Position, done func(error))
 		w.table.setKey(encodeSectionKey(w.shard, sectionPosition), position.Encoded)
 		return w.table.replaceShard(w.shard)
 	}, func(err error) {
-		delete(w.table.db.restores, &w.table)
+		delete(w.table.db.openTables, &w.table)
 		if err == nil {
 			w.machine.evictShard(w.shard)
 			w.machine.getShard(w.shard).owners = w.owners
@@ -138,5 +138,5 @@ func (w *snapshotWriter) Abort() {
 	w.machine.runJob(w.table.db, func() error {
 		w.table.discardTables()
 		return nil
-	}, func(error) { delete(w.table.db.restores, &w.table) })
+	}, func(error) { delete(w.table.db.openTables, &w.table) })
 }
