@@ -209,6 +209,16 @@ func TestManySocketsShareBulkLinkWindow(t *testing.T) {
 	assert.Zero(t, len(c.host.blobs))
 }
 
+func TestPingOvertakesSlowBlob(t *testing.T) {
+	c := startCluster(t, Config{PeerTimeout: 2 * time.Second})
+	joining, a := c.openSocket(testRoom), c.host.getLastAttachment()
+	c.Network.Latency.Min, c.Network.Latency.Max = 100*time.Millisecond, 101*time.Millisecond
+	a.sendBlob(a.getSocket(0), make([]byte, 4<<20))
+	c.RunFor(15 * time.Second)
+	assert.True(t, joining.isOpen)
+	assert.Equal(t, 1, len(joining.messages))
+}
+
 func TestLostBlobClosesOnlyItsSocket(t *testing.T) {
 	for _, loseBlob := range []func(*cluster){
 		func(c *cluster) { clear(c.host.blobs) },

@@ -168,8 +168,16 @@ func (s *socket) checkLiveness(now env.Instant) {
 	case silence >= timeout/2 && !s.isPinged && s.state == socketOpen:
 		// The client gets half the timeout to answer, even if this process was paused.
 		s.isPinged, s.lastActive = true, now.Add(-timeout/2)
-		s.queueFrame(websocket.OpPing, nil)
+		s.writePing()
 	}
+}
+
+// writePing bypasses the queue, where a blob that arrives slowly could delay the ping
+// beyond the timeout. Every write ends at the end of a fragment, so a ping can follow it.
+func (s *socket) writePing() {
+	w := s.stream.worker
+	w.writeBuffer = websocket.AppendFrame(w.writeBuffer[:0], websocket.OpPing, nil)
+	s.writeBuffer()
 }
 
 // OnDrained implements env.ConnHandler. A client that reads is alive, although a

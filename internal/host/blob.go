@@ -21,6 +21,7 @@ type blobStore struct {
 	references map[partID]int
 	size       int
 	lastID     uint64
+	chunk      []byte // reused by every read
 }
 
 type blob struct {
@@ -95,7 +96,9 @@ func (b *blobStore) OnMessage(l *link.Link, message protocol.Message) {
 		reply := protocol.BlobData{Blob: message.Blob, Offset: message.Offset}
 		if source := b.blobs[message.Blob]; source != nil && message.Offset < source.size {
 			source.lastRead = b.host.loop.Now()
-			reply.Data = source.readRange(message.Offset, min(message.Length, protocol.MaxBlobChunkSize, source.size-message.Offset))
+			length := min(message.Length, protocol.MaxBlobChunkSize, source.size-message.Offset)
+			b.chunk = source.appendRange(b.chunk[:0], message.Offset, length)
+			reply.Data = b.chunk
 		}
 		l.Send(&reply)
 	case *protocol.BlobRelease:
@@ -105,12 +108,11 @@ func (b *blobStore) OnMessage(l *link.Link, message protocol.Message) {
 
 func (*blobStore) OnClose(*link.Link, error) {}
 
-// readRange copies a range that lies within the blob.
-func (b *blob) readRange(offset, length uint64) []byte {
+// appendRange appends a range that lies within the blob.
+func (b *blob) appendRange(data []byte, offset, length uint64) []byte {
 	if offset < b.partOffset {
 		b.partIndex, b.partOffset = 0, 0
 	}
-	data := make([]byte, 0, length)
 	for end := offset + length; offset < end; {
 		part := b.parts[b.partIndex]
 		partEnd := b.partOffset + uint64(len(part))
