@@ -51,6 +51,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(mainVariable) == faultyType.Name {
 		roomd.Main(whiteboard.Type, faultyType)
 	}
+	if os.Getenv(mainVariable) == treeType.Name {
+		roomd.Main(whiteboard.Type, treeType)
+	}
 	if os.Getenv(mainVariable) != "" {
 		roomd.Main(whiteboard.Type)
 	}

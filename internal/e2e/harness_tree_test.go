@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,17 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/examples/whiteboard"
 )
-
-// treeVariable adds treeType to the application that the test binary runs.
-const treeVariable = "E2E_TREE_TYPE"
-
-func init() {
-	if os.Getenv(treeVariable) != "" {
-		roomd.Main(whiteboard.Type, treeType)
-	}
-}
 
 // treeType exposes every kind of stored state over HTTP. The path names a descendant.
 //
@@ -127,7 +116,7 @@ func readTreeNode(object roomd.Object) (treeNode, error) {
 }
 
 // enableTreeType applies to the processes that the test starts afterwards.
-func enableTreeType(t *testing.T) { t.Setenv(treeVariable, "1") }
+func enableTreeType(t *testing.T) { t.Setenv(mainVariable, treeType.Name) }
 
 // tryTreeRequest sends a request for /rooms/tree/TARGET, and returns the body of a response with status 200.
 func (c *testCluster) tryTreeRequest(method, target, body string) ([]byte, error) {
