@@ -21,8 +21,8 @@ type ledger struct {
 	owners  map[protocol.Epoch]protocol.Incarnation
 	commits map[uint64]commitRecord
 	outputs map[uint64]uint64
-	// submittedOutputSeqs has the last output that each epoch has sent to the store.
-	submittedOutputSeqs map[protocol.Epoch]uint64
+	// submittedOutputSeqs has the last output of each commit that was sent to the store.
+	submittedOutputSeqs map[commitID]uint64
 	// starts has the CommitSeq at which each acquired or transferred epoch began.
 	starts []epochStart
 	// lastCommitSeq and lastOutputSeq are the highest that the store has confirmed.
@@ -34,7 +34,9 @@ type commitRecord struct {
 	digest uint64
 }
 
-type epochStart struct {
+type epochStart commitID
+
+type commitID struct {
 	epoch     protocol.Epoch
 	commitSeq uint64
 }
@@ -53,7 +55,7 @@ func newLedger(s *simulation, room protocol.RoomID) *ledger {
 		commits: map[uint64]commitRecord{},
 		outputs: map[uint64]uint64{},
 
-		submittedOutputSeqs: map[protocol.Epoch]uint64{},
+		submittedOutputSeqs: map[commitID]uint64{},
 	}
 }
 
@@ -67,7 +69,9 @@ func recordOnce[K, V comparable](values map[K]V, key K, value V) bool {
 func computeDigest(value wire.Value) uint64 { return xxhash.Sum64(wire.Append(nil, value)) }
 
 func (l *ledger) observeCommand(command *protocol.Command) observedCommand {
-	l.submittedOutputSeqs[command.Epoch] = max(l.submittedOutputSeqs[command.Epoch], command.Batch.Outbox.LastSeq)
+	if command.Operation == protocol.OpCommit {
+		l.submittedOutputSeqs[commitID{command.Epoch, command.CommitSeq}] = command.Batch.Outbox.LastSeq
+	}
 	return observedCommand{command, l.lastCommitSeq}
 }
 
@@ -75,8 +79,12 @@ func (l *ledger) observeSuccess(command observedCommand, result *protocol.Result
 	switch header := result.Header; command.Operation {
 	case protocol.OpCommit:
 		l.observeCommit(command.Command)
-	case protocol.OpTransfer: // confirms all the commits of its epoch
-		l.lastOutputSeq = max(l.lastOutputSeq, l.submittedOutputSeqs[command.Epoch])
+	case protocol.OpTransfer: // confirms the commits of its epoch that precede it
+		for id, outputSeq := range l.submittedOutputSeqs {
+			if id.epoch == command.Epoch && id.commitSeq <= command.CommitSeq {
+				l.lastOutputSeq = max(l.lastOutputSeq, outputSeq)
+			}
+		}
 		l.observeOwner(command.Epoch+1, command.Owner)
 		l.observeStart(epochStart{command.Epoch + 1, command.CommitSeq})
 	case protocol.OpAcquire, protocol.OpInspect:
