@@ -28,7 +28,8 @@ groups:
         annotations: {summary: "Gateways refuse {{ $value | humanize }} clients/s with the cause {{ $labels.cause }}."}
 
       - alert: RoomdDiskFilling
-        expr: roomd_store_disk_free_bytes < 2^31 or predict_linear(roomd_store_disk_free_bytes[6h], 12 * 3600) < 0
+        # The offset keeps the first hours of a new store from being extrapolated.
+        expr: roomd_store_disk_free_bytes < 2^31 or (predict_linear(roomd_store_disk_free_bytes[6h], 12 * 3600) < 0 and roomd_store_disk_free_bytes offset 6h)
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "Store {{ $labels.instance }} has under 2 GiB free, or will be full in 12 hours."}
