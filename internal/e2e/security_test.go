@@ -25,6 +25,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func (c *edgeCluster) dialTCP() net.Conn {
@@ -195,4 +197,10 @@ func TestOversizedTLSHandshakeEndsBeforeItsTimeout(t *testing.T) {
 	fmt.Fprint(conn, fullRecordHeader+longHelloHeader+strings.Repeat("x", 16<<10-len(fullRecordHeader+longHelloHeader)))
 	_, err := io.ReadAll(conn)
 	require.NoError(t, err)
+}
+
+func TestTLSLinkReportsWhyItsDialFailed(t *testing.T) {
+	directory, _ := createCredentials(t)
+	unusedAddress := devcluster.GetAddress(reservePorts(t), protocol.RoleController, 0)
+	runCommand(t, "status", "--timeout=2s", "--controllers", unusedAddress, "--credentials-dir", directory).requireFailure("connection refused")
 }

@@ -250,7 +250,7 @@ func (c transportHandler) OnDrained() {
 }
 
 func (c transportHandler) OnClose(err error) {
-	if c.isEstablished {
+	if failure, ok := errors.AsType[*net.OpError](err); c.isEstablished || ok && failure.Op == "dial" {
 		c.fail(err)
 	} else {
 		// The handshake first reads what has arrived, which may be an alert with the cause.
