@@ -12,6 +12,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/devcluster"
 	"github.com/mabrook-studio/roomd/internal/faultfile"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // faultKind is one way to disturb a node.
@@ -133,7 +134,12 @@ func (f *fault) partitionNetwork(ctx context.Context) error {
 }
 
 func (f *fault) breakLink(ctx context.Context) error {
-	peer := f.shuffleOtherNodes(f.cluster.nodes)[0]
+	peers := f.shuffleOtherNodes(f.cluster.nodes)
+	peer := peers[slices.IndexFunc(peers, func(node devcluster.Node) bool {
+		// Of a gateway's links, only those to hosts carry edits.
+		roles := []protocol.Role{f.target.Role, node.Role}
+		return !slices.Contains(roles, protocol.RoleGateway) || slices.Contains(roles, protocol.RoleHost)
+	})]
 	f.detail = "to " + peer.ID
 	return f.blockRoutes(ctx, []route{{f.target.ID, peer.ID}, {peer.ID, f.target.ID}})
 }
