@@ -29,7 +29,7 @@ func newScriptConfig(t *testing.T, script string) Config {
 func TestReservedRangesAreDisjoint(t *testing.T) {
 	first, second := reserveTestPorts(t), reserveTestPorts(t)
 	require.GreaterOrEqual(t, max(first, second)-min(first, second), PortCount)
-	require.Less(t, max(first, second)+PortCount, firstEphemeralPort)
+	require.Less(t, max(first, second)+PortCount, reservablePortLimit)
 }
 
 func TestLargestClusterUsesEachPortOnce(t *testing.T) {

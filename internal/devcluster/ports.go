@@ -18,10 +18,11 @@ const (
 	maxHostsAndStores    = 55
 	pagePortOffset       = 44
 
-	// Reserved ranges end below the ephemeral ports of Linux and macOS, so that
-	// no outgoing connection takes the port of a node while it restarts.
-	firstReservablePort = 20000
-	firstEphemeralPort  = 32768
+	// Reserved ranges end below the default ports of "roomd dev", and below the
+	// ephemeral ports, which start at 16384 on some systems. No outgoing connection
+	// then takes the port of a node while it restarts.
+	firstReservablePort = 2100
+	reservablePortLimit = 8000
 )
 
 // portLayouts makes a port depend only on the node's ID, so a node keeps its
@@ -48,7 +49,7 @@ func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1
 // process, gets them until release is called or the process ends: the lock is a
 // listener on the port before the range.
 func ReservePorts() (basePort int, release func(), err error) {
-	for lockPort := firstReservablePort; lockPort+PortCount < firstEphemeralPort; lockPort += PortCount + 1 {
+	for lockPort := firstReservablePort; lockPort+PortCount < reservablePortLimit; lockPort += PortCount + 1 {
 		lock, err := net.Listen("tcp", formatLoopbackAddress(lockPort))
 		if err != nil {
 			continue
@@ -58,7 +59,7 @@ func ReservePorts() (basePort int, release func(), err error) {
 		}
 		lock.Close()
 	}
-	return 0, nil, fmt.Errorf("no %d consecutive ports are free between %d and %d", PortCount, firstReservablePort, firstEphemeralPort)
+	return 0, nil, fmt.Errorf("no %d consecutive ports are free between %d and %d", PortCount, firstReservablePort, reservablePortLimit)
 }
 
 func isRangeFree(basePort int) bool {
