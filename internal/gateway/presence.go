@@ -28,7 +28,6 @@ func (st *stream) setPresence(value protocol.PresenceValue) {
 		// A new owner needs the acknowledgment again, also for a known version.
 		st.presenceAck = max(st.presenceAck, value.Version)
 		st.scheduleAck(presenceAckDelay)
-		st.lastOwnPresence = st.worker.loop.Now()
 		if st.findSocket(value.Source) == nil {
 			return
 		}

@@ -42,8 +42,6 @@ type route struct {
 	// pausedSince is when delivery paused for lack of an owner, or zero. While events
 	// wait, only progress ends the pause: a new owner can attach and fail without any.
 	pausedSince env.Instant
-	// lastOwnPresence shows progress on frames that only set presence, whose watermark comes late.
-	lastOwnPresence env.Instant
 
 	retryAt      env.Instant // when to start the next attempt, unless attached
 	attempt      uint32
@@ -176,7 +174,7 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 func (st *stream) detach(pausedSince env.Instant) {
 	if st.state == streamAttached {
 		if len(st.events) > 0 {
-			pausedSince = min(pausedSince, max(st.lastProgress, st.lastOwnPresence))
+			pausedSince = min(pausedSince, st.lastProgress)
 		}
 		st.pausedSince = cmp.Or(st.pausedSince, pausedSince)
 		if safeguard.IsRemoved(safeguard.InputReplay) {

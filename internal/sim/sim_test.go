@@ -60,6 +60,7 @@ func TestSeeds(t *testing.T) {
 func TestSeedsThatFoundBugs(t *testing.T) {
 	seeds := []uint64{
 		30614, 71153, // an attach without progress restarted the handoff deadline
+		130745, 140223, // an echoed cursor counted as progress while an edit waited
 		70686,  // a controller kept a refusal for a node that another had admitted
 		110429, // a closing socket got broadcasts from after its close event
 	}
