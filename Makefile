@@ -4,7 +4,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 CLIENT_BUNDLE := internal/devpage/client.js
 
-.PHONY: build release dev test race lint format vet-darwin build-js bundle lint-js test-js test-browser screenshot check clean
+.PHONY: build release dev test race lint format vet-darwin check-peers build-js bundle lint-js test-js test-browser screenshot check clean
 
 build:
 	go build -o bin/roomd ./cmd/roomd
@@ -39,6 +39,10 @@ format: $(GOLANGCI_LINT)
 vet-darwin:
 	GOOS=darwin GOARCH=arm64 go vet ./...
 
+# bench/peers is a module of its own, so that roomd does not depend on the peers.
+check-peers: $(GOLANGCI_LINT)
+	cd bench/peers && go test ./... && $(abspath $(GOLANGCI_LINT)) run ./...
+
 # The targets from here to screenshot need Node 20.19 or later, and the last two also Chromium.
 build-js: node_modules/.package-lock.json
 	npm run --silent build
@@ -60,7 +64,7 @@ screenshot: build-js
 	SCREENSHOT=docs/whiteboard.png npm run test:browser
 
 # Everything that CI runs.
-check: test race lint vet-darwin lint-js test-js test-browser
+check: test race lint vet-darwin check-peers lint-js test-js test-browser
 
 clean:
 	rm -rf node_modules sdk/js/dist bin dist

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/loadgen"
+)
+
+// startRoomd starts the cluster of "roomd dev", with default settings.
+func startRoomd(ctx context.Context, d *deployment) (loadgen.Config, error) {
+	scriptPath := filepath.Join(d.directory, "pinned-roomd")
+	script := fmt.Sprintf("#!/bin/sh\nexec taskset --cpu-list %q roomd \"$@\"\n", *serverCPUs)
+	if err := os.WriteFile(scriptPath, []byte(script), 0o700); err != nil {
+		return loadgen.Config{}, err
+	}
+	cluster, err := devcluster.Start(ctx, devcluster.NewConfig(scriptPath, filepath.Join(d.directory, "data"), d.basePort))
+	if err != nil {
+		return loadgen.Config{}, err
+	}
+	d.cleanups = append(d.cleanups, cluster.Stop)
+	for _, node := range cluster.GetManifest().Nodes {
+		d.pids = append(d.pids, node.PID)
+	}
+	return loadgen.Config{Gateways: cluster.GetManifest().ListGatewayURLs()}, nil
+}
