@@ -211,6 +211,7 @@ func TestManySocketsShareBulkLinkWindow(t *testing.T) {
 
 func TestPingOvertakesSlowBlob(t *testing.T) {
 	c := startCluster(t, Config{PeerTimeout: 2 * time.Second})
+	c.Network.WindowSize = 64 << 20 // The socket never blocks, so only a pong shows that it is alive.
 	joining, a := c.openSocket(testRoom), c.host.getLastAttachment()
 	c.Network.Latency.Min, c.Network.Latency.Max = 100*time.Millisecond, 101*time.Millisecond
 	a.sendBlob(a.getSocket(0), make([]byte, 4<<20))

@@ -98,6 +98,18 @@ func TestAutoResponseNeverReachesHostEvenBeforeAttached(t *testing.T) {
 	assert.Equal(t, []string{"open", "edit"}, c.host.getLastAttachment().describeEvents())
 }
 
+func TestAutoResponsesSurviveReplacementOfEndingStream(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	c.host.onAttach = ignoreAttach
+	c.host.getLastAttachment().sendDetach(protocol.DetachRetry)
+	c.expectClose(alice, protocol.CloseTryAgainLater, "handoff timeout")
+	bob := c.openSocket(testRoom)
+	bob.sendText("ping")
+	c.RunFor(settleTime)
+	assert.Equal(t, []string{"pong"}, bob.messages)
+}
+
 func TestDeadPeerIsClosedAndIdlePeerIsNot(t *testing.T) {
 	c := startCluster(t, Config{})
 	idle, dead := c.openSocket(testRoom), c.openSocket(testRoom)
