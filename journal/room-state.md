@@ -17,8 +17,8 @@ Only the chosen design was built. The others were rejected by reading Pebble's s
 | **Memory, then an ingested sstable** | No memtable and no second log. A full disk is an ordinary error on our own file. Durable state changes only inside one call, so crashes replay exactly. Restoring a snapshot uses the same code. |
 
 Recent writes are an append-only list per room, not a tree. Applying is an append, a copy of the slice
-is a snapshot, and a failed checkpoint needs no undo. The price is that each page of a load sorts the
-room's recent writes, off the loop. The two indexes use the same list and the same merge.
+is a snapshot, and a failed checkpoint needs no undo. The price is that each page of a load filters the
+room's recent writes and sorts those near the page (see feature-timing.md), off the loop. The two indexes use the same list and the same merge.
 
 ## Measurements
 

@@ -16,6 +16,33 @@ type writeLog []protocol.Write
 // dropPrefix forgets the first count writes and releases their memory.
 func (l *writeLog) dropPrefix(count int) { *l = append(writeLog(nil), (*l)[count:]...) }
 
+// estimatePageRange returns the first part of keyRange, in its direction, in which l has
+// about size bytes. It works from a sample, and finds none if all of keyRange has less.
+func (l *writeLog) estimatePageRange(keyRange protocol.KeyRange, size int) (_ protocol.KeyRange, found bool) {
+	const stride = 61 // prime, because a room's writes often repeat a pattern
+	var samples []*protocol.Write
+	for index := 0; index < len(*l); index += stride {
+		if write := &(*l)[index]; write.Kind == protocol.WritePut && keyRange.Contains(write.Key) {
+			samples = append(samples, write)
+		}
+	}
+	if slices.SortFunc(samples, func(a, b *protocol.Write) int { return bytes.Compare(a.Key, b.Key) }); keyRange.Reverse {
+		slices.Reverse(samples)
+	}
+	for _, write := range slices.CompactFunc(samples, func(a, b *protocol.Write) bool { return bytes.Equal(a.Key, b.Key) }) {
+		if size -= stride * (len(write.Key) + len(write.Value)); size >= 0 {
+			continue
+		}
+		if keyRange.Reverse {
+			keyRange.Start = write.Key
+		} else {
+			keyRange.End = slices.Concat(write.Key, []byte{0})
+		}
+		return keyRange, true
+	}
+	return keyRange, false
+}
+
 // span is the Pebble keys in [start, end).
 type span struct {
 	start, end []byte

@@ -39,7 +39,7 @@ func (m *Machine) readPage(space keySpace, log writeLog, keyRange protocol.KeyRa
 	iterator := db.openIterator(bounds)
 	builder := pageBuilder{space: space, remainingBytes: int(min(keyRange.MaxBytes, maxPageBytes))}
 	m.runJob(db, func() error {
-		return builder.mergeKeys(iterator, newOverlay(space, log, keyRange), keyRange.Reverse)
+		return builder.buildPage(iterator, log, keyRange)
 	}, func(err error) {
 		db.closeIterator(iterator)
 		done(builder.page, err)
@@ -50,6 +50,22 @@ type pageBuilder struct {
 	space          keySpace
 	page           protocol.Page
 	remainingBytes int
+	// nextKey is the first key that did not fit, if page.More is set.
+	nextKey []byte
+}
+
+// buildPage first uses only the recent writes near the start of keyRange, so that a scan
+// does not sort all of log for each page. That page is correct if it ends among them.
+func (b *pageBuilder) buildPage(iterator *pebble.Iterator, log writeLog, keyRange protocol.KeyRange) error {
+	if nearRange, found := log.estimatePageRange(keyRange, 2*b.remainingBytes); found {
+		attempt := *b
+		err := attempt.mergeKeys(iterator, newOverlay(b.space, log, nearRange), keyRange.Reverse)
+		if err != nil || attempt.page.More && nearRange.Contains(attempt.nextKey) {
+			*b = attempt
+			return err
+		}
+	}
+	return b.mergeKeys(iterator, newOverlay(b.space, log, keyRange), keyRange.Reverse)
 }
 
 func (b *pageBuilder) mergeKeys(iterator *pebble.Iterator, recent *overlay, isReverse bool) error {
@@ -87,5 +103,7 @@ func (b *pageBuilder) addEntry(key, value []byte) {
 	if b.page.More = b.remainingBytes <= 0 && len(b.page.Entries) > 0; !b.page.More {
 		b.page.Entries = append(b.page.Entries, protocol.Entry{Key: key, Value: value})
 		b.remainingBytes -= len(key) + len(value)
+	} else {
+		b.nextKey = key
 	}
 }
