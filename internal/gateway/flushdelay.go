@@ -8,27 +8,27 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// The flush delay rises linearly from zero at minDelayedFlushRate to maxFlushDelay at
-// fullyDelayedFlushRate, in rooms per second. See journal/throughput.md.
+// The flush delay rises linearly from zero at minDelayedCommitRate to maxFlushDelay at
+// fullyDelayedCommitRate, in commits per second. See journal/throughput.md.
 const (
-	minDelayedFlushRate   = 5_000
-	fullyDelayedFlushRate = 20_000
-	maxFlushDelay         = 10 * time.Millisecond
+	minDelayedCommitRate   = 8_000
+	fullyDelayedCommitRate = 28_000
+	maxFlushDelay          = 15 * time.Millisecond
 	// flushDelayTolerance lets the rooms that are almost due share a timer.
-	flushDelayTolerance = time.Millisecond
+	flushDelayTolerance = 2 * time.Millisecond
 )
 
 // flushDelayer makes a room's output wait for more that can share its writes.
 //
 // A write costs the same for one frame as for several, and writes are most of a busy
-// gateway's work. The load is counted in rooms and not in sockets, so that one large
+// gateway's work. The load is counted in commits and not in writes, so that one large
 // room, whose rounds already batch, does not delay the others.
 type flushDelayer struct {
-	worker    *worker
-	rooms     deque.Deque[delayedRoom]
-	timer     env.Timer // runs while rooms is not empty
-	delay     time.Duration
-	roomCount int // added since updateDelay
+	worker      *worker
+	rooms       deque.Deque[delayedRoom]
+	timer       env.Timer // runs while rooms is not empty
+	delay       time.Duration
+	commitCount int // received since updateDelay
 }
 
 type delayedRoom struct {
@@ -38,14 +38,14 @@ type delayedRoom struct {
 
 // updateDelay must be called every sweepInterval.
 func (d *flushDelayer) updateDelay() {
-	rate := min(max(d.roomCount*int(time.Second/sweepInterval), minDelayedFlushRate), fullyDelayedFlushRate)
-	d.delay = maxFlushDelay * time.Duration(rate-minDelayedFlushRate) / (fullyDelayedFlushRate - minDelayedFlushRate)
-	d.roomCount = 0
+	rate := min(max(d.commitCount*int(time.Second/sweepInterval), minDelayedCommitRate), fullyDelayedCommitRate)
+	d.delay = maxFlushDelay * time.Duration(rate-minDelayedCommitRate) / (fullyDelayedCommitRate - minDelayedCommitRate)
+	d.commitCount = 0
 }
 
 // addRoom puts f in the worker's flush queue after the delay.
 func (d *flushDelayer) addRoom(f *fanout) {
-	if d.roomCount++; d.delay <= flushDelayTolerance {
+	if d.delay <= flushDelayTolerance {
 		d.worker.scheduleFlush(f)
 		return
 	}
