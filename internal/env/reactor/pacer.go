@@ -9,8 +9,8 @@ import (
 // The period of a loop rises linearly from zero at minPacedUtilization to maxPeriod
 // at fullyPacedUtilization. See journal/throughput.md.
 const (
-	minPacedUtilization   = 0.10
-	fullyPacedUtilization = 0.30
+	minPacedUtilization   = 0.25
+	fullyPacedUtilization = 0.60
 	maxPeriod             = 2000 * time.Microsecond
 	utilizationWindow     = 50 * time.Millisecond
 	// minPause is the kernel's default timer slack, below which a sleep is imprecise.
