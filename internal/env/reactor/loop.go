@@ -3,7 +3,7 @@
 // Client sockets, links, timers and application turns share one goroutine, so an
 // edit crosses a process without a lock or a wake-up. An iteration handles ready
 // sockets, posted callbacks, due timers and computations, and then runs the
-// deferred callbacks, which flush what those produced. Under load, iterations are
+// deferred callbacks, which flush what those produced. While CPUs are scarce, iterations are
 // paced so that each one has a batch of events.
 package reactor
 
@@ -66,6 +66,7 @@ func Start() (*Loop, error) {
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	l := &Loop{
 		poller:     poller,
+		pacer:      pacer{readCPUTimes: readCPUTimes},
 		readBuffer: make([]byte, readBufferSize),
 		random:     rand.New(rand.NewChaCha8(seed)),
 		stopped:    make(chan struct{}),

@@ -6,25 +6,34 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// The period of a loop rises linearly from zero at minPacedUtilization to maxPeriod
-// at fullyPacedUtilization. See journal/throughput.md.
+// The period of a loop rises linearly with the utilization of the CPUs that the process
+// may use: from zero at minPacedUtilization to maxPeriod at fullyPacedUtilization.
 const (
-	minPacedUtilization   = 0.25
-	fullyPacedUtilization = 0.60
-	maxPeriod             = 2000 * time.Microsecond
-	utilizationWindow     = 50 * time.Millisecond
+	minPacedUtilization   = 0.65
+	fullyPacedUtilization = 0.85
+	maxPeriod             = 2 * time.Millisecond
+	// minLoopUtilization exempts a loop that has too little work for batching to free any CPU.
+	minLoopUtilization = 0.05
+	utilizationWindow  = 200 * time.Millisecond
 	// minPause is the kernel's default timer slack, below which a sleep is imprecise.
 	minPause = 50 * time.Microsecond
 )
 
 // pacer sets the period of a loop: the least time between the starts of two iterations.
 //
-// A loop that wakes for every message pays for a context switch, cold caches and a
-// write per link each time, and makes its peers do the same. Under load it therefore
-// lets events accumulate. A lightly loaded loop never pauses.
+// A loop that wakes for every message pays for a context switch, cold caches and a write
+// per link each time, and makes its peers do the same. While CPUs are scarce, it therefore
+// lets events accumulate. Otherwise a pause would only add latency; see journal/throughput.md.
 type pacer struct {
+	readCPUTimes                func() cpuTimes
+	cpuTimes                    cpuTimes // at windowStart, or zero
 	windowStart, iterationStart env.Instant
 	busyTime, period            time.Duration
+}
+
+// cpuTimes is cumulative over the CPUs that the process may use. It is zero if unknown.
+type cpuTimes struct {
+	busySeconds, idleSeconds float64
 }
 
 func (p *pacer) startIteration(now env.Instant) { p.iterationStart = now }
@@ -34,15 +43,27 @@ func (p *pacer) finishIteration(now env.Instant) time.Duration {
 	duration := now.Sub(p.iterationStart)
 	p.busyTime += duration
 	if elapsed := now.Sub(p.windowStart); elapsed >= utilizationWindow {
-		utilization := float64(p.busyTime) / float64(elapsed)
-		share := (utilization - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
-		target := time.Duration(min(max(share, 0), 1) * float64(maxPeriod))
-		// A longer period lowers the utilization, so a full step would oscillate.
-		p.period += (target - p.period) / 4
+		p.updatePeriod(float64(p.busyTime) / float64(elapsed))
 		p.windowStart, p.busyTime = now, 0
 	}
 	if pause := p.period - duration; pause >= minPause {
 		return pause
 	}
 	return 0
+}
+
+func (p *pacer) updatePeriod(loopUtilization float64) {
+	if loopUtilization < minLoopUtilization {
+		p.period, p.cpuTimes = 0, cpuTimes{}
+		return
+	}
+	previous := p.cpuTimes
+	p.cpuTimes = p.readCPUTimes()
+	busySeconds, idleSeconds := p.cpuTimes.busySeconds-previous.busySeconds, p.cpuTimes.idleSeconds-previous.idleSeconds
+	var share float64
+	if previous != (cpuTimes{}) && busySeconds > 0 {
+		share = (busySeconds/(busySeconds+idleSeconds) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
+	}
+	// A longer period lowers the utilization, so a full step would oscillate.
+	p.period = (p.period + time.Duration(min(max(share, 0), 1)*float64(maxPeriod))) / 2
 }
