@@ -24,5 +24,9 @@ controller, store and host was restarted, and then each store's disk was emptied
 (and running `check-stop`, which passed each time). An empty store was ready after 1.6 to 2.2 s, polled every 0.5 s. No socket
 closed, and the slowest edit took 165 ms.
 
-The same session lost two of three disks. `force-recover` took one command and 3 s per shard, which would have been
+The same cluster then lost two of three disks. `force-recover` took one command and 3 s per shard, which would have been
 195 s. With `all` and 64 overlapping requests, the 65 shards took 6.4 s.
+
+Two of its stores later restarted on a newer build, and never became ready. `ReplicaReport` had gained a field without a
+`HasMore` check, so the old store's answers failed their link, and nothing was logged. A test now decodes the earlier
+release's messages, and a link logs a message that it cannot decode.

@@ -29,6 +29,9 @@ const (
 	otherSilenceTicks = 25
 )
 
+// warningInterval limits the log of a peer that redials and repeats a malformed message.
+const warningInterval = 10 * time.Second
+
 // ErrReincarnated closes the links of an endpoint that takes a new incarnation.
 var ErrReincarnated = errors.New("link: this node took a new incarnation")
 
@@ -43,6 +46,8 @@ type Endpoint struct {
 	ticker    env.Timer
 	codec     wire.Codec
 	isClosed  bool
+	// nextWarning is the earliest time at which a malformed message is logged.
+	nextWarning env.Instant
 }
 
 // NewEndpoint returns an endpoint that presents identity. Its links are plaintext if tlsConfig is nil.
@@ -124,6 +129,14 @@ func (e *Endpoint) newLink(class protocol.LinkClass) *Link {
 	l.flushCallback = l.flush
 	l.element = e.links.PushBack(l)
 	return l
+}
+
+// logMalformedMessage reports what handlers treat like any other lost link.
+func (e *Endpoint) logMalformedMessage(peer protocol.Identity, err error) {
+	if now := e.loop.Now(); now >= e.nextWarning {
+		e.nextWarning = now.Add(warningInterval)
+		e.logger.Warn("a peer sent a malformed message; its build may be incompatible", "peer", peer.Node, "error", err)
+	}
 }
 
 func (e *Endpoint) listLinks() []*Link {

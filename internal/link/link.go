@@ -220,6 +220,9 @@ func (l connHandler) OnData(data []byte) {
 		}
 		return !l.IsClosed()
 	})
+	if err != nil && l.IsEstablished() {
+		l.endpoint.logMalformedMessage(l.peer, err)
+	}
 	if err != nil {
 		l.Fail(err)
 	}

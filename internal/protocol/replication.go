@@ -212,7 +212,9 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 	m.Commit.VisitFields(c)
 	m.Configuration.VisitFields(c)
 	wire.Bool(c, &m.IsDurable)
-	wire.Bool(c, &m.IsUnverified)
+	if c.HasMore() {
+		wire.Bool(c, &m.IsUnverified)
+	}
 }
 
 // SnapshotOffer starts the transfer of a shard's state, on a bulk link of its own. The
