@@ -162,7 +162,11 @@ func (l *Loop) wait() (events []readiness, posted []func()) {
 	l.isWaiting = timeout > 0
 	l.mutex.Unlock()
 
-	events = l.poller.wait(timeout)
+	if l.pacer.isLoopBusy {
+		events = l.poller.wait(timeout)
+	} else {
+		events = l.poller.park(timeout)
+	}
 	l.pacer.startIteration(l.Now())
 	l.hasBacklog = len(events) >= maxEventsPerWait-1 // one may have been the wake-up
 

@@ -29,6 +29,7 @@ type pacer struct {
 	cpuTimes                    cpuTimes // at windowStart, or zero
 	windowStart, iterationStart env.Instant
 	busyTime, period            time.Duration
+	isLoopBusy                  bool // it reached minLoopUtilization in the last window
 }
 
 // cpuTimes is cumulative over the CPUs that the process may use. It is zero if unknown.
@@ -53,7 +54,7 @@ func (p *pacer) finishIteration(now env.Instant) time.Duration {
 }
 
 func (p *pacer) updatePeriod(loopUtilization float64) {
-	if loopUtilization < minLoopUtilization {
+	if p.isLoopBusy = loopUtilization >= minLoopUtilization; !p.isLoopBusy {
 		p.period, p.cpuTimes = 0, cpuTimes{}
 		return
 	}

@@ -76,6 +76,8 @@ func (p *poller) wait(timeout time.Duration) []readiness {
 	return p.events
 }
 
+func (p *poller) park(timeout time.Duration) []readiness { return p.wait(timeout) }
+
 func (p *poller) close() { _ = unix.Close(p.fd) }
 
 func accept(listenerFD int) (int, unix.Sockaddr, error) {

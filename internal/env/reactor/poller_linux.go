@@ -14,6 +14,7 @@ type poller struct {
 	fd, wakeFD int
 	raw        [maxEventsPerWait]unix.EpollEvent
 	events     []readiness
+	parker     *parker
 }
 
 func newPoller() (*poller, error) {
@@ -25,16 +26,19 @@ func newPoller() (*poller, error) {
 	if p.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(fd))
 	}
+	if p.parker, err = newParker(fd); err != nil {
+		return nil, errors.Join(err, unix.Close(p.wakeFD), unix.Close(fd))
+	}
 	// Edge triggering reports every write, so the counter is never read.
-	if err := p.control(unix.EPOLL_CTL_ADD, p.wakeFD, unix.EPOLLIN|unix.EPOLLET); err != nil {
+	if err := controlEpoll(p.fd, unix.EPOLL_CTL_ADD, p.wakeFD, unix.EPOLLIN|unix.EPOLLET); err != nil {
 		p.close()
 		return nil, err
 	}
 	return p, nil
 }
 
-func (p *poller) control(operation, fd int, flags uint32) error {
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, operation, fd, &unix.EpollEvent{Events: flags, Fd: int32(fd)}))
+func controlEpoll(epollFD, operation, fd int, flags uint32) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epollFD, operation, fd, &unix.EpollEvent{Events: flags, Fd: int32(fd)}))
 }
 
 func (i interest) getFlags() (flags uint32) {
@@ -48,14 +52,14 @@ func (i interest) getFlags() (flags uint32) {
 }
 
 func (p *poller) add(fd int, events interest) error {
-	return p.control(unix.EPOLL_CTL_ADD, fd, events.getFlags())
+	return controlEpoll(p.fd, unix.EPOLL_CTL_ADD, fd, events.getFlags())
 }
 
 func (p *poller) modify(fd int, events interest) error {
-	return p.control(unix.EPOLL_CTL_MOD, fd, events.getFlags())
+	return controlEpoll(p.fd, unix.EPOLL_CTL_MOD, fd, events.getFlags())
 }
 
-func (p *poller) remove(fd int) { _ = p.control(unix.EPOLL_CTL_DEL, fd, 0) }
+func (p *poller) remove(fd int) { _ = controlEpoll(p.fd, unix.EPOLL_CTL_DEL, fd, 0) }
 
 func (p *poller) wake() { _, _ = unix.Write(p.wakeFD, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
 
@@ -68,6 +72,30 @@ func (p *poller) wait(timeout time.Duration) []readiness {
 	if err != nil && !isTransient(err) {
 		panic(os.NewSyscallError("epoll_wait", err))
 	}
+	return p.convertEvents(count)
+}
+
+// park is like wait, for a loop that is mostly idle. It may return early.
+func (p *poller) park(timeout time.Duration) []readiness {
+	var count int
+	// The system calls are raw, because any other kind wakes the runtime's monitor thread.
+	pollEvents := func() bool {
+		result, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.raw)), maxEventsPerWait, 0, 0, 0)
+		count = int(result)
+		return count > 0
+	}
+	// Go's timers can be a millisecond late.
+	if timeout > time.Millisecond {
+		p.parker.waitUntil(pollEvents, timeout-time.Millisecond)
+	} else if !pollEvents() && timeout > 0 {
+		request, remainder := unix.PollFd{Fd: int32(p.fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(timeout))
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&remainder)), 0, 0, 0)
+		pollEvents()
+	}
+	return p.convertEvents(count)
+}
+
+func (p *poller) convertEvents(count int) []readiness {
 	p.events = p.events[:0]
 	for _, event := range p.raw[:max(count, 0)] {
 		if int(event.Fd) != p.wakeFD {
@@ -83,6 +111,7 @@ func (p *poller) wait(timeout time.Duration) []readiness {
 }
 
 func (p *poller) close() {
+	p.parker.close()
 	_ = unix.Close(p.wakeFD)
 	_ = unix.Close(p.fd)
 }
