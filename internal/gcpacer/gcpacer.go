@@ -20,7 +20,10 @@ const (
 	// if that is more than Go's default allows.
 	headroomSamples  = 8
 	maxHeadroomBytes = 128 << 20
-	defaultPercent   = 100
+	// averagedSamples is long enough that a short burst, such as one of joins, gets little
+	// headroom. Its long-lived objects would be spread over more pages.
+	averagedSamples = 32
+	defaultPercent  = 100
 	// minHeapBytes is the runtime's smallest heap goal, which it also scales by the percentage.
 	minHeapBytes = 4 << 20
 
@@ -60,8 +63,7 @@ type pacer struct {
 	percent                    int
 	allocatedBytes             uint64
 	idleTime, requiredIdleTime time.Duration
-	// headroomBytes is a moving sum of the last headroomSamples intervals.
-	headroomBytes uint64
+	meanBytes                  uint64 // allocated per interval, as a moving average
 }
 
 func newPacer() *pacer { return &pacer{percent: defaultPercent, requiredIdleTime: minIdleTime} }
@@ -73,8 +75,9 @@ func (p *pacer) addSample(allocatedBytes, liveBytes uint64) {
 	if p.idleTime += sampleInterval; newBytes >= maxIdleBytes {
 		p.idleTime = 0
 	}
-	p.headroomBytes = min(p.headroomBytes-p.headroomBytes/headroomSamples+newBytes, maxHeadroomBytes)
-	percent := max(int(100*p.headroomBytes/max(liveBytes, minHeapBytes)), defaultPercent)
+	p.meanBytes = (p.meanBytes*(averagedSamples-1) + newBytes) / averagedSamples
+	headroomBytes := min(p.meanBytes*headroomSamples, maxHeadroomBytes)
+	percent := max(int(100*headroomBytes/max(liveBytes, minHeapBytes)), defaultPercent)
 	// Each change stops the world, so small ones are skipped.
 	if percent == defaultPercent || percent > p.percent*3/2 || percent < p.percent*2/3 {
 		p.percent = percent

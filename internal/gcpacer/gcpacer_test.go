@@ -1,0 +1,35 @@
+package gcpacer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func allocateFor(p *pacer, duration time.Duration, bytesPerSecond, liveBytes uint64) {
+	for range duration / sampleInterval {
+		p.addSample(p.allocatedBytes+bytesPerSecond/uint64(time.Second/sampleInterval), liveBytes)
+	}
+}
+
+func TestOnlyASmallBusyHeapGetsHeadroom(t *testing.T) {
+	p := newPacer()
+	allocateFor(p, time.Minute, 1<<30, maxHeadroomBytes/8)
+	assert.InEpsilon(t, 800, p.percent, 0.5)
+	allocateFor(p, sampleInterval, 1<<30, 2*maxHeadroomBytes)
+	assert.Equal(t, defaultPercent, p.percent, "with a large heap")
+	allocateFor(p, time.Minute, 0, maxHeadroomBytes/8)
+	assert.Equal(t, defaultPercent, p.percent, "when idle")
+}
+
+func TestMemoryIsReleasedOnlyWhenIdle(t *testing.T) {
+	p := newPacer()
+	allocateFor(p, time.Minute, 10<<20, minHeapBytes)
+	assert.False(t, p.isReleaseDue())
+	allocateFor(p, minIdleTime, 1<<10, minHeapBytes)
+	assert.True(t, p.isReleaseDue())
+	p.recordRelease(time.Second)
+	allocateFor(p, time.Minute, 0, minHeapBytes)
+	assert.False(t, p.isReleaseDue(), "after a slow release")
+}
