@@ -18,6 +18,8 @@ const (
 	// lingerTimeout bounds a graceful close. Closing a socket with unread input
 	// resets it, which can destroy output that the peer has not read yet.
 	lingerTimeout = 5 * time.Second
+	// minBulkReadSize is the size of a read that gains nothing from further batching.
+	minBulkReadSize = 64 << 10
 )
 
 type connState uint8
@@ -119,7 +121,7 @@ func (c *conn) receive() {
 		return
 	}
 	size, err := receive(c.fd, c.loop.readBuffer[:limit])
-	if size == readBufferSize {
+	if size >= minBulkReadSize {
 		c.loop.hasBacklog = true
 	}
 	switch {

@@ -48,7 +48,7 @@ type Loop struct {
 	spare      []func() // the previous array of posted
 	isStopping bool
 	stopped    chan struct{}
-	// hasBacklog says that this iteration reached a limit on I/O, so the next one starts without a pause.
+	// hasBacklog says that this iteration had a full batch of I/O, so the next one starts without a pause.
 	hasBacklog bool
 
 	mutex     sync.Mutex // guards the fields below
