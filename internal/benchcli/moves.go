@@ -82,3 +82,14 @@ func extendToFirstOutput(pause *movetrace.Pause, edits []loadgen.EditSpan) {
 func isOutstanding(edit loadgen.EditSpan, pause *movetrace.Pause) bool {
 	return edit.Scheduled <= pause.End && edit.Latency >= time.Duration(pause.Start-edit.Scheduled)
 }
+
+func (e *eventResult) countMoves(pausesByRoom map[protocol.RoomID][]*movetrace.Pause, origin time.Time) {
+	for _, pauses := range pausesByRoom {
+		for _, pause := range pauses {
+			if start := time.Unix(0, pause.Start).Sub(origin); start >= e.Start && start <= e.End && pause.End != math.MaxInt64 {
+				e.MoveCount++
+				e.LastMoveEnd = max(e.LastMoveEnd, time.Unix(0, pause.End).Sub(origin))
+			}
+		}
+	}
+}

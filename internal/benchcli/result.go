@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +24,8 @@ type runResult struct {
 	Search   *searchResult   `json:"search,omitempty"`
 	Warnings []string        `json:"warnings,omitempty"`
 
-	hostFaultTimes []int64 // in Unix nanoseconds
+	measurementStart time.Time
+	hostFaultTimes   []int64 // in Unix nanoseconds
 }
 
 // getFailure returns the violations and the failed events, or nil.

@@ -75,6 +75,7 @@ func (b *benchmark) runGenerator(ctx context.Context, t *target, config loadgen.
 
 	generator.BeginLoad(time.Until(loadStart))
 	measurementStart := loadStart.Add(b.workload.Warmup)
+	result.measurementStart = measurementStart
 	eventResults := make(chan []eventResult, 1)
 	go func() { eventResults <- events.run(ctx, measurementStart) }()
 	err = b.waitForLoad(ctx, generator, meter, measurementStart)

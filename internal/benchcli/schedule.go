@@ -41,7 +41,10 @@ type eventResult struct {
 	Node   string          `json:"node,omitempty"`
 	Start  time.Duration   `json:"start_ns"`
 	End    time.Duration   `json:"end_ns"`
-	Error  string          `json:"error,omitempty"`
+	// MoveCount counts the moves that began during the event, of which the last ended at LastMoveEnd.
+	MoveCount   int           `json:"move_count,omitempty"`
+	LastMoveEnd time.Duration `json:"last_move_end_ns,omitempty"`
+	Error       string        `json:"error,omitempty"`
 }
 
 func (e eventResult) getLabel() string { return strings.TrimSpace(string(e.Action) + " " + e.Node) }

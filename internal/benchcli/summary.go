@@ -71,6 +71,9 @@ type eventFigures struct {
 	Deliveries      percentiles `json:"deliveries"`
 	UnmovedEdits    percentiles `json:"edits_in_unmoved_rooms"`
 	NearMoveEdits   percentiles `json:"edits_near_a_move"`
+	// MoveCount moves began during the event, and all had ended MoveSeconds after its start.
+	MoveCount   int     `json:"move_count"`
+	MoveSeconds float64 `json:"move_seconds"`
 }
 
 type usageFigures struct {
@@ -216,6 +219,7 @@ func computeEventFigures(result *runResult) (rows []eventFigures) {
 		rows = append(rows, eventFigures{
 			event.getLabel(), event.Start.Seconds(), (event.End - event.Start).Seconds(),
 			computePercentiles(&sum.Deliveries), computePercentiles(&sum.UnmovedEdits), computePercentiles(&sum.MoveEdits),
+			event.MoveCount, max(event.LastMoveEnd-event.Start, 0).Seconds(),
 		})
 	}
 	return rows

@@ -96,11 +96,12 @@ func formatSizeClass(minSocketCount int) string {
 
 func (f *figures) writeEvents(output io.Writer) {
 	if len(f.Events) > 0 {
-		fmt.Fprintln(output, "\nEVENT\tSTART (s)\tDURATION (s)\tP50 TO EACH PEER\tP99\tMAX\tP99 UNMOVED\tP99 NEAR A MOVE")
+		fmt.Fprintln(output, "\nEVENT\tSTART (s)\tDURATION (s)\tP50 TO EACH PEER\tP99\tMAX\tP99 UNMOVED\tP99 NEAR A MOVE\tMOVES\tWITHIN (s)")
 	}
 	for _, event := range f.Events {
-		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%v\t%v\t%v\t%v\t%v\n", event.Label, event.StartSeconds, event.DurationSeconds,
-			event.Deliveries.P50, formatP99(event.Deliveries), event.Deliveries.Max, formatP99(event.UnmovedEdits), formatP99(event.NearMoveEdits))
+		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%v\t%v\t%v\t%v\t%v\t%d\t%.2f\n", event.Label, event.StartSeconds, event.DurationSeconds,
+			event.Deliveries.P50, formatP99(event.Deliveries), event.Deliveries.Max, formatP99(event.UnmovedEdits), formatP99(event.NearMoveEdits),
+			event.MoveCount, event.MoveSeconds)
 	}
 }
 

@@ -125,6 +125,9 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 	if count := len(result.Load.EditSpans); int64(count) < result.Load.SumIntervals(0, result.Load.Duration).MoveEdits.GetCount() {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(`"met a move" considers only %d of the edits near a move`, count))
 	}
+	for index := range result.Events {
+		result.Events[index].countMoves(pauses, result.measurementStart)
+	}
 	result.Load.EditSpans = nil
 	return result, err
 }

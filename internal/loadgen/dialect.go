@@ -19,8 +19,10 @@ type Dialect interface {
 
 // Socket is one connection to a room.
 type Socket interface {
-	// Send writes the frame that record describes. value is the JSON value of a put or an append.
+	// Send queues the frame that record describes. value is the JSON value of a put or an append.
 	Send(record *history.Record, value []byte)
+	// Flush writes the queued frames.
+	Flush()
 	// Conn returns the underlying connection.
 	Conn() env.Conn
 	// Close leaves the room gracefully, and Abort resets the connection. The

@@ -78,6 +78,9 @@ func (c *client) sendDueFrames() {
 		c.sendScheduledFrame()
 		c.scheduleNextFrame()
 	}
+	if c.hasJoined() {
+		c.socket.Flush() // with a write per frame, a client that is far behind would stop reading
+	}
 	delay := c.nextFrameTime - now
 	if c.isBlocked = delay <= 0; c.isBlocked {
 		delay = blockedRetryInterval
@@ -209,6 +212,7 @@ func (c *client) sendAudit() {
 			c.sendGet(child)
 		}
 	}
+	c.socket.Flush()
 }
 
 func (c *client) isAuditComplete() bool { return c.hasJoined() && c.unansweredCount <= 0 }

@@ -62,7 +62,7 @@ type whiteboardSocket struct {
 
 func (s *whiteboardSocket) Send(record *history.Record, value []byte) {
 	s.dialect.buffer = appendCommand(s.dialect.buffer[:0], record, value)
-	s.Client.Send(s.dialect.buffer, false)
+	s.Queue(s.dialect.buffer, false)
 }
 
 func (s *whiteboardSocket) Close() {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
@@ -34,6 +35,9 @@ type DialOptions struct {
 	TLS *tls.Config
 }
 
+// maxQueuedSize is the size at which [Client.Queue] flushes.
+const maxQueuedSize = 16 << 10
+
 // Client runs the codec on a connection of an event loop, for the load
 // generator, the simulator and tests. It answers pings and Close frames.
 type Client struct {
@@ -42,6 +46,7 @@ type Client struct {
 	handler   ClientHandler    // nil once closed
 	handshake *ClientHandshake // nil once open
 	decoder   Decoder
+	queued    []byte
 	isClosing bool // a Close frame was sent
 }
 
@@ -78,9 +83,27 @@ func (c *Client) Abort() {
 }
 
 func (c *Client) writeFrame(opcode Opcode, payload []byte) {
+	c.queueFrame(opcode, payload)
+	c.Flush()
+}
+
+// Queue is like Send, but leaves the write to the next Flush, Send or Close.
+func (c *Client) Queue(payload []byte, isBinary bool) { c.queueFrame(GetDataOpcode(isBinary), payload) }
+
+func (c *Client) queueFrame(opcode Opcode, payload []byte) {
 	if !c.isClosing {
-		buffer := make([]byte, 0, MaxHeaderSize+len(payload))
-		c.conn.Write(AppendMaskedFrame(buffer, opcode, true, c.loop.Rand().Uint32(), payload))
+		c.queued = AppendMaskedFrame(slices.Grow(c.queued, MaxHeaderSize+len(payload)), opcode, true, c.loop.Rand().Uint32(), payload)
+	}
+	if len(c.queued) >= maxQueuedSize {
+		c.Flush()
+	}
+}
+
+// Flush writes the queued frames with one system call.
+func (c *Client) Flush() {
+	if queued := c.queued; queued != nil {
+		c.queued = nil
+		c.conn.Write(queued)
 	}
 }
 
