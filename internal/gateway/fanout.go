@@ -65,6 +65,7 @@ type fanout struct {
 	logStart        uint64 // the index of log[0]
 	logBytes        int    // of all entries ever appended
 	subscriberCount int32
+	blockedCount    int32 // sockets whose connection accepts no more output
 	sessionCount    int32
 	presence        *presenceTable
 

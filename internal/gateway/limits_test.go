@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -182,4 +183,30 @@ func TestExcessConnectionsCannotUseUpDescriptors(t *testing.T) {
 		}
 	}
 	assert.InDelta(t, 96, resetCount, 3)
+}
+
+func TestFloodIsSlowedInsteadOfClosingMostReaders(t *testing.T) {
+	const socketCount, frameCount = 10, 2000
+	c := startCluster(t, Config{SocketOutputLimit: 1 << 20})
+	clients := c.openSockets(testRoom, socketCount)
+	a, committedCount := c.host.getLastAttachment(), socketCount
+	c.host.isHolding = true
+	broadcastEvents := func(duration time.Duration) {
+		for range duration / tickInterval {
+			a.commitEvents(slices.Repeat([]protocol.Output{newBroadcast(strings.Repeat("x", 200))}, len(a.events)-committedCount)...)
+			committedCount = len(a.events)
+			c.RunFor(tickInterval)
+		}
+	}
+	for _, client := range clients {
+		client.Conn().SetReadPaused(true)
+		client.Conn().Write(encodeFrames(16, frameCount))
+	}
+	broadcastEvents(3 * time.Second)
+	for _, client := range clients {
+		client.Conn().SetReadPaused(false)
+	}
+	broadcastEvents(3 * time.Second)
+	assert.Zero(t, countClosed(clients))
+	assert.Equal(t, socketCount*(1+frameCount), committedCount)
 }

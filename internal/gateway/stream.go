@@ -19,6 +19,9 @@ const (
 	presenceAckDelay = 50 * time.Millisecond
 	// outputAckBytes is the amount of output that is acknowledged without delay, which keeps the outbox short.
 	outputAckBytes = 64 << 10
+	// maxFloodDelay bounds how long blocked sockets hold back a window of events, so
+	// that they cannot stall the room or use up the handoff deadline.
+	maxFloodDelay = 500 * time.Millisecond
 )
 
 type streamState uint8
@@ -225,7 +228,14 @@ func (st *stream) addSentBytes(size int) {
 // this gateway can write it, which would otherwise close sockets that do read.
 func (st *stream) canSendEvent() bool {
 	return st.sentCount < min(len(st.events), protocol.StreamWindowEvents) &&
-		st.sentBytes < protocol.StreamWindowBytes && !st.isLagging()
+		st.sentBytes < protocol.StreamWindowBytes && !st.isLagging() && !st.isFloodingReaders()
+}
+
+// isFloodingReaders reports whether a backlog of input produces more output than most
+// sockets can read. Then the room is too fast, and closing them all would not help.
+func (st *stream) isFloodingReaders() bool {
+	return len(st.events) > protocol.StreamWindowEvents && 2*int(st.blockedCount) > st.sockets.Len() &&
+		st.worker.loop.Now().Sub(st.lastProgress) < maxFloodDelay
 }
 
 func (st *stream) isAckDue(now env.Instant) bool { return st.ackDeadline != 0 && now >= st.ackDeadline }

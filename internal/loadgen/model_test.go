@@ -156,3 +156,5 @@ func (s *modelSocket) breakConnection() {
 		handler.OnClose(protocol.CloseTryAgainLater, "broken by the test", 0)
 	}
 }
+
+func (*modelSocket) Flush() {}
