@@ -66,9 +66,12 @@ func (m *mover) updateDrain() {
 	}
 	if m.isEvacuating = !m.isEvacuating; m.isEvacuating {
 		h.logger.Info("draining", "room_count", len(h.rooms.items))
+		m.pacer.startDrain(h.loop.Now(), len(h.rooms.items))
 		for _, r := range h.rooms.items {
 			m.drainRoom(r)
 		}
+	} else {
+		m.pacer.stopDrain()
 	}
 }
 

@@ -54,6 +54,7 @@ func TestDrainPacing(t *testing.T) {
 	const usual, elevated = time.Millisecond, 10 * time.Millisecond
 	require.Less(t, measureDrain(Config{}, usual), 300*time.Millisecond)
 	require.Greater(t, measureDrain(Config{}, elevated), 2*time.Second)
+	require.InEpsilon(t, maxDrainDuration, measureDrain(Config{}, 150*time.Millisecond), 0.1)
 	require.InEpsilon(t, time.Second, measureDrain(Config{MovePacing: PacingFixed, MoveRate: roomCount}, elevated), 0.05)
 	require.Less(t, measureDrain(Config{MovePacing: PacingUnthrottled}, elevated), 50*time.Millisecond)
 }
@@ -125,4 +126,18 @@ func TestReportCarriesUsage(t *testing.T) {
 	h := c.addHost(Config{MeasureUsage: measureUsage})
 	c.RunFor(2 * time.Second)
 	require.Positive(t, c.controller.Reports[h.config.ID].Host.MemoryBytes)
+}
+
+func TestLatencySpikesDoNotCountAsElevated(t *testing.T) {
+	var tracker latencyTracker
+	for range 100 {
+		for _, milliseconds := range []int{2, 2, 30, 2} {
+			tracker.addSample(time.Duration(milliseconds) * time.Millisecond)
+			require.False(t, tracker.isElevated())
+		}
+	}
+	for range minHighSampleCount {
+		tracker.addSample(5 * time.Millisecond)
+	}
+	require.True(t, tracker.isElevated())
 }

@@ -11,6 +11,9 @@ const (
 	baselineFallTicks = 10
 	// latencySlack keeps scheduling noise on a fast store from counting as elevated.
 	latencySlack = time.Millisecond
+	// minHighSampleCount consecutive samples must be high. A queue delays every
+	// command, whereas noise raises the average by delaying a few.
+	minHighSampleCount = 8
 )
 
 // latencyTracker tells whether a latency is above its usual level, whatever that
@@ -18,6 +21,7 @@ const (
 type latencyTracker struct {
 	recent, baseline time.Duration
 	hasNewSample     bool
+	highSampleCount  int
 }
 
 func (t *latencyTracker) addSample(latency time.Duration) {
@@ -26,6 +30,9 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 	}
 	t.recent += (latency - t.recent) / recentSmoothing
 	t.hasNewSample = true
+	if t.highSampleCount++; !t.isHigh(latency) {
+		t.highSampleCount = 0
+	}
 }
 
 // updateBaseline must be called on every tick.
@@ -41,4 +48,10 @@ func (t *latencyTracker) updateBaseline() {
 	}
 }
 
-func (t *latencyTracker) isElevated() bool { return t.recent > t.baseline+t.baseline/4+latencySlack }
+func (t *latencyTracker) isHigh(latency time.Duration) bool {
+	return latency > t.baseline+t.baseline/4+latencySlack
+}
+
+func (t *latencyTracker) isElevated() bool {
+	return t.highSampleCount >= minHighSampleCount && t.isHigh(t.recent)
+}

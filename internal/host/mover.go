@@ -32,6 +32,9 @@ type mover struct {
 	isScheduled  bool
 	isEvacuating bool // every serving room is queued, postponed or moving
 
+	copyQueue deque.Deque[*outgoingMove] // moves that have a chunk to send
+	isCopying bool                       // sendChunks is scheduled or running
+
 	movedInCount, movedOutCount uint64
 }
 
@@ -60,7 +63,7 @@ func (m *mover) countInProgress() int { return len(m.outgoing.items) + len(m.rel
 func (m *mover) startMoves() {
 	m.isScheduled = false
 	now := m.host.loop.Now()
-	for m.queue.Len() > 0 && !m.pacer.isWindowFull(m.countInProgress()) {
+	for m.queue.Len() > 0 && !m.pacer.isWindowFull(now, m.countInProgress(), m.queue.Len()) {
 		if delay := m.pacer.getDelay(now); delay > 0 {
 			m.scheduleStart(delay)
 			return
@@ -163,4 +166,5 @@ func (m *mover) tick() {
 		m.drainRoom(r)
 	}
 	m.postponed = nil
+	m.scheduleStart(0)
 }

@@ -12,9 +12,11 @@ import (
 
 const (
 	// A copy has at most maxUnacknowledgedChunks chunks in flight, so a large room
-	// occupies neither the loop nor the bulk link for long.
+	// does not occupy the bulk link for long.
 	chunkBytes              = 64 << 10
 	maxUnacknowledgedChunks = 4
+	// copyBudget bounds the bytes that all copies together encode in one iteration of the loop.
+	copyBudget = 2 * chunkBytes
 	// maxDeltaBytes bounds the writes that follow the snapshot, and so their share of
 	// the pause. A room that writes more during the copy moves without its cache.
 	maxDeltaBytes = 4 << 20
@@ -48,6 +50,7 @@ type outgoingMove struct {
 
 	snapshot             app.CacheSnapshot // nil once it has been sent
 	unacknowledgedChunks int
+	isCopyQueued         bool
 	hasCache             bool // the snapshot and delta add up to the room's cache
 	delta                []protocol.Write
 	deltaBytes           int
@@ -114,24 +117,50 @@ func (m *outgoingMove) advance() {
 	switch {
 	case m.step == stepExport && r.activity != nil && r.activity.instance != nil && !r.host.config.ColdHandoff:
 		m.step, m.hasCache, m.snapshot = stepCopy, true, r.activity.instance.ExportCache()
-		m.sendChunks()
+		m.queueCopy()
 	case m.step == stepExport || m.step == stepStop:
 		m.transfer()
 	}
 }
 
-func (m *outgoingMove) sendChunks() {
+// queueCopy arranges for the next chunk to be sent, if there is one and the window allows it.
+func (m *outgoingMove) queueCopy() {
 	h := m.room.host
 	m.lastProgress = h.loop.Now()
-	for m.snapshot != nil && m.unacknowledgedChunks < maxUnacknowledgedChunks {
-		chunk, hasMore := m.snapshot.NextChunk(chunkBytes)
-		if !hasMore {
-			m.snapshot = nil
-		}
-		m.unacknowledgedChunks++
-		h.metrics.copiedBytes.Add(float64(len(chunk)))
-		m.target.send(protocol.ClassBulk, &protocol.HandoffChunk{HandoffID: m.id, Data: chunk})
+	if m.isCopyQueued || m.snapshot == nil || m.unacknowledgedChunks == maxUnacknowledgedChunks {
+		return
 	}
+	m.isCopyQueued = true
+	h.mover.copyQueue.PushBack(m)
+	if !h.mover.isCopying {
+		h.mover.isCopying = true
+		h.loop.Defer(h.mover.sendChunks)
+	}
+}
+
+// sendChunks serves the copies round-robin, up to copyBudget per iteration of the loop.
+func (m *mover) sendChunks() {
+	for size := 0; size < copyBudget && m.copyQueue.Len() > 0; {
+		if move := m.copyQueue.PopFront(); move.room.outgoing == move && !m.host.isClosed {
+			size += move.sendChunk()
+		}
+	}
+	if m.isCopying = m.copyQueue.Len() > 0; m.isCopying {
+		m.host.loop.Post(m.sendChunks)
+	}
+}
+
+func (m *outgoingMove) sendChunk() (size int) {
+	chunk, hasMore := m.snapshot.NextChunk(chunkBytes)
+	if !hasMore {
+		m.snapshot = nil
+	}
+	m.unacknowledgedChunks++
+	m.room.host.metrics.copiedBytes.Add(float64(len(chunk)))
+	m.target.send(protocol.ClassBulk, &protocol.HandoffChunk{HandoffID: m.id, Data: chunk})
+	m.isCopyQueued = false
+	m.queueCopy()
+	return len(chunk)
 }
 
 func (m *outgoingMove) handleCopied() {
@@ -139,7 +168,7 @@ func (m *outgoingMove) handleCopied() {
 		return
 	}
 	m.unacknowledgedChunks--
-	if m.sendChunks(); m.unacknowledgedChunks == 0 {
+	if m.queueCopy(); m.snapshot == nil && m.unacknowledgedChunks == 0 {
 		m.awaitTurnBoundary(stepStop)
 	}
 }

@@ -7,12 +7,16 @@ import (
 )
 
 const (
-	// The bounds of the number of concurrent moves under PacingAdaptive. The minimum
-	// lets a drain finish even if it is not the cause of the elevated latency.
+	// The bounds of the number of concurrent moves under PacingAdaptive.
 	minMoveWindow = 4
 	maxMoveWindow = 512
+	// maxDrainDuration bounds how far elevated latency slows a drain, which may not be its cause.
+	maxDrainDuration = 8 * time.Second
 	// maxBurstDuration is how much unused rate the pacer accumulates.
-	maxBurstDuration = 4 * time.Millisecond
+	maxBurstDuration = 2 * batchInterval
+	// batchInterval is how long the pacer waits once it has reached its rate. Moves that
+	// start together share their writes to links, and one sync.
+	batchInterval = 4 * time.Millisecond
 )
 
 // pacer decides when the next move may start. Under PacingAdaptive it limits the
@@ -23,22 +27,36 @@ type pacer struct {
 	interval time.Duration // between starts
 	window   float64
 	nextTime env.Instant
+	// A drain ends by drainDeadline if it starts a move every slowestInterval.
+	drainDeadline   env.Instant
+	slowestInterval time.Duration
 }
 
 func newPacer(config *Config) pacer {
 	return pacer{policy: config.MovePacing, interval: time.Second / time.Duration(config.MoveRate), window: minMoveWindow}
 }
 
-func (p *pacer) isWindowFull(moveCount int) bool {
-	return p.policy == PacingAdaptive && moveCount >= int(p.window)
+func (p *pacer) startDrain(now env.Instant, roomCount int) {
+	p.drainDeadline, p.slowestInterval = now.Add(maxDrainDuration), maxDrainDuration/time.Duration(max(roomCount, 1))
+}
+
+func (p *pacer) stopDrain() { p.drainDeadline = 0 }
+
+// isWindowFull uses the largest window while a drain with queuedCount rooms left is behind its deadline.
+func (p *pacer) isWindowFull(now env.Instant, moveCount, queuedCount int) bool {
+	window := int(p.window)
+	if p.drainDeadline != 0 && now.Add(time.Duration(queuedCount)*p.slowestInterval) > p.drainDeadline {
+		window = maxMoveWindow
+	}
+	return p.policy == PacingAdaptive && moveCount >= window
 }
 
 // getDelay returns how long the rate limit delays the next start.
 func (p *pacer) getDelay(now env.Instant) time.Duration {
-	if p.policy == PacingUnthrottled {
+	if p.policy == PacingUnthrottled || p.nextTime <= now {
 		return 0
 	}
-	return max(0, p.nextTime.Sub(now))
+	return max(batchInterval, p.nextTime.Sub(now))
 }
 
 func (p *pacer) recordStart(now env.Instant) {
@@ -46,11 +64,11 @@ func (p *pacer) recordStart(now env.Instant) {
 }
 
 // recordCompletion adjusts the window. Over one window of moves, it shrinks by about
-// a quarter under congestion, and otherwise grows by an eighth if it was in use.
+// a quarter under congestion, and otherwise grows by half if it was in use.
 func (p *pacer) recordCompletion(moveCount int, isCongested bool) {
 	if isCongested {
 		p.window = max(minMoveWindow, p.window-0.25)
 	} else if float64(2*moveCount) >= p.window {
-		p.window = min(maxMoveWindow, p.window+0.125)
+		p.window = min(maxMoveWindow, p.window+0.5)
 	}
 }
