@@ -56,7 +56,7 @@ func TestOtherRoomsServeDuringJoinOfLargeRoom(t *testing.T) {
 	const entryCount, entrySize = 128, 512 << 10
 	cluster := startCluster(t, func(config *devcluster.Config) { config.HostCount, config.GatewayCount = 1, 1 })
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
-	writer, neighbor := joinRoom(t, gatewayURL, "whiteboard/large"), joinRoom(t, gatewayURL, "whiteboard/small")
+	writer := joinRoom(t, gatewayURL, "whiteboard/large")
 	expectedEntries := map[string]string{}
 	for index := range entryCount {
 		key := strconv.Itoa(1000 + index)
@@ -64,7 +64,7 @@ func TestOtherRoomsServeDuringJoinOfLargeRoom(t *testing.T) {
 		writer.putEntry(key, expectedEntries[key])
 	}
 
-	joiner := dialRoom(t, gatewayURL, "whiteboard/large", nil)
+	neighbor, joiner := joinRoom(t, gatewayURL, "whiteboard/small"), dialRoom(t, gatewayURL, "whiteboard/large", nil)
 	_, reader, err := joiner.Reader(newContext(t))
 	var received bytes.Buffer
 	for err == nil {
