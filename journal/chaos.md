@@ -22,6 +22,7 @@ These choices were reasoned, not measured against each other.
 | Bug | Found by | Fix |
 |---|---|---|
 | A flipped bit in a table stayed hidden while the cluster reported itself healthy. It was first read for the snapshot that a second damaged store needed, and every shard lost its quorum. | `--faults bit-flip --seed 1`, rounds 11 and 13. The simulator damages footers, which any read notices. | A scrubber, at startup and every 6 hours |
+| With the scrubber, chaos still damaged a second store too early: the first looked healthy for the 1.4 s until its scrub found the flip. | `--faults bit-flip --seed 2` | `bit-flip` waits for the metric `roomd_store_scrub_passes` |
 | `ENOSPC` on Pebble's `MANIFEST` ended the store with a panic. | `TestStoreSurvivesAFullDiskAtItsManifest` | The write waits for space. A failed sync is still fatal, because repeating one is unsafe. |
 | 30 of 45 runs failed for lack of ports on machines whose ephemeral range starts at 16384. | The first runs on other machines | Local clusters reserve ports below 8000 |
 

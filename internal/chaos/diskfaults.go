@@ -21,6 +21,8 @@ import (
 // rollbackAge is how much a rolled-back disk forgets. It exceeds an election, so that it covers commits.
 const rollbackAge = 1500 * time.Millisecond
 
+var scrubbedPattern = regexp.MustCompile(`(?m)^roomd_store_scrub_passes [1-9]`)
+
 // quarantinePattern matches the damaged files that a store keeps but no longer reads.
 var quarantinePattern = regexp.MustCompile(`\.(corrupt-|damaged)`)
 
@@ -39,11 +41,24 @@ func (f *fault) eraseDisk(ctx context.Context) error {
 }
 
 func (f *fault) corruptDisk(ctx context.Context) error {
-	return f.restartWithDiskChange(ctx, func() error {
+	err := f.restartWithDiskChange(ctx, func() error {
 		path, err := flipRandomBit(f.random, f.target.DataDirectory)
 		f.detail = "in " + path
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	// The store looks healthy until it finds the damage, and a second stale disk is outside the failure model.
+	return waitUntil(ctx, f.checkScrubbed)
+}
+
+func (f *fault) checkScrubbed(ctx context.Context) error {
+	_, metrics, err := fetchPage(ctx, "http://"+f.target.MonitoringAddress+"/metrics")
+	if err == nil && !scrubbedPattern.Match(metrics) {
+		err = fmt.Errorf("%s has not verified its tables", f.target.ID)
+	}
+	return err
 }
 
 func (f *fault) rollBackDisk(ctx context.Context) error {

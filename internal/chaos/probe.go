@@ -21,19 +21,11 @@ func IsProbeRequested() bool { return os.Getenv(probeVariable) != "" }
 // checkProbeType fails for an application's own binary, which has the command but not its room types.
 func (r *run) checkProbeType(ctx context.Context) error {
 	gateway := r.cluster.GetManifest().ListNodes(protocol.RoleGateway)[0]
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+gateway.Address+"/rooms/probe/check", nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotFound {
+	status, _, err := fetchPage(ctx, "http://"+gateway.Address+"/rooms/probe/check")
+	if status == http.StatusNotFound {
 		return fmt.Errorf("%s does not serve the room types that chaos needs; use the binary built from cmd/roomd", gateway.Args[0])
 	}
-	return nil
+	return err
 }
 
 func (r *run) startProbe() {

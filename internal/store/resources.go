@@ -26,6 +26,7 @@ type resourceState struct {
 func (s *Store) measureDisk() {
 	s.checkMemory() // a restore or a drop also frees memory
 	s.metrics.dirtyBytes.Set(float64(s.rooms.GetDirtyBytes()))
+	s.metrics.scrubPasses.Set(float64(s.rooms.GetScrubPassCount()))
 	s.metrics.cacheBytes.Set(float64(s.rooms.GetCacheBytes()))
 	if s.resources.isMeasuringDisk {
 		return

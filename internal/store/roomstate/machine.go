@@ -58,6 +58,7 @@ type Machine struct {
 	cacheBytes int
 
 	healthTimer, scrubTimer env.Timer
+	scrubPassCount          int
 	scrubCursor             uint64
 	isClosed                bool
 

@@ -23,6 +23,9 @@ const (
 	scrubStart uint64 = math.MaxUint64
 )
 
+// GetScrubPassCount returns how many times every table has been verified since [Open].
+func (m *Machine) GetScrubPassCount() int { return m.scrubPassCount }
+
 func (m *Machine) runScrubStep() {
 	db, cursor := m.db, m.scrubCursor
 	m.runJob(db, func() (err error) {
@@ -33,6 +36,7 @@ func (m *Machine) runScrubStep() {
 			m.config.Logger.Error("cannot verify a table of the room database", "error", err)
 		}
 		if m.scrubCursor = cursor; cursor == scrubStart {
+			m.scrubPassCount++
 			m.scrubTimer.Reset(scrubPassInterval)
 		} else {
 			m.scrubTimer.Reset(scrubStepInterval)
