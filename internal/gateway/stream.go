@@ -263,6 +263,10 @@ func (st *stream) sendEvents() {
 		FirstSeq: st.watermark + uint64(st.sentCount) + 1, Events: message.Events[:0],
 	}
 	for st.canSendEvent() && st.host.hasCredit() {
+		if len(message.Events) >= contendedBatchLength && st.host.isContended() {
+			st.queueSend()
+			break
+		}
 		event := &st.events[st.sentCount].Event
 		message.Events = append(message.Events, *event)
 		st.sentCount++

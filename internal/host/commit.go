@@ -15,6 +15,11 @@ const (
 	maxInFlightCommits = 4
 	// maxUncommittedBytes stops a room's turns until the store catches up.
 	maxUncommittedBytes = 2 << 20
+	// Once a host has maxHostUncommittedTurns, each room runs only minUncommittedTurns
+	// ahead of the store. An overload then queues as input, which pushes back on
+	// clients, and every room still commits regularly.
+	maxHostUncommittedTurns = 4096
+	minUncommittedTurns     = 8
 	// lazyCommitDelay is how long turns that only set presence may stay uncommitted.
 	lazyCommitDelay = 500 * time.Millisecond
 	// A lazy commit is submitted early, before a gateway runs out of window.
@@ -38,6 +43,7 @@ type pendingCommit struct {
 	callbacks  []func()
 	size       int
 	inputBytes int
+	turnCount  int  // without lazy turns
 	isUrgent   bool // it is submitted as soon as the pipeline has room
 	isLazy     bool // the lazy timer is running
 }
@@ -149,6 +155,16 @@ func (r *room) isPipelineFull() bool {
 	return a.pending.size+a.inFlightBytes >= maxUncommittedBytes || a.inFlightCount > 0 && r.host.outboxBytes > maxHostOutboxBytes
 }
 
+// getTurnCredit returns how many turns the room may run before its next acknowledgment.
+func (r *room) getTurnCredit() int {
+	return max(maxHostUncommittedTurns-r.host.uncommittedTurnCount, minUncommittedTurns-r.activity.uncommittedTurnCount)
+}
+
+func (r *room) addUncommittedTurns(count int) {
+	r.activity.uncommittedTurnCount += count
+	r.host.uncommittedTurnCount += count
+}
+
 // advancePipeline submits the pending commit or the waiting load, if it is their turn.
 func (r *room) advancePipeline() {
 	a := r.activity
@@ -174,7 +190,7 @@ func (r *room) submitCommit() {
 	h, a := r.host, r.activity
 	batch := r.buildBatch()
 	commit := submittedCommit{streams: batch.Streams, outputs: a.pending.outputs, callbacks: a.pending.callbacks}
-	size, submitTime := a.pending.size, h.loop.Now()
+	size, turnCount, submitTime := a.pending.size, a.pending.turnCount, h.loop.Now()
 	r.header.ApplyBatch(&batch)
 	a.pending = pendingCommit{presence: truncate(a.pending.presence)}
 	a.inFlightCount++
@@ -191,6 +207,7 @@ func (r *room) submitCommit() {
 		latency := h.loop.Now().Sub(submitTime)
 		h.storeLatency.addSample(latency)
 		h.metrics.commitSeconds.Observe(latency.Seconds())
+		r.addUncommittedTurns(-turnCount)
 		a.inFlightCount--
 		a.inFlightBytes -= size
 		if !safeguard.IsRemoved(safeguard.OutputGate) {

@@ -50,12 +50,14 @@ type Host struct {
 	executors    executorPool
 	commits      commitQueue
 	storeLatency latencyTracker
-	blobs        blobStore
-	maintenance  maintenanceQueue
-	quarantine   quarantine
-	contact      contactMonitor
-	mover        mover
-	shutdown     *shutdown // nil until Shutdown
+	// uncommittedTurnCount is the sum over all rooms.
+	uncommittedTurnCount int
+	blobs                blobStore
+	maintenance          maintenanceQueue
+	quarantine           quarantine
+	contact              contactMonitor
+	mover                mover
+	shutdown             *shutdown // nil until Shutdown
 
 	usage            Usage
 	isMeasuringUsage bool

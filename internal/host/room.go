@@ -70,6 +70,8 @@ type activity struct {
 	lazyTimer     env.Timer
 	inFlightCount int
 	inFlightBytes int
+	// uncommittedTurnCount sums the turnCount of the pending and in-flight commits.
+	uncommittedTurnCount int
 	// waitingLoad is the range that the suspended turn needs, until it is submitted.
 	waitingLoad *protocol.KeyRange
 
@@ -190,6 +192,7 @@ func (r *room) discardActivity() {
 		a.cancelTasks()
 	}
 	r.discardInstance()
+	r.addUncommittedTurns(-a.uncommittedTurnCount)
 	r.activity = nil
 	r.host.awakeRooms.remove(r)
 }

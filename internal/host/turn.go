@@ -72,13 +72,13 @@ func (r *room) runTurns() {
 		r.outgoing.advance()
 	}
 	a := r.activity
-	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || r.isPipelineFull() {
+	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || r.isPipelineFull() || r.getTurnCredit() <= 0 {
 		return
 	}
 	if a.queue[0].isSuspect && r.header.TakeoverCount >= markerTakeoverCount {
 		r.runMarkedTurn()
 	} else {
-		r.startBatch(min(len(a.queue), maxBatchEvents))
+		r.startBatch(min(len(a.queue), maxBatchEvents, r.getTurnCredit()))
 	}
 }
 
@@ -149,6 +149,8 @@ func (r *room) applyEffects(effects *app.Effects, eventCount int) {
 	if isLazy && a.pending.inputBytes+a.pending.size < maxLazyBytes {
 		r.requestLazyCommit()
 	} else {
+		a.pending.turnCount += eventCount
+		r.addUncommittedTurns(eventCount)
 		r.requestCommit()
 	}
 }
