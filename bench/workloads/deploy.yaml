@@ -1,5 +1,5 @@
 # "studio" without moves for 10 s, and then under one rolling deploy after another.
-#   roomd bench --workload bench/workloads/deploy.yaml --host-count 4
+# flags: --host-count 4
 name: deploy
 warmup: 3s
 duration: 33s

@@ -1,8 +1,8 @@
-# The drain of a host with 13,000 "studio" rooms.
-#   roomd bench --workload bench/workloads/drain.yaml --host-count 2 --gateway-count 8 --gateway-flag=--loops=1 --processes 8
+# The drain of a host with 13,000 "studio" rooms. The warmup lets idle rooms hibernate.
+# flags: --host-count 2 --gateway-count 8 --gateway-flag=--loops=1 --processes 8 --controller-flag=--disable-load-shedding
 name: drain
 warmup: 12s
-duration: 16s
+duration: 14s
 classes:
   - name: board
     rooms: 26000
@@ -21,4 +21,4 @@ classes:
     session_duration: 5m
     slow_readers: {share: 0.01, pause: 5s}
 schedule:
-  - {at: 10s, action: drain, node: host-0}
+  - {at: 8s, action: drain, node: host-0}

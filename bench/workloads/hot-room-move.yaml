@@ -1,8 +1,8 @@
-# "hot-room", whose large room moves ten times.
-#   roomd bench --workload bench/workloads/hot-room-move.yaml --gateway-count 40 --gateway-flag=--loops=1
+# "hot-room", whose large room moves ten times. Then each host crashes in turn.
+# flags: --host-count 2 --gateway-count 40 --gateway-flag=--loops=1 --controller-flag=--disable-load-shedding
 name: hot-room-move
 warmup: 3s
-duration: 10s
+duration: 18s
 classes:
   - name: hot
     rooms: 1
@@ -17,3 +17,5 @@ classes:
     edit_size: 128
 schedule:
   - {at: 4s, action: move, class: hot, rooms: 10, rate: 2}
+  - {at: 10s, action: kill, node: host-0, duration: 2s}
+  - {at: 14s, action: kill, node: host-1, duration: 2s}
