@@ -127,6 +127,15 @@ func TestInvalidCommandLines(t *testing.T) {
 	require.NoDirExists(t, ".roomd")
 }
 
+func TestDevIgnoresSharedControllerAddresses(t *testing.T) {
+	// --hosts is validated after the settings are applied, and prevents the start.
+	const expected = "--hosts is 0"
+	requireUsageError(t, expected, "dev", "--hosts=0", "--config", writeConfigFile(t, "controllers: [127.0.0.1:1, 127.0.0.1:2]"))
+	t.Setenv("ROOMD_CONTROLLERS", "127.0.0.1:1")
+	requireUsageError(t, expected, "dev", "--hosts=0")
+	requireUsageError(t, `controllers: invalid value "x"`, "dev", "--hosts=0", "--config", writeConfigFile(t, "dev: {controllers: x}"))
+}
+
 func TestInvalidEnvironmentVariable(t *testing.T) {
 	t.Setenv("ROOMD_TURN_TIMEOUT", "soon")
 	requireUsageError(t, `ROOMD_TURN_TIMEOUT: invalid value "soon"`, "host", "--print-settings")

@@ -52,6 +52,10 @@ func applyConfigFile(command *cobra.Command, path string) error {
 	if err := checkKeys(shared, commands...); err != nil {
 		return err
 	}
+	shared = slices.DeleteFunc(shared, func(entry configEntry) bool {
+		flag := command.Flags().Lookup(entry.name)
+		return flag != nil && !isShared(flag)
+	})
 	for _, entry := range slices.Concat(specific, shared) {
 		if err := entry.applyTo(command.Flags()); err != nil {
 			return err

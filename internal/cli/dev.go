@@ -55,6 +55,7 @@ func newDevCommand(application app.Application) *cobra.Command {
 	flags.Var(newCountValue(&config.HostCount), "hosts", "number of hosts")
 	flags.Var(newCountValue(&config.GatewayCount), "gateways", "number of gateways")
 	flags.Var(newCountValue(&config.ControllerCount), "controllers", "number of controllers")
+	flags.Lookup("controllers").Annotations = map[string][]string{unsharedAnnotation: {"true"}}
 	flags.Var(newCountValue(&config.ShardCount), "shards", "number of shards in a new cluster (default that of init)")
 	flags.BoolVar(&c.isRestartDisabled, "no-restart", false, "leave a node that exits down")
 	flags.Var(newDurationValue(&c.startTimeout), "start-timeout", "time limit for all nodes to become ready")

@@ -17,6 +17,9 @@ const (
 	environmentPrefix = "ROOMD_"
 	// sourceAnnotation marks a flag whose value did not come from the command line.
 	sourceAnnotation = "source"
+	// unsharedAnnotation marks a flag whose name has another meaning in other commands.
+	// It reads neither the environment nor the top level of the configuration file.
+	unsharedAnnotation = "unshared"
 )
 
 // expectedValues describes each flag type whose parser's own error does not.
@@ -35,7 +38,7 @@ func applySettings(command *cobra.Command) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed && isSetting(flag) {
+		if value := os.Getenv(variable); value != "" && !flag.Changed && isSetting(flag) && isShared(flag) {
 			failures = append(failures, setFlag(flags, flag, variable, value))
 		}
 	})
@@ -52,6 +55,8 @@ func getConfigPath(command *cobra.Command) string { return command.Flag(configFl
 
 // isSetting excludes --help and --version.
 func isSetting(flag *pflag.Flag) bool { return flag.Annotations[cobra.FlagSetByCobraAnnotation] == nil }
+
+func isShared(flag *pflag.Flag) bool { return flag.Annotations[unsharedAnnotation] == nil }
 
 func isOnCommandLine(flag *pflag.Flag) bool {
 	return flag.Changed && flag.Annotations[sourceAnnotation] == nil
