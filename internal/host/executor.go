@@ -130,6 +130,8 @@ func (e *executor) runBatch() {
 func (e *executor) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 	if e.loadError == nil {
 		e.isLoading, e.loadRange = true, keys
+		// The turn timeout must not count the wait for the loop after the page has arrived.
+		defer e.currentTurn.Store(e.currentTurn.Swap(0))
 		if !e.yield(struct{}{}) {
 			e.page, e.loadError = protocol.Page{}, errActivationEnded
 		}
