@@ -11,10 +11,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/safeguard"
 )
 
-// contendedBatchLength is how many events a stream sends per turn on a contended
-// link. With a whole window per turn, the last stream in the queue would time out.
-const contendedBatchLength = 8
-
 var errHostRemoved = errors.New("the host was removed from the view")
 
 // hostLink is a worker's data link to one host incarnation, with the streams that use it.
@@ -79,10 +75,6 @@ func (h *hostLink) removeStream(st *stream) {
 }
 
 func (h *hostLink) hasCredit() bool { return h.sentBytes < protocol.LinkWindowBytes }
-
-func (h *hostLink) isContended() bool {
-	return h.sendQueue.Len() > 0 && h.sentBytes >= protocol.LinkWindowBytes/2
-}
 
 func (h *hostLink) addSentBytes(size int) {
 	if !h.hasCredit() {

@@ -210,3 +210,23 @@ func TestFloodIsSlowedInsteadOfClosingMostReaders(t *testing.T) {
 	assert.Zero(t, countClosed(clients))
 	assert.Equal(t, socketCount*(1+frameCount), committedCount)
 }
+
+func TestEveryRoomReachesAnOverloadedHost(t *testing.T) {
+	const roomCount = 500
+	c := startCluster(t, Config{})
+	var clients []*client
+	for index := range roomCount {
+		clients = append(clients, c.openSocket(fmt.Sprint("board/", index)))
+	}
+	c.host.isHolding = true
+	for _, client := range clients {
+		client.Conn().Write(encodeFrames(200, protocol.StreamWindowEvents))
+	}
+	c.RunFor(time.Second)
+	eventCount := 0
+	for _, a := range c.host.attachments {
+		require.Greater(t, len(a.events), 1)
+		eventCount += len(a.events)
+	}
+	assert.Less(t, eventCount, roomCount*protocol.StreamWindowEvents/3)
+}

@@ -227,8 +227,20 @@ func (st *stream) addSentBytes(size int) {
 // canSendEvent also holds events back while the room produces output faster than
 // this gateway can write it, which would otherwise close sockets that do read.
 func (st *stream) canSendEvent() bool {
-	return st.sentCount < min(len(st.events), protocol.StreamWindowEvents) &&
+	return st.sentCount < min(len(st.events), st.getEventWindow()) &&
 		st.sentBytes < protocol.StreamWindowBytes && !st.isLagging() && !st.isFloodingReaders()
+}
+
+// getEventWindow shrinks the window while the host is behind. A room runs events in
+// order of arrival, so each stream waits for the whole windows of the others.
+func (st *stream) getEventWindow() int {
+	switch {
+	case st.host == nil || st.host.sentBytes < protocol.LinkWindowBytes/8:
+		return protocol.StreamWindowEvents
+	case st.host.sentBytes < protocol.LinkWindowBytes/4:
+		return protocol.StreamWindowEvents / 4 // still enough to trigger a lazy commit
+	}
+	return protocol.StreamWindowEvents / 16
 }
 
 // isFloodingReaders reports whether a backlog of input produces more output than most
@@ -263,10 +275,6 @@ func (st *stream) sendEvents() {
 		FirstSeq: st.watermark + uint64(st.sentCount) + 1, Events: message.Events[:0],
 	}
 	for st.canSendEvent() && st.host.hasCredit() {
-		if len(message.Events) >= contendedBatchLength && st.host.isContended() {
-			st.queueSend()
-			break
-		}
 		event := &st.events[st.sentCount].Event
 		message.Events = append(message.Events, *event)
 		st.sentCount++

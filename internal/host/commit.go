@@ -16,10 +16,10 @@ const (
 	// maxUncommittedBytes stops a room's turns until the store catches up.
 	maxUncommittedBytes = 2 << 20
 	// Once a host has maxHostUncommittedTurns, each room runs only minUncommittedTurns
-	// ahead of the store. An overload then queues as input, which pushes back on
-	// clients, and every room still commits regularly.
+	// per stream ahead of the store. An overload then queues as input, which pushes
+	// back on clients, and every room still commits regularly.
 	maxHostUncommittedTurns = 4096
-	minUncommittedTurns     = 8
+	minUncommittedTurns     = 4
 	// lazyCommitDelay is how long turns that only set presence may stay uncommitted.
 	lazyCommitDelay = 500 * time.Millisecond
 	// A lazy commit is submitted early, before a gateway runs out of window.
@@ -156,8 +156,9 @@ func (r *room) isPipelineFull() bool {
 }
 
 // getTurnCredit returns how many turns the room may run before its next acknowledgment.
+// The minimum is per stream, so that the wait of each does not grow with their number.
 func (r *room) getTurnCredit() int {
-	return max(maxHostUncommittedTurns-r.host.uncommittedTurnCount, minUncommittedTurns-r.activity.uncommittedTurnCount)
+	return max(maxHostUncommittedTurns-r.host.uncommittedTurnCount, minUncommittedTurns*max(len(r.streams), 1)-r.activity.uncommittedTurnCount)
 }
 
 func (r *room) addUncommittedTurns(count int) {
