@@ -2,7 +2,6 @@ package density
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +32,7 @@ const (
 
 	valueSize           = 256
 	creationConcurrency = 2000
+	maxCreationAttempts = 5
 	liveRoomCount       = 100
 	// The rates are per second.
 	writeRate, wakeRate = 1000, 2000
@@ -108,13 +109,23 @@ func (c *cluster) callRoom(method string, roomIndex int) error {
 	return err
 }
 
+// createRooms saturates the cluster, so it retries the requests that fail, and prints their number.
 func (c *cluster) createRooms() {
-	group, ctx := errgroup.WithContext(context.Background())
+	var retryCount atomic.Int64
+	group, ctx := errgroup.WithContext(c.b.Context())
 	group.SetLimit(creationConcurrency)
 	for index := 0; index < *roomCount && ctx.Err() == nil; index++ {
-		group.Go(func() error { return c.callRoom(http.MethodPut, index) })
+		group.Go(func() error {
+			err := c.callRoom(http.MethodPut, index)
+			for attemptCount := 1; err != nil && attemptCount < maxCreationAttempts; attemptCount++ {
+				retryCount.Add(1)
+				err = c.callRoom(http.MethodPut, index)
+			}
+			return err
+		})
 	}
 	require.NoError(c.b, group.Wait())
+	fmt.Printf("retried requests: %d\n", retryCount.Load())
 }
 
 // measureLatency calls random rooms below roomLimit in an open loop, and prints the latency.
