@@ -21,6 +21,9 @@ type ledger struct {
 	owners  map[protocol.Epoch]protocol.Incarnation
 	commits map[uint64]commitRecord
 	outputs map[uint64]uint64
+	// host last attached a stream. ownerStalls are its pauses and isolations that ended while it had.
+	host        *machine
+	ownerStalls []stall
 	// submittedOutputSeqs has the last output of each commit that was sent to the store.
 	submittedOutputSeqs map[commitID]uint64
 	// starts has the CommitSeq at which each acquired or transferred epoch began.

@@ -65,7 +65,7 @@ func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
 		if logger := c.sim.logger; logger.Enabled(context.Background(), slog.LevelDebug) {
 			logger.Debug(fmt.Sprintf("%s -> %s %T %.600s", sender.name, receiver.name, message, fmt.Sprintf("%+v", message)))
 		}
-		c.observe(message, incarnation)
+		c.observe(message, sender, incarnation)
 		c.sim.checkTrigger(message.Type(), sender, receiver)
 		return true
 	}
@@ -78,7 +78,7 @@ func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
 	}
 }
 
-func (c *conversation) observe(message protocol.Message, sender protocol.Incarnation) {
+func (c *conversation) observe(message protocol.Message, source *machine, sender protocol.Incarnation) {
 	switch message := message.(type) {
 	case *protocol.StoreRequest:
 		if _, isResent := c.commands[message.ID]; !isResent {
@@ -91,6 +91,7 @@ func (c *conversation) observe(message protocol.Message, sender protocol.Incarna
 	case *protocol.Attach:
 		c.streams[message.Stream] = c.getLedger(message.Room)
 	case *protocol.Attached:
+		c.streams[message.Stream].host = source
 		c.streams[message.Stream].observeOwner(message.Epoch, sender)
 	case *protocol.Outputs:
 		c.streams[message.Stream].observeOutputs(message, sender)

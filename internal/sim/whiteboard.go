@@ -55,16 +55,17 @@ func newWhiteboardClient(s *simulation) *whiteboardClient {
 	text := fmt.Sprintf(workloadTemplate, s.random.Uint32(), faultPhaseDuration,
 		pick(s.random, 10, 30, 100), pick(s.random, "17", "17", "2KiB"), stateSize, pick(s.random, 0, 1))
 
-	options := history.Options{MaxPause: s.profile.maxPause}
-	c := &whiteboardClient{sim: s, checker: history.NewChecker(options)}
+	c := &whiteboardClient{sim: s, checker: history.NewChecker(history.Options{MaxPause: s.profile.maxPause})}
 	c.generator = must(loadgen.Start([]env.Loop{s.world.NewProcess("clients")}, loadgen.Config{
 		Workload:      must(workload.Parse([]byte(text))),
 		Gateways:      s.listGatewayURLs(),
-		CheckOptions:  options,
+		CheckOptions:  history.Options{MaxPause: maxCombinedPause},
 		SettleTimeout: history.DefaultLeaveTimeout + time.Second,
 		OnRecord: func(record *history.Record) {
 			s.logger.Debug("client", "record", record)
-			c.checker.Observe(record)
+			checked := *record
+			checked.RecorderStall += s.monitor.sumOwnerStalls(protocol.RoomID("whiteboard/" + record.Room))
+			c.checker.Observe(&checked)
 		},
 	}))
 	return c
