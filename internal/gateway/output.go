@@ -18,7 +18,6 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 		if output := &message.Outputs[index]; output.Seq > st.outputAck || isUnfenced {
 			st.outputAck = max(st.outputAck, output.Seq)
 			st.unacknowledgedBytes += len(output.Payload) + queuedOverhead
-			st.endPause()
 			st.applyOutput(output)
 		}
 	}

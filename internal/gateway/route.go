@@ -13,6 +13,9 @@ import (
 const (
 	// attachBatchSize bounds the attaches of one loop iteration.
 	attachBatchSize = 256
+	// maxReplayEvents bounds the waiting events that must commit within the handoff
+	// deadline. A longer backlog is overload, for which the stall timeout applies.
+	maxReplayEvents = 64
 	// immediateRetryCount attempts follow each other without delay, which covers a
 	// chain of redirects. The delay then doubles, from tickInterval.
 	immediateRetryCount = 3
@@ -39,9 +42,11 @@ type route struct {
 	previousOwner   protocol.Incarnation
 	refusingHosts   []protocol.Incarnation
 
-	// pausedSince is when delivery paused for lack of an owner, or zero. While events
-	// wait, only progress ends the pause: a new owner can attach and fail without any.
-	pausedSince env.Instant
+	// pausedSince is when delivery paused for lack of an owner, or zero. The pause
+	// lasts until the watermark reaches replayEndSeq, because a new owner can attach and
+	// then fail before it has committed the waiting events.
+	replayEndSeq uint64
+	pausedSince  env.Instant
 
 	retryAt      env.Instant // when to start the next attempt, unless attached
 	attempt      uint32
@@ -210,16 +215,16 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 	st.state, st.failureCount, st.refusingHosts = streamAttached, 0, nil
 	if !st.wasEverAttached() {
 		st.pausedSince = 0
-	} else if len(st.events) == 0 {
-		st.endPause()
 	}
+	st.replayEndSeq = st.watermark + uint64(min(len(st.events), maxReplayEvents))
+	st.endPauseIfReplayed()
 	st.owner, st.previousOwner = st.host.incarnation, st.host.incarnation
 	st.autoResponses = message.AutoResponses
 	st.resumeSockets(now)
 }
 
-func (st *stream) endPause() {
-	if st.pausedSince != 0 && st.state == streamAttached {
+func (st *stream) endPauseIfReplayed() {
+	if st.pausedSince != 0 && st.state == streamAttached && st.watermark >= st.replayEndSeq {
 		st.worker.gateway.metrics.deliveryPause.Observe(st.worker.loop.Now().Sub(st.pausedSince).Seconds())
 		st.pausedSince = 0
 	}

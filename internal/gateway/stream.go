@@ -185,9 +185,9 @@ func (st *stream) advanceWatermark(watermark uint64) {
 			event.socket.acknowledgeFrames(event.frameNumber)
 		}
 	}
-	st.endPause()
 	st.releaseEvents(count)
 	st.watermark, st.lastProgress = watermark, st.worker.loop.Now()
+	st.endPauseIfReplayed()
 	if st.sampledAt != 0 && st.sampledSeq <= watermark {
 		st.worker.gateway.metrics.commitLatency.Observe(st.lastProgress.Sub(st.sampledAt).Seconds())
 		st.sampledAt = 0

@@ -190,6 +190,7 @@ func TestAttachWithoutProgressDoesNotRestartDeadline(t *testing.T) {
 	for range 3 {
 		c.host.getLastAttachment().sendDetach(protocol.DetachRetry)
 		c.RunFor(600 * time.Millisecond)
+		c.host.getLastAttachment().sendOutputs(newBroadcast("from another gateway"))
 	}
 	c.expectClose(alice, protocol.CloseTryAgainLater, "handoff timeout")
 	assert.LessOrEqual(t, c.Now().Sub(start), protocol.HandoffDeadline+time.Millisecond)
