@@ -213,7 +213,7 @@ func (r *room) applyCommittedState(state protocol.StreamState) {
 	if s == nil {
 		return
 	}
-	s.committedWatermark = state.Watermark
+	s.committedWatermark, s.needsProgress = state.Watermark, false
 	if state.Ended {
 		s.detach(protocol.Detach{Reason: protocol.DetachEnded})
 		r.streams = slices.DeleteFunc(r.streams, func(other *stream) bool { return other == s })

@@ -122,7 +122,6 @@ func (r *room) applyEffects(effects *app.Effects, eventCount int) {
 			s.recordTurn(&event.Event)
 			a.pending.inputBytes += event.Input.Size()
 			isLazy = isLazy && !s.needsProgress && s.state.Watermark-s.committedWatermark < maxLazyEvents
-			s.needsProgress = false
 		} else if event.Kind == app.EventAlarm {
 			a.isAlarmQueued = false
 		}
