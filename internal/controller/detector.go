@@ -49,10 +49,11 @@ func (c *Controller) isHalfAlive(role protocol.Role) bool {
 // liveness is the failure detector's state for one peer.
 type liveness struct {
 	// silence grows by tickInterval per tick, not with the clock, so a controller
-	// that was paused reads its sockets before it suspects anybody.
-	silence   time.Duration
-	wasHeard  bool
-	allowance time.Duration
+	// that was paused reads its sockets before it suspects anybody. It starts at
+	// minus extraDelay, which the last heartbeat announced.
+	silence, extraDelay time.Duration
+	wasHeard            bool
+	allowance           time.Duration
 	// isRefusing says that nothing listens at the peer's address.
 	isRefusing bool
 	probe      *probe
@@ -62,12 +63,19 @@ type liveness struct {
 	drainingFor time.Duration
 }
 
-func (l *liveness) recordHeartbeat() {
-	if l.wasHeard {
+func (l *liveness) recordHeartbeat(extraDelay time.Duration) {
+	if l.wasHeard && l.extraDelay == 0 {
 		l.allowance = extendAllowance(l.allowance, l.silence-membership.HeartbeatInterval-tickInterval)
 	}
-	l.silence, l.wasHeard, l.isRefusing = 0, true, false
+	l.silence, l.wasHeard, l.isRefusing = -extraDelay, true, false
+	l.extraDelay = extraDelay
 	l.stopProbe()
+}
+
+// cancelExtraDelay counts the time since the last heartbeat as silence, as far as
+// the peer stays alive until it can answer a new active controller.
+func (l *liveness) cancelExtraDelay() {
+	l.silence = max(l.silence, min(l.silence+l.extraDelay, suspicionTimeout-membership.HeartbeatInterval))
 }
 
 func extendAllowance(allowance, lateness time.Duration) time.Duration {

@@ -155,6 +155,7 @@ func (c *Controller) beginTerm(t *term, stored *protocol.View) {
 	c.config.Logger.Info("became the active controller", "epoch", t.epoch, "view", c.view.Version)
 	for _, p := range c.peers.all {
 		if p.isAlive() {
+			p.cancelExtraDelay()
 			p.session.acknowledge(&p.heartbeat)
 		}
 	}

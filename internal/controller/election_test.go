@@ -48,6 +48,22 @@ func TestTakeoverOverlapsTheDetectionOfAHostFailure(t *testing.T) {
 	}
 }
 
+func TestTakeoverInALargeClusterEvictsOnlyTheFailedHost(t *testing.T) {
+	for name, fail := range failureModes {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, 300)
+			fail(c.findActive().Process)
+			fail(c.nodes["host-0"].Process)
+			t.Log(c.waitUntilRemoved(time.Second, "host-0"))
+			c.assertViewIsStable(2 * time.Second)
+			assert.Len(t, c.findActive().view.ListMembers(protocol.RoleHost), 299)
+
+			fail(c.nodes["host-1"].Process)
+			t.Log(c.waitUntilRemoved(600*time.Millisecond, "host-1"))
+		})
+	}
+}
+
 func TestStaleControllerCannotPublish(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startCluster(t, seed, 3)

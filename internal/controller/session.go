@@ -36,7 +36,7 @@ func (s *session) OnMessage(l *link.Link, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.Heartbeat:
 		s.peer.heartbeat = *message
-		s.peer.recordHeartbeat()
+		s.peer.recordHeartbeat(message.ExtraDelay)
 		s.acknowledge(message)
 	case *protocol.Report:
 		s.recordReport(message)

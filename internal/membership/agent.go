@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the time between a node's heartbeats to each controller.
+	// HeartbeatInterval is the time between a node's heartbeats to each controller. In
+	// a large cluster, a node skips those on which no failure detection depends.
 	HeartbeatInterval = 100 * time.Millisecond
 	// ReportInterval is the time between calls to [Config.BuildReport].
 	ReportInterval = 2 * HeartbeatInterval
@@ -36,7 +37,7 @@ type Config struct {
 	// InitialView is the view that a store has persisted, or nil. It is not passed to OnView.
 	InitialView *protocol.View
 
-	// BuildReport returns the node's condition, which the agent may modify and does not retain.
+	// BuildReport returns the node's condition, which the agent may modify until the next call.
 	BuildReport func() protocol.Report
 	// OnView delivers views in increasing order, possibly with gaps. The first
 	// ones do not list this node.
@@ -60,6 +61,9 @@ type Agent struct {
 	controllers []*controllerLink
 	ticker      env.Timer
 	tickCount   int
+
+	report        protocol.Report
+	encodedReport []byte
 
 	view            *View
 	unlistedThrough protocol.ViewVersion
@@ -162,7 +166,8 @@ func (a *Agent) NoteVersion(version protocol.ViewVersion) {
 		return
 	}
 	for _, controller := range a.controllers {
-		if a.loop.Now().Sub(controller.lastHeartbeat) >= HeartbeatInterval/10 {
+		isSource := controller == a.activeController || controller.countSkippableTicks() == 0
+		if isSource && a.loop.Now().Sub(controller.lastHeartbeat) >= HeartbeatInterval/10 {
 			controller.sendHeartbeat()
 		}
 	}
@@ -202,9 +207,11 @@ func (a *Agent) tick() {
 		isReportDue = controller.maintainLink() || isReportDue
 	}
 	if isReportDue {
-		a.sendReport()
+		a.updateReport()
 	}
-	a.sendHeartbeats()
+	for _, controller := range a.controllers {
+		controller.sendHeartbeatIfDue()
+	}
 }
 
 func (a *Agent) sendHeartbeats() {
@@ -214,6 +221,13 @@ func (a *Agent) sendHeartbeats() {
 }
 
 func (a *Agent) sendReport() {
+	a.updateReport()
+	for _, controller := range a.controllers {
+		controller.sendReport()
+	}
+}
+
+func (a *Agent) updateReport() {
 	if a.config.BuildReport == nil || len(a.controllers) == 0 {
 		return
 	}
@@ -221,10 +235,7 @@ func (a *Agent) sendReport() {
 	if report.Store != nil {
 		report.Store.Compact()
 	}
-	encoded := wire.Append(nil, &report)
-	for _, controller := range a.controllers {
-		controller.sendReport(&report, encoded)
-	}
+	a.report, a.encodedReport = report, wire.Append(nil, &report)
 }
 
 // acceptView installs view if it is a newer view of the node's cluster.

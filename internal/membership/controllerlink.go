@@ -3,6 +3,7 @@ package membership
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
@@ -23,24 +24,27 @@ type controllerLink struct {
 	agent   *Agent
 	address string
 
-	link            *link.Link // nil while disconnected
-	lastError       error
-	lastHeartbeat   env.Instant
-	lastReport      []byte
-	silentTicks     int
-	isViewRequested bool
+	link             *link.Link // nil while disconnected
+	lastError        error
+	lastHeartbeat    env.Instant
+	lastAcknowledged env.Instant // the SentAt of the last acknowledgment
+	lastReport       []byte
+	silentTicks      int
+	isViewRequested  bool
+	// The last heartbeat announced that skippableTicks may pass without one, and skippedTicks have.
+	skippableTicks, skippedTicks int
 }
 
 // maintainLink dials if the link is closed or silent, and reports whether it did.
 func (c *controllerLink) maintainLink() bool {
 	if c.silentTicks++; c.link != nil {
-		if c.silentTicks <= redialTicks {
+		if c.silentTicks <= redialTicks+c.skippableTicks {
 			return false
 		}
 		c.lastError = link.ErrSilent
 		c.close()
 	}
-	c.lastReport, c.silentTicks, c.isViewRequested = nil, 0, false
+	c.lastReport, c.silentTicks, c.skippableTicks, c.isViewRequested = nil, 0, 0, false
 	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
 	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf()})
 	return true
@@ -58,10 +62,11 @@ func (c *controllerLink) sendHeartbeat() {
 		return
 	}
 	a := c.agent
-	c.lastHeartbeat = a.loop.Now()
+	c.lastHeartbeat, c.skippableTicks, c.skippedTicks = a.loop.Now(), c.countSkippableTicks(), 0
 	heartbeat := protocol.Heartbeat{
 		SentAt: int64(c.lastHeartbeat), UnlistedThrough: a.unlistedThrough,
 		Intent: a.intent, NeedsController: a.needsController(),
+		ExtraDelay: time.Duration(c.skippableTicks) * HeartbeatInterval,
 	}
 	if a.view != nil {
 		heartbeat.Cluster, heartbeat.View = a.view.Cluster, a.view.Version
@@ -69,10 +74,10 @@ func (c *controllerLink) sendHeartbeat() {
 	c.link.Send(&heartbeat)
 }
 
-func (c *controllerLink) sendReport(report *protocol.Report, encoded []byte) {
-	if c.link != nil && !bytes.Equal(encoded, c.lastReport) {
-		c.lastReport = encoded
-		c.link.Send(report)
+func (c *controllerLink) sendReport() {
+	if a := c.agent; c.link != nil && !bytes.Equal(a.encodedReport, c.lastReport) {
+		c.lastReport = a.encodedReport
+		c.link.Send(&a.report)
 	}
 }
 
@@ -113,13 +118,16 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 
 func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 	a := c.agent
+	c.lastAcknowledged = env.Instant(ack.SentAt)
 	switch {
 	case ack.IsActive:
-		neededController := a.needsController()
+		neededController, wasStandby := a.needsController(), a.activeController != c
 		a.activeController, a.unansweredTicks = c, 0
 		a.lastActiveAck = env.Instant(ack.SentAt).Add(-ack.EpochAge)
 		if neededController {
 			a.sendHeartbeats() // withdraws the request before another standby acts on it
+		} else if wasStandby {
+			c.sendHeartbeat()
 		}
 	case a.activeController == c:
 		a.activeController, a.unansweredTicks = nil, controllerTimeoutTicks-2

@@ -1,6 +1,10 @@
 package membership
 
-import "github.com/mabrook-studio/roomd/internal/protocol"
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
 
 // View is a [protocol.View] with indexes. It is immutable, so loops may share it.
 // Callers must not modify the members and slices that its methods return.
@@ -40,6 +44,10 @@ func (v *View) FindByIncarnation(incarnation protocol.Incarnation) *protocol.Mem
 
 // ListMembers returns the members with role, in any state, in the order of the view.
 func (v *View) ListMembers(role protocol.Role) []*protocol.Member { return v.byRole[role] }
+
+func (v *View) hasSystemReplica(id protocol.NodeID) bool {
+	return len(v.Shards) > 0 && slices.Contains(v.Shards[protocol.SystemShard].Stores, id)
+}
 
 // IsRemoved reports whether v proves the removal of an incarnation that view listedIn listed.
 func (v *View) IsRemoved(incarnation protocol.Incarnation, listedIn protocol.ViewVersion) bool {

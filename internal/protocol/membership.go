@@ -67,6 +67,8 @@ type Heartbeat struct {
 	Intent          Intent
 	// NeedsController says that no active controller answers the node.
 	NeedsController bool
+	// ExtraDelay is how much later than usual the next heartbeat may be sent.
+	ExtraDelay time.Duration
 }
 
 func (*Heartbeat) Type() MessageType { return TypeHeartbeat }
@@ -78,6 +80,9 @@ func (m *Heartbeat) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.UnlistedThrough)
 	wire.Uint(c, &m.Intent)
 	wire.Bool(c, &m.NeedsController)
+	if c.HasMore() {
+		wire.Int(c, &m.ExtraDelay)
+	}
 }
 
 // HeartbeatAck answers a [Heartbeat].

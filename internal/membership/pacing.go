@@ -1,0 +1,37 @@
+package membership
+
+const (
+	// A node skips one heartbeat in a row per membersPerSkippedTick members, so the
+	// load of a standby stays constant until maxSkippedTicks is reached.
+	membersPerSkippedTick = 32
+	maxSkippedTicks       = 9
+)
+
+// countSkippableTicks returns how many heartbeats in a row the controller does not
+// need. The active controller needs all those of hosts and stores. A standby needs
+// them once it may have to take over, and always those of the system shard's stores,
+// by which it notices its own isolation.
+func (c *controllerLink) countSkippableTicks() int {
+	a := c.agent
+	self := a.Self()
+	switch {
+	case self == nil || a.activeController == nil || a.unansweredTicks > 1:
+	case a.view.hasSystemReplica(self.ID):
+	case c == a.activeController && (a.report.Gateway == nil || len(a.report.Gateway.UnreachableHosts) > 0):
+	default:
+		return min(len(a.view.Members)/membersPerSkippedTick, maxSkippedTicks)
+	}
+	return 0
+}
+
+func (c *controllerLink) sendHeartbeatIfDue() {
+	if c.skippedTicks >= min(c.skippableTicks, c.countSkippableTicks()) {
+		c.sendReport()
+		c.sendHeartbeat()
+		return
+	}
+	c.skippedTicks++
+	if a := c.agent; c == a.activeController && c.lastAcknowledged == c.lastHeartbeat {
+		a.unansweredTicks = 0
+	}
+}
