@@ -33,6 +33,7 @@ func (h *Host) newGatewayLink(l *link.Link) *gatewayLink {
 		streams: make(map[protocol.StreamID]*stream),
 		waiting: make(map[protocol.StreamID]*waitingAttach),
 	}
+	l.RelaxKeepalives()
 	h.gatewayLinks.add(g)
 	return g
 }

@@ -19,16 +19,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
-// Silence is counted in ticks and not in elapsed time, so that a process which
-// was itself paused reads its sockets before it blames its peers.
-const (
-	tickInterval     = 200 * time.Millisecond
-	keepaliveTicks   = 2
-	dataSilenceTicks = 6
-	// The other classes hold up no edit, so they tolerate more.
-	otherSilenceTicks = 25
-)
-
 // warningInterval limits the log of a peer that redials and repeats a malformed message.
 const warningInterval = 10 * time.Second
 

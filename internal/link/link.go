@@ -55,8 +55,12 @@ type Link struct {
 
 	output        []byte
 	flushCallback func()
+	isFlushDue    bool
 	wasCongested  bool
 	idleTicks     int
+	lazyTicks     int // since output that waits for a flush was sent
+
+	isRelaxed, isPeerRelaxed bool
 
 	decoder      Decoder
 	isReadPaused bool
@@ -93,13 +97,16 @@ func (l *Link) SetReadPaused(paused bool) {
 
 // Send encodes message before it returns, so the caller may reuse it. On a closed link it does nothing.
 func (l *Link) Send(message protocol.Message) {
+	l.scheduleFlush()
+	l.SendLazily(message)
+}
+
+// SendLazily is like Send, but message waits up to a second to share a later write.
+func (l *Link) SendLazily(message protocol.Message) {
 	if l.IsClosed() {
 		return
 	}
 	start := len(l.output)
-	if start == 0 {
-		l.endpoint.loop.Defer(l.flushCallback)
-	}
 	l.output = l.endpoint.codec.Append(append(l.output, 0, 0, 0, 0, byte(message.Type())), message)
 	size := len(l.output) - start - headerSize
 	binary.LittleEndian.PutUint32(l.output[start:], uint32(size))
@@ -111,6 +118,7 @@ func (l *Link) Send(message protocol.Message) {
 		l.Fail(fmt.Errorf("link: the backlog of %d bytes is above the limit of %d", backlog, maxBacklog))
 	case backlog >= congestionThreshold:
 		l.wasCongested = true
+		l.scheduleFlush()
 	}
 }
 
@@ -154,12 +162,20 @@ func (l *Link) setConn(conn env.Conn, startTLS func(env.Loop, env.Conn, *tls.Con
 	return secured.TransportHandler()
 }
 
+func (l *Link) scheduleFlush() {
+	if !l.isFlushDue && !l.IsClosed() {
+		l.isFlushDue = true
+		l.endpoint.loop.Defer(l.flushCallback)
+	}
+}
+
 func (l *Link) flush() {
+	l.isFlushDue = false
 	if len(l.output) == 0 {
 		return
 	}
 	l.conn.Write(l.output)
-	l.idleTicks = 0
+	l.idleTicks, l.lazyTicks = 0, 0
 	if l.output = l.output[:0]; cap(l.output) > maxRetainedOutput {
 		l.output = nil
 	}
@@ -176,22 +192,6 @@ func (l *Link) notifyDrained() {
 	l.wasCongested = l.IsCongested()
 	if handler, ok := l.handler.(DrainHandler); ok && !l.wasCongested {
 		handler.OnDrained(l)
-	}
-}
-
-func (l *Link) tick() {
-	silenceLimit := otherSilenceTicks
-	if l.class == protocol.ClassData {
-		silenceLimit = dataSilenceTicks
-	}
-	if !l.isReadPaused {
-		l.silentTicks++
-	}
-	l.idleTicks++
-	if l.silentTicks > silenceLimit {
-		l.Fail(ErrSilent)
-	} else if l.idleTicks >= keepaliveTicks && l.IsEstablished() {
-		l.Send(&protocol.Keepalive{})
 	}
 }
 
@@ -215,7 +215,9 @@ func (l connHandler) OnData(data []byte) {
 	err := l.decoder.Feed(data, func(message protocol.Message) bool {
 		if !l.IsEstablished() {
 			l.completeHandshake(message)
-		} else if message.Type() != protocol.TypeKeepalive {
+		} else if keepalive, ok := message.(*protocol.Keepalive); ok {
+			l.isPeerRelaxed = keepalive.IsRelaxed
+		} else {
 			l.handler.OnMessage(l.Link, message)
 		}
 		return !l.IsClosed()

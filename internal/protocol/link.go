@@ -67,8 +67,15 @@ func (*Refusal) Type() MessageType { return TypeRefusal }
 func (m *Refusal) VisitFields(c *wire.Codec) { wire.String(c, &m.Reason) }
 
 // Keepalive is sent on an otherwise idle link, so that silence implies failure.
-type Keepalive struct{}
+type Keepalive struct {
+	// IsRelaxed says that the sender now tolerates a long silence on this link.
+	IsRelaxed bool
+}
 
 func (*Keepalive) Type() MessageType { return TypeKeepalive }
 
-func (*Keepalive) VisitFields(*wire.Codec) {}
+func (m *Keepalive) VisitFields(c *wire.Codec) {
+	if c.HasMore() {
+		wire.Bool(c, &m.IsRelaxed)
+	}
+}

@@ -159,6 +159,7 @@ func (s *Store) openReplicas() (err error) {
 func (s *Store) acceptLink(l *link.Link) link.Handler {
 	switch role := l.Peer().Role; {
 	case role == protocol.RoleHost || role == protocol.RoleController:
+		l.RelaxKeepalives()
 		return clientHandler{s}
 	case role == protocol.RoleAdmin && s.isOwnCluster(l):
 		return &adminHandler{clientHandler: clientHandler{s}}

@@ -4,12 +4,18 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
+
+// redialTimeout is how long a store may leave leader queries unanswered. A new
+// connection recovers from a partition sooner than TCP's retransmission backoff.
+const redialTimeout = 1200 * time.Millisecond
 
 type connectionKey struct {
 	store protocol.NodeID
@@ -24,6 +30,10 @@ type connection struct {
 	// unsentIDs are the attempts that wait for the congested link to drain.
 	unsentIDs deque.Deque[uint64]
 	query     protocol.LeaderQuery
+	// unansweredTime is how long the store has been silent while it was queried. Each query
+	// adds at most queryInterval, so that a pause of this process does not count.
+	unansweredTime time.Duration
+	lastQueryTime  env.Instant
 }
 
 func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) *connection {
@@ -33,6 +43,9 @@ func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) 
 		conn = &connection{connectionKey: key, client: c}
 		// Any incarnation is accepted, because a store can restart while no controller publishes views.
 		conn.link = c.endpoint.Dial(c.addresses[store], 0, class, conn)
+		if class == protocol.ClassData {
+			conn.link.RelaxKeepalives() // leader queries test the link while commands wait
+		}
 		c.connections[key] = conn
 	}
 	return conn
@@ -57,10 +70,20 @@ func (c *connection) queryLeader(id protocol.ShardID) {
 	if c.query.Shards = append(c.query.Shards, id); len(c.query.Shards) > 1 {
 		return
 	}
-	c.client.loop.Defer(func() {
-		c.link.Send(&c.query)
-		c.query.Shards = c.query.Shards[:0]
-	})
+	c.client.loop.Defer(c.sendQuery)
+}
+
+func (c *connection) sendQuery() {
+	now := c.client.loop.Now()
+	c.unansweredTime += min(now.Sub(c.lastQueryTime), queryInterval)
+	if c.link.LastReceived() >= c.lastQueryTime {
+		c.unansweredTime = 0
+	}
+	if c.unansweredTime > redialTimeout {
+		c.link.Fail(link.ErrSilent)
+	}
+	c.link.Send(&c.query)
+	c.query.Shards, c.lastQueryTime = c.query.Shards[:0], now
 }
 
 func (c *connection) OnDrained(*link.Link) {

@@ -5,6 +5,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// idleHeartbeatInterval applies between stores of which neither leads the other, so
+// that no election depends on it. It is below leaderTimeout.
+const idleHeartbeatInterval tick = 5
+
 // sendHeartbeats tells each peer which shards this node leads it in or follows it in.
 // Heartbeats decide only when elections happen, never what commits or is read.
 func (n *Node) sendHeartbeats() {
@@ -17,10 +21,11 @@ func (n *Node) sendHeartbeats() {
 			p.addLeadership(g, g.id)
 		}
 	}
-	for _, p := range n.orderedPeers {
-		if p.control != nil {
+	for index, p := range n.orderedPeers {
+		switch {
+		case p.control != nil && (len(p.leaderships) > 0 || (n.now+tick(index))%idleHeartbeatInterval == 0):
 			p.sendHeartbeat()
-		} else if n.now-p.dialedAt >= redialInterval {
+		case n.now-p.dialedAt >= redialInterval:
 			p.connect()
 		}
 		p.leaderships = p.leaderships[:0]

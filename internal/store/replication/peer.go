@@ -37,6 +37,9 @@ func (n *Node) AcceptLink(l *link.Link) link.Handler {
 	case l.Class() == protocol.ClassBulk:
 		return &snapshotReceiver{node: n, link: l}
 	}
+	if l.Class() == protocol.ClassData {
+		l.RelaxKeepalives()
+	}
 	return n.getPeer(l.Peer().Node)
 }
 
