@@ -194,9 +194,19 @@ type testProcess struct {
 	*simenv.Process
 	testContext context.Context
 	hasFinished chan bool
+	// computeDelay is how long a computation waits in the loop's queue.
+	computeDelay time.Duration
 }
 
 func (p *testProcess) Compute(work, done func()) {
+	if p.computeDelay > 0 {
+		p.AfterFunc(p.computeDelay, func() { p.startComputation(work, done) })
+	} else {
+		p.startComputation(work, done)
+	}
+}
+
+func (p *testProcess) startComputation(work, done func()) {
 	var hasFinished bool
 	p.Process.Compute(func() {
 		go func() {

@@ -3,6 +3,9 @@ package host
 import (
 	"errors"
 	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -16,57 +19,91 @@ import (
 //  1. After one takeover, nothing changes.
 //  2. After markerTakeoverCount takeovers in a row, a room commits an attempt marker
 //     before each event that arrives during its probation, and removes it with the turn.
-//  3. An event that already has a marker was running during a crash, but so were
-//     those of other rooms. Such events run one at a time per host, in quarantine.
-//  4. An event that was running in quarantine during a crash is consumed as failed.
+//  3. An event that already has a marker was running during a crash, but so were those
+//     of other rooms. It runs again after a random delay, which a crash with another
+//     cause cannot follow: that hits the attempt with a probability of about two commit
+//     latencies plus the turn, divided by the range of the delay.
+//  4. An event whose every marked attempt ended in a crash is consumed as failed. Its
+//     marker stays, so that its retries fail without running.
 const (
 	markerTakeoverCount = 2
-	maxMarkedAttempts   = 2
+	maxMarkedAttempts   = 4
 	// probationDuration covers the replay of the previous owner's events: a gateway
 	// that has not attached by then has closed its sockets.
 	probationDuration = protocol.HandoffDeadline
+	// takeoverResetDelay keeps the takeover count after the probation, for as long as
+	// those sockets' clients take to reconnect and send the event again.
+	takeoverResetDelay = time.Minute
+	// markerLifetime covers a client's reconnects and all retries of an alarm.
+	markerLifetime = 5 * time.Minute
 )
+
+// maxAttemptDelays is indexed by the number of earlier attempts. The range grows as
+// fewer harmless events reach it.
+var maxAttemptDelays = [maxMarkedAttempts]time.Duration{0, 250 * time.Millisecond, time.Second, 4 * time.Second}
 
 var errCrashedHosts = errors.New("the handler crashed several hosts")
 
 // attemptMarker counts the started attempts to run an event.
 type attemptMarker struct {
-	Event eventID
-	Count uint32
-}
-
-// eventID identifies an event across owners. Alarms and task results have only a Kind.
-type eventID struct {
-	Kind    app.EventKind
-	Gateway protocol.Incarnation
-	Stream  protocol.StreamID
-	Seq     uint64
+	EventHash uint64
+	Count     uint32
+	Time      int64 // of the last attempt, in Unix milliseconds
 }
 
 func (m *attemptMarker) VisitFields(c *wire.Codec) {
-	wire.Uint(c, &m.Event.Kind)
-	wire.Fixed64(c, &m.Event.Gateway)
-	wire.Uint(c, &m.Event.Stream)
-	wire.Uint(c, &m.Event.Seq)
+	wire.Fixed64(c, &m.EventHash)
 	wire.Uint(c, &m.Count)
+	wire.Int(c, &m.Time)
 }
 
-func (id eventID) matchesMarker(marker attemptMarker) bool { return marker.Event == id }
+func (m *attemptMarker) hasSameEvent(other attemptMarker) bool { return other.EventHash == m.EventHash }
 
-func (r *room) isOnProbation() bool {
-	return r.header.TakeoverCount > 0 && r.host.loop.Now() < r.probationEnd
+// hashEvent identifies an event across owners. It omits all that changes when a client
+// reconnects and retries: the stream, the socket, and the query and headers of a request.
+func hashEvent(event *app.Event) uint64 {
+	content := protocol.Event{Kind: event.Input.Kind, Payload: event.Input.Payload}
+	if request := event.Input.Request; request != nil {
+		content.Request = &protocol.Request{Method: request.Method, Path: request.Path}
+	}
+	return xxhash.Sum64(wire.Append([]byte{byte(event.Kind)}, &content))
 }
 
-// hasPassedProbation reports whether the host has survived every event that followed the takeover.
+// listMarkers returns the markers that have not expired.
+func (r *room) listMarkers() []attemptMarker {
+	return slices.DeleteFunc(r.getHostState().Markers, func(marker attemptMarker) bool {
+		return r.host.loop.WallTime().Sub(time.UnixMilli(marker.Time)).Abs() >= markerLifetime
+	})
+}
+
+// findMarker returns the marker of event, whose Count is zero if there is none.
+func (r *room) findMarker(event *app.Event) attemptMarker {
+	marker, markers := attemptMarker{EventHash: hashEvent(event)}, r.listMarkers()
+	if index := slices.IndexFunc(markers, marker.hasSameEvent); index >= 0 {
+		return markers[index]
+	}
+	return marker
+}
+
+// isSuspect reports whether an arriving event may be the one that crashed the previous owners.
+func (r *room) isSuspect(event *app.Event) bool {
+	if r.header.TakeoverCount < markerTakeoverCount {
+		return false
+	}
+	return r.host.loop.Now() < r.probationEnd || len(r.listMarkers()) > 0 && r.findMarker(event).Count > 0
+}
+
+// hasPassedProbation reports whether the host has survived every event that followed the
+// takeover, and no marker waits for the retry of its event.
 func (r *room) hasPassedProbation() bool {
-	if r.header.TakeoverCount == 0 || r.isOnProbation() {
+	if r.header.TakeoverCount == 0 || r.host.loop.Now() < r.probationEnd.Add(takeoverResetDelay) || len(r.listMarkers()) > 0 {
 		return false
 	}
 	return r.activity == nil || len(r.activity.queue) == 0 || !r.activity.queue[0].isSuspect
 }
 
 // endProbation reports whether the pending commit resets the takeover count. It then
-// also removes the markers of events that were never replayed.
+// also removes the expired markers.
 func (r *room) endProbation() bool {
 	hasPassed := r.hasPassedProbation()
 	if hasPassed && len(r.getHostState().Markers) > 0 {
@@ -77,35 +114,38 @@ func (r *room) endProbation() bool {
 
 // runMarkedTurn runs the first queued event alone, after recording the attempt.
 func (r *room) runMarkedTurn() {
-	a := r.activity
-	event := &a.queue[0]
-	a.marker = &attemptMarker{Event: eventID{event.Kind, event.Gateway, event.Stream, event.Seq}}
-	markers := r.getHostState().Markers
-	if index := slices.IndexFunc(markers, a.marker.Event.matchesMarker); index >= 0 {
-		a.marker.Count = markers[index].Count
-	}
-	if a.marker.Count >= maxMarkedAttempts {
-		r.host.logger.Error("discarding an event that crashed several hosts", "room", r.id, "takeover_count", r.header.TakeoverCount)
-		r.host.metrics.crashingEvents.Inc()
+	h, a := r.host, r.activity
+	event := &a.queue[0].Event
+	marker := r.findMarker(event)
+	if marker.Count >= maxMarkedAttempts {
+		h.logger.Error("discarding an event that crashed several hosts", "room", r.id, "takeover_count", r.header.TakeoverCount)
+		h.metrics.crashingEvents.Inc()
 		event.Failure = errCrashedHosts
 	}
 	if event.Failure != nil {
 		r.startBatch(1) // it runs no application code
 		return
 	}
-	a.isHeld = true
-	if a.marker.Count == 0 {
+	a.marker, a.isHeld = &marker, true
+	if marker.Count == 0 {
 		r.commitMarker()
-	} else {
-		r.host.quarantine.enter(r)
+		return
 	}
+	h.loop.AfterFunc(time.Duration(h.loop.Rand().Int64N(int64(maxAttemptDelays[marker.Count]))), func() {
+		if r.phase == phaseServing {
+			// An empty commit comes first. Otherwise a host that no longer receives the
+			// store's replies would record an attempt, whatever the delay.
+			r.afterCommit(r.commitMarker)
+		}
+	})
 }
 
 func (r *room) commitMarker() {
 	a := r.activity
 	a.marker.Count++
+	a.marker.Time = r.host.loop.WallTime().UnixMilli()
 	r.editHostState(func(state *hostState) {
-		state.Markers = append(slices.DeleteFunc(state.Markers, a.marker.Event.matchesMarker), *a.marker)
+		state.Markers = append(slices.DeleteFunc(r.listMarkers(), a.marker.hasSameEvent), *a.marker)
 	})
 	r.afterCommit(func() {
 		a.isHeld = false
@@ -120,43 +160,6 @@ func (r *room) clearMarker() {
 		return
 	}
 	r.activity.marker = nil
-	r.editHostState(func(state *hostState) { state.Markers = slices.DeleteFunc(state.Markers, marker.Event.matchesMarker) })
-	if q := &r.host.quarantine; len(q.attempts) > 0 && q.attempts[0].marker == marker {
-		r.afterCommit(q.admitNext)
-	} else {
-		r.requestCommit()
-	}
-}
-
-// quarantine serializes last attempts, each from the commit of its marker to the
-// commit of its turn, so that a crash leaves a last attempt's marker in one room only.
-type quarantine struct {
-	attempts []quarantinedAttempt // the first is in progress
-}
-
-type quarantinedAttempt struct {
-	room   *room
-	marker *attemptMarker
-}
-
-func (q *quarantine) enter(r *room) {
-	if q.attempts = append(q.attempts, quarantinedAttempt{r, r.activity.marker}); len(q.attempts) == 1 {
-		r.commitMarker()
-	}
-}
-
-// leave ends the attempt in progress if it belongs to r, which has been dropped.
-func (q *quarantine) leave(r *room) {
-	if len(q.attempts) > 0 && q.attempts[0].room == r {
-		q.admitNext()
-	}
-}
-
-func (q *quarantine) admitNext() {
-	for q.attempts = dropPrefix(q.attempts, 1); len(q.attempts) > 0; q.attempts = dropPrefix(q.attempts, 1) {
-		if r := q.attempts[0].room; r.phase == phaseServing {
-			r.commitMarker()
-			return
-		}
-	}
+	r.editHostState(func(state *hostState) { state.Markers = slices.DeleteFunc(state.Markers, marker.hasSameEvent) })
+	r.requestCommit()
 }

@@ -54,7 +54,6 @@ type Host struct {
 	uncommittedTurnCount int
 	blobs                blobStore
 	maintenance          maintenanceQueue
-	quarantine           quarantine
 	contact              contactMonitor
 	mover                mover
 	shutdown             *shutdown // nil until Shutdown

@@ -169,7 +169,6 @@ func (r *room) drop(detach protocol.Detach) {
 	}
 	h.outboxBytes -= r.outbox.size
 	r.streams, r.outbox, r.presence = nil, outbox{}, nil
-	h.quarantine.leave(r)
 	h.mover.forgetRoom(r)
 }
 

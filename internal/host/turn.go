@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -15,8 +16,7 @@ const maxBatchEvents = 64
 type queuedEvent struct {
 	app.Event
 	stream *stream // nil for alarms and task results
-	// isSuspect says that the event arrived just after a takeover, so it may be the
-	// replay of one that crashed the previous owner.
+	// isSuspect says that the event may have crashed the previous owners, so it needs an attempt marker.
 	isSuspect bool
 }
 
@@ -55,7 +55,7 @@ func (r *room) discardInstance() {
 // queueEvent adds an event of s, or of the room itself if s is nil. The caller then calls runTurns.
 func (r *room) queueEvent(s *stream, event app.Event) {
 	a := r.wake()
-	a.queue = append(a.queue, queuedEvent{Event: event, stream: s, isSuspect: r.isOnProbation()})
+	a.queue = append(a.queue, queuedEvent{Event: event, stream: s, isSuspect: r.isSuspect(&event)})
 }
 
 // isBetweenBatches reports whether the loop may use the room's instance.
@@ -75,10 +75,14 @@ func (r *room) runTurns() {
 	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || r.isPipelineFull() || r.getTurnCredit() <= 0 {
 		return
 	}
-	if a.queue[0].isSuspect && r.header.TakeoverCount >= markerTakeoverCount {
+	events := a.queue[:min(len(a.queue), maxBatchEvents, r.getTurnCredit())]
+	switch index := slices.IndexFunc(events, func(event queuedEvent) bool { return event.isSuspect }); index {
+	case -1:
+		r.startBatch(len(events))
+	case 0:
 		r.runMarkedTurn()
-	} else {
-		r.startBatch(min(len(a.queue), maxBatchEvents, r.getTurnCredit()))
+	default:
+		r.startBatch(index)
 	}
 }
 

@@ -63,34 +63,14 @@ func TestTurnTimeoutFailsOnlyThatEvent(t *testing.T) {
 	other.requireCounts(5)
 }
 
-func TestEventThatCrashesHostsIsConsumed(t *testing.T) {
-	for seed := range uint64(20) {
-		c := newSeededCluster(t, seed)
-		h, g := c.addHost(Config{}), c.addGateway()
-		sender := g.join(testRoom, h)
-		innocents := append(g.joinRooms(10, h), c.addGateway().join(testRoom, h))
-		sender.send("crash")
-		editCount := 0
-		for ; sender.watermark < 2; editCount++ {
-			for _, s := range innocents {
-				s.send("add")
-			}
-			if c.RunFor(5 * time.Millisecond); h.process.IsDead() {
-				require.LessOrEqual(t, len(c.hosts), markerTakeoverCount+maxMarkedAttempts)
-				c.killHost(h)
-				h = c.addHost(Config{})
-			}
-		}
-		require.Equal(t, protocol.CloseHandlerFailed, sender.listOutputs(protocol.OutputClose)[0].Code)
-		for _, s := range innocents {
-			s.requireCounts(editCount)
-			require.Empty(t, s.listOutputs(protocol.OutputClose))
-		}
-		c.RunFor(15 * time.Second)
-		for id, stored := range c.store.Rooms {
-			require.Zero(t, stored.Header.TakeoverCount, id)
-		}
-	}
+func TestTurnTimeoutExcludesTheWaitForTheLoop(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{TurnTimeout: time.Second})
+	s := c.addGateway().join(testRoom, h)
+	h.process.computeDelay = 3 * time.Second // before the turn, and again after its load
+	s.commit("reload")
+	require.Empty(t, s.listOutputs(protocol.OutputClose))
+	s.requireCounts(1)
 }
 
 func TestTaskStartsAfterItsCommit(t *testing.T) {

@@ -1,0 +1,122 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const maxCrashedHostCount = markerTakeoverCount + maxMarkedAttempts
+
+// replaceCrashedHosts runs the cluster until isDone. It removes the newest host whenever
+// that has crashed, and then calls onReplaced with its replacement.
+func (c *testCluster) replaceCrashedHosts(isDone func() bool, onReplaced func(*testHost)) {
+	for deadline := c.Now().Add(time.Minute); !isDone(); c.RunFor(5 * time.Millisecond) {
+		require.Less(c.t, c.Now(), deadline)
+		if h := c.hosts[len(c.hosts)-1]; h.process.IsDead() {
+			c.killHost(h)
+			onReplaced(c.addHost(Config{}))
+		}
+	}
+}
+
+func (s *testStream) hasFailedHandler() bool {
+	closes := s.listOutputs(protocol.OutputClose)
+	return len(closes) > 0 && closes[len(closes)-1].Code == protocol.CloseHandlerFailed
+}
+
+func TestEventThatCrashesHostsIsConsumed(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newSeededCluster(t, seed)
+		h, g := c.addHost(Config{}), c.addGateway()
+		sender := g.join(testRoom, h)
+		others := append(g.joinRooms(10, h), c.addGateway().join(testRoom, h))
+		sender.send("crash")
+		editCount := 0
+		c.replaceCrashedHosts(func() bool {
+			for _, s := range others {
+				s.send("add")
+			}
+			editCount++
+			return sender.watermark == 2
+		}, func(*testHost) {})
+		require.True(t, sender.hasFailedHandler())
+		require.Len(t, c.hosts, maxCrashedHostCount+1)
+		for _, s := range others {
+			s.requireCounts(editCount)
+			require.Empty(t, s.listOutputs(protocol.OutputClose))
+		}
+		c.RunFor(probationDuration + takeoverResetDelay)
+		for _, s := range others[:10] {
+			s.commit("add")
+			require.Zero(t, c.store.GetRoom(s.attach.Room).Header.TakeoverCount)
+		}
+	}
+}
+
+func TestUnrelatedCrashesFailNoEvent(t *testing.T) {
+	const killCount, editInterval = 12, 20 * time.Millisecond
+	failedCount := 0
+	for seed := range uint64(2) {
+		c := newSeededCluster(t, seed)
+		h := c.addHost(Config{})
+		streams := c.addGateway().joinRooms(100, h)
+		for range killCount {
+			for range 1 + c.Rand().IntN(15) {
+				c.RunFor(editInterval)
+				for _, s := range streams {
+					s.send("add")
+				}
+			}
+			c.RunFor(time.Duration(c.Rand().Int64N(int64(editInterval / 5))))
+			c.killHost(h)
+			h = c.addHost(Config{})
+			for _, s := range streams {
+				s.isManual = true
+				s.attachTo(h)
+			}
+		}
+		for _, s := range streams {
+			if s.isManual = false; !s.isAttached {
+				s.attachTo(h)
+			}
+			if s.waitForCommit(); s.hasFailedHandler() {
+				failedCount++
+			}
+		}
+	}
+	require.Zero(t, failedCount)
+}
+
+// After the handoff deadline, a client resends its frame on a new socket and stream.
+func TestCrashingFrameIsRecognizedAfterReconnects(t *testing.T) {
+	c := newCluster(t)
+	var sender *testStream
+	resendFrame := func(h *testHost) {
+		sender = c.addGateway().join(testRoom, h)
+		c.RunFor(2 * probationDuration)
+		sender.isManual = true
+		sender.send("get", "crash")
+	}
+	resendFrame(c.addHost(Config{}))
+	c.replaceCrashedHosts(func() bool { return sender.hasFailedHandler() }, func(h *testHost) {
+		if isBeforeDeadline := len(c.hosts)%2 == 0; isBeforeDeadline {
+			sender.attachTo(h)
+		} else {
+			resendFrame(h)
+		}
+	})
+	require.Len(t, c.hosts, maxCrashedHostCount+2, "the third host gets the frame after the probation")
+
+	survivor := c.hosts[len(c.hosts)-1]
+	resendFrame(survivor)
+	c.waitUntil("a retry fails without running", sender.hasFailedHandler)
+
+	c.RunFor(markerLifetime)
+	c.addGateway().join(testRoom, survivor)
+	require.Zero(t, c.getHeader().TakeoverCount)
+	require.Empty(t, survivor.roomsByID[testRoom].getHostState().Markers)
+}
