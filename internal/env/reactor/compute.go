@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// computeBudget is how long an iteration starts computations before it flushes and polls.
-	computeBudget = time.Millisecond
+	// minComputeBudget is how long an iteration starts computations before it flushes and polls.
+	// An iteration that has already taken longer gives them as long again, so I/O cannot starve them.
+	minComputeBudget = time.Millisecond
 	// watchdogInterval is the watchdog's period. A computation that spans a whole
 	// period loses the loop.
 	watchdogInterval = 2 * time.Millisecond
@@ -39,7 +40,9 @@ func (l *Loop) runComputations() (isReplaced bool) {
 	if queue.jobs.Len() == 0 {
 		return false
 	}
-	for deadline := l.Now().Add(computeBudget); queue.jobs.Len() > 0 && l.Now() < deadline; {
+	start := l.Now()
+	budget := max(minComputeBudget, start.Sub(l.pacer.iterationStart))
+	for deadline := start.Add(budget); queue.jobs.Len() > 0 && l.Now() < deadline; {
 		job := queue.jobs.PopFront()
 		id := queue.startedID.Add(1)
 		queue.runningID.Store(id)
