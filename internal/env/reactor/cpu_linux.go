@@ -15,7 +15,7 @@ func readCPUTimes() (sum cpuTimes) {
 	allTimes, _ := cpu.Times(true)
 	for _, times := range allTimes {
 		if index, err := strconv.Atoi(strings.TrimPrefix(times.CPU, "cpu")); err == nil && affinity.IsSet(index) {
-			sum.busySeconds += times.User + times.System + times.Irq + times.Softirq
+			sum.busySeconds += times.User + times.System + times.Irq + times.Softirq + times.Steal
 			sum.idleSeconds += times.Idle + times.Iowait + times.Nice
 		}
 	}
