@@ -35,6 +35,9 @@ type Loop interface {
 	WallTime() time.Time
 	// Rand returns the loop's random source. In production it is cryptographically strong.
 	Rand() *rand.Rand
+	// GetCPUPressure returns how much the loop should trade latency for larger batches:
+	// from 0 while it is lightly loaded or CPUs are idle, to 1 when they are saturated.
+	GetCPUPressure() float64
 
 	// Post schedules callback from any goroutine. Callbacks run in posting order.
 	Post(callback func())

@@ -49,6 +49,7 @@ type Host struct {
 
 	executors    executorPool
 	commits      commitQueue
+	turnDelayer  *turnDelayer
 	storeLatency latencyTracker
 	// uncommittedTurnCount is the sum over all rooms.
 	uncommittedTurnCount int
@@ -81,6 +82,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		logger:       config.Logger,
 		metrics:      newMetrics(config.Metrics),
 		schemas:      make(map[string]uint32),
+		turnDelayer:  newTurnDelayer(loop),
 		roomsByID:    make(map[protocol.RoomID]*room),
 		gatewayViews: make(map[protocol.Incarnation]protocol.ViewVersion),
 	}

@@ -190,6 +190,7 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 		s.receivedSeq = max(s.receivedSeq, seq)
 		r.queueEvent(s, app.Event{Kind: app.EventInput, Gateway: s.state.Gateway, Stream: s.state.ID, Seq: seq, Input: input})
 	}
+	r.host.turnDelayer.delayIfBusy(r)
 	r.runTurns()
 }
 

@@ -72,7 +72,7 @@ func (r *room) runTurns() {
 		r.outgoing.advance()
 	}
 	a := r.activity
-	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || r.isPipelineFull() || r.getTurnCredit() <= 0 {
+	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || r.isWaitingForBatch() || r.isPipelineFull() || r.getTurnCredit() <= 0 {
 		return
 	}
 	events := a.queue[:min(len(a.queue), maxBatchEvents, r.getTurnCredit())]

@@ -105,6 +105,9 @@ func (*Loop) WallTime() time.Time { return time.Now() }
 // Rand implements [env.Loop].
 func (l *Loop) Rand() *rand.Rand { return l.random }
 
+// GetCPUPressure implements [env.Loop].
+func (l *Loop) GetCPUPressure() float64 { return l.pacer.pressure }
+
 // Post implements [env.Loop].
 func (l *Loop) Post(callback func()) {
 	l.mutex.Lock()

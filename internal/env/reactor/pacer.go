@@ -6,8 +6,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// The period of a loop rises linearly with the utilization of the CPUs that the process
-// may use: from zero at minPacedUtilization to maxPeriod at fullyPacedUtilization.
+// CPU pressure rises linearly with the utilization of the CPUs that the process
+// may use: from 0 at minPacedUtilization to 1 at fullyPacedUtilization. It scales maxPeriod.
 const (
 	minPacedUtilization   = 0.65
 	fullyPacedUtilization = 0.85
@@ -28,7 +28,8 @@ type pacer struct {
 	readCPUTimes                func() cpuTimes
 	cpuTimes                    cpuTimes // at windowStart, or zero
 	windowStart, iterationStart env.Instant
-	busyTime, period            time.Duration
+	pressure                    float64
+	busyTime                    time.Duration
 	isLoopBusy                  bool // it reached minLoopUtilization in the last window
 }
 
@@ -47,7 +48,7 @@ func (p *pacer) finishIteration(now env.Instant) time.Duration {
 		p.updatePeriod(float64(p.busyTime) / float64(elapsed))
 		p.windowStart, p.busyTime = now, 0
 	}
-	if pause := p.period - duration; pause >= minPause {
+	if pause := time.Duration(p.pressure*float64(maxPeriod)) - duration; pause >= minPause {
 		return pause
 	}
 	return 0
@@ -55,7 +56,7 @@ func (p *pacer) finishIteration(now env.Instant) time.Duration {
 
 func (p *pacer) updatePeriod(loopUtilization float64) {
 	if p.isLoopBusy = loopUtilization >= minLoopUtilization; !p.isLoopBusy {
-		p.period, p.cpuTimes = 0, cpuTimes{}
+		p.pressure, p.cpuTimes = 0, cpuTimes{}
 		return
 	}
 	previous := p.cpuTimes
@@ -65,6 +66,6 @@ func (p *pacer) updatePeriod(loopUtilization float64) {
 	if previous != (cpuTimes{}) && busySeconds > 0 {
 		share = (busySeconds/(busySeconds+idleSeconds) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
 	}
-	// A longer period lowers the utilization, so a full step would oscillate.
-	p.period = (p.period + time.Duration(min(max(share, 0), 1)*float64(maxPeriod))) / 2
+	// Larger batches lower the utilization, so a full step would oscillate.
+	p.pressure = (p.pressure + min(max(share, 0), 1)) / 2
 }

@@ -20,6 +20,8 @@ type Process struct {
 	BatchLatency Latency
 	// ClockOffset is added to the wall time.
 	ClockOffset time.Duration
+	// CPUPressure is the result of GetCPUPressure.
+	CPUPressure float64
 
 	world    *World
 	machine  string
@@ -89,6 +91,9 @@ func (p *Process) runStep(callback func()) {
 
 // Now implements [env.Loop].
 func (p *Process) Now() env.Instant { return p.world.now }
+
+// GetCPUPressure implements [env.Loop].
+func (p *Process) GetCPUPressure() float64 { return p.CPUPressure }
 
 // WallTime implements [env.Loop].
 func (p *Process) WallTime() time.Time { return startWallTime.Add(p.world.Elapsed() + p.ClockOffset) }
