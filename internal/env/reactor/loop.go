@@ -11,6 +11,7 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -19,7 +20,11 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-const readBufferSize = 256 << 10
+const (
+	readBufferSize = 256 << 10
+	// yieldInterval is half of the time slice of Go's scheduler.
+	yieldInterval = 5 * time.Millisecond
+)
 
 // clockOrigin precedes the start of the process, so that instants are positive.
 var clockOrigin = time.Now().Add(-time.Hour)
@@ -45,6 +50,7 @@ type Loop struct {
 	deferred   []func()
 	compute    computeQueue
 	pacer      pacer
+	lastYield  env.Instant
 	spare      []func() // the previous array of posted
 	isStopping bool
 	stopped    chan struct{}
@@ -150,6 +156,7 @@ func (l *Loop) run() {
 			return
 		}
 		l.runDeferred()
+		l.yieldIfDue()
 	}
 	l.closeDescriptors()
 	close(l.stopped)
@@ -178,6 +185,15 @@ func (l *Loop) wait() (events []readiness, posted []func()) {
 	posted, l.posted = l.posted, l.spare
 	l.mutex.Unlock()
 	return events, posted
+}
+
+// yieldIfDue starts a new time slice. At the end of one, the runtime takes the processor
+// from a goroutine that is in a system call, and its monitor thread then polls every 20 us.
+func (l *Loop) yieldIfDue() {
+	if now := l.Now(); l.pacer.isLoopBusy && now.Sub(l.lastYield) >= yieldInterval {
+		l.lastYield = now
+		runtime.Gosched()
+	}
 }
 
 // sleepIfIdle ignores sockets and posts for at most pause. It delays no timer and no queued work.
