@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -39,7 +40,8 @@ func measureHeapBytes() uint64 {
 	return statistics.HeapAlloc
 }
 
-// BenchmarkIdleSockets times the only periodic step of a loop with 450,000 idle sockets.
+// BenchmarkIdleSockets times the only periodic step of a loop with 450,000 idle sockets on
+// simulated connections, and a garbage collection of them. With -cpu 1, that is its CPU time.
 func BenchmarkIdleSockets(b *testing.B) {
 	const socketCount = 450_000
 	w := startCluster(b, Config{}).gateway.workers[0]
@@ -50,6 +52,9 @@ func BenchmarkIdleSockets(b *testing.B) {
 		w.sweepSockets()
 	}
 	b.ReportMetric(float64(usedBytes)/socketCount, "B/socket")
+	start := time.Now()
+	runtime.GC()
+	b.ReportMetric(time.Since(start).Seconds()*1000, "ms/collection")
 }
 
 // BenchmarkEdit times an edit from its frame to the writes of its acknowledgment and broadcast.
