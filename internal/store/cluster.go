@@ -54,7 +54,8 @@ func (s *Store) adoptView(view *protocol.View) {
 
 func (s *Store) savePendingView() {
 	view := s.cluster.pendingView
-	if s.cluster.view != nil && hasSameStorage(s.cluster.view, view) {
+	// View 1 must not stay on disk, because it lets a controller bootstrap emptied stores.
+	if saved := s.cluster.view; saved != nil && (saved.Version > 1 || view.Version == 1) && hasSameStorage(saved, view) {
 		s.finishSave(view, nil)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
@@ -51,4 +52,16 @@ func TestStoreRefusesAnotherClusterEvenWithOneCorruptIdentity(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 	order := protocol.Order{Kind: protocol.OrderBootstrap, View: &protocol.View{Cluster: 8, Version: 1}}
 	require.Contains(t, c.sendOrder(n.config.ID, order), "belongs to cluster 0000000000000007")
+}
+
+// A controller takes view 1 for an unfinished initialization, and would make voters of emptied stores.
+func TestStoreRemembersThatInitializationFinished(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	c.controller.AddMember(protocol.Member{ID: "host-0", Role: protocol.RoleHost, Incarnation: hostA})
+	c.world.RunFor(time.Second)
+	c.controllerProcess.PowerOff()
+	n := c.nodes[0]
+	c.powerOff(n)
+	c.startNode(n)
+	require.EqualValues(t, 2, n.GetViewVersion())
 }
