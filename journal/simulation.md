@@ -1,0 +1,58 @@
+# Whole-cluster simulation
+
+## Problem
+
+Each role had tests against scripted peers. Those cannot show that two authors read the protocol the same way, and
+real processes give about one fault per second and no way to repeat a failure.
+
+## Design
+
+`internal/sim` runs the production roles on `simenv`, with the benchmark's load generator and history checker and the
+feature probe as clients. A seed draws the cluster's size, latencies and limits as well as the faults, so that
+snapshots, eviction and hibernation are common. A third of the faults fire on a handoff message. A monitor decodes
+every link and checks that epochs, commits and outputs fit one history.
+
+Pebble runs for real, on its in-memory file system. Its compactions are not deterministic, so faults that draw random
+numbers per file touch only the Raft log. Its own partial crash clone iterates over a map, so the simulator tears log
+sectors itself. A test compares digests of all link traffic between two runs of a seed.
+
+## Was it strong enough?
+
+The first 1,500 seeds found nothing, which said little. Builds with one safeguard removed showed why: only 4 of the
+10 were caught by the clients' history within 500 seeds.
+
+| Missed | Cause | Change |
+|---|---|---|
+| Fsync, store epoch check, output gate | The monitor ended the run before a client saw the effect | The run continues after a violation |
+| Replica recovery | Random faults almost never roll a disk back while the only other copy is cut off | A compound fault, `stale quorum` |
+| Handoff deadline | Profiles that pause gateways or slow stores must allow long pauses | A profile with only host and controller faults, and a limit of 2.2 s |
+| Gateway fencing | Output numbers and closing a removed host's link each mask it | The unsafe build removes all three |
+
+All ten are now caught, and CI checks that. The new profile then found most of the bugs.
+
+## Bugs found
+
+| Seeds | Defect |
+|---|---|
+| 71153 | An owner that attached and died before any output restarted the 2-second deadline. The pause was 2.98 s. |
+| 30614 | The first fix let an echoed cursor end the pause, although an edit still waited. |
+| 130745 | The second fix let output for other sockets end it. The pause now lasts until the waiting events have committed. |
+| 110429 | A socket that its gateway was closing got broadcasts from after its own close event, its own `leave` included. |
+| 70686 | A controller kept reporting "ID in use" for a store that another controller had admitted. |
+| 132472 | After five takeovers in a row, the crash-loop guard discarded an innocent close event (crash-loops.md). |
+
+## Failures that were the simulator's
+
+A model that had not written these changes reviewed each one.
+
+- A client of a powered-off gateway never learned of it, because the model had no TCP keepalive. The review found that
+  the real dialer had keepalive off too, and turned it on.
+- The monitor did not know that an acknowledged transfer confirms the commits before it.
+- Seed 140223: an attached owner stalled for 0.9 s, made a little progress and then failed. A slow owner is not a
+  handoff, so such a stall of the room's own host is deducted from the pause. The limit did not change.
+
+## What it cannot find
+
+Virtual time has no CPU. The turn timeout that counted time in the run queue, the drain pacer that collapsed under
+noise, and the evictions of overloaded hosts all appeared only on real machines (fleet.md). Nor did it repeat `init`,
+which is how the independent check lost writes (independent-check.md).
