@@ -15,6 +15,7 @@ const (
 	// streamLinger keeps a stream without clients attached, for the next request or reconnect.
 	streamLinger = time.Second
 	// outputAckDelay and presenceAckDelay are how long an acknowledgment waits for events to carry it.
+	// It then waits for any write on the link.
 	outputAckDelay   = 250 * time.Millisecond
 	presenceAckDelay = 50 * time.Millisecond
 	// outputAckBytes is the amount of output that is acknowledged without delay, which keeps the outbox short.
@@ -280,11 +281,13 @@ func (st *stream) sendEvents() {
 		st.sentCount++
 		st.addSentBytes(event.Size())
 	}
-	if len(message.Events) > 0 || st.ackDeadline != 0 {
+	if len(message.Events) > 0 || st.unacknowledgedBytes >= outputAckBytes {
 		st.host.link.Send(message)
-		st.ackDeadline, st.unacknowledgedBytes = 0, 0
-		clear(message.Events)
+	} else if st.ackDeadline != 0 {
+		st.host.link.SendLazily(message)
 	}
+	st.ackDeadline, st.unacknowledgedBytes = 0, 0
+	clear(message.Events)
 }
 
 // abort closes the stream's clients and then ends it, so that the room runs their close events.

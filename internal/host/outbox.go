@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -31,6 +32,8 @@ type outbox struct {
 	// with the next commit, and until then holds staleBytes more.
 	trimSeq    uint64
 	staleBytes int
+	// lastWithheldSeq is the last OutputPresence whose value was not sent before its commit.
+	lastWithheldSeq uint64
 }
 
 // outboxSegment holds the outputs of one commit, of which there is at least one.
@@ -151,11 +154,18 @@ func (s *stream) sendOutputs() {
 	if s.scannedSeq >= box.committedSeq {
 		message.Watermark = s.committedWatermark
 	}
-	if len(message.Outputs) > 0 || message.Watermark > s.sentWatermark {
+	if message.Watermark > s.sentWatermark || slices.ContainsFunc(message.Outputs, box.isUrgent) {
 		s.link.Send(message)
+	} else if len(message.Outputs) > 0 {
+		s.link.SendLazily(message)
 	}
 	s.sentWatermark, message.Outputs = message.Watermark, truncate(message.Outputs)
 	s.settleOutput()
+}
+
+// isUrgent reports whether output is more than the logged copy of a presence value that was already sent.
+func (o *outbox) isUrgent(output protocol.Output) bool {
+	return output.Kind != protocol.OutputPresence || output.Seq <= o.lastWithheldSeq
 }
 
 func (s *stream) settleOutput() {

@@ -89,12 +89,15 @@ func (r *room) logUnacknowledgedPresence() {
 		isAcknowledged := !entry.isWithheld && slices.ContainsFunc(r.streams, func(s *stream) bool {
 			return s.state.Gateway == entry.Source.Gateway && !s.state.Ended && s.presenceAck >= entry.Version
 		})
-		entry.isPending, entry.isWithheld = false, false
 		if !isAcknowledged && r.presence[entry.Source] == entry {
 			r.addOutputs(protocol.Output{
 				Kind: protocol.OutputPresence, Socket: entry.Source, EventSeq: entry.Version, Binary: entry.Binary, Payload: entry.Payload,
 			})
 		}
+		if entry.isWithheld {
+			r.outbox.lastWithheldSeq = r.getLastOutputSeq()
+		}
+		entry.isPending, entry.isWithheld = false, false
 	}
 }
 
