@@ -22,6 +22,8 @@ const (
 	minUncommittedTurns     = 4
 	// lazyCommitDelay is how long turns that only set presence may stay uncommitted.
 	lazyCommitDelay = 500 * time.Millisecond
+	// lazyCommitPeriod is the time between the instants at which a shard gets lazy commits.
+	lazyCommitPeriod = lazyCommitDelay / 4
 	// A lazy commit is submitted early, before a gateway runs out of window.
 	maxLazyEvents = protocol.StreamWindowEvents / 4
 	maxLazyBytes  = protocol.StreamWindowBytes / 4
@@ -132,14 +134,24 @@ func (r *room) requestLazyCommit() {
 	}
 	a.pending.isLazy = true
 	if a.lazyTimer != nil {
-		a.lazyTimer.Reset(lazyCommitDelay)
+		a.lazyTimer.Reset(r.getLazyCommitDelay())
 		return
 	}
-	a.lazyTimer = r.host.loop.AfterFunc(lazyCommitDelay, func() {
+	a.lazyTimer = r.host.loop.AfterFunc(r.getLazyCommitDelay(), func() {
 		if a.pending.isLazy {
 			r.requestCommit()
 		}
 	})
+}
+
+// getLazyCommitDelay shortens lazyCommitDelay to end at an instant that all hosts
+// choose for the room's shard, so that their commits share log entries. Shards have
+// different phases. An offset between clocks only makes the entries smaller.
+func (r *room) getLazyCommitDelay() time.Duration {
+	shardCount := max(r.host.agent.View().DataShardCount(), 1)
+	phase := lazyCommitPeriod * time.Duration(r.id.Shard(shardCount)) / time.Duration(shardCount)
+	now := r.host.loop.WallTime().Add(phase)
+	return lazyCommitDelay - now.Sub(now.Truncate(lazyCommitPeriod))
 }
 
 func (h *Host) flushCommits() {
