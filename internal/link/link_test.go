@@ -91,6 +91,35 @@ func TestSilentPeerFailsDataLinkBeforeHandoffDeadline(t *testing.T) {
 	assert.ErrorIs(t, gateway.closeError, link.ErrSilent)
 }
 
+func TestRelaxedKeepalivesAffectOneDirection(t *testing.T) {
+	world, gateway, host := startPeers(t)
+	l := gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)
+	l.RelaxKeepalives()
+	world.RunFor(time.Minute + 5*time.Second)
+	require.False(t, l.IsClosed())
+	assert.Greater(t, world.Now().Sub(l.LastReceived()), 2*time.Second)
+
+	gateway.process.Pause()
+	world.RunFor(1500 * time.Millisecond)
+	assert.ErrorIs(t, host.closeError, link.ErrSilent)
+}
+
+func TestLazyMessageWaitsForTheNextWriteOrASecond(t *testing.T) {
+	world, gateway, host := startPeers(t)
+	l := gateway.Dial(hostAddress, 0, protocol.ClassBulk, gateway)
+	world.RunFor(100 * time.Millisecond)
+	l.SendLazily(&protocol.BlobRelease{})
+	world.RunFor(500 * time.Millisecond)
+	assert.Empty(t, host.messages)
+	l.Send(&protocol.ViewRequest{})
+	world.RunFor(10 * time.Millisecond)
+	assert.Equal(t, []protocol.Message{&protocol.BlobRelease{}, &protocol.ViewRequest{}}, host.messages)
+
+	l.SendLazily(&protocol.BlobRelease{})
+	world.RunFor(time.Second)
+	assert.Len(t, host.messages, 3)
+}
+
 func TestOwnPauseIsNotPeerSilence(t *testing.T) {
 	world, gateway, host := startPeers(t)
 	l := gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)
