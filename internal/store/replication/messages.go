@@ -27,7 +27,11 @@ func (g *group) sendRaftMessage(message *raftpb.Message) {
 			encoded.Commit = 0
 		}
 	}
-	p.send(encoded)
+	if message.GetType() == raftpb.MsgAppResp {
+		p.answerAppend(encoded)
+	} else {
+		p.send(encoded)
+	}
 }
 
 // interceptMessage reports whether a leader's message is handled without sending it.

@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // peer is another store. Each side sends on links that it dials: heartbeats on a
 // control link, so that they never queue behind entries, and the rest on a data link.
+// Only the responses to appends travel in the other direction.
 // A peer is the [link.Handler] of the links in both directions.
 type peer struct {
 	node *Node
@@ -17,7 +20,9 @@ type peer struct {
 	isInView          bool
 
 	control, data *link.Link // both nil while disconnected
-	dialedAt      tick
+	// appendLink is the peer's own data link that carried its last append.
+	appendLink *link.Link
+	dialedAt   tick
 	// leaderships accumulates the next heartbeat.
 	leaderships []protocol.Leadership
 
@@ -105,12 +110,24 @@ func (p *peer) send(message protocol.Message) {
 	}
 }
 
+// answerAppend sends response on the link of the append, where it also carries TCP's acknowledgment.
+func (p *peer) answerAppend(response *protocol.RaftMessage) {
+	if l := p.appendLink; l != nil && !l.IsClosed() && l.Backlog() < maxLinkBacklog {
+		l.Send(response)
+	} else {
+		p.send(response)
+	}
+}
+
 func (p *peer) OnMessage(l *link.Link, message protocol.Message) {
 	if p.node.isClosed {
 		return
 	}
 	switch message := message.(type) {
 	case *protocol.RaftMessage:
+		if raftpb.MessageType(message.Kind) == raftpb.MsgApp {
+			p.appendLink = l
+		}
 		p.node.onRaftMessage(p, message)
 	case *protocol.PeerHeartbeat:
 		p.onHeartbeat(l, message)
@@ -128,12 +145,21 @@ func (p *peer) OnClose(l *link.Link, _ error) {
 	case p.control, p.data:
 		p.disconnect()
 	case p.heartbeatLink:
-		// The process has probably ended, so its followers need not wait for the timeout.
 		p.heartbeatLink, p.heardAt = nil, 0
-		for _, g := range p.node.sortedGroups {
-			if g.routes[g.election.leaderID] == p {
-				g.replaceLeader()
-			}
+		p.replaceLeaders()
+	case p.appendLink:
+		// An append that arrived after the other link closed has restored its sender as the leader.
+		if p.heartbeatLink == nil {
+			p.replaceLeaders()
+		}
+	}
+}
+
+// replaceLeaders starts elections without waiting for the timeout, because the peer's process has probably ended.
+func (p *peer) replaceLeaders() {
+	for _, g := range p.node.sortedGroups {
+		if g.routes[g.election.leaderID] == p {
+			g.replaceLeader()
 		}
 	}
 }
