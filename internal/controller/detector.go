@@ -26,6 +26,8 @@ const (
 type detector struct {
 	uptime    time.Duration
 	allowance time.Duration
+	// partitionAllowance grows with reports of partitions that ended without an eviction.
+	partitionAllowance time.Duration
 	// Each is positive while the controller may be cut off from the role.
 	storeIsolation, hostIsolation, gatewayIsolation isolation
 }
@@ -90,6 +92,7 @@ func extendAllowance(allowance, lateness time.Duration) time.Duration {
 func (c *Controller) advanceDetector(lateness time.Duration) {
 	d := &c.detector
 	d.allowance = extendAllowance(max(d.allowance-allowanceDecay, 0), lateness)
+	d.partitionAllowance = max(d.partitionAllowance-allowanceDecay, 0)
 	d.uptime += tickInterval
 	d.storeIsolation.advance(c.view == nil || c.hasSystemMajority((*peer).isAlive))
 	d.hostIsolation.advance(c.isHalfAlive(protocol.RoleHost))

@@ -62,7 +62,10 @@ func (c *Controller) evictHosts(d *draft) {
 	reports := c.tallyReachability()
 	for _, p := range hosts {
 		partitionCause, isPartitioned := reports.findPartition(p)
-		if p.partitionedFor += tickInterval; !isPartitioned {
+		if isPartitioned {
+			p.partitionedFor += tickInterval
+		} else {
+			c.detector.partitionAllowance = extendAllowance(c.detector.partitionAllowance, p.partitionedFor)
 			p.partitionedFor = 0
 		}
 		switch {
@@ -76,7 +79,7 @@ func (c *Controller) evictHosts(d *draft) {
 				c.term.suspects[p.ID] = c.loop.Now()
 				c.evict(d, p, causeSilence)
 			}
-		case p.partitionedFor > partitionTimeout+max(p.allowance, c.detector.allowance):
+		case p.partitionedFor > c.getPartitionTimeout(p):
 			if c.findStrandedRoomType(d, p) == nil && c.hasEvictionBudget(aliveCount-1) {
 				aliveCount--
 				c.evict(d, p, partitionCause)
@@ -84,6 +87,17 @@ func (c *Controller) evictHosts(d *draft) {
 			}
 		}
 	}
+}
+
+// getPartitionTimeout is extended for delays at either end, because an overloaded node answers late.
+func (c *Controller) getPartitionTimeout(host *peer) time.Duration {
+	var storeAllowance time.Duration
+	for _, id := range host.host.UnreachableStores {
+		if store := c.findMember(id); store != nil {
+			storeAllowance = max(storeAllowance, store.allowance)
+		}
+	}
+	return partitionTimeout + max(host.allowance+storeAllowance, c.detector.allowance, c.detector.partitionAllowance)
 }
 
 // startQuarantine delays the host's readmission. Without rooms it needs neither

@@ -173,6 +173,17 @@ func TestHostThatCannotReachAStoreIsEvictedAndQuarantined(t *testing.T) {
 	c.assertViewIsStable(5 * time.Second)
 }
 
+func TestPartitionReportsThatEndExtendTheTimeout(t *testing.T) {
+	c := startCluster(t, 1, 6)
+	for index, duration := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 1200 * time.Millisecond} {
+		host := c.nodes[listIDs(protocol.RoleHost, 6)[index]]
+		host.host.UnreachableStores = []protocol.NodeID{"store-1"}
+		c.assertViewIsStable(duration)
+		host.host.UnreachableStores = nil
+		c.assertViewIsStable(time.Second)
+	}
+}
+
 func TestHostThatGatewaysCannotReachIsEvicted(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	c.nodes["gateway-0"].gateway.UnreachableHosts = []protocol.Incarnation{c.nodes["host-0"].agent.Incarnation()}

@@ -39,8 +39,7 @@ type Client struct {
 	view        *protocol.View
 	addresses   map[protocol.NodeID]string
 	connections map[connectionKey]*connection
-	// lastReportTimes has when each store last answered a leader query.
-	lastReportTimes map[protocol.NodeID]env.Instant
+	silences    map[protocol.NodeID]*silence
 
 	shards map[protocol.ShardID]*shard
 	// activeShards includes every shard with unanswered requests.
@@ -62,13 +61,13 @@ type Client struct {
 // New returns a client that dials through endpoint. It holds commands until it has a view.
 func New(endpoint *link.Endpoint) *Client {
 	c := &Client{
-		loop:            endpoint.Loop(),
-		endpoint:        endpoint,
-		view:            &protocol.View{},
-		connections:     map[connectionKey]*connection{},
-		lastReportTimes: map[protocol.NodeID]env.Instant{},
-		shards:          map[protocol.ShardID]*shard{},
-		attempts:        map[uint64]*Request{},
+		loop:        endpoint.Loop(),
+		endpoint:    endpoint,
+		view:        &protocol.View{},
+		connections: map[connectionKey]*connection{},
+		silences:    map[protocol.NodeID]*silence{},
+		shards:      map[protocol.ShardID]*shard{},
+		attempts:    map[uint64]*Request{},
 	}
 	c.timer = c.loop.AfterFunc(queryInterval, c.checkShards)
 	c.timer.Stop()
@@ -129,7 +128,10 @@ func (c *Client) ListUnreachableStores() []protocol.NodeID {
 		}
 	}
 	slices.Sort(stores)
-	return slices.DeleteFunc(slices.Compact(stores), func(store protocol.NodeID) bool { return c.lastReportTimes[store] >= deadline })
+	return slices.DeleteFunc(slices.Compact(stores), func(store protocol.NodeID) bool {
+		// The first query follows a command by up to two intervals.
+		return c.silences[store] == nil || c.silences[store].duration < unreachableTimeout-2*queryInterval
+	})
 }
 
 // IsReachable reports whether [Client.ListUnreachableStores] is empty.

@@ -25,6 +25,7 @@ type fixture struct {
 	processes []*simenv.Process
 	stores    []*storetest.Store
 	client    *storeclient.Client
+	host      *simenv.Process
 
 	submittedSeq, completedSeq uint64
 }
@@ -49,7 +50,8 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 
 func (f *fixture) newClient() *storeclient.Client {
 	identity := protocol.Identity{Node: "host", Role: protocol.RoleHost, Incarnation: 1}
-	return storeclient.New(link.NewEndpoint(f.world.NewProcess("host"), identity, nil, slog.New(slog.DiscardHandler)))
+	f.host = f.world.NewProcess("host")
+	return storeclient.New(link.NewEndpoint(f.host, identity, nil, slog.New(slog.DiscardHandler)))
 }
 
 // submitCommit submits the next commit, and checks that it succeeds once and in order.
@@ -165,6 +167,16 @@ func TestCommitsWaitForACongestedLink(t *testing.T) {
 	for range 8 {
 		f.submitCommit(protocol.Write{Value: value})
 	}
+	f.waitForCommits(time.Second)
+}
+
+func TestOwnPauseMakesNoStoreUnreachable(t *testing.T) {
+	f := newFixture(t, 1)
+	f.submitCommit()
+	f.host.Pause()
+	f.world.RunFor(time.Second)
+	require.True(t, f.client.IsReachable())
+	f.host.Resume()
 	f.waitForCommits(time.Second)
 }
 

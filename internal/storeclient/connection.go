@@ -30,17 +30,22 @@ type connection struct {
 	// unsentIDs are the attempts that wait for the congested link to drain.
 	unsentIDs deque.Deque[uint64]
 	query     protocol.LeaderQuery
-	// unansweredTime is how long the store has been silent while it was queried. Each query
-	// adds at most queryInterval, so that a pause of this process does not count.
-	unansweredTime time.Duration
-	lastQueryTime  env.Instant
+	silence   *silence
+}
+
+// silence is how long a store has sent no message while it was queried. Each query adds
+// at most queryInterval, so that a client which is itself delayed does not blame the store.
+type silence struct {
+	duration      time.Duration
+	lastQueryTime env.Instant
 }
 
 func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) *connection {
 	key := connectionKey{store, class}
 	conn := c.connections[key]
 	if conn == nil {
-		conn = &connection{connectionKey: key, client: c}
+		c.silences[store] = cmp.Or(c.silences[store], new(silence))
+		conn = &connection{connectionKey: key, client: c, silence: c.silences[store]}
 		// Any incarnation is accepted, because a store can restart while no controller publishes views.
 		conn.link = c.endpoint.Dial(c.addresses[store], 0, class, conn)
 		if class == protocol.ClassData {
@@ -75,15 +80,12 @@ func (c *connection) queryLeader(id protocol.ShardID) {
 
 func (c *connection) sendQuery() {
 	now := c.client.loop.Now()
-	c.unansweredTime += min(now.Sub(c.lastQueryTime), queryInterval)
-	if c.link.LastReceived() >= c.lastQueryTime {
-		c.unansweredTime = 0
-	}
-	if c.unansweredTime > redialTimeout {
+	c.silence.duration += min(now.Sub(c.silence.lastQueryTime), queryInterval)
+	if min(c.silence.duration, now.Sub(c.link.LastReceived())) > redialTimeout {
 		c.link.Fail(link.ErrSilent)
 	}
 	c.link.Send(&c.query)
-	c.query.Shards, c.lastQueryTime = c.query.Shards[:0], now
+	c.query.Shards, c.silence.lastQueryTime = c.query.Shards[:0], now
 }
 
 func (c *connection) OnDrained(*link.Link) {
@@ -95,13 +97,15 @@ func (c *connection) OnDrained(*link.Link) {
 }
 
 func (c *connection) OnMessage(_ *link.Link, message protocol.Message) {
+	if c.class == protocol.ClassData {
+		c.silence.duration = 0
+	}
 	switch message := message.(type) {
 	case *protocol.StoreReply:
 		if request := c.client.attempts[message.ID]; request != nil {
 			request.shard.handleReply(request, message)
 		}
 	case *protocol.LeaderReport:
-		c.client.lastReportTimes[c.store] = c.client.loop.Now()
 		for _, report := range message.Leaders {
 			if s := c.client.shards[report.Shard]; s != nil {
 				s.handleReport(c.store, report)

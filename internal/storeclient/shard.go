@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// queryInterval is the age at which a command is overdue, and the longest time between leader queries.
+	// queryInterval is the least age at which a command is overdue, and the longest time between leader queries.
 	queryInterval = 40 * time.Millisecond
+	// While commits are slow, a command is overdue at overdueLatencyFactor times their latency, so
+	// that queries do not add to an overload. No election ends before maxOverdueAge of silence.
+	overdueLatencyFactor = 8
+	maxOverdueAge        = 240 * time.Millisecond
 	// minRetryDelay is about as long as a leadership transfer.
 	minRetryDelay = time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
@@ -180,8 +184,9 @@ func (s *shard) scheduleQuery(now env.Instant) {
 }
 
 func (s *shard) queryLeaderIfDue(now env.Instant) {
+	overdueAge := min(max(overdueLatencyFactor*s.client.GetCommitLatency(), queryInterval), maxOverdueAge)
 	switch {
-	case s.leader != "" && now.Sub(s.requests.first.submitTime) < queryInterval:
+	case s.leader != "" && now.Sub(s.requests.first.submitTime) < overdueAge:
 		return
 	case now < s.queryTime:
 		s.client.scheduleCheck(s.queryTime)
