@@ -1,9 +1,13 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"os"
 	"strconv"
+	"syscall"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -64,27 +68,37 @@ func ReservePorts() (basePort int, release func(), err error) {
 
 func isRangeFree(basePort int) bool {
 	for offset := range PortCount {
-		if checkAddressFree(formatLoopbackAddress(basePort+offset)) != nil {
+		if CheckAddressFree(formatLoopbackAddress(basePort+offset)) != nil {
 			return false
 		}
 	}
 	return true
 }
 
-func checkAddressFree(address string) error {
-	// A child that is forked meanwhile would hold the listener until its exec.
-	forkMutex.Lock()
-	defer forkMutex.Unlock()
-	listener, err := net.Listen("tcp", address)
+// CheckAddressFree returns an error if a listener could not bind address, an IPv4 address and port.
+func CheckAddressFree(address string) error {
+	parsed, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	// A child that any goroutine forks meanwhile would hold the socket until its exec.
+	// net.Listen cannot be called under this lock, because on macOS it takes the lock too.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	return os.NewSyscallError("bind "+address, errors.Join(
+		syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Addr: parsed.Addr().As4(), Port: int(parsed.Port())}),
+		syscall.Close(socket),
+	))
 }
 
 func checkNodePortsFree(node Node) error {
 	for _, address := range []string{node.Address, node.MonitoringAddress} {
-		if err := checkAddressFree(address); err != nil {
+		if err := CheckAddressFree(address); err != nil {
 			return fmt.Errorf("%s cannot start: %w; free the port or choose another --base-port", node.ID, err)
 		}
 	}

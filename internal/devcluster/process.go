@@ -8,15 +8,11 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
-	"sync"
 	"syscall"
 )
 
 // maxLogTailBytes bounds the part of a log that an error quotes.
 const maxLogTailBytes = 2048
-
-// forkMutex keeps the start of a process apart from the probing of a port.
-var forkMutex sync.Mutex
 
 // process is one execution of a node.
 type process struct {
@@ -54,9 +50,7 @@ func (p *process) run(started chan<- error) {
 	// Linux sends the parent-death signal when the thread that forked ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	forkMutex.Lock()
 	err := p.command.Start()
-	forkMutex.Unlock()
 	started <- err
 	if err == nil {
 		_ = p.command.Wait() // The outcome is read from ProcessState.
