@@ -99,7 +99,10 @@ func (c *testCluster) initialize(storeCount int) {
 
 func runSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := range uint64(10) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { test(t, seed) })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -99,20 +100,23 @@ func TestIsolatedControllerConfirmsNoMembership(t *testing.T) {
 
 func TestPartialPartitionsCauseNoDuel(t *testing.T) {
 	for seed := range uint64(40) {
-		c := startCluster(t, seed, 6)
-		ids := slices.Concat(slices.Sorted(maps.Keys(c.nodes)), listIDs(protocol.RoleController, 3))
-		for _, controller := range c.controllers {
-			for _, id := range ids {
-				c.Network.SetBlocked(controller.Machine(), string(id), c.Rand().IntN(5) == 0)
-				c.Network.SetBlocked(string(id), controller.Machine(), c.Rand().IntN(5) == 0)
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, seed, 6)
+			ids := slices.Concat(slices.Sorted(maps.Keys(c.nodes)), listIDs(protocol.RoleController, 3))
+			for _, controller := range c.controllers {
+				for _, id := range ids {
+					c.Network.SetBlocked(controller.Machine(), string(id), c.Rand().IntN(5) == 0)
+					c.Network.SetBlocked(string(id), controller.Machine(), c.Rand().IntN(5) == 0)
+				}
 			}
-		}
-		c.RunFor(10 * time.Second)
-		epoch := c.getEpoch()
-		c.RunFor(20 * time.Second)
-		require.Equal(t, epoch, c.getEpoch(), "seed %d", seed)
-		c.Network.Heal()
-		c.waitUntilAllJoined(3 * time.Second)
+			c.RunFor(10 * time.Second)
+			epoch := c.getEpoch()
+			c.RunFor(20 * time.Second)
+			require.Equal(t, epoch, c.getEpoch())
+			c.Network.Heal()
+			c.waitUntilAllJoined(3 * time.Second)
+		})
 	}
 }
 

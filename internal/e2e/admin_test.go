@@ -11,6 +11,7 @@ import (
 )
 
 func TestStatusAndMonitoringDescribeEveryNode(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.ExtraArgs = func(node devcluster.Node) []string { return []string{"--zone", "zone-of-" + node.ID} }
 	})
@@ -45,6 +46,7 @@ func TestStatusAndMonitoringDescribeEveryNode(t *testing.T) {
 }
 
 func TestMoveChangesOwnerAndEpoch(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	room := getLoadRoom(0)
@@ -66,6 +68,7 @@ func TestMoveChangesOwnerAndEpoch(t *testing.T) {
 }
 
 func TestDrainEmptiesEveryHostButTheLast(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	cluster.runAdmin("drain", "host-9").requireFailure("host-9")
@@ -85,6 +88,7 @@ func TestDrainEmptiesEveryHostButTheLast(t *testing.T) {
 }
 
 func TestDecommissionReplacesAStoreUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	added, err := cluster.AddNode(newContext(t), protocol.RoleStore, "")
@@ -103,6 +107,7 @@ func TestDecommissionReplacesAStoreUnderLoad(t *testing.T) {
 }
 
 func TestForceRecoverRestartsShardsFromOneStore(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
 	cluster.runAdmin("force-recover", "1", "--accept-data-loss").requireFailure("needs no recovery")

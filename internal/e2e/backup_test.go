@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // slowRateFlag makes the copy of a room from fillLargeTree last three seconds.
@@ -51,6 +52,7 @@ func (c *testCluster) requireLargeTree(name string, expected treeNode) {
 }
 
 func TestBackupUnderLoadRestoresIntoAnotherShardCount(t *testing.T) {
+	t.Parallel()
 	source, path := startCluster(t), newBackupPath(t)
 	load := startLoad(t, source.GetManifest())
 	load.mutex.Lock()
@@ -78,9 +80,8 @@ func TestBackupUnderLoadRestoresIntoAnotherShardCount(t *testing.T) {
 }
 
 func TestExportIsOneSnapshotWhileTheRoomChanges(t *testing.T) {
-	enableTreeType(t)
-	t.Setenv("ROOMD_CHECKPOINT_BYTES", "1MiB")
-	cluster := startCluster(t)
+	t.Parallel()
+	cluster := startTreeCluster(t, withFlags(flagsByRole{protocol.RoleStore: "--checkpoint-bytes 1MiB"}))
 	for _, killsLeader := range []bool{false, true} {
 		name, path := fmt.Sprint("large-", killsLeader), newBackupPath(t)
 		expected := cluster.fillLargeTree(name, "a")
@@ -112,8 +113,8 @@ func waitForPartialFile(t *testing.T, path string) {
 }
 
 func TestRestoreAdvancesEpochsAndEndsStreamsAndSessions(t *testing.T) {
-	enableTreeType(t)
-	cluster, path := startCluster(t), newBackupPath(t)
+	t.Parallel()
+	cluster, path := startTreeCluster(t), newBackupPath(t)
 	gateways := cluster.GetManifest().ListGatewayURLs()
 	editor := joinRoom(t, gateways[0], "whiteboard/demo")
 	editor.putEntry("key", "saved")
@@ -140,8 +141,8 @@ func TestRestoreAdvancesEpochsAndEndsStreamsAndSessions(t *testing.T) {
 }
 
 func TestRestoredRoomsRunAlarmsAndCloseEventsWithoutAClient(t *testing.T) {
-	enableTreeType(t)
-	source, target, path := startCluster(t), startCluster(t), newBackupPath(t)
+	t.Parallel()
+	source, target, path := startTreeCluster(t), startTreeCluster(t), newBackupPath(t)
 	client, _ := source.openSession("tree/socket?record_close")
 	source.sendTreeRequest(http.MethodPost, fmt.Sprint("due?alarm=", time.Now().Add(3*time.Second).UnixMilli()), "")
 	source.runAdmin("backup", path).requireSuccess()
@@ -163,8 +164,8 @@ func TestRestoredRoomsRunAlarmsAndCloseEventsWithoutAClient(t *testing.T) {
 }
 
 func TestKilledImportServesNothingUntilItIsRepeated(t *testing.T) {
-	enableTreeType(t)
-	cluster, path := startCluster(t), newBackupPath(t)
+	t.Parallel()
+	cluster, path := startTreeCluster(t), newBackupPath(t)
 	expected := cluster.fillLargeTree("large", "a")
 	cluster.runAdmin("export", "tree/large", path).requireSuccess()
 	cluster.sendTreeRequest(http.MethodPut, "copy?key=stale", "value")
@@ -196,6 +197,7 @@ func (c *testCluster) waitUntilRestoring(room string) {
 }
 
 func TestBackupCommandsRefuseBadInputWithoutAChange(t *testing.T) {
+	t.Parallel()
 	cluster, path := startCluster(t), newBackupPath(t)
 	client := joinRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "whiteboard/demo")
 	joinRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "whiteboard/other")
@@ -222,13 +224,13 @@ func TestBackupCommandsRefuseBadInputWithoutAChange(t *testing.T) {
 
 // Each testdata/*.backup is a backup of a data directory fixture. Never replace one.
 func TestEarlierBackupsRestoreWithAllContent(t *testing.T) {
-	enableTreeType(t)
+	t.Parallel()
 	paths, _ := filepath.Glob("testdata/*.backup")
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		path, err := filepath.Abs(path)
 		require.NoError(t, err)
-		cluster := startCluster(t)
+		cluster := startTreeCluster(t)
 		cluster.runAdmin("restore", path).requireSuccess()
 		require.Contains(t, cluster.runAdmin("restore", path).requireSuccess(), "Restored 0 rooms. Skipped 7 rooms")
 		cluster.verifyFixtureRooms()

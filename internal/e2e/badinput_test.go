@@ -16,6 +16,7 @@ import (
 )
 
 func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	gatewayURL, busyRoom := load.gatewayURLs[0], getLoadRoom(0)

@@ -16,10 +16,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/history"
 )
 
-// setTemporaryDirectory sets TMPDIR to a directory that must be empty at the end of the test.
-func setTemporaryDirectory(t *testing.T) string {
+// newTemporaryDirectory returns a directory for TMPDIR that must be empty at the end of the test.
+func newTemporaryDirectory(t *testing.T) string {
 	directory := t.TempDir()
-	t.Setenv("TMPDIR", directory)
 	t.Cleanup(func() {
 		entries, err := os.ReadDir(directory)
 		require.NoError(t, err)
@@ -29,11 +28,11 @@ func setTemporaryDirectory(t *testing.T) string {
 }
 
 // runChaos sets no timeout, because the command bounds each of its own waits.
-func runChaos(t *testing.T, flags ...string) (*history.Report, error) {
+func runChaos(t *testing.T, environment []string, flags ...string) (*history.Report, error) {
 	t.Helper()
 	var stderr bytes.Buffer
 	command := exec.CommandContext(t.Context(), binaryPath, append([]string{"chaos", "--json"}, flags...)...)
-	command.Stderr = &stderr
+	command.Env, command.Stderr = append(os.Environ(), environment...), &stderr
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("%w\n%s\n%s", err, &stderr, output)
@@ -44,9 +43,9 @@ func runChaos(t *testing.T, flags ...string) (*history.Report, error) {
 }
 
 func TestChaosExercisesEveryPromise(t *testing.T) {
-	setTemporaryDirectory(t)
+	t.Parallel()
 	historyPath := filepath.Join(t.TempDir(), "history.jsonl")
-	report, err := runChaos(t, "--seed=1", "--duration=15s", "--history", historyPath)
+	report, err := runChaos(t, []string{"TMPDIR=" + newTemporaryDirectory(t)}, "--seed=1", "--duration=15s", "--history", historyPath)
 	require.NoError(t, err)
 	for index, verdict := range report.Verdicts {
 		require.Positive(t, verdict.EvidenceCount, "P%d", index+1)
@@ -55,8 +54,9 @@ func TestChaosExercisesEveryPromise(t *testing.T) {
 }
 
 func TestInterruptedChaosLeavesNoProcessOrFile(t *testing.T) {
-	directory := setTemporaryDirectory(t)
-	chaos := startProcess(t, filepath.Join(t.TempDir(), "chaos.log"), binaryPath, "chaos", "--seed=1", "--faults=pause")
+	t.Parallel()
+	directory := newTemporaryDirectory(t)
+	chaos := startProcess(t, filepath.Join(t.TempDir(), "chaos.log"), "env", "TMPDIR="+directory, binaryPath, "chaos", "--seed=1", "--faults=pause")
 	chaos.waitForOutput("1 rounds")
 	manifest, err := devcluster.ReadManifest(waitForFiles(t, filepath.Join(directory, "roomd-chaos-*"))[0])
 	require.NoError(t, err)
@@ -65,7 +65,7 @@ func TestInterruptedChaosLeavesNoProcessOrFile(t *testing.T) {
 }
 
 func TestChaosRefusesInvalidFlags(t *testing.T) {
-	setTemporaryDirectory(t)
+	t.Setenv("TMPDIR", newTemporaryDirectory(t))
 	runCommand(t, "chaos", "--duration=1s").requireFailure("--duration is 1s, expected 5s to")
 	runCommand(t, "chaos", "--profile=other").requireFailure(`--profile is "other"`)
 	runCommand(t, "chaos", "--profile=single", "--faults=old-disk").requireFailure(`--faults has "old-disk"`)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestDecommissionedStoreStaysDrainedAfterARestart(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, func(config *devcluster.Config) { config.StoreCount = 4 })
 	cluster.runAdmin("decommission", "store-0").requireSuccess()
 	require.NoError(t, cluster.StopNode(newContext(t), "store-0"))

@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +12,7 @@ import (
 )
 
 func TestRollingRestartOfHostsClosesNoSocket(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	before := cluster.inspectRoom(getLoadRoom(0))
@@ -23,10 +22,10 @@ func TestRollingRestartOfHostsClosesNoSocket(t *testing.T) {
 }
 
 func TestDeployWithSparesReplacesTheBinary(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
-	nextBinary := filepath.Join(t.TempDir(), "roomd")
-	require.NoError(t, os.Symlink(binaryPath, nextBinary))
+	nextBinary := linkBinary(t, "roomd")
 	require.NoError(t, cluster.DeployHosts(newContext(t), devcluster.Deployment{Binary: nextBinary, SpareCount: 2, Parallelism: 2}))
 	hosts := cluster.GetManifest().ListNodes(protocol.RoleHost)
 	require.Len(t, hosts, 3)
@@ -37,6 +36,7 @@ func TestDeployWithSparesReplacesTheBinary(t *testing.T) {
 }
 
 func TestRollingRestartOfStoresAndControllersClosesNoSocket(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	for _, role := range []protocol.Role{protocol.RoleStore, protocol.RoleController} {
@@ -48,6 +48,7 @@ func TestRollingRestartOfStoresAndControllersClosesNoSocket(t *testing.T) {
 }
 
 func TestSecondSignalEndsAShutdown(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	manifest := cluster.GetManifest()
 	node := manifest.ListNodes(protocol.RoleHost)[0]

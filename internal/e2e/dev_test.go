@@ -16,6 +16,7 @@ import (
 )
 
 func TestDevWritesTheManifest(t *testing.T) {
+	t.Parallel()
 	fixture := newDevFixture(t)
 	fixture.startDev()
 	content, err := os.ReadFile(filepath.Join(fixture.dataDirectory, "cluster.json"))
@@ -41,6 +42,7 @@ func TestDevWritesTheManifest(t *testing.T) {
 }
 
 func TestDevStopsEveryNodeAndKeepsTheData(t *testing.T) {
+	t.Parallel()
 	for _, flags := range [][]string{nil, {"--stores=1", "--hosts=1", "--gateways=1", "--controllers=1"}} {
 		fixture := newDevFixture(t)
 		expectedEntries := map[string]string{}
@@ -62,6 +64,7 @@ func TestDevStopsEveryNodeAndKeepsTheData(t *testing.T) {
 }
 
 func TestDevRestartsANodeThatExits(t *testing.T) {
+	t.Parallel()
 	fixture := newDevFixture(t)
 	dev, manifest := fixture.startDev()
 	load := startLoad(t, manifest)
@@ -75,6 +78,7 @@ func TestDevRestartsANodeThatExits(t *testing.T) {
 }
 
 func TestDevWithNoRestartLeavesANodeDown(t *testing.T) {
+	t.Parallel()
 	dev, manifest := newDevFixture(t).startDev("--no-restart")
 	host := manifest.ListNodes(protocol.RoleHost)[0]
 	require.NoError(t, syscall.Kill(host.PID, syscall.SIGTERM))
@@ -86,6 +90,7 @@ func TestDevWithNoRestartLeavesANodeDown(t *testing.T) {
 }
 
 func TestKilledDevLeavesNoOrphans(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has a parent-death signal")
 	}
@@ -95,6 +100,7 @@ func TestKilledDevLeavesNoOrphans(t *testing.T) {
 }
 
 func TestDevRefusesResourcesInUse(t *testing.T) {
+	t.Parallel()
 	fixture := newDevFixture(t)
 	_, manifest := fixture.startDev()
 
@@ -108,6 +114,7 @@ func TestDevRefusesResourcesInUse(t *testing.T) {
 }
 
 func TestDevRefusesToOmitAStoreThatHasData(t *testing.T) {
+	t.Parallel()
 	fixture := newDevFixture(t)
 	dev, manifest := fixture.startDev()
 	joinRoom(t, manifest.ListGatewayURLs()[0], "whiteboard/demo").putEntry("key", "value")
@@ -119,6 +126,7 @@ func TestDevRefusesToOmitAStoreThatHasData(t *testing.T) {
 }
 
 func TestDevStopsWithGoRun(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux names a script's process after the script")
 	}

@@ -35,7 +35,7 @@ const (
 var largeFixtureValue = strings.Repeat("0123456789", 10_000)
 
 func TestEarlierDataDirectoriesOpenWithAllContent(t *testing.T) {
-	enableTreeType(t)
+	t.Parallel()
 	paths, _ := filepath.Glob("testdata/data-directory-*.zip")
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
@@ -43,7 +43,7 @@ func TestEarlierDataDirectoriesOpenWithAllContent(t *testing.T) {
 			archive, err := zip.OpenReader(path)
 			require.NoError(t, err)
 			defer archive.Close()
-			cluster := startCluster(t, func(config *devcluster.Config) { require.NoError(t, os.CopyFS(config.DataDirectory, archive)) })
+			cluster := startTreeCluster(t, func(config *devcluster.Config) { require.NoError(t, os.CopyFS(config.DataDirectory, archive)) })
 			cluster.verifyFixtureRooms()
 
 			session, err := os.ReadFile(filepath.Join(cluster.dataDirectory, sessionFile))
@@ -91,14 +91,14 @@ func (c *testCluster) waitForAlarm(name string) {
 }
 
 func TestWriteDataDirectoryFixture(t *testing.T) {
+	t.Parallel()
 	if *fixtureOutput == "" {
 		t.Skip("-fixture-output is not set")
 	}
-	enableTreeType(t)
 	directory := newDataDirectory(t)
 	startWithCheckpointInterval := func(interval string) *testCluster {
-		t.Setenv("ROOMD_CHECKPOINT_INTERVAL", interval)
-		return startCluster(t, func(config *devcluster.Config) { config.DataDirectory = directory })
+		flags := flagsByRole{protocol.RoleStore: "--checkpoint-interval " + interval}
+		return startTreeCluster(t, withFlags(flags), func(config *devcluster.Config) { config.DataDirectory = directory })
 	}
 	cluster := startWithCheckpointInterval("200ms")
 	cluster.writeCheckpointedRooms()

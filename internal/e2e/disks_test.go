@@ -81,6 +81,7 @@ func waitForFiles(t *testing.T, pattern string) (paths []string) {
 }
 
 func TestStoreWithAnEmptyDiskIsRepairedUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, enableDiskFaults)
 	load := startLoad(t, cluster.GetManifest())
 	cluster.waitUntilHealthy()
@@ -89,6 +90,7 @@ func TestStoreWithAnEmptyDiskIsRepairedUnderLoad(t *testing.T) {
 }
 
 func TestStoreWithAnOldDiskCatchesUpUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, enableDiskFaults)
 	load := startLoad(t, cluster.GetManifest())
 	cluster.waitUntilHealthy()
@@ -104,6 +106,7 @@ func TestStoreWithAnOldDiskCatchesUpUnderLoad(t *testing.T) {
 }
 
 func TestStoreWithFlippedBitsIsRepairedUnderLoad(t *testing.T) {
+	t.Parallel()
 	for name, pattern := range map[string]string{"log": "raft-log/*", "tables": "room-state/*.sst", "manifest": "room-state/MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, enableDiskFaults)
@@ -130,6 +133,7 @@ func TestStoreWithFlippedBitsIsRepairedUnderLoad(t *testing.T) {
 }
 
 func TestLeaderWithAStalledDiskStepsDown(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, enableDiskFaults)
 	load := startLoad(t, cluster.GetManifest())
 	cluster.waitForLeadership("store-0")
@@ -143,6 +147,7 @@ func TestLeaderWithAStalledDiskStepsDown(t *testing.T) {
 }
 
 func TestFullDisksRefuseWritesAndCorruptNothing(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, enableDiskFaults)
 	load := startLoad(t, cluster.GetManifest())
 	client := joinRoom(t, load.gatewayURLs[0], "whiteboard/full")
@@ -172,6 +177,7 @@ func TestFullDisksRefuseWritesAndCorruptNothing(t *testing.T) {
 }
 
 func TestStoreSurvivesAFullDiskAtItsManifest(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, enableDiskFaults)
 	load := startLoad(t, cluster.GetManifest())
 	cluster.setDiskFaults(faultfile.Settings{NoSpacePrefix: "MANIFEST"}, "store-0")

@@ -5,10 +5,11 @@
 // The test binary is also the roomd binary, so nothing is built at run time, and
 // under -race the nodes have the race detector too. A typical test is:
 //
+//	t.Parallel()
 //	cluster := startCluster(t)
 //	load := startLoad(t, cluster.GetManifest())
 //	require.NoError(t, cluster.KillNode("store-0"))
 //	load.stopAndVerify()
 //
-// The tests run one at a time, so that two cores suffice.
+// Each test has its own cluster and port range. A few run at a time, so that two cores suffice.
 package e2e

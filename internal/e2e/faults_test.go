@@ -9,6 +9,7 @@ import (
 )
 
 func TestKilledHostClosesNoSocket(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	before := cluster.inspectRoom(getLoadRoom(0))
@@ -20,6 +21,7 @@ func TestKilledHostClosesNoSocket(t *testing.T) {
 }
 
 func TestHostPausedForTenSecondsClosesNoSocket(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	paused := cluster.inspectRoom(getLoadRoom(0)).Owner
@@ -37,6 +39,7 @@ func TestHostPausedForTenSecondsClosesNoSocket(t *testing.T) {
 }
 
 func TestKilledStoreClosesNoSocket(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	// The second round needs the first round's store for its quorum.
@@ -51,6 +54,7 @@ func TestKilledStoreClosesNoSocket(t *testing.T) {
 }
 
 func TestStandbyReplacesAKilledController(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	killed := cluster.waitForActiveController()
@@ -66,6 +70,7 @@ func TestStandbyReplacesAKilledController(t *testing.T) {
 }
 
 func TestEditsAndNewRoomsNeedNoController(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	require.NoError(t, cluster.KillNode("controller-0"))
@@ -76,6 +81,7 @@ func TestEditsAndNewRoomsNeedNoController(t *testing.T) {
 }
 
 func TestAcknowledgedEditsSurviveKillingEveryProcess(t *testing.T) {
+	t.Parallel()
 	for _, restartMethod := range []string{"manifest", "dev"} {
 		t.Run("restart by "+restartMethod, func(t *testing.T) {
 			fixture := newDevFixture(t)

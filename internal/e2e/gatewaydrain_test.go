@@ -19,6 +19,7 @@ import (
 )
 
 func TestDrainingGatewayFailsReadinessAndCommitsAcceptedFrames(t *testing.T) {
+	t.Parallel()
 	const editCount = 20
 	cluster := startCluster(t)
 	gateways := cluster.GetManifest().ListNodes(protocol.RoleGateway)
@@ -57,10 +58,10 @@ func TestDrainingGatewayFailsReadinessAndCommitsAcceptedFrames(t *testing.T) {
 }
 
 func TestDrainingGatewayClosesItsSocketsGradually(t *testing.T) {
+	t.Parallel()
 	// One loop closes at most 2,000 sockets per second, unless --drain-duration requires more.
 	const socketCount, minDuration = 600, 250 * time.Millisecond
-	t.Setenv("ROOMD_LOOPS", "1")
-	cluster := startCluster(t)
+	cluster := startCluster(t, withFlags(flagsByRole{protocol.RoleGateway: "--loops 1"}))
 	gateway := cluster.GetManifest().ListNodes(protocol.RoleGateway)[0]
 	ctx, closeCodes := newContext(t), make(chan websocket.StatusCode, socketCount)
 	for index := range socketCount {

@@ -54,16 +54,13 @@ func (c *whiteboardClient) requireEcho() {
 }
 
 func startFaultyCluster(t *testing.T, hostCount int) *testCluster {
-	t.Setenv(mainVariable, faultyType.Name)
 	return startCluster(t, func(config *devcluster.Config) {
-		config.HostCount, config.RestartOnExit = hostCount, true
-		config.ExtraArgs = func(node devcluster.Node) []string {
-			return map[protocol.Role][]string{protocol.RoleHost: {"--turn-timeout", "2s"}}[node.Role]
-		}
-	})
+		config.Binary, config.HostCount, config.RestartOnExit = linkBinary(t, faultyBinaryName), hostCount, true
+	}, withFlags(flagsByRole{protocol.RoleHost: "--turn-timeout 2s"}))
 }
 
 func TestHandlerThatLoopsForeverClosesOnlyItsSocket(t *testing.T) {
+	t.Parallel()
 	cluster := startFaultyCluster(t, 3)
 	load := startLoad(t, cluster.GetManifest())
 	sender, peer := dialRoom(t, load.gatewayURLs[0], "faulty/room", nil), dialRoom(t, load.gatewayURLs[1], "faulty/room", nil)
@@ -82,6 +79,7 @@ func TestHandlerThatLoopsForeverClosesOnlyItsSocket(t *testing.T) {
 }
 
 func TestHandlerThatOverflowsTheStackClosesOnlyItsSocket(t *testing.T) {
+	t.Parallel()
 	cluster := startFaultyCluster(t, 5) // The frame crashes four hosts before it is discarded.
 	load := startLoad(t, cluster.GetManifest())
 	sender, peer := dialRoom(t, load.gatewayURLs[0], "faulty/room", nil), dialRoom(t, load.gatewayURLs[1], "faulty/room", nil)

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -19,9 +18,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/devcluster"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
-
-// edgeBinaryName is the name under which the test binary serves echoType and limitsType.
-const edgeBinaryName = "roomd-edge"
 
 // echoType returns each frame, and each HTTP request as JSON.
 var echoType = &roomd.Type{Name: "echo", New: func(roomd.Object) (roomd.Handler, error) { return echoHandler{}, nil }}
@@ -53,8 +49,7 @@ func createServerCertificate(t *testing.T) (certificatePath, keyPath string, cli
 }
 
 func startEdgeCluster(t *testing.T, gatewayFlags ...string) *edgeCluster {
-	binary := filepath.Join(t.TempDir(), edgeBinaryName)
-	require.NoError(t, os.Symlink(binaryPath, binary))
+	binary := linkBinary(t, edgeBinaryName)
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.Binary, config.GatewayCount, config.HostCount, config.ControllerCount = binary, 1, 1, 1
 		config.ExtraArgs = func(node devcluster.Node) []string {

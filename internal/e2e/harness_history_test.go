@@ -74,6 +74,7 @@ func (s *socketHistory) recordEdit(frame whiteboardFrame, observed edit) error {
 }
 
 func TestHistoryDetectsViolations(t *testing.T) {
+	t.Parallel()
 	first := whiteboardFrame{Type: "update", Version: 1, Epoch: 2}
 	for expectedError, second := range map[string]whiteboardFrame{
 		"version 3 follows 1": {Type: "update", Version: 3, Epoch: 2},

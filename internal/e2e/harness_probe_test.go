@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -38,18 +39,11 @@ func runProbeMainIfNamed() {
 }
 
 func linkProbeBinary(t *testing.T, schema int) string {
-	path := filepath.Join(t.TempDir(), fmt.Sprintf(probeBinaryFormat, schema))
-	require.NoError(t, os.Symlink(binaryPath, path))
-	return path
+	return linkBinary(t, fmt.Sprintf(probeBinaryFormat, schema))
 }
 
-type flagsByRole map[protocol.Role]string
-
 func startProbeCluster(t *testing.T, flags flagsByRole) *testCluster {
-	return startCluster(t, func(config *devcluster.Config) {
-		config.Binary = linkProbeBinary(t, 0)
-		config.ExtraArgs = func(node devcluster.Node) []string { return strings.Fields(flags[node.Role]) }
-	})
+	return startCluster(t, withFlags(flags), func(config *devcluster.Config) { config.Binary = linkProbeBinary(t, 0) })
 }
 
 // callProbeRoom sends an HTTP request through the first gateway.
@@ -66,7 +60,8 @@ func (c *testCluster) callProbeRoom(method, roomID string, command probe.Command
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s %s has status %d", method, url, response.StatusCode)
+		reason, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("%s %s has status %d: %s", method, url, response.StatusCode, reason)
 	}
 	return json.NewDecoder(response.Body).Decode(result)
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -96,13 +95,7 @@ func waitUntilPortsFree(t *testing.T, nodes ...devcluster.Node) {
 	t.Helper()
 	for _, node := range nodes {
 		for _, address := range []string{node.Address, node.MonitoringAddress} {
-			waitUntil(t, func() error {
-				listener, err := net.Listen("tcp", address)
-				if err != nil {
-					return err
-				}
-				return listener.Close()
-			})
+			waitUntil(t, func() error { return devcluster.CheckAddressFree(address) })
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -12,6 +13,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +25,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/chaos"
 	"github.com/mabrook-studio/roomd/internal/devcluster"
 	"github.com/mabrook-studio/roomd/internal/probe/proberoom"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
@@ -29,10 +33,19 @@ const (
 	waitTimeout  = time.Minute
 	pollInterval = 20 * time.Millisecond
 
+	// parallelTestCount replaces the default of one test per core. The tests mostly
+	// wait, and devcluster.ReservePorts has fewer ranges than a large machine has cores.
+	parallelTestCount = 3
+
 	testShardCount      = 4
 	maxReportedLogBytes = 6000
 	// mainVariable makes the test binary, and its children, run as roomd.
 	mainVariable = "E2E_RUN_ROOMD_MAIN"
+
+	// Under these names, the test binary serves other room types.
+	edgeBinaryName   = "roomd-edge"
+	faultyBinaryName = "roomd-faulty"
+	treeBinaryName   = "roomd-tree"
 )
 
 var (
@@ -42,17 +55,16 @@ var (
 
 func TestMain(m *testing.M) {
 	runProbeMainIfNamed()
-	if filepath.Base(os.Args[0]) == edgeBinaryName {
+	switch filepath.Base(os.Args[0]) {
+	case edgeBinaryName:
 		roomd.Main(echoType, limitsType)
+	case faultyBinaryName:
+		roomd.Main(whiteboard.Type, faultyType)
+	case treeBinaryName:
+		roomd.Main(whiteboard.Type, treeType)
 	}
 	if chaos.IsProbeRequested() {
 		roomd.Main(whiteboard.Type, proberoom.Type)
-	}
-	if os.Getenv(mainVariable) == faultyType.Name {
-		roomd.Main(whiteboard.Type, faultyType)
-	}
-	if os.Getenv(mainVariable) == treeType.Name {
-		roomd.Main(whiteboard.Type, treeType)
 	}
 	if os.Getenv(mainVariable) != "" {
 		roomd.Main(whiteboard.Type)
@@ -64,7 +76,18 @@ func TestMain(m *testing.M) {
 	os.Setenv(mainVariable, "1")
 	// By default the race detector delays each successful exit by a second.
 	os.Setenv("GORACE", "atexit_sleep_ms=0")
+	// An explicit -parallel still applies, because m.Run parses the command line.
+	if err := flag.Set("test.parallel", strconv.Itoa(parallelTestCount)); err != nil {
+		log.Fatal(err)
+	}
 	m.Run()
+}
+
+// linkBinary returns a path with the given base name that runs the test binary.
+func linkBinary(t *testing.T, name string) string {
+	path := filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.Symlink(binaryPath, path))
+	return path
 }
 
 func newContext(t *testing.T) context.Context {
@@ -129,6 +152,15 @@ func startCluster(t *testing.T, options ...func(*devcluster.Config)) *testCluste
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
 	return &testCluster{Cluster: cluster, t: t, dataDirectory: config.DataDirectory}
+}
+
+type flagsByRole map[protocol.Role]string
+
+// withFlags is an option of startCluster that adds flags to the nodes' command lines.
+func withFlags(flags flagsByRole) func(*devcluster.Config) {
+	return func(config *devcluster.Config) {
+		config.ExtraArgs = func(node devcluster.Node) []string { return strings.Fields(flags[node.Role]) }
+	}
 }
 
 // runAdmin runs an administration command against the cluster.

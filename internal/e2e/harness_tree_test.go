@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/devcluster"
 )
 
 // treeType exposes every kind of stored state over HTTP. The path names a descendant.
@@ -115,8 +116,11 @@ func readTreeNode(object roomd.Object) (treeNode, error) {
 	return node, err
 }
 
-// enableTreeType applies to the processes that the test starts afterwards.
-func enableTreeType(t *testing.T) { t.Setenv(mainVariable, treeType.Name) }
+// startTreeCluster starts a cluster that also serves treeType.
+func startTreeCluster(t *testing.T, options ...func(*devcluster.Config)) *testCluster {
+	t.Helper()
+	return startCluster(t, append(options, func(config *devcluster.Config) { config.Binary = linkBinary(t, treeBinaryName) })...)
+}
 
 // tryTreeRequest sends a request for /rooms/tree/TARGET, and returns the body of a response with status 200.
 func (c *testCluster) tryTreeRequest(method, target, body string) ([]byte, error) {

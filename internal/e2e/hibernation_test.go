@@ -17,6 +17,7 @@ import (
 )
 
 func TestMemoryPressureEvictsRoomsAndKeepsTheirSockets(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, flagsByRole{protocol.RoleHost: "--idle-timeout 1h --max-cache-bytes 16KiB"})
 	sockets := make([]*probeSocket, 60)
 	for index := range sockets {
@@ -36,6 +37,7 @@ func TestMemoryPressureEvictsRoomsAndKeepsTheirSockets(t *testing.T) {
 }
 
 func TestPingsAndAutoResponsesDoNotWakeRoom(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, flagsByRole{protocol.RoleHost: "--idle-timeout 200ms"})
 	socket := cluster.openProbeSocket(0, "room", "open")
 	cluster.waitForHibernation(1)
@@ -50,6 +52,8 @@ func TestPingsAndAutoResponsesDoNotWakeRoom(t *testing.T) {
 	require.Zero(t, cluster.sumHostMetric("turns_total")-turnCount)
 }
 
+// This test is not parallel: it saturates the CPUs, and with less of them
+// the alarms would stay below the rate even without a limiter.
 func TestOverdueAlarmsFireOnceAtBoundedRateAfterFullRestart(t *testing.T) {
 	const roomCount, storeCount, activationRate = 10_000, 3, 700
 	cluster := startProbeCluster(t, flagsByRole{

@@ -81,6 +81,7 @@ func fillStorage(room roomd.Object, size int) error {
 }
 
 func TestRoomLimitsAdmitTheirValueAndRefuseTheNext(t *testing.T) {
+	t.Parallel()
 	cluster := startEdgeCluster(t)
 	for quantity, limit := range map[string]int{
 		"key": roomd.MaxKeySize, "value": roomd.MaxValueSize, "storage": testStorageLimit,
@@ -103,6 +104,7 @@ func TestRoomLimitsAdmitTheirValueAndRefuseTheNext(t *testing.T) {
 }
 
 func TestRequestLimitsAdmitTheirValueAndRefuseTheNext(t *testing.T) {
+	t.Parallel()
 	cluster, maxFrameSize := startEdgeCluster(t), gateway.DefaultConfig().MaxFrameSize
 	checkLimit := func(limit, expectedStatus int, sendRequest func(value int) (status int, body string)) {
 		t.Helper()
@@ -135,6 +137,7 @@ func TestRequestLimitsAdmitTheirValueAndRefuseTheNext(t *testing.T) {
 }
 
 func TestSocketLimitsAdmitTheirValueAndRefuseTheNext(t *testing.T) {
+	t.Parallel()
 	cluster := startTLSEdgeCluster(t, "--max-sockets=3", "--max-room-sockets=2")
 	for _, rooms := range [][]string{{"echo/a", "echo/a"}, {"echo/b"}} {
 		for _, room := range rooms {

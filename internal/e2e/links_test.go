@@ -25,6 +25,7 @@ func createCredentials(t *testing.T) (directory string, authority []byte) {
 }
 
 func TestLinkTLSAdmitsOnlyTheClustersCredentials(t *testing.T) {
+	t.Parallel()
 	own, ownAuthority := createCredentials(t)
 	cluster := startCluster(t, func(config *devcluster.Config) { config.CredentialsDirectory = own })
 	load := startLoad(t, cluster.GetManifest())
@@ -68,6 +69,7 @@ func startProxy(t *testing.T, target string, onConnection func()) string {
 }
 
 func TestNodesDialAdvertisedAddresses(t *testing.T) {
+	t.Parallel()
 	var dialedNodes sync.Map
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.AdvertiseAddress = func(node devcluster.Node) string {

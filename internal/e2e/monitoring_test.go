@@ -28,6 +28,7 @@ func readTextFile(t *testing.T, path string) string {
 }
 
 func TestNodesExportEveryMetricOfTheDashboardAndAlerts(t *testing.T) {
+	t.Parallel()
 	dashboard := readTextFile(t, dashboardPath)
 	require.True(t, json.Valid([]byte(dashboard)))
 	names := regexp.MustCompile(`\b(roomd|process|go)_\w+`).FindAllString(dashboard+readTextFile(t, alertsPath), -1)
@@ -59,12 +60,14 @@ func TestNodesExportEveryMetricOfTheDashboardAndAlerts(t *testing.T) {
 }
 
 func TestEveryAlertIsDocumented(t *testing.T) {
+	t.Parallel()
 	manual := readTextFile(t, "../../docs/operations.md")
 	pattern := regexp.MustCompile(`\bRoomd[A-Z]\w+`)
 	require.ElementsMatch(t, pattern.FindAllString(readTextFile(t, alertsPath), -1), pattern.FindAllString(manual, -1))
 }
 
 func TestControllersServeAStatusPageWithEveryNode(t *testing.T) {
+	t.Parallel()
 	manifest := startCluster(t).GetManifest()
 	for _, controller := range manifest.ListNodes(protocol.RoleController) {
 		waitUntil(t, func() error {
@@ -80,6 +83,7 @@ func TestControllersServeAStatusPageWithEveryNode(t *testing.T) {
 }
 
 func TestDeployedConfigFilesHaveOnlyKnownKeys(t *testing.T) {
+	t.Parallel()
 	for _, platform := range []string{"systemd", "kubernetes"} {
 		path, err := filepath.Abs("../../deploy/" + platform + "/roomd.yaml")
 		require.NoError(t, err)

@@ -17,11 +17,13 @@ import (
 )
 
 func TestObjectModelSurvivesHibernation(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, flagsByRole{protocol.RoleHost: "--idle-timeout 200ms"})
 	verifyObjectModel(cluster, func(*probeSocket) { cluster.waitForHibernation(1) })
 }
 
 func TestObjectModelSurvivesMove(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, nil)
 	verifyObjectModel(cluster, interruptTask(func() {
 		target := "host-0"
@@ -33,6 +35,7 @@ func TestObjectModelSurvivesMove(t *testing.T) {
 }
 
 func TestObjectModelSurvivesHostCrash(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, nil)
 	verifyObjectModel(cluster, interruptTask(func() { require.NoError(t, cluster.KillNode(cluster.inspectRoom("probe/room").Owner)) }))
 }
@@ -81,6 +84,7 @@ func verifyObjectModel(cluster *testCluster, disturb func(*probeSocket)) {
 }
 
 func TestProbeFindsNoViolationDuringCrashes(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, flagsByRole{protocol.RoleHost: "--idle-timeout 100ms"})
 	loop, err := reactor.Start()
 	require.NoError(t, err)
@@ -110,6 +114,7 @@ func TestProbeFindsNoViolationDuringCrashes(t *testing.T) {
 }
 
 func TestRollingDeployMigratesOnceAndNeverRunsOlderSchema(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, nil)
 	sockets := make([]*probeSocket, 40)
 	for index := range sockets {

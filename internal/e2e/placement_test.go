@@ -11,6 +11,7 @@ import (
 )
 
 func TestLostStoreIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.StoreCount = 4
 		config.ExtraArgs = func(node devcluster.Node) []string {
@@ -31,6 +32,7 @@ func TestLostStoreIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestReplicasSpanZonesAndLeadersBalanceAsStoresChange(t *testing.T) {
+	t.Parallel()
 	zones := map[string]string{"store-0": "a", "store-1": "a", "store-2": "b", "store-3": "c", "store-4": "b"}
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.ShardCount = 20

@@ -15,6 +15,7 @@ import (
 
 // TestChaosCatchesARemovedSafeguard shows that each verdict can fail on real processes.
 func TestChaosCatchesARemovedSafeguard(t *testing.T) {
+	t.Parallel()
 	const maxSeedCount = 10
 	for name, test := range map[safeguard.Name]struct {
 		promise history.Promise
@@ -28,10 +29,10 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 		safeguard.ReplicaRecovery: {history.StaleDisks, "--faults=stale-quorum"},
 	} {
 		t.Run(string(name), func(t *testing.T) {
-			t.Setenv("ROOMD_REMOVE_SAFEGUARD", string(name))
-			t.Setenv("TMPDIR", t.TempDir())
+			t.Parallel()
+			environment := []string{"ROOMD_REMOVE_SAFEGUARD=" + string(name), "TMPDIR=" + t.TempDir()}
 			for seed := 1; seed <= maxSeedCount; seed++ {
-				report, err := runChaos(t, append(strings.Fields(test.flags), "--duration=20s", "--seed", strconv.Itoa(seed))...)
+				report, err := runChaos(t, environment, append(strings.Fields(test.flags), "--duration=20s", "--seed", strconv.Itoa(seed))...)
 				if violation := report.GetVerdict(test.promise).Counterexample; violation != nil {
 					t.Logf("seed %d: %s", seed, violation.Message)
 					require.Error(t, err, "a violation must make the exit status non-zero")

@@ -50,6 +50,7 @@ func exchangeRawRequest(t *testing.T, conn net.Conn, request string) (status int
 }
 
 func TestTokenAdmitsOnlyToItsRoomAndIsNeverStored(t *testing.T) {
+	t.Parallel()
 	secretPath := filepath.Join(t.TempDir(), "secret")
 	require.NoError(t, os.WriteFile(secretPath, []byte(rand.Text()+rand.Text()+"\n"), 0o600))
 	cluster := startTLSEdgeCluster(t, "--jwt-secret-file", secretPath, "--allowed-origins=https://app.example.com")
@@ -93,6 +94,7 @@ func TestTokenAdmitsOnlyToItsRoomAndIsNeverStored(t *testing.T) {
 }
 
 func TestLoopbackGatewayRefusesForeignPagesByDefault(t *testing.T) {
+	t.Parallel()
 	cluster := startEdgeCluster(t)
 	requireEcho(t, cluster.openSocket("echo/a", http.Header{"Origin": {"http://localhost:5173"}}), "hello")
 	for _, header := range []http.Header{{"Origin": {"null"}}, {"Origin": {"http://rebinding.test"}, "Host": {"rebinding.test"}}} {
@@ -101,6 +103,7 @@ func TestLoopbackGatewayRefusesForeignPagesByDefault(t *testing.T) {
 }
 
 func TestStalledKeyServerDelaysOnlyTheTokenThatNeedsIt(t *testing.T) {
+	t.Parallel()
 	var fetchCount atomic.Int32
 	stalled, released := make(chan struct{}), make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -138,6 +141,7 @@ func TestStalledKeyServerDelaysOnlyTheTokenThatNeedsIt(t *testing.T) {
 }
 
 func TestCertificateReloadsWithoutClosingSockets(t *testing.T) {
+	t.Parallel()
 	cluster := startTLSEdgeCluster(t)
 	certificatePath, keyPath, clientTLS := createServerCertificate(t)
 	require.NoError(t, os.Rename(certificatePath, cluster.certificatePath))
@@ -153,6 +157,7 @@ func TestCertificateReloadsWithoutClosingSockets(t *testing.T) {
 }
 
 func TestProxiedTLSConnectionKeepsClientAddressAcrossLoops(t *testing.T) {
+	t.Parallel()
 	cluster := startTLSEdgeCluster(t, "--trusted-proxies=127.0.0.1", "--allow-anonymous")
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
 		raw, config := cluster.dialTCP(), cluster.clientTLS.Clone()
@@ -171,6 +176,7 @@ func TestProxiedTLSConnectionKeepsClientAddressAcrossLoops(t *testing.T) {
 }
 
 func TestStalledAndExcessTLSHandshakesAreDropped(t *testing.T) {
+	t.Parallel()
 	const rate = 5
 	cluster := startTLSEdgeCluster(t, fmt.Sprint("--max-handshake-rate=", rate), "--handshake-timeout=2s")
 	startTime, admittedCount := time.Now(), 0
@@ -192,6 +198,7 @@ func TestStalledAndExcessTLSHandshakesAreDropped(t *testing.T) {
 }
 
 func TestOversizedTLSHandshakeEndsBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
 	conn := startTLSEdgeCluster(t, "--handshake-timeout=1h").dialTCP()
 	const fullRecordHeader, longHelloHeader = "\x16\x03\x01\x40\x00", "\x01\x00\xff\xff"
 	fmt.Fprint(conn, fullRecordHeader+longHelloHeader+strings.Repeat("x", 16<<10-len(fullRecordHeader+longHelloHeader)))
@@ -200,6 +207,7 @@ func TestOversizedTLSHandshakeEndsBeforeItsTimeout(t *testing.T) {
 }
 
 func TestTLSLinkReportsWhyItsDialFailed(t *testing.T) {
+	t.Parallel()
 	directory, _ := createCredentials(t)
 	unusedAddress := devcluster.GetAddress(reservePorts(t), protocol.RoleController, 0)
 	runCommand(t, "status", "--timeout=2s", "--controllers", unusedAddress, "--credentials-dir", directory).requireFailure("connection refused")

@@ -21,6 +21,7 @@ import (
 )
 
 func TestEveryKindOfDisconnectHasOneCloseEvent(t *testing.T) {
+	t.Parallel()
 	cluster := startProbeCluster(t, flagsByRole{protocol.RoleGateway: "--peer-timeout 4s", protocol.RoleController: "--gateway-timeout 3s"})
 	observer := cluster.openProbeSocket(0, "room", "observer")
 	disconnects := []struct {
@@ -53,6 +54,7 @@ func TestEveryKindOfDisconnectHasOneCloseEvent(t *testing.T) {
 }
 
 func TestOtherRoomsServeDuringJoinOfLargeRoom(t *testing.T) {
+	t.Parallel()
 	const entryCount, entrySize = 128, 512 << 10
 	cluster := startCluster(t, func(config *devcluster.Config) { config.HostCount, config.GatewayCount = 1, 1 })
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]

@@ -48,6 +48,7 @@ func sendFutureHello(t *testing.T, node devcluster.Node, minVersion uint32) (pro
 }
 
 func TestNodesAcceptALaterReleaseOnlyWithACommonProtocolVersion(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	load := startLoad(t, cluster.GetManifest())
 	for _, role := range []protocol.Role{protocol.RoleController, protocol.RoleHost, protocol.RoleStore} {
@@ -62,6 +63,7 @@ func TestNodesAcceptALaterReleaseOnlyWithACommonProtocolVersion(t *testing.T) {
 }
 
 func TestNodesAndCommandsReportAnIncompatibleController(t *testing.T) {
+	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -83,6 +85,7 @@ func TestNodesAndCommandsReportAnIncompatibleController(t *testing.T) {
 }
 
 func TestStoreRefusesALaterDiskFormatAndChangesNothing(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	body := []byte{futureVersion, 1, 2, 3}
 	identity := append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(body)), body...)

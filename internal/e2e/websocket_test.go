@@ -32,6 +32,7 @@ func encodeCloseFrame(code int, reason string) string {
 var messageSizes = []int{0, 1, 125, 126, 16 << 10, 1<<16 - 1, 1 << 16, 1<<16 + 1, 128 << 10, 128<<10 + 1, 1 << 20}
 
 func TestGatewayFollowsRFC6455(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*testing.T, ...string) *edgeCluster{"plaintext": startEdgeCluster, "TLS": startTLSEdgeCluster} {
 		t.Run(name, func(t *testing.T) {
 			cluster := start(t)

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -189,12 +190,15 @@ func TestAuditFindsLostChildState(t *testing.T) {
 
 func TestUnknownOutcomesCauseNoFalseViolation(t *testing.T) {
 	for seed := range uint64(300) {
-		f, checker := newFixture(t, seed, mixedWorkload), history.NewChecker(history.Options{})
-		f.config.OnRecord = checker.Observe
-		result := f.runWithRandomFaults(t)
-		require.NoError(t, result.Report.Err(), "seed %d", seed)
-		require.NoError(t, checker.Finish().Err(), "seed %d", seed)
-		require.Zero(t, result.Report.IncompleteRoomCount+result.UnauditedRoomCount+result.DisconnectedClientCount, "seed %d", seed)
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			f, checker := newFixture(t, seed, mixedWorkload), history.NewChecker(history.Options{})
+			f.config.OnRecord = checker.Observe
+			result := f.runWithRandomFaults(t)
+			require.NoError(t, result.Report.Err())
+			require.NoError(t, checker.Finish().Err())
+			require.Zero(t, result.Report.IncompleteRoomCount+result.UnauditedRoomCount+result.DisconnectedClientCount)
+		})
 	}
 }
 
