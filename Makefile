@@ -4,7 +4,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 CLIENT_BUNDLE := internal/devpage/client.js
 
-.PHONY: build release dev test race lint format vet-darwin check-peers build-js bundle lint-js test-js test-browser screenshot check clean
+.PHONY: build release dev test race test-safeguards lint format check-peers build-js bundle lint-js test-js test-browser screenshot check clean
 
 build:
 	go build -o bin/roomd ./cmd/roomd
@@ -27,17 +27,22 @@ dev:
 test:
 	go test ./...
 
+# The simulator under the race detector exceeds the default timeout on a few cores.
 race:
-	go test -race ./...
+	go test -race -timeout 1h ./...
 
+# Removes each safeguard in turn, and expects the simulator and "roomd chaos" to report a violation.
+test-safeguards:
+	go test -tags roomd_unsafe -timeout 1h -run RemovedSafeguard ./internal/sim ./internal/e2e
+
+# Each run covers files that the build constraints of the other exclude.
 lint: $(GOLANGCI_LINT)
-	$(GOLANGCI_LINT) run ./...
+	GOOS=linux $(GOLANGCI_LINT) run --build-tags roomd_unsafe ./...
+	GOOS=darwin GOARCH=arm64 $(GOLANGCI_LINT) run ./...
+	go mod tidy -diff
 
 format: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) fmt
-
-vet-darwin:
-	GOOS=darwin GOARCH=arm64 go vet ./...
 
 # bench/peers is a module of its own, so that roomd does not depend on the peers.
 check-peers: $(GOLANGCI_LINT)
@@ -64,7 +69,7 @@ screenshot: build-js
 	SCREENSHOT=docs/whiteboard.png npm run test:browser
 
 # Everything that CI runs.
-check: test race lint vet-darwin check-peers lint-js test-js test-browser
+check: test race test-safeguards lint check-peers lint-js test-js test-browser
 
 clean:
 	rm -rf node_modules sdk/js/dist bin dist
