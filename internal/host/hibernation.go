@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// maxStaleOutboxBytes is how much acknowledged output a hibernating room may leave
-	// in the store. Trimming less is not worth a commit.
-	maxStaleOutboxBytes = 4 << 10
 	// minReleaseAlarmDelay keeps a room without streams owned if its alarm is this near.
 	minReleaseAlarmDelay = time.Minute
 )

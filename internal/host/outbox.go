@@ -19,6 +19,9 @@ const (
 	// Once the outboxes of a host hold maxHostOutboxBytes, each is limited to minOutboxBytes.
 	maxHostOutboxBytes = 512 << 20
 	minOutboxBytes     = 32 << 10
+	// maxStaleOutboxBytes is how much delivered output a room may leave in the store. More
+	// is worth a commit, because after a crash the next owner reads it before serving.
+	maxStaleOutboxBytes = 4 << 10
 )
 
 // outbox holds the outputs of submitted commits until every stream has them.
@@ -202,6 +205,9 @@ func (r *room) trimOutbox() {
 		box.size -= oldest.size
 		box.staleBytes += oldest.size
 		h.outboxBytes -= oldest.size
+		if box.staleBytes > maxStaleOutboxBytes && r.activity != nil {
+			r.requestLazyCommit()
+		}
 	}
 }
 
