@@ -1,14 +1,14 @@
 # "studio" without moves for 10 s, and then under one rolling deploy after another.
-# flags: --host-count 4
+# flags: --host-count 4 --host-flag=--move-rate=1500
 name: deploy
 warmup: 3s
-duration: 33s
+duration: 32s
 classes:
   - name: board
-    rooms: 4000
+    rooms: 3000
     sockets: {min: 1, median: 3, mean: 4.5, max: 500}
     state_size: {median: 10KiB, mean: 100KiB, max: 64MiB}
-    edit_rate: 4000
+    edit_rate: 2000
     idle_share: 0.8
     activity: {median: 1, mean: 3, max: 100}
     bursts: {period: 20s, duration: 2s, factor: 5}

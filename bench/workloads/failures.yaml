@@ -1,14 +1,14 @@
-# Failures under load. After the first event, the failing host always has all 13,000 "studio" rooms.
-# flags: --host-count 2 --gateway-count 4 --gateway-flag=--loops=1 --processes 4 --controller-flag=--disable-load-shedding
+# Failures under load. Before each one, drains collect all 13,000 "studio" rooms on host-0.
+# flags: --host-count 4 --gateway-count 4 --gateway-flag=--loops=1 --processes 4 --controller-flag=--disable-load-shedding
 name: failures
 warmup: 3s
-duration: 39s
+duration: 48s
 classes:
   - name: board
     rooms: 13000
     sockets: {min: 1, median: 3, mean: 4.5, max: 500}
     state_size: {median: 10KiB, mean: 100KiB, max: 64MiB}
-    edit_rate: 8000
+    edit_rate: 4000
     idle_share: 0.8
     activity: {median: 1, mean: 3, max: 100}
     bursts: {period: 20s, duration: 2s, factor: 5}
@@ -21,12 +21,18 @@ classes:
     session_duration: 5m
     slow_readers: {share: 0.01, pause: 5s}
 schedule:
-  - {at: 2s, action: restart, node: host-0}
-  - {at: 9s, action: kill, node: host-1, duration: 2s}
-  - {at: 14s, action: pause, node: host-0, duration: 2s}
-  - {at: 19s, action: kill, node: host-1, duration: 2s}
-  - {at: 19s, action: kill, node: active-controller, duration: 2s}
-  - {at: 24s, action: pause, node: host-0, duration: 2s}
-  - {at: 24s, action: pause, node: active-controller, duration: 2s}
-  - {at: 29s, action: pause, node: store-0, duration: 2s}
-  - {at: 35s, action: kill, node: store-0, duration: 2s}
+  - {at: 0s, action: drain, node: host-1, duration: 5s}
+  - {at: 0s, action: drain, node: host-2, duration: 5s}
+  - {at: 0s, action: drain, node: host-3, duration: 5s}
+  - {at: 9s, action: kill, node: host-0, duration: 2s}
+  - {at: 12s, action: drain, node: host-1, duration: 5s}
+  - {at: 12s, action: drain, node: host-2, duration: 5s}
+  - {at: 12s, action: drain, node: host-3, duration: 5s}
+  - {at: 21s, action: pause, node: host-0, duration: 2s}
+  - {at: 24s, action: drain, node: host-1, duration: 5s}
+  - {at: 24s, action: drain, node: host-2, duration: 5s}
+  - {at: 24s, action: drain, node: host-3, duration: 5s}
+  - {at: 33s, action: pause, node: host-0, duration: 2s}
+  - {at: 33s, action: pause, node: active-controller, duration: 2s}
+  - {at: 38s, action: pause, node: store-0, duration: 2s}
+  - {at: 43s, action: kill, node: store-0, duration: 1s}

@@ -129,11 +129,13 @@ func (s *schedule) performEvent(ctx context.Context, event workload.Event) error
 			return err
 		}
 	}
-	switch cluster := s.target.cluster; event.Action {
+	cluster := s.target.cluster
+	startNode := func(id string) error { return cluster.StartNode(ctx, id, "") }
+	switch event.Action {
 	case workload.ActionMove:
 		return s.callControllers(func(client *admin.Client) error { return s.moveRooms(ctx, client, event) })
 	case workload.ActionDrain:
-		return cluster.StopNode(ctx, event.Node)
+		return injectFault(ctx, event, func(id string) error { return cluster.StopNode(ctx, id) }, startNode)
 	case workload.ActionRestart:
 		return cluster.RestartNode(ctx, event.Node, "")
 	case workload.ActionDeploy:
@@ -145,7 +147,7 @@ func (s *schedule) performEvent(ctx context.Context, event workload.Event) error
 			},
 			func(string) error { return faultfile.Write(s.target.faultFilePath, faultfile.Settings{}) })
 	case workload.ActionKill:
-		return injectFault(ctx, event, cluster.KillNode, func(id string) error { return cluster.StartNode(ctx, id, "") })
+		return injectFault(ctx, event, cluster.KillNode, startNode)
 	default:
 		return injectFault(ctx, event, cluster.PauseNode, cluster.ResumeNode)
 	}

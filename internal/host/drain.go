@@ -67,8 +67,9 @@ func (m *mover) updateDrain() {
 	if m.isEvacuating = !m.isEvacuating; m.isEvacuating {
 		h.logger.Info("draining", "room_count", len(h.rooms.items))
 		m.pacer.startDrain(h.loop.Now(), len(h.rooms.items))
-		for _, r := range h.rooms.items {
-			m.drainRoom(r)
+		// Rooms of similar age are often similarly busy. A random order spreads their copies over the drain.
+		for _, index := range h.loop.Rand().Perm(len(h.rooms.items)) {
+			m.drainRoom(h.rooms.items[index])
 		}
 	} else {
 		m.pacer.stopDrain()

@@ -87,7 +87,7 @@ type Action string
 // The actions, with the fields of [Event] that they use.
 const (
 	ActionMove     Action = "move"      // RoomCount rooms of Class, at Rate per second
-	ActionDrain    Action = "drain"     // SIGTERM to Node, which stays down
+	ActionDrain    Action = "drain"     // SIGTERM to Node, which starts again Duration after its exit if that is set
 	ActionRestart  Action = "restart"   // SIGTERM to Node, which starts again
 	ActionDeploy   Action = "deploy"    // every host, with SpareCount and Parallelism, and repeatedly for Duration
 	ActionKill     Action = "kill"      // SIGKILL to Node, which starts again after Duration if that is set
