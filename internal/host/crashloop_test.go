@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -119,4 +120,23 @@ func TestCrashingFrameIsRecognizedAfterReconnects(t *testing.T) {
 	c.addGateway().join(testRoom, survivor)
 	require.Zero(t, c.getHeader().TakeoverCount)
 	require.Empty(t, survivor.roomsByID[testRoom].getHostState().Markers)
+}
+
+func TestMoveAfterTakeoversKeepsCommitsBatched(t *testing.T) {
+	const editCount = 50
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	for range markerTakeoverCount {
+		c.killHost(h)
+		h = c.addHost(Config{})
+		s.attachTo(h)
+		s.commit("get")
+	}
+	c.RunFor(probationDuration)
+	require.NoError(t, c.startMove(h, c.addHost(Config{})).wait())
+	before := *c.getHeader()
+	require.EqualValues(t, markerTakeoverCount, before.TakeoverCount)
+	s.commit(slices.Repeat([]string{"add"}, editCount)...)
+	require.Less(t, int(c.getHeader().CommitSeq-before.CommitSeq), editCount/5)
 }
