@@ -161,13 +161,9 @@ func (s *socket) markDirty() {
 func (f *fanout) queueFlush() {
 	if !f.isFlushQueued {
 		f.isFlushQueued = true
-		f.worker.flushDelayer.addRoom(f)
+		f.worker.flushQueue.PushBack(f)
+		f.worker.flushJob.schedule()
 	}
-}
-
-func (w *worker) scheduleFlush(f *fanout) {
-	w.flushQueue.PushBack(f)
-	w.flushJob.schedule()
 }
 
 func (w *worker) flushQueuedRooms() (hasMore bool) {

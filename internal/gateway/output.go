@@ -27,7 +27,6 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	if st.unacknowledgedBytes >= outputAckBytes {
 		st.queueSend()
 	}
-	st.worker.flushDelayer.commitCount++
 	st.advanceWatermark(message.Watermark)
 }
 

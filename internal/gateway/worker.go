@@ -54,7 +54,6 @@ type worker struct {
 	ticker, sweepTimer env.Timer
 	attachQueue        deque.Deque[*stream]
 	flushQueue         deque.Deque[*fanout]
-	flushDelayer       flushDelayer
 	attachJob          *batchJob
 	flushJob           *batchJob
 
@@ -83,7 +82,6 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 	}
 	w.attachJob = newBatchJob(loop, w.attachQueuedStreams)
 	w.flushJob = newBatchJob(loop, w.flushQueuedRooms)
-	w.flushDelayer.worker = w
 	w.statistics.Store(new(workerStatistics))
 	return w
 }
@@ -92,14 +90,12 @@ func (w *worker) start(identity protocol.Identity) {
 	w.incarnation = identity.Incarnation
 	w.endpoint = link.NewEndpoint(w.loop, identity, w.config.LinkTLS, w.config.Logger)
 	w.ticker = w.loop.AfterFunc(tickInterval, w.tickStreams)
-	w.flushDelayer.timer = w.loop.AfterFunc(0, w.flushDelayer.releaseDueRooms)
 	w.sweepTimer = env.Repeat(w.loop, sweepInterval, w.sweepSockets)
 }
 
 func (w *worker) stop() {
 	w.ticker.Stop()
 	w.sweepTimer.Stop()
-	w.flushDelayer.timer.Stop()
 	w.endpoint.Close()
 }
 
@@ -158,6 +154,5 @@ func (w *worker) sweepSockets() {
 	for range (w.sockets.Len() + stepCount - 1) / stepCount {
 		w.sockets.getNextSocket().checkLiveness(now)
 	}
-	w.flushDelayer.updateDelay()
 	w.publishStatistics()
 }
