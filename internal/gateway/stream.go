@@ -272,7 +272,7 @@ func (st *stream) queueSend() {
 func (st *stream) sendEvents() {
 	message := &st.worker.eventsMessage
 	*message = protocol.Events{
-		Stream: st.id, OutputAck: st.outputAck, PresenceAck: st.presenceAck,
+		Stream: st.id, OutputAck: st.outputAck, PresenceAck: st.presenceAck, HasOneSocket: st.openSocketCount == 1,
 		FirstSeq: st.watermark + uint64(st.sentCount) + 1, Events: message.Events[:0],
 	}
 	for st.canSendEvent() && st.host.hasCredit() {

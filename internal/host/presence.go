@@ -184,6 +184,11 @@ func (s *stream) sendAllPresence() {
 func (s *stream) sendPresence(values []protocol.PresenceValue) {
 	message := &s.room.host.presenceMessage
 	message.StreamHeader, message.Values = s.buildHeader(), values
-	s.link.Send(message)
+	isRemote := func(value protocol.PresenceValue) bool { return value.Source.Gateway != s.state.Gateway }
+	if s.hasOneSocket && !slices.ContainsFunc(values, isRemote) {
+		s.link.SendLazily(message) // the gateway only stores it
+	} else {
+		s.link.Send(message)
+	}
 	message.Values = nil
 }

@@ -36,6 +36,7 @@ type stream struct {
 	isBlocked     bool // it is in link.blockedStreams
 	needsProgress bool // its next commit ends the gateway's handoff deadline, so it is not lazy
 	needsPresence bool // it must be sent all presence values
+	hasOneSocket  bool
 }
 
 func restoreStream(r *room, state protocol.StreamState) *stream {
@@ -169,6 +170,7 @@ func (s *stream) end() {
 func (s *stream) receiveEvents(message *protocol.Events) {
 	r := s.room
 	s.presenceAck = max(s.presenceAck, message.PresenceAck)
+	s.hasOneSocket = message.HasOneSocket
 	if message.OutputAck > s.outputAck {
 		s.outputAck = message.OutputAck
 		s.settleOutput()

@@ -172,6 +172,8 @@ type Events struct {
 	PresenceAck uint64
 	FirstSeq    uint64
 	Events      []Event
+	// HasOneSocket says that no other socket of the stream waits for the sender's presence.
+	HasOneSocket bool
 }
 
 func (*Events) Type() MessageType { return TypeEvents }
@@ -182,6 +184,9 @@ func (m *Events) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.PresenceAck)
 	wire.Uint(c, &m.FirstSeq)
 	wire.List(c, &m.Events)
+	if c.HasMore() {
+		wire.Bool(c, &m.HasOneSocket)
+	}
 }
 
 // Outputs carries committed outputs in Seq order. Seq is per room, so a stream
