@@ -20,9 +20,9 @@ const (
 	presenceAckDelay = 50 * time.Millisecond
 	// outputAckBytes is the amount of output that is acknowledged without delay, which keeps the outbox short.
 	outputAckBytes = 64 << 10
-	// maxFloodDelay bounds how long blocked sockets hold back a window of events, so
-	// that they cannot stall the room or use up the handoff deadline.
-	maxFloodDelay = 500 * time.Millisecond
+	// floodEventInterval is the time between a stream's events while they flood its
+	// readers. That trickle keeps the stall timeout from closing the stream.
+	floodEventInterval = 100 * time.Millisecond
 )
 
 type streamState uint8
@@ -248,7 +248,7 @@ func (st *stream) getEventWindow() int {
 // sockets can read. Then the room is too fast, and closing them all would not help.
 func (st *stream) isFloodingReaders() bool {
 	return len(st.events) > protocol.StreamWindowEvents && 2*int(st.blockedCount) > st.sockets.Len() &&
-		st.worker.loop.Now().Sub(st.lastProgress) < maxFloodDelay
+		(st.sentCount > 0 || st.worker.loop.Now().Sub(st.lastProgress) < floodEventInterval)
 }
 
 func (st *stream) isAckDue(now env.Instant) bool { return st.ackDeadline != 0 && now >= st.ackDeadline }
