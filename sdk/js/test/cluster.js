@@ -31,11 +31,12 @@ export class Cluster {
   output = "";
 
   /** With `acceptsTokens`, the gateways verify a token if a client sends one. */
-  async startNodes({ acceptsTokens = false } = {}) {
+  async startNodes({ acceptsTokens = false, gatewayFlags = [] } = {}) {
     await runCommand("go", ["build", "-o", this.#binary, "./internal/clienttest/server"], { cwd: repositoryDirectory });
     writeFileSync(this.#secretPath, randomUUID(), { mode: 0o600 });
-    const tokenFlags = ["--gateway-flag=--allow-anonymous", `--gateway-flag=--jwt-secret-file=${this.#secretPath}`];
-    const args = ["dev", "--data-dir", this.#directory, "--shards=2", ...(acceptsTokens ? tokenFlags : [])];
+    const tokenFlags = acceptsTokens ? ["--allow-anonymous", `--jwt-secret-file=${this.#secretPath}`] : [];
+    const flags = [...tokenFlags, ...gatewayFlags].map((flag) => `--gateway-flag=${flag}`);
+    const args = ["dev", "--data-dir", this.#directory, "--shards=2", ...flags];
     this.#process = spawn(this.#binary, args, { stdio: ["ignore", "pipe", "inherit"] });
     process.once("exit", () => this.#process.kill());
     this.#process.stdout.on("data", (chunk) => (this.output += chunk));
