@@ -1,0 +1,67 @@
+# Independent check
+
+A language model that had written none of roomd did this check. It wrote its own client, recorder and checker from
+the documents, in Go with gorilla/websocket, and neither read nor used the project's. It read product code only to
+diagnose failures. Its tools are not in this repository.
+
+## Promises
+
+| Promise | What the checker requires |
+|---|---|
+| P1 Durability | A version has one content and epoch for all clients. Each snapshot equals the replayed history. |
+| P2 Delivery | Versions have no gap or repeat. A socket's applied edits are a prefix of those sent, each once. |
+| P3 Output fencing | Epochs never decrease, on a socket or along a room's versions. |
+| P4 Co-ownership | The epochs of children interleave with the root's in version order. Hosts are not visible. |
+| P5 Bounded pause | A snapshot has every version that anyone received earlier. A socket with a pending frame is silent for at most 2.5 s, or 12.5 s in scenarios where stores can stall. |
+| P6 Stale disks | Nothing is acknowledged without an up-to-date quorum, and P1 holds afterwards. |
+| Open sockets | A move, a drain, or one failed host, store or controller closes none. Other failures use retryable codes. |
+| `roomd.v1` | Resume is exactly-once, and an acknowledgment follows its output. |
+| Closing | An echoed Close confirms all earlier frames. A slow reader gets a gapless prefix and 1013. |
+| Operation | SIGTERM exits 0. The cluster recovers by itself. `dev` restarts and stops its nodes, and keeps the data. |
+| Interface | Whiteboard frames, close codes, size limits, HTTP statuses and exit codes are as documented. |
+
+## Method
+
+There are 17 scenarios, each on its own `roomd dev` cluster. 44 clients, half plain and half `roomd.v1`, make about
+240 edits/s in 16 rooms, with rates proportional to 1/rank. Some close or reset their sockets with frames in flight.
+
+- SIGKILL, SIGTERM and 10 s of SIGSTOP for every role; quick successions and random combinations; all hosts down; all
+  processes killed, including `dev`.
+- Stores restarted on empty, old and bit-flipped directories, also while the only current store is stopped.
+- Moves, drains, decommissioning, hibernation after 50 ms, duplicate node IDs, and a cloned store.
+- 5,000 sockets at 200 edits/s during a move and a host crash; slow readers; invalid input.
+
+The checker rejects all 16 doctored records, each under the intended promise. The tutorial, the TypeScript example
+and the backup commands were also followed from a clean clone, on other ports.
+
+## Findings
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | **Silent loss of acknowledged writes.** With two emptied disks and a lagging third, `dev` served again, and a room went from version 130 to 54. Stores did not save view 2, so `init` resumed the "unfinished" bootstrap. Two lost disks are outside the failure model, but should need `force-recover`. | Fixed in a580df1 |
+| 2 | **Valid edits failed with 1011**, two or three in each of three runs, when hosts were killed 12 times in about 4 s. The crash-loop protection blamed them. | Fixed in 41365a4; none in two runs since |
+| 3 | After that change, one stopped host closed 49 sockets in two rooms. After two takeovers a room commits once per event for 2 s, and each planned move restarted that period. | Fixed for moves in 765b455 |
+| 4 | The first closes of that run followed a real takeover: the replayed events, one per commit, missed the handoff deadline. This needs two takeovers within a minute, a busy room and slow commits. | **Open** |
+| 5 | `dev` exited 2 with `ROOMD_CONTROLLERS` or a configuration file's `controllers`, because its flag of that name is a count. | Fixed in 88119fa |
+| 6 | `a` can repeat, and output written under an older epoch can follow `e`. | Documented |
+| 7 | A gateway that resumes after 10 s closes some sockets as `overload`, although the room was healthy. | Left; the code is retryable |
+| 8 | One pause of 2.56 s after a store resumed, at a load average above 110 on 32 cores. | Not diagnosed; seen in one of five runs |
+
+At 765b455 every promise passed, in one run of 185 s at a load average of 84 to 106, with 131,000 replies and 4.6
+million frames. The longest silence was 0.81 s after a single failure, and 0.38 s with 5,000 sockets.
+
+## Mistakes of the checker
+
+No limit was changed to correct these.
+
+- It restarted a killed store before the old process had released its port.
+- Parsing a million frames per second delayed it by up to 8.6 s, while a separate process measured 166 ms. It now
+  parses the large room's frames afterwards.
+- It ignored `leave` frames, which it now counts as delivery. One silence of 2.57 s during repeated host kills is
+  therefore undecided. df5ab9b later changed the deadline that applied there.
+- It omitted the large room's message numbers, and took a repeated `a` for an error.
+
+## Not checked
+
+Partitions, power loss, clock steps, full disks, TLS and tokens, alarms and tasks, HTTP requests to rooms, session
+expiry, memory bounds, `force-recover`, and drains of thousands of rooms.
