@@ -38,11 +38,11 @@ type system struct {
 func (s *system) String() string { return s.name }
 
 var allSystems = []*system{
-	{"roomd", startRoomd, map[shape]float64{smallRooms: 50_000, hotRoom: 800}},
-	{"centrifugo", startCentrifugo, map[shape]float64{smallRooms: 17_000, hotRoom: 35}},
-	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 17_000, hotRoom: 70}},
-	{"nats", startNATS, map[shape]float64{smallRooms: 12_000, hotRoom: 25}},
-	{"workerd", startWorkerd, map[shape]float64{smallRooms: 2600, hotRoom: minSearchRate}},
+	{"roomd", startRoomd, map[shape]float64{smallRooms: 35_000, hotRoom: 550}},
+	{"centrifugo", startCentrifugo, map[shape]float64{smallRooms: 13_000, hotRoom: 32}},
+	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 22_000, hotRoom: 135}},
+	{"nats", startNATS, map[shape]float64{smallRooms: 11_500, hotRoom: 22}},
+	{"workerd", startWorkerd, map[shape]float64{smallRooms: 3100, hotRoom: minSearchRate}},
 }
 
 // deployment is the server processes of one step. They listen only on the loopback interface.
