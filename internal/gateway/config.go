@@ -105,34 +105,24 @@ func (c *Config) applyDefaults() error {
 	}
 	defaults := DefaultConfig()
 	return errors.Join(
-		setDefault("MaxFrameSize", &c.MaxFrameSize, defaults.MaxFrameSize),
-		setDefault("MaxFrameRate", &c.MaxFrameRate, defaults.MaxFrameRate),
-		setDefault("MaxSockets", &c.MaxSockets, socketLimit),
-		setDefault("MaxRoomSockets", &c.MaxRoomSockets, defaults.MaxRoomSockets),
-		setDefault("MaxJoinRate", &c.MaxJoinRate, defaults.MaxJoinRate),
-		setDefault("MaxPendingJoins", &c.MaxPendingJoins, defaults.MaxPendingJoins),
-		setDefault("MaxHandshakeRate", &c.MaxHandshakeRate, defaults.MaxHandshakeRate),
-		setDefault("MaxPendingHandshakes", &c.MaxPendingHandshakes, defaults.MaxPendingHandshakes),
-		setDefault("SocketInputLimit", &c.SocketInputLimit, defaults.SocketInputLimit),
-		setDefault("RoomInputLimit", &c.RoomInputLimit, defaults.RoomInputLimit),
-		setDefault("InputLimit", &c.InputLimit, defaults.InputLimit),
-		setDefault("RoomReassemblyLimit", &c.RoomReassemblyLimit, defaults.RoomReassemblyLimit),
-		setDefault("ReassemblyLimit", &c.ReassemblyLimit, defaults.ReassemblyLimit),
-		setDefault("SocketOutputLimit", &c.SocketOutputLimit, defaults.SocketOutputLimit),
-		setDefault("RoomOutputLimit", &c.RoomOutputLimit, defaults.RoomOutputLimit),
-		setDefault("OutputLimit", &c.OutputLimit, defaults.OutputLimit),
-		setDefault("HandshakeTimeout", &c.HandshakeTimeout, defaults.HandshakeTimeout),
-		setDefault("PeerTimeout", &c.PeerTimeout, defaults.PeerTimeout),
-		setDefault("DrainDuration", &c.DrainDuration, defaults.DrainDuration),
+		node.ApplyDefault("MaxFrameSize", &c.MaxFrameSize, defaults.MaxFrameSize),
+		node.ApplyDefault("MaxFrameRate", &c.MaxFrameRate, defaults.MaxFrameRate),
+		node.ApplyDefault("MaxSockets", &c.MaxSockets, socketLimit),
+		node.ApplyDefault("MaxRoomSockets", &c.MaxRoomSockets, defaults.MaxRoomSockets),
+		node.ApplyDefault("MaxJoinRate", &c.MaxJoinRate, defaults.MaxJoinRate),
+		node.ApplyDefault("MaxPendingJoins", &c.MaxPendingJoins, defaults.MaxPendingJoins),
+		node.ApplyDefault("MaxHandshakeRate", &c.MaxHandshakeRate, defaults.MaxHandshakeRate),
+		node.ApplyDefault("MaxPendingHandshakes", &c.MaxPendingHandshakes, defaults.MaxPendingHandshakes),
+		node.ApplyDefault("SocketInputLimit", &c.SocketInputLimit, defaults.SocketInputLimit),
+		node.ApplyDefault("RoomInputLimit", &c.RoomInputLimit, defaults.RoomInputLimit),
+		node.ApplyDefault("InputLimit", &c.InputLimit, defaults.InputLimit),
+		node.ApplyDefault("RoomReassemblyLimit", &c.RoomReassemblyLimit, defaults.RoomReassemblyLimit),
+		node.ApplyDefault("ReassemblyLimit", &c.ReassemblyLimit, defaults.ReassemblyLimit),
+		node.ApplyDefault("SocketOutputLimit", &c.SocketOutputLimit, defaults.SocketOutputLimit),
+		node.ApplyDefault("RoomOutputLimit", &c.RoomOutputLimit, defaults.RoomOutputLimit),
+		node.ApplyDefault("OutputLimit", &c.OutputLimit, defaults.OutputLimit),
+		node.ApplyDefault("HandshakeTimeout", &c.HandshakeTimeout, defaults.HandshakeTimeout),
+		node.ApplyDefault("PeerTimeout", &c.PeerTimeout, defaults.PeerTimeout),
+		node.ApplyDefault("DrainDuration", &c.DrainDuration, defaults.DrainDuration),
 	)
-}
-
-func setDefault[T int | time.Duration](name string, value *T, defaultValue T) error {
-	if *value < 0 {
-		return fmt.Errorf("%s is %v, but must not be negative", name, *value)
-	}
-	if *value == 0 {
-		*value = defaultValue
-	}
-	return nil
 }

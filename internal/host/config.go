@@ -106,21 +106,13 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("host: MaxOutboxBytes is %d, above the maximum of %d", c.MaxOutboxBytes, maxOutboxBytes)
 	}
 	return errors.Join(
-		applyDefault("IdleTimeout", &c.IdleTimeout, defaults.IdleTimeout),
-		applyDefault("TurnTimeout", &c.TurnTimeout, defaults.TurnTimeout),
-		applyDefault("ShutdownTimeout", &c.ShutdownTimeout, defaults.ShutdownTimeout),
-		applyDefault("MaxRooms", &c.MaxRooms, defaults.MaxRooms),
-		applyDefault("MaxCacheBytes", &c.MaxCacheBytes, defaults.MaxCacheBytes),
-		applyDefault("MaxOutboxBytes", &c.MaxOutboxBytes, defaults.MaxOutboxBytes),
-		applyDefault("MaxBlobBytes", &c.MaxBlobBytes, defaults.MaxBlobBytes),
-		applyDefault("MoveRate", &c.MoveRate, defaults.MoveRate),
+		node.ApplyDefault("IdleTimeout", &c.IdleTimeout, defaults.IdleTimeout),
+		node.ApplyDefault("TurnTimeout", &c.TurnTimeout, defaults.TurnTimeout),
+		node.ApplyDefault("ShutdownTimeout", &c.ShutdownTimeout, defaults.ShutdownTimeout),
+		node.ApplyDefault("MaxRooms", &c.MaxRooms, defaults.MaxRooms),
+		node.ApplyDefault("MaxCacheBytes", &c.MaxCacheBytes, defaults.MaxCacheBytes),
+		node.ApplyDefault("MaxOutboxBytes", &c.MaxOutboxBytes, defaults.MaxOutboxBytes),
+		node.ApplyDefault("MaxBlobBytes", &c.MaxBlobBytes, defaults.MaxBlobBytes),
+		node.ApplyDefault("MoveRate", &c.MoveRate, defaults.MoveRate),
 	)
-}
-
-func applyDefault[T int | time.Duration](name string, value *T, defaultValue T) error {
-	if *value < 0 {
-		return fmt.Errorf("host: %s is %v, expected a positive value, or zero for the default", name, *value)
-	}
-	*value = cmp.Or(*value, defaultValue)
-	return nil
 }

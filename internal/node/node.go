@@ -3,8 +3,11 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -29,6 +32,15 @@ type Config struct {
 	Logger  *slog.Logger
 	// Metrics receives the role's collectors. It may be nil.
 	Metrics prometheus.Registerer
+}
+
+// ApplyDefault replaces a zero value of the setting name with defaultValue, and refuses a negative one.
+func ApplyDefault[T int | time.Duration](name string, value *T, defaultValue T) error {
+	if *value < 0 {
+		return fmt.Errorf("%s is %v, expected a positive value, or zero for the default", name, *value)
+	}
+	*value = cmp.Or(*value, defaultValue)
+	return nil
 }
 
 // Node is a running role. Its methods must be called on the role's first loop.
