@@ -174,6 +174,7 @@ func (c *Controller) tick() {
 	c.lastTick = now
 	c.requestNewerView()
 	if c.term == nil {
+		c.anticipateTakeover()
 		c.considerTakeover()
 	} else {
 		c.confirmTerm()

@@ -75,7 +75,7 @@ func (l *liveness) recordHeartbeat(extraDelay time.Duration) {
 }
 
 // cancelExtraDelay counts the time since the last heartbeat as silence, as far as
-// the peer stays alive until it can answer a new active controller.
+// the peer stays alive until it can answer a request for one.
 func (l *liveness) cancelExtraDelay() {
 	l.silence = max(l.silence, min(l.silence+l.extraDelay, suspicionTimeout-membership.HeartbeatInterval))
 }

@@ -22,7 +22,7 @@ const (
 
 // election is a standby's progress toward owning the system room.
 type election struct {
-	isInProgress bool
+	isAnticipated, isInProgress bool
 	// neededFor is how long the nodes have needed a controller. A backoff makes it negative.
 	neededFor  time.Duration
 	activation uint64
@@ -62,6 +62,19 @@ func (c *Controller) isTakeoverNeeded() bool {
 	needsController := func(p *peer) bool { return p.isAlive() && p.heartbeat.NeedsController }
 	memberCount := countFunc(c.peers.all, func(p *peer) bool { return p.listing != nil && needsController(p) })
 	return 2*memberCount > len(c.view.Members) || c.hasSystemMajority(needsController)
+}
+
+// anticipateTakeover tests the remaining hosts once most have stopped postponing their
+// heartbeats, so that one which failed with the active controller is detected on time.
+func (c *Controller) anticipateTakeover() {
+	hosts, wasAnticipated := c.peers.members[protocol.RoleHost], c.election.isAnticipated
+	isPostponing := func(p *peer) bool { return p.isAlive() && p.extraDelay > 0 }
+	c.election.isAnticipated = 2*countFunc(hosts, isPostponing) <= len(hosts)
+	if c.election.isAnticipated && !wasAnticipated {
+		for _, p := range filterFunc(hosts, isPostponing) {
+			p.session.requestHeartbeat()
+		}
+	}
 }
 
 func (c *Controller) considerTakeover() {
@@ -155,8 +168,7 @@ func (c *Controller) beginTerm(t *term, stored *protocol.View) {
 	c.config.Logger.Info("became the active controller", "epoch", t.epoch, "view", c.view.Version)
 	for _, p := range c.peers.all {
 		if p.isAlive() {
-			p.cancelExtraDelay()
-			p.session.acknowledge(&p.heartbeat)
+			p.session.requestHeartbeat()
 		}
 	}
 	c.reconcile()

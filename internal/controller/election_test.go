@@ -55,7 +55,7 @@ func TestTakeoverInALargeClusterEvictsOnlyTheFailedHost(t *testing.T) {
 			c := startCluster(t, 1, 300)
 			fail(c.findActive().Process)
 			fail(c.nodes["host-0"].Process)
-			t.Log(c.waitUntilRemoved(time.Second, "host-0"))
+			t.Log(c.waitUntilRemoved(600*time.Millisecond, "host-0"))
 			c.assertViewIsStable(2 * time.Second)
 			assert.Len(t, c.findActive().view.ListMembers(protocol.RoleHost), 299)
 

@@ -37,7 +37,7 @@ func (s *session) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.Heartbeat:
 		s.peer.heartbeat = *message
 		s.peer.recordHeartbeat(message.ExtraDelay)
-		s.acknowledge(message)
+		l.Send(s.buildAck())
 	case *protocol.Report:
 		s.recordReport(message)
 	case *protocol.ViewRequest:
@@ -83,9 +83,9 @@ func (s *session) register(message protocol.Message) {
 	s.peer, p.session = p, s
 }
 
-func (s *session) acknowledge(heartbeat *protocol.Heartbeat) {
+func (s *session) buildAck() *protocol.HeartbeatAck {
 	c := s.controller
-	ack := protocol.HeartbeatAck{SentAt: heartbeat.SentAt}
+	ack := protocol.HeartbeatAck{SentAt: s.peer.heartbeat.SentAt}
 	switch {
 	case c.isForeign(s.peer):
 		ack.Notice = c.describeForeign(s.peer)
@@ -97,7 +97,15 @@ func (s *session) acknowledge(heartbeat *protocol.Heartbeat) {
 	default:
 		ack.View = c.view.Version
 	}
-	s.link.Send(&ack)
+	return &ack
+}
+
+// requestHeartbeat stops waiting for a heartbeat that the peer has postponed.
+func (s *session) requestHeartbeat() {
+	ack := s.buildAck()
+	ack.NeedsHeartbeat = s.peer.extraDelay > 0
+	s.peer.cancelExtraDelay()
+	s.link.Send(ack)
 }
 
 func (c *Controller) describeForeign(p *peer) string {

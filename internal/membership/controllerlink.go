@@ -95,6 +95,9 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.HeartbeatAck:
 		c.handleAck(message)
+		if message.NeedsHeartbeat {
+			c.sendHeartbeat()
+		}
 	case *protocol.ViewSnapshot:
 		c.isViewRequested = false
 		a.acceptView(&message.View)
@@ -121,13 +124,11 @@ func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 	c.lastAcknowledged = env.Instant(ack.SentAt)
 	switch {
 	case ack.IsActive:
-		neededController, wasStandby := a.needsController(), a.activeController != c
+		neededController := a.needsController()
 		a.activeController, a.unansweredTicks = c, 0
 		a.lastActiveAck = env.Instant(ack.SentAt).Add(-ack.EpochAge)
 		if neededController {
 			a.sendHeartbeats() // withdraws the request before another standby acts on it
-		} else if wasStandby {
-			c.sendHeartbeat()
 		}
 	case a.activeController == c:
 		a.activeController, a.unansweredTicks = nil, controllerTimeoutTicks-2

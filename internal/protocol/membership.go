@@ -95,6 +95,8 @@ type HeartbeatAck struct {
 	EpochAge time.Duration
 	// Notice says why the node's admission or drain is not granted.
 	Notice string
+	// NeedsHeartbeat asks for a heartbeat at once. The acknowledgment then repeats an earlier one.
+	NeedsHeartbeat bool
 }
 
 func (*HeartbeatAck) Type() MessageType { return TypeHeartbeatAck }
@@ -105,6 +107,9 @@ func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
 	wire.Bool(c, &m.IsActive)
 	wire.Int(c, &m.EpochAge)
 	wire.String(c, &m.Notice)
+	if c.HasMore() {
+		wire.Bool(c, &m.NeedsHeartbeat)
+	}
 }
 
 // ViewRequest asks for a [ViewSnapshot]. Either end sends it when the other has a
