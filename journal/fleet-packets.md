@@ -1,0 +1,68 @@
+# Fewer packets in a large fleet
+
+## Problem
+
+On the fleet's virtual machines a packet costs about 200 us outside our processes. 24 machines used 27 cores, 8.5 of
+them in roomd, and in a larger run an idle machine used 0.45 cores. With 300 hosts, 120 gateways and 36 stores there
+are 47,000 links with a few messages per second each, so batching per loop iteration gains nothing.
+
+`BenchmarkLinkWrites` in `internal/sim` counts writes per second of virtual time. It does not count TCP's
+acknowledgments. *Membership* is the full fleet without rooms. *Idle* and *loaded* have 30 hosts, 12 gateways, 4 stores
+and 4,500 rooms, which gives each gateway-host link the traffic that it has in the full fleet. All counts below are
+simulated, from one seed.
+
+## Changes
+
+| Change | Case | Writes | Before | After |
+|---|---|---|---|---|
+| Nodes postpone heartbeats to standbys, and gateways to all controllers, by up to 900 ms | Membership | To and from 3 controllers | 27,480 | 9,084 |
+| Stores of which neither leads the other heartbeat every 250 ms | Membership | Store heartbeats | 25,200 | 12,528 |
+| Keepalives every 2 s on control links, and every 10 s to an end that needs no fast detection | Membership | Store keepalives | 9,430 | 3,905 |
+| The three together | Membership | All | 62,230 | 25,618 |
+| | Idle | All | 5,604 | 3,264 |
+| | Loaded | All | 14,601 | 13,064 |
+| Acknowledgments wait up to a second for the link's next write | Loaded | Gateway to host | 2,574 | 1,394 |
+| All hosts submit a shard's lazy commits at the same instants, 125 ms apart | Loaded | Raft | 2,234 | 1,339 |
+| Presence waits for the next write to a gateway that has only its source | Loaded | Presence | 3,154 | 2,470 |
+| Everything | Loaded | All | 14,601 | 10,164 |
+
+Simulated clocks agree exactly. Offsets between real ones reduce the gain of aligned commits. Later presence
+acknowledgments mean that more cursors are logged; those bytes were not measured.
+
+Two changes have no figure. A follower answers an append on the link that carried it, so that the response can carry
+TCP's acknowledgment. And a host asks who leads after eight times its commit latency (40 to 240 ms), because a fixed
+40 ms added six writes for each slow commit.
+
+## What failed
+
+- **Postponed heartbeats delayed one detection.** With 300 hosts, when the active controller and a host were paused
+  together, the eviction took 472-686 ms over 20 seeds, against 436-542 ms without postponing. A standby now asks the
+  remaining hosts for a heartbeat as soon as most have returned to the full rate, which gives 446-525 ms.
+- **Moving append responses made `TestFailedLeaderIsReplacedQuickly` take 360 ms.** A killed leader's last append can
+  arrive after its heartbeat link has closed, and restore it as the leader. The close of the append's link now starts
+  the election again.
+
+Clusters below 32 members postpone nothing, and the simulator's are that small. With that threshold set to 1, 400 seeds
+passed (before the first fix above), and so did the controller's fault tests (after it).
+
+## False evictions
+
+Two fleet runs evicted 14 healthy hosts because they "cannot reach a store", all during a deploy and 0.5 to 3.2 s after
+their admission. The logs do not show why. A new host makes all its TLS handshakes at once, and one lost SYN costs a
+second. Three rules now separate delay from a partition, each with a test:
+
+- A host counts a store's silence in its own unanswered queries, so its own stall does not count.
+- In its first 5 seconds, it allows a handshake 1.2 s. A host that starts inside a partition reports it 0.8 s later.
+- Reports that end without an eviction extend the controller's timeout, by at most a second.
+
+Late heartbeats of the store also extend that timeout.
+
+## Not built
+
+- **Few shards per host.** A host of the full fleet makes about 200 commits per second, so two rarely share an
+  iteration even on one link. The store already merges the commits of all hosts, and an idle host-store link now costs
+  0.2 writes per second. Fewer stores per host would narrow the spread of a failover for little gain.
+- **Fewer keepalives from hosts to gateways,** which are 90,000 writes per second in an idle full fleet, and fewer
+  heartbeats from hosts to the active controller, 6,000 with their answers. Both detect failed hosts.
+- **Views that wait for a heartbeat's answer.** A host that hears of a newer view from a gateway fetches it, which
+  takes more packets than the push.
