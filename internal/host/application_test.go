@@ -12,6 +12,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/keycache"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/wire"
 )
@@ -90,6 +91,10 @@ func (r *counterRoom) runCommand(socket protocol.SocketKey, event *app.Event) {
 		r.broadcastCount(number)
 	case "get":
 		effects.Outputs = append(effects.Outputs, protocol.Output{Socket: socket, Payload: []byte(r.values["count"])})
+	case "scan":
+		if page, err := r.config.Load(protocol.KeyRange{Start: []byte(argument), MaxBytes: keycache.MaxPageSize}); err == nil {
+			effects.Outputs = append(effects.Outputs, protocol.Output{Socket: socket, Payload: page.Entries[0].Value[:1]})
+		}
 	case "grow":
 		for index := range number {
 			r.put(fmt.Sprint("filler", index), strings.Repeat("x", chunkBytes))

@@ -75,6 +75,7 @@ type activity struct {
 	uncommittedTurnCount int
 	// waitingLoad is the range that the suspended turn needs, until it is submitted.
 	waitingLoad *protocol.KeyRange
+	prefetch    *pageLoad
 
 	// openingSockets holds the sockets whose OutputAccept has not committed.
 	openingSockets map[protocol.SocketKey]struct{}

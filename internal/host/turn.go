@@ -43,12 +43,15 @@ func (r *room) updateCacheBytes() {
 	if a.instance != nil {
 		size = a.instance.MemorySize()
 	}
+	if a.prefetch != nil {
+		size += int(a.prefetch.keys.MaxBytes)
+	}
 	r.host.cacheBytes += size - a.cacheBytes
 	a.cacheBytes = size
 }
 
 func (r *room) discardInstance() {
-	r.activity.instance = nil
+	r.activity.instance, r.activity.prefetch = nil, nil
 	r.updateCacheBytes()
 }
 
@@ -139,6 +142,7 @@ func (r *room) applyEffects(effects *app.Effects, eventCount int) {
 			output.Blob = h.blobs.addBlob(output.Blob)
 		}
 	}
+	a.invalidatePrefetch(effects.Writes)
 	r.addWrites(effects.Writes)
 	r.addOutputs(effects.Outputs...)
 	r.applyPresence(effects)
@@ -156,29 +160,6 @@ func (r *room) applyEffects(effects *app.Effects, eventCount int) {
 		r.addUncommittedTurns(eventCount)
 		r.requestCommit()
 	}
-}
-
-// requestLoad reads keys for the suspended turn, once all earlier writes have committed.
-func (r *room) requestLoad(keys protocol.KeyRange) {
-	r.activity.waitingLoad = &keys
-	if len(r.activity.pending.writes) > 0 {
-		r.requestCommit()
-	}
-	r.advancePipeline()
-}
-
-func (r *room) submitLoad() {
-	a := r.activity
-	command := protocol.Command{Operation: protocol.OpLoad, Range: *a.waitingLoad}
-	a.waitingLoad = nil
-	r.host.metrics.loads.Inc()
-	r.submit(command, func(result protocol.Result) {
-		if result.Status == protocol.StatusOK {
-			a.executor.resumeLoad(result.Page, nil)
-		} else {
-			r.dropFenced()
-		}
-	})
 }
 
 // failTurn handles the timeout of the turn for queue[index]. The turns before it

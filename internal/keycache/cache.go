@@ -39,6 +39,7 @@ type Cache struct {
 	complete    rangeSet
 	// evictionCursor is the key at which the next eviction starts.
 	evictionCursor string
+	lastScan       scanState
 
 	log []loggedWrite
 }

@@ -2,6 +2,7 @@ package keycache_test
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -64,4 +65,16 @@ func TestScanOfALargeKeySpaceStaysBounded(t *testing.T) {
 	require.Less(t, store.LoadCount, 20)
 	cache.Commit(nil)
 	require.LessOrEqual(t, cache.Size(), maxSize)
+}
+
+func TestPaginatedScanKeepsItsPageSize(t *testing.T) {
+	const entryCount, pageLength = 100_000, 100
+	forwardStore, backwardStore := newFilledStore(entryCount), newFilledStore(entryCount)
+	forward, backward := keycache.New(forwardStore.Load, unlimitedSize, false), keycache.New(backwardStore.Load, unlimitedSize, false)
+	for offset := 0; offset < entryCount; offset += pageLength {
+		require.Len(t, maps.Collect(forward.Ascend(formatKey(offset), formatKey(offset+pageLength))), pageLength)
+		require.Len(t, maps.Collect(backward.Descend(formatKey(entryCount-offset-pageLength), formatKey(entryCount-offset))), pageLength)
+	}
+	require.Less(t, forwardStore.LoadCount, 20)
+	require.Less(t, backwardStore.LoadCount, 20)
 }

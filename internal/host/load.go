@@ -1,0 +1,85 @@
+package host
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/keycache"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// pageLoad is a submitted OpLoad.
+type pageLoad struct {
+	keys protocol.KeyRange
+	// isAwaited says that the suspended turn needs the page. Until then it is a prefetch.
+	isAwaited bool
+	result    *protocol.Result // nil until the store has answered
+}
+
+// requestLoad reads keys for the suspended turn, once all earlier writes to them have committed.
+func (r *room) requestLoad(keys protocol.KeyRange) {
+	a := r.activity
+	if load := a.prefetch; load != nil && isSameRange(&load.keys, &keys) {
+		a.prefetch, load.isAwaited = nil, true
+		r.finishLoad(load)
+		return
+	}
+	a.waitingLoad = &keys
+	if len(a.pending.writes) > 0 {
+		r.requestCommit()
+	}
+	r.advancePipeline()
+}
+
+func (r *room) submitLoad() {
+	a := r.activity
+	r.submitPageLoad(&pageLoad{keys: *a.waitingLoad, isAwaited: true})
+	a.waitingLoad = nil
+}
+
+func (r *room) submitPageLoad(load *pageLoad) {
+	r.host.metrics.loads.Inc()
+	r.submit(protocol.Command{Operation: protocol.OpLoad, Range: load.keys}, func(result protocol.Result) {
+		load.result = &result
+		r.finishLoad(load)
+	})
+}
+
+// finishLoad resumes the turn, if load is both awaited and answered.
+func (r *room) finishLoad(load *pageLoad) {
+	switch {
+	case !load.isAwaited || load.result == nil:
+	case load.result.Status != protocol.StatusOK:
+		r.dropFenced()
+	default:
+		r.prefetchNextPage(load.keys, &load.result.Page)
+		r.activity.executor.resumeLoad(load.result.Page, nil)
+	}
+}
+
+// prefetchNextPage has the store read the next page of a long scan while the turn processes this one.
+func (r *room) prefetchNextPage(keys protocol.KeyRange, page *protocol.Page) {
+	if !page.More || keys.MaxBytes < keycache.MaxPageSize {
+		return
+	}
+	if lastKey := page.Entries[len(page.Entries)-1].Key; keys.Reverse {
+		keys.End = bytes.Clone(lastKey)
+	} else {
+		keys.Start = slices.Concat(lastKey, []byte{0})
+	}
+	r.activity.prefetch = &pageLoad{keys: keys}
+	r.submitPageLoad(r.activity.prefetch)
+}
+
+// invalidatePrefetch discards a prefetched page that writes may have made stale.
+func (a *activity) invalidatePrefetch(writes []protocol.Write) {
+	if a.prefetch != nil && slices.ContainsFunc(writes, func(write protocol.Write) bool {
+		return write.Kind == protocol.WriteDeleteRange || a.prefetch.keys.Contains(write.Key)
+	}) {
+		a.prefetch = nil
+	}
+}
+
+func isSameRange(a, b *protocol.KeyRange) bool {
+	return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) && a.Reverse == b.Reverse && a.MaxBytes == b.MaxBytes
+}
