@@ -220,6 +220,19 @@ func TestPingOvertakesSlowBlob(t *testing.T) {
 	assert.Equal(t, 1, len(joining.messages))
 }
 
+func TestPongsOvertakeSlowBlob(t *testing.T) {
+	const blobSize = 4 << 20
+	c := startCluster(t, Config{})
+	joining, a := c.sendRaw(upgradeHead), c.host.getLastAttachment()
+	c.Network.Latency.Min, c.Network.Latency.Max = 100*time.Millisecond, 101*time.Millisecond
+	a.sendBlob(a.getSocket(0), make([]byte, blobSize))
+	c.RunFor(2 * time.Second)
+	joining.Write([]byte("\x89\x81\x00\x00\x00\x00a\x89\x81\x00\x00\x00\x00b"))
+	c.RunFor(time.Second)
+	assert.Positive(t, strings.Index(joining.received, "\x00\x8a\x01a\x8a\x01b"))
+	assert.Less(t, len(joining.received), blobSize)
+}
+
 func TestLostBlobClosesOnlyItsSocket(t *testing.T) {
 	for _, loseBlob := range []func(*cluster){
 		func(c *cluster) { clear(c.host.blobs) },

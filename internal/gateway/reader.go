@@ -139,7 +139,7 @@ func (s *socket) handleMessage(message websocket.Message) {
 			s.appendFrameEvent(message.Payload, isBinary)
 		}
 	case websocket.OpPing:
-		s.queueFrame(websocket.OpPong, bytes.Clone(message.Payload))
+		s.queuePong(message.Payload)
 	case websocket.OpClose:
 		code, reason := websocket.DecodeClose(message.Payload)
 		s.beginClose(closure{code, causeClient, reason})

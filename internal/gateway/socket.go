@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/websocket"
@@ -30,6 +31,7 @@ type socket struct {
 	// Output.
 	logIndex                  uint64 // of the next broadcast, or notSubscribed
 	firstUnicast, lastUnicast *unicast
+	pongs                     *bytes.Buffer // encoded frames, or nil; counted in unicastBytes
 	unicastBytes              int
 	fragmentOffset            int // bytes of the current message that were written
 	presenceSerial            uint64

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/websocket"
@@ -52,6 +54,25 @@ func (s *socket) queueFrame(opcode websocket.Opcode, payload []byte) {
 	s.queueUnicast(&unicast{frame: frame{opcode: opcode, payload: payload}})
 }
 
+// queuePong answers a ping ahead of the queued output, at the end of the current fragment.
+// Behind a large snapshot, the answer could come after the client's timeout.
+func (s *socket) queuePong(payload []byte) {
+	if s.pongs == nil {
+		s.pongs = new(bytes.Buffer)
+	}
+	size, _ := s.pongs.Write(websocket.AppendFrame(s.pongs.AvailableBuffer(), websocket.OpPong, payload))
+	s.addUnicastBytes(size)
+	s.markDirty()
+}
+
+func (s *socket) takePongs() (frames []byte) {
+	if s.pongs != nil {
+		frames, s.pongs = s.pongs.Bytes(), nil
+		s.addUnicastBytes(-len(frames))
+	}
+	return frames
+}
+
 func (s *socket) popUnicast() {
 	u := s.firstUnicast
 	if s.firstUnicast = u.next; u.next == nil {
@@ -73,6 +94,7 @@ func (s *socket) discardOutput() {
 	for s.firstUnicast != nil {
 		s.popUnicast()
 	}
+	s.takePongs()
 	s.fragmentOffset, s.isReadingBlob = 0, false
 	s.unsubscribe()
 }
@@ -139,6 +161,7 @@ func (s *socket) isSlowReader() bool {
 // fillWriteBuffer merges the log and the socket's unicasts, and reports whether it stopped at a full buffer.
 func (s *socket) fillWriteBuffer() (hasMore bool) {
 	f := &s.stream.fanout
+	f.worker.writeBuffer = append(f.worker.writeBuffer, s.takePongs()...)
 	for len(f.worker.writeBuffer) < f.worker.getFragmentSize() {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
