@@ -208,6 +208,6 @@ func (c *Client) checkShards() {
 	for _, s := range c.activeShards {
 		s.resendDeferred(now)
 		s.queryLeaderIfDue(now)
-		c.scheduleCheck(now.Add(queryInterval))
+		c.scheduleCheck(now.Add(s.getQueryInterval(now)))
 	}
 }

@@ -191,3 +191,18 @@ func TestOnlyAPartitionMakesTheStoresUnreachable(t *testing.T) {
 	f.world.RunFor(100 * time.Millisecond)
 	require.True(t, f.client.IsReachable(), "the shard has no leader for any client")
 }
+
+func TestLeaderQueriesBackOffDuringALongOutage(t *testing.T) {
+	f := newFixture(t, 1)
+	f.processes[0].Kill()
+	f.processes[1].Kill()
+	survivor := f.stores[2]
+	survivor.Leader = ""
+	f.submitCommit()
+	f.world.RunFor(10 * time.Second)
+	survivor.QueryCount = 0
+	require.False(t, f.world.RunUntil(10*time.Second, func() bool { return !f.client.IsReachable() }))
+	require.InDelta(t, 50, survivor.QueryCount, 5)
+	survivor.Term = 2
+	f.waitForCommits(250 * time.Millisecond)
+}

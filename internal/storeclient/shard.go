@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// queryInterval is the least age at which a command is overdue, and the longest time between leader queries.
+	// queryInterval is the least age at which a command is overdue, and the usual time between leader queries.
 	queryInterval = 40 * time.Millisecond
+	// maxQueryInterval lets a store answer two queries within unreachableTimeout.
+	maxQueryInterval = 200 * time.Millisecond
 	// While commits are slow, a command is overdue at overdueLatencyFactor times their latency, so
 	// that queries do not add to an overload. No election ends before maxOverdueAge of silence.
 	overdueLatencyFactor = 8
@@ -39,6 +41,8 @@ type shard struct {
 	queryTime       env.Instant
 	queryDelay      time.Duration
 	lastContactTime env.Instant
+	// waitStartTime is since when the shard has had requests and no reply from a leader.
+	waitStartTime env.Instant
 
 	// deferredRooms has the order of each room's oldest write that the leader refused
 	// temporarily. That write and the room's later ones are resent at retryTime.
@@ -59,7 +63,7 @@ func newShard(client *Client, id protocol.ShardID) *shard {
 func (s *shard) addRequest(request *Request) {
 	now := s.client.loop.Now()
 	if s.requests.first == nil {
-		s.lastContactTime = now
+		s.lastContactTime, s.waitStartTime = now, now
 	}
 	request.shard = s
 	s.requests.pushBack(request)
@@ -89,6 +93,7 @@ func (s *shard) handleReply(request *Request, reply *protocol.StoreReply) {
 		return
 	}
 	s.lastContactTime, s.redirectCount, s.queryDelay = s.client.loop.Now(), 0, 0
+	s.waitStartTime = s.lastContactTime
 	isFinal := status == protocol.StatusOK || status == protocol.StatusFenced || status == protocol.StatusOwned
 	switch {
 	case s.isDeferred(request):
@@ -177,8 +182,14 @@ func (s *shard) clearLeader() {
 	s.scheduleQuery(s.client.loop.Now())
 }
 
+// getQueryInterval backs off during a long outage, which it prolongs by at most 2%.
+// Each query dials every store that is down.
+func (s *shard) getQueryInterval(now env.Instant) time.Duration {
+	return min(max(now.Sub(s.waitStartTime)/50, queryInterval), maxQueryInterval)
+}
+
 func (s *shard) scheduleQuery(now env.Instant) {
-	s.queryDelay = min(max(2*s.queryDelay, minRetryDelay), queryInterval)
+	s.queryDelay = min(max(2*s.queryDelay, minRetryDelay), s.getQueryInterval(now))
 	s.queryTime = now.Add(s.queryDelay)
 	s.client.scheduleCheck(s.queryTime)
 }
@@ -194,7 +205,7 @@ func (s *shard) queryLeaderIfDue(now env.Instant) {
 	case s.leader == "":
 		s.scheduleQuery(now)
 	default:
-		s.queryTime = now.Add(queryInterval)
+		s.queryTime = now.Add(s.getQueryInterval(now))
 	}
 	for _, store := range s.listCandidates() {
 		s.client.getConnection(store, protocol.ClassData).queryLeader(s.id)

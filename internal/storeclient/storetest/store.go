@@ -30,6 +30,8 @@ var errDropped = errors.New("storetest: dropped a message")
 
 // Store is an in-memory store. Its exported fields may be changed between loop callbacks.
 type Store struct {
+	// QueryCount counts the received leader queries.
+	QueryCount int
 	// Latency delays each request. Lowering it can reorder the requests in progress.
 	Latency time.Duration
 	// Intercept, unless it is nil, chooses the action for each request, resends included.
@@ -136,6 +138,7 @@ func (s *Store) executeRequest(request *protocol.StoreRequest) *protocol.StoreRe
 }
 
 func (s *Store) reportLeaders(l *link.Link, query *protocol.LeaderQuery) {
+	s.QueryCount++
 	leader := s.Leader
 	if s.Term != 0 {
 		leader = s.member.ID
