@@ -51,6 +51,7 @@ groups:
         expr: >-
           increase(roomd_store_raft_log_errors_total[1h]) > 0
           or increase(roomd_store_raft_damaged_replicas_total[1h]) > 0
+          or roomd_store_unrepairable_damage > 0
           or (roomd_store_raft_damaged_replicas_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations: {summary: "Store {{ $labels.instance }} failed a write or found a damaged replica."}

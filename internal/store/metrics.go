@@ -25,7 +25,7 @@ type metrics struct {
 
 	roundCommands, roundDuration, loadDuration, checkpointDuration prometheus.Histogram
 
-	ledShards, dirtyBytes, cacheBytes, diskFreeBytes, scrubPasses prometheus.Gauge
+	ledShards, dirtyBytes, cacheBytes, diskFreeBytes, scrubPasses, unrepairableDamage prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -51,6 +51,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		dirtyBytes:         newGauge("roomd_store_dirty_bytes", "Memory of the changes since the last checkpoint."),
 		cacheBytes:         newGauge("roomd_store_header_cache_bytes", "Memory of the cached room headers."),
 		diskFreeBytes:      newGauge("roomd_store_disk_free_bytes", "Free space on the file system of the data directory."),
+		unrepairableDamage: newGauge("roomd_store_unrepairable_damage", "1 if the room database is corrupt and has no other replica."),
 		scrubPasses:        newGauge("roomd_store_scrub_passes", "Completed verifications of all tables since the store started."),
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
 
@@ -34,6 +35,53 @@ func TestFullDisksRefuseWritesAndServeReads(t *testing.T) {
 	setFreeBytes(1<<39, c.nodes...)
 	c.waitUntil(isComplete)
 	c.requireCommits(room, 3)
+}
+
+func (n *storeNode) measureTableBytes() (total int64) {
+	const directory = dataDir + "/room-state/"
+	names, _ := n.disk.List(directory)
+	for _, name := range names {
+		if info, err := n.disk.Stat(directory + name); err == nil && strings.HasSuffix(name, ".sst") {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func TestSmallerReserveLetsDeletesFreeFullDisks(t *testing.T) {
+	const commitCount = 5000
+	c := startCluster(t, 1, store.Config{CheckpointInterval: time.Second})
+	c.executeAll(append([]protocol.Command{newAcquire(room, hostA)}, newCommits(1, commitCount)...)...)
+	c.world.RunFor(3 * time.Second)
+	fullSize := c.nodes[0].measureTableBytes()
+	require.Greater(t, fullSize, int64(200*commitCount))
+	usage := vfs.DiskUsage{AvailBytes: store.DefaultDiskReserveBytes - 1, TotalBytes: 1 << 40}
+	for _, n := range c.nodes {
+		n.disk.TestingSetDiskUsage(usage)
+	}
+	c.world.RunFor(time.Second)
+	deletion := newCommit(room, 1, commitCount+1)
+	deletion.Batch.Writes = []protocol.Write{{Kind: protocol.WriteDeleteRange, Key: []byte("0"), Value: []byte("9")}}
+	isComplete := c.submitAll(deletion)
+	c.world.RunFor(time.Second)
+	require.False(t, isComplete())
+
+	for _, n := range c.nodes {
+		c.powerOff(n)
+		n.disk.TestingSetDiskUsage(usage)
+		n.config.DiskReserveBytes = store.DefaultDiskReserveBytes / 2
+		c.startNode(n)
+		c.world.RunFor(2 * time.Second)
+	}
+	c.waitUntil(isComplete)
+	c.waitUntilReady()
+	for checkpoint := range uint64(20) {
+		c.executeAll(newCommit(room, 1, deletion.CommitSeq+1+checkpoint))
+		c.world.RunFor(time.Second)
+	}
+	for _, n := range c.nodes { // Pebble compacts in real time.
+		require.Eventually(t, func() bool { return n.measureTableBytes() < fullSize/10 }, 20*time.Second, 10*time.Millisecond)
+	}
 }
 
 func TestFailingCheckpointsBoundTheMemoryOfAFollower(t *testing.T) {

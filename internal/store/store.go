@@ -126,12 +126,14 @@ func (s *Store) openResources() (err error) {
 func (s *Store) openReplicas() (err error) {
 	var positions []replication.Position
 	s.rooms, positions, err = roomstate.Open(roomstate.Config{
-		Loop:       s.loop,
-		FS:         s.config.FS,
-		Directory:  s.directory.getPath(roomsDirectory),
-		Logger:     s.config.Logger,
-		CacheBytes: s.config.CacheBytes,
-		OnDamage:   func(shard protocol.ShardID, cause error) { s.replicas.ReportCorruption(shard, cause) },
+		Loop:           s.loop,
+		FS:             s.config.FS,
+		Directory:      s.directory.getPath(roomsDirectory),
+		Logger:         s.config.Logger,
+		CacheBytes:     s.config.CacheBytes,
+		OnDamage:       func(shard protocol.ShardID, cause error) { s.replicas.ReportCorruption(shard, cause) },
+		IsOnlyCopy:     s.hasOnlyCopy,
+		OnUnrepairable: func() { s.metrics.unrepairableDamage.Set(1) },
 	})
 	if err != nil {
 		return err
@@ -154,6 +156,13 @@ func (s *Store) openReplicas() (err error) {
 		s.closers = append(s.closers, s.replicas.Close)
 	}
 	return err
+}
+
+// hasOnlyCopy reports whether the store is the sole voter of any shard.
+func (s *Store) hasOnlyCopy() bool {
+	return slices.ContainsFunc(s.replicas.GetStatus(), func(status protocol.ReplicaStatus) bool {
+		return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID})
+	})
 }
 
 func (s *Store) acceptLink(l *link.Link) link.Handler {

@@ -23,10 +23,12 @@ const (
 // fixture drives a machine synchronously.
 type fixture struct {
 	testing.TB
-	world         *simenv.World
-	machine       *roomstate.Machine
-	positions     []replication.Position
-	damagedShards []protocol.ShardID
+	world             *simenv.World
+	machine           *roomstate.Machine
+	positions         []replication.Position
+	isOnlyCopy        bool
+	unrepairableCount int
+	damagedShards     []protocol.ShardID
 }
 
 func openFixture(t testing.TB, fileSystem vfs.FS, seed uint64) *fixture {
@@ -34,7 +36,8 @@ func openFixture(t testing.TB, fileSystem vfs.FS, seed uint64) *fixture {
 	var err error
 	f.machine, f.positions, err = roomstate.Open(roomstate.Config{
 		Loop: f.world.NewProcess("store"), FS: fileSystem, Directory: directory, Logger: slog.New(slog.DiscardHandler), CacheBytes: cacheBytes,
-		OnDamage: func(shard protocol.ShardID, _ error) { f.damagedShards = append(f.damagedShards, shard) },
+		OnDamage:   func(shard protocol.ShardID, _ error) { f.damagedShards = append(f.damagedShards, shard) },
+		IsOnlyCopy: func() bool { return f.isOnlyCopy }, OnUnrepairable: func() { f.unrepairableCount++ },
 	})
 	require.NoError(t, err)
 	t.Cleanup(f.machine.Close)

@@ -44,6 +44,10 @@ type Config struct {
 	CacheBytes int
 	// OnDamage reports that the state of shard is lost until a snapshot replaces it. It may repeat.
 	OnDamage func(shard protocol.ShardID, cause error)
+	// IsOnlyCopy reports whether a shard has no other replica from which it could be restored.
+	IsOnlyCopy func() bool
+	// OnUnrepairable reports the first corruption in a database that is kept because it is the only copy.
+	OnUnrepairable func()
 }
 
 // Machine implements the storage methods of [replication.StateMachine]. It must be used only on its loop.
@@ -60,6 +64,7 @@ type Machine struct {
 	healthTimer, scrubTimer env.Timer
 	scrubPassCount          int
 	scrubCursor             uint64
+	isUnrepairable          bool
 	isClosed                bool
 
 	// The scratch space of Apply.
@@ -173,17 +178,29 @@ func (m *Machine) runJob(db *database, work func() error, done func(error)) {
 		case db.isClosed:
 			err = errClosed
 		case isCorruption(err):
-			m.replaceDatabase(err)
+			m.handleCorruption(err)
 		}
 		done(err)
 	})
 }
 
 func (m *Machine) checkHealth() {
-	if cause := m.db.corruption.Load(); cause != nil {
-		m.replaceDatabase(*cause)
+	if cause := m.db.corruption.Swap(nil); cause != nil {
+		m.handleCorruption(*cause)
 	} else if err := m.db.backgroundError.Swap(nil); err != nil {
 		m.config.Logger.Error("a background operation of the room database failed", "error", *err)
+	}
+}
+
+// handleCorruption replaces the database, unless that would lose its intact rooms for good.
+// Then only the reads of damaged blocks fail, and Pebble backs off from compacting them.
+func (m *Machine) handleCorruption(cause error) {
+	if m.db.isClosed || !m.config.IsOnlyCopy() {
+		m.replaceDatabase(cause)
+	} else if !m.isUnrepairable {
+		m.isUnrepairable = true
+		m.config.Logger.Error("the room database is corrupt and has no other replica; serving the rooms that are intact", "error", cause)
+		m.config.OnUnrepairable()
 	}
 }
 

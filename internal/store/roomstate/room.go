@@ -55,7 +55,7 @@ func (m *Machine) getRoom(s *shard, id protocol.RoomID) (*room, error) {
 	r := &room{id: id, shard: s}
 	if err := m.db.runJob(func() error { return m.db.readValue(encodeRecordKey(s.id, id), &r.record) }); err != nil {
 		if isCorruption(err) {
-			m.replaceDatabase(err)
+			m.handleCorruption(err)
 		}
 		return nil, err
 	}

@@ -54,3 +54,29 @@ func TestDamageInUnreadDataIsFoundWhileRunning(t *testing.T) {
 	f.world.RunFor(7 * time.Hour)
 	require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
 }
+
+func TestDamageInTheOnlyCopyLeavesOtherRoomsAvailable(t *testing.T) {
+	const otherRoom = "board/other"
+	f, flipBit := openFixtureWithTable(t, vfs.NewMem())
+	f.isOnlyCopy = true
+	writes, _ := generateWrites(10, 500)
+	f.createRoom(1, otherRoom, writes...)
+	require.NoError(t, f.writeCheckpoint(1))
+	flipBit()
+	f.world.RunFor(7 * time.Hour)
+	require.Equal(t, 1, f.unrepairableCount)
+
+	loadRoom := func(id protocol.RoomID) (page protocol.Page, err error) {
+		f.machine.Load(1, id, protocol.KeyRange{MaxBytes: 4 << 20}, func(loaded protocol.Page, loadError error) { page, err = loaded, loadError })
+		f.world.RunFor(5 * time.Second)
+		return page, err
+	}
+	_, err := loadRoom(room)
+	require.Error(t, err)
+	page, err := loadRoom(otherRoom)
+	require.NoError(t, err)
+	require.Len(t, page.Entries, len(writes))
+	f.createRoom(1, "board/new", writes...)
+	require.NoError(t, f.writeCheckpoint(1))
+	require.Empty(t, f.damagedShards)
+}
