@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/websocket"
