@@ -24,6 +24,9 @@ const (
 	// shares a link with commits. Larger loads use a bulk link.
 	MaxDataLinkLoadBytes = 128 << 10
 	unreachableTimeout   = 500 * time.Millisecond
+	// During startupPeriod a host opens hundreds of links at once, so a handshake
+	// may take until redialTimeout, which also covers one lost SYN.
+	startupPeriod = 5 * time.Second
 	// latencySmoothing is the inverse weight of a new sample in the commit latency.
 	latencySmoothing = 16
 	// latencyLifetime is how long the commit latency stays valid without a new sample.
@@ -33,8 +36,9 @@ const (
 // Client must be used only on its endpoint's loop. No method calls a callback
 // before it returns, and every method may be called from a callback.
 type Client struct {
-	loop     env.Loop
-	endpoint *link.Endpoint
+	loop      env.Loop
+	endpoint  *link.Endpoint
+	startTime env.Instant
 
 	view        *protocol.View
 	addresses   map[protocol.NodeID]string
@@ -63,6 +67,7 @@ func New(endpoint *link.Endpoint) *Client {
 	c := &Client{
 		loop:        endpoint.Loop(),
 		endpoint:    endpoint,
+		startTime:   endpoint.Loop().Now(),
 		view:        &protocol.View{},
 		connections: map[connectionKey]*connection{},
 		silences:    map[protocol.NodeID]*silence{},
@@ -128,10 +133,17 @@ func (c *Client) ListUnreachableStores() []protocol.NodeID {
 		}
 	}
 	slices.Sort(stores)
-	return slices.DeleteFunc(slices.Compact(stores), func(store protocol.NodeID) bool {
-		// The first query follows a command by up to two intervals.
-		return c.silences[store] == nil || c.silences[store].duration < unreachableTimeout-2*queryInterval
-	})
+	return slices.DeleteFunc(slices.Compact(stores), func(store protocol.NodeID) bool { return !c.isSilent(store) })
+}
+
+func (c *Client) isSilent(store protocol.NodeID) bool {
+	// The first query follows a command by up to two intervals.
+	timeout := unreachableTimeout - 2*queryInterval
+	if conn := c.connections[connectionKey{store, protocol.ClassData}]; conn != nil &&
+		!conn.link.IsEstablished() && c.loop.Now().Sub(c.startTime) < startupPeriod {
+		timeout = redialTimeout
+	}
+	return c.silences[store] != nil && c.silences[store].duration >= timeout
 }
 
 // IsReachable reports whether [Client.ListUnreachableStores] is empty.

@@ -180,6 +180,13 @@ func TestOwnPauseMakesNoStoreUnreachable(t *testing.T) {
 	f.waitForCommits(time.Second)
 }
 
+func TestSlowHandshakeOfANewClientMakesNoStoreUnreachable(t *testing.T) {
+	f := newFixture(t, 1)
+	f.world.Network.SetBlocked("host", "store-0", true)
+	f.submitCommit()
+	require.False(t, f.world.RunUntil(1100*time.Millisecond, func() bool { return !f.client.IsReachable() }))
+}
+
 func TestOnlyAPartitionMakesTheStoresUnreachable(t *testing.T) {
 	f := newFixture(t, 1)
 	f.world.Network.SetBlocked("host", "store-0", true)
