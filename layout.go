@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/keycache"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/wire"
@@ -119,12 +120,19 @@ type sessionRecord struct {
 	// A session has either the key of an open socket or an expiry time in Unix milliseconds.
 	socketKey  string
 	expiryTime int64
+	// graceEnd is a reading of the monotonic clock of the owner in graceEpoch.
+	graceEpoch protocol.Epoch
+	graceEnd   env.Instant
 }
 
 func (r *sessionRecord) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &r.frameCount)
 	wire.String(c, &r.socketKey)
 	wire.Int(c, &r.expiryTime)
+	if r.expiryTime != 0 && c.HasMore() {
+		wire.Uint(c, &r.graceEpoch)
+		wire.Int(c, &r.graceEnd)
+	}
 }
 
 type taskRecord struct {

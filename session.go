@@ -2,6 +2,7 @@ package roomd
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -10,8 +11,14 @@ import (
 // that the client knows which frames to resend. Sessions outlive the deletion of
 // the room: otherwise the frame that deleted it would be resent to its successor.
 
-// sessionHashSize is the number of bytes of the hash in a session's key.
-const sessionHashSize = 16
+const (
+	// sessionHashSize is the number of bytes of the hash in a session's key.
+	sessionHashSize = 16
+	// sessionGracePeriod is how long a client can resume whatever the wall clocks do.
+	sessionGracePeriod = 50 * time.Second
+	// sessionRecheckDelay is short enough for the host to keep owning the room until then.
+	sessionRecheckDelay = sessionGracePeriod + time.Second
+)
 
 // getSessionKey binds a session to its subject, so the same ID under another subject
 // is another session. Hashing also keeps the secret ID out of the store.
@@ -64,7 +71,24 @@ func (r *room) detachSession(key string) {
 	if !found {
 		return // The socket is from a backup, whose sessions are not restored.
 	}
-	session.socketKey, session.expiryTime = "", r.turn.getUnixMilli()+SessionTimeout.Milliseconds()
+	r.scheduleSessionExpiry(key, session.frameCount, SessionTimeout)
+}
+
+func (r *room) scheduleSessionExpiry(key string, frameCount uint64, delay time.Duration) {
+	session := &sessionRecord{
+		frameCount: frameCount, expiryTime: r.turn.getUnixMilli() + delay.Milliseconds(),
+		graceEpoch: r.config.Epoch, graceEnd: r.turn.instant.Add(sessionGracePeriod),
+	}
 	r.writeRecord(key, session)
 	r.addTimer(timer{session.expiryTime, timerSessionExpiry, key})
+}
+
+// expireSession handles the timer of a session. A wrong wall clock can make that due at
+// once, so one owner must also have seen the grace period pass on its monotonic clock.
+func (r *room) expireSession(key string) {
+	if session, found := r.readSession(key); found && (session.graceEpoch != r.config.Epoch || r.turn.instant < session.graceEnd) {
+		r.scheduleSessionExpiry(key, session.frameCount, sessionRecheckDelay)
+	} else {
+		r.deleteKey(key)
+	}
 }

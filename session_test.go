@@ -81,6 +81,29 @@ func TestExpiredSessionIsNeverResumed(t *testing.T) {
 	require.Equal(t, "true 0", test.resumeSession(5, "alice", "fallback-4"))
 }
 
+func TestWrongClockExpiresASessionOnlyAfterAGracePeriod(t *testing.T) {
+	test := newSessionTest(t)
+	test.runEvent(newCloseEvent(1))
+	for range 3 {
+		test.ClockOffset += time.Hour
+		test.runEvent(app.Event{Kind: app.EventAlarm})
+	}
+	require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
+
+	test.runEvent(newCloseEvent(2))
+	test.CrashRoom()
+	test.Now = test.Now.Add(time.Hour) // Both clocks of the new owner are ahead.
+	test.runEvent(app.Event{Kind: app.EventAlarm})
+	require.Equal(t, "true 3", test.resumeSession(3, "alice", "secret"))
+
+	test.runEvent(newCloseEvent(3))
+	test.ClockOffset += time.Hour
+	test.runEvent(app.Event{Kind: app.EventAlarm})
+	test.Now = test.Now.Add(time.Minute)
+	test.runEvent(app.Event{Kind: app.EventAlarm})
+	require.Equal(t, "false 0", test.resumeSession(4, "alice", "secret"))
+}
+
 func TestSessionCountsAFrameOnlyIfItCommits(t *testing.T) {
 	test := newSessionTest(t)
 	test.onFrame = func(roomd.Object, roomd.Socket) error { return errInjected }

@@ -5,10 +5,10 @@ import "time"
 // unreadableRoomRetryDelay postpones the timers of a room whose stored state this build cannot read.
 const unreadableRoomRetryDelay = time.Minute
 
-// timerKind is part of the key layout.
 // alwaysDue is the time of a timer that no clock can delay.
 const alwaysDue = 1
 
+// timerKind is part of the key layout.
 type timerKind byte
 
 const (
@@ -65,7 +65,7 @@ func (r *room) runDueTimer() error {
 	case timerAlarm:
 		return r.runAlarm(due)
 	case timerSessionExpiry:
-		r.deleteKey(due.subject)
+		r.expireSession(due.subject)
 	case timerTaskCheck:
 		if id, found := r.checkTasks(); found {
 			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
@@ -84,7 +84,7 @@ func (r *room) consumeDueTimer() {
 	case timerAlarm:
 		r.retryAlarm(due)
 	case timerSessionExpiry:
-		r.deleteKey(due.subject)
+		r.expireSession(due.subject)
 	case timerTaskCheck:
 		if id, found := r.checkTasks(); found {
 			r.deleteKey(getTaskKey(id))

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -25,6 +26,7 @@ type turnStamp struct {
 // turn holds the uncommitted effects of a transaction, apart from its writes, which the cache logs.
 type turn struct {
 	turnStamp
+	instant env.Instant
 	// sender is the socket whose open or frame is being handled, and eventSeq that event's number.
 	sender   *socketState
 	eventSeq uint64
@@ -69,6 +71,7 @@ func (t *turn) emitOutput(output protocol.Output) {
 // error and leaves the stored state unchanged.
 func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func() error) error {
 	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
+	r.turn.instant = event.Instant
 	r.turn.eventSeq = event.Seq
 	r.turn.timersChanged = event.Kind == app.EventAlarm
 

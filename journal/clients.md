@@ -29,7 +29,8 @@ batching needs a wrapper around its connection; that was not built.
 
 ## Liveness
 
-A fixed silence timeout would restart a large snapshot forever on a slow link, because the pong queues behind it. Go
+A fixed silence timeout would restart a large snapshot forever on a slow link, because only a control frame can
+overtake it. Go
 counts bytes within a message. A browser cannot, so there each timeout doubles the next.
 
 ## Expiry

@@ -11,18 +11,37 @@ rooms of the crashed hosts, which have the same takeover count.
 | Commit a marker before every turn | 1 | doubles the latency of every edit |
 | Markers after one takeover | 2 or more | every ordinary failover limits its rooms to one turn per commit |
 | Markers after two takeovers; fail any event found marked twice | 4 | fails the events of busy rooms that were marked at the same moments |
-| The same, with second attempts run one at a time per host | 4 | none lost in the test |
+| The same, with second attempts run one at a time per host | 4 | 35 valid frames failed in 10 series of unrelated kills |
+| **Four marked attempts, the last three after random delays** | 6 | none failed in 100 such series |
+| Blame by the crash report (`debug.SetCrashOutput`) | 2 or 3 | none, but an out-of-memory kill leaves no report, and hosts have no disk |
 
-The first two rows are reasoned. The last two ran in `TestEventThatCrashesHostsIsConsumed`, with ten
-busy rooms that follow the crashing one from host to host, over 20 seeds. The third option fails that
-test: the rooms activate together, so their markers coincide with the crash again and again. The
-fourth was chosen. An innocent event can still be failed, with 1011, if its host dies of another cause
-during both of its marked attempts.
+The first two rows and the last are reasoned. A series is `TestUnrelatedCrashesFailNoEvent`: 100 rooms at 50 edits/s,
+whose host is killed 12 times, 20 to 300 ms apart.
 
-Only events that arrive within 2 s of a takeover are marked. The count is reset by a later commit,
-which a hibernated room does not make for that purpose, so a failover costs no extra commits for
-idle rooms. The price is that such a room can accumulate takeovers, and is then slower for 2 s after
-the next one.
+The fourth option shipped first. Its test had only crashes that the event caused, and I assumed that two others would
+rarely hit one event. But with many rooms, some second attempt is nearly always in progress, so any kill convicted one.
+The simulator (seed 132472 at cb7297c) and an independent check on real processes both found that.
+
+The only evidence that separates a cause from a coincidence is that the crash follows the event wherever it is put in
+time. The delays are uniform up to 0.25, 1 and 4 s. If a marker stays for 5 ms, unrelated crashes hit all three with a
+calculated probability of 1.3e-7, for a room that has already lost six hosts at suitable moments. It grows with the cube of the
+turn's duration: a turn of 0.5 s has up to 6%. The price is two more hosts, and a pause in the room that can exceed the
+handoff deadline, which closes sockets with a retryable code. A crash during the delay does not clear a marker,
+because two crashing events would then clear each other forever.
+
+## Retries
+
+Events were first identified by stream and sequence number. When the handoff deadline closes the socket, an SDK resends
+the frame under new ones, and the count started again. Events are now identified by content, markers last 5 minutes,
+and the takeover count lasts a minute. A frame that returns after the 2 s of probation and has no marker yet costs a
+seventh host (`TestCrashingFrameIsRecognizedAfterReconnects`).
+
+The bound is per distinct event. By the same logic, a constructor that crashes costs four more hosts for each other kind of event that
+reaches it, and everything repeats when the markers expire. Neither was measured.
+
+The takeover count is reset by a later commit, which a hibernated room does not make for that purpose, so a failover
+costs no extra commits for idle rooms. The price is that such a room can accumulate takeovers, and is then slower for
+2 s after the next one.
 
 ## Turns that never end
 

@@ -37,7 +37,8 @@ Each was a one-line change to the runtime, not committed. Seeds ran from 1 until
 
 - An alarm that seemed late after a clock step had in fact fired early, with a timestamp in the future. The check now
   takes the absolute age.
-- A clock step can expire a session. Expiry is explicit, so the simulator allows it, in those runs only.
+- A clock step expired sessions. The simulator allowed that at first, until it also failed 3 of 99 chaos runs. Expiry
+  now needs 50 s on the monotonic clock of one owner, and the allowance is gone.
 - The [crash loop guard](crash-loops.md) discarded an innocent close event after five takeovers in a row (seed 132472
-  at cb7297c). The probe still reports that as a violation.
+  at cb7297c). The guard was redesigned.
 - The probe sees a task's outcomes, not how often its function ran.

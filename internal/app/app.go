@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -89,6 +90,7 @@ const (
 type Event struct {
 	Kind       EventKind
 	Time       time.Time
+	Instant    env.Instant // comparable only within one epoch
 	Gateway    protocol.Incarnation
 	Stream     protocol.StreamID
 	Seq        uint64

@@ -64,10 +64,10 @@ type batch struct {
 func (e *executor) start(r *room, events []queuedEvent) {
 	e.room, e.instance = r, r.activity.instance
 	e.instance.executor = e
-	now := r.host.loop.WallTime()
+	now, instant := r.host.loop.WallTime(), r.host.loop.Now()
 	for index := range events {
 		e.events = append(e.events, events[index].Event)
-		e.events[index].Time = now
+		e.events[index].Time, e.events[index].Instant = now, instant
 	}
 	e.isInterrupted.Store(false)
 	e.compute()

@@ -33,8 +33,7 @@ type Client struct {
 	eventCounts      map[Kind]int
 	violations       []error
 
-	expiredSessionCount    int
-	isSessionExpiryAllowed bool
+	expiredSessionCount int
 }
 
 // Start begins the load against the gateways at gatewayAddresses, each a host:port.
@@ -52,9 +51,6 @@ func (c *Client) Finish() {
 	c.roundTimer.Stop()
 }
 
-// AllowSessionExpiry declares that the clock of a host was wrong, which can expire a session early.
-func (c *Client) AllowSessionExpiry() { c.isSessionExpiryAllowed = true }
-
 // IsDone reports whether all checks have ended after [Client.Finish].
 func (c *Client) IsDone() bool { return c.isFinishing && len(c.rounds) == 0 }
 
@@ -64,7 +60,7 @@ func (c *Client) GetEventCounts() map[Kind]int { return maps.Clone(c.eventCounts
 // Verify returns the violations. After [Client.Finish], an unfinished round is one.
 func (c *Client) Verify() error {
 	err := errors.Join(c.violations...)
-	if c.expiredSessionCount > 0 && !c.isSessionExpiryAllowed {
+	if c.expiredSessionCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d sessions of the probe could not resume", c.expiredSessionCount))
 	}
 	if c.isFinishing && len(c.rounds) > 0 {

@@ -1,9 +1,6 @@
 package sim
 
 import (
-	"slices"
-
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/probe"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -17,17 +14,7 @@ type probeClient struct {
 func (c *probeClient) isReady() bool { return true }
 
 func (c *probeClient) beginLoad() {
-	process := c.sim.world.NewProcess("probe")
-	c.client = probe.Start(process, c.sim.cluster.listAddresses(protocol.RoleGateway))
-	env.Repeat(process, minFaultDuration, func() {
-		if slices.ContainsFunc(c.sim.cluster.machines, hasWrongHostClock) {
-			c.client.AllowSessionExpiry()
-		}
-	})
-}
-
-func hasWrongHostClock(m *machine) bool {
-	return m.role == protocol.RoleHost && m.process != nil && m.process.ClockOffset != 0
+	c.client = probe.Start(c.sim.world.NewProcess("probe"), c.sim.cluster.listAddresses(protocol.RoleGateway))
 }
 
 // isDone is first called when the cluster has recovered.

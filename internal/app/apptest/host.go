@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -18,6 +19,7 @@ type Host struct {
 	Room        app.Room
 	Store       Store
 	Epoch       protocol.Epoch
+	ClockOffset time.Duration // the error of the wall clock
 	Now         time.Time
 	// AlarmTime is the committed [protocol.RoomMetadata.AlarmTime].
 	AlarmTime int64
@@ -40,7 +42,7 @@ func NewHost(application app.Application, id protocol.RoomID, logger *slog.Logge
 // RunTurn runs event at h.Now and commits its effects. It panics if a load fails.
 func (h *Host) RunTurn(event app.Event) *app.Effects {
 	var effects app.Effects
-	event.Time = h.Now
+	event.Time, event.Instant = h.Now.Add(h.ClockOffset), env.Instant(h.Now.UnixNano())
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
 		panic(err)
 	}
