@@ -75,7 +75,7 @@ func TestExpiredSessionIsNeverResumed(t *testing.T) {
 	test.runEvent(newCloseEvent(2))
 	test.Now = test.Now.Add(roomd.SessionTimeout)
 	require.Equal(t, test.Now.UnixMilli(), test.AlarmTime)
-	test.runEvent(app.Event{Kind: app.EventAlarm})
+	test.RunTurn(app.Event{Kind: app.EventAlarm}) // under the owner that saw the close
 	require.Equal(t, "false 0", test.resumeSession(3, "alice", "secret"))
 	require.Equal(t, "false 0", test.resumeSession(4, "alice", "secret"), "the client missed the first answer")
 	require.Equal(t, "true 0", test.resumeSession(5, "alice", "fallback-4"))
@@ -86,7 +86,7 @@ func TestWrongClockExpiresASessionOnlyAfterAGracePeriod(t *testing.T) {
 	test.runEvent(newCloseEvent(1))
 	for range 3 {
 		test.ClockOffset += time.Hour
-		test.runEvent(app.Event{Kind: app.EventAlarm})
+		test.RunTurn(app.Event{Kind: app.EventAlarm})
 	}
 	require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
 
@@ -100,7 +100,7 @@ func TestWrongClockExpiresASessionOnlyAfterAGracePeriod(t *testing.T) {
 	test.ClockOffset += time.Hour
 	test.runEvent(app.Event{Kind: app.EventAlarm})
 	test.Now = test.Now.Add(time.Minute)
-	test.runEvent(app.Event{Kind: app.EventAlarm})
+	test.RunTurn(app.Event{Kind: app.EventAlarm})
 	require.Equal(t, "false 0", test.resumeSession(4, "alice", "secret"))
 }
 

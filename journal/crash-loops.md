@@ -29,11 +29,14 @@ turn's duration: a turn of 0.5 s has up to 6%. The price is two more hosts, and 
 handoff deadline, which closes sockets with a retryable code. A crash during the delay does not clear a marker,
 because two crashing events would then clear each other forever.
 
+The first two attempts run 16 and 4 events at a time. With one event per commit, and every takeover remembered for a
+minute, a second ordinary failover closed 49 sockets in one run: busy rooms missed the handoff deadline.
+
 ## Retries
 
 Events were first identified by stream and sequence number. When the handoff deadline closes the socket, an SDK resends
 the frame under new ones, and the count started again. Events are now identified by content, markers last 5 minutes,
-and the takeover count lasts a minute. A frame that returns after the 2 s of probation and has no marker yet costs a
+and a takeover count of two or more lasts a minute. A frame that returns after the 2 s of probation and has no marker yet costs a
 seventh host (`TestCrashingFrameIsRecognizedAfterReconnects`).
 
 The bound is per distinct event. By the same logic, a constructor that crashes costs four more hosts for each other kind of event that

@@ -3,7 +3,9 @@ package e2e
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -78,16 +80,32 @@ func TestHandlerThatLoopsForeverClosesOnlyItsSocket(t *testing.T) {
 	load.stopAndVerify()
 }
 
-func TestHandlerThatOverflowsTheStackClosesOnlyItsSocket(t *testing.T) {
+// The room's sockets can reach the handoff deadline meanwhile, so the sender retries as an SDK does.
+func TestHandlerThatOverflowsTheStackAffectsOnlyItsRoom(t *testing.T) {
 	t.Parallel()
-	cluster := startFaultyCluster(t, 5) // The frame crashes four hosts before it is discarded.
+	const maxCrashCount = 7
+	cluster := startFaultyCluster(t, maxCrashCount+1)
 	load := startLoad(t, cluster.GetManifest())
-	sender, peer := dialRoom(t, load.gatewayURLs[0], "faulty/room", nil), dialRoom(t, load.gatewayURLs[1], "faulty/room", nil)
-	peer.requireEcho()
-	owner := cluster.inspectRoom("faulty/room").Owner
-	sender.sendText("overflow")
-	cluster.waitForLog(owner, "overflowing the stack")
-	sender.requireClose(websocket.StatusInternalError, "")
-	peer.requireEcho()
+	for range 2 { // The second sender crashes no host.
+		waitUntil(t, func() error {
+			sender := dialRoom(t, load.gatewayURLs[0], "faulty/room", nil)
+			sender.sendText("overflow")
+			_, _, err := sender.Read(newContext(t))
+			if websocket.CloseStatus(err) == websocket.StatusTryAgainLater {
+				return err
+			}
+			require.Equal(t, websocket.StatusInternalError, websocket.CloseStatus(err), err)
+			return nil
+		})
+	}
+	dialRoom(t, load.gatewayURLs[1], "faulty/room", nil).requireEcho()
 	load.stopAndVerify()
+
+	crashCount := 0
+	for _, host := range cluster.GetManifest().ListNodes(protocol.RoleHost) {
+		log, err := os.ReadFile(host.LogFile)
+		require.NoError(t, err)
+		crashCount += strings.Count(string(log), "overflowing the stack")
+	}
+	require.Contains(t, []int{maxCrashCount - 1, maxCrashCount}, crashCount)
 }

@@ -17,8 +17,8 @@ import (
 // each crash, because the other rooms of those hosts look the same at first:
 //
 //  1. After one takeover, nothing changes.
-//  2. After markerTakeoverCount takeovers in a row, a room commits an attempt marker
-//     before each event that arrives during its probation, and removes it with the turn.
+//  2. After markerTakeoverCount takeovers in a row, a room commits attempt markers
+//     for the events that arrive during its probation, and removes them with the turns.
 //  3. An event that already has a marker was running during a crash, but so were those
 //     of other rooms. It runs again after a random delay, which a crash with another
 //     cause cannot follow: that hits the attempt with a probability of about two commit
@@ -31,16 +31,19 @@ const (
 	// probationDuration covers the replay of the previous owner's events: a gateway
 	// that has not attached by then has closed its sockets.
 	probationDuration = protocol.HandoffDeadline
-	// takeoverResetDelay keeps the takeover count after the probation, for as long as
-	// those sockets' clients take to reconnect and send the event again.
+	// takeoverResetDelay keeps a count of markerTakeoverCount or more after the probation,
+	// for as long as those sockets' clients take to reconnect and send the event again.
 	takeoverResetDelay = time.Minute
 	// markerLifetime covers a client's reconnects and all retries of an alarm.
 	markerLifetime = 5 * time.Minute
 )
 
-// maxAttemptDelays is indexed by the number of earlier attempts. The range grows as
-// fewer harmless events reach it.
-var maxAttemptDelays = [maxMarkedAttempts]time.Duration{0, 250 * time.Millisecond, time.Second, 4 * time.Second}
+// attemptLimits is indexed by the number of earlier attempts. Fewer harmless events
+// reach each stage, so it can afford smaller batches and longer delays.
+var attemptLimits = [maxMarkedAttempts]struct {
+	eventCount int
+	delay      time.Duration
+}{{16, 0}, {4, 250 * time.Millisecond}, {1, time.Second}, {1, 4 * time.Second}}
 
 var errCrashedHosts = errors.New("the handler crashed several hosts")
 
@@ -96,7 +99,11 @@ func (r *room) isSuspect(event *app.Event) bool {
 // hasPassedProbation reports whether the host has survived every event that followed the
 // takeover, and no marker waits for the retry of its event.
 func (r *room) hasPassedProbation() bool {
-	if r.header.TakeoverCount == 0 || r.host.loop.Now() < r.probationEnd.Add(takeoverResetDelay) || len(r.listMarkers()) > 0 {
+	resetTime := r.probationEnd
+	if r.header.TakeoverCount >= markerTakeoverCount {
+		resetTime = resetTime.Add(takeoverResetDelay)
+	}
+	if r.header.TakeoverCount == 0 || r.host.loop.Now() < resetTime || len(r.listMarkers()) > 0 {
 		return false
 	}
 	return r.activity == nil || len(r.activity.queue) == 0 || !r.activity.queue[0].isSuspect
@@ -112,54 +119,67 @@ func (r *room) endProbation() bool {
 	return hasPassed
 }
 
-// runMarkedTurn runs the first queued event alone, after recording the attempt.
-func (r *room) runMarkedTurn() {
+// runMarkedBatch records an attempt and then runs the first of events, which begin the
+// queue, together with the following ones that have had as many attempts.
+func (r *room) runMarkedBatch(events []queuedEvent) {
 	h, a := r.host, r.activity
-	event := &a.queue[0].Event
-	marker := r.findMarker(event)
-	if marker.Count >= maxMarkedAttempts {
+	attemptCount := r.findMarker(&events[0].Event).Count
+	if attemptCount >= maxMarkedAttempts {
 		h.logger.Error("discarding an event that crashed several hosts", "room", r.id, "takeover_count", r.header.TakeoverCount)
 		h.metrics.crashingEvents.Inc()
-		event.Failure = errCrashedHosts
+		events[0].Failure = errCrashedHosts
 	}
-	if event.Failure != nil {
+	if events[0].Failure != nil {
 		r.startBatch(1) // it runs no application code
 		return
 	}
-	a.marker, a.isHeld = &marker, true
-	if marker.Count == 0 {
-		r.commitMarker()
+	limits := attemptLimits[attemptCount]
+	for index := range min(len(events), limits.eventCount) {
+		marker := r.findMarker(&events[index].Event)
+		if marker.Count != attemptCount {
+			break
+		}
+		a.markers = append(a.markers, marker)
+	}
+	if a.isHeld = true; limits.delay == 0 {
+		r.commitMarkers()
 		return
 	}
-	h.loop.AfterFunc(time.Duration(h.loop.Rand().Int64N(int64(maxAttemptDelays[marker.Count]))), func() {
+	h.loop.AfterFunc(time.Duration(h.loop.Rand().Int64N(int64(limits.delay))), func() {
 		if r.phase == phaseServing {
 			// An empty commit comes first. Otherwise a host that no longer receives the
 			// store's replies would record an attempt, whatever the delay.
-			r.afterCommit(r.commitMarker)
+			r.afterCommit(r.commitMarkers)
 		}
 	})
 }
 
-func (r *room) commitMarker() {
+func (r *room) commitMarkers() {
 	a := r.activity
-	a.marker.Count++
-	a.marker.Time = r.host.loop.WallTime().UnixMilli()
 	r.editHostState(func(state *hostState) {
-		state.Markers = append(slices.DeleteFunc(r.listMarkers(), a.marker.hasSameEvent), *a.marker)
+		state.Markers = r.listMarkers()
+		for _, marker := range a.markers {
+			marker.Count, marker.Time = marker.Count+1, r.host.loop.WallTime().UnixMilli()
+			state.Markers = append(slices.DeleteFunc(state.Markers, marker.hasSameEvent), marker)
+		}
 	})
 	r.afterCommit(func() {
 		a.isHeld = false
-		r.startBatch(1)
+		r.startBatch(len(a.markers))
 	})
 }
 
-// clearMarker removes the marker of the turn that the host has just survived, if it had one.
-func (r *room) clearMarker() {
-	marker := r.activity.marker
-	if marker == nil {
+// clearMarkers removes the markers of the batch that the host has just survived, if it had any.
+func (r *room) clearMarkers() {
+	a := r.activity
+	if len(a.markers) == 0 {
 		return
 	}
-	r.activity.marker = nil
-	r.editHostState(func(state *hostState) { state.Markers = slices.DeleteFunc(state.Markers, marker.hasSameEvent) })
+	r.editHostState(func(state *hostState) {
+		for _, marker := range a.markers {
+			state.Markers = slices.DeleteFunc(state.Markers, marker.hasSameEvent)
+		}
+	})
+	a.markers = nil
 	r.requestCommit()
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/storeclient/storetest"
 )
 
 const maxCrashedHostCount = markerTakeoverCount + maxMarkedAttempts
@@ -139,4 +141,25 @@ func TestMoveAfterTakeoversKeepsCommitsBatched(t *testing.T) {
 	require.EqualValues(t, markerTakeoverCount, before.TakeoverCount)
 	s.commit(slices.Repeat([]string{"add"}, editCount)...)
 	require.Less(t, int(c.getHeader().CommitSeq-before.CommitSeq), editCount/5)
+}
+
+func TestRepeatedFailoversBarelySlowABusyRoom(t *testing.T) {
+	const backlogLength = 512
+	for interval, maxCommitCount := range map[time.Duration]int{time.Second: 40, probationDuration: 10} {
+		c := newCluster(t)
+		h := c.addHost(Config{})
+		s := c.addGateway().join(testRoom, h)
+		for range 5 {
+			c.killHost(h)
+			commitCount := c.interceptOperation(protocol.OpCommit, storetest.Execute)
+			for index := range backlogLength {
+				s.send(fmt.Sprint("add ", index))
+			}
+			h = c.addHost(Config{})
+			s.waitForCommit()
+			require.LessOrEqual(t, *commitCount, maxCommitCount)
+			c.RunFor(interval)
+			s.commit("add")
+		}
+	}
 }

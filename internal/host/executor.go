@@ -169,7 +169,6 @@ func (e *executor) deliverEffects() {
 	if e.effects.Repeat {
 		r.activity.queue[eventCount].Failure = nil // it applies to one turn of a repeated event
 	}
-	r.clearMarker()
 	r.applyEffects(&e.effects, eventCount)
 	e.collectedCount = e.consumedCount
 	e.resetEffects()

@@ -65,7 +65,7 @@ type activity struct {
 	executor      *executor // nil between batches
 	isHeld        bool      // the next batch is already scheduled, or waits for an attempt marker
 	isAlarmQueued bool
-	marker        *attemptMarker // of the running turn, if it has one
+	markers       []attemptMarker // one per event of the running batch, if that is marked
 
 	pending       pendingCommit
 	lazyTimer     env.Timer

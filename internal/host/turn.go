@@ -83,7 +83,7 @@ func (r *room) runTurns() {
 	case -1:
 		r.startBatch(len(events))
 	case 0:
-		r.runMarkedTurn()
+		r.runMarkedBatch(events)
 	default:
 		r.startBatch(index)
 	}
@@ -103,6 +103,7 @@ func (r *room) startBatch(eventCount int) {
 func (r *room) finishBatch(wasLimited bool) {
 	a := r.activity
 	a.executor = nil
+	r.clearMarkers()
 	r.updateCacheBytes()
 	if !wasLimited {
 		r.runTurns()
@@ -171,7 +172,7 @@ func (r *room) failTurn(index int) {
 	a.queue[index].Failure = fmt.Errorf("the handler exceeded the turn timeout of %v", h.config.TurnTimeout)
 	a.executor = nil
 	r.discardInstance()
-	r.clearMarker()
+	r.clearMarkers()
 	r.runTurns()
 }
 
