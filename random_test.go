@@ -60,8 +60,12 @@ func runRandomRoom(t *testing.T, seed uint64, disturb func(*apptest.Host)) []pro
 
 	handler.onOpen = func(root roomd.Object, _ roomd.Socket, _ *roomd.Request) error { return root.Delete() }
 	r.runEvent(newOpenEvent(1000, protocol.Request{}))
-	for host.Now = host.Now.Add(time.Hour); host.AlarmTime != 0; {
+	for host.Now = host.Now.Add(time.Hour); host.AlarmTime != 0 && host.AlarmTime <= host.Now.UnixMilli(); {
 		r.runEvent(app.Event{Kind: app.EventAlarm})
+	}
+	for host.AlarmTime != 0 { // A session's grace period must pass under one owner.
+		host.Now = time.UnixMilli(host.AlarmTime)
+		host.RunTurn(app.Event{Kind: app.EventAlarm})
 	}
 	require.Equal(t, 1, host.Store.Keys.Len(), "a deleted room keeps only its record")
 	for line := range strings.Lines(log.String()) {
