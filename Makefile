@@ -4,7 +4,7 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 CLIENT_BUNDLE := internal/devpage/client.js
 
-.PHONY: build release dev test race test-safeguards lint format check-peers build-js bundle lint-js test-js test-browser screenshot check clean
+.PHONY: build release dev test race test-safeguards test-scale lint format check-peers build-js bundle lint-js test-js test-browser screenshot check clean
 
 build:
 	go build -o bin/roomd ./cmd/roomd
@@ -34,6 +34,10 @@ race:
 # Removes each safeguard in turn, and expects the simulator and "roomd chaos" to report a violation.
 test-safeguards:
 	go test -tags roomd_unsafe -timeout 1h -run RemovedSafeguard ./internal/sim ./internal/e2e
+
+# Too slow for the default run and for the race detector.
+test-scale:
+	go test ./internal/e2e -run OverdueAlarms -overdue-alarm-count 10000
 
 # Each run covers files that the build constraints of the other exclude.
 lint: $(GOLANGCI_LINT)
@@ -69,7 +73,7 @@ screenshot: build-js
 	SCREENSHOT=docs/whiteboard.png npm run test:browser
 
 # Everything that CI runs.
-check: test race test-safeguards lint check-peers lint-js test-js test-browser
+check: test race test-safeguards test-scale lint check-peers lint-js test-js test-browser
 
 clean:
 	rm -rf node_modules sdk/js/dist bin dist

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -52,10 +53,14 @@ func TestPingsAndAutoResponsesDoNotWakeRoom(t *testing.T) {
 	require.Zero(t, cluster.sumHostMetric("turns_total")-turnCount)
 }
 
-// This test is not parallel: it saturates the CPUs, and with less of them
-// the alarms would stay below the rate even without a limiter.
+// The default keeps the rate far below what any machine can activate, so that the test fails without the limiter.
+var overdueAlarmCount = flag.Int("overdue-alarm-count", 1000, "the number of rooms in the test of overdue alarms")
+
 func TestOverdueAlarmsFireOnceAtBoundedRateAfterFullRestart(t *testing.T) {
-	const roomCount, storeCount, activationRate = 10_000, 3, 700
+	t.Parallel()
+	const storeCount = 3
+	roomCount := *overdueAlarmCount
+	activationRate := roomCount * 7 / 100
 	cluster := startProbeCluster(t, flagsByRole{
 		protocol.RoleHost:  "--idle-timeout 200ms",
 		protocol.RoleStore: fmt.Sprint("--activation-rate ", activationRate),
@@ -90,7 +95,7 @@ func TestOverdueAlarmsFireOnceAtBoundedRateAfterFullRestart(t *testing.T) {
 		group.Go(func() error { return cluster.StartNode(newContext(t), node.ID, "") })
 	}
 	require.NoError(t, group.Wait())
-	cluster.waitForHibernation(roomCount)
+	cluster.waitForHibernation(float64(roomCount))
 
 	readTime, lastAlarmTime := time.Now().UnixMilli(), int64(0)
 	for _, log := range callRooms(http.MethodGet, probe.Command{}) {
@@ -103,5 +108,5 @@ func TestOverdueAlarmsFireOnceAtBoundedRateAfterFullRestart(t *testing.T) {
 	require.Less(t, lastAlarmTime, readTime, "an alarm waited for a request")
 	duration := time.UnixMilli(lastAlarmTime).Sub(restartTime)
 	t.Logf("the last alarm fired %v after the restart", duration)
-	require.Less(t, roomCount/duration.Seconds(), 1.05*storeCount*activationRate)
+	require.Less(t, float64(roomCount)/duration.Seconds(), 1.05*storeCount*float64(activationRate))
 }
