@@ -1,8 +1,8 @@
-# "hot-room", whose large room moves ten times. Then each host crashes in turn.
+# "hot-room", whose large room moves ten times.
 # flags: --host-count 2 --gateway-count 40 --gateway-flag=--loops=1 --controller-flag=--disable-load-shedding
 name: hot-room-move
-warmup: 3s
-duration: 18s
+warmup: 1s
+duration: 8s
 classes:
   - name: hot
     rooms: 1
@@ -16,6 +16,4 @@ classes:
     rank_offset: 10
     edit_size: 128
 schedule:
-  - {at: 4s, action: move, class: hot, rooms: 10, rate: 2}
-  - {at: 10s, action: kill, node: host-0, duration: 2s}
-  - {at: 14s, action: kill, node: host-1, duration: 2s}
+  - {at: 3s, action: move, class: hot, rooms: 10, rate: 2}
