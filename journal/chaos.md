@@ -55,3 +55,5 @@ safety rule was violated, and the limits were left unchanged.
 P3 was the hardest. Isolating or pausing a host was the wrong guess: its output waits for commits that never complete.
 The old owner must keep committing while only its link to a gateway is held, so `broken-link` now pairs a gateway only
 with a host. Old output that arrives before any output of the new epoch looks like a duplicate, and counts against P2.
+In runs of 20 s, `broken-link` later missed with all of 10 seeds. `one-way-isolation` violated P3 with 2 of 2 seeds,
+`delay` with 1 of 2 and `partition` with 0 of 2, so the test uses `one-way-isolation`.

@@ -23,7 +23,7 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 	}{
 		safeguard.OutputGate:      {history.Durability, "--faults=kill-role,isolation"},
 		safeguard.Deduplication:   {history.Delivery, "--profile=single"},
-		safeguard.GatewayFencing:  {history.OutputFencing, "--faults=broken-link"},
+		safeguard.GatewayFencing:  {history.OutputFencing, "--faults=one-way-isolation"},
 		safeguard.ChildOwnership:  {history.CoOwnership, "--profile=single"},
 		safeguard.HandoffDeadline: {history.BoundedPause, "--profile=outage --faults=kill-role"},
 		safeguard.ReplicaRecovery: {history.StaleDisks, "--faults=stale-quorum"},
