@@ -80,3 +80,17 @@ func TestDamageInTheOnlyCopyLeavesOtherRoomsAvailable(t *testing.T) {
 	require.NoError(t, f.writeCheckpoint(1))
 	require.Empty(t, f.damagedShards)
 }
+
+// BenchmarkScrubPass measures the CPU cost of a pass. The tables are in memory.
+func BenchmarkScrubPass(b *testing.B) {
+	const entryCount, valueSize = 64 << 10, 1 << 10
+	f := openFixture(b, vfs.NewMem(), 1)
+	writes, _ := generateWrites(entryCount, valueSize)
+	f.createRoom(1, room, writes...)
+	require.NoError(b, f.writeCheckpoint(1))
+	b.SetBytes(entryCount * valueSize)
+	for b.Loop() {
+		passCount := f.machine.GetScrubPassCount()
+		require.True(b, f.world.RunUntil(7*time.Hour, func() bool { return f.machine.GetScrubPassCount() > passCount }))
+	}
+}
