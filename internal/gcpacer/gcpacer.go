@@ -19,7 +19,7 @@ const (
 	// The heap may grow by headroomSamples intervals of allocation, up to maxHeadroomBytes,
 	// if that is more than Go's default allows.
 	headroomSamples  = 8
-	maxHeadroomBytes = 128 << 20
+	maxHeadroomBytes = 32 << 20
 	// averagedSamples is long enough that a short burst, such as one of joins, gets little
 	// headroom. Its long-lived objects would be spread over more pages.
 	averagedSamples = 32
