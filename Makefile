@@ -4,7 +4,8 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 CLIENT_BUNDLE := internal/devpage/client.js
 
-.PHONY: build release dev test race test-safeguards test-scale lint format check-peers build-js bundle lint-js test-js test-browser screenshot check clean
+.PHONY: build release dev test race race-packages race-e2e safeguards-sim safeguards-e2e test-scale
+.PHONY: lint format check-peers build-js bundle lint-js test-js test-browser screenshot check clean
 
 build:
 	go build -o bin/roomd ./cmd/roomd
@@ -27,13 +28,19 @@ dev:
 test:
 	go test ./...
 
-# The simulator under the race detector exceeds the default timeout on a few cores.
-race:
-	go test -race -timeout 1h ./...
+# Under the race detector, the simulator exceeds the default timeout on a few cores, and
+# leaves the end-to-end tests too little CPU to meet the handoff deadline. They run apart.
+race: race-packages race-e2e
 
-# Removes each safeguard in turn, and expects the simulator and "roomd chaos" to report a violation.
-test-safeguards:
-	go test -tags roomd_unsafe -timeout 1h -run RemovedSafeguard ./internal/sim ./internal/e2e
+race-packages:
+	go test -race -timeout 1h $(filter-out %/e2e,$(shell go list ./...))
+
+race-e2e:
+	go test -race -timeout 1h ./internal/e2e
+
+# These remove each safeguard in turn, and expect a violation of the promise that it protects.
+safeguards-sim safeguards-e2e: safeguards-%:
+	go test -tags roomd_unsafe -timeout 1h -run RemovedSafeguard ./internal/$*
 
 # Too slow for the default run and for the race detector.
 test-scale:
@@ -41,7 +48,7 @@ test-scale:
 
 # Each run covers files that the build constraints of the other exclude.
 lint: $(GOLANGCI_LINT)
-	GOOS=linux $(GOLANGCI_LINT) run --build-tags roomd_unsafe ./...
+	GOOS=linux $(GOLANGCI_LINT) run --build-tags roomd_unsafe,race ./...
 	GOOS=darwin GOARCH=arm64 $(GOLANGCI_LINT) run ./...
 	go mod tidy -diff
 
@@ -73,7 +80,7 @@ screenshot: build-js
 	SCREENSHOT=docs/whiteboard.png npm run test:browser
 
 # Everything that CI runs.
-check: test race test-safeguards test-scale lint check-peers lint-js test-js test-browser
+check: test race safeguards-sim safeguards-e2e test-scale lint check-peers lint-js test-js test-browser
 
 clean:
 	rm -rf node_modules sdk/js/dist bin dist

@@ -33,10 +33,6 @@ const (
 	waitTimeout  = time.Minute
 	pollInterval = 20 * time.Millisecond
 
-	// parallelTestCount replaces the default of one test per core. The tests mostly
-	// wait, and devcluster.ReservePorts has fewer ranges than a large machine has cores.
-	parallelTestCount = 3
-
 	testShardCount      = 4
 	maxReportedLogBytes = 6000
 	// mainVariable makes the test binary, and its children, run as roomd.

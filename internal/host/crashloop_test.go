@@ -33,30 +33,33 @@ func (s *testStream) hasFailedHandler() bool {
 
 func TestEventThatCrashesHostsIsConsumed(t *testing.T) {
 	for seed := range uint64(20) {
-		c := newSeededCluster(t, seed)
-		h, g := c.addHost(Config{}), c.addGateway()
-		sender := g.join(testRoom, h)
-		others := append(g.joinRooms(10, h), c.addGateway().join(testRoom, h))
-		sender.send("crash")
-		editCount := 0
-		c.replaceCrashedHosts(func() bool {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newSeededCluster(t, seed)
+			h, g := c.addHost(Config{}), c.addGateway()
+			sender := g.join(testRoom, h)
+			others := append(g.joinRooms(10, h), c.addGateway().join(testRoom, h))
+			sender.send("crash")
+			editCount := 0
+			c.replaceCrashedHosts(func() bool {
+				for _, s := range others {
+					s.send("add")
+				}
+				editCount++
+				return sender.watermark == 2
+			}, func(*testHost) {})
+			require.True(t, sender.hasFailedHandler())
+			require.Len(t, c.hosts, maxCrashedHostCount+1)
 			for _, s := range others {
-				s.send("add")
+				s.requireCounts(editCount)
+				require.Empty(t, s.listOutputs(protocol.OutputClose))
 			}
-			editCount++
-			return sender.watermark == 2
-		}, func(*testHost) {})
-		require.True(t, sender.hasFailedHandler())
-		require.Len(t, c.hosts, maxCrashedHostCount+1)
-		for _, s := range others {
-			s.requireCounts(editCount)
-			require.Empty(t, s.listOutputs(protocol.OutputClose))
-		}
-		c.RunFor(probationDuration + takeoverResetDelay)
-		for _, s := range others[:10] {
-			s.commit("add")
-			require.Zero(t, c.store.GetRoom(s.attach.Room).Header.TakeoverCount)
-		}
+			c.RunFor(probationDuration + takeoverResetDelay)
+			for _, s := range others[:10] {
+				s.commit("add")
+				require.Zero(t, c.store.GetRoom(s.attach.Room).Header.TakeoverCount)
+			}
+		})
 	}
 }
 
