@@ -46,6 +46,7 @@ type term struct {
 	// suspects has the hosts that were evicted on suspicion, and when they may rejoin.
 	suspects    map[protocol.NodeID]env.Instant
 	quarantines map[protocol.NodeID]quarantine
+	incident    incident
 	shedder     shedder
 	// decommissioned lists the stores that this term has removed.
 	decommissioned []protocol.NodeID

@@ -60,8 +60,13 @@ func (c *Controller) evictHosts(d *draft) {
 	hosts := c.peers.members[protocol.RoleHost]
 	aliveCount := countFunc(hosts, (*peer).isAlive)
 	reports := c.tallyReachability()
+	now, incident := c.loop.Now(), &c.term.incident
+	incident.expireHosts(now)
 	for _, p := range hosts {
 		partitionCause, isPartitioned := reports.findPartition(p)
+		if partitionCause == causeStorePartition {
+			incident.addHost(p.ID, now.Add(reportLifetime))
+		}
 		if isPartitioned {
 			p.partitionedFor += tickInterval
 		} else {
@@ -76,12 +81,16 @@ func (c *Controller) evictHosts(d *draft) {
 		case c.isTimedOut(p, c.config.HostTimeout):
 			if reports.isMissed[p.Incarnation] || p.hasState(protocol.MemberDraining) ||
 				c.detector.hostIsolation == 0 && c.hasEvictionBudget(aliveCount) {
-				c.term.suspects[p.ID] = c.loop.Now()
+				c.term.suspects[p.ID] = now
+				incident.addHost(p.ID, now.Add(evictionLifetime))
 				c.evict(d, p, causeSilence)
 			}
+		case partitionCause == causeStorePartition && incident.delaysEviction(p, now):
 		case p.partitionedFor > c.getPartitionTimeout(p):
 			if c.findStrandedRoomType(d, p) == nil && c.hasEvictionBudget(aliveCount-1) {
 				aliveCount--
+				incident.addHost(p.ID, now.Add(evictionLifetime))
+				incident.nextEvictionTime = now.Add(incidentEvictionInterval)
 				c.evict(d, p, partitionCause)
 				c.startQuarantine(p.ID, partitionCause)
 			}

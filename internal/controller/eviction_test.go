@@ -223,3 +223,18 @@ func TestTimeoutBelowTheHeartbeatRateIsRefused(t *testing.T) {
 	_, err := Start(simenv.NewWorld(1).NewProcess("controller"), Config{HostTimeout: time.Millisecond})
 	require.ErrorContains(t, err, "host timeout is 1ms")
 }
+
+func TestStoreThatManyHostsReportCausesFewEvictions(t *testing.T) {
+	c := startCluster(t, 1, 30)
+	reporters := listIDs(protocol.RoleHost, 30)[:12]
+	for _, id := range reporters {
+		c.nodes[id].host.UnreachableStores = []protocol.NodeID{"store-1"}
+	}
+	c.assertViewIsStable(incidentPartitionTimeout)
+	c.RunFor(4 * incidentEvictionInterval)
+	removalCount := 0
+	for _, id := range reporters {
+		removalCount += c.nodes[id].removalCount
+	}
+	assert.Equal(t, 4, removalCount)
+}

@@ -50,6 +50,8 @@ type shedder struct {
 	settledAt         env.Instant
 }
 
+func (s *shedder) suspendUntil(end env.Instant) { s.settledAt = max(s.settledAt, end) }
+
 // balance is a host's load in one resource, as it will be after its shares have moved.
 type balance struct {
 	peer       *peer
@@ -66,8 +68,11 @@ func (c *Controller) shedLoad() {
 			p.load.smoothed[resource] += loadSmoothing * (float64(sample) - p.load.smoothed[resource])
 		}
 		if p.hasState(protocol.MemberDraining) && p.host.RoomCount > 0 {
-			s.settledAt = now.Add(settleDelay) // a deploy needs its empty hosts
+			s.suspendUntil(now.Add(settleDelay)) // a deploy needs its empty hosts
 		}
+	}
+	if c.term.incident.isActive() {
+		s.suspendUntil(now.Add(incidentSettleDelay))
 	}
 	if c.config.DisableLoadShedding || s.pendingOrderCount > 0 || now < s.settledAt {
 		s.imbalancedFor = 0
@@ -86,7 +91,7 @@ func (c *Controller) shedLoad() {
 		c.metrics.shedOrders.Inc()
 		c.sendOrder(donor.peer, protocol.Order{Kind: protocol.OrderShed, Resource: resource, Shares: donor.shares}, func(_ []byte, err error) {
 			s.pendingOrderCount--
-			s.settledAt = c.loop.Now().Add(settleDelay)
+			s.suspendUntil(c.loop.Now().Add(settleDelay))
 			if err != nil {
 				c.config.Logger.Warn("load shedding failed", "error", err)
 			}

@@ -140,3 +140,17 @@ func TestHotRoomDoesNotCirculate(t *testing.T) {
 	assert.Contains(t, m.rooms["host-0"], hotRoom)
 	m.assertNothingMoves()
 }
+
+func TestSheddingIsSuspendedDuringAnIncident(t *testing.T) {
+	m := startLoadModel(t, 20, roomLoad{300, 100}, roomLoad{900, 100})
+	for _, stores := range [][]protocol.NodeID{{"store-1"}, nil} {
+		for _, id := range listIDs(protocol.RoleHost, 8) {
+			m.nodes[id].host.UnreachableStores = stores
+		}
+		m.RunFor(2 * time.Second)
+	}
+	m.RunFor(incidentSettleDelay)
+	assert.Zero(t, m.moveCount)
+	m.RunFor(incidentSettleDelay)
+	assert.NotZero(t, m.moveCount)
+}
