@@ -230,3 +230,29 @@ func TestEveryRoomReachesAnOverloadedHost(t *testing.T) {
 	}
 	assert.Less(t, eventCount, roomCount*protocol.StreamWindowEvents/3)
 }
+
+func TestJoinAdmissionFollowsCommitLatency(t *testing.T) {
+	c := startCluster(t, Config{MaxPendingJoins: 1000})
+	c.host.isHolding = true
+	roomCount := 0
+	countRefusedJoins := func(commitLatency time.Duration) int {
+		var clients []*client
+		for range 400 {
+			roomCount++
+			clients = append(clients, c.dialSocket(fmt.Sprint("board/", roomCount), ""))
+		}
+		c.RunFor(commitLatency)
+		for _, a := range c.host.attachments {
+			a.commitEvents()
+		}
+		c.RunFor(settleTime)
+		return countClosed(clients)
+	}
+	assert.Zero(t, countRefusedJoins(1500*time.Millisecond))
+	assert.Equal(t, 400-len(c.gateway.workers)*minOpenWindow, countRefusedJoins(settleTime))
+	for range 4 {
+		countRefusedJoins(settleTime)
+	}
+	assert.Zero(t, countRefusedJoins(settleTime))
+	c.host.isHolding = false
+}

@@ -169,6 +169,7 @@ func (st *stream) accountEvent(event *retainedEvent, sign int) {
 		event.socket.inputBytes += size
 	case protocol.EventOpen:
 		st.pendingOpenCount += sign
+		st.worker.openWindow.pendingCount += sign
 		st.worker.gateway.pendingJoinCount.Add(int64(sign))
 	}
 	st.input.addBytes(size)
@@ -182,8 +183,11 @@ func (st *stream) advanceWatermark(watermark uint64) {
 	count := int(min(watermark-st.watermark, uint64(len(st.events))))
 	committed := st.events[:count]
 	for index := range committed {
-		if event := &committed[index]; event.Kind == protocol.EventFrame {
+		switch event := &committed[index]; event.Kind {
+		case protocol.EventFrame:
 			event.socket.acknowledgeFrames(event.frameNumber)
+		case protocol.EventOpen:
+			st.worker.openWindow.recordCommit(st.worker.loop.Now().Sub(st.lastProgress))
 		}
 	}
 	st.releaseEvents(count)

@@ -48,6 +48,7 @@ type worker struct {
 
 	pendingHandshakes  list.List // of *httpConn, oldest first
 	authorizationCount int
+	openWindow         openWindow
 
 	// tickingStreams holds the streams that wait for something.
 	tickingStreams     []*stream
@@ -80,6 +81,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
 		output:        budget{limit: max(1, g.config.OutputLimit/workerCount)},
 	}
+	w.openWindow = openWindow{size: float64(g.config.MaxPendingJoins), maxSize: float64(g.config.MaxPendingJoins)}
 	w.attachJob = newBatchJob(loop, w.attachQueuedStreams)
 	w.flushJob = newBatchJob(loop, w.flushQueuedRooms)
 	w.statistics.Store(new(workerStatistics))
