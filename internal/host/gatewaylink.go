@@ -123,7 +123,12 @@ func (r *room) holdAttach(g *gatewayLink, attach *protocol.Attach) {
 	waiting := &waitingAttach{link: g, attach: attach}
 	g.waiting[attach.Stream] = waiting
 	r.waitingAttaches = append(slices.DeleteFunc(r.waitingAttaches, (*waitingAttach).isObsolete), waiting)
+	if waiting.hasClients() {
+		r.host.store.PromoteRoom(r.id)
+	}
 }
+
+func (w *waitingAttach) hasClients() bool { return !w.attach.End }
 
 // isObsolete reports whether the link has closed or carried a later attempt.
 func (w *waitingAttach) isObsolete() bool { return w.link.waiting[w.attach.Stream] != w }

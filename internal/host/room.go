@@ -207,7 +207,7 @@ func (r *room) submit(command protocol.Command, done func(protocol.Result)) {
 			done(result)
 		}
 	}
-	if len(r.waitingAttaches) > 0 || slices.ContainsFunc(r.streams, (*stream).isAttached) {
+	if slices.ContainsFunc(r.waitingAttaches, (*waitingAttach).hasClients) || slices.ContainsFunc(r.streams, (*stream).isAttached) {
 		r.host.store.Submit(command, deliver)
 	} else {
 		r.host.store.SubmitBackground(command, deliver)

@@ -213,3 +213,40 @@ func TestLeaderQueriesBackOffDuringALongOutage(t *testing.T) {
 	survivor.Term = 2
 	f.waitForCommits(250 * time.Millisecond)
 }
+
+// refuseBackground submits count background commands, which the leader refuses, and returns its counters.
+func (f *fixture) refuseBackground(count int) (refusalCount, completedCount *int) {
+	refusalCount, completedCount = new(int), new(int)
+	f.stores[0].Intercept = func(request *protocol.StoreRequest) storetest.Action {
+		if !request.Background {
+			return storetest.Execute
+		}
+		*refusalCount++
+		return storetest.ReplyBusy
+	}
+	for index := range count {
+		command := protocol.Command{Operation: protocol.OpAcquire, Room: protocol.RoomID(fmt.Sprint("board/", index)), Owner: 1}
+		f.client.SubmitBackground(command, func(protocol.Result) { *completedCount++ })
+	}
+	return refusalCount, completedCount
+}
+
+func TestRetriesFollowCompletions(t *testing.T) {
+	f := newFixture(t, 1)
+	refusalCount, completedCount := f.refuseBackground(1000)
+	f.world.RunFor(10 * time.Second)
+	require.Less(t, *refusalCount, 1200)
+	f.stores[0].Resume()
+	f.world.RunFor(500 * time.Millisecond)
+	require.Equal(t, 1000, *completedCount)
+}
+
+func TestRefusedBackgroundCommitInheritsThePriorityOfALaterOne(t *testing.T) {
+	f := newFixture(t, 1)
+	f.refuseBackground(1000)
+	f.submittedSeq++
+	f.client.SubmitBackground(protocol.Command{Room: room, Epoch: 1, CommitSeq: 1}, func(protocol.Result) { f.completedSeq++ })
+	f.world.RunFor(time.Second)
+	f.submitCommit()
+	f.waitForCommits(300 * time.Millisecond)
+}

@@ -18,6 +18,8 @@ type Request struct {
 	order          uint64
 	submitTime     env.Instant
 	previous, next *Request
+	// isRetry says that the latest transmission counts against the shard's retry window.
+	isRetry bool
 }
 
 // Cancel stops resending the command and suppresses its callback. The command may
@@ -40,6 +42,10 @@ func (r *Request) abandonAttempt() {
 	if r.message.ID != 0 {
 		delete(r.client.attempts, r.message.ID)
 		r.message.ID = 0
+	}
+	if r.isRetry {
+		r.isRetry = false
+		r.shard.retryCount--
 	}
 }
 

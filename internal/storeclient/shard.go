@@ -44,16 +44,12 @@ type shard struct {
 	// waitStartTime is since when the shard has had requests and no reply from a leader.
 	waitStartTime env.Instant
 
-	// deferredRooms has the order of each room's oldest write that the leader refused
-	// temporarily. That write and the room's later ones are resent at retryTime.
-	deferredRooms map[protocol.RoomID]uint64
-	hasDeferred   bool
-	retryTime     env.Instant
-	retryDelay    time.Duration
+	retryState
 }
 
 func newShard(client *Client, id protocol.ShardID) *shard {
-	s := &shard{client: client, id: id, deferredRooms: map[protocol.RoomID]uint64{}}
+	s := &shard{client: client, id: id}
+	s.refusedRooms, s.retryWindow = map[protocol.RoomID]refusedRoom{}, initialRetryWindow
 	if preferred := client.view.Shards[id].PreferredLeader; client.addresses[preferred] != "" {
 		s.leader = preferred
 	}
@@ -72,9 +68,12 @@ func (s *shard) addRequest(request *Request) {
 		s.client.activeShards = append(s.client.activeShards, s)
 		s.client.scheduleCheck(now.Add(queryInterval))
 	}
-	if s.leader == "" {
+	switch {
+	case s.leader == "":
 		s.client.scheduleCheck(max(now, s.queryTime))
-	} else if !s.isDeferred(request) {
+	case s.isDeferred(request):
+		s.holdRequest(request)
+	default:
 		s.sendRequest(request)
 	}
 }
@@ -97,8 +96,11 @@ func (s *shard) handleReply(request *Request, reply *protocol.StoreReply) {
 	isFinal := status == protocol.StatusOK || status == protocol.StatusFenced || status == protocol.StatusOwned
 	switch {
 	case s.isDeferred(request):
-		request.abandonAttempt()
+		s.holdRequest(request)
 	case isFinal:
+		if request.isRetry {
+			s.growRetryWindow()
+		}
 		s.client.completeRequest(request, &reply.Result)
 	case status == protocol.StatusGap && !request.isRead():
 		if first := s.requests.findFirstWrite(request.getRoom()); first != request {
@@ -109,51 +111,6 @@ func (s *shard) handleReply(request *Request, reply *protocol.StoreReply) {
 	default:
 		s.deferRequest(request)
 	}
-}
-
-func (s *shard) isDeferred(request *Request) bool {
-	firstOrder, isFound := s.deferredRooms[request.getRoom()]
-	return isFound && request.order >= firstOrder && !request.isRead()
-}
-
-// deferRequest schedules a resend, with exponential backoff while refusals continue.
-func (s *shard) deferRequest(request *Request) {
-	request.abandonAttempt()
-	if !request.isRead() {
-		s.deferredRooms[request.getRoom()] = request.order
-	}
-	if s.hasDeferred {
-		return
-	}
-	now := s.client.loop.Now()
-	if now.Sub(s.retryTime) > maxRetryDelay {
-		s.retryDelay = 0
-	}
-	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
-	jitter := time.Duration(s.client.loop.Rand().Int64N(int64(s.retryDelay / 2)))
-	s.hasDeferred, s.retryTime = true, now.Add(s.retryDelay-jitter)
-	s.client.scheduleCheck(s.retryTime)
-}
-
-func (s *shard) resendDeferred(now env.Instant) {
-	if !s.hasDeferred {
-		return
-	}
-	if now < s.retryTime {
-		s.client.scheduleCheck(s.retryTime)
-		return
-	}
-	for request := s.requests.first; request != nil; request = request.next {
-		if request.message.ID == 0 || s.isDeferred(request) {
-			s.sendRequest(request)
-		}
-	}
-	s.clearDeferred()
-}
-
-func (s *shard) clearDeferred() {
-	s.hasDeferred = false
-	clear(s.deferredRooms)
 }
 
 func (s *shard) followRedirect(leader protocol.NodeID) {
@@ -167,7 +124,7 @@ func (s *shard) followRedirect(leader protocol.NodeID) {
 
 func (s *shard) setLeader(leader protocol.NodeID, term uint64) {
 	s.leader, s.leaderTerm = leader, term
-	s.clearDeferred()
+	clear(s.refusedRooms)
 	for request := s.requests.first; request != nil; request = request.next {
 		s.sendRequest(request)
 	}
@@ -175,7 +132,7 @@ func (s *shard) setLeader(leader protocol.NodeID, term uint64) {
 
 func (s *shard) clearLeader() {
 	s.leader, s.leaderTerm = "", 0
-	s.clearDeferred()
+	clear(s.refusedRooms)
 	for request := s.requests.first; request != nil; request = request.next {
 		request.abandonAttempt()
 	}
