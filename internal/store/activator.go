@@ -81,11 +81,25 @@ func (a *activator) scanAlarms(l *leader) bool {
 		s.rooms.ScanAlarms(l.shard, s.loop.WallTime().UnixMilli(), scan.cursor, a.getScanLimit(), a.newScanCallback(l, scan))
 }
 
+// scanOwners yields to a backlog, because each activation adds an acquisition, commits and a release.
 func (a *activator) scanOwners(l *leader) bool {
+	if l.hasBacklog() {
+		return false
+	}
 	s, scan := a.store, &l.ownerScan
 	isUnlisted := func(owner protocol.Incarnation) bool { return s.agent.View().FindByIncarnation(owner) == nil }
 	return s.loop.Now() >= scan.nextPassTime &&
 		s.rooms.ScanOwners(l.shard, isUnlisted, scan.cursor, a.getScanLimit(), a.newScanCallback(l, scan))
+}
+
+// hasBacklog reports whether any queue holds more than the next round takes.
+func (l *leader) hasBacklog() bool {
+	for class := range classCount {
+		if l.queues[class].byteCount > roundShareBytes[class] {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *activator) getIntervalBudget() float64 {

@@ -150,7 +150,7 @@ func (n *Node) completeCheckpoint(positions map[*group]position) {
 // compactEntries frees the checkpointed entries that no replica is likely to need. If
 // the others exceed the memory limit, the largest logs lose those too.
 func (n *Node) compactEntries() {
-	excess := -2 * n.config.CheckpointBytes
+	excess := -retainedCheckpointCount * n.config.CheckpointBytes
 	for _, g := range n.sortedGroups {
 		g.log.compact(min(g.durable.applied.Index, g.estimateReplicatedIndex()))
 		excess += g.log.size

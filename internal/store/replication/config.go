@@ -32,7 +32,7 @@ type Config struct {
 
 	// SegmentSize is the size in bytes at which the log starts another file. The default is 8 MiB.
 	SegmentSize int
-	// CheckpointBytes is the amount of log in bytes that triggers a checkpoint. Twice
+	// CheckpointBytes is the amount of log in bytes that triggers a checkpoint. Up to eight times
 	// that amount is kept in memory for replicas that lag. The default is 64 MiB.
 	CheckpointBytes int
 }
@@ -104,6 +104,10 @@ const (
 	maxUnsyncedBytes    = 64 << 20
 	// maxCheckpointBacklog is how far the log may grow beyond Config.CheckpointBytes.
 	maxCheckpointBacklog = 256 << 20
+
+	// retainedCheckpointCount is the multiple of Config.CheckpointBytes that is kept for replicas
+	// that lag. After a short partition they would otherwise all need snapshots at once.
+	retainedCheckpointCount = 8
 
 	maxSnapshotCount        = 4 // in each direction
 	maxSnapshotCountPerPeer = 2
