@@ -41,7 +41,7 @@ A client write costs about 10 µs here, where the roofline assumed 5.6. The othe
 | **Turn delay**: a busy room's events wait up to 20 ms for each other | 7-8% less CPU (first table) | Up to 20 ms under CPU pressure. 10 ms was indistinguishable (loaded). |
 | **Loop period** of up to 4 ms | 40,000 edits/s: none 88 µs, 2 ms 90-92 µs, 4 ms 80 µs; stores 29, 25-29, 20 µs. One run for none and 4 ms. | Up to 4 ms per hop under CPU pressure |
 | **GC headroom** | 100 KiB edits: gateways 2,224 to 1,091 µs (loaded, one pair). No gain with small edits. | Up to 32 MiB per process. With 128 MiB, two gateways under `studio` had 400 MiB instead of 100. |
-| **Releasing memory when idle** | 15,000 idle sockets: 1.9 KiB each in gateways and hosts. It was 2.2-2.4 while a burst of joins got GC headroom. | A collection every 5 s or more |
+| **Releasing memory when idle** | 15,000 idle sockets: 1.9 and 2.0 KiB each in gateways and hosts. It was 2.2-2.4 while a burst of joins got GC headroom. | A collection every 5 s or more |
 | **Parking** mostly idle loops in Go's poller | Idle cluster: 0.52-0.64 to 0.26 cores (loaded) | Two `epoll_ctl` calls per wait |
 | **Yielding** every 5 ms | The runtime's monitor thread: 9% to 1% of hosts and stores at 8,000 edits/s (loaded). Total CPU did not change. | |
 | **Pauses in a checkpoint** | p99 225 ms without, 90 and 195 with: within the noise | Longer checkpoints |
@@ -75,6 +75,8 @@ Each row but the first two has one run per variant.
 
 - One room of 5,000 sockets, before the turn delay: p99 34 ms at 200 edits/s. At 720 edits/s it was 227 ms, and
   96 ms loaded. The generator was 71 and 25 ms late at p99, so neither figure shows the server's limit.
+  With all changes (loaded): 53 ms at 200 edits/s; 112, 121, 125, 236 and 3,473 ms at 720, with the generator
+  28-58 ms late, and 1,114 ms in the last.
 - At 200 edits/s, p50 was 2.85 ms (loaded). A chain of four Python processes with the same eight hops and one
   `fdatasync` took 1.54 ms directly afterwards. The ratio of 1.85 misses the goal of 1.5.
 - During 60 s at 25,000 edits/s, three stores together had 510, 528, 536, 622, 569 and 545 MiB.
