@@ -32,7 +32,10 @@ func (p *executorPool) takeExecutor() *executor {
 	return e
 }
 
+func (p *executorPool) countBusy() int { return len(p.all.items) - len(p.idle) }
+
 func (p *executorPool) returnExecutor(e *executor) {
+	p.host.wakes.handleFreeExecutor()
 	if e.isAbandoned {
 		p.abandonedCount--
 	}

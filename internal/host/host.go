@@ -48,6 +48,7 @@ type Host struct {
 	gatewayViews map[protocol.Incarnation]protocol.ViewVersion
 
 	executors    executorPool
+	wakes        wakeQueue
 	commits      commitQueue
 	turnDelayer  *turnDelayer
 	storeLatency latencyTracker
@@ -88,6 +89,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	}
 	h.commits.flushCallback = h.flushCommits
 	h.mover.pacer = newPacer(&config)
+	h.wakes = wakeQueue{host: h, urgencyByRoom: map[*room]bool{}}
 	h.executors.host, h.blobs.host, h.maintenance.host, h.contact.host, h.mover.host = h, h, h, h, h
 	roomTypes := config.Application.RoomTypes()
 	for _, roomType := range roomTypes {
@@ -169,6 +171,7 @@ func (h *Host) tick() {
 	h.resumeViewWaiters()
 	h.contact.check()
 	h.executors.checkTimeouts()
+	h.wakes.handleTick()
 	h.storeLatency.updateBaseline()
 	h.hibernateIdleRooms()
 	h.relieveMemoryPressure()

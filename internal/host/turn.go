@@ -78,6 +78,9 @@ func (r *room) runTurns() {
 	if r.phase != phaseServing || a == nil || len(a.queue) == 0 || r.isWaitingForBatch() || r.isPipelineFull() || r.getTurnCredit() <= 0 {
 		return
 	}
+	if a.instance == nil && !r.host.wakes.admitRoom(r) {
+		return
+	}
 	events := a.queue[:min(len(a.queue), maxBatchEvents, r.getTurnCredit())]
 	switch index := slices.IndexFunc(events, func(event queuedEvent) bool { return event.isSuspect }); index {
 	case -1:

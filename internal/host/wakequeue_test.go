@@ -1,0 +1,39 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/storeclient/storetest"
+)
+
+func TestMassDisconnectWakesRoomsGraduallyAndEditsFirst(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	streams := c.addGateway().joinRooms(2*maxBusyExecutors, h)
+	c.RunFor(30 * time.Second)
+	require.Zero(t, len(h.awakeRooms.items))
+
+	edited := streams[len(streams)-1]
+	c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+		if request.Command.Operation == protocol.OpLoad && request.Command.Room != edited.attach.Room {
+			return storetest.HoldRequest
+		}
+		return storetest.Execute
+	}
+	for _, s := range streams {
+		s.events = append(s.events, protocol.Event{Kind: protocol.EventClose, Socket: 2})
+		s.flush()
+	}
+	edited.commit("add")
+	edited.requireCounts(1)
+	require.LessOrEqual(t, h.executors.countBusy(), maxBusyExecutors+2*minWakesPerTick)
+
+	c.store.Resume()
+	for _, s := range streams {
+		s.waitForCommit()
+	}
+}
