@@ -32,6 +32,10 @@ because two crashing events would then clear each other forever.
 The first two attempts run 16 and 4 events at a time. With one event per commit, and every takeover remembered for a
 minute, a second ordinary failover closed 49 sockets in one run: busy rooms missed the handoff deadline.
 
+An overloaded fleet then failed 26 harmless events without any crash: commits took seconds, and hosts were evicted
+repeatedly. An attempt now counts only if the commit before it took at most 100 ms. While the store is slower, a
+crashing event is not identified. Scaling the delays instead would have stopped harmless rooms for minutes.
+
 ## Retries
 
 Events were first identified by stream and sequence number. When the handoff deadline closes the socket, an SDK resends

@@ -36,6 +36,9 @@ const (
 	takeoverResetDelay = time.Minute
 	// markerLifetime covers a client's reconnects and all retries of an alarm.
 	markerLifetime = 5 * time.Minute
+	// maxCountedCommitLatency keeps an overload from failing events. Hosts are then evicted
+	// repeatedly, and a marker would stay for so long that an eviction is likely to hit it.
+	maxCountedCommitLatency = 100 * time.Millisecond
 )
 
 // attemptLimits is indexed by the number of earlier attempts. Fewer harmless events
@@ -147,11 +150,27 @@ func (r *room) runMarkedBatch(events []queuedEvent) {
 	}
 	h.loop.AfterFunc(time.Duration(h.loop.Rand().Int64N(int64(limits.delay))), func() {
 		if r.phase == phaseServing {
-			// An empty commit comes first. Otherwise a host that no longer receives the
-			// store's replies would record an attempt, whatever the delay.
-			r.afterCommit(r.commitMarkers)
+			r.repeatAttempt()
 		}
 	})
+}
+
+// repeatAttempt first times an empty commit, and does not count the attempt if that is slow.
+// A host that no longer receives the store's replies thus records no attempt either.
+func (r *room) repeatAttempt() {
+	startTime := r.host.loop.Now()
+	r.afterCommit(func() {
+		if r.host.loop.Now().Sub(startTime) <= maxCountedCommitLatency {
+			r.commitMarkers()
+		} else {
+			r.startMarkedBatch()
+		}
+	})
+}
+
+func (r *room) startMarkedBatch() {
+	r.activity.isHeld = false
+	r.startBatch(len(r.activity.markers))
 }
 
 func (r *room) commitMarkers() {
@@ -163,10 +182,7 @@ func (r *room) commitMarkers() {
 			state.Markers = append(slices.DeleteFunc(state.Markers, marker.hasSameEvent), marker)
 		}
 	})
-	r.afterCommit(func() {
-		a.isHeld = false
-		r.startBatch(len(a.markers))
-	})
+	r.afterCommit(r.startMarkedBatch)
 }
 
 // clearMarkers removes the markers of the batch that the host has just survived, if it had any.

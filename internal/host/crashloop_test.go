@@ -166,3 +166,26 @@ func TestRepeatedFailoversBarelySlowABusyRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestEvictionsDuringSlowCommitsFailNoEvent(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	c.store.Latency, s.isManual = time.Second, true
+	c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+		if len(request.Command.Batch.Writes) > 0 {
+			return storetest.HoldRequest
+		}
+		return storetest.Execute
+	}
+	s.send("add")
+	for range 2 * maxCrashedHostCount {
+		c.killHost(h)
+		h = c.addHost(Config{})
+		s.attachTo(h)
+		c.waitUntil("the turn has run", func() bool { return h.application.turnCount > 0 })
+	}
+	c.store.Resume()
+	s.waitForCommit()
+	require.False(t, s.hasFailedHandler())
+}
