@@ -22,7 +22,8 @@ const (
 type Options struct {
 	// MaxPause is how long an open socket may receive nothing while a frame is due.
 	// If no fault slows the stores, set it a little above the handoff deadline. If
-	// gateways are paused or cut off from clients, add the longest such fault.
+	// gateways are paused or cut off from clients, add the longest such fault. After a
+	// partition, TCP's retransmission backoff can take as long again, so add it twice.
 	MaxPause time.Duration
 	// LeaveTimeout is how long a room must have been silent at its KindEnd record
 	// for a missing leave to be a violation.

@@ -68,6 +68,8 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{"leave is missing", joined + "disconnect 2; wait 46s; end", "P2 missing-leave"},
 		{"open socket leaves", joined + "leave 1 peer=2; wait 14s; end", "P2 missing-close"},
 		{"socket that never dialed leaves", joined + "leave 1 peer=3", "P2 unknown-peer"},
+		{"leave is repeated much later", joined + "disconnect 2; leave 1 peer=2; wait 1m; join 3; disconnect 3; leave 1 peer=2", "P2 unknown-peer"},
+		{"late leave is repeated", "join 1; close 1 code=1013; wait 1m; join 2; join 3; disconnect 3; leave 2 peer=1; leave 2 peer=1", "P2 duplicate-leave"},
 		{"two sockets have one name", joined + "join 3 peer=1", "P2 peer-name"},
 		{"cursor is repeated", joined + "send-cursor 2 id=5; cursor 1 peer=2 id=5; cursor 1 peer=2 id=5", "P2 cursor-order"},
 		{"cursors are reordered", joined + "send-cursor 2 id=4; send-cursor 2 id=5; cursor 1 peer=2 id=5; cursor 1 peer=2 id=4", "P2 cursor-order"},
@@ -109,6 +111,7 @@ func TestValidHistoriesPass(t *testing.T) {
 		"cursors are coalesced":            joined + "send-cursor 2 id=4; send-cursor 2 id=5; cursor 1 peer=2 id=5; wait 1m; end",
 		"leave precedes the close":         joined + "leave 1 peer=2; close 2 code=1013; wait 1m; end",
 		"socket without a snapshot leaves": joined + "dial 3; close 3 code=1006; leave 1 peer=3; wait 1m; end",
+		"leave follows a long outage":      joined + "close 2 code=1013; close 1 code=1013; wait 1m; join 3; close 3 code=1013; join 4; leave 4 peer=2",
 		"join follows an unnoticed close":  joined + "close 1 code=1006; wait 1m; end",
 	} {
 		t.Run(name, func(t *testing.T) { assert.NoError(t, Check(parseScript(t, script), Options{}).Err()) })

@@ -7,6 +7,9 @@ import (
 	"github.com/gammazero/deque"
 )
 
+// maxExpiredPeers bounds presence.expired.
+const maxExpiredPeers = 1024
+
 // presence is the state of the rules on cursors and leaves.
 type presence struct {
 	peers map[string]*peer
@@ -14,6 +17,9 @@ type presence struct {
 	nameCount int
 	// closed has the closed peers in order, until they can be forgotten.
 	closed deque.Deque[*peer]
+	// expired has the latest peers that closed long ago, but whose leave may still reach
+	// later sockets: a room that was unavailable runs its close events when it returns.
+	expired deque.Deque[*peer]
 }
 
 // peer is a socket as the other sockets see it.
@@ -40,6 +46,9 @@ type receipt struct {
 func (r *Room) getPeer(record *Record) *peer {
 	p := r.presence.peers[record.Peer]
 	if p == nil {
+		if index := r.presence.expired.Index(func(expired *peer) bool { return expired.name == record.Peer }); index >= 0 {
+			return r.presence.expired.At(index)
+		}
 		p = &peer{name: record.Peer, receipts: map[int]receipt{}}
 		r.presence.peers[p.name] = p
 		if r.presence.nameCount++; r.presence.nameCount > r.dialCount {
@@ -89,10 +98,20 @@ func (r *Room) closePeer(p *peer, record *Record) {
 	closed := &r.presence.closed
 	for closed.Len() > 0 && record.Time-closed.Front().closed.Time > r.options.LeaveTimeout {
 		if oldest := closed.PopFront(); r.findSocket(oldest.isLeaveDue) == nil {
-			delete(r.presence.peers, oldest.name)
+			r.expirePeer(oldest, record.Time)
 		}
 	}
 	closed.PushBack(p)
+}
+
+func (r *Room) expirePeer(p *peer, now time.Duration) {
+	delete(r.presence.peers, p.name)
+	if p.firstLeave != nil && now-p.firstLeave.Time > r.options.LeaveTimeout {
+		return
+	}
+	if r.presence.expired.PushBack(p); r.presence.expired.Len() > maxExpiredPeers {
+		r.presence.expired.PopFront()
+	}
 }
 
 // isLeaveDue reports whether receiver lacks the leave of p, which has closed. A
