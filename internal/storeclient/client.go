@@ -3,8 +3,8 @@
 // The client keeps each shard's unanswered commands in submission order. Every
 // command is safe to resend, so when the leader changes it sends them all again.
 //
-// Slowness alone never causes a resend. When a shard's oldest command is overdue,
-// the client asks the shard's replicas who leads, which costs one small message
+// Slowness alone never causes a resend. When a shard's oldest command is overdue and no
+// write has succeeded meanwhile, the client asks the shard's replicas who leads, which costs one small message
 // per store, and switches only to a store that leads in a later term. A stopped or
 // partitioned leader is thus replaced one query interval after the election, while
 // an overloaded leader gets no duplicate work.

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -249,4 +251,16 @@ func TestRefusedBackgroundCommitInheritsThePriorityOfALaterOne(t *testing.T) {
 	f.world.RunFor(time.Second)
 	f.submitCommit()
 	f.waitForCommits(300 * time.Millisecond)
+}
+
+func TestSlowCommitsCauseFewLeaderQueries(t *testing.T) {
+	for interval, maxQueryCount := range map[time.Duration]int{100 * time.Millisecond: 0, 800 * time.Millisecond: 40} {
+		f := newFixture(t, 1)
+		f.stores[0].Latency = time.Second
+		env.Repeat(f.host, interval, func() { f.submitCommit() })
+		f.world.RunFor(3 * time.Second)
+		f.stores[0].QueryCount = 0
+		f.world.RunFor(8 * time.Second)
+		assert.LessOrEqual(t, f.stores[0].QueryCount, maxQueryCount, "one commit per %v", interval)
+	}
 }

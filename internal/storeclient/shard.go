@@ -43,6 +43,8 @@ type shard struct {
 	lastContactTime env.Instant
 	// waitStartTime is since when the shard has had requests and no reply from a leader.
 	waitStartTime env.Instant
+	// lastWriteTime is when a write last succeeded, which only a current leader can report.
+	lastWriteTime env.Instant
 
 	retryState
 }
@@ -93,6 +95,9 @@ func (s *shard) handleReply(request *Request, reply *protocol.StoreReply) {
 	}
 	s.lastContactTime, s.redirectCount, s.queryDelay = s.client.loop.Now(), 0, 0
 	s.waitStartTime = s.lastContactTime
+	if status == protocol.StatusOK && !request.isRead() {
+		s.lastWriteTime = s.lastContactTime
+	}
 	isFinal := status == protocol.StatusOK || status == protocol.StatusFenced || status == protocol.StatusOwned
 	switch {
 	case s.isDeferred(request):
@@ -140,9 +145,10 @@ func (s *shard) clearLeader() {
 }
 
 // getQueryInterval backs off during a long outage, which it prolongs by at most 2%.
-// Each query dials every store that is down.
+// Each query dials every store that is down. It also backs off while commits are slow, when
+// the queries of all hosts would cost a store more than their commands.
 func (s *shard) getQueryInterval(now env.Instant) time.Duration {
-	return min(max(now.Sub(s.waitStartTime)/50, queryInterval), maxQueryInterval)
+	return min(max(now.Sub(s.waitStartTime)/50, s.client.GetCommitLatency(), queryInterval), maxQueryInterval)
 }
 
 func (s *shard) scheduleQuery(now env.Instant) {
@@ -154,7 +160,7 @@ func (s *shard) scheduleQuery(now env.Instant) {
 func (s *shard) queryLeaderIfDue(now env.Instant) {
 	overdueAge := min(max(overdueLatencyFactor*s.client.GetCommitLatency(), queryInterval), maxOverdueAge)
 	switch {
-	case s.leader != "" && now.Sub(s.requests.first.submitTime) < overdueAge:
+	case s.leader != "" && now.Sub(max(s.requests.first.submitTime, s.lastWriteTime)) < overdueAge:
 		return
 	case now < s.queryTime:
 		s.client.scheduleCheck(s.queryTime)
