@@ -100,6 +100,8 @@ type Conn interface {
 	Write(data []byte)
 	// Buffered returns the number of written bytes that the kernel has not accepted.
 	Buffered() int
+	// IsConnecting reports whether a dialed connection still waits for TCP's handshake.
+	IsConnecting() bool
 	// SetReadPaused stops or resumes calls to OnData, so that TCP flow control
 	// slows the peer. A paused connection may not notice that the peer has closed.
 	SetReadPaused(paused bool)

@@ -48,8 +48,9 @@ func (l *Link) tick() {
 		l.lazyTicks++
 	}
 	l.idleTicks++
+	l.updateAllowance()
 	switch {
-	case l.silentTicks > l.getKeepalivePolicy(l.isRelaxed).timeoutTicks:
+	case l.silentTicks > l.getKeepalivePolicy(l.isRelaxed).timeoutTicks+l.allowance.ticks:
 		l.Fail(ErrSilent)
 	case l.lazyTicks >= maxLazyTicks:
 		l.scheduleFlush()

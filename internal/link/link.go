@@ -66,6 +66,7 @@ type Link struct {
 	isReadPaused bool
 	lastReceived env.Instant
 	silentTicks  int
+	allowance    allowance
 }
 
 // Peer returns the identity of the other end, which is zero until it has been established.

@@ -38,7 +38,7 @@ type controllerLink struct {
 // maintainLink dials if the link is closed or silent, and reports whether it did.
 func (c *controllerLink) maintainLink() bool {
 	if c.silentTicks++; c.link != nil {
-		if c.silentTicks <= redialTicks+c.skippableTicks {
+		if c.silentTicks <= redialTicks+c.skippableTicks+int(c.link.GetAllowance()/HeartbeatInterval) {
 			return false
 		}
 		c.lastError = link.ErrSilent
@@ -46,6 +46,7 @@ func (c *controllerLink) maintainLink() bool {
 	}
 	c.lastReport, c.silentTicks, c.skippableTicks, c.isViewRequested = nil, 0, 0, false
 	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
+	c.link.TolerateSlowPeer()
 	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf()})
 	return true
 }

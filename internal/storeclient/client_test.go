@@ -264,3 +264,22 @@ func TestSlowCommitsCauseFewLeaderQueries(t *testing.T) {
 		assert.LessOrEqual(t, f.stores[0].QueryCount, maxQueryCount, "one commit per %v", interval)
 	}
 }
+
+func TestSlowStoreIsRedialedOnce(t *testing.T) {
+	f := newFixture(t, 1)
+	f.submitCommit()
+	f.waitForCommits(time.Second)
+	redialCount := 0
+	f.world.Network.Tap = func(_, listener *simenv.Process) (_, _ func([]byte)) {
+		if listener == f.processes[0] {
+			redialCount++
+		}
+		return nil, nil
+	}
+	f.processes[0].Pause()
+	f.submitCommit()
+	f.world.RunFor(9 * time.Second)
+	f.processes[0].Resume()
+	f.waitForCommits(100 * time.Millisecond)
+	require.Equal(t, 1, redialCount)
+}

@@ -48,6 +48,7 @@ func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) 
 		conn = &connection{connectionKey: key, client: c, silence: c.silences[store]}
 		// Any incarnation is accepted, because a store can restart while no controller publishes views.
 		conn.link = c.endpoint.Dial(c.addresses[store], 0, class, conn)
+		conn.link.TolerateSlowPeer()
 		if class == protocol.ClassData {
 			conn.link.RelaxKeepalives() // leader queries test the link while commands wait
 		}
@@ -81,7 +82,7 @@ func (c *connection) queryLeader(id protocol.ShardID) {
 func (c *connection) sendQuery() {
 	now := c.client.loop.Now()
 	c.silence.duration += min(now.Sub(c.silence.lastQueryTime), queryInterval)
-	if min(c.silence.duration, now.Sub(c.link.LastReceived())) > redialTimeout {
+	if min(c.silence.duration, now.Sub(c.link.LastReceived())) > redialTimeout+c.link.GetAllowance() {
 		c.link.Fail(link.ErrSilent)
 	}
 	c.link.Send(&c.query)

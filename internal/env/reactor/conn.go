@@ -181,6 +181,8 @@ func (c *conn) Write(data []byte) {
 
 func (c *conn) Buffered() int { return len(c.backlog) }
 
+func (c *conn) IsConnecting() bool { return c.state < stateOpen }
+
 func (c *conn) SetReadPaused(paused bool) {
 	if c.state <= stateOpen {
 		c.isReadPaused = paused

@@ -65,6 +65,8 @@ func (c *conn) Buffered() int {
 	return max(0, c.outputSize-c.network.WindowSize)
 }
 
+func (c *conn) IsConnecting() bool { return c.peer == nil && !c.isClosed() }
+
 func (c *conn) SetReadPaused(paused bool) {
 	if c.isReadPaused = paused; !paused && c.peer != nil {
 		c.peer.scheduleDelivery()

@@ -171,6 +171,9 @@ func (c *Conn) Write(data []byte) {
 // Buffered implements [env.Conn].
 func (c *Conn) Buffered() int { return len(c.earlyOutput) + c.raw.Buffered() }
 
+// IsConnecting implements [env.Conn].
+func (c *Conn) IsConnecting() bool { return c.raw.IsConnecting() }
+
 // SetReadPaused implements [env.Conn].
 func (c *Conn) SetReadPaused(paused bool) {
 	if c.isEstablished && paused != c.isReadPaused {

@@ -91,6 +91,8 @@ func (p *peer) connect() {
 	p.dialedAt = n.now
 	p.control = n.config.Endpoint.Dial(p.address, 0, protocol.ClassControl, p)
 	p.data = n.config.Endpoint.Dial(p.address, 0, protocol.ClassData, p)
+	p.control.TolerateSlowPeer()
+	p.data.TolerateSlowPeer()
 	p.sendHeartbeat()
 }
 
