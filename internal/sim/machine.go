@@ -62,6 +62,7 @@ func (m *machine) start() {
 	c.sim.logger.Info("starting a node", "node", m.name)
 	m.process = c.sim.world.NewProcess(m.name)
 	m.process.DiskLatency, m.process.ComputeLatency = c.shape.diskLatency, c.shape.computeLatency
+	m.process.CPUPressure = c.shape.cpuPressure
 	started, err := m.startRole(node.Config{
 		ID:               protocol.NodeID(m.name),
 		ListenAddress:    m.getAddress(),

@@ -91,7 +91,7 @@ func (c *conversation) observe(message protocol.Message, source *machine, sender
 	case *protocol.Attach:
 		c.streams[message.Stream] = c.getLedger(message.Room)
 	case *protocol.Attached:
-		c.streams[message.Stream].host = source
+		c.streams[message.Stream].stallLog.observeAttached(source, message.Attempt)
 		c.streams[message.Stream].observeOwner(message.Epoch, sender)
 	case *protocol.Outputs:
 		c.streams[message.Stream].observeOutputs(message, sender)

@@ -14,6 +14,7 @@ type shape struct {
 	shardCount, gatewayLoopCount                         int
 
 	networkLatency, diskLatency, computeLatency simenv.Latency
+	cpuPressure                                 float64
 	tcpWindowSize                               int
 
 	checkpointBytes, logSegmentBytes, storeCacheBytes int
@@ -44,6 +45,9 @@ func drawShape(random *rand.Rand, profile profile) shape {
 		storeCacheBytes: pick(random, 1<<10, 1<<20),
 		hostCacheBytes:  pick(random, 0, 0, 64<<10),
 		idleTimeout:     pick(random, 0, 100*time.Millisecond, time.Second),
+	}
+	if s.computeLatency.Max > time.Millisecond {
+		s.cpuPressure = 1
 	}
 	if !profile.keepsSocketsOpen {
 		s.gatewayTimeout = pick(random, 0, 2*time.Second, 4*time.Second, 4*time.Second)

@@ -1,46 +1,68 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// maxAttachedStall is the longest silence that a data link survives.
-const maxAttachedStall = 1400 * time.Millisecond
-
-// stall is a period in which a room's owner did nothing, and after which it still had
-// its streams. That is a slow owner and not a handoff, so the handoff deadline does not
-// cover it. Clients cannot tell the two apart, but the simulator can.
+// stall is a pause or an isolation of a room's owner, after which it served the same
+// attachments again. That is a slow owner and not a handoff, so the handoff deadline
+// does not cover it. Clients cannot tell the two apart, but the simulator can.
 type stall struct {
 	start, end env.Instant
 }
 
+// stallLog records the stalls of one room.
+type stallLog struct {
+	host *machine // the last to attach a stream
+	// stalls are disjoint and in order. Output has followed the first confirmedCount.
+	stalls         []stall
+	confirmedCount int
+}
+
 // trackStall wraps the function that ends a pause or an isolation of target.
 func (m *monitor) trackStall(target *machine, undo func()) func() {
-	start, process := m.sim.world.Now(), target.process
+	start := m.sim.world.Now()
 	return func() {
 		undo()
-		if end := m.sim.world.Now(); end.Sub(start) <= maxAttachedStall && !process.IsDead() {
-			for _, l := range m.ledgers {
-				if l.host == target {
-					l.ownerStalls = append(l.ownerStalls, stall{start, end})
-				}
+		for _, l := range m.ledgers {
+			if l.stallLog.host == target {
+				l.stallLog.add(stall{start, m.sim.world.Now()})
 			}
 		}
 	}
 }
 
-// sumOwnerStalls returns the duration of the stalls that a pause which ends now can include.
-func (m *monitor) sumOwnerStalls(room protocol.RoomID) (total time.Duration) {
-	if l := m.ledgers[room]; l != nil {
-		for _, s := range slices.Backward(l.ownerStalls) {
-			if m.sim.world.Now().Sub(s.end) <= protocol.HandoffDeadline+total {
-				total += s.end.Sub(s.start)
-			}
+func (l *stallLog) add(s stall) {
+	if count := len(l.stalls); count > 0 {
+		s.start = max(s.start, l.stalls[count-1].end)
+	}
+	l.stalls = append(l.stalls, s)
+}
+
+func (l *stallLog) observeAttached(host *machine, attempt uint32) {
+	if host != l.host || attempt > 1 {
+		l.host, l.stalls = host, l.stalls[:l.confirmedCount]
+	}
+}
+
+func (l *stallLog) observeOutputs() { l.confirmedCount = len(l.stalls) }
+
+// sumStalls returns the duration of the stalls within the last maxPause of unstalled time.
+// A wait is therefore too long exactly if its part outside stalls exceeds maxPause.
+func (m *monitor) sumStalls(room protocol.RoomID) (total time.Duration) {
+	if m.ledgers[room] == nil {
+		return 0
+	}
+	l := &m.ledgers[room].stallLog
+	for index := l.confirmedCount - 1; index >= 0; index-- {
+		s := l.stalls[index]
+		if m.sim.world.Now().Sub(s.end) > m.sim.profile.maxPause+total {
+			break
 		}
+		total += s.end.Sub(s.start)
 	}
 	return total
 }

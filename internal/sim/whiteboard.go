@@ -64,7 +64,7 @@ func newWhiteboardClient(s *simulation) *whiteboardClient {
 		OnRecord: func(record *history.Record) {
 			s.logger.Debug("client", "record", record)
 			checked := *record
-			checked.RecorderStall += s.monitor.sumOwnerStalls(protocol.RoomID("whiteboard/" + record.Room))
+			checked.RecorderStall += s.monitor.sumStalls(protocol.RoomID("whiteboard/" + record.Room))
 			c.checker.Observe(&checked)
 		},
 	}))
