@@ -7,7 +7,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/websocket"
 )
@@ -19,36 +18,10 @@ const (
 	joinTimeout     = 10 * time.Second
 )
 
-// A join that misses the handoff deadline costs as much as one that succeeds, and its client retries.
-const (
-	slowOpenLatency = protocol.HandoffDeadline / 2
-	minOpenWindow   = 2 * maxPendingOpens
-	// The window shrinks while more than a fifth of the open events are slow.
-	openWindowDecrease = 1 - 1.0/64
-	openWindowIncrease = 1 + 1.0/256
-)
-
-// openWindow limits a worker's uncommitted open events to what the cluster commits in time.
-// Events that never commit do not change it, so an unavailable shard does not throttle the others.
-type openWindow struct {
-	pendingCount  int
-	size, maxSize float64
-}
-
-func (o *openWindow) isFull() bool { return float64(o.pendingCount) >= o.size }
-
-func (o *openWindow) recordCommit(latency time.Duration) {
-	factor := openWindowIncrease
-	if latency >= slowOpenLatency {
-		factor = openWindowDecrease
-	}
-	o.size = min(max(o.size*factor, minOpenWindow), o.maxSize)
-}
-
 // queueJoin refuses an excess upgrade before it costs a host anything.
 func (c *httpConn) queueJoin() {
 	w, g := c.worker, c.worker.gateway
-	if int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins || w.openWindow.isFull() || !takeToken(g.joinLimiter, w.loop) {
+	if int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins || !w.admitToJoinWindow(c.room) || !takeToken(g.joinLimiter, w.loop) {
 		c.refuse(refuseJoins)
 		return
 	}

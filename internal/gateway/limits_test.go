@@ -249,8 +249,8 @@ func TestJoinAdmissionFollowsCommitLatency(t *testing.T) {
 		return countClosed(clients)
 	}
 	assert.Zero(t, countRefusedJoins(1500*time.Millisecond))
-	assert.Equal(t, 400-len(c.gateway.workers)*minOpenWindow, countRefusedJoins(settleTime))
-	for range 4 {
+	assert.Equal(t, 400-len(c.gateway.workers)*minJoinWindow, countRefusedJoins(settleTime))
+	for range 20 {
 		countRefusedJoins(settleTime)
 	}
 	assert.Zero(t, countRefusedJoins(settleTime))

@@ -71,6 +71,7 @@ type stream struct {
 	requests         []*httpConn // waiting for a response
 	waitingJoins     *deque.Deque[*httpConn]
 	pendingOpenCount int // open events in events
+	joinWindow       *joinWindow
 	lastUsed         env.Instant
 
 	isTicking, isSendQueued bool
@@ -85,6 +86,7 @@ func (w *worker) openStream(room protocol.RoomID) *stream {
 	st := &stream{
 		fanout:     newFanout(w),
 		room:       room,
+		joinWindow: w.getJoinWindow(room),
 		id:         protocol.StreamID(w.gateway.lastID.Add(1)),
 		input:      budget{limit: w.config.RoomInputLimit, parent: &w.input},
 		reassembly: budget{limit: w.config.RoomReassemblyLimit, parent: &w.reassembly},
@@ -168,8 +170,7 @@ func (st *stream) accountEvent(event *retainedEvent, sign int) {
 	case protocol.EventFrame:
 		event.socket.inputBytes += size
 	case protocol.EventOpen:
-		st.pendingOpenCount += sign
-		st.worker.openWindow.pendingCount += sign
+		st.countPendingOpens(sign)
 		st.worker.gateway.pendingJoinCount.Add(int64(sign))
 	}
 	st.input.addBytes(size)
@@ -183,11 +184,8 @@ func (st *stream) advanceWatermark(watermark uint64) {
 	count := int(min(watermark-st.watermark, uint64(len(st.events))))
 	committed := st.events[:count]
 	for index := range committed {
-		switch event := &committed[index]; event.Kind {
-		case protocol.EventFrame:
+		if event := &committed[index]; event.Kind == protocol.EventFrame {
 			event.socket.acknowledgeFrames(event.frameNumber)
-		case protocol.EventOpen:
-			st.worker.openWindow.recordCommit(st.worker.loop.Now().Sub(st.lastProgress))
 		}
 	}
 	st.releaseEvents(count)

@@ -48,7 +48,7 @@ type worker struct {
 
 	pendingHandshakes  list.List // of *httpConn, oldest first
 	authorizationCount int
-	openWindow         openWindow
+	joinWindows        map[protocol.ShardID]*joinWindow
 
 	// tickingStreams holds the streams that wait for something.
 	tickingStreams     []*stream
@@ -77,11 +77,11 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		sockets:       socketRing{kind: workerRing},
 		hosts:         map[protocol.Incarnation]*hostLink{},
 		blobLinks:     map[protocol.Incarnation]*blobLink{},
+		joinWindows:   map[protocol.ShardID]*joinWindow{},
 		input:         budget{limit: max(1, g.config.InputLimit/workerCount)},
 		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
 		output:        budget{limit: max(1, g.config.OutputLimit/workerCount)},
 	}
-	w.openWindow = openWindow{size: float64(g.config.MaxPendingJoins), maxSize: float64(g.config.MaxPendingJoins)}
 	w.attachJob = newBatchJob(loop, w.attachQueuedStreams)
 	w.flushJob = newBatchJob(loop, w.flushQueuedRooms)
 	w.statistics.Store(new(workerStatistics))
