@@ -283,3 +283,30 @@ func TestSlowStoreIsRedialedOnce(t *testing.T) {
 	f.waitForCommits(100 * time.Millisecond)
 	require.Equal(t, 1, redialCount)
 }
+
+func TestBacklogOfALongOutageIsSentGradually(t *testing.T) {
+	for outage, expectedCount := range map[time.Duration]int{500 * time.Millisecond: 1000, 2 * time.Second: 4} {
+		f := newFixture(t, 1)
+		f.processes[0].Kill()
+		_, completedCount := f.refuseBackground(1000)
+		f.world.RunFor(outage)
+		requestCount := 0
+		f.stores[1].Term = 2
+		f.stores[1].Intercept = func(*protocol.StoreRequest) storetest.Action { requestCount++; return storetest.HoldRequest }
+		f.world.RunFor(100 * time.Millisecond)
+		require.Equal(t, expectedCount, requestCount)
+		f.stores[1].Resume()
+		f.world.RunFor(100 * time.Millisecond)
+		require.Equal(t, 1000, *completedCount)
+	}
+}
+
+func TestSlowStoreGetsOneLeaderQueryAtATime(t *testing.T) {
+	f := newFixture(t, 1)
+	f.processes[0].Pause()
+	f.submitCommit()
+	f.world.RunFor(time.Second)
+	f.processes[0].Resume()
+	f.waitForCommits(100 * time.Millisecond)
+	require.LessOrEqual(t, f.stores[0].QueryCount, 2)
+}

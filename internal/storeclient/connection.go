@@ -31,6 +31,8 @@ type connection struct {
 	unsentIDs deque.Deque[uint64]
 	query     protocol.LeaderQuery
 	silence   *silence
+	// One query at a time is unanswered, so a slow store gets fewer.
+	isQueryDeferred, isQueryUnanswered bool
 }
 
 // silence is how long a store has sent no message while it was queried. Each query adds
@@ -73,20 +75,33 @@ func (c *connection) sendRequest(request *Request) {
 
 // queryLeader adds id to the query that is sent at the end of this loop iteration.
 func (c *connection) queryLeader(id protocol.ShardID) {
-	if c.query.Shards = append(c.query.Shards, id); len(c.query.Shards) > 1 {
-		return
+	if !slices.Contains(c.query.Shards, id) {
+		c.query.Shards = append(c.query.Shards, id)
 	}
-	c.client.loop.Defer(c.sendQuery)
+	if !c.isQueryDeferred {
+		c.isQueryDeferred = true
+		c.client.loop.Defer(func() {
+			c.isQueryDeferred = false
+			c.countSilence()
+			c.sendQuery()
+		})
+	}
 }
 
-func (c *connection) sendQuery() {
+func (c *connection) countSilence() {
 	now := c.client.loop.Now()
 	c.silence.duration += min(now.Sub(c.silence.lastQueryTime), queryInterval)
 	if min(c.silence.duration, now.Sub(c.link.LastReceived())) > redialTimeout+c.link.GetAllowance() {
 		c.link.Fail(link.ErrSilent)
 	}
-	c.link.Send(&c.query)
-	c.query.Shards, c.silence.lastQueryTime = c.query.Shards[:0], now
+	c.silence.lastQueryTime = now
+}
+
+func (c *connection) sendQuery() {
+	if !c.isQueryUnanswered && len(c.query.Shards) > 0 {
+		c.link.Send(&c.query)
+		c.query.Shards, c.isQueryUnanswered = c.query.Shards[:0], true
+	}
 }
 
 func (c *connection) OnDrained(*link.Link) {
@@ -107,6 +122,8 @@ func (c *connection) OnMessage(_ *link.Link, message protocol.Message) {
 			request.shard.handleReply(request, message)
 		}
 	case *protocol.LeaderReport:
+		c.isQueryUnanswered = false
+		c.sendQuery()
 		for _, report := range message.Leaders {
 			if s := c.client.shards[report.Shard]; s != nil {
 				s.handleReport(c.store, report)

@@ -18,8 +18,8 @@ type Request struct {
 	order          uint64
 	submitTime     env.Instant
 	previous, next *Request
-	// isRetry says that the latest transmission counts against the shard's retry window.
-	isRetry bool
+	// resendTime is zero unless the latest transmission counts against the shard's retry window.
+	resendTime env.Instant
 }
 
 // Cancel stops resending the command and suppresses its callback. The command may
@@ -43,8 +43,8 @@ func (r *Request) abandonAttempt() {
 		delete(r.client.attempts, r.message.ID)
 		r.message.ID = 0
 	}
-	if r.isRetry {
-		r.isRetry = false
+	if r.resendTime != 0 {
+		r.resendTime = 0
 		r.shard.retryCount--
 	}
 }

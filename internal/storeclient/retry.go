@@ -13,6 +13,12 @@ import (
 const (
 	initialRetryWindow = 32
 	maxRetryWindow     = 4096
+	// A new leader gets all requests at once, unless they have waited slowStartAge, which is longer
+	// than one election. The backlog of all hosts could then delay its heartbeats and depose it.
+	slowStartAge    = time.Second
+	slowStartWindow = 4
+	// A retry that takes slowRetryLatency grows the window linearly, and a faster one exponentially.
+	slowRetryLatency = 100 * time.Millisecond
 	// backgroundRetryPenalty is how long rooms that clients wait for may overtake another room.
 	backgroundRetryPenalty = 5 * time.Second
 )
@@ -22,11 +28,13 @@ const (
 type retryState struct {
 	// refusedRooms has the rooms with requests to resend.
 	refusedRooms map[protocol.RoomID]refusedRoom
-	// retryWindow bounds retryCount, the unanswered retries. It grows by one with each
-	// completed retry, and halves with each backoff.
+	// retryWindow bounds retryCount, the unanswered retries. It grows with
+	// completed retries, and halves with each backoff.
 	retryWindow, retryCount int
 	retryTime               env.Instant
 	retryDelay              time.Duration
+	// isInSlowStart makes new requests wait for the window too, until the backlog has been sent.
+	isInSlowStart bool
 }
 
 type refusedRoom struct {
@@ -75,9 +83,7 @@ func (s *shard) holdRequest(request *Request) {
 	}
 }
 
-// deferRequest schedules a resend, with exponential backoff while refusals continue.
-func (s *shard) deferRequest(request *Request) {
-	request.abandonAttempt()
+func (s *shard) queueRetry(request *Request) {
 	now := s.client.loop.Now()
 	room := cmp.Or(s.refusedRooms[request.getRoom()], refusedRoom{id: request.getRoom(), refusalTime: now})
 	room.isForeground = room.isForeground || !request.message.Background
@@ -85,17 +91,27 @@ func (s *shard) deferRequest(request *Request) {
 		room.firstWriteOrder = request.order
 	}
 	s.refusedRooms[room.id] = room
+	s.client.scheduleCheck(max(now, s.retryTime))
+}
+
+// deferRequest schedules a resend, with exponential backoff while refusals continue.
+func (s *shard) deferRequest(request *Request) {
+	request.abandonAttempt()
+	s.isInSlowStart = false // the backoff must not delay requests that the leader would accept
+	now := s.client.loop.Now()
 	if now >= s.retryTime {
 		s.retryWindow = max(s.retryWindow/2, 1)
 		s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
 		jitter := time.Duration(s.client.loop.Rand().Int64N(int64(s.retryDelay / 2)))
 		s.retryTime = now.Add(s.retryDelay - jitter)
 	}
-	s.client.scheduleCheck(s.retryTime)
+	s.queueRetry(request)
 }
 
-func (s *shard) growRetryWindow() {
-	s.retryWindow = min(s.retryWindow+1, maxRetryWindow)
+func (s *shard) growRetryWindow(latency time.Duration) {
+	if latency < slowRetryLatency || s.client.loop.Rand().IntN(s.retryWindow) == 0 {
+		s.retryWindow = min(s.retryWindow+1, maxRetryWindow)
+	}
 	s.retryDelay /= 2
 	s.client.scheduleCheck(max(s.client.loop.Now(), s.retryTime))
 }
@@ -114,13 +130,14 @@ func (s *shard) resendDeferred(now env.Instant) {
 		if room, isSelected := rooms[request.getRoom()]; isSelected && (request.message.ID == 0 || s.isDeferred(request)) {
 			request.message.Background = request.message.Background && !room.isForeground
 			s.sendRequest(request)
-			request.isRetry = true
+			request.resendTime = now
 			s.retryCount++
 		}
 	}
 	for id := range rooms {
 		delete(s.refusedRooms, id)
 	}
+	s.isInSlowStart = s.isInSlowStart && len(s.refusedRooms) > 0
 }
 
 func (s *shard) selectRefusedRooms(maxCount int) map[protocol.RoomID]refusedRoom {

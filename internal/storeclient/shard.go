@@ -70,11 +70,19 @@ func (s *shard) addRequest(request *Request) {
 		s.client.activeShards = append(s.client.activeShards, s)
 		s.client.scheduleCheck(now.Add(queryInterval))
 	}
-	switch {
-	case s.leader == "":
+	if s.leader == "" {
 		s.client.scheduleCheck(max(now, s.queryTime))
+	} else {
+		s.dispatchRequest(request)
+	}
+}
+
+func (s *shard) dispatchRequest(request *Request) {
+	switch {
 	case s.isDeferred(request):
 		s.holdRequest(request)
+	case s.isInSlowStart:
+		s.queueRetry(request)
 	default:
 		s.sendRequest(request)
 	}
@@ -103,8 +111,8 @@ func (s *shard) handleReply(request *Request, reply *protocol.StoreReply) {
 	case s.isDeferred(request):
 		s.holdRequest(request)
 	case isFinal:
-		if request.isRetry {
-			s.growRetryWindow()
+		if request.resendTime != 0 {
+			s.growRetryWindow(s.lastContactTime.Sub(request.resendTime))
 		}
 		s.client.completeRequest(request, &reply.Result)
 	case status == protocol.StatusGap && !request.isRead():
@@ -130,8 +138,13 @@ func (s *shard) followRedirect(leader protocol.NodeID) {
 func (s *shard) setLeader(leader protocol.NodeID, term uint64) {
 	s.leader, s.leaderTerm = leader, term
 	clear(s.refusedRooms)
+	s.isInSlowStart = s.requests.first != nil && s.client.loop.Now().Sub(s.requests.first.submitTime) >= slowStartAge
+	if s.isInSlowStart {
+		s.retryWindow = slowStartWindow
+	}
 	for request := s.requests.first; request != nil; request = request.next {
-		s.sendRequest(request)
+		request.abandonAttempt()
+		s.dispatchRequest(request)
 	}
 }
 
