@@ -2,6 +2,7 @@ package timing
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,18 @@ func BenchmarkEditRateOfOneRoom(b *testing.B) {
 			sockets[index] = joinRoom(b, address, "whiteboard/room")
 		}
 		for b.Loop() {
-			runConcurrently(b, count, count, func(index int) error { return sockets[index].putEntries("", editCount/count, 16) })
+			var finishedCount atomic.Int64
+			runConcurrently(b, count, count, func(index int) error {
+				if err := sockets[index].putEntries("", editCount/count, 16); err != nil {
+					return err
+				}
+				if finishedCount.Add(1) == int64(count) {
+					return sockets[index].sendText(`{"op":"cursor","value":0}`)
+				}
+				// Keep reading, because the gateway slows a flooded room whose sockets are mostly blocked.
+				_, err := sockets[index].readUntil(`{"type":"cursor"`)
+				return err
+			})
 		}
 		reportRate(b, editCount, "edits")
 	})
