@@ -36,11 +36,20 @@ run. The second run also includes unrelated changes, among them the pacing of ev
    `BenchmarkScanRecentWrites`, 20,000 entries went from 270-299 ms to 38-82 ms, and 200,000 from 17.8 s (one run) to
    1.0-1.1 s. I expected this to explain the slow scan of a million entries, and it did not: side by side, that took
    10.3-12.9 s before and 9.9-12.8 s after.
+5. **A paginated scan restarted at 64 KiB pages in every turn.** It now keeps its page size: 65 loads served 700
+   requests of 1,000 entries. Side by side at a load average of 110, a million entries still took 22.1 s before and 20.9 s
+   after, and 5.4 to 6.8 s at quieter moments. The 1,000 serial requests each wait for a commit and a blob read. Half
+   of the turns' CPU time is B-tree searches.
+6. **The pages of a long scan loaded serially.** The host now prefetches one. On loopback that gained nothing
+   measurable: alternating cold 64 MiB joins took 570, 633 and 905 ms before, and 612, 605 and 591 ms after. I kept it
+   because it overlaps a real network's transfer with the turn, which I did not measure.
+7. **An idle host queried dead stores 25 times per second.** With two of three stores down it used 3.9% of a core, against
+   0.9% when healthy. With a backoff to 5 per second, it uses 1.5%.
 
 ## Gaps that remain
 
 - A cold join of a 64 MiB room still reads and encodes it in one turn, a page at a time. Only that room waits: another
-  room on the host had a median edit latency of 3 to 8 ms meanwhile. Reading ahead needs an asynchronous load.
+  room on the host had a median edit latency of 3 to 8 ms meanwhile.
 - A blob moves 128 KiB per round trip. The awake 64 MiB join took twice as long in the later build, about 2 ms per
   chunk, which is the period of loop pacing. I did not isolate the cause.
 - During mass joins of a 1 MiB room, another room's median edit latency was 20 to 32 ms. Reducing the bulk link's
