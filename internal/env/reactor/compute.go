@@ -11,9 +11,11 @@ const (
 	// minComputeBudget is how long an iteration starts computations before it flushes and polls.
 	// An iteration that has already taken longer gives them as long again, so I/O cannot starve them.
 	minComputeBudget = time.Millisecond
-	// watchdogInterval is the watchdog's period. A computation that spans a whole
-	// period loses the loop.
-	watchdogInterval = 2 * time.Millisecond
+	// A computation that spans a whole interval of the watchdog loses the loop. The interval
+	// grows with CPU pressure: each expiry costs several context switches, and a thread
+	// that waits for a CPU is indistinguishable from a slow computation.
+	minWatchdogInterval = 2 * time.Millisecond
+	maxWatchdogInterval = 16 * time.Millisecond
 )
 
 type computation struct {
@@ -29,6 +31,8 @@ type computeQueue struct {
 	startedID  atomic.Uint64 // the last computation that started
 	runningID  atomic.Uint64 // the computation that holds the loop, or zero
 	isWatching atomic.Bool
+	// watchdogInterval is a time.Duration.
+	watchdogInterval atomic.Int64
 }
 
 // Compute implements [env.Loop].
@@ -40,6 +44,7 @@ func (l *Loop) runComputations() (isReplaced bool) {
 	if queue.jobs.Len() == 0 {
 		return false
 	}
+	queue.watchdogInterval.Store(int64(minWatchdogInterval) + int64(l.pacer.pressure*float64(maxWatchdogInterval-minWatchdogInterval)))
 	start := l.Now()
 	budget := max(minComputeBudget, start.Sub(l.pacer.iterationStart))
 	for deadline := start.Add(budget); queue.jobs.Len() > 0 && l.Now() < deadline; {
@@ -64,7 +69,7 @@ func (l *Loop) watchComputations() {
 	queue := &l.compute
 	for {
 		id := queue.startedID.Load()
-		time.Sleep(watchdogInterval)
+		time.Sleep(time.Duration(queue.watchdogInterval.Load()))
 		if queue.runningID.CompareAndSwap(id, 0) {
 			go l.run()
 		} else if queue.startedID.Load() == id {
