@@ -32,3 +32,25 @@ The three policies have not been compared on real processes.
 `TestDrainAvoidsUnresponsiveTarget` took 7.9 s to drain 5,000 rooms when one of two targets was cut
 off from the source. Unanswered offers filled the window, timed out after 2 s, and filled it again.
 A target that has failed now gets one offer at a time until it admits one.
+
+## Real processes
+
+Noise held the window at its minimum: 11,000 rooms took 20.6 s on an idle machine, and drains in a fleet
+took a minute. Latency is now elevated only after 8 high samples in a row, the window grows faster, and
+a drain has a deadline of 8 s. Moves start in batches and random order, and copies share a budget per
+iteration. These changes were not measured one by one.
+
+13,000 small rooms at 1,000 edits/s, on 8 cores of a busy machine; the p99 before was 12 to 35 ms.
+
+| Policy | Duration (s) | p99 (ms) | Sync 10 ms slower: duration (s) | p99 (ms) |
+|---|---|---|---|---|
+| `unthrottled` | 0.40-0.48 | 137, 182, 123 | 0.43-0.46 | 205, 150, 139 |
+| `fixed` | 2.2-2.5 | 18, 116, 17 | 2.2-2.3 | 50, 41, 82 |
+| `adaptive` | 2.3-2.4 | 39, 28, 23 | 8.1 | 57, 41, 41 |
+
+The rate limit gives the gain. These runs do not separate `adaptive` from `fixed`: a delayed sync
+does not lower the disk's capacity.
+
+Unmoved rooms still miss their goal in `bench/run.sh drain`: 1.8 and 2.2 times, down from 6.1 before the
+random order and the prompt trimming of outboxes. In a smaller drain the target's loop was about 45%
+busy, with system calls a third of its profile and importing a tenth.

@@ -40,3 +40,17 @@ stays the default for the small rooms' gain, and because a drain then reads noth
 **Open.** The warm pause at 64 MiB is at least twice that at 1 KiB, although the same messages are
 exchanged during it. Garbage collection on a target that has just imported 64 MiB is the suspect. It
 has not been profiled.
+
+## Exact measurement
+
+Hosts now record each stop and attach. The estimate from epochs had counted 10,000 edits per run where
+200 met a move, and gave a p99 of 8 to 10 ms where the exact one is 11 to 16 ms. It also overstated the
+pause at 64 MiB, whose median is 1.5 to 3.9 ms.
+
+In `bench/run.sh deploy` the median pause is 2.4 ms. The floor, one commit and two hops, is about one
+ordinary edit, which took 2.2 ms. v0.1.0 has no exact figure; its estimate (8.8 to 9.7 ms) is no worse.
+At 4,800 moves/s and twice the edit rate, one run had an exact p99 of 38 ms.
+
+Takeovers were slowed by delivered output that the store still held and returned with each acquisition.
+Trimming it promptly took 5,000 rooms from 0.95 s to 0.57 s. Before that change, one surviving host at
+8,000 edits/s needed up to 2.2 s for 13,000 rooms and closed 564 sockets. That case was not repeated.
