@@ -2,7 +2,11 @@
 
 package safeguard
 
-import "os"
+import "syscall"
 
 // IsRemoved reports whether the environment variable ROOMD_REMOVE_SAFEGUARD equals name.
-func IsRemoved(name Name) bool { return os.Getenv("ROOMD_REMOVE_SAFEGUARD") == string(name) }
+func IsRemoved(name Name) bool {
+	// Under "go test", os.Getenv logs each call under one mutex, which serializes the simulator's seeds.
+	value, _ := syscall.Getenv("ROOMD_REMOVE_SAFEGUARD")
+	return value == string(name)
+}
