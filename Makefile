@@ -3,8 +3,9 @@ GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 CLIENT_BUNDLE := internal/devpage/client.js
+CLUSTER_PACKAGES := ./client ./examples/chat ./internal/benchcli ./internal/e2e
 
-.PHONY: build release dev test race race-packages race-e2e safeguards-sim safeguards-e2e test-scale
+.PHONY: build release dev test race race-packages race-clusters safeguards-sim safeguards-e2e test-scale
 .PHONY: lint format check-peers build-js bundle lint-js test-js test-browser screenshot check clean
 
 build:
@@ -29,14 +30,14 @@ test:
 	go test ./...
 
 # Under the race detector, the simulator exceeds the default timeout on a few cores, and
-# leaves the end-to-end tests too little CPU to meet the handoff deadline. They run apart.
-race: race-packages race-e2e
+# leaves clusters of real processes too little CPU to meet the handoff deadline. They run apart.
+race: race-packages race-clusters
 
 race-packages:
-	go test -race -timeout 1h $(filter-out %/e2e,$(shell go list ./...))
+	go test -race -timeout 1h $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
 
-race-e2e:
-	go test -race -timeout 1h ./internal/e2e
+race-clusters:
+	go test -race -timeout 1h $(CLUSTER_PACKAGES)
 
 # These remove each safeguard in turn, and expect a violation of the promise that it protects.
 safeguards-sim safeguards-e2e: safeguards-%:
