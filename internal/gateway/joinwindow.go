@@ -27,10 +27,7 @@ type joinWindow struct {
 }
 
 func (w *worker) getJoinWindow(room protocol.RoomID) *joinWindow {
-	var shard protocol.ShardID
-	if w.view != nil { // an HTTP request can outlast the gateway's membership
-		shard = room.Shard(max(w.view.DataShardCount(), 1))
-	}
+	shard := room.Shard(max(w.view.DataShardCount(), 1))
 	if w.joinWindows[shard] == nil {
 		w.joinWindows[shard] = new(joinWindow)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/websocket"
 )
@@ -255,4 +256,24 @@ func TestJoinAdmissionFollowsCommitLatency(t *testing.T) {
 	}
 	assert.Zero(t, countRefusedJoins(settleTime))
 	c.host.isHolding = false
+}
+
+func TestFailedEndsAreRetriedGradually(t *testing.T) {
+	const roomCount = 1000
+	c := startCluster(t, Config{})
+	c.host.onAttach = func(*attachment) {}
+	for index := range roomCount {
+		c.dialSocket(fmt.Sprint("board/", index), "")
+	}
+	c.RunFor(protocol.HandoffDeadline + time.Second)
+	endCount := 0
+	c.host.onAttach = func(a *attachment) {
+		endCount++
+		c.host.acceptAttach(a)
+	}
+	c.Network.ResetConnections(func(_, listener *simenv.Process) bool { return listener == c.host.process })
+	c.RunFor(time.Second)
+	assert.LessOrEqual(t, endCount, len(c.gateway.workers)*(endRetryBurst+minEndRetryRate))
+	c.RunFor(endRetryPeriod)
+	assert.Equal(t, roomCount, endCount)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/safeguard"
@@ -22,6 +24,11 @@ const (
 	maxRetryDelay       = 200 * time.Millisecond
 	// maxEndRetryDelay is longer, because no client waits for the end of a stream.
 	maxEndRetryDelay = 5 * time.Second
+	// Each end wakes a room and commits, and a partition leaves one for every room of the gateway. Their
+	// retries are spread over endRetryPeriod, unless minEndRetryRate per second and worker suffices.
+	endRetryPeriod  = 20 * time.Second
+	minEndRetryRate = 200
+	endRetryBurst   = 64
 	// unlistedAttachTimeout bounds the wait for a host that a redirect named and the
 	// view does not list. That host is either very new, or removed and perhaps stopped.
 	unlistedAttachTimeout = 150 * time.Millisecond
@@ -85,11 +92,26 @@ func (w *worker) attachQueuedStreams() (hasMore bool) {
 	now := w.loop.Now()
 	for range min(attachBatchSize, w.attachQueue.Len()) {
 		st := w.attachQueue.PopFront()
-		if st.isAttachQueued = false; st.state == streamDetached {
+		if st.isAttachQueued = false; st.state == streamDetached && !st.postponeEnd(now) {
 			st.attemptAttach(now)
 		}
 	}
 	return w.attachQueue.Len() > 0
+}
+
+// postponeEnd reports whether the stream's end has failed before and must wait for the worker's rate limit.
+func (st *stream) postponeEnd(now env.Instant) bool {
+	if !st.isEnding || st.failureCount == 0 {
+		return false
+	}
+	w, count := st.worker, float64(st.worker.endingCount)
+	retryRate := max(minEndRetryRate, count/endRetryPeriod.Seconds())
+	w.endLimiter.SetLimitAt(time.Unix(0, int64(w.loop.Now())), rate.Limit(retryRate))
+	if takeToken(w.endLimiter, w.loop) {
+		return false
+	}
+	st.retryAt = now.Add(time.Duration(w.loop.Rand().Float64() * count / retryRate * float64(time.Second)))
+	return true
 }
 
 func (st *stream) retryAttach(now env.Instant) {

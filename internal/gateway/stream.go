@@ -320,12 +320,18 @@ func (st *stream) closeClients(why closure) {
 }
 
 func (st *stream) beginEnd() {
+	if !st.isEnding {
+		st.worker.endingCount++
+	}
 	st.isEnding, st.failureCount = true, 0
 	st.detach(st.worker.loop.Now())
 	st.queueAttach()
 }
 
 func (st *stream) forget() {
+	if st.isEnding {
+		st.worker.endingCount--
+	}
 	st.leaveHost()
 	st.state = streamForgotten
 	delete(st.worker.streamsByRoom, st.room)

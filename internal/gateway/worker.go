@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gammazero/deque"
+	"golang.org/x/time/rate"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
@@ -58,6 +59,10 @@ type worker struct {
 	attachJob          *batchJob
 	flushJob           *batchJob
 
+	// endingCount counts the streams that are ending, and endLimiter paces their retries.
+	endingCount int
+	endLimiter  *rate.Limiter
+
 	// Scratch space, valid during one call.
 	writeBuffer   []byte
 	eventsMessage protocol.Events
@@ -78,6 +83,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		hosts:         map[protocol.Incarnation]*hostLink{},
 		blobLinks:     map[protocol.Incarnation]*blobLink{},
 		joinWindows:   map[protocol.ShardID]*joinWindow{},
+		endLimiter:    rate.NewLimiter(minEndRetryRate, endRetryBurst),
 		input:         budget{limit: max(1, g.config.InputLimit/workerCount)},
 		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
 		output:        budget{limit: max(1, g.config.OutputLimit/workerCount)},
