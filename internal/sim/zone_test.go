@@ -67,7 +67,9 @@ type storeCostModel struct {
 	dialCount  int
 }
 
-func isStoreProcess(process *simenv.Process) bool { return strings.HasPrefix(process.Machine(), "store") }
+func isStoreProcess(process *simenv.Process) bool {
+	return strings.HasPrefix(process.Machine(), "store")
+}
 
 func (m *storeCostModel) tapConnection(_, listener *simenv.Process) (toListener, toDialer func([]byte)) {
 	const packetsPerHandshake, messagesPerPacket = 20, 2

@@ -101,3 +101,23 @@ func TestOverdueAlarmsAreActivatedAtABoundedRate(t *testing.T) {
 	c.world.RunFor(10 * time.Second)
 	require.Equal(t, roomCount, len(host))
 }
+
+func TestRoomOfARemovedOwnerIsNotActivatedDuringABacklog(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	c.addHost("host-a", hostA)
+	survivor := c.addHost("host-b", hostB)
+	c.executeAll(newAcquire(room, hostA))
+	for _, n := range c.nodes {
+		n.process.DiskLatency.Min = 200 * time.Millisecond
+	}
+	var commands []protocol.Command
+	for index := range 10_000 {
+		commands = append(commands, newAcquire(formatRoom(index), hostB))
+	}
+	isComplete := c.submitAll(commands...)
+	c.world.RunFor(50 * time.Millisecond)
+	c.controller.RemoveMember("host-a")
+	c.world.RunFor(900 * time.Millisecond)
+	require.Empty(t, survivor)
+	c.waitUntil(func() bool { return isComplete() && len(survivor) == 1 })
+}

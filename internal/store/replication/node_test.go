@@ -180,7 +180,7 @@ func TestLogStaysBoundedWithIdleShardsAndStoppedFollower(t *testing.T) {
 	names, err := leader.disk.log.List(logDirectory)
 	require.NoError(t, err)
 	require.Less(t, len(names), 10)
-	require.Less(t, leader.node.groups[0].log.size, 4*cluster.checkpointBytes)
+	require.Less(t, leader.node.groups[0].log.size, (retainedCheckpointCount+2)*cluster.checkpointBytes)
 
 	stopped.start()
 	cluster.waitUntilSettled()
@@ -192,7 +192,7 @@ func TestLogStaysBoundedWithIdleShardsAndStoppedFollower(t *testing.T) {
 func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 	cluster, _, _, c := startTriple(t)
 	c.kill()
-	cluster.commitValues(0, 150) // spans a checkpoint
+	cluster.commitValues(0, 500) // spans several checkpoints
 	c.start()
 	cluster.waitUntilSettled()
 	require.Zero(t, c.restoreCount)
