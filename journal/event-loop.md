@@ -24,7 +24,8 @@ clients and checks without a second implementation.
 
 A turn usually takes microseconds, but may take half a second (a 64 MiB snapshot) or never return. Worker goroutines
 would cost two wake-ups per turn. `Loop.Compute` instead runs the work on the loop's goroutine, and a watchdog starts
-a new goroutine for the loop if the work spans a whole 2 ms period. Callers must treat the work as concurrent in
+a new goroutine for the loop if the work spans a whole period: 2 ms, or up to 16 ms under CPU pressure.
+Callers must treat the work as concurrent in
 either case, and the simulator gives it a random duration to hold them to that.
 
 A turn that misses the cache suspends as a coroutine. The starting design kept unacknowledged writes in an overlay

@@ -51,7 +51,7 @@ A client write costs about 10 µs here, where the roofline assumed 5.6. The othe
 
 **The first loop period was a mistake.** It followed the loop's own utilization. With 27 of 32 cores idle, `studio`
 at 4,000 edits/s then had a p50 of 12 ms, and edits that met a move a p99 of 32 ms. Both the period and the turn delay
-now follow the utilization of the CPUs that the process may use, and are zero below 65%. With idle cores, `studio`
+now follow the utilization of the CPUs that the process may use, and are zero below 75% (at first 65%). With idle cores, `studio`
 under a rolling deploy has a p50 of 2.6 ms, and 2.7-2.8 in v0.1.0. A cgroup CPU quota does not count as pressure.
 
 ## What failed or was left out
@@ -70,6 +70,50 @@ under a rolling deploy has a p50 of 2.6 ms, and 2.7-2.8 in v0.1.0. A cgroup CPU 
 | One host and one gateway | 72 µs, but the gateway's loop saturates: p99 139 ms |
 
 Each row but the first two has one run per variant.
+
+## Where the latency goes
+
+These later runs last 5 s each, with a load average of 28-88 from the machine's other cores. One configuration gave a
+p99 of 57-113 ms within two minutes, so only adjacent runs are comparable.
+
+| Mean at 30,000 edits/s (ms), one run each | Before | No turn delay | 1 ms loop period |
+|---|---|---|---|
+| Log sync, until the loop handles its completion | 4.3 | 4.6 | 2.5 |
+| Raft round | 10.5 | 11.1 | 6.3 |
+| Commit, at the host | 18.6 | 20.2 | 13.6 |
+| Event to watermark, at the gateway | 48.1 | 36.8 | 48.4 |
+| Edit to peer (p50) | 69.6 | 58.9 | 103.4 |
+
+Threads of hosts and stores waited in run queues twice as long as they ran. A shorter period makes commits faster, but
+takes CPU time from the gateways, which spend 69% of theirs in socket writes. The delay then grows outside the commit
+path, most likely in their flush queues, which have no histogram.
+
+Two changes stayed:
+
+- **The watchdog's period grows with CPU pressure**, from 2 to 16 ms. The earlier trial above compared only total CPU
+  time. With a fixed 20 ms, the hosts' context switches fell from 6,800 to 3,000 per second, their run-queue wait by
+  half, and their CPU time from 31 to 25 µs per edit. The cost is that a slow turn blocks a host on saturated CPUs for
+  up to 32 ms.
+- **Pressure spans 75-97% utilization** instead of 65-85%, where full delays applied while CPUs were still idle. In
+  three alternated pairs at 34,000 edits/s, p50 went from 59, 41, 57 to 39, 30, 43 ms, and p99 from 150, 75, 130 to
+  113, 57, 103 ms.
+
+| Both changes, alternated runs | p50 before (ms) | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| 200 edits/s | 1.9 | 1.7 | 4.2 | 5.1 |
+| 24,000 edits/s | 40, 33 | 24, 28 | 90, 114 | 74, 82 |
+| 30,000 edits/s | 50, 65, 53, 53 | 44, 59, 44, 46 | 117, 156, 112, 130 | 118, 145, 121, 105 |
+
+The median improved in each pair under load; p99 at 30,000 did not measurably. Smaller batches use what the watchdog
+saves, so CPU time per edit is about 2% higher. Neither change applies at 200 edits/s.
+
+| Left out | Result |
+|---|---|
+| `SCHED_BATCH` for the servers | p99 87, 111, 90 ms at 34,000, against 113, 57, 103 |
+| A posted callback, such as a finished sync, ends a pause | p99 143, 182, 96 ms at 30,000, against 118, 145, 121; stores 3 µs more |
+| Two loops per gateway | p99 73, 137, 107 ms at 34,000, against 113, 57, 103 |
+| `GOMAXPROCS=1`; `GOGC=400` | p99 91 and 112 ms, against 91 (one run each) |
+| Yielding once per second | p99 126 ms, against 65-75; 2.7 times the hosts' context switches (one run) |
 
 ## Other workloads
 
