@@ -3,6 +3,7 @@
 package sim_test
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -31,13 +32,17 @@ func TestRemovedSafeguardIsCaught(t *testing.T) {
 	} {
 		t.Run(string(name), func(t *testing.T) {
 			t.Setenv("ROOMD_REMOVE_SAFEGUARD", string(name))
+			// Without its safeguard, a cluster can exchange messages for minutes, so the first violation cancels the other seeds.
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
 			var isCaught atomic.Bool
 			forEachSeed(1, maxSeedCount, func(seed uint64) {
 				if isCaught.Load() {
 					return
 				}
-				if err := sim.Run(seed, nil).Err; err != nil && strings.Contains(err.Error(), promise+" ") && !isCaught.Swap(true) {
+				if err := sim.Run(ctx, seed, nil).Err; err != nil && strings.Contains(err.Error(), promise+" ") && !isCaught.Swap(true) {
 					t.Logf("seed %d violates %s", seed, promise)
+					cancel()
 				}
 			})
 			assert.True(t, isCaught.Load(), "none of %d seeds violates %s", maxSeedCount, promise)

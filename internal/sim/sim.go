@@ -12,6 +12,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -46,6 +47,7 @@ type Result struct {
 
 // simulation is the state of one run.
 type simulation struct {
+	ctx     context.Context
 	world   *simenv.World
 	random  *rand.Rand
 	logger  *slog.Logger
@@ -73,9 +75,10 @@ type client interface {
 }
 
 // Run simulates seed. If trace is not nil, it receives the faults and the nodes' logs.
-func Run(seed uint64, trace io.Writer) (result Result) {
+// If ctx ends first, the run stops with its error.
+func Run(ctx context.Context, seed uint64, trace io.Writer) (result Result) {
 	world := simenv.NewWorld(seed)
-	s := &simulation{world: world, random: rand.New(rand.NewPCG(seed, 1)), logger: newLogger(world, trace)}
+	s := &simulation{ctx: ctx, world: world, random: rand.New(rand.NewPCG(seed, 1)), logger: newLogger(world, trace)}
 	s.profile = pick(s.random, profiles...)
 	s.cluster = newCluster(s)
 	s.monitor = newMonitor(s)
@@ -87,7 +90,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		}
 		result = Result{
 			Profile:    s.profile.name,
-			Err:        errors.Join(s.violations...),
+			Err:        errors.Join(append(s.violations, ctx.Err())...),
 			Digest:     s.monitor.digest.Sum64(),
 			EditCount:  s.editCount,
 			FaultCount: s.faults.count,
@@ -111,7 +114,9 @@ func (s *simulation) run() {
 		c.beginLoad()
 	}
 	s.beginFaults()
-	s.world.RunFor(faultPhaseDuration)
+	if s.world.RunUntil(faultPhaseDuration, s.isCanceled) {
+		return
+	}
 	s.endFaults()
 	if s.waitUntil("the cluster is healthy again", s.cluster.isHealthy) {
 		s.waitUntil("the clients are done", s.allClients(client.isDone))
@@ -136,12 +141,14 @@ func (s *simulation) allClients(condition func(client) bool) func() bool {
 
 // waitUntil runs until condition holds, and reports whether it does.
 func (s *simulation) waitUntil(description string, condition func() bool) bool {
-	holds := s.world.RunUntil(recoveryTimeout, condition)
+	holds := s.world.RunUntil(recoveryTimeout, func() bool { return condition() || s.isCanceled() })
 	if !holds {
 		s.fail("timed out waiting until %s; %s", description, s.cluster.describeProblems())
 	}
-	return holds
+	return holds && !s.isCanceled()
 }
+
+func (s *simulation) isCanceled() bool { return s.ctx.Err() != nil }
 
 // fail records the first violation with each format. The run continues, so that
 // the report also has the effect on clients.

@@ -37,7 +37,7 @@ func checkSeed(t *testing.T, seed uint64) sim.Result {
 	if *traceRun {
 		trace = t.Output()
 	}
-	result := sim.Run(seed, trace)
+	result := sim.Run(t.Context(), seed, trace)
 	if result.Err != nil {
 		t.Errorf("seed %d (%s): %v", seed, result.Profile, result.Err)
 	}
@@ -69,6 +69,6 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 
 func TestSeedReproducesRun(t *testing.T) {
 	forEachSeed(*firstSeed, *seedCount/5, func(seed uint64) {
-		assert.Equal(t, sim.Run(seed, nil).Digest, sim.Run(seed, nil).Digest, "seed %d", seed)
+		assert.Equal(t, sim.Run(t.Context(), seed, nil).Digest, sim.Run(t.Context(), seed, nil).Digest, "seed %d", seed)
 	})
 }
