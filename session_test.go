@@ -81,9 +81,23 @@ func TestExpiredSessionIsNeverResumed(t *testing.T) {
 	require.Equal(t, "true 0", test.resumeSession(5, "alice", "fallback-4"))
 }
 
+func TestNewOwnerExpiresASessionWithinAMinuteOfItsTimeout(t *testing.T) {
+	test := newSessionTest(t)
+	test.runEvent(newCloseEvent(1))
+	deadline := test.Now.Add(roomd.SessionTimeout + time.Minute)
+	test.MoveRoom()
+	for test.AlarmTime != 0 {
+		require.LessOrEqual(t, test.AlarmTime, deadline.UnixMilli())
+		test.Now = time.UnixMilli(test.AlarmTime)
+		test.RunTurn(app.Event{Kind: app.EventAlarm})
+	}
+	require.Equal(t, "false 0", test.resumeSession(2, "alice", "secret"))
+}
+
 func TestWrongClockExpiresASessionOnlyAfterAGracePeriod(t *testing.T) {
 	test := newSessionTest(t)
 	test.runEvent(newCloseEvent(1))
+	test.Now = test.Now.Add(50*time.Second - time.Millisecond)
 	for range 3 {
 		test.ClockOffset += time.Hour
 		test.RunTurn(app.Event{Kind: app.EventAlarm})

@@ -80,32 +80,55 @@ func TestHandlerThatLoopsForeverClosesOnlyItsSocket(t *testing.T) {
 	load.stopAndVerify()
 }
 
-// The room's sockets can reach the handoff deadline meanwhile, so the sender retries as an SDK does.
 func TestHandlerThatOverflowsTheStackAffectsOnlyItsRoom(t *testing.T) {
 	t.Parallel()
 	const maxCrashCount = 7
 	cluster := startFaultyCluster(t, maxCrashCount+1)
 	load := startLoad(t, cluster.GetManifest())
-	for range 2 { // The second sender crashes no host.
-		waitUntil(t, func() error {
-			sender := dialRoom(t, load.gatewayURLs[0], "faulty/room", nil)
-			sender.sendText("overflow")
-			_, _, err := sender.Read(newContext(t))
-			if websocket.CloseStatus(err) == websocket.StatusTryAgainLater {
-				return err
-			}
-			require.Equal(t, websocket.StatusInternalError, websocket.CloseStatus(err), err)
-			return nil
-		})
-	}
-	dialRoom(t, load.gatewayURLs[1], "faulty/room", nil).requireEcho()
-	load.stopAndVerify()
+	peer := dialRoom(t, load.gatewayURLs[1], "faulty/room", nil)
+	peer.requireEcho()
+	peerResult := make(chan error, 1)
+	go func() {
+		_, _, err := peer.Read(t.Context())
+		peerResult <- err
+	}()
 
-	crashCount := 0
+	sendOverflowUntilFailed(t, load.gatewayURLs[0])
+	crashCount := countStackOverflows(t, cluster)
+	require.Contains(t, []int{maxCrashCount - 1, maxCrashCount}, crashCount)
+	sendOverflowUntilFailed(t, load.gatewayURLs[0])
+	dialRoom(t, load.gatewayURLs[1], "faulty/room", nil).requireEcho()
+	select {
+	case err := <-peerResult: // The peer receives the echo, or a retryable close.
+		if err != nil {
+			require.Equal(t, websocket.StatusTryAgainLater, websocket.CloseStatus(err), err)
+		}
+	case <-newContext(t).Done():
+		t.Fatal("the peer received neither a frame nor a close")
+	}
+	load.stopAndVerify()
+	require.Equal(t, crashCount, countStackOverflows(t, cluster), "the second sender crashed a host")
+}
+
+// sendOverflowUntilFailed retries as an SDK does, because the socket can reach the handoff deadline.
+func sendOverflowUntilFailed(t *testing.T, gatewayURL string) {
+	waitUntil(t, func() error {
+		sender := dialRoom(t, gatewayURL, "faulty/room", nil)
+		sender.sendText("overflow")
+		_, _, err := sender.Read(newContext(t))
+		if websocket.CloseStatus(err) == websocket.StatusTryAgainLater {
+			return err
+		}
+		require.Equal(t, websocket.StatusInternalError, websocket.CloseStatus(err), err)
+		return nil
+	})
+}
+
+func countStackOverflows(t *testing.T, cluster *testCluster) (count int) {
 	for _, host := range cluster.GetManifest().ListNodes(protocol.RoleHost) {
 		log, err := os.ReadFile(host.LogFile)
 		require.NoError(t, err)
-		crashCount += strings.Count(string(log), "overflowing the stack")
+		count += strings.Count(string(log), "overflowing the stack")
 	}
-	require.Contains(t, []int{maxCrashCount - 1, maxCrashCount}, crashCount)
+	return count
 }
