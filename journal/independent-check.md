@@ -50,6 +50,38 @@ and the backup commands were also followed from a clean clone, on other ports.
 At 765b455 every promise passed, in one run of 185 s at a load average of 84 to 106, with 131,000 replies and 4.6
 million frames. The longest silence was 0.81 s after a single failure, and 0.38 s with 5,000 sockets.
 
+## Review of changed tests
+
+A second reviewer, who had written none of these changes, checked that each is as strict as the promises allow.
+
+| Change | Verdict |
+|---|---|
+| The simulator deducts an owner's stalls from pauses (16ac44a, 2739af4) | Accepted after reading. The first version also deducted real handoffs, and overlaps twice. The second deducts a stall once, and only if output follows without a new attachment. The rest of the wait still has 2 s. |
+| The stack overflow test allows 1013 in the crashing room (510ffdf) | Too weak, and tightened. It had lost the peer, and did not assert that a second sender crashes no host. The promise itself is weaker than before: six or seven hosts instead of four, and peers can close. |
+| Two session tests keep one owner during expiry (510ffdf, cec8c4a) | Necessary, but nothing then bounded expiry under a new owner. Tests now assert the 11 minutes and the 50 s. |
+| The checker accepts a late `leave` (151a90c) | Accepted after reading. No promise limits a leave's delay during an outage. Repeated and missing leaves still fail. |
+| The log's bound is 10 checkpoints instead of 4 (ea236e8, 5a5bec8) | Accepted. The margin is still two checkpoints. With unlimited retention the test fails, at 680,000 bytes against 163,840. With the old retention, the test of a briefly stopped follower fails. |
+| A benchmark retries the creation of rooms (edb0b77) | Accepted. Only its idempotent setup retries, and it prints the count. |
+| Removed fencing is exposed by one-way isolation (44bafec) | Accepted. The test must find a violation, and still requires one of P3. |
+| Fewer overdue alarms (fa79572) | Stricter, because the limiter is now the bottleneck. CI keeps the original size. |
+| CI runs clusters apart from CPU-bound checks, and cancels seeds after a violation (7f9ffbb, 6f56354, 5234297) | Accepted. No limit or assertion changed. That starvation caused the earlier timeouts is likely, but not proven. |
+
+## The pause of 38.2 s
+
+In the [zone failure](zone-failure.md), one socket waited 38.2 s after its last acknowledgment before it closed with 1013.
+It was alone in its room, so its cursors had no visible output.
+
+- Edits 164 and 165 were acknowledged 10.3 s apart, although 165 to 167 had been sent at least 6.6 s before the first of
+  those acknowledgments. So the connection had recovered, and a retransmission would probably have carried them all.
+- Ten cursors lay between 164 and 165, and six between 165 and 166.
+- The epoch had gone from 3 to 5. After two takeovers, that build ran one event per commit.
+- The hosts' metrics have a million commits above 4 s.
+
+Six cursors at 4.7 s each, followed by the stall timeout, would give 38.2 s. That is an inference: no gateway trace
+exists. The timeout restarts whenever a stream commits any event, so **it does not bound the wait of one edit**, and
+that is still so. It is a slow owner and not a handoff, so it would not violate P5. The checker's report stands as
+unexplained by direct evidence.
+
 ## Mistakes of the checker
 
 No limit was changed to correct these.

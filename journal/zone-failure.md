@@ -62,7 +62,8 @@ checker now keeps such a peer, so the rules on duplicate leaves and cursors stil
 stall timeout closed the sockets 26.0 and 26.4 s later. That fits TCP's sixth retransmission after 16 s, at a timeout of
 250 ms, plus the 10 s. So `--max-pause` needs twice the length of a partition that cuts clients off. In the third room,
 38.2 s passed between an acknowledgment and the close. One more lost retransmission would fit, and so would a stream
-whose earlier events committed very slowly. The trace cannot tell which. The rule is unchanged.
+whose earlier events committed very slowly. The trace proves neither, but
+[favors the second](independent-check.md#the-pause-of-382-s). The rule is unchanged.
 
 ## Not built
 
