@@ -85,7 +85,7 @@ func (c *Controller) evictHosts(d *draft) {
 				incident.addHost(p.ID, now.Add(evictionLifetime))
 				c.evict(d, p, causeSilence)
 			}
-		case partitionCause == causeStorePartition && incident.delaysEviction(p, now):
+		case incident.delaysEviction(p, now):
 		case p.partitionedFor > c.getPartitionTimeout(p):
 			if c.findStrandedRoomType(d, p) == nil && c.hasEvictionBudget(aliveCount-1) {
 				aliveCount--

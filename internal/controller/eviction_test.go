@@ -190,6 +190,18 @@ func TestHostThatGatewaysCannotReachIsEvicted(t *testing.T) {
 	c.waitUntilRemoved(800*time.Millisecond, "host-0")
 }
 
+func TestGatewayReportsEvictNoFurtherHostDuringAnIncident(t *testing.T) {
+	c := startCluster(t, 1, 30)
+	for index, id := range listIDs(protocol.RoleHost, 8) {
+		c.nodes["gateway-0"].gateway.UnreachableHosts = []protocol.Incarnation{c.nodes[id].agent.Incarnation()}
+		if index < 7 {
+			c.waitUntilRemoved(2*time.Second, id)
+		} else {
+			assert.Greater(t, c.waitUntilRemoved(12*time.Second, id), 9*time.Second)
+		}
+	}
+}
+
 func TestFailureOfAStoreOrAGatewayEvictsNoHost(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startCluster(t, seed, 6)

@@ -15,7 +15,7 @@ const (
 	// evictionLifetime after it was evicted on suspicion.
 	reportLifetime   = 5 * time.Second
 	evictionLifetime = time.Minute
-	// During an incident, a host is evicted only if it has reported a store continuously
+	// During an incident, a host is evicted only if it has been partitioned continuously
 	// for incidentPartitionTimeout, and only one per incidentEvictionInterval.
 	incidentPartitionTimeout = 10 * time.Second
 	incidentEvictionInterval = 5 * time.Second
@@ -25,6 +25,7 @@ const (
 
 // incident detects a fault that affects many hosts. An overloaded store looks
 // unreachable to some of them, and moving their rooms would add to its load.
+// Likewise an overloaded host looks unreachable to some gateways.
 type incident struct {
 	// expiryTimes says until when each host counts as affected.
 	expiryTimes      map[protocol.NodeID]env.Instant
@@ -44,7 +45,7 @@ func (i *incident) expireHosts(now env.Instant) {
 
 func (i *incident) isActive() bool { return len(i.expiryTimes) > maxIndependentFaults }
 
-// delaysEviction reports whether host, which cannot reach a store, must stay in the view for now.
+// delaysEviction reports whether host, which heartbeats, must stay in the view for now.
 func (i *incident) delaysEviction(host *peer, now env.Instant) bool {
 	return i.isActive() && (host.partitionedFor < incidentPartitionTimeout || now < i.nextEvictionTime)
 }
