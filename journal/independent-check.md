@@ -41,7 +41,7 @@ and the backup commands were also followed from a clean clone, on other ports.
 | 1 | **Silent loss of acknowledged writes.** With two emptied disks and a lagging third, `dev` served again, and a room went from version 130 to 54. Stores did not save view 2, so `init` resumed the "unfinished" bootstrap. Two lost disks are outside the failure model, but should need `force-recover`. | Fixed in a580df1 |
 | 2 | **Valid edits failed with 1011**, two or three in each of three runs, when hosts were killed 12 times in about 4 s. The crash-loop protection blamed them. | Fixed in 41365a4; none in two runs since |
 | 3 | After that change, one stopped host closed 49 sockets in two rooms. After two takeovers a room commits once per event for 2 s, and each planned move restarted that period. | Fixed for moves in 765b455 |
-| 4 | The first closes of that run followed a real takeover: the replayed events, one per commit, missed the handoff deadline. This needs two takeovers within a minute, a busy room and slow commits. | Mitigated in 510ffdf by batches of 16; not seen in the final run, whose machine was lightly loaded |
+| 4 | The first closes of that run followed a real takeover: the replayed events, one per commit, missed the handoff deadline. This needs two takeovers within a minute, a busy room and slow commits. | Mitigated in 510ffdf by batches of 16; not seen in the last two runs, on a less loaded machine |
 | 5 | `dev` exited 2 with `ROOMD_CONTROLLERS` or a configuration file's `controllers`, because its flag of that name is a count. | Fixed in 88119fa |
 | 6 | `a` can repeat, and output written under an older epoch can follow `e`. | Documented |
 | 7 | A gateway that resumes after 10 s closes some sockets as `overload`, although the room was healthy. | Left; the code is retryable |
@@ -53,6 +53,10 @@ million frames. The longest silence was 0.81 s after a single failure, and 0.38 
 At 3a9260c every promise passed again, in the only run of that commit: 125 s at a load average of 3 to 8, with 108,000
 replies and 4.5 million frames. The longest silence was 0.49 s after a single failure, 0.06 s with 5,000 sockets, and
 2.00 s in an outage of hosts or stores. The scenario of operator mistakes reached 7.75 s. Finding 7 recurred on 7 sockets.
+
+After a change to evictions, b9c03b8 also passed in one run: 127 s at a load average of 11 to 28, with 102,000 replies and
+4.5 million frames. The longest silence was 0.60 s after a single failure, 2.25 s with hibernation under faults, and
+7.87 s with operator mistakes. These clusters have too few hosts for an incident, so they do not exercise that change.
 
 ## Review of changed tests
 
