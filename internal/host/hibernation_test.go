@@ -61,6 +61,15 @@ func TestAlarmRunsOnceAcrossHibernationAndMove(t *testing.T) {
 	require.Zero(t, c.getHeader().Metadata.AlarmTime)
 }
 
+func TestAlarmFollowsAStepOfTheWallClock(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	s.commit("alarm 600")
+	h.process.ClockOffset = 10 * time.Minute
+	require.Less(t, c.measureDuration(func() { s.requireCounts(1) }), time.Second)
+}
+
 func TestAlarmOfReleasedRoomRunsOnActivate(t *testing.T) {
 	c := newCluster(t)
 	h := c.addHost(Config{})

@@ -33,7 +33,9 @@ type Host struct {
 	store     *storeclient.Client
 	ticker    env.Timer
 	tickCount int
-	isClosed  bool
+	// clockOffset is the wall clock minus the monotonic clock, when alarms were last scheduled.
+	clockOffset time.Duration
+	isClosed    bool
 
 	roomsByID      map[protocol.RoomID]*room
 	rooms          orderedSet[*room]
@@ -168,6 +170,7 @@ func (h *Host) applyView(view *membership.View) {
 
 func (h *Host) tick() {
 	h.tickCount++
+	h.checkClockStep()
 	h.resumeViewWaiters()
 	h.contact.check()
 	h.executors.checkTimeouts()

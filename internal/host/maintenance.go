@@ -140,6 +140,21 @@ func (r *room) scheduleAlarm() {
 	}
 }
 
+// checkClockStep schedules the alarms again if the wall clock has stepped, because timers are monotonic.
+func (h *Host) checkClockStep() {
+	const minClockStep = 250 * time.Millisecond
+	offset := time.Duration(h.loop.WallTime().UnixNano() - int64(h.loop.Now()))
+	if (offset - h.clockOffset).Abs() < minClockStep {
+		return
+	}
+	h.clockOffset = offset
+	for _, r := range h.rooms.items {
+		if r.alarmTimer != nil {
+			r.scheduleAlarm()
+		}
+	}
+}
+
 // handleAlarmTimer paces the alarms that would have to load their room.
 func (r *room) handleAlarmTimer() {
 	if r.activity == nil || r.activity.instance == nil {
