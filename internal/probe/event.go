@@ -62,6 +62,7 @@ type Event struct {
 
 // Log holds all events of a room at Time.
 type Log struct {
+	Epoch  uint64
 	Time   int64
 	Events []Event
 }

@@ -184,9 +184,11 @@ func (r *round) verifyUnattendedAlarm(setEvent Event) {
 		r.fetchLog(func(log Log, _ *Model) {
 			if !slices.ContainsFunc(log.Events, func(event Event) bool {
 				age := time.UnixMilli(log.Time).Sub(time.UnixMilli(event.Time)) // negative if a clock was ahead
-				return event.Kind == KindAlarm && event.Number > setEvent.Number && age.Abs() > time.Second
+				precedesRequest := event.Epoch < log.Epoch || age.Abs() > time.Second
+				return event.Kind == KindAlarm && event.Number > setEvent.Number && precedesRequest
 			}) {
-				r.endRound(fmt.Errorf("the alarm of %+v did not fire in the room without clients", setEvent))
+				r.endRound(fmt.Errorf("the alarm of %+v did not fire in the room without clients; at time %d the last event is %+v",
+					setEvent, log.Time, log.Events[len(log.Events)-1:]))
 			}
 			r.endRound(nil)
 		})

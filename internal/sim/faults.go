@@ -66,7 +66,7 @@ var (
 	}}
 	pauseFault = fault{"pause", nil, func(s *simulation, m *machine) func() {
 		m.process.Pause()
-		return s.monitor.trackStall(m, m.process.Resume)
+		return s.monitor.trackStall(m, &m.pausedSince, m.process.Resume)
 	}}
 	clockStepFault = fault{"clock step", nil, func(s *simulation, m *machine) func() {
 		m.process.ClockOffset = pick[time.Duration](s.random, -1, 1) * s.drawDuration(time.Second, 1000*time.Hour)
@@ -77,7 +77,7 @@ var (
 // Faults of the network. Clients and the operator can always reach every machine.
 var (
 	isolationFault = fault{"isolation", nil, func(s *simulation, m *machine) func() {
-		return s.monitor.trackStall(m, s.blockRoutes(func(from, to *machine) bool { return from == m || to == m }))
+		return s.monitor.trackStall(m, &m.isolatedSince, s.blockRoutes(func(from, to *machine) bool { return from == m || to == m }))
 	}}
 	oneWayIsolationFault = fault{"one-way isolation", nil, func(s *simulation, m *machine) func() {
 		isInbound := pick(s.random, false, true)

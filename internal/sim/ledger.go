@@ -134,7 +134,7 @@ func (l *ledger) checkFencing(start epochStart, epoch protocol.Epoch, commitSeq 
 
 func (l *ledger) observeOutputs(message *protocol.Outputs, sender protocol.Incarnation) {
 	l.observeOwner(message.Epoch, sender)
-	l.stallLog.observeOutputs()
+	l.stallLog.confirmStalls()
 	for _, output := range message.Outputs {
 		if output.Seq > l.lastOutputSeq {
 			l.sim.fail("%s: output %d was sent, but the store has confirmed only %d", l.room, output.Seq, l.lastOutputSeq)

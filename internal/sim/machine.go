@@ -36,6 +36,8 @@ type machine struct {
 	process    *simenv.Process
 	node       closableNode // nil while the machine is down
 	isStopping bool
+
+	pausedSince, isolatedSince env.Instant // zero unless the fault is active
 }
 
 func newMachine(c *cluster, role protocol.Role, index int) *machine {

@@ -91,8 +91,14 @@ func (c *conversation) observe(message protocol.Message, source *machine, sender
 	case *protocol.Attach:
 		c.streams[message.Stream] = c.getLedger(message.Room)
 	case *protocol.Attached:
-		c.streams[message.Stream].stallLog.observeAttached(source, message.Attempt)
+		c.streams[message.Stream].stallLog.observeAttached(source, message.Attempt, c.sim.world.Now())
 		c.streams[message.Stream].observeOwner(message.Epoch, sender)
+	case *protocol.Keepalive:
+		for _, l := range c.streams {
+			if l.stallLog.host == source {
+				l.stallLog.confirmStalls()
+			}
+		}
 	case *protocol.Outputs:
 		c.streams[message.Stream].observeOutputs(message, sender)
 	}

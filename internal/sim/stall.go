@@ -1,14 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// stall is a pause or an isolation of a room's owner, after which it served the same
-// attachments again. That is a slow owner and not a handoff, so the handoff deadline
+// stall is a pause or an isolation of a room's owner, after which it still had the same
+// attachments. That is a slow owner and not a handoff, so the handoff deadline
 // does not cover it. Clients cannot tell the two apart, but the simulator can.
 type stall struct {
 	start, end env.Instant
@@ -16,22 +17,25 @@ type stall struct {
 
 // stallLog records the stalls of one room.
 type stallLog struct {
-	host *machine // the last to attach a stream
-	// stalls are disjoint and in order. Output has followed the first confirmedCount.
+	host       *machine // the last to attach a stream
+	attachTime env.Instant
+	// stalls are disjoint and in order. A link of the room has survived the first confirmedCount.
 	stalls         []stall
 	confirmedCount int
 }
 
-// trackStall wraps the function that ends a pause or an isolation of target.
-func (m *monitor) trackStall(target *machine, undo func()) func() {
-	start := m.sim.world.Now()
+// trackStall wraps the function that ends a pause or an isolation of target. Overlapping
+// faults of one kind share start, because the first undo ends them all.
+func (m *monitor) trackStall(target *machine, start *env.Instant, undo func()) func() {
+	*start = cmp.Or(*start, m.sim.world.Now())
 	return func() {
 		undo()
 		for _, l := range m.ledgers {
-			if l.stallLog.host == target {
-				l.stallLog.add(stall{start, m.sim.world.Now()})
+			if l.stallLog.host == target && *start != 0 {
+				l.stallLog.add(stall{max(*start, l.stallLog.attachTime), m.sim.world.Now()})
 			}
 		}
+		*start = 0
 	}
 }
 
@@ -42,13 +46,13 @@ func (l *stallLog) add(s stall) {
 	l.stalls = append(l.stalls, s)
 }
 
-func (l *stallLog) observeAttached(host *machine, attempt uint32) {
+func (l *stallLog) observeAttached(host *machine, attempt uint32, now env.Instant) {
 	if host != l.host || attempt > 1 {
-		l.host, l.stalls = host, l.stalls[:l.confirmedCount]
+		l.host, l.attachTime, l.stalls = host, now, l.stalls[:l.confirmedCount]
 	}
 }
 
-func (l *stallLog) observeOutputs() { l.confirmedCount = len(l.stalls) }
+func (l *stallLog) confirmStalls() { l.confirmedCount = len(l.stalls) }
 
 // sumStalls returns the duration of the stalls within the last maxPause of unstalled time.
 // A wait is therefore too long exactly if its part outside stalls exceeds maxPause.

@@ -174,7 +174,7 @@ func incrementCounter(object roomd.Object, key string) (int, error) {
 }
 
 func readLog(root roomd.Object) (probe.Log, error) {
-	log := probe.Log{Time: root.Now().UnixMilli()}
+	log := probe.Log{Epoch: root.Epoch(), Time: root.Now().UnixMilli()}
 	for entry, err := range root.Storage().List(roomd.Range{Prefix: logPrefix}) {
 		var event probe.Event
 		if err := cmp.Or(err, json.Unmarshal(entry.Value, &event)); err != nil {
