@@ -20,7 +20,7 @@ func startCentrifugeLibrary(ctx context.Context, d *deployment) (loadgen.Config,
 	if d.shape == smallRooms { // a socket gets too few messages to gain from a write delay
 		return startWithRedis(ctx, d, "centrifugeserver")
 	}
-	return startWithRedis(ctx, d, "centrifugeserver", "-write-delay", "40ms")
+	return startWithRedis(ctx, d, "centrifugeserver", "-write-delay", "25ms")
 }
 
 func startWithRedis(ctx context.Context, d *deployment, args ...string) (loadgen.Config, error) {

@@ -41,7 +41,7 @@ var allSystems = []*system{
 	{"roomd", startRoomd, map[shape]float64{smallRooms: 25_000, hotRoom: 550}},
 	{"roomd-1-host", startRoomdWithOneHost, map[shape]float64{smallRooms: 28_000, hotRoom: 550}},
 	{"centrifugo", startCentrifugo, map[shape]float64{smallRooms: 13_000, hotRoom: 32}},
-	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 22_000, hotRoom: 135}},
+	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 22_000, hotRoom: 90}},
 	{"nats", startNATS, map[shape]float64{smallRooms: 11_500, hotRoom: 22}},
 	{"workerd", startWorkerd, map[shape]float64{smallRooms: 3100, hotRoom: minSearchRate}},
 }
