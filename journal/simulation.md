@@ -39,6 +39,7 @@ All ten are now caught, and CI checks that. The new profile then found most of t
 | 130745 | The second fix let output for other sockets end it. The pause now lasts until the waiting events have committed. |
 | 110429 | A socket that its gateway was closing got broadcasts from after its own close event, its own `leave` included. |
 | 70686 | A controller kept reporting "ID in use" for a store that another controller had admitted. |
+| 215839, 247759 and seven more | Alarms seemed not to fire after a clock step. At least five were the checker's error (below), but reading the code for them showed that a timer set under a slow clock could be up to an hour late. |
 | 132472 | After five takeovers in a row, the crash-loop guard discarded an innocent close event (crash-loops.md). |
 
 ## Failures that were the simulator's
@@ -50,6 +51,8 @@ A model that had not written these changes reviewed each one.
 - The monitor did not know that an acknowledged transfer confirms the commits before it.
 - Seed 140223: an attached owner stalled for 0.9 s, made a little progress and then failed. A slow owner is not a
   handoff, so such a stall of the room's own host is deducted from the pause. The limit did not change.
+- Seed 284607 showed two gaps in that accounting: overlapping isolations, and a stall that only keepalives followed.
+- The probe took an alarm for late when a host's clock had been about 10 s ahead. It now also compares epochs.
 
 ## What it cannot find
 
