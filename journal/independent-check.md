@@ -58,6 +58,10 @@ After a change to evictions, b9c03b8 also passed in one run: 127 s at a load ave
 4.5 million frames. The longest silence was 0.60 s after a single failure, 2.25 s with hibernation under faults, and
 7.87 s with operator mistakes. These clusters have too few hosts for an incident, so they do not exercise that change.
 
+At 5da03d0 every promise passed, in its only run: 130 s at a load average of 42 to 50, with 104,000 replies and 4.5
+million frames. The longest silence was 0.54 s after a single failure. It was 2.59 s with hibernation under faults and
+7.95 s with operator mistakes, whose limit is 12.5 s. Finding 7 recurred on 8 sockets.
+
 ## Review of changed tests
 
 A second reviewer, who had written none of these changes, checked that each is as strict as the promises allow.
@@ -73,6 +77,9 @@ A second reviewer, who had written none of these changes, checked that each is a
 | Removed fencing is exposed by one-way isolation (44bafec) | Accepted. The test must find a violation, and still requires one of P3. |
 | Fewer overdue alarms (fa79572) | Stricter, because the limiter is now the bottleneck. CI keeps the original size. |
 | CI runs clusters apart from CPU-bound checks, and cancels seeds after a violation (7f9ffbb, 6f56354, 5234297) | Accepted. No limit or assertion changed. That starvation caused the earlier timeouts is likely, but not proven. |
+| A keepalive confirms a stall, and overlapping faults are one stall (7d9ecbd) | Overlaps are accepted. **The keepalive rule is weaker than P5 allows:** a new link's first keepalive precedes `Attached`, so time without an attached owner can be deducted. In 200 seeds, 18 of 121 confirmations by keepalive came from links with no attachment, for stalls of up to 0.88 s. It should require the room's `Attached` on that link. With a 3 s deadline, the old and new checks failed the same three seeds; both runs of 400 seeds timed out before the end. |
+| An alarm under an earlier epoch precedes the request (7d9ecbd) | Accepted. A false pass needs a change of owner during the final request. Without `Activate`, the old and new checks fail the same three of 100 seeds. |
+| Alarms are scheduled again after a clock step (b99cf95) | Accepted after reading. Steps in either direction count once they total 250 ms. The due time is checked again when a timer fires, and a queued alarm is not queued twice. |
 
 ## The pause of 38.2 s
 
