@@ -56,7 +56,7 @@ func writeFile(t *testing.T, content string) (path string) {
 func TestBenchRunsAScheduleOnATemporaryCluster(t *testing.T) {
 	workloadPath := writeFile(t, `
 name: <script>
-duration: 4s
+duration: 8s
 classes:
   - {rooms: 10, sockets: 3, edit_rate: 200, state_size: 1KiB, child_share: 0.3, delete_share: 0.1,
      append_share: 0.1, cursors_per_edit: 1, gets_per_edit: 0.1, session_duration: 4s}

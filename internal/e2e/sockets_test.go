@@ -55,7 +55,8 @@ func TestEveryKindOfDisconnectHasOneCloseEvent(t *testing.T) {
 
 func TestOtherRoomsServeDuringJoinOfLargeRoom(t *testing.T) {
 	t.Parallel()
-	const entryCount, entrySize = 128, 512 << 10
+	const entrySize = 512 << 10
+	const entryCount = largeRoomSize / entrySize
 	cluster := startCluster(t, func(config *devcluster.Config) { config.HostCount, config.GatewayCount = 1, 1 })
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
 	writer := joinRoom(t, gatewayURL, "whiteboard/large")
