@@ -30,6 +30,9 @@ The first 1,500 seeds found nothing, which said little. Builds with one safeguar
 
 All ten are now caught, and CI checks that. The new profile then found most of the bugs.
 
+Seeds 200,000 to 299,999 (about 55 million edits and 1.3 million faults) had ten failures at 3a9260c and none at 5da03d0. The
+stall rule was tightened after that run, on review. On real processes, 48 runs of `roomd chaos` passed at 3a9260c.
+
 ## Bugs found
 
 | Seeds | Defect |

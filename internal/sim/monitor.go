@@ -53,6 +53,8 @@ type conversation struct {
 	*monitor
 	commands map[uint64]observedCommand
 	streams  map[protocol.StreamID]*ledger
+	// hasAttached excludes the keepalives of a link that replaces a failed one.
+	hasAttached bool
 }
 
 func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
@@ -91,11 +93,12 @@ func (c *conversation) observe(message protocol.Message, source *machine, sender
 	case *protocol.Attach:
 		c.streams[message.Stream] = c.getLedger(message.Room)
 	case *protocol.Attached:
+		c.hasAttached = true
 		c.streams[message.Stream].stallLog.observeAttached(source, message.Attempt, c.sim.world.Now())
 		c.streams[message.Stream].observeOwner(message.Epoch, sender)
 	case *protocol.Keepalive:
 		for _, l := range c.streams {
-			if l.stallLog.host == source {
+			if c.hasAttached && l.stallLog.host == source {
 				l.stallLog.confirmStalls()
 			}
 		}
