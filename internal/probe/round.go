@@ -188,7 +188,7 @@ func (r *round) verifyUnattendedAlarm(setEvent Event) {
 				return event.Kind == KindAlarm && event.Number > setEvent.Number && precedesRequest
 			}) {
 				r.endRound(fmt.Errorf("the alarm of %+v did not fire in the room without clients; at time %d the last event is %+v",
-					setEvent, log.Time, log.Events[len(log.Events)-1:]))
+					setEvent, log.Time, log.Events[max(len(log.Events)-1, 0):]))
 			}
 			r.endRound(nil)
 		})
