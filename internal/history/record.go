@@ -32,6 +32,7 @@ type Kind uint8
 
 const (
 	// KindDial begins a socket. IsSlowReader exempts it from the limit on pauses.
+	// Detail may have the address of its gateway.
 	KindDial Kind = iota + 1
 	// KindSendEdit is an edit: ID, Change.
 	KindSendEdit

@@ -75,8 +75,9 @@ func (c *client) observe(record *history.Record) {
 func (c *client) dial() {
 	loop, gateways := c.worker.loop, c.worker.generator.gateways
 	c.socketNumber, c.dialTime = int(c.room.dialCount.Add(1)), c.worker.getTime()
-	c.observe(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader})
-	c.socket = c.worker.dialect.Dial(gateways[loop.Rand().IntN(len(gateways))], c.room.name, c)
+	gateway := gateways[loop.Rand().IntN(len(gateways))]
+	c.observe(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
+	c.socket = c.worker.dialect.Dial(gateway, c.room.name, c)
 	c.connectionTimer = loop.AfterFunc(joinTimeout, func() {
 		c.socket.Abort()
 		c.OnClose(protocol.CloseAbnormal, "no snapshot within "+joinTimeout.String(), 0)

@@ -18,10 +18,9 @@ type ledger struct {
 	sim  *simulation
 	room protocol.RoomID
 
-	owners   map[protocol.Epoch]protocol.Incarnation
-	commits  map[uint64]commitRecord
-	outputs  map[uint64]uint64
-	stallLog stallLog
+	owners  map[protocol.Epoch]protocol.Incarnation
+	commits map[uint64]commitRecord
+	outputs map[uint64]uint64
 	// submittedOutputSeqs has the last output of each commit that was sent to the store.
 	submittedOutputSeqs map[commitID]uint64
 	// starts has the CommitSeq at which each acquired or transferred epoch began.
@@ -134,7 +133,6 @@ func (l *ledger) checkFencing(start epochStart, epoch protocol.Epoch, commitSeq 
 
 func (l *ledger) observeOutputs(message *protocol.Outputs, sender protocol.Incarnation) {
 	l.observeOwner(message.Epoch, sender)
-	l.stallLog.confirmStalls()
 	for _, output := range message.Outputs {
 		if output.Seq > l.lastOutputSeq {
 			l.sim.fail("%s: output %d was sent, but the store has confirmed only %d", l.room, output.Seq, l.lastOutputSeq)

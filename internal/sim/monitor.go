@@ -16,15 +16,16 @@ import (
 // monitor decodes the traffic of every link and passes it to the rooms' ledgers.
 // It sees violations that have not reached a client, at the step that causes them.
 type monitor struct {
-	sim     *simulation
-	digest  *xxhash.Digest
-	ledgers map[protocol.RoomID]*ledger
+	sim       *simulation
+	digest    *xxhash.Digest
+	ledgers   map[protocol.RoomID]*ledger
+	stallLogs map[stallLogKey]*stallLog
 	// roomIDs lists the rooms that a gateway has attached, in that order.
 	roomIDs []protocol.RoomID
 }
 
 func newMonitor(s *simulation) *monitor {
-	m := &monitor{sim: s, digest: xxhash.New(), ledgers: map[protocol.RoomID]*ledger{}}
+	m := &monitor{sim: s, digest: xxhash.New(), ledgers: map[protocol.RoomID]*ledger{}, stallLogs: map[stallLogKey]*stallLog{}}
 	s.world.Network.Tap = m.tapConnection
 	return m
 }
@@ -44,17 +45,25 @@ func (m *monitor) tapConnection(dialer, listener *simenv.Process) (toListener, t
 	if from == nil || to == nil {
 		return nil, nil
 	}
-	c := &conversation{monitor: m, commands: map[uint64]observedCommand{}, streams: map[protocol.StreamID]*ledger{}}
+	c := m.newConversation(dialer, listener)
 	return c.newTap(from, to), c.newTap(to, from)
 }
 
 // conversation matches the replies of one link to their requests.
 type conversation struct {
 	*monitor
-	commands map[uint64]observedCommand
-	streams  map[protocol.StreamID]*ledger
-	// hasAttached excludes the keepalives of a link that replaces a failed one.
-	hasAttached bool
+	dialer, listener *simenv.Process
+	commands         map[uint64]observedCommand
+	streams          map[protocol.StreamID]observedStream
+}
+
+type observedStream struct {
+	*ledger
+	*stallLog
+}
+
+func (m *monitor) newConversation(dialer, listener *simenv.Process) *conversation {
+	return &conversation{m, dialer, listener, map[uint64]observedCommand{}, map[protocol.StreamID]observedStream{}}
 }
 
 func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
@@ -67,7 +76,7 @@ func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
 		if logger := c.sim.logger; logger.Enabled(context.Background(), slog.LevelDebug) {
 			logger.Debug(fmt.Sprintf("%s -> %s %T %.600s", sender.name, receiver.name, message, fmt.Sprintf("%+v", message)))
 		}
-		c.observe(message, sender, incarnation)
+		c.observe(message, incarnation)
 		c.sim.checkTrigger(message.Type(), sender, receiver)
 		return true
 	}
@@ -80,7 +89,7 @@ func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
 	}
 }
 
-func (c *conversation) observe(message protocol.Message, source *machine, sender protocol.Incarnation) {
+func (c *conversation) observe(message protocol.Message, sender protocol.Incarnation) {
 	switch message := message.(type) {
 	case *protocol.StoreRequest:
 		if _, isResent := c.commands[message.ID]; !isResent {
@@ -91,18 +100,19 @@ func (c *conversation) observe(message protocol.Message, source *machine, sender
 			c.getLedger(command.Room).observeSuccess(command, &message.Result)
 		}
 	case *protocol.Attach:
-		c.streams[message.Stream] = c.getLedger(message.Room)
+		c.streams[message.Stream] = observedStream{c.getLedger(message.Room), c.getStallLog(c.dialer, message.Room)}
+		c.streams[message.Stream].observeAttach(message)
 	case *protocol.Attached:
-		c.hasAttached = true
-		c.streams[message.Stream].stallLog.observeAttached(source, message.Attempt, c.sim.world.Now())
+		c.streams[message.Stream].observeAttached(c, message.StreamHeader)
 		c.streams[message.Stream].observeOwner(message.Epoch, sender)
+	case *protocol.Detach:
+		c.streams[message.Stream].observeDetach(message.StreamHeader)
 	case *protocol.Keepalive:
-		for _, l := range c.streams {
-			if c.hasAttached && l.stallLog.host == source {
-				l.stallLog.confirmStalls()
-			}
+		for _, stream := range c.streams {
+			stream.confirmStalls(c)
 		}
 	case *protocol.Outputs:
+		c.streams[message.Stream].confirmStalls(c)
 		c.streams[message.Stream].observeOutputs(message, sender)
 	}
 }

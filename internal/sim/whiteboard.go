@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -44,6 +45,13 @@ type whiteboardClient struct {
 	sim       *simulation
 	generator *loadgen.Generator
 	checker   *history.Checker
+	// gateways has the gateway that each socket dialed.
+	gateways map[socketKey]*machine
+}
+
+type socketKey struct {
+	room   string
+	number int
 }
 
 func newWhiteboardClient(s *simulation) *whiteboardClient {
@@ -56,19 +64,30 @@ func newWhiteboardClient(s *simulation) *whiteboardClient {
 		pick(s.random, 10, 30, 100), pick(s.random, "17", "17", "2KiB"), stateSize, pick(s.random, 0, 1))
 
 	c := &whiteboardClient{sim: s, checker: history.NewChecker(history.Options{MaxPause: s.profile.maxPause})}
+	c.gateways = map[socketKey]*machine{}
 	c.generator = must(loadgen.Start([]env.Loop{s.world.NewProcess("clients")}, loadgen.Config{
 		Workload:      must(workload.Parse([]byte(text))),
 		Gateways:      s.listGatewayURLs(),
 		CheckOptions:  history.Options{MaxPause: maxCombinedPause},
 		SettleTimeout: history.DefaultLeaveTimeout + time.Second,
-		OnRecord: func(record *history.Record) {
-			s.logger.Debug("client", "record", record)
-			checked := *record
-			checked.RecorderStall += s.monitor.sumStalls(protocol.RoomID("whiteboard/" + record.Room))
-			c.checker.Observe(&checked)
-		},
+		OnRecord:      c.checkRecord,
 	}))
 	return c
+}
+
+// checkRecord deducts the stalls of the socket's own stream from its waits.
+func (c *whiteboardClient) checkRecord(record *history.Record) {
+	s, key, checked := c.sim, socketKey{record.Room, record.Socket}, *record
+	s.logger.Debug("client", "record", record)
+	if record.Kind == history.KindDial {
+		name, _, _ := strings.Cut(record.Detail, ":")
+		c.gateways[key] = s.cluster.findMachine(name)
+	}
+	if gateway, hasSocket := c.gateways[key]; hasSocket {
+		stalls := s.monitor.getStallLog(gateway.process, protocol.RoomID("whiteboard/"+record.Room))
+		checked.RecorderStall += stalls.sumStalls(s.world.Now(), s.profile.maxPause)
+	}
+	c.checker.Observe(&checked)
 }
 
 func (s *simulation) listGatewayURLs() (urls []string) {
