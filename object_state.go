@@ -60,7 +60,9 @@ func (r *room) activateObject(prefix string) (*objectState, error) {
 	if err != nil {
 		return nil, err
 	}
-	return object, object.ensureHandler()
+	err = object.ensureHandler()
+	r.hasRunHandler = true
+	return object, err
 }
 
 // callObject delivers an event to the object at prefix. It discards the event if

@@ -33,8 +33,33 @@ The first two attempts run 16 and 4 events at a time. With one event per commit,
 minute, a second ordinary failover closed 49 sockets in one run: busy rooms missed the handoff deadline.
 
 An overloaded fleet then failed 26 harmless events without any crash: commits took seconds, and hosts were evicted
-repeatedly. An attempt now counts only if the commit before it took at most 100 ms. While the store is slower, a
-crashing event is not identified. Scaling the delays instead would have stopped harmless rooms for minutes.
+repeatedly. The first fix counted an attempt only if the commit before it took at most 100 ms. While the store was slower,
+a crashing event was never identified, and could kill every host.
+
+## Slow commits
+
+A marker that waits for its acknowledgment is exposed for a commit latency plus all the loads of a cold room. In an
+overload that is most of a host's life, so a marker is no evidence.
+
+| Option | Result |
+|---|---|
+| Scale the delays with the latency | Stops harmless rooms for minutes (reasoned) |
+| Let the gateway or the controller tell crashes from evictions | Alarms have no gateway, and an out-of-memory kill looks like any other (reasoned) |
+| Count every attempt, and wait for the acknowledgment | Fails valid frames in `TestEvictionsDuringSlowCommitsFailNoEvent` |
+| Wait at most 25 ms, and keep the marker during loads | The same |
+| **Wait at most 25 ms, and reverse the increment during each load** | None failed in 20 series of 12 kills at a latency of 1 s. A crashing frame takes 6 hosts at 20 ms, 150 ms and 1 s |
+
+A marker need not be durable before the turn. It must only have left the process: the store applies a room's commands in
+order, so the increment and its reversal are 25 ms plus the turn apart, however long both are queued. A lost marker costs one
+host. From 16 takeovers on the host waits for the acknowledgment again, which bounds that at 19 hosts in
+`TestCrashingFrameIsIdentifiedIfUnacknowledgedMarkersAreLost`, at the price of the old false positives for such rooms.
+A host whose own loop is over 100 ms late postpones the attempt, where it used to run it uncounted.
+
+The earlier test of slow commits killed each host in the step in which the turn ran. No host can tell that from a crashing
+event, so it passed only because nothing was identified. It now kills hosts at random times while turns wait for the store.
+
+**Fewer hosts.** With three marked attempts (delays of 0, 0.25 and 4 s), 100 series of unrelated kills failed 2 valid
+frames, and none with four. The count stays at six.
 
 ## Retries
 
@@ -43,8 +68,18 @@ the frame under new ones, and the count started again. Events are now identified
 and a takeover count of two or more lasts a minute. A frame that returns after the 2 s of probation and has no marker yet costs a
 seventh host (`TestCrashingFrameIsRecognizedAfterReconnects`).
 
-The bound is per distinct event. By the same logic, a constructor that crashes costs four more hosts for each other kind of event that
-reaches it, and everything repeats when the markers expire. Neither was measured.
+The bound is per distinct event, and everything repeats when the markers expire.
+
+## Constructors and alarms
+
+A crashing constructor was unbounded, because opens with different paths are different events. Every attempt now also counts
+against the room, until a handler returns. Six such attempts fail all its events, so a constructor costs 8 hosts, in the
+simulator and on real processes. Surviving an event that ran no handler, such as the end of a stream without sockets,
+must not reset that count: one follows each handoff timeout.
+
+An alarm costs 6 hosts in both. Writing its test showed that an alarm which the maintenance queue delayed beyond the 2 s of
+probation was never marked. Alarms and stream ends are now suspects for as long as the room has a takeover count, and the
+first takeover is no longer forgotten while a replayed event still waits for its turn.
 
 The takeover count is reset by a later commit, which a hibernated room does not make for that purpose, so a failover
 costs no extra commits for idle rooms. The price is that such a room can accumulate takeovers, and is then slower for

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
@@ -17,23 +18,38 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// faultyType echoes frames, except for the two that trigger its bugs.
-var faultyType = &roomd.Type{Name: "faulty", New: func(roomd.Object) (roomd.Handler, error) { return faultyHandler{}, nil }}
+// faultyType echoes frames, except for those that trigger its bugs. The room "constructor" never gets that far.
+var faultyType = &roomd.Type{Name: "faulty", New: func(room roomd.Object) (roomd.Handler, error) {
+	if room.RoomID() == "constructor" {
+		return nil, overflowStack()
+	}
+	return faultyHandler{}, nil
+}}
 
 type faultyHandler struct{ roomd.BaseHandler }
 
 func (faultyHandler) OnFrame(room roomd.Object, _ roomd.Socket, frame roomd.Frame) error {
 	switch string(frame.Data) {
 	case "overflow":
-		slog.Info("overflowing the stack")
-		_ = syscall.Close(syscall.Stderr) // The harness fails a test whose logs have a crash report.
-		debug.SetMaxStack(1 << 20)
-		return fmt.Errorf("the recursion ended at depth %d", recurseForever(1))
+		return overflowStack()
+	case "alarm":
+		if err := room.SetAlarm(time.Now().Add(time.Second)); err != nil {
+			return err
+		}
 	case "loop":
 		for { //nolint:staticcheck // The busy loop is the bug under test.
 		}
 	}
 	return room.Broadcast(frame)
+}
+
+func (faultyHandler) OnAlarm(roomd.Object, roomd.Alarm) error { return overflowStack() }
+
+func overflowStack() error {
+	slog.Info("overflowing the stack")
+	_ = syscall.Close(syscall.Stderr) // The harness fails a test whose logs have a crash report.
+	debug.SetMaxStack(1 << 20)
+	return fmt.Errorf("the recursion ended at depth %d", recurseForever(1))
 }
 
 func recurseForever(depth int) int {
@@ -110,6 +126,41 @@ func TestHandlerThatOverflowsTheStackAffectsOnlyItsRoom(t *testing.T) {
 	require.Equal(t, crashCount, countStackOverflows(t, cluster), "the second sender crashed a host")
 }
 
+func TestAlarmThatOverflowsTheStackStopsCrashingHosts(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, 3)
+	gatewayURL := cluster.GetManifest().ListNodes(protocol.RoleGateway)[0].URL
+	sender := dialRoom(t, gatewayURL, "faulty/room", nil)
+	sender.sendText("alarm")
+	require.NoError(t, sender.Close(websocket.StatusNormalClosure, ""))
+	waitUntil(t, func() error {
+		if count := countHostLogs(t, cluster, "discarding an event"); count < 2 {
+			return fmt.Errorf("%d events were discarded, expected the alarm and its retry", count)
+		}
+		return nil
+	})
+	dialRoom(t, gatewayURL, "faulty/room", nil).requireEcho()
+	require.Equal(t, 6, countStackOverflows(t, cluster))
+}
+
+func TestConstructorThatOverflowsTheStackStopsCrashingHosts(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, 3)
+	gatewayURL, dialCount := cluster.GetManifest().ListNodes(protocol.RoleGateway)[0].URL, 0
+	for range 5 {
+		waitUntil(t, func() error {
+			dialCount++ // Each path makes a different event.
+			_, _, err := dialRoom(t, gatewayURL, fmt.Sprint("faulty/constructor/", dialCount), nil).Read(newContext(t))
+			if websocket.CloseStatus(err) == websocket.StatusInternalError {
+				return nil
+			}
+			return fmt.Errorf("expected close code 1011: %w", err)
+		})
+	}
+	dialRoom(t, gatewayURL, "faulty/room", nil).requireEcho()
+	require.Equal(t, 8, countStackOverflows(t, cluster))
+}
+
 // sendOverflowUntilFailed retries as an SDK does, because the socket can reach the handoff deadline.
 func sendOverflowUntilFailed(t *testing.T, gatewayURL string) {
 	waitUntil(t, func() error {
@@ -124,11 +175,15 @@ func sendOverflowUntilFailed(t *testing.T, gatewayURL string) {
 	})
 }
 
-func countStackOverflows(t *testing.T, cluster *testCluster) (count int) {
+func countStackOverflows(t *testing.T, cluster *testCluster) int {
+	return countHostLogs(t, cluster, "overflowing the stack")
+}
+
+func countHostLogs(t *testing.T, cluster *testCluster, message string) (count int) {
 	for _, host := range cluster.GetManifest().ListNodes(protocol.RoleHost) {
 		log, err := os.ReadFile(host.LogFile)
 		require.NoError(t, err)
-		count += strings.Count(string(log), "overflowing the stack")
+		count += strings.Count(string(log), message)
 	}
 	return count
 }

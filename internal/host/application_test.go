@@ -42,11 +42,12 @@ var sharedBlobParts = [][]byte{bytes.Repeat([]byte("a"), 100_000), nil, bytes.Re
 
 // counterRoom loads all its keys on its first turn.
 type counterRoom struct {
-	application *testApplication
-	config      app.RoomConfig
-	isLoaded    bool
-	values      map[string]string
-	effects     *app.Effects
+	application   *testApplication
+	config        app.RoomConfig
+	isLoaded      bool
+	values        map[string]string
+	effects       *app.Effects
+	hasRunHandler bool
 }
 
 func (r *counterRoom) RunTurn(event *app.Event, effects *app.Effects) error {
@@ -61,6 +62,12 @@ func (r *counterRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	}
 	r.effects, effects.Repeat = effects, false
 	socket := protocol.SocketKey{Gateway: event.Gateway, ID: event.Input.Socket}
+	if event.Failure == nil && event.Kind != app.EventStreamEnd {
+		r.hasRunHandler = true
+		if trigger := r.values["crash-in"]; trigger == "constructor" || trigger == "alarm" && event.Kind == app.EventAlarm {
+			r.application.process.Kill()
+		}
+	}
 	switch {
 	case event.Kind == app.EventAlarm:
 		effects.AlarmTime, effects.AlarmChanged = 0, true
@@ -114,6 +121,8 @@ func (r *counterRoom) runCommand(socket protocol.SocketKey, event *app.Event) {
 		effects.Outputs = append(effects.Outputs, protocol.Output{Socket: socket, Blob: &protocol.Blob{Size: 300_000, Parts: sharedBlobParts}})
 	case "crash":
 		r.application.process.Kill()
+	case "crash-in":
+		r.put(command, argument)
 	case "hang":
 		r.application.process.hang()
 	}
@@ -153,6 +162,8 @@ func (r *counterRoom) MemorySize() (size int) {
 	}
 	return size
 }
+
+func (r *counterRoom) HasRunHandler() bool { return r.hasRunHandler }
 
 func (*counterRoom) EvictIdle() {}
 

@@ -3,13 +3,12 @@ package host
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
 // An event that kills the process, by a stack overflow for example, never commits,
@@ -21,24 +20,34 @@ import (
 //     for the events that arrive during its probation, and removes them with the turns.
 //  3. An event that already has a marker was running during a crash, but so were those
 //     of other rooms. It runs again after a random delay, which a crash with another
-//     cause cannot follow: that hits the attempt with a probability of about two commit
-//     latencies plus the turn, divided by the range of the delay.
+//     cause cannot follow. Its count is raised only while application code runs: the
+//     host sends the increment just before, and its reversal when the turn ends or waits
+//     for a load. The store applies both in order, however late. An unrelated failure
+//     thus counts with a probability of markerSendTimeout plus the turn's CPU time, at
+//     most, divided by the range of the delay.
 //  4. An event whose every marked attempt ended in a crash is consumed as failed. Its
 //     marker stays, so that its retries fail without running.
+//  5. A constructor crashes for every event, so each attempt also counts against the room
+//     until a handler returns. After maxRoomAttempts, all the room's events fail.
 const (
 	markerTakeoverCount = 2
 	maxMarkedAttempts   = 4
+	// maxRoomAttempts leaves two attempts to the other events of a room with one crashing event.
+	maxRoomAttempts = maxMarkedAttempts + 2
 	// probationDuration covers the replay of the previous owner's events: a gateway
 	// that has not attached by then has closed its sockets.
 	probationDuration = protocol.HandoffDeadline
 	// takeoverResetDelay keeps a count of markerTakeoverCount or more after the probation,
 	// for as long as those sockets' clients take to reconnect and send the event again.
 	takeoverResetDelay = time.Minute
-	// markerLifetime covers a client's reconnects and all retries of an alarm.
-	markerLifetime = 5 * time.Minute
-	// maxCountedCommitLatency keeps an overload from failing events. Hosts are then evicted
-	// repeatedly, and a marker would stay for so long that an eviction is likely to hit it.
-	maxCountedCommitLatency = 100 * time.Millisecond
+	// markerSendTimeout bounds a repeated attempt's wait for the acknowledgment of its markers. They
+	// have normally left the process by then. If they have not, the attempt costs one more host.
+	markerSendTimeout = 25 * time.Millisecond
+	// From durableMarkerTakeoverCount on, that wait has no timeout, which bounds those hosts.
+	durableMarkerTakeoverCount = 16
+	// maxAttemptLoopLag postpones the repeated attempts of a host that is short of CPU. It would
+	// be slow to reverse an increment, and likely to be evicted meanwhile.
+	maxAttemptLoopLag = 100 * time.Millisecond
 )
 
 // attemptLimits is indexed by the number of earlier attempts. Fewer harmless events
@@ -50,53 +59,25 @@ var attemptLimits = [maxMarkedAttempts]struct {
 
 var errCrashedHosts = errors.New("the handler crashed several hosts")
 
-// attemptMarker counts the started attempts to run an event.
-type attemptMarker struct {
-	EventHash uint64
-	Count     uint32
-	Time      int64 // of the last attempt, in Unix milliseconds
-}
-
-func (m *attemptMarker) VisitFields(c *wire.Codec) {
-	wire.Fixed64(c, &m.EventHash)
-	wire.Uint(c, &m.Count)
-	wire.Int(c, &m.Time)
-}
-
-func (m *attemptMarker) hasSameEvent(other attemptMarker) bool { return other.EventHash == m.EventHash }
-
-// hashEvent identifies an event across owners. It omits all that changes when a client
-// reconnects and retries: the stream, the socket, and the query and headers of a request.
-func hashEvent(event *app.Event) uint64 {
-	content := protocol.Event{Kind: event.Input.Kind, Payload: event.Input.Payload}
-	if request := event.Input.Request; request != nil {
-		content.Request = &protocol.Request{Method: request.Method, Path: request.Path}
-	}
-	return xxhash.Sum64(wire.Append([]byte{byte(event.Kind)}, &content))
-}
-
-// listMarkers returns the markers that have not expired.
-func (r *room) listMarkers() []attemptMarker {
-	return slices.DeleteFunc(r.getHostState().Markers, func(marker attemptMarker) bool {
-		return r.host.loop.WallTime().Sub(time.UnixMilli(marker.Time)).Abs() >= markerLifetime
-	})
-}
-
-// findMarker returns the marker of event, whose Count is zero if there is none.
-func (r *room) findMarker(event *app.Event) attemptMarker {
-	marker, markers := attemptMarker{EventHash: hashEvent(event)}, r.listMarkers()
-	if index := slices.IndexFunc(markers, marker.hasSameEvent); index >= 0 {
-		return markers[index]
-	}
-	return marker
+// attempt is a batch that runs under markers.
+type attempt struct {
+	// markers has the room's marker and then one per event, as they were before the attempt.
+	markers     []attemptMarker
+	maxDelay    time.Duration // zero for a first attempt
+	suspendTime env.Instant   // when a repeated attempt last began to wait for a load
 }
 
 // isSuspect reports whether an arriving event may be the one that crashed the previous owners.
 func (r *room) isSuspect(event *app.Event) bool {
-	if r.header.TakeoverCount < markerTakeoverCount {
+	switch {
+	case r.header.TakeoverCount == 0:
 		return false
+	case r.host.loop.Now() < r.probationEnd:
+		return true
+	case event.Kind == app.EventAlarm || event.Kind == app.EventStreamEnd:
+		return true // the maintenance queue can delay these beyond the probation
 	}
-	return r.host.loop.Now() < r.probationEnd || len(r.listMarkers()) > 0 && r.findMarker(event).Count > 0
+	return len(r.listMarkers()) > 0 && r.findMarker(roomMarkerHash).Count+r.findMarker(hashEvent(event)).Count > 0
 }
 
 // hasPassedProbation reports whether the host has survived every event that followed the
@@ -106,7 +87,7 @@ func (r *room) hasPassedProbation() bool {
 	if r.header.TakeoverCount >= markerTakeoverCount {
 		resetTime = resetTime.Add(takeoverResetDelay)
 	}
-	if r.header.TakeoverCount == 0 || r.host.loop.Now() < resetTime || len(r.listMarkers()) > 0 {
+	if r.header.TakeoverCount == 0 || r.host.loop.Now() < resetTime || r.isMaintenanceQueued || len(r.listMarkers()) > 0 {
 		return false
 	}
 	return r.activity == nil || len(r.activity.queue) == 0 || !r.activity.queue[0].isSuspect
@@ -122,13 +103,18 @@ func (r *room) endProbation() bool {
 	return hasPassed
 }
 
-// runMarkedBatch records an attempt and then runs the first of events, which begin the
-// queue, together with the following ones that have had as many attempts.
+// runMarkedBatch runs the first of events, which is a suspect and begins the queue,
+// together with the following ones that have had as many attempts.
 func (r *room) runMarkedBatch(events []queuedEvent) {
 	h, a := r.host, r.activity
-	attemptCount := r.findMarker(&events[0].Event).Count
-	if attemptCount >= maxMarkedAttempts {
-		h.logger.Error("discarding an event that crashed several hosts", "room", r.id, "takeover_count", r.header.TakeoverCount)
+	if r.header.TakeoverCount < markerTakeoverCount {
+		r.startBatch(len(events))
+		return
+	}
+	roomMarker, attemptCount := r.findMarker(roomMarkerHash), r.findMarker(hashEvent(&events[0].Event)).Count
+	if isRoomFailed := roomMarker.Count >= maxRoomAttempts; isRoomFailed || attemptCount >= maxMarkedAttempts {
+		h.logger.Error("discarding an event that crashed several hosts",
+			"room", r.id, "takeover_count", r.header.TakeoverCount, "all_events", isRoomFailed)
 		h.metrics.crashingEvents.Inc()
 		events[0].Failure = errCrashedHosts
 	}
@@ -136,66 +122,101 @@ func (r *room) runMarkedBatch(events []queuedEvent) {
 		r.startBatch(1) // it runs no application code
 		return
 	}
-	limits := attemptLimits[attemptCount]
+	limits := attemptLimits[min(max(attemptCount, roomMarker.Count), maxMarkedAttempts-1)]
+	a.attempt, a.isHeld = &attempt{markers: []attemptMarker{roomMarker}, maxDelay: limits.delay}, true
 	for index := range min(len(events), limits.eventCount) {
-		marker := r.findMarker(&events[index].Event)
+		marker := r.findMarker(hashEvent(&events[index].Event))
 		if marker.Count != attemptCount {
 			break
 		}
-		a.markers = append(a.markers, marker)
+		a.attempt.markers = append(a.attempt.markers, marker)
 	}
-	if a.isHeld = true; limits.delay == 0 {
-		r.commitMarkers()
-		return
+	if limits.delay == 0 {
+		r.incrementMarkers()
+		r.afterCommit(r.startMarkedBatch)
+	} else {
+		// This commit empties the pipeline, and shows that the store accepts the room's commands.
+		r.afterCommit(func() { r.runAfterRandomDelay(limits.delay, r.startMarkedBatch) })
 	}
-	h.loop.AfterFunc(time.Duration(h.loop.Rand().Int64N(int64(limits.delay))), func() {
-		if r.phase == phaseServing {
-			r.repeatAttempt()
-		}
-	})
-}
-
-// repeatAttempt first times an empty commit, and does not count the attempt if that is slow.
-// A host that no longer receives the store's replies thus records no attempt either.
-func (r *room) repeatAttempt() {
-	startTime := r.host.loop.Now()
-	r.afterCommit(func() {
-		if r.host.loop.Now().Sub(startTime) <= maxCountedCommitLatency {
-			r.commitMarkers()
-		} else {
-			r.startMarkedBatch()
-		}
-	})
 }
 
 func (r *room) startMarkedBatch() {
 	r.activity.isHeld = false
-	r.startBatch(len(r.activity.markers))
+	r.startBatch(len(r.activity.attempt.markers) - 1)
 }
 
-func (r *room) commitMarkers() {
-	a := r.activity
-	r.editHostState(func(state *hostState) {
-		state.Markers = r.listMarkers()
-		for _, marker := range a.markers {
-			marker.Count, marker.Time = marker.Count+1, r.host.loop.WallTime().UnixMilli()
-			state.Markers = append(slices.DeleteFunc(state.Markers, marker.hasSameEvent), marker)
+func (r *room) incrementMarkers() {
+	markers := slices.Clone(r.activity.attempt.markers)
+	for index := range markers {
+		markers[index].Count++
+		markers[index].Time = r.host.loop.WallTime().UnixMilli()
+	}
+	r.writeMarkers(markers)
+}
+
+// runAfterRandomDelay waits up to maxDelay, increments the markers, and calls run once they have been sent.
+func (r *room) runAfterRandomDelay(maxDelay time.Duration, run func()) {
+	loop := r.host.loop
+	delay := time.Duration(loop.Rand().Int64N(int64(maxDelay) + 1))
+	dueTime := loop.Now().Add(delay)
+	r.runAfterDelay(delay, func() {
+		if loop.Now().Sub(dueTime) > maxAttemptLoopLag {
+			r.runAfterRandomDelay(maxDelay, run)
+			return
+		}
+		runOnce := sync.OnceFunc(run)
+		r.incrementMarkers()
+		r.afterCommit(runOnce)
+		if r.header.TakeoverCount < durableMarkerTakeoverCount {
+			r.runAfterDelay(markerSendTimeout, runOnce)
 		}
 	})
-	r.afterCommit(r.startMarkedBatch)
+}
+
+// runAfterDelay calls run if the room still serves after delay.
+func (r *room) runAfterDelay(delay time.Duration, run func()) {
+	r.host.loop.AfterFunc(delay, func() {
+		if r.phase == phaseServing {
+			run()
+		}
+	})
+}
+
+// suspendAttempt calls load for a turn that needs one. A repeated attempt first reverses its increments.
+func (r *room) suspendAttempt(load func()) {
+	current := r.activity.attempt
+	if current == nil || current.maxDelay == 0 {
+		load()
+		return
+	}
+	current.suspendTime = r.host.loop.Now()
+	r.writeMarkers(current.markers)
+	r.afterCommit(load)
+}
+
+// resumeAttempt calls resume for a turn whose load has finished. A slow store answers
+// many rooms at once, so a repeated attempt draws another delay, of up to the time that it waited.
+func (r *room) resumeAttempt(resume func()) {
+	current := r.activity.attempt
+	if current == nil || current.maxDelay == 0 {
+		resume()
+		return
+	}
+	r.runAfterRandomDelay(min(current.maxDelay, r.host.loop.Now().Sub(current.suspendTime)), resume)
 }
 
 // clearMarkers removes the markers of the batch that the host has just survived, if it had any.
 func (r *room) clearMarkers() {
 	a := r.activity
-	if len(a.markers) == 0 {
+	if a.attempt == nil {
 		return
 	}
-	r.editHostState(func(state *hostState) {
-		for _, marker := range a.markers {
-			state.Markers = slices.DeleteFunc(state.Markers, marker.hasSameEvent)
+	markers, hasRunHandler := a.attempt.markers, a.instance != nil && a.instance.HasRunHandler()
+	for index := range markers {
+		if markers[index].EventHash != roomMarkerHash || hasRunHandler {
+			markers[index].Count = 0
 		}
-	})
-	a.markers = nil
-	r.requestCommit()
+	}
+	a.attempt = nil
+	r.writeMarkers(markers)
 }

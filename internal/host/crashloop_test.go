@@ -167,25 +167,118 @@ func TestRepeatedFailoversBarelySlowABusyRoom(t *testing.T) {
 	}
 }
 
+// The hosts are killed while turns wait for the store. Killing them while application
+// code runs would be the same execution as that of a crashing event.
 func TestEvictionsDuringSlowCommitsFailNoEvent(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newSeededCluster(t, seed)
+		h := c.addHost(Config{})
+		streams := c.addGateway().joinRooms(20, h)
+		c.store.Latency = time.Second
+		for range 2 * maxCrashedHostCount {
+			c.killHost(h)
+			h = c.addHost(Config{})
+			for _, s := range streams {
+				s.isManual = true
+				s.send("add")
+				s.attachTo(h)
+			}
+			c.waitUntil("a turn has started", func() bool { return h.application.turnCount > 0 })
+			// With even seeds, every turn is still waiting for its load.
+			c.RunFor(time.Millisecond + time.Duration(c.Rand().Int64N(int64(c.store.Latency)*int64(1+3*(seed%2)))))
+		}
+		for _, s := range streams {
+			s.waitForCommit()
+			require.False(t, s.hasFailedHandler(), "seed %d", seed)
+		}
+	}
+}
+
+func TestCrashingFrameIsIdentifiedAtAnyCommitLatency(t *testing.T) {
+	for _, latency := range []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, time.Second} {
+		c := newCluster(t)
+		sender := c.addGateway().join(testRoom, c.addHost(Config{}))
+		c.store.Latency, sender.isManual = latency, true
+		sender.send("crash")
+		c.replaceCrashedHosts(sender.hasFailedHandler, sender.attachTo)
+		require.Len(t, c.hosts, maxCrashedHostCount+1, "latency %v", latency)
+	}
+}
+
+func TestCrashingFrameIsIdentifiedIfUnacknowledgedMarkersAreLost(t *testing.T) {
 	c := newCluster(t)
-	h := c.addHost(Config{})
-	s := c.addGateway().join(testRoom, h)
-	c.store.Latency, s.isManual = time.Second, true
+	sender := c.addGateway().join(testRoom, c.addHost(Config{}))
+	c.store.Latency, sender.isManual = 4*markerSendTimeout, true
 	c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
-		if len(request.Command.Batch.Writes) > 0 {
+		if h := c.hosts[len(c.hosts)-1]; request.Command.Operation == protocol.OpCommit && c.getHeader().Owner != h.agent.Incarnation() {
 			return storetest.HoldRequest
 		}
 		return storetest.Execute
 	}
-	s.send("add")
-	for range 2 * maxCrashedHostCount {
-		c.killHost(h)
-		h = c.addHost(Config{})
-		s.attachTo(h)
-		c.waitUntil("the turn has run", func() bool { return h.application.turnCount > 0 })
+	sender.send("crash")
+	c.replaceCrashedHosts(sender.hasFailedHandler, sender.attachTo)
+	require.Len(t, c.hosts, durableMarkerTakeoverCount+maxMarkedAttempts)
+}
+
+func TestHostThatLagsPostponesRepeatedAttempts(t *testing.T) {
+	c := newCluster(t)
+	sender := c.addGateway().join(testRoom, c.addHost(Config{}))
+	sender.isManual = true
+	sender.send("crash")
+	c.replaceCrashedHosts(func() bool { return len(c.hosts) == markerTakeoverCount+2 }, sender.attachTo)
+	h := c.hosts[len(c.hosts)-1]
+	c.waitUntil("the delay begins", func() bool {
+		a := h.roomsByID[testRoom].activity
+		return a != nil && a.attempt != nil && a.inFlightCount == 0 && !a.pending.isUrgent
+	})
+	h.process.Pause()
+	c.RunFor(attemptLimits[1].delay + maxAttemptLoopLag)
+	h.process.Resume()
+	c.RunFor(time.Millisecond)
+	require.EqualValues(t, 1, h.roomsByID[testRoom].findMarker(roomMarkerHash).Count)
+}
+
+func TestAlarmThatCrashesHostsIsConsumed(t *testing.T) {
+	// The second delay stands for a long maintenance queue.
+	for _, alarmDelay := range []time.Duration{0, 2 * probationDuration} {
+		c := newCluster(t)
+		h := c.addHost(Config{})
+		s := c.addGateway().join(testRoom, h)
+		s.commit("crash-in alarm", "alarm 1")
+		s.end(h)
+		c.replaceCrashedHosts(func() bool { return c.getHeader().Metadata.AlarmTime == 0 }, func(h *testHost) {
+			h.process.ClockOffset = time.UnixMilli(c.getHeader().Metadata.AlarmTime).Sub(h.loop.WallTime()) - alarmDelay
+			h.activateInBackground(testRoom, c.getHeader().Owner)
+		})
+		require.Len(t, c.hosts, maxCrashedHostCount+1, "alarm delay %v", alarmDelay)
 	}
-	c.store.Resume()
-	s.waitForCommit()
-	require.False(t, s.hasFailedHandler())
+}
+
+func TestConstructorThatCrashesHostsFailsAllEventsOfItsRoom(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s, neighbor := c.addGateway().join(testRoom, h), c.addGateway().join("counter/neighbor", h)
+	s.commit("crash-in constructor")
+	// No two hosts get the same event, and each first survives one that runs no handler.
+	openNewPath := func(h *testHost) {
+		s.isManual = true
+		s.end(h)
+		s = s.gateway.newStream(testRoom)
+		s.isManual, s.events[0].Request.Path = true, fmt.Sprint("/", s.attach.Stream)
+		s.attachTo(h)
+	}
+	isConsumed := func() bool { return s.watermark == 1 }
+	for range 3 {
+		openNewPath(c.hosts[len(c.hosts)-1])
+		c.replaceCrashedHosts(isConsumed, openNewPath)
+		require.Empty(t, s.listOutputs(protocol.OutputAccept))
+		require.Len(t, c.hosts, markerTakeoverCount+maxRoomAttempts+1)
+		c.RunFor(takeoverResetDelay)
+	}
+	neighbor.commit("add")
+	neighbor.requireCounts(1)
+
+	delete(c.store.GetRoom(testRoom).Values, "crash-in")
+	c.RunFor(markerLifetime)
+	require.NotEmpty(t, c.addGateway().join(testRoom, c.hosts[len(c.hosts)-1]).listOutputs(protocol.OutputAccept))
 }

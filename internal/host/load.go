@@ -18,6 +18,10 @@ type pageLoad struct {
 
 // requestLoad reads keys for the suspended turn, once all earlier writes to them have committed.
 func (r *room) requestLoad(keys protocol.KeyRange) {
+	r.suspendAttempt(func() { r.startLoad(keys) })
+}
+
+func (r *room) startLoad(keys protocol.KeyRange) {
 	a := r.activity
 	if load := a.prefetch; load != nil && isSameRange(&load.keys, &keys) {
 		a.prefetch, load.isAwaited = nil, true
@@ -53,7 +57,7 @@ func (r *room) finishLoad(load *pageLoad) {
 		r.dropFenced()
 	default:
 		r.prefetchNextPage(load.keys, &load.result.Page)
-		r.activity.executor.resumeLoad(load.result.Page, nil)
+		r.resumeAttempt(func() { r.activity.executor.resumeLoad(load.result.Page, nil) })
 	}
 }
 

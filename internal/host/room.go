@@ -65,7 +65,7 @@ type activity struct {
 	executor      *executor // nil between batches
 	isHeld        bool      // the next batch is already scheduled, or waits for an attempt marker
 	isAlarmQueued bool
-	markers       []attemptMarker // one per event of the running batch, if that is marked
+	attempt       *attempt // set while a batch runs under markers
 
 	pending       pendingCommit
 	lazyTimer     env.Timer
