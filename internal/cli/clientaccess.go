@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"os"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,10 +14,6 @@ import (
 )
 
 const keyFlagNames = "--jwt-secret-file, --jwt-public-key-file or --jwks-url"
-
-// tlsGarbageCollectionPercent is the default GOGC with TLS, where the heap is mostly
-// the state of idle sockets. Go's default would double what each of them costs.
-const tlsGarbageCollectionPercent = 50
 
 // clientAccessSettings holds the flags that decide who can use a gateway, and over which transport.
 type clientAccessSettings struct {
@@ -117,9 +111,6 @@ func (s *clientAccessSettings) loadCertificate(config *gateway.Config) (err erro
 	case s.certificatePath != "":
 		if config.TLS, err = credentials.LoadServer(s.certificatePath, s.keyPath, config.Logger); err != nil {
 			return fmt.Errorf("--tls-cert-file: %w", err)
-		}
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(tlsGarbageCollectionPercent)
 		}
 	case !isLoopback(config.ListenAddress):
 		config.Logger.Warn("client connections are not encrypted; set --tls-cert-file unless a load balancer terminates TLS")

@@ -26,6 +26,7 @@ type nodeCommand struct {
 	*cobra.Command
 	settings       nodeSettings
 	loopCount      int
+	minGCPercent   int
 	printsSettings bool
 	faultFilePath  string
 	// faults is nil unless faultFilePath is set.
@@ -38,7 +39,10 @@ type nodeCommand struct {
 
 // newNodeCommand returns a command that fills in config before it calls start.
 func newNodeCommand(role protocol.Role, description string, config *node.Config) *nodeCommand {
-	c := &nodeCommand{settings: nodeSettings{role: role, config: config}, loopCount: 1, exitRequests: make(chan error, 1)}
+	c := &nodeCommand{
+		settings: nodeSettings{role: role, config: config}, loopCount: 1,
+		minGCPercent: gcpacer.DefaultPercent, exitRequests: make(chan error, 1),
+	}
 	c.Command = &cobra.Command{
 		Use:   string(role),
 		Short: description,
@@ -74,11 +78,11 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 		}
 		defer monitoringListener.Close()
 	}
-	go gcpacer.Run(ctx)
 	loop, role, err := c.startRole()
 	if err != nil {
 		return c.replaceFieldNames(err)
 	}
+	go gcpacer.Run(ctx, c.minGCPercent)
 	if monitoringListener != nil {
 		registerNodeMetrics(c.settings.role, config, loop, role.CheckReady)
 		mux := newMonitoringHandler(registry, loop, role.CheckReady)

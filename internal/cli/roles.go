@@ -12,6 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway"
+	"github.com/mabrook-studio/roomd/internal/gcpacer"
 	"github.com/mabrook-studio/roomd/internal/host"
 	"github.com/mabrook-studio/roomd/internal/movetrace"
 	"github.com/mabrook-studio/roomd/internal/node"
@@ -31,6 +32,9 @@ func newGatewayCommand() *cobra.Command {
 	c.start = func(loops []env.Loop) (node.Node, error) {
 		if err := access.completeConfig(c.Context(), &config); err != nil {
 			return nil, err
+		}
+		if config.TLS != nil {
+			c.minGCPercent = gcpacer.CompactPercent
 		}
 		return gateway.Start(loops, config)
 	}

@@ -14,16 +14,24 @@ import (
 	"time"
 )
 
+// The values of GOGC below which [Run] does not go.
+const (
+	// DefaultPercent is Go's default.
+	DefaultPercent = 100
+	// CompactPercent is for a heap that is mostly idle state, such as that of TLS sockets,
+	// whose cost Go's default would double.
+	CompactPercent = 50
+)
+
 const (
 	sampleInterval = 250 * time.Millisecond
 	// The heap may grow by headroomSamples intervals of allocation, up to maxHeadroomBytes,
-	// if that is more than Go's default allows.
+	// if that is more than the minimum percentage allows.
 	headroomSamples  = 8
 	maxHeadroomBytes = 32 << 20
 	// averagedSamples is long enough that a short burst, such as one of joins, gets little
 	// headroom. Its long-lived objects would be spread over more pages.
 	averagedSamples = 32
-	defaultPercent  = 100
 	// minHeapBytes is the runtime's smallest heap goal, which it also scales by the percentage.
 	minHeapBytes = 4 << 20
 
@@ -35,14 +43,15 @@ const (
 	idleTimePerReleaseTime = 500
 )
 
-// Run paces the collector until ctx ends. If GOGC is set, it returns at once.
-// GOMEMLIMIT applies in either case.
-func Run(ctx context.Context) {
+// Run paces the collector until ctx ends, with a GOGC of at least minPercent. If the variable
+// GOGC is set, it returns at once. GOMEMLIMIT applies in either case.
+func Run(ctx context.Context, minPercent int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	p := newPacer()
+	p := newPacer(minPercent)
+	debug.SetGCPercent(p.percent)
 	for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
 		metrics.Read(samples)
 		previousPercent := p.percent
@@ -60,13 +69,15 @@ func Run(ctx context.Context) {
 
 // pacer is the policy, without effects on the runtime.
 type pacer struct {
-	percent                    int
+	percent, minPercent        int
 	allocatedBytes             uint64
 	idleTime, requiredIdleTime time.Duration
 	meanBytes                  uint64 // allocated per interval, as a moving average
 }
 
-func newPacer() *pacer { return &pacer{percent: defaultPercent, requiredIdleTime: minIdleTime} }
+func newPacer(minPercent int) *pacer {
+	return &pacer{percent: minPercent, minPercent: minPercent, requiredIdleTime: minIdleTime}
+}
 
 // addSample takes the bytes allocated since the process started, and the size of the live heap.
 func (p *pacer) addSample(allocatedBytes, liveBytes uint64) {
@@ -77,9 +88,9 @@ func (p *pacer) addSample(allocatedBytes, liveBytes uint64) {
 	}
 	p.meanBytes = (p.meanBytes*(averagedSamples-1) + newBytes) / averagedSamples
 	headroomBytes := min(p.meanBytes*headroomSamples, maxHeadroomBytes)
-	percent := max(int(100*headroomBytes/max(liveBytes, minHeapBytes)), defaultPercent)
+	percent := max(int(100*headroomBytes/max(liveBytes, minHeapBytes)), p.minPercent)
 	// Each change stops the world, so small ones are skipped.
-	if percent == defaultPercent || percent > p.percent*3/2 || percent < p.percent*2/3 {
+	if percent == p.minPercent || percent > p.percent*3/2 || percent < p.percent*2/3 {
 		p.percent = percent
 	}
 }
