@@ -6,12 +6,14 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pires/go-proxyproto"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/auth"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -74,4 +76,21 @@ func TestUnavailableKeyIsRetryable(t *testing.T) {
 	c := startCluster(t, Config{Authorize: func(protocol.RoomID, *http.Request, *protocol.Request) error { return auth.ErrUnavailable }})
 	expectRetryAfter(t, c.openSocket(testRoom))
 	assert.Empty(t, c.host.attachments)
+}
+
+func TestExcessPendingAuthorizationsAreRefused(t *testing.T) {
+	checkCount := 0
+	c := startCluster(t, Config{MaxJoinRate: 1 << 20, Authorize: func(protocol.RoomID, *http.Request, *protocol.Request) error {
+		checkCount++
+		return auth.ErrUnavailable
+	}})
+	c.process.DiskLatency = simenv.Latency{Min: 2 * time.Second, Max: 2 * time.Second}
+	clients := c.openSockets(testRoom, maxPendingAuthorizations)
+	assert.Zero(t, countClosed(clients))
+	expectRetryAfter(t, c.openSocket(testRoom))
+	c.RunFor(2 * time.Second)
+	assert.Equal(t, maxPendingAuthorizations, checkCount)
+
+	c.waitUntil(c.openSocket(testRoom).isClosed)
+	assert.Equal(t, maxPendingAuthorizations+1, checkCount, "finished checks no longer count")
 }
