@@ -19,18 +19,19 @@ const (
 )
 
 var (
-	closeDraining       = closure{protocol.CloseGatewayDraining, "draining", errDraining.Error()}
-	closeNotMember      = closure{protocol.CloseTryAgainLater, "not_member", "gateway has not joined the cluster"}
-	closeGatewayRemoved = closure{protocol.CloseTryAgainLater, "gateway_removed", "gateway was removed from the cluster"}
-	closeHandoffTimeout = closure{protocol.CloseTryAgainLater, "handoff_timeout", "handoff timeout: the room has no reachable owner"}
-	closeStalled        = closure{protocol.CloseTryAgainLater, "stall_timeout", "overload: the room stopped committing"}
-	closeStreamEnded    = closure{protocol.CloseTryAgainLater, "stream_ended", "the room ended this gateway's stream"}
-	closeOutputLost     = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: the gateway fell behind the room"}
-	closeBlobLost       = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a large message is no longer available"}
-	closeSlowReader     = closure{protocol.CloseTryAgainLater, "slow_reader", "slow reader: too much output is queued"}
-	closePeerTimeout    = closure{protocol.CloseTryAgainLater, "peer_timeout", "ping timeout"}
-	closeMessageTimeout = closure{protocol.CloseTryAgainLater, "peer_timeout", "timeout while receiving a message"}
-	closeUnknownType    = closure{protocol.ClosePolicyViolation, "unknown_type", "unknown room type"}
+	closeDraining         = closure{protocol.CloseGatewayDraining, "draining", errDraining.Error()}
+	closeNotMember        = closure{protocol.CloseTryAgainLater, "not_member", "gateway has not joined the cluster"}
+	closeGatewayRemoved   = closure{protocol.CloseTryAgainLater, "gateway_removed", "gateway was removed from the cluster"}
+	closeGatewaySuspended = closure{protocol.CloseTryAgainLater, "gateway_suspended", "gateway was suspended: its process did not run"}
+	closeHandoffTimeout   = closure{protocol.CloseTryAgainLater, "handoff_timeout", "handoff timeout: the room has no reachable owner"}
+	closeStalled          = closure{protocol.CloseTryAgainLater, "stall_timeout", "overload: the room stopped committing"}
+	closeStreamEnded      = closure{protocol.CloseTryAgainLater, "stream_ended", "the room ended this gateway's stream"}
+	closeOutputLost       = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: the gateway fell behind the room"}
+	closeBlobLost         = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a large message is no longer available"}
+	closeSlowReader       = closure{protocol.CloseTryAgainLater, "slow_reader", "slow reader: too much output is queued"}
+	closePeerTimeout      = closure{protocol.CloseTryAgainLater, "peer_timeout", "ping timeout"}
+	closeMessageTimeout   = closure{protocol.CloseTryAgainLater, "peer_timeout", "timeout while receiving a message"}
+	closeUnknownType      = closure{protocol.ClosePolicyViolation, "unknown_type", "unknown room type"}
 
 	refuseGatewayFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the gateway is at its socket limit"}
 	refuseRoomFull       = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the room is at its socket limit"}

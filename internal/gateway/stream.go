@@ -135,9 +135,9 @@ func (st *stream) handleTick(now env.Instant) {
 	case st.isEnding:
 	case st.pausedSince != 0 && st.hasClients() && now.Sub(st.pausedSince) >= protocol.HandoffDeadline-tickInterval &&
 		!safeguard.IsRemoved(safeguard.HandoffDeadline):
-		st.abort(closeHandoffTimeout)
+		st.abort(st.worker.attributeTimeout(closeHandoffTimeout, st.pausedSince))
 	case len(st.events) > 0 && now.Sub(st.lastProgress) >= protocol.StallTimeout:
-		st.abort(closeStalled)
+		st.abort(st.worker.attributeTimeout(closeStalled, st.lastProgress))
 	case len(st.events) == 0 && !st.hasClients() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining):
 		st.beginEnd()
 	}

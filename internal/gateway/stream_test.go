@@ -337,3 +337,25 @@ func TestRemovedGatewayClosesSocketsAndRejoinsAsNewIncarnation(t *testing.T) {
 	assert.True(t, c.openSocket(testRoom).isOpen)
 	assert.NotEqual(t, first, c.host.getLastAttachment().getSocket(0).Gateway)
 }
+
+func TestSuspendedGatewayDoesNotBlameTheRoom(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		c := startCluster(t, Config{})
+		alice := c.openSocket(testRoom)
+		c.host.isHolding = true
+		alice.sendText("edit")
+		c.RunFor(settleTime)
+		c.process.Pause()
+		c.RunFor(3 * protocol.StallTimeout)
+		if isRemoved {
+			c.controller.RemoveMember("gateway")
+		}
+		c.process.Resume()
+		c.expectClose(alice, protocol.CloseTryAgainLater, "gateway was suspended")
+
+		c.RunFor(time.Second)
+		bob := c.openSocket(testRoom)
+		bob.sendText("edit")
+		c.expectClose(bob, protocol.CloseTryAgainLater, "the room stopped committing")
+	}
+}

@@ -23,6 +23,8 @@ const (
 	// liveness of every socket sweepsPerPeerTimeout times per Config.PeerTimeout.
 	sweepInterval        = 100 * time.Millisecond
 	sweepsPerPeerTimeout = 6
+	// minSuspension is the time between two timers from which the process counts as having been stopped.
+	minSuspension = protocol.HandoffDeadline / 2
 )
 
 // worker is the part of a gateway that runs on one loop.
@@ -58,6 +60,9 @@ type worker struct {
 	flushQueue         deque.Deque[*fanout]
 	attachJob          *batchJob
 	flushJob           *batchJob
+
+	// lastTimerTime is that of the last tick or sweep, and resumeTime the end of the last suspension.
+	lastTimerTime, resumeTime env.Instant
 
 	// endingCount counts the streams that are ending, and endLimiter paces their retries.
 	endingCount int
@@ -142,8 +147,25 @@ func (w *worker) reincarnate(next protocol.Incarnation) {
 	w.endpoint.Reincarnate(next)
 }
 
+func (w *worker) detectSuspension(now env.Instant) {
+	if now.Sub(w.lastTimerTime) >= minSuspension {
+		w.resumeTime = now
+	}
+	w.lastTimerTime = now
+}
+
+// attributeTimeout returns timeout, unless the gateway itself was suspended after waitStart.
+// Its timers then fire before it has read the rooms' output, or the view that removes it.
+func (w *worker) attributeTimeout(timeout closure, waitStart env.Instant) closure {
+	if w.resumeTime > waitStart {
+		return closeGatewaySuspended
+	}
+	return timeout
+}
+
 func (w *worker) tickStreams() {
 	now := w.loop.Now()
+	w.detectSuspension(now)
 	for _, st := range w.tickingStreams {
 		st.handleTick(now)
 	}
@@ -158,6 +180,7 @@ func (w *worker) tickStreams() {
 
 func (w *worker) sweepSockets() {
 	now := w.loop.Now()
+	w.detectSuspension(now)
 	stepCount := max(1, int(w.config.PeerTimeout/sweepsPerPeerTimeout/sweepInterval))
 	for range (w.sockets.Len() + stepCount - 1) / stepCount {
 		w.sockets.getNextSocket().checkLiveness(now)
