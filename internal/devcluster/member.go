@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -90,6 +91,9 @@ func (m Manifest) buildConnectionArgs() []string {
 	return args
 }
 
+// gatewayLoopCount is the number of event loops that the gateways divide among them.
+const gatewayLoopCount = 4
+
 func (c *Cluster) buildArgs(binary string, node Node) []string {
 	args := []string{binary, string(node.Role), "--id", node.ID, "--listen", node.Address, "--monitoring-listen", node.MonitoringAddress}
 	if node.AdvertiseAddress != node.Address {
@@ -100,7 +104,8 @@ func (c *Cluster) buildArgs(binary string, node Node) []string {
 		args = append(args, "--data-dir", node.DataDirectory)
 	}
 	if node.Role == protocol.RoleGateway {
-		args = append(args, "--loops", "1") // The default assumes a machine per gateway.
+		// The default assumes a machine per gateway.
+		args = append(args, "--loops", strconv.Itoa(max(gatewayLoopCount/c.config.GatewayCount, 1)))
 	}
 	if c.config.ExtraArgs != nil {
 		args = append(args, c.config.ExtraArgs(node)...)

@@ -192,7 +192,9 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 		s.receivedSeq = max(s.receivedSeq, seq)
 		r.queueEvent(s, app.Event{Kind: app.EventInput, Gateway: s.state.Gateway, Stream: s.state.ID, Seq: seq, Input: input})
 	}
-	r.host.turnDelayer.delayIfBusy(r)
+	if !s.needsProgress { // events that follow an attach may have waited for a move
+		r.host.turnDelayer.delayRoom(r)
+	}
 	r.runTurns()
 }
 

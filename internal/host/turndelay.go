@@ -8,27 +8,33 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
+// The maxima apply at full CPU pressure. journal/throughput.md has the alternatives.
 const (
-	// maxTurnDelay is the delay at full CPU pressure. See journal/throughput.md.
-	maxTurnDelay = 20 * time.Millisecond
-	// turnDelayTolerance lets the rooms that are almost due share a timer.
-	turnDelayTolerance = 3 * time.Millisecond
-	// maxDelayedIdleTime exempts a room that is unlikely to get another event during a delay.
-	maxDelayedIdleTime = 200 * time.Millisecond
+	maxBatchPeriod = 10 * time.Millisecond
+	minBatchPeriod = maxBatchPeriod / 8
+	maxTurnDelay   = 20 * time.Millisecond
+	// maxBusyIdleTime is the longest time since its last turn at which a room is likely
+	// to get another event during a delay.
+	maxBusyIdleTime = 200 * time.Millisecond
 )
 
-// turnDelayer makes the events of busy rooms wait for each other while CPUs are scarce.
+// turnDelayer forms batches while CPUs are scarce. Without CPU pressure, it delays nothing.
 //
-// Most of an edit's cost is per batch of a room: the commit, its application on three
-// replicas, and a write to each socket. Without CPU pressure, nothing is delayed.
+// Most of an edit's cost is shared, at two levels. A log sync and its Raft messages serve
+// all commits that arrive together, so hosts run their turns at common instants of the
+// wall clock. A commit and a write to each socket serve all events of one room, so a busy
+// room waits for a later instant. An edit thus waits once, and its batch stays together on
+// the remaining hops. An offset between clocks only makes the batches smaller.
 type turnDelayer struct {
-	loop  env.Loop
-	rooms deque.Deque[delayedRoom]
-	timer env.Timer // runs while rooms is not empty
+	loop env.Loop
+	// Each queue is in order of arrival. quietRooms are due at the next instant.
+	quietRooms, busyRooms deque.Deque[delayedRoom]
+	timer                 env.Timer // runs while a queue is not empty
 }
 
 type delayedRoom struct {
-	room     *room
+	room *room
+	// The room runs at the last instant before deadline.
 	deadline env.Instant
 }
 
@@ -38,29 +44,54 @@ func newTurnDelayer(loop env.Loop) *turnDelayer {
 	return d
 }
 
-// delayIfBusy must be called after r has queued events from a gateway.
-func (d *turnDelayer) delayIfBusy(r *room) {
-	delay := time.Duration(d.loop.GetCPUPressure() * float64(maxTurnDelay))
-	if r.isDelayed || delay <= turnDelayTolerance || r.activity == nil || r.activity.instance == nil {
+// getPeriod returns the time between instants, or zero if rooms run at once. It is a power
+// of two times minBatchPeriod, so that hosts with different pressures still share instants.
+func (d *turnDelayer) getPeriod() time.Duration {
+	limit := time.Duration(2 * d.loop.GetCPUPressure() * float64(maxBatchPeriod))
+	for period := maxBatchPeriod; period >= minBatchPeriod; period /= 2 {
+		if period <= limit {
+			return period
+		}
+	}
+	return 0
+}
+
+func (d *turnDelayer) getTimeToNextInstant() time.Duration {
+	now, period := d.loop.WallTime(), max(d.getPeriod(), minBatchPeriod)
+	return period - now.Sub(now.Truncate(period))
+}
+
+func (d *turnDelayer) isEmpty() bool { return d.quietRooms.Len() == 0 && d.busyRooms.Len() == 0 }
+
+// delayRoom must be called after r has queued events from a gateway.
+func (d *turnDelayer) delayRoom(r *room) {
+	if r.isDelayed || r.activity == nil || r.activity.instance == nil || d.getPeriod() == 0 {
 		return
 	}
-	if now := d.loop.Now(); now.Sub(r.activity.lastUsed) <= maxDelayedIdleTime {
-		r.isDelayed = true
-		if d.rooms.PushBack(delayedRoom{r, now.Add(delay)}); d.rooms.Len() == 1 {
-			d.timer.Reset(delay)
-		}
+	if d.isEmpty() {
+		d.timer.Reset(d.getTimeToNextInstant())
+	}
+	r.isDelayed = true
+	if now := d.loop.Now(); now.Sub(r.activity.lastUsed) > maxBusyIdleTime {
+		d.quietRooms.PushBack(delayedRoom{r, now})
+	} else {
+		d.busyRooms.PushBack(delayedRoom{r, now.Add(time.Duration(d.loop.GetCPUPressure() * float64(maxTurnDelay)))})
 	}
 }
 
 func (d *turnDelayer) runDueRooms() {
-	for now := d.loop.Now(); d.rooms.Len() > 0; {
-		if remaining := d.rooms.Front().deadline.Sub(now); remaining > turnDelayTolerance {
-			d.timer.Reset(remaining)
-			return
+	remaining := d.getTimeToNextInstant()
+	nextInstant := d.loop.Now().Add(remaining)
+	d.timer.Reset(remaining)
+	for _, rooms := range [...]*deque.Deque[delayedRoom]{&d.busyRooms, &d.quietRooms} {
+		for rooms.Len() > 0 && rooms.Front().deadline < nextInstant {
+			r := rooms.PopFront().room
+			r.isDelayed = false
+			r.runTurns()
 		}
-		r := d.rooms.PopFront().room
-		r.isDelayed = false
-		r.runTurns()
+	}
+	if d.isEmpty() {
+		d.timer.Stop()
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	// minComputeBudget is how long an iteration starts computations before it flushes and polls.
 	// An iteration that has already taken longer gives them as long again, so I/O cannot starve them.
 	minComputeBudget = time.Millisecond
+	// maxComputeBudget applies at full CPU pressure, when fewer flushes matter more.
+	maxComputeBudget = 4 * time.Millisecond
 	// A computation that spans a whole interval of the watchdog loses the loop. The interval
 	// grows with CPU pressure: each expiry costs several context switches, and a thread
 	// that waits for a CPU is indistinguishable from a slow computation.
@@ -44,9 +46,9 @@ func (l *Loop) runComputations() (isReplaced bool) {
 	if queue.jobs.Len() == 0 {
 		return false
 	}
-	queue.watchdogInterval.Store(int64(minWatchdogInterval) + int64(l.pacer.pressure*float64(maxWatchdogInterval-minWatchdogInterval)))
+	queue.watchdogInterval.Store(int64(minWatchdogInterval + l.pacer.scaleByPressure(maxWatchdogInterval-minWatchdogInterval)))
 	start := l.Now()
-	budget := max(minComputeBudget, start.Sub(l.pacer.iterationStart))
+	budget := max(minComputeBudget, l.pacer.scaleByPressure(maxComputeBudget), start.Sub(l.pacer.iterationStart))
 	for deadline := start.Add(budget); queue.jobs.Len() > 0 && l.Now() < deadline; {
 		job := queue.jobs.PopFront()
 		id := queue.startedID.Add(1)

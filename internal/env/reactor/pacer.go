@@ -9,12 +9,14 @@ import (
 // CPU pressure rises linearly with the utilization of the CPUs that the process
 // may use: from 0 at minPacedUtilization to 1 at fullyPacedUtilization. It scales maxPeriod.
 const (
-	minPacedUtilization   = 0.75
-	fullyPacedUtilization = 0.97
-	maxPeriod             = 4 * time.Millisecond
+	minPacedUtilization   = 0.55
+	fullyPacedUtilization = 0.8
+	maxPeriod             = 2 * time.Millisecond
 	// minLoopUtilization exempts a loop that has too little work for batching to free any CPU.
 	minLoopUtilization = 0.05
-	utilizationWindow  = 200 * time.Millisecond
+	utilizationWindow  = 100 * time.Millisecond
+	// These are the shares of a rise and of a fall in pressure that take effect in one window.
+	pressureGrowth, pressureDecay = 0.6, 0.2
 	// minPause is the kernel's default timer slack, below which a sleep is imprecise.
 	minPause = 50 * time.Microsecond
 )
@@ -38,6 +40,10 @@ type cpuTimes struct {
 	busySeconds, idleSeconds float64
 }
 
+func (p *pacer) scaleByPressure(maximum time.Duration) time.Duration {
+	return time.Duration(p.pressure * float64(maximum))
+}
+
 func (p *pacer) startIteration(now env.Instant) { p.iterationStart = now }
 
 // finishIteration returns the remainder of the period, or zero if the loop should not pause.
@@ -45,16 +51,16 @@ func (p *pacer) finishIteration(now env.Instant) time.Duration {
 	duration := now.Sub(p.iterationStart)
 	p.busyTime += duration
 	if elapsed := now.Sub(p.windowStart); elapsed >= utilizationWindow {
-		p.updatePeriod(float64(p.busyTime) / float64(elapsed))
+		p.updatePressure(float64(p.busyTime) / float64(elapsed))
 		p.windowStart, p.busyTime = now, 0
 	}
-	if pause := time.Duration(p.pressure*float64(maxPeriod)) - duration; pause >= minPause {
+	if pause := p.scaleByPressure(maxPeriod) - duration; pause >= minPause {
 		return pause
 	}
 	return 0
 }
 
-func (p *pacer) updatePeriod(loopUtilization float64) {
+func (p *pacer) updatePressure(loopUtilization float64) {
 	if p.isLoopBusy = loopUtilization >= minLoopUtilization; !p.isLoopBusy {
 		p.pressure, p.cpuTimes = 0, cpuTimes{}
 		return
@@ -66,6 +72,11 @@ func (p *pacer) updatePeriod(loopUtilization float64) {
 	if previous != (cpuTimes{}) && busySeconds > 0 {
 		share = (busySeconds/(busySeconds+idleSeconds) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
 	}
-	// Larger batches lower the utilization, so a full step would oscillate.
-	p.pressure = (p.pressure + min(max(share, 0), 1)) / 2
+	// Larger batches lower the utilization, so a full step would oscillate. Pressure
+	// falls more slowly than it rises, because too little of it builds a backlog.
+	if change := min(max(share, 0), 1) - p.pressure; change > 0 {
+		p.pressure += change * pressureGrowth
+	} else {
+		p.pressure += change * pressureDecay
+	}
 }
