@@ -96,15 +96,12 @@ func (f *fanout) appendBroadcast(entry broadcast) {
 
 // trimLog drops the entries that every socket has passed.
 func (f *fanout) trimLog() {
-	for len(f.log) > 0 && f.log[0].readerCount == 0 {
-		f.output.addBytes(-len(f.log[0].payload) - queuedOverhead)
-		f.log[0] = broadcast{}
-		f.log = f.log[1:]
-		f.logStart++
+	count := 0
+	for ; count < len(f.log) && f.log[count].readerCount == 0; count++ {
+		f.output.addBytes(-len(f.log[count].payload) - queuedOverhead)
 	}
-	if len(f.log) == 0 {
-		f.log = nil
-	}
+	f.log = dropPrefix(f.log, count)
+	f.logStart += uint64(count)
 }
 
 // subscribe makes the socket receive presence, and the broadcasts from now on.

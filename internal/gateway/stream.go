@@ -216,10 +216,7 @@ func (st *stream) releaseEvents(count int) {
 			event.socket.finishCloseIfCommitted()
 		}
 	}
-	clear(st.events[:count])
-	if st.events = st.events[count:]; len(st.events) == 0 {
-		st.events = nil
-	}
+	st.events = dropPrefix(st.events, count)
 }
 
 func (st *stream) addSentBytes(size int) {

@@ -170,7 +170,9 @@ func (w *worker) tickStreams() {
 		st.handleTick(now)
 	}
 	w.tickingStreams = slices.DeleteFunc(w.tickingStreams, func(st *stream) bool {
-		st.isTicking = st.needsTicks()
+		if st.isTicking = st.needsTicks(); !st.isTicking && len(st.events)+len(st.log) == 0 {
+			st.events, st.log = nil, nil // an idle stream holds no buffer
+		}
 		return !st.isTicking
 	})
 	if len(w.tickingStreams) > 0 {
