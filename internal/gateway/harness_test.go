@@ -73,7 +73,7 @@ func (c *cluster) checkNothingLeaks() {
 	statistics.linkCount = 0 // idle links stay open
 	assert.Zero(c.t, statistics)
 	for _, w := range c.gateway.workers {
-		assert.Zero(c.t, len(w.socketsByID)+len(w.streamsByRoom)+len(w.tickingStreams)+w.endingCount)
+		assert.Zero(c.t, len(w.socketsByID)+len(w.streamsByRoom)+len(w.tickingStreams)+len(w.busyStreams)+w.endingCount)
 		for _, h := range w.hosts {
 			assert.Zero(c.t, h.sentBytes, "link window")
 		}

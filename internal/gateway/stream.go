@@ -8,7 +8,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/safeguard"
 )
 
 const (
@@ -74,7 +73,7 @@ type stream struct {
 	joinWindow       *joinWindow
 	lastUsed         env.Instant
 
-	isTicking, isSendQueued bool
+	isTicking, isBusy, isSendQueued bool
 }
 
 // openStream returns the stream for a new client of room.
@@ -113,42 +112,6 @@ func (st *stream) markUsed() {
 	st.startTicking()
 }
 
-func (st *stream) startTicking() {
-	if w := st.worker; !st.isTicking {
-		if len(w.tickingStreams) == 0 {
-			w.ticker.Reset(tickInterval)
-		}
-		st.isTicking, w.tickingStreams = true, append(w.tickingStreams, st)
-	}
-}
-
-func (st *stream) needsTicks() bool {
-	isIdle := st.state == streamAttached && st.openSocketCount > 0 && st.ackDeadline == 0 &&
-		len(st.events) == 0 && len(st.pausedSockets) == 0
-	return !isIdle && st.state != streamForgotten
-}
-
-func (st *stream) handleTick(now env.Instant) {
-	switch {
-	case st.state == streamForgotten:
-		return
-	case st.isEnding:
-	case st.pausedSince != 0 && st.hasClients() && now.Sub(st.pausedSince) >= protocol.HandoffDeadline-tickInterval &&
-		!safeguard.IsRemoved(safeguard.HandoffDeadline):
-		st.abort(st.worker.attributeTimeout(closeHandoffTimeout, st.pausedSince))
-	case len(st.events) > 0 && now.Sub(st.lastProgress) >= protocol.StallTimeout:
-		st.abort(st.worker.attributeTimeout(closeStalled, st.lastProgress))
-	case len(st.events) == 0 && !st.hasClients() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining):
-		st.beginEnd()
-	}
-	st.retryAttach(now)
-	st.admitJoins(now)
-	st.resumeSockets(now)
-	if st.canSendEvent() || st.isAckDue(now) {
-		st.queueSend()
-	}
-}
-
 // appendEvent numbers event and retains it until it has committed.
 func (st *stream) appendEvent(event retainedEvent) {
 	if st.sampledAt == 0 {
@@ -159,7 +122,7 @@ func (st *stream) appendEvent(event retainedEvent) {
 	}
 	st.events = append(st.events, event)
 	st.accountEvent(&event, +1)
-	st.startTicking()
+	st.markBusy()
 	st.queueSend()
 }
 
@@ -255,7 +218,9 @@ func (st *stream) isAckDue(now env.Instant) bool { return st.ackDeadline != 0 &&
 func (st *stream) scheduleAck(delay time.Duration) {
 	if deadline := st.worker.loop.Now().Add(delay); st.ackDeadline == 0 || deadline < st.ackDeadline {
 		st.ackDeadline = deadline
-		st.startTicking()
+		if st.markBusy(); delay < sweepInterval {
+			st.startTicking()
+		}
 	}
 }
 

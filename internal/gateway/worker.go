@@ -53,13 +53,12 @@ type worker struct {
 	authorizationCount int
 	joinWindows        map[protocol.ShardID]*joinWindow
 
-	// tickingStreams holds the streams that wait for something.
-	tickingStreams     []*stream
-	ticker, sweepTimer env.Timer
-	attachQueue        deque.Deque[*stream]
-	flushQueue         deque.Deque[*fanout]
-	attachJob          *batchJob
-	flushJob           *batchJob
+	tickingStreams, busyStreams []*stream // see ticks.go
+	ticker, sweepTimer          env.Timer
+	attachQueue                 deque.Deque[*stream]
+	flushQueue                  deque.Deque[*fanout]
+	attachJob                   *batchJob
+	flushJob                    *batchJob
 
 	// lastTimerTime is that of the last tick or sweep, and resumeTime the end of the last suspension.
 	lastTimerTime, resumeTime env.Instant
@@ -163,23 +162,6 @@ func (w *worker) attributeTimeout(timeout closure, waitStart env.Instant) closur
 	return timeout
 }
 
-func (w *worker) tickStreams() {
-	now := w.loop.Now()
-	w.detectSuspension(now)
-	for _, st := range w.tickingStreams {
-		st.handleTick(now)
-	}
-	w.tickingStreams = slices.DeleteFunc(w.tickingStreams, func(st *stream) bool {
-		if st.isTicking = st.needsTicks(); !st.isTicking && len(st.events)+len(st.log) == 0 {
-			st.events, st.log = nil, nil // an idle stream holds no buffer
-		}
-		return !st.isTicking
-	})
-	if len(w.tickingStreams) > 0 {
-		w.ticker.Reset(tickInterval)
-	}
-}
-
 func (w *worker) sweepSockets() {
 	now := w.loop.Now()
 	w.detectSuspension(now)
@@ -187,5 +169,6 @@ func (w *worker) sweepSockets() {
 	for range (w.sockets.Len() + stepCount - 1) / stepCount {
 		w.sockets.getNextSocket().checkLiveness(now)
 	}
+	w.checkBusyStreams(now)
 	w.publishStatistics()
 }

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/safeguard"
+)
+
+// A stream has no timer of its own. One that waits for an owner, a budget or a near deadline
+// is ticking, and is checked every tickInterval. One that only has edits in progress is busy:
+// its stall timeout and its acknowledgment are checked every sweepInterval. An idle one is not visited.
+
+func (st *stream) startTicking() {
+	if w := st.worker; !st.isTicking {
+		if len(w.tickingStreams) == 0 {
+			w.ticker.Reset(tickInterval)
+		}
+		st.isTicking, w.tickingStreams = true, append(w.tickingStreams, st)
+	}
+}
+
+func (st *stream) markBusy() {
+	if w := st.worker; !st.isBusy {
+		st.isBusy, w.busyStreams = true, append(w.busyStreams, st)
+	}
+}
+
+func (st *stream) needsTicks(now env.Instant) bool {
+	isServed := st.state == streamAttached && st.pausedSince == 0 && st.openSocketCount > 0
+	isWaiting := len(st.pausedSockets) > 0 || st.waitingJoins.Len() > 0 || st.sentCount < len(st.events) ||
+		st.isAckDue(now.Add(presenceAckDelay)) || st.isStalled(now.Add(sweepInterval))
+	return st.state != streamForgotten && (!isServed || isWaiting)
+}
+
+func (st *stream) isStalled(now env.Instant) bool {
+	return len(st.events) > 0 && now.Sub(st.lastProgress) >= protocol.StallTimeout
+}
+
+func (w *worker) tickStreams() {
+	now := w.loop.Now()
+	w.detectSuspension(now)
+	for _, st := range w.tickingStreams {
+		st.handleTick(now)
+	}
+	w.tickingStreams = slices.DeleteFunc(w.tickingStreams, func(st *stream) bool {
+		st.isTicking = st.needsTicks(now)
+		return !st.isTicking
+	})
+	if len(w.tickingStreams) > 0 {
+		w.ticker.Reset(tickInterval)
+	}
+}
+
+func (w *worker) checkBusyStreams(now env.Instant) {
+	for _, st := range w.busyStreams {
+		if st.handleTick(now); st.needsTicks(now) {
+			st.startTicking()
+		}
+	}
+	w.busyStreams = slices.DeleteFunc(w.busyStreams, func(st *stream) bool {
+		st.isBusy = st.state != streamForgotten && (len(st.events) > 0 || st.ackDeadline != 0)
+		if !st.isBusy && len(st.events) == 0 && len(st.log) == 0 {
+			st.events, st.log = nil, nil // an idle stream holds no buffer
+		}
+		return !st.isBusy
+	})
+}
+
+func (st *stream) handleTick(now env.Instant) {
+	switch {
+	case st.state == streamForgotten:
+		return
+	case st.isEnding:
+	case st.pausedSince != 0 && st.hasClients() && now.Sub(st.pausedSince) >= protocol.HandoffDeadline-tickInterval &&
+		!safeguard.IsRemoved(safeguard.HandoffDeadline):
+		st.abort(st.worker.attributeTimeout(closeHandoffTimeout, st.pausedSince))
+	case st.isStalled(now):
+		st.abort(st.worker.attributeTimeout(closeStalled, st.lastProgress))
+	case len(st.events) == 0 && !st.hasClients() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining):
+		st.beginEnd()
+	}
+	st.retryAttach(now)
+	st.admitJoins(now)
+	st.resumeSockets(now)
+	if st.canSendEvent() || st.isAckDue(now) {
+		st.queueSend()
+	}
+}
