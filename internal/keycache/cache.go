@@ -40,6 +40,9 @@ type Cache struct {
 	// evictionCursor is the key at which the next eviction starts.
 	evictionCursor string
 	lastScan       scanState
+	scanPage       *loadedPage // nil unless a long scan has bypassed entries
+	// version changes with entries and scanPage, which invalidates the position of a scan.
+	version uint64
 
 	log []loggedWrite
 }
@@ -77,7 +80,7 @@ func New(load func(protocol.KeyRange) protocol.Page, maxSize int, isEmpty bool) 
 
 // Size estimates the bytes that the cache holds.
 func (c *Cache) Size() int {
-	return c.entriesSize + c.entries.Len()*entryOverhead + c.complete.ends.Len()*rangeOverhead
+	return c.entriesSize + c.entries.Len()*entryOverhead + c.complete.ends.Len()*rangeOverhead + c.scanPage.getSize()
 }
 
 // Put sets key to value.
@@ -133,6 +136,10 @@ func (c *Cache) clearLog() {
 }
 
 func (c *Cache) applyWrite(kind protocol.WriteKind, key, value string) (previous previousState) {
+	if page := c.scanPage; page.contains(key) || kind == protocol.WriteDeleteRange && page.overlaps(key, value) {
+		c.scanPage = nil
+		c.mergePage(page)
+	}
 	switch kind {
 	case protocol.WritePut:
 		previous = c.setEntry(key, value)
@@ -153,6 +160,7 @@ func (c *Cache) applyWrite(kind protocol.WriteKind, key, value string) (previous
 }
 
 func (c *Cache) setEntry(key, value string) (previous previousState) {
+	c.version++
 	if previous.value, previous.hasValue = c.entries.Set(key, value); previous.hasValue {
 		previous.Size = len(key) + len(previous.value)
 	}
@@ -161,6 +169,7 @@ func (c *Cache) setEntry(key, value string) (previous previousState) {
 }
 
 func (c *Cache) removeEntry(key string) (previous previousState) {
+	c.version++
 	if previous.value, previous.hasValue = c.entries.Delete(key); previous.hasValue {
 		previous.Size = len(key) + len(previous.value)
 	}
@@ -181,6 +190,9 @@ func (c *Cache) removeEntries(start, end string) (size int) {
 
 // Evict drops all knowledge of [start, end). No write may be uncommitted.
 func (c *Cache) Evict(start, end string) {
+	if c.version++; c.scanPage.overlaps(start, end) {
+		c.scanPage = nil
+	}
 	c.removeEntries(start, end)
 	c.complete.remove(start, end)
 }

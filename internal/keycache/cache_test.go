@@ -78,3 +78,17 @@ func TestPaginatedScanKeepsItsPageSize(t *testing.T) {
 	require.Less(t, forwardStore.LoadCount, 20)
 	require.Less(t, backwardStore.LoadCount, 20)
 }
+
+func TestLongScanDoesNotEvictHotKeys(t *testing.T) {
+	const entryCount, maxSize = 300_000, 16 << 20
+	store := newFilledStore(entryCount)
+	cache := keycache.New(store.Load, maxSize, false)
+	cache.Get(formatKey(0))
+	for offset := 0; offset < entryCount; offset += 1000 {
+		require.Len(t, maps.Collect(cache.Ascend(formatKey(offset), formatKey(offset+1000))), 1000)
+		cache.Commit(nil)
+	}
+	store.LoadCount = 0
+	cache.Get(formatKey(0))
+	require.Zero(t, store.LoadCount)
+}

@@ -2,6 +2,7 @@ package keycache
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -35,26 +36,45 @@ func (c *Cache) Get(key string) (value string, found bool) {
 	if value, found = c.entries.Get(key); found || c.complete.contains(key) {
 		return value, found
 	}
+	if c.scanPage.contains(key) {
+		return c.scanPage.getValue(key)
+	}
 	c.loadForward(key, minPageSize)
 	return c.entries.Get(key)
 }
 
-// Ascend iterates over [start, end) in ascending order. Each step seeks from the
-// previous key, so the loop body may use the cache, and later steps see its writes.
+// Ascend iterates over [start, end) in ascending order. It seeks again whenever the cache
+// has changed, so the loop body may use the cache, and later steps see its writes.
+// A key or value that outlives the turn should be cloned, because it can retain a whole page.
 func (c *Cache) Ascend(start, end string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		for position, pageSize := start, 0; position < end; {
-			completeEnd := c.complete.skipForward(position)
-			key, value, found := findAtOrAfter(&c.entries, position)
-			if found && key <= completeEnd && key < end {
-				if !yield(key, value) {
-					return
+			limit, version := min(c.complete.skipForward(position), end), c.version
+			visit := func(key, value string) bool {
+				switch {
+				case key >= limit:
+				case !yield(key, value):
+					limit = end
+				case c.version != version:
+					limit = getSuccessor(key)
+				default:
+					return true
 				}
-				position = getSuccessor(key)
-			} else if position = completeEnd; position < end {
-				pageSize = c.lastScan.choosePageSize(position, pageSize)
-				c.lastScan.boundary = c.loadForward(position, pageSize)
+				return false
 			}
+			if limit > position {
+				c.entries.Ascend(position, visit)
+			} else if c.scanPage.contains(position) {
+				limit = min(c.scanPage.end, end)
+				c.scanPage.ascendFrom(position, visit)
+			} else if value, found := c.entries.Get(position); found {
+				limit = getSuccessor(position)
+				visit(position, value)
+			} else {
+				pageSize = c.lastScan.choosePageSize(position, pageSize)
+				c.lastScan.boundary = c.loadForward(position, pageSize).end
+			}
+			position = limit
 		}
 	}
 }
@@ -63,23 +83,38 @@ func (c *Cache) Ascend(start, end string) iter.Seq2[string, string] {
 func (c *Cache) Descend(start, end string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		for position, pageSize := end, 0; position > start; {
-			completeStart := c.complete.skipBackward(position)
-			key, value, found := findBefore(&c.entries, position)
-			if found && key >= completeStart && key >= start {
-				if !yield(key, value) {
-					return
+			limit, version := max(c.complete.skipBackward(position), start), c.version
+			visit := func(key, value string) bool {
+				switch {
+				case key == position:
+					return true
+				case key < limit:
+				case !yield(key, value):
+					limit = start
+				case c.version != version:
+					limit = key
+				default:
+					return true
 				}
-				position = key
-			} else if position = completeStart; position > start {
-				pageSize = c.lastScan.choosePageSize(position, pageSize)
-				c.lastScan.boundary = c.loadBackward(position, pageSize)
+				return false
 			}
+			switch page := c.scanPage; {
+			case limit < position:
+				c.entries.Descend(position, visit)
+			case page != nil && page.start < position && position <= page.end:
+				limit = max(page.start, start)
+				page.descendFrom(position, visit)
+			default:
+				pageSize = c.lastScan.choosePageSize(position, pageSize)
+				c.lastScan.boundary = c.loadBackward(position, pageSize).start
+			}
+			position = limit
 		}
 	}
 }
 
 // loadForward loads a page from start, which is in no complete range.
-func (c *Cache) loadForward(start string, pageSize int) (boundary string) {
+func (c *Cache) loadForward(start string, pageSize int) *loadedPage {
 	end, _, found := findAtOrAfter(&c.complete.ends, start)
 	if !found {
 		end = EndKey
@@ -88,37 +123,36 @@ func (c *Cache) loadForward(start string, pageSize int) (boundary string) {
 }
 
 // loadBackward loads a page of the keys below end, where no complete range ends.
-func (c *Cache) loadBackward(end string, pageSize int) (boundary string) {
+func (c *Cache) loadBackward(end string, pageSize int) *loadedPage {
 	_, start, _ := findBefore(&c.complete.ends, end)
 	return c.loadPage(start, end, true, pageSize)
 }
 
 // loadPage reads from a gap between complete ranges. A deletion makes its keys
 // complete, so the page cannot restore a key that an uncommitted write deleted.
-// It returns the position of the next page.
-func (c *Cache) loadPage(start, end string, reverse bool, pageSize int) (boundary string) {
-	page := c.load(protocol.KeyRange{Start: []byte(start), End: []byte(end), Reverse: reverse, MaxBytes: uint32(pageSize)})
-	// Evicting before the merge guarantees that the caller finds the page.
+func (c *Cache) loadPage(start, end string, isReverse bool, pageSize int) *loadedPage {
+	keys := protocol.KeyRange{Start: []byte(start), End: []byte(end), Reverse: isReverse, MaxBytes: uint32(pageSize)}
+	page := newLoadedPage(c.load(keys), start, end, isReverse)
+	c.version++
+	// Evicting first guarantees that the caller finds the page.
 	c.evictExcess()
-	for _, entry := range page.Entries {
+	isWritten := func(write loggedWrite) bool { return page.contains(write.key) }
+	if pageSize == MaxPageSize && c.Size() >= c.maxSize-c.maxSize/4 && !slices.ContainsFunc(c.log, isWritten) {
+		c.scanPage = page
+	} else {
+		c.mergePage(page)
+	}
+	return page
+}
+
+func (c *Cache) mergePage(page *loadedPage) {
+	for _, entry := range page.entries {
 		key, value := copyEntry(entry.Key, entry.Value)
-		if _, isCached := c.entries.Get(key); !isCached {
-			c.setEntry(key, value)
+		if cached := c.setEntry(key, value); cached.hasValue { // rare, so it is cheaper to revert than to look first
+			c.setEntry(copyEntry(entry.Key, ViewBytes(cached.value)))
 		}
 	}
-	if page.More {
-		lastKey := string(page.Entries[len(page.Entries)-1].Key)
-		if reverse {
-			start = lastKey
-		} else {
-			end = getSuccessor(lastKey)
-		}
-	}
-	c.complete.add(start, end)
-	if reverse {
-		return start
-	}
-	return end
+	c.complete.add(page.start, page.end)
 }
 
 // copyEntry copies key and value into one allocation.
