@@ -98,6 +98,11 @@ func (m *Command) VisitFields(c *wire.Codec) {
 	}
 }
 
+// Recycle prepares m for decoding another command into the memory of its lists.
+func (m *Command) Recycle() {
+	*m = Command{Batch: Batch{Writes: wire.RecycleList(m.Batch.Writes), Streams: wire.RecycleList(m.Batch.Streams)}}
+}
+
 // Status is the outcome of a [Command].
 type Status uint8
 

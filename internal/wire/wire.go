@@ -42,7 +42,8 @@ func Append(destination []byte, value Value) []byte {
 	return new(Codec).Append(destination, value)
 }
 
-// Decode decodes data into value, which must be zero. Byte slices in value alias data.
+// Decode decodes data into value, which must be zero except for lists from [RecycleList].
+// Byte slices in value alias data.
 func Decode(data []byte, value Value) error {
 	return new(Codec).Decode(data, value)
 }
@@ -180,13 +181,26 @@ func ListFunc[T any](c *Codec, field *[]T, visit func(*Codec, *T)) {
 	if count == 0 || c.failed {
 		return
 	}
-	list := make([]T, 0, min(count, maxPreallocatedElements))
+	list := *field
+	if capacity := int(min(count, maxPreallocatedElements)); len(list) > 0 || cap(list) < capacity {
+		list = make([]T, 0, capacity)
+	}
 	for index := uint64(0); index < count && !c.failed; index++ {
 		var zero T
 		list = append(list, zero)
 		visit(c, &list[index])
 	}
 	*field = list
+}
+
+// RecycleList returns an empty list with the memory of list, which decoding then reuses.
+// It discards a large list.
+func RecycleList[T any](list []T) []T {
+	if cap(list) > maxPreallocatedElements {
+		return nil
+	}
+	clear(list)
+	return list[:0]
 }
 
 // List visits a list of values.

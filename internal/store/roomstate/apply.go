@@ -33,7 +33,12 @@ func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)
 	}
 	m.addDirtyBytes(s, len(data))
 	for command := &m.command; len(data) > 0; {
-		if data, err = decodeCommand(&m.codec, data, command); err != nil {
+		var encoded []byte
+		if encoded, data, err = cutCommand(data); err != nil {
+			return err
+		}
+		command.Recycle()
+		if err := m.codec.Decode(encoded, command); err != nil {
 			return err
 		}
 		r, err := m.getRoom(s, command.Room)
@@ -42,7 +47,7 @@ func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)
 		}
 		status, hasEffect := r.header.CheckCommand(command)
 		if hasEffect {
-			m.applyCommand(r, command)
+			m.applyCommand(r, command, encoded)
 		}
 		if report != nil {
 			report(r.buildResult(command.Operation, status))
@@ -51,7 +56,7 @@ func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)
 	return nil
 }
 
-func (m *Machine) applyCommand(r *room, command *protocol.Command) {
+func (m *Machine) applyCommand(r *room, command *protocol.Command, encoded []byte) {
 	s := r.shard
 	if r.changeCount++; r.changeCount == 1 {
 		m.removeFromCache(r)
@@ -62,7 +67,7 @@ func (m *Machine) applyCommand(r *room, command *protocol.Command) {
 	r.header.ApplyCommand(command)
 	s.updateIndexes(r, oldOwner, oldAlarmTime)
 	if command.Operation == protocol.OpCommit {
-		r.applyBatch(&command.Batch)
+		r.applyBatch(&command.Batch, encoded)
 	}
 	m.addDirtyBytes(s, (len(command.Batch.Writes)+len(s.indexWrites)-oldIndexWriteCount)*writeOverheadBytes)
 }
@@ -72,8 +77,10 @@ func (m *Machine) addDirtyBytes(s *shard, count int) {
 	m.dirtyBytes += count
 }
 
-func (r *room) applyBatch(batch *protocol.Batch) {
-	r.writes = append(r.writes, batch.Writes...)
+func (r *room) applyBatch(batch *protocol.Batch, encoded encodedCommit) {
+	if len(batch.Writes) > 0 {
+		r.log.commits = append(r.log.commits, encoded)
+	}
 	trimCount := 0
 	for trimCount < len(r.outbox) && r.outbox[trimCount].LastSeq <= batch.TrimSeq {
 		trimCount++

@@ -30,7 +30,7 @@ type shardChanges struct {
 type roomChanges struct {
 	room        *room
 	record      []byte
-	writes      writeLog
+	commits     []encodedCommit
 	changeCount int
 }
 
@@ -88,7 +88,7 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 	var buffer []byte
 	for index, r := range s.dirtyRooms {
 		buffer = m.codec.Append(buffer[:0], &r.record)
-		changes.rooms[index] = roomChanges{r, bytes.Clone(buffer), r.writes, r.changeCount}
+		changes.rooms[index] = roomChanges{r, bytes.Clone(buffer), r.log.commits, r.changeCount}
 	}
 	return changes
 }
@@ -103,8 +103,10 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 		table.setKey(encodeRecordKey(id, r.room.id), r.record)
 	}
 	slices.SortStableFunc(c.rooms, func(a, b roomChanges) int { return len(a.room.id) - len(b.room.id) })
+	var log writeLog
 	for _, r := range c.rooms {
-		newOverlay(newValueSpace(id, r.room.id), r.writes, protocol.KeyRange{}).writeTo(table)
+		log = appendWrites(log[:0], r.commits)
+		newOverlay(newValueSpace(id, r.room.id), log, protocol.KeyRange{}).writeTo(table)
 	}
 	table.setKey(encodeSectionKey(id, sectionPosition), c.position)
 	table.splitIfLarge()
@@ -117,7 +119,7 @@ func (m *Machine) releaseChanges(c *shardChanges) {
 	m.addDirtyBytes(s, -c.dirtyBytes)
 	for _, stored := range c.rooms {
 		r := stored.room
-		r.writes.dropPrefix(len(stored.writes))
+		r.log.dropPrefix(len(stored.commits))
 		for index := range r.outbox { // a segment would otherwise retain its whole log entry
 			r.outbox[index].Data = bytes.Clone(r.outbox[index].Data)
 		}

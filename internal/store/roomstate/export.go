@@ -38,7 +38,8 @@ type Export struct {
 type exportedRoom struct {
 	id     protocol.RoomID
 	record []byte
-	writes writeLog
+	// decodeWrites is nil unless the room is dirty.
+	decodeWrites func() writeLog
 }
 
 // OpenExport takes a snapshot of the rooms that request selects. It performs no I/O.
@@ -55,7 +56,7 @@ func (m *Machine) OpenExport(request *protocol.ExportRequest) (*Export, error) {
 	e := &Export{machine: m, db: m.db, shard: s.id, records: m.db.openIterator(bounds), values: m.db.openIterator(span{})}
 	for _, r := range s.dirtyRooms {
 		if r.id >= request.Start && (request.End == "" || r.id < request.End) {
-			e.dirtyRooms = append(e.dirtyRooms, exportedRoom{r.id, m.codec.Append(nil, &record{header: r.header}), r.writes})
+			e.dirtyRooms = append(e.dirtyRooms, exportedRoom{r.id, m.codec.Append(nil, &record{header: r.header}), r.log.takeSnapshot()})
 		}
 	}
 	return e, nil
@@ -128,7 +129,11 @@ func (e *Export) beginRoom(room exportedRoom, header *protocol.RoomHeader) {
 		Room: room.id, Epoch: header.Epoch, Streams: header.Streams,
 		AlarmTime: header.Metadata.AlarmTime, Schema: header.Metadata.Schema,
 	}
-	e.recent, e.nextKey = newOverlay(newValueSpace(e.shard, room.id), room.writes, protocol.KeyRange{}), nil
+	var log writeLog
+	if room.decodeWrites != nil {
+		log = room.decodeWrites()
+	}
+	e.recent, e.nextKey = newOverlay(newValueSpace(e.shard, room.id), log, protocol.KeyRange{}), nil
 }
 
 // readPage sets part.Page to the keys from nextKey, and advances past them.

@@ -102,17 +102,32 @@ func (b *EntryBuilder) FinishEntry() []byte {
 	return entry
 }
 
-// decodeCommand decodes the first command in data and returns the remaining bytes.
-func decodeCommand(codec *wire.Codec, data []byte, command *protocol.Command) ([]byte, error) {
+// cutCommand splits data into its first encoded command and the remaining bytes.
+func cutCommand(data []byte) (command, rest []byte, err error) {
 	if len(data) < commandLengthSize {
-		return nil, wire.ErrMalformed
+		return nil, nil, wire.ErrMalformed
 	}
 	end := commandLengthSize + int(binary.LittleEndian.Uint32(data))
 	if end > len(data) {
-		return nil, wire.ErrMalformed
+		return nil, nil, wire.ErrMalformed
 	}
-	*command = protocol.Command{}
-	return data[end:], codec.Decode(data[commandLengthSize:end], command)
+	return data[commandLengthSize:end], data[end:], nil
+}
+
+// encodedCommit is the encoding of a [protocol.Command] with OpCommit.
+type encodedCommit []byte
+
+// commitPrefix decodes an encodedCommit up to the end of its writes.
+type commitPrefix struct {
+	writes []protocol.Write
+}
+
+func (p *commitPrefix) VisitFields(c *wire.Codec) {
+	wire.Uint(c, new(protocol.Operation))
+	wire.Bytes(c, new([]byte)) // Room
+	wire.Uint(c, new(protocol.Epoch))
+	wire.Uint(c, new(uint64)) // CommitSeq
+	wire.List(c, &p.writes)
 }
 
 // stripVersion checks and removes the first byte of an entry or a chunk.

@@ -133,7 +133,8 @@ const typicalIndexKeySize = 64
 func (m *Machine) scanIndex(s *shard, index byte, cursor IndexEntry, end []byte, limit int, done func([]IndexEntry, error)) {
 	start := append(encodeIndexKey(index, cursor.Value, cursor.Room), 0)
 	keyRange := protocol.KeyRange{Start: start, End: end, MaxBytes: uint32(limit * typicalIndexKeySize)}
-	m.readPage(newIndexSpace(s.id), s.indexWrites, keyRange, func(page protocol.Page, err error) {
+	log := s.indexWrites
+	m.readPage(newIndexSpace(s.id), func() writeLog { return log }, keyRange, func(page protocol.Page, err error) {
 		if err != nil {
 			done(nil, err)
 			return

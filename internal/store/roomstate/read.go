@@ -16,11 +16,11 @@ const maxPageBytes = 4 << 20
 
 // Load reads a page of room's values as they are at the time of the call. It checks no condition.
 func (m *Machine) Load(id protocol.ShardID, room protocol.RoomID, keyRange protocol.KeyRange, done func(protocol.Page, error)) {
-	var log writeLog
+	log := &commitLog{}
 	if r := m.getShard(id).rooms[room]; r != nil {
-		log = r.writes
+		log = &r.log
 	}
-	m.readPage(newValueSpace(id, room), log, keyRange, func(page protocol.Page, err error) {
+	m.readPage(newValueSpace(id, room), log.takeSnapshot(), keyRange, func(page protocol.Page, err error) {
 		if errors.Is(err, syscall.EIO) { // retrying an unreadable sector would block the room forever
 			m.markDamaged(id, err)
 		}
@@ -28,8 +28,8 @@ func (m *Machine) Load(id protocol.ShardID, room protocol.RoomID, keyRange proto
 	})
 }
 
-// readPage merges log with the stored keys of space, off the loop.
-func (m *Machine) readPage(space keySpace, log writeLog, keyRange protocol.KeyRange, done func(protocol.Page, error)) {
+// readPage merges the result of getLog with the stored keys of space, off the loop.
+func (m *Machine) readPage(space keySpace, getLog func() writeLog, keyRange protocol.KeyRange, done func(protocol.Page, error)) {
 	bounds := space.encodeSpan(keyRange.Start, keyRange.End)
 	if bounds.isEmpty() {
 		bounds.end = bounds.start
@@ -39,7 +39,7 @@ func (m *Machine) readPage(space keySpace, log writeLog, keyRange protocol.KeyRa
 	iterator := db.openIterator(bounds)
 	builder := pageBuilder{space: space, remainingBytes: int(min(keyRange.MaxBytes, maxPageBytes))}
 	m.runJob(db, func() error {
-		return builder.buildPage(iterator, log, keyRange)
+		return builder.buildPage(iterator, getLog(), keyRange)
 	}, func(err error) {
 		db.closeIterator(iterator)
 		done(builder.page, err)

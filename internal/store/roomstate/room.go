@@ -13,9 +13,9 @@ const roomOverheadBytes = int(unsafe.Sizeof(room{})+unsafe.Sizeof(list.Element{}
 // room is either dirty, which keeps it in memory until a checkpoint, or in the cache.
 type room struct {
 	record
-	id     protocol.RoomID
-	shard  *shard
-	writes writeLog
+	id    protocol.RoomID
+	shard *shard
+	log   commitLog
 	// changeCount is the number of applied commands that no checkpoint has stored.
 	changeCount  int
 	cacheElement *list.Element
