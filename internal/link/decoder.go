@@ -26,18 +26,19 @@ var errNotALink = errors.New("link: the peer did not start with a roomd handshak
 
 // Decoder splits one direction of a link into messages. The zero value is ready to use.
 type Decoder struct {
+	// getScratch is nil or [ScratchHandler.GetScratchMessage].
+	getScratch func(protocol.MessageType) protocol.Message
 	partial    []byte // the start of an incomplete message
 	codec      wire.Codec
 	hasStarted bool
 }
 
 // Feed passes each message that data completes to deliver, until deliver returns
-// false. It skips unknown message types, which a later version may add. The
-// messages alias one new copy of data, so the caller can reuse data.
+// false. It skips unknown message types, which a later version may add. The caller
+// can reuse data: all messages but those of a [ScratchHandler] alias one new copy of it.
 func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
-	if len(d.partial) == 0 {
-		data = bytes.Clone(data)
-	} else {
+	isCopy := len(d.partial) > 0
+	if isCopy {
 		data = append(d.partial, data...)
 	}
 	d.partial = nil
@@ -47,14 +48,17 @@ func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 			return err
 		}
 		if missing := headerSize + size - len(data); missing > 0 {
-			if cap(data)-len(data) < min(missing, minGrowth) {
-				data = slices.Grow(data, min(missing, minGrowth+3*len(data)))
+			if !isCopy || cap(data)-len(data) < min(missing, minGrowth) {
+				data, isCopy = slices.Grow(slices.Clip(data), min(missing, minGrowth+3*len(data))), true
 			}
 			break
 		}
+		message, isScratch := d.getMessage(messageType)
+		if !isScratch && !isCopy {
+			data, isCopy = bytes.Clone(data), true
+		}
 		body := data[headerSize : headerSize+size]
 		data, d.hasStarted = data[headerSize+size:], true
-		message := protocol.NewMessage(messageType)
 		if message == nil {
 			continue
 		}
@@ -66,9 +70,21 @@ func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 		}
 	}
 	if len(data) > 0 {
-		d.partial = data
+		if d.partial = data; !isCopy {
+			d.partial = bytes.Clone(data)
+		}
 	}
 	return nil
+}
+
+// getMessage returns the value into which a message is decoded, or nil if messageType is unknown.
+func (d *Decoder) getMessage(messageType protocol.MessageType) (message protocol.Message, isScratch bool) {
+	if d.getScratch != nil {
+		if message = d.getScratch(messageType); message != nil {
+			return message, true
+		}
+	}
+	return protocol.NewMessage(messageType), false
 }
 
 func (d *Decoder) checkHeader(size int, messageType protocol.MessageType) error {

@@ -90,7 +90,7 @@ func (e *Endpoint) Listen(address string, accept func(*Link) Handler) (env.Liste
 // zero, a listener with another incarnation refuses the link and handles none of them.
 func (e *Endpoint) Dial(address string, expected protocol.Incarnation, class protocol.LinkClass, handler Handler) *Link {
 	l := e.newLink(class)
-	l.handler = handler
+	l.setHandler(handler)
 	conn := e.loop.Dial(address, nil)
 	conn.SetHandler(l.setConn(conn, tlsconn.Client))
 	l.sendHello(expected)

@@ -38,7 +38,7 @@ func (l *Link) completeHandshake(message protocol.Message) {
 	}
 	l.class = hello.Class
 	l.sendHello(0)
-	if l.handler = l.accept(l); l.handler == nil {
+	if l.setHandler(l.accept(l)); l.handler == nil {
 		l.output = l.output[:0] // the refusal replaces the Hello
 		l.refuse(fmt.Errorf("%s %q does not accept this link from %s %q",
 			l.endpoint.identity.Role, l.endpoint.identity.Node, l.peer.Role, l.peer.Node))

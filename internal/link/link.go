@@ -41,6 +41,15 @@ type DrainHandler interface {
 	OnDrained(l *Link)
 }
 
+// ScratchHandler is a Handler that does not retain its most frequent messages, which the
+// link then decodes without allocating them or copying its input.
+type ScratchHandler interface {
+	Handler
+	// GetScratchMessage returns the empty value into which the next message of messageType is
+	// decoded, or nil for a new one. Its byte slices are valid only during OnMessage.
+	GetScratchMessage(messageType protocol.MessageType) protocol.Message
+}
+
 // Link is one connection. No method calls the handler before it returns.
 type Link struct {
 	endpoint *Endpoint
@@ -145,6 +154,13 @@ func (l *Link) Fail(err error) {
 			l.handler.OnClose(l, err)
 		}
 	})
+}
+
+func (l *Link) setHandler(handler Handler) {
+	l.handler = handler
+	if handler, ok := handler.(ScratchHandler); ok {
+		l.decoder.getScratch = handler.GetScratchMessage
+	}
 }
 
 func (l *Link) release() {

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"github.com/gammazero/deque"
-
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -39,18 +37,13 @@ type leader struct {
 	shard  protocol.ShardID
 	queues [classCount]requestQueue
 	// pipelines has the rooms with queued or proposed requests.
-	pipelines map[protocol.RoomID]roomPipeline
+	pipelines map[protocol.RoomID]*roomPipeline
 	// roundCount is the number of proposed entries that have not been applied.
 	roundCount  int
 	isScheduled bool
 
 	alarmScan, ownerScan indexScan
 	prefersAlarms        bool
-}
-
-type requestQueue struct {
-	requests  deque.Deque[request]
-	byteCount int
 }
 
 // roomPipeline keeps the requests of a room in order: while any is queued, the next joins the same queue.
@@ -61,71 +54,69 @@ type roomPipeline struct {
 
 func newLeader(store *Store, shard protocol.ShardID) *leader {
 	return &leader{
-		store: store, shard: shard, pipelines: map[protocol.RoomID]roomPipeline{},
+		store: store, shard: shard, pipelines: map[protocol.RoomID]*roomPipeline{},
 		alarmScan: newIndexScan(), ownerScan: newIndexScan(),
 	}
 }
 
 func (l *leader) hasUnanswered(room protocol.RoomID) bool {
-	return l.pipelines[room].unansweredCount > 0
+	return l.pipelines[room] != nil
 }
 
 func (l *leader) hasQueued() bool {
 	return l.queues[classCommit].byteCount+l.queues[classOwnership].byteCount+l.queues[classBackground].byteCount > 0
 }
 
-func (l *leader) enqueueRequest(r request) {
+// enqueueRequest retains no memory of command.
+func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 	s := l.store
-	pipeline := l.pipelines[r.Command.Room]
-	if pipeline.queuedCount == 0 {
-		pipeline.class = classifyRequest(r)
+	class, pipeline := classifyRequest(r), l.pipelines[r.room]
+	if pipeline != nil && pipeline.queuedCount > 0 {
+		class = pipeline.class
 	}
-	queue, storeBytes, share := &l.queues[pipeline.class], &s.proposer.queuedBytes[pipeline.class], roundShareBytes[pipeline.class]
+	queue, storeBytes, share := &l.queues[class], &s.proposer.queuedBytes[class], roundShareBytes[class]
 	switch {
 	case s.resources.isDiskFull:
 		s.sendStatus(r, protocol.StatusDiskFull)
 	case queue.byteCount >= maxQueuedRounds*share || *storeBytes >= maxStoreQueuedRounds*share:
 		s.sendStatus(r, protocol.StatusBusy)
 	default:
+		if pipeline == nil {
+			pipeline = &roomPipeline{}
+			l.pipelines[r.room] = pipeline
+		}
+		pipeline.class = class
 		pipeline.unansweredCount++
 		pipeline.queuedCount++
-		l.pipelines[r.Command.Room] = pipeline
-		size := estimateSize(&r.Command)
-		queue.requests.PushBack(r)
-		queue.byteCount += size
+		size := estimateSize(command)
+		queue.pushRequest(queuedRequest{request: r, pipeline: pipeline, size: size}, &s.proposer.codec, command)
 		*storeBytes += size
 		s.proposer.scheduleRound(l)
 	}
 }
 
-// dequeueRound removes each queue's share and returns the requests as a round.
-func (l *leader) dequeueRound() *round {
+// dequeueRound removes each queue's share. It returns the requests as a round, and appends their commands to entry.
+func (l *leader) dequeueRound(entry []byte) (*round, []byte) {
 	next := &round{leader: l, startTime: l.store.loop.Now()}
 	l.roundCount++
 	for class := range classCount {
-		queue, takenBytes := &l.queues[class], 0
-		for queue.requests.Len() > 0 && takenBytes < roundShareBytes[class] {
-			r := queue.requests.PopFront()
-			takenBytes += estimateSize(&r.Command)
-			pipeline := l.pipelines[r.Command.Room]
-			pipeline.queuedCount--
-			l.pipelines[r.Command.Room] = pipeline
-			next.requests = append(next.requests, r)
+		requests, commands := l.queues[class].popRequests(roundShareBytes[class])
+		for _, r := range requests {
+			r.pipeline.queuedCount--
+			l.store.proposer.queuedBytes[class] -= r.size
 		}
-		queue.byteCount -= takenBytes
-		l.store.proposer.queuedBytes[class] -= takenBytes
+		next.requests, entry = append(next.requests, requests...), append(entry, commands...)
+		clear(requests) // the queue would otherwise retain closed links
 	}
-	return next
+	return next, entry
 }
 
-func (l *leader) answerRequest(r request, result protocol.Result) {
-	if pipeline := l.pipelines[r.Command.Room]; pipeline.unansweredCount == 1 {
-		delete(l.pipelines, r.Command.Room)
-	} else {
-		pipeline.unansweredCount--
-		l.pipelines[r.Command.Room] = pipeline
+func (l *leader) answerRequest(queued queuedRequest, result protocol.Result) {
+	r := queued.request
+	if queued.pipeline.unansweredCount--; queued.pipeline.unansweredCount == 0 {
+		delete(l.pipelines, r.room)
 	}
-	if r.Command.Operation == protocol.OpLoad && result.Status == protocol.StatusOK {
+	if r.operation == protocol.OpLoad && result.Status == protocol.StatusOK {
 		l.store.loader.enqueueLoad(r)
 	} else {
 		l.store.sendResult(r, result)
@@ -134,15 +125,16 @@ func (l *leader) answerRequest(r request, result protocol.Result) {
 
 func (l *leader) refuseQueued() {
 	for l.hasQueued() {
-		l.dequeueRound().finish(protocol.StatusNotLeader)
+		refused, _ := l.dequeueRound(nil)
+		refused.finish(protocol.StatusNotLeader)
 	}
 }
 
 func classifyRequest(r request) commandClass {
 	switch {
-	case r.Background:
+	case r.isBackground:
 		return classBackground
-	case r.Command.Operation == protocol.OpAcquire:
+	case r.operation == protocol.OpAcquire:
 		return classOwnership
 	default:
 		return classCommit

@@ -27,7 +27,7 @@ type loader struct {
 
 func (l *loader) enqueueLoad(r request) {
 	queue := &l.foreground
-	if r.Background {
+	if r.isBackground {
 		queue = &l.background
 	}
 	if queue.Len() >= maxQueuedLoads {
@@ -59,7 +59,7 @@ func (l *loader) startLoad(r request) {
 	case r.link.IsClosed() || r.link.Backlog() >= maxReplyBacklog:
 		status = protocol.StatusBusy
 	default:
-		status = s.checkLocally(r).Status
+		status = s.checkLocally(r, r.read).Status
 	}
 	if status != protocol.StatusOK {
 		s.sendStatus(r, status)
@@ -67,7 +67,7 @@ func (l *loader) startLoad(r request) {
 	}
 	l.runningCount++
 	startTime := s.loop.Now()
-	s.rooms.Load(r.shard, r.Command.Room, r.Command.Range, func(page protocol.Page, err error) {
+	s.rooms.Load(r.shard, r.room, r.read.Range, func(page protocol.Page, err error) {
 		result := protocol.Result{Page: page}
 		if err != nil {
 			result = s.reportReadError(r, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
+	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
 // A round is one log entry, and a flush proposes the rounds of all shards that have requests.
@@ -37,7 +38,9 @@ type proposer struct {
 	// delayTimer runs while maxFlushesInFlight is reached.
 	delayTimer  env.Timer
 	queuedBytes [classCount]int
-	builder     roomstate.EntryBuilder
+	// codec and entry are reused for encoding.
+	codec wire.Codec
+	entry []byte
 }
 
 func (p *proposer) scheduleRound(l *leader) {
@@ -61,7 +64,7 @@ func (p *proposer) proposeRounds() {
 		l := p.scheduled.PopFront()
 		if l.isScheduled = false; l.hasQueued() {
 			p.lastFlush = flush
-			p.proposeRound(l.dequeueRound())
+			p.proposeRound(l)
 			p.scheduleRound(l)
 		}
 	}
@@ -82,13 +85,11 @@ func (p *proposer) finishFlush(flush uint64) {
 	p.deferFlush()
 }
 
-func (p *proposer) proposeRound(next *round) {
-	next.flush = p.lastFlush
-	for _, r := range next.requests {
-		p.builder.AddCommand(&r.Command)
-	}
+func (p *proposer) proposeRound(l *leader) {
+	next, entry := l.dequeueRound(roomstate.BeginEntry(p.entry))
+	next.flush, p.entry = p.lastFlush, entry
 	p.store.metrics.roundCommands.Observe(float64(len(next.requests)))
-	if err := p.store.replicas.Propose(next.leader.shard, p.builder.FinishEntry(), next); err != nil {
+	if err := p.store.replicas.Propose(l.shard, entry, next); err != nil {
 		next.Fail(err)
 	}
 }
@@ -96,7 +97,7 @@ func (p *proposer) proposeRound(next *round) {
 // round is the unanswered requests of one log entry, in the order of its commands.
 type round struct {
 	leader    *leader
-	requests  []request
+	requests  []queuedRequest
 	startTime env.Instant
 	flush     uint64
 }

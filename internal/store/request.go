@@ -1,24 +1,53 @@
 package store
 
 import (
+	"bytes"
+
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// request is a command with the link on which it is answered.
+// request is what answering a command needs. It shares no memory with the command's message.
 type request struct {
-	*protocol.StoreRequest
-	link  *link.Link
-	shard protocol.ShardID
+	link *link.Link
+	id   uint64
+	room protocol.RoomID
+	// read is a copy of the command, if it is a read.
+	read         *protocol.Command
+	shard        protocol.ShardID
+	operation    protocol.Operation
+	isBackground bool
+}
+
+func newRequest(l *link.Link, message *protocol.StoreRequest, dataShardCount int) request {
+	command := &message.Command
+	r := request{
+		link: l, id: message.ID, room: command.Room, shard: command.Room.Shard(dataShardCount),
+		operation: command.Operation, isBackground: message.Background,
+	}
+	if command.Operation.IsRead() {
+		r.read = new(*command)
+		r.read.Range.Start, r.read.Range.End = bytes.Clone(command.Range.Start), bytes.Clone(command.Range.End)
+	}
+	return r
 }
 
 // clientHandler serves the links of hosts and controllers.
 type clientHandler struct{ *Store }
 
+// GetScratchMessage implements [link.ScratchHandler].
+func (h clientHandler) GetScratchMessage(messageType protocol.MessageType) protocol.Message {
+	if messageType != protocol.TypeStoreRequest {
+		return nil
+	}
+	h.receivedRequest.Command.Recycle()
+	return &h.receivedRequest
+}
+
 func (h clientHandler) OnMessage(l *link.Link, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.StoreRequest:
-		h.handleRequest(request{StoreRequest: message, link: l})
+		h.handleRequest(l, message)
 	case *protocol.LeaderQuery:
 		h.reportLeaders(l, message)
 	}
@@ -26,24 +55,24 @@ func (h clientHandler) OnMessage(l *link.Link, message protocol.Message) {
 
 func (clientHandler) OnClose(*link.Link, error) {}
 
-func (s *Store) handleRequest(r request) {
+func (s *Store) handleRequest(l *link.Link, message *protocol.StoreRequest) {
 	// A link that was accepted before this store joined a cluster may be another cluster's.
-	if view, cluster := s.cluster.view, r.link.Peer().Cluster; view == nil || cluster != 0 && cluster != view.Cluster {
-		r.link.Send(&protocol.StoreReply{ID: r.ID, Result: protocol.Result{Status: protocol.StatusNotLeader}})
+	if view, cluster := s.cluster.view, l.Peer().Cluster; view == nil || cluster != 0 && cluster != view.Cluster {
+		l.Send(&protocol.StoreReply{ID: message.ID, Result: protocol.Result{Status: protocol.StatusNotLeader}})
 		return
 	}
-	r.shard = r.Command.Room.Shard(s.cluster.view.DataShardCount())
+	r := newRequest(l, message, s.cluster.view.DataShardCount())
 	switch leader := s.leaders[r.shard]; {
 	case leader == nil:
 		s.sendStatus(r, protocol.StatusNotLeader)
-	case r.Command.Operation == protocol.OpInspect:
+	case r.operation == protocol.OpInspect:
 		s.inspectRoom(r)
-	case r.Command.Operation == protocol.OpLoad:
+	case r.operation == protocol.OpLoad:
 		s.handleLoad(leader, r)
-	case r.Command.Operation == protocol.OpAcquire:
-		s.handleAcquire(leader, r)
+	case r.operation == protocol.OpAcquire:
+		s.handleAcquire(leader, r, &message.Command)
 	default:
-		leader.enqueueRequest(r)
+		leader.enqueueRequest(r, &message.Command)
 	}
 }
 
@@ -51,21 +80,21 @@ func (s *Store) handleRequest(r request) {
 // on every replica. A load that fails the check may be waiting for a pipelined commit,
 // or this leader may be stale, so it is checked again in log order.
 func (s *Store) handleLoad(leader *leader, r request) {
-	if s.checkLocally(r).Status == protocol.StatusOK {
+	if s.checkLocally(r, r.read).Status == protocol.StatusOK {
 		s.loader.enqueueLoad(r)
 	} else {
-		leader.enqueueRequest(r)
+		leader.enqueueRequest(r, r.read)
 	}
 }
 
 // handleAcquire refuses without logging. A refusal changes nothing, and the owner that
 // it names can be outdated on arrival in any case. It must not overtake the room's
 // earlier commands, one of which may be a transfer to the caller or a release.
-func (s *Store) handleAcquire(leader *leader, r request) {
-	if result := s.checkLocally(r); result.Status == protocol.StatusOwned && !leader.hasUnanswered(r.Command.Room) {
+func (s *Store) handleAcquire(leader *leader, r request, command *protocol.Command) {
+	if result := s.checkLocally(r, command); result.Status == protocol.StatusOwned && !leader.hasUnanswered(r.room) {
 		s.sendResult(r, result)
 	} else {
-		leader.enqueueRequest(r)
+		leader.enqueueRequest(r, command)
 	}
 }
 
@@ -74,23 +103,23 @@ func (s *Store) inspectRoom(r request) {
 		if err != nil {
 			s.sendStatus(r, convertError(err))
 		} else {
-			s.sendResult(r, s.checkLocally(r))
+			s.sendResult(r, s.checkLocally(r, r.read))
 		}
 	})
 }
 
-// checkLocally evaluates the condition of r against the applied state, and returns it with the header.
-func (s *Store) checkLocally(r request) protocol.Result {
-	header, err := s.rooms.GetHeader(r.shard, r.Command.Room)
+// checkLocally evaluates the condition of command against the applied state, and returns it with the header.
+func (s *Store) checkLocally(r request, command *protocol.Command) protocol.Result {
+	header, err := s.rooms.GetHeader(r.shard, r.room)
 	if err != nil {
 		return s.reportReadError(r, err)
 	}
-	status, _ := header.CheckCommand(&r.Command)
+	status, _ := header.CheckCommand(command)
 	return protocol.Result{Status: status, Header: header}
 }
 
 func (s *Store) reportReadError(r request, err error) protocol.Result {
-	s.config.Logger.Warn("cannot read a room", "room", r.Command.Room, "error", err)
+	s.config.Logger.Warn("cannot read a room", "room", r.room, "error", err)
 	return protocol.Result{Status: protocol.StatusBusy}
 }
 
@@ -99,8 +128,8 @@ func (s *Store) sendStatus(r request, status protocol.Status) {
 }
 
 func (s *Store) sendResult(r request, result protocol.Result) {
-	s.metrics.countCommand(r.Command.Operation, result.Status)
-	s.reply.ID, s.reply.Result = r.ID, result
+	s.metrics.countCommand(r.operation, result.Status)
+	s.reply.ID, s.reply.Result = r.id, result
 	if result.Status == protocol.StatusNotLeader {
 		s.reply.Leader = s.replicas.GetLeader(r.shard)
 	}

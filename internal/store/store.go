@@ -41,8 +41,9 @@ type Store struct {
 	activator activator
 	// exportCount is the number of snapshots that backups are reading.
 	exportCount int
-	// reply is reused, which saves an allocation per command.
-	reply protocol.StoreReply
+	// These messages are reused for every command.
+	receivedRequest protocol.StoreRequest
+	reply           protocol.StoreReply
 
 	// closers release the resources above, in reverse order.
 	closers        []func()

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -53,6 +54,7 @@ func (g *group) interceptMessage(message *raftpb.Message) bool {
 	return false
 }
 
+// onRaftMessage retains no memory of message.
 func (n *Node) onRaftMessage(p *peer, message *protocol.RaftMessage) {
 	g := n.groups[message.Shard]
 	if g == nil || g.id != message.To || g.phase == phaseDamaged {
@@ -75,12 +77,24 @@ func (n *Node) onRaftMessage(p *peer, message *protocol.RaftMessage) {
 	if message.Term == g.term {
 		g.observeSender(kind, message)
 	}
-	g.step(&raftpb.Message{
-		Type: &kind, From: &message.From, To: &message.To,
-		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
-		Reject: &message.Reject, RejectHint: &message.RejectHint,
-		Context: message.Context, Entries: decodeEntries(message.Index, message.Entries),
-	})
+	g.step(decodeMessage(message))
+}
+
+// decodeMessage copies source, because Raft's responses point to the fields of their request.
+func decodeMessage(source *protocol.RaftMessage) *raftpb.Message {
+	// One allocation holds the message and the values that its fields point to.
+	m := &struct {
+		message raftpb.Message
+		protocol.RaftMessage
+		kind raftpb.MessageType
+	}{RaftMessage: *source, kind: raftpb.MessageType(source.Kind)}
+	m.message = raftpb.Message{
+		Type: &m.kind, From: &m.From, To: &m.To,
+		Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
+		Reject: &m.Reject, RejectHint: &m.RejectHint,
+		Context: bytes.Clone(source.Context), Entries: decodeEntries(source.Index, source.Entries),
+	}
+	return &m.message
 }
 
 // admitMessage reports whether Raft may see message.

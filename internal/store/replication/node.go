@@ -54,6 +54,8 @@ type Node struct {
 	// entryBuffer and messageBuffer are reused for encoding.
 	entryBuffer   []protocol.LogEntry
 	messageBuffer protocol.RaftMessage
+	// receivedMessage is reused for decoding.
+	receivedMessage protocol.RaftMessage
 
 	isHandingOver bool
 	isClosed      bool

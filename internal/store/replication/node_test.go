@@ -197,3 +197,13 @@ func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 	cluster.waitUntilSettled()
 	require.Zero(t, c.restoreCount)
 }
+
+func TestProposeCopiesItsData(t *testing.T) {
+	_, leader, _, _ := startTriple(t)
+	data := []byte("original")
+	require.NoError(t, leader.node.Propose(0, data, nil))
+	clear(data)
+	g := leader.node.groups[0]
+	g.processReady()
+	require.Equal(t, "original", string(g.log.getSuffix(g.log.getLastIndex() - 1)[0].Data))
+}

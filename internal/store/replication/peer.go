@@ -5,6 +5,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
 // peer is another store. Each side sends on links that it dials: heartbeats on a
@@ -119,6 +120,16 @@ func (p *peer) answerAppend(response *protocol.RaftMessage) {
 	} else {
 		p.send(response)
 	}
+}
+
+// GetScratchMessage implements [link.ScratchHandler].
+func (p *peer) GetScratchMessage(messageType protocol.MessageType) protocol.Message {
+	if messageType != protocol.TypeRaftMessage {
+		return nil
+	}
+	message := &p.node.receivedMessage
+	*message = protocol.RaftMessage{Entries: wire.RecycleList(message.Entries)}
+	return message
 }
 
 func (p *peer) OnMessage(l *link.Link, message protocol.Message) {

@@ -13,7 +13,7 @@ import (
 // MaxEntrySize is the size in bytes of the largest proposal. It leaves room for the rest of a message.
 const MaxEntrySize = protocol.MaxMessageSize - 1<<10
 
-// Propose appends data, which must not be empty, to the log of shard. Entries apply
+// Propose appends a copy of data, which must not be empty, to the log of shard. Entries apply
 // in the order of their proposals. If Propose returns an error, the entry was not
 // appended and proposal is not used. proposal may be nil.
 func (n *Node) Propose(shard protocol.ShardID, data []byte, proposal Proposal) error {

@@ -15,7 +15,7 @@ const (
 	dirtyRoomBytes = 2 << 10
 )
 
-// Apply applies an entry from an [EntryBuilder], and retains data. Unless report is nil, it
+// Apply applies an entry from [BeginEntry], and retains data. Unless report is nil, it
 // receives the result of each command in order, which is valid only during the call.
 func (m *Machine) Apply(id protocol.ShardID, data []byte, report func(protocol.Result)) {
 	if err := m.applyEntry(m.getShard(id), data, report); err != nil {

@@ -53,11 +53,11 @@ func (f *fixture) runOperation(start func(done func(error))) (err error) {
 }
 
 func encodeEntry(commands ...protocol.Command) []byte {
-	var builder roomstate.EntryBuilder
+	entry := roomstate.BeginEntry(nil)
 	for _, command := range commands {
-		builder.AddCommand(&command)
+		entry = roomstate.AppendCommand(entry, new(wire.Codec), &command)
 	}
-	return builder.FinishEntry()
+	return entry
 }
 
 // copyResult also makes empty slices nil, so that results can be compared.

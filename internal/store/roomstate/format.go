@@ -82,23 +82,14 @@ func (r *record) VisitFields(c *wire.Codec) {
 // commandLengthSize is the size of the little-endian length before each command of an entry.
 const commandLengthSize = 4
 
-// EntryBuilder encodes commands as log entries. The zero value is ready to use.
-type EntryBuilder struct {
-	codec wire.Codec
-	data  []byte
-}
+// BeginEntry returns a log entry without commands, in the memory of buffer.
+func BeginEntry(buffer []byte) []byte { return append(buffer[:0], FormatVersion) }
 
-// AddCommand appends command to the current entry.
-func (b *EntryBuilder) AddCommand(command *protocol.Command) {
-	start := len(b.data)
-	b.data = b.codec.Append(append(b.data, make([]byte, commandLengthSize)...), command)
-	binary.LittleEndian.PutUint32(b.data[start:], uint32(len(b.data)-start-commandLengthSize))
-}
-
-// FinishEntry returns the current entry, in new memory, and starts another.
-func (b *EntryBuilder) FinishEntry() []byte {
-	entry := slices.Concat([]byte{FormatVersion}, b.data)
-	b.data = b.data[:0]
+// AppendCommand appends command to entry, or to a part of one.
+func AppendCommand(entry []byte, codec *wire.Codec, command *protocol.Command) []byte {
+	start := len(entry)
+	entry = codec.Append(append(entry, make([]byte, commandLengthSize)...), command)
+	binary.LittleEndian.PutUint32(entry[start:], uint32(len(entry)-start-commandLengthSize))
 	return entry
 }
 

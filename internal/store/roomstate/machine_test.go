@@ -212,18 +212,18 @@ func BenchmarkCommit(b *testing.B) {
 		f.createRoom(1, rooms[index])
 	}
 	writes, _ := generateWrites(b.N, 128)
-	var builder roomstate.EntryBuilder
+	var commands []protocol.Command
 	var entries [][]byte
 	for index := range b.N {
 		seq := uint64(2 + index/roomCount)
-		builder.AddCommand(&protocol.Command{Room: rooms[index%roomCount], Epoch: 1, CommitSeq: seq, Batch: protocol.Batch{
+		commands = append(commands, protocol.Command{Room: rooms[index%roomCount], Epoch: 1, CommitSeq: seq, Batch: protocol.Batch{
 			Writes:  []protocol.Write{writes[index], {Key: []byte("version"), Value: writes[index].Key}},
 			Streams: []protocol.StreamState{{Gateway: 1, ID: 1, Watermark: seq}},
 			TrimSeq: seq - 1,
 			Outbox:  protocol.OutboxSegment{LastSeq: seq, Data: writes[index].Value},
 		}})
 		if (index+1)%entryCommandCount == 0 {
-			entries = append(entries, builder.FinishEntry())
+			entries, commands = append(entries, encodeEntry(commands...)), nil
 		}
 	}
 	b.ReportAllocs()

@@ -1,0 +1,65 @@
+package link
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wire"
+)
+
+func TestDeclaredSizeAfterHelloAllocatesOnlyAsBytesArrive(t *testing.T) {
+	encodeHeader := func(size uint32) []byte {
+		return append(binary.LittleEndian.AppendUint32(nil, size), byte(protocol.TypeBlobRelease))
+	}
+	decoder := Decoder{hasStarted: true}
+	require.ErrorContains(t, decoder.Feed(encodeHeader(protocol.MaxMessageSize+1), nil), "above the limit")
+	require.NoError(t, decoder.Feed(encodeHeader(protocol.MaxMessageSize), nil))
+	for range 100 {
+		require.Less(t, cap(decoder.partial), 2*minGrowth+6*len(decoder.partial))
+		require.NoError(t, decoder.Feed(make([]byte, 64<<10), nil))
+	}
+}
+
+func TestOnlyScratchMessagesShareMemoryWithTheReadBuffer(t *testing.T) {
+	var stream []byte
+	var expectedScratch, expectedRetained [][]byte
+	for size := 1; size < 12; size++ {
+		data := bytes.Repeat([]byte{byte(size)}, size)
+		var message protocol.Message = &protocol.RaftMessage{Context: data}
+		if size%3 == 0 {
+			message, expectedRetained = &protocol.BlobData{Data: data}, append(expectedRetained, data)
+		} else {
+			expectedScratch = append(expectedScratch, data)
+		}
+		body := wire.Append(nil, message)
+		stream = append(append(binary.LittleEndian.AppendUint32(stream, uint32(len(body))), byte(message.Type())), body...)
+	}
+	for readSize := 1; readSize <= len(stream); readSize++ {
+		decoder := Decoder{hasStarted: true, getScratch: func(messageType protocol.MessageType) protocol.Message {
+			if messageType != protocol.TypeRaftMessage {
+				return nil
+			}
+			return &protocol.RaftMessage{}
+		}}
+		var scratch, retained [][]byte
+		for buffer := range slices.Chunk(stream, readSize) {
+			buffer = append(make([]byte, 0, 2*len(stream)), buffer...)
+			require.NoError(t, decoder.Feed(buffer, func(message protocol.Message) bool {
+				if blob, ok := message.(*protocol.BlobData); ok {
+					retained = append(retained, blob.Data)
+				} else {
+					scratch = append(scratch, bytes.Clone(message.(*protocol.RaftMessage).Context))
+				}
+				return true
+			}))
+			clear(buffer[:cap(buffer)])
+		}
+		require.Equal(t, expectedScratch, scratch, "readSize %d", readSize)
+		require.Equal(t, expectedRetained, retained, "readSize %d", readSize)
+	}
+}
