@@ -20,6 +20,10 @@ const (
 	// maxDeltaBytes bounds the writes that follow the snapshot, and so their share of
 	// the pause. A room that writes more during the copy moves without its cache.
 	maxDeltaBytes = 4 << 20
+	// A room without a turn for maxCopiedIdleTime moves without a cache above maxIdleCopyBytes.
+	// Such a cache is usually what one join has read, and hibernation would discard it unused.
+	maxCopiedIdleTime = time.Second
+	maxIdleCopyBytes  = 64 << 10
 	// moveStepTimeout is how long the source waits for the target's next message.
 	moveStepTimeout = 2 * time.Second
 )
@@ -115,12 +119,18 @@ func (m *outgoingMove) awaitTurnBoundary(step moveStep) {
 func (m *outgoingMove) advance() {
 	r := m.room
 	switch {
-	case m.step == stepExport && r.activity != nil && r.activity.instance != nil && !r.host.config.ColdHandoff:
+	case m.step == stepExport && r.shouldCopyCache():
 		m.step, m.hasCache, m.snapshot = stepCopy, true, r.activity.instance.ExportCache()
 		m.queueCopy()
 	case m.step == stepExport || m.step == stepStop:
 		m.transfer()
 	}
+}
+
+func (r *room) shouldCopyCache() bool {
+	h, a := r.host, r.activity
+	return a != nil && a.instance != nil && !h.config.ColdHandoff &&
+		(a.cacheBytes <= maxIdleCopyBytes || h.loop.Now().Sub(a.lastUsed) < maxCopiedIdleTime)
 }
 
 // queueCopy arranges for the next chunk to be sent, if there is one and the window allows it.
