@@ -60,6 +60,7 @@ type Room interface {
 	// time. The snapshot may be read while later turns run.
 	ExportCache() CacheSnapshot
 	// ImportCache adds the next chunk of a snapshot to a room that has run no turn.
+	// It must not retain chunk.
 	ImportCache(chunk []byte) error
 	// ImportWrites follows the last chunk, with the writes of the turns that the
 	// source ran after ExportCache.

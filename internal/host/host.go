@@ -149,6 +149,9 @@ func (h *Host) Close() {
 func (h *Host) acceptLink(l *link.Link) link.Handler {
 	switch role := l.Peer().Role; {
 	case role == protocol.RoleHost:
+		if l.Class() == protocol.ClassBulk {
+			l.ReadInBackground()
+		}
 		return &sourceLink{host: h}
 	case role != protocol.RoleGateway:
 		return activateHandler{h}

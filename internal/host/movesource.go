@@ -11,19 +11,9 @@ import (
 )
 
 const (
-	// A copy has at most maxUnacknowledgedChunks chunks in flight, so a large room
-	// does not occupy the bulk link for long.
-	chunkBytes              = 64 << 10
-	maxUnacknowledgedChunks = 4
-	// copyBudget bounds the bytes that all copies together encode in one iteration of the loop.
-	copyBudget = 2 * chunkBytes
 	// maxDeltaBytes bounds the writes that follow the snapshot, and so their share of
 	// the pause. A room that writes more during the copy moves without its cache.
 	maxDeltaBytes = 4 << 20
-	// A room without a turn for maxCopiedIdleTime moves without a cache above maxIdleCopyBytes.
-	// Such a cache is usually what one join has read, and hibernation would discard it unused.
-	maxCopiedIdleTime = time.Second
-	maxIdleCopyBytes  = 64 << 10
 	// moveStepTimeout is how long the source waits for the target's next message.
 	moveStepTimeout = 2 * time.Second
 )
@@ -127,62 +117,6 @@ func (m *outgoingMove) advance() {
 	}
 }
 
-func (r *room) shouldCopyCache() bool {
-	h, a := r.host, r.activity
-	return a != nil && a.instance != nil && !h.config.ColdHandoff &&
-		(a.cacheBytes <= maxIdleCopyBytes || h.loop.Now().Sub(a.lastUsed) < maxCopiedIdleTime)
-}
-
-// queueCopy arranges for the next chunk to be sent, if there is one and the window allows it.
-func (m *outgoingMove) queueCopy() {
-	h := m.room.host
-	m.lastProgress = h.loop.Now()
-	if m.isCopyQueued || m.snapshot == nil || m.unacknowledgedChunks == maxUnacknowledgedChunks {
-		return
-	}
-	m.isCopyQueued = true
-	h.mover.copyQueue.PushBack(m)
-	if !h.mover.isCopying {
-		h.mover.isCopying = true
-		h.loop.Defer(h.mover.sendChunks)
-	}
-}
-
-// sendChunks serves the copies round-robin, up to copyBudget per iteration of the loop.
-func (m *mover) sendChunks() {
-	for size := 0; size < copyBudget && m.copyQueue.Len() > 0; {
-		if move := m.copyQueue.PopFront(); move.room.outgoing == move && !m.host.isClosed {
-			size += move.sendChunk()
-		}
-	}
-	if m.isCopying = m.copyQueue.Len() > 0; m.isCopying {
-		m.host.loop.Post(m.sendChunks)
-	}
-}
-
-func (m *outgoingMove) sendChunk() (size int) {
-	chunk, hasMore := m.snapshot.NextChunk(chunkBytes)
-	if !hasMore {
-		m.snapshot = nil
-	}
-	m.unacknowledgedChunks++
-	m.room.host.metrics.copiedBytes.Add(float64(len(chunk)))
-	m.target.send(protocol.ClassBulk, &protocol.HandoffChunk{HandoffID: m.id, Data: chunk})
-	m.isCopyQueued = false
-	m.queueCopy()
-	return len(chunk)
-}
-
-func (m *outgoingMove) handleCopied() {
-	if m.step != stepCopy {
-		return
-	}
-	m.unacknowledgedChunks--
-	if m.queueCopy(); m.snapshot == nil && m.unacknowledgedChunks == 0 {
-		m.awaitTurnBoundary(stepStop)
-	}
-}
-
 // recordWrites keeps the writes of turns that ran after the snapshot.
 func (m *outgoingMove) recordWrites(writes []protocol.Write) {
 	if !m.hasCache {
@@ -262,6 +196,9 @@ func (m *outgoingMove) handleTargetFailure(err error) {
 }
 
 func (m *outgoingMove) checkTimeout(now env.Instant) {
+	if m.step == stepCopy { // its chunks may be behind those of other rooms
+		m.lastProgress = max(m.lastProgress, m.target.lastCopiedTime)
+	}
 	if (m.step == stepAdmission || m.step == stepCopy) && now.Sub(m.lastProgress) > moveStepTimeout {
 		m.handleTargetFailure(fmt.Errorf("no answer within %v", moveStepTimeout))
 	}

@@ -23,6 +23,9 @@ type target struct {
 	// that unanswered offers do not fill the pacer's window.
 	hasFailed bool
 	retryTime env.Instant
+
+	blockedCopies  []*outgoingMove // have a chunk to send once the bulk link has drained
+	lastCopiedTime env.Instant
 }
 
 func (t *target) recordOffer() {
@@ -74,6 +77,18 @@ func (t *target) send(class protocol.LinkClass, message protocol.Message) {
 	t.links[class].Send(message)
 }
 
+func (t *target) isCongested() bool {
+	l := t.links[protocol.ClassBulk]
+	return l != nil && l.IsCongested()
+}
+
+func (t *target) OnDrained(*link.Link) {
+	for _, move := range t.blockedCopies {
+		t.host.mover.addCopy(move)
+	}
+	t.blockedCopies = nil
+}
+
 func (t *target) findMove(id protocol.HandoffID) *outgoingMove {
 	if r := t.host.roomsByID[id.Room]; r != nil && r.outgoing != nil && r.outgoing.id == id {
 		return r.outgoing
@@ -88,6 +103,7 @@ func (t *target) OnMessage(_ *link.Link, message protocol.Message) {
 			move.handleAdmission(message)
 		}
 	case *protocol.HandoffCopied:
+		t.lastCopiedTime = t.host.loop.Now()
 		if move := t.findMove(message.HandoffID); move != nil {
 			move.handleCopied()
 		}
@@ -99,7 +115,7 @@ func (t *target) OnMessage(_ *link.Link, message protocol.Message) {
 }
 
 func (t *target) OnClose(l *link.Link, err error) {
-	t.links[l.Class()] = nil
+	t.links[l.Class()], t.blockedCopies = nil, nil
 	for _, move := range t.host.mover.outgoing.copyItems() {
 		if move.target == t {
 			move.handleTargetFailure(err)

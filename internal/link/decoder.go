@@ -31,6 +31,10 @@ type Decoder struct {
 	partial    []byte // the start of an incomplete message
 	codec      wire.Codec
 	hasStarted bool
+	// reusesBuffer makes messages valid only until the next call of Feed, which then
+	// allocates no buffer, even for a message that spans calls.
+	reusesBuffer bool
+	buffer       []byte
 }
 
 // Feed passes each message that data completes to deliver, until deliver returns
@@ -38,7 +42,10 @@ type Decoder struct {
 // can reuse data: all messages but those of a [ScratchHandler] alias one new copy of it.
 func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 	isCopy := len(d.partial) > 0
-	if isCopy {
+	if d.reusesBuffer && len(d.partial) < minGrowth {
+		d.buffer = append(append(d.buffer[:0], d.partial...), data...)
+		data, isCopy = d.buffer, true
+	} else if isCopy {
 		data = append(d.partial, data...)
 	}
 	d.partial = nil
@@ -48,7 +55,7 @@ func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 			return err
 		}
 		if missing := headerSize + size - len(data); missing > 0 {
-			if !isCopy || cap(data)-len(data) < min(missing, minGrowth) {
+			if !isCopy || !d.reusesBuffer && cap(data)-len(data) < min(missing, minGrowth) {
 				data, isCopy = slices.Grow(slices.Clip(data), min(missing, minGrowth+3*len(data))), true
 			}
 			break

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
@@ -20,6 +21,8 @@ const (
 	maxBacklog = 4 * protocol.MaxMessageSize
 	// maxRetainedOutput is the largest output buffer that a link keeps between flushes.
 	maxRetainedOutput = 256 << 10
+	// backgroundReadSize is the most that a background link reads in one iteration of the loop.
+	backgroundReadSize = 64 << 10
 )
 
 // ErrSilent closes a link whose peer has stopped sending keepalives.
@@ -73,6 +76,7 @@ type Link struct {
 
 	decoder      Decoder
 	isReadPaused bool
+	isBackground bool
 	lastReceived env.Instant
 	silentTicks  int
 	allowance    allowance
@@ -104,6 +108,10 @@ func (l *Link) SetReadPaused(paused bool) {
 	l.isReadPaused = paused
 	l.conn.SetReadPaused(paused)
 }
+
+// ReadInBackground limits the link's share of each iteration of the loop, for a transfer that no
+// client waits for. From then on, the handler must not retain a message's byte slices.
+func (l *Link) ReadInBackground() { l.isBackground, l.decoder.reusesBuffer = true, true }
 
 // Send encodes message before it returns, so the caller may reuse it. On a closed link it does nothing.
 func (l *Link) Send(message protocol.Message) {
@@ -214,6 +222,13 @@ func (l *Link) notifyDrained() {
 
 // connHandler keeps the methods of env.ConnHandler out of the API of Link.
 type connHandler struct{ *Link }
+
+func (l connHandler) GetReadLimit() int {
+	if l.isBackground {
+		return backgroundReadSize
+	}
+	return math.MaxInt
+}
 
 func (l connHandler) OnDrained() { l.notifyDrained() }
 

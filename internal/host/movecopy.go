@@ -1,0 +1,83 @@
+package host
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// A copy has at most maxUnacknowledgedChunks chunks in flight, so a large room
+	// does not occupy the bulk link for long.
+	chunkBytes              = 64 << 10
+	maxUnacknowledgedChunks = 4
+	// copyBudget bounds the bytes that all copies together encode in one iteration of the loop.
+	copyBudget = chunkBytes
+	// A room without a turn for maxCopiedIdleTime moves without a cache above maxIdleCopyBytes.
+	// Such a cache is usually what one join has read, and hibernation would discard it unused.
+	maxCopiedIdleTime = time.Second
+	maxIdleCopyBytes  = 64 << 10
+)
+
+func (r *room) shouldCopyCache() bool {
+	h, a := r.host, r.activity
+	return a != nil && a.instance != nil && !h.config.ColdHandoff &&
+		(a.cacheBytes <= maxIdleCopyBytes || h.loop.Now().Sub(a.lastUsed) < maxCopiedIdleTime)
+}
+
+// queueCopy arranges for the next chunk to be sent, if there is one and the window allows it.
+func (m *outgoingMove) queueCopy() {
+	m.lastProgress = m.room.host.loop.Now()
+	if m.isCopyQueued || m.snapshot == nil || m.unacknowledgedChunks == maxUnacknowledgedChunks {
+		return
+	}
+	m.isCopyQueued = true
+	m.room.host.mover.addCopy(m)
+}
+
+func (m *mover) addCopy(move *outgoingMove) {
+	m.copyQueue.PushBack(move)
+	if !m.isCopying {
+		m.isCopying = true
+		m.host.loop.Defer(m.sendChunks)
+	}
+}
+
+// sendChunks serves the copies round-robin, up to copyBudget per iteration of the loop.
+func (m *mover) sendChunks() {
+	for size := 0; size < copyBudget && m.copyQueue.Len() > 0; {
+		switch move := m.copyQueue.PopFront(); {
+		case move.room.outgoing != move || m.host.isClosed:
+		case move.target.isCongested():
+			move.target.blockedCopies = append(move.target.blockedCopies, move)
+		default:
+			size += move.sendChunk()
+		}
+	}
+	if m.isCopying = m.copyQueue.Len() > 0; m.isCopying {
+		m.host.loop.Post(m.sendChunks)
+	}
+}
+
+func (m *outgoingMove) sendChunk() (size int) {
+	chunk, hasMore := m.snapshot.NextChunk(chunkBytes)
+	if !hasMore {
+		m.snapshot = nil
+	}
+	m.unacknowledgedChunks++
+	m.room.host.metrics.copiedBytes.Add(float64(len(chunk)))
+	m.target.send(protocol.ClassBulk, &protocol.HandoffChunk{HandoffID: m.id, Data: chunk})
+	m.isCopyQueued = false
+	m.queueCopy()
+	return len(chunk)
+}
+
+func (m *outgoingMove) handleCopied() {
+	if m.step != stepCopy {
+		return
+	}
+	m.unacknowledgedChunks--
+	if m.queueCopy(); m.snapshot == nil && m.unacknowledgedChunks == 0 {
+		m.awaitTurnBoundary(stepStop)
+	}
+}
