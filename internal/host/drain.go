@@ -67,13 +67,29 @@ func (m *mover) updateDrain() {
 	if m.isEvacuating = !m.isEvacuating; m.isEvacuating {
 		h.logger.Info("draining", "room_count", len(h.rooms.items))
 		m.pacer.startDrain(h.loop.Now(), len(h.rooms.items))
-		// Rooms of similar age are often similarly busy. A random order spreads their copies over the drain.
-		for _, index := range h.loop.Rand().Perm(len(h.rooms.items)) {
-			m.drainRoom(h.rooms.items[index])
+		for _, r := range h.listRoomsInDrainOrder() {
+			m.drainRoom(r)
 		}
 	} else {
 		m.pacer.stopDrain()
 	}
+}
+
+// listRoomsInDrainOrder groups the rooms by shard. Moves that start together then share one log
+// entry, complete together, and share their writes to each gateway. The order is otherwise
+// random, because rooms of similar age are often similarly busy, and other hosts may drain too.
+func (h *Host) listRoomsInDrainOrder() []*room {
+	if h.agent.View() == nil {
+		return nil // no room serves yet
+	}
+	shardCount, random := max(h.agent.View().DataShardCount(), 1), h.loop.Rand()
+	groups, groupIndexes := make([][]*room, shardCount), random.Perm(shardCount)
+	for _, index := range random.Perm(len(h.rooms.items)) {
+		r := h.rooms.items[index]
+		group := &groups[groupIndexes[r.id.Shard(shardCount)-1]]
+		*group = append(*group, r)
+	}
+	return slices.Concat(groups...)
 }
 
 // drainRoom queues r for evacuation, if the host is draining.
