@@ -70,7 +70,7 @@ func (m *mover) startMoves() {
 		}
 		request := m.queue.PopFront()
 		if request.room.phase == phaseServing {
-			m.pacer.recordStart(now)
+			m.pacer.recordStart(now, m.queue.Len())
 		}
 		if request.done == nil {
 			m.evacuateRoom(request.room)

@@ -10,6 +10,10 @@ const (
 	// The bounds of the number of concurrent moves under PacingAdaptive.
 	minMoveWindow = 4
 	maxMoveWindow = 512
+	// Under PacingAdaptive, a drain is spread over plannedDrainDuration, down to 1/maxSlowdown
+	// of the rate limit. Finishing sooner would only take capacity from edits.
+	plannedDrainDuration = 2500 * time.Millisecond
+	maxSlowdown          = 4
 	// maxDrainDuration bounds how far elevated latency slows a drain, which may not be its cause.
 	maxDrainDuration = 8 * time.Second
 	// maxBurstDuration is how much unused rate the pacer accumulates.
@@ -23,10 +27,11 @@ const (
 // concurrent moves to a window, like TCP: a slower store or target lowers the rate
 // by itself, and latency above the baseline also shrinks the window.
 type pacer struct {
-	policy   Pacing
-	interval time.Duration // between starts
-	window   float64
-	nextTime env.Instant
+	policy     Pacing
+	interval   time.Duration // the least between starts
+	window     float64
+	nextTime   env.Instant
+	plannedEnd env.Instant // of the drain, or zero
 	// A drain ends by drainDeadline if it starts a move every slowestInterval.
 	drainDeadline   env.Instant
 	slowestInterval time.Duration
@@ -37,10 +42,11 @@ func newPacer(config *Config) pacer {
 }
 
 func (p *pacer) startDrain(now env.Instant, roomCount int) {
+	p.plannedEnd = now.Add(plannedDrainDuration)
 	p.drainDeadline, p.slowestInterval = now.Add(maxDrainDuration), maxDrainDuration/time.Duration(max(roomCount, 1))
 }
 
-func (p *pacer) stopDrain() { p.drainDeadline = 0 }
+func (p *pacer) stopDrain() { p.plannedEnd, p.drainDeadline = 0, 0 }
 
 // isWindowFull uses the largest window while a drain with queuedCount rooms left is behind its deadline.
 func (p *pacer) isWindowFull(now env.Instant, moveCount, queuedCount int) bool {
@@ -59,8 +65,12 @@ func (p *pacer) getDelay(now env.Instant) time.Duration {
 	return max(batchInterval, p.nextTime.Sub(now))
 }
 
-func (p *pacer) recordStart(now env.Instant) {
-	p.nextTime = max(p.nextTime, now.Add(-maxBurstDuration)).Add(p.interval)
+func (p *pacer) recordStart(now env.Instant, queuedCount int) {
+	interval := p.interval
+	if p.policy == PacingAdaptive {
+		interval = min(max(p.plannedEnd.Sub(now)/time.Duration(queuedCount+1), interval), maxSlowdown*interval)
+	}
+	p.nextTime = max(p.nextTime, now.Add(-maxBurstDuration)).Add(interval)
 }
 
 // recordCompletion adjusts the window. Over one window of moves, it shrinks by about
