@@ -1,14 +1,15 @@
-# "studio" without moves for 10 s, and then under one rolling deploy after another.
-# flags: --host-count 4 --host-flag=--move-rate=1500
+# "studio" without moves for 10 s, and then under one rolling deploy after another. The edit
+# rate is doubled, so that over 1,000 edits meet a move.
+# flags: --host-count 4
 name: deploy
 warmup: 3s
-duration: 32s
+duration: 72s
 classes:
   - name: board
     rooms: 3000
     sockets: {min: 1, median: 3, mean: 4.5, max: 500}
     state_size: {median: 10KiB, mean: 100KiB, max: 64MiB}
-    edit_rate: 2000
+    edit_rate: 4000
     idle_share: 0.8
     activity: {median: 1, mean: 3, max: 100}
     bursts: {period: 20s, duration: 2s, factor: 5}
@@ -21,4 +22,4 @@ classes:
     session_duration: 5m
     slow_readers: {share: 0.01, pause: 5s}
 schedule:
-  - {at: 10s, action: deploy, spares: 2, parallelism: 2, duration: 20s}
+  - {at: 10s, action: deploy, spares: 2, parallelism: 2, duration: 60s}

@@ -1,5 +1,5 @@
 # Small rooms move as fast as adaptive pacing allows.
-# flags: --host-flag=--move-rate=100000 --gateway-count 8 --gateway-flag=--loops=1 --processes 8 --controller-flag=--disable-load-shedding
+# flags: --host-flag=--move-rate=1000000 --gateway-count 8 --gateway-flag=--loops=1 --processes 8 --controller-flag=--disable-load-shedding
 name: move-rate
 warmup: 3s
 duration: 8s

@@ -91,7 +91,7 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 		return nil, err
 	}
 	t := &target{deployBinaries: [2]string{deployBinary, config.Binary}}
-	if b.settings.cluster.Binary == "" { // another build may lack the flag
+	if b.settings.tracesMoves {
 		t.moveTracePath = filepath.Join(directory, "moves.jsonl")
 		addRoleArgs(&config, protocol.RoleHost, "--"+movetrace.Flag, t.moveTracePath)
 	}

@@ -1,0 +1,36 @@
+#!/bin/sh
+# Usage: bench/moves.sh [NAME...]
+# Measures moves, drains and failures once, and prints a summary last. The servers are $ROOMD,
+# or else this checkout. The generator is always this checkout, so two builds get the same load.
+# It needs jq, and about 32 cores. $RESULT_DIRECTORY keeps each workload's full report.
+set -eu
+bench_directory=$(cd "$(dirname "$0")" && pwd)
+scratch_directory=$(mktemp -d)
+trap 'rm -rf "$scratch_directory"' EXIT
+generator="$scratch_directory/roomd"
+go -C "$bench_directory/.." build -o "$generator" ./cmd/roomd
+server=$(command -v "${ROOMD:-$generator}") || { echo "ROOMD is $ROOMD, which is not an executable" >&2; exit 2; }
+
+run_workload() {
+	if [ "$1" = flood ]; then
+		"$generator" bench --workload flood --gateway-count 40 --gateway-flag=--loops=1 --settle-timeout 2s \
+			--server-binary "$server" --json
+	else
+		ROOMD="$generator" "$bench_directory/run.sh" "$1" --server-binary "$server" --json
+	fi
+}
+
+[ $# -gt 0 ] || set -- deploy drain last-survivor hot-room-move flood move-rate
+status=0
+for name; do
+	report="${RESULT_DIRECTORY:-$scratch_directory}/$name.json"
+	if run_workload "$name" >"$report"; then
+		jq --raw-output --from-file "$bench_directory/moves.jq" "$report"
+	else
+		status=1
+		echo "$name: FAILED"
+	fi >>"$scratch_directory/summary"
+done
+echo "Latencies are in ms."
+cat "$scratch_directory/summary"
+exit $status
