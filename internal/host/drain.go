@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -67,25 +68,23 @@ func (m *mover) updateDrain() {
 	if m.isEvacuating = !m.isEvacuating; m.isEvacuating {
 		h.logger.Info("draining", "room_count", len(h.rooms.items))
 		m.pacer.startDrain(h.loop.Now(), len(h.rooms.items))
-		for _, r := range h.listRoomsInDrainOrder() {
-			m.drainRoom(r)
+		if view := h.agent.View(); view != nil { // otherwise no room serves yet
+			for _, r := range listInDrainOrder(h.rooms.items, max(view.DataShardCount(), 1), h.loop.Rand()) {
+				m.drainRoom(r)
+			}
 		}
 	} else {
 		m.pacer.stopDrain()
 	}
 }
 
-// listRoomsInDrainOrder groups the rooms by shard. Moves that start together then share one log
+// listInDrainOrder groups rooms by shard. Moves that start together then share one log
 // entry, complete together, and share their writes to each gateway. The order is otherwise
 // random, because rooms of similar age are often similarly busy, and other hosts may drain too.
-func (h *Host) listRoomsInDrainOrder() []*room {
-	if h.agent.View() == nil {
-		return nil // no room serves yet
-	}
-	shardCount, random := max(h.agent.View().DataShardCount(), 1), h.loop.Rand()
+func listInDrainOrder(rooms []*room, shardCount int, random *rand.Rand) []*room {
 	groups, groupIndexes := make([][]*room, shardCount), random.Perm(shardCount)
-	for _, index := range random.Perm(len(h.rooms.items)) {
-		r := h.rooms.items[index]
+	for _, index := range random.Perm(len(rooms)) {
+		r := rooms[index]
 		group := &groups[groupIndexes[r.id.Shard(shardCount)-1]]
 		*group = append(*group, r)
 	}

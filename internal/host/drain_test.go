@@ -52,11 +52,23 @@ func TestDrainPacing(t *testing.T) {
 		return c.drainHost(source)
 	}
 	const usual, elevated = time.Millisecond, 10 * time.Millisecond
-	require.Less(t, measureDrain(Config{}, usual), 300*time.Millisecond)
+	require.InEpsilon(t, maxSlowdown*time.Second/6, measureDrain(Config{MoveRate: 6 * roomCount}, usual), 0.05)
+	require.InEpsilon(t, plannedDrainDuration, measureDrain(Config{MoveRate: roomCount}, usual), 0.05)
+	require.InEpsilon(t, 4*time.Second, measureDrain(Config{MoveRate: roomCount / 4}, usual), 0.05)
 	require.Greater(t, measureDrain(Config{}, elevated), 2*time.Second)
 	require.InEpsilon(t, maxDrainDuration, measureDrain(Config{}, 150*time.Millisecond), 0.1)
 	require.InEpsilon(t, time.Second, measureDrain(Config{MovePacing: PacingFixed, MoveRate: roomCount}, elevated), 0.05)
 	require.Less(t, measureDrain(Config{MovePacing: PacingUnthrottled}, elevated), 50*time.Millisecond)
+}
+
+func TestDrainOrderGroupsRoomsByShard(t *testing.T) {
+	c := newCluster(t)
+	source := c.addHost(Config{})
+	c.addGateway().joinRooms(100, source)
+	const shardCount = 4
+	rooms := listInDrainOrder(source.rooms.items, shardCount, source.loop.Rand())
+	require.Len(t, rooms, 100)
+	require.Len(t, slices.CompactFunc(rooms, func(a, b *room) bool { return a.id.Shard(shardCount) == b.id.Shard(shardCount) }), shardCount)
 }
 
 func TestDrainAvoidsUnresponsiveTarget(t *testing.T) {

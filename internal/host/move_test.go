@@ -64,6 +64,45 @@ func TestColdMoveReloadsFromStore(t *testing.T) {
 	require.Equal(t, 1, *loadCount)
 }
 
+func TestIdleRoomMovesWithoutLargeCache(t *testing.T) {
+	for chunkCount, expectedLoadCount := range map[int]int{0: 0, 4: 1} {
+		c := newCluster(t)
+		source, target := c.addHost(Config{}), c.addHost(Config{})
+		s := c.addGateway().join(testRoom, source)
+		s.commit("add", fmt.Sprint("grow ", chunkCount))
+		c.RunFor(2 * maxCopiedIdleTime)
+		loadCount := c.interceptOperation(protocol.OpLoad, storetest.Execute)
+		require.NoError(t, c.startMove(source, target).wait())
+		require.Zero(t, *loadCount)
+		s.commit("add")
+		s.requireCounts(2)
+		require.Equal(t, expectedLoadCount, *loadCount)
+	}
+}
+
+func TestCopiesWaitForCongestedLink(t *testing.T) {
+	c := newCluster(t)
+	source, target := c.addHost(Config{MovePacing: PacingUnthrottled}), c.addHost(Config{})
+	streams := c.addGateway().joinRooms(40, source)
+	for _, s := range streams {
+		s.commit("grow 4")
+	}
+	loadCount := c.interceptOperation(protocol.OpLoad, storetest.Execute)
+	c.controller.SetMemberState(source.config.ID, protocol.MemberDraining)
+	c.waitUntil("the copies start", func() bool { return source.mover.copyQueue.Len() > len(streams)/2 })
+	target.process.Pause()
+	c.RunFor(100 * time.Millisecond)
+	destination := source.mover.targets[target.agent.Incarnation()]
+	require.NotEmpty(t, destination.blockedCopies)
+	require.Less(t, destination.links[protocol.ClassBulk].Backlog(), 2<<20)
+	target.process.Resume()
+	c.drainHost(source)
+	for _, s := range streams {
+		s.commit("add")
+	}
+	require.Zero(t, *loadCount)
+}
+
 func TestMoveDiscardsCacheThatMissesWrites(t *testing.T) {
 	c := newCluster(t)
 	source, target := c.addHost(Config{}), c.addHost(Config{})

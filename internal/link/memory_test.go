@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,23 @@ func TestOnlyScratchMessagesShareMemoryWithTheReadBuffer(t *testing.T) {
 		require.Equal(t, expectedScratch, scratch, "readSize %d", readSize)
 		require.Equal(t, expectedRetained, retained, "readSize %d", readSize)
 	}
+}
+
+func TestReusedBufferDecodesMessagesOfAnySize(t *testing.T) {
+	var stream []byte
+	var expected, received []string
+	for index, size := range []int{10, 70_000, 3, 3 * minGrowth, 65_000, 0, 2 * minGrowth, 5} {
+		data := strings.Repeat(string(rune('a'+index)), size)
+		body := wire.Append(nil, &protocol.HandoffChunk{Data: []byte(data)})
+		stream = append(append(binary.LittleEndian.AppendUint32(stream, uint32(len(body))), byte(protocol.TypeHandoffChunk)), body...)
+		expected = append(expected, data)
+	}
+	decoder := Decoder{hasStarted: true, reusesBuffer: true}
+	for data := range slices.Chunk(stream, backgroundReadSize) {
+		require.NoError(t, decoder.Feed(data, func(message protocol.Message) bool {
+			received = append(received, string(message.(*protocol.HandoffChunk).Data))
+			return true
+		}))
+	}
+	require.Equal(t, expected, received)
 }
