@@ -47,6 +47,10 @@ func (l *Link) tick() {
 	if len(l.output) > 0 {
 		l.lazyTicks++
 	}
+	if cap(l.output) > maxRetainedOutput && !l.hasLargeFlush {
+		l.output = append([]byte(nil), l.output...)
+	}
+	l.hasLargeFlush = false
 	l.idleTicks++
 	l.updateAllowance()
 	switch {

@@ -19,7 +19,7 @@ const (
 	congestionThreshold = 1 << 20
 	// maxBacklog fails a link whose sender does not wait.
 	maxBacklog = 4 * protocol.MaxMessageSize
-	// maxRetainedOutput is the largest output buffer that a link keeps between flushes.
+	// maxRetainedOutput is the largest output buffer that a link keeps through a tick without needing it.
 	maxRetainedOutput = 256 << 10
 	// backgroundReadSize is the most that a background link reads in one iteration of the loop.
 	backgroundReadSize = 64 << 10
@@ -69,6 +69,7 @@ type Link struct {
 	flushCallback func()
 	isFlushDue    bool
 	wasCongested  bool
+	hasLargeFlush bool // since the last tick
 	idleTicks     int
 	lazyTicks     int // since output that waits for a flush was sent
 
@@ -201,9 +202,8 @@ func (l *Link) flush() {
 	}
 	l.conn.Write(l.output)
 	l.idleTicks, l.lazyTicks = 0, 0
-	if l.output = l.output[:0]; cap(l.output) > maxRetainedOutput {
-		l.output = nil
-	}
+	l.hasLargeFlush = l.hasLargeFlush || len(l.output) > maxRetainedOutput
+	l.output = l.output[:0]
 	if l.wasCongested {
 		// Posting keeps a bulk sender from occupying the loop with deferred flushes.
 		l.endpoint.loop.Post(l.notifyDrained)
