@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/gammazero/deque"
@@ -13,6 +14,8 @@ const (
 	fragmentsPerBlobChunk = 2
 	// maxBlobReads bounds the chunks in flight on one link, however many sockets join at once.
 	maxBlobReads = 32
+	// From maxCachedChunkBytes on, the new reads of a worker do not use its links' caches.
+	maxCachedChunkBytes = 32 << 20
 )
 
 // blobLink is a worker's bulk link to one host. A socket requests one chunk at a
@@ -24,6 +27,10 @@ type blobLink struct {
 	link   *link.Link
 	// reads is answered in order. The first maxBlobReads have been sent.
 	reads deque.Deque[*blobRead]
+
+	cachedChunks    map[uint32][]byte // by slot
+	cacheGeneration uint64
+	hasRecentRead   bool // since the last sweep
 }
 
 type blobRead struct {
@@ -34,7 +41,7 @@ type blobRead struct {
 func (w *worker) connectBlobHost(blob *protocol.Blob) *blobLink {
 	b := w.blobLinks[blob.Host]
 	if b == nil {
-		b = &blobLink{worker: w, host: blob.Host}
+		b = &blobLink{worker: w, host: blob.Host, cacheGeneration: 1}
 		b.link = w.endpoint.Dial(blob.Address, blob.Host, protocol.ClassBulk, b)
 		w.blobLinks[blob.Host] = b
 		if w.view == nil || w.view.FindByIncarnation(blob.Host) == nil && w.hosts[blob.Host] == nil {
@@ -62,6 +69,9 @@ func (b *blobLink) sendRead(index int) {
 	if index < min(maxBlobReads, b.reads.Len()) {
 		message := &b.reads.At(index).message
 		message.Length = min(message.Length, uint64(fragmentsPerBlobChunk*b.worker.getFragmentSize()))
+		if b.hasRecentRead = true; b.worker.cachedChunkBytes < maxCachedChunkBytes {
+			message.CacheGeneration = b.cacheGeneration
+		}
 		b.link.Send(message)
 	}
 }
@@ -76,14 +86,45 @@ func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
 		l.Fail(errors.New("the host sent a blob chunk that was not requested"))
 		return
 	}
-	read := b.reads.PopFront()
+	read, data := b.reads.PopFront(), b.resolveChunk(chunk)
 	b.sendRead(maxBlobReads - 1)
-	read.complete(chunk.Data)
+	read.complete(data)
+}
+
+// resolveChunk returns the bytes of chunk, which it stores in its slot or takes from there.
+func (b *blobLink) resolveChunk(chunk *protocol.BlobData) []byte {
+	if chunk.Slot == 0 || chunk.Slot > protocol.BlobSlotCount {
+		return chunk.Data
+	}
+	if len(chunk.Data) > 0 {
+		if b.cachedChunks == nil {
+			b.cachedChunks = map[uint32][]byte{}
+		}
+		b.worker.cachedChunkBytes += len(chunk.Data) - len(b.cachedChunks[chunk.Slot])
+		b.cachedChunks[chunk.Slot] = bytes.Clone(chunk.Data)
+	}
+	return b.cachedChunks[chunk.Slot]
+}
+
+func (b *blobLink) clearCacheIfIdle() {
+	if !b.hasRecentRead && b.reads.Len() == 0 && b.cachedChunks != nil {
+		b.clearCache()
+	}
+	b.hasRecentRead = false
+}
+
+func (b *blobLink) clearCache() {
+	for _, chunk := range b.cachedChunks {
+		b.worker.cachedChunkBytes -= len(chunk)
+	}
+	b.cachedChunks = nil
+	b.cacheGeneration++
 }
 
 // OnClose implements link.Handler.
 func (b *blobLink) OnClose(*link.Link, error) {
 	delete(b.worker.blobLinks, b.host)
+	b.clearCache()
 	for b.reads.Len() > 0 {
 		b.reads.PopFront().complete(nil)
 	}
@@ -94,12 +135,12 @@ func (r *blobRead) complete(data []byte) {
 	if !s.isReadingBlob { // its output was discarded
 		return
 	}
-	if uint64(len(data)) != r.message.Length {
+	if len(data) == 0 || uint64(len(data)) > r.message.Length {
 		s.abort(closeBlobLost)
 		return
 	}
 	w, u := s.stream.worker, s.firstUnicast
-	isFinal := r.message.Offset+r.message.Length == u.blob.Size
+	isFinal := r.message.Offset+uint64(len(data)) == u.blob.Size
 	w.writeBuffer = w.writeBuffer[:0]
 	s.appendFragment(&u.frame, data, isFinal)
 	s.writeBuffer()

@@ -92,9 +92,10 @@ func (c *cluster) getStream(room protocol.RoomID) *stream {
 // scriptedHost accepts every attach and commits every event, unless a test changes its fields.
 type scriptedHost struct {
 	protocol.Member
-	process  *simenv.Process
-	epoch    protocol.Epoch
-	onAttach func(*attachment)
+	process      *simenv.Process
+	epoch        protocol.Epoch
+	editBlobData func(*protocol.BlobRead, *protocol.BlobData)
+	onAttach     func(*attachment)
 	// isHolding leaves events uncommitted.
 	isHolding   bool
 	attachments []*attachment
@@ -166,6 +167,9 @@ func (h *scriptedHost) OnMessage(l *link.Link, message protocol.Message) {
 		reply := &protocol.BlobData{Blob: message.Blob, Offset: message.Offset}
 		if data := h.blobs[message.Blob]; data != nil {
 			reply.Data = data[message.Offset:][:message.Length]
+		}
+		if h.editBlobData != nil {
+			h.editBlobData(message, reply)
 		}
 		l.Send(reply)
 	case *protocol.BlobRelease:

@@ -47,7 +47,8 @@ type worker struct {
 
 	input, reassembly, output budget
 	// backlogBytes is the part of output that is in the buffers of blocked sockets.
-	backlogBytes int
+	backlogBytes     int
+	cachedChunkBytes int // of all blobLinks
 
 	pendingHandshakes  list.List // of *httpConn, oldest first
 	authorizationCount int
@@ -170,5 +171,8 @@ func (w *worker) sweepSockets() {
 		w.sockets.getNextSocket().checkLiveness(now)
 	}
 	w.checkBusyStreams(now)
+	for _, b := range w.blobLinks {
+		b.clearCacheIfIdle()
+	}
 	w.publishStatistics()
 }

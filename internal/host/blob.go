@@ -4,24 +4,22 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // blobTimeout is how long a blob is kept without being read.
 const blobTimeout = 30 * time.Second
 
-// blobStore holds the payloads of large sends, independently of their rooms, and
-// handles the bulk links of gateways.
+// blobStore holds the payloads of large sends, independently of their rooms.
 type blobStore struct {
 	host  *Host
 	blobs map[uint64]*blob
 	// references counts the uses of each part, so that a snapshot which thousands
 	// of joins share counts once toward size.
-	references map[partID]int
-	size       int
-	lastID     uint64
-	chunk      []byte // reused by every read
+	references             map[partID]partReference
+	size                   int
+	lastID, lastPartNumber uint64
+	chunk                  []byte // reused by every read
 }
 
 type blob struct {
@@ -38,12 +36,17 @@ type partID struct {
 	length int
 }
 
+type partReference struct {
+	count  int
+	number uint64 // unlike an address, it is never reused
+}
+
 // addBlob stores a payload and returns its marker. If the store is full, the
 // newest blob is the one that is lost, so that transfers in progress finish.
 func (b *blobStore) addBlob(payload *protocol.Blob) *protocol.Blob {
 	h := b.host
 	if b.blobs == nil {
-		b.blobs, b.references = make(map[uint64]*blob), make(map[partID]int)
+		b.blobs, b.references = make(map[uint64]*blob), make(map[partID]partReference)
 	}
 	b.lastID++
 	b.blobs[b.lastID] = &blob{parts: payload.Parts, size: payload.Size, lastRead: h.loop.Now()}
@@ -68,12 +71,14 @@ func (b *blobStore) countReferences(parts [][]byte, delta int) {
 			continue
 		}
 		id := partID{&part[0], len(part)}
-		count := b.references[id]
-		if count == 0 {
+		reference := b.references[id]
+		if reference.count == 0 {
 			b.size += len(part)
+			b.lastPartNumber++
+			reference.number = b.lastPartNumber
 		}
-		if count += delta; count > 0 {
-			b.references[id] = count
+		if reference.count += delta; reference.count > 0 {
+			b.references[id] = reference
 		} else {
 			delete(b.references, id)
 			b.size -= len(part)
@@ -90,39 +95,13 @@ func (b *blobStore) expireBlobs() {
 	}
 }
 
-func (b *blobStore) OnMessage(l *link.Link, message protocol.Message) {
-	switch message := message.(type) {
-	case *protocol.BlobRead:
-		reply := protocol.BlobData{Blob: message.Blob, Offset: message.Offset}
-		if source := b.blobs[message.Blob]; source != nil && message.Offset < source.size {
-			source.lastRead = b.host.loop.Now()
-			length := min(message.Length, protocol.MaxBlobChunkSize, source.size-message.Offset)
-			b.chunk = source.appendRange(b.chunk[:0], message.Offset, length)
-			reply.Data = b.chunk
-		}
-		l.Send(&reply)
-	case *protocol.BlobRelease:
-		b.releaseBlob(message.Blob)
-	}
-}
-
-func (*blobStore) OnClose(*link.Link, error) {}
-
-// appendRange appends a range that lies within the blob.
-func (b *blob) appendRange(data []byte, offset, length uint64) []byte {
+// seekPart returns the part that contains offset, which lies within the blob, and the index in that part.
+func (b *blob) seekPart(offset uint64) (part []byte, index int) {
 	if offset < b.partOffset {
 		b.partIndex, b.partOffset = 0, 0
 	}
-	for end := offset + length; offset < end; {
-		part := b.parts[b.partIndex]
-		partEnd := b.partOffset + uint64(len(part))
-		if offset >= partEnd {
-			b.partIndex, b.partOffset = b.partIndex+1, partEnd
-			continue
-		}
-		next := min(end, partEnd)
-		data = append(data, part[offset-b.partOffset:next-b.partOffset]...)
-		offset = next
+	for ; offset >= b.partOffset+uint64(len(b.parts[b.partIndex])); b.partIndex++ {
+		b.partOffset += uint64(len(b.parts[b.partIndex]))
 	}
-	return data
+	return b.parts[b.partIndex], int(offset - b.partOffset)
 }

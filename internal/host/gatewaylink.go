@@ -38,14 +38,12 @@ func (h *Host) newGatewayLink(l *link.Link) *gatewayLink {
 	return g
 }
 
-func (g *gatewayLink) OnMessage(l *link.Link, message protocol.Message) {
+func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.Events:
 		g.handleEvents(message)
 	case *protocol.Attach:
 		g.handleAttach(message)
-	default:
-		g.host.blobs.OnMessage(l, message)
 	}
 }
 

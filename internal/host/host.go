@@ -156,7 +156,7 @@ func (h *Host) acceptLink(l *link.Link) link.Handler {
 	case role != protocol.RoleGateway:
 		return activateHandler{h}
 	case l.Class() == protocol.ClassBulk:
-		return &h.blobs
+		return &blobLink{store: &h.blobs}
 	case h.contact.isIsolated:
 		return nil
 	default:

@@ -26,6 +26,9 @@ func (b *Blob) VisitFields(c *wire.Codec) {
 // BlobRead asks a host for one chunk of a blob. Reads are answered in order.
 type BlobRead struct {
 	Blob, Offset, Length uint64
+	// CacheGeneration, unless it is zero, allows a shorter chunk and [BlobData.Slot]. A
+	// new value says that the gateway has emptied the link's slots.
+	CacheGeneration uint64
 }
 
 func (*BlobRead) Type() MessageType { return TypeBlobRead }
@@ -34,12 +37,21 @@ func (m *BlobRead) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.Blob)
 	wire.Uint(c, &m.Offset)
 	wire.Uint(c, &m.Length)
+	if c.HasMore() {
+		wire.Uint(c, &m.CacheGeneration)
+	}
 }
 
-// BlobData answers a BlobRead in full. Data is empty if the host no longer has the blob.
+// BlobSlotCount is the number of chunks that a gateway caches per link. The host decides
+// which, so a snapshot that many joins share crosses each link about once.
+const BlobSlotCount = 64
+
+// BlobData answers a BlobRead. It has neither Data nor a Slot if the host no longer has the blob.
 type BlobData struct {
 	Blob, Offset uint64
 	Data         []byte
+	// Slot, from 1 to BlobSlotCount, caches Data. If Data is empty, the slot already has the chunk.
+	Slot uint32
 }
 
 func (*BlobData) Type() MessageType { return TypeBlobData }
@@ -48,6 +60,9 @@ func (m *BlobData) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.Blob)
 	wire.Uint(c, &m.Offset)
 	wire.Bytes(c, &m.Data)
+	if c.HasMore() {
+		wire.Uint(c, &m.Slot)
+	}
 }
 
 // BlobRelease tells a host that a blob will not be read again. A host also
