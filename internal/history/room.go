@@ -95,6 +95,25 @@ func (r *Room) Observe(record *Record) *Edit {
 	return edit
 }
 
+// ObserveKnownUpdates follows an update that [Room.Observe] accepted. It records in constant
+// time that the same read also had the next count versions. The recorder asserts that each of
+// those frames equals an update which Observe has accepted, has the epoch of update, and is
+// not an edit of the socket itself.
+func (r *Room) ObserveKnownUpdates(update *Record, count int) {
+	if r.hasFailed {
+		return
+	}
+	last := *update
+	if last.Version += uint64(count); last.Version > r.getHighestVersion() || r.getVersion(last.Version).edit == nil {
+		r.rejectRecord(&last, "no socket has reported the version")
+		return
+	}
+	last.Change = r.getVersion(last.Version).first.Change
+	r.report.RecordCount += int64(count)
+	r.report.GetVerdict(Delivery).EvidenceCount += int64(count)
+	r.advanceSocket(r.sockets[update.Socket], &last)
+}
+
 func (r *Room) dispatch(record *Record) *Edit {
 	s := r.sockets[record.Socket]
 	switch kind := record.Kind; {

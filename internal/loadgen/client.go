@@ -21,9 +21,10 @@ const (
 // connection lifecycle. The first client of a room also preloads and audits it,
 // and never leaves, so that the room is not released during the run.
 type client struct {
-	worker *worker
-	room   *room
-	index  int
+	worker       *worker
+	room         *room
+	index        int
+	knownUpdates *knownUpdates // nil in a small room
 
 	socket       Socket // nil while disconnected
 	socketNumber int
@@ -52,6 +53,7 @@ type client struct {
 
 func newClient(w *worker, r *room, index int) *client {
 	c := &client{worker: w, room: r, index: index, joinTime: never, sessionStart: never, backoff: minBackoff}
+	c.knownUpdates = w.getKnownUpdates(r)
 	c.isSlowReader = index >= r.plan.SocketCount-r.plan.SlowReaderCount
 	c.random, c.nextFrameTime = rand.New(rand.NewPCG(r.plan.Seed, uint64(index))), never
 	if index == 0 {
@@ -86,6 +88,9 @@ func (c *client) dial() {
 
 // OnFrame implements [SocketHandler].
 func (c *client) OnFrame(record *history.Record) {
+	if c.tryKnownUpdate(record) {
+		return
+	}
 	c.observe(record)
 	switch {
 	case record.Kind == history.KindSnapshot && !c.hasJoined():

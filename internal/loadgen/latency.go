@@ -76,9 +76,9 @@ func (c *client) isLatencyCounted(scheduledTime time.Duration) bool {
 	return !c.isSlowReader && c.sessionStart <= scheduledTime
 }
 
-// measureFrame adds a record to the figures of the client's own loop.
-func (c *client) measureFrame(record *history.Record, timing *editTiming) {
-	switch w := c.worker; record.Kind {
+// measureFrame adds an observation to the figures of the client's own loop.
+func (c *client) measureFrame(o *observation) {
+	switch w, record := c.worker, &o.record; record.Kind {
 	case history.KindAck:
 		w.editCount.Add(1)
 	case history.KindCursor:
@@ -86,14 +86,20 @@ func (c *client) measureFrame(record *history.Record, timing *editTiming) {
 			w.result.Cursors.Add(record.Time - scheduledTime)
 		}
 	case history.KindUpdate:
-		w.deliveryCount.Add(1)
-		if timing == nil {
+		w.deliveryCount.Add(1 + int64(o.knownCount))
+		if o.timing == nil {
 			return
 		}
-		if interval := w.getInterval(timing.scheduledTime); interval != nil {
-			interval.Deliveries.Add(record.Time - timing.scheduledTime)
-			w.result.DeliveriesBySize[c.room.sizeClass].Add(record.Time - timing.scheduledTime)
+		if c.measureDelivery(o.timing.scheduledTime, record.Time); c.knownUpdates != nil {
+			c.knownUpdates.addUpdate(record, o.timing)
 		}
+	}
+}
+
+func (c *client) measureDelivery(scheduledTime, receiptTime time.Duration) {
+	if interval := c.worker.getInterval(scheduledTime); interval != nil {
+		interval.Deliveries.Add(receiptTime - scheduledTime)
+		c.worker.result.DeliveriesBySize[c.room.sizeClass].Add(receiptTime - scheduledTime)
 	}
 }
 

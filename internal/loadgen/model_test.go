@@ -21,8 +21,11 @@ type model struct {
 	delay, jitter time.Duration
 	rooms         map[string]*modelRoom
 	sockets       []*modelSocket
-	// shouldDrop, if set, makes the service incorrect.
-	shouldDrop func(history.Record) bool
+	// coalescesOutput makes a frame's arrival deliver all later frames of its socket too.
+	coalescesOutput bool
+	// shouldDrop and corruptFrame, if set, make the service incorrect.
+	shouldDrop   func(history.Record) bool
+	corruptFrame func(*modelSocket, *history.Record)
 }
 
 type modelRoom struct {
@@ -89,11 +92,18 @@ func (s *modelSocket) sendTurn(record history.Record) {
 
 func (s *modelSocket) sendFrame(record history.Record) {
 	s.output.PushBack(func() {
+		if s.model.corruptFrame != nil {
+			s.model.corruptFrame(s, &record)
+		}
 		if s.handler != nil && (s.model.shouldDrop == nil || !s.model.shouldDrop(record)) {
 			s.handler.OnFrame(&record)
 		}
 	})
-	s.model.loop.AfterFunc(s.model.drawDelay(), func() { s.output.PopFront()() })
+	s.model.loop.AfterFunc(s.model.drawDelay(), func() {
+		for isFirst := true; s.output.Len() > 0 && (isFirst || s.model.coalescesOutput); isFirst = false {
+			s.output.PopFront()()
+		}
+	})
 }
 
 func (s *modelSocket) broadcast(send func(*modelSocket, history.Record), record history.Record) {

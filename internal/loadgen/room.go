@@ -50,6 +50,8 @@ type observation struct {
 	client *client
 	record history.Record
 	timing *editTiming
+	// knownCount is the number of known updates that followed record.
+	knownCount int
 }
 
 // observe verifies and measures observations of the clients of w.
@@ -59,19 +61,23 @@ func (r *room) observe(w *worker, observations []observation) {
 	}
 	for index := range observations {
 		o := &observations[index]
-		o.client.measureFrame(&o.record, o.timing)
+		o.client.measureFrame(o)
 	}
 }
 
 func (r *room) trackObservations(w *worker, observations []observation) (isRunning bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isFinished {
+	if w.mergeReceiptTimes(); r.isFinished {
 		return false
 	}
 	for index := range observations {
 		o := &observations[index]
 		o.timing = r.trackRecord(o.client, &o.record, r.checkRecord(w, &o.record))
+		if o.knownCount > 0 {
+			r.checker.ObserveKnownUpdates(&o.record, o.knownCount)
+			o.client.version += uint64(o.knownCount)
+		}
 	}
 	return true
 }

@@ -41,7 +41,10 @@ type worker struct {
 	rooms       []*room
 	valueBuffer []byte
 	// batch has observations of one room that it has not checked yet.
-	batch []observation
+	batch        []observation
+	knownUpdates map[*room]*knownUpdates
+	// receivedUpdates lists the known updates that batch contains.
+	receivedUpdates []*knownUpdate
 
 	setupQueue             deque.Deque[*client]
 	setupCount, auditCount int
@@ -58,6 +61,7 @@ func newWorker(g *Generator, loop env.Loop) *worker {
 		loop:             loop,
 		dialect:          g.config.NewDialect(loop),
 		result:           newResult(&g.config),
+		knownUpdates:     map[*room]*knownUpdates{},
 		measurementStart: never,
 		loadEnd:          never,
 	}
