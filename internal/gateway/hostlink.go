@@ -9,6 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/safeguard"
+	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
 var errHostRemoved = errors.New("the host was removed from the view")
@@ -120,6 +121,19 @@ func (h *hostLink) OnClose(l *link.Link, err error) {
 	h.redialAt = h.worker.loop.Now().Add(h.worker.drawBackoff(h.failureCount, maxRetryDelay))
 	h.failureCount++
 	h.disconnect()
+}
+
+// GetScratchMessage implements link.ScratchHandler.
+func (h *hostLink) GetScratchMessage(messageType protocol.MessageType) protocol.Message {
+	switch w := h.worker; messageType {
+	case protocol.TypeOutputs:
+		w.outputsMessage = protocol.Outputs{Outputs: wire.RecycleList(w.outputsMessage.Outputs)}
+		return &w.outputsMessage
+	case protocol.TypePresence:
+		w.presenceMessage = protocol.Presence{Values: wire.RecycleList(w.presenceMessage.Values)}
+		return &w.presenceMessage
+	}
+	return nil
 }
 
 // OnMessage implements link.Handler.

@@ -9,8 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/websocket"
 )
 
-// handleOutputs queues admitted output. Payloads are cloned, because a slow reader
-// would otherwise retain the link's whole read buffer for each of them.
+// handleOutputs queues admitted output. Payloads are cloned, because they alias the loop's read buffer.
 func (st *stream) handleOutputs(message *protocol.Outputs) {
 	// Deduplication also stops most output of an old owner, so it is part of the fence.
 	isUnfenced := safeguard.IsRemoved(safeguard.GatewayFencing) && message.Epoch < st.epoch

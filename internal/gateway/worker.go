@@ -69,8 +69,10 @@ type worker struct {
 	endLimiter  *rate.Limiter
 
 	// Scratch space, valid during one call.
-	writeBuffer   []byte
-	eventsMessage protocol.Events
+	writeBuffer     []byte
+	eventsMessage   protocol.Events
+	outputsMessage  protocol.Outputs
+	presenceMessage protocol.Presence
 
 	counters   trafficCounters
 	statistics atomic.Pointer[workerStatistics]
