@@ -104,9 +104,11 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 	}
 	slices.SortStableFunc(c.rooms, func(a, b roomChanges) int { return len(a.room.id) - len(b.room.id) })
 	var log writeLog
+	var effect overlay
 	for _, r := range c.rooms {
 		log = appendWrites(log[:0], r.commits)
-		newOverlay(newValueSpace(id, r.room.id), log, protocol.KeyRange{}).writeTo(table)
+		effect.rebuild(newValueSpace(id, r.room.id), log, protocol.KeyRange{})
+		effect.writeTo(table)
 	}
 	table.setKey(encodeSectionKey(id, sectionPosition), c.position)
 	table.splitIfLarge()

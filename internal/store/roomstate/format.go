@@ -56,7 +56,11 @@ func newValueSpace(shard protocol.ShardID, room protocol.RoomID) keySpace {
 
 func newIndexSpace(shard protocol.ShardID) keySpace { return encodeSectionKey(shard, sectionIndex) }
 
-func (s keySpace) encodeKey(key []byte) []byte { return slices.Concat(s, []byte{0}, key) }
+func (s keySpace) encodeKey(key []byte) []byte { return s.appendKey(nil, key) }
+
+func (s keySpace) appendKey(buffer, key []byte) []byte {
+	return append(append(append(buffer, s...), 0), key...)
+}
 
 func (s keySpace) decodeKey(stored []byte) []byte { return stored[len(s)+1:] }
 

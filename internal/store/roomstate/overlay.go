@@ -2,8 +2,10 @@ package roomstate
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -56,31 +58,52 @@ type overlay struct {
 	points []point
 	// deletedSpans maps the start of each span to its end. The spans are disjoint.
 	deletedSpans btree.Map[string, string]
+	// keyBuffer is the memory of the points' keys.
+	keyBuffer []byte
 }
 
 type point struct {
 	key   []byte
 	write *protocol.Write
+	// logIndex is the index of write in its log.
+	logIndex int
 }
 
 // newOverlay returns the effect of log on the keys of space that are in keyRange.
 func newOverlay(space keySpace, log writeLog, keyRange protocol.KeyRange) *overlay {
 	o := &overlay{}
-	// Busy rooms overwrite few keys many times, so only the last write of a key is encoded and sorted.
-	isOverwritten := map[string]bool{}
+	o.rebuild(space, log, keyRange)
+	return o
+}
+
+// rebuild is like newOverlay, in the memory of o.
+func (o *overlay) rebuild(space keySpace, log writeLog, keyRange protocol.KeyRange) {
+	*o = overlay{points: o.points[:0], keyBuffer: o.keyBuffer[:0]}
+	// Busy rooms overwrite few keys many times. This direct-mapped cache keeps most of those writes out of the sort.
+	var laterWrites [512]*protocol.Write
 	for index := len(log) - 1; index >= 0; index-- { // deletedSpans holds only later writes
 		write := &log[index]
 		if write.Kind == protocol.WriteDeleteRange {
 			o.deleteSpan(space.encodeSpan(write.Key, write.Value))
-		} else if keyRange.Contains(write.Key) && !isOverwritten[string(write.Key)] {
-			isOverwritten[string(write.Key)] = true
-			if key := space.encodeKey(write.Key); !o.isInDeletedSpan(key) {
-				o.points = append(o.points, point{key, write})
+		} else if keyRange.Contains(write.Key) {
+			slot := xxhash.Sum64(write.Key) % uint64(len(laterWrites))
+			if later := laterWrites[slot]; later == nil || !bytes.Equal(later.Key, write.Key) {
+				laterWrites[slot] = write
+				o.addPoint(space, write, index)
 			}
 		}
 	}
-	slices.SortFunc(o.points, func(a, b point) int { return bytes.Compare(a.key, b.key) })
-	return o
+	slices.SortFunc(o.points, func(a, b point) int { return cmp.Or(bytes.Compare(a.key, b.key), b.logIndex-a.logIndex) })
+	o.points = slices.CompactFunc(o.points, func(a, b point) bool { return bytes.Equal(a.key, b.key) })
+}
+
+// addPoint adds write unless its key is in a deleted span.
+func (o *overlay) addPoint(space keySpace, write *protocol.Write, logIndex int) {
+	start := len(o.keyBuffer)
+	o.keyBuffer = space.appendKey(o.keyBuffer, write.Key)
+	if key := o.keyBuffer[start:]; !o.isInDeletedSpan(key) {
+		o.points = append(o.points, point{key, write, logIndex})
+	}
 }
 
 // deleteSpan adds deleted, and merges it with the spans that it touches.
