@@ -32,6 +32,7 @@ func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)
 		return err
 	}
 	m.addDirtyBytes(s, len(data))
+	prefetchBytes(data, prefetchedEntryBytes)
 	for command := &m.command; len(data) > 0; {
 		var encoded []byte
 		if encoded, data, err = cutCommand(data); err != nil {

@@ -7,12 +7,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
-const (
-	cacheLineBytes = 64
-	// prefetchedCommitBytes covers the writes of a small commit.
-	prefetchedCommitBytes = 4 * cacheLineBytes
-)
-
 // commitLog lists a room's commits that have writes and that no checkpoint has stored.
 // They stay encoded, in the memory of their log entries, so that applying one copies
 // nothing and the garbage collector sees one pointer per commit.
@@ -45,7 +39,7 @@ func (l *commitLog) dropPrefix(count int) {
 // appendWrites appends the writes of commits to log.
 func appendWrites(log writeLog, commits []encodedCommit) writeLog {
 	for _, commit := range commits { // they are scattered over many entries
-		prefetchBytes(commit[:min(len(commit), prefetchedCommitBytes)])
+		prefetchBytes(commit, prefetchedCommitBytes)
 	}
 	var codec wire.Codec
 	var prefix commitPrefix
@@ -56,15 +50,4 @@ func appendWrites(log writeLog, commits []encodedCommit) writeLog {
 		log, prefix.writes = append(log, prefix.writes...), prefix.writes[:0]
 	}
 	return log
-}
-
-// prefetchBytes brings data into the CPU's cache. Its loads overlap, whereas each load of
-// a decoder depends on the length that the previous one has read.
-//
-//go:noinline
-func prefetchBytes(data []byte) (sum byte) {
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
-	}
-	return sum
 }
