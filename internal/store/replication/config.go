@@ -74,6 +74,9 @@ const (
 	transferRetryInterval tick = 20
 	handoverTimeout       tick = 60
 
+	// maxCommitDeferral is how long a follower under CPU pressure may postpone applying entries.
+	maxCommitDeferral tick = 4
+
 	// stallTimeout is the duration of one log write at which the disk counts as stalled.
 	stallTimeout tick = 20
 	// diskHealthyInterval is how long a disk must work again before its node asks to lead.
@@ -101,6 +104,7 @@ const (
 	maxProposalCount    = 1 << 16  // per shard
 	maxReadCount        = 1 << 16  // per shard
 	maxLinkBacklog      = 32 << 20 // per peer
+	maxDeferredBytes    = 64 << 10 // per shard
 	maxUnsyncedBytes    = 64 << 20
 	// maxCheckpointBacklog is how far the log may grow beyond Config.CheckpointBytes.
 	maxCheckpointBacklog = 256 << 20

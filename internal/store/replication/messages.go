@@ -3,6 +3,7 @@ package replication
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -77,7 +78,24 @@ func (n *Node) onRaftMessage(p *peer, message *protocol.RaftMessage) {
 	if message.Term == g.term {
 		g.observeSender(kind, message)
 	}
+	if kind == raftpb.MsgApp {
+		g.deferCommit(message)
+	}
 	g.step(decodeMessage(message))
+}
+
+// deferCommit may remove the commit index from an append, as if the leader had not learned it yet.
+// No client waits for a follower's state, and applying several entries together is cheaper:
+// they share rooms, which are then in the CPU's cache. Configuration changes are never deferred.
+func (g *group) deferCommit(message *protocol.RaftMessage) {
+	n, unapplied := g.node, g.log.getSuffix(g.applied.Index)
+	if n.loop.GetCPUPressure() > 0 && n.now-g.commitLearnedAt < maxCommitDeferral &&
+		sumEntrySizes(unapplied) < maxDeferredBytes && !slices.ContainsFunc(unapplied, isConfigurationEntry) &&
+		!slices.ContainsFunc(message.Entries, func(entry protocol.LogEntry) bool { return entry.IsConfiguration }) {
+		message.Commit = 0
+	} else {
+		g.commitLearnedAt = n.now
+	}
 }
 
 // decodeMessage copies source, because Raft's responses point to the fields of their request.
