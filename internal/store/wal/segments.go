@@ -15,6 +15,9 @@ import (
 const (
 	segmentNameFormat = "%016x-%016x.log"
 	quarantineSuffix  = ".damaged"
+	// minPrewriteBytes is a file system block.
+	minPrewriteBytes = 4 << 10
+	maxPrewriteBytes = 128 << 10
 )
 
 // segment is one file of the log. The salt is part of the name, so the rename that
@@ -42,8 +45,9 @@ type segmentWriter struct {
 	segments   []segment  // oldest first
 	lastNumber uint64
 	file       vfs.File // the last segment, or nil if the next write starts another
-	fileSize   int
-	isClosed   bool
+	// offset is where the next batch starts. fileSize is larger if the file is recycled or prewritten.
+	offset, fileSize int
+	isClosed         bool
 }
 
 // write makes b durable. If it starts a segment, it uses salt and may recycle one
@@ -63,7 +67,7 @@ func (w *segmentWriter) write(b batch, firstNeeded, salt uint64) error {
 	}
 	// After a failed sync the kernel may mark the pages clean without having written
 	// them, so a second sync of the same file would prove nothing.
-	if err != nil || w.fileSize >= w.SegmentSize {
+	if err != nil || w.offset >= w.SegmentSize {
 		w.closeFile()
 	}
 	return err
@@ -73,8 +77,13 @@ func (w *segmentWriter) writeAndSync(b batch) error {
 	current, sequence := &w.segments[len(w.segments)-1], b.getSequence()
 	b.seal(current.salt)
 	// Unlike Write, WriteAt may not modify b, which a retry needs.
-	if _, err := w.file.WriteAt(b, int64(w.fileSize)); err != nil {
+	if _, err := w.file.WriteAt(b, int64(w.offset)); err != nil {
 		return err
+	}
+	if w.offset += len(b); w.offset > w.fileSize {
+		if err := w.prewriteZeros(len(b)); err != nil {
+			return err
+		}
 	}
 	if !safeguard.IsRemoved(safeguard.Fsync) {
 		if err := w.file.SyncData(); err != nil {
@@ -82,8 +91,20 @@ func (w *segmentWriter) writeAndSync(b batch) error {
 		}
 	}
 	current.lastSequence = sequence
-	w.fileSize += len(b)
 	return nil
+}
+
+// prewriteZeros follows a batch that has extended the file. If several more of batchSize would
+// fit, it extends the file by another quarter, so that their syncs need not record its size.
+func (w *segmentWriter) prewriteZeros(batchSize int) error {
+	w.fileSize = w.offset
+	size := min(w.fileSize/4, maxPrewriteBytes)
+	if size < max(minPrewriteBytes, 4*batchSize) {
+		return nil
+	}
+	w.fileSize += size
+	_, err := w.file.WriteAt(make([]byte, size), int64(w.offset))
+	return err
 }
 
 func (w *segmentWriter) startSegment(firstNeeded, salt uint64) (err error) {
@@ -104,6 +125,11 @@ func (w *segmentWriter) startSegment(firstNeeded, salt uint64) (err error) {
 		return err
 	}
 	w.file = file
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	w.fileSize = int(info.Size())
 	return syncDirectory(w.FS, w.Directory)
 }
 
@@ -168,7 +194,7 @@ func (w *segmentWriter) closeFile() {
 	if w.file != nil {
 		_ = w.file.Close() // only a sync establishes durability
 	}
-	w.file, w.fileSize = nil, 0
+	w.file, w.offset = nil, 0
 }
 
 func (w *segmentWriter) close() {

@@ -245,3 +245,13 @@ func TestRecordsWithinTheBatchDelayShareOneSyncUnderCPUPressure(t *testing.T) {
 	require.Len(t, f.syncedPaths, 1)
 	require.Equal(t, []string{"a", "b"}, f.cyclePower())
 }
+
+func TestPrewrittenZerosAreNoGap(t *testing.T) {
+	f := newFixture(t)
+	f.log.writer.SegmentSize = 1 << 20
+	written := f.writeBatches(1000)
+	require.Greater(t, f.log.writer.fileSize, f.log.writer.offset)
+	require.Equal(t, written, f.cyclePower())
+	written = append(written, f.writeBatches(1)...)
+	require.Equal(t, written, f.cyclePower())
+}
