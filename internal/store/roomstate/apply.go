@@ -11,7 +11,7 @@ import (
 const (
 	writeOverheadBytes = int(unsafe.Sizeof(protocol.Write{}))
 	// dirtyRoomBytes exceeds the memory of a room, so that the limit on dirty bytes also
-	// limits the number of records that a checkpoint encodes on the loop.
+	// limits the number of records that a checkpoint captures on the loop.
 	dirtyRoomBytes = 2 << 10
 )
 
@@ -65,6 +65,7 @@ func (m *Machine) applyCommand(r *room, command *protocol.Command, encoded []byt
 		m.addDirtyBytes(s, dirtyRoomBytes)
 	}
 	oldOwner, oldAlarmTime, oldIndexWriteCount := r.header.Owner, r.header.Metadata.AlarmTime, len(s.indexWrites)
+	r.unshareRecord()
 	r.header.ApplyCommand(command)
 	s.updateIndexes(r, oldOwner, oldAlarmTime)
 	if command.Operation == protocol.OpCommit {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
+	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
 const (
@@ -29,7 +30,7 @@ type shardChanges struct {
 
 type roomChanges struct {
 	room        *room
-	record      []byte
+	record      record
 	commits     []encodedCommit
 	changeCount int
 }
@@ -45,12 +46,11 @@ func (m *Machine) Checkpoint(positions []replication.Position, done func(error))
 	table.db.openTables[table] = struct{}{}
 	m.writeChanges(table, changes, m.dirtyBytes*3/2, func(err error) {
 		delete(table.db.openTables, table)
-		for _, c := range changes {
-			if err == nil && m.shards[c.shard.id] == c.shard {
-				m.releaseChanges(c)
-			}
+		if err != nil {
+			done(err)
+		} else {
+			m.releaseShards(table.db, changes, done)
 		}
-		done(err)
 	})
 }
 
@@ -85,10 +85,9 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 		rooms:       make([]roomChanges, len(s.dirtyRooms)),
 		dirtyBytes:  s.dirtyBytes,
 	}
-	var buffer []byte
 	for index, r := range s.dirtyRooms {
-		buffer = m.codec.Append(buffer[:0], &r.record)
-		changes.rooms[index] = roomChanges{r, bytes.Clone(buffer), r.log.commits, r.changeCount}
+		r.isRecordShared = true
+		changes.rooms[index] = roomChanges{r, r.record, r.log.commits, r.changeCount}
 	}
 	return changes
 }
@@ -99,8 +98,10 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 	newOverlay(newIndexSpace(id), c.indexWrites, protocol.KeyRange{}).writeTo(table)
 	table.setKey(encodeSectionKey(id, sectionOwners), c.owners)
 	slices.SortFunc(c.rooms, func(a, b roomChanges) int { return cmp.Compare(a.room.id, b.room.id) })
-	for _, r := range c.rooms {
-		table.setKey(encodeRecordKey(id, r.room.id), r.record)
+	var buffer []byte
+	for index := range c.rooms {
+		buffer = wire.Append(buffer[:0], &c.rooms[index].record)
+		table.setKey(encodeRecordKey(id, c.rooms[index].room.id), buffer)
 	}
 	slices.SortStableFunc(c.rooms, func(a, b roomChanges) int { return len(a.room.id) - len(b.room.id) })
 	var log writeLog
@@ -112,6 +113,22 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 	}
 	table.setKey(encodeSectionKey(id, sectionPosition), c.position)
 	table.splitIfLarge()
+}
+
+// releaseShards releases one shard per iteration of the loop, so that commits do not wait for all of them.
+func (m *Machine) releaseShards(db *database, changes []*shardChanges, done func(error)) {
+	switch {
+	case m.isClosed:
+	case db.isClosed:
+		done(errClosed)
+	case len(changes) == 0:
+		done(nil)
+	default:
+		if c := changes[0]; m.shards[c.shard.id] == c.shard {
+			m.releaseChanges(c)
+		}
+		m.config.Loop.Post(func() { m.releaseShards(db, changes[1:], done) })
+	}
 }
 
 // releaseChanges frees the memory of changes that are now stored.

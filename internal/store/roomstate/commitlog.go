@@ -33,7 +33,10 @@ func (l *commitLog) takeSnapshot() (decodeWrites func() writeLog) {
 
 // dropPrefix forgets the first count commits and releases their memory.
 func (l *commitLog) dropPrefix(count int) {
-	*l = commitLog{commits: append([]encodedCommit(nil), l.commits[count:]...)}
+	remaining := l.commits[count:]
+	if *l = (commitLog{}); len(remaining) > 0 { // the room is busy, so its list will grow as long again
+		l.commits = append(make([]encodedCommit, 0, count+len(remaining)), remaining...)
+	}
 }
 
 // appendWrites appends the writes of commits to log.

@@ -2,6 +2,7 @@ package roomstate
 
 import (
 	"container/list"
+	"slices"
 	"unsafe"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -17,8 +18,17 @@ type room struct {
 	shard *shard
 	log   commitLog
 	// changeCount is the number of applied commands that no checkpoint has stored.
-	changeCount  int
-	cacheElement *list.Element
+	changeCount int
+	// isRecordShared says that a checkpoint may be reading the slices of record.
+	isRecordShared bool
+	cacheElement   *list.Element
+}
+
+// unshareRecord must precede any change of record.
+func (r *room) unshareRecord() {
+	if r.isRecordShared {
+		r.header.Streams, r.outbox, r.isRecordShared = slices.Clone(r.header.Streams), slices.Clone(r.outbox), false
+	}
 }
 
 func (r *room) estimateSize() int {
