@@ -132,3 +132,7 @@ type Task func(ctx context.Context) (result any)
 
 // SessionKeyPrefix starts the keys of a room's roomd.v1 sessions, which a restore omits.
 const SessionKeyPrefix = "d"
+
+// IsObjectKey reports whether key is outside the runtime's records of a room: the room's
+// own record, and those of its timers, sockets, sessions and tasks.
+func IsObjectKey(key []byte) bool { return len(key) == 0 || key[0] < 'a' || key[0] > 'e' }

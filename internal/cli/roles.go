@@ -131,7 +131,7 @@ func newStoreCommand() *cobra.Command {
 	flags.Var(newSizeValue(&config.CheckpointBytes), "checkpoint-bytes", "memory of recent changes that starts a checkpoint")
 	flags.Var(newDurationValue(&config.CheckpointInterval), "checkpoint-interval", "longest time from a change to a checkpoint")
 	flags.Var(newSizeValue(&config.DiskReserveBytes), "disk-reserve-bytes",
-		"free space below which writes are refused (default "+formatSize(store.DefaultDiskReserveBytes)+", or a quarter of a small disk)")
+		"free space below which writes other than deletes are refused (default "+formatSize(store.DefaultDiskReserveBytes)+", or a quarter of a small disk)")
 	flags.Var(newCountValue(&config.ActivationRate), "activation-rate", "most rooms per second that alarms and lost hosts activate")
 	return c.Command
 }

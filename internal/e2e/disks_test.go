@@ -176,6 +176,25 @@ func TestFullDisksRefuseWritesAndCorruptNothing(t *testing.T) {
 	joinRoom(t, load.gatewayURLs[0], "whiteboard/new").putEntry("key", "value")
 }
 
+func TestClientsCanJoinAndDeleteOnDisksBelowTheReserve(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDiskFaults)
+	gatewayURL, stores := cluster.GetManifest().ListGatewayURLs()[0], []string{"store-0", "store-1", "store-2"}
+	writer := joinRoom(t, gatewayURL, "whiteboard/busy")
+	joinRoom(t, gatewayURL, "whiteboard/old").putEntry("key", "value")
+	cluster.setDiskFaults(faultfile.Settings{FreeBytes: 400 << 20}, stores...)
+	for _, store := range stores {
+		cluster.waitForLog(store, "refusing writes")
+	}
+	require.NoError(t, wsjson.Write(newContext(t), writer.Conn, whiteboardFrame{Op: "put", ID: 1, Key: "key", Value: "value"}))
+	writer.requireClose(websocket.StatusTryAgainLater, "stopped committing")
+
+	cluster.runAdmin("move", "whiteboard/old").requireSuccess()
+	reply := joinRoom(t, gatewayURL, "whiteboard/old").sendRequest(whiteboardFrame{Op: "delete", ID: 1, Key: "key"})
+	require.Equal(t, "ack", reply.Type)
+	cluster.setDiskFaults(faultfile.Settings{}, stores...)
+}
+
 func TestStoreSurvivesAFullDiskAtItsManifest(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, enableDiskFaults)

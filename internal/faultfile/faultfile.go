@@ -36,6 +36,8 @@ type Settings struct {
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
 	// IsDiskFull reports no free space, and fails each operation that needs some with ENOSPC.
 	IsDiskFull bool `json:"disk_full,omitempty"`
+	// FreeBytes, unless it is zero, is reported as the free space. No operation fails.
+	FreeBytes uint64 `json:"free_bytes,omitempty"`
 	// NoSpacePrefix fails those operations only for the files whose name starts with
 	// it, as if another program had filled the disk at that moment.
 	NoSpacePrefix string `json:"no_space_prefix,omitempty"`
@@ -119,8 +121,8 @@ type faultyFS struct {
 
 func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
-	if f.injector.settings.Load().IsDiskFull {
-		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	if settings := f.injector.settings.Load(); settings.IsDiskFull || settings.FreeBytes != 0 {
+		usage.AvailBytes, usage.UsedBytes = settings.FreeBytes, usage.TotalBytes-settings.FreeBytes
 	}
 	return usage, err
 }

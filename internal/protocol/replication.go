@@ -134,6 +134,8 @@ type PeerHeartbeat struct {
 	CanLead bool
 	// Leaderships lists the shards in which one of the two stores leads the other.
 	Leaderships []Leadership
+	// IsLowOnSpace says that the sender's free disk space is below its reserve.
+	IsLowOnSpace bool
 }
 
 func (*PeerHeartbeat) Type() MessageType { return TypePeerHeartbeat }
@@ -144,6 +146,9 @@ func (m *PeerHeartbeat) VisitFields(c *wire.Codec) {
 	wire.String(c, &m.Address)
 	wire.Bool(c, &m.CanLead)
 	wire.List(c, &m.Leaderships)
+	if c.HasMore() {
+		wire.Bool(c, &m.IsLowOnSpace)
+	}
 }
 
 // Leadership states that the sender leads Follower in Term, or is Follower and follows the receiver.

@@ -76,7 +76,7 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 	}
 	queue, storeBytes, share := &l.queues[class], &s.proposer.queuedBytes[class], roundShareBytes[class]
 	switch {
-	case s.resources.isDiskFull:
+	case s.isRefusedForSpace(l.shard, command):
 		s.sendStatus(r, protocol.StatusDiskFull)
 	case queue.byteCount >= maxQueuedRounds*share || *storeBytes >= maxStoreQueuedRounds*share:
 		s.sendStatus(r, protocol.StatusBusy)

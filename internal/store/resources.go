@@ -5,21 +5,27 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
 	diskCheckInterval = 250 * time.Millisecond
 	// maxDirtyCheckpoints is the multiple of Config.CheckpointBytes at which the store stops accepting entries.
 	maxDirtyCheckpoints = 4
+	// maxPutBytesPerDelete lets a deletion on a full disk update a counter or an index.
+	maxPutBytesPerDelete = 256
 )
 
 // resourceState says whether the store has the disk space and the memory for more writes.
 type resourceState struct {
-	diskUsage             vfs.DiskUsage
-	isMeasuringDisk       bool
-	isDiskFull            bool
-	isMemoryFull          bool
-	isCheckpointRequested bool
+	diskUsage       vfs.DiskUsage
+	isMeasuringDisk bool
+	// isDiskFull says that free space is below the reserve, and isDiskExhausted that it is below half of that.
+	isDiskFull, isDiskExhausted bool
+	isMemoryFull                bool
+	isCheckpointRequested       bool
 }
 
 // measureDisk keeps a reserve free, so that the checkpoints and compactions in progress can finish.
@@ -47,14 +53,39 @@ func (s *Store) setDiskUsage(usage vfs.DiskUsage) {
 	r.diskUsage = usage
 	s.metrics.diskFreeBytes.Set(float64(usage.AvailBytes))
 	reserve := cmp.Or(uint64(s.config.DiskReserveBytes), min(DefaultDiskReserveBytes, usage.TotalBytes/4))
-	if isFull := usage.AvailBytes < reserve; isFull == r.isDiskFull {
+	isFull, isExhausted := usage.AvailBytes < reserve, usage.AvailBytes < reserve/2
+	switch {
+	case isFull == r.isDiskFull && isExhausted == r.isDiskExhausted:
 		return
-	} else if r.isDiskFull = isFull; isFull {
-		s.config.Logger.Error("the disk is almost full; refusing writes", "free_bytes", usage.AvailBytes, "reserve_bytes", reserve)
-	} else {
+	case isFull:
+		s.config.Logger.Error("the disk is almost full; refusing writes",
+			"free_bytes", usage.AvailBytes, "reserve_bytes", reserve, "accepts_deletes", !isExhausted)
+	default:
 		s.config.Logger.Info("the disk has free space; accepting writes", "free_bytes", usage.AvailBytes)
 	}
+	r.isDiskFull, r.isDiskExhausted = isFull, isExhausted
+	s.replicas.SetLowOnSpace(isFull)
+	s.rooms.SetReclaimsDeletes(isFull)
 	s.updateAppendPause()
+}
+
+// isRefusedForSpace lets a shard that is low on space do what a deletion needs: change
+// owners, open and close sockets, and commit turns that store no data or that delete some.
+func (s *Store) isRefusedForSpace(shard protocol.ShardID, command *protocol.Command) bool {
+	if s.resources.isDiskExhausted || command.Room == protocol.SystemRoom || !s.replicas.IsLowOnSpace(shard) {
+		return s.resources.isDiskExhausted
+	}
+	allowedBytes := 0
+	for _, write := range command.Batch.Writes {
+		switch {
+		case !app.IsObjectKey(write.Key):
+		case write.Kind != protocol.WritePut:
+			allowedBytes += maxPutBytesPerDelete
+		case len(write.Value) > 0: // a socket's tag has no value
+			allowedBytes -= len(write.Key) + len(write.Value)
+		}
+	}
+	return allowedBytes < 0
 }
 
 // checkMemory runs after every entry. It starts a checkpoint, and applies backpressure if that lags.
@@ -77,6 +108,6 @@ func (s *Store) checkpointIfDirty() {
 }
 
 func (s *Store) updateAppendPause() {
-	s.replicas.SetAppendsPaused(s.resources.isDiskFull || s.resources.isMemoryFull)
+	s.replicas.SetAppendsPaused(s.resources.isDiskExhausted || s.resources.isMemoryFull)
 	s.proposer.deferFlush()
 }

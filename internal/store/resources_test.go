@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"math/rand/v2"
 	"strings"
 	"syscall"
 	"testing"
@@ -55,7 +56,7 @@ func TestSmallerReserveLetsDeletesFreeFullDisks(t *testing.T) {
 	c.world.RunFor(3 * time.Second)
 	fullSize := c.nodes[0].measureTableBytes()
 	require.Greater(t, fullSize, int64(200*commitCount))
-	usage := vfs.DiskUsage{AvailBytes: store.DefaultDiskReserveBytes - 1, TotalBytes: 1 << 40}
+	usage := vfs.DiskUsage{AvailBytes: store.DefaultDiskReserveBytes/2 - 1, TotalBytes: 1 << 40}
 	for _, n := range c.nodes {
 		n.disk.TestingSetDiskUsage(usage)
 	}
@@ -69,7 +70,7 @@ func TestSmallerReserveLetsDeletesFreeFullDisks(t *testing.T) {
 	for _, n := range c.nodes {
 		c.powerOff(n)
 		n.disk.TestingSetDiskUsage(usage)
-		n.config.DiskReserveBytes = store.DefaultDiskReserveBytes / 2
+		n.config.DiskReserveBytes = store.DefaultDiskReserveBytes / 4
 		c.startNode(n)
 		c.world.RunFor(2 * time.Second)
 	}
@@ -102,4 +103,36 @@ func TestFailingCheckpointsBoundTheMemoryOfAFollower(t *testing.T) {
 	n.fault.Off()
 	c.moveLeaders(n)
 	c.requireCommits(room, 2000)
+}
+
+func TestDisksBelowTheReserveAcceptOnlyDeletesAndReclaimThem(t *testing.T) {
+	const commitCount = 20 // Pebble compacts many tombstones by itself
+	for _, fullCount := range []int{2, 3} { // With two, the leader's own disk has space.
+		c, commits := startCluster(t, 1, store.Config{CheckpointInterval: time.Second}), newCommits(1, commitCount)
+		for _, commit := range commits {
+			commit.Batch.Writes[0].Value = make([]byte, 100_000)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(commit.Batch.Writes[0].Value)
+		}
+		c.executeAll(append([]protocol.Command{newAcquire(room, hostA)}, commits...)...)
+		c.world.RunFor(3 * time.Second)
+		fullSize := c.nodes[0].measureTableBytes()
+		for _, n := range c.nodes[:fullCount] {
+			n.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: store.DefaultDiskReserveBytes - 1, TotalBytes: 1 << 40})
+		}
+		c.world.RunFor(2 * time.Second)
+
+		const otherRoom = room + "-other"
+		c.executeAll(newAcquire(otherRoom, hostA))
+		isPutComplete := c.submitAll(newCommit(otherRoom, 1, 1))
+		deletion := newCommit(room, 1, commitCount+1)
+		for _, commit := range commits {
+			deletion.Batch.Writes = append(deletion.Batch.Writes, protocol.Write{Kind: protocol.WriteDelete, Key: commit.Batch.Writes[0].Key})
+		}
+		c.executeAll(deletion)
+		c.world.RunFor(3 * time.Second)
+		require.False(t, isPutComplete())
+		for _, n := range c.nodes[:fullCount] { // Pebble removes files in real time.
+			require.Eventually(t, func() bool { return n.measureTableBytes() < fullSize/10 }, 20*time.Second, 10*time.Millisecond)
+		}
+	}
 }

@@ -39,11 +39,12 @@ func (p *peer) addLeadership(g *group, follower protocol.ReplicaID) {
 func (p *peer) sendHeartbeat() {
 	n := p.node
 	p.control.Send(&protocol.PeerHeartbeat{
-		Session:     n.session,
-		View:        n.view.Version,
-		Address:     n.config.AdvertiseAddress,
-		CanLead:     n.canLead(),
-		Leaderships: p.leaderships,
+		Session:      n.session,
+		View:         n.view.Version,
+		Address:      n.config.AdvertiseAddress,
+		CanLead:      n.canLead(),
+		Leaderships:  p.leaderships,
+		IsLowOnSpace: n.disk.isLowOnSpace,
 	})
 }
 
@@ -53,6 +54,7 @@ func (p *peer) onHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat) {
 	isNewProcess := heartbeat.Session != p.session
 	p.heartbeatLink, p.heardAt = l, n.now
 	p.session, p.viewVersion, p.canLead = heartbeat.Session, heartbeat.View, heartbeat.CanLead
+	p.isLowOnSpace = heartbeat.IsLowOnSpace
 	p.advertisesAddress = heartbeat.Address != ""
 	p.setAddress(heartbeat.Address)
 	if isReturning {

@@ -28,11 +28,11 @@ type peer struct {
 	leaderships []protocol.Leadership
 
 	// The last heartbeat, and the link that carried it.
-	heartbeatLink       *link.Link
-	heardAt, aliveSince tick
-	session             uint64
-	viewVersion         protocol.ViewVersion
-	canLead             bool
+	heartbeatLink         *link.Link
+	heardAt, aliveSince   tick
+	session               uint64
+	viewVersion           protocol.ViewVersion
+	canLead, isLowOnSpace bool
 }
 
 // AcceptLink returns the handler for a link that another store has dialed.

@@ -42,13 +42,14 @@ func (m *Machine) Checkpoint(positions []replication.Position, done func(error))
 		changes[index] = m.captureChanges(position)
 	}
 	slices.SortFunc(changes, func(a, b *shardChanges) int { return cmp.Compare(a.shard.id, b.shard.id) })
-	table := &tableWriter{db: m.db}
+	table := &tableWriter{db: m.db, reclaimsDeletes: m.reclaimsDeletes}
 	table.db.openTables[table] = struct{}{}
 	m.writeChanges(table, changes, m.dirtyBytes*3/2, func(err error) {
 		delete(table.db.openTables, table)
 		if err != nil {
 			done(err)
 		} else {
+			m.reclaimSpans(table.reclaimableSpans)
 			m.releaseShards(table.db, changes, done)
 		}
 	})
@@ -108,7 +109,9 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 	var effect overlay
 	for _, r := range c.rooms {
 		log = appendWrites(log[:0], r.commits)
-		effect.rebuild(newValueSpace(id, r.room.id), log, protocol.KeyRange{})
+		space := newValueSpace(id, r.room.id)
+		table.recordDeletes(space, log)
+		effect.rebuild(space, log, protocol.KeyRange{})
 		effect.writeTo(table)
 	}
 	table.setKey(encodeSectionKey(id, sectionPosition), c.position)

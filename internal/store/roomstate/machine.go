@@ -67,6 +67,9 @@ type Machine struct {
 	isUnrepairable          bool
 	isClosed                bool
 
+	reclaimsDeletes bool
+	reclaimQueue    []span // the first is being compacted
+
 	// The scratch space of Apply.
 	codec   wire.Codec
 	command protocol.Command

@@ -23,6 +23,9 @@ type tableWriter struct {
 	writer *sstable.Writer // nil between tables
 	paths  []string
 	err    error
+
+	reclaimsDeletes  bool
+	reclaimableSpans []span
 }
 
 // openTable opens a table if none is open, and reports whether it can be written.
