@@ -38,8 +38,8 @@ type system struct {
 func (s *system) String() string { return s.name }
 
 var allSystems = []*system{
-	{"roomd", startRoomd, map[shape]float64{smallRooms: 25_000, hotRoom: 550}},
-	{"roomd-1-host", startRoomdWithOneHost, map[shape]float64{smallRooms: 28_000, hotRoom: 550}},
+	{"roomd", startRoomd, map[shape]float64{smallRooms: 38_000, hotRoom: 2200}},
+	{"roomd-1-host", startRoomdWithOneHost, map[shape]float64{smallRooms: 38_000, hotRoom: 2200}},
 	{"centrifugo", startCentrifugo, map[shape]float64{smallRooms: 13_000, hotRoom: 32}},
 	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 22_000, hotRoom: 90}},
 	{"nats", startNATS, map[shape]float64{smallRooms: 11_500, hotRoom: 22}},
