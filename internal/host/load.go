@@ -57,8 +57,21 @@ func (r *room) finishLoad(load *pageLoad) {
 		r.dropFenced()
 	default:
 		r.prefetchNextPage(load.keys, &load.result.Page)
-		r.resumeAttempt(func() { r.activity.executor.resumeLoad(load.result.Page, nil) })
+		r.resumeAttempt(func() { r.resumeTurn(load.result.Page) })
 	}
+}
+
+// resumeTurn first lets the links flush a prefetch, which would otherwise leave only after the turn had processed page.
+func (r *room) resumeTurn(page protocol.Page) {
+	if r.activity.prefetch == nil {
+		r.activity.executor.resumeLoad(page, nil)
+		return
+	}
+	r.host.loop.Defer(func() {
+		if r.phase == phaseServing {
+			r.activity.executor.resumeLoad(page, nil)
+		}
+	})
 }
 
 // prefetchNextPage has the store read the next page of a long scan while the turn processes this one.

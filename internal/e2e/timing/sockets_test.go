@@ -8,6 +8,7 @@ import (
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 // hibernationDelay exceeds the idle timeout plus the interval at which a host checks it.
@@ -98,6 +99,29 @@ func BenchmarkEditHibernatedRoom(b *testing.B) {
 			time.Sleep(hibernationDelay)
 			b.StartTimer()
 			require.NoError(b, writer.putEntries("", 1, 100))
+		}
+	})
+}
+
+// BenchmarkEditDuringColdJoin times an edit that arrives just after a join has woken its room.
+func BenchmarkEditDuringColdJoin(b *testing.B) {
+	runSizes(b, "KiB", []int{6554, 65536}, func(b *testing.B, kibibytes int) {
+		address := startCluster(b, "--idle-timeout", "200ms")
+		writer := fillLargeRoom(b, address, kibibytes)
+		for b.Loop() {
+			b.StopTimer()
+			time.Sleep(hibernationDelay)
+			var join errgroup.Group
+			join.Go(func() error {
+				_, _, err := openSocket(b, address, getLargeRoom(0))
+				return err
+			})
+			time.Sleep(5 * time.Millisecond)
+			b.StartTimer()
+			require.NoError(b, writer.putEntries("", 1, 100))
+			b.StopTimer()
+			require.NoError(b, join.Wait())
+			b.StartTimer()
 		}
 	})
 }
