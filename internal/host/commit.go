@@ -217,7 +217,8 @@ func (r *room) submitCommit() {
 			}
 			return
 		}
-		latency := h.loop.Now().Sub(submitTime)
+		a.lockstep.lastCommitTime = h.loop.Now()
+		latency := a.lockstep.lastCommitTime.Sub(submitTime)
 		h.storeLatency.addSample(latency)
 		h.metrics.commitSeconds.Observe(latency.Seconds())
 		r.addUncommittedTurns(-turnCount)

@@ -58,6 +58,7 @@ type activity struct {
 	lastUsed     env.Instant
 	lastEviction env.Instant
 	work         workMeter
+	lockstep     lockstepDetector
 
 	// queue holds the events whose effects have not been collected. An executor
 	// works on a copy of its first elements.

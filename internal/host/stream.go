@@ -183,6 +183,9 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 		s.detach(protocol.Detach{Reason: protocol.DetachRetry})
 		return
 	}
+	if !s.needsProgress { // events that follow an attach may have waited for a move
+		r.host.turnDelayer.delayRoom(r)
+	}
 	for index, input := range message.Events {
 		seq := message.FirstSeq + uint64(index)
 		if seq <= s.receivedSeq && !safeguard.IsRemoved(safeguard.Deduplication) {
@@ -191,9 +194,6 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 		}
 		s.receivedSeq = max(s.receivedSeq, seq)
 		r.queueEvent(s, app.Event{Kind: app.EventInput, Gateway: s.state.Gateway, Stream: s.state.ID, Seq: seq, Input: input})
-	}
-	if !s.needsProgress { // events that follow an attach may have waited for a move
-		r.host.turnDelayer.delayRoom(r)
 	}
 	r.runTurns()
 }

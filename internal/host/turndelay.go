@@ -15,7 +15,8 @@ const (
 	maxTurnDelay   = 20 * time.Millisecond
 	// maxBusyIdleTime is the longest time since its last turn at which a room is likely
 	// to get another event during a delay.
-	maxBusyIdleTime = 200 * time.Millisecond
+	maxBusyIdleTime     = 200 * time.Millisecond
+	minLockstepArrivals = 3
 )
 
 // turnDelayer forms batches while CPUs are scarce. Without CPU pressure, it delays nothing.
@@ -63,16 +64,21 @@ func (d *turnDelayer) getTimeToNextInstant() time.Duration {
 
 func (d *turnDelayer) isEmpty() bool { return d.quietRooms.Len() == 0 && d.busyRooms.Len() == 0 }
 
-// delayRoom must be called after r has queued events from a gateway.
+// delayRoom must be called before r queues events from a gateway.
 func (d *turnDelayer) delayRoom(r *room) {
-	if r.isDelayed || r.activity == nil || r.activity.instance == nil || d.getPeriod() == 0 {
+	a := r.activity
+	if a == nil || a.instance == nil || d.getPeriod() == 0 {
+		return
+	}
+	now := d.loop.Now()
+	if a.lockstep.recordArrival(now, len(a.queue) > 0 || a.inFlightCount > 0); r.isDelayed || a.lockstep.isDetected() {
 		return
 	}
 	if d.isEmpty() {
 		d.timer.Reset(d.getTimeToNextInstant())
 	}
 	r.isDelayed = true
-	if now := d.loop.Now(); now.Sub(r.activity.lastUsed) > maxBusyIdleTime {
+	if now.Sub(a.lastUsed) > maxBusyIdleTime {
 		d.quietRooms.PushBack(delayedRoom{r, now})
 	} else {
 		d.busyRooms.PushBack(delayedRoom{r, now.Add(time.Duration(d.loop.GetCPUPressure() * float64(maxTurnDelay)))})
@@ -94,6 +100,21 @@ func (d *turnDelayer) runDueRooms() {
 		d.timer.Stop()
 	}
 }
+
+// lockstepDetector recognizes a client that sends its next event as soon as the previous one
+// is acknowledged. A delay would not enlarge its batches, and would lower its rate.
+type lockstepDetector struct {
+	lastCommitTime env.Instant
+	arrivalCount   int // consecutive ones that closely followed the room's only outstanding commit
+}
+
+func (l *lockstepDetector) recordArrival(now env.Instant, hasUncommittedEvents bool) {
+	if l.arrivalCount++; hasUncommittedEvents || now.Sub(l.lastCommitTime) > maxBatchPeriod {
+		l.arrivalCount = 0
+	}
+}
+
+func (l *lockstepDetector) isDetected() bool { return l.arrivalCount >= minLockstepArrivals }
 
 // isWaitingForBatch reports whether the queued events of an awake room wait for more.
 func (r *room) isWaitingForBatch() bool {

@@ -65,3 +65,16 @@ func TestHostsUnderCPUPressureCommitAtTheSameInstant(t *testing.T) {
 	require.Len(t, commitTimes, 2)
 	require.WithinDuration(t, commitTimes[0], commitTimes[1], time.Millisecond)
 }
+
+func TestClientThatWaitsForEachAcknowledgmentIsNotDelayed(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	h.process.CPUPressure = 1
+	commitEdit := func() { s.commit("add") }
+	require.Greater(t, c.measureDuration(commitEdit), maxBatchPeriod)
+	for range minLockstepArrivals {
+		commitEdit()
+	}
+	require.Less(t, c.measureDuration(commitEdit), 5*time.Millisecond)
+}
