@@ -9,8 +9,8 @@ import (
 // CPU pressure rises linearly with the utilization of the CPUs that the process
 // may use: from 0 at minPacedUtilization to 1 at fullyPacedUtilization. It scales maxPeriod.
 const (
-	minPacedUtilization   = 0.55
-	fullyPacedUtilization = 0.8
+	minPacedUtilization   = 0.65
+	fullyPacedUtilization = 0.85
 	maxPeriod             = 2 * time.Millisecond
 	// minLoopUtilization exempts a loop that has too little work for batching to free any CPU.
 	minLoopUtilization = 0.05
