@@ -65,7 +65,7 @@ type fanout struct {
 	logStart        uint64 // the index of log[0]
 	logBytes        int    // of all entries ever appended
 	subscriberCount int32
-	blockedCount    int32 // sockets whose connection accepts no more output
+	laggingCount    int32 // sockets with isLagging
 	sessionCount    int32
 	presence        *presenceTable
 
@@ -134,7 +134,7 @@ func (f *fanout) extendRound() {
 	}
 }
 
-func (f *fanout) isLagging() bool {
+func (f *fanout) isRoundLate() bool {
 	return f.remainingVisits > 0 && f.logBytes-f.roundStartBytes > maxRoundBytes
 }
 

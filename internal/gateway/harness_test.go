@@ -107,13 +107,14 @@ type scriptedHost struct {
 // attachment is the host's end of one attempt.
 type attachment struct {
 	*protocol.Attach
-	host           *scriptedHost
-	link           *link.Link
-	messages       []*protocol.Events
-	events         []protocol.Event
-	firstSeq       uint64
-	committedCount int
-	lastOutputSeq  uint64
+	host                      *scriptedHost
+	link                      *link.Link
+	messages                  []*protocol.Events
+	events                    []protocol.Event
+	firstSeq                  uint64
+	committedCount            int
+	eventIntervalMilliseconds uint32
+	lastOutputSeq             uint64
 }
 
 func (c *cluster) addHost() *scriptedHost {
@@ -214,7 +215,10 @@ func (a *attachment) sendOutputs(outputs ...protocol.Output) {
 		a.lastOutputSeq++
 		outputs[index].Seq = a.lastOutputSeq
 	}
-	a.link.Send(&protocol.Outputs{StreamHeader: a.getHeader(), Outputs: outputs, Watermark: max(a.firstSeq, 1) + uint64(a.committedCount) - 1})
+	a.link.Send(&protocol.Outputs{
+		StreamHeader: a.getHeader(), Outputs: outputs, Watermark: max(a.firstSeq, 1) + uint64(a.committedCount) - 1,
+		EventIntervalMilliseconds: a.eventIntervalMilliseconds,
+	})
 }
 
 func (a *attachment) sendDetach(reason protocol.DetachReason) {

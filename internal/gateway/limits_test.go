@@ -194,6 +194,10 @@ func TestFloodIsSlowedInsteadOfClosingMostReaders(t *testing.T) {
 	c.host.isHolding = true
 	broadcastEvents := func(duration time.Duration) {
 		for range duration / tickInterval {
+			a.eventIntervalMilliseconds = 0
+			if report := a.messages[len(a.messages)-1]; 2*report.LaggingSocketCount > report.SocketCount {
+				a.eventIntervalMilliseconds = 10
+			}
 			a.commitEvents(slices.Repeat([]protocol.Output{newBroadcast(strings.Repeat("x", 200))}, len(a.events)-committedCount)...)
 			committedCount = len(a.events)
 			c.RunFor(tickInterval)
@@ -210,6 +214,32 @@ func TestFloodIsSlowedInsteadOfClosingMostReaders(t *testing.T) {
 	broadcastEvents(3 * time.Second)
 	assert.Zero(t, countClosed(clients))
 	assert.Equal(t, socketCount*(1+frameCount), committedCount)
+}
+
+func TestThrottledStreamMeetsHandoffDeadline(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice, target := c.openSocket(testRoom), c.addHost()
+	source := c.host.getLastAttachment()
+	source.eventIntervalMilliseconds = 1000
+	source.sendOutputs()
+	c.RunFor(settleTime)
+	alice.Conn().Write(encodeFrames(16, 500))
+	c.RunFor(2500 * time.Millisecond)
+	require.Len(t, source.events, 1+3)
+
+	target.epoch, target.isHolding = c.host.epoch+1, true
+	source.sendRedirect(target)
+	c.RunFor(settleTime)
+	a := target.getLastAttachment()
+	a.eventIntervalMilliseconds, target.isHolding = 1000, false
+	a.commitEvents()
+	c.RunFor(2 * protocol.StallTimeout)
+	assert.InDelta(t, 21, len(a.events), 2)
+
+	a.eventIntervalMilliseconds = 0
+	c.RunFor(2 * time.Second)
+	assert.Len(t, a.events, 500-3)
+	assert.Zero(t, countClosed([]*client{alice}))
 }
 
 func TestEveryRoomReachesAnOverloadedHost(t *testing.T) {

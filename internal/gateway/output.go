@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/safeguard"
@@ -26,6 +27,7 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	if st.unacknowledgedBytes >= outputAckBytes {
 		st.queueSend()
 	}
+	st.setEventInterval(time.Duration(message.EventIntervalMilliseconds) * time.Millisecond)
 	st.advanceWatermark(message.Watermark)
 }
 

@@ -238,7 +238,11 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 	if !st.wasEverAttached() {
 		st.pausedSince = 0
 	}
-	st.replayEndSeq = st.watermark + uint64(min(len(st.events), maxReplayEvents))
+	replayCount := min(len(st.events), maxReplayEvents)
+	if st.throttle != nil {
+		replayCount = min(replayCount, 1)
+	}
+	st.replayEndSeq = st.watermark + uint64(replayCount)
 	st.endPauseIfReplayed()
 	st.owner, st.previousOwner = st.host.incarnation, st.host.incarnation
 	st.autoResponses = message.AutoResponses

@@ -30,19 +30,19 @@ type socket struct {
 	id     protocol.SocketID
 
 	// Output.
-	logIndex                  uint64 // of the next broadcast, or notSubscribed
-	firstUnicast, lastUnicast *unicast
-	pongs                     *bytes.Buffer // encoded frames, or nil; counted in unicastBytes
-	unicastBytes              int
-	fragmentOffset            int // bytes of the current message that were written
-	presenceSerial            uint64
-	session                   *session // nil without the subprotocol
-	state                     socketState
-	isDirty, isReadingBlob    bool
-	backlogBytes              int32 // in conn after the last write, until it has drained
-	hasLeftRoom               bool  // later broadcasts follow its close event
-	nextDirty                 *socket
-	tags                      []string
+	logIndex                          uint64 // of the next broadcast, or notSubscribed
+	firstUnicast, lastUnicast         *unicast
+	pongs                             *bytes.Buffer // encoded frames, or nil; counted in unicastBytes
+	unicastBytes                      int
+	fragmentOffset                    int // bytes of the current message that were written
+	presenceSerial                    uint64
+	session                           *session // nil without the subprotocol
+	state                             socketState
+	isLagging, isDirty, isReadingBlob bool
+	backlogBytes                      int32 // in conn after the last write, until it has drained
+	hasLeftRoom                       bool  // later broadcasts follow its close event
+	nextDirty                         *socket
+	tags                              []string
 
 	// Input.
 	decoder             websocket.Decoder
@@ -146,6 +146,7 @@ func (s *socket) release() {
 	}
 	s.conn.Close()
 	s.setBacklogBytes(0)
+	s.updateLag()
 	st.sockets.removeSocket(s)
 	st.extendRound()
 	st.worker.sockets.removeSocket(s)

@@ -19,9 +19,6 @@ const (
 	presenceAckDelay = 50 * time.Millisecond
 	// outputAckBytes is the amount of output that is acknowledged without delay, which keeps the outbox short.
 	outputAckBytes = 64 << 10
-	// floodEventInterval is the time between a stream's events while they flood its
-	// readers. That trickle keeps the stall timeout from closing the stream.
-	floodEventInterval = 100 * time.Millisecond
 )
 
 type streamState uint8
@@ -52,7 +49,8 @@ type stream struct {
 	events               []retainedEvent
 	watermark            uint64
 	sentCount, sentBytes int
-	lastProgress         env.Instant // when the watermark advanced, or events became non-empty
+	lastProgress         env.Instant    // when the watermark advanced, or events became non-empty
+	throttle             *eventThrottle // nil unless the host has asked for it
 	// The commit latency is measured for one event at a time.
 	sampledSeq uint64
 	sampledAt  env.Instant
@@ -74,6 +72,7 @@ type stream struct {
 	lastUsed         env.Instant
 
 	isTicking, isBusy, isSendQueued bool
+	hasLagChanged                   bool // the host does not have laggingCount
 }
 
 // openStream returns the stream for a new client of room.
@@ -191,7 +190,7 @@ func (st *stream) addSentBytes(size int) {
 // this gateway can write it, which would otherwise close sockets that do read.
 func (st *stream) canSendEvent() bool {
 	return st.sentCount < min(len(st.events), st.getEventWindow()) &&
-		st.sentBytes < protocol.StreamWindowBytes && !st.isLagging() && !st.isFloodingReaders()
+		st.sentBytes < protocol.StreamWindowBytes && !st.isRoundLate() && !st.isThrottled()
 }
 
 // getEventWindow shrinks the window while the host is behind. A room runs events in
@@ -204,13 +203,6 @@ func (st *stream) getEventWindow() int {
 		return protocol.StreamWindowEvents / 4 // still enough to trigger a lazy commit
 	}
 	return protocol.StreamWindowEvents / 16
-}
-
-// isFloodingReaders reports whether a backlog of input produces more output than most
-// sockets can read. Then the room is too fast, and closing them all would not help.
-func (st *stream) isFloodingReaders() bool {
-	return len(st.events) > protocol.StreamWindowEvents && 2*int(st.blockedCount) > st.sockets.Len() &&
-		(st.sentCount > 0 || st.worker.loop.Now().Sub(st.lastProgress) < floodEventInterval)
 }
 
 func (st *stream) isAckDue(now env.Instant) bool { return st.ackDeadline != 0 && now >= st.ackDeadline }
@@ -237,6 +229,7 @@ func (st *stream) sendEvents() {
 	message := &st.worker.eventsMessage
 	*message = protocol.Events{
 		Stream: st.id, OutputAck: st.outputAck, PresenceAck: st.presenceAck, HasOneSocket: st.openSocketCount == 1,
+		SocketCount: uint32(st.sockets.Len()), LaggingSocketCount: uint32(st.laggingCount),
 		FirstSeq: st.watermark + uint64(st.sentCount) + 1, Events: message.Events[:0],
 	}
 	for st.canSendEvent() && st.host.hasCredit() {
@@ -244,13 +237,14 @@ func (st *stream) sendEvents() {
 		message.Events = append(message.Events, *event)
 		st.sentCount++
 		st.addSentBytes(event.Size())
+		st.recordSentEvent()
 	}
-	if len(message.Events) > 0 || st.unacknowledgedBytes >= outputAckBytes {
+	if len(message.Events) > 0 || st.unacknowledgedBytes >= outputAckBytes || st.hasLagChanged {
 		st.host.link.Send(message)
 	} else if st.ackDeadline != 0 {
 		st.host.link.SendLazily(message)
 	}
-	st.ackDeadline, st.unacknowledgedBytes = 0, 0
+	st.ackDeadline, st.unacknowledgedBytes, st.hasLagChanged = 0, 0, false
 	clear(message.Events)
 }
 

@@ -30,7 +30,7 @@ func (st *stream) markBusy() {
 func (st *stream) needsTicks(now env.Instant) bool {
 	isServed := st.state == streamAttached && st.pausedSince == 0 && st.openSocketCount > 0
 	isWaiting := len(st.pausedSockets) > 0 || st.waitingJoins.Len() > 0 || st.sentCount < len(st.events) ||
-		st.isAckDue(now.Add(presenceAckDelay)) || st.isStalled(now.Add(sweepInterval))
+		st.isThrottled() || st.isAckDue(now.Add(presenceAckDelay)) || st.isStalled(now.Add(sweepInterval))
 	return st.state != streamForgotten && (!isServed || isWaiting)
 }
 

@@ -128,6 +128,7 @@ func (s *socket) flushOutput() (cost int) {
 	case s.isSlowReader():
 		s.abort(closeSlowReader)
 	}
+	s.updateLag()
 	return cost + visitCost
 }
 
@@ -142,7 +143,6 @@ func (s *socket) writeBuffer() (cost int) {
 // setBacklogBytes counts the connection's buffer against the worker's output limit.
 func (s *socket) setBacklogBytes(size int) {
 	if change := size - int(s.backlogBytes); change != 0 {
-		s.stream.blockedCount += min(int32(size), 1) - min(s.backlogBytes, 1)
 		s.backlogBytes = int32(size)
 		s.stream.worker.backlogBytes += change
 		s.stream.worker.output.addBytes(change)

@@ -41,6 +41,8 @@ type testStream struct {
 	// withholdsAcks makes the stream acknowledge neither outputs nor presence.
 	withholdsAcks bool
 
+	eventIntervalMilliseconds uint32
+
 	isAttached  bool
 	watermark   uint64
 	presenceAck uint64
@@ -164,6 +166,7 @@ func (s *testStream) handleDetach(detach *protocol.Detach) {
 }
 
 func (s *testStream) handleOutputs(message *protocol.Outputs) {
+	s.eventIntervalMilliseconds = message.EventIntervalMilliseconds
 	for _, output := range message.Outputs {
 		require.Greater(s.gateway.cluster.t, output.Seq, s.attach.OutputAck)
 		s.outputs, s.attach.OutputAck = append(s.outputs, output), output.Seq

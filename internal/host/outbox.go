@@ -154,6 +154,7 @@ func (s *stream) sendOutputs() {
 	}
 	s.scannedSeq = throughSeq
 	message.StreamHeader, message.Watermark = s.buildHeader(), s.sentWatermark
+	message.EventIntervalMilliseconds = s.room.getEventIntervalMilliseconds()
 	if s.scannedSeq >= box.committedSeq {
 		message.Watermark = s.committedWatermark
 	}

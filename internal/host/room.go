@@ -31,6 +31,7 @@ type room struct {
 	id                  protocol.RoomID
 	phase               phase
 	isMaintenanceQueued bool
+	isThrottled         bool // most of its sockets are lagging
 	isDelayed           bool // it is in host.turnDelayer
 
 	// header is what the store will hold once the submitted commits have applied.

@@ -30,6 +30,8 @@ type stream struct {
 	lastSentSeq uint64 // the last output that was sent
 	scannedSeq  uint64 // every needed output up to here was sent
 
+	socketCount, laggingCount uint32 // as the gateway last reported
+
 	attempt       uint32
 	isDirty       bool
 	isEnding      bool // its EventStreamEnd is queued or has run
@@ -171,6 +173,7 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 	r := s.room
 	s.presenceAck = max(s.presenceAck, message.PresenceAck)
 	s.hasOneSocket = message.HasOneSocket
+	s.recordReaderLag(message)
 	if message.OutputAck > s.outputAck {
 		s.outputAck = message.OutputAck
 		s.settleOutput()

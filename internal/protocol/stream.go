@@ -174,6 +174,8 @@ type Events struct {
 	Events      []Event
 	// HasOneSocket says that no other socket of the stream waits for the sender's presence.
 	HasOneSocket bool
+	// LaggingSocketCount of the stream's SocketCount sockets are far behind the room's output.
+	SocketCount, LaggingSocketCount uint32
 }
 
 func (*Events) Type() MessageType { return TypeEvents }
@@ -187,6 +189,10 @@ func (m *Events) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &m.HasOneSocket)
 	}
+	if c.HasMore() {
+		wire.Uint(c, &m.SocketCount)
+		wire.Uint(c, &m.LaggingSocketCount)
+	}
 }
 
 // Outputs carries committed outputs in Seq order. Seq is per room, so a stream
@@ -198,6 +204,9 @@ type Outputs struct {
 	// Watermark says that the stream's events up to this number have committed,
 	// and that all their outputs are in this message or an earlier one.
 	Watermark uint64
+	// EventIntervalMilliseconds is the least time between the stream's events, until the next
+	// Outputs. It is zero unless most sockets of the room are lagging.
+	EventIntervalMilliseconds uint32
 }
 
 func (*Outputs) Type() MessageType { return TypeOutputs }
@@ -206,6 +215,9 @@ func (m *Outputs) VisitFields(c *wire.Codec) {
 	m.StreamHeader.VisitFields(c)
 	wire.List(c, &m.Outputs)
 	wire.Uint(c, &m.Watermark)
+	if c.HasMore() {
+		wire.Uint(c, &m.EventIntervalMilliseconds)
+	}
 }
 
 // Presence carries presence values, which bypass the output gate. A host sends a

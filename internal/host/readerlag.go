@@ -1,0 +1,40 @@
+package host
+
+import "github.com/mabrook-studio/roomd/internal/protocol"
+
+const (
+	// minLaggingSockets keeps a single slow reader from throttling a room, even if it is the only socket.
+	minLaggingSockets = 2
+	// A throttled room takes an event every throttledIntervalMilliseconds, however many gateways
+	// it has. That progress keeps their stall timeouts from closing the sockets.
+	throttledIntervalMilliseconds = 10
+	maxEventIntervalMilliseconds  = 1000
+)
+
+// recordReaderLag decides whether the room's output outruns most of its sockets, in which case
+// closing the slow readers would not help. Only the host can decide: the input of one
+// gateway, whose own sockets may keep up, produces output for all of them.
+func (s *stream) recordReaderLag(message *protocol.Events) {
+	r := s.room
+	s.socketCount, s.laggingCount = message.SocketCount, message.LaggingSocketCount
+	if s.laggingCount == 0 && !r.isThrottled {
+		return
+	}
+	var socketCount, laggingCount uint32
+	for _, other := range r.streams {
+		if other.isAttached() {
+			socketCount, laggingCount = socketCount+other.socketCount, laggingCount+other.laggingCount
+		}
+	}
+	wasThrottled := r.isThrottled
+	if r.isThrottled = laggingCount >= minLaggingSockets && 2*laggingCount > socketCount; r.isThrottled && !wasThrottled {
+		r.host.metrics.throttlings.Inc()
+	}
+}
+
+func (r *room) getEventIntervalMilliseconds() uint32 {
+	if !r.isThrottled {
+		return 0
+	}
+	return uint32(min(throttledIntervalMilliseconds*len(r.streams), maxEventIntervalMilliseconds))
+}
