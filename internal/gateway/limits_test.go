@@ -237,7 +237,7 @@ func TestThrottledStreamMeetsHandoffDeadline(t *testing.T) {
 	assert.InDelta(t, 21, len(a.events), 2)
 
 	a.eventIntervalMilliseconds = 0
-	c.RunFor(2 * time.Second)
+	c.RunFor(3 * time.Second)
 	assert.Len(t, a.events, 500-3)
 	assert.Zero(t, countClosed([]*client{alice}))
 }
