@@ -12,10 +12,10 @@ import (
 const (
 	maxBatchPeriod = 10 * time.Millisecond
 	minBatchPeriod = maxBatchPeriod / 8
-	maxTurnDelay   = 20 * time.Millisecond
+	maxTurnDelay   = 25 * time.Millisecond
 	// maxBusyIdleTime is the longest time since its last turn at which a room is likely
 	// to get another event during a delay.
-	maxBusyIdleTime     = 200 * time.Millisecond
+	maxBusyIdleTime     = 500 * time.Millisecond
 	minLockstepArrivals = 3
 )
 

@@ -11,7 +11,7 @@ import (
 const (
 	minPacedUtilization   = 0.65
 	fullyPacedUtilization = 0.85
-	maxPeriod             = 2 * time.Millisecond
+	maxPeriod             = time.Millisecond
 	// minLoopUtilization exempts a loop that has too little work for batching to free any CPU.
 	minLoopUtilization = 0.05
 	utilizationWindow  = 100 * time.Millisecond
