@@ -11,12 +11,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/wire"
 )
 
-const (
-	// checkpointPauseFactor is the pause after staging a shard, as a multiple of the time that it took.
-	checkpointPauseFactor = 3
-	maxCheckpointPause    = 20 * time.Millisecond
-)
-
 // shardChanges is an immutable copy of what a checkpoint stores for one shard. The
 // shard keeps its changes until the checkpoint has succeeded, so a failure needs no undo.
 type shardChanges struct {
@@ -56,7 +50,7 @@ func (m *Machine) Checkpoint(positions []replication.Position, done func(error))
 }
 
 // writeChanges stages one shard per job, and then commits the checkpoint. It pauses between
-// jobs, so that commits do not compete with a burst of work, until the dirty bytes reach urgentBytes.
+// jobs until the dirty bytes reach urgentBytes.
 func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urgentBytes int, done func(error)) {
 	if len(changes) == 0 {
 		m.runJob(table.db, func() error { return table.db.commitCheckpoint(table) }, done)
@@ -70,7 +64,7 @@ func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urge
 	}, func(error) { // the last job reports any error
 		var pause time.Duration
 		if m.dirtyBytes < urgentBytes {
-			pause = min(checkpointPauseFactor*loop.Now().Sub(start), maxCheckpointPause)
+			pause = m.getCheckpointPause(loop.Now().Sub(start))
 		}
 		loop.AfterFunc(pause, func() { m.writeChanges(table, changes[1:], urgentBytes, done) })
 	})

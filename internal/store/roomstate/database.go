@@ -45,6 +45,9 @@ type database struct {
 	tableCount atomic.Uint64
 	// corruption and backgroundError are set by Pebble's goroutines and polled by the loop.
 	corruption, backgroundError atomic.Pointer[error]
+	// sublevelCount is the depth of level 0 after the last checkpoint.
+	sublevelCount     atomic.Int32
+	isCompactionPaced atomic.Bool
 
 	// These fields belong to the loop.
 	iterators     map[*pebble.Iterator]struct{}
@@ -64,7 +67,7 @@ func openDatabase(config *Config) (*database, error) {
 		openTables: map[*tableWriter]struct{}{},
 	}
 	d.options = &pebble.Options{
-		FS:                    manifestFS{config.FS, config.Logger},
+		FS:                    manifestFS{pacedFS{config.FS, &d.isCompactionPaced}, config.Logger},
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		CacheSize:             int64(config.CacheBytes),
 		DisableWAL:            true,
@@ -135,6 +138,7 @@ func (d *database) closeIterator(iterator *pebble.Iterator) {
 
 // close waits for the running jobs. Later ones fail with errClosed.
 func (d *database) close() {
+	d.isCompactionPaced.Store(false)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isClosed {

@@ -188,6 +188,7 @@ func (m *Machine) runJob(db *database, work func() error, done func(error)) {
 }
 
 func (m *Machine) checkHealth() {
+	m.updateCompactionPacing()
 	if cause := m.db.corruption.Swap(nil); cause != nil {
 		m.handleCorruption(*cause)
 	} else if err := m.db.backgroundError.Swap(nil); err != nil {

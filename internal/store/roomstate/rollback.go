@@ -32,6 +32,7 @@ func (d *database) commitCheckpoint(table *tableWriter) error {
 	if err := table.ingestTables(); err != nil {
 		return err
 	}
+	d.sublevelCount.Store(d.pebble.Metrics().Levels[0].Sublevels)
 	if err := d.moveMarker(); err != nil { // the checkpoint has taken effect, so it must not report a failure
 		d.backgroundError.Store(&err)
 	}

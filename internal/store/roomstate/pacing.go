@@ -1,0 +1,66 @@
+package roomstate
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Replicas receive the same writes, so their checkpoints and compactions coincide. Both
+// pause after each step, so that commits do not compete with a burst of work.
+// A factor is the pause as a multiple of the step's duration.
+const (
+	checkpointPauseFactor = 3
+	maxCheckpointPause    = 20 * time.Millisecond
+	// maxPressureScale multiplies the pauses of a checkpoint at full CPU pressure.
+	maxPressureScale = 3
+
+	compactionPauseFactor = 7
+	minCompactionStep     = time.Millisecond
+	maxCompactionPause    = 20 * time.Millisecond
+	// maxPacedSublevels is the depth of level 0 at which compactions have fallen behind, and run at full speed.
+	maxPacedSublevels = l0CompactionThreshold + 4
+
+	// compactionCategory is how Pebble labels the files that a compaction creates.
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+)
+
+func (m *Machine) getCheckpointPause(stepDuration time.Duration) time.Duration {
+	scale := 1 + (maxPressureScale-1)*m.config.Loop.GetCPUPressure()
+	return time.Duration(scale * float64(min(checkpointPauseFactor*stepDuration, maxCheckpointPause)))
+}
+
+func (m *Machine) updateCompactionPacing() {
+	m.db.isCompactionPaced.Store(m.config.Loop.GetCPUPressure() > 0 && m.db.sublevelCount.Load() < maxPacedSublevels)
+}
+
+// pacedFS pauses a compaction at its writes while isPaced is set.
+type pacedFS struct {
+	vfs.FS
+	isPaced *atomic.Bool
+}
+
+func (p pacedFS) Unwrap() vfs.FS { return p.FS }
+
+func (p pacedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := p.FS.Create(path, category)
+	if err != nil || category != compactionCategory {
+		return file, err
+	}
+	return &pacedFile{File: file, isPaced: p.isPaced, stepStart: time.Now()}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	isPaced   *atomic.Bool
+	stepStart time.Time
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	if duration := time.Since(f.stepStart); duration >= minCompactionStep && f.isPaced.Load() {
+		time.Sleep(min(compactionPauseFactor*duration, maxCompactionPause))
+		f.stepStart = time.Now()
+	}
+	return f.File.Write(data)
+}
