@@ -106,7 +106,7 @@ func TestFailingCheckpointsBoundTheMemoryOfAFollower(t *testing.T) {
 }
 
 func TestDisksBelowTheReserveAcceptOnlyDeletesAndReclaimThem(t *testing.T) {
-	const commitCount = 20 // Pebble compacts many tombstones by itself
+	const commitCount = 20                  // Pebble compacts many tombstones by itself
 	for _, fullCount := range []int{2, 3} { // With two, the leader's own disk has space.
 		c, commits := startCluster(t, 1, store.Config{CheckpointInterval: time.Second}), newCommits(1, commitCount)
 		for _, commit := range commits {
