@@ -2,7 +2,7 @@
 # flags: --host-count 2 --gateway-count 4 --gateway-flag=--loops=1 --processes 4 --controller-flag=--disable-load-shedding
 name: last-survivor
 warmup: 1s
-duration: 15s
+duration: 17s
 classes:
   - name: board
     rooms: 13000
@@ -22,5 +22,5 @@ classes:
     slow_readers: {share: 0.01, pause: 5s}
 schedule:
   - {at: 0s, action: restart, node: host-1}
-  - {at: 7s, action: pause, node: host-0, duration: 2s}
-  - {at: 12s, action: pause, node: store-0, duration: 2s}
+  - {at: 9s, action: pause, node: host-0, duration: 2s}
+  - {at: 14s, action: pause, node: store-0, duration: 2s}
