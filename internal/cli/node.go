@@ -122,8 +122,9 @@ func (c *nodeCommand) startRole() (_ env.Loop, role node.Node, err error) {
 		logger := c.settings.config.Logger
 		logger.Warn("fault injection is enabled", "fault_file", c.faultFilePath)
 		c.faults = faultfile.Watch(c.faultFilePath, logger)
-		for index, loop := range loops {
-			loops[index] = c.faults.WrapLoop(loop)
+		// Connections cannot move between wrapped loops. Only gateways have several, and they do not read a loop's wall time.
+		if len(loops) == 1 {
+			loops[0] = c.faults.WrapLoop(loops[0])
 		}
 	}
 	err = callOnLoop(context.Background(), loops[0], func() (err error) {
