@@ -46,13 +46,71 @@ run. The second run also includes unrelated changes, among them the pacing of ev
 7. **An idle host queried dead stores 25 times per second.** With two of three stores down it used 3.9% of a core, against
    0.9% when healthy. With a backoff to 5 per second, it uses 1.5%.
 
+## Second pass
+
+These runs had 4 CPUs to themselves, on a machine with a load average near 20 and a shared disk. Builds alternated. Each value is one run
+of 3 iterations. "Before" is 441f453 and "after" is 567748d, which also has unrelated changes to batching and to the store.
+
+| Feature | Size | Before | After |
+|---|---|---|---|
+| Scan of a log (s) | 100,000 entries | 0.21, 2.02, 0.29 | 0.31, 0.33, 0.34 |
+| | 1,000,000 | 4.8, 4.9, 4.9 | 2.9, 3.3, 2.6 |
+| Joins of one 1 MiB room (/s) | 5,000 at once | 284 | 1,089 |
+| Edit during a cold join (ms) | 64 MiB | 596, 604, 536 | 311, 256, 227 |
+| Join of a hibernated room (ms) | 6.4 MiB | 34, 40, 60 | 55, 54, 62 |
+| | 64 MiB | 288, 515, 343 | 392, 418, 442 |
+| Join of an awake room (ms) | 6.4 MiB | 17, 14, 21 | 27, 28, 40 |
+| | 64 MiB | 125, 136, 130 | 112, 138, 140 |
+| One edit (ms) | 100 KiB | 4.1, 4.2, 4.7 | 3.4, 4.7, 4.1 |
+| | 1,000 KiB | 23, 26, 24 | 22, 25, 23 |
+
+The short scan and the 6.4 MiB joins became slower. The awake join's loss appears between 1feed78 and ca36860, before the changes
+below. All three start right after a burst of edits, so the likely cause is batching under CPU pressure that has not decayed yet.
+
+8. **The scan was not superlinear. It had a step.** 100,000 entries fit in a room's 32 MiB cache. Beyond that, each entry was
+   loaded, inserted and evicted, at six B-tree searches, and the scan also evicted the room's hot keys. A long scan of a cache
+   that is three quarters full now reads its page in place, and any scan seeks again only after a change. By itself that took a million
+   entries from 6.4 to 2.6 s (one pair), which is 9 times the short scan. I rejected bypassing the cache for every long scan:
+   a 10 MiB room that is listed on each join would then always be read from the store.
+9. **Mass joins were limited by the host copying one snapshot per socket.** A third of its time was regrowing buffers that
+   it dropped after each flush. With 500 joins:
+
+   | Build | Joins/s | Another room's median edit (ms) |
+   |---|---|---|
+   | 953d73a | 314, 345, 325 | 13, 14, 12 |
+   | A link keeps a large buffer while it uses it | 438, 453, 413 | 11, 11, 12 |
+   | Gateways also cache shared chunks | 1,235, 1,141, 1,049 | 4.5, 7.6, 6.6 |
+
+   The host assigns chunks to 64 slots of the link, so nothing is hashed and no lookup can miss. The gateway's system calls are now
+   82% of its time, and the host uses a fifth of a core.
+10. **The prefetch of gap 6 never overlapped the turn,** which is why it had gained nothing. A loop runs computations before it
+    flushes, so the request left after the page had been processed. Flushing first cut an edit's wait during a cold 64 MiB join from
+    354, 449, 346 ms to 311, 256, 227 ms. The whole join shows no gain in the table above, and I did not find out why.
+
+### The clients
+
+The Go client edits a whiteboard (`-bench Client`). The TypeScript client runs `sdk/js/test/benchmark.js` under Node 20, on a stub
+transport and with `--cluster` on a recorder room, at the gateway's default rate limit. Its three values come from one process.
+
+| Client | Operation | Sizes | Results |
+|---|---|---|---|
+| Go | One edit (ms) | 100 B; 100 KiB; 1,000 KiB | 1.1, 1.2, 1.3; 4.6, 3.8, 4.1; 26, 20, 24 |
+| | Queued edits (thousand/s) | 10,000; 100,000 | 51, 49, 48; 50, 59, 48 |
+| | Join (ms) | 64 KiB; 6.4 MiB; 64 MiB | 3.3, 3.8, 3.2; 39, 34, 53; 218, 274, 294 |
+| TypeScript, stub | Queued text of 64 B (µs each) | 10,000; 100,000 | 3.8, 1.4, 2.5; 1.2, 1.2, 1.1 |
+| | 15 queued texts (µs each) | 100 KiB; 1,000 KiB | 26, 10, 8; 162, 84, 78 |
+| TypeScript, cluster | Queued text of 64 B (µs each) | 10,000; 100,000 | 25, 19, 14; 50, 50, 50, which is the rate limit |
+| | 15 queued texts (ms each) | 100 KiB; 1,000 KiB | 0.9, 0.7, 0.6; 7.1, 7.4, 6.8 |
+
+Neither grows faster than its input. A large join takes the Go client twice as long as the benchmark's plain socket, which discards the bytes.
+
 ## Gaps that remain
 
-- A cold join of a 64 MiB room still reads and encodes it in one turn, a page at a time. Only that room waits: another
-  room on the host had a median edit latency of 3 to 8 ms meanwhile.
-- A blob moves 128 KiB per round trip. The awake 64 MiB join took twice as long in the later build, about 2 ms per
-  chunk, which is the period of loop pacing. I did not isolate the cause.
-- During mass joins of a 1 MiB room, another room's median edit latency was 20 to 32 ms. Reducing the bulk link's
-  window from 32 chunks to 8 or 2 changed that median from 6-14 ms to 5-10 or 5-7 ms, and joins from 190-412 /s to
-  162-248 or 88-106 /s (two runs each). I kept 32.
+- A cold join of a 64 MiB room still reads and encodes it in one turn, and that room's edits wait. Avoiding that needs an
+  application that builds its snapshot over several turns.
+- A 1,000 KiB edit takes 23 ms. Profiles show no single cause: copies are 26 to 42% of each process's time, spread over about 20
+  places, and the value is logged twice, as a write and as a broadcast.
+- A blob moves 128 KiB per round trip, so a single large join slows with every delay of a loop.
+- Reducing the bulk link's window from 32 chunks to 8 or 2 changed another room's median edit during mass joins from 6-14 ms to 5-10
+  or 5-7 ms, and joins from 190-412 /s to 162-248 or 88-106 /s (two runs each, before gap 9). I kept 32.
 - A room at its storage limit still measures itself once after each wake or move.

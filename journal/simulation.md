@@ -55,6 +55,8 @@ A model that had not written these changes reviewed each one.
 - Seed 140223: an attached owner stalled for 0.9 s, made a little progress and then failed. A slow owner is not a
   handoff, so such a stall of the room's own host is deducted from the pause. The limit did not change.
 - Seed 284607 showed two gaps in that accounting: overlapping isolations, and a stall that only keepalives followed.
+- Stalls were then still recorded per room and confirmed by any attached link. They are now per stream, and count only if
+  the socket's own attachment began before the stall and survived it. Seeds 300,000 to 302,499 pass with that rule.
 - The probe took an alarm for late when a host's clock had been about 10 s ahead. It now also compares epochs.
 
 ## What it cannot find
