@@ -39,10 +39,10 @@ func (s *system) String() string { return s.name }
 
 var allSystems = []*system{
 	{"roomd", startRoomd, map[shape]float64{smallRooms: 38_000, hotRoom: 2200}},
-	{"roomd-1-host", startRoomdWithOneHost, map[shape]float64{smallRooms: 38_000, hotRoom: 2200}},
+	{"baseline", startBaseline, map[shape]float64{smallRooms: 11_000, hotRoom: 1500}},
 	{"centrifugo", startCentrifugo, map[shape]float64{smallRooms: 13_000, hotRoom: 32}},
-	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 22_000, hotRoom: 90}},
-	{"nats", startNATS, map[shape]float64{smallRooms: 11_500, hotRoom: 22}},
+	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 18_000, hotRoom: 90}},
+	{"nats", startNATS, map[shape]float64{smallRooms: 10_000, hotRoom: 22}},
 	{"workerd", startWorkerd, map[shape]float64{smallRooms: 3100, hotRoom: minSearchRate}},
 }
 

@@ -27,6 +27,7 @@ var (
 	stepDuration     = flag.Duration("duration", 30*time.Second, "how long each rate is measured")
 	systemNames      = flag.String("systems", joinNames(allSystems), "the systems to compare")
 	measurementNames = flag.String("measurements", joinNames(allMeasurements), "the figures to measure")
+	baselinePath     = flag.String("baseline", "roomd", "the roomd `executable` of the system \"baseline\", such as an earlier release")
 	fixedRate        = flag.Float64("rate", 0, "try only this many edits/s instead of searching")
 )
 

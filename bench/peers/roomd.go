@@ -12,22 +12,21 @@ import (
 
 // startRoomd starts the cluster of "roomd dev", with default settings.
 func startRoomd(ctx context.Context, d *deployment) (loadgen.Config, error) {
-	return startCluster(ctx, d, func(*devcluster.Config) {})
+	return startCluster(ctx, d, "roomd")
 }
 
-// startRoomdWithOneHost has one application process, as Centrifugo has.
-func startRoomdWithOneHost(ctx context.Context, d *deployment) (loadgen.Config, error) {
-	return startCluster(ctx, d, func(config *devcluster.Config) { config.HostCount = 1 })
+// startBaseline is like startRoomd, with another build.
+func startBaseline(ctx context.Context, d *deployment) (loadgen.Config, error) {
+	return startCluster(ctx, d, *baselinePath)
 }
 
-func startCluster(ctx context.Context, d *deployment, adjustConfig func(*devcluster.Config)) (loadgen.Config, error) {
+func startCluster(ctx context.Context, d *deployment, executable string) (loadgen.Config, error) {
 	scriptPath := filepath.Join(d.directory, "pinned-roomd")
-	script := fmt.Sprintf("#!/bin/sh\nexec taskset --cpu-list %q roomd \"$@\"\n", *serverCPUs)
+	script := fmt.Sprintf("#!/bin/sh\nexec taskset --cpu-list %q %q \"$@\"\n", *serverCPUs, executable)
 	if err := os.WriteFile(scriptPath, []byte(script), 0o700); err != nil {
 		return loadgen.Config{}, err
 	}
 	config := devcluster.NewConfig(scriptPath, filepath.Join(d.directory, "data"), d.basePort)
-	adjustConfig(&config)
 	cluster, err := devcluster.Start(ctx, config)
 	if err != nil {
 		return loadgen.Config{}, err
