@@ -74,9 +74,9 @@ func (p *pacer) updatePressure(loopUtilization float64) {
 	}
 	// Larger batches lower the utilization, so a full step would oscillate. Pressure
 	// falls more slowly than it rises, because too little of it builds a backlog.
-	if change := min(max(share, 0), 1) - p.pressure; change > 0 {
+	if change := min(share, 1) - p.pressure; change > 0 {
 		p.pressure += change * pressureGrowth
 	} else {
-		p.pressure += change * pressureDecay
+		p.pressure = max(p.pressure+change*pressureDecay, 0) // idle CPUs make share negative
 	}
 }

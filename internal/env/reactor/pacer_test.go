@@ -15,7 +15,7 @@ func TestPacerPausesOnlyABusyLoopOnBusyCPUs(t *testing.T) {
 	var times cpuTimes
 	p := pacer{readCPUTimes: func() cpuTimes { return times }}
 	measurePause := func(iterationTime time.Duration, cpuUtilization float64) (pause time.Duration) {
-		for range 3 * time.Second / interval {
+		for range 10 * utilizationWindow / interval {
 			now = now.Add(interval)
 			times.busySeconds += cpuUtilization * interval.Seconds()
 			times.idleSeconds += (1 - cpuUtilization) * interval.Seconds()
