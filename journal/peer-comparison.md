@@ -20,4 +20,7 @@ run used 40 ms. That machine was slower, and the p99 was 110-145 ms at almost an
 3 edits/s, which says nothing about the library. 25 ms leaves a margin. Long searches also exhausted the time limit:
 the small-room figures of the first round were lost, and the third round stopped early.
 
-**The generator limits the large room** near 2.5 million deliveries/s. A third of its profile is under the room's mutex.
+**The generator limited the large room** near 2.5 million deliveries/s, or 550 edits/s, with a third of its profile
+under the room's mutex. Each loop now compares a socket's further updates of one read with those that the checker has
+accepted, and takes the mutex once per read. A test shows that the results are identical. Servers that seemed to stop at
+550 edits/s then delivered 1,500 at a p99 of 53 ms, and v0.1.0 passes 1,000 too. **That gain is the instrument's, not the product's.**

@@ -1,5 +1,7 @@
 # Throughput of small rooms on four cores
 
+[batching.md](batching.md) continues this entry, and replaces its loop period and turn delay.
+
 ## Problem
 
 The goal was 42,000 edits/s of `small-rooms` at p99 <= 50 ms, with ten server processes on four cores. **It was

@@ -8,7 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// The maxima apply at full CPU pressure. journal/throughput.md has the alternatives.
+// The maxima apply at full CPU pressure. journal/batching.md has the alternatives.
 const (
 	maxBatchPeriod = 10 * time.Millisecond
 	minBatchPeriod = maxBatchPeriod / 8

@@ -25,7 +25,7 @@ const (
 //
 // A loop that wakes for every message pays for a context switch, cold caches and a write
 // per link each time, and makes its peers do the same. While CPUs are scarce, it therefore
-// lets events accumulate. Otherwise a pause would only add latency; see journal/throughput.md.
+// lets events accumulate. Otherwise a pause would only add latency; see journal/batching.md.
 type pacer struct {
 	readCPUTimes                func() cpuTimes
 	cpuTimes                    cpuTimes // at windowStart, or zero

@@ -1,0 +1,82 @@
+# Waiting once instead of at every hop
+
+## Problem
+
+[throughput.md](throughput.md) ended with 14,500-20,800 edits/s of `small-rooms` at p99 <= 50 ms, half of the goal, and
+with CPU time to spare. Every loop paused up to 4 ms under CPU pressure, an edit crosses eight loops, and a busy room
+waited 20 ms more. The delays alone could add up to the whole limit. Pressure also took a second to build, and the
+backlog of that second reached into short measurements.
+
+Figures marked "quiet" are from an otherwise idle 32-core virtual machine, with the servers on four cores and runs of
+4-5 s in alternation. "Loaded" is the same type of machine at a load average of 20-37, where an edit costs 40% more.
+
+## Where to wait
+
+A batch keeps its size from hop to hop, so one wait is enough. The host is the place for it: a wait there shares the
+commit, the log entry, the sync and the socket writes. Three hosts that wait independently still cause three rounds, so
+they use common instants of the wall clock.
+
+| Quiet, 36,000 edits/s, pressure fixed at 1 | p50 (ms) | p99 (ms) | Stores (µs per edit) |
+|---|---|---|---|
+| Instants every 5 ms, and the 4 ms pauses | 41, 47, 41 | 77, 85, 58 | 23, 25, 22 |
+| Every 5 ms; only gateways pause, for 2 ms | 28, 53, 31 | 71, 143, 64 | 31, 34, 32 |
+| Every 10 ms | 28, 38, 28 | 49, 81, 75 | 23, 26, 24 |
+| **Every 10 ms, two loops per gateway** | 23, 27, 24 | 45, 71, 52 | 24, 27, 26 |
+
+The two middle rows gave the stores' fixed cost, 3 ms of CPU per round; [store-cost.md](store-cost.md) reduces it. A
+gateway's one thread ran 75% of the time and waited for a CPU in the rest, so output queued there while a core was idle.
+Two loops had shown no gain under the old pauses.
+
+## Clients that wait for each acknowledgment
+
+An open-loop benchmark hid that this halved the rate of a closed loop: such a client sends nothing more during a delay.
+A host now exempts a room after three events in a row that each closely followed its only commit.
+
+| Loaded, edits/s, one run each | 8 rooms x 1 sender | 64 x 1 | 16 x 4 | 500 x 1 | 200 x 5 |
+|---|---|---|---|---|---|
+| Before, two runs | 4,100, 3,400 | 14,800, 12,900 | 15,200, 18,200 | 31,200, 39,900 | 50,300, 52,000 |
+| Instants, 2 ms pauses, pressure from 55% | 2,600 | 7,900 | 16,700 | 28,600 | 51,600 |
+| With the exemption | 2,900 | 11,700 | 11,400 | 36,100 | 53,200 |
+| **Also 1 ms pauses, pressure from 65%** | 3,900 | 13,000 | 13,100 | 33,200 | 55,700 |
+| No pauses, pressure from 65% | 5,100 | 17,400 | 15,500 | 46,900 | 61,400 |
+
+Several such senders in one room are not recognized. Without pauses they do best, but an open loop does worst.
+
+## Parameters
+
+| Quiet, 42,000 edits/s | p99 (ms) | Cores |
+|---|---|---|
+| No pauses | 97, 141, 143 | 3.74, 3.85, 3.77 |
+| 1 ms pauses, six runs | 98, 68, 114, 56, 55, 88 | 3.35-3.72 |
+| 2 ms pauses | 195, 65, 63 | 3.53, 3.55, 3.32 |
+| **1 ms, and a delay of 25 ms instead of 20** | 44, 63, 86 | 3.22, 3.55, 3.54 |
+| 1 ms, and 30 ms for every room with a turn in the last second | 57, 68, 74 | 3.38, 3.46, 3.49 |
+| `GOMAXPROCS=2` | 67, 97, 67 | 3.42, 3.82, 3.49 |
+| Kernel time slices of 10 ms for gateways, and 1 ms for the others | 59, 70, 56 | 3.57, 3.58, 3.41 |
+| Huge pages for the heaps | 73, 108, 58 | 3.61, 3.59, 3.45 |
+| A generator that polls | 49, 51, 47 | 3.29, 3.35, 3.41 |
+
+Only the first and the last row differ clearly from the rest. On loopback, a write pays for waking its reader, which is
+a tenth of the gateways' time. A polling generator would remove that from the figures without improving the product, so
+the generator still blocks. Reno instead of BBR, and delayed acknowledgments from the start, changed nothing (loaded).
+
+## Gateways
+
+| Change | Measured alone (loaded) |
+|---|---|
+| Streams that only have edits in progress are checked every 100 ms, not every 10 | 2.3% to 0.6% of the profile |
+| Output is decoded in the read buffer, and a busy stream reuses its queues | 2.2 to 0.9 KB allocated per edit. The two were not measured apart. |
+
+## What is left
+
+At 42,000 edits/s an edit costs about 45 µs in gateways, 18 in hosts and 18 in stores. Two thirds of the gateways' part
+are 2.3 socket writes of 12 µs each. The hosts' profile is flat, and mostly cache misses on a room's first use in a batch:
+the turn is 32%, with 9% for JSON and 8% for the key cache.
+
+Holding output at gateways until a deadline counted from the edit's arrival would absorb a slow commit, and was estimated
+to save 7%. It was not built: it raises every edit's latency to that deadline.
+
+## Light load
+
+`bench/floor` gave 1.0-1.3 ms for eight hops and a sync, and roomd 1.9-2.1 ms at 200 edits/s (loaded). Blocking in
+`epoll_wait` instead of parking in Go's poller gave 1.9-2.6 ms and used 0.3-0.5 cores more.
