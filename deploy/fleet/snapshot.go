@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shirou/gopsutil/v4/cpu"
+	"github.com/shirou/gopsutil/v4/net"
 	"github.com/spf13/cobra"
 )
 
@@ -74,11 +75,17 @@ func (l *launcher) sampleMachine() (sample, error) {
 		return sample{}, errors.Join(errors.New("the machine's CPU time is unavailable"), err)
 	}
 	t := times[0]
-	return sample{ID: fmt.Sprintf("machine-%d", l.machineIndex), Role: roleMachine, Time: time.Now(), Series: map[string]float64{
+	series := map[string]float64{
 		cpuSeries:                     t.User + t.Nice + t.System + t.Irq + t.Softirq,
 		"machine_steal_seconds_total": t.Steal,
 		"machine_cores":               float64(runtime.NumCPU()),
-	}}, nil
+	}
+	devices, err := net.IOCounters(true)
+	for _, device := range devices {
+		series[fmt.Sprintf("machine_sent_packets_total{device=%q}", device.Name)] = float64(device.PacketsSent)
+		series[fmt.Sprintf("machine_received_packets_total{device=%q}", device.Name)] = float64(device.PacketsRecv)
+	}
+	return sample{ID: fmt.Sprintf("machine-%d", l.machineIndex), Role: roleMachine, Time: time.Now(), Series: series}, err
 }
 
 func (l *launcher) fetchMonitoringPath(p process, path string) (string, error) {

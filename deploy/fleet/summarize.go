@@ -93,7 +93,7 @@ func writeAllSeries(w io.Writer, r roleInterval) {
 		values := r.series[series]
 		sum := values.getSum()
 		switch match := countPattern.FindStringSubmatch(series); {
-		case sum == 0 || strings.HasPrefix(series, "process_") || series == viewTimeSeries:
+		case sum == 0 || strings.HasPrefix(series, "process_") || strings.HasPrefix(series, "roomd_node_info") || series == viewTimeSeries:
 		case match != nil:
 			name, labels := match[1], match[2]
 			fmt.Fprintf(w, "%s%s\t%.1f/s\tmean %.3g, p50 <= %g, p99 <= %g\n", name, labels, sum, r.series[name+"_sum"+labels].getSum()/sum,
