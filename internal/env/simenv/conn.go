@@ -42,6 +42,7 @@ type conn struct {
 	isReadPaused        bool
 	isMoving            bool
 	isReset             bool
+	hasSent             bool
 }
 
 func (n *Network) newConn(process *Process, r route) *conn {
@@ -138,7 +139,8 @@ func (c *conn) discardOutput(keptSize int) {
 }
 
 func (c *conn) send(s segment) {
-	s.arrival = c.process.Now().Add(c.network.drawDelay(c.route))
+	s.arrival = c.network.queueWrite(c.route, len(s.data), !c.hasSent).Add(c.network.drawDelay(c.route))
+	c.hasSent = true
 	c.output = append(c.output, s)
 	c.outputSize += len(s.data)
 	c.scheduleDelivery()

@@ -31,6 +31,7 @@ type Network struct {
 	conns     list.List // the open *conn
 	blocked   map[route]bool
 	latencies map[route]Latency
+	queues    map[route]*transmitQueue // by routes with only one end
 	onHeal    []func()
 	lastPort  int
 }
@@ -48,6 +49,7 @@ func newNetwork(world *World) *Network {
 		listeners:  map[string]*listener{},
 		blocked:    map[route]bool{},
 		latencies:  map[route]Latency{},
+		queues:     map[route]*transmitQueue{},
 		lastPort:   32767,
 	}
 }

@@ -1,0 +1,42 @@
+package simenv
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+// Bandwidth limits each direction of a machine's network interface. All connections share one queue.
+type Bandwidth struct {
+	BytesPerSecond int
+	// WriteOverhead bytes are added to each write, and HandshakeOverhead bytes to a connection's first.
+	WriteOverhead, HandshakeOverhead int
+}
+
+// transmitQueue is one direction of an interface.
+type transmitQueue struct {
+	Bandwidth
+	idleTime env.Instant
+}
+
+// SetBandwidth limits the traffic of machine from now on.
+func (n *Network) SetBandwidth(machine string, bandwidth Bandwidth) {
+	n.queues[route{from: machine}] = &transmitQueue{Bandwidth: bandwidth}
+	n.queues[route{to: machine}] = &transmitQueue{Bandwidth: bandwidth}
+}
+
+// queueWrite returns when a write of size bytes has passed the interfaces at both ends of r.
+func (n *Network) queueWrite(r route, size int, isFirst bool) env.Instant {
+	now := n.world.Now()
+	for _, key := range [...]route{{from: r.from}, {to: r.to}} {
+		if q := n.queues[key]; q != nil {
+			byteCount := size + q.WriteOverhead
+			if isFirst {
+				byteCount += q.HandshakeOverhead
+			}
+			now = max(now, q.idleTime).Add(time.Duration(byteCount) * time.Second / time.Duration(q.BytesPerSecond))
+			q.idleTime = now
+		}
+	}
+	return now
+}
