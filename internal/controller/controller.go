@@ -89,6 +89,7 @@ type Controller struct {
 	view      *membership.View
 	peers     peerTable
 	detector  detector
+	overload  overload
 	directory storeDirectory
 	election  election
 	// term is the state of an active controller. It is nil on a standby.
@@ -110,6 +111,7 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 		endpoint: link.NewEndpoint(loop, identity, config.LinkTLS, config.Logger),
 		lastTick: loop.Now(),
 		peers:    newPeerTable(),
+		overload: overload{congestions: map[protocol.NodeID]congestion{}},
 	}
 	if _, err := c.endpoint.Listen(config.ListenAddress, c.acceptLink); err != nil {
 		c.endpoint.Close()
@@ -172,6 +174,7 @@ func (c *Controller) tick() {
 	c.updateDirectory()
 	c.advanceDetector(now.Sub(c.lastTick) - tickInterval)
 	c.lastTick = now
+	c.advanceOverload()
 	c.requestNewerView()
 	if c.term == nil {
 		c.anticipateTakeover()

@@ -63,6 +63,9 @@ func (c *Controller) checkDrainTarget(d *draft, host *peer) string {
 func (c *Controller) checkDrainLimit(d *draft) string {
 	hosts := c.peers.members[protocol.RoleHost]
 	limit := (len(hosts) + 2) / 3
+	if c.isOverloaded() {
+		limit = 1
+	}
 	if countFunc(hosts, func(p *peer) bool { return p.host.RoomCount > 0 && d.hasState(p, protocol.MemberDraining) }) >= limit {
 		return fmt.Sprintf("waiting for another drain to finish: at most %d of %d hosts drain at once", limit, len(hosts))
 	}

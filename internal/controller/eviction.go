@@ -78,6 +78,7 @@ func (c *Controller) evictHosts(d *draft) {
 		case p.isRefusing:
 			c.evict(d, p, causeExit)
 		case c.detector.storeIsolation > 0 || aliveCount == 0:
+		case c.isOverloaded() && max(p.silence, p.partitionedFor) < overloadHostTimeout:
 		case c.isTimedOut(p, c.config.HostTimeout):
 			if reports.isMissed[p.Incarnation] || p.hasState(protocol.MemberDraining) ||
 				c.detector.hostIsolation == 0 && c.hasEvictionBudget(aliveCount) {

@@ -14,7 +14,7 @@ import (
 const gaugeInterval = time.Second
 
 type metrics struct {
-	active, viewVersion                     prometheus.Gauge
+	active, viewVersion, throttle           prometheus.Gauge
 	nodes, shards                           *prometheus.GaugeVec
 	takeovers, shedOrders, placementChanges prometheus.Counter
 	evictions                               *prometheus.CounterVec
@@ -29,6 +29,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		viewVersion: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "roomd_controller_view_version", Help: "Version of the newest view that this controller has.",
+		}),
+		throttle: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "roomd_controller_throttle_ratio", Help: "Share of joins that gateways refuse because hosts are overloaded.",
 		}),
 		nodes: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "roomd_controller_nodes", Help: "Nodes by role and state.",
@@ -62,6 +65,7 @@ func (c *Controller) updateMetrics() {
 	} else {
 		m.active.Set(0)
 	}
+	m.throttle.Set(c.overload.refusalShare)
 	m.viewVersion.Set(float64(c.view.Version))
 	for _, role := range []protocol.Role{protocol.RoleGateway, protocol.RoleHost, protocol.RoleStore} {
 		for _, state := range []admin.NodeState{admin.NodeActive, admin.NodeJoining, admin.NodeDraining, admin.NodeDown} {

@@ -22,6 +22,9 @@ func (c *Controller) GetStatus() admin.Status {
 		self.State = admin.NodeStandby
 		status.Problems = append(status.Problems, fmt.Sprintf("controller %q is not active: %s", self.ID, c.describeStandby()))
 	}
+	if share := c.overload.refusalShare; share > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("hosts have been overloaded, so gateways refuse %.0f%% of joins", 100*share))
+	}
 	status.Nodes = append(status.Nodes, self)
 	for _, p := range c.peers.all {
 		if p.Incarnation != c.agent.Incarnation() && (p.listing != nil || p.isAlive() && p.heartbeat.Intent == protocol.IntentServe) {

@@ -10,9 +10,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/websocket"
 )
 
-// maxRetryAfterSeconds is the range over which refused clients are spread.
-const maxRetryAfterSeconds = 5
-
 // writeResponse relies on net/http to drop invalid field names and to replace line breaks in values.
 func (c *httpConn) writeResponse(status int, header http.Header, body []byte, isLast bool) {
 	if status == http.StatusNoContent || status == http.StatusNotModified {
@@ -105,7 +102,7 @@ func (c *httpConn) closeWithError(status int, message string) {
 	}
 	switch status {
 	case http.StatusServiceUnavailable:
-		header.Set("Retry-After", strconv.Itoa(1+c.worker.loop.Rand().IntN(maxRetryAfterSeconds)))
+		header.Set("Retry-After", strconv.Itoa(1+int(c.worker.drawRetryDelay().Seconds())))
 	case http.StatusUpgradeRequired:
 		header.Set("Sec-WebSocket-Version", websocket.Version)
 	}

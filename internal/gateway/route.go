@@ -92,7 +92,7 @@ func (w *worker) attachQueuedStreams() (hasMore bool) {
 	now := w.loop.Now()
 	for range min(attachBatchSize, w.attachQueue.Len()) {
 		st := w.attachQueue.PopFront()
-		if st.isAttachQueued = false; st.state == streamDetached && !st.postponeEnd(now) {
+		if st.isAttachQueued = false; st.state == streamDetached && !st.postponeEndIfThrottled(now) && !st.postponeEnd(now) {
 			st.attemptAttach(now)
 		}
 	}

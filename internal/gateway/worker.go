@@ -37,6 +37,7 @@ type worker struct {
 	view        *membership.View
 	incarnation protocol.Incarnation
 	isDraining  bool
+	throttle    protocol.Throttle
 
 	streamsByRoom map[protocol.RoomID]*stream
 	streamsByID   map[protocol.StreamID]*stream
@@ -133,7 +134,7 @@ func (w *worker) setView(view *membership.View) {
 		}
 	}
 	for _, st := range w.tickingStreams {
-		if st.state == streamDetached {
+		if st.state == streamDetached && (!st.isEnding || w.throttle == 0) {
 			st.queueAttach()
 		}
 	}

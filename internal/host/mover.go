@@ -12,6 +12,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// throttledStartDelay follows each start that the cluster's throttle refuses.
+const throttledStartDelay = 2 * time.Millisecond
+
 var (
 	errRoomLost      = errors.New("the host lost the room during the move")
 	errMemberRemoved = errors.New("removed from the cluster")
@@ -66,6 +69,10 @@ func (m *mover) startMoves() {
 	for m.queue.Len() > 0 && !m.pacer.isWindowFull(now, m.countInProgress(), m.queue.Len()) {
 		if delay := m.pacer.getDelay(now); delay > 0 {
 			m.scheduleStart(delay)
+			return
+		}
+		if m.host.agent.Throttle().DrawRefusal(m.host.loop.Rand()) {
+			m.scheduleStart(throttledStartDelay)
 			return
 		}
 		request := m.queue.PopFront()

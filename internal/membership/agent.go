@@ -26,6 +26,8 @@ const (
 	ReportInterval = 2 * HeartbeatInterval
 	// leaveTimeout bounds Leave. A node that exits unannounced is detected as failed.
 	leaveTimeout = time.Second
+	// throttleLifetime is how long a throttle applies without an active controller.
+	throttleLifetime = 10 * time.Second
 )
 
 // Config configures an [Agent]. Callbacks run on the endpoint's loop, never from
@@ -48,6 +50,8 @@ type Config struct {
 	OnRemoved func(next protocol.Incarnation)
 	// OnOrder executes order and calls reply once, at any later time or at once.
 	OnOrder func(order *protocol.Order, reply func(body []byte, err error))
+	// OnThrottle delivers each change of the cluster's throttle.
+	OnThrottle func(protocol.Throttle)
 	// OnStoreDirectory gives a store the content of a [protocol.StoreDirectory].
 	OnStoreDirectory func(stores []protocol.Member)
 }
@@ -76,6 +80,7 @@ type Agent struct {
 	// unansweredTicks counts the heartbeats since an active controller answered.
 	unansweredTicks int
 	notice          string
+	throttle        protocol.Throttle
 	onLeft          func()
 }
 
@@ -118,6 +123,9 @@ func (a *Agent) LastConfirmed() env.Instant { return a.lastConfirmed }
 
 // Notice returns the controller's reason for not granting admission or a drain, or "".
 func (a *Agent) Notice() string { return a.notice }
+
+// Throttle returns the cluster's throttle.
+func (a *Agent) Throttle() protocol.Throttle { return a.throttle }
 
 // CheckReady returns nil if the node is a member, or else the reason why it is not.
 func (a *Agent) CheckReady() error {
@@ -202,6 +210,9 @@ func (a *Agent) tick() {
 	isReportDue := a.tickCount%int(ReportInterval/HeartbeatInterval) == 0
 	a.tickCount++
 	a.unansweredTicks++
+	if a.loop.Now().Sub(a.lastActiveAck) > throttleLifetime {
+		a.setThrottle(0)
+	}
 	a.metrics.links.Set(float64(a.endpoint.LinkCount()))
 	for _, controller := range a.controllers {
 		isReportDue = controller.maintainLink() || isReportDue
@@ -211,6 +222,13 @@ func (a *Agent) tick() {
 	}
 	for _, controller := range a.controllers {
 		controller.sendHeartbeatIfDue()
+	}
+}
+
+func (a *Agent) setThrottle(throttle protocol.Throttle) {
+	isChanged := throttle != a.throttle
+	if a.throttle = throttle; isChanged && a.config.OnThrottle != nil {
+		a.config.OnThrottle(throttle)
 	}
 }
 

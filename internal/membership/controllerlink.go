@@ -28,6 +28,7 @@ type controllerLink struct {
 	lastError        error
 	lastHeartbeat    env.Instant
 	lastAcknowledged env.Instant // the SentAt of the last acknowledgment
+	roundTrips       [2]time.Duration
 	lastReport       []byte
 	silentTicks      int
 	isViewRequested  bool
@@ -68,6 +69,7 @@ func (c *controllerLink) sendHeartbeat() {
 		SentAt: int64(c.lastHeartbeat), UnlistedThrough: a.unlistedThrough,
 		Intent: a.intent, NeedsController: a.needsController(),
 		ExtraDelay: time.Duration(c.skippableTicks) * HeartbeatInterval,
+		RoundTrip:  min(c.roundTrips[0], c.roundTrips[1]),
 	}
 	if a.view != nil {
 		heartbeat.Cluster, heartbeat.View = a.view.Cluster, a.view.Version
@@ -122,12 +124,15 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 
 func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 	a := c.agent
-	c.lastAcknowledged = env.Instant(ack.SentAt)
+	if c.lastAcknowledged = env.Instant(ack.SentAt); !ack.NeedsHeartbeat {
+		c.roundTrips = [...]time.Duration{c.roundTrips[1], a.loop.Now().Sub(c.lastAcknowledged)}
+	}
 	switch {
 	case ack.IsActive:
 		neededController := a.needsController()
 		a.activeController, a.unansweredTicks = c, 0
 		a.lastActiveAck = env.Instant(ack.SentAt).Add(-ack.EpochAge)
+		a.setThrottle(ack.Throttle)
 		if neededController {
 			a.sendHeartbeats() // withdraws the request before another standby acts on it
 		}

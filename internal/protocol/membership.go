@@ -69,6 +69,8 @@ type Heartbeat struct {
 	NeedsController bool
 	// ExtraDelay is how much later than usual the next heartbeat may be sent.
 	ExtraDelay time.Duration
+	// RoundTrip is the shorter of the last two on this link, so that one pause does not raise it.
+	RoundTrip time.Duration
 }
 
 func (*Heartbeat) Type() MessageType { return TypeHeartbeat }
@@ -82,6 +84,9 @@ func (m *Heartbeat) VisitFields(c *wire.Codec) {
 	wire.Bool(c, &m.NeedsController)
 	if c.HasMore() {
 		wire.Int(c, &m.ExtraDelay)
+	}
+	if c.HasMore() {
+		wire.Int(c, &m.RoundTrip)
 	}
 }
 
@@ -97,6 +102,7 @@ type HeartbeatAck struct {
 	Notice string
 	// NeedsHeartbeat asks for a heartbeat at once. The acknowledgment then repeats an earlier one.
 	NeedsHeartbeat bool
+	Throttle       Throttle
 }
 
 func (*HeartbeatAck) Type() MessageType { return TypeHeartbeatAck }
@@ -109,6 +115,9 @@ func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
 	wire.String(c, &m.Notice)
 	if c.HasMore() {
 		wire.Bool(c, &m.NeedsHeartbeat)
+	}
+	if c.HasMore() {
+		wire.Uint(c, &m.Throttle)
 	}
 }
 

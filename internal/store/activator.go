@@ -135,7 +135,9 @@ func (a *activator) activateEntries(shard protocol.ShardID, scan *indexScan, ent
 	}
 	for _, entry := range entries {
 		scan.cursor = entry
-		if _, isRecent := scan.sendTimes[entry]; !isRecent && a.activateRoom(shard, entry.Room) {
+		// While hosts are overloaded, a refused entry waits as long as one that was sent.
+		if _, isRecent := scan.sendTimes[entry]; !isRecent &&
+			(a.store.agent.Throttle().DrawRefusal(a.store.loop.Rand()) || a.activateRoom(shard, entry.Room)) {
 			scan.sendTimes[entry] = now
 		}
 	}
