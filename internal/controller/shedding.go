@@ -28,8 +28,8 @@ const (
 // band is a range of loads, relative to the mean.
 type band struct{ low, high float64 }
 
-// Shedding starts outside triggerBand and aims for targetBand. The gap absorbs
-// measurement noise, which would otherwise move rooms back and forth.
+// Shedding brings a host that is outside triggerBand into targetBand. The gap absorbs
+// measurement noise. It applies to each host, because a large fleet always has an outlier.
 var (
 	triggerBand = band{0.7, 1.2}
 	targetBand  = band{0.9, 1.1}
@@ -56,6 +56,7 @@ func (s *shedder) suspendUntil(end env.Instant) { s.settledAt = max(s.settledAt,
 type balance struct {
 	peer       *peer
 	load       float64
+	isOutlier  bool // it was outside triggerBand
 	mayReceive bool
 	shares     []protocol.ShedShare
 }
@@ -119,14 +120,14 @@ func planShedding(hosts []*peer, now env.Instant) (protocol.Resource, []*balance
 	}
 	for _, resource := range []protocol.Resource{protocol.ResourceMemory, protocol.ResourceCPU} {
 		var balances []*balance
-		var isBusy, isImbalanced bool
+		var isBusy bool
 		for _, p := range hosts {
 			load := p.load.smoothed[resource]
-			balances = append(balances, &balance{peer: p, load: load, mayReceive: mayReceive(p)})
+			isOutlier := load > max(triggerBand.high*means[resource], idleLoads[resource]) || load < triggerBand.low*means[resource]
+			balances = append(balances, &balance{peer: p, load: load, isOutlier: isOutlier, mayReceive: mayReceive(p)})
 			isBusy = isBusy || load > idleLoads[resource]
-			isImbalanced = isImbalanced || load > triggerBand.high*means[resource] || load < triggerBand.low*means[resource] && mayReceive(p)
 		}
-		if !isBusy || !isImbalanced {
+		if !isBusy {
 			continue
 		}
 		if donors := planTransfers(balances, resource, means[resource]); len(donors) > 0 {
@@ -137,7 +138,7 @@ func planShedding(hosts []*peer, now env.Instant) (protocol.Resource, []*balance
 }
 
 // planTransfers moves load from the busiest hosts to the least busy ones until
-// both are within targetBand, and returns the hosts that have shares to move.
+// the outliers are within targetBand, and returns the hosts that have shares to move.
 func planTransfers(balances []*balance, resource protocol.Resource, mean float64) []*balance {
 	slices.SortStableFunc(balances, func(a, b *balance) int { return cmp.Compare(b.load, a.load) })
 	for _, donor := range balances {
@@ -147,7 +148,7 @@ func planTransfers(balances []*balance, resource protocol.Resource, mean float64
 			continue
 		}
 		for _, receiver := range slices.Backward(balances) {
-			isNeeded := donor.load > targetBand.high*mean || receiver.load < targetBand.low*mean
+			isNeeded := donor.isOutlier && donor.load > targetBand.high*mean || receiver.isOutlier && receiver.load < targetBand.low*mean
 			amount := min(donor.load-(1-transferMargin)*mean, (1+transferMargin)*mean-receiver.load, (donor.load-receiver.load)/2)
 			if !isNeeded || amount < transferMargin*mean/2 || !receiver.mayReceive || len(receiver.shares) > 0 {
 				continue

@@ -132,6 +132,13 @@ func TestIdleOrBalancedClusterMovesNothing(t *testing.T) {
 	startLoadModel(t, 4, roomLoad{700, 500}, roomLoad{770, 550}).assertNothingMoves()
 }
 
+func TestOnlyOutliersShed(t *testing.T) {
+	m := startLoadModel(t, 30, roomLoad{20, 400}, roomLoad{20, 800}, roomLoad{20, 480})
+	m.RunFor(40 * time.Second)
+	assert.Less(t, len(m.rooms["host-0"]), 200)
+	assert.Len(t, m.rooms["host-1"], 200)
+}
+
 func TestHotRoomDoesNotCirculate(t *testing.T) {
 	m := startLoadModel(t, 3, roomLoad{100, 400})
 	hotRoom := roomLoad{800, 10}
