@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func writeTestFile(t *testing.T, content string) string {
@@ -46,11 +49,27 @@ func TestRestartsOfOneMachineAreFarApart(t *testing.T) {
 	v, err := readInventory("inventory.yaml")
 	require.NoError(t, err)
 	hosts := v.listByRole(roleHost)
-	offsets := planRestarts(hosts, time.Minute, 3)
+	order := orderRestarts(hosts)
 	for index, host := range hosts {
-		expectedBatch := index/2/3 + 5*host.slot
-		require.Equal(t, time.Duration(expectedBatch)*6*time.Second, offsets[host], host.getID())
+		require.Equal(t, host, order[index/2+15*host.slot])
 	}
+}
+
+func TestRestartWaitsForEarlierAndUnavailableHosts(t *testing.T) {
+	r, status := rollout{initialView: 10}, &admin.Status{}
+	for index, node := range []admin.NodeStatus{
+		{State: admin.NodeActive, JoinedView: 11},
+		{State: admin.NodeDraining, JoinedView: 3},
+		{State: admin.NodeActive, JoinedView: 10},
+		{State: admin.NodeDown, JoinedView: 3},
+		{State: admin.NodeActive, JoinedView: 3},
+		{State: admin.NodeJoining},
+	} {
+		host := process{machine: &machine{index: index}, role: roleHost}
+		node.ID = protocol.NodeID(host.getID())
+		r.hosts, status.Nodes = append(r.hosts, host), append(status.Nodes, node)
+	}
+	require.Equal(t, []string{"host-1-0", "host-2-0", "host-5-0"}, r.listBlockers(status, 3))
 }
 
 func TestJobsAffectOnlyTheProcessesThatWereStarted(t *testing.T) {

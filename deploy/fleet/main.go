@@ -2,7 +2,7 @@
 //
 // Every machine has the same inventory and is told its own index. An invocation
 // does one job on the local machine and exits; ssh or any other tool can run it
-// everywhere. Machines coordinate through the times in the flags, and nothing else.
+// everywhere. Machines coordinate through the times in the flags and the cluster's status.
 package main
 
 import (

@@ -2,79 +2,145 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/mabrook-studio/roomd/internal/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// maxStartDelay keeps a stale --start-at from restarting every host at once.
-const maxStartDelay = 5 * time.Second
+// minStatusInterval is the shortest time between two status requests of one machine.
+const minStatusInterval = 250 * time.Millisecond
 
-// planRestarts returns the time from the start of a rolling restart to each host's
-// SIGTERM. The hosts of one machine are as far apart as possible.
-func planRestarts(hosts []process, duration time.Duration, batchSize int) map[process]time.Duration {
-	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b process) int { return a.slot - b.slot })
-	batchCount := (len(hosts) + batchSize - 1) / batchSize
-	offsets := map[process]time.Duration{}
-	for index, host := range hosts {
-		offsets[host] = duration / time.Duration(batchCount) * time.Duration(index/batchSize)
+// rollout is the plan of a rolling restart. Every machine computes the same one,
+// and learns the progress of the others from the cluster's status.
+type rollout struct {
+	// hosts is in the order of their restarts.
+	hosts []process
+	// A host that joined after initialView has restarted.
+	initialView    protocol.ViewVersion
+	startTime      time.Time
+	interval       time.Duration
+	maxUnavailable int
+}
+
+// orderRestarts keeps the hosts of one machine as far apart as possible.
+func orderRestarts(hosts []process) []process {
+	return slices.SortedStableFunc(slices.Values(hosts), func(a, b process) int { return a.slot - b.slot })
+}
+
+// listBlockers returns the hosts that count against maxUnavailable when hosts[index] is
+// due: those that are not active, and the earlier ones that have yet to restart.
+func (r *rollout) listBlockers(status *admin.Status, index int) (ids []string) {
+	joinedViews := map[string]protocol.ViewVersion{}
+	for _, node := range status.Nodes {
+		if node.State == admin.NodeActive {
+			joinedViews[string(node.ID)] = node.JoinedView
+		}
 	}
-	return offsets
+	for otherIndex, host := range r.hosts {
+		joinedView, isActive := joinedViews[host.getID()]
+		if otherIndex != index && !isActive || otherIndex < index && joinedView <= r.initialView {
+			ids = append(ids, host.getID())
+		}
+	}
+	return ids
 }
 
 func (l *launcher) newRollingRestartCommand() *cobra.Command {
-	command := l.newLocalCommand("rolling-restart --start-at TIME", "Restart this machine's hosts with --binary, on a timetable for the whole fleet")
+	command := l.newLocalCommand("rolling-restart --start-at TIME", "Restart this machine's hosts with --binary, each after the fleet's earlier ones")
 	startSeconds := addStartTimeFlag(command)
-	duration := command.Flags().Duration("duration", 5*time.Minute, "time over which the fleet's restarts are spread")
-	batchSize := command.Flags().Int("batch-size", 1, "hosts of the fleet that get SIGTERM at the same time")
-	timeout := command.Flags().Duration("timeout", 5*time.Minute, "longest time for one host to drain and become ready")
+	duration := command.Flags().Duration("duration", 5*time.Minute, "shortest time over which the fleet's restarts are spread")
+	maxUnavailable := command.Flags().Int("max-unavailable", 1, "most hosts of the fleet that are draining, starting or down")
+	timeout := command.Flags().Duration("timeout", 5*time.Minute, "longest time for one host to restart, or for the fleet to make no progress")
 	command.RunE = func(*cobra.Command, []string) error {
-		start := time.Unix(*startSeconds, 0)
-		if *batchSize < 1 || *duration <= 0 {
-			return fmt.Errorf("--batch-size is %d and --duration is %s; expected positive values", *batchSize, *duration)
-		}
-		if _, err := exec.LookPath(l.binary); err != nil {
+		r := &rollout{hosts: orderRestarts(l.inventory.listByRole(roleHost)), startTime: time.Unix(*startSeconds, 0), maxUnavailable: *maxUnavailable}
+		localHosts := l.listLocalProcesses(roleHost)
+		switch _, err := exec.LookPath(l.binary); {
+		case err != nil:
 			return fmt.Errorf("--binary: %w", err)
-		}
-		offsets := planRestarts(l.inventory.listByRole(roleHost), *duration, *batchSize)
-		var hasFailed atomic.Bool
-		return runConcurrently(l.listLocalProcesses(roleHost), func(p process) error {
-			due := start.Add(offsets[p])
-			if delay := time.Since(due); delay > maxStartDelay {
-				return fmt.Errorf("not restarted: its time in the timetable was %s ago", delay.Round(time.Second))
-			}
-			time.Sleep(time.Until(due))
-			if hasFailed.Load() {
-				return fmt.Errorf("not restarted: an earlier restart on machine %d failed", l.machineIndex)
-			}
-			ctx, cancel := context.WithTimeout(command.Context(), *timeout)
-			defer cancel()
-			drainDuration, err := l.restartNode(ctx, p)
-			if err != nil {
-				hasFailed.Store(true)
-				return err
-			}
-			fmt.Printf("%s: SIGTERM at +%.2fs, exited after %.2fs, ready after %.2fs\n",
-				p.getID(), offsets[p].Seconds(), drainDuration.Seconds(), time.Since(due).Seconds())
+		case *maxUnavailable < 1 || *duration < 0:
+			return fmt.Errorf("--max-unavailable is %d and --duration is %s; expected at least 1 and 0s", *maxUnavailable, *duration)
+		case time.Now().After(r.startTime):
+			return fmt.Errorf("not restarted: --start-at is %d; expected a time after %d", *startSeconds, time.Now().Unix())
+		case len(localHosts) == 0:
 			return nil
-		})
+		}
+		metrics, err := l.fetchMonitoringPath(localHosts[0], "/metrics")
+		if err != nil {
+			return err
+		}
+		r.initialView, r.interval = protocol.ViewVersion(parseSeries(metrics)[viewVersionSeries]), *duration/time.Duration(len(r.hosts))
+		for _, p := range localHosts {
+			if err = l.waitForTurn(r, slices.Index(r.hosts, p), *timeout); err == nil {
+				err = l.restartHost(command.Context(), r, p, *timeout)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", p.getID(), err)
+			}
+		}
+		return nil
 	}
 	return command
 }
 
-func (l *launcher) restartNode(ctx context.Context, p process) (drainDuration time.Duration, err error) {
-	start := time.Now()
+// waitForTurn polls less often the more hosts are ahead, so that a delayed rollout does not load the controller.
+func (l *launcher) waitForTurn(r *rollout, index int, timeout time.Duration) error {
+	time.Sleep(time.Until(r.startTime.Add(time.Duration(index) * r.interval)))
+	minBlockerCount, deadline := len(r.hosts), time.Now().Add(timeout)
+	for {
+		status, err := l.fetchStatus()
+		blockers, delay := r.listBlockers(&status, index), max(r.interval/2, minStatusInterval)
+		switch {
+		case err != nil:
+		case len(blockers) >= r.maxUnavailable:
+			err = fmt.Errorf("%d hosts are unavailable or have yet to restart, such as %s", len(blockers), blockers[0])
+			delay *= time.Duration(len(blockers) - r.maxUnavailable + 1)
+		case status.Throttle > 0:
+			err = errors.New("the hosts are overloaded")
+		default:
+			return nil
+		}
+		if len(blockers) < minBlockerCount {
+			minBlockerCount, deadline = len(blockers), time.Now().Add(timeout)
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("not restarted within --timeout: %w", err)
+		}
+		time.Sleep(delay)
+	}
+}
+
+func (l *launcher) fetchStatus() (status admin.Status, err error) {
+	output, err := exec.Command(l.binary, append([]string{"status", "--json"}, l.inventory.buildConnectionArgs()...)...).Output()
+	if err != nil {
+		return status, fmt.Errorf("get the cluster's status: %w", err)
+	}
+	err = json.Unmarshal(output, &status)
+	return status, err
+}
+
+func (l *launcher) restartHost(ctx context.Context, r *rollout, p process, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	signalTime := time.Now()
 	if err := l.stopProcess(ctx, p, syscall.SIGTERM); err != nil {
-		return 0, err
+		return err
 	}
-	drainDuration = time.Since(start)
+	drainDuration := time.Since(signalTime)
 	if err := l.startNode(p); err != nil {
-		return 0, err
+		return err
 	}
-	return drainDuration, l.waitUntilReady(ctx, p)
+	if err := l.waitUntilReady(ctx, p); err != nil {
+		return err
+	}
+	fmt.Printf("%s: SIGTERM at +%.2fs, exited after %.2fs, ready after %.2fs\n",
+		p.getID(), signalTime.Sub(r.startTime).Seconds(), drainDuration.Seconds(), time.Since(signalTime).Seconds())
+	return nil
 }

@@ -10,6 +10,8 @@ type Status struct {
 	// Controller is the controller that answered.
 	Controller protocol.NodeID `json:"controller"`
 	IsActive   bool            `json:"active"`
+	// Throttle is the permille of joins that gateways refuse because hosts are overloaded.
+	Throttle protocol.Throttle `json:"throttle_permille,omitempty"`
 	// Nodes is sorted by ID, and Shards by number, from the system shard.
 	Nodes  []NodeStatus  `json:"nodes"`
 	Shards []ShardStatus `json:"shards"`
@@ -41,6 +43,8 @@ type NodeStatus struct {
 	Build       string          `json:"build,omitempty"`
 	// View is the newest view that the node has.
 	View protocol.ViewVersion `json:"view"`
+	// JoinedView is the first view that listed the incarnation.
+	JoinedView protocol.ViewVersion `json:"joined_view,omitempty"`
 	// Notice says why the node's admission or drain is not granted.
 	Notice string `json:"notice,omitempty"`
 

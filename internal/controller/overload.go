@@ -59,6 +59,8 @@ func (o *overload) countHosts(minDelay time.Duration) (count int) {
 	return count
 }
 
+func (o *overload) getThrottle() protocol.Throttle { return protocol.Throttle(1000 * o.refusalShare) }
+
 func (c *Controller) isOverloaded() bool { return c.loop.Now() < c.overload.endTime }
 
 // advanceOverload accounts for one tick. Standbys run it too, so that a takeover ends no throttling.

@@ -94,7 +94,7 @@ func (s *session) buildAck() *protocol.HeartbeatAck {
 	case c.IsActive():
 		ack.View, ack.Notice = c.view.Version, s.peer.notice
 		ack.IsActive, ack.EpochAge = true, c.loop.Now().Sub(c.term.lastConfirmed)
-		ack.Throttle = protocol.Throttle(1000 * c.overload.refusalShare)
+		ack.Throttle = c.overload.getThrottle()
 	default:
 		ack.View = c.view.Version
 	}
