@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,8 +30,9 @@ type benchSettings struct {
 	spareHostCount          int
 	maxP99                  time.Duration
 
-	dataDirectory string
-	gatewayURLs   []string
+	dataDirectory   string
+	gatewayURLs     []string
+	hasRoomAffinity bool
 
 	cluster                   devcluster.Config
 	nodeFlags                 map[protocol.Role]*[]string
@@ -66,6 +68,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 
 	flags.StringVar(&s.dataDirectory, "data-dir", "", `use the running cluster of "roomd dev" in this directory`)
 	flags.StringSliceVar(&s.gatewayURLs, "gateways", nil, "use the running cluster with these gateway `URLs`")
+	flags.BoolVar(&s.hasRoomAffinity, "room-affinity", false, "connect all sockets of a room to one gateway, instead of to random ones")
 
 	s.cluster = devcluster.NewConfig("", "", 0)
 	flags.IntVar(&s.cluster.StoreCount, "store-count", s.cluster.StoreCount, "stores of the temporary cluster")
@@ -166,6 +169,8 @@ func (s *benchSettings) validate(load *workload.Workload) error {
 		return fmt.Errorf("--settle-timeout is %v, expected a positive duration", s.settleTimeout)
 	case s.maxP99 > 0 && load.FindClass(s.className).EditRate == 0:
 		return errors.New("--max-p99 needs a positive --rate to start from")
+	case s.historyPath != "" && slices.ContainsFunc(load.Classes, func(class workload.Class) bool { return class.SpectatorCount > 0 }):
+		return errors.New("--history cannot record a workload with spectators")
 	case s.spareHostCount != 0 && !s.hasRollingDeploy:
 		return errors.New("--spare-hosts needs --rolling-deploy")
 	}

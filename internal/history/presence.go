@@ -51,7 +51,7 @@ func (r *Room) getPeer(record *Record) *peer {
 		}
 		p = &peer{name: record.Peer, receipts: map[int]receipt{}}
 		r.presence.peers[p.name] = p
-		if r.presence.nameCount++; r.presence.nameCount > r.dialCount {
+		if r.presence.nameCount++; r.presence.nameCount > r.dialCount && !r.hasSpectators {
 			r.fail(Delivery, "unknown-peer", fmt.Sprintf("peer %q never dialed, or left long ago", p.name), record)
 		}
 	}

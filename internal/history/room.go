@@ -22,7 +22,9 @@ type Room struct {
 	onSettled func(*Edit)
 	report    Report // RecordCount is also the logical time of the current record
 	hasFailed bool
-	lastTime  time.Duration
+	// hasSpectators says that the room has sockets which the history omits.
+	hasSpectators bool
+	lastTime      time.Duration
 
 	sockets   map[int]*socket // dialing or open
 	dialCount int

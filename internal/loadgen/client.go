@@ -2,7 +2,10 @@ package loadgen
 
 import (
 	"math/rand/v2"
+	"net/url"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/history"
@@ -75,14 +78,25 @@ func (c *client) observe(record *history.Record) {
 }
 
 func (c *client) dial() {
-	loop, gateways := c.worker.loop, c.worker.generator.gateways
 	c.socketNumber, c.dialTime = int(c.room.dialCount.Add(1)), c.worker.getTime()
-	gateway := gateways[loop.Rand().IntN(len(gateways))]
+	gateway := c.worker.selectGateway(c.room.name)
 	c.observe(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
 	c.socket = c.worker.dialect.Dial(gateway, c.room.name, c)
-	c.connectionTimer = loop.AfterFunc(joinTimeout, func() {
-		c.socket.Abort()
-		c.OnClose(protocol.CloseAbnormal, "no snapshot within "+joinTimeout.String(), 0)
+	c.connectionTimer = c.worker.startJoinTimer(c.socket, c)
+}
+
+func (w *worker) selectGateway(roomName string) *url.URL {
+	gateways := w.generator.gateways
+	if w.generator.config.HasRoomAffinity {
+		return gateways[xxhash.Sum64String(roomName)%uint64(len(gateways))]
+	}
+	return gateways[w.loop.Rand().IntN(len(gateways))]
+}
+
+func (w *worker) startJoinTimer(socket Socket, handler SocketHandler) env.Timer {
+	return w.loop.AfterFunc(joinTimeout, func() {
+		socket.Abort()
+		handler.OnClose(protocol.CloseAbnormal, "no snapshot within "+joinTimeout.String(), 0)
 	})
 }
 
@@ -126,7 +140,11 @@ func (c *client) handleJoin(now time.Duration) {
 func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time.Duration) {
 	c.connectionTimer.Stop()
 	c.observe(&history.Record{Kind: history.KindClose, Code: code, Detail: reason})
-	c.countClose(code, reason)
+	if c.hasJoined() && c.isSlowReader {
+		c.worker.result.SlowReaderCloseCount++
+	} else {
+		c.worker.countClose(c.hasJoined(), code, reason)
+	}
 	if c.hasJoined() && c.worker.getTime()-c.joinTime > stableDuration {
 		c.backoff = minBackoff
 	}
@@ -138,19 +156,16 @@ func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time
 	}
 }
 
-func (c *client) countClose(code protocol.CloseCode, reason string) {
-	switch w := c.worker; {
-	case !c.hasJoined():
+func (w *worker) countClose(hasJoined bool, code protocol.CloseCode, reason string) {
+	if !hasJoined {
 		w.result.FailedDialCount++
 		w.generator.lastDialFailure.Store(reason)
-	case c.isSlowReader:
-		w.result.SlowReaderCloseCount++
-	default:
-		w.closeCount.Add(1)
-		w.result.addCloses(code, Closes{Count: 1, ExampleReason: reason})
-		if interval := w.getInterval(w.getTime()); interval != nil {
-			interval.CloseCount++
-		}
+		return
+	}
+	w.closeCount.Add(1)
+	w.result.addCloses(code, Closes{Count: 1, ExampleReason: reason})
+	if interval := w.getInterval(w.getTime()); interval != nil {
+		interval.CloseCount++
 	}
 }
 

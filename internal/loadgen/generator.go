@@ -12,7 +12,7 @@
 //  3. Settling: each room waits for the frames that are due and reads back every object.
 //
 // The generator is a state machine on [env.Loop], so it also runs in the
-// simulator. All sockets of a room are in one process and share its clock.
+// simulator. All sockets of a room, except spectators, are in one process and share its clock.
 package loadgen
 
 import (
@@ -35,6 +35,8 @@ type Config struct {
 	Workload *workload.Workload
 	// Gateways are URLs such as "ws://127.0.0.1:8080". Each dial picks one at random.
 	Gateways []string
+	// HasRoomAffinity picks the gateway by a hash of the room instead, as a load balancer can.
+	HasRoomAffinity bool
 	// Authorities verifies wss:// gateways. The default is the system's.
 	Authorities *x509.CertPool `json:"-"`
 	// RoomPrefix starts the name of every room. The rooms must not exist yet.
@@ -99,6 +101,7 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 		g.workers = append(g.workers, newWorker(g, loop))
 	}
 	g.addRooms(config.Workload.PlanRooms(config.Index, config.Count))
+	g.addSpectators()
 	g.unsettledLoopCount.Store(int64(len(loops)))
 	g.runningLoopCount.Store(int64(len(loops)))
 	g.postToWorkers((*worker).start)

@@ -229,3 +229,12 @@ func TestSplitResultsMergeIntoTheWhole(t *testing.T) {
 	assert.ErrorContains(t, merged.Merge(second), "generator 1 is given twice")
 	assert.ErrorContains(t, merged.Merge(whole), "different runs")
 }
+
+func TestSpectatorsVerifyEveryUpdateAndReconnect(t *testing.T) {
+	const text = `{duration: 10s, classes: [{rooms: 1, sockets: 2, spectators: 20, edit_rate: 50}]}`
+	f := newFixture(t, 1, text)
+	result := f.runWithRandomFaults(t)
+	require.NoError(t, result.Report.Err())
+	assert.Equal(t, 22, result.SocketCount)
+	assert.Greater(t, result.Report.GetVerdict(history.Delivery).EvidenceCount, 4*result.Edits.GetCount())
+}

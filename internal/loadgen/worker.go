@@ -31,12 +31,13 @@ const (
 
 // worker is the part of a generator that one loop owns.
 type worker struct {
-	generator *Generator
-	loop      env.Loop
-	dialect   Dialect
-	stalls    stallMeter
-	result    *Result
-	clients   []*client
+	generator      *Generator
+	loop           env.Loop
+	dialect        Dialect
+	stalls         stallMeter
+	result         *Result
+	clients        []*client
+	firstSpectator *spectator
 	// rooms are the unsettled rooms whose first client is on this loop.
 	rooms       []*room
 	valueBuffer []byte
@@ -70,6 +71,9 @@ func newWorker(g *Generator, loop env.Loop) *worker {
 func (w *worker) start() {
 	w.stalls.start(w.loop, w.getTime)
 	w.admitClients()
+	if w.firstSpectator != nil {
+		w.firstSpectator.dial()
+	}
 }
 
 func (w *worker) getTime() time.Duration { return w.loop.Now().Sub(w.generator.origin) }
@@ -138,6 +142,7 @@ func (w *worker) beginLoad(startTime time.Duration) {
 		for _, c := range w.clients {
 			c.abandonSchedule()
 		}
+		w.stopSpectators()
 		w.settleRooms()
 	})
 }

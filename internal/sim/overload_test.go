@@ -65,6 +65,21 @@ func (c *countedCluster) countSockets() (count int) {
 	return count
 }
 
+func TestHostsWithLimitedBandwidthRecoverFromAnOutage(t *testing.T) {
+	t.Parallel()
+	c, generator := startLimitedCluster(t, 200_000)
+	c.interruptHosts()
+	c.world.RunFor(10 * time.Second)
+	require.NotZero(t, c.cluster.status.Throttle)
+	for range 90 {
+		if c.world.RunFor(time.Second); c.cluster.isHealthy() && c.countSockets() > generator.GetProgress().SocketCount*99/100 {
+			require.Zero(t, generator.GetProgress().ViolatedRoomCount)
+			return
+		}
+	}
+	t.Fatalf("%d sockets are open 100 s after the outage; %s", c.countSockets(), c.cluster.describeProblems())
+}
+
 // BenchmarkHostOverload prints the recovery of hosts with limited bandwidth. Run it with -benchtime 1x.
 func BenchmarkHostOverload(b *testing.B) {
 	for _, fault := range []struct {

@@ -35,6 +35,16 @@ func (w *Workload) PlanRooms(index, count int) (rooms []Room) {
 	return rooms
 }
 
+// PlanSpectators returns the name of the room of each spectator of generator number index out of count.
+func (w *Workload) PlanSpectators(index, count int) (roomNames []string) {
+	for _, class := range w.Classes {
+		for number := index; number < class.RoomCount*class.SpectatorCount; number += count {
+			roomNames = append(roomNames, class.GetRoomName(number/class.SpectatorCount))
+		}
+	}
+	return roomNames
+}
+
 // GetRoomName returns the name of the class's room number index.
 func (c *Class) GetRoomName(index int) string { return fmt.Sprintf("%s-%d", c.Name, index) }
 

@@ -84,6 +84,7 @@ func (w *Workload) Validate() error {
 func (c *Class) validate(v *validator) {
 	requireRange(v, "rooms", c.RoomCount, 1, maxRoomCount)
 	c.Sockets.validate(v, "sockets", 1, 100_000)
+	requireRange(v, "spectators", c.SpectatorCount, 0, 100_000)
 	c.StateSize.validate(v, "state_size", 0, 512<<20)
 	requireRange(v, "edit_rate", c.EditRate, 0, maxRate)
 	c.Activity.validate(v, "activity", 0, maxRate)

@@ -33,6 +33,8 @@ type Class struct {
 	Name      string       `yaml:"name"`
 	RoomCount int          `yaml:"rooms"`
 	Sockets   Distribution `yaml:"sockets"`
+	// SpectatorCount further sockets per room only receive. They are divided among all generators.
+	SpectatorCount int `yaml:"spectators"`
 	// StateSize is the bytes that a room is given before its clients join.
 	StateSize Distribution `yaml:"state_size"`
 
