@@ -18,7 +18,7 @@ const (
 	// minCongestedHosts. A single congested host is faulty, and better evicted.
 	congestedHostDivisor = 10
 	minCongestedHosts    = 2
-	// overloadHoldTime is how long an overload lasts after its last sign.
+	// overloadHoldTime is how long an overload lasts after the throttle has ended.
 	overloadHoldTime = 5 * time.Second
 	// overloadHostTimeout replaces a shorter Config.HostTimeout during an overload.
 	overloadHostTimeout = 10 * time.Second
@@ -69,13 +69,17 @@ func (c *Controller) advanceOverload() {
 	c.updateCongestions()
 	factor, threshold := uncongestedFactor, max(minCongestedHosts, len(c.peers.members[protocol.RoleHost])/congestedHostDivisor)
 	if o.countHosts(congestionDelay) >= threshold {
-		factor, o.endTime = congestedFactor, c.loop.Now().Add(overloadHoldTime)
+		factor = congestedFactor
 	}
 	if o.countHosts(severeCongestionDelay) >= threshold {
 		factor = severelyCongestedFactor
 	}
 	o.refusalShare = 1 - min(max((1-o.refusalShare)*factor, minAdmissionShare), 1)
-	switch isThrottling := o.refusalShare > 0; {
+	isThrottling := o.refusalShare > 0
+	if isThrottling {
+		o.endTime = c.loop.Now().Add(overloadHoldTime)
+	}
+	switch {
 	case c.term == nil || isThrottling == wasThrottling:
 	case isThrottling:
 		c.config.Logger.Warn("hosts are overloaded; throttling joins", "congested_host_count", len(o.congestions))

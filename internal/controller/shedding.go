@@ -72,7 +72,7 @@ func (c *Controller) shedLoad() {
 			s.suspendUntil(now.Add(settleDelay)) // a deploy needs its empty hosts
 		}
 	}
-	if c.term.incident.isActive() || c.isOverloaded() {
+	if c.term.incident.isActive() {
 		s.suspendUntil(now.Add(incidentSettleDelay))
 	}
 	if c.config.DisableLoadShedding || s.pendingOrderCount > 0 || now < s.settledAt {

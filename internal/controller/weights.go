@@ -20,7 +20,8 @@ const (
 )
 
 // updateWeights steers the rooms of draining hosts to hosts that the deploy has
-// already restarted, so that a room rarely moves twice.
+// already restarted, so that a room rarely moves twice. That also concentrates new
+// rooms on those hosts, so it is suspended during an overload.
 func (c *Controller) updateWeights(d *draft) {
 	var active, draining []*peer
 	var totalRoomCount, movingRoomCount float64
@@ -39,7 +40,7 @@ func (c *Controller) updateWeights(d *draft) {
 		}
 	}
 	var weights map[*peer]uint32
-	if len(draining) > 0 && len(active) > 0 {
+	if len(draining) > 0 && len(active) > 0 && !c.isOverloaded() {
 		limit := maxFillRatio * totalRoomCount / float64(len(active))
 		weights = computeWeights(selectUpgradedHosts(d, active, draining), len(active), movingRoomCount, limit)
 	}
