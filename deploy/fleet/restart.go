@@ -103,7 +103,7 @@ func (l *launcher) waitForTurn(r *rollout, index int, timeout time.Duration) err
 		case len(blockers) >= r.maxUnavailable:
 			err = fmt.Errorf("%d hosts are unavailable or have yet to restart, such as %s", len(blockers), blockers[0])
 			delay *= time.Duration(len(blockers) - r.maxUnavailable + 1)
-		case status.Throttle > 0:
+		case status.IsOverloaded:
 			err = errors.New("the hosts are overloaded")
 		default:
 			return nil

@@ -10,8 +10,8 @@ type Status struct {
 	// Controller is the controller that answered.
 	Controller protocol.NodeID `json:"controller"`
 	IsActive   bool            `json:"active"`
-	// Throttle is the permille of joins that gateways refuse because hosts are overloaded.
-	Throttle protocol.Throttle `json:"throttle_permille,omitempty"`
+	// IsOverloaded says that many hosts have had long queues.
+	IsOverloaded bool `json:"overloaded,omitempty"`
 	// Nodes is sorted by ID, and Shards by number, from the system shard.
 	Nodes  []NodeStatus  `json:"nodes"`
 	Shards []ShardStatus `json:"shards"`
@@ -59,6 +59,8 @@ type NodeStatus struct {
 	CPUPermille    uint32 `json:"cpu_permille,omitempty"`
 	MemoryPermille uint32 `json:"memory_permille,omitempty"`
 	MemoryBytes    uint64 `json:"memory_bytes,omitempty"`
+	// Throttle is the permille of joins that gateways refuse because the host is congested.
+	Throttle protocol.Throttle `json:"throttle_permille,omitempty"`
 	// ActiveRoomCount counts the rooms that are not hibernated.
 	ActiveRoomCount uint64 `json:"active_room_count,omitempty"`
 	MovedInCount    uint64 `json:"moved_in_count,omitempty"`

@@ -111,7 +111,6 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 		endpoint: link.NewEndpoint(loop, identity, config.LinkTLS, config.Logger),
 		lastTick: loop.Now(),
 		peers:    newPeerTable(),
-		overload: overload{congestions: map[protocol.NodeID]congestion{}},
 	}
 	if _, err := c.endpoint.Listen(config.ListenAddress, c.acceptLink); err != nil {
 		c.endpoint.Close()

@@ -65,7 +65,7 @@ func (c *Controller) updateMetrics() {
 	} else {
 		m.active.Set(0)
 	}
-	m.throttle.Set(c.overload.refusalShare)
+	m.throttle.Set(float64(c.overload.throttles.Cluster) / 1000)
 	m.viewVersion.Set(float64(c.view.Version))
 	for _, role := range []protocol.Role{protocol.RoleGateway, protocol.RoleHost, protocol.RoleStore} {
 		for _, state := range []admin.NodeState{admin.NodeActive, admin.NodeJoining, admin.NodeDraining, admin.NodeDown} {

@@ -1,7 +1,8 @@
 package controller
 
 import (
-	"maps"
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -9,98 +10,90 @@ import (
 )
 
 const (
-	// congestionDelay is the queueing delay of its heartbeats from which a host is congested.
-	congestionDelay       = 200 * time.Millisecond
-	severeCongestionDelay = 600 * time.Millisecond
-	// congestionLifetime covers the gaps between the heartbeats of a congested host.
-	congestionLifetime = time.Second
-	// The cluster is overloaded while one host in congestedHostDivisor is congested, and at least
-	// minCongestedHosts. A single congested host is faulty, and better evicted.
-	congestedHostDivisor = 10
-	minCongestedHosts    = 2
-	// overloadHoldTime is how long an overload lasts after the throttle has ended.
-	overloadHoldTime = 5 * time.Second
-	// overloadHostTimeout replaces a shorter Config.HostTimeout during an overload.
-	overloadHostTimeout = 10 * time.Second
+	// A host is congested while queues delay its heartbeats this much.
+	congestionDelay       = 150 * time.Millisecond
+	severeCongestionDelay = 500 * time.Millisecond
 
-	// The factors by which each tick changes the share of admitted work.
+	// The factors by which each tick changes the share of work that is admitted to a host.
 	uncongestedFactor       = 1.0075 // doubles in 4.6 s
-	congestedFactor         = 0.985  // halves in 2.3 s
+	congestedFactor         = 0.98   // halves in 1.7 s
 	severelyCongestedFactor = 0.93   // halves in 0.5 s
 	minAdmissionShare       = 0.01
+
+	// The cluster is overloaded while one host in overloadedHostDivisor, and at least minOverloadedHosts,
+	// have less than overloadedShare. A single such host is faulty, and better evicted.
+	overloadedShare       = 0.8
+	overloadedHostDivisor = 10
+	minOverloadedHosts    = 2
+	// overloadHoldTime is how long an overload lasts after that.
+	overloadHoldTime = 5 * time.Second
+	// overloadHostTimeout is the least time for which a host is silent or cut off before its eviction during an overload.
+	overloadHostTimeout = 10 * time.Second
 )
 
-// overload detects queues that many hosts have at once, in their network interfaces or
-// event loops, and drains them.
+// overload detects queues in the network interfaces and event loops of hosts, and drains them.
 //
 // Every reaction to a slow host is work for the hosts: an eviction moves its rooms, a timeout
 // closes sockets, and their clients join again. Unless that work is limited, it sustains the
 // queues that caused it; see journal/overload-recovery.md.
 type overload struct {
-	// congestions is by ID, because a congested host may lose its incarnation.
-	congestions map[protocol.NodeID]congestion
-	endTime     env.Instant
-	// refusalShare is the share of the work that can be retried later which the nodes refuse.
-	refusalShare float64
+	throttles protocol.Throttles
+	endTime   env.Instant
 }
 
-// congestion is the latest sign that a host is congested.
-type congestion struct {
-	time  env.Instant
-	delay time.Duration
+func computeThrottle(admissionShare float64) protocol.Throttle {
+	return protocol.Throttle(1000 * (1 - admissionShare))
 }
-
-func (o *overload) countHosts(minDelay time.Duration) (count int) {
-	for _, host := range o.congestions {
-		if host.delay >= minDelay {
-			count++
-		}
-	}
-	return count
-}
-
-func (o *overload) getThrottle() protocol.Throttle { return protocol.Throttle(1000 * o.refusalShare) }
 
 func (c *Controller) isOverloaded() bool { return c.loop.Now() < c.overload.endTime }
 
 // advanceOverload accounts for one tick. Standbys run it too, so that a takeover ends no throttling.
 func (c *Controller) advanceOverload() {
-	o, wasThrottling := &c.overload, c.overload.refusalShare > 0
-	c.updateCongestions()
-	factor, threshold := uncongestedFactor, max(minCongestedHosts, len(c.peers.members[protocol.RoleHost])/congestedHostDivisor)
-	if o.countHosts(congestionDelay) >= threshold {
-		factor = congestedFactor
+	o, hosts, sharedDelay := &c.overload, c.peers.members[protocol.RoleHost], c.findSharedDelay()
+	shares := []float64{1} // the median without hosts
+	for _, p := range hosts {
+		delay := p.heartbeat.RoundTrip - sharedDelay
+		if c.isOverloaded() && !p.isAlive() {
+			delay = max(delay, p.silence)
+		}
+		p.admissionShare = o.adjustShare(cmp.Or(p.admissionShare, 1), delay)
+		shares = append(shares, p.admissionShare)
 	}
-	if o.countHosts(severeCongestionDelay) >= threshold {
-		factor = severelyCongestedFactor
+	slices.Sort(shares)
+	median := shares[len(hosts)/2]
+	o.throttles = protocol.Throttles{Cluster: computeThrottle(median)}
+	for _, p := range hosts {
+		if share := p.admissionShare; share < median {
+			o.throttles.Hosts = append(o.throttles.Hosts, protocol.HostThrottle{Host: p.Incarnation, Throttle: computeThrottle(share / median)})
+		}
 	}
-	o.refusalShare = 1 - min(max((1-o.refusalShare)*factor, minAdmissionShare), 1)
-	isThrottling := o.refusalShare > 0
-	if isThrottling {
+	if count, _ := slices.BinarySearch(shares, overloadedShare); count >= max(minOverloadedHosts, len(hosts)/overloadedHostDivisor) {
+		if c.term != nil && !c.isOverloaded() {
+			c.config.Logger.Warn("hosts are overloaded; throttling joins and postponing evictions", "host_count", count)
+		}
 		o.endTime = c.loop.Now().Add(overloadHoldTime)
-	}
-	switch {
-	case c.term == nil || isThrottling == wasThrottling:
-	case isThrottling:
-		c.config.Logger.Warn("hosts are overloaded; throttling joins", "congested_host_count", len(o.congestions))
-	default:
-		c.config.Logger.Info("joins are no longer throttled")
 	}
 }
 
-// updateCongestions deducts the delay that all peers share, which is the controller's own.
-func (c *Controller) updateCongestions() {
-	now, congestions := c.loop.Now(), c.overload.congestions
+func (o *overload) adjustShare(share float64, delay time.Duration) float64 {
+	if delay < congestionDelay {
+		return min(share*uncongestedFactor, 1)
+	}
+	factor := congestedFactor
+	if delay >= severeCongestionDelay {
+		factor = severelyCongestedFactor
+	}
+	// A share above the cluster's has no effect.
+	return max(min(share, 1-float64(o.throttles.Cluster)/1000)*factor, minAdmissionShare)
+}
+
+// findSharedDelay returns the part of a round trip that all members have, which is the controller's own.
+func (c *Controller) findSharedDelay() time.Duration {
 	sharedDelay := time.Hour
 	for _, p := range c.peers.all {
 		if p.isAlive() && p.listing != nil {
 			sharedDelay = min(sharedDelay, p.heartbeat.RoundTrip)
 		}
 	}
-	for _, p := range c.peers.all {
-		if delay := p.heartbeat.RoundTrip - sharedDelay; p.Role == protocol.RoleHost && p.isAlive() && delay >= congestionDelay {
-			congestions[p.ID] = congestion{now, delay}
-		}
-	}
-	maps.DeleteFunc(congestions, func(_ protocol.NodeID, host congestion) bool { return now.Sub(host.time) > congestionLifetime })
+	return sharedDelay
 }

@@ -30,6 +30,8 @@ type peer struct {
 
 	liveness
 	load hostLoad
+	// admissionShare is the share of retryable work that a host gets.
+	admissionShare float64
 }
 
 func (p *peer) isAlive() bool { return p.session != nil && p.wasHeard && p.silence < suspicionTimeout }

@@ -94,7 +94,9 @@ func (s *session) buildAck() *protocol.HeartbeatAck {
 	case c.IsActive():
 		ack.View, ack.Notice = c.view.Version, s.peer.notice
 		ack.IsActive, ack.EpochAge = true, c.loop.Now().Sub(c.term.lastConfirmed)
-		ack.Throttle = c.overload.getThrottle()
+		if ack.Throttles = c.overload.throttles; s.peer.Role != protocol.RoleGateway {
+			ack.Throttles.Hosts = nil
+		}
 	default:
 		ack.View = c.view.Version
 	}

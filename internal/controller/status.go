@@ -12,7 +12,7 @@ import (
 
 // GetStatus describes the cluster. The result may be passed to other goroutines, for reading.
 func (c *Controller) GetStatus() admin.Status {
-	status := admin.Status{View: c.getVersion(), Controller: c.config.ID, IsActive: c.IsActive(), Throttle: c.overload.getThrottle()}
+	status := admin.Status{View: c.getVersion(), Controller: c.config.ID, IsActive: c.IsActive(), IsOverloaded: c.isOverloaded()}
 	self := admin.NodeStatus{
 		ID: c.config.ID, Role: protocol.RoleController, State: admin.NodeActive,
 		Incarnation: c.agent.Incarnation().String(), Address: c.config.AdvertiseAddress,
@@ -22,8 +22,8 @@ func (c *Controller) GetStatus() admin.Status {
 		self.State = admin.NodeStandby
 		status.Problems = append(status.Problems, fmt.Sprintf("controller %q is not active: %s", self.ID, c.describeStandby()))
 	}
-	if status.Throttle > 0 {
-		status.Problems = append(status.Problems, fmt.Sprintf("hosts have been overloaded, so gateways refuse %d%% of joins", status.Throttle/10))
+	if status.IsOverloaded {
+		status.Problems = append(status.Problems, fmt.Sprintf("hosts are overloaded, so gateways refuse at least %d%% of joins", c.overload.throttles.Cluster/10))
 	}
 	status.Nodes = append(status.Nodes, self)
 	for _, p := range c.peers.all {
@@ -71,6 +71,7 @@ func describePeer(p *peer) admin.NodeStatus {
 		LeaderCount: countFunc(p.store.Replicas, func(replica protocol.ReplicaStatus) bool { return replica.State == protocol.ReplicaLeader }),
 	}
 	if p.listing != nil {
+		status.Throttle = computeThrottle(cmp.Or(p.admissionShare, 1))
 		status.Weight, status.JoinedView = p.listing.Weight, p.listing.JoinedView
 	}
 	return status

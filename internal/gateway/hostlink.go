@@ -118,7 +118,7 @@ func (h *hostLink) OnClose(l *link.Link, err error) {
 			h.worker.config.Logger.Warn("lost the link to a host", "host", l.Peer().Node, "room_count", len(h.streams), "error", err)
 		}
 	}
-	h.redialAt = h.worker.loop.Now().Add(h.worker.throttle.ExtendDelay(h.worker.drawBackoff(h.failureCount, maxRetryDelay)))
+	h.redialAt = h.worker.loop.Now().Add(h.drawRedialDelay())
 	h.failureCount++
 	h.disconnect()
 }

@@ -21,7 +21,7 @@ const (
 // queueJoin refuses an excess upgrade before it costs a host anything.
 func (c *httpConn) queueJoin() {
 	w, g := c.worker, c.worker.gateway
-	if w.drawRefusal() || int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins ||
+	if w.throttles.Cluster.DrawRefusal(w.loop.Rand()) || int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins ||
 		!w.admitToJoinWindow(c.room) || !takeToken(g.joinLimiter, w.loop) {
 		c.refuse(refuseJoins)
 		return

@@ -58,10 +58,13 @@ type route struct {
 	retryAt      env.Instant // when to start the next attempt, unless attached
 	attempt      uint32
 	failureCount int32 // attempts since the stream was last attached
+	// redirectCount counts the attempts that a host redirected without attaching the stream.
+	redirectCount uint32
 
 	state          streamState
 	isEnding       bool
 	isAttachQueued bool
+	hasPredecessor bool // an attach ends an earlier stream
 }
 
 func (r *route) wasEverAttached() bool { return r.previousOwner != 0 }
@@ -92,7 +95,7 @@ func (w *worker) attachQueuedStreams() (hasMore bool) {
 	now := w.loop.Now()
 	for range min(attachBatchSize, w.attachQueue.Len()) {
 		st := w.attachQueue.PopFront()
-		if st.isAttachQueued = false; st.state == streamDetached && !st.postponeEndIfThrottled(now) && !st.postponeEnd(now) {
+		if st.isAttachQueued = false; st.state == streamDetached && !st.postponeEnd(now) {
 			st.attemptAttach(now)
 		}
 	}
@@ -126,6 +129,7 @@ func (st *stream) retryAttach(now env.Instant) {
 
 func (st *stream) attemptAttach(now env.Instant) {
 	switch host := st.selectHost(now); {
+	case host != nil && st.applyThrottles(host, now):
 	case host != nil:
 		st.sendAttach(host, now)
 	case !st.wasEverAttached() && st.worker.isUnknownType(st.room.Type()):
@@ -145,7 +149,9 @@ func (st *stream) selectHost(now env.Instant) *hostLink {
 		address = member.Address
 	}
 	if address != "" {
-		if host := w.connectHost(st.owner, address, now); host != nil || now.Sub(st.pausedSince) < ownerProbeDelay {
+		// Asking other hosts about a congested owner would spread its overload.
+		host := w.connectHost(st.owner, address, now)
+		if host != nil || now.Sub(st.pausedSince) < ownerProbeDelay || w.isThrottled(st.owner) {
 			return host
 		}
 	}
@@ -264,6 +270,9 @@ func (st *stream) handleDetach(message *protocol.Detach) {
 		st.owner, st.refusingHosts = 0, append(st.refusingHosts, st.host.incarnation)
 	case reason == protocol.DetachRedirect:
 		st.owner, st.redirectAddress = message.Owner, message.Address
+		if st.state == streamAttaching {
+			st.redirectCount++
+		}
 	case reason == protocol.DetachEnded:
 		st.discard(closeStreamEnded)
 		return

@@ -37,7 +37,7 @@ type worker struct {
 	view        *membership.View
 	incarnation protocol.Incarnation
 	isDraining  bool
-	throttle    protocol.Throttle
+	throttles   protocol.Throttles
 
 	streamsByRoom map[protocol.RoomID]*stream
 	streamsByID   map[protocol.StreamID]*stream
@@ -134,7 +134,7 @@ func (w *worker) setView(view *membership.View) {
 		}
 	}
 	for _, st := range w.tickingStreams {
-		if st.state == streamDetached && (!st.isEnding || w.throttle == 0) {
+		if st.state == streamDetached && (!st.isEnding || !w.isThrottled(st.owner)) {
 			st.queueAttach()
 		}
 	}

@@ -9,6 +9,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -50,8 +51,8 @@ type Config struct {
 	OnRemoved func(next protocol.Incarnation)
 	// OnOrder executes order and calls reply once, at any later time or at once.
 	OnOrder func(order *protocol.Order, reply func(body []byte, err error))
-	// OnThrottle delivers each change of the cluster's throttle.
-	OnThrottle func(protocol.Throttle)
+	// OnThrottles delivers each change of the throttles.
+	OnThrottles func(protocol.Throttles)
 	// OnStoreDirectory gives a store the content of a [protocol.StoreDirectory].
 	OnStoreDirectory func(stores []protocol.Member)
 }
@@ -80,7 +81,7 @@ type Agent struct {
 	// unansweredTicks counts the heartbeats since an active controller answered.
 	unansweredTicks int
 	notice          string
-	throttle        protocol.Throttle
+	throttles       protocol.Throttles
 	onLeft          func()
 }
 
@@ -125,7 +126,7 @@ func (a *Agent) LastConfirmed() env.Instant { return a.lastConfirmed }
 func (a *Agent) Notice() string { return a.notice }
 
 // Throttle returns the cluster's throttle.
-func (a *Agent) Throttle() protocol.Throttle { return a.throttle }
+func (a *Agent) Throttle() protocol.Throttle { return a.throttles.Cluster }
 
 // CheckReady returns nil if the node is a member, or else the reason why it is not.
 func (a *Agent) CheckReady() error {
@@ -211,7 +212,7 @@ func (a *Agent) tick() {
 	a.tickCount++
 	a.unansweredTicks++
 	if a.loop.Now().Sub(a.lastActiveAck) > throttleLifetime {
-		a.setThrottle(0)
+		a.setThrottles(protocol.Throttles{})
 	}
 	a.metrics.links.Set(float64(a.endpoint.LinkCount()))
 	for _, controller := range a.controllers {
@@ -225,10 +226,10 @@ func (a *Agent) tick() {
 	}
 }
 
-func (a *Agent) setThrottle(throttle protocol.Throttle) {
-	isChanged := throttle != a.throttle
-	if a.throttle = throttle; isChanged && a.config.OnThrottle != nil {
-		a.config.OnThrottle(throttle)
+func (a *Agent) setThrottles(throttles protocol.Throttles) {
+	isChanged := throttles.Cluster != a.throttles.Cluster || !slices.Equal(throttles.Hosts, a.throttles.Hosts)
+	if a.throttles = throttles; isChanged && a.config.OnThrottles != nil {
+		a.config.OnThrottles(throttles)
 	}
 }
 

@@ -102,7 +102,7 @@ type HeartbeatAck struct {
 	Notice string
 	// NeedsHeartbeat asks for a heartbeat at once. The acknowledgment then repeats an earlier one.
 	NeedsHeartbeat bool
-	Throttle       Throttle
+	Throttles      Throttles
 }
 
 func (*HeartbeatAck) Type() MessageType { return TypeHeartbeatAck }
@@ -117,7 +117,7 @@ func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.NeedsHeartbeat)
 	}
 	if c.HasMore() {
-		wire.Uint(c, &m.Throttle)
+		m.Throttles.VisitFields(c)
 	}
 }
 

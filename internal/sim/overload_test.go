@@ -70,7 +70,7 @@ func TestHostsWithLimitedBandwidthRecoverFromAnOutage(t *testing.T) {
 	c, generator := startLimitedCluster(t, 200_000)
 	c.interruptHosts()
 	c.world.RunFor(10 * time.Second)
-	require.NotZero(t, c.cluster.status.Throttle)
+	require.True(t, c.cluster.status.IsOverloaded)
 	for range 90 {
 		if c.world.RunFor(time.Second); c.cluster.isHealthy() && c.countSockets() > generator.GetProgress().SocketCount*99/100 {
 			require.Zero(t, generator.GetProgress().ViolatedRoomCount)
