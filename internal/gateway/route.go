@@ -156,7 +156,7 @@ func (st *stream) selectHost(now env.Instant) *hostLink {
 		}
 	}
 	for {
-		member := w.view.PlaceRoom(st.room, 0, excluded...)
+		member := w.view.PlaceRoomEvenly(st.room, excluded...)
 		if member == nil {
 			// A draining host takes no new room, but it may own this one.
 			member = w.findHostOfType(st.room.Type(), excluded)

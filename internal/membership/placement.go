@@ -26,6 +26,16 @@ type candidate struct {
 // active hosts that run its type with at least minSchema and are not excluded.
 // It returns nil if there is none.
 func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...protocol.Incarnation) *protocol.Member {
+	return v.placeRoom(room, minSchema, excluded, true)
+}
+
+// PlaceRoomEvenly is like PlaceRoom, but ignores the weights. It suits a room that probably has
+// an owner, because the few hosts that a deploy prefers cannot redirect the joins of a whole fleet.
+func (v *View) PlaceRoomEvenly(room protocol.RoomID, excluded ...protocol.Incarnation) *protocol.Member {
+	return v.placeRoom(room, 0, excluded, false)
+}
+
+func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, excluded []protocol.Incarnation, isWeighted bool) *protocol.Member {
 	roomHash := room.Hash()
 	var best *protocol.Member
 	var bestScore float64
@@ -41,8 +51,11 @@ func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...pro
 		if winner == nil {
 			continue
 		}
-		uniform := (float64(highestHash>>12) + 0.5) / (1 << 52)
-		if score := float64(class.weight) / -math.Log(uniform); score > bestScore {
+		score := (float64(highestHash>>12) + 0.5) / (1 << 52)
+		if isWeighted {
+			score = float64(class.weight) / -math.Log(score)
+		}
+		if score > bestScore {
 			best, bestScore = winner, score
 		}
 	}
