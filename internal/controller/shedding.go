@@ -65,8 +65,10 @@ type balance struct {
 func (c *Controller) shedLoad() {
 	s, now := &c.term.shedder, c.loop.Now()
 	for _, p := range c.peers.members[protocol.RoleHost] {
-		for resource, sample := range [...]uint32{protocol.ResourceCPU: p.host.CPUPermille, protocol.ResourceMemory: p.host.MemoryPermille} {
-			p.load.smoothed[resource] += loadSmoothing * (float64(sample) - p.load.smoothed[resource])
+		// A throttled host has more demand than its CPU time shows.
+		demand := float64(p.host.CPUPermille) * (1 + float64(c.overload.throttles.FindHost(p.Incarnation))/1000)
+		for resource, sample := range [...]float64{protocol.ResourceCPU: demand, protocol.ResourceMemory: float64(p.host.MemoryPermille)} {
+			p.load.smoothed[resource] += loadSmoothing * (sample - p.load.smoothed[resource])
 		}
 		if p.hasState(protocol.MemberDraining) && p.host.RoomCount > 0 {
 			s.suspendUntil(now.Add(settleDelay)) // a deploy needs its empty hosts
