@@ -54,11 +54,11 @@ func (s *shedder) suspendUntil(end env.Instant) { s.settledAt = max(s.settledAt,
 
 // balance is a host's load in one resource, as it will be after its shares have moved.
 type balance struct {
-	peer       *peer
-	load       float64
-	isOutlier  bool // it was outside triggerBand
-	mayReceive bool
-	shares     []protocol.ShedShare
+	peer              *peer
+	initialLoad, load float64
+	isOutlier         bool // it was outside triggerBand
+	mayReceive        bool
+	shares            []protocol.ShedShare
 }
 
 // shedLoad runs one round of moves when an imbalance has lasted, and then waits for its effect.
@@ -104,6 +104,9 @@ func (c *Controller) shedLoad() {
 
 // planShedding returns the hosts that should shed, for the first resource that has any.
 func planShedding(hosts []*peer, now env.Instant) (protocol.Resource, []*balance) {
+	if donors := planRoomShedding(hosts); len(donors) > 0 {
+		return protocol.ResourceRooms, donors
+	}
 	var means [len(idleLoads)]float64
 	for _, p := range hosts {
 		for resource, load := range p.load.smoothed {
@@ -126,27 +129,42 @@ func planShedding(hosts []*peer, now env.Instant) (protocol.Resource, []*balance
 		for _, p := range hosts {
 			load := p.load.smoothed[resource]
 			isOutlier := load > max(triggerBand.high*means[resource], idleLoads[resource]) || load < triggerBand.low*means[resource]
-			balances = append(balances, &balance{peer: p, load: load, isOutlier: isOutlier, mayReceive: mayReceive(p)})
+			balances = append(balances, &balance{peer: p, initialLoad: load, load: load, isOutlier: isOutlier, mayReceive: mayReceive(p)})
 			isBusy = isBusy || load > idleLoads[resource]
 		}
 		if !isBusy {
 			continue
 		}
-		if donors := planTransfers(balances, resource, means[resource]); len(donors) > 0 {
+		if donors := planTransfers(balances, means[resource]); len(donors) > 0 {
 			return resource, donors
 		}
 	}
 	return 0, nil
 }
 
+// planRoomShedding relieves the throttled hosts that have too many rooms. Rooms whose
+// clients cannot join are idle, so their CPU time does not show their demand.
+func planRoomShedding(hosts []*peer) []*balance {
+	var mean float64
+	for _, p := range hosts {
+		mean += float64(p.host.RoomCount) / float64(len(hosts))
+	}
+	var balances []*balance
+	for _, p := range hosts {
+		load := float64(p.host.RoomCount)
+		isOutlier := p.admissionShare < overloadedShare && load > triggerBand.high*mean
+		balances = append(balances, &balance{peer: p, initialLoad: load, load: load, isOutlier: isOutlier, mayReceive: true})
+	}
+	return planTransfers(balances, mean)
+}
+
 // planTransfers moves load from the busiest hosts to the least busy ones until
 // the outliers are within targetBand, and returns the hosts that have shares to move.
-func planTransfers(balances []*balance, resource protocol.Resource, mean float64) []*balance {
+func planTransfers(balances []*balance, mean float64) []*balance {
 	slices.SortStableFunc(balances, func(a, b *balance) int { return cmp.Compare(b.load, a.load) })
 	for _, donor := range balances {
 		// A receiver does not pass load on, and moving a host's only room only moves the problem.
-		initialLoad := donor.peer.load.smoothed[resource]
-		if donor.load > initialLoad || donor.peer.host.RoomCount < 2 {
+		if donor.load > donor.initialLoad || donor.peer.host.RoomCount < 2 {
 			continue
 		}
 		for _, receiver := range slices.Backward(balances) {
@@ -156,7 +174,7 @@ func planTransfers(balances []*balance, resource protocol.Resource, mean float64
 				continue
 			}
 			donor.load, receiver.load = donor.load-amount, receiver.load+amount
-			permille := uint32(1000 * amount / initialLoad)
+			permille := uint32(1000 * amount / donor.initialLoad)
 			donor.shares = append(donor.shares, protocol.ShedShare{Target: receiver.peer.Incarnation, Permille: permille})
 		}
 	}

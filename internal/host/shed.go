@@ -43,15 +43,27 @@ type shedCandidate struct {
 	load int
 }
 
+func (r *room) measureLoad(resource protocol.Resource) int {
+	switch resource {
+	case protocol.ResourceCPU:
+		return r.activity.work.getWork(r.host.tickCount)
+	case protocol.ResourceMemory:
+		return r.activity.cacheBytes
+	}
+	return 1
+}
+
 // listShedCandidates returns the movable rooms, largest first, and the load of all rooms.
 func (h *Host) listShedCandidates(resource protocol.Resource) (candidates []shedCandidate, totalLoad int) {
-	for _, r := range h.awakeRooms.items {
-		load := r.activity.cacheBytes
-		if resource == protocol.ResourceCPU {
-			load = r.activity.work.getWork(h.tickCount)
-		}
+	rooms := h.awakeRooms.items
+	if resource == protocol.ResourceRooms {
+		rooms = h.rooms.items
+	}
+	for _, r := range rooms {
+		load := r.measureLoad(resource)
 		totalLoad += load
-		if load > 0 && r.phase == phaseServing && r.outgoing == nil && r.activity.taskCount == 0 { // a move interrupts tasks
+		hasTasks := r.activity != nil && r.activity.taskCount > 0 // a move would interrupt them
+		if load > 0 && r.phase == phaseServing && r.outgoing == nil && !hasTasks {
 			candidates = append(candidates, shedCandidate{r, load})
 		}
 	}

@@ -200,6 +200,7 @@ type Resource uint8
 const (
 	ResourceCPU Resource = iota
 	ResourceMemory
+	ResourceRooms // their number, hibernated ones included
 )
 
 // ShedShare is the part of a host's load that should move to one target.
