@@ -17,7 +17,7 @@ const (
 	maxRetrySpread = 15 * time.Second
 )
 
-func (w *worker) isThrottled(host protocol.Incarnation) bool {
+func (w *worker) isHostThrottled(host protocol.Incarnation) bool {
 	return w.throttles.Cluster > 0 || w.throttles.FindHost(host) > 0
 }
 

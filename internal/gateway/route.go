@@ -151,7 +151,7 @@ func (st *stream) selectHost(now env.Instant) *hostLink {
 	if address != "" {
 		// Asking other hosts about a congested owner would spread its overload.
 		host := w.connectHost(st.owner, address, now)
-		if host != nil || now.Sub(st.pausedSince) < ownerProbeDelay || w.isThrottled(st.owner) {
+		if host != nil || now.Sub(st.pausedSince) < ownerProbeDelay || w.isHostThrottled(st.owner) {
 			return host
 		}
 	}

@@ -134,7 +134,7 @@ func (w *worker) setView(view *membership.View) {
 		}
 	}
 	for _, st := range w.tickingStreams {
-		if st.state == streamDetached && (!st.isEnding || !w.isThrottled(st.owner)) {
+		if st.state == streamDetached && (!st.isEnding || !w.isHostThrottled(st.owner)) {
 			st.queueAttach()
 		}
 	}
