@@ -25,8 +25,10 @@ const (
 	overloadedShare       = 0.8
 	overloadedHostDivisor = 10
 	minOverloadedHosts    = 2
-	// overloadHoldTime is how long an overload lasts after that.
-	overloadHoldTime = 5 * time.Second
+	// An overload lasts until minOverloadHoldTime after its last such host has recovered, because the
+	// others may not be ready for that host's rooms. It waits maxOverloadHoldTime for that recovery.
+	minOverloadHoldTime = 5 * time.Second
+	maxOverloadHoldTime = time.Minute
 	// overloadHostTimeout is the least time for which a host is silent or cut off before its eviction during an overload.
 	overloadHostTimeout = 10 * time.Second
 )
@@ -38,7 +40,8 @@ const (
 // queues that caused it; see journal/overload-recovery.md.
 type overload struct {
 	throttles protocol.Throttles
-	endTime   env.Instant
+	// lastSignTime is when enough hosts last had less than overloadedShare.
+	lastSignTime, endTime env.Instant
 }
 
 func computeThrottle(admissionShare float64) protocol.Throttle {
@@ -67,11 +70,15 @@ func (c *Controller) advanceOverload() {
 			o.throttles.Hosts = append(o.throttles.Hosts, protocol.HostThrottle{Host: p.Incarnation, Throttle: computeThrottle(share / median)})
 		}
 	}
-	if count, _ := slices.BinarySearch(shares, overloadedShare); count >= max(minOverloadedHosts, len(hosts)/overloadedHostDivisor) {
+	now := c.loop.Now()
+	count, _ := slices.BinarySearch(shares, overloadedShare)
+	if count >= max(minOverloadedHosts, len(hosts)/overloadedHostDivisor) {
 		if c.term != nil && !c.isOverloaded() {
 			c.config.Logger.Warn("hosts are overloaded; throttling joins and postponing evictions", "host_count", count)
 		}
-		o.endTime = c.loop.Now().Add(overloadHoldTime)
+		o.lastSignTime, o.endTime = now, now.Add(minOverloadHoldTime)
+	} else if count > 0 && c.isOverloaded() && now.Sub(o.lastSignTime) < maxOverloadHoldTime {
+		o.endTime = now.Add(minOverloadHoldTime)
 	}
 }
 

@@ -152,7 +152,7 @@ func planRoomShedding(hosts []*peer) []*balance {
 	var balances []*balance
 	for _, p := range hosts {
 		load := float64(p.host.RoomCount)
-		isOutlier := p.admissionShare < overloadedShare && load > triggerBand.high*mean
+		isOutlier := p.admissionShare < overloadedShare && load > mean
 		balances = append(balances, &balance{peer: p, initialLoad: load, load: load, isOutlier: isOutlier, mayReceive: true})
 	}
 	return planTransfers(balances, mean)
