@@ -15,9 +15,6 @@ import (
 const (
 	// attachBatchSize bounds the attaches of one loop iteration.
 	attachBatchSize = 256
-	// maxReplayEvents bounds the waiting events that must commit within the handoff
-	// deadline. A longer backlog is overload, for which the stall timeout applies.
-	maxReplayEvents = 64
 	// immediateRetryCount attempts follow each other without delay, which covers a
 	// chain of redirects. The delay then doubles, from tickInterval.
 	immediateRetryCount = 3
@@ -244,7 +241,7 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 	if !st.wasEverAttached() {
 		st.pausedSince = 0
 	}
-	replayCount := min(len(st.events), maxReplayEvents)
+	replayCount := min(len(st.events), protocol.MaxReplayEvents)
 	if st.throttle != nil {
 		replayCount = min(replayCount, 1)
 	}

@@ -85,3 +85,18 @@ func TestPresenceOfClosedSocketIsDropped(t *testing.T) {
 	require.Empty(t, viewer.listCursors())
 	require.Empty(t, sender.listCursors())
 }
+
+// The gateway's handoff deadline runs until its replayed events have committed.
+func TestReplayThatSpansCommitsIsNotLazy(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	c.RunFor(3 * time.Second)
+	c.store.Latency = 20 * time.Millisecond
+	s.attachTo(h)
+	h.uncommittedTurnCount += maxHostUncommittedTurns // as during a takeover
+	replay := slices.Repeat([]string{"cursor 3"}, 3*minUncommittedTurns)
+	require.Less(t, c.measureDuration(func() { s.commit(replay...) }), 5*c.store.Latency)
+	h.uncommittedTurnCount -= maxHostUncommittedTurns
+	require.Greater(t, c.measureDuration(func() { s.commit("cursor 4") }), lazyCommitDelay/2)
+}

@@ -23,6 +23,7 @@ type stream struct {
 	committedWatermark uint64
 	sentWatermark      uint64
 	presenceAck        uint64
+	replayEndSeq       uint64 // no later event is subject to the handoff deadline
 
 	// Positions in the room's output. They differ because some outputs are for other gateways.
 	outputAck   uint64 // the last output that the gateway reported
@@ -36,7 +37,7 @@ type stream struct {
 	isDirty       bool
 	isEnding      bool // its EventStreamEnd is queued or has run
 	isBlocked     bool // it is in link.blockedStreams
-	needsProgress bool // its next commit ends the gateway's handoff deadline, so it is not lazy
+	needsProgress bool // the gateway's handoff deadline may be running, so no commit is lazy
 	needsPresence bool // it must be sent all presence values
 	hasOneSocket  bool
 }
@@ -126,6 +127,7 @@ func (s *stream) attach(g *gatewayLink, attach *protocol.Attach) {
 	}
 	g.Send(&protocol.Attached{StreamHeader: s.buildHeader(), AutoResponses: r.host.config.Application.AutoResponses(r.id.Type())})
 	s.sentWatermark, s.needsPresence, s.needsProgress = 0, true, true
+	s.replayEndSeq = s.committedWatermark + protocol.MaxReplayEvents
 	if attach.OutputAck >= s.outputAck {
 		s.restorePresence(attach)
 		s.outputAck = attach.OutputAck
@@ -221,7 +223,8 @@ func (r *room) applyCommittedState(state protocol.StreamState) {
 	if s == nil {
 		return
 	}
-	s.committedWatermark, s.needsProgress = state.Watermark, false
+	s.committedWatermark = state.Watermark
+	s.needsProgress = s.needsProgress && state.Watermark < min(s.receivedSeq, s.replayEndSeq)
 	if state.Ended {
 		s.detach(protocol.Detach{Reason: protocol.DetachEnded})
 		r.streams = slices.DeleteFunc(r.streams, func(other *stream) bool { return other == s })
