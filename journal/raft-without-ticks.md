@@ -31,4 +31,4 @@ the empty appends that announce a commit index leaves 4 messages per entry (`Tes
 **The log.** Entries are never read back from disk, so the log needs no index. A checkpoint logs each group's tail
 again, so that no idle shard holds on to a file. The price is that a restarted leader has no entries before its
 checkpoint: in a test, three idle shards sent snapshots to a follower that had only missed an election. Files are
-recycled by a rename that changes their salt. The gain from recycling has not been measured here.
+recycled by a rename that changes their salt. store-cost.md has the gain from recycling.

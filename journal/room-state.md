@@ -8,7 +8,8 @@ one by one would be work for nothing: most of those keys are overwritten within 
 
 ## Options
 
-Only the chosen design was built. The others were rejected by reading Pebble's source.
+Only the chosen design was built. The others were rejected by reading Pebble's source. store-cost.md has a later
+measurement of the first.
 
 | Option | Verdict |
 |---|---|
