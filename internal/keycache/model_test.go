@@ -100,7 +100,7 @@ func (m *modelTest) runWrite() {
 	m.model.ApplyWrites([]protocol.Write{{Kind: kind, Key: []byte(key), Value: []byte(value)}})
 }
 
-// runScan checks each step against the model, and writes between steps.
+// runScan checks each step against the model, and may run other operations between steps or stop early.
 func (m *modelTest) runScan() {
 	start, end := m.drawRange()
 	remaining, scan := protocol.KeyRange{Start: []byte(start), End: []byte(end), MaxBytes: 1}, m.cache.Ascend
@@ -114,8 +114,13 @@ func (m *modelTest) runScan() {
 		} else {
 			remaining.Start = []byte(key + "\x00")
 		}
-		if m.random.IntN(8) == 0 {
+		switch choice := m.random.IntN(128); {
+		case choice < 16:
 			m.runWrite()
+		case choice < 24:
+			m.runOperation()
+		case choice < 27:
+			return
 		}
 	}
 	require.Empty(m, m.model.ReadPage(remaining).Entries)

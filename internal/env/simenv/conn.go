@@ -185,6 +185,7 @@ func (c *conn) deliver() {
 		receiver.process.runStep(func() {
 			if !receiver.isClosed() && !receiver.isReset {
 				receiver.handler.OnData(data)
+				clear(data) // A real loop reuses its read buffer, so a handler that retains data must fail here too.
 			}
 		})
 		c.scheduleDelivery()
