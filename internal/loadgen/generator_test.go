@@ -238,3 +238,15 @@ func TestSpectatorsVerifyEveryUpdateAndReconnect(t *testing.T) {
 	assert.Equal(t, 22, result.SocketCount)
 	assert.Greater(t, result.Report.GetVerdict(history.Delivery).EvidenceCount, 4*result.Edits.GetCount())
 }
+
+func TestFailedJoinOfASpectatorCancelsItsTimeout(t *testing.T) {
+	f := newFixture(t, 1, `{duration: 1m, classes: [{rooms: 1, sockets: 1, spectators: 1, edit_rate: 5}]}`)
+	f.model.loop.AfterFunc(roundTrip/4, func() {
+		for _, socket := range f.model.sockets {
+			socket.breakConnection()
+		}
+	})
+	result := f.run(t, nil)
+	require.NotZero(t, result.FailedDialCount)
+	assert.Empty(t, result.Closes)
+}

@@ -54,6 +54,7 @@ func (s *spectator) OnFrame(record *history.Record) {
 // OnClose implements [SocketHandler].
 func (s *spectator) OnClose(code protocol.CloseCode, reason string, retryAfter time.Duration) {
 	w := s.worker
+	s.timer.Stop()
 	w.countClose(s.hasJoined, code, reason)
 	s.socket, s.hasJoined = nil, false
 	s.timer = w.loop.AfterFunc(retryAfter+time.Duration(w.loop.Rand().Int64N(int64(maxBackoff))), s.dial)
