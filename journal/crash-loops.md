@@ -58,6 +58,11 @@ A host whose own loop is over 100 ms late postpones the attempt, where it used t
 The earlier test of slow commits killed each host in the step in which the turn ran. No host can tell that from a crashing
 event, so it passed only because nothing was identified. It now kills hosts at random times while turns wait for the store.
 
+That replacement also dropped the old test's other fault, a store that applies markers but no commit with data, as one below
+its disk reserve does. The reversal shared the turn's commit, so it never applied. With 12 kills at random times, 366 of
+3,200 rooms then failed a valid frame, and none had before. The reversal now has its own commit, and none fails
+(`TestEvictionsWhileOnlyMarkersCommitFailNoEvent`).
+
 **Fewer hosts.** With three marked attempts (delays of 0, 0.25 and 4 s), 100 series of unrelated kills failed 2 valid
 frames, and none with four. The count stays at six.
 

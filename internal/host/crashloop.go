@@ -67,6 +67,9 @@ type attempt struct {
 	suspendTime env.Instant   // when a repeated attempt last began to wait for a load
 }
 
+// isRepeated accepts a nil attempt.
+func (a *attempt) isRepeated() bool { return a != nil && a.maxDelay > 0 }
+
 // isSuspect reports whether an arriving event may be the one that crashed the previous owners.
 func (r *room) isSuspect(event *app.Event) bool {
 	switch {
@@ -182,15 +185,23 @@ func (r *room) runAfterDelay(delay time.Duration, run func()) {
 	})
 }
 
-// suspendAttempt calls load for a turn that needs one. A repeated attempt first reverses its increments.
+// reverseIncrements must precede the effects of application code that has stopped running. The
+// reversal has its own commit, because a store that is low on space accepts markers but refuses data.
+func (r *room) reverseIncrements() {
+	if current := r.activity.attempt; current.isRepeated() {
+		r.writeMarkers(current.markers)
+		r.advancePipeline()
+	}
+}
+
+// suspendAttempt calls load for a turn that needs one. A repeated attempt first waits for its reversal.
 func (r *room) suspendAttempt(load func()) {
 	current := r.activity.attempt
-	if current == nil || current.maxDelay == 0 {
+	if !current.isRepeated() {
 		load()
 		return
 	}
 	current.suspendTime = r.host.loop.Now()
-	r.writeMarkers(current.markers)
 	r.afterCommit(load)
 }
 
@@ -198,7 +209,7 @@ func (r *room) suspendAttempt(load func()) {
 // many rooms at once, so a repeated attempt draws another delay, of up to the time that it waited.
 func (r *room) resumeAttempt(resume func()) {
 	current := r.activity.attempt
-	if current == nil || current.maxDelay == 0 {
+	if !current.isRepeated() {
 		resume()
 		return
 	}

@@ -194,6 +194,35 @@ func TestEvictionsDuringSlowCommitsFailNoEvent(t *testing.T) {
 	}
 }
 
+// A store that is low on space applies markers, but no commit that has data.
+func TestEvictionsWhileOnlyMarkersCommitFailNoEvent(t *testing.T) {
+	for _, latency := range []time.Duration{5 * time.Millisecond, time.Second} {
+		c := newCluster(t)
+		h := c.addHost(Config{})
+		s := c.addGateway().join(testRoom, h)
+		c.store.Latency, s.isManual = latency, true
+		c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+			if len(request.Command.Batch.Writes) > 0 {
+				return storetest.HoldRequest
+			}
+			return storetest.Execute
+		}
+		s.send("add")
+		for range 2 * maxCrashedHostCount {
+			c.killHost(h)
+			h = c.addHost(Config{})
+			s.attachTo(h)
+			c.waitUntil("the turn has returned", func() bool {
+				return h.application.turnCount > 0 && len(h.roomsByID[testRoom].activity.queue) == 0
+			})
+			c.RunFor(time.Millisecond) // the link flushes
+		}
+		c.store.Resume()
+		s.waitForCommit()
+		require.False(t, s.hasFailedHandler(), "latency %v", latency)
+	}
+}
+
 func TestCrashingFrameIsIdentifiedAtAnyCommitLatency(t *testing.T) {
 	for _, latency := range []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, time.Second} {
 		c := newCluster(t)
