@@ -55,7 +55,7 @@ func (c *Controller) advanceOverload() {
 	o, hosts, sharedDelay := &c.overload, c.peers.members[protocol.RoleHost], c.findSharedDelay()
 	shares := []float64{1} // the median without hosts
 	for _, p := range hosts {
-		delay := p.heartbeat.RoundTrip - sharedDelay
+		delay := p.heartbeat.QueueingDelay - sharedDelay
 		if c.isOverloaded() && !p.isAlive() {
 			delay = max(delay, p.silence)
 		}
@@ -94,12 +94,12 @@ func (o *overload) adjustShare(share float64, delay time.Duration) float64 {
 	return max(min(share, 1-float64(o.throttles.Cluster)/1000)*factor, minAdmissionShare)
 }
 
-// findSharedDelay returns the part of a round trip that all members have, which is the controller's own.
+// findSharedDelay returns the queueing delay that all members have, which is the controller's own.
 func (c *Controller) findSharedDelay() time.Duration {
 	sharedDelay := time.Hour
 	for _, p := range c.peers.all {
 		if p.isAlive() && p.listing != nil {
-			sharedDelay = min(sharedDelay, p.heartbeat.RoundTrip)
+			sharedDelay = min(sharedDelay, p.heartbeat.QueueingDelay)
 		}
 	}
 	return sharedDelay

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -29,6 +30,7 @@ type controllerLink struct {
 	lastHeartbeat    env.Instant
 	lastAcknowledged env.Instant // the SentAt of the last acknowledgment
 	roundTrips       [2]time.Duration
+	minRoundTrip     time.Duration
 	lastReport       []byte
 	silentTicks      int
 	isViewRequested  bool
@@ -68,8 +70,8 @@ func (c *controllerLink) sendHeartbeat() {
 	heartbeat := protocol.Heartbeat{
 		SentAt: int64(c.lastHeartbeat), UnlistedThrough: a.unlistedThrough,
 		Intent: a.intent, NeedsController: a.needsController(),
-		ExtraDelay: time.Duration(c.skippableTicks) * HeartbeatInterval,
-		RoundTrip:  min(c.roundTrips[0], c.roundTrips[1]),
+		ExtraDelay:    time.Duration(c.skippableTicks) * HeartbeatInterval,
+		QueueingDelay: max(min(c.roundTrips[0], c.roundTrips[1])-c.minRoundTrip, 0),
 	}
 	if a.view != nil {
 		heartbeat.Cluster, heartbeat.View = a.view.Cluster, a.view.Version
@@ -126,6 +128,7 @@ func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 	a := c.agent
 	if c.lastAcknowledged = env.Instant(ack.SentAt); !ack.NeedsHeartbeat {
 		c.roundTrips = [...]time.Duration{c.roundTrips[1], a.loop.Now().Sub(c.lastAcknowledged)}
+		c.minRoundTrip = min(cmp.Or(c.minRoundTrip, c.roundTrips[1]), c.roundTrips[1])
 	}
 	switch {
 	case ack.IsActive:

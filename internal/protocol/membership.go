@@ -69,8 +69,9 @@ type Heartbeat struct {
 	NeedsController bool
 	// ExtraDelay is how much later than usual the next heartbeat may be sent.
 	ExtraDelay time.Duration
-	// RoundTrip is the shorter of the last two on this link, so that one pause does not raise it.
-	RoundTrip time.Duration
+	// QueueingDelay is the excess of the round trip over the shortest that the process has had to
+	// this controller. It uses the shorter of the last two, so that one pause does not raise it.
+	QueueingDelay time.Duration
 }
 
 func (*Heartbeat) Type() MessageType { return TypeHeartbeat }
@@ -86,7 +87,7 @@ func (m *Heartbeat) VisitFields(c *wire.Codec) {
 		wire.Int(c, &m.ExtraDelay)
 	}
 	if c.HasMore() {
-		wire.Int(c, &m.RoundTrip)
+		wire.Int(c, &m.QueueingDelay)
 	}
 }
 
