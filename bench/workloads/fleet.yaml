@@ -1,12 +1,13 @@
-# The studio workload for 2 million sockets, with small states and ten slow rooms of 5,000 sockets.
+# The studio workload for 2 million sockets, with a tenth of its state, and ten rooms
+# of 5,000 sockets with 3 edits per second each.
 name: fleet
 warmup: 3s
 duration: 30s
 classes:
   - name: board
-    rooms: 445000
+    rooms: 450000
     sockets: {min: 1, median: 3, mean: 4.5, max: 500}
-    state_size: {median: 1KiB, mean: 3KiB, max: 4MiB}
+    state_size: {median: 1KiB, mean: 10KiB, max: 6MiB}
     edit_rate: 25000
     idle_share: 0.8
     activity: {median: 1, mean: 3, max: 100}
@@ -21,6 +22,7 @@ classes:
     slow_readers: {share: 0.01, pause: 5s}
   - name: hot
     rooms: 10
-    sockets: 5000
-    edit_rate: 2
+    sockets: 50
+    spectators: 4950
+    edit_rate: 30
     edit_size: 128
