@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -23,7 +24,7 @@ func (l *Link) getKeepalivePolicy(isReceiverRelaxed bool) keepalivePolicy {
 	switch {
 	case isReceiverRelaxed && l.IsEstablished():
 		return keepalivePolicy{intervalTicks: 50, timeoutTicks: 100}
-	case l.class == protocol.ClassData:
+	case l.class == protocol.ClassData && env.Experiment != "keepalives":
 		return keepalivePolicy{intervalTicks: 2, timeoutTicks: 6}
 	default: // the other classes delay no edit
 		return keepalivePolicy{intervalTicks: 10, timeoutTicks: 25}
