@@ -27,16 +27,15 @@ var ErrReincarnated = errors.New("link: this node took a new incarnation")
 
 // Endpoint creates and owns the links of one loop. It must be used only on that loop.
 type Endpoint struct {
-	loop         env.Loop
-	identity     protocol.Identity
-	tlsConfig    *tls.Config
-	logger       *slog.Logger
-	links        list.List
-	listeners    []env.Listener
-	ticker       env.Timer
-	codec        wire.Codec
-	isClosed     bool
-	delayedLinks []*Link
+	loop      env.Loop
+	identity  protocol.Identity
+	tlsConfig *tls.Config
+	logger    *slog.Logger
+	links     list.List
+	listeners []env.Listener
+	ticker    env.Timer
+	codec     wire.Codec
+	isClosed  bool
 	// nextWarning is the earliest time at which a malformed message is logged.
 	nextWarning env.Instant
 }

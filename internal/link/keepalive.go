@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -24,7 +23,7 @@ func (l *Link) getKeepalivePolicy(isReceiverRelaxed bool) keepalivePolicy {
 	switch {
 	case isReceiverRelaxed && l.IsEstablished():
 		return keepalivePolicy{intervalTicks: 50, timeoutTicks: 100}
-	case l.class == protocol.ClassData && env.Experiment != "keepalives":
+	case l.class == protocol.ClassData:
 		return keepalivePolicy{intervalTicks: 2, timeoutTicks: 6}
 	default: // the other classes delay no edit
 		return keepalivePolicy{intervalTicks: 10, timeoutTicks: 25}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
@@ -117,28 +116,8 @@ func (l *Link) ReadInBackground() { l.isBackground, l.decoder.reusesBuffer = tru
 
 // Send encodes message before it returns, so the caller may reuse it. On a closed link it does nothing.
 func (l *Link) Send(message protocol.Message) {
-	isToGateway := l.peer.Role == protocol.RoleGateway && l.class == protocol.ClassData
-	switch {
-	case env.Experiment == "flush" && isToGateway:
-		l.flushWithin(10 * time.Millisecond)
-	case env.Experiment == "presence" && message.Type() == protocol.TypePresence:
-		l.flushWithin(50 * time.Millisecond)
-	default:
-		l.scheduleFlush()
-	}
+	l.scheduleFlush()
 	l.SendLazily(message)
-}
-
-func (l *Link) flushWithin(delay time.Duration) {
-	e := l.endpoint
-	if e.delayedLinks = append(e.delayedLinks, l); len(e.delayedLinks) == 1 {
-		e.loop.AfterFunc(delay, func() {
-			for _, delayed := range e.delayedLinks {
-				delayed.scheduleFlush()
-			}
-			e.delayedLinks = nil
-		})
-	}
 }
 
 // SendLazily is like Send, but message waits up to a second to share a later write.

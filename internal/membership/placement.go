@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -43,10 +42,7 @@ func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, excluded []prot
 	for _, class := range v.byRoomType[room.Type()] {
 		var winner *protocol.Member
 		var highestHash uint64
-		for index, host := range class.candidates {
-			if count := v.DataShardCount(); env.Experiment == "shards" && index%count != int(room.Shard(count))%count {
-				continue
-			}
+		for _, host := range class.candidates {
 			hash := mixBits(roomHash ^ host.seed)
 			if hash >= highestHash && host.schema >= minSchema && !slices.Contains(excluded, host.member.Incarnation) {
 				winner, highestHash = host.member, hash

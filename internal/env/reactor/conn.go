@@ -132,9 +132,6 @@ func (c *conn) receive() {
 	case size == 0:
 		c.fail(io.EOF)
 	case c.handler != nil:
-		if tcpQuickAck := 12; env.Experiment == "delayed-acks" {
-			_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, tcpQuickAck, 0)
-		}
 		c.handler.OnData(c.loop.readBuffer[:size])
 	}
 }

@@ -54,9 +54,6 @@ func (p *pacer) finishIteration(now env.Instant) time.Duration {
 		p.updatePressure(float64(p.busyTime) / float64(elapsed))
 		p.windowStart, p.busyTime = now, 0
 	}
-	if env.Experiment == "period" {
-		return max(3*time.Millisecond-duration, 0)
-	}
 	if pause := p.scaleByPressure(maxPeriod) - duration; pause >= minPause {
 		return pause
 	}

@@ -1,11 +1,8 @@
 package replication
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/wire"
@@ -90,11 +87,6 @@ func (p *peer) setAddress(address string) {
 func (p *peer) connect() {
 	n := p.node
 	if p.control != nil || p.address == "" || !p.isInView && !p.isAlive() {
-		return
-	}
-	if env.Experiment == "store-links" && !p.isAlive() && !slices.ContainsFunc(n.view.Shards, func(shard protocol.ShardPlacement) bool {
-		return slices.Contains(shard.Stores, p.id) && slices.Contains(shard.Stores, n.id)
-	}) {
 		return
 	}
 	p.dialedAt = n.now
