@@ -51,6 +51,58 @@ iteration. These changes were not measured one by one.
 The rate limit gives the gain. These runs do not separate `adaptive` from `fixed`: a delayed sync
 does not lower the disk's capacity.
 
-Unmoved rooms still miss their goal in `bench/run.sh drain`: 1.8 and 2.2 times, down from 6.1 before the
+Unmoved rooms still missed their goal in `bench/run.sh drain`: 1.8 and 2.2 times, down from 6.1 before the
 random order and the prompt trimming of outboxes. In a smaller drain the target's loop was about 45%
 busy, with system calls a third of its profile and importing a tenth.
+
+## What a drain costs other rooms
+
+Profiles and loop counters come from `drain` at half size, on 10 CPUs of a busy machine with stores on tmpfs.
+
+| The target's loop | Before | During | During, `--cold-handoff` | After |
+|---|---|---|---|---|
+| Busy | 43% | 82% | 72% | 71% |
+| Time in iterations over 1 ms | 1% | 42% | 16% | 10% |
+| Time in iterations over 4 ms | 0.3% | 6.2% | 0.8% | 0.3% |
+
+So there are two causes. With two hosts, the target's own load doubles, which no pacing changes. The rest is the copy:
+the target allocated 326 MB while it imported 77 MB, and read up to 256 KiB per iteration.
+
+Latency on that machine varied more between runs than between changes, so each change has a count instead, from one run.
+
+| Change | Effect by itself |
+|---|---|
+| A room idle for 1 s leaves a cache above 64 KiB behind | 240 of 1,774 awake rooms did, with 126 of 244 MB |
+| 64 KiB per iteration at both ends, decoded in a reused buffer | The target allocated 253 MB while it imported 87 MB |
+| Rooms leave shard by shard | Log entries of one store in 0.9 s, edits included: 1,006 for 5,500 moves, from 1,726 for 4,600. Its time in iterations over 1 ms: 3.2, 2.8%, from 7.0, 2.4% |
+| A drain is spread over 2.5 s, at 1,500 to 6,000 moves/s | Lowering only the rate took the p99 of edits that met a move in `deploy` from 38 to 26 ms |
+
+Together, with `bench/moves.sh drain` on an idle 32-core machine. The first two rows alternated. Later builds also have
+unrelated changes to batching and to the store.
+
+| Build | Duration (s) | p99 of unmoved rooms (ms) | Before the drain (ms) | Ratio |
+|---|---|---|---|---|
+| 441f453 | 2.35, 2.34, 2.25 | 32.8, 27.1, 28.7 | 16.6, 15.4, 15.6 | 1.97, 1.77, 1.84 |
+| 38802b6 | 2.74, 2.55, 2.55 | 19.7, 23.3, 17.9 | 14.9, 20.7, 17.2 | 1.33, 1.12, 1.04 |
+| 2d51c2f | 2.52, 2.63, 2.56 | 18.9, 16.3, 15.9 | 14.0, 12.8, 13.2 | 1.36, 1.27, 1.20 |
+
+The goal of 1.2 is thus **not met reliably**. About 20 edits per run meet a move here; the slowest took 14 to 33 ms.
+
+**Wrong guesses.** The target's heap was thought to grow by 1.3 GB, but most rooms are hibernated. Its collections took
+17 to 26 ms, with about 1 ms of assists per 250 ms. Page faults were 0.12 cores in one run, and absent in others that
+were as slow.
+
+**Not tried.** Half of the remaining copy is rooms above 1 MB. Copying only the entries that were read by key, and not
+those of scans, would omit most of that.
+
+## The policies again
+
+`drain-slow-disk --rate 2000`, with and without its slow disk; one run each on 10 CPUs. The p99 before was 4 to 12 ms.
+
+| Policy | Duration (s) | p99 of unmoved rooms (ms) | Sync 10 ms slower: duration (s) | p99 (ms) |
+|---|---|---|---|---|
+| `unthrottled` | 0.41 | 67 | 0.52 | 91 |
+| `fixed` | 2.20 | 7.4 | 2.25 | 38 |
+| `adaptive` | 2.51 | 6.5 | 8.04 | 38 |
+
+As before, a delayed sync does not separate `adaptive` from `fixed`. A disk with less capacity has not been tested.

@@ -38,7 +38,7 @@ it with nothing able to complete.
 
 In that `flood` run, 3,283 sockets closed as slow readers and some frames arrived 13 s late. The
 likely cause is that the generator read more slowly than the gateways wrote. That is not
-confirmed. With 20 flooding sockets, none closed.
+confirmed. With 20 flooding sockets, none closed. [Flood backpressure](flood-backpressure.md) continues this.
 
 ## Bugs
 

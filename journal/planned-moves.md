@@ -53,4 +53,63 @@ At 4,800 moves/s and twice the edit rate, one run had an exact p99 of 38 ms.
 
 Takeovers were slowed by delivered output that the store still held and returned with each acquisition.
 Trimming it promptly took 5,000 rooms from 0.95 s to 0.57 s. Before that change, one surviving host at
-8,000 edits/s needed up to 2.2 s for 13,000 rooms and closed 564 sockets. That case was not repeated.
+8,000 edits/s needed up to 2.2 s for 13,000 rooms and closed 564 sockets.
+
+## Deploys at default settings
+
+`deploy` had lowered `--move-rate`, and only 200 edits met a move. It now uses the defaults and twice the edit rate, and
+the [pacer](drain-pacing.md) spreads small drains. These alternating runs on an idle 32-core machine deployed for 15 s
+instead of the file's 60 s. No socket closed.
+
+| Build | Moves/s | Edits that met a move | Their p99 (ms) | Usual p99 (ms) | Ratio | Median pause (ms) |
+|---|---|---|---|---|---|---|
+| 441f453 | 4,400-4,600 | 1,076, 1,246, 1,223 | 20.5, 20.7, 34.8 | 6.2, 6.9, 10.4 | 3.3, 3.0, 3.4 | 5.3-5.8 |
+| 38802b6 | 2,230-2,260 | 358, 328, 304 | 12.8, 10.0, 19.5 | 8.3, 6.5, 8.7 | 1.5, 1.5, 2.2 | 2.3-2.7 |
+
+Most of the gain is the lower rate. At equal rates on a busy machine, one pair of runs had 26 and 21 ms.
+
+**Failed.** A new host collects garbage five to seven times in its first 250 ms of serving. A ballast of 128 MiB gave a
+p99 of 21 ms, and so did the ballast with 96 MiB of prefaulted huge pages, against 18 ms with neither (one run each).
+
+## The pause by step and by size
+
+A room of 1 KiB moved 200 times at 500 edits/s, on 10 CPUs. These are means of `roomd_host_move_step_seconds`.
+
+| Admission | Copy | Transfer (paused) | First attach (paused) | An ordinary commit |
+|---|---|---|---|---|
+| 0.26 ms | 0.30 ms | 1.16 ms | 0.14 ms | 1.23 ms |
+
+Admission is two hops, so the floor of one commit and two hops is 1.49 ms on average. The median pause was 1.42 ms.
+
+One run of `bench/pauses.sh` on the same CPUs gave these medians, in ms. A client joins about once per second.
+
+| State | Children | Sockets | Pause: warm, cold | Edit that met a move: warm, cold | Join: warm, cold |
+|---|---|---|---|---|---|
+| 1 KiB | 1 | 2 | 1.4, 1.5 | 2.1, 2.9 | 2.8, 2.5 |
+| 1 MiB | 1 | 2 | 2.0, 1.6 | 3.4, 3.3 | 10.8, 12.0 |
+| 64 MiB | 1 | 2 | 1.5, 1.6 | 44, 67 | 401, 434 |
+| 1 MiB | 1,000 | 2 | 1.8, 1.3 | 2.8, 2.9 | 9.0, 14.0 |
+| 1 KiB | 1 | 500 | 1.7, 1.5 | 7.3, 7.7 | 4.9, 4.2 |
+| 1 KiB | 1 | 5,000 | 2.1, 2.0 | 29, 30 | 5.7, 5.5 |
+
+The pause depends on none of the three. Edits create the children, so fewer than 1,000 existed. At 64 MiB the edits
+probably wait for joins, which take 40% of the time.
+
+## One surviving host
+
+In `last-survivor`, a host with 13,000 rooms stops at 4,000 edits/s, and an empty one takes them all. On the idle machine:
+
+| Build | p99 of edits in those 2 s (s) | Slowest (s) | Closed sockets |
+|---|---|---|---|
+| 441f453 | 1.36, 1.21, 1.25 | 1.58, 1.38, 1.51 | 7, 3, 2 |
+| 2d51c2f | 1.18, 1.31, 1.31 | 1.37, 1.58, 1.53 | 4, 11, 3 |
+| 38bc16b | 1.21, 1.25, 1.21 | 1.42, 1.50, 1.41 | 0, 0, 0 |
+
+**Bug.** Sockets reached the 2 s handoff deadline although no edit took that long. Only the first commit after an attach
+was urgent. A busy host split the replay, and cursors in the remainder waited 500 ms for a lazy commit
+(`TestReplayThatSpansCommitsIsNotLazy`).
+
+The goal of 1 s is **missed**: eviction takes 0.43 s, and the survivor's one loop needs about 0.9 s more. On 10 busy
+CPUs it took longer and closed 27 sockets. A stream's deadline runs from its oldest uncommitted event, which for a cursor
+can be 500 ms before the failure. Attaching idle rooms later was not built: under a worse overload it would put four
+fifths of the rooms at risk of the deadline.
