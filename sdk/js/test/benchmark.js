@@ -41,7 +41,8 @@ const socket = new RoomSocket(cluster?.listRoomUrls("recorder/benchmark") ?? "ws
   maxBufferedBytes: 1 << 30,
 });
 await once(socket, "open");
-for (const [size, queueDepth] of [[64, 1], [64, 10_000], [64, 100_000], [100 << 10, 15], [1000 << 10, 15]]) {
+const queues = [[64, 1], [64, 1000], [64, 10_000], [64, 100_000], [100 << 10, 15], [1 << 20, 15]];
+for (const [size, queueDepth] of queues) {
   for (const [type, payload] of Object.entries({ text: "x".repeat(size), binary: new Uint8Array(size) })) {
     const durations = [];
     for (let run = 0; run < 3; run++) durations.push((await measureQueue(socket, payload, queueDepth)).toFixed(1));
