@@ -18,7 +18,7 @@ def get_small_rooms: .deliveries_by_room_size[0];
   elif $name == "move-rate" then
     [.events[] | select(.move_count > 0) | .move_count / .move_seconds | round] | "\(join(", ")) moves/s"
   elif $name == "flood" then
-    "other rooms \(get_small_rooms | format_latency); "
+    "\(.deliveries_per_second | round) deliveries/s; other rooms \(get_small_rooms | format_latency); "
     + "all gateways \(.usage[] | select(.role == "gateway") | .peak_rss_bytes / 1048576 | round) MiB"
   elif $name | endswith("-move") then
     "pause \(.move_pauses | format_latency); small rooms \(get_small_rooms | format_latency)"
