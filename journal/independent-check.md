@@ -108,7 +108,58 @@ No limit was changed to correct these.
   therefore undecided. df5ab9b later changed the deadline that applied there.
 - It omitted the large room's message numbers, and took a repeated `a` for an error.
 
+## Second check: batching, caches and throttling
+
+Another model, which had written none of the code, reviewed the changes from 441f453 to ba66bb1 and added seven scenarios.
+
+- **Partitions.** Each node advertises a TCP proxy that splits writes at random, and holds the traffic of one node, one
+  direction, random groups or random links. Another scenario delays two hosts until the controller reports an overload.
+- **Upgrades.** Every node goes from 441f453 to the new build, back, and forward again, in random order and under load.
+- **Shared snapshots.** Four rooms of 3 MB get 30 concurrent joins each, during edits, moves and host kills. Each edit is
+  a function of its room and version, so every byte is verified.
+- **A throttled room.** Four of five sockets stop reading, and the room is moved and loses its hosts.
+
+Batching and deferred work need CPU pressure, so scenarios also ran with all servers on two CPUs and 6,000 more edits/s.
+
+| Run | Commit | Size | Violations |
+|---|---|---|---|
+| All 24 scenarios | ba66bb1 | 216,000 replies, 5.0 million frames, 5,300 joins of the snapshot rooms | 0 |
+| 19 scenarios on two CPUs | 15 at 4dd3a00, 4 at ba66bb1 | 4.9 million replies, 11.8 million frames | 0 |
+| 4 scenarios under the race detector | ba66bb1 | Disks, upgrades, random faults, snapshots | 0, and no race |
+| Both upgrade scenarios from v0.1.0 | ba66bb1 | 23,000 replies | 0 |
+| `roomd chaos` on two or three CPUs | 4dd3a00 | 8 seeds of 90 s, in all three profiles | 0 |
+| The simulator | ba66bb1 | 1,200 seeds from 900,001 | 0 |
+
+The longest silence was 1.16 s after a single crash or pause, and 1.43 s with one node isolated, except for 2.17 s under the
+race detector. It was 9.1 s with operator mistakes, whose limit is 12.5 s. The throttled room took 34 to 39 s for 1,500
+edits, a move and three host kills included, which is under half of its nominal 100 events/s.
+
+| | Finding | Outcome |
+|---|---|---|
+| 9 | **Valid frames failed with 1011** after 53b07c4, if hosts were killed while the store applied markers but no data, as it does below its disk reserve. With 12 kills at random times, 366 of 3,200 simulated rooms failed one, and none at 441f453. | Fixed in 4dd3a00; none fails |
+| 10 | A spectator of the load generator kept its join timeout after a failed dial, counted a false close, and dialed again. | Fixed in 84ca893 |
+| 11 | The simulator never reused its read buffer, so it could not expose a slice retained by in-place decoding. | It clears the buffer since 48aa9b2. Nothing failed. |
+| 12 | Congestion was an absolute round trip, so a distant host would have been throttled forever. Found by reading. | Fixed in c5804f4 |
+| 13 | A client that holds most sockets of a room and reads slowly throttles the other clients. | Documented |
+
+| Change to a test, checker or workload | Verdict |
+|---|---|
+| The test of evictions during slow commits was replaced (53b07c4) | **Weaker.** Its kill in the step of the turn was indeed indistinguishable from a crashing event, but the replacement also dropped the held data commits, which hid finding 9. The old test is back, with the kill 1 ms after the turn. |
+| Stalls are deducted per stream (35c8a62) | Stricter. It closes the gap of the keepalive rule above. |
+| A disk test runs at half the reserve (d558dd1) | Accepted. Its assertions follow the threshold, and a new test covers the upper half. |
+| Gateways with several loops get no clock offset (43b3172) | Accepted. No gateway code reads a loop's wall time. |
+| A quiet room may wait 10 ms more under CPU pressure; a small drain takes longer (`turndelay_test.go`, 38802b6) | Accepted as documented changes of behavior. The drain's bounds are now two-sided. |
+| A new test waits 3 s instead of 2 for a throttled backlog (4f47029) | Accepted. That is the ramp after throttling, and no socket may close. |
+| Known updates bypass the checker's mutex (0acfa4a) | As strict: version, epoch, content and sender are still compared. Frames of one read share a receipt time, so builds are comparable only under one generator. |
+| Spectators (c34f3ef, 503ef50) | **Weaker for those sockets**, whose content and pauses are unchecked. Timed deliveries of the fleet's large rooms fall from 10,000 to 1,500 per second, so its p99 is not comparable with earlier runs. |
+| The deploy workload's rate and length (52e69bb), and the failure's time in `last-survivor` (2d51c2f) | Accepted if the earlier build runs the same file. `last-survivor` no longer has a failure during the drain. |
+| The flood's summary omitted its delivery rate (080b1db) | That hid the cost of throttling. Restored in 870e74e. |
+| First rates of the peers' searches (96cea1d, b51e009) | Accepted. The search continues in either direction. |
+
+The checker made two more mistakes. The ports of its clusters overlapped, so seven scenario runs never started; they were
+run again. It also rejected a numeric value that its own throttled room had written.
+
 ## Not checked
 
-Partitions, power loss, clock steps, full disks, TLS and tokens, alarms and tasks, HTTP requests to rooms, session
-expiry, memory bounds, `force-recover`, and drains of thousands of rooms.
+The independent checker does not cover power loss, clock steps, full disks, TLS and tokens, alarms and tasks, HTTP requests
+to rooms, session expiry, memory bounds, `force-recover`, or drains of thousands of rooms.
