@@ -57,7 +57,37 @@ second. Three rules now separate delay from a partition, each with a test:
 
 Late heartbeats of the store also extend that timeout.
 
-## Not built
+## Where the packets go
+
+On 40 machines with one role each and 400 `studio` edits/s, 51% of 95,000 packets per second were between clients and gateways,
+38% between gateways and hosts, 5% between hosts and stores, 6% among stores, and 1% to or from the controller.
+The clients' share includes pings and the generators' TCP keepalives.
+
+## Experiments on real machines
+
+Each variant ran alone, once, for 12 s on the same 25 machines, with 2,330 `studio` edits/s, 28 hosts and 12 stores. Eleven
+loops per gateway made each link as sparse as in the full fleet. cfd5469 has the variants, and cf0f06f reverts them.
+
+| Variant | Packets/s | Cores of machines, of roomd | Edit p50, p99 (ms) | Cursor p50 (ms) |
+|---|---|---|---|---|
+| None, first and last run | 307,000; 317,000 | 43.5, 13.1; 45.1, 13.5 | 19, 40; 17, 42 | 10; 9 |
+| Room affinity at gateways | 276,000 | 38.5, 12.0 | 14, 30 | 7 |
+| One shard per host | 311,000 | 43.2, 13.0 | 15, 40 | 9 |
+| Links only between stores that share a shard | 321,000 | 44.4, 13.0 | 15, 35 | 8 |
+| Keepalives to gateways every 2 s instead of 0.4 s | 314,000 | 44.4, 13.4 | 17, 37 | 9 |
+| Hosts flush links to gateways every 10 ms | 307,000 | 43.6, 13.2 | 21, 40 | 14 |
+| Presence waits up to 50 ms for a write | 299,000 | 43.6, 13.3 | 16, 35 | 32 |
+| Every loop iterates at most once per 3 ms | 296,000 | 42.8, 13.2 | 26, 44 | 12 |
+| `TCP_QUICKACK` off after each read | 309,000 | 44.3, 13.8 | 19, 42 | 9 |
+
+Only affinity saves more CPU than the two baselines differ by. It needs no code in roomd, only a load balancer that hashes
+the path, so the generator has it as an option. A link with a dozen messages per second gains nothing from a delay that an
+edit can afford; the intervals were therefore not made to grow with load. The store and keepalive variants would matter
+more on 1,000 machines, where most links are idle. That was not measured.
+
+The cost per packet is not constant. With `small-rooms` on 25 machines it fell from 180 us at 5,000 edits/s to 66 us at 45,000.
+
+## Not kept
 
 - **Few shards per host.** A host of the full fleet makes about 200 commits per second, so two rarely share an
   iteration even on one link. The store already merges the commits of all hosts, and an idle host-store link now costs

@@ -12,6 +12,39 @@ Current figures are in docs/performance.md. This is the order of the runs, and w
 | 5a5bec8 | 1,000 machines | Initialization took 110 s. The restart, at 3,200 moves/s on hosts that were already half busy, fell behind its timetable; hosts took a new incarnation 606 times, and most of their waits to rejoin named gateways that could not reach them. | The limit on evictions during an incident covers that cause too. **Not tested on a fleet.** |
 | 3a9260c | 100 x 4, zone cut off | Recovered, with 44 evictions for 40 hosts in the zone | None |
 | 3a9260c | 4 machines, after the changes to the log's buffers and to checkpoints: power loss on one store, and three times on all | No violation in 85,000 versions | None |
+| up to 503ef50 | 40 x 1, seven runs | The collapse of the 1,000 machines, reproduced with limited bandwidth | overload-recovery.md; `rolling-restart` follows the cluster's status |
+| cfd5469 | 25 x 4, eight ways to send fewer packets | Only room affinity gains | fleet-packets.md |
+| 503ef50, without one later fix to crash-loop detection | 25 x 4, the full run's sequence | p99 35 ms; no violation | None |
+| ba66bb1 | 5 machines, power loss; 25 x 4, hosts with 13,000 rooms, and rate steps | No violation | None |
+| ba66bb1 | 248 x 4, 300 hosts | p99 225 ms. The deploy kept its pace. The zone cut caused no collapse, but the checker reported 485 rooms. The generators' final reads coincided with 11 evictions. | None |
+
+## Sockets that closed during deploys
+
+The 743 closes of the first 300-host deploy coincide with the link timeouts and evictions of one machine, which lost 52% of
+its CPU time to the hypervisor. No other machine had either. In the second, the machine that lost 47% had the only two
+link timeouts, with 66 and 46 rooms, and 109 sockets closed. A link times out after 1.2 s, which leaves 0.8 s to redial,
+attach and commit. Nothing points to the moves themselves.
+
+## Needless shedding
+
+The first 300-host run moved 42 rooms per second in steady state, because one outlier made every host above 1.1 times the
+mean shed. Now only outliers do, and 28 hosts move 1 to 2 rooms per second. The second 300-host run moved none in its 16 s before the deploy.
+
+## The checker's reports
+
+The zone was cut off from second 290 to 298. The test network then still reported one store, one gateway and two generator
+machines as partly unreachable at second 389. The first report of the 174 generators whose files were fetched is at second 327.
+
+| Reports | Evidence |
+|---|---|
+| `long-pause` in 35 rooms | All are on generators in the cut zone, which stayed cut off from that one gateway. Three traces name the socket's gateway, and it is that one. Each pause ended with a reset or the client's own disconnect. |
+| `long-pause` in 446 rooms, `unknown-peer` in 4 | All are on the generator machine that stayed cut off the longest. Only its summaries could be read, and no traces. |
+
+In the simulator, a zone was cut off for 8 s, and the clients of 5,000 rooms from 4 of 12 gateways for 50 to 74 s. The run's
+limits gave 618 `long-pause` and 47 `unknown-peer` reports. The same history has none with `--max-pause` and `--leave-timeout` at
+three minutes: the checker forgets a peer 45 s after its first leave, and counts it again when a delayed socket receives that leave.
+
+The 38 s pause of the first run stays undecided. No gateway logged that socket.
 
 ## Wrong guesses
 
@@ -23,8 +56,8 @@ Current figures are in docs/performance.md. This is the order of the runs, and w
 
 ## Not done
 
-- The 300-host run on the final code, hot rooms at their real rate, and full-size states.
-- A restart that is paced by completed drains in `fleet`.
-- Room affinity at gateways, and placement that gives each host few shards. They are the remaining ways to cut packets.
-- Links only between stores that share a shard. Each of 120 stores had 470 store connections.
-- Edits per core of `small-rooms` at two fleet sizes.
+- `small-rooms` at full size on ba66bb1, and so the ratio of edits per core at two sizes. Two machines that failed at the
+  start used up its time, and the network was still partitioned afterwards.
+- A zone cut at full size with a complete heal and a clean verdict, and a second run on 1,000 machines.
+- Hot rooms at their real rate, and full-size states.
+- Moving rooms and shard leaders away from a machine that is merely slow.

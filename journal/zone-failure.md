@@ -35,7 +35,7 @@ edits are back at their full rate, in steps of 5 s.
 | With slow start, one query per link, and join windows per shard | not run | 8,816, 5 s | 24,946, 15 s |
 | With paced ends | 6,579, at once | 6,579, at once | 10,982, 5 s |
 
-In the last row no socket closes after the partition has ended. These changes have not been measured on a fleet.
+In the last row no socket closes after the partition has ended. fleet.md has the later runs on real machines.
 
 ## What failed
 
