@@ -20,10 +20,11 @@ Current figures are in docs/performance.md. This is the order of the runs, and w
 
 ## Sockets that closed during deploys
 
-The 743 closes of the first 300-host deploy coincide with the link timeouts and evictions of one machine, which lost 52% of
-its CPU time to the hypervisor. No other machine had either. In the second, the machine that lost 47% had the only two
+Of the 743 closes in the first 300-host deploy, 632 coincide with the link timeouts and evictions of one machine, which lost 52% of
+its CPU time to the hypervisor. No other machine had either, and no warning matches the other 111.
+In the second, the machine that lost 47% had the only two
 link timeouts, with 66 and 46 rooms, and 109 sockets closed. A link times out after 1.2 s, which leaves 0.8 s to redial,
-attach and commit. Nothing points to the moves themselves.
+attach and commit. Those closes were not caused by moves.
 
 ## Needless shedding
 

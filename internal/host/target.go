@@ -58,7 +58,7 @@ func (m *mover) isBackingOff(incarnation protocol.Incarnation) bool {
 	return t != nil && m.host.loop.Now() < t.retryTime
 }
 
-// chooseTarget returns the host that gateways would choose for r without this one, or nil.
+// chooseTarget returns the host that the weighted placement gives r without this one, or nil.
 func (m *mover) chooseTarget(r *room) *protocol.Member {
 	excluded := []protocol.Incarnation{m.host.agent.Incarnation()}
 	for {
