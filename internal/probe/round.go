@@ -182,9 +182,17 @@ func (r *round) verifyUnattendedAlarm(setEvent Event) {
 	}
 	r.loop.AfterFunc(alarmTimeout+time.Second, func() {
 		r.fetchLog(func(log Log, _ *Model) {
+			// A command whose outcome was unknown can arrive late and delete the alarm.
+			if slices.ContainsFunc(log.Events, func(event Event) bool {
+				return event.Kind == KindDeleteAlarm && event.Object == setEvent.Object && event.Number > setEvent.Number &&
+					event.Time < setEvent.DueTime
+			}) {
+				r.commitCommand(r.newCommand(KindSetAlarm), r.verifyUnattendedAlarm)
+				return
+			}
 			if !slices.ContainsFunc(log.Events, func(event Event) bool {
 				age := time.UnixMilli(log.Time).Sub(time.UnixMilli(event.Time)) // negative if a clock was ahead
-				precedesRequest := event.Epoch < log.Epoch || age.Abs() > time.Second
+				precedesRequest := event.Epoch < log.Epoch || age < 0 || age > time.Second
 				return event.Kind == KindAlarm && event.Number > setEvent.Number && precedesRequest
 			}) {
 				r.endRound(fmt.Errorf("the alarm of %+v did not fire in the room without clients; at time %d the last event is %+v",
