@@ -113,3 +113,18 @@ The goal of 1 s is **missed**: eviction takes 0.43 s, and the survivor's one loo
 CPUs it took longer and closed 27 sockets. A stream's deadline runs from its oldest uncommitted event, which for a cursor
 can be 500 ms before the failure. Attaching idle rooms later was not built: under a worse overload it would put four
 fifths of the rooms at risk of the deadline.
+
+## All goals, old against new
+
+`bench/moves.sh` alternated 441f453 and 870e74e. docs/performance.md has the latter's figures. The hypervisor withheld 9, 1,097
+and 220 CPU seconds from the old build's runs, and 1,223, 1,003 and 5 from the new one's, of about 3,500 used.
+
+| 441f453 | Three runs |
+|---|---|
+| Edits that met a move, at 4,000-4,300 moves/s | p99 22.5, 24.1, 27.1 ms; 3.2, 3.8, 2.8 times the usual |
+| Unmoved rooms during a drain | 2.46, 1.73, 1.21 times, in drains of 2.41, 2.29, 2.23 s |
+| A host stopped with the active controller | p99 0.84, 1.29, 0.78 s; one socket closed in the second run of `failures` |
+| Longest pause of the hot room | 9, 65, 17 ms |
+| Moves/s | 17,200, 22,200; 10,300, 14,500; 23,500, 26,000 |
+
+The least disturbed runs suggest that the new build moves small rooms more slowly, at 17,000-21,700 per second.

@@ -64,3 +64,9 @@ A model that had not written these changes reviewed each one.
 Virtual time has no CPU. The turn timeout that counted time in the run queue, the drain pacer that collapsed under
 noise, and the evictions of overloaded hosts all appeared only on real machines (fleet.md). Nor did it repeat `init`,
 which is how the independent check lost writes (independent-check.md).
+
+## 100,000 seeds at 7421278
+
+Two failed, both through the check of unattended alarms. In seed 68452 a resumed gateway delivered an old `delete-alarm`
+after the check had set its alarm; the check now starts again. In seed 90218 the alarm fired while a clock was 10 s ahead,
+which gave it a time 0.6 s after the later request's; any such time now counts as earlier.
