@@ -62,8 +62,9 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 		30614, 71153, // an attach without progress restarted the handoff deadline
 		130745, 140223, // an echoed cursor counted as progress while an edit waited
 		215839, 247759, // a step of the wall clock could delay an alarm by up to an hour
-		284607, // overlapping stalls of an attached owner
-		70686,  // a controller kept a refusal for a node that another had admitted
+		284607,       // overlapping stalls of an attached owner
+		70686,        // a controller kept a refusal for a node that another had admitted
+		68452, 90218, // an alarm that was deleted late, and one that fired while a clock was ahead
 		110429, // a closing socket got broadcasts from after its close event
 	}
 	forEachSeed(0, uint64(len(seeds)), func(index uint64) { checkSeed(t, seeds[index]) })
