@@ -127,4 +127,7 @@ and 220 CPU seconds from the old build's runs, and 1,223, 1,003 and 5 from the n
 | Longest pause of the hot room | 9, 65, 17 ms |
 | Moves/s | 17,200, 22,200; 10,300, 14,500; 23,500, 26,000 |
 
-The least disturbed runs suggest that the new build moves small rooms more slowly, at 17,000-21,700 per second.
+The least disturbed runs suggest that the new build moves small rooms more slowly, at 17,000-21,700 per second. One pair on
+another machine did not confirm that: 12,700 and 16,500 for the old build, 19,200 and 14,300 for the new. Draining shard by shard was
+the suspect, but shuffled runs of 32 rooms gave 15,500-21,900 against 10,000-21,800 in four alternating pairs, and were not kept.
+Over a whole run, system calls are 49% of the hosts' profile and turns 8%. The limit has not been found.
