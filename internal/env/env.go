@@ -83,19 +83,6 @@ func Repeat(loop Loop, interval time.Duration, callback func()) Timer {
 	return timer
 }
 
-// DeferBatch schedules flush like [Loop.Defer] while CPUs are idle. Under CPU pressure it
-// waits up to maxDelay, so that input from several peers shares the fixed cost of flush.
-func DeferBatch(loop Loop, maxDelay time.Duration, flush func()) {
-	if delay := time.Duration(loop.GetCPUPressure() * float64(maxDelay)); delay >= minBatchDelay {
-		loop.AfterFunc(delay, flush)
-	} else {
-		loop.Defer(flush)
-	}
-}
-
-// minBatchDelay is the delay below which a timer's wake-up costs more than the larger batch saves.
-const minBatchDelay = 100 * time.Microsecond
-
 // Listener is a listening socket.
 type Listener interface {
 	// Addr returns the bound address, as host:port.

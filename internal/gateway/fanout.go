@@ -159,7 +159,7 @@ func (f *fanout) queueFlush() {
 	if !f.isFlushQueued {
 		f.isFlushQueued = true
 		f.worker.flushQueue.PushBack(f)
-		f.worker.flushJob.schedule()
+		f.worker.flushJob.Schedule()
 	}
 }
 

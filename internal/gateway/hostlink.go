@@ -23,7 +23,7 @@ type hostLink struct {
 
 	// sendQueue is first in, first out, so that a quiet room gets its turn when busy rooms fill the window.
 	sendQueue deque.Deque[*stream]
-	sendJob   *batchJob
+	sendJob   *env.BatchJob
 	sentBytes int
 
 	failureCount int32 // links that failed since one was established
@@ -39,7 +39,7 @@ func (w *worker) connectHost(incarnation protocol.Incarnation, address string, n
 	h := w.hosts[incarnation]
 	if h == nil {
 		h = &hostLink{worker: w, incarnation: incarnation, lastHeard: now}
-		h.sendJob = newBatchJob(w.loop, h.sendQueuedEvents)
+		h.sendJob = env.NewBatchJob(w.loop, h.sendQueuedEvents)
 		w.hosts[incarnation] = h
 	}
 	if h.lastSelected = now; h.link == nil && now >= h.redialAt {
@@ -79,7 +79,7 @@ func (h *hostLink) hasCredit() bool { return h.sentBytes < protocol.LinkWindowBy
 
 func (h *hostLink) addSentBytes(size int) {
 	if !h.hasCredit() {
-		h.sendJob.schedule()
+		h.sendJob.Schedule()
 	}
 	h.sentBytes += size
 }

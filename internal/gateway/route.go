@@ -85,7 +85,7 @@ func (st *stream) queueAttach() {
 	} else {
 		st.worker.attachQueue.PushBack(st)
 	}
-	st.worker.attachJob.schedule()
+	st.worker.attachJob.Schedule()
 }
 
 func (w *worker) attachQueuedStreams() (hasMore bool) {

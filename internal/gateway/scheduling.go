@@ -1,32 +1,5 @@
 package gateway
 
-import "github.com/mabrook-studio/roomd/internal/env"
-
-// batchJob runs work at the end of the loop's current iteration. Work that does
-// not fit in one batch continues in later iterations, so that sockets are read in between.
-type batchJob struct {
-	loop        env.Loop
-	callback    func()
-	isScheduled bool
-}
-
-func newBatchJob(loop env.Loop, runBatch func() (hasMore bool)) *batchJob {
-	j := &batchJob{loop: loop}
-	j.callback = func() {
-		if j.isScheduled = runBatch(); j.isScheduled {
-			loop.Post(j.callback)
-		}
-	}
-	return j
-}
-
-func (j *batchJob) schedule() {
-	if !j.isScheduled {
-		j.isScheduled = true
-		j.loop.Defer(j.callback)
-	}
-}
-
 // maxReusedCapacity bounds the array that a queue keeps while it is empty.
 const maxReusedCapacity = 64
 

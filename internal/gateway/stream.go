@@ -221,7 +221,7 @@ func (st *stream) queueSend() {
 	if st.host != nil && !st.isSendQueued {
 		st.isSendQueued = true
 		st.host.sendQueue.PushBack(st)
-		st.host.sendJob.schedule()
+		st.host.sendJob.Schedule()
 	}
 }
 

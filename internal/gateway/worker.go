@@ -59,8 +59,8 @@ type worker struct {
 	ticker, sweepTimer          env.Timer
 	attachQueue                 deque.Deque[*stream]
 	flushQueue                  deque.Deque[*fanout]
-	attachJob                   *batchJob
-	flushJob                    *batchJob
+	attachJob                   *env.BatchJob
+	flushJob                    *env.BatchJob
 
 	// lastTimerTime is that of the last tick or sweep, and resumeTime the end of the last suspension.
 	lastTimerTime, resumeTime env.Instant
@@ -96,8 +96,8 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
 		output:        budget{limit: max(1, g.config.OutputLimit/workerCount)},
 	}
-	w.attachJob = newBatchJob(loop, w.attachQueuedStreams)
-	w.flushJob = newBatchJob(loop, w.flushQueuedRooms)
+	w.attachJob = env.NewBatchJob(loop, w.attachQueuedStreams)
+	w.flushJob = env.NewBatchJob(loop, w.flushQueuedRooms)
 	w.statistics.Store(new(workerStatistics))
 	return w
 }

@@ -91,6 +91,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	}
 	h.commits.flushCallback = h.flushCommits
 	h.mover.pacer = newPacer(&config)
+	h.mover.copyJob = env.NewBatchJob(loop, h.mover.sendChunks)
 	h.wakes = wakeQueue{host: h, urgencyByRoom: map[*room]bool{}}
 	h.executors.host, h.blobs.host, h.maintenance.host, h.contact.host, h.mover.host = h, h, h, h, h
 	roomTypes := config.Application.RoomTypes()

@@ -37,14 +37,11 @@ func (m *outgoingMove) queueCopy() {
 
 func (m *mover) addCopy(move *outgoingMove) {
 	m.copyQueue.PushBack(move)
-	if !m.isCopying {
-		m.isCopying = true
-		m.host.loop.Defer(m.sendChunks)
-	}
+	m.copyJob.Schedule()
 }
 
 // sendChunks serves the copies round-robin, up to copyBudget per iteration of the loop.
-func (m *mover) sendChunks() {
+func (m *mover) sendChunks() (hasMore bool) {
 	for size := 0; size < copyBudget && m.copyQueue.Len() > 0; {
 		switch move := m.copyQueue.PopFront(); {
 		case move.room.outgoing != move || m.host.isClosed:
@@ -54,9 +51,7 @@ func (m *mover) sendChunks() {
 			size += move.sendChunk()
 		}
 	}
-	if m.isCopying = m.copyQueue.Len() > 0; m.isCopying {
-		m.host.loop.Post(m.sendChunks)
-	}
+	return m.copyQueue.Len() > 0
 }
 
 func (m *outgoingMove) sendChunk() (size int) {

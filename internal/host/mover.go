@@ -8,6 +8,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/membership"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -36,7 +37,7 @@ type mover struct {
 	isEvacuating bool // every serving room is queued, postponed or moving
 
 	copyQueue deque.Deque[*outgoingMove] // moves that have a chunk to send
-	isCopying bool                       // sendChunks is scheduled or running
+	copyJob   *env.BatchJob
 
 	movedInCount, movedOutCount uint64
 }

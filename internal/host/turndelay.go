@@ -48,7 +48,7 @@ func newTurnDelayer(loop env.Loop) *turnDelayer {
 // getPeriod returns the time between instants, or zero if rooms run at once. It is a power
 // of two times minBatchPeriod, so that hosts with different pressures still share instants.
 func (d *turnDelayer) getPeriod() time.Duration {
-	limit := time.Duration(2 * d.loop.GetCPUPressure() * float64(maxBatchPeriod))
+	limit := env.ScaleByPressure(d.loop, 2*maxBatchPeriod)
 	for period := maxBatchPeriod; period >= minBatchPeriod; period /= 2 {
 		if period <= limit {
 			return period
@@ -81,7 +81,7 @@ func (d *turnDelayer) delayRoom(r *room) {
 	if now.Sub(a.lastUsed) > maxBusyIdleTime {
 		d.quietRooms.PushBack(delayedRoom{r, now})
 	} else {
-		d.busyRooms.PushBack(delayedRoom{r, now.Add(time.Duration(d.loop.GetCPUPressure() * float64(maxTurnDelay)))})
+		d.busyRooms.PushBack(delayedRoom{r, now.Add(env.ScaleByPressure(d.loop, maxTurnDelay))})
 	}
 }
 

@@ -77,7 +77,6 @@ type Link struct {
 
 	decoder      Decoder
 	isReadPaused bool
-	isBackground bool
 	lastReceived env.Instant
 	silentTicks  int
 	allowance    allowance
@@ -112,7 +111,7 @@ func (l *Link) SetReadPaused(paused bool) {
 
 // ReadInBackground limits the link's share of each iteration of the loop, for a transfer that no
 // client waits for. From then on, the handler must not retain a message's byte slices.
-func (l *Link) ReadInBackground() { l.isBackground, l.decoder.reusesBuffer = true, true }
+func (l *Link) ReadInBackground() { l.decoder.reusesBuffer = true }
 
 // Send encodes message before it returns, so the caller may reuse it. On a closed link it does nothing.
 func (l *Link) Send(message protocol.Message) {
@@ -224,7 +223,7 @@ func (l *Link) notifyDrained() {
 type connHandler struct{ *Link }
 
 func (l connHandler) GetReadLimit() int {
-	if l.isBackground {
+	if l.decoder.reusesBuffer { // set by ReadInBackground
 		return backgroundReadSize
 	}
 	return math.MaxInt
