@@ -131,3 +131,14 @@ The least disturbed runs suggest that the new build moves small rooms more slowl
 another machine did not confirm that: 12,700 and 16,500 for the old build, 19,200 and 14,300 for the new. Draining shard by shard was
 the suspect, but shuffled runs of 32 rooms gave 15,500-21,900 against 10,000-21,800 in four alternating pairs, and were not kept.
 Over a whole run, system calls are 49% of the hosts' profile and turns 8%. The limit has not been found.
+
+One run each at e0e834f, on an otherwise idle machine, had no violation:
+
+| Workload | Result |
+|---|---|
+| `drain-third` | 8,083 rooms at 6,700 per second; no socket closed |
+| `hot-room-crash` | Slowest delivery 144 ms; no socket closed |
+| `hot-room-outage` | All 7,500 sockets closed; the slowest measured join took 9.3 s |
+| `shedding` | The busiest host used 1.01 times the mean CPU time over 6 s near the end |
+
+An earlier deploy of 12 hosts to a new binary moved each room 1.07 times without a spare host, and 1.00 times with one.
