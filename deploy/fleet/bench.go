@@ -22,6 +22,7 @@ func (l *launcher) newBenchCommand() *cobra.Command {
 	command := l.newLocalCommand("bench --start-at TIME [-- BENCH_FLAG...]", `Start this machine's "roomd bench" generators`)
 	command.Args = cobra.ArbitraryArgs
 	startSeconds := addStartTimeFlag(command)
+	cutZone := command.Flags().String("cut-zone", "", "measure separately the sockets with neither end in this `zone`")
 	command.RunE = func(_ *cobra.Command, benchArgs []string) error {
 		generators := l.inventory.listByRole(roleGenerator)
 		return runConcurrently(l.listLocalProcesses(roleGenerator), func(p process) error {
@@ -30,10 +31,14 @@ func (l *launcher) newBenchCommand() *cobra.Command {
 			if err := os.RemoveAll(resultPath); err != nil {
 				return err
 			}
-			return l.startProcess(p, slices.Concat([]string{
+			args := []string{
 				"bench", "--gateways=" + l.inventory.formatGateways(), "--start-at=" + strconv.FormatInt(*startSeconds, 10),
 				"--count=" + strconv.Itoa(len(generators)), "--index=" + strconv.Itoa(slices.Index(generators, p)), "--result=" + resultPath,
-			}, l.inventory.Flags[roleGenerator], benchArgs))
+			}
+			if *cutZone != "" && p.machine.zone != *cutZone {
+				args = append(args, "--unaffected-gateways="+l.inventory.formatGatewaysOutside(*cutZone))
+			}
+			return l.startProcess(p, slices.Concat(args, l.inventory.Flags[roleGenerator], benchArgs))
 		})
 	}
 	return command

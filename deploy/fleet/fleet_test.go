@@ -26,7 +26,7 @@ func TestExampleInventoryGivesEachNodeItsOwnPorts(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "rooms-0.internal:8100,rooms-1.internal:8100,rooms-2.internal:8100", v.formatControllers())
 	host := v.listByRole(roleHost)[3]
-	require.Equal(t, []string{"host-10-1", "b", "rooms-10.internal:8201", "127.0.0.1:8701"},
+	require.Equal(t, []string{"host-39-3", "a", "rooms-39.internal:8203", "127.0.0.1:8703"},
 		[]string{host.getID(), host.machine.zone, v.getAddress(host), v.getMonitoringAddress(host)})
 }
 
@@ -52,7 +52,7 @@ func TestRestartsOfOneMachineAreFarApart(t *testing.T) {
 	hosts := v.listByRole(roleHost)
 	order := orderRestarts(hosts)
 	for index, host := range hosts {
-		require.Equal(t, host, order[index/2+15*host.slot])
+		require.Equal(t, host, order[index/6+51*host.slot])
 	}
 }
 
@@ -71,6 +71,16 @@ func TestRestartWaitsForEarlierAndUnavailableHosts(t *testing.T) {
 		r.hosts, status.Nodes = append(r.hosts, host), append(status.Nodes, node)
 	}
 	require.Equal(t, []string{"host-1-0", "host-2-0", "host-5-0"}, r.listBlockers(status, 3))
+}
+
+func TestDegradedHostBlocksOnlyUntilItHasRestarted(t *testing.T) {
+	r, status := rollout{initialView: 10}, &admin.Status{}
+	for index, joinedView := range []protocol.ViewVersion{11, 3, 3, 3} {
+		host := process{machine: &machine{index: index}, role: roleHost}
+		r.hosts = append(r.hosts, host)
+		status.Nodes = append(status.Nodes, admin.NodeStatus{ID: protocol.NodeID(host.getID()), State: admin.NodeDegraded, JoinedView: joinedView})
+	}
+	require.Equal(t, []string{"host-1-0"}, r.listBlockers(status, 2))
 }
 
 func TestJobsAffectOnlyTheProcessesThatWereStarted(t *testing.T) {

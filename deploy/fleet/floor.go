@@ -12,10 +12,12 @@ const floorSampleCount = 100_000
 
 // computeFloor returns the latencies of edits that cost no CPU time: sums of one random measurement
 // for each step of the path. It returns nil if a step has no measurement from startTime to endTime.
-func computeFloor(measurements []measurement, startTime, endTime time.Time) distribution {
+// It omits the measurements that involve excludedMachines.
+func computeFloor(measurements []measurement, startTime, endTime time.Time, excludedMachines ...int) distribution {
 	steps := map[string][]float64{}
 	for _, m := range measurements {
-		if !m.Time.Before(startTime) && m.Time.Before(endTime) {
+		isExcluded := slices.Contains(excludedMachines, m.Machine) || slices.Contains(excludedMachines, m.Peer)
+		if !isExcluded && !m.Time.Before(startTime) && m.Time.Before(endTime) {
 			steps[m.Step] = append(steps[m.Step], m.Seconds)
 		}
 	}

@@ -14,12 +14,15 @@ import (
 )
 
 const (
-	cpuSeries         = "process_cpu_seconds_total"
-	rssSeries         = "process_resident_memory_bytes"
-	sentPacketsSeries = "machine_sent_packets_total"
-	startTimeSeries   = "process_start_time_seconds"
-	viewVersionSeries = "roomd_node_view_version"
-	viewTimeSeries    = "roomd_node_view_timestamp_seconds"
+	cpuSeries              = "process_cpu_seconds_total"
+	rssSeries              = "process_resident_memory_bytes"
+	sentPacketsSeries      = "machine_sent_packets_total"
+	sentBytesSeries        = "machine_sent_bytes_total"
+	receivedBytesSeries    = "machine_received_bytes_total"
+	startTimeSeries        = "process_start_time_seconds"
+	viewVersionSeries      = "roomd_node_view_version"
+	viewTimeSeries         = "roomd_node_view_timestamp_seconds"
+	activeControllerSeries = "roomd_controller_active"
 )
 
 var (

@@ -197,17 +197,26 @@ func (v *inventory) getMonitoringAddress(p process) string {
 	return v.formatAddress(p, v.MonitoringListen, monitoringPortOffset)
 }
 
-func (v *inventory) joinAddresses(role, template string) string {
+func (v *inventory) joinAddresses(processes []process, template string) string {
 	var elements []string
-	for _, p := range v.listByRole(role) {
+	for _, p := range processes {
 		elements = append(elements, strings.ReplaceAll(template, "{address}", v.getAddress(p)))
 	}
 	return strings.Join(elements, ",")
 }
 
-func (v *inventory) formatControllers() string { return v.joinAddresses(roleController, "{address}") }
+func (v *inventory) formatControllers() string {
+	return v.joinAddresses(v.listByRole(roleController), "{address}")
+}
 
-func (v *inventory) formatGateways() string { return v.joinAddresses(roleGateway, v.GatewayURL) }
+func (v *inventory) formatGateways() string {
+	return v.joinAddresses(v.listByRole(roleGateway), v.GatewayURL)
+}
+
+func (v *inventory) formatGatewaysOutside(zone string) string {
+	gateways := slices.DeleteFunc(v.listByRole(roleGateway), func(p process) bool { return p.machine.zone == zone })
+	return v.joinAddresses(gateways, v.GatewayURL)
+}
 
 func (v *inventory) buildConnectionArgs() []string {
 	args := []string{"--controllers=" + v.formatControllers()}

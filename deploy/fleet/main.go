@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&l.timetablePath, "timetable", "timetable.yaml", "timetable `file`")
 	flags.StringToStringVar(&l.variables, "set", nil, "`NAME=VALUE` pairs that override the timetable's variables")
 	root.AddCommand(
-		l.newRunCommand(), l.newFaultsCommand(), l.newReportCommand(), l.newCheckNetworkCommand(),
+		l.newRunCommand(), l.newFaultsCommand(), l.newPackCommand(), l.newReportCommand(), l.newCheckNetworkCommand(),
 		l.newStartCommand(), l.newStopCommand(), l.newSignalCommand(), l.newCheckCommand(),
 		l.newBenchCommand(), l.newWaitCommand(), l.newRollingRestartCommand(),
 		l.newPrintCommand(), l.newAdminCommand(), l.newSnapshotCommand(), l.newProbeCommand(), newSummarizeCommand(),

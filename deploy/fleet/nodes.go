@@ -21,7 +21,7 @@ const selectionDelay = time.Second
 
 func (l *launcher) isActiveController(p process) bool {
 	metrics, err := l.fetchMonitoringPath(p, "/metrics")
-	return err == nil && parseSeries(metrics)["roomd_controller_active"] == 1
+	return err == nil && parseSeries(metrics)[activeControllerSeries] == 1
 }
 
 func (l *launcher) listLocalProcesses(roles ...string) []process {

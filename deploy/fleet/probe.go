@@ -31,7 +31,10 @@ var nextRoles = map[string]string{roleGenerator: roleGateway, roleGateway: roleH
 
 // measurement is the latency of one round trip or sync.
 type measurement struct {
-	Step    string    `json:"step"`
+	Step string `json:"step"`
+	// Machine and Peer are the indexes of the round trip's ends. They are equal for a sync.
+	Machine int       `json:"machine"`
+	Peer    int       `json:"peer"`
 	Time    time.Time `json:"time"`
 	Seconds float64   `json:"seconds"`
 }
@@ -97,11 +100,13 @@ func (l *launcher) probeRole(p *probe, source process) error {
 	var group errgroup.Group
 	for _, peer := range peers {
 		group.Go(func() error {
-			return p.measureRoundTrips(source.role, l.inventory.getProbeAddress(peer.machine, ""), probeRate/float64(len(peers)))
+			step := measurement{Step: source.role, Machine: l.machineIndex, Peer: peer.machine.index}
+			return p.measureRoundTrips(step, l.inventory.getProbeAddress(peer.machine, ""), probeRate/float64(len(peers)))
 		})
 	}
 	if source.role == roleStore {
-		group.Go(func() error { return p.measureSyncs(l.dataDirectory) })
+		step := measurement{Step: stepSync, Machine: l.machineIndex, Peer: l.machineIndex}
+		group.Go(func() error { return p.measureSyncs(step, l.dataDirectory) })
 	}
 	return group.Wait()
 }
@@ -123,7 +128,7 @@ func serveEchoes(listener net.Listener, deadline time.Time) {
 	}
 }
 
-func (p *probe) measureRoundTrips(step, address string, rate float64) error {
+func (p *probe) measureRoundTrips(step measurement, address string, rate float64) error {
 	conn, err := net.DialTimeout("tcp", address, probeTimeout)
 	if err != nil {
 		return err
@@ -142,7 +147,7 @@ func (p *probe) measureRoundTrips(step, address string, rate float64) error {
 	})
 }
 
-func (p *probe) measureSyncs(directory string) error {
+func (p *probe) measureSyncs(step measurement, directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -153,14 +158,14 @@ func (p *probe) measureSyncs(directory string) error {
 	defer os.Remove(file.Name())
 	defer file.Close()
 	block := make([]byte, blockSize)
-	return p.measureStep(stepSync, probeRate, func() error {
+	return p.measureStep(step, probeRate, func() error {
 		_, err := file.WriteAt(block, 0)
 		return errors.Join(err, file.Sync())
 	})
 }
 
-// measureStep times operation at random instants, about rate times per second.
-func (p *probe) measureStep(step string, rate float64, operation func() error) error {
+// measureStep times operation at random instants, about rate times per second, and records copies of step.
+func (p *probe) measureStep(step measurement, rate float64, operation func() error) error {
 	for {
 		delay := time.Duration(rand.ExpFloat64() / rate * float64(time.Second))
 		if delay > time.Until(p.endTime) {
@@ -172,9 +177,10 @@ func (p *probe) measureStep(step string, rate float64, operation func() error) e
 			return err
 		}
 		// Rounded values compress better.
-		result := measurement{Step: step, Time: startTime.Truncate(time.Second), Seconds: time.Since(startTime).Round(50 * time.Microsecond).Seconds()}
+		step.Time = startTime.Truncate(time.Second)
+		step.Seconds = time.Since(startTime).Round(50 * time.Microsecond).Seconds()
 		p.mutex.Lock()
-		p.measurements = append(p.measurements, result)
+		p.measurements = append(p.measurements, step)
 		p.mutex.Unlock()
 	}
 }

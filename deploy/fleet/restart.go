@@ -16,8 +16,23 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// minStatusInterval is the shortest time between two status requests of one machine.
-const minStatusInterval = 250 * time.Millisecond
+const (
+	// minStatusInterval is the shortest time between two status requests of one machine.
+	minStatusInterval = 250 * time.Millisecond
+	// rejoinStatusInterval is the time between status requests while a restarted host is not ready.
+	rejoinStatusInterval = time.Second
+)
+
+// restart records that a host has restarted and rejoined.
+type restart struct {
+	Host       string    `json:"host"`
+	SignalTime time.Time `json:"signal_time"`
+	ReadyTime  time.Time `json:"ready_time"`
+}
+
+func getRestartSuffix(startTime time.Time) string {
+	return fmt.Sprintf(".%d.restarts.json", startTime.Unix())
+}
 
 // rollout is the plan of a rolling restart. Every machine computes the same one,
 // and learns the progress of the others from the cluster's status.
@@ -29,6 +44,8 @@ type rollout struct {
 	startTime      time.Time
 	interval       time.Duration
 	maxUnavailable int
+	// restarts lists the completed restarts of this machine's hosts.
+	restarts []restart
 }
 
 // orderRestarts keeps the hosts of one machine as far apart as possible.
@@ -37,17 +54,19 @@ func orderRestarts(hosts []process) []process {
 }
 
 // listBlockers returns the hosts that count against maxUnavailable when hosts[index] is
-// due: those that are not active, and the earlier ones that have yet to restart.
+// due: those that are draining, starting or down, and the earlier ones that have yet to restart.
+// A degraded host is available: its quarantine can outlast the rollout, and the
+// controller already limits how many hosts are degraded.
 func (r *rollout) listBlockers(status *admin.Status, index int) (ids []string) {
 	joinedViews := map[string]protocol.ViewVersion{}
 	for _, node := range status.Nodes {
-		if node.State == admin.NodeActive {
+		if node.State == admin.NodeActive || node.State == admin.NodeDegraded {
 			joinedViews[string(node.ID)] = node.JoinedView
 		}
 	}
 	for otherIndex, host := range r.hosts {
-		joinedView, isActive := joinedViews[host.getID()]
-		if otherIndex != index && !isActive || otherIndex < index && joinedView <= r.initialView {
+		joinedView, isAvailable := joinedViews[host.getID()]
+		if otherIndex != index && !isAvailable || otherIndex < index && joinedView <= r.initialView {
 			ids = append(ids, host.getID())
 		}
 	}
@@ -137,10 +156,31 @@ func (l *launcher) restartHost(ctx context.Context, r *rollout, p process, timeo
 	if err := l.startNode(p); err != nil {
 		return err
 	}
-	if err := l.waitUntilReady(ctx, p); err != nil {
+	if err := l.waitUntilRejoined(ctx, r, p); err != nil {
 		return err
 	}
 	fmt.Printf("%s: SIGTERM at +%.2fs, exited after %.2fs, ready after %.2fs\n",
 		p.getID(), signalTime.Sub(r.startTime).Seconds(), drainDuration.Seconds(), time.Since(signalTime).Seconds())
-	return nil
+	r.restarts = append(r.restarts, restart{Host: p.getID(), SignalTime: signalTime, ReadyTime: time.Now()})
+	return l.writeMachineFile(getRestartSuffix(r.startTime), r.restarts)
+}
+
+// waitUntilRejoined waits until p is ready or has joined as a degraded host. A host on
+// a slow or quarantined machine may not be ready for minutes, which is no fault of its restart.
+func (l *launcher) waitUntilRejoined(ctx context.Context, r *rollout, p process) error {
+	hasJoinedDegraded := func(node admin.NodeStatus) bool {
+		return string(node.ID) == p.getID() && node.State == admin.NodeDegraded && node.JoinedView > r.initialView
+	}
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, rejoinStatusInterval)
+		readyErr := l.waitUntilReady(attemptCtx, p)
+		hasTimedOut := attemptCtx.Err() != nil
+		cancel()
+		if readyErr == nil || !hasTimedOut || ctx.Err() != nil {
+			return readyErr
+		}
+		if status, err := l.fetchStatus(); err == nil && slices.ContainsFunc(status.Nodes, hasJoinedDegraded) {
+			return nil
+		}
+	}
 }

@@ -38,9 +38,22 @@ func (t *timetable) listJobs(p phase, startTime time.Time) (jobs []job) {
 	if start, end := t.getOffsets(t.Probe); p.start == 0 {
 		addJob("", "probe --start-at=%s --duration=%s", formatTime(start), end-start)
 	}
+	var benchFlags string
+	if cut := t.ZoneCut; cut != nil {
+		benchFlags = " --cut-zone=" + cut.Zone
+		if cut.Heal == p.Name {
+			addJob("", healProbeCommand)
+		}
+	}
+	for _, d := range t.Deploys {
+		// The job starts a phase early, because it reads the view that precedes every restart.
+		if start, _ := t.getOffsets(d.span); start == p.end {
+			addJob("", "rolling-restart --start-at=%s %s", formatTime(start), d.Flags)
+		}
+	}
 	for _, d := range t.Loads {
 		if start, end := t.getOffsets(d.span); d.Connect == p.Name {
-			addJob(d.Name, "bench --start-at=%s -- --warmup=%s --duration=%s %s", formatTime(start-d.Warmup), d.Warmup, end-start, d.Flags)
+			addJob(d.Name, "bench --start-at=%s%s -- --warmup=%s --duration=%s %s", formatTime(start-d.Warmup), benchFlags, d.Warmup, end-start, d.Flags)
 		} else if d.Through == p.Name {
 			addJob(d.Name, "wait --timeout=%s", p.Duration+finalReadTimeout)
 		}

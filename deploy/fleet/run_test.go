@@ -74,7 +74,7 @@ func TestReportRejectsClosesOutsideTheirPhases(t *testing.T) {
 	var output bytes.Buffer
 	r := newTestReport(t)
 	require.EqualError(t, r.writePhases(&output, r.timetable.Loads[0], result), "2 sockets closed in phase steady")
-	require.Contains(t, output.String(), "steady\t0\t-\t-\t-\t-\t2\t1\ncut\t1\tinf\tinf\tinf\t-\t40\t9\n")
+	require.Contains(t, output.String(), "steady\t0\t-\t-\t-\t-\t0\t-\t-\t-\t2\t1\ncut\t1\tinf\tinf\tinf\t-\t0\t-\t-\t-\t40\t9\n")
 
 	r.timetable.findPhase("cut").Closes = ""
 	require.ErrorContains(t, r.writePhases(&output, r.timetable.Loads[0], result), "3 sockets closed during the setup or the final read")
@@ -94,6 +94,7 @@ func TestReportRejectsFailedAndMissingJobs(t *testing.T) {
 	r := newTestReport(t)
 	l := &launcher{outputDirectory: r.directory, inventoryPath: "missing.yaml", machineIndex: 7}
 	require.ErrorIs(t, l.runJob(r.timetable.listJobs(r.timetable.Phases[0], r.startTime)[0], jobSuffix), os.ErrNotExist)
+	require.ErrorContains(t, r.readFiles(), "has no file named *.3.snapshot.json")
 	err := r.writeJobs(new(bytes.Buffer))
 	require.ErrorContains(t, err, "probe failed in phase connect on 1 machines, such as machine 7: open missing.yaml")
 	require.ErrorContains(t, err, `no machine ran "wait`)

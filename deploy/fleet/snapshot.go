@@ -27,6 +27,8 @@ var monitoringClient = &http.Client{Timeout: 10 * time.Second, Transport: &http.
 // roleMachine is the role of the sample that describes a whole machine.
 const roleMachine = "machine"
 
+const loopbackDevice = "lo"
+
 var sampleRoles = append(slices.Clone(nodeRoles), roleMachine)
 
 // sample is the metrics of one process at one time. A snapshot is a list of samples.
@@ -103,6 +105,10 @@ func (l *launcher) sampleMachine() (sample, error) {
 	for _, device := range devices {
 		series[fmt.Sprintf("%s{device=%q}", sentPacketsSeries, device.Name)] = float64(device.PacketsSent)
 		series[fmt.Sprintf("machine_received_packets_total{device=%q}", device.Name)] = float64(device.PacketsRecv)
+		if device.Name != loopbackDevice {
+			series[fmt.Sprintf("%s{device=%q}", sentBytesSeries, device.Name)] = float64(device.BytesSent)
+			series[fmt.Sprintf("%s{device=%q}", receivedBytesSeries, device.Name)] = float64(device.BytesRecv)
+		}
 	}
 	return sample{ID: formatMachineID(l.machineIndex), Role: roleMachine, Time: time.Now(), Series: series}, err
 }

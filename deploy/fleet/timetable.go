@@ -15,6 +15,8 @@ import (
 type timetable struct {
 	Variables map[string]string `yaml:"variables"`
 	Loads     []load            `yaml:"loads"`
+	Deploys   []deploy          `yaml:"deploys"`
+	ZoneCut   *zoneCut          `yaml:"zone_cut"`
 	Probe     span              `yaml:"probe"`
 	Phases    []phase           `yaml:"phases"`
 }
@@ -31,6 +33,21 @@ type load struct {
 	Connect string        `yaml:"connect"`
 	Warmup  time.Duration `yaml:"warmup"`
 	Flags   string        `yaml:"flags"`
+}
+
+// deploy is a rolling restart of all hosts, which must end within its span.
+type deploy struct {
+	span `yaml:",inline"`
+	// MinMoveRate is the required number of moves per second, averaged over the span.
+	MinMoveRate float64 `yaml:"min_move_rate"`
+	Flags       string  `yaml:"flags"`
+}
+
+// zoneCut names the phases that begin with a zone's isolation and with its heal.
+type zoneCut struct {
+	Zone string `yaml:"zone"`
+	From string `yaml:"from"`
+	Heal string `yaml:"heal"`
 }
 
 // closePolicy says which closes of sockets a phase may have. The default is none.
@@ -56,6 +73,8 @@ type phase struct {
 	Jobs     []string      `yaml:"jobs"`
 	Faults   []string      `yaml:"faults"`
 	Closes   closePolicy   `yaml:"closes"`
+	// SlowMachines have a fault during the phase, so its floor omits them.
+	SlowMachines []int `yaml:"slow_machines"`
 
 	// start and end are offsets from the start of the run.
 	start, end time.Duration
@@ -121,6 +140,12 @@ func (t *timetable) checkSpans() error {
 	failures := []error{t.checkSpan("probe", t.Phases[0].Name, 0, t.Probe)}
 	for _, d := range t.Loads {
 		failures = append(failures, t.checkSpan("load "+d.Name, d.Connect, d.Warmup, d.span))
+	}
+	for _, d := range t.Deploys {
+		failures = append(failures, t.checkSpan("deploy", t.Phases[0].Name, 0, d.span))
+	}
+	if cut := t.ZoneCut; cut != nil {
+		failures = append(failures, t.checkSpan("zone_cut", t.Phases[0].Name, 0, span{From: cut.From, Through: cut.Heal}))
 	}
 	return errors.Join(failures...)
 }

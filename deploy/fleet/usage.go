@@ -25,10 +25,7 @@ func (r *report) writeUsage(w io.Writer) error {
 	var before map[string]sample
 	var failures []error
 	for _, p := range r.timetable.Phases {
-		after, err := readSnapshot(r.directory, getSnapshotName(p.end))
-		if err != nil {
-			return errors.Join(append(failures, err)...)
-		}
+		after := r.snapshots[p.end]
 		if before != nil {
 			r.writePhaseUsage(w, p, before, after)
 		}
@@ -57,9 +54,8 @@ func countGatewayCloses(before, after map[string]sample) map[string]int {
 
 func (r *report) writePhaseUsage(w io.Writer, p phase, before, after map[string]sample) {
 	socketCount := computeInterval(roleGateway, before, after).series["roomd_gateway_sockets"].getSum()
-	moveRate := computeInterval(roleStore, before, after).series[transferSeries].getSum()
-	fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f\t", p.Name, p.start.Seconds(), socketCount, moveRate)
-	if floor := computeFloor(r.measurements, r.startTime.Add(p.start), r.startTime.Add(p.end)); floor != nil {
+	fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f\t", p.Name, p.start.Seconds(), socketCount, r.computeMoveRate(p.start, p.end))
+	if floor := r.floors[p.Name]; floor != nil {
 		fmt.Fprintf(w, "%.0f, %.0f", 1000*floor.getQuantile(0.5), 1000*floor.getQuantile(0.99))
 	}
 	for _, role := range pathRoles {
@@ -75,13 +71,7 @@ func (r *report) formatUsage(role string, before, after map[string]sample) strin
 		machineSamples[id] = after[id]
 	}
 	machines := computeInterval(roleMachine, before, machineSamples)
-	// A tunnel's packets pass several devices, so only the busiest device counts.
-	var packetRate float64
-	for name, values := range machines.series {
-		if strings.HasPrefix(name, sentPacketsSeries) {
-			packetRate = max(packetRate, values.getSum())
-		}
-	}
+	packetRate := machines.getDeviceRate(sentPacketsSeries)
 	machineCores := machines.series[cpuSeries]
 	text := fmt.Sprintf("%.1f/%.1f; %.0f", machineCores.getQuantile(0.5), machineCores.getQuantile(1), packetRate/1000)
 	if role == roleGenerator {
@@ -89,4 +79,42 @@ func (r *report) formatUsage(role string, before, after map[string]sample) strin
 	}
 	nodeCores := computeInterval(role, before, after).series[cpuSeries]
 	return fmt.Sprintf("%.1f/%.2f; %s", nodeCores.getSum(), nodeCores.getQuantile(1), text)
+}
+
+// getDeviceRate returns the rate of series on the busiest network device, because a tunnel's traffic passes several.
+func (r roleInterval) getDeviceRate(series string) (rate float64) {
+	for name, values := range r.series {
+		if strings.HasPrefix(name, series) {
+			rate = max(rate, values.getSum())
+		}
+	}
+	return rate
+}
+
+// writeBandwidth writes the traffic of each machine that is slow in any phase. That shows
+// whether a cap took effect, and which share of the machine's usual traffic it allowed.
+func (r *report) writeBandwidth(w io.Writer) {
+	var indexes []int
+	for _, p := range r.timetable.Phases {
+		indexes = append(indexes, p.SlowMachines...)
+	}
+	if len(indexes) == 0 {
+		return
+	}
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
+	fmt.Fprint(w, "\nMbit/s sent/received\nPHASE")
+	for _, index := range indexes {
+		fmt.Fprintf(w, "\tMACHINE %d", index)
+	}
+	const bytesPerMegabit = 1e6 / 8
+	for _, p := range r.timetable.Phases[1:] {
+		fmt.Fprint(w, "\n", p.Name)
+		for _, index := range indexes {
+			id := formatMachineID(index)
+			usage := computeInterval(roleMachine, r.snapshots[p.start], map[string]sample{id: r.snapshots[p.end][id]})
+			fmt.Fprintf(w, "\t%.0f/%.0f", usage.getDeviceRate(sentBytesSeries)/bytesPerMegabit, usage.getDeviceRate(receivedBytesSeries)/bytesPerMegabit)
+		}
+	}
+	fmt.Fprintln(w)
 }

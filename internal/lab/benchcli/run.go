@@ -93,17 +93,18 @@ func (b *benchmark) newGeneratorConfig(t *target) loadgen.Config {
 		runID = fmt.Sprint(b.settings.startUnixTime)
 	}
 	return loadgen.Config{
-		Workload:        b.workload,
-		Gateways:        t.gatewayURLs,
-		HasRoomAffinity: b.settings.hasRoomAffinity,
-		Authorities:     t.authorities,
-		RoomPrefix:      "bench-" + runID + "-",
-		Index:           b.settings.generatorIndex,
-		Count:           b.settings.generatorCount,
-		CheckOptions:    b.settings.checkOptions,
-		SettleTimeout:   b.settings.settleTimeout,
-		OnRecord:        b.onRecord,
-		KeepsEditSpans:  t.moveTracePath != "",
+		Workload:           b.workload,
+		Gateways:           t.gatewayURLs,
+		UnaffectedGateways: b.settings.unaffectedGatewayURLs,
+		HasRoomAffinity:    b.settings.hasRoomAffinity,
+		Authorities:        t.authorities,
+		RoomPrefix:         "bench-" + runID + "-",
+		Index:              b.settings.generatorIndex,
+		Count:              b.settings.generatorCount,
+		CheckOptions:       b.settings.checkOptions,
+		SettleTimeout:      b.settings.settleTimeout,
+		OnRecord:           b.onRecord,
+		KeepsEditSpans:     t.moveTracePath != "",
 	}
 }
 

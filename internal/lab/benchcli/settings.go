@@ -30,9 +30,10 @@ type benchSettings struct {
 	spareHostCount          int
 	maxP99                  time.Duration
 
-	dataDirectory   string
-	gatewayURLs     []string
-	hasRoomAffinity bool
+	dataDirectory         string
+	gatewayURLs           []string
+	unaffectedGatewayURLs []string
+	hasRoomAffinity       bool
 
 	cluster                   devcluster.Config
 	nodeFlags                 map[protocol.Role]*[]string
@@ -68,6 +69,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 
 	flags.StringVar(&s.dataDirectory, "data-dir", "", `use the running cluster of "roomd dev" in this directory`)
 	flags.StringSliceVar(&s.gatewayURLs, "gateways", nil, "use the running cluster with these gateway `URLs`")
+	flags.StringSliceVar(&s.unaffectedGatewayURLs, "unaffected-gateways", nil, "gateway `URLs` that a planned fault leaves reachable; --result has separate figures for their sockets")
 	flags.BoolVar(&s.hasRoomAffinity, "room-affinity", false, "connect all sockets of a room to one gateway, instead of to random ones")
 
 	s.cluster = devcluster.NewConfig("", "", 0)

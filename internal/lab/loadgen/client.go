@@ -40,6 +40,8 @@ type client struct {
 	isSetUp      bool
 	isSlowReader bool
 	isReadPaused bool
+	// isUnaffected says that socket leads to one of [Config.UnaffectedGateways].
+	isUnaffected bool
 	// sessionStart is the joinTime of the user's first socket. It survives
 	// reconnects, and is never while a new user is joining.
 	sessionStart time.Duration
@@ -94,6 +96,7 @@ func (c *client) observeRecord(record *history.Record) {
 func (c *client) dialGateway() {
 	c.socketNumber, c.dialTime = int(c.room.dialCount.Add(1)), min(c.dialTime, c.worker.getTime())
 	gateway := c.worker.selectGateway(c.room.name)
+	c.isUnaffected = c.worker.generator.isUnaffected[gateway]
 	c.observeRecord(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
 	if whiteboard, ok := c.worker.dialect.(*whiteboardDialect); ok {
 		c.socket = whiteboard.dialSession(gateway, c.room.name, c.session, c.worker.getTimeWithoutStalls, c)
@@ -159,10 +162,13 @@ func (c *client) handleJoin(now time.Duration) {
 func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time.Duration) {
 	c.connectionTimer.Stop()
 	c.observeRecord(&history.Record{Kind: history.KindClose, Code: code, Detail: reason})
-	if c.hasJoined() && c.isSlowReader {
+	switch {
+	case !c.hasJoined():
+		c.worker.countFailedDial(reason)
+	case c.isSlowReader:
 		c.worker.result.SlowReaderCloseCount++
-	} else {
-		c.worker.countClose(c.hasJoined(), code, reason)
+	default:
+		c.worker.countClose(code, reason, c.isUnaffected)
 	}
 	if c.hasJoined() && c.worker.getTime()-c.joinTime > stableDuration {
 		c.backoff = minBackoff
@@ -175,16 +181,19 @@ func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time
 	}
 }
 
-func (w *worker) countClose(hasJoined bool, code protocol.CloseCode, reason string) {
-	if !hasJoined {
-		w.result.FailedDialCount++
-		w.generator.lastDialFailure.Store(reason)
-		return
-	}
+func (w *worker) countFailedDial(reason string) {
+	w.result.FailedDialCount++
+	w.generator.lastDialFailure.Store(reason)
+}
+
+func (w *worker) countClose(code protocol.CloseCode, reason string, isUnaffected bool) {
 	w.closeCount.Add(1)
 	w.result.addCloses(code, Closes{Count: 1, ExampleReason: reason})
 	if interval := w.getInterval(w.getTime()); interval != nil {
 		interval.CloseCount++
+		if isUnaffected {
+			interval.UnaffectedCloseCount++
+		}
 	}
 }
 

@@ -37,6 +37,9 @@ type Config struct {
 	Gateways []string
 	// HasRoomAffinity picks the gateway by a hash of the room instead, as a load balancer can.
 	HasRoomAffinity bool
+	// UnaffectedGateways are the elements of Gateways that a planned fault leaves
+	// reachable. [Interval] has separate figures for their sockets.
+	UnaffectedGateways []string
 	// Authorities verifies wss:// gateways. The default is the system's.
 	Authorities *x509.CertPool `json:"-"`
 	// RoomPrefix starts the name of every room. The rooms must not exist yet.
@@ -59,12 +62,13 @@ type Config struct {
 
 // Generator is one run of a workload. Its methods may be called from any goroutine.
 type Generator struct {
-	config     Config
-	gateways   []*url.URL
-	routes     map[string]*route // by the host name of a gateway
-	origin     env.Instant       // of every time.Duration that denotes a moment
-	wallOrigin time.Time
-	workers    []*worker
+	config       Config
+	gateways     []*url.URL
+	routes       map[string]*route // by the host name of a gateway
+	isUnaffected map[*url.URL]bool // by element of gateways
+	origin       env.Instant       // of every time.Duration that denotes a moment
+	wallOrigin   time.Time
+	workers      []*worker
 
 	socketCount        int
 	readyClientCount   atomic.Int64
@@ -100,6 +104,14 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 	g := &Generator{config: config, gateways: gateways, routes: map[string]*route{}, origin: loops[0].Now(), wallOrigin: loops[0].WallTime()}
 	for _, gateway := range gateways {
 		g.routes[gateway.Hostname()] = new(route)
+	}
+	g.isUnaffected = map[*url.URL]bool{}
+	for _, text := range config.UnaffectedGateways {
+		index := slices.Index(config.Gateways, text)
+		if index < 0 {
+			return nil, fmt.Errorf("unaffected gateway is %q, expected one of the gateway URLs", text)
+		}
+		g.isUnaffected[gateways[index]] = true
 	}
 	for _, loop := range loops {
 		g.workers = append(g.workers, newWorker(g, loop))

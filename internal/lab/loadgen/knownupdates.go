@@ -19,10 +19,9 @@ type knownUpdate struct {
 	version uint64
 	epoch   protocol.Epoch
 	change  history.Change
-	// sender and scheduledTime are copies from timing, which other loops write to.
-	sender        *client
-	scheduledTime time.Duration
-	timing        *editTiming
+	// editOrigin is a copy from timing, which other loops write to.
+	editOrigin
+	timing *editTiming
 	// lastReceiptTime is nonzero until it has been merged into timing.
 	lastReceiptTime time.Duration
 }
@@ -31,7 +30,7 @@ func (k knownUpdates) getEntry(version uint64) *knownUpdate { return &k[version%
 
 func (k knownUpdates) addUpdate(record *history.Record, timing *editTiming) {
 	if known := k.getEntry(record.Version); known.version != record.Version {
-		*known = knownUpdate{record.Version, record.Epoch, record.Change, timing.sender, timing.scheduledTime, timing, 0}
+		*known = knownUpdate{record.Version, record.Epoch, record.Change, timing.editOrigin, timing, 0}
 	}
 }
 
@@ -62,7 +61,7 @@ func (c *client) tryKnownUpdate(record *history.Record) bool {
 			w.receivedUpdates = append(w.receivedUpdates, known)
 		}
 		known.lastReceiptTime = first.record.Time
-		c.measureDelivery(known.scheduledTime, first.record.Time)
+		c.measureDelivery(known.editOrigin, first.record.Time)
 	}
 	return true
 }

@@ -9,10 +9,18 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// editOrigin is the part of an [editTiming] that is constant once the edit is sent.
+type editOrigin struct {
+	sender        *client
+	scheduledTime time.Duration
+	// isSenderUnaffected is the result of sender.isUnaffectedSince(scheduledTime) when it sent the edit.
+	isSenderUnaffected bool
+}
+
 // editTiming annotates an edit that is not settled yet.
 type editTiming struct {
-	sender                  *client
-	scheduledTime, sendTime time.Duration
+	editOrigin
+	sendTime time.Duration
 	// lastReceiptTime is when the latest socket got the edit's ack or update.
 	lastReceiptTime time.Duration
 	// firstReceiptTime and epoch are set once the edit has settled with a version.
@@ -78,9 +86,10 @@ func (r *room) trackRecord(c *client, record *history.Record, edit *history.Edit
 		}
 	case edit == nil:
 	case kind == history.KindSendEdit:
-		timing := &editTiming{sender: c, sendTime: record.Time} // a preload is scheduled at time zero
+		timing := &editTiming{editOrigin: editOrigin{sender: c}, sendTime: record.Time} // a preload is scheduled at time zero
 		if c.isSetUp {
 			timing.scheduledTime = c.nextFrameTime
+			timing.isSenderUnaffected = c.isUnaffectedSince(timing.scheduledTime)
 		}
 		edit.Annotation = timing
 	default:
@@ -98,6 +107,11 @@ func (c *client) isLatencyCounted(scheduledTime time.Duration) bool {
 	return !c.isSlowReader && c.sessionStart <= scheduledTime
 }
 
+// isUnaffectedSince reports whether c has had one socket to an unaffected gateway since moment.
+func (c *client) isUnaffectedSince(moment time.Duration) bool {
+	return c.isUnaffected && c.joinTime <= moment
+}
+
 // measureFrame adds an observation to the figures of the client's own loop.
 func (c *client) measureFrame(o *observation) {
 	switch w, record := c.worker, &o.record; record.Kind {
@@ -112,17 +126,23 @@ func (c *client) measureFrame(o *observation) {
 		if o.timing == nil {
 			return
 		}
-		if c.measureDelivery(o.timing.scheduledTime, record.Time); c.knownUpdates != nil {
+		if c.measureDelivery(o.timing.editOrigin, record.Time); c.knownUpdates != nil {
 			c.knownUpdates.addUpdate(record, o.timing)
 		}
 	}
 }
 
-func (c *client) measureDelivery(scheduledTime, receiptTime time.Duration) {
-	if interval := c.worker.getInterval(scheduledTime); interval != nil {
-		interval.Deliveries.Add(receiptTime - scheduledTime)
-		c.worker.result.DeliveriesBySize[c.room.sizeClass].Add(receiptTime - scheduledTime)
-		c.worker.result.Classes[c.room.plan.ClassIndex].Deliveries.Add(receiptTime - scheduledTime)
+func (c *client) measureDelivery(origin editOrigin, receiptTime time.Duration) {
+	interval := c.worker.getInterval(origin.scheduledTime)
+	if interval == nil {
+		return
+	}
+	latency := receiptTime - origin.scheduledTime
+	interval.Deliveries.Add(latency)
+	c.worker.result.DeliveriesBySize[c.room.sizeClass].Add(latency)
+	c.worker.result.Classes[c.room.plan.ClassIndex].Deliveries.Add(latency)
+	if origin.isSenderUnaffected && c.isUnaffectedSince(origin.scheduledTime) {
+		interval.UnaffectedDeliveries.Add(latency)
 	}
 }
 

@@ -116,7 +116,7 @@ func (t *moveTracker) markMove(w *worker, edit *history.Edit, timing *editTiming
 
 // addLostEdit takes an edit with no version. If the room moved at all, the edit may have met the move.
 func (t *moveTracker) addLostEdit(w *worker, scheduledTime, endTime time.Duration) {
-	timing := editTiming{scheduledTime: scheduledTime, lastReceiptTime: endTime, isUndelivered: true}
+	timing := editTiming{editOrigin: editOrigin{scheduledTime: scheduledTime}, lastReceiptTime: endTime, isUndelivered: true}
 	if t.highestEpoch > t.baseEpoch {
 		timing.move = nearMoveWhileBusy
 	}

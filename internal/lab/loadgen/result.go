@@ -95,6 +95,11 @@ type Interval struct {
 	CloseCount int `json:"close_count,omitempty"`
 	// DisconnectedChange, summed up to an interval, counts the clients that have yet to join after a close or a failed dial.
 	DisconnectedChange int `json:"disconnected_change,omitempty"`
+	// UnaffectedDeliveries is the part of Deliveries between two sockets to [Config.UnaffectedGateways]
+	// that were open when the edit was scheduled. It omits the edits that a close left undelivered.
+	UnaffectedDeliveries Histogram `json:"unaffected_deliveries,omitzero"`
+	// UnaffectedCloseCount is the part of CloseCount at those gateways.
+	UnaffectedCloseCount int `json:"unaffected_close_count,omitempty"`
 }
 
 // Closes counts the closes with one code.
@@ -207,10 +212,36 @@ func (r *Result) SumIntervals(start, end time.Duration) *Interval {
 	return sum
 }
 
+// CompactIntervals moves the latencies of the intervals that begin from start until before end
+// into the first of them. That shrinks the encoded result, and keeps their sum and each one's counts.
+func (r *Result) CompactIntervals(start, end time.Duration) {
+	var targets []*Histogram
+	for index := range r.Timeline {
+		if offset := time.Duration(index) * r.IntervalDuration; offset < start || offset >= end {
+			continue
+		}
+		histograms := r.Timeline[index].listHistograms()
+		if targets == nil {
+			targets = histograms
+			continue
+		}
+		for kind, histogram := range histograms {
+			targets[kind].Merge(histogram)
+			*histogram = Histogram{}
+		}
+	}
+}
+
+func (i *Interval) listHistograms() []*Histogram {
+	return []*Histogram{&i.Deliveries, &i.MoveEdits, &i.UnmovedEdits, &i.UnaffectedDeliveries}
+}
+
 func (i *Interval) addInterval(other *Interval) {
-	i.Deliveries.Merge(&other.Deliveries)
-	i.MoveEdits.Merge(&other.MoveEdits)
-	i.UnmovedEdits.Merge(&other.UnmovedEdits)
+	targets := i.listHistograms()
+	for kind, histogram := range other.listHistograms() {
+		targets[kind].Merge(histogram)
+	}
+	i.UnaffectedCloseCount += other.UnaffectedCloseCount
 	i.MoveCount += other.MoveCount
 	i.CloseCount += other.CloseCount
 	i.DisconnectedChange += other.DisconnectedChange

@@ -19,6 +19,8 @@ type spectator struct {
 	// next dials once this one has joined for the first time.
 	next               *spectator
 	hasJoined, isSetUp bool
+	// isUnaffected says that socket leads to one of [Config.UnaffectedGateways].
+	isUnaffected bool
 }
 
 // addSpectators adds this generator's share of the spectators of every room of the workload.
@@ -31,7 +33,9 @@ func (g *Generator) addSpectators() {
 }
 
 func (s *spectator) dialGateway() {
-	s.socket = s.worker.dialect.Dial(s.worker.selectGateway(s.roomName), s.roomName, s)
+	gateway := s.worker.selectGateway(s.roomName)
+	s.isUnaffected = s.worker.generator.isUnaffected[gateway]
+	s.socket = s.worker.dialect.Dial(gateway, s.roomName, s)
 	s.timer = s.worker.startJoinTimer(s.socket, s)
 }
 
@@ -57,9 +61,11 @@ func (s *spectator) OnFrame(record *history.Record) {
 func (s *spectator) OnClose(code protocol.CloseCode, reason string, retryAfter time.Duration) {
 	w := s.worker
 	s.timer.Stop()
-	w.countClose(s.hasJoined, code, reason)
 	if s.hasJoined {
+		w.countClose(code, reason, s.isUnaffected)
 		w.countDisconnected(1)
+	} else {
+		w.countFailedDial(reason)
 	}
 	s.socket, s.hasJoined = nil, false
 	s.timer = w.loop.AfterFunc(retryAfter+time.Duration(w.loop.Rand().Int64N(int64(maxBackoff))), s.dialGateway)
