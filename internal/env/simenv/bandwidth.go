@@ -1,6 +1,7 @@
 package simenv
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -16,8 +17,17 @@ type Bandwidth struct {
 // transmitQueue is one direction of an interface.
 type transmitQueue struct {
 	Bandwidth
-	idleTime env.Instant
+	idleTime  env.Instant
+	byteCount int
 }
+
+// ShareInterface gives machine the limit that [Network.SetBandwidth] sets for name, together with all other machines of that name.
+func (n *Network) ShareInterface(machine, name string) { n.interfaces[machine] = name }
+
+func (n *Network) getInterface(machine string) string { return cmp.Or(n.interfaces[machine], machine) }
+
+// CountSentBytes returns what machine has sent since [Network.SetBandwidth], with the overheads.
+func (n *Network) CountSentBytes(machine string) int { return n.queues[route{from: machine}].byteCount }
 
 // SetBandwidth limits the traffic of machine from now on.
 func (n *Network) SetBandwidth(machine string, bandwidth Bandwidth) {
@@ -33,7 +43,7 @@ func (n *Network) SetRouteBandwidth(from, to string, bandwidth Bandwidth) {
 // queueWrite returns when a write of size bytes has passed the interfaces at both ends of r.
 func (n *Network) queueWrite(r route, size int, isFirst bool) env.Instant {
 	now := n.world.Now()
-	for _, key := range [...]route{{from: r.from}, r, {to: r.to}} {
+	for _, key := range [...]route{{from: n.getInterface(r.from)}, r, {to: n.getInterface(r.to)}} {
 		if q := n.queues[key]; q != nil {
 			byteCount := size + q.WriteOverhead
 			if isFirst {
@@ -41,6 +51,7 @@ func (n *Network) queueWrite(r route, size int, isFirst bool) env.Instant {
 			}
 			now = max(now, q.idleTime).Add(time.Duration(byteCount) * time.Second / time.Duration(q.BytesPerSecond))
 			q.idleTime = now
+			q.byteCount += byteCount
 		}
 	}
 	return now

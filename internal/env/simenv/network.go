@@ -36,6 +36,7 @@ type Network struct {
 	lossShares   map[route]float64
 	queues       map[route]*transmitQueue // by routes with only one end
 	packetQueues map[string]*packetQueue  // by machine
+	interfaces   map[string]string        // by machine, if it has a shared one
 	onHeal       []func()
 	lastPort     int
 }
@@ -56,6 +57,7 @@ func newNetwork(world *World) *Network {
 		lossShares:   map[route]float64{},
 		queues:       map[route]*transmitQueue{},
 		packetQueues: map[string]*packetQueue{},
+		interfaces:   map[string]string{},
 		lastPort:     32767,
 	}
 }

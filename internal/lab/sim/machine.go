@@ -33,10 +33,12 @@ type machine struct {
 	cluster *cluster
 	name    string
 	zone    string
-	role    protocol.Role
-	disk    *disk
-	memory  *continuity.Buffer
-	build   string
+	// physicalName is the name of the physical machine, which hosts can share.
+	physicalName string
+	role         protocol.Role
+	disk         *disk
+	memory       *continuity.Buffer
+	build        string
 
 	process    *simenv.Process
 	node       closableNode // nil while the machine is down
@@ -49,6 +51,11 @@ type machine struct {
 func newMachine(c *cluster, role protocol.Role, index int) *machine {
 	m := &machine{
 		cluster: c, name: fmt.Sprintf("%s-%d", role, index), role: role, disk: newDisk(c.shape), memory: &continuity.Buffer{}, build: "first",
+	}
+	m.physicalName = m.name
+	if role == protocol.RoleHost && c.shape.hostMachineCount > 0 {
+		m.physicalName = fmt.Sprint("machine-", index%c.shape.hostMachineCount)
+		c.sim.world.Network.ShareInterface(m.name, m.physicalName)
 	}
 	if c.shape.zoneCount > 0 {
 		m.zone = fmt.Sprint("zone-", index%c.shape.zoneCount)
@@ -83,7 +90,7 @@ func (m *machine) startProcess() {
 		ListenAddress:    m.getAddress(),
 		AdvertiseAddress: m.getAddress(),
 		Controllers:      c.listAddresses(protocol.RoleController),
-		Machine:          m.name,
+		Machine:          m.physicalName,
 		DisablesRelaying: c.shape.disablesRelaying,
 		Zone:             m.zone,
 		Build:            m.build,

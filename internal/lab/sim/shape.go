@@ -12,6 +12,8 @@ import (
 type shape struct {
 	controllerCount, storeCount, hostCount, gatewayCount int
 	shardCount, gatewayLoopCount, zoneCount              int
+	// hostMachineCount, if positive, spreads the hosts over that many physical machines, each with one network interface.
+	hostMachineCount int
 
 	networkLatency, diskLatency, computeLatency simenv.Latency
 	cpuPressure                                 float64
