@@ -98,12 +98,12 @@ func (l *Link) reportIfOverdue() {
 	}
 }
 
-// isOverdue reports whether a message is missing or the round trip is long, beyond what a typical link explains.
+// isOverdue reports whether a message is missing. A link that is slow but delivers is not overdue, because tests would add to its peer's load.
 func (l *Link) isOverdue() bool {
 	if !l.IsEstablished() && l.lastRoundTrip > overdueTolerance {
 		return true // findStallStart cannot tell, because its tolerance grows with the age of the handshake
 	}
-	return l.findStallStart() != 0 || peerhealth.IsOutlier(min(l.GetRoundTrip(), l.lastRoundTrip), l.endpoint.typicalRoundTrip, overdueTolerance)
+	return l.findStallStart() != 0
 }
 
 // findStallStart returns since when the link has waited for a message that is overdue, or zero.
@@ -142,7 +142,8 @@ func (e *Endpoint) isSilent(address string) bool {
 func (e *Endpoint) failStalledLinks(address string) {
 	for _, l := range e.listLinksTo(address) {
 		hasLoss := env.CountSegments(l.transport).Lost > 0 || l.prober.HasPeerLoss()
-		if l.findStallStart() != 0 && (l.transport.IsConnecting() || hasLoss && e.health.GetTypicalDelay() <= peerhealth.DelayTolerance) {
+		hasQueue := e.health.GetTypicalDelay() > peerhealth.DelayTolerance || l.GetQueueDelay() > overdueTolerance
+		if l.findStallStart() != 0 && (l.transport.IsConnecting() || hasLoss && !hasQueue) {
 			l.Fail(errStalled)
 		}
 	}
