@@ -19,9 +19,10 @@ const (
 	maxIdleCopyBytes  = 64 << 10
 )
 
+// shouldCopyCache is false on a degraded host, whose network may be what is slow. The target then reads from the store.
 func (r *room) shouldCopyCache() bool {
 	h, a := r.host, r.activity
-	return a != nil && a.instance != nil && !h.config.ColdHandoff &&
+	return a != nil && a.instance != nil && !h.config.ColdHandoff && !h.agent.IsDegraded() &&
 		(a.cacheBytes <= maxIdleCopyBytes || h.loop.Now().Sub(a.lastUsed) < maxCopiedIdleTime)
 }
 
