@@ -131,15 +131,25 @@ func (c *clusterState) isHalfAlive(role protocol.Role, now env.Instant) bool {
 
 func (c *clusterState) describeMember(p *peer) diagnosis.Node {
 	node := diagnosis.Node{
-		ID: p.ID, Role: p.Role, IsDegraded: p.hasState(protocol.MemberDegraded), IsDraining: p.hasState(protocol.MemberDraining),
+		ID: p.ID, Role: p.Role, Incarnation: p.Incarnation, Machine: p.Machine,
+		IsDegraded: p.hasState(protocol.MemberDegraded), IsDraining: p.hasState(protocol.MemberDraining),
 		Liveness: p.Liveness, IsUnresponsive: !p.isAlive(), HasExited: p.exit.isRefused && !c.evidence.IsAwaited(p.Incarnation),
 		Links: p.links, HasRecentLoss: p.hasRecentLoss, WorkDelay: p.workDelay, CPUPermille: p.cpuPermille,
 		HasRooms: p.host.RoomCount > 0, Unreachable: p.host.UnreachableStores,
 	}
-	for _, incarnation := range p.gateway.UnreachableHosts {
-		if host := c.view.FindByIncarnation(incarnation); host != nil {
-			node.Unreachable = append(node.Unreachable, host.ID)
-		}
+	if p.Role == protocol.RoleGateway {
+		node.Unreachable = c.listMemberIDs(p.gateway.UnreachableHosts)
+		node.Lagging = c.listMemberIDs(p.laggingHosts)
 	}
 	return node
+}
+
+// listMemberIDs omits the incarnations that have left the view.
+func (c *clusterState) listMemberIDs(incarnations []protocol.Incarnation) (ids []protocol.NodeID) {
+	for _, incarnation := range incarnations {
+		if member := c.view.FindByIncarnation(incarnation); member != nil {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
 }

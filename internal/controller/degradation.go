@@ -26,7 +26,7 @@ func (d *draft) updateDegradedMembers(role protocol.Role) (hasDegraded bool) {
 	for index, p := range members {
 		candidates[index] = diagnosis.Candidate{ID: p.ID, LoadPermille: max(p.cpuPermille, p.host.MemoryPermille)}
 	}
-	selected := d.cluster.health.SelectDegraded(candidates)
+	selected := d.cluster.health.SelectDegraded(role, candidates)
 	for _, p := range members {
 		switch isDegraded := slices.Contains(selected, p.ID) && d.findExclusiveRoomType(p) == nil; {
 		case isDegraded == d.hasState(p, protocol.MemberDegraded):

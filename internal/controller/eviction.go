@@ -2,31 +2,52 @@ package controller
 
 import (
 	"github.com/mabrook-studio/roomd/internal/controller/diagnosis"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // evictionLabels has the metric label of each reason for an eviction.
 var evictionLabels = map[string]string{
 	diagnosis.ReasonExit:             "exit",
 	diagnosis.ReasonHeartbeatTimeout: "silence",
+	diagnosis.ReasonStall:            "stall",
+	diagnosis.ReasonMachine:          "machine",
 	diagnosis.ReasonStorePartition:   "store_partition",
 	diagnosis.ReasonGatewayPartition: "gateway_partition",
 }
 
-// evictFailedMembers keeps a host that is cut off if no other could run its rooms.
+// evictFailedMembers evicts the nodes that have failed, and the hosts that share the fault of their machine.
 func (d *draft) evictFailedMembers() {
 	c := d.cluster
+	var neighbors []protocol.NodeID
 	for _, p := range c.peers.all {
 		if d.getListing(p) == nil {
 			continue
 		}
 		node := c.describeMember(p)
 		reason := c.health.FindEvictionReason(&node, &c.observer)
-		if reason == "" || diagnosis.IsPartition(reason) && d.findExclusiveRoomType(p) != nil {
-			continue
+		if reason != "" {
+			d.evictMember(p, reason)
 		}
-		c.health.RecordEviction(p.ID, reason)
-		d.removeMember(p)
-		d.evictionReasons[p] = reason
-		d.config.Logger.Warn("evicting a node", "node_id", p.ID, "reason", reason, "heartbeat_age", p.HeartbeatAge, "view", d.Version)
+		if reason == diagnosis.ReasonStall || reason == diagnosis.ReasonHeartbeatTimeout {
+			neighbors = append(neighbors, c.health.Latest.ListHostsWithSameFault(p.ID)...)
+		}
 	}
+	for _, id := range neighbors {
+		if p := c.findMember(id); p != nil && d.getListing(p) != nil {
+			d.evictMember(p, diagnosis.ReasonMachine)
+		}
+	}
+}
+
+// evictMember keeps a host that is still running if no other could run its rooms.
+func (d *draft) evictMember(p *peer, reason string) {
+	if diagnosis.IsStillRunning(reason) && d.findExclusiveRoomType(p) != nil {
+		return
+	}
+	node := d.cluster.describeMember(p)
+	d.cluster.health.RecordEviction(&node, reason)
+	d.removeMember(p)
+	d.evictionReasons[p] = reason
+	d.config.Logger.Warn("evicting a node", "node_id", p.ID, "reason", reason, "heartbeat_age", p.HeartbeatAge,
+		"link_delay", p.links.Typical.Delay, "loss_permille", p.links.Typical.LossPermille, "view", d.Version)
 }

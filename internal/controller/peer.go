@@ -31,6 +31,7 @@ type peer struct {
 	store           protocol.StoreReport
 	diskHistory     protocol.DiskHistory
 	unrunnableRooms []protocol.RoomSchema
+	laggingHosts    []protocol.Incarnation
 	links           protocol.LinkHealth
 	cpuPermille     uint32
 	workDelay       time.Duration

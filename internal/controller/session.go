@@ -162,6 +162,7 @@ func (s *session) recordReport(report *protocol.Report) {
 		s.peer.host, s.peer.cpuPermille = *report.Host, report.Host.CPUPermille
 	case report.Gateway != nil:
 		s.peer.gateway = *report.Gateway
+		s.peer.laggingHosts = report.LaggingHosts
 	case report.Store != nil:
 		s.peer.store, s.peer.cpuPermille = *report.Store, report.StoreCPUPermille
 	}

@@ -2,16 +2,12 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
-
-// unreachableHostThreshold is above the keepalive interval of a link.
-const unreachableHostThreshold = 600 * time.Millisecond
 
 type metrics struct {
 	closes, refusals                   *prometheus.CounterVec
@@ -30,7 +26,7 @@ type workerStatistics struct {
 	socketCount, roomCount, linkCount        int
 	inputBytes, reassemblyBytes, outputBytes int
 	largeMessageBytes                        int
-	unreachableHosts                         []protocol.Incarnation
+	hosts                                    hostEvidence
 }
 
 func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
@@ -80,13 +76,10 @@ func (w *worker) publishStatistics() {
 		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID), linkCount: w.endpoint.LinkCount(),
 		inputBytes: w.input.used, reassemblyBytes: w.reassembly.used, largeMessageBytes: w.largeMessages.used, outputBytes: w.output.used,
 	}
-	now := w.loop.Now()
-	for incarnation, host := range w.hosts {
-		if host.isNeededAndUnreachable(now) {
-			statistics.unreachableHosts = append(statistics.unreachableHosts, incarnation)
-		}
+	statistics.hosts = w.collectHostEvidence(w.loop.Now())
+	if previous := w.statistics.Swap(statistics); !slices.Equal(previous.hosts.lagging, statistics.hosts.lagging) {
+		w.gateway.workers[0].loop.Post(func() { w.gateway.agent.ReportNow() })
 	}
-	w.statistics.Store(statistics)
 }
 
 func (g *Gateway) sumStatistics() (sum workerStatistics) {
@@ -99,16 +92,14 @@ func (g *Gateway) sumStatistics() (sum workerStatistics) {
 		sum.reassemblyBytes += statistics.reassemblyBytes
 		sum.largeMessageBytes += statistics.largeMessageBytes
 		sum.outputBytes += statistics.outputBytes
-		sum.unreachableHosts = append(sum.unreachableHosts, statistics.unreachableHosts...)
+		sum.hosts.addEvidence(statistics.hosts)
 	}
-	slices.Sort(sum.unreachableHosts)
-	sum.unreachableHosts = slices.Compact(sum.unreachableHosts)
 	return sum
 }
 
 func (g *Gateway) buildReport() protocol.Report {
 	sum := g.sumStatistics()
-	return protocol.Report{Gateway: &protocol.GatewayReport{
-		SocketCount: uint64(sum.socketCount), RoomCount: uint64(sum.roomCount), UnreachableHosts: sum.unreachableHosts,
+	return protocol.Report{LaggingHosts: sum.hosts.lagging, Gateway: &protocol.GatewayReport{
+		SocketCount: uint64(sum.socketCount), RoomCount: uint64(sum.roomCount), UnreachableHosts: sum.hosts.unreachable,
 	}}
 }

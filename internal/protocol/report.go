@@ -26,6 +26,8 @@ type Report struct {
 	HasRecentLoss bool
 	// StoreCPUPermille is like [HostReport.CPUPermille].
 	StoreCPUPermille uint32
+	// LaggingHosts lists the hosts whose latest [Confirmation] has grown old at a gateway.
+	LaggingHosts []Incarnation
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -44,6 +46,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 		m.DiskHistory.VisitFields(c)
 		wire.Bool(c, &m.HasRecentLoss)
 		wire.Uint(c, &m.StoreCPUPermille)
+	}
+	if c.HasMore() {
+		wire.ListFunc(c, &m.LaggingHosts, wire.Fixed64)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 const (
@@ -25,14 +26,16 @@ const (
 	maxBusyPermille = 800
 	// minLostCount keeps the stray losses of a node with little traffic from counting as a high rate.
 	minLostCount = 3
-	// minIndependentFaults hosts, or a tenth of a large fleet, can fail without a common cause.
+	// minIndependentFaults machines, or a tenth of a large fleet, can fail without a common cause.
 	minIndependentFaults = 6
 )
 
 // Node is a member of the view, with its latest report.
 type Node struct {
-	ID   protocol.NodeID
-	Role protocol.Role
+	ID          protocol.NodeID
+	Role        protocol.Role
+	Incarnation protocol.Incarnation
+	Machine     string
 	// IsDegraded says that the view has taken the node out of service.
 	IsDegraded bool
 	IsDraining bool
@@ -48,6 +51,8 @@ type Node struct {
 	HasRecentLoss, HasRooms bool
 	// Unreachable has the stores that a host needs and does not hear, or such hosts of a gateway.
 	Unreachable []protocol.NodeID
+	// Lagging has the hosts of [protocol.Report.LaggingHosts].
+	Lagging []protocol.NodeID
 }
 
 // Diagnosis is the interpretation of one set of reports. A reason completes "NODE is degraded, because".
@@ -56,6 +61,8 @@ type Diagnosis struct {
 	SlowNodes map[protocol.NodeID]string
 	// CutOffHosts has the reason for each live host that lacks a connection which most hosts have.
 	CutOffHosts map[protocol.NodeID]string
+	// StalledHosts has the hosts that gateways wait for, because of a fault of their process or machine.
+	StalledHosts map[protocol.NodeID]bool
 	// MissedNodes has the hosts and stores, responsive or not, that any node cannot reach.
 	MissedNodes map[protocol.NodeID]bool
 	// CongestedHosts has the hosts with at least CongestionDelay.
@@ -65,6 +72,10 @@ type Diagnosis struct {
 	// BadLinks has the slow or lossy links of which neither end is at fault.
 	BadLinks []Link
 
+	machines      []machine
+	impairedNodes map[protocol.NodeID]bool
+	// silentHosts has the hosts from which half of the gateways receive nothing.
+	silentHosts   map[protocol.NodeID]bool
 	memberCounts  map[protocol.Role]int
 	liveHostCount int
 	// missedStoreLateness is the highest expected lateness of the stores that CutOffHosts cannot reach.
@@ -87,10 +98,15 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 	d := Diagnosis{
 		SlowNodes: map[protocol.NodeID]string{}, CutOffHosts: map[protocol.NodeID]string{},
 		MissedNodes: map[protocol.NodeID]bool{}, CongestedHosts: map[protocol.NodeID]bool{}, memberCounts: map[protocol.Role]int{},
+		StalledHosts: map[protocol.NodeID]bool{}, impairedNodes: map[protocol.NodeID]bool{}, silentHosts: map[protocol.NodeID]bool{},
 	}
 	live := liveNodes{byID: make(map[protocol.NodeID]*Node, len(nodes)), byRole: map[protocol.Role][]*Node{}}
+	var hosts []*Node
 	for index := range nodes {
 		node := &nodes[index]
+		if node.Role == protocol.RoleHost {
+			hosts = append(hosts, node)
+		}
 		if !node.IsUnresponsive {
 			live.byID[node.ID] = node
 			live.byRole[node.Role] = append(live.byRole[node.Role], node)
@@ -100,12 +116,15 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 			d.CongestedHosts[node.ID] = true
 		}
 	}
-	hostCount := d.memberCounts[protocol.RoleHost]
+	d.machines = groupByMachine(hosts)
 	d.liveHostCount = len(live.byRole[protocol.RoleHost])
-	d.IsOverloaded = len(d.CongestedHosts) > max(1, min(getDegradedLimit(hostCount), getIndependentFaultLimit(hostCount)))
+	d.IsOverloaded = d.hasCommonCause(d.CongestedHosts)
+	typical := live.findTypicalQuality()
+	d.findImpairedNodes(nodes, typical)
+	d.findStalledHosts(live)
 	d.findCutOffHosts(live)
 	// Where most nodes of any role have queues, their lengths differ widely without any fault.
-	if typical := live.findTypicalQuality(); !d.IsOverloaded && typical.Delay <= peerhealth.DelayTolerance {
+	if !d.IsOverloaded && typical.Delay <= peerhealth.DelayTolerance {
 		for _, nodes := range live.byRole {
 			d.findSlowNodes(nodes, typical)
 		}
@@ -117,7 +136,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 // getDegradedLimit returns how many of nodeCount nodes of a role may be out of service: a third, rounded.
 func getDegradedLimit(nodeCount int) int { return (nodeCount + 1) / 3 }
 
-func getIndependentFaultLimit(hostCount int) int { return max(minIndependentFaults, hostCount/10) }
+func getIndependentFaultLimit(count int) int { return max(minIndependentFaults, count/10) }
 
 // liveNodes indexes the nodes without IsUnresponsive.
 type liveNodes struct {
@@ -197,34 +216,37 @@ func (d *Diagnosis) findBadLinks(nodes []Node, live liveNodes, typical protocol.
 // findCutOffHosts treats missing connections like delay: what most of a store's or gateway's hosts have in common is
 // its own fault, and the rest is the hosts'. A host needs every store, but its rooms move only for half of the gateways.
 func (d *Diagnosis) findCutOffHosts(live liveNodes) {
-	missingHosts := map[*Node][]protocol.NodeID{} // by store or gateway
-	for _, node := range live.byID {
-		for _, id := range node.Unreachable {
-			d.MissedNodes[id] = true
-			if peer := live.byID[id]; peer != nil && node.Role == protocol.RoleHost {
-				missingHosts[peer] = append(missingHosts[peer], node.ID)
-			} else if peer != nil {
-				missingHosts[node] = append(missingHosts[node], id)
-			}
-		}
-	}
-	listFaultyHosts := func(peer *Node) []protocol.NodeID {
-		if hosts := missingHosts[peer]; 2*len(hosts) <= d.liveHostCount {
-			return hosts
-		}
-		return nil
-	}
+	isLive := func(id protocol.NodeID) bool { return live.byID[id] != nil }
 	gateways, gatewayCounts := live.byRole[protocol.RoleGateway], map[protocol.NodeID]int{}
 	for _, gateway := range gateways {
-		for _, host := range listFaultyHosts(gateway) {
-			gatewayCounts[host]++
-			if 2*gatewayCounts[host] >= len(gateways) {
-				d.CutOffHosts[host] = ReasonGatewayPartition
+		isAtFault := 2*slicesx.Count(gateway.Unreachable, isLive) > d.liveHostCount
+		for _, host := range gateway.Unreachable {
+			d.MissedNodes[host] = true
+			if !isAtFault {
+				gatewayCounts[host]++
 			}
+		}
+	}
+	for host, gatewayCount := range gatewayCounts {
+		d.silentHosts[host] = 2*gatewayCount >= len(gateways)
+		if d.silentHosts[host] && isLive(host) {
+			d.CutOffHosts[host] = ReasonGatewayPartition
+		}
+	}
+
+	hostsByMissedStore := map[protocol.NodeID][]protocol.NodeID{}
+	for _, host := range live.byRole[protocol.RoleHost] {
+		for _, store := range host.Unreachable {
+			d.MissedNodes[store] = true
+			hostsByMissedStore[store] = append(hostsByMissedStore[store], host.ID)
 		}
 	}
 	for _, store := range live.byRole[protocol.RoleStore] {
-		for _, host := range listFaultyHosts(store) {
+		hosts := hostsByMissedStore[store.ID]
+		if d.impairedNodes[store.ID] || 2*len(hosts) > d.liveHostCount { // A saturated store stalls the links of random hosts.
+			continue
+		}
+		for _, host := range hosts {
 			d.CutOffHosts[host] = ReasonStorePartition
 			d.missedStoreLateness = max(d.missedStoreLateness, store.expectedLateness)
 		}

@@ -20,13 +20,15 @@ const (
 const (
 	ReasonExit             = "its process has exited"
 	ReasonHeartbeatTimeout = "it does not heartbeat"
+	ReasonStall            = "gateways wait for it much longer than for other hosts"
+	ReasonMachine          = "other hosts of its machine have stalled"
 	ReasonStorePartition   = "it cannot reach a store that other hosts reach"
 	ReasonGatewayPartition = "gateways that reach other hosts cannot reach it"
 )
 
-// IsPartition reports whether reason is that of a host which is cut off.
-func IsPartition(reason string) bool {
-	return reason == ReasonStorePartition || reason == ReasonGatewayPartition
+// IsStillRunning reports whether reason is that of a host which is stalled or cut off, and may serve some of its clients.
+func IsStillRunning(reason string) bool {
+	return reason != ReasonExit && reason != ReasonHeartbeatTimeout
 }
 
 // Observer is the controller's configuration and its own condition, on which the meaning of a node's silence depends.
@@ -49,6 +51,8 @@ func (t *Tracker) FindEvictionReason(node *Node, observer *Observer) string {
 		return t.findGatewayFailure(node, observer)
 	case t.isHostTimedOut(node, observer):
 		return ReasonHeartbeatTimeout
+	case t.mayEvictAsStalled(node):
+		return ReasonStall
 	case t.hasCutOffLasted(node, observer.HostTimeout):
 		return t.Latest.CutOffHosts[node.ID]
 	}
@@ -63,12 +67,23 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 		return false
 	case observer.IsBeingRerouted && host.HeartbeatAge <= 2*observer.HostTimeout:
 		return false
-	case t.mayBeOverloaded():
+	case t.mayBeOverloaded() && !t.Latest.silentHosts[host.ID]: // An overloaded host still delivers bytes.
 		timeout = max(timeout, WidespreadFaultTimeout)
 	case !isCorroborated && (host.Links.LostCount > 0 || host.HasRecentLoss || t.isSuspected(host.ID)):
 		timeout = max(timeout, SlowHostTimeout)
 	}
 	return host.IsTimedOut(timeout, observer.HostTimeout)
+}
+
+// mayEvictAsStalled needs no budget for a degraded host, which has been charged already.
+func (t *Tracker) mayEvictAsStalled(host *Node) bool {
+	switch {
+	case !t.Latest.StalledHosts[host.ID]:
+		return false
+	case host.IsDegraded:
+		return host.HasRooms
+	}
+	return t.budget.allowsEviction() && t.Latest.canReplaceStalledHosts()
 }
 
 // hasCutOffLasted lets the other nodes report a failure that is not specific to host. It

@@ -63,6 +63,7 @@ type Tracker struct {
 	remainingRecoveryTime time.Duration
 	// remainingEvictionDelay counts down WidespreadEvictionInterval.
 	remainingEvictionDelay time.Duration
+	budget                 removalBudget
 	// histories has the nodes with a recent fault, whether or not they are still members.
 	histories map[protocol.NodeID]*history
 }
@@ -70,8 +71,10 @@ type Tracker struct {
 type history struct {
 	fault  hysteresis
 	reason string
-	// isCutOff says that the node is degraded because it was evicted as cut off.
-	isDegraded, isCutOff bool
+	// isQuarantined says that the node is degraded because it was evicted.
+	isDegraded, isQuarantined bool
+	// evictedIncarnation stays in the view, as active, until its eviction has been committed.
+	evictedIncarnation protocol.Incarnation
 	// holdTime is zero if the node was never degraded.
 	holdTime, remainingHoldTime time.Duration
 	// age is the time since the node's hold or fault ended.
@@ -89,10 +92,11 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		t.remainingRecoveryTime = overloadRecoveryTime
 	}
 	t.remainingEvictionDelay = max(t.remainingEvictionDelay-elapsed, 0)
+	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
 	isUnresponsive := make(map[protocol.NodeID]bool)
 	for _, node := range nodes {
 		if node.IsDegraded || t.Latest.SlowNodes[node.ID] != "" || t.histories[node.ID] != nil {
-			t.getHistory(node.ID).setDegraded(node.IsDegraded)
+			t.setDegraded(&node, node.IsDegraded)
 			isUnresponsive[node.ID] = node.IsUnresponsive
 		}
 	}
@@ -121,12 +125,16 @@ func (t *Tracker) getHistory(id protocol.NodeID) *history {
 	return t.histories[id]
 }
 
-func (h *history) setDegraded(isDegraded bool) {
+func (t *Tracker) setDegraded(node *Node, isDegraded bool) {
+	h := t.getHistory(node.ID)
 	if isDegraded && !h.isDegraded {
+		if node.Role == protocol.RoleHost {
+			t.budget.chargeHost()
+		}
 		h.holdTime = min(max(holdTimeFactor*h.holdTime, minHoldTime), maxHoldTime)
 		h.remainingHoldTime = h.holdTime
-	} else if !isDegraded {
-		h.remainingHoldTime, h.isCutOff = 0, false
+	} else if isEvicted := h.isQuarantined && node.Incarnation == h.evictedIncarnation; !isDegraded && !isEvicted {
+		h.remainingHoldTime, h.isQuarantined = 0, false
 	}
 	h.isDegraded = isDegraded
 }
@@ -157,34 +165,32 @@ func (t *Tracker) IsOverloaded() bool { return t.overload.isSet }
 // mayBeOverloaded also reports an overload that has not lasted yet. Queues can exceed the host timeout sooner than that.
 func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} }
 
-// IsPartitionWidespread reports whether too many hosts are or were cut off for independent faults.
-// An overloaded store or gateway looks unreachable to some hosts, and moves would add to its load.
+// IsPartitionWidespread reports whether too many hosts are cut off, or have recently left service, for independent
+// faults. An overloaded store or gateway looks unreachable to some hosts, and moves would add to its load.
 func (t *Tracker) IsPartitionWidespread() bool {
-	evictedCount := 0
-	for _, h := range t.histories {
-		if h.isCutOff && h.needsDrain() {
-			evictedCount++
-		}
-	}
-	return max(len(t.Latest.CutOffHosts), evictedCount) > getIndependentFaultLimit(t.Latest.memberCounts[protocol.RoleHost])
+	return len(t.Latest.CutOffHosts) > getIndependentFaultLimit(t.Latest.memberCounts[protocol.RoleHost]) || !t.budget.allowsEviction()
 }
 
-// RecordEviction makes a host that was cut off rejoin as degraded. Without rooms it needs
-// neither stores nor gateways, so it would look healthy at once and be given rooms again.
-func (t *Tracker) RecordEviction(id protocol.NodeID, reason string) {
-	if !IsPartition(reason) {
+// RecordEviction quarantines a host that has not exited: it rejoins as degraded. Without rooms it has no
+// load and needs neither stores nor gateways, so it would look healthy at once and be given rooms again.
+func (t *Tracker) RecordEviction(node *Node, reason string) {
+	if node.Role != protocol.RoleHost || reason == ReasonExit {
 		return
 	}
-	t.remainingEvictionDelay = WidespreadEvictionInterval
-	h := t.getHistory(id)
-	h.setDegraded(true)
-	h.isCutOff, h.reason = true, reason
+	if t.Latest.CutOffHosts[node.ID] == reason {
+		t.remainingEvictionDelay = WidespreadEvictionInterval
+	}
+	t.setDegraded(node, true)
+	h := t.histories[node.ID]
+	h.isQuarantined = true
+	h.evictedIncarnation = node.Incarnation
+	h.reason = reason
 }
 
-// isSuspected reports whether the node is degraded or has had recent bad reports.
+// isSuspected reports whether the node is degraded as slow, or has had recent bad reports.
 func (t *Tracker) isSuspected(id protocol.NodeID) bool {
 	h := t.histories[id]
-	return h != nil && (h.isDegraded || h.fault != hysteresis{})
+	return h != nil && (h.isDegraded && !h.isQuarantined || h.fault != hysteresis{})
 }
 
 // Condition describes a node's recent faults.
@@ -220,8 +226,8 @@ type Candidate struct {
 	LoadPermille uint32
 }
 
-// SelectDegraded returns those among the candidates of one role that should be out of service.
-func (t *Tracker) SelectDegraded(candidates []Candidate) (selected []protocol.NodeID) {
+// SelectDegraded returns those among the candidates of role that should be out of service.
+func (t *Tracker) SelectDegraded(role protocol.Role, candidates []Candidate) (selected []protocol.NodeID) {
 	var faulty []protocol.NodeID
 	totalLoad := 0
 	for _, candidate := range candidates {
@@ -231,11 +237,12 @@ func (t *Tracker) SelectDegraded(candidates []Candidate) (selected []protocol.No
 		}
 	}
 	slices.SortStableFunc(faulty, func(a, b protocol.NodeID) int { return t.histories[a].getRank() - t.histories[b].getRank() })
+	hasBudget := role != protocol.RoleHost || t.budget.allowsDegradation()
 	for _, id := range faulty {
 		hasCapacity := !t.overload.isSet && t.remainingRecoveryTime == 0 && totalLoad <= maxLoadPermille*(len(candidates)-len(selected)-1)
 		h := t.histories[id]
 		staysOut := h.isDegraded && (h.fault.isSet || !t.overload.isSet) // an overload needs every node
-		if len(selected) < getDegradedLimit(len(candidates)) && (hasCapacity || staysOut) {
+		if len(selected) < getDegradedLimit(len(candidates)) && (hasCapacity && hasBudget || staysOut) {
 			selected = append(selected, id)
 		}
 	}
@@ -246,7 +253,7 @@ func (t *Tracker) SelectDegraded(candidates []Candidate) (selected []protocol.No
 // looks healthy again. A delay that follows the work therefore moves it once per node, and then once per hold.
 func (h *history) getRank() int {
 	switch {
-	case h.isCutOff:
+	case h.isQuarantined:
 		return 0
 	case h.isDegraded && h.fault.isSet:
 		return 1

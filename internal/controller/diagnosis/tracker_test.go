@@ -33,7 +33,7 @@ func (f *trackedFleet) runFor(duration time.Duration) {
 		for _, host := range f.hosts {
 			candidates = append(candidates, Candidate{host.ID, host.CPUPermille})
 		}
-		f.degraded = f.SelectDegraded(candidates)
+		f.degraded = f.SelectDegraded(protocol.RoleHost, candidates)
 		for index, host := range f.hosts {
 			f.hosts[index].IsDegraded = slices.Contains(f.degraded, host.ID)
 			if f.hosts[index].IsDegraded && !host.IsDegraded {

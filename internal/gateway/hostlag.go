@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// unreachableHostThreshold is above the keepalive interval of a link.
+	unreachableHostThreshold = 600 * time.Millisecond
+	// laggingHostThreshold is the age of a confirmation at which its host is reported. On an idle link, a healthy host's
+	// confirmation gets 500 ms old, because it waits for a keepalive. The rest of the handoff deadline is for a takeover.
+	laggingHostThreshold = 700 * time.Millisecond
+)
+
+// hostEvidence lists the hosts that a gateway waits for. The controller compares the lists of all gateways.
+type hostEvidence struct {
+	// unreachable hosts deliver nothing. lagging hosts deliver nothing, or only what has queued for long.
+	unreachable, lagging []protocol.Incarnation
+}
+
+func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
+	for incarnation, host := range w.hosts {
+		if host.isNeededAndUnreachable(now) {
+			evidence.unreachable = append(evidence.unreachable, incarnation)
+		}
+		if host.isLagging(now) {
+			evidence.lagging = append(evidence.lagging, incarnation)
+		}
+	}
+	slices.Sort(evidence.lagging)
+	return evidence
+}
+
+// isLagging disregards a link without a first confirmation. Handshakes come in bursts, whose length says little about a host.
+func (h *hostLink) isLagging(now env.Instant) bool {
+	c := &h.confirmation
+	return len(h.streams) > 0 && c.confirmedTime != 0 && now.Sub(max(c.confirmedTime, c.useTime)) > laggingHostThreshold
+}
+
+// addEvidence merges the evidence of another worker.
+func (e *hostEvidence) addEvidence(other hostEvidence) {
+	mergeLists := func(a, b []protocol.Incarnation) []protocol.Incarnation {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	}
+	e.unreachable = mergeLists(e.unreachable, other.unreachable)
+	e.lagging = mergeLists(e.lagging, other.lagging)
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const saturatedMachine = "machine-1"
+
+// listEvictedNodes returns the nodes of before whose incarnation has ended.
+func (c *countedCluster) listEvictedNodes(before []admin.NodeStatus) (ids []protocol.NodeID) {
+	for _, node := range before {
+		if !slices.ContainsFunc(c.cluster.status.Nodes, func(other admin.NodeStatus) bool {
+			return other.Incarnation == node.Incarnation && other.State != admin.NodeRemoved
+		}) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+// limitBandwidth measures what saturatedMachine sends in a second, and then allows it percent of that.
+func limitBandwidth(percent int) func(*countedCluster) {
+	return func(c *countedCluster) {
+		network := c.world.Network
+		network.SetBandwidth(saturatedMachine, getInterfaceBandwidth(1<<30))
+		c.world.RunFor(time.Second)
+		network.SetBandwidth(saturatedMachine, getInterfaceBandwidth(network.CountSentBytes(saturatedMachine)*percent/100))
+	}
+}
+
+// dropPackets models a saturated interface with a short queue.
+func dropPackets(c *countedCluster) {
+	for _, m := range c.cluster.machines {
+		if m.physicalName == saturatedMachine {
+			setOutputLoss(m, 0.3)
+		}
+	}
+}
+
+func TestSaturatedHostMachineIsReplacedWithoutAClose(t *testing.T) {
+	t.Parallel()
+	for name, saturate := range map[string]func(*countedCluster){
+		"30% of its bandwidth": limitBandwidth(30),
+		"60% of its bandwidth": limitBandwidth(60),
+		"90% of its bandwidth": limitBandwidth(90),
+		"30% loss":             dropPackets,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startFleet(t)
+			generator := c.startFleetLoad(t, 8*time.Second)
+			c.world.RunFor(time.Second)
+			before := c.cluster.status.Nodes
+			saturate(c)
+			require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+
+			result := generator.GetResult()
+			t.Logf("closes: %d; p99: %v; slowest edit: %v; evicted: %v",
+				generator.GetProgress().CloseCount, result.Edits.GetQuantile(0.99), result.Edits.GetQuantile(1), c.listEvictedNodes(before))
+			require.NoError(t, result.Report.Err())
+			assert.Empty(t, result.Closes)
+			assert.LessOrEqual(t, result.Edits.GetQuantile(1), 1500*time.Millisecond)
+			for _, node := range c.cluster.status.Nodes {
+				if c.cluster.findMachine(string(node.ID)).physicalName == saturatedMachine {
+					assert.NotEqual(t, admin.NodeActive, node.State, node.ID)
+				} else {
+					assert.NotContains(t, c.listEvictedNodes(before), node.ID)
+				}
+			}
+		})
+	}
+}
+
+// Every gateway needs a link to every host at once. Processors differ, so some hosts take three times as long as others.
+func TestColdStartOfAllLinksEvictsNobody(t *testing.T) {
+	t.Parallel()
+	const minHandshakeCost = 3 * time.Millisecond
+	c := startFleet(t)
+	model, hosts := newCostModel(c.world), c.cluster.listMachines(protocol.RoleHost)
+	c.world.Network.Tap = func(_, listener *simenv.Process) (toListener, toDialer func([]byte)) {
+		index := slices.IndexFunc(hosts, func(host *machine) bool { return host.process == listener })
+		if index < 0 {
+			return nil, nil
+		}
+		chargeHandshake := sync.OnceFunc(func() { model.chargeProcess(listener, time.Duration(1+index%3)*minHandshakeCost) })
+		return func([]byte) { chargeHandshake() }, nil
+	}
+	before := c.cluster.status.Nodes
+	generator := c.startFleetLoad(t, 2*time.Second)
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+	assert.Empty(t, c.listEvictedNodes(before))
+	assert.Empty(t, generator.GetResult().Closes)
+	require.NoError(t, generator.GetResult().Report.Err())
+}
