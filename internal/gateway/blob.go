@@ -188,7 +188,7 @@ func (s *socket) writeBlobChunk(data []byte) {
 }
 
 // watchBlobProgress closes the socket if it still waits for the same chunk at deadline, or later
-// for handoffLimit for another, until blob is sent. A wait for the client to read does not count.
+// for maxHandoffLimit for another, until blob is sent. A wait for the client to read does not count.
 func (s *socket) watchBlobProgress(blob *protocol.Blob, deadline env.Instant) {
 	w, first, offset := s.stream.worker, s.firstUnicast, s.fragmentOffset
 	checkTime := w.loop.Now()
@@ -200,11 +200,11 @@ func (s *socket) watchBlobProgress(blob *protocol.Blob, deadline env.Instant) {
 		switch {
 		case queued == nil:
 		case !s.isReadingBlob || s.firstUnicast != first || s.fragmentOffset != offset:
-			s.watchBlobProgress(blob, checkTime.Add(handoffLimit))
+			s.watchBlobProgress(blob, checkTime.Add(maxHandoffLimit))
 		case w.loop.Now() < deadline:
 			s.watchBlobProgress(blob, deadline)
 		default:
-			s.abortOutput(w.attributeTimeout(closeHandoffTimeout, deadline.Add(-handoffLimit)))
+			s.abortOutput(w.attributeTimeout(closeHandoffTimeout, deadline.Add(-maxHandoffLimit)))
 		}
 	})
 }

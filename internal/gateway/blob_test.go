@@ -37,15 +37,14 @@ func TestSocketsShareCachedChunksUntilTheLinkIsIdle(t *testing.T) {
 func TestHandoffLastsUntilTheFirstChunkOfAReply(t *testing.T) {
 	c := startCluster(t, Config{})
 	clients := c.openSockets(testRoom, 2)
-	c.host.getLastAttachment().sendDetach(protocol.DetachRetry)
-	c.RunFor(protocol.HandoffDeadline)
-	a := c.host.getLastAttachment()
 	c.host.isHolding = true
 	for index, expectedReason := range []string{"", closeHandoffTimeout.reason} {
 		c.host.ignoresBlobReads = expectedReason != ""
+		c.host.getLastAttachment().sendDetach(protocol.DetachRetry)
 		clients[index].sendText("get")
 		c.RunFor(protocol.HandoffDeadline / 2)
-		a.sendBlob(a.getSocket(index), []byte("snapshot"))
+		a := c.host.getLastAttachment()
+		a.sendBlob(a.getSocket(0), []byte("snapshot"))
 		a.commitEvents()
 		c.RunFor(protocol.HandoffDeadline/2 + tickInterval)
 		assert.Equal(t, expectedReason, clients[index].reason)

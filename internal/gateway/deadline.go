@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -11,145 +9,212 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 )
 
-const (
-	// handoffLimit is one tick short, so that a socket has closed at the deadline. stallLimit also leaves
-	// time for an overloaded loop, which reads a frame late and writes the Close frame late.
-	handoffLimit = protocol.HandoffDeadline - tickInterval
-	stallLimit   = protocol.StallTimeout - 750*time.Millisecond
+// This file limits how long clients wait:
+//
+//   - A stream may lack a confirmed owner for [protocol.HandoffDeadline]. Then all its clients close.
+//   - An event that overlaps a handoff has that time too, and every other event has
+//     [protocol.StallTimeout]. An overdue event closes only its sender.
+//
+// A [handoffTracker] knows when handoffs begin and end, and a [closeSlack] how early closing must begin.
 
-	never env.Instant = math.MaxInt64
+// stallLimit leaves time for an overloaded loop, which reads a frame late and writes the Close frame late.
+const stallLimit = protocol.StallTimeout - 750*time.Millisecond
+
+// waitCause says why an event has no answer, which decides its deadline.
+type waitCause uint8
+
+const (
+	// waitForOwner means that the room has an owner, which may be slow.
+	waitForOwner waitCause = iota
+	// waitForHandoff means that the event overlaps a handoff.
+	waitForHandoff
+	// waitForTakeover means that the owner has reported a store outage, for which it can be replaced at any moment.
+	waitForTakeover
 )
 
-// pauseTracker decides how long the clients of one stream may wait.
-type pauseTracker struct {
-	// start is the last time at which the stream had an owner, or zero unless delivery is paused.
-	// A new owner can fail right after Attached, so the pause lasts until the
-	// output up to replaySeq has arrived, and the owner has handled a waiting event.
-	start         env.Instant
-	replaySeq     uint64
-	needsProgress bool
-	// No output after handoffEnd is that of an earlier owner. It is zero before the first handoff.
-	handoffEnd    env.Instant
-	broadcastTime env.Instant
+// eventWait describes the wait of one event. The stall timeout always counts from acceptTime.
+type eventWait struct {
+	cause      waitCause
+	acceptTime env.Instant
+	// pauseStart is when the handoff deadline began to count, unless cause is waitForOwner.
+	pauseStart env.Instant
+	// beganAsStall says that the client's wait is longer than a handoff explains.
+	beganAsStall bool
 }
 
-// beginOwnerSearch gives a stream that has found no owner since start as long as a handoff may take.
-// A first attach that only waits for the store is a stall instead.
-func (p *pauseTracker) beginOwnerSearch(start env.Instant) {
-	p.start, p.replaySeq = cmp.Or(p.start, start), math.MaxUint64
-}
-
-// beginPause notes the loss of an owner that was last confirmed at start.
-func (p *pauseTracker) beginPause(start env.Instant) {
-	p.beginOwnerSearch(start)
-	p.handoffEnd = never
-}
-
-func (p *pauseTracker) recordAttachment(replaySeq uint64, hasWaitingEvents bool) {
-	p.replaySeq, p.needsProgress = replaySeq, hasWaitingEvents && p.handoffEnd != 0
-}
-
-// recordDelivery reports whether the pause has ended now.
-func (p *pauseTracker) recordDelivery(outputSeq uint64, hasProgress bool, now env.Instant) bool {
-	p.needsProgress = p.needsProgress && !hasProgress
-	if p.start == 0 || outputSeq < p.replaySeq {
-		return false
+func (w eventWait) getDeadline(handoffLimit time.Duration) env.Instant {
+	if w.cause == waitForOwner {
+		return w.acceptTime.Add(stallLimit)
 	}
-	p.handoffEnd = min(p.handoffEnd, now)
-	if !p.needsProgress {
-		p.start = 0
-	}
-	return p.start == 0
+	return min(w.acceptTime.Add(stallLimit), w.pauseStart.Add(handoffLimit))
 }
 
-func (p *pauseTracker) isOverdue(now env.Instant) bool {
-	return p.start != 0 && now.Sub(p.start) >= handoffLimit && !safeguard.IsRemoved(safeguard.HandoffDeadline)
+// classifyWait returns the wait of one of the stream's events.
+func (st *stream) classifyWait(event *retainedEvent) eventWait {
+	s := event.socket
+	wait := eventWait{cause: waitForOwner, acceptTime: st.getAcceptTime(event)}
+	if s == nil || safeguard.IsRemoved(safeguard.HandoffDeadline) {
+		return wait
+	}
+	if s.state >= socketFlushing {
+		// The frames that a closed socket has left must expire before those behind them.
+		wait.acceptTime = min(event.acceptTime, s.lastActive)
+		return wait
+	}
+	// Delivery has not paused while the socket receives output, even if its frames wait in a long queue.
+	outputTime := max(s.replyTime, st.broadcasts.getLastTime(s.id))
+	wait.pauseStart = max(wait.acceptTime, outputTime)
+	switch {
+	case st.handoff.overlapsHandoff(wait.acceptTime, outputTime):
+		wait.cause = waitForHandoff
+	case st.host != nil && st.host.confirmation.hasStoreOutage():
+		wait.cause = waitForTakeover
+		wait.beganAsStall = wait.pauseStart < st.host.confirmation.storeOutageStart
+		wait.pauseStart = max(wait.pauseStart, st.host.confirmation.storeOutageStart)
+	}
+	return wait
 }
 
-// getEventDeadline returns when an event must have been handled, if its socket was last sent a frame of
-// its own at replyTime. For a socket, a handoff lasts until it receives something from the new owner.
-// An outage of the owner's stores since a nonzero outageStart has the same limit. A wait that preceded it is a stall.
-func (p *pauseTracker) getEventDeadline(acceptTime, replyTime, outageStart env.Instant) (deadline env.Instant, isHandoff bool) {
-	deadline, outputTime := acceptTime.Add(stallLimit), max(replyTime, p.broadcastTime)
-	switch waitStart := max(acceptTime, outputTime); {
-	case outputTime == never || safeguard.IsRemoved(safeguard.HandoffDeadline):
-	case outputTime <= p.handoffEnd:
-		return min(deadline, waitStart.Add(handoffLimit)), true
-	case outageStart != 0:
-		return min(deadline, max(waitStart, outageStart).Add(handoffLimit)), waitStart >= outageStart
+// expiryScan saves a stream from visiting all its events at every tick.
+type expiryScan struct {
+	// No event is overdue before nextTime, whatever the slack.
+	nextTime env.Instant
+	// pausedCount is the number of events that had the handoff deadline in the last scan.
+	pausedCount int32
+	// hasNewCause says that a handoff or a store outage has begun since the last scan.
+	hasNewCause bool
+}
+
+// recordWait notes a wait that began at startTime, which may precede the last scan.
+func (e *expiryScan) recordWait(startTime env.Instant) {
+	e.nextTime = min(e.nextTime, startTime.Add(minHandoffLimit))
+}
+
+// recordNewCause notes that the deadlines of the waiting events have become shorter.
+func (e *expiryScan) recordNewCause() {
+	e.nextTime = 0
+	e.hasNewCause = true
+}
+
+// countWaitingSockets returns an upper bound on the sockets that the handoff deadline is about to close.
+func (st *stream) countWaitingSockets() int {
+	if st.handoff.isDeadlineRunning() {
+		return st.openSocketCount
 	}
-	return deadline, false
+	return min(st.openSocketCount, len(st.events), int(st.expiry.pausedCount))
 }
 
 // enforceDeadlines closes the clients that have waited too long.
 func (st *stream) enforceDeadlines(now env.Instant) {
-	if now >= st.nextDeadline {
+	w := st.worker
+	isOwnerOverdue := st.isOwnerOverdue(now) && st.hasClients()
+	if isOwnerOverdue && st.handoff.state == ownerUnconfirmed {
+		st.recordOwnerLoss()
+	}
+	if now >= st.expiry.nextTime {
 		st.expireEvents(now)
 	}
 	switch {
-	case st.pause.isOverdue(now) && st.hasClients():
-		st.closeClientsAndEnd(st.worker.attributeTimeout(closeHandoffTimeout, st.pause.start))
+	case isOwnerOverdue:
+		w.closeSlack.recordTimeout(now)
+		st.expireClients(w.attributeTimeout(closeHandoffTimeout, st.handoff.confirmedTime))
 	case st.isStalled(now):
-		st.closeClientsAndEnd(st.worker.attributeTimeout(closeStalled, st.lastProgress))
+		st.expireClients(w.attributeTimeout(closeStalled, st.lastProgress))
+	}
+}
+
+func (st *stream) isOwnerOverdue(now env.Instant) bool {
+	if !st.handoff.isDeadlineRunning() || safeguard.IsRemoved(safeguard.HandoffDeadline) {
+		return false
+	}
+	if st.handoff.state == ownerUnconfirmed && now.Sub(st.worker.resumeTime) < tickInterval {
+		return false // A worker that was suspended reads the confirmations on its links first.
+	}
+	return now.Sub(st.handoff.confirmedTime) >= st.worker.closeSlack.getHandoffLimit()
+}
+
+// expireClients closes all clients of the stream, and ends it.
+func (st *stream) expireClients(reason closure) {
+	st.closeClientsAndEnd(reason)
+	for _, s := range slices.Clone(st.sockets.sockets) {
+		s.flushClose(reason)
+	}
+}
+
+// flushClose writes the queued Close frame of an expired socket now. That frame has a
+// deadline, so it waits neither for the room's round nor for a blob from an unresponsive host.
+func (s *socket) flushClose(reason closure) {
+	if s.flushOutput(); s.isReadingBlob {
+		s.abortOutput(reason)
+		s.flushOutput()
 	}
 }
 
 // mayExpireBy reports whether an event can be overdue at instant.
 func (st *stream) mayExpireBy(instant env.Instant) bool {
-	return instant >= st.nextDeadline &&
-		slices.ContainsFunc(st.events, func(event retainedEvent) bool { return instant >= st.getAcceptTime(&event).Add(handoffLimit) })
+	return instant >= st.expiry.nextTime &&
+		slices.ContainsFunc(st.events, func(event retainedEvent) bool { return instant >= st.getAcceptTime(&event).Add(minHandoffLimit) })
 }
 
 // expireEvents closes the senders of overdue events. Their frames that a host has may still commit.
 func (st *stream) expireEvents(now env.Instant) {
-	isHandoffNew := st.nextDeadline == 0
-	st.nextDeadline = now.Add(handoffLimit) // of any later event
-	var outageStart env.Instant
-	if st.host != nil {
-		outageStart = st.host.confirmation.storeOutageStart
-	}
+	w := st.worker
+	hasNewCause := st.expiry.hasNewCause
+	st.expiry = expiryScan{nextTime: now.Add(minHandoffLimit)} // No later event expires earlier.
 	isExpired := map[*socket]bool{}
 	for _, event := range st.events {
-		s, replyTime, acceptTime := event.socket, never, st.getAcceptTime(&event)
-		switch {
-		case s == nil:
-		case s.state < socketFlushing:
-			replyTime = s.replyTime
-		case event.wasSent || event.Kind != protocol.EventFrame:
-			continue
-		default: // The frames that a closed socket has left must expire before those behind them.
-			acceptTime = min(event.acceptTime, s.lastActive)
-		}
-		deadline, isHandoff := st.pause.getEventDeadline(acceptTime, replyTime, outageStart)
-		if now < deadline {
-			st.nextDeadline = min(st.nextDeadline, deadline)
+		if !event.canExpire() {
 			continue
 		}
-		reason := closeStalled // also if the deadline had passed when the handoff began
-		if isHandoff && !isHandoffNew {
-			reason = closeHandoffTimeout
+		wait := st.classifyWait(&event)
+		if now < wait.getDeadline(w.closeSlack.getHandoffLimit()) {
+			st.expiry.nextTime = min(st.expiry.nextTime, wait.getDeadline(minHandoffLimit))
+			if wait.cause != waitForOwner {
+				st.expiry.pausedCount++
+			}
+			continue
 		}
-		reason = st.worker.attributeTimeout(reason, acceptTime)
-		if s != nil {
-			s.appendCloseEvent(reason)
-			s.queueClose(reason)
+		reason := closeHandoffTimeout
+		if wait.cause == waitForOwner || wait.beganAsStall || hasNewCause {
+			reason = closeStalled // With hasNewCause, the deadline had passed when the handoff began.
+		}
+		reason = w.attributeTimeout(reason, wait.acceptTime)
+		if s := event.socket; s != nil {
 			isExpired[s] = true
-		} else if request := st.findRequest(protocol.SocketKey{Gateway: st.worker.incarnation, ID: event.Socket}); request != nil {
+			s.expireSocket(reason)
+		} else if request := st.findRequest(protocol.SocketKey{Gateway: w.incarnation, ID: event.Socket}); request != nil {
 			request.failRequest(reason)
 		}
 	}
-	st.removeUnsentFrames(isExpired, func(event *retainedEvent) { st.accountEvent(event, -1) })
+	if len(isExpired) > 0 {
+		st.removeUnsentFrames(isExpired, func(event *retainedEvent) { st.accountEvent(event, -1) })
+	}
+}
+
+// canExpire reports whether the event has a client to close, or is a frame that can still be dropped.
+func (e *retainedEvent) canExpire() bool {
+	return e.socket == nil || e.socket.state < socketFlushing || e.Kind == protocol.EventFrame && !e.wasSent
+}
+
+// expireSocket closes the sender of an overdue event, unless its Close frame is already queued.
+func (s *socket) expireSocket(reason closure) {
+	if s.state < socketFlushing {
+		s.appendCloseEvent(reason)
+		s.queueClose(reason)
+		s.flushClose(reason)
+	}
 }
 
 // enforceBlobDeadline keeps the handoff deadline of the socket's waiting frame until the first chunk
 // of its reply, because the client receives nothing when the marker arrives.
-func (s *socket) enforceBlobDeadline(blob *protocol.Blob, now env.Instant) {
+func (s *socket) enforceBlobDeadline(blob *protocol.Blob) {
 	st := s.stream
 	index := slices.IndexFunc(st.events, func(event retainedEvent) bool { return event.socket == s && event.Kind == protocol.EventFrame })
 	if index < 0 {
 		return
 	}
-	if deadline, isHandoff := st.pause.getEventDeadline(st.getAcceptTime(&st.events[index]), s.replyTime, 0); isHandoff {
+	if wait := st.classifyWait(&st.events[index]); wait.cause == waitForHandoff {
+		deadline := wait.getDeadline(st.worker.closeSlack.getHandoffLimit())
 		s.lastUnicast.handoffDeadline = deadline
 		s.watchBlobProgress(blob, deadline)
 	}

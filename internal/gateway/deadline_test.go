@@ -6,32 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
-
-const second = env.Instant(time.Second)
-
-func TestPauseLastsUntilTheReplayAndTheFirstProgress(t *testing.T) {
-	var pause pauseTracker
-	pause.beginPause(second)
-	pause.recordAttachment(7, true)
-	assert.False(t, pause.recordDelivery(7, false, 2*second))
-	pause.beginPause(2 * second)
-	pause.recordAttachment(8, true)
-	assert.False(t, pause.recordDelivery(7, true, 2*second))
-	assert.True(t, pause.isOverdue(3*second))
-	assert.True(t, pause.recordDelivery(8, false, 2*second))
-	assert.False(t, pause.isOverdue(3*second))
-}
-
-func TestHandoffDeadlineAppliesUntilASocketHasOutputOfTheNewOwner(t *testing.T) {
-	pause := pauseTracker{handoffEnd: 2 * second}
-	deadline, _ := pause.getEventDeadline(5*second, second, 0)
-	assert.Equal(t, (5 * second).Add(handoffLimit), deadline)
-	deadline, _ = pause.getEventDeadline(5*second, 3*second, 0)
-	assert.Equal(t, (5 * second).Add(stallLimit), deadline)
-}
 
 func TestHandoffDeadlineCountsOnlyTheWaitInOneOutageOfTheStores(t *testing.T) {
 	c := startCluster(t, Config{})

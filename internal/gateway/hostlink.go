@@ -94,7 +94,7 @@ func (h *hostLink) hasCredit() bool { return h.sentBytes < protocol.LinkWindowBy
 // getStreamWindowBytes gives a stream a share of the link's memory limit, so that slow rooms leave some for others.
 // While output queues on the link, even the smallest window is too large, so a stream has one event in flight.
 func (h *hostLink) getStreamWindowBytes() int {
-	const shareDivisor, maxLinkDelay = 8, confirmationTimeout / 5
+	const shareDivisor, maxLinkDelay = 8, maxConfirmationAge * 2 / 5
 	if h.link.LastReceived().Sub(h.getConfirmedTime()) > maxLinkDelay && h.confirmation.useTime == 0 {
 		return 1
 	}
@@ -206,7 +206,6 @@ func (h *hostLink) findStream(header protocol.StreamHeader) (st *stream, isCurre
 	}
 	if header.Epoch > st.epoch {
 		st.epoch = header.Epoch
-		st.announceEpoch()
 	}
 	return st, st.host == h && st.attempt == header.Attempt
 }

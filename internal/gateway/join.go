@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
@@ -90,6 +91,7 @@ func (c *httpConn) openSocket(st *stream) {
 	c.conn.Write(c.encodeUpgrade())
 	s := st.addSocket(c.conn, c.forwarded)
 	s.subject = usage
+	s.tracesEpochs = c.request.Header.Get(subprotocol.TraceHeader) != ""
 	s.OnData(c.input)
 }
 

@@ -379,7 +379,7 @@ func TestLateLinkCarriesOneEventPerStream(t *testing.T) {
 	alice := c.openSocket(testRoom)
 	a := c.host.getLastAttachment()
 	c.host.isHolding = true
-	a.link.Send(&protocol.Confirmation{Time: int64(c.Now().Add(-confirmationTimeout / 2))})
+	a.link.Send(&protocol.Confirmation{Time: int64(c.Now().Add(-maxConfirmationAge))})
 	c.RunFor(settleTime)
 	alice.sendText("first", "second")
 	c.RunFor(settleTime)

@@ -17,7 +17,10 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	// Deduplication also stops most output of an old owner, so it is part of the fence.
 	isUnfenced := safeguard.IsRemoved(safeguard.GatewayFencing) && message.Epoch < st.epoch
 	watermark := max(message.Watermark, message.HandledSeq)
-	now, hasProgress := st.worker.loop.Now(), watermark > st.watermark
+	now := st.worker.loop.Now()
+	if watermark > st.watermark {
+		st.handoff.recordAnswer()
+	}
 	// No client waits for the output of a close event, so that does not end a handoff for it.
 	isAwaited := !slices.ContainsFunc(message.Outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClearPresence })
 	for index := range message.Outputs {
@@ -44,7 +47,7 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	if !st.holdsPresence && st.presence.hasUnsent() {
 		st.queueSend()
 	}
-	st.recordDelivery(hasProgress)
+	st.endHandoffIfReplayed(now)
 	st.handledFrames = st.handledFrames.applyProgress(message, st.events, st.watermark)
 	if watermark >= st.finalSeq {
 		st.finalSeq = 0 // a host that ends the stream sends no such watermark
@@ -52,14 +55,16 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	st.advanceWatermark(watermark)
 }
 
+// recordOutputTime notes that delivery to the recipients of output has not paused. Broadcasts of
+// an owner that has answered only other gateways do not extend the deadlines of this one's events.
 func (st *stream) recordOutputTime(output *protocol.Output, now env.Instant) {
 	switch {
-	case output.Kind == protocol.OutputBroadcast && len(output.Tags) == 0:
-		st.pause.broadcastTime = now
+	case output.Kind == protocol.OutputBroadcast && len(output.Tags) == 0 && !st.handoff.isAwaitingAnswer:
+		st.broadcasts.recordBroadcast(st.getLocalID(output.Socket), now)
 	case output.Kind == protocol.OutputSend:
 		if s := st.findSocket(output.Socket); s != nil {
 			if output.Blob != nil {
-				s.enforceBlobDeadline(output.Blob, now)
+				s.enforceBlobDeadline(output.Blob)
 			}
 			s.replyTime = now
 		}

@@ -49,5 +49,5 @@ func (s *socket) handleLostPayload() {
 	s.appendOpenEvent(request)
 	// The client has waited since its upgrade.
 	st.events[len(st.events)-1].acceptTime = s.replyTime
-	st.nextDeadline = min(st.nextDeadline, s.replyTime.Add(handoffLimit))
+	st.expiry.recordWait(s.replyTime)
 }

@@ -33,6 +33,8 @@ type route struct {
 	hostIndex int       // in host.streams
 	// epoch is the highest that any host has reported. Lower ones are refused.
 	epoch protocol.Epoch
+	// announcedEpoch is that of the last owner that has completed its replay.
+	announcedEpoch protocol.Epoch
 	// owner is the best guess, or zero. redirectAddress is its address for one attempt.
 	owner           protocol.Incarnation
 	redirectAddress string
@@ -95,7 +97,7 @@ func (st *stream) attemptAttach(now env.Instant) {
 	case host != nil && !st.permit.isGranted() && (st.isEnding || st.attempt == 0 && len(st.events) == 0 && st.waitingJoins.Len() > 0):
 		st.state = streamAwaitingPermit
 		if !st.isEnding {
-			st.pause = pauseTracker{} // joinTimeout applies instead
+			st.handoff = handoffTracker{} // joinTimeout applies instead
 		}
 		st.requestPermit(host)
 	case host != nil:
@@ -141,8 +143,10 @@ func (st *stream) selectHost(now env.Instant) *hostLink {
 // mayProbeOwner reports whether the stream may ask other hosts about its unreachable owner. That spreads an
 // overload, so it needs ownerProbeDelay without any message from the owner. An end, for which no client waits, never asks.
 func (st *stream) mayProbeOwner(now env.Instant) bool {
-	elapsed := now.Sub(max(cmp.Or(st.pause.start, now), st.worker.hosts[st.owner].lastReceived))
-	return !st.isEnding && elapsed >= ownerProbeDelay
+	if st.isEnding || st.handoff.state != ownerMissing {
+		return false
+	}
+	return now.Sub(max(st.handoff.confirmedTime, st.worker.hosts[st.owner].lastReceived)) >= ownerProbeDelay
 }
 
 func (w *worker) findHostOfType(name string, excluded []protocol.Incarnation) *protocol.Member {
@@ -181,15 +185,31 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 	st.queueSend()
 }
 
-// detachFromHost ends the current attempt and schedules the next.
+// detachFromHost ends the current attempt and schedules the next. If the stream was attached, a handoff begins.
 func (st *stream) detachFromHost() {
 	if st.state == streamAttached {
-		st.pause.beginPause(st.host.getConfirmedTime())
-		st.nextDeadline, st.detachTime = 0, cmp.Or(st.detachTime, st.host.link.LastReceived())
+		st.recordOwnerLoss()
 		if safeguard.IsRemoved(safeguard.InputReplay) {
 			st.releaseEvents(st.sentCount)
 		}
 	}
+	st.endAttempt()
+}
+
+// recordOwnerLoss begins a handoff of an attached stream.
+func (st *stream) recordOwnerLoss() {
+	st.handoff.recordOwnerLoss(st.host.getConfirmedTime())
+	st.expiry.recordNewCause()
+	st.detachTime = cmp.Or(st.detachTime, st.host.link.LastReceived())
+}
+
+// restartWithSameOwner attaches again after the owner has ended the stream. That is no handoff.
+func (st *stream) restartWithSameOwner() {
+	st.handoff.restartWithSameOwner()
+	st.endAttempt()
+}
+
+func (st *stream) endAttempt() {
 	st.leaveHost()
 	if st.state != streamQueued {
 		st.scheduleRetry(st.worker.loop.Now())
@@ -201,7 +221,7 @@ func (st *stream) scheduleRetry(now env.Instant) {
 		st.releasePermit()
 	}
 	if st.failureCount > immediateRetryCount {
-		st.pause.beginOwnerSearch(st.getWaitStart(now))
+		st.handoff.recordFailedSearch(st.getWaitStart(now))
 	}
 	st.state, st.retryAt = streamDetached, now.Add(retryBackoff.DrawDelay(int(st.failureCount-immediateRetryCount), st.worker.loop.Rand()))
 	if st.retryAt == now {
@@ -222,15 +242,23 @@ func (st *stream) leaveHost() {
 func (st *stream) handleAttached(message *protocol.Attached) {
 	now := st.worker.loop.Now()
 	st.state, st.failureCount, st.refusingHosts = streamAttached, 0, nil
-	st.pause.recordAttachment(message.ReplaySeq, len(st.events) > 0)
-	st.recordDelivery(false)
+	st.handoff.recordAttachment(message.ReplaySeq)
+	st.endHandoffIfReplayed(now)
 	st.owner, st.previousOwner = st.host.incarnation, st.host.incarnation
 	st.autoResponses = message.AutoResponses
 	st.resumeSockets(now)
 }
 
-func (st *stream) recordDelivery(hasProgress bool) {
-	if now := st.worker.loop.Now(); st.pause.recordDelivery(st.acks.outputSeq, hasProgress, now) && st.detachTime != 0 {
+// endHandoffIfReplayed ends a handoff once the new owner has answered the attach and replayed its outbox.
+func (st *stream) endHandoffIfReplayed(now env.Instant) {
+	if st.state != streamAttached || !st.handoff.recordDelivery(st.acks.outputSeq, now) {
+		return
+	}
+	if st.epoch > st.announcedEpoch {
+		st.announcedEpoch = st.epoch
+		st.announceEpoch()
+	}
+	if st.detachTime != 0 {
 		st.worker.gateway.metrics.deliveryPause.Observe(now.Sub(st.detachTime).Seconds())
 		st.detachTime = 0
 	}

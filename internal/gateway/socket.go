@@ -41,6 +41,7 @@ type socket struct {
 	session                           *session // nil without the subprotocol
 	state                             socketState
 	isLagging, isDirty, isReadingBlob bool
+	tracesEpochs                      bool  // its request had subprotocol.TraceHeader
 	backlogBytes                      int32 // in conn after the last write, until it has drained
 	hasLeftRoom                       bool  // later broadcasts follow its close event
 	nextDirty                         *socket

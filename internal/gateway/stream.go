@@ -37,9 +37,9 @@ type stream struct {
 
 	finalSeq      uint64 // the event behind which the host ends the stream, or zero
 	handledFrames replayBuffer
-	pause         pauseTracker
-	// No event is overdue before nextDeadline. The start of a handoff sets it to zero.
-	nextDeadline  env.Instant
+	handoff       handoffTracker
+	expiry        expiryScan
+	broadcasts    broadcastClock
 	windowShare   flow.Share[*stream]
 	creditBalance flow.CreditBalance
 
@@ -97,7 +97,7 @@ func (st *stream) appendEvent(event retainedEvent) {
 	now := st.worker.loop.Now()
 	event.acceptTime = cmp.Or(event.acceptTime, now)
 	if event.acceptTime < now {
-		st.nextDeadline = min(st.nextDeadline, event.acceptTime.Add(handoffLimit))
+		st.expiry.recordWait(event.acceptTime)
 	}
 	st.pushEvent(event, now)
 	st.accountEvent(&event, +1)
@@ -172,7 +172,7 @@ func (st *stream) releaseEvents(count int) {
 // write it, which would otherwise close sockets that do read. The event that ends a pause needs no credit.
 func (st *stream) canSendEvent() bool {
 	return st.host != nil && st.hasEventInWindow(st.host.getStreamWindowBytes()) && !st.hasSentFinalEvent() &&
-		!st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.pause.start != 0 && st.sentCount == 0)
+		!st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.handoff.isAwaitingAnswer && st.sentCount == 0)
 }
 
 func (st *stream) scheduleAck(delay time.Duration) {

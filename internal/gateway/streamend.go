@@ -69,7 +69,7 @@ func (st *stream) renewForJoins() {
 // renewID makes st a new stream of the room, with the events that it has not sent.
 func (st *stream) renewID() {
 	w := st.worker
-	st.detachFromHost()
+	st.restartWithSameOwner()
 	delete(w.streamsByID, st.id)
 	st.id = protocol.StreamID(w.gateway.lastID.Add(1))
 	w.streamsByID[st.id] = st

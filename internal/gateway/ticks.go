@@ -26,7 +26,7 @@ func (st *stream) markBusy() {
 }
 
 func (st *stream) needsTicks(now env.Instant) bool {
-	isServed := st.state == streamAttached && st.pause.start == 0 && st.openSocketCount > 0
+	isServed := st.state == streamAttached && !st.handoff.isDeadlineRunning() && st.openSocketCount > 0
 	hasInput := (len(st.pausedSockets) > 0 || st.sentCount < len(st.events)) && !st.windowShare.IsWaiting()
 	isWaiting := st.presence.isRoundPending() || hasInput ||
 		st.acks.isDue(now.Add(presenceAckDelay)) || st.mayExpireBy(now.Add(sweepInterval))
@@ -36,6 +36,7 @@ func (st *stream) needsTicks(now env.Instant) bool {
 func (w *worker) tickStreams() {
 	now := w.loop.Now()
 	w.detectSuspension(now)
+	w.updateCloseSlack(now)
 	for _, st := range w.tickingStreams {
 		st.handleTick(now)
 	}
@@ -48,7 +49,17 @@ func (w *worker) tickStreams() {
 	}
 }
 
+// updateCloseSlack counts the sockets whose handoff deadline is near. Their streams are all ticking.
+func (w *worker) updateCloseSlack(now env.Instant) {
+	socketCount := 0
+	for _, st := range w.tickingStreams {
+		socketCount += st.countWaitingSockets()
+	}
+	w.closeSlack.recordWaitingSockets(socketCount, now)
+}
+
 func (w *worker) checkBusyStreams(now env.Instant) {
+	w.updateCloseSlack(now)
 	for _, st := range w.busyStreams {
 		if st.handleTick(now); st.needsTicks(now) {
 			st.startTicking()

@@ -64,6 +64,7 @@ type worker struct {
 	scheduler                   *pacing.Scheduler
 	delayEstimator              *pacing.DelayEstimator
 
+	closeSlack closeSlack
 	// lastTimerTime is that of the last tick or sweep, and resumeTime the end of the last suspension.
 	lastTimerTime, resumeTime env.Instant
 

@@ -35,8 +35,8 @@ const (
 )
 
 const (
-	// HandoffDeadline is how long delivery may pause for a stream without an
-	// owner before the gateway closes its sockets.
+	// HandoffDeadline is how long delivery may pause for a stream without a confirmed owner,
+	// or for a frame that overlaps a handoff. By then the gateway has closed the sockets that waited.
 	HandoffDeadline = 2 * time.Second
 	// MaxReplayEvents bounds the events after an attach that commit without delay.
 	MaxReplayEvents = 64

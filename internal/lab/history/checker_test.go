@@ -20,6 +20,8 @@ const (
 	sent         = joined + "put 1 id=1 key=a value=7;"
 	acknowledged = sent + "ack 1 id=1 version=1;"
 	delivered    = acknowledged + "update 2 key=a value=7 version=1;"
+	// Only socket 1 is told that the handoff has ended.
+	sentAfterHandoff = joined + "handoff-end 1 epoch=2; put 1 id=1 key=a value=7;"
 	// Both sockets close while two edits are in flight.
 	unknown = sent + "put 1 id=2 key=b value=8; close 1 code=1013; close 2 code=1006;"
 )
@@ -67,6 +69,8 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{"close is not retryable", joined + "close 1 code=1002", "P2 close-code"},
 		{"edit is dropped silently", sent + "wait 14s; end", "P2 missing-reply, P5 long-pause"},
 		{"receive-only socket goes stale", acknowledged + "wait 14s; end", "P2 stale-socket, P5 long-pause"},
+		{"socket is stale in an active room", acknowledged + "wait 5m; put 1 id=2 key=b value=8; ack 1 id=2 version=2; end", "P2 stale-socket, P5 long-pause"},
+		{"reply is missing in an active room", sent + "wait 5m; send-cursor 2 id=4; end", "P2 missing-reply, P5 long-pause"},
 		{"leave is repeated", joined + "disconnect 2; leave 1 peer=2; leave 1 peer=2", "P2 duplicate-leave"},
 		{"leave is missing", joined + "disconnect 2; wait 46s; end", "P2 missing-leave"},
 		{"open socket leaves", joined + "leave 1 peer=2; wait 14s; end", "P2 missing-close"},
@@ -97,6 +101,14 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{"viewer misses the new owner's edit", sent + "ack 1 id=1 version=1 epoch=2; wait 3s; close 2 code=1013", "P5 long-handoff"},
 		{"edit waits at a superseded owner", sent + "join 3 epoch=2; wait 3s; close 1 code=1013", "P5 long-handoff"},
 		{"handoff timeout is late", sent + "wait 3s; close 1 code=1013 detail=handoff_timeout", "P5 long-handoff"},
+		{"edit precedes the end of the handoff", sent + "handoff-end 1 epoch=2; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
+		{"close is late for an edit that precedes the end", sent + "handoff-end 1 epoch=2; wait 3s; close 1 code=1013", "P5 long-handoff"},
+		{"update was due before the end", acknowledged + "handoff-end 2 epoch=2; wait 3s; update 2 key=a value=7 version=1", "P5 long-handoff"},
+		{"handoff has ended only for another socket", sentAfterHandoff + "ack 1 id=1 version=1 epoch=2; wait 3s; close 2 code=1013", "P5 long-handoff"},
+		{"edit meets the next handoff", sentAfterHandoff + "wait 3s; ack 1 id=1 version=1 epoch=3", "P5 long-handoff"},
+		{"edit waits at the next superseded owner", sentAfterHandoff + "join 3 epoch=3; wait 3s; close 1 code=1013", "P5 long-handoff"},
+		{"next handoff timeout is late", sentAfterHandoff + "wait 3s; close 1 code=1013 detail=handoff_timeout", "P5 long-handoff"},
+		{"ack is late after a handoff", sentAfterHandoff + "wait 11s; ack 1 id=1 version=1 epoch=2", "P5 long-pause"},
 		{"another gateway is paused", sent + "gateway-pause 0 detail=other; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
 		{"pause outlasts the gateway's", sent + "gateway-pause; wait 3s; gateway-resume; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
 		{"another socket is cut off", sent + "path-down 2; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
@@ -135,6 +147,8 @@ func TestValidHistoriesPass(t *testing.T) {
 		"old epoch drains on a socket":     acknowledged + "join 3 version=1 epoch=2 .a=7; update 2 key=a value=7 version=1",
 		"idle time is not a pause":         joined + "wait 1h; put 1 id=1 key=a value=7; ack 1 id=1 version=1; update 2 key=a value=7 version=1",
 		"slow reader is late":              "dial 3 slow; snapshot 3 peer=3;" + delivered + "wait 1m; update 3 key=a value=7 version=1",
+		"stall follows a handoff":          sentAfterHandoff + "join 3 epoch=2; wait 9s; ack 1 id=1 version=1 epoch=2",
+		"stale socket's gateway is paused": acknowledged + "gateway-pause; wait 5m; gateway-resume; send-cursor 1 id=4; end",
 		"stall ends with a handoff":        sent + "wait 5s; join 3 epoch=2; close 1 code=1013",
 		"transfer begins in time":          sent + "wait 5s; ack 1 id=1 version=1 epoch=2 transfer_seconds=4 gap_seconds=1",
 		"gateway is paused":                sent + "gateway-pause; wait 1m; gateway-resume; ack 1 id=1 version=1 epoch=2",

@@ -31,16 +31,30 @@ func (r *Room) findFirstOmission() (omission, bool) {
 	return missing, missing.receiver != nil
 }
 
+// measureSilence returns for how long the receiver of missing had received nothing at end.
+//
+// A version or a reply has a deadline, so only its receiver's silence matters. Presence may be
+// delayed for as long as faults last, and only the silence of the whole room shows that they are over.
+func (r *Room) measureSilence(missing omission, end *Record) time.Duration {
+	s := missing.receiver
+	pathDowntime := s.pathDowntime.sumOverlap(r.lastTime, end.Time)
+	if missing.cause.Kind == KindSendCursor {
+		pathDowntime = max(pathDowntime, r.sockets[missing.cause.Socket].pathDowntime.sumOverlap(r.lastTime, end.Time))
+	}
+	silence := end.Time - r.lastTime - pathDowntime
+	if s.hasJoined() && !s.isSlowReader && missing.cause == r.findDueFrame(s) {
+		start := max(missing.cause.Time, s.last.Time)
+		gatewayDowntime := r.gatewayDowntimes[s.gateway]
+		downtime := gatewayDowntime.sumOverlap(start, end.Time) + s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end.Time)
+		silence = max(silence, end.Time-start-downtime)
+	}
+	return silence - end.RecorderStall
+}
+
 func (r *Room) observeEnd(record *Record) {
-	silence := record.Time - r.lastTime - record.RecorderStall
-	missing := r.findOmission(func(missing omission) bool {
-		pathDowntime := missing.receiver.pathDowntime.sumOverlap(r.lastTime, record.Time)
-		if missing.cause.Kind == KindSendCursor {
-			pathDowntime = max(pathDowntime, r.sockets[missing.cause.Socket].pathDowntime.sumOverlap(r.lastTime, record.Time))
-		}
-		return silence-pathDowntime > missing.timeout
-	})
+	missing := r.findOmission(func(missing omission) bool { return r.measureSilence(missing, record) > missing.timeout })
 	if missing.receiver != nil {
+		silence := r.measureSilence(missing, record)
 		r.reportViolation(Delivery, missing.rule,
 			fmt.Sprintf("socket %d is open and lacks %s after %v of silence", missing.receiver.number, missing.frame, silence.Round(time.Millisecond)),
 			&missing.receiver.last, missing.cause, record)

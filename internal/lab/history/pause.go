@@ -43,6 +43,39 @@ func (r *Room) findSupersessionTime(epoch protocol.Epoch) time.Duration {
 	return r.epochStarts[index].time
 }
 
+// handoffEnd is when a socket was told that the handoff to epoch had ended.
+type handoffEnd struct {
+	epoch protocol.Epoch
+	time  time.Duration
+}
+
+func (s *socket) observeHandoffEnd(record *Record) {
+	s.handoffEnds = slices.DeleteFunc(s.handoffEnds, func(end handoffEnd) bool { return end.epoch <= s.last.Epoch })
+	s.handoffEnds = append(s.handoffEnds, handoffEnd{record.Epoch, record.Time})
+}
+
+// findSettledEpoch returns the highest epoch whose handoff had provably ended for s at
+// waitStart, which must not precede s.last. A later message excuses no wait that was in progress.
+func (s *socket) findSettledEpoch(waitStart time.Duration) protocol.Epoch {
+	epoch := s.last.Epoch
+	for _, end := range s.handoffEnds {
+		if end.time < waitStart {
+			epoch = max(epoch, end.epoch)
+		}
+	}
+	return epoch
+}
+
+// findNextHandoffEnd returns when s was first told of an epoch above epoch, or never.
+func (s *socket) findNextHandoffEnd(epoch protocol.Epoch) time.Duration {
+	for _, end := range s.handoffEnds {
+		if end.epoch > epoch {
+			return end.time
+		}
+	}
+	return never
+}
+
 // findDueUpdate returns the first frame with the version that s must receive next, or nil.
 func (r *Room) findDueUpdate(s *socket) *Record {
 	if s.version == r.getHighestVersion() {
@@ -103,10 +136,12 @@ func (r *Room) checkPause(s *socket, record *Record) {
 	pauseStart := max(cause.Time, s.last.Time)
 	checkWait("long-pause", "without a frame that was due", pauseStart, record.Time, record.RecorderStall, r.options.MaxPause)
 
+	// The wait has the handoff's limit unless the socket knew its owner before the wait began.
 	handoffStart := pauseStart
-	if record.Epoch <= s.last.Epoch && !strings.HasPrefix(record.Detail, handoffTimeoutReason) {
+	settledEpoch := s.findSettledEpoch(pauseStart)
+	if record.Epoch <= settledEpoch && !strings.HasPrefix(record.Detail, handoffTimeoutReason) {
 		// The pause may have begun as a stall of the old owner, during which the socket need not close.
-		handoffStart = max(pauseStart, r.findSupersessionTime(s.last.Epoch))
+		handoffStart = max(pauseStart, min(r.findSupersessionTime(settledEpoch), s.findNextHandoffEnd(settledEpoch)))
 	}
 	// A handoff ends with a frame's first bytes, provided that the rest keeps arriving.
 	checkWait("long-handoff", "of a handoff without a frame that was due", handoffStart, record.Time-record.TransferDuration, record.RecorderStall, r.options.MaxHandoffPause)

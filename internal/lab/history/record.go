@@ -73,12 +73,15 @@ const (
 	// provably failed. It began Age before the record, and does not count against the socket's time limits.
 	KindPathDown
 	KindPathUp
+	// KindHandoffEnd is the gateway's message that the handoff to Epoch has ended.
+	// Without it, a handoff lasts until the socket receives a version from the new owner.
+	KindHandoffEnd
 )
 
 var kindNames = []string{
 	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
 	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk", "gateway-pause", "gateway-resume",
-	"path-down", "path-up",
+	"path-down", "path-up", "handoff-end",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -161,3 +164,6 @@ type Record struct {
 	MaxTransferGap   time.Duration `json:"max_transfer_gap_ns,omitempty"`
 	Age              time.Duration `json:"age_ns,omitempty"`
 }
+
+// HasVersion reports whether r is a received frame with the version and the epoch of a turn.
+func (r *Record) HasVersion() bool { return r.Epoch != 0 && r.Kind != KindHandoffEnd }

@@ -96,7 +96,7 @@ func (r *Room) Observe(record *Record) *Edit {
 		return nil
 	}
 	edit := r.dispatchRecord(record)
-	if !record.Kind.IsPathEvent() {
+	if !record.Kind.IsPathEvent() && record.Kind != KindHandoffEnd {
 		r.lastTime = record.Time
 	}
 	return edit
@@ -133,6 +133,8 @@ func (r *Room) dispatchRecord(record *Record) *Edit {
 		r.rejectRecord(record, "the socket is not open")
 	case kind == KindClose || kind == KindDisconnect:
 		r.observeClose(s, record)
+	case kind == KindHandoffEnd:
+		s.observeHandoffEnd(record)
 	case kind.IsPathEvent():
 		s.pathDowntime = s.pathDowntime.observeRecord(record, kind == KindPathDown)
 	case kind >= KindSendEdit && kind <= KindSendCursor:

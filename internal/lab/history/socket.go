@@ -19,6 +19,8 @@ type socket struct {
 	version uint64
 	// last is the latest frame with a version, or the dial.
 	last Record
+	// handoffEnds has the socket's records of KindHandoffEnd, in order. It may omit those up to last.Epoch.
+	handoffEnds []handoffEnd
 	// requests are the unanswered edits and gets, in send order.
 	requests deque.Deque[request]
 	// sentEditCount and settledEditCount are values of Edit.number.

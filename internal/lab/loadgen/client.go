@@ -87,7 +87,7 @@ func (c *client) observeRecord(record *history.Record) {
 	record.Time, record.Socket = c.worker.getTime(), c.socketNumber
 	stallTotal := c.worker.stalls.getTotal(record.Time)
 	record.RecorderStall = stallTotal - c.stallTotal
-	if record.Epoch != 0 {
+	if record.HasVersion() {
 		c.stallTotal = stallTotal
 	}
 	c.worker.queueRecord(c, record)

@@ -62,7 +62,7 @@ func (w *worker) countDisconnected(change int) {
 // trackRecord updates the shared accounting. edit is what the checker returned for
 // record. If record is a receipt whose latency counts, the result is its edit's timing.
 func (r *room) trackRecord(c *client, record *history.Record, edit *history.Edit) *editTiming {
-	if record.Epoch != 0 {
+	if record.HasVersion() {
 		c.version = record.Version
 		r.moves.observeEpoch(c.worker, record)
 	}

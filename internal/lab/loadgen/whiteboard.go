@@ -49,7 +49,8 @@ func (d *whiteboardDialect) Dial(gateway *url.URL, room string, handler SocketHa
 	return d.dialSession(gateway, room, nil, nil, handler)
 }
 
-// dialSession begins or resumes session, unless that is nil. getTime, if set, times the transfer of each frame.
+// dialSession begins or resumes session, unless that is nil. getTime is set if the socket's pauses
+// are checked. The socket then times the transfer of each frame, and records the end of each handoff.
 func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, session *session, getTime func() time.Duration, handler SocketHandler) Socket {
 	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/" + string(workload.GetRoomID(room)), RawQuery: gateway.RawQuery}
 	options := websocket.DialOptions{Address: gateway.Host, GetTime: getTime}
@@ -61,6 +62,10 @@ func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, session *
 		options.TLS = &tls.Config{ServerName: gateway.Hostname(), RootCAs: d.authorities}
 	}
 	s := &whiteboardSocket{dialect: d, session: session, handler: handler}
+	if session == nil && getTime != nil {
+		options.Header = http.Header{subprotocol.TraceHeader: {"1"}}
+		options.OnUnsolicitedPong = s.handleTrace
+	}
 	s.Client = websocket.Dial(d.loop, options, s)
 	return s
 }
@@ -96,8 +101,22 @@ func (s *whiteboardSocket) OnMessage(payload []byte, isBinary bool) {
 	message, err := subprotocol.Decode(payload, isBinary)
 	if message.Kind == subprotocol.KindData {
 		s.handleFrame(message.Payload)
+	} else if err == nil && message.Kind == subprotocol.KindEpoch {
+		s.recordHandoffEnd(message)
 	} else if err = errors.Join(err, s.session.verifyMessage(message)); err != nil && s.handler != nil {
 		s.handler.OnFrame(&history.Record{Kind: history.KindError, Detail: err.Error()})
+	}
+}
+
+func (s *whiteboardSocket) handleTrace(payload []byte) {
+	if message, err := subprotocol.Decode(payload, false); err == nil && message.Kind == subprotocol.KindEpoch {
+		s.recordHandoffEnd(message)
+	}
+}
+
+func (s *whiteboardSocket) recordHandoffEnd(message subprotocol.Message) {
+	if s.handler != nil {
+		s.handler.OnFrame(&history.Record{Kind: history.KindHandoffEnd, Epoch: protocol.Epoch(message.Number)})
 	}
 }
 

@@ -36,7 +36,7 @@ const (
 	KindWelcome Kind = 'w'
 	// KindAck says that the session's frames up to Number have committed.
 	KindAck Kind = 'a'
-	// KindEpoch says that later messages come from the owner with epoch Number.
+	// KindEpoch says that a handoff has ended, and that later messages come from the owner with epoch Number.
 	KindEpoch Kind = 'e'
 	// KindPing asks the gateway for a KindPong. Browsers cannot send or see WebSocket pings.
 	KindPing Kind = 'p'
@@ -115,3 +115,7 @@ func CheckSessionID(id string) error {
 	}
 	return nil
 }
+
+// TraceHeader, with any value in the upgrade of a plain socket, requests the messages of [KindEpoch]
+// as the payloads of unsolicited pongs. A checker needs them to tell a handoff from a slow owner.
+const TraceHeader = "Roomd-Trace-Epochs"

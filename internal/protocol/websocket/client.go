@@ -36,6 +36,8 @@ type DialOptions struct {
 	TLS *tls.Config
 	// GetTime, if set, is the clock of [Client.GetTransfer].
 	GetTime func() time.Duration
+	// OnUnsolicitedPong, if set, gets each pong that has a payload. The client's pings have none.
+	OnUnsolicitedPong func(payload []byte)
 }
 
 // maxQueuedSize is the size at which [Client.Queue] flushes.
@@ -44,15 +46,16 @@ const maxQueuedSize = 16 << 10
 // Client runs the codec on a connection of an event loop, for the load
 // generator, the simulator and tests. It answers pings and Close frames.
 type Client struct {
-	loop      env.Loop
-	conn      env.Conn
-	handler   ClientHandler    // nil once closed
-	handshake *ClientHandshake // nil once open
-	decoder   Decoder
-	transfer  transferMeter
-	queued    []byte
-	onPong    func()
-	isClosing bool // a Close frame was sent
+	loop              env.Loop
+	conn              env.Conn
+	handler           ClientHandler    // nil once closed
+	handshake         *ClientHandshake // nil once open
+	decoder           Decoder
+	transfer          transferMeter
+	queued            []byte
+	onPong            func()
+	onUnsolicitedPong func(payload []byte)
+	isClosing         bool // a Close frame was sent
 }
 
 // Dial starts to open a WebSocket.
@@ -60,6 +63,7 @@ func Dial(loop env.Loop, options DialOptions, handler ClientHandler) *Client {
 	handshake, request := NewClientHandshake(loop.Rand(), options.Address, options.Target, options.Subprotocol, options.Header)
 	c := &Client{loop: loop, handler: handler, handshake: handshake, decoder: NewClientDecoder(maxClientMessageSize)}
 	c.transfer.getTime = options.GetTime
+	c.onUnsolicitedPong = options.OnUnsolicitedPong
 	c.conn = loop.Dial(options.Address, clientConnHandler{c})
 	if options.TLS != nil {
 		secured := tlsconn.Client(loop, c.conn, options.TLS, clientConnHandler{c})
@@ -179,7 +183,9 @@ func (c clientConnHandler) OnData(data []byte) {
 		case OpPing:
 			c.writeFrame(OpPong, message.Payload)
 		case OpPong:
-			if onPong := c.onPong; onPong != nil && !c.isClosing {
+			if len(message.Payload) > 0 && c.onUnsolicitedPong != nil {
+				c.onUnsolicitedPong(message.Payload)
+			} else if onPong := c.onPong; onPong != nil && !c.isClosing {
 				c.onPong = nil
 				onPong()
 			}

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestSlackFollowsTheWaitingSocketsAndHoldsOnceClosingHasBegun(t *testing.T) {
+	var slack closeSlack
+	now := env.Instant(time.Hour)
+	slack.recordWaitingSockets(1_000_000, now)
+	assert.Equal(t, minHandoffLimit, slack.getHandoffLimit())
+	slack.recordWaitingSockets(10_000, now)
+	limit := maxHandoffLimit - 10_000*closeDuration
+	assert.Equal(t, limit, slack.getHandoffLimit())
+
+	slack.recordTimeout(now)
+	slack.recordWaitingSockets(0, now.Add(sweepInterval))
+	assert.Equal(t, limit, slack.getHandoffLimit())
+	slack.recordWaitingSockets(0, now.Add(protocol.HandoffDeadline-limit))
+	assert.Equal(t, maxHandoffLimit, slack.getHandoffLimit())
+}
+
+func TestClosingBeginsEarlyEnoughForTheLastSocket(t *testing.T) {
+	const socketCount = 2000
+	c := startCluster(t, Config{})
+	clients := c.openSockets(testRoom, socketCount)
+	start := c.Now()
+	limit := maxHandoffLimit - socketCount*closeDuration
+	c.repeatConfirmation(c.host.getLastAttachment(), limit-tickInterval, func() env.Instant { return start })
+	assert.Zero(t, countClosed(clients))
+	c.RunFor(start.Add(limit + 2*tickInterval).Sub(c.Now()))
+	assert.Equal(t, socketCount, countClosed(clients))
+}
+
+func TestCloseFrameDoesNotWaitForABlobOfAnUnconfirmedOwner(t *testing.T) {
+	c := startCluster(t, Config{})
+	viewer := c.openSocket(testRoom)
+	a, start := c.host.getLastAttachment(), c.Now()
+	c.host.ignoresBlobReads = true
+	a.sendBlob(a.getSocket(0), []byte("snapshot"))
+	c.repeatConfirmation(a, protocol.HandoffDeadline, func() env.Instant { return start })
+	assert.Equal(t, closeHandoffTimeout.reason, viewer.reason)
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// repeatConfirmation keeps the link of a busy for duration, and confirms the result of getTime.
+func (c *cluster) repeatConfirmation(a *attachment, duration time.Duration, getTime func() env.Instant) {
+	for range duration / sweepInterval {
+		a.link.Send(&protocol.Confirmation{Time: int64(getTime())})
+		c.RunFor(sweepInterval)
+	}
+}
+
+func TestLateConfirmationsCloseSocketsAtTheDeadlineWithoutResettingTheLink(t *testing.T) {
+	for delay, expectedReason := range map[time.Duration]string{1800 * time.Millisecond: "", protocol.HandoffDeadline: closeHandoffTimeout.reason} {
+		c := startCluster(t, Config{})
+		viewer := c.openSocket(testRoom)
+		a, start, linkCount := c.host.getLastAttachment(), c.Now(), c.host.linkCount
+		c.repeatConfirmation(a, delay, func() env.Instant { return start })
+		assert.Equal(t, expectedReason, viewer.reason)
+		c.repeatConfirmation(a, protocol.StallTimeout, c.Now)
+		assert.Equal(t, expectedReason, viewer.reason)
+		assert.Equal(t, linkCount, c.host.linkCount)
+		assert.Same(t, a.link, c.host.getLastAttachment().link)
+	}
+}
+
+func TestTakeoverFromAnUnconfirmedOwnerClosesNoSocket(t *testing.T) {
+	c := startCluster(t, Config{})
+	viewer, next := c.openSocket(testRoom), c.addHost()
+	start := c.Now()
+	c.repeatConfirmation(c.host.getLastAttachment(), 1800*time.Millisecond, func() env.Instant { return start })
+	c.controller.RemoveMember(c.host.ID)
+	c.RunFor(protocol.StallTimeout)
+	assert.Len(t, next.attachments, 1)
+	assert.True(t, viewer.isOpen)
+}
+
+// A host sends no confirmations on a link without streams, so the last one can be arbitrarily old.
+func TestRedirectOnALinkThatWasUnusedHasTheWholeDeadline(t *testing.T) {
+	c := startCluster(t, Config{})
+	viewer := c.openSocket(testRoom)
+	c.repeatConfirmation(c.host.getLastAttachment(), sweepInterval, c.Now)
+	second := c.moveTestRoom()
+	c.RunFor(time.Minute)
+
+	c.host.epoch = 3
+	second.getLastAttachment().sendRedirect(c.host)
+	c.RunFor(settleTime)
+	second.epoch = 4
+	c.host.getLastAttachment().sendRedirect(second)
+	c.RunFor(protocol.StallTimeout)
+	assert.True(t, viewer.isOpen)
+}
