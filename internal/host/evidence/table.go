@@ -5,6 +5,8 @@ package evidence
 import (
 	"fmt"
 	"os"
+	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -29,6 +31,7 @@ type slot struct {
 type sharedMemory struct {
 	writerPID                   int
 	incarnation, heartbeatCount atomic.Uint64
+	stackBytes, goroutineCount  atomic.Int64
 	slotCount                   atomic.Uint32
 	slots                       [maxSlotCount]slot
 }
@@ -75,17 +78,28 @@ func OpenTable(file *os.File) (*Table, error) {
 type Heartbeat struct {
 	Host  protocol.Incarnation
 	Count uint64
+	// StackBytes is the total size of the stacks of GoroutineCount goroutines.
+	StackBytes, GoroutineCount int
 }
 
 // RecordHeartbeat changes the result of [Table.GetHeartbeat].
 func (t *Table) RecordHeartbeat(host protocol.Incarnation) {
+	stacks := []metrics.Sample{{Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(stacks)
+	t.shared.goroutineCount.Store(int64(runtime.NumGoroutine()))
+	t.shared.stackBytes.Store(int64(stacks[0].Value.Uint64()))
 	t.shared.incarnation.Store(uint64(host))
 	t.shared.heartbeatCount.Add(1)
 }
 
 // GetHeartbeat returns the latest heartbeat.
 func (t *Table) GetHeartbeat() Heartbeat {
-	return Heartbeat{protocol.Incarnation(t.shared.incarnation.Load()), t.shared.heartbeatCount.Load()}
+	return Heartbeat{
+		Host:           protocol.Incarnation(t.shared.incarnation.Load()),
+		Count:          t.shared.heartbeatCount.Load(),
+		StackBytes:     int(t.shared.stackBytes.Load()),
+		GoroutineCount: int(t.shared.goroutineCount.Load()),
+	}
 }
 
 // ListRunningRooms returns the rooms that are in a turn, and the others that have a running task.

@@ -7,6 +7,7 @@ import (
 	"runtime/pprof"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -80,9 +81,22 @@ func (t *taskRegistry) updateTasks(minTime time.Duration, update func(label stri
 // WatchTasks cancels and reports the tasks of a room once they have together computed for timeout
 // without blocking. After twice that time, the fault needs a restart. It never returns.
 func (r *Recorder) WatchTasks(timeout time.Duration, report func(app.Fault)) {
-	for range time.Tick(taskSampleInterval) {
-		r.tasks.checkTasks(timeout, report)
+	var sampledCPUTime time.Duration
+	for dueTime := range time.Tick(taskSampleInterval) {
+		// A task that waits for a CPU looks like one that computes, so a paused or starved process takes no sample.
+		cpuTime := measureCPUTime()
+		if time.Since(dueTime) < taskSampleInterval/2 && cpuTime-sampledCPUTime >= taskSampleInterval/2 {
+			sampledCPUTime = cpuTime
+			r.tasks.checkTasks(timeout, report)
+		}
 	}
+}
+
+// measureCPUTime returns the CPU time that this process has used.
+func measureCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (t *taskRegistry) checkTasks(timeout time.Duration, report func(app.Fault)) {

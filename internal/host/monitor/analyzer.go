@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// stallTimeout gets the evidence to the controllers before they remove a silent host. One
-	// large copy can stop all goroutines for that long, well before the host runs out of memory.
-	stallTimeout = 250 * time.Millisecond
 	// minGrowthBytes is the step in which new peaks of memory are attributed to rooms.
 	minGrowthBytes = 1 << 20
 	// maxGrowthSuspects is the number of rooms that are suspected for that growth alone.
@@ -29,8 +26,7 @@ type analyzer struct {
 	maxMemoryBytes   int
 	listRunningRooms func() (inTurn, inTask []protocol.RoomID)
 
-	heartbeat     evidence.Heartbeat
-	heartbeatTime time.Time
+	runaway runawayDetector
 	// growthByRoom has the rises of peakBytes that were seen during each room's turns, since
 	// the host last used less than half its limit. It finds a room that leaks a little in each turn.
 	growthByRoom map[protocol.RoomID]int
@@ -39,15 +35,13 @@ type analyzer struct {
 
 // addSample returns the rooms to isolate if the host were removed now.
 func (a *analyzer) addSample(now time.Time, heartbeat evidence.Heartbeat, memoryBytes int) []protocol.IsolatedRoom {
-	if heartbeat != a.heartbeat {
-		a.heartbeat, a.heartbeatTime = heartbeat, now
-	}
+	symptom := a.runaway.addSample(now, heartbeat, memoryBytes)
 	a.attributeGrowth(memoryBytes)
 	switch {
 	case memoryBytes > a.maxMemoryBytes:
 		return a.listSuspects("exceeded its memory limit of " + humanize.IBytes(uint64(a.maxMemoryBytes)))
-	case now.Sub(a.heartbeatTime) >= stallTimeout:
-		return a.listSuspects("stalled")
+	case symptom != "":
+		return a.listSuspects(symptom)
 	}
 	return nil
 }

@@ -40,11 +40,35 @@ func TestExitConfirmsOnlyTheRoomThatTheCrashReportNames(t *testing.T) {
 	}
 }
 
+func TestStallAloneMakesNoSuspects(t *testing.T) {
+	a, start := newAnalyzer(new(protocol.RoomID("a/turn"))), time.Now()
+	heartbeat := evidence.Heartbeat{Count: 1, StackBytes: 2 * minStackJumpBytes}
+	require.Empty(t, a.addSample(start, heartbeat, 0))
+	require.Empty(t, a.addSample(start.Add(time.Minute), heartbeat, memoryLimit))
+}
+
 func TestSuspectsOfAStallAreWithdrawnWhenItEnds(t *testing.T) {
 	a, start := newAnalyzer(new(protocol.RoomID("a/turn"))), time.Now()
+	a.maxMemoryBytes = 4 * minStallGrowthBytes
 	require.Empty(t, a.addSample(start, evidence.Heartbeat{Count: 1}, 0))
-	require.Len(t, a.addSample(start.Add(stallTimeout), evidence.Heartbeat{Count: 1}, 0), 2)
-	require.Empty(t, a.addSample(start.Add(2*stallTimeout), evidence.Heartbeat{Count: 2}, 0))
+	require.Len(t, a.addSample(start.Add(stallTimeout), evidence.Heartbeat{Count: 1}, minStallGrowthBytes), 2)
+	require.Empty(t, a.addSample(start.Add(2*stallTimeout), evidence.Heartbeat{Count: 2}, minStallGrowthBytes))
+}
+
+func TestDeepRecursionMakesSuspectsUntilTheHostHasSurvivedIt(t *testing.T) {
+	a, start := newAnalyzer(new(protocol.RoomID("a/turn"))), time.Now()
+	require.Empty(t, a.addSample(start, evidence.Heartbeat{Count: 1}, 0))
+	heartbeat := evidence.Heartbeat{Count: 2, StackBytes: minStackJumpBytes}
+	require.Len(t, a.addSample(start, heartbeat, 0), 2)
+	require.Len(t, a.addSample(start.Add(time.Minute), heartbeat, 0), 2)
+	heartbeat.Count++
+	require.Empty(t, a.addSample(start.Add(time.Minute), heartbeat, 0))
+}
+
+func TestStacksOfNewGoroutinesMakeNoSuspects(t *testing.T) {
+	a, start := newAnalyzer(new(protocol.RoomID("a/turn"))), time.Now()
+	require.Empty(t, a.addSample(start, evidence.Heartbeat{Count: 1}, 0))
+	require.Empty(t, a.addSample(start, evidence.Heartbeat{Count: 2, GoroutineCount: 10_000, StackBytes: 10_000 * 32 << 10}, 0))
 }
 
 func TestRoomThatLeaksIsSuspectedWhileItIsIdle(t *testing.T) {

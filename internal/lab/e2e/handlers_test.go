@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -183,6 +184,24 @@ func TestSuspectsOfAKilledHostLoseNoFrame(t *testing.T) {
 	entry := cluster.findIsolatedRoom("faulty/0")
 	require.Contains(t, entry.Cause, "exited or was killed")
 	require.False(t, entry.IsConfirmed)
+}
+
+func TestEvictionOfAPausedHostIsolatesNoRoom(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, waitTimeout)
+	client := dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/healthy", nil)
+	client.requireEchoOf("task block")
+	waitUntil(t, func() error {
+		if cluster.countHostLogs(faultLogMessage) == 0 {
+			return errors.New("the task has not started")
+		}
+		return nil
+	})
+	owner := cluster.inspectRoom("faulty/healthy").Owner
+	require.NoError(t, cluster.PauseNode(owner))
+	client.requireEcho()
+	require.NoError(t, cluster.ResumeNode(owner))
+	require.Empty(t, cluster.getIsolationStatus().IsolatedRooms)
 }
 
 // Every process of a PID namespace ends with its first, as in a container.
