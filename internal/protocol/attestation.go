@@ -49,8 +49,6 @@ func (h *DiskHistory) VisitFields(c *wire.Codec) {
 // Attestation is a controller's answer to a [DiskHistory]. It is sent only when it
 // differs from the previous one on the link.
 type Attestation struct {
-	// Session is drawn at random when the controller starts.
-	Session uint64
 	// LineageToken is replaced when a process of the store does not descend from the previous one, or the controller restarts.
 	LineageToken uint64
 	// Generations are the highest that the controller has seen or ordered.
@@ -62,7 +60,7 @@ type Attestation struct {
 func (*Attestation) Type() MessageType { return TypeAttestation }
 
 func (m *Attestation) VisitFields(c *wire.Codec) {
-	wire.Fixed64(c, &m.Session)
+	wire.Fixed64(c, new(m.LineageToken)) // reserved; protocol version 2 requires a value that a restart changes
 	wire.Fixed64(c, &m.LineageToken)
 	m.Generations.VisitFields(c)
 	wire.Bool(c, &m.IsListIncomplete)

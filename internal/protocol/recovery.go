@@ -50,11 +50,6 @@ type ReplicaReport struct {
 	IsUnverified bool
 	// Session and LineageToken are those of [PeerHeartbeat], after the sender has seen the query.
 	Session, LineageToken uint64
-	// ShutdownMark, ShutdownHolders and ShutdownWitnesses repeat a [ShutdownNotice] that lists
-	// the shard, if the query is from the first session that the sender has seen since.
-	ShutdownMark      LogMark
-	ShutdownHolders   []NodeID
-	ShutdownWitnesses []uint64
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -75,9 +70,10 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Fixed64(c, &m.Session)
 		wire.Fixed64(c, &m.LineageToken)
-		m.ShutdownMark.VisitFields(c)
-		wire.ListFunc(c, &m.ShutdownHolders, wire.String)
-		wire.ListFunc(c, &m.ShutdownWitnesses, wire.Fixed64)
+		// These fields are reserved. Protocol version 2 requires them.
+		new(LogMark).VisitFields(c)
+		wire.ListFunc(c, new([]NodeID), wire.String)
+		wire.ListFunc(c, new([]uint64), wire.Fixed64)
 	}
 }
 
@@ -98,33 +94,3 @@ func (m *LogMark) VisitFields(c *wire.Codec) {
 func (m LogMark) Includes(other LogMark) bool {
 	return m.Lineage != 0 && m.Lineage == other.Lineage && m.Sequence >= other.Sequence
 }
-
-// ShutdownNotice is the last message of a store that stops cleanly. It is answered by a [ShutdownAck].
-type ShutdownNotice struct {
-	// SessionToken is the receiver's latest. It shows that no later session has overtaken the notice.
-	SessionToken uint64
-	// Mark covers every vote and acknowledgment of the sender's replicas of Shards.
-	Mark   LogMark
-	Shards []ShardID
-	// Holders are the stores that may get the notice.
-	Holders []NodeID
-	// Witnesses are the sessions of the controllers from which the sender has an [Attestation].
-	Witnesses []uint64
-}
-
-func (*ShutdownNotice) Type() MessageType { return TypeShutdownNotice }
-
-func (m *ShutdownNotice) VisitFields(c *wire.Codec) {
-	wire.Fixed64(c, &m.SessionToken)
-	m.Mark.VisitFields(c)
-	wire.ListFunc(c, &m.Shards, wire.Uint)
-	wire.ListFunc(c, &m.Holders, wire.String)
-	wire.ListFunc(c, &m.Witnesses, wire.Fixed64)
-}
-
-// ShutdownAck tells the sender of a [ShutdownNotice] that it can exit.
-type ShutdownAck struct{}
-
-func (*ShutdownAck) Type() MessageType { return TypeShutdownAck }
-
-func (*ShutdownAck) VisitFields(*wire.Codec) {}

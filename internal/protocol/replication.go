@@ -11,8 +11,8 @@ const (
 	TypeSnapshotOffer
 	TypeSnapshotChunk
 	TypeSnapshotReply
-	TypeShutdownNotice
-	TypeShutdownAck
+	_ // reserved
+	_ // reserved
 )
 
 func init() {
@@ -23,8 +23,6 @@ func init() {
 	registerMessage[SnapshotOffer]()
 	registerMessage[SnapshotChunk]()
 	registerMessage[SnapshotReply]()
-	registerMessage[ShutdownNotice]()
-	registerMessage[ShutdownAck]()
 }
 
 // ReplicaID identifies a member of a shard's Raft group. It is never reused: it is
@@ -146,9 +144,8 @@ type PeerHeartbeat struct {
 	IsStopping, DeniesStop bool
 	// Lineage is the sender's, as in [LogMark].
 	Lineage uint64
-	// LineageToken changes whenever the sender sees another lineage of the receiver, and
-	// SessionToken whenever it sees another session.
-	LineageToken, SessionToken uint64
+	// LineageToken changes whenever the sender sees another lineage of the receiver.
+	LineageToken uint64
 }
 
 func (*PeerHeartbeat) Type() MessageType { return TypePeerHeartbeat }
@@ -172,7 +169,7 @@ func (m *PeerHeartbeat) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Fixed64(c, &m.Lineage)
 		wire.Fixed64(c, &m.LineageToken)
-		wire.Fixed64(c, &m.SessionToken)
+		wire.Fixed64(c, new(uint64)) // reserved; protocol version 2 requires it
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/controller/membership/membershiptest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -44,7 +43,7 @@ func TestShutdownHandsOverLeaderships(t *testing.T) {
 	require.True(t, isDone)
 }
 
-func TestStoresNeedOnlyOneAnswerOfAControllerAfterAPowerLoss(t *testing.T) {
+func TestStoresNeedNoControllerAfterAPowerLoss(t *testing.T) {
 	c := startCluster(t, 1, frequentCheckpoints)
 	c.executeAll(newAcquire(room, hostA))
 	for _, commit := range newCommits(1, 300) {
@@ -55,15 +54,6 @@ func TestStoresNeedOnlyOneAnswerOfAControllerAfterAPowerLoss(t *testing.T) {
 		c.powerOff(n)
 		c.startNode(n)
 	}
-	c.world.RunFor(3 * time.Second)
-	for _, n := range c.nodes {
-		require.ErrorContains(t, n.CheckReady(), "no controller has answered")
-	}
-	process := c.world.NewProcess("controller")
-	controller := membershiptest.Start(process, "controller:1", nil)
-	c.waitUntil(func() bool { return len(controller.Reports) == len(c.nodes) })
-	c.world.RunFor(10 * time.Millisecond)
-	process.Kill()
 	c.requireCommits(room, 300)
 	c.executeAll(newCommit(room, 1, 301))
 	c.waitUntilReady()

@@ -96,10 +96,8 @@ func (s *Store) Shutdown(done func(error)) {
 	s.isShuttingDown = true
 	s.replicas.HandOverLeaderships(func() {
 		s.agent.Leave(func() {
-			s.replicas.Shutdown(func() {
-				s.Close()
-				done(nil)
-			})
+			s.Close()
+			done(nil)
 		})
 	})
 }
@@ -135,7 +133,7 @@ func (s *Store) openResources() (err error) {
 func (s *Store) openSharedMemory(cluster protocol.ClusterID) continuity.Memory {
 	file, err := continuity.OpenSharedMemory(cluster, s.config.ID)
 	if err != nil {
-		s.config.Logger.Info("the store has no shared memory; after a crash, it will need all its peers", "error", err)
+		s.config.Logger.Info("the store has no shared memory; after a restart, it will need all its peers", "error", err)
 		return nil
 	}
 	s.closers = append(s.closers, func() { _ = file.Close() })

@@ -12,10 +12,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 )
 
-// Witness is the memory of one controller process. The next process has another session, and issues other tokens.
+// Witness is the memory of one controller process. The next process issues other tokens.
 type Witness struct {
 	random      *rand.Rand
-	session     uint64
 	tokens      map[protocol.NodeID]issuedToken
 	generations protocol.Generations
 }
@@ -28,7 +27,7 @@ type issuedToken struct {
 
 // New returns a witness that has seen no store.
 func New(random *rand.Rand) *Witness {
-	return &Witness{random: random, session: random.Uint64(), tokens: map[protocol.NodeID]issuedToken{}}
+	return &Witness{random: random, tokens: map[protocol.NodeID]issuedToken{}}
 }
 
 // Attest records the history of a process of store, and returns the answer for it.
@@ -41,7 +40,7 @@ func (w *Witness) Attest(store protocol.NodeID, history protocol.DiskHistory) pr
 		w.tokens[store] = issuedToken{history.Sessions, w.random.Uint64() | 1}
 	}
 	w.generations.Merge(history.Generations)
-	return protocol.Attestation{Session: w.session, LineageToken: w.tokens[store].token, Generations: slices.Clone(w.generations)}
+	return protocol.Attestation{LineageToken: w.tokens[store].token, Generations: slices.Clone(w.generations)}
 }
 
 // isAncestor reports whether the last session of ancestor is among sessions.

@@ -67,7 +67,7 @@ func TestStoresThatRanElsewhereWaitForTheThird(t *testing.T) {
 	for _, store := range pair {
 		cluster.waitForStatus(func(status clusterStatus) bool {
 			return slices.ContainsFunc(status.Problems, func(problem string) bool {
-				return strings.Contains(problem, store+": ") && strings.Contains(problem, "have seen it run elsewhere")
+				return strings.Contains(problem, store+": ") && strings.Contains(problem, "has not run elsewhere")
 			})
 		})
 	}
@@ -80,6 +80,9 @@ func TestStoresThatRanElsewhereWaitForTheThird(t *testing.T) {
 
 func TestLostControllerBlocksAForcedRecoveryButNotARestart(t *testing.T) {
 	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("a restart leaves no evidence without /dev/shm")
+	}
 	cluster := startCluster(t)
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
 	lostAddress := cluster.GetManifest().ListControllerAddresses()[1]

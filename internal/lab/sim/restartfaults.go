@@ -26,7 +26,7 @@ var (
 				}
 			})
 		}
-		reconnect := sync.OnceFunc(isolationFault.inject(s, peers[1])) // so that it holds no shutdown notice
+		reconnect := sync.OnceFunc(isolationFault.inject(s, peers[1])) // so that it does not see the stop
 		restartAndRollBack := func() {
 			backup, memory := m.disk.cloneSyncedState(), m.memory
 			m.memory = chooseRandom(s.random, memory, &continuity.Buffer{})
@@ -48,19 +48,22 @@ var (
 			undo()
 		}
 	}}
-	// lostStoreFault restarts other stores while the target is down, and requires every shard to
-	// get a leader without it. No other fault may overlap it.
+	// lostStoreFault restarts other stores while the target is down. If only one restarts, every shard
+	// must get a leader without the target. No other fault may overlap it.
 	lostStoreFault = fault{"restarts beside a lost store", mayLoseData, func(s *simulation, m *machine) func() {
 		const maxOutage = 3 * time.Second
 		s.faults.staleStore = m
 		m.powerOff()
 		peers := s.shuffleOtherStores(m)
-		for _, peer := range peers[:1+s.random.IntN(len(peers))] {
+		restarted := peers[:1+s.random.IntN(len(peers))]
+		for _, peer := range restarted {
 			s.stopInRandomWay(peer, peer.startProcess)
 		}
 		deadline := s.world.Now().Add(maxOutage)
 		return func() {
-			s.requireShardLeaders(deadline)
+			if len(restarted) == 1 {
+				s.requireShardLeaders(deadline)
+			}
 			m.startProcess()
 		}
 	}}

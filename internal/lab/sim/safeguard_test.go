@@ -32,7 +32,6 @@ func TestRemovedSafeguardIsCaught(t *testing.T) {
 		safeguard.ReplicaRecovery: "P6",
 		continuity.LogMarkCheck:   "P6",
 		safeguard.LineageCheck:    "P6",
-		continuity.NoticeExpires:  "P6",
 	} {
 		t.Run(string(name), func(t *testing.T) {
 			t.Setenv("ROOMD_REMOVE_SAFEGUARD", string(name))

@@ -15,7 +15,7 @@ import (
 
 const (
 	// memoryPathFormat names the version of the record's encoding.
-	memoryPathFormat = "/dev/shm/roomd-store-v1-%.16x"
+	memoryPathFormat = "/dev/shm/roomd-store-v2-%.16x"
 	bootIDPath       = "/proc/sys/kernel/random/boot_id"
 	// tmpfsMagic is Linux's TMPFS_MAGIC, which package unix does not define on macOS.
 	tmpfsMagic = 0x01021994

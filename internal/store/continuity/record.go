@@ -38,15 +38,8 @@ type record struct {
 	// mark is the last batch that was synced.
 	mark protocol.LogMark
 	// sessions are those of the latest processes that have used the memory, in order.
-	sessions     []uint64
-	issuedTokens []issuedToken   // sorted by holder
-	evidence     []shardEvidence // sorted by shard
-}
-
-// issuedToken is valid until this store meets holder with another lineage.
-type issuedToken struct {
-	holder         protocol.NodeID
-	lineage, token uint64
+	sessions []uint64
+	evidence []shardEvidence // sorted by shard
 }
 
 // shardEvidence has the tokens that the store held at a time when its replica was verified.
@@ -73,14 +66,7 @@ type heldToken struct {
 func (r *record) VisitFields(c *wire.Codec) {
 	wire.Fixed64(c, &r.mark.Lineage)
 	wire.ListFunc(c, &r.sessions, wire.Fixed64)
-	wire.List(c, &r.issuedTokens)
 	wire.List(c, &r.evidence)
-}
-
-func (i *issuedToken) VisitFields(c *wire.Codec) {
-	wire.String(c, &i.holder)
-	wire.Fixed64(c, &i.lineage)
-	wire.Fixed64(c, &i.token)
 }
 
 func (e *shardEvidence) VisitFields(c *wire.Codec) {
@@ -121,22 +107,13 @@ func (e *shardEvidence) findWitnessToken(address string) uint64 {
 	return 0
 }
 
-// ensureIssuedToken returns an element that is valid until the next call.
-func (r *record) ensureIssuedToken(holder protocol.NodeID) *issuedToken {
-	return ensureElement(&r.issuedTokens, issuedToken{holder: holder}, func(a, b issuedToken) int { return cmp.Compare(a.holder, b.holder) })
-}
-
 // ensureEvidence returns an element that is valid until the next call.
 func (r *record) ensureEvidence(shard protocol.ShardID) *shardEvidence {
-	return ensureElement(&r.evidence, shardEvidence{shard: shard}, func(a, b shardEvidence) int { return cmp.Compare(a.shard, b.shard) })
-}
-
-func ensureElement[T any](sorted *[]T, initial T, compare func(a, b T) int) *T {
-	index, isFound := slices.BinarySearchFunc(*sorted, initial, compare)
+	index, isFound := slices.BinarySearchFunc(r.evidence, shard, func(e shardEvidence, shard protocol.ShardID) int { return cmp.Compare(e.shard, shard) })
 	if !isFound {
-		*sorted = slices.Insert(*sorted, index, initial)
+		r.evidence = slices.Insert(r.evidence, index, shardEvidence{shard: shard})
 	}
-	return &(*sorted)[index]
+	return &r.evidence[index]
 }
 
 func loadRecord(memory Memory, logger *slog.Logger) (*record, error) {
@@ -175,6 +152,6 @@ func (r *record) writePrefix(data []byte) {
 			panic(fmt.Sprintf("continuity: cannot update or erase the shared memory: %v", err))
 		}
 		r.memory = nil
-		r.logger.Warn("cannot write to shared memory; after a crash, the store will need all its peers", "error", err)
+		r.logger.Warn("cannot write to shared memory; after a restart, the store will need all its peers", "error", err)
 	}
 }

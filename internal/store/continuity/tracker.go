@@ -1,17 +1,15 @@
 // Package continuity lets a restarted store prove that its disk lacks no vote or
 // acknowledgment, without an answer from every peer.
 //
-// The evidence is never on the disk, because it would be restored with it. There are two kinds:
+// The evidence is never on the disk, because it would be restored with it. It is in memory
+// that outlives the process, and a proof needs all three of its parts:
 //
-//   - After each sync, the store writes the end of its log to memory that outlives the process.
-//     That shows the disk to be complete as of the last process on this machine. A copy may have
-//     run elsewhere since, so the memory also holds a token from each peer, which the peer replaces
-//     when it meets a process that did not use this memory.
-//   - A store that stops cleanly leaves the end of its log with the running peers. Each repeats
-//     it to the store's next process, and to no later one.
-//
-// A peer may have missed a forced recovery, or be an old copy itself, so both kinds also need
-// the controllers as witnesses (witnesses.go).
+//   - The end of the log, written after each sync. It shows that the disk is complete as of the
+//     last process on this machine.
+//   - A token from each peer's process, because a copy of the disk may have run elsewhere since.
+//     A peer replaces the token when it meets a process that did not use this memory, and forgets it when it restarts.
+//   - A token from each controller's process, because the peers may have missed a forced
+//     recovery. A controller that has run ever since would know of that.
 //
 // journal/restart-evidence.md has the safety argument.
 package continuity
@@ -25,11 +23,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 )
 
-// The safeguards of P6 that this package implements.
-const (
-	LogMarkCheck  safeguard.Name = "log-mark"      // the disk must reach the end of the log that the memory recorded
-	NoticeExpires safeguard.Name = "notice-expiry" // a shutdown notice is valid for one restart
-)
+// LogMarkCheck protects P6: the disk must reach the end of the log that the memory recorded.
+const LogMarkCheck safeguard.Name = "log-mark"
 
 // maxSessionCount bounds record.sessions. A controller that has missed that many restarts replaces its token.
 const maxSessionCount = 16
@@ -38,8 +33,6 @@ const maxSessionCount = 16
 type Tracker struct {
 	random *rand.Rand
 	record *record
-	// diskMark is the end of the log when the process started.
-	diskMark protocol.LogMark
 	// inherited is the evidence that the process started with. Tokens that it records later prove nothing to it.
 	inherited map[protocol.ShardID]shardEvidence
 	// startError says why the process began a new lineage, or is nil.
@@ -54,18 +47,16 @@ type Tracker struct {
 
 // peer is what only this process knows of another store.
 type peer struct {
-	session, issuedSessionToken, receivedSessionToken uint64
-	receivedLineageToken                              heldToken
-	// notice is from session, or if hasRestarted is set, from the session before it.
-	notice       *protocol.ShutdownNotice
-	hasRestarted bool
+	// issuedToken is valid until this process meets the peer with another lineage than lineage.
+	lineage, issuedToken uint64
+	receivedToken        heldToken
 }
 
 // Open continues the lineage in memory if the log, which ends at diskMark, reaches its last
 // batch. Otherwise it begins a new one. memory may be nil. diskMark is zero if the log may lack records.
 func Open(memory Memory, diskMark protocol.LogMark, session uint64, witnesses []string, random *rand.Rand, logger *slog.Logger) *Tracker {
 	t := &Tracker{
-		random: random, diskMark: diskMark, inherited: map[protocol.ShardID]shardEvidence{}, peers: map[protocol.NodeID]*peer{},
+		random: random, inherited: map[protocol.ShardID]shardEvidence{}, peers: map[protocol.NodeID]*peer{},
 		witnesses: witnesses, attestations: map[string]protocol.Attestation{},
 	}
 	t.record, t.startError = loadRecord(memory, logger)
@@ -118,7 +109,7 @@ func (t *Tracker) RecordVerified(replicas []Replica) {
 		tokens = tokens[:0]
 		evidence := t.record.ensureEvidence(replica.Shard)
 		for _, member := range replica.Members {
-			held := t.getPeer(member.Node).receivedLineageToken
+			held := t.getPeer(member.Node).receivedToken
 			if held.token == 0 {
 				held = evidence.findToken(replica.ID, member.Node) // the peer has been silent since the restart
 			}
@@ -142,42 +133,11 @@ func (t *Tracker) DiscardEvidence(shard protocol.ShardID) {
 	t.record.saveToMemory()
 }
 
-// PrepareShutdown returns the notice for each of holders. The store must send no further vote or
-// acknowledgment. For shards, it gives up the tokens of all other stores: one copy of the
-// disk could otherwise restart with those, and a second one with the notice.
-func (t *Tracker) PrepareShutdown(shards []protocol.ShardID, holders []protocol.NodeID) []*protocol.ShutdownNotice {
-	for _, shard := range shards {
-		evidence := t.record.ensureEvidence(shard)
-		evidence.tokens = slices.DeleteFunc(evidence.tokens, func(held heldToken) bool { return !slices.Contains(holders, held.issuer) })
-	}
-	t.record.saveToMemory()
-	notices := make([]*protocol.ShutdownNotice, len(holders))
-	for index, holder := range holders {
-		notices[index] = &protocol.ShutdownNotice{
-			SessionToken: t.getPeer(holder).receivedSessionToken, Mark: t.record.mark, Shards: shards, Holders: holders,
-			Witnesses: t.listWitnessSessions(),
-		}
-	}
-	return notices
-}
-
-// HasCurrentToken reports whether the sender of report has met no other lineage of this
-// store since replica was last recorded as verified.
+// HasCurrentToken reports whether the process that sent report has run, and has met no other
+// lineage of this store, since replica was last recorded as verified.
 func (t *Tracker) HasCurrentToken(replica protocol.ReplicaID, sender protocol.NodeID, report *protocol.ReplicaReport) bool {
 	evidence := t.inherited[report.Query.Shard]
-	return report.LineageToken != 0 && report.LineageToken == evidence.findToken(replica, sender).token
-}
-
-// HasIssuerRestarted reports whether report is from another process than the one whose token replica holds.
-// A copy of the sender may then have met another lineage of this store in between.
-func (t *Tracker) HasIssuerRestarted(replica protocol.ReplicaID, sender protocol.NodeID, report *protocol.ReplicaReport) bool {
-	evidence := t.inherited[report.Query.Shard]
-	return report.Session != evidence.findToken(replica, sender).session
-}
-
-// MatchesShutdown reports whether the disk is the one that the sender of report saw stop cleanly.
-func (t *Tracker) MatchesShutdown(report *protocol.ReplicaReport) bool {
-	return t.diskMark.Includes(report.ShutdownMark)
+	return report.LineageToken != 0 && evidence.findToken(replica, sender) == heldToken{sender, report.Session, report.LineageToken}
 }
 
 // ExplainMissingProof says, for an operator, why the replica of shard has no proof.
@@ -188,7 +148,7 @@ func (t *Tracker) ExplainMissingProof(shard protocol.ShardID) string {
 	case len(t.record.ensureEvidence(shard).tokens) == 0:
 		return "it was not verified before the restart either"
 	}
-	return "no majority confirms that it has not run elsewhere"
+	return "too few peers have kept running and can confirm that it has not run elsewhere"
 }
 
 func (t *Tracker) getPeer(id protocol.NodeID) *peer {

@@ -20,10 +20,10 @@ type process struct {
 	session uint64
 }
 
-func startProcess(memory Memory, diskMark protocol.LogMark, witnesses ...string) process {
+func startProcess(memory Memory, diskMark protocol.LogMark) process {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	session := random.Uint64()
-	return process{Open(memory, diskMark, session, witnesses, random, slog.New(slog.DiscardHandler)), session}
+	return process{Open(memory, diskMark, session, nil, random, slog.New(slog.DiscardHandler)), session}
 }
 
 // serveWith exchanges heartbeats with peer, syncs batch number sequence, and returns the end of the log.
@@ -41,11 +41,7 @@ func (p process) serveWith(peer process, sequence uint64) protocol.LogMark {
 func (p process) isConfirmedBy(peer process) bool {
 	report := &protocol.ReplicaReport{Query: protocol.ReplicaQuery{Nonce: p.session, Lineage: p.GetLineage()}}
 	peer.FillReport("subject", report)
-	return p.HasCurrentToken(testReplica.ID, "peer", report) || p.MatchesShutdown(report)
-}
-
-func (p process) prepareNotice() *protocol.ShutdownNotice {
-	return p.PrepareShutdown([]protocol.ShardID{0}, []protocol.NodeID{"peer"})[0]
+	return p.HasCurrentToken(testReplica.ID, "peer", report)
 }
 
 func TestMemoryVouchesOnlyForTheWholeLog(t *testing.T) {
@@ -64,30 +60,13 @@ func TestRunWithOtherMemoryInvalidatesTheToken(t *testing.T) {
 	require.False(t, startProcess(memory, mark).isConfirmedBy(peer))
 }
 
-func TestNoticeServesOneRestart(t *testing.T) {
-	first, peer := startProcess(nil, protocol.LogMark{}), startProcess(nil, protocol.LogMark{})
-	mark := first.serveWith(peer, 7)
-	notice := first.prepareNotice()
-	peer.OnShutdownNotice("subject", notice)
-	require.True(t, startProcess(nil, mark).isConfirmedBy(peer))
-	require.False(t, startProcess(nil, mark).isConfirmedBy(peer))
-	peer.OnShutdownNotice("subject", notice)
-	require.False(t, startProcess(nil, mark).isConfirmedBy(peer), "a delayed notice is ignored")
-}
-
-func TestRemovingAWitnessFromTheConfigurationDoesNotReplaceItsAnswer(t *testing.T) {
-	memory, peer := &Buffer{}, startProcess(nil, protocol.LogMark{})
-	var mark protocol.LogMark
-	restart := func(witnesses ...string) (missing []string) {
-		p := startProcess(memory, mark, witnesses...)
-		p.OnAttestation("retained", &protocol.Attestation{LineageToken: 1})
-		mark = p.serveWith(peer, mark.Sequence+1)
-		_, missing = p.CheckWitnessTokens(testReplica.Shard)
-		return missing
-	}
-	restart("retained", "removed")
-	require.Equal(t, []string{"removed"}, restart("retained"))
-	require.Empty(t, restart("retained"), "the replica has been verified under the new configuration")
+func TestRestartOfThePeerInvalidatesTheToken(t *testing.T) {
+	memory, peerMemory := &Buffer{}, &Buffer{}
+	peer := startProcess(peerMemory, protocol.LogMark{})
+	mark := startProcess(memory, protocol.LogMark{}).serveWith(peer, 7)
+	restartedPeer := startProcess(peerMemory, protocol.LogMark{Lineage: peer.GetLineage()})
+	require.Equal(t, peer.GetLineage(), restartedPeer.GetLineage())
+	require.False(t, startProcess(memory, mark).isConfirmedBy(restartedPeer))
 }
 
 type failingMemory struct {

@@ -14,10 +14,7 @@ func (t *Tracker) OnAttestation(address string, attestation *protocol.Attestatio
 	t.generations.Merge(attestation.Generations)
 }
 
-// IsLineageRecorded reports whether a controller has met this process, and so confirms no other lineage's evidence.
-func (t *Tracker) IsLineageRecorded() bool { return len(t.attestations) > 0 }
-
-// HasUnlistedWitness reports whether a controller knows of more controllers than this store. Nothing then has the consent of all.
+// HasUnlistedWitness reports whether a controller knows of more controllers than this store.
 func (t *Tracker) HasUnlistedWitness() bool {
 	return slices.ContainsFunc(t.witnesses, func(address string) bool { return t.attestations[address].IsListIncomplete })
 }
@@ -35,37 +32,12 @@ func (t *Tracker) ListWitnessesWithoutGeneration(shard protocol.ShardID, generat
 	})
 }
 
-// CheckWitnessTokens divides the controllers by whether they confirm that they have run, and met no other lineage of this store,
-// since an earlier process last recorded the replica of shard as verified. One that only that process was configured with is missing.
-func (t *Tracker) CheckWitnessTokens(shard protocol.ShardID) (confirming, missing []string) {
-	evidence := t.inherited[shard]
-	for _, address := range t.witnesses {
-		if token := evidence.findWitnessToken(address); token != 0 && token == t.attestations[address].LineageToken {
-			confirming = append(confirming, address)
-		} else {
-			missing = append(missing, address)
-		}
-	}
-	for _, held := range evidence.witnessTokens {
-		if !slices.Contains(t.witnesses, held.address) {
-			missing = append(missing, held.address)
-		}
-	}
-	return confirming, missing
-}
-
-// IsShutdownWitnessed reports whether a controller that has run since before the shutdown in report has answered this process.
-func (t *Tracker) IsShutdownWitnessed(report *protocol.ReplicaReport) bool {
-	return slices.ContainsFunc(t.listWitnessSessions(), func(session uint64) bool { return slices.Contains(report.ShutdownWitnesses, session) })
-}
-
-func (t *Tracker) listWitnessSessions() (sessions []uint64) {
-	for _, address := range t.witnesses {
-		if attestation, hasAnswered := t.attestations[address]; hasAnswered {
-			sessions = append(sessions, attestation.Session)
-		}
-	}
-	return sessions
+// IsWitnessed reports whether a controller confirms that it has run, and has met no other lineage
+// of this store, since an earlier process last recorded the replica of shard as verified.
+func (t *Tracker) IsWitnessed(shard protocol.ShardID) bool {
+	return slices.ContainsFunc(t.inherited[shard].witnessTokens, func(held witnessToken) bool {
+		return held.token != 0 && held.token == t.attestations[held.address].LineageToken
+	})
 }
 
 // appendWitnessTokens appends each controller's latest token. That is the one in evidence if it has been silent since the restart.

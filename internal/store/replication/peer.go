@@ -19,8 +19,6 @@ type peer struct {
 	// appendLink is the peer's own data link that carried its last append.
 	appendLink *link.Link
 	dialedAt   tick
-	// stoppedAt is when the peer last sent a shutdown notice.
-	stoppedAt tick
 	// leaderships accumulates the next heartbeat.
 	leaderships []protocol.Leadership
 

@@ -63,9 +63,6 @@ func (h *peerHandler) GetScratchMessage(messageType protocol.MessageType) protoc
 
 func (h *peerHandler) OnMessage(l *link.Link, message protocol.Message) {
 	n, p := h.node, h.peer
-	if _, isAck := message.(*protocol.ShutdownAck); isAck {
-		p.closeLink() // Shutdown waits for that
-	}
 	if n.isClosed {
 		return
 	}
@@ -77,8 +74,6 @@ func (h *peerHandler) OnMessage(l *link.Link, message protocol.Message) {
 		n.onRaftMessage(p, message)
 	case *protocol.PeerHeartbeat:
 		n.onHeartbeat(p, l, message)
-	case *protocol.ShutdownNotice:
-		n.onShutdownNotice(p, l, message)
 	case *protocol.ReplicaQuery:
 		n.onQuery(p, *message)
 	case *protocol.ReplicaReport:

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"fmt"
-
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/continuity"
 )
@@ -11,48 +9,54 @@ import (
 type proofVerdict uint8
 
 const (
-	proofAbsent            proofVerdict = iota // no quorum confirms any evidence
-	proofSuperseded                            // a witness knows of a forced recovery that the disk predates
-	proofNeedsOneWitness                       // the confirming peers may have been excluded by a forced recovery
-	proofNeedsAllWitnesses                     // the confirming peers may be old copies too
+	proofAbsent       proofVerdict = iota // no quorum confirms the evidence
+	proofSuperseded                       // a witness knows of a forced recovery that the disk predates
+	proofNeedsWitness                     // the confirming peers may have been excluded by a forced recovery
 	proofComplete
 )
 
+// restartEvidence is the part of [continuity.Tracker] that a proof depends on.
+type restartEvidence interface {
+	HasCurrentToken(replica protocol.ReplicaID, sender protocol.NodeID, report *protocol.ReplicaReport) bool
+	IsWitnessed(shard protocol.ShardID) bool
+	GetAttestedGeneration(shard protocol.ShardID) uint64
+}
+
 // evaluateProof compares the reports with the store's evidence.
 //
-// Another copy of the disk can have sent a vote or an acknowledgment only after a recovery of its own. That
-// invalidated this process's evidence on voters that intersect every quorum, and on at least one witness.
-// A voter that has restarted since may be a copy that missed it, so its token needs all witnesses. A forced recovery
-// invalidates nothing on the excluded voters, but all witnesses record it, so any proof needs one.
-func (r *recoveryState) evaluateProof(tracker *continuity.Tracker) proofVerdict {
+// Another copy of the disk can have sent a vote or an acknowledgment only after a recovery of its own.
+// That invalidated this process's tokens on voters that intersect every quorum. A forced recovery
+// invalidates nothing on the excluded voters, but all witnesses record it, so a proof also needs one witness.
+func (r *recoveryState) evaluateProof(evidence restartEvidence) proofVerdict {
 	hasToken := func(member protocol.Replica, report *protocol.ReplicaReport) bool {
-		return tracker.HasCurrentToken(r.self.ID, member.Node, report)
+		return evidence.HasCurrentToken(r.self.ID, member.Node, report)
 	}
-	hasContinuousToken := func(member protocol.Replica, report *protocol.ReplicaReport) bool {
-		return hasToken(member, report) && !tracker.HasIssuerRestarted(r.self.ID, member.Node, report)
-	}
-	hasNotice := func(_ protocol.Replica, report *protocol.ReplicaReport) bool {
-		return tracker.MatchesShutdown(report) && r.isConfirmedByAll(report.ShutdownHolders, tracker.MatchesShutdown)
-	}
-	hasWitnessedNotice := func(member protocol.Replica, report *protocol.ReplicaReport) bool {
-		return hasNotice(member, report) && tracker.IsShutdownWitnessed(report)
-	}
-	confirming, missing := tracker.CheckWitnessTokens(r.shard)
 	switch {
 	case r.initial.isSoleVoter(r.self.ID): // it would be its own quorum
 		return proofAbsent
-	case tracker.GetAttestedGeneration(r.shard) > r.initial.Version>>generationShift:
+	case evidence.GetAttestedGeneration(r.shard) > r.initial.Version>>generationShift:
 		return proofSuperseded
-	case r.isConfirmedByQuorum(hasWitnessedNotice),
-		len(confirming) > 0 && r.isConfirmedByQuorum(hasContinuousToken),
-		len(confirming) > 0 && len(missing) == 0 && !tracker.HasUnlistedWitness() && r.isConfirmedByQuorum(hasToken):
-		return proofComplete
-	case r.isConfirmedByQuorum(hasNotice), r.isConfirmedByQuorum(hasContinuousToken):
-		return proofNeedsOneWitness
-	case r.isConfirmedByQuorum(hasToken):
-		return proofNeedsAllWitnesses
+	case !r.isConfirmedByQuorum(hasToken):
+		return proofAbsent
+	case !evidence.IsWitnessed(r.shard):
+		return proofNeedsWitness
 	}
-	return proofAbsent
+	return proofComplete
+}
+
+// isConfirmedByQuorum reports whether this replica and the voters whose tokens it holds form a quorum.
+//
+// If the configuration has changed twice since the one on disk, another copy of the disk may have recovered under
+// a configuration that has no half in common with either. An unverified voter may have forgotten such changes, so it does not count.
+func (r *recoveryState) isConfirmedByQuorum(hasToken func(protocol.Replica, *protocol.ReplicaReport) bool) bool {
+	confirms := func(member protocol.Replica) bool {
+		if member.ID == r.self.ID {
+			return true
+		}
+		report := r.getReport(member)
+		return isReportedIntact(member, report) && !report.IsUnverified && hasToken(member, report)
+	}
+	return r.newest.Version <= r.initial.Version+1 && r.initial.hasQuorum(confirms) && r.newest.hasQuorum(confirms)
 }
 
 // explainMissingProof describes the verdict for an operator.
@@ -60,20 +64,8 @@ func (r *recoveryState) explainMissingProof(tracker *continuity.Tracker) string 
 	switch r.evaluateProof(tracker) {
 	case proofSuperseded:
 		return "a controller knows of a later forced recovery"
-	case proofNeedsOneWitness:
+	case proofNeedsWitness:
 		return "no controller that has run since before the restart rules out a forced recovery or a restored snapshot"
-	case proofNeedsAllWitnesses:
-		if tracker.HasUnlistedWitness() {
-			return "its peers have restarted too, and its --controllers omits a controller"
-		}
-		_, missing := tracker.CheckWitnessTokens(r.shard)
-		return fmt.Sprintf("its peers have restarted too, and the controllers at %v are silent, have restarted, or have seen it run elsewhere", missing)
 	}
 	return tracker.ExplainMissingProof(r.shard)
-}
-
-// needsFirstWitness reports whether the replica must wait until a controller has recorded the store's lineage.
-// Two copies that were left behind could otherwise confirm each other later, with the consent of all witnesses.
-func (r *recoveryState) needsFirstWitness(tracker *continuity.Tracker) bool {
-	return !tracker.IsLineageRecorded() && !r.newest.isSoleVoter(r.self.ID)
 }

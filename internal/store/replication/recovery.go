@@ -27,7 +27,7 @@ func (g *group) advanceRecovery() {
 	term, logEnd, commit := r.summarizeReports(g.term, g.log.getEnd())
 	verdict := r.evaluateProof(g.env.continuity)
 	r.hasProof = verdict == proofComplete || r.hasProof && verdict != proofSuperseded
-	if logEnd.Index < commit || r.needsFirstWitness(g.env.continuity) || r.isUnconfirmedSoleVoter(g.getPlacement().Stores) {
+	if logEnd.Index < commit || r.isUnconfirmedSoleVoter(g.getPlacement().Stores) {
 		return
 	}
 	switch r.chooseStep(g.env.now) {

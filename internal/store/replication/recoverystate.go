@@ -141,27 +141,6 @@ func (r *recoveryState) intersectsEveryQuorum() bool {
 	})
 }
 
-// isConfirmedByQuorum reports whether this replica and the intact voters whose reports confirm
-// form a quorum. If the configuration has changed twice since the one on disk, another copy of
-// the disk may have recovered under a configuration that has no half in common with either.
-func (r *recoveryState) isConfirmedByQuorum(confirms func(protocol.Replica, *protocol.ReplicaReport) bool) bool {
-	matches := func(member protocol.Replica) bool {
-		report := r.getReport(member)
-		return member.ID == r.self.ID || isReportedIntact(member, report) && confirms(member, report)
-	}
-	return r.newest.Version <= r.initial.Version+1 && r.initial.hasQuorum(matches) && r.newest.hasQuorum(matches)
-}
-
-// isConfirmedByAll reports whether each of stores that has a voter confirms. One copy of a
-// disk could otherwise use a shutdown notice at one holder, and a second copy at another.
-func (r *recoveryState) isConfirmedByAll(stores []protocol.NodeID, confirms func(*protocol.ReplicaReport) bool) bool {
-	matches := func(member protocol.Replica) bool {
-		report := r.reports[member.Node]
-		return !slices.Contains(stores, member.Node) || report != nil && confirms(report)
-	}
-	return r.initial.hasAllVoters(matches) && r.newest.hasAllVoters(matches)
-}
-
 func (r *recoveryState) mayVoteForLog(end protocol.EntryID) bool { return !end.IsBehind(r.minLogEnd) }
 
 // explainWait says what the recovery lacks.

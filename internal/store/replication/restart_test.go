@@ -17,7 +17,7 @@ import (
 func (s *testStore) stopCleanly() {
 	if s.isRunning() {
 		isDone := false
-		s.node.HandOverLeaderships(func() { s.node.Shutdown(func() { isDone = true }) })
+		s.node.HandOverLeaderships(func() { isDone = true })
 		require.True(s.cluster.t, s.cluster.world.RunUntil(5*time.Second, func() bool { return isDone }))
 	}
 	s.kill()
@@ -60,9 +60,26 @@ func TestTwoIntactDisksServeWithoutTheThird(t *testing.T) {
 	for name, restart := range map[string]func(a, b, lost *testStore){
 		"crash":           func(a, _, lost *testStore) { lost.powerOff(); a.kill() },
 		"clean restart":   func(a, _, lost *testStore) { lost.powerOff(); a.stopCleanly() },
-		"all crash":       func(a, b, lost *testStore) { a.kill(); b.kill(); lost.kill() },
-		"all stop":        func(a, b, lost *testStore) { a.stopCleanly(); b.stopCleanly(); lost.stopCleanly() },
 		"beside an empty": func(a, _, lost *testStore) { lost.restartWithDisk(newTestDisk()); a.kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, a, b, lost := startTripleWithTokens(t)
+			cluster.runLoad(100 * time.Millisecond)
+			restart(a, b, lost)
+			a.heal()
+			b.heal()
+			cluster.waitUntil(time.Second, "the replica has a leader", func() bool { return a.getStatus(0).WaitReason == "" })
+			cluster.commitValues(0, 3)
+			cluster.healAll()
+			cluster.waitUntilSettled()
+		})
+	}
+}
+
+func TestIntactDisksWithoutProofWaitForTheThird(t *testing.T) {
+	for name, restart := range map[string]func(a, b, lost *testStore){
+		"all crash": func(a, b, lost *testStore) { a.kill(); b.kill(); lost.kill() },
+		"all stop":  func(a, b, lost *testStore) { a.stopCleanly(); b.stopCleanly(); lost.stopCleanly() },
 		"clean reboot": func(a, _, lost *testStore) {
 			lost.powerOff()
 			a.cluster.runLoad(time.Second)
@@ -76,8 +93,9 @@ func TestTwoIntactDisksServeWithoutTheThird(t *testing.T) {
 			restart(a, b, lost)
 			a.heal()
 			b.heal()
-			cluster.waitUntil(time.Second, "the replica has a leader", func() bool { return a.getStatus(0).WaitReason == "" })
-			cluster.commitValues(0, 3)
+			cluster.requireUnavailable(0)
+			require.Contains(t, a.getStatus(0).WaitReason, "no answer from [store-2]")
+			cluster.setWitnessesUnresponsive(true) // three answers need no controller
 			cluster.healAll()
 			cluster.waitUntilSettled()
 		})
@@ -180,8 +198,8 @@ func TestLostRecordsVoidTheEvidenceUntilTheReplicaHasRecovered(t *testing.T) {
 				cluster.runLoad(time.Second)
 				cluster.commitValues(1, 300) // shard 0 has no record in the last segments
 				stop(c)
-				cluster.isolate(c) // b retains the notice
-				c.start()          // the last segment gets a startup record
+				cluster.isolate(c)
+				c.start() // the last segment gets a startup record
 				cluster.world.RunFor(100 * time.Millisecond)
 				c.kill()
 				names := c.listLogSegments()
@@ -267,7 +285,7 @@ func TestOldDiskOfSoleVoterIsNotItsOwnProof(t *testing.T) {
 	cluster.waitUntilSettled()
 }
 
-func TestShutdownNoticeNeedsAllItsHolders(t *testing.T) {
+func TestCleanStopIsNoProofOnAnotherMachine(t *testing.T) {
 	cluster, _, b, c := startTripleWithTokens(t)
 	c.stopCleanly()
 	cluster.isolate(b) // b could let a copy of the disk restart later
@@ -275,14 +293,43 @@ func TestShutdownNoticeNeedsAllItsHolders(t *testing.T) {
 	cluster.requireUnavailable(0)
 }
 
-func TestStoreThatLeftANoticeCannotRestartWithoutItsHolder(t *testing.T) {
-	cluster, a, b, c := startTripleWithTokens(t)
-	cluster.isolate(a)
-	cluster.runLoad(time.Second)
-	c.stopCleanly()
-	cluster.switchIsolation(b) // b could let a copy of the disk restart at any time
-	c.start()
-	cluster.requireUnavailable(0)
+// The only disk fault is one old copy on restarted. Both witnesses answer every process.
+func TestUnusedShutdownNoticeIsNoProofForALaterDisk(t *testing.T) {
+	for name, stopStore := range map[string]func(*testStore){"crash": (*testStore).kill, "clean stop": (*testStore).stopCleanly} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, 4, 1, 3)
+			restarted, isolated, removed, added := cluster.stores[0], cluster.stores[1], cluster.stores[2], cluster.stores[3]
+			removedID := removed.getReplicaID(0)
+			added.kill()
+			cluster.world.RunFor(10 * time.Second)
+
+			// isolated sees the stop, and gets no message from the next process, which has proof from removed.
+			stopStore(restarted)
+			cluster.switchIsolation(isolated)
+			restarted.start()
+			cluster.commitValues(0, 3)
+
+			added.start()
+			cluster.setPlacement(0, restarted, isolated, added)
+			cluster.waitUntil(30*time.Second, "added has replaced removed", func() bool {
+				configuration := restarted.node.groups[0].configuration
+				return !configuration.isJoint() && configuration.hasRemoved(removedID)
+			})
+			cluster.commitValues(0, 3)
+			oldDisk := restarted.disk.clone()
+			cluster.commitValues(0, 5) // synced on restarted and added
+			acknowledgedCount := len(cluster.history[0])
+
+			restarted.powerOff()
+			cluster.switchIsolation(added)
+			restarted.restartWithDisk(oldDisk)
+			cluster.world.RunFor(5 * time.Second)
+			if leader := cluster.findLeader(0); leader != nil {
+				require.Len(t, leader.machine.values[0], acknowledgedCount,
+					"leader %s lacks acknowledged values; hasProof=%v", leader.id, restarted.node.groups[0].recovery.hasProof)
+			}
+		})
+	}
 }
 
 func TestOutdatedMemoryOfARecoveredPeerConfirmsNothing(t *testing.T) {
@@ -345,29 +392,42 @@ func (c *testCluster) runLoadForRandomTime() {
 	c.runLoad(time.Duration(random.Int64N(int64(time.Millisecond) << random.IntN(12))))
 }
 
-// runRoundWithLostStore requires every shard to serve without one store, while the others restart.
+// runRoundWithLostStore restarts the other stores while one is down. Every shard must serve without
+// that store if only one process has restarted and has kept its memory, and with that store otherwise.
 func (c *testCluster) runRoundWithLostStore() {
-	c.runLoad(jointShutdownPeriod.toDuration())
+	c.runLoad(9 * time.Second)
 	random, lost := c.world.Rand(), c.chooseStore()
 	remaining := cloneWithout(c.stores, lost)
+	requireService := func(hasProof bool) {
+		if !hasProof {
+			c.requireServiceFrom(c.stores)
+			c.runLoad(time.Second) // the stores record each other's tokens
+			lost.powerOff()
+		}
+		c.requireServiceFrom(remaining)
+	}
 	lost.powerOff()
-	c.runLoad(quorumTimeout.toDuration()) // until then, it may hold a shutdown notice
+	c.runLoad(quorumTimeout.toDuration())
 	for range 3 {
+		isRestarted := map[*testStore]bool{}
 		for range 1 + random.IntN(6) {
 			if s := remaining[random.IntN(len(remaining))]; s.isRunning() {
 				s.kill()
+				isRestarted[s] = true
 			} else {
 				s.start()
 			}
 			c.runLoadForRandomTime()
 		}
-		c.requireServiceFrom(remaining)
+		requireService(len(isRestarted) == 1)
 		s := remaining[random.IntN(len(remaining))]
-		if s.stopCleanly(); random.IntN(2) == 0 {
+		s.stopCleanly()
+		keepsMemory := random.IntN(2) != 0
+		if !keepsMemory {
 			s.powerOff()
 		}
 		c.runLoadForRandomTime()
-		c.requireServiceFrom(remaining)
+		requireService(keepsMemory)
 	}
 	c.healAll()
 	c.waitUntilSettled()

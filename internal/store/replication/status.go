@@ -135,8 +135,6 @@ func (g *group) explainRecovery() string {
 		cause = "the store has no view"
 	} else if g.recovery.isUnconfirmedSoleVoter(stores) {
 		cause = fmt.Sprintf("no answer from %v", g.recovery.filterUnanswered(stores))
-	} else if g.recovery.needsFirstWitness(g.env.continuity) {
-		cause = "no controller has answered, or none is upgraded"
 	}
 	return fmt.Sprintf("the replica has restarted and cannot verify that its disk is current (%s): %s", g.recovery.explainMissingProof(g.env.continuity), cause)
 }

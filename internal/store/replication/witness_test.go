@@ -81,7 +81,7 @@ func TestTwoStoresThatRanElsewhereDoNotConfirmEachOther(t *testing.T) {
 			injectFault(cluster)
 			b.restartOn(oldB)
 			c.restartOn(oldC)
-			cluster.requireWaitAcrossRestarts("the controllers at [controller-0:7000]", b, c)
+			cluster.requireWaitAcrossRestarts("too few peers have kept running", b, c)
 			cluster.healAll()
 			cluster.waitUntilSettled()
 		})
@@ -104,7 +104,7 @@ func TestStoresExcludedByForcedRecoveryDoNotConfirmEachOther(t *testing.T) {
 			injectFault(cluster)
 			b.start()
 			c.start()
-			cluster.requireWaitAcrossRestarts("controller", b, c)
+			cluster.requireWaitAcrossRestarts("no answer from [store-0]", b, c)
 			cluster.healAll()
 			cluster.waitUntilSettled()
 		})
@@ -127,15 +127,14 @@ func TestForcedRecoveryVoidsOnlyEarlierEvidence(t *testing.T) {
 			cluster.healAll()
 			cluster.waitUntilSettled()
 			cluster.world.RunFor(time.Second)
-			for _, s := range cluster.stores {
-				s.kill()
-			}
+			a.kill()
+			c.kill()
 			cluster.requireServiceFrom([]*testStore{b, c})
 		})
 	}
 }
 
-func TestOnlyMutualEvidenceWaitsForASilentWitness(t *testing.T) {
+func TestProofNeedsOneWitness(t *testing.T) {
 	cluster, a, b, lost := startTripleWithTokens(t)
 	remaining := []*testStore{a, b}
 	lost.powerOff()
@@ -145,12 +144,11 @@ func TestOnlyMutualEvidenceWaitsForASilentWitness(t *testing.T) {
 		cluster.requireServiceFrom(remaining)
 	}
 
-	for _, s := range remaining {
-		s.kill()
-		s.start()
-	}
+	cluster.witnesses[1].isUnresponsive = true
+	a.kill()
+	a.start()
 	cluster.requireUnavailable(0)
-	cluster.witnesses[0].isUnresponsive = false
+	cluster.witnesses[1].isUnresponsive = false
 	cluster.requireServiceFrom(remaining)
 }
 
@@ -162,11 +160,6 @@ func TestIncompleteListOfWitnessesNeverCountsAsAll(t *testing.T) {
 	a.kill()
 	cluster.requireServiceFrom(remaining) // one witness suffices
 
-	for _, s := range remaining {
-		s.kill()
-		s.start()
-	}
-	cluster.requireWaitAcrossRestarts("--controllers omits a controller", a, b)
 	require.ErrorContains(t, a.node.ForceRecover(0), "all controllers in --controllers")
 }
 
@@ -212,7 +205,7 @@ func (c *testCluster) setWitnessesUnresponsive(isUnresponsive bool) {
 }
 
 // The copies start on new machines, or on ones whose lineage the witnesses had recorded earlier.
-func TestCopiesThatReachNoWitnessAcknowledgeNothingThatTheOriginalsLack(t *testing.T) {
+func TestOriginalsWaitAfterCopiesThatReachedNoWitness(t *testing.T) {
 	for _, hasRunBefore := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasRunBefore=", hasRunBefore), func(t *testing.T) {
 			cluster, a, b, c := startTripleWithTokens(t)
@@ -231,19 +224,19 @@ func TestCopiesThatReachNoWitnessAcknowledgeNothingThatTheOriginalsLack(t *testi
 			b.restartOn(copyB)
 			c.restartOn(copyC)
 			cluster.runLoad(3 * time.Second)
-			waitReason := b.getStatus(0).WaitReason
 
 			a.kill()
 			b.restartOn(originalB)
 			c.restartOn(originalC)
 			cluster.setWitnessesUnresponsive(false)
-			cluster.requireServiceFrom([]*testStore{b, c})
-			require.Contains(t, waitReason, "no controller has answered")
+			cluster.requireUnavailable(0)
+			cluster.healAll()
+			cluster.waitUntilSettled()
 		})
 	}
 }
 
-// The copy of b makes no promise, so the original of b has proof. But only the copy has met the copy of c.
+// No witness meets the copy of b, and only that copy has met the copy of c.
 func TestPeerWhoseCopyAnsweredAQueryDoesNotOverruleAWitness(t *testing.T) {
 	cluster, a, b, c := startTripleWithTokens(t)
 	b.kill()
@@ -370,13 +363,10 @@ func TestLateWitnessCompletesAProofAfterAnotherShardHasRecovered(t *testing.T) {
 	cluster := startCluster(t, 4, 2, 3)
 	cluster.world.RunFor(time.Second)
 	remaining := cluster.stores[:3] // all voters of shard 0, and two of shard 1
-	for _, s := range cluster.stores {
-		s.kill()
-	}
-	cluster.witnesses[1].isUnresponsive = true
-	for _, s := range remaining {
-		s.start()
-	}
+	cluster.stores[3].kill()
+	cluster.stores[1].kill()
+	cluster.setWitnessesUnresponsive(true)
+	cluster.stores[1].start()
 	cluster.world.RunFor(250 * time.Millisecond)
 	cluster.witnesses[1].isUnresponsive = false
 	cluster.requireServiceFrom(remaining)
