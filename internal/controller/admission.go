@@ -55,6 +55,10 @@ func (d *draft) admitPeers(removals *removalLog) {
 				p.Role, p.ID, p.protocolVersion, other.Role, other.ID, other.protocolVersion)
 			continue
 		}
+		if p.readableFormat < d.Format {
+			p.notice = fmt.Sprintf("the cluster stores data in format %d, and %s %q reads only format %d; upgrade it", d.Format, p.Role, p.ID, p.readableFormat)
+			continue
+		}
 		p.notice = ""
 		listing := p.Member
 		listing.JoinedView = d.Version
@@ -76,17 +80,6 @@ func (c *clusterState) isAwaitingGatewayVersions() bool {
 	return slices.ContainsFunc(c.peers.members[protocol.RoleGateway], func(gateway *peer) bool {
 		return gateway.protocolVersion == 0 && !c.isTimedOut(gateway, diagnosis.ReconnectTimeout)
 	})
-}
-
-// findLowestProtocolVersion returns zero if a member has never connected to this controller.
-func (c *clusterState) findLowestProtocolVersion() uint32 {
-	version := uint32(protocol.Version)
-	for _, member := range c.peers.all {
-		if member.listing != nil {
-			version = min(version, member.protocolVersion)
-		}
-	}
-	return version
 }
 
 // findIncompatibleMember returns a live member that p could not work with, or nil.

@@ -24,7 +24,9 @@ type peer struct {
 	// session is nil while the peer is disconnected.
 	session         *session
 	protocolVersion uint32 // of the last session
-	heartbeat       protocol.Heartbeat
+	// readableFormat is the newest format that the node reads, or zero if it has never connected to this controller.
+	readableFormat protocol.Format
+	heartbeat      protocol.Heartbeat
 	// The latest report. Those of the other roles are zero.
 	host            protocol.HostReport
 	gateway         protocol.GatewayReport

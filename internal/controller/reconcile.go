@@ -70,7 +70,7 @@ func (c *Controller) reconcileView(t *term) {
 			}
 		})
 	}
-	if d.IsEmpty() && t.GetStoredVersion() == c.cluster.view.Version {
+	if d.IsEmpty() && d.Format == c.cluster.view.Format && t.GetStoredVersion() == c.cluster.view.Version {
 		finishEdits(d.edits, nil)
 		return
 	}

@@ -86,6 +86,7 @@ func (s *session) handleRegistration(message protocol.Message) {
 		previous.OnClose(previous.link, errors.New("the node has reconnected"))
 	}
 	s.peer, p.session, p.protocolVersion = p, s, s.link.Version()
+	p.readableFormat = registration.GetReadableFormat(p.protocolVersion)
 	if holder := s.controller.cluster.findLiveHolder(p); holder != nil && holder.session != nil {
 		holder.session.requestHeartbeat() // a machine that has rebooted answers with a reset
 	}
@@ -102,9 +103,6 @@ func (s *session) buildAck() *protocol.HeartbeatAck {
 	case c.IsActive():
 		ack.View, ack.Notice = c.cluster.view.Version, cmp.Or(s.peer.notice, c.cluster.describeFault(s.peer))
 		ack.IsActive, ack.EpochAge = true, c.election.term.GetConfirmationAge()
-		if s.peer.Role == protocol.RoleStore {
-			ack.ClusterVersion = c.cluster.findLowestProtocolVersion()
-		}
 	case c.cluster.omitsController(s.peer): // the omitted one may be active
 		ack.View, ack.Notice = c.cluster.view.Version, c.cluster.describeOmission(s.peer)
 	default:

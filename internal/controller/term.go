@@ -20,8 +20,9 @@ type term struct {
 	// edits are operators' changes that wait for the next view.
 	edits []*viewEdit
 
-	removals removalLog
-	shedder  loadbalance.Shedder
+	removals      removalLog
+	formatUpgrade formatUpgrade
+	shedder       loadbalance.Shedder
 	// decommissioned lists the stores that this term has removed.
 	decommissioned []protocol.NodeID
 }
@@ -75,6 +76,7 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 	if isPlanDue || len(d.changed) > 0 {
 		d.updateWeights()
 	}
+	t.formatUpgrade.updateFormat(d, now)
 	d.listChangedMembers(&t.removals)
 	d.updateIsolation(wallTime)
 }

@@ -50,6 +50,7 @@ func (v *View) VisitTrailingFields(c *wire.Codec) {
 		wire.List(c, &v.IsolatedRooms)
 	}
 	visitTypeSettings(c, v.Members...)
+	v.Format.VisitTrailingField(c)
 }
 
 func (d *ViewDelta) applyIsolation(base []IsolatedRoom) []IsolatedRoom {

@@ -39,6 +39,8 @@ func init() {
 // previous incarnation, so that an eviction does not cancel an operator's drain.
 type Registration struct {
 	Member Member
+	// LatestFormat is the sender's [LatestFormat]. Use [Registration.GetReadableFormat].
+	LatestFormat Format
 }
 
 func (*Registration) Type() MessageType { return TypeRegistration }
@@ -46,6 +48,7 @@ func (*Registration) Type() MessageType { return TypeRegistration }
 func (m *Registration) VisitFields(c *wire.Codec) {
 	m.Member.VisitFields(c)
 	visitTypeSettings(c, m.Member)
+	m.LatestFormat.VisitTrailingField(c)
 }
 
 // Intent is what a node asks to become of its membership.
@@ -103,8 +106,6 @@ type HeartbeatAck struct {
 	Notice string
 	// NeedsHeartbeat asks for a heartbeat at once. The acknowledgment then repeats an earlier one.
 	NeedsHeartbeat bool
-	// ClusterVersion tells a store the lowest protocol version of any member. It is zero while one is unknown.
-	ClusterVersion uint32
 }
 
 func (*HeartbeatAck) Type() MessageType { return TypeHeartbeatAck }
@@ -118,15 +119,7 @@ func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &m.NeedsHeartbeat)
 	}
-	// Release 0.2.0 has a number and a list here. A later sender leaves both empty.
-	var unusedListLength uint32
-	if c.HasMore() {
-		wire.Uint(c, new(uint64))
-		wire.Uint(c, &unusedListLength)
-	}
-	if unusedListLength == 0 && c.HasMore() {
-		wire.Uint(c, &m.ClusterVersion)
-	}
+	// Earlier releases read up to three more fields here, so a new field must not take their positions.
 }
 
 // ViewRequest asks for a [ViewSnapshot]. Either end sends it when the other has a

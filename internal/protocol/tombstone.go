@@ -6,9 +6,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// PruningVersion is the lowest protocol version whose stores and hosts know a [Tombstone].
-const PruningVersion = 2
-
 // Tombstone is all that remains of a shard's pruned rooms. It refuses at least what their headers refused.
 // It is immutable, and nil for a shard that has had no OpSweep.
 type Tombstone struct {

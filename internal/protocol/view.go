@@ -16,6 +16,9 @@ type View struct {
 	Shards []ShardPlacement
 	// IsolatedRooms is sorted by room.
 	IsolatedRooms []IsolatedRoom
+	// Format is the newest format that a node may write. Every member reads it, and so does every
+	// member of a later view. It is zero until a controller that knows of formats has set it.
+	Format Format
 }
 
 // DataShardCount returns the number of shards that rooms hash to.

@@ -19,6 +19,8 @@ type ViewDelta struct {
 	// ReleasedRooms and IsolatedRooms change [View.IsolatedRooms] in the same way.
 	ReleasedRooms []RoomID
 	IsolatedRooms []IsolatedRoom
+	// Format is that of the resulting view, also if it is unchanged.
+	Format Format
 }
 
 func (*ViewDelta) Type() MessageType { return TypeViewDelta }
@@ -34,9 +36,10 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 		wire.List(c, &d.IsolatedRooms)
 	}
 	visitTypeSettings(c, d.Members...)
+	d.Format.VisitTrailingField(c)
 }
 
-// IsEmpty reports whether d changes nothing but the version.
+// IsEmpty reports whether d changes no member, shard or isolated room.
 func (d *ViewDelta) IsEmpty() bool {
 	return len(d.Removed)+len(d.Members)+len(d.Shards)+len(d.ReleasedRooms)+len(d.IsolatedRooms) == 0
 }
@@ -69,7 +72,10 @@ func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
 		}
 		shards[change.Shard] = change.Placement
 	}
-	return &View{Cluster: d.Cluster, Version: d.Version, Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms)}, nil
+	return &View{
+		Cluster: d.Cluster, Version: d.Version, Format: d.Format,
+		Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms),
+	}, nil
 }
 
 // ShardChange replaces the placement of a shard.

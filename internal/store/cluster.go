@@ -91,13 +91,13 @@ func (s *Store) finishSave(view *protocol.View, err error) {
 	}
 }
 
-// hasSameStorage reports whether a and b have the same stores and shards. Most views
+// hasSameStorage reports whether a and b have the same format, stores and shards. Most views
 // change only hosts, and saving those would delay the log's syncs during a deploy.
 func hasSameStorage(a, b *protocol.View) bool {
 	listStores := func(view *protocol.View) []protocol.Member {
 		return slices.DeleteFunc(slices.Clone(view.Members), func(member protocol.Member) bool { return member.Role != protocol.RoleStore })
 	}
-	return reflect.DeepEqual(a.Shards, b.Shards) && reflect.DeepEqual(listStores(a), listStores(b))
+	return a.Format == b.Format && reflect.DeepEqual(a.Shards, b.Shards) && reflect.DeepEqual(listStores(a), listStores(b))
 }
 
 func (s *Store) updateReplicaView() {

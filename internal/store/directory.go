@@ -104,6 +104,8 @@ func (d *dataDirectory) loadView() (*protocol.View, error) {
 	switch stored := d.saved; {
 	case !stored.isReadable():
 		return nil, fmt.Errorf("it has format version %d, and this build reads version %d", stored.formatVersion, roomstate.PrunedFormatVersion)
+	case stored.view != nil && stored.view.Format > protocol.LatestFormat:
+		return nil, fmt.Errorf("its cluster stores data in format %d, and this build reads only format %d", stored.view.Format, protocol.LatestFormat)
 	case stored.node != d.config.ID:
 		return nil, fmt.Errorf("it belongs to node %q, not to %q", stored.node, d.config.ID)
 	case len(copies) < len(identityFiles):

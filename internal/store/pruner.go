@@ -24,7 +24,7 @@ type pruner struct {
 
 func (p *pruner) startStep() {
 	s := p.store
-	if p.leader != nil || s.agent.GetClusterVersion() < protocol.PruningVersion {
+	if p.leader != nil || s.cluster.view == nil || s.cluster.view.Format < protocol.FormatTombstones {
 		return
 	}
 	for _, shard := range slices.Sorted(maps.Keys(s.leaders)) {

@@ -32,13 +32,13 @@ func TestPruningWaitsForEveryMemberToUpgradeAndSurvivesALeaderChange(t *testing.
 		c.waitUntil(func() bool { return answerCount == roomCount })
 		return count
 	}
-	c.controller.ClusterVersion = protocol.PruningVersion - 1
+	c.controller.ApplyDelta(protocol.ViewDelta{Format: protocol.FormatInitial})
 	c.executeAll(acquires...)
 	c.executeAll(releases...)
 	c.world.RunFor(4 * interval)
 	require.Equal(t, roomCount, countRooms())
 
-	c.controller.ClusterVersion = protocol.PruningVersion
+	c.controller.ApplyDelta(protocol.ViewDelta{Format: protocol.FormatTombstones})
 	c.world.RunFor(interval / 2)
 	require.Equal(t, roomCount, countRooms())
 	c.world.RunFor(interval/2 + 400*time.Millisecond)

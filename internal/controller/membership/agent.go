@@ -81,7 +81,6 @@ type Agent struct {
 	activeController *controllerLink
 	// unansweredTicks counts the heartbeats since an active controller answered.
 	unansweredTicks int
-	clusterVersion  uint32
 	notice          string
 	onLeft          func()
 }
@@ -129,9 +128,6 @@ func (a *Agent) IsDegraded() bool {
 // LastConfirmed returns the latest time at which the active controller is known
 // to have counted this incarnation as a member, or zero.
 func (a *Agent) LastConfirmed() env.Instant { return a.lastConfirmed }
-
-// GetClusterVersion returns the last [protocol.HeartbeatAck.ClusterVersion] of an active controller.
-func (a *Agent) GetClusterVersion() uint32 { return a.clusterVersion }
 
 // Notice returns the controller's reason for not granting admission or a drain, or "".
 func (a *Agent) Notice() string { return a.notice }

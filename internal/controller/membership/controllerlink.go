@@ -42,7 +42,7 @@ func (c *controllerLink) maintainLink() bool {
 	c.lastReport, c.skippableTicks, c.isViewRequested = nil, 0, false
 	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
 	c.link.TolerateSlowPeer()
-	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf()})
+	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf(), LatestFormat: protocol.LatestFormat})
 	return true
 }
 
@@ -132,7 +132,6 @@ func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 		neededController := a.needsController()
 		a.activeController, a.unansweredTicks = c, 0
 		a.lastActiveAck = env.Instant(ack.SentAt).Add(-ack.EpochAge)
-		a.clusterVersion = ack.ClusterVersion
 		if neededController {
 			a.sendHeartbeats() // withdraws the request before another standby acts on it
 		}

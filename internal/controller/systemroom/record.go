@@ -23,12 +23,15 @@ type viewHeader struct {
 	format  uint32
 	cluster protocol.ClusterID
 	version protocol.ViewVersion
+	// clusterFormat is [protocol.View.Format], whereas format is the version of the system room's own records.
+	clusterFormat protocol.Format
 }
 
 func (h *viewHeader) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &h.format)
 	wire.Fixed64(c, &h.cluster)
 	wire.Uint(c, &h.version)
+	h.clusterFormat.VisitTrailingField(c)
 }
 
 // encodeDelta returns the writes that apply delta to the system room.
@@ -37,7 +40,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	putValue := func(key []byte, value wire.Value) {
 		writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: key, Value: wire.Append(nil, value)})
 	}
-	putValue([]byte(headerKey), &viewHeader{recordFormat, delta.Cluster, delta.Version})
+	putValue([]byte(headerKey), &viewHeader{recordFormat, delta.Cluster, delta.Version, delta.Format})
 	for _, id := range delta.Removed {
 		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(protocol.MemberKeyPrefix + id)})
 	}
@@ -58,7 +61,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 
 // encodeView returns the writes that replace the content of the system room with view.
 func encodeView(view *protocol.View) []protocol.Write {
-	delta := protocol.ViewDelta{Cluster: view.Cluster, Version: view.Version, Members: view.Members, IsolatedRooms: view.IsolatedRooms}
+	delta := protocol.ViewDelta{Cluster: view.Cluster, Version: view.Version, Format: view.Format, Members: view.Members, IsolatedRooms: view.IsolatedRooms}
 	for shard, placement := range view.Shards {
 		delta.Shards = append(delta.Shards, protocol.ShardChange{Shard: protocol.ShardID(shard), Placement: placement})
 	}
@@ -76,7 +79,11 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 			if header.format != recordFormat {
 				return fmt.Errorf("the system room has format %d, and this build supports only format %d", header.format, recordFormat)
 			}
+			if header.clusterFormat > protocol.LatestFormat {
+				return fmt.Errorf("the cluster stores data in format %d, and this build reads only format %d", header.clusterFormat, protocol.LatestFormat)
+			}
 			view.Cluster, view.Version = header.cluster, header.version
+			view.Format = header.clusterFormat
 		case strings.HasPrefix(key, protocol.MemberKeyPrefix):
 			var registration protocol.Registration
 			err = wire.Decode(entry.Value, &registration)

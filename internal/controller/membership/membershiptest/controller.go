@@ -16,8 +16,6 @@ import (
 // Controller grants every admission, drain and leave at once. It has no store
 // and no failure detector: the test changes the view.
 type Controller struct {
-	// ClusterVersion is sent with each acknowledgment.
-	ClusterVersion uint32
 	// WithholdsDrains makes requests for a drain wait.
 	WithholdsDrains bool
 	// Registrations and Reports hold the latest message of each node.
@@ -69,6 +67,7 @@ func (c *Controller) SetView(view *protocol.View) {
 // ApplyDelta publishes the next view. It sets the Cluster and Version of delta.
 func (c *Controller) ApplyDelta(delta protocol.ViewDelta) {
 	delta.Cluster, delta.Version = c.view.Cluster, c.view.Version+1
+	delta.Format = max(delta.Format, c.view.Format)
 	view, err := delta.ApplyTo(c.view.View)
 	if err != nil {
 		panic(err)
@@ -120,7 +119,7 @@ func (c *Controller) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.OrderReply:
 		c.replies[message.ID](message)
 	case *protocol.Heartbeat:
-		ack := &protocol.HeartbeatAck{SentAt: message.SentAt, ClusterVersion: c.ClusterVersion}
+		ack := &protocol.HeartbeatAck{SentAt: message.SentAt}
 		if c.view != nil {
 			c.grantIntent(l.Peer(), message)
 			ack.View, ack.IsActive = c.view.Version, true
