@@ -42,6 +42,7 @@ type testStream struct {
 	withholdsAcks bool
 
 	eventIntervalMilliseconds uint32
+	outputsMessageCount       int
 
 	isAttached  bool
 	watermark   uint64
@@ -168,6 +169,7 @@ func (s *testStream) handleDetach(detach *protocol.Detach) {
 
 func (s *testStream) handleOutputs(message *protocol.Outputs) {
 	s.eventIntervalMilliseconds = message.EventIntervalMilliseconds
+	s.outputsMessageCount++
 	for _, output := range message.Outputs {
 		require.Greater(s.gateway.cluster.t, output.Seq, s.attach.OutputAck)
 		s.outputs, s.attach.OutputAck = append(s.outputs, output), output.Seq

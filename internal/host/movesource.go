@@ -139,6 +139,7 @@ func (m *outgoingMove) transferOwnership() {
 		r.submitCommit()
 	}
 	r.phase = phaseLeaving
+	r.releaseHeldOutput()
 	command := protocol.Command{
 		Operation: protocol.OpTransfer, Owner: m.target.incarnation, View: m.admission.View, Activation: m.admission.Activation,
 	}

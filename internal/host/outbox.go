@@ -37,19 +37,31 @@ func (s *stream) isSubscribed() bool {
 	return s.link != nil && s.progress.IsStored() && !s.isEnding
 }
 
-// flushOutputs sends the stream whatever it lacks, as far as its link allows.
+// flushOutputs sends the stream whatever it lacks, as far as its link and its pacer allow.
 func (s *stream) flushOutputs() {
 	if !s.isSubscribed() || len(s.listLostReplies()) > 0 {
 		return
 	}
+	if (s.room.outbox.HasUnreadOutputs(&s.cursor) || s.hasHeldPresence()) && s.holdUntilRoundEnd() {
+		return
+	}
+	wasHolding := s.pacer.stopHolding()
+	hasWritten := false
 	for s.room.outbox.HasUnreadOutputs(&s.cursor) || s.progress.HasUnreportedProgress() || s.hasNewPeer() {
 		if s.blockIfCongested() {
 			return
 		}
-		s.sendOutputs()
+		hasWritten = s.sendOutputs() || hasWritten
 	}
 	if s.needsPresence && !s.blockIfCongested() {
 		s.sendAllPresence()
+	}
+	if s.hasHeldPresence() && !s.blockIfCongested() {
+		s.sendHeldPresence()
+		hasWritten = true
+	}
+	if hasWritten {
+		s.startRound(wasHolding)
 	}
 }
 
@@ -65,20 +77,22 @@ func (s *stream) blockIfCongested() bool {
 	return s.isBlocked
 }
 
-// sendOutputs sends one message of committed outputs.
-func (s *stream) sendOutputs() {
+// sendOutputs sends one message of committed outputs, and reports whether that causes a write.
+func (s *stream) sendOutputs() (isUrgent bool) {
 	box, message := &s.room.outbox, &s.room.host.outputsMessage
 	message.Outputs = box.ReadOutputs(message.Outputs, &s.cursor, s.getState().Gateway, targetMessageBytes)
 	message.StreamHeader, message.StreamCount = s.buildHeader(), uint32(len(s.room.streams))
 	message.EventIntervalMilliseconds = s.room.getEventIntervalMilliseconds()
 	hasProgress, isUrgent := s.progress.FillReport(message, box.HasUnreadOutputs(&s.cursor))
-	if isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, box.IsUrgent) {
+	isUrgent = isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, box.IsUrgent)
+	if isUrgent {
 		s.link.Send(message)
 	} else if hasProgress || len(message.Outputs) > 0 {
 		s.link.SendLazily(message)
 	}
 	s.wasOnlyStream = message.StreamCount == 1
 	message.Outputs = slicesx.Truncate(message.Outputs)
+	return isUrgent
 }
 
 // trimOutbox removes the segments that every stream has, and then the oldest ones
@@ -88,6 +102,9 @@ func (r *room) trimOutbox() {
 	settledSeq, limit := r.streams.getSettledSeq(), h.config.MaxOutboxBytes
 	if h.outboxBytes > maxHostOutboxBytes {
 		limit = min(limit, minOutboxBytes)
+	}
+	if box.GetSize() > limit {
+		r.releaseHeldOutput() // a stream loses the outputs that are trimmed before it has sent them
 	}
 	// A room that is leaving can no longer record what its streams lose.
 	for r.phase == phaseServing {

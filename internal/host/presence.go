@@ -7,6 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/host/presence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // applyPresence records the values that turns set, and sends them without waiting for the commit.
@@ -89,12 +90,49 @@ func (r *room) broadcastPresence(values []protocol.PresenceValue) {
 		return
 	}
 	for _, s := range r.streams {
-		if !s.isSubscribed() || s.needsPresence || s.blockIfCongested() {
+		switch {
+		case !s.isSubscribed() || s.needsPresence || s.blockIfCongested():
 			s.needsPresence = true
-		} else if slices.ContainsFunc(values, s.lacksPresence) {
+		case !slices.ContainsFunc(values, s.lacksPresence):
+		case slices.ContainsFunc(values, s.acknowledgesPresence):
+			// A PresenceAck covers every lower version, so none of these values may be held while a later one is sent.
 			s.sendPresence(values)
+		case s.pacer == nil:
+			s.sendPresence(values)
+			s.startRound(false)
+		default:
+			s.holdPresence(values)
+			s.flushOutputs()
 		}
 	}
+}
+
+// acknowledgesPresence reports whether a handler set value for one of the stream's own sockets.
+func (s *stream) acknowledgesPresence(value protocol.PresenceValue) bool {
+	return !value.IsRelayed() && value.Source.Gateway == s.getState().Gateway
+}
+
+func (s *stream) holdPresence(values []protocol.PresenceValue) {
+	for _, value := range values {
+		if s.lacksPresence(value) {
+			s.pacer.heldPresence.Add(value.Source)
+		}
+	}
+}
+
+func (s *stream) hasHeldPresence() bool { return s.pacer != nil && len(s.pacer.heldPresence.Items) > 0 }
+
+// sendHeldPresence sends the current value of each held socket. One that has closed meanwhile has none.
+func (s *stream) sendHeldPresence() {
+	sources := s.pacer.heldPresence.Items
+	s.pacer.heldPresence = slicesx.OrderedSet[protocol.SocketKey]{}
+	values := make([]protocol.PresenceValue, 0, len(sources))
+	for _, source := range sources {
+		if value := s.room.presence.FindValue(source); value != nil {
+			values = append(values, *value)
+		}
+	}
+	s.sendPresenceInChunks(values)
 }
 
 func (s *stream) lacksPresence(value protocol.PresenceValue) bool {
@@ -102,13 +140,17 @@ func (s *stream) lacksPresence(value protocol.PresenceValue) bool {
 }
 
 func (s *stream) sendAllPresence() {
-	const valuesPerMessage = targetMessageBytes / protocol.MaxPresenceSize
 	s.needsPresence = false
 	var uncommitted *presence.Uncommitted
 	if a := s.room.activity; a != nil {
 		uncommitted = &a.presence
 	}
-	for chunk := range slices.Chunk(s.room.presence.ListValues(uncommitted), valuesPerMessage) {
+	s.sendPresenceInChunks(s.room.presence.ListValues(uncommitted))
+}
+
+func (s *stream) sendPresenceInChunks(values []protocol.PresenceValue) {
+	const valuesPerMessage = targetMessageBytes / protocol.MaxPresenceSize
+	for chunk := range slices.Chunk(values, valuesPerMessage) {
 		s.sendPresence(chunk)
 	}
 }

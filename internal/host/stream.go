@@ -16,6 +16,7 @@ type stream struct {
 	link     *gatewayLink // nil while the stream is detached
 	progress watermark.Progress
 	cursor   outbox.Cursor
+	pacer    *outputPacer // nil until the first round of this attachment
 
 	eventParts                [][]byte // of a large event
 	repeatedSeq               uint64   // the last query that was queued again
@@ -122,6 +123,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	}
 	g.Send(attached)
 	s.flushOutputs()
+	s.resetPacer() // the replay must not delay the first new output after a handoff
 	r.trimOutbox()
 }
 
@@ -138,6 +140,7 @@ func (s *stream) detachLink(message protocol.Detach) {
 func (s *stream) clearLink() {
 	if s.link != nil {
 		delete(s.link.streams, s.getState().ID)
+		s.resetPacer()
 		s.link, s.isBlocked, s.eventParts = nil, false, nil
 	}
 }

@@ -42,6 +42,8 @@ const (
 	MaxReplayEvents = 64
 	// StallTimeout bounds the age of an accepted frame of an open socket, and a gateway's lag behind a room's output.
 	StallTimeout = 10 * time.Second
+	// BurstWriteCount is the number of writes to an idle room's sockets that a gateway makes without pacing.
+	BurstWriteCount = 64
 	// MaxPresenceDelay is how long presence waits to share a write at full CPU pressure, in a host and again in a gateway.
 	MaxPresenceDelay = 50 * time.Millisecond
 )

@@ -14,13 +14,12 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
 	// MaxRoundDuration keeps a round far below protocol.StallTimeout, even behind a standing queue.
 	MaxRoundDuration = time.Second
-	// burstWriteCount writes are never delayed in a room that has been idle.
-	burstWriteCount = 64
 
 	// The CPU cost of a visit is counted in bytes copied. A system call costs about as
 	// much as writeCost bytes, and a socket with nothing to write visitCost.
@@ -123,7 +122,7 @@ func (s *Scheduler) serveRoom(room queuedRoom) {
 	// Without maxRound, even the delay of an idle network would slow a room with thousands of sockets.
 	maxRound := min(s.targetRound*delay/targetDelay, MaxRoundDuration)
 	writeInterval := min(delay*pacedCount, maxRound/socketCount)
-	room.virtualTime = max(room.virtualTime, now.Add(-delay-burstWriteCount*writeInterval))
+	room.virtualTime = max(room.virtualTime, now.Add(-delay-protocol.BurstWriteCount*writeInterval))
 	for cost := 0; cost < maxRoomCost; {
 		if room.virtualTime > now {
 			s.delayRoom(room, now, max(delay, probeSize*writeInterval/pacedCount)) // several writes share the wake-up

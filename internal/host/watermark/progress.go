@@ -115,9 +115,14 @@ func (p *Progress) FillReport(message *protocol.Outputs, hasUnsentOutputs bool) 
 		return false, false
 	}
 	message.Watermark, message.HandledSeq = p.committedSeq, p.getHandledSeq()
-	isNew, isUrgent = p.HasUnreportedProgress(), p.committedSeq > max(p.sentWatermark, p.sentHandledSeq)
+	isNew, isUrgent = p.HasUnreportedProgress(), p.HasUrgentProgress()
 	p.sentWatermark, p.sentHandledSeq = message.Watermark, max(p.sentHandledSeq, message.HandledSeq)
 	return isNew, isUrgent
+}
+
+// HasUrgentProgress reports whether an event has committed whose answer the gateway still waits for.
+func (p *Progress) HasUrgentProgress() bool {
+	return p.committedSeq > max(p.sentWatermark, p.sentHandledSeq)
 }
 
 func (p *Progress) getHandledSeq() uint64 {
