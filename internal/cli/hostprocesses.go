@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -60,6 +61,12 @@ func addHostProcesses(command *nodeCommand, config *host.Config) *hostProcesses 
 	flags.Var(newDurationValue(&p.taskComputeTimeout), "task-compute-timeout", "time for which the tasks of one room may together compute without blocking")
 	flags.Var(newSizeValue(&p.maxMemoryBytes), "max-memory-bytes",
 		"resident memory at which the host is killed (default 95% of the cgroup's limit or the machine's memory, or less below 5GiB)")
+	defaults := host.DefaultConfig()
+	config.MaxCacheBytes, config.MaxBlobBytes = 0, 0 // applyMemoryLimit chooses their defaults
+	flags.Var(newSizeValue(&config.MaxCacheBytes), "max-cache-bytes",
+		"cached state above which the least recently used rooms hibernate (default "+formatSize(defaults.MaxCacheBytes)+", at most a third of --max-memory-bytes)")
+	flags.Var(newSizeValue(&config.MaxBlobBytes), "max-blob-bytes",
+		"total of the large sends that gateways have not read yet (default "+formatSize(defaults.MaxBlobBytes)+", at most a quarter of --max-memory-bytes)")
 	flags.Var(newCountValue(&p.maxIsolatedProcesses), "max-isolated-processes", "most isolated rooms with a process of their own; the others share one")
 	flags.Var(newSizeValue(&p.maxIsolatedMemoryBytes), "max-isolated-memory-bytes",
 		"total resident memory of those processes (default "+formatSize(defaultMaxIsolatedMemoryBytes)+", at most a quarter of --max-memory-bytes)")
@@ -91,6 +98,16 @@ func (p *hostProcesses) applyDefaults() error {
 	return nil
 }
 
+// applyMemoryLimit keeps garbage, caches and unread frames from taking the host to its memory limit.
+func (p *hostProcesses) applyMemoryLimit() {
+	// The rest is for what the collector does not count, and for allocations during a collection.
+	collectorLimit := int64(p.maxMemoryBytes / 8 * 7)
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), collectorLimit)) // GOMEMLIMIT may be lower
+	defaults := host.DefaultConfig()
+	p.config.MaxCacheBytes = cmp.Or(p.config.MaxCacheBytes, min(defaults.MaxCacheBytes, p.maxMemoryBytes/3))
+	p.config.MaxBlobBytes = cmp.Or(p.config.MaxBlobBytes, min(defaults.MaxBlobBytes, p.maxMemoryBytes/4))
+}
+
 // startHost must be called on loop.
 func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error) {
 	if err := p.applyDefaults(); err != nil {
@@ -100,7 +117,11 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 	if err != nil {
 		return nil, err
 	}
+	p.applyMemoryLimit()
 	config := *p.config
+	if config.MeasureUsage, err = host.NewUsageMeter(config.MeasureCPU); err != nil {
+		return nil, err
+	}
 	reportFault := func(fault app.Fault) { loop.Post(func() { started.ReportFault(fault) }) }
 	recorder := evidence.NewRecorder(config.Application, table)
 	application := sandbox.NewApplication(recorder, sandbox.Config{

@@ -72,21 +72,14 @@ func newHostCommand(application app.Application) *cobra.Command {
 	config.Application = application
 	config.RequestExit = func(reason error) { c.exitRequests <- reason }
 	processes := addHostProcesses(c, &config)
-	c.start = func(loops []env.Loop) (_ node.Node, err error) {
-		if config.MeasureUsage, err = host.NewUsageMeter(config.MeasureCPU); err != nil {
-			return nil, err
-		}
-		return processes.startHost(loops[0])
-	}
+	c.start = func(loops []env.Loop) (node.Node, error) { return processes.startHost(loops[0]) }
 	flags := c.Flags()
 	flags.Var(newDurationValue(&config.IdleTimeout), "idle-timeout", "time without an event after which a room leaves memory")
 	flags.Var(newDurationValue(&config.TurnTimeout), "turn-timeout", "time limit for one handler")
 	flags.Var(newDurationValue(&config.ShutdownTimeout), "shutdown-timeout", "time without progress after which the drain of SIGTERM fails")
 	flags.DurationVar(&config.PresenceDelay, "presence-delay", 0, "time for which presence may wait to share a packet to a gateway; at most 50ms")
 	flags.Var(newCountValue(&config.MaxRooms), "max-rooms", "most rooms, including hibernated ones")
-	flags.Var(newSizeValue(&config.MaxCacheBytes), "max-cache-bytes", "cached state above which the least recently used rooms hibernate")
 	flags.Var(newSizeValue(&config.MaxOutboxBytes), "max-outbox-bytes", "output that one room retains for gateways that are behind")
-	flags.Var(newSizeValue(&config.MaxBlobBytes), "max-blob-bytes", "total of the large sends that gateways have not read yet")
 	flags.Var(newCountValue(&config.MoveRate), "move-rate", "most moves per second")
 	addMoveTraceFlag(c.Command, &config)
 	flags.BoolVar(&config.ColdHandoff, "cold-handoff", false, "reload moved rooms from the store, for comparison in benchmarks")
