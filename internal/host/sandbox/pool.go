@@ -34,20 +34,24 @@ type pool struct {
 }
 
 // addInstance gives room a process of its own if there is capacity, and else the shared one.
-// If mayReplace is set, it makes capacity by ending the least recently used process that runs no turn.
-func (p *pool) addInstance(room protocol.RoomID, mayReplace bool) (_ *remoteInstance, err error) {
+// It makes capacity by ending the least recently used process that runs no turn and whose owner satisfies mayReplace.
+func (p *pool) addInstance(room protocol.RoomID, mayReplace func(owner protocol.RoomID) bool) (_ *remoteInstance, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var chosen *process
-	var dedicated []*process
+	var replaceable []*process
+	dedicatedCount := 0
 	for _, candidate := range p.processes {
 		if candidate.owner == "" {
 			chosen = candidate
-		} else {
-			dedicated = append(dedicated, candidate)
+			continue
+		}
+		dedicatedCount++
+		if candidate.use != useTurn && mayReplace(candidate.owner) {
+			replaceable = append(replaceable, candidate)
 		}
 	}
-	if len(dedicated) < p.config.MaxProcesses || mayReplace && p.endLeastUsed(dedicated) {
+	if dedicatedCount < p.config.MaxProcesses || p.endLeastUsed(replaceable) {
 		chosen, err = p.addProcess(room)
 	} else if chosen == nil {
 		chosen, err = p.addProcess("")
@@ -63,12 +67,12 @@ func (p *pool) addInstance(room protocol.RoomID, mayReplace bool) (_ *remoteInst
 
 // endLeastUsed needs the mutex.
 func (p *pool) endLeastUsed(candidates []*process) (isEnded bool) {
+	if len(candidates) == 0 {
+		return false
+	}
 	leastUsed := slices.MinFunc(candidates, func(a, b *process) int {
 		return cmp.Or(cmp.Compare(a.use, b.use), cmp.Compare(a.lastUseNumber, b.lastUseNumber))
 	})
-	if leastUsed.use == useTurn {
-		return false
-	}
 	p.endProcess(leastUsed, evidence.Crash{})
 	return true
 }

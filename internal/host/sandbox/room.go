@@ -16,14 +16,15 @@ var errClosed = errors.New("the host has closed the room's instance")
 
 // room switches between an instance in the host and one in a child process.
 type room struct {
-	// Room is the instance in the host. It runs no application code while isRemote is set.
+	// Room is the instance in the host. While isRemote is set, it runs no application code, and its
+	// cache is empty between turns, because it does not see the writes of the child process.
 	app.Room
 	application *Application
-	// isIsolated and isConfirmed are the room's entry in isolation.
-	isolation               *map[protocol.RoomID]bool
-	isIsolated, isConfirmed bool
-	isRemote                bool
-	// needsOwnProcess says that the room may have ended the shared process.
+	// isIsolated says that the room has an entry in isolation.
+	isolation  *map[protocol.RoomID]bool
+	isIsolated bool
+	isRemote   bool
+	// needsOwnProcess says that the room may have ended a process, by a crash or a timeout.
 	needsOwnProcess bool
 	config          app.RoomConfig
 
@@ -36,7 +37,7 @@ type room struct {
 func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	if isolation := r.application.isolation.Load(); isolation != r.isolation {
 		r.isolation = isolation
-		r.isConfirmed, r.isIsolated = (*isolation)[r.config.ID]
+		_, r.isIsolated = (*isolation)[r.config.ID]
 	}
 	// A released room first receives the results of its tasks.
 	if r.isRemote != r.isIsolated && (r.remote == nil || r.remote.taskCount == 0) {
@@ -66,10 +67,11 @@ func (r *room) isLostResult(event *app.Event) bool {
 	return r.isRemote
 }
 
-// runIsolatedTurn repeats the turn if its process ends. The event fails only if it ends a process
-// that has run nothing else, so a task, another room or an operator's signal fails no event.
+// runIsolatedTurn repeats the turn if its process ends. The event fails only if it then also ends a
+// process that has run nothing else, so a task, another room or an operator's signal fails no event.
 func (r *room) runIsolatedTurn(event *app.Event, effects *app.Effects) error {
 	failure := event.Failure
+	isRetry := false
 	for failure == nil && !r.isLostResult(event) {
 		isNew := r.remote == nil
 		if isNew {
@@ -88,13 +90,15 @@ func (r *room) runIsolatedTurn(event *app.Event, effects *app.Effects) error {
 		case crash.Cause == "":
 		case remote.process.owner == "":
 			r.needsOwnProcess = crash.Room == r.config.ID || crash.Room == "" && wasRunning
-		case isNew:
+		case isNew && isRetry:
 			failure = errors.New("the room's process ended: " + crash.Cause)
 		default:
 			r.needsOwnProcess = true
 		}
+		isRetry = isRetry || wasRunning && crash.Cause != ""
 	}
 	if failure != nil {
+		r.needsOwnProcess = true
 		r.closeRemote()
 	}
 	if r.isLostResult(event) {
@@ -132,8 +136,15 @@ func (r *room) assignProcess() (err error) {
 	if r.isClosed {
 		return errClosed
 	}
-	r.remote, err = r.application.pool.addInstance(r.config.ID, r.isConfirmed || r.needsOwnProcess)
+	r.remote, err = r.application.pool.addInstance(r.config.ID, r.mayReplace)
 	return err
+}
+
+// mayReplace reports whether the room may take the process of owner. Confirmation alone does not
+// outrank another confirmed room, or more such rooms than processes would start one for each turn.
+func (r *room) mayReplace(owner protocol.RoomID) bool {
+	isConfirmed := *r.isolation
+	return r.needsOwnProcess || isConfirmed[r.config.ID] && !isConfirmed[owner]
 }
 
 func (r *room) closeRemote() {
@@ -161,6 +172,19 @@ func (r *room) Close() {
 	}
 	r.isClosed = true
 	r.Room.Close()
+}
+
+func (r *room) ImportCache(chunk []byte) error {
+	if r.isRemote {
+		return nil
+	}
+	return r.Room.ImportCache(chunk)
+}
+
+func (r *room) ImportWrites(writes []protocol.Write) {
+	if !r.isRemote {
+		r.Room.ImportWrites(writes)
+	}
 }
 
 func (r *room) EvictIdle() {

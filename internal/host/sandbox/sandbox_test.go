@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -67,7 +68,13 @@ func TestMain(m *testing.M) {
 type handler struct{ roomd.BaseHandler }
 
 func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Frame) (err error) {
-	switch string(frame.Data) {
+	switch command, argument, _ := strings.Cut(string(frame.Data), " "); command {
+	case "kill-once":
+		if os.Mkdir(argument, 0o700) == nil {
+			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+			time.Sleep(time.Hour)
+		}
+		return socket.Send(roomd.Text("survived"))
 	case "pid":
 		return socket.Send(roomd.Text(strconv.Itoa(os.Getpid())))
 	case "append":

@@ -1,0 +1,55 @@
+package sandbox_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestConfirmedRoomsBeyondTheProcessLimitShareOneProcess(t *testing.T) {
+	const maxProcesses = 2
+	f := newFixture(t, maxProcesses)
+	isConfirmed := map[protocol.RoomID]bool{"test/a": true, "test/b": true, "test/c": true, "test/d": true}
+	f.SetIsolatedRooms(isConfirmed)
+	var rooms []testRoom
+	for id := range isConfirmed {
+		rooms = append(rooms, f.openRoom(id))
+	}
+	pids := map[int]bool{}
+	for range 5 {
+		for _, room := range rooms {
+			pids[room.getPID()] = true
+		}
+	}
+	require.Len(t, pids, maxProcesses+1)
+}
+
+func TestConfirmedRoomTakesTheProcessOfASuspect(t *testing.T) {
+	f := newFixture(t, 1)
+	f.SetIsolatedRooms(map[protocol.RoomID]bool{"test/first": false, "test/second": false, "test/faulty": true})
+	first, second, faulty := f.openRoom("test/first"), f.openRoom("test/second"), f.openRoom("test/faulty")
+	require.Equal(t, second.getPID(), first.getPID())
+	require.NotEqual(t, second.getPID(), faulty.getPID())
+}
+
+func TestRoomLeavesTheSharedProcessAfterATimeout(t *testing.T) {
+	f := newFixture(t, 1)
+	f.SetIsolatedRooms(map[protocol.RoomID]bool{"test/first": true, "test/second": true, "test/hung": true})
+	f.openRoom("test/first")
+	second, hung := f.openRoom("test/second"), f.openRoom("test/hung")
+	require.Equal(t, second.getPID(), hung.getPID())
+	timedOut := newFrameEvent(2, "hang")
+	timedOut.Failure = errSentinel
+	hung.ReloadRoom()
+	hung.RunTurn(timedOut)
+	require.NotEqual(t, second.getPID(), hung.getPID())
+}
+
+func TestOneKillOfANewProcessFailsNoEvent(t *testing.T) {
+	room := newFixture(t, 1, "test/room").openRoom("test/room")
+	room.ReloadRoom()
+	require.Equal(t, "survived", room.requestText("kill-once "+filepath.Join(t.TempDir(), "killed")))
+}
