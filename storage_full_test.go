@@ -83,3 +83,16 @@ func TestFullStoragePostponesEventsWithoutASender(t *testing.T) {
 	require.Equal(t, []string{"/ close ann 1000", "/ alarm 0"}, events[:2])
 	require.Contains(t, events[2], "task echo")
 }
+
+func TestDeleteSucceedsOnFullStorageAfterAPostponedClose(t *testing.T) {
+	host, handler := newHost()
+	handler.onClose = func(object roomd.Object, _ roomd.Socket) error { return putValue(object) }
+	host.RunTurn(newOpenEvent(1, protocol.Request{}))
+	runOnFullStorage(t, host, newCloseEvent(1))
+
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, root.Delete()
+	}
+	request := app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventRequest, Socket: 2, Request: &protocol.Request{}}}
+	require.EqualValues(t, http.StatusOK, runOnFullStorage(t, host, request)[0].Status)
+}

@@ -94,12 +94,25 @@ func (c *Cache) DeleteRange(start, end string) Replaced {
 	return c.logWrite(protocol.WriteDeleteRange, start, end)
 }
 
-// AppendWrites appends the logged writes to writes. Their byte slices are immutable.
+// AppendWrites appends the logged writes to writes. Their byte slices are immutable. It omits each put
+// that a later range deletion covers, so that deleting what was just written needs no space on a full disk.
 func (c *Cache) AppendWrites(writes []protocol.Write) []protocol.Write {
-	for index := range c.log {
+	var deleted *rangeSet // nil for most turns
+	firstIndex := len(writes)
+	for index := len(c.log) - 1; index >= 0; index-- {
 		write := &c.log[index]
+		switch {
+		case write.kind == protocol.WriteDeleteRange:
+			if deleted == nil {
+				deleted = new(rangeSet)
+			}
+			deleted.add(write.key, write.value)
+		case write.kind == protocol.WritePut && deleted != nil && deleted.contains(write.key):
+			continue
+		}
 		writes = append(writes, protocol.Write{Kind: write.kind, Key: ViewBytes(write.key), Value: ViewBytes(write.value)})
 	}
+	slices.Reverse(writes[firstIndex:])
 	return writes
 }
 
