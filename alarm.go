@@ -78,9 +78,13 @@ func (r *room) runAlarm(due timer) error {
 }
 
 // retryAlarm works on the stored record, because loading the object may be what failed.
-func (r *room) retryAlarm(due timer) {
+func (r *room) retryAlarm(due timer, isBlockedByMigration bool) {
 	var record objectRecord
 	if !r.readRecord(due.subject+objectRecordInfix, &record) || record.alarmTime != due.time {
+		return
+	}
+	if isBlockedByMigration {
+		r.replaceAlarm(due.subject, &record, r.turn.getMigrationRetryTime(), record.alarmRetryCount)
 		return
 	}
 	if record.alarmRetryCount == MaxAlarmRetries {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -54,13 +55,14 @@ func (o Object) BroadcastTo(recipients Recipients, frame Frame) error {
 
 // ListSockets iterates over the object's open sockets (see [Object.Broadcast]) that
 // have tag, or over all of them if tag is empty. An error is the last element.
+// Within [Type.Migrate], it includes the closed sockets that await [Handler.OnClose].
 func (o Object) ListSockets(tag string) iter.Seq2[Socket, error] {
 	return func(yield func(Socket, error) bool) {
 		if err := cmp.Or(o.checkHandle(), checkLimit("tag size", len(tag), MaxTagSize)); err != nil {
 			yield(Socket{}, err)
 			return
 		}
-		for socket := range o.state.scanSockets(tag) {
+		for socket := range o.state.scanVisibleSockets(tag) {
 			if !yield(socket.newHandle(), nil) {
 				return
 			}
@@ -82,7 +84,7 @@ func (o Object) GetSocket(id string) (Socket, error) {
 	if _, err := fmt.Sscanf(id, socketIDFormat, &address.Gateway, &address.stream, &address.ID); err != nil {
 		return Socket{}, ErrNotFound
 	}
-	socket := o.state.room.findSocket(address)
+	socket := o.state.findVisibleSocket(address)
 	if socket == nil || socket.id != id || !strings.HasPrefix(socket.record.objectPrefix, o.state.prefix) {
 		return Socket{}, ErrNotFound
 	}
@@ -125,6 +127,9 @@ func (s *socketState) listScopedTags() (scopedTags []string) {
 
 // publishTags adds the socket's tags to the index and sends them to its gateway.
 func (s *socketState) publishTags() {
+	if s.isClosed {
+		return
+	}
 	scopedTags := s.listScopedTags()
 	for _, scopedTag := range scopedTags {
 		s.room.putKey(scopedTag+s.address.toKey(), "")
@@ -150,4 +155,30 @@ func (o *objectState) scanSockets(tag string) iter.Seq[*socketState] {
 			}
 		}
 	}
+}
+
+// scanVisibleSockets yields the open sockets, and then those of listClosingSockets.
+func (o *objectState) scanVisibleSockets(tag string) iter.Seq[*socketState] {
+	return func(yield func(*socketState) bool) {
+		closing := o.listClosingSockets(tag) // first, or a socket that the caller closes would be yielded twice
+		for socket := range o.scanSockets(tag) {
+			if !yield(socket) {
+				return
+			}
+		}
+		slices.Values(closing)(yield)
+	}
+}
+
+// findVisibleSocket returns the open socket at address, or one of listClosingSockets, or nil.
+func (o *objectState) findVisibleSocket(address socketAddress) *socketState {
+	if socket := o.room.findSocket(address); socket != nil {
+		return socket
+	}
+	for _, socket := range o.listClosingSockets("") {
+		if socket.address == address {
+			return socket
+		}
+	}
+	return nil
 }

@@ -69,21 +69,27 @@ func (r *room) dispatchEvent(event *app.Event) error {
 // handleFailure consumes an event whose turn was rolled back because of cause.
 func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error) {
 	r.reportFailure(cause, effects)
+	if event.Kind == app.EventAlarm && isRootMigrationFailure(cause) {
+		postponeTimers(event, effects, migrationRetryDelay)
+		return
+	}
 	// Closing the sender of a frame is a new event, whose handler is still owed a run.
+	closeFailure := cause
 	if isInput(event, protocol.EventFrame) {
-		err := r.runTransaction(event, effects, func() error {
+		closeFailure = r.runTransaction(event, effects, func() error {
 			if r.consumeEvent(event, cause); event.Failure != nil || event.IsStorageFull {
 				r.deferCloseHandlers()
 			}
 			return r.runCloseHandlers()
 		})
-		if err == nil {
+		if closeFailure == nil {
 			return
 		}
-		r.reportFailure(err, effects)
+		r.reportFailure(closeFailure, effects)
 	}
 	err := r.runTransaction(event, effects, func() error {
 		r.consumeEvent(event, cause)
+		r.postponeBlockedCloses(event, closeFailure)
 		return nil
 	})
 	if err == nil || r.loadError != nil {
@@ -91,7 +97,7 @@ func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error
 	}
 	// This build cannot read the stored state, so it must not modify it either.
 	if event.Kind == app.EventAlarm {
-		effects.AlarmTime, effects.AlarmChanged = event.Time.Add(unreadableRoomRetryDelay).UnixMilli(), true
+		postponeTimers(event, effects, unreadableRoomRetryDelay)
 	} else if event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose {
 		effects.Outputs = append(effects.Outputs, newFailureOutput(event, cause))
 	}
@@ -101,10 +107,10 @@ func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error
 func (r *room) consumeEvent(event *app.Event, cause error) {
 	switch {
 	case event.Kind == app.EventAlarm:
-		r.consumeDueTimer()
+		r.consumeDueTimer(event, cause)
 	case event.Kind == app.EventConstruct, event.Kind == app.EventDeparture:
 	case event.Kind == app.EventTaskResult:
-		r.deleteKey(getTaskKey(event.TaskResult.(TaskResult).ID))
+		r.consumeTaskResult(event, cause, event.TaskResult.(TaskResult).ID)
 	case isInput(event, protocol.EventFrame):
 		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
 			socket.closeWithOutput(newFailureOutput(event, cause))

@@ -47,6 +47,8 @@ type roomRecord struct {
 	sizeBound int64
 	// taskCheckTime is the time of the one timer of kind timerTaskCheck, or zero.
 	taskCheckTime uint64
+	// latestCloseTime is an upper bound of the times of the postponed timers of kind timerClose, or zero.
+	latestCloseTime int64
 }
 
 func (r *roomRecord) VisitFields(c *wire.Codec) {
@@ -56,6 +58,9 @@ func (r *roomRecord) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &r.lastID)
 	wire.Int(c, &r.sizeBound)
 	wire.Uint(c, &r.taskCheckTime)
+	if c.HasMore() {
+		wire.Int(c, &r.latestCloseTime)
+	}
 }
 
 type objectRecord struct {
@@ -141,6 +146,8 @@ type taskRecord struct {
 	objectID uint64
 	name     string
 	input    string
+	// retryTime, in Unix milliseconds, postpones the report of a task after a failed migration.
+	retryTime int64
 }
 
 func (r *taskRecord) VisitFields(c *wire.Codec) {
@@ -148,6 +155,9 @@ func (r *taskRecord) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &r.objectID)
 	wire.String(c, &r.name)
 	wire.String(c, &r.input)
+	if c.HasMore() {
+		wire.Int(c, &r.retryTime)
+	}
 }
 
 // encodeUint64 returns 8 bytes that sort in the order of value.

@@ -99,8 +99,10 @@ func (o Object) Delete() error {
 	for socket := range object.scanSockets("") {
 		socket.closeWithStatus(CloseStatus{Code: CloseNormal, Reason: "object deleted"})
 	}
-	if err := r.runCloseHandlers(); err != nil {
-		return r.failTurn(err)
+	if err := r.callOrFailTurn(r.runCloseHandlers, func(cause error) error {
+		return fmt.Errorf("roomd: close the sockets of object %q: %w", object.path, cause)
+	}); err != nil {
+		return err
 	}
 	// A close handler may have aborted or deleted the object, and reused its name.
 	if _, exists := r.cache.Get(object.prefix + objectRecordInfix); !exists {

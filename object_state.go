@@ -43,6 +43,20 @@ func (r *room) failTurn(err error) error {
 	return err
 }
 
+var errPanicked = errors.New("the function panicked")
+
+// callOrFailTurn fails the turn with the result of wrapError unless call returns nil. That includes
+// a panic, which the handler that caused the call could otherwise recover.
+func (r *room) callOrFailTurn(call func() error, wrapError func(cause error) error) (err error) {
+	err = errPanicked // until call returns
+	defer func() {
+		if err != nil {
+			err = r.failTurn(wrapError(err))
+		}
+	}()
+	return call()
+}
+
 // activateRoot is like activateObject, and creates the root if the room has none.
 func (r *room) activateRoot() (*objectState, error) {
 	if _, exists := r.cache.Get(rootPrefix + objectRecordInfix); !exists {
@@ -52,7 +66,8 @@ func (r *room) activateRoot() (*objectState, error) {
 }
 
 func (r *room) createObject(prefix string, record objectRecord) {
-	record.schema, record.creationEpoch = r.definition.Schema, r.config.Epoch
+	r.assignSchema(&record)
+	record.creationEpoch = r.config.Epoch
 	r.writeRecord(prefix+objectRecordInfix, &record)
 }
 
@@ -102,7 +117,7 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 	}
 	r.objects[prefix] = object
 	if err := object.migrateSchema(); err != nil {
-		return nil, r.failTurn(fmt.Errorf("roomd: migrate object %q: %w", object.path, err))
+		return nil, err
 	}
 	return object, nil
 }
@@ -121,29 +136,6 @@ func (o *objectState) attachChild(child *objectState) error {
 	return nil
 }
 
-func (o *objectState) migrateSchema() error {
-	storedSchema, currentSchema := o.record.schema, o.room.definition.Schema
-	if storedSchema == currentSchema {
-		return nil
-	}
-	if storedSchema > currentSchema {
-		return fmt.Errorf("stored schema %d is above the type's Schema %d", storedSchema, currentSchema)
-	}
-	if o.room.turn.isSpeculative {
-		return errNotOwner
-	}
-	o.record.schema = currentSchema
-	o.saveRecord()
-	if o.definition.Migrate == nil {
-		return nil
-	}
-	handle := o.newHandle()
-	if err := o.definition.Migrate(handle, storedSchema); err != nil {
-		return err
-	}
-	return handle.checkHandle()
-}
-
 func (o *objectState) ensureHandler() error {
 	if o.handler != nil {
 		return nil
@@ -151,6 +143,12 @@ func (o *objectState) ensureHandler() error {
 	if o.isConstructing {
 		return fmt.Errorf("roomd: instance of object %q is needed by its own New function", o.path)
 	}
+	return o.room.callOrFailTurn(o.constructHandler, func(cause error) error {
+		return fmt.Errorf("roomd: construct object %q: %w", o.path, cause)
+	})
+}
+
+func (o *objectState) constructHandler() error {
 	handle := o.newHandle()
 	o.isConstructing = true
 	handler, err := o.definition.New(handle)
@@ -162,7 +160,7 @@ func (o *objectState) ensureHandler() error {
 		err = fmt.Errorf("the New function of type %q returned a nil Handler", o.definition.Name)
 	}
 	if err = cmp.Or(err, handle.checkHandle()); err != nil {
-		return o.room.failTurn(fmt.Errorf("roomd: construct object %q: %w", o.path, err))
+		return err
 	}
 	o.handler = handler
 	return nil

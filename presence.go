@@ -99,7 +99,7 @@ func (s Socket) RelayPresence(relay PresenceRelay) error {
 	if err != nil {
 		return err
 	}
-	s.state.room.turn.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Socket: s.state.address.SocketKey, Payload: encoded})
+	s.state.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: encoded})
 	return s.state.room.turn.checkSize()
 }
 

@@ -28,7 +28,7 @@ func (s Socket) checkHandle() error {
 
 func (s Socket) checkOpen() error {
 	err := s.checkHandle()
-	if err == nil && s.state.isClosed {
+	if err == nil && s.state.isClosed && s.state.closeEvent == nil {
 		return ErrSocketClosed
 	}
 	return err
@@ -107,8 +107,8 @@ func (s Socket) SendParts(parts ...Part) error {
 }
 
 func (s Socket) emitSend(output protocol.Output) error {
-	output.Kind, output.Socket = protocol.OutputSend, s.state.address.SocketKey
-	s.state.room.turn.emitOutput(output)
+	output.Kind = protocol.OutputSend
+	s.state.emitOutput(output)
 	return s.state.room.turn.checkSize()
 }
 

@@ -45,6 +45,9 @@ type socketState struct {
 	id       string
 	record   socketRecord
 	isClosed bool
+	// closeEvent is set for a closed socket that Migrate sees. It behaves like an open one whose
+	// client has left: its record can change, and its output is discarded.
+	closeEvent *closeEvent
 }
 
 func (r *room) newSocketState(address socketAddress, record socketRecord) *socketState {
@@ -54,7 +57,21 @@ func (r *room) newSocketState(address socketAddress, record socketRecord) *socke
 
 func (s *socketState) newHandle() Socket { return Socket{s, s.room.turn.number} }
 
-func (s *socketState) saveRecord() { s.room.writeRecord(s.address.toKey(), &s.record) }
+func (s *socketState) saveRecord() {
+	if s.closeEvent != nil {
+		s.closeEvent.saveSocket(s.room, s.record)
+	} else {
+		s.room.writeRecord(s.address.toKey(), &s.record)
+	}
+}
+
+// emitOutput addresses output to the socket, unless that has closed.
+func (s *socketState) emitOutput(output protocol.Output) {
+	if !s.isClosed {
+		output.Socket = s.address.SocketKey
+		s.room.turn.emitOutput(output)
+	}
+}
 
 // findSocket returns the open socket at address, or nil.
 func (r *room) findSocket(address socketAddress) *socketState {
@@ -198,47 +215,5 @@ func (s *socketState) removeRecord(status CloseStatus) {
 		r.detachSession(s.record.sessionKey)
 	}
 	s.clearPresence()
-	r.turn.pendingCloses = append(r.turn.pendingCloses, closeRecord{key, s.record, status, r.record.lastID})
-}
-
-// runCloseHandlers drains the queue of close events, which the handlers may extend.
-func (r *room) runCloseHandlers() error {
-	for len(r.turn.pendingCloses) > 0 {
-		closed := r.turn.pendingCloses[0]
-		r.turn.pendingCloses = r.turn.pendingCloses[1:]
-		socket := r.newSocketState(parseSocketKey(closed.socketKey), closed.socket)
-		socket.isClosed = true
-		if err := r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
-			if object.state.record.id > closed.lastID {
-				return nil
-			}
-			return handler.OnClose(object, socket.newHandle(), closed.status)
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// deferCloseHandlers moves the queued close events to timers, for a turn that must
-// not run application code.
-func (r *room) deferCloseHandlers() {
-	for _, closed := range r.turn.pendingCloses {
-		r.writeRecord(timer{alwaysDue, timerClose, closed.socketKey}.toKey(), &closed)
-		r.turn.timersChanged = true
-	}
-	r.turn.pendingCloses = nil
-}
-
-// requeueCloseHandlers undoes deferCloseHandlers for the sockets of the subtree at objectPrefix.
-func (r *room) requeueCloseHandlers(objectPrefix string) {
-	for key, value := range r.scanPrefix(timer{time: alwaysDue, kind: timerClose}.toKey()) {
-		var closed closeRecord
-		r.decodeRecord(value, &closed)
-		if strings.HasPrefix(closed.socket.objectPrefix, objectPrefix) {
-			r.deleteKey(key)
-			r.turn.timersChanged = true
-			r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
-		}
-	}
+	r.turn.pendingCloses = append(r.turn.pendingCloses, &closeRecord{key, s.record, status, r.record.lastID})
 }

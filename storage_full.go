@@ -24,7 +24,7 @@ func (r *room) checkSpace(event *app.Event) error {
 func (r *room) handleFullStorage(event *app.Event, effects *app.Effects) error {
 	switch event.Kind {
 	case app.EventAlarm:
-		effects.AlarmTime, effects.AlarmChanged = event.Time.Add(storageFullRetryDelay).UnixMilli(), true
+		postponeTimers(event, effects, storageFullRetryDelay)
 		return nil
 	case app.EventTaskResult:
 		return nil // timerTaskCheck reports the task as interrupted

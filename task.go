@@ -77,7 +77,7 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 		return 0, err
 	}
 	task := Task{ID: o.state.chooseTaskID(name, input), RoomID: o.RoomID(), Epoch: o.Epoch(), Input: copyBytes(input), Logger: o.Logger()}
-	r.writeRecord(getTaskKey(task.ID), &taskRecord{o.state.prefix, o.state.record.id, name, string(input)})
+	r.writeRecord(getTaskKey(task.ID), &taskRecord{objectPrefix: o.state.prefix, objectID: o.state.record.id, name: name, input: string(input)})
 	if r.record.taskCheckTime == 0 {
 		r.scheduleTaskCheck(taskCheckInterval)
 	}
@@ -139,6 +139,23 @@ func (r *room) deliverTaskResult(result TaskResult) error {
 	})
 }
 
+// consumeTaskResult follows a deliverTaskResult that failed with cause. If the
+// task stays stored, a later check reports it as interrupted.
+func (r *room) consumeTaskResult(event *app.Event, cause error, id uint64) {
+	var task taskRecord
+	if !r.readRecord(getTaskKey(id), &task) || !r.isBlockedByMigration(event, cause, task.objectPrefix) {
+		r.deleteKey(getTaskKey(id))
+		return
+	}
+	task.retryTime = r.turn.getMigrationRetryTime()
+	r.writeRecord(getTaskKey(id), &task)
+}
+
+func (r *room) isTaskPostponed(id uint64) bool {
+	var task taskRecord
+	return r.readRecord(getTaskKey(id), &task) && task.retryTime > r.turn.getUnixMilli()
+}
+
 func (r *room) scheduleTaskCheck(delay time.Duration) {
 	check := timer{time: r.turn.getUnixMilli() + delay.Milliseconds(), kind: timerTaskCheck}
 	r.addTimer(check)
@@ -158,7 +175,7 @@ func (r *room) correctTaskCheck() {
 func (r *room) checkTasks() (interruptedID uint64, found bool) {
 	ids := r.listStoredTasks()
 	for _, id := range ids {
-		if !slices.Contains(r.runningTasks, id) {
+		if !slices.Contains(r.runningTasks, id) && !r.isTaskPostponed(id) {
 			r.scheduleTaskCheck(0)
 			return id, true
 		}

@@ -1,6 +1,10 @@
 package roomd
 
-import "time"
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+)
 
 // unreadableRoomRetryDelay postpones the timers of a room whose stored state this build cannot read.
 const unreadableRoomRetryDelay = time.Minute
@@ -31,6 +35,11 @@ func (t timer) toKey() string {
 	return timerPrefix + encodeUint64(uint64(t.time)) + string([]byte{byte(t.kind)}) + t.subject
 }
 
+func parseTimerKey(key string) timer {
+	fields := key[len(timerPrefix):]
+	return timer{int64(decodeUint64(fields)), timerKind(fields[8]), fields[9:]}
+}
+
 func (r *room) addTimer(t timer) {
 	r.putKey(t.toKey(), "")
 	r.turn.timersChanged = true
@@ -44,9 +53,8 @@ func (r *room) deleteTimer(t timer) {
 // findEarliestTimer ignores the first skippedExpiryCount timers of sessions. It returns the zero timer if no other exists.
 func (r *room) findEarliestTimer(skippedExpiryCount int) timer {
 	for key := range r.scanPrefix(timerPrefix) {
-		fields := key[len(timerPrefix):]
-		if kind := timerKind(fields[8]); kind != timerSessionExpiry || skippedExpiryCount == 0 {
-			return timer{int64(decodeUint64(fields)), kind, fields[9:]}
+		if earliest := parseTimerKey(key); earliest.kind != timerSessionExpiry || skippedExpiryCount == 0 {
+			return earliest
 		}
 		skippedExpiryCount--
 	}
@@ -82,21 +90,27 @@ func (r *room) runDueTimer() error {
 			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
 		}
 	case timerClose:
-		var closed closeRecord
-		r.decodeRecord(value, &closed)
-		r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
 	}
 	return nil
 }
 
-// consumeDueTimer handles the timer for which runDueTimer failed.
-func (r *room) consumeDueTimer() {
-	switch due, _ := r.takeDueTimer(); due.kind {
+// consumeDueTimer handles the timer for which runDueTimer failed with cause.
+func (r *room) consumeDueTimer(event *app.Event, cause error) {
+	switch due, value := r.takeDueTimer(); due.kind {
 	case timerAlarm:
-		r.retryAlarm(due)
+		r.retryAlarm(due, r.isBlockedByMigration(event, cause, due.subject))
 	case timerTaskCheck:
 		if id, found := r.checkTasks(); found {
-			r.deleteKey(getTaskKey(id))
+			r.consumeTaskResult(event, cause, id)
 		}
+	case timerClose:
+		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
 	}
+}
+
+// postponeTimers delays all timers of a room without a write.
+func postponeTimers(event *app.Event, effects *app.Effects, delay time.Duration) {
+	effects.AlarmTime = event.Time.Add(delay).UnixMilli()
+	effects.AlarmChanged = true
 }

@@ -41,7 +41,13 @@ type turn struct {
 	lazyWriteCount int
 	size           int
 	// pendingCloses holds the sockets that were closed and whose OnClose has yet to run.
-	pendingCloses []closeRecord
+	pendingCloses []*closeRecord
+	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.
+	migrationDepth int
+	closingSockets map[string]*socketState
+	// requiredSchema is the schema of the objects that the turn created or migrated, or zero.
+	requiredSchema uint32
+
 	timersChanged bool
 	nextTimerTime int64
 	// failure fails the turn even if the handler ignores it.
@@ -94,6 +100,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	err := r.runProtected(body)
 	r.activeTurn.Store(0)
 
+	if failure := r.turn.failure; failure != nil && !errors.Is(err, failure) {
+		err = errors.Join(failure, err) // the handler panicked, or returned an error of its own instead
+	}
 	if err = cmp.Or(r.loadError, err, r.checkSpace(event)); err == nil {
 		r.commitTurn(event, effects)
 	} else {
@@ -168,6 +177,7 @@ func (r *room) commitTurn(event *app.Event, effects *app.Effects) {
 			r.turn.outputs[index].Stream, r.turn.outputs[index].EventSeq = event.Stream, event.Seq
 		}
 	}
+	effects.RequiredSchema = max(effects.RequiredSchema, r.turn.requiredSchema)
 	effects.LazyWriteCount += r.turn.lazyWriteCount
 	effects.Outputs = append(effects.Outputs, r.turn.outputs...)
 	r.hasCommittedOutput = len(r.turn.outputs) > 0

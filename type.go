@@ -24,6 +24,11 @@ type Type struct {
 	// Migrate converts the storage of an object that last ran under fromSchema to
 	// the root type's Schema. It runs once per object, before New, as part of the
 	// first turn that uses the object. It may be nil.
+	//
+	// If it fails or panics, that turn fails, whatever its handler does. Closes, alarms and
+	// task results that need the object are kept, and tried again once per minute.
+	// [Object.ListSockets] and [Object.GetSocket] also give it the closed sockets that await
+	// [Handler.OnClose], so that it can convert their attachments and tags.
 	Migrate func(object Object, fromSchema uint32) error
 
 	// Tasks holds the functions that [Object.StartTask] can run, by name.
@@ -41,7 +46,7 @@ type Type struct {
 
 	// Schema is the version of the room's stored data. Increase it when earlier code
 	// could not read what the current code writes: a room never runs under a lower
-	// Schema than the one that it was written under.
+	// Schema than one under which it created or migrated an object.
 	Schema uint32
 
 	// AutoResponses maps text frames to replies that the gateway sends by itself,

@@ -140,6 +140,9 @@ type Effects struct {
 	// LazyWriteCount is the number of Writes that only count a session's frames.
 	// They must commit with the watermark, and need not commit sooner.
 	LazyWriteCount int
+	// RequiredSchema is the schema of the objects that Writes create or migrate, or zero.
+	// It raises [protocol.RoomMetadata.Schema] in the same commit.
+	RequiredSchema uint32
 	// Outputs have no Seq yet. A Blob has only Size and Parts. Every close of a
 	// socket emits OutputClearPresence, ahead of the close handler's outputs.
 	Outputs []protocol.Output

@@ -154,6 +154,7 @@ func (r *counterRoom) runCommand(socket protocol.SocketKey, event *app.Event) {
 
 func (r *counterRoom) put(key, value string) {
 	r.values[key] = value
+	r.effects.RequiredSchema = r.application.schema
 	r.effects.Writes = append(r.effects.Writes, protocol.Write{Key: []byte(key), Value: []byte(value)})
 }
 

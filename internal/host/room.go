@@ -60,7 +60,6 @@ type room struct {
 // activity is the state of a room that is awake.
 type activity struct {
 	instance     *executor.Instance // nil until a turn needs it
-	schema       uint32             // of the room type on this host
 	cacheBytes   int
 	lastUsed     env.Instant
 	lastEviction env.Instant
@@ -95,7 +94,7 @@ func (h *Host) addRoom(id protocol.RoomID) *room {
 func (r *room) ensureActivity() *activity {
 	if r.activity == nil {
 		now := r.host.loop.Now()
-		r.activity = &activity{schema: r.host.schemas[r.id.Type()], lastUsed: now, lastEviction: now}
+		r.activity = &activity{lastUsed: now, lastEviction: now}
 		r.host.awakeRooms.Add(r)
 	}
 	return r.activity

@@ -108,7 +108,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		}
 	}
 	a.loads.InvalidatePrefetch(effects.Writes)
-	a.pipeline.AddWrites(&r.header, effects.Writes, a.schema)
+	a.pipeline.AddWrites(&r.header, effects.Writes, effects.RequiredSchema)
 	if r.outgoing != nil {
 		r.outgoing.cache.RecordWrites(effects.Writes)
 	}

@@ -63,12 +63,12 @@ func (p *Pipeline) EditMetadata(header *protocol.RoomHeader) *protocol.RoomMetad
 	return p.metadata
 }
 
-// AddWrites copies writes to the pending commit, which also records the schema version of the code that made them.
-func (p *Pipeline) AddWrites(header *protocol.RoomHeader, writes []protocol.Write, schema uint32) {
+// AddWrites copies writes to the pending commit, which also raises the room's schema to requiredSchema.
+func (p *Pipeline) AddWrites(header *protocol.RoomHeader, writes []protocol.Write, requiredSchema uint32) {
 	p.writes = append(p.writes, writes...)
 	p.pending.size += app.MeasureWrites(writes)
-	if len(writes) > 0 && p.GetMetadata(header).Schema != schema {
-		p.EditMetadata(header).Schema = schema
+	if len(writes) > 0 && p.GetMetadata(header).Schema < requiredSchema {
+		p.EditMetadata(header).Schema = requiredSchema
 	}
 }
 

@@ -38,6 +38,7 @@ type TurnReply struct {
 
 	Writes         []protocol.Write
 	LazyWriteCount int
+	RequiredSchema uint32
 	QueryCount     int
 	Outputs        []protocol.Output
 	Blobs          EncodedBlobs

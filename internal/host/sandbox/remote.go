@@ -77,6 +77,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	i.blobs.restoreParts(reply.Outputs, reply.Blobs)
 	effects.Writes = append(effects.Writes, reply.Writes...)
 	effects.LazyWriteCount += reply.LazyWriteCount
+	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)
 	effects.QueryCount += reply.QueryCount
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)

@@ -1,0 +1,149 @@
+package roomd
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+)
+
+// A socket's record is deleted when it closes, and a closeRecord holds its tags and attachment until
+// OnClose has run. That record is queued in the turn, or stored as a timer if a later turn must handle it.
+
+// runCloseHandlers drains the queue of close events, which the handlers may extend.
+func (r *room) runCloseHandlers() error {
+	for len(r.turn.pendingCloses) > 0 {
+		closed := r.turn.pendingCloses[0]
+		// The event stays queued while its object is migrated, so that Migrate converts its socket.
+		if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		if len(r.turn.pendingCloses) == 0 || r.turn.pendingCloses[0] != closed {
+			continue // Migrate called Delete, which has handled the event.
+		}
+		r.turn.pendingCloses = r.turn.pendingCloses[1:]
+		if err := r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
+			if object.state.record.id > closed.lastID {
+				return nil
+			}
+			return handler.OnClose(object, r.newClosedSocket(closed).newHandle(), closed.status)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *room) newClosedSocket(closed *closeRecord) *socketState {
+	socket := r.newSocketState(parseSocketKey(closed.socketKey), closed.socket)
+	socket.isClosed = true
+	return socket
+}
+
+// deferCloseHandlers moves the queued close events to timers, for a turn that must
+// not run application code.
+func (r *room) deferCloseHandlers() {
+	for _, closed := range r.turn.pendingCloses {
+		r.storeClose(closed, alwaysDue)
+	}
+	r.turn.pendingCloses = nil
+}
+
+// postponeBlockedCloses stores the queued close events whose handlers a migration kept from running.
+func (r *room) postponeBlockedCloses(event *app.Event, cause error) {
+	for _, closed := range r.turn.pendingCloses {
+		if r.isBlockedByMigration(event, cause, closed.socket.objectPrefix) {
+			r.storeClose(closed, r.turn.getMigrationRetryTime())
+		}
+	}
+}
+
+func (r *room) storeClose(closed *closeRecord, dueTime int64) {
+	r.writeRecord(timer{dueTime, timerClose, closed.socketKey}.toKey(), closed)
+	r.turn.timersChanged = true
+	if dueTime != alwaysDue {
+		r.record.latestCloseTime = max(r.record.latestCloseTime, dueTime)
+	}
+}
+
+func (r *room) decodeClose(value string) *closeRecord {
+	closed := new(closeRecord)
+	r.decodeRecord(value, closed)
+	return closed
+}
+
+// scanStoredCloses yields the stored close events of the subtree at objectPrefix, with their keys.
+func (r *room) scanStoredCloses(objectPrefix string) iter.Seq2[string, *closeRecord] {
+	end := timer{time: max(r.record.latestCloseTime, alwaysDue), kind: timerClose + 1}
+	return func(yield func(string, *closeRecord) bool) {
+		for key, value := range r.cache.Ascend(timer{time: alwaysDue, kind: timerClose}.toKey(), end.toKey()) {
+			if parseTimerKey(key).kind != timerClose {
+				continue
+			}
+			closed := r.decodeClose(value)
+			if strings.HasPrefix(closed.socket.objectPrefix, objectPrefix) && !yield(key, closed) {
+				return
+			}
+		}
+	}
+}
+
+// requeueCloseHandlers moves the stored close events of the subtree at objectPrefix to the queue.
+func (r *room) requeueCloseHandlers(objectPrefix string) {
+	for key, closed := range r.scanStoredCloses(objectPrefix) {
+		r.deleteTimer(parseTimerKey(key))
+		r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+	}
+}
+
+// listClosingSockets returns the object's closed sockets that await OnClose and have tag, unless that
+// is empty. Only Migrate sees them: it runs once, and must convert what OnClose will read.
+func (o *objectState) listClosingSockets(tag string) (sockets []*socketState) {
+	r := o.room
+	if r.turn.migrationDepth == 0 {
+		return nil
+	}
+	addSocket := func(closed *closeRecord, timerKey string) {
+		if o.record.id > closed.lastID || tag != "" && !slices.Contains(closed.socket.tags, tag) {
+			return
+		}
+		// Like the handles of an open socket, all those of a closing one share their state.
+		if r.turn.closingSockets == nil {
+			r.turn.closingSockets = map[string]*socketState{}
+		}
+		socket := r.turn.closingSockets[closed.socketKey]
+		if socket == nil {
+			socket = r.newClosedSocket(closed)
+			r.turn.closingSockets[closed.socketKey] = socket
+		}
+		socket.closeEvent = &closeEvent{closed, timerKey}
+		sockets = append(sockets, socket)
+	}
+	for key, closed := range r.scanStoredCloses(o.prefix) {
+		addSocket(closed, key)
+	}
+	for _, closed := range r.turn.pendingCloses {
+		if strings.HasPrefix(closed.socket.objectPrefix, o.prefix) {
+			addSocket(closed, "")
+		}
+	}
+	return sockets
+}
+
+// closeEvent locates the record of a socket that awaits OnClose.
+type closeEvent struct {
+	record   *closeRecord
+	timerKey string // empty if the event is queued in the turn
+}
+
+func (e *closeEvent) saveSocket(r *room, socket socketRecord) {
+	e.record.socket = socket
+	if e.timerKey == "" {
+		return
+	}
+	if _, isStored := r.cache.Get(e.timerKey); isStored { // Delete may have handled the event
+		r.writeRecord(e.timerKey, e.record)
+	}
+}
