@@ -15,6 +15,8 @@ import (
 const (
 	// A drain is spread over plannedDrainDuration. Finishing sooner would only take capacity from edits.
 	plannedDrainDuration = 2500 * time.Millisecond
+	// maxDrainTargets bounds the hosts that share one drain. Each costs two links, with their TLS handshakes and keepalives.
+	maxDrainTargets = 16
 	// blobGracePeriod is how long a host without rooms waits for its blobs to be read.
 	blobGracePeriod = 5 * time.Second
 	// shutdownLogTicks is the period of the message about a shutdown that makes no progress.
@@ -69,6 +71,7 @@ func (h *Host) updateDrain() {
 	if !m.isDraining || wasDraining {
 		return
 	}
+	m.drainTargets = nil
 	h.logger.Info("draining", "room_count", len(h.rooms.Items))
 	m.requests.SpreadUntil(h.loop.Now().Add(plannedDrainDuration))
 	if view := h.agent.View(); view != nil { // otherwise no room serves yet
@@ -109,7 +112,7 @@ func (r *room) moveOrRelease() {
 	if !m.isDraining || r.phase != phaseServing {
 		return
 	}
-	member := r.chooseTarget()
+	member := r.chooseDrainTarget()
 	switch {
 	case r.isReleasable() && (member == nil || !r.hasImminentAlarm()):
 		m.addLeavingRoom(r)
@@ -123,6 +126,24 @@ func (r *room) moveOrRelease() {
 			}
 		})
 	}
+}
+
+// chooseDrainTarget is like chooseTarget, but exceeds maxDrainTargets only if none of those can take the room.
+func (r *room) chooseDrainTarget() *protocol.Member {
+	m := &r.host.mover
+	if len(m.drainTargets) >= maxDrainTargets {
+		isEligible := func(host protocol.Incarnation) bool {
+			return slices.Contains(m.drainTargets, host) && m.targets[host].acceptsOffers()
+		}
+		if member := r.host.agent.View().PlaceRoomAmong(r.id, r.getMetadata().Schema, isEligible); member != nil {
+			return member
+		}
+	}
+	member := r.chooseTarget()
+	if member != nil && !slices.Contains(m.drainTargets, member.Incarnation) {
+		m.drainTargets = append(m.drainTargets, member.Incarnation)
+	}
+	return member
 }
 
 func (r *room) isReleasable() bool { return len(r.streams) == 0 && r.isQuiescent() }

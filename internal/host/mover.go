@@ -29,6 +29,7 @@ type mover struct {
 	isDraining     bool    // every serving room is requested, postponed or leaving
 	leaving        slicesx.OrderedSet[*room]
 	targets        map[protocol.Incarnation]*target
+	drainTargets   []protocol.Incarnation
 	copies         *copyQueue
 	lastMoveNumber uint64
 

@@ -26,16 +26,25 @@ type candidate struct {
 // active hosts that run its type with at least minSchema and are not excluded.
 // It returns nil if there is none.
 func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...protocol.Incarnation) *protocol.Member {
-	return v.placeRoom(room, minSchema, excluded, true)
+	return v.placeRoom(room, minSchema, excludeHosts(excluded), true)
+}
+
+// PlaceRoomAmong is like PlaceRoom, but chooses among the hosts for which isEligible is true.
+func (v *View) PlaceRoomAmong(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool) *protocol.Member {
+	return v.placeRoom(room, minSchema, isEligible, true)
+}
+
+func excludeHosts(excluded []protocol.Incarnation) (isEligible func(protocol.Incarnation) bool) {
+	return func(host protocol.Incarnation) bool { return !slices.Contains(excluded, host) }
 }
 
 // PlaceRoomEvenly is like PlaceRoom, but ignores the weights. It suits a room that probably has
 // an owner, because the few hosts that a deploy prefers cannot redirect the joins of a whole fleet.
 func (v *View) PlaceRoomEvenly(room protocol.RoomID, excluded ...protocol.Incarnation) *protocol.Member {
-	return v.placeRoom(room, 0, excluded, false)
+	return v.placeRoom(room, 0, excludeHosts(excluded), false)
 }
 
-func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, excluded []protocol.Incarnation, isWeighted bool) *protocol.Member {
+func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
 	roomHash := room.Hash()
 	var best *protocol.Member
 	var bestScore float64
@@ -44,7 +53,7 @@ func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, excluded []prot
 		var highestHash uint64
 		for _, host := range class.candidates {
 			hash := mixBits(roomHash ^ host.seed)
-			if hash >= highestHash && host.schema >= minSchema && !slices.Contains(excluded, host.member.Incarnation) {
+			if hash >= highestHash && host.schema >= minSchema && isEligible(host.member.Incarnation) {
 				winner, highestHash = host.member, hash
 			}
 		}

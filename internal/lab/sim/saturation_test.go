@@ -102,3 +102,24 @@ func TestColdStartOfAllLinksEvictsNobody(t *testing.T) {
 	assert.Empty(t, generator.GetResult().Closes)
 	require.NoError(t, generator.GetResult().Report.Err())
 }
+
+func TestDrainDialsFewHosts(t *testing.T) {
+	t.Parallel()
+	const hostCount, maxTargetCount = 40, 16
+	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: hostCount, gatewayCount: 1, hasNoDiskFaults: true})
+	generator := c.startLoad("", "{duration: 4s, classes: [{rooms: 2400, sockets: 1, edit_rate: 10, edit_size: 100}]}")
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
+	source, targets := c.cluster.findMachine("host-0"), map[string]bool{}
+	c.world.Network.Tap = func(dialer, listener *simenv.Process) (toListener, toDialer func([]byte)) {
+		if dialer == source.process && c.cluster.findMachine(listener.Machine()).role == protocol.RoleHost {
+			targets[listener.Machine()] = true
+		}
+		return nil, nil
+	}
+	source.stopGracefully(func() {})
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+	assert.False(t, source.isRunning())
+	assert.Len(t, targets, maxTargetCount)
+	assert.Empty(t, generator.GetResult().Closes)
+}
