@@ -78,7 +78,7 @@ func TestCloseHandlerGetsAMigratedAttachment(t *testing.T) {
 	}
 	host.RunTurn(newOpenEvent(1, protocol.Request{}))
 	deploySchema(host, handler, 1, func(root roomd.Object, _ uint32) error {
-		for socket := range root.ListSockets("") {
+		for _, socket := range must(collectValues(root.ListSockets(""))) {
 			must(0, socket.SetAttachment([]byte("schema 1")))
 		}
 		return nil
@@ -171,7 +171,7 @@ func TestMigrateConvertsTheSocketsOfStoredCloseEvents(t *testing.T) {
 	host.RunTurn(newCloseEvent(1))
 	host.RunTurn(newCloseEvent(2))
 	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) (err error) {
-		for socket := range child.ListSockets("old") {
+		for _, socket := range must(collectValues(child.ListSockets("old"))) {
 			err = errors.Join(err, must(child.GetSocket(socket.ID())).SetAttachment([]byte("migrated")), socket.SetTags("new"), socket.Send(roomd.Text("reload")))
 		}
 		return err
