@@ -59,6 +59,26 @@ Timeouts count ticks instead of elapsed time, so that a stopped process does not
 - *A killed process ends at once.* The first run of an overflow cost two as well. On the loaded machine, a timed-out turn was
   still waiting for its killed process after a second, so the host took it for a hung goroutine. A kill now fails the process's calls immediately.
 
+- *A stall is evidence.* On 252 machines with six hosts on four cores, 80 healthy rooms were isolated before any fault was injected. See below.
+- *A confirmed room may replace any other.* Ten confirmed rooms on two hosts with `--max-isolated-processes 2` ran in 700 processes within 10 s.
+  A confirmed room now replaces only a suspect, unless it has just crashed or timed out, and the same run uses 6.
+
+## Evidence from a host that is still running
+
+A starved host stalls in the turns of healthy rooms. But some evidence must precede the eviction, because an overflowing stack stalls
+its host for seconds before it crashes.
+
+| Evidence | Result |
+|---|---|
+| Any stall of 250 ms | Six hosts and 120 rooms with a blocked task; two hosts share one CPU with six busy loops for 20 s: 3 evictions, 41 rooms isolated |
+| None until the process ends | The next owner runs the overflow before the first has crashed (reasoned from the first wrong guess above) |
+| A stall in which the process uses CPU time | An overloaded host does that too (reasoned) |
+| Memory growth while a turn or task runs | A blocked task runs for hours, and a host grows at every takeover (reasoned) |
+| **Stacks grow by 16 MiB between two heartbeats, or memory by 128 MiB within one stall** | The same run: 2 evictions, no room isolated. All five faults in all four locations still cost one restart each. |
+
+One run each. The two thresholds are reasoned from the cost of a copy, and were not varied. The turn timeout is still elapsed time of a running loop, so
+a turn of one second that gets a sixth of a core exceeds it.
+
 ## Not covered
 
 - A real group out-of-memory kill and systemd were not run. The tests use `--max-memory-bytes` and a PID namespace.
