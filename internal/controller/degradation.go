@@ -20,7 +20,8 @@ const maxListedLinks = 10
 // It reports whether it took any out.
 func (d *draft) updateDegradedMembers(role protocol.Role) (hasDegraded bool) {
 	members := slicesx.Filter(d.cluster.peers.all, func(p *peer) bool {
-		return p.Role == role && p.isAlive() && p.heartbeat.Intent == protocol.IntentServe && d.isStaying(p)
+		isAssessable := p.isAlive() || d.cluster.health.GetCondition(p.ID).IsFaulty // The fault may be what delays its heartbeats.
+		return p.Role == role && isAssessable && p.heartbeat.Intent == protocol.IntentServe && d.isStaying(p)
 	})
 	candidates := make([]diagnosis.Candidate, len(members))
 	for index, p := range members {

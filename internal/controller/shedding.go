@@ -25,6 +25,9 @@ func (d *draft) planShedding(shedder *loadbalance.Shedder, now env.Instant) {
 			shedder.SuspendUntil(now.Add(loadbalance.SettleDelay)) // a deploy needs its empty hosts
 		}
 	}
+	if len(c.health.Latest.StalledNodes) > 0 {
+		shedder.SuspendUntil(now.Add(loadbalance.SettleDelay))
+	}
 	if c.health.IsPartitionWidespread() {
 		shedder.SuspendUntil(now.Add(partitionSettleDelay))
 	}

@@ -14,6 +14,8 @@ const (
 	// laggingHostThreshold is the age of a confirmation at which its host is reported. On an idle link, a healthy host's
 	// confirmation gets 500 ms old, because it waits for a keepalive. The rest of the handoff deadline is for a takeover.
 	laggingHostThreshold = 700 * time.Millisecond
+	// maxLagAllowance bounds what the gateway's own queues add to that threshold, so that a takeover still fits.
+	maxLagAllowance = 300 * time.Millisecond
 )
 
 // hostEvidence lists the hosts that a gateway waits for. The controller compares the lists of all gateways.
@@ -23,11 +25,12 @@ type hostEvidence struct {
 }
 
 func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
+	threshold := laggingHostThreshold + min(2*w.endpoint.Health().GetTypicalDelay(), maxLagAllowance)
 	for incarnation, host := range w.hosts {
 		if host.isNeededAndUnreachable(now) {
 			evidence.unreachable = append(evidence.unreachable, incarnation)
 		}
-		if host.isLagging(now) {
+		if host.isLagging(now, threshold) {
 			evidence.lagging = append(evidence.lagging, incarnation)
 		}
 	}
@@ -36,9 +39,9 @@ func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
 }
 
 // isLagging disregards a link without a first confirmation. Handshakes come in bursts, whose length says little about a host.
-func (h *hostLink) isLagging(now env.Instant) bool {
+func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 	c := &h.confirmation
-	return len(h.streams) > 0 && c.confirmedTime != 0 && now.Sub(max(c.confirmedTime, c.useTime)) > laggingHostThreshold
+	return len(h.streams) > 0 && c.confirmedTime != 0 && now.Sub(max(c.confirmedTime, c.useTime)) > threshold
 }
 
 // addEvidence merges the evidence of another worker.

@@ -117,7 +117,7 @@ func (r *room) moveOrRelease() {
 	case r.isReleasable() && (member == nil || !r.hasImminentAlarm()):
 		m.addLeavingRoom(r)
 		r.releaseOwnership(r.restartActivation)
-	case member == nil || r.outgoing != nil:
+	case member == nil || r.outgoing != nil || r.host.store.IsShardOverdue(r.id): // A transfer would shorten the clients' deadline.
 		m.postponed = append(m.postponed, r)
 	default:
 		r.startMove(member, func(err error) {

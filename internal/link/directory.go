@@ -20,6 +20,13 @@ func (d *directory) hasAddress(address string) bool {
 		slices.ContainsFunc(d.members, func(member protocol.Member) bool { return member.Address == address && acceptsLinks(member) })
 }
 
+// isDegraded reports whether the node at address is known to be slow, so that its links are late on any path.
+func (d *directory) isDegraded(address string) bool {
+	return slices.ContainsFunc(d.members, func(member protocol.Member) bool {
+		return member.Address == address && member.State == protocol.MemberDegraded
+	})
+}
+
 // drawRelays returns the addresses of up to count nodes that may connect self with destination. The first and third are in the zone of
 // neither, which avoids a cut between zones, and the second is a store, which avoids one from all hosts. The others are
 // preferably on the machine of neither. A controller is no likelier than a member, or a large fleet's races would overload it.

@@ -83,7 +83,7 @@ func (r *router) getPath(address string) string {
 // reportOverdue says that a link to address is late, or that its relay has failed. lastSuccess is
 // when the link last worked, or zero. Races for an earlier fault do not delay the one for a new fault.
 func (r *router) reportOverdue(address string, lastSuccess env.Instant) {
-	if !r.directory.hasAddress(address) {
+	if !r.directory.hasAddress(address) || r.directory.isDegraded(address) {
 		return
 	}
 	target, now := r.findRoute(address), r.loop.Now()

@@ -61,8 +61,8 @@ type Diagnosis struct {
 	SlowNodes map[protocol.NodeID]string
 	// CutOffHosts has the reason for each live host that lacks a connection which most hosts have.
 	CutOffHosts map[protocol.NodeID]string
-	// StalledHosts has the hosts that gateways wait for, because of a fault of their process or machine.
-	StalledHosts map[protocol.NodeID]bool
+	// StalledNodes has the hosts that gateways wait for, and the stores that hosts wait for, because of a fault of their process or machine.
+	StalledNodes map[protocol.NodeID]bool
 	// MissedNodes has the hosts and stores, responsive or not, that any node cannot reach.
 	MissedNodes map[protocol.NodeID]bool
 	// CongestedHosts has the hosts with at least CongestionDelay.
@@ -98,7 +98,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 	d := Diagnosis{
 		SlowNodes: map[protocol.NodeID]string{}, CutOffHosts: map[protocol.NodeID]string{},
 		MissedNodes: map[protocol.NodeID]bool{}, CongestedHosts: map[protocol.NodeID]bool{}, memberCounts: map[protocol.Role]int{},
-		StalledHosts: map[protocol.NodeID]bool{}, impairedNodes: map[protocol.NodeID]bool{}, silentHosts: map[protocol.NodeID]bool{},
+		StalledNodes: map[protocol.NodeID]bool{}, impairedNodes: map[protocol.NodeID]bool{}, silentHosts: map[protocol.NodeID]bool{},
 	}
 	live := liveNodes{byID: make(map[protocol.NodeID]*Node, len(nodes)), byRole: map[protocol.Role][]*Node{}}
 	var hosts []*Node
@@ -122,6 +122,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 	typical := live.findTypicalQuality()
 	d.findImpairedNodes(nodes, typical)
 	d.findStalledHosts(live)
+	d.findStalledStores(live)
 	d.findCutOffHosts(live)
 	// Where most nodes of any role have queues, their lengths differ widely without any fault.
 	if !d.IsOverloaded && typical.Delay <= peerhealth.DelayTolerance {

@@ -78,7 +78,7 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 // mayEvictAsStalled needs no budget for a degraded host, which has been charged already.
 func (t *Tracker) mayEvictAsStalled(host *Node) bool {
 	switch {
-	case !t.Latest.StalledHosts[host.ID]:
+	case !t.Latest.StalledNodes[host.ID]:
 		return false
 	case host.IsDegraded:
 		return host.HasRooms

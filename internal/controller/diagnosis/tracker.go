@@ -101,7 +101,7 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		}
 	}
 	for id, h := range t.histories {
-		if isUnresponsive[id] { // Loss delays heartbeats too, and a missing report is not a good one.
+		if isUnresponsive[id] && t.Latest.SlowNodes[id] == "" { // Loss delays heartbeats too, and a missing report is not a good one.
 			continue
 		}
 		reason := t.Latest.SlowNodes[id]
@@ -109,6 +109,9 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 			reason = cmp.Or(t.Latest.CutOffHosts[id], reason)
 		}
 		h.recordReport(reason, elapsed)
+		if reason != "" && t.Latest.StalledNodes[id] { // Those who wait confirm the fault.
+			h.fault = hysteresis{isSet: true}
+		}
 		if h.age > maxHoldTime || h.holdTime == 0 && h.fault == (hysteresis{}) {
 			delete(t.histories, id)
 		}

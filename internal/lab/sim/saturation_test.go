@@ -81,6 +81,27 @@ func TestSaturatedHostMachineIsReplacedWithoutAClose(t *testing.T) {
 	}
 }
 
+// Each room of a drain has only the handoff deadline for its transfer, although the store's heartbeats keep it the leader.
+func TestSaturatedStoreLosesItsLeadershipsDuringADeploy(t *testing.T) {
+	t.Parallel()
+	c := loadedCluster{countedCluster: startCountedCluster(t, shape{storeCount: 6, shardCount: 12, hostCount: 24, gatewayCount: 3, hasNoDiskFaults: true})}
+	c.world.Network.Tap = nil
+	c.generator = c.startFleetLoad(t, 8*time.Second)
+	c.world.RunFor(time.Second)
+	for index, host := range c.cluster.listMachines(protocol.RoleHost) {
+		c.world.AfterFunc(time.Duration(index)*250*time.Millisecond, host.restartGracefully)
+	}
+	store, startTime := c.cluster.findMachine("store-1"), c.world.Now()
+	setOutputLoss(store, 0.25)
+	assert.True(t, c.world.RunUntil(2*time.Second, func() bool { return c.getNodeStatus(store.name).State == admin.NodeDegraded }))
+	degradationTime := c.world.Now().Sub(startTime)
+	require.True(t, c.world.RunUntil(recoveryTimeout, c.generator.IsDone))
+	t.Logf("closes: %d; degraded after %v; slowest edit: %v",
+		c.generator.GetProgress().CloseCount, degradationTime, c.generator.GetResult().Edits.GetQuantile(1))
+	assert.Zero(t, c.countWork(store.name))
+	c.requireNoClose(t)
+}
+
 // Every gateway needs a link to every host at once. Processors differ, so some hosts take three times as long as others.
 func TestColdStartOfAllLinksEvictsNobody(t *testing.T) {
 	t.Parallel()

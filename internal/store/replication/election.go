@@ -20,7 +20,10 @@ func (g *group) observeRole() {
 
 func (g *group) tickElection() {
 	switch {
-	case g.raft == nil || !g.election.isExpired(g.env.now):
+	case g.raft == nil:
+	case g.shouldDeposeLeader():
+		g.stepLocal(raftpb.MsgTimeoutNow, 0)
+	case !g.election.isExpired(g.env.now):
 	case !g.election.hasLeader():
 		g.startCampaign()
 	default:
@@ -36,8 +39,8 @@ func (g *group) replaceLeader() {
 }
 
 func (g *group) canCampaign() bool {
-	// A node that is about to stop campaigns only when no other replica has won.
-	isDeferring := g.env.isHandingOver && (g.election.hasLeader() || g.env.now-g.election.leaderLostAt < peerTimeout)
+	// A node that is degraded or about to stop campaigns only when no other replica has won.
+	isDeferring := (g.env.isHandingOver || g.env.isDegraded) && (g.election.hasLeader() || g.env.now-g.election.leaderLostAt < peerTimeout)
 	return isVoter(g.configuration.getReplica(g.id)) && g.isLogVerified() && g.env.disk.isLogAvailable() && !isDeferring
 }
 

@@ -17,7 +17,7 @@ type electionTimer struct {
 	term     uint64
 	leaderID protocol.ReplicaID
 
-	leaderContactAt, leaderLostAt, campaignAt tick
+	leaderContactAt, leaderFoundAt, leaderLostAt, campaignAt tick
 	// termCount counts the terms that began since the last leader. It lengthens the
 	// interval between campaigns, so that votes on slow disks have time to arrive.
 	termCount int
@@ -37,6 +37,9 @@ func (e *electionTimer) observeLeader(now tick, term uint64, leaderID protocol.R
 	}
 	if leaderID == raft.None && e.hasLeader() {
 		e.leaderLostAt = now
+	}
+	if leaderID != raft.None && leaderID != e.leaderID {
+		e.leaderFoundAt = now
 	}
 	e.term, e.leaderID = term, leaderID
 }

@@ -22,6 +22,7 @@ type environment struct {
 	now           tick
 	view          *protocol.View
 	isHandingOver bool
+	isDegraded    bool // according to view
 	isClosed      bool
 
 	peers      peerTable

@@ -1,6 +1,10 @@
 package replication
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
 
 func (g *group) hasTransferTarget() bool {
 	return g.leader != nil && slices.ContainsFunc(g.leader.followers, g.canTransferTo)
@@ -44,4 +48,23 @@ func (g *group) expireTransfer() {
 		l.transferTarget = nil
 		g.raft.TransferLeader(g.id) // a transfer to the leader itself cancels the pending one
 	}
+}
+
+// shouldDeposeLeader reports whether this follower should begin the next term as if it had been
+// given the leadership. A degraded leader whose network is saturated cannot complete a transfer, yet
+// enough of its heartbeats arrive to prevent an election. Skipping the pre-vote is as safe as in a
+// transfer: a known leader proves that a quorum has reached the current term.
+func (g *group) shouldDeposeLeader() bool {
+	now, leader := g.env.now, g.routes[g.election.leaderID]
+	switch {
+	case leader == nil || !leader.isDegraded || g.getPlacement().PreferredLeader != g.env.id:
+		return false
+	case now-leader.degradedAt < resendInterval || now-g.election.leaderFoundAt < transferTimeout:
+		return false // The leader may still hand over by itself.
+	}
+	canVoteInTime := func(replica protocol.Replica) bool {
+		p := g.routes[replica.ID]
+		return replica.ID == g.id || p != nil && p != leader && p.isAlive(now)
+	}
+	return g.env.canLead() && g.canCampaign() && g.configuration.hasQuorum(canVoteInTime)
 }

@@ -139,6 +139,12 @@ func (c *Client) ListUnreachableStores() []protocol.NodeID {
 	return slices.Compact(stores)
 }
 
+// IsShardOverdue reports whether the shard of room has left commands unanswered for so long that it may be changing its leader.
+func (c *Client) IsShardOverdue(room protocol.RoomID) bool {
+	s := c.shards[room.Shard(max(c.view.DataShardCount(), 1))]
+	return s != nil && s.requests.first != nil && c.loop.Now().Sub(s.waitStartTime) > maxOverdueAge
+}
+
 // GetOutageDuration returns the longest time for which a shard has waited for an unreachable store, or zero.
 func (c *Client) GetOutageDuration() (duration time.Duration) {
 	for _, s := range c.activeShards {
