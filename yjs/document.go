@@ -7,7 +7,15 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+// A deletion can need space before it frees any, so other updates must leave these fractions of the room's storage free.
+const (
+	insertionReserve = 1.0 / 32
+	// replacementReserve is for an update that inserts and deletes, as an editor's deletion of a paragraph can.
+	replacementReserve = insertionReserve / 2
 )
 
 // document is the instance of an object. It loads the content only for a client that needs it.
@@ -19,15 +27,24 @@ type document struct {
 	sender  *sender
 	// upload is nil unless this instance is storing an update over several turns.
 	upload *update.Update
+	// cacheSize is the size of the store's cache that was last reported to the runtime.
+	cacheSize int
 }
 
 func newDocument(object roomd.Object, options Options) (d *document, err error) {
 	d = &document{options: options}
-	if d.store, err = docstore.Open(object.Storage()); err != nil {
+	if d.store, err = docstore.Open(object.Storage(), options.KeepDeleted); err != nil {
 		return nil, err
 	}
-	if d.marker, err = loadMarker(object); err != nil {
+	if d.marker, err = loadMarker(object, d.store); err != nil {
 		return nil, err
+	}
+	alarmTime, err := object.GetAlarm()
+	if err != nil {
+		return nil, err
+	}
+	if !alarmTime.IsZero() {
+		d.store.RequestSweep() // The alarm is all that the previous instance stored of an unfinished sweep.
 	}
 	d.sender, err = newSender(object)
 	return d, err
@@ -39,7 +56,10 @@ func decodeUpdate(data []byte, maxSize int) (update.Update, error) {
 	if len(data) > maxSize {
 		return update.Update{}, fmt.Errorf("%w: update has %d bytes, and the limit is %d", roomd.ErrLimitExceeded, len(data), maxSize)
 	}
-	changes, err := update.Decode(data)
+	return checkDecodedUpdate(update.Decode(data))
+}
+
+func checkDecodedUpdate(changes update.Update, err error) (update.Update, error) {
 	if err != nil {
 		return changes, wrapMalformed(err)
 	}
@@ -60,33 +80,95 @@ func (d *document) readContent(object roomd.Object) (update.Update, error) {
 	return content, d.reportMemorySize(object)
 }
 
-// reportMemorySize counts the store's cache, and the sender's copy of it.
-func (d *document) reportMemorySize(object roomd.Object) error {
-	return object.SetMemorySize(2 * d.store.MeasureCacheSize())
+// readCopy returns the document with its marker. Every copy that leaves the room must come from here.
+func (d *document) readCopy(object roomd.Object) (update.Update, error) {
+	content, err := d.readContent(object)
+	return d.marker.addTo(content), err
 }
 
-// applyChanges accepts content of an earlier lifetime, since its caller imports that deliberately.
-func applyChanges(object roomd.Object, changes update.Update) error {
-	d, err := roomd.GetInstance[*document](object)
+// reportMemorySize counts the store's cache, and the sender's copy of it, which it drops together with that cache.
+func (d *document) reportMemorySize(object roomd.Object) error {
+	if d.cacheSize == d.store.GetCacheSize() {
+		return nil
+	}
+	d.cacheSize = d.store.GetCacheSize()
+	d.sender.clearCache()
+	return object.SetMemorySize(2 * d.cacheSize)
+}
+
+// prepareImport returns what to store of an update that is not from a socket. It accepts content of an
+// earlier lifetime, since its caller imports that deliberately. It writes nothing.
+func (d *document) prepareImport(object roomd.Object, data []byte) (update.Update, error) {
+	changes, err := decodeUpdate(data, MaxApplySize)
 	if err != nil {
+		return changes, err
+	}
+	isCopy := d.marker.isCopy(changes)
+	retiredMarkers := d.marker.buildRetiredMarkers(d.marker.findStaleClients(changes))
+	d.marker.removeFrom(&changes)
+	changes = update.Merge(changes, retiredMarkers)
+	if isCopy {
+		content, err := d.readContent(object)
+		if err != nil {
+			return changes, err
+		}
+		changes = changes.Subtract(content)
+	}
+	return changes, d.admitChanges(object, changes)
+}
+
+// decodeSyncMessage returns the update in a SyncStep2 or an Update message.
+func (d *document) decodeSyncMessage(object roomd.Object, messageType message.Type, payload []byte) (update.Update, error) {
+	if messageType != message.SyncStep2 || len(payload) > MaxMessageSize {
+		return decodeUpdate(payload, MaxMessageSize)
+	}
+	content, err := d.readContent(object)
+	if err != nil {
+		return content, err
+	}
+	changes, err := checkDecodedUpdate(update.DecodeMissing(payload, content))
+	if err != nil {
+		return changes, err
+	}
+	return changes, d.scheduleStep(object) // Reading the content may have found garbage.
+}
+
+// admitChanges fails with [roomd.ErrLimitExceeded] if the document cannot take changes. It writes nothing.
+func (d *document) admitChanges(object roomd.Object, changes update.Update) error {
+	if err := checkSpace(object, changes, changes.EstimateSize()); err != nil {
 		return err
 	}
-	d.marker.removeFrom(&changes)
-	return d.appendChanges(object, roomd.Socket{}, changes)
+	return d.store.AdmitRanges(object.Storage(), changes)
 }
 
-// appendChanges stores and publishes changes in the current turn. author may be zero.
+// checkSpace fails unless the room can store size more bytes of changes.
+func checkSpace(object roomd.Object, changes update.Update, size int) error {
+	switch {
+	case len(changes.Runs) == 0:
+		return nil
+	case len(changes.Deletions) > 0:
+		return object.CheckRoomSpace(size, replacementReserve)
+	default:
+		return object.CheckRoomSpace(size, insertionReserve)
+	}
+}
+
+// appendChanges stores and publishes admitted changes in the current turn. author may be zero.
 func (d *document) appendChanges(object roomd.Object, author roomd.Socket, changes update.Update) error {
 	if changes.IsEmpty() {
 		return nil
 	}
-	if err := d.store.Append(object.Storage(), changes); err != nil {
+	if err := d.store.AppendAndCompact(object.Storage(), changes); err != nil {
 		return err
 	}
+	return d.finishAppend(object, author, changes)
+}
+
+func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
 	if err := d.publishChanges(object, author, changes); err != nil {
 		return err
 	}
-	return d.scheduleStep(object)
+	return errors.Join(d.reportMemorySize(object), d.scheduleStep(object))
 }
 
 // publishChanges sends changes to every client but author. The first changes create the marker.
@@ -102,30 +184,37 @@ func (d *document) publishChanges(object roomd.Object, author roomd.Socket, chan
 	return d.sender.broadcastUpdate(object, author, changes)
 }
 
-// scheduleStep sets the alarm if an upload or compaction needs another turn.
+// scheduleStep sets the alarm if an upload, compaction or a sweep needs another turn.
 func (d *document) scheduleStep(object roomd.Object) error {
-	if !d.store.IsUploading() && !d.store.IsCompactionDue() {
+	stepTime := object.Now().Add(time.Millisecond)
+	switch sweepTime, needsSweep := d.store.GetSweepTime(); {
+	case d.store.IsUploading() || d.store.IsCompactionDue():
+	case !needsSweep:
 		return nil
+	case sweepTime.After(stepTime):
+		stepTime = sweepTime
 	}
-	if dueTime, err := object.GetAlarm(); err != nil || !dueTime.IsZero() {
+	alarmTime, err := object.GetAlarm()
+	if isScheduled := !alarmTime.IsZero() && !alarmTime.After(stepTime); isScheduled || err != nil {
 		return err
 	}
-	return object.SetAlarm(object.Now().Add(time.Millisecond))
+	return object.SetAlarm(stepTime)
 }
 
-// OnAlarm runs one step of the upload, or else of compaction.
+// OnAlarm runs one step of the upload, or else of compaction, or else of a sweep.
 func (d *document) OnAlarm(object roomd.Object, _ roomd.Alarm) (err error) {
 	switch {
 	case d.upload != nil:
 		err = d.continueUpload(object)
 	case d.store.IsUploading():
 		err = d.restartUpload(object)
+	case d.store.IsCompactionDue():
+		err = d.store.Compact(object.Storage())
 	default:
-		d.sender.clearCache()
-		err = errors.Join(d.store.Compact(object.Storage(), d.options.KeepDeleted), d.reportMemorySize(object))
+		err = d.store.Sweep(object.Storage(), object.Now())
 	}
 	if err != nil {
 		return err
 	}
-	return d.scheduleStep(object)
+	return errors.Join(d.reportMemorySize(object), d.scheduleStep(object))
 }

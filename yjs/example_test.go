@@ -1,6 +1,7 @@
 package yjs_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -48,27 +49,35 @@ var projectType = &roomd.Type{
 func ExampleNewChildType() {
 	room := roomtest.New(nil, projectType)
 	room.ConnectWith(roomd.Request{Path: "notes"})
-	fmt.Printf("%q\n", room.SendRequest(roomd.Request{Path: "notes"}).Body)
-	// Output: "\x01\x01\x01\x00\x04\x01\x01t\x05Title\x00"
+	fmt.Println(bytes.Contains(room.SendRequest(roomd.Request{Path: "notes"}).Body, []byte("Title")))
+	// Output: true
 }
 
-// sizeReporter answers a request with the size of the document that its path names.
-type sizeReporter struct{ project }
+// duplicator answers a PUT by copying the document that its path names to the child "copy".
+type duplicator struct{ project }
 
-func (sizeReporter) OnRequest(room roomd.Object, request *roomd.Request) (roomd.Response, error) {
-	document, err := room.GetChild(request.Path)
-	if err != nil {
-		return roomd.Response{Status: http.StatusNotFound}, nil
+func (d duplicator) OnRequest(room roomd.Object, request *roomd.Request) (roomd.Response, error) {
+	original, err := room.GetChild(request.Path)
+	if err != nil || request.Method != http.MethodPut {
+		return d.project.OnRequest(room, request)
 	}
-	update, err := yjs.ReadUpdate(document)
-	return roomd.Response{Body: fmt.Appendf(nil, "%d bytes", len(update))}, err
+	update, err := yjs.ReadUpdate(original)
+	if err != nil {
+		return roomd.Response{}, err
+	}
+	duplicate, err := room.EnsureChild("yjs", "copy")
+	if err != nil {
+		return roomd.Response{}, err
+	}
+	return roomd.Response{}, yjs.ApplyUpdate(duplicate, update)
 }
 
 func ExampleReadUpdate() {
-	reporterType := *projectType
-	reporterType.New = func(roomd.Object) (roomd.Handler, error) { return sizeReporter{}, nil }
-	room := roomtest.New(nil, &reporterType)
+	duplicatorType := *projectType
+	duplicatorType.New = func(roomd.Object) (roomd.Handler, error) { return duplicator{}, nil }
+	room := roomtest.New(nil, &duplicatorType)
 	room.ConnectWith(roomd.Request{Path: "notes"})
-	fmt.Printf("%s\n", room.SendRequest(roomd.Request{Path: "notes"}).Body)
-	// Output: 15 bytes
+	room.SendRequest(roomd.Request{Method: http.MethodPut, Path: "notes"})
+	fmt.Println(bytes.Contains(room.SendRequest(roomd.Request{Path: "copy"}).Body, []byte("Title")))
+	// Output: true
 }

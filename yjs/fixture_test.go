@@ -1,6 +1,7 @@
 package yjs_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,7 +49,21 @@ func decodeUpdate(t testing.TB, data []byte) update.Update {
 	return u
 }
 
-func fetchDocument(room *roomtest.Room) []byte { return room.SendRequest(roomd.Request{}).Body }
+func fetchCopy(room *roomtest.Room) []byte { return room.SendRequest(roomd.Request{}).Body }
+
+// fetchDocument is like fetchCopy, without the random marker.
+func fetchDocument(room *roomtest.Room) []byte { return removeMarkers(fetchCopy(room)) }
+
+func removeMarkers(data []byte) []byte {
+	u, err := update.Decode(data)
+	if err != nil {
+		panic(err)
+	}
+	isMarker := func(operations update.Range) bool { return operations.End() >= 1<<30-1 }
+	u.Runs = slices.DeleteFunc(u.Runs, func(run update.Run) bool { return isMarker(run.Range) })
+	u.Deletions = slices.DeleteFunc(u.Deletions, isMarker)
+	return u.Encode()
+}
 
 // provider follows the sync protocol as the JavaScript providers do.
 type provider struct {

@@ -29,20 +29,27 @@ func ServeRequest(object roomd.Object, request *roomd.Request) (roomd.Response, 
 	}
 	switch request.Method {
 	case http.MethodGet:
-		content, err := d.readContent(object)
+		content, err := d.readCopy(object)
 		return roomd.Response{Header: http.Header{"Content-Type": {"application/octet-stream"}}, Parts: d.sender.encodeParts(content)}, err
 	case http.MethodPost:
-		changes, err := decodeUpdate(request.Body, MaxApplySize)
-		if errors.Is(err, ErrMalformed) {
-			return newTextResponse(http.StatusBadRequest, err.Error()), nil
-		} else if err != nil {
-			return newTextResponse(http.StatusRequestEntityTooLarge, err.Error()), nil
-		}
-		return roomd.Response{Status: http.StatusNoContent}, applyChanges(object, changes)
+		return d.servePost(object, request.Body)
 	case http.MethodDelete:
 		return roomd.Response{Status: http.StatusNoContent}, object.Delete()
 	}
 	return roomd.Response{Status: http.StatusMethodNotAllowed, Header: http.Header{"Allow": {"GET, POST, DELETE"}}}, nil
+}
+
+func (d *document) servePost(object roomd.Object, body []byte) (roomd.Response, error) {
+	switch changes, err := d.prepareImport(object, body); {
+	case errors.Is(err, ErrMalformed):
+		return newTextResponse(http.StatusBadRequest, err.Error()), nil
+	case errors.Is(err, roomd.ErrLimitExceeded):
+		return newTextResponse(http.StatusRequestEntityTooLarge, err.Error()), nil
+	case err != nil:
+		return roomd.Response{}, err
+	default:
+		return roomd.Response{Status: http.StatusNoContent}, d.appendChanges(object, roomd.Socket{}, changes)
+	}
 }
 
 func newTextResponse(status int, text string) roomd.Response {

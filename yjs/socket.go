@@ -103,11 +103,10 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 			return c.denyAccess(CloseStale, errStale)
 		}
 	}
-	content, err := d.readContent(object)
+	content, err := d.readCopy(object)
 	if err != nil {
 		return err
 	}
-	content = d.marker.addTo(content)
 	missing := d.sender.encodeParts(content.Diff(vector))
 	err = errors.Join(c.requestMissing(content), c.sendParts(message.SyncStep2, missing))
 	if err != nil || c.phase != phaseOpen {
@@ -120,7 +119,7 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 }
 
 func (d *document) receiveUpdate(object roomd.Object, c client, messageType message.Type, payload []byte) error {
-	changes, err := decodeUpdate(payload, MaxMessageSize)
+	changes, err := d.decodeSyncMessage(object, messageType, payload)
 	if err != nil {
 		return err
 	}
@@ -128,17 +127,17 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		return c.denyAccess(CloseStale, errStale)
 	}
 	if messageType == message.SyncStep2 {
-		// It repeats every deletion in the document's history.
-		content, err := d.readContent(object)
-		if err := errors.Join(err, c.setPhase(phaseSynced)); err != nil {
+		if err := c.setPhase(phaseSynced); err != nil {
 			return err
 		}
-		changes = changes.Subtract(content)
 	}
-	switch {
-	case c.access != ReadWrite && !changes.IsEmpty():
+	if c.access != ReadWrite && !changes.IsEmpty() {
 		return c.sendStatus(message.UpdateRejected)
-	case changes.EstimateSize() > MaxApplySize:
+	}
+	if err := d.admitChanges(object, changes); err != nil {
+		return err
+	}
+	if changes.EstimateSize() > MaxApplySize {
 		return d.beginUpload(object, c.Socket, changes)
 	}
 	return errors.Join(d.appendChanges(object, c.Socket, changes), c.sendStatus(message.UpdateStored))

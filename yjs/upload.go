@@ -24,7 +24,7 @@ func (d *document) beginUpload(object roomd.Object, author roomd.Socket, changes
 }
 
 func (d *document) continueUpload(object roomd.Object) error {
-	err := d.store.ContinueUpload(object.Storage())
+	err := d.store.ContinueUpload(object.Storage(), func(size int) error { return checkSpace(object, *d.upload, size) })
 	if errors.Is(err, roomd.ErrLimitExceeded) {
 		return d.abortUpload(object, func(author client) error { return author.Close(CloseTooLarge, err.Error()) })
 	}
@@ -46,11 +46,11 @@ func (d *document) continueUpload(object roomd.Object) error {
 // restartUpload asks the author to resend an update that was lost with the previous instance.
 func (d *document) restartUpload(object roomd.Object) error {
 	return d.abortUpload(object, func(author client) error {
-		content, err := d.readContent(object)
+		content, err := d.readCopy(object)
 		if err != nil {
 			return err
 		}
-		return author.requestMissing(d.marker.addTo(content))
+		return author.requestMissing(content)
 	})
 }
 

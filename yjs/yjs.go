@@ -105,7 +105,7 @@ func ReadUpdate(object roomd.Object) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := d.readContent(object)
+	content, err := d.readCopy(object)
 	if err != nil {
 		return nil, err
 	}
@@ -115,11 +115,19 @@ func ReadUpdate(object roomd.Object) ([]byte, error) {
 // ApplyUpdate stores a Yjs update in the document of object, and sends it to the clients.
 // After an error other than [ErrMalformed], the caller must fail the turn.
 func ApplyUpdate(object roomd.Object, data []byte) error {
-	changes, err := decodeUpdate(data, MaxApplySize)
+	d, err := roomd.GetInstance[*document](object)
 	if err != nil {
 		return err
 	}
-	return applyChanges(object, changes)
+	changes, err := d.prepareImport(object, data)
+	if err != nil || changes.IsEmpty() {
+		return err
+	}
+	// Compaction waits for the alarm, because the caller may need the rest of this turn's size limit.
+	if err := d.store.Append(object.Storage(), changes); err != nil {
+		return err
+	}
+	return d.finishAppend(object, roomd.Socket{}, changes)
 }
 
 // SendStateless sends payload to the onStateless callback of socket, if that is a Hocuspocus client that has joined its document.

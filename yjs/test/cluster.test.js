@@ -236,6 +236,52 @@ test("a copy of one document can start another", async (t) => {
   await waitUntil(async () => (await fetchText("copy")) === "template");
 });
 
+test("a snapshot applies to a GET result, a copy and a restored backup, whose stale copies stay refused", async (t) => {
+  const backupPath = join(cluster.directory, "snapshot-backup");
+  async function fetchUpdate(name) {
+    const response = await fetch(getHttpUrl(name));
+    assert.equal(response.status, 200);
+    return new Uint8Array(await response.arrayBuffer());
+  }
+  const [author, reader] = await openPair(t, "y-websocket", "snapshot");
+  author.text.insert(0, "first");
+  await waitUntil(() => reader.text.length === 5);
+  const snapshot = Y.snapshot(reader.doc);
+  async function expectSnapshot(name) {
+    const doc = new Y.Doc({ gc: false });
+    Y.applyUpdate(doc, await fetchUpdate(name));
+    assert.equal(Y.createDocFromSnapshot(doc, snapshot).getText().toString(), "first", name);
+    const edit = randomUUID();
+    doc.getText().insert(0, edit);
+    const client = openClient(t, "y-websocket", name, { doc });
+    await waitUntil(async () => (await fetchText(name)).includes(edit));
+    return client;
+  }
+  await expectSnapshot("snapshot");
+  const copy = await fetchUpdate("snapshot");
+  await fetch(getHttpUrl("snapshot-copy"), { method: "POST", body: copy });
+  await expectSnapshot("snapshot-copy");
+
+  await cluster.runAdmin("export", "yjs/snapshot", backupPath);
+  await cluster.runAdmin("import", "yjs/snapshot-import", backupPath);
+  await expectSnapshot("snapshot-import");
+  author.text.insert(0, "stale");
+  await waitUntil(() => reader.text.toString().includes("stale"));
+  const staleCopy = await fetchUpdate("snapshot");
+  await cluster.runAdmin("import", "yjs/snapshot", backupPath, "--overwrite");
+  await waitUntil(() => reader.closeCodes.includes(4410));
+  const client = await expectSnapshot("snapshot");
+  Y.applyUpdate(client.doc, staleCopy); // as if IndexedDB loaded after the handshake
+  await waitUntil(() => client.closeCodes.includes(4410));
+  const reconnected = openClient(t, "y-websocket", "snapshot", { doc: client.doc });
+  await waitUntil(() => reconnected.closeCodes.includes(4410));
+  assert.ok(!(await fetchText("snapshot")).includes("stale"));
+
+  await fetch(getHttpUrl("snapshot"), { method: "DELETE" });
+  await fetch(getHttpUrl("snapshot"), { method: "POST", body: copy });
+  await expectSnapshot("snapshot");
+});
+
 test("y-websocket does not reconnect after a malformed update", async (t) => {
   const [client] = await openPair(t, "y-websocket", "malformed");
   getSocket(client).send(Uint8Array.of(0, 2, 2, 1, 1));

@@ -1,6 +1,7 @@
 import * as prng from "lib0/prng";
 import * as Y from "yjs";
 
+const MIN_MARKER_LENGTH = 2 ** 30;
 const STRINGS = ["a", "bc", "é", "漢字", "😀", "x😀😀y", "\ufeff"];
 const VALUES = [null, true, -7, 2 ** 31 - 1, 0.5, 0.1, 2 ** 53, "text", { a: [1, { b: undefined }], c: 5n }, Uint8Array.of(1, 2)];
 
@@ -66,7 +67,8 @@ export function describeUpdates(...updates) {
     for (const update of updates) Y.applyUpdate(doc, update);
     transaction.local = true;
   });
-  return { roots: listRoots(doc).map(describeValue), stateVector: Y.decodeStateVector(Y.encodeStateVector(doc)) };
+  const clocks = [...Y.decodeStateVector(Y.encodeStateVector(doc))].filter(([, clock]) => clock < MIN_MARKER_LENGTH);
+  return { roots: listRoots(doc).map(describeValue), stateVector: new Map(clocks) };
 }
 
 function describeValue(value) {

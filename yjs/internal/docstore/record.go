@@ -21,7 +21,7 @@ func formatChunkKey(key string, index int) string { return key + string(rune(ind
 
 func trimChunkIndex(chunkKey string) string { return chunkKey[:len(chunkKey)-1] }
 
-// putRecord stores a record under an unused key, and returns its size.
+// putRecord stores a record and returns its size. key must be unused, or that of a record with one chunk.
 func putRecord(storage roomd.Storage, key string, u update.Update) (size int, err error) {
 	for chunk := range slices.Chunk(u.Marshal(), roomd.MaxValueSize) {
 		if err := storage.Put(formatChunkKey(key, size/roomd.MaxValueSize), chunk); err != nil {

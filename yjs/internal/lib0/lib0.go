@@ -3,7 +3,6 @@ package lib0
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"unicode/utf8"
 )
@@ -11,26 +10,8 @@ import (
 const (
 	// MaxUint is the largest integer that JavaScript represents exactly.
 	MaxUint = 1<<53 - 1
-	// maxIntegerSize is the encoded size of MaxUint, with or without a sign bit.
+	// maxIntegerSize is the encoded size of MaxUint.
 	maxIntegerSize = 8
-	// maxDepth bounds the nesting of a value, which clients decode recursively.
-	maxDepth = 256
-)
-
-// The type tags of a value in the "any" encoding.
-const (
-	tagBytes = 116 + iota
-	tagArray
-	tagObject
-	tagString
-	tagTrue
-	tagFalse
-	tagBigInt
-	tagFloat64
-	tagFloat32
-	tagInteger
-	tagNull
-	tagUndefined
 )
 
 // AppendUints appends each value as a variable-length integer.
@@ -50,6 +31,9 @@ func AppendBytes[T string | []byte](buffer []byte, data T) []byte {
 type Reader struct {
 	Data []byte
 	Err  error
+	// IsTrusted skips the validation of strings and JSON. It is for stored data, which was validated
+	// on arrival, possibly by a release with other limits.
+	IsTrusted bool
 }
 
 // Failf records an error, unless the reader already has one.
@@ -117,58 +101,9 @@ func (r *Reader) ReadBytes() []byte { return r.readFixed(r.ReadUint()) }
 // ReadString is like ReadBytes, for valid UTF-8.
 func (r *Reader) ReadString() []byte {
 	text := r.ReadBytes()
-	if !utf8.Valid(text) {
+	if !r.IsTrusted && !utf8.Valid(text) {
 		r.Failf("string is not valid UTF-8")
 		return nil
 	}
 	return text
-}
-
-// ReadJSON is like ReadString, for valid JSON.
-func (r *Reader) ReadJSON() []byte {
-	text := r.ReadString()
-	if !json.Valid(text) {
-		r.Failf("string is not valid JSON")
-		return nil
-	}
-	return text
-}
-
-// SkipAny validates one value in the "any" encoding.
-func (r *Reader) SkipAny() { r.skipValue(0) }
-
-// SkipObject is like SkipAny, for a value that must be an object.
-func (r *Reader) SkipObject() {
-	if len(r.Data) > 0 && r.Data[0] != tagObject {
-		r.Failf("value has tag %d, expected an object", r.Data[0])
-	}
-	r.SkipAny()
-}
-
-func (r *Reader) skipValue(depth int) {
-	if depth > maxDepth {
-		r.Failf("value is nested more than %d deep", maxDepth)
-	}
-	switch tag := r.ReadUint8(); tag {
-	case tagUndefined, tagNull, tagFalse, tagTrue:
-	case tagInteger:
-		r.ReadUint() // A signed integer has the same continuation bits.
-	case tagFloat32:
-		r.readFixed(4)
-	case tagFloat64, tagBigInt:
-		r.readFixed(8)
-	case tagString:
-		r.ReadString()
-	case tagBytes:
-		r.ReadBytes()
-	case tagObject, tagArray:
-		for range r.ReadElements {
-			if tag == tagObject {
-				r.ReadString()
-			}
-			r.skipValue(depth + 1)
-		}
-	default:
-		r.Failf("unknown value tag %d", tag)
-	}
 }

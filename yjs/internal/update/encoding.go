@@ -8,9 +8,13 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
 
-// maxRangeCount bounds the runs, the deletions and the clients of one message, each of which takes
-// over ten times its encoded size in memory.
-const maxRangeCount = 1 << 21
+const (
+	// MaxDocumentRangeCount bounds each of the [RangeCounts] of a document.
+	MaxDocumentRangeCount = 1 << 21
+	// maxRangeCount bounds the runs, the deletions and the clients of one message, each of which takes
+	// over ten times its encoded size in memory. A client can have more of them than its document has.
+	maxRangeCount = MaxDocumentRangeCount + 1<<16
+)
 
 func checkRangeCount(reader *lib0.Reader, count int) {
 	if count > maxRangeCount {
@@ -19,7 +23,16 @@ func checkRangeCount(reader *lib0.Reader, count int) {
 }
 
 // Decode parses and validates an update from a client. The result does not refer to data.
-func Decode(data []byte) (Update, error) {
+func Decode(data []byte) (Update, error) { return decodeExcept(data, nil) }
+
+// DecodeMissing is like Decode, and omits what document already has. A client's handshake repeats
+// every deletion in the document's history, so only the new ones count against the limit of a message.
+func DecodeMissing(data []byte, document Update) (Update, error) {
+	u, err := decodeExcept(data, document.Deletions)
+	return u.Subtract(document), err
+}
+
+func decodeExcept(data []byte, knownDeletions []Range) (Update, error) {
 	reader := lib0.Reader{Data: data}
 	var builder runBuilder
 	for range reader.ReadElements {
@@ -30,28 +43,32 @@ func Decode(data []byte) (Update, error) {
 			if reader.Err != nil {
 				return Update{}, reader.Err
 			}
-			if it.kind != kindSkip {
+			if it.needsConversion {
+				if err := builder.addConvertedItem(it); err != nil {
+					return Update{}, err
+				}
+			} else if it.kind != kindSkip {
 				builder.addItem(it)
 			}
 			id = it.endID()
 		}
 	}
-	u := Update{builder.finishRuns(), readDeletions(&reader)}
+	u := Update{builder.finishRuns(), readDeletions(&reader, knownDeletions)}
 	if err := reader.Finish(); err != nil {
 		return Update{}, err
 	}
-	u.normalize()
-	return u, nil
+	return Update{mergeRuns(u.Runs), mergeRanges(u.Deletions)}, nil
 }
 
-func readDeletions(reader *lib0.Reader) (deletions []Range) {
+// readDeletions omits each deletion that knownDeletions contains in full.
+func readDeletions(reader *lib0.Reader, knownDeletions []Range) (deletions []Range) {
 	for range reader.ReadElements {
 		client := reader.ReadUint()
 		for range reader.ReadElements {
 			deletion := Range{ID{client, reader.ReadUint()}, reader.ReadUint()}
 			if deletion.End() > lib0.MaxUint {
 				reader.Failf("deletion ends at clock %d, which exceeds 53 bits", deletion.End())
-			} else if deletion.Length > 0 {
+			} else if deletion.Length > 0 && !containsRange(knownDeletions, deletion) {
 				deletions = append(deletions, deletion)
 				checkRangeCount(reader, len(deletions))
 			}
@@ -140,7 +157,7 @@ func Unmarshal(data []byte) (u Update, err error) {
 	for range reader.ReadElements {
 		u.Runs = append(u.Runs, Run{Range{readID(&reader), reader.ReadUint()}, reader.ReadUint(), reader.ReadBytes()})
 	}
-	u.Deletions = readDeletions(&reader)
+	u.Deletions = readDeletions(&reader, nil)
 	return u, reader.Finish()
 }
 

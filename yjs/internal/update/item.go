@@ -39,6 +39,9 @@ const (
 	maxType        = 6
 )
 
+// parentIsRoot precedes the name of a root type. Any other value precedes the ID of a nested type.
+const parentIsRoot = 1
+
 // undefinedJSON is the one element of kindJSON that is not JSON.
 const undefinedJSON = "\x09undefined"
 
@@ -51,21 +54,37 @@ type item struct {
 	parent []byte
 	// content omits the leading size or count of kindString, kindJSON and kindAny.
 	content []byte
+	// needsConversion is set if the content is valid, but the storage format does not permit it.
+	needsConversion bool
 }
 
 // readItem reads and validates the item that starts at id.
 func readItem(reader *lib0.Reader, id ID) item {
+	it := item{Range: Range{ID: id}}
+	it.readHeader(reader)
+	it.readContent(reader)
+	if it.End() > lib0.MaxUint {
+		reader.Failf("item at clock %d has length %d", it.Clock, it.Length)
+	}
+	return it
+}
+
+func (it *item) readHeader(reader *lib0.Reader) {
 	info := reader.ReadUint8()
-	it := item{Range: Range{ID: id}, kind: info & kindMask}
+	it.kind = info & kindMask
 	if it.kind != kindCollected && it.kind != kindSkip {
 		it.flags = info &^ kindMask
 		it.readPosition(reader)
 	}
-	it.readContent(reader)
-	if it.Length == 0 || it.End() > lib0.MaxUint {
-		reader.Failf("item at clock %d has length %d", it.Clock, it.Length)
+}
+
+// getParentID returns the ID of the nested shared type that the item names as its parent, if it names one.
+func (it *item) getParentID() (id ID, isFound bool) {
+	reader := lib0.Reader{Data: it.parent}
+	if len(it.parent) == 0 || reader.ReadUint() == parentIsRoot {
+		return ID{}, false
 	}
-	return it
+	return readID(&reader), true
 }
 
 func (it *item) readPosition(reader *lib0.Reader) {
@@ -79,7 +98,7 @@ func (it *item) readPosition(reader *lib0.Reader) {
 		return
 	}
 	start := reader.Data
-	if isRootType := reader.ReadUint() == 1; isRootType {
+	if reader.ReadUint() == parentIsRoot {
 		reader.ReadString()
 	} else {
 		it.readReference(reader)
@@ -116,16 +135,18 @@ func (it *item) readContent(reader *lib0.Reader) {
 func (it *item) readElements(reader *lib0.Reader, count uint64) {
 	start := reader.Data
 	for ; it.Length < count && reader.Err == nil; it.Length++ {
-		skipElement(reader, it.kind)
+		if isPortable := skipElement(reader, it.kind); !isPortable {
+			it.needsConversion = true
+		}
 	}
 	it.content = reader.GetConsumed(start)
 }
 
-// skipElement validates the content of one operation.
-func skipElement(reader *lib0.Reader, kind byte) {
+// skipElement validates the content of one operation, and reports whether it can be stored unchanged.
+func skipElement(reader *lib0.Reader, kind byte) (isPortable bool) {
 	switch kind {
 	case kindAny:
-		reader.SkipAny()
+		return reader.SkipAny().IsPortable()
 	case kindJSON:
 		if rest, isUndefined := bytes.CutPrefix(reader.Data, []byte(undefinedJSON)); isUndefined {
 			reader.Data = rest
@@ -148,10 +169,15 @@ func skipElement(reader *lib0.Reader, kind byte) {
 		}
 	case kindSubdocument:
 		reader.ReadString()
-		reader.SkipObject()
+		options := reader.SkipAny()
+		if options.IsNullish() {
+			reader.Failf("options of a subdocument are null or undefined, expected an object")
+		}
+		return options.IsObject() && options.IsPortable()
 	default:
 		reader.Failf("unknown item kind %d", kind)
 	}
+	return true
 }
 
 func (it *item) appendTo(buffer []byte) []byte {
@@ -178,7 +204,7 @@ func (it *item) measurePrefix(minLength uint64, minSize int) (length uint64, siz
 	if it.kind == kindString {
 		return measureTextPrefix(it.content, minLength, minSize)
 	}
-	for reader := (lib0.Reader{Data: it.content}); length < minLength && size < minSize; length++ {
+	for reader := (lib0.Reader{Data: it.content, IsTrusted: true}); length < minLength && size < minSize; length++ {
 		skipElement(&reader, it.kind)
 		size = len(it.content) - len(reader.Data)
 	}

@@ -17,7 +17,10 @@ type ID struct{ Client, Clock uint64 }
 func readID(reader *lib0.Reader) ID { return ID{reader.ReadUint(), reader.ReadUint()} }
 
 func (id ID) compare(other ID) int {
-	return cmp.Or(cmp.Compare(id.Client, other.Client), cmp.Compare(id.Clock, other.Clock))
+	if id.Client != other.Client {
+		return cmp.Compare(id.Client, other.Client)
+	}
+	return cmp.Compare(id.Clock, other.Clock)
 }
 
 // Range identifies Length operations of one client, starting at ID.
@@ -44,11 +47,22 @@ func NewCollectedRun(operations Range) Run {
 	return Run{operations, 1, collected.appendTo(nil)}
 }
 
+// NewPlaceholderRun returns one operation that is not deleted, and yet adds no element to the root
+// type rootName: a text format with an empty name.
+func NewPlaceholderRun(id ID, rootName string) Run {
+	placeholder := item{
+		kind:    kindFormat,
+		parent:  lib0.AppendBytes([]byte{parentIsRoot}, rootName),
+		content: lib0.AppendBytes(lib0.AppendBytes(nil, ""), "true"),
+	}
+	return Run{Range{id, 1}, 1, placeholder.appendTo(nil)}
+}
+
 // Size returns the encoded size in bytes.
 func (r Run) Size() int { return len(r.data) }
 
 func (r Run) listItems(yield func(item) bool) {
-	reader := lib0.Reader{Data: r.data}
+	reader := lib0.Reader{Data: r.data, IsTrusted: true}
 	for id := r.ID; len(reader.Data) > 0; {
 		it := readItem(&reader, id)
 		if !yield(it) {
@@ -56,6 +70,45 @@ func (r Run) listItems(yield func(item) bool) {
 		}
 		id = it.endID()
 	}
+}
+
+// listHeaders is like listItems, for a caller that needs no content. It does not parse that of the
+// last item, which is nearly all of a run of pasted text.
+func (r Run) listHeaders(yield func(*item) bool) {
+	reader := lib0.Reader{Data: r.data, IsTrusted: true}
+	it := item{Range: Range{ID: r.ID}}
+	for index := range r.itemCount {
+		it = item{Range: Range{ID: it.endID()}}
+		it.readHeader(&reader)
+		if index == r.itemCount-1 {
+			it.Length = r.End() - it.Clock
+		} else {
+			it.readContent(&reader)
+		}
+		if !yield(&it) {
+			return
+		}
+	}
+}
+
+// findOperation returns an operation, or both of a surrogate pair, near the given offset in the run's data.
+func (r Run) findOperation(offset int) Range {
+	var it item
+	var encoded []byte
+	for it = range r.listItems {
+		encoded = it.appendTo(encoded[:0])
+		if offset < len(encoded) {
+			break
+		}
+		offset -= len(encoded)
+	}
+	if length, size := it.measurePrefix(it.Length, min(offset, len(it.content))); size > 0 && length < it.Length {
+		it.cutPrefix(length)
+	}
+	if len(it.content) > 0 {
+		it.Length, _ = it.measurePrefix(1, len(it.content))
+	}
+	return it.Range
 }
 
 // splitAt divides the run at a clock that is strictly inside it.

@@ -2,7 +2,7 @@
 //
 // An update is a set of operations and a set of deletions, so none of this needs the order of a
 // document's content, which only clients compute. Operations stay encoded, in runs of about 16 KiB.
-// After [Decode], a run is parsed again only to cut or compact it.
+// After [Decode], a run is parsed again only to cut it, to compact it or to find garbage.
 package update
 
 import (
@@ -51,43 +51,27 @@ func (u Update) FirstID() ID {
 	return first
 }
 
-// Merge returns the union of updates, which may overlap and have gaps.
+// Merge returns the union of updates, which may overlap and have gaps. Copies of an operation can
+// differ, as when one has lost its deleted content. The first copy is retained, as in Yjs.
 func Merge(updates ...Update) Update {
 	var merged Update
 	for _, u := range updates {
 		merged.Runs = append(merged.Runs, u.Runs...)
 		merged.Deletions = append(merged.Deletions, u.Deletions...)
 	}
-	merged.normalize()
-	return merged
+	return Update{mergeRuns(merged.Runs), mergeRanges(merged.Deletions)}
 }
 
-// normalize establishes the invariant of Update, in place.
-func (u *Update) normalize() {
-	slices.SortFunc(u.Runs, func(a, b Run) int { return a.compare(b.ID) })
-	runs := u.Runs[:0]
-	var end ID
-	for _, run := range u.Runs {
-		if run.endID().compare(end) <= 0 {
-			continue
-		}
-		if run.compare(end) < 0 {
-			_, run = run.splitAt(end.Clock)
-		}
-		runs = append(runs, run)
-		end = run.endID()
-	}
+// RangeCounts has the sizes of the two lists that a client sends in every handshake.
+type RangeCounts struct {
+	// Operations counts the clients, and the gaps in their clocks.
+	Operations int
+	Deletions  int
+}
 
-	slices.SortFunc(u.Deletions, func(a, b Range) int { return a.compare(b.ID) })
-	deletions := u.Deletions[:0]
-	for _, deletion := range u.Deletions {
-		if last := len(deletions) - 1; last >= 0 && deletion.compare(deletions[last].endID()) <= 0 {
-			deletions[last].Length = max(deletions[last].Length, deletion.End()-deletions[last].Clock)
-		} else {
-			deletions = append(deletions, deletion)
-		}
-	}
-	u.Runs, u.Deletions = runs, deletions
+// CountRanges returns the numbers of separate ranges.
+func (u Update) CountRanges() RangeCounts {
+	return RangeCounts{Operations: len(listOperationRanges(u.Runs)), Deletions: len(u.Deletions)}
 }
 
 // ComputeStateVector returns the state vector of a document. Operations after a gap do not count.
@@ -117,23 +101,10 @@ func (u Update) Diff(vector StateVector) Update {
 	return missing
 }
 
-// Subtract is like Diff, and also omits each deletion that document contains in full.
+// Subtract omits the operations that document has, and each deletion that it contains in full.
 func (u Update) Subtract(document Update) Update {
-	missing := u.Diff(document.ComputeStateVector())
-	known := document.Deletions
-	missing.Deletions = slices.DeleteFunc(slices.Clone(u.Deletions), func(deletion Range) bool {
-		known = skipRangesBefore(known, deletion.ID)
-		return len(known) > 0 && known[0].compare(deletion.ID) <= 0 && known[0].End() >= deletion.End()
-	})
-	return missing
-}
-
-// skipRangesBefore drops the leading ranges that end at or before id.
-func skipRangesBefore(ranges []Range, id ID) []Range {
-	for len(ranges) > 0 && ranges[0].endID().compare(id) <= 0 {
-		ranges = ranges[1:]
-	}
-	return ranges
+	isKnown := func(deletion Range) bool { return containsRange(document.Deletions, deletion) }
+	return Update{subtractRuns(u.Runs, document.Runs), slices.DeleteFunc(slices.Clone(u.Deletions), isKnown)}
 }
 
 // CutBefore removes and returns everything with an ID below limit. It modifies the lists of u.
@@ -178,31 +149,43 @@ func (u Update) Split(size int) []Update {
 	return append(parts, rest)
 }
 
+// Bisect partitions the update by ID, near the middle of its encoded operations. Unlike Split, it
+// divides a run. It returns one part if the update has a single operation.
+func (u Update) Bisect() []Update {
+	remainingSize := 0
+	for _, run := range u.Runs {
+		remainingSize += run.Size()
+	}
+	remainingSize /= 2
+	for _, run := range u.Runs {
+		if remainingSize >= run.Size() {
+			remainingSize -= run.Size()
+			continue
+		}
+		tail := Update{slices.Clone(u.Runs), slices.Clone(u.Deletions)}
+		middle := run.findOperation(remainingSize)
+		limit := middle.ID
+		if limit == u.Runs[0].ID {
+			limit = middle.endID()
+		}
+		if head := tail.CutBefore(limit); !tail.IsEmpty() {
+			return []Update{head, tail}
+		}
+		break
+	}
+	return u.Split(u.EstimateSize() / 2)
+}
+
 // Compact joins consecutive items, such as keystrokes. Unless keepDeleted is set, it also
-// discards deleted content, as the garbage collection of Yjs does.
+// discards the content of deleted items.
 func (u Update) Compact(keepDeleted bool) Update {
 	var builder runBuilder
-	deletions := u.Deletions
-	if keepDeleted {
-		deletions = nil
+	var garbage Garbage
+	if !keepDeleted {
+		garbage.Deleted = u.Deletions
 	}
 	for _, run := range u.Runs {
-		for it := range run.listItems {
-			for it.Length > 0 {
-				deletions = skipRangesBefore(deletions, it.ID)
-				switch {
-				// A deleted shared type remains the parent of its items.
-				case len(deletions) == 0, deletions[0].Client != it.Client, it.kind == kindCollected, it.kind == kindType:
-					builder.addItem(it.cutPrefix(it.Length))
-				case deletions[0].Clock > it.Clock:
-					builder.addItem(it.cutPrefix(deletions[0].Clock - it.Clock))
-				default:
-					deleted := it.cutPrefix(deletions[0].End() - it.Clock)
-					deleted.kind, deleted.content = kindDeleted, nil
-					builder.addItem(deleted)
-				}
-			}
-		}
+		builder.addRunWithout(run, garbage)
 	}
 	return Update{builder.finishRuns(), u.Deletions}
 }

@@ -52,13 +52,12 @@ func TestDecodeRejectsWhatYjsThrowsOn(t *testing.T) {
 	const header, root = "\x01\x01\x05\x00", "\x01\x01t" // one item of client 5, in the root type "t"
 	for encodedItem, expected := range map[string]string{
 		"\x04" + root + "\x01\xff":                                 "not valid UTF-8",
-		"\x04" + root + "\x00":                                     "has length 0",
 		"\x04" + root + "\x01a\x00":                                "1 trailing bytes",
 		"\x84\x05\x00\x01a":                                        "refers to its client's clock 0",
 		"\x05" + root + "\x01{":                                    "not valid JSON",
 		"\x07" + root + "\x07":                                     "unknown shared type 7",
 		"\x08" + root + "\x01\x01":                                 "unknown value tag 1",
-		"\x08" + root + "\x01" + strings.Repeat("\x75\x01", 10000): "nested more than 256 deep",
+		"\x08" + root + "\x01" + strings.Repeat("\x75\x01", 10000): "nested more than 1000 deep",
 		"\x09" + root + "\x01g\x7e":                                "expected an object",
 		"\x0b" + root:                                              "unknown item kind 11",
 		"\x00\xff\xff\xff\xff\xff\xff\xff\x7f":                     "exceeds 53 bits",
@@ -66,6 +65,53 @@ func TestDecodeRejectsWhatYjsThrowsOn(t *testing.T) {
 		_, err := Decode([]byte(header + encodedItem + "\x00"))
 		assert.ErrorContains(t, err, expected)
 	}
+}
+
+func nestJSON(depth int, leaf string) string {
+	return string(lib0.AppendBytes(nil, strings.Repeat("[", depth)+leaf+strings.Repeat("]", depth)))
+}
+
+func TestDecodeLimitsDepthOfJSON(t *testing.T) {
+	for _, start := range []string{"\x05\x01\x01t", "\x06\x01\x01t\x01b", "\x02\x01\x01t\x01"} {
+		start = "\x01\x01\x05\x00" + start
+		mustDecode(t, start+nestJSON(lib0.MaxDepth, `"\"[["`)+"\x00")
+		_, err := Decode([]byte(start + nestJSON(lib0.MaxDepth, `"\\",{}`) + "\x00"))
+		assert.ErrorContains(t, err, "nested more than 1000 deep")
+	}
+}
+
+func TestStoredJSONAboveDepthLimitStaysIntact(t *testing.T) {
+	data := "\x05\x01\x01t" + nestJSON(2*lib0.MaxDepth, "") + "\x84\x05\x00\x04text"
+	stored := Update{Runs: []Run{{Range{ID{5, 0}, 5}, 2, []byte(data)}}}
+	assert.Equal(t, stored, stored.Compact(false))
+}
+
+func TestDecodeConvertsValuesThatTheStorageFormatLacks(t *testing.T) {
+	const header, root = "\x01\x01\x05\x00", "\x01\x01t"
+	const longInteger, sameAsFloat = "\x7d\xff\xff\xff\xff\xff\xff\xff\x1f", "\x7b\xc3\x3f\xff\xff\xff\xff\xff\xff" // -(2^53 - 1)
+	for input, expected := range map[string]string{
+		"\x08" + root + "\x02\x7e\x76\x01\x01k" + longInteger:             "\x08" + root + "\x02\x7e\x76\x01\x01k" + sameAsFloat,
+		"\x08" + root + "\x01" + strings.Repeat("\x75\x01", 300) + "\x78": "\x02" + root + "\x01" + nestJSON(300, "true"),
+		"\x09" + root + "\x01g\x78":                                       "\x09" + root + "\x01g\x76\x00",
+	} {
+		assert.Equal(t, header+expected+"\x00", string(mustDecode(t, header+input+"\x00").Encode()))
+	}
+	assert.True(t, mustDecode(t, header+"\x04"+root+"\x00\x00").IsEmpty(), "an empty string has no operation")
+}
+
+func TestMergeRetainsFirstCopyOfEachOperation(t *testing.T) {
+	middle := mustDecode(t, "\x01\x01\x05\x02\x84\x05\x01\x02CD\x00")
+	whole := mustDecode(t, "\x01\x01\x05\x00\x04\x01\x01t\x06abcdef\x00")
+	assert.Contains(t, string(Merge(middle, whole).Compact(true).Encode()), "abCDef")
+	assert.Contains(t, string(Merge(whole, middle).Compact(true).Encode()), "abcdef")
+}
+
+func TestDecodeMissingCountsOnlyNewDeletions(t *testing.T) {
+	const count = maxRangeCount + 2
+	data := string(lib0.AppendUints(nil, 0, 1, 5, count+1)) + strings.Repeat("\x00\x01", count) + "\x07\x01"
+	missing, err := DecodeMissing([]byte(data), Update{Deletions: []Range{{ID{5, 0}, 1}}})
+	require.NoError(t, err)
+	assert.Equal(t, []Range{{ID{5, 7}, 1}}, missing.Deletions)
 }
 
 func TestDecodeLimitsRanges(t *testing.T) {
@@ -128,11 +174,12 @@ func FuzzDecode(f *testing.F) {
 		require.Equal(t, u.Encode(), stored.Encode())
 		head := stored.CutBefore(ID{u.FirstID().Client, uint64(clock)})
 		diff := u.Diff(StateVector{u.FirstID().Client: uint64(clock) / 2})
-		for _, result := range []Update{Merge(u.Split(20)...), Merge(stored, head), Merge(head, diff), u.Compact(false)} {
+		for _, result := range []Update{Merge(u.Split(20)...), Merge(u.Bisect()...), Merge(stored, head), Merge(head, diff), u.Compact(false)} {
 			decoded := mustDecode(t, result.Encode())
 			require.Equal(t, listOperations(u), listOperations(decoded))
 			require.Equal(t, u.Deletions, decoded.Deletions)
 		}
+		require.Equal(t, listOperations(u), listOperations(mustDecode(t, u.RemoveGarbage(u.FindGarbage()).Encode())))
 	})
 }
 

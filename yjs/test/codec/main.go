@@ -4,9 +4,15 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"log"
+	"net/http"
 	"os"
+	"time"
 
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/roomtest"
+	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -19,6 +25,8 @@ type response struct {
 	Merged      []byte `json:"merged"`
 	Joined      []byte `json:"joined"`
 	Compacted   []byte `json:"compacted"`
+	Collected   []byte `json:"collected"`
+	Stored      []byte `json:"stored"`
 	Diff        []byte `json:"diff"`
 	StateVector []byte `json:"stateVector"`
 }
@@ -42,14 +50,35 @@ func handleRequest(r request) response {
 				parts[j] = part.Compact(false)
 			}
 			compacted = update.Merge(parts...)
+			compacted = compacted.RemoveGarbage(compacted.FindGarbage())
 		}
 	}
 	vector, err := update.DecodeStateVector(r.StateVector)
 	requireNoError(err)
 	return response{
 		Merged: merged.Encode(), Joined: merged.Compact(true).Encode(), Compacted: compacted.Encode(),
+		Collected: merged.RemoveGarbage(merged.FindGarbage()).Encode(), Stored: storeInRoom(r.Updates),
 		Diff: compacted.Diff(vector).Encode(), StateVector: compacted.ComputeStateVector().Encode(),
 	}
+}
+
+// storeInRoom posts updates to a new room, and returns what that then loads from its storage.
+func storeInRoom(updates [][]byte) []byte {
+	const crashInterval = 40
+	room := roomtest.New(nil, yjs.NewType(yjs.Options{}))
+	for i, data := range updates {
+		if response := room.SendRequest(roomd.Request{Method: http.MethodPost, Body: data}); response.Status != http.StatusNoContent {
+			log.Fatalf("POST of update %d has status %d: %s", i, response.Status, response.Body)
+		}
+		room.AdvanceClock(time.Millisecond / 2)
+		if i%crashInterval == 0 {
+			room.Crash()
+		}
+	}
+	room.AdvanceClock(time.Minute)
+	room.Crash()
+	requireNoError(errors.Join(room.TakeFailures()...))
+	return room.SendRequest(roomd.Request{}).Body
 }
 
 func main() {

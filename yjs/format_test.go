@@ -1,0 +1,58 @@
+package yjs_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	_ "embed"
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs"
+)
+
+// version1Document has the keys and values that release aa4d36d stored, and the copy that it sent to a
+// client. Deleted map keys in its blocks, and deleted text in its log, contain the word "secret".
+//
+//go:embed testdata/version1.json.gz
+var version1Document []byte
+
+func TestVersion1DocumentOpensWholeAndLosesDeletedContent(t *testing.T) {
+	var stored struct {
+		Entries    [][2][]byte
+		ClientCopy []byte
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(version1Document))
+	require.NoError(t, err)
+	require.NoError(t, json.NewDecoder(reader).Decode(&stored))
+	original := decodeUpdate(t, stored.ClientCopy)
+
+	for _, keepDeleted := range []bool{true, false} {
+		w := newWorkspace(t, yjs.Options{KeepDeleted: keepDeleted}, 0)
+		w.runTurn(func(document roomd.Object) {
+			for _, entry := range stored.Entries {
+				require.NoError(t, document.Storage().Put(string(entry[0]), entry[1]))
+			}
+		})
+		w.Crash()
+		expected := original
+		if !keepDeleted {
+			expected = original.RemoveGarbage(original.FindGarbage())
+		}
+		for range 2 { // before and after the sweep
+			actual := decodeUpdate(t, fetchCopy(w.Room))
+			assert.Equal(t, original.ComputeStateVector(), actual.ComputeStateVector())
+			assert.True(t, bytes.Equal(removeMarkers(expected.Encode()), removeMarkers(actual.Encode())))
+			assert.Equal(t, 20, bytes.Count(actual.Encode(), []byte("retained key")))
+			assert.True(t, w.syncProvider(original).IsOpen())
+			w.AdvanceClock(time.Second)
+			w.Crash()
+		}
+		assert.Equal(t, keepDeleted, strings.Contains(w.readStorage(), "secret"))
+	}
+}

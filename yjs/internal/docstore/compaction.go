@@ -1,0 +1,118 @@
+package docstore
+
+import (
+	"math"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+// A compaction step stops taking log records at maxBatchSize, and blocks at maxStepCost.
+const (
+	maxBatchSize = 128 << 10
+	maxStepCost  = 512 << 10
+)
+
+// IsCompactionDue reports whether the log is long or has a deletion. It then stays true until the log is empty.
+func (s *Store) IsCompactionDue() bool { return s.position >= compactionPosition }
+
+func (s *Store) makeCompactionDue() { s.position = max(s.position, compactionPosition) }
+
+// canLeaveDeletedContent reports whether u deletes something, or may repeat what is already deleted.
+// An old copy of the document does that, and it has the first operation of each of its clients.
+func (s *Store) canLeaveDeletedContent(u update.Update) bool {
+	return !s.keepDeleted && (len(u.Deletions) > 0 || len(u.Runs) > 0 && u.Runs[0].Clock == 0)
+}
+
+// AppendAndCompact is like Append, but removes the content that a small update deletes in the same
+// turn, as far as one step of compaction can. That step may write a value of MaxRunSize.
+func (s *Store) AppendAndCompact(storage roomd.Storage, u update.Update) error {
+	isBusy := s.IsUploading() || s.IsCompactionDue()
+	if isBusy || !s.canLeaveDeletedContent(u) || u.EstimateSize() > maxBatchSize {
+		return s.Append(storage, u)
+	}
+	s.cache.addChanges(u)
+	batch, err := s.takeLogBatch(storage, math.MaxInt) // The log is short, since compaction is not due.
+	if err != nil {
+		return err
+	}
+	s.makeCompactionDue()
+	batch.changes = update.Merge(batch.changes, u)
+	batch.lastKey = formatKey(logPrefix, s.position)
+	return s.mergeBatch(storage, batch)
+}
+
+// Compact runs one step of compaction, whose cost is bounded. It must not run during an upload.
+func (s *Store) Compact(storage roomd.Storage) error {
+	batch, err := s.takeLogBatch(storage, maxBatchSize)
+	if err != nil {
+		return err
+	}
+	return s.mergeBatch(storage, batch)
+}
+
+// logBatch is the union of the oldest log records.
+type logBatch struct {
+	changes    update.Update
+	lastKey    string
+	isWholeLog bool
+}
+
+// takeLogBatch deletes and returns the oldest log records, until they reach maxSize bytes.
+func (s *Store) takeLogBatch(storage roomd.Storage, maxSize int) (batch logBatch, err error) {
+	s.tail = record{}
+	var updates []update.Update
+	size := 0
+	for r, err := range listRecords(storage, roomd.Range{Prefix: logPrefix}) {
+		if err == nil {
+			err = deleteRecord(storage, r)
+		}
+		if err != nil {
+			return batch, err
+		}
+		updates = append(updates, r.update)
+		batch.lastKey = r.key
+		size += r.size
+		if size >= maxSize {
+			break
+		}
+	}
+	batch.changes = update.Merge(updates...)
+	batch.isWholeLog = size < maxSize
+	return batch, nil
+}
+
+// mergeBatch moves batch into the blocks. What exceeds maxStepCost returns to the start of the log.
+func (s *Store) mergeBatch(storage roomd.Storage, batch logBatch) error {
+	for stepCost := 0; !batch.changes.IsEmpty(); {
+		if stepCost >= maxStepCost {
+			_, err := putRecord(storage, batch.lastKey, batch.changes)
+			return err
+		}
+		cost, err := s.mergeIntoBlock(storage, &batch.changes)
+		if err != nil {
+			return err
+		}
+		stepCost += cost
+	}
+	if batch.isWholeLog {
+		s.position = 0
+	}
+	return nil
+}
+
+// mergeIntoBlock moves the start of changes into the block that covers it, and returns the bytes
+// that it read and wrote.
+func (s *Store) mergeIntoBlock(storage roomd.Storage, changes *update.Update) (cost int, err error) {
+	block, limit, err := findBlock(storage, changes.FirstID())
+	if err != nil {
+		return 0, err
+	}
+	blockChanges := changes.CutBefore(limit)
+	content := update.Merge(block.update, blockChanges)
+	if !s.keepDeleted && content.HasDeletedType() {
+		s.RequestSweep()
+	}
+	shouldBisect := !s.keepDeleted && len(blockChanges.Deletions) > 0
+	return replaceBlock(storage, block, content.Compact(s.keepDeleted), shouldBisect)
+}

@@ -1,0 +1,85 @@
+package docstore
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+// sweepIntervalPerByte spaces the sweeps of a document by one second per MB, because each reads all of it.
+const sweepIntervalPerByte = time.Microsecond
+
+// sweep removes the garbage that compaction cannot recognize within one block: the items of deleted
+// shared types, with their map keys. Its first step searches the whole document, and each further
+// one rewrites some of the blocks that have garbage.
+//
+// None of this state is stored. Garbage stays garbage, so an interrupted sweep can start again.
+type sweep struct {
+	isRequested   bool
+	nextStartTime time.Time
+	garbage       update.Garbage
+	// remaining has one deletion for each range of garbage whose block has yet to be rewritten.
+	remaining update.Update
+}
+
+// RequestSweep makes a sweep due, unless keepDeleted is set.
+func (s *Store) RequestSweep() { s.sweep.isRequested = !s.keepDeleted }
+
+// GetSweepTime reports whether Sweep has work, and from when. That time may be in the past.
+func (s *Store) GetSweepTime() (dueTime time.Time, hasWork bool) {
+	if !s.sweep.remaining.IsEmpty() {
+		return time.Time{}, true
+	}
+	return s.sweep.nextStartTime, s.sweep.isRequested
+}
+
+// Sweep runs one step, if one is due. It must not run during an upload, or while compaction is due.
+func (s *Store) Sweep(storage roomd.Storage, now time.Time) error {
+	switch dueTime, hasWork := s.GetSweepTime(); {
+	case !hasWork || now.Before(dueTime):
+		return nil
+	case s.sweep.remaining.IsEmpty():
+		return s.beginSweep(storage, now)
+	default:
+		return s.sweepBlocks(storage)
+	}
+}
+
+func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
+	content, err := s.readRecords(storage)
+	if err != nil {
+		return err
+	}
+	garbage := content.FindGarbage()
+	s.sweep = sweep{
+		nextStartTime: now.Add(time.Duration(content.EstimateSize()) * sweepIntervalPerByte),
+		garbage:       garbage,
+		remaining:     update.Update{Deletions: garbage.ListRanges()},
+	}
+	if hasLog := s.position > 0; hasLog && !garbage.IsEmpty() {
+		s.makeCompactionDue() // The garbage in the log must reach the blocks first.
+		return s.Compact(storage)
+	}
+	return s.sweepBlocks(storage)
+}
+
+func (s *Store) sweepBlocks(storage roomd.Storage) error {
+	for stepCost := 0; !s.sweep.remaining.IsEmpty(); {
+		if stepCost >= maxStepCost {
+			return nil
+		}
+		block, limit, err := findBlock(storage, s.sweep.remaining.FirstID())
+		if err != nil {
+			return err
+		}
+		s.sweep.remaining.CutBefore(limit)
+		cost, err := replaceBlock(storage, block, block.update.RemoveGarbage(s.sweep.garbage).Compact(false), false)
+		if err != nil {
+			return err
+		}
+		stepCost += cost
+	}
+	s.sweep.garbage = update.Garbage{}
+	return nil
+}
