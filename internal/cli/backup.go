@@ -26,28 +26,36 @@ const (
 type backupCommand struct {
 	*adminCommand
 	overwrite bool
+	abort     bool
 	maxRate   int
 }
 
 func newBackupCommands(application app.Application) []*cobra.Command {
 	const replacesFile = "replace FILE if it exists"
 	return []*cobra.Command{
-		newBackupCommand("backup FILE", "Write every room to a file, while the cluster serves", replacesFile, runBackup),
-		newBackupCommand("restore FILE", "Create the rooms of a backup", "replace the rooms that exist, and close their sockets", runRestore),
+		newBackupCommand("backup FILE", "Write every room to a file, while the cluster serves", replacesFile, runBackup).Command,
+		newRestoreCommand("restore FILE", "Create the rooms of a backup", "replace the rooms that exist, and close their sockets", runRestore),
 		newBackupCommand("export ROOM FILE", "Write the room TYPE/ID to a file", replacesFile,
-			func(c *backupCommand, args []string) error { return runExport(c, application, args) }),
-		newBackupCommand("import ROOM FILE", "Create the room TYPE/ID from an export", "replace ROOM if it exists, and close its sockets",
+			func(c *backupCommand, args []string) error { return runExport(c, application, args) }).Command,
+		newRestoreCommand("import ROOM FILE", "Create the room TYPE/ID from an export", "replace ROOM if it exists, and close its sockets",
 			func(c *backupCommand, args []string) error { return runImport(c, application, args) }),
 		newCheckBackupCommand(),
 	}
 }
 
-func newBackupCommand(use, description, overwriteUsage string, run func(*backupCommand, []string) error) *cobra.Command {
+func newBackupCommand(use, description, overwriteUsage string, run func(*backupCommand, []string) error) *backupCommand {
 	c := &backupCommand{maxRate: defaultBackupRate}
 	c.adminCommand = newAdminCommand(use, description, func(_ *adminCommand, args []string) error { return run(c, args) })
 	c.timeout, c.Flag("timeout").DefValue = defaultBackupTimeout, defaultBackupTimeout.String()
 	c.Flags().BoolVar(&c.overwrite, "overwrite", false, overwriteUsage)
 	c.Flags().Var(newSizeValue(&c.maxRate), "max-rate", "most keys and values per second, in bytes; 0 means unlimited")
+	return c
+}
+
+func newRestoreCommand(use, description, overwriteUsage string, run func(*backupCommand, []string) error) *cobra.Command {
+	c := newBackupCommand(use, description, overwriteUsage, run)
+	c.Flags().BoolVar(&c.abort, "abort", false, "give the rooms that an interrupted run left incomplete their previous content")
+	c.MarkFlagsMutuallyExclusive("abort", "overwrite")
 	return c.Command
 }
 

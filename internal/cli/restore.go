@@ -50,6 +50,9 @@ func runRestore(c *backupCommand, args []string) error {
 		return err
 	}
 	defer file.Close()
+	if c.abort {
+		return c.abortRestore(file, backup.RestoreOptions{})
+	}
 	report, err := c.restoreRooms(file, backup.RestoreOptions{Overwrite: c.overwrite})
 	if err != nil {
 		return err
@@ -86,6 +89,9 @@ func runImport(c *backupCommand, application app.Application, args []string) err
 	if options.Source.Type() != room.Type() {
 		return fmt.Errorf("%s has room %q, whose type is not %q", args[1], options.Source, room.Type())
 	}
+	if c.abort {
+		return c.abortRestore(file, options)
+	}
 	switch report, err := c.restoreRooms(file, options); {
 	case err != nil:
 		return err
@@ -106,7 +112,24 @@ func (c *backupCommand) restoreRooms(file io.Reader, options backup.RestoreOptio
 	defer client.Close()
 	report, err := client.RestoreRooms(c.Context(), file, options)
 	if err != nil {
-		err = fmt.Errorf("stopped after %s: %w; repeat the command, since an incomplete room is unavailable", formatRoomCount(report.RestoredCount), err)
+		err = fmt.Errorf("stopped after %s: %w; incomplete rooms are unavailable until you repeat the command, or run it with --abort", formatRoomCount(report.RestoredCount), err)
 	}
 	return report, err
+}
+
+func (c *backupCommand) abortRestore(file io.Reader, options backup.RestoreOptions) error {
+	client, err := c.connectClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	report, err := client.AbortRestore(c.Context(), file, options)
+	if err != nil {
+		return fmt.Errorf("stopped after %s: %w; repeat the command", formatRoomCount(report.ReleasedCount), err)
+	}
+	err = c.printSummary(report, "Made %s available again.", formatRoomCount(report.ReleasedCount))
+	if len(report.IncompleteRooms) > 0 {
+		return fmt.Errorf("these rooms had no previous content, and stay unavailable until you restore or delete them: %q", report.IncompleteRooms)
+	}
+	return err
 }

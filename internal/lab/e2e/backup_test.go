@@ -187,6 +187,23 @@ func TestKilledImportServesNothingUntilItIsRepeated(t *testing.T) {
 	cluster.requireLargeTree("copy", expected)
 }
 
+func TestAbortOfAKilledImportReturnsThePreviousContent(t *testing.T) {
+	t.Parallel()
+	cluster, path := startTreeCluster(t), newBackupPath(t)
+	cluster.fillLargeTree("large", "a")
+	cluster.runAdmin("export", "tree/large", path).requireSuccess()
+	expected := cluster.fillLargeTree("large", "b")
+
+	interrupted := cluster.startAdmin("import", "tree/large", path, "--overwrite", "--max-rate=1KB")
+	cluster.waitUntilRestoring("tree/large")
+	_, err := cluster.tryTreeRequest(http.MethodGet, "large", "") // the import overwrites the first keys meanwhile
+	require.ErrorContains(t, err, "no reachable owner")
+	interrupted.endWithSignal(syscall.SIGKILL)
+
+	require.Contains(t, cluster.runAdmin("import", "tree/large", path, "--abort").requireSuccess(), "Made 1 room available")
+	cluster.requireLargeTree("large", expected)
+}
+
 func (c *testCluster) waitUntilRestoring(room string) {
 	waitUntil(c.t, func() error {
 		if output := c.runAdmin("inspect", room).requireSuccess(); !strings.Contains(output, "restoring") {

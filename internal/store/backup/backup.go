@@ -42,10 +42,12 @@ type exporter struct {
 	client *Client
 	file   *fileWriter
 	report Report
+	// unfinishedPart is the last part in the file if its room continues, and otherwise nil.
+	unfinishedPart *protocol.RoomPart
 }
 
 func (e *exporter) exportShard(ctx context.Context, request protocol.ExportRequest) error {
-	return e.client.readShard(ctx, request, func(reply *protocol.ExportReply) error {
+	err := e.client.readShard(ctx, request, func(reply *protocol.ExportReply) error {
 		e.report.RestoringRooms = append(e.report.RestoringRooms, reply.RestoringRooms...)
 		for index := range reply.Parts {
 			if err := e.writePart(ctx, &reply.Parts[index]); err != nil {
@@ -54,13 +56,31 @@ func (e *exporter) exportShard(ctx context.Context, request protocol.ExportReque
 		}
 		return nil
 	})
+	if err != nil || e.unfinishedPart == nil {
+		return err
+	}
+	return e.finishPrunedRoom(ctx)
+}
+
+// finishPrunedRoom supersedes the parts of a room that a later snapshot no longer has. The room
+// was emptied and pruned after the first snapshot had failed, so the file records it as empty.
+func (e *exporter) finishPrunedRoom(ctx context.Context) error {
+	return e.writePart(ctx, &protocol.RoomPart{Room: e.unfinishedPart.Room, Epoch: e.unfinishedPart.Epoch})
 }
 
 func (e *exporter) writePart(ctx context.Context, part *protocol.RoomPart) error {
+	if e.unfinishedPart != nil && e.unfinishedPart.Room != part.Room {
+		if err := e.finishPrunedRoom(ctx); err != nil {
+			return err
+		}
+	}
 	if err := e.client.limitRate(ctx, part); err != nil {
 		return err
 	}
-	if e.report.addPart(part); !part.Page.More {
+	e.report.addPart(part)
+	e.unfinishedPart = part
+	if !part.Page.More {
+		e.unfinishedPart = nil
 		e.client.config.OnProgress(e.report.RoomCount)
 	}
 	return e.file.writePart(part)

@@ -3,7 +3,7 @@
 // A backup reads one snapshot per shard from the shard's leader, and involves no host.
 // A restore owns each room as a host would: it takes a new epoch, commits the keys and
 // releases the room. Unlike a host it can never be replaced by one, so a room is
-// unavailable for as long as it is incomplete.
+// unavailable for as long as it is incomplete. It keeps its previous content until then (undo.go).
 //
 // This is a client and not a role. Its methods block, and must not run on the loop.
 package backup

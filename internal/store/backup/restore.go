@@ -29,6 +29,10 @@ type RestoreOptions struct {
 	Source, Target protocol.RoomID
 }
 
+func (o RestoreOptions) isSelected(room protocol.RoomID) bool {
+	return o.Source == "" || room == o.Source
+}
+
 // RestoreReport is the outcome of a restore. Each room is in one of the counts.
 type RestoreReport struct {
 	RestoredCount int `json:"restored_count"`
@@ -69,7 +73,7 @@ func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options Rest
 
 	var parts chan *protocol.RoomPart // nil between rooms
 	readError := readParts(input, func(part *protocol.RoomPart) error {
-		if options.Source != "" && part.Room != options.Source {
+		if !options.isSelected(part.Room) {
 			return context.Cause(ctx)
 		}
 		if err := c.limitRate(ctx, part); err != nil && parts == nil {

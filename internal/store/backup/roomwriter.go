@@ -33,21 +33,30 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 	if w.isSkipped {
 		return nil
 	}
-	batch := buildBatch(w.header, part)
+	if part.Index == 0 && part.Page.More {
+		if err := w.ensureUndoCopy(ctx); err != nil {
+			return err
+		}
+	}
+	if err := w.commitBatch(ctx, buildBatch(w.header, part)); err != nil || part.Page.More {
+		return err
+	}
+	return w.releaseRoom(ctx)
+}
+
+func (w *roomWriter) commitBatch(ctx context.Context, batch protocol.Batch) error {
 	w.header.ApplyBatch(&batch)
-	result, err := w.submitAsOwner(ctx, protocol.Command{Operation: protocol.OpCommit, Batch: batch})
-	switch {
-	case err != nil:
-		return err
-	case result.Status != protocol.StatusOK:
-		return errSuperseded
-	case part.Page.More:
-		return nil
+	_, err := w.executeAsOwner(ctx, protocol.Command{Operation: protocol.OpCommit, Batch: batch})
+	return err
+}
+
+// executeAsOwner is like submitAsOwner, and fails if the writer has lost the room.
+func (w *roomWriter) executeAsOwner(ctx context.Context, command protocol.Command) (protocol.Result, error) {
+	result, err := w.submitAsOwner(ctx, command)
+	if err == nil && result.Status != protocol.StatusOK {
+		err = errSuperseded
 	}
-	if err := w.releaseRoom(ctx); err != nil {
-		return err
-	}
-	return <-w.fenceResult
+	return result, err
 }
 
 func (w *roomWriter) submitAsOwner(ctx context.Context, command protocol.Command) (protocol.Result, error) {
@@ -118,15 +127,17 @@ func (w *roomWriter) releaseRoom(ctx context.Context) error {
 	if slices.ContainsFunc(w.header.Streams, func(stream protocol.StreamState) bool { return !stream.Ended }) {
 		command = protocol.Command{Operation: protocol.OpTransfer, Owner: w.owner}
 	}
-	_, err := w.submitAsOwner(ctx, command) // a resent copy is fenced if a host already has the room
-	return err
+	if _, err := w.submitAsOwner(ctx, command); err != nil { // a resent copy is fenced if a host already has the room
+		return err
+	}
+	return <-w.fenceResult
 }
 
 // buildBatch omits sessions: their clients have been told of frames that the room no longer has.
 func buildBatch(header *protocol.RoomHeader, part *protocol.RoomPart) protocol.Batch {
-	batch := protocol.Batch{TrimSeq: header.OutputSeq, ResetTakeovers: true}
+	batch := protocol.Batch{ResetTakeovers: true}
 	if part.Index == 0 && header.CommitSeq > 0 {
-		batch.Writes = append(batch.Writes, protocol.Write{Kind: protocol.WriteDeleteRange})
+		batch.Writes = append(batch.Writes, contentDeletion)
 	}
 	for _, entry := range part.Page.Entries {
 		if !bytes.HasPrefix(entry.Key, []byte(app.SessionKeyPrefix)) {
@@ -134,6 +145,10 @@ func buildBatch(header *protocol.RoomHeader, part *protocol.RoomPart) protocol.B
 		}
 	}
 	if !part.Page.More {
+		if header.CommitSeq > 0 {
+			batch.Writes = append(batch.Writes, undoCopyDeletion)
+		}
+		batch.TrimSeq = header.OutputSeq
 		// HostState refers to views, so it belongs to the cluster and not to the backup.
 		batch.Metadata = &protocol.RoomMetadata{AlarmTime: part.AlarmTime, Schema: part.Schema, HostState: header.Metadata.HostState}
 		batch.Streams = endStreams(header.Streams, part.Streams)

@@ -26,7 +26,7 @@ func (r *Room) Execute(command *protocol.Command) protocol.Result {
 		}
 	}
 	result := protocol.Result{Status: status}
-	if command.Operation == protocol.OpAcquire || command.Operation == protocol.OpInspect {
+	if command.Operation == protocol.OpAcquire || command.Operation == protocol.OpInspect || command.Operation == protocol.OpRestore {
 		header := r.Header
 		header.Streams = slices.Clone(header.Streams)
 		result.Header = &header

@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/reactor"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/storeclient"
+)
+
+// connectToMock returns a client of a cluster that consists of the node "store". startStore runs on the loop.
+func connectToMock(t *testing.T, startStore func(env.Loop) (address string, err error)) *Client {
+	loop, err := reactor.Start()
+	require.NoError(t, err)
+	t.Cleanup(func() { loop.Stop() })
+	client := &Client{config: Config{Admin: &admin.Client{Loop: loop}, Timeout: time.Minute, OnProgress: func(int) {}}}
+	var address string
+	client.runOnLoop(func() {
+		client.endpoint = link.NewEndpoint(loop, protocol.Identity{Node: "admin", Role: protocol.RoleAdmin}, nil, slog.New(slog.DiscardHandler))
+		client.stores = storeclient.New(client.endpoint)
+		address, err = startStore(loop)
+	})
+	require.NoError(t, err)
+	stores := []protocol.NodeID{"store"}
+	client.adoptStatus(&admin.Status{
+		Nodes:  []admin.NodeStatus{{ID: "store", Role: protocol.RoleStore, Address: address}},
+		Shards: []admin.ShardStatus{{Stores: stores}, {Shard: 1, Leader: "store", Stores: stores}},
+	})
+	return client
+}

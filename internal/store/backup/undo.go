@@ -1,0 +1,147 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// A room of one part is replaced by one commit. A larger room needs several, so the restore first makes an undo
+// copy of its keys, in a key range of the same room that no host uses. The commit of the last part deletes that copy.
+//
+// A room therefore has one whole content after every commit. If undoMarkerKey exists, that is the
+// undo copy, and otherwise it is the ordinary keys. No host can acquire the room while it has a copy.
+const (
+	undoMarkerKey = "\xff"
+	undoKeyPrefix = "\xff\x00"
+	undoPageBytes = 256 << 10
+)
+
+var (
+	contentDeletion  = protocol.Write{Kind: protocol.WriteDeleteRange, Value: []byte(undoMarkerKey)}
+	undoCopyDeletion = protocol.Write{Kind: protocol.WriteDeleteRange, Key: []byte(undoMarkerKey)}
+)
+
+// AbortReport is the outcome of [Client.AbortRestore].
+type AbortReport struct {
+	// ReleasedCount counts the rooms that are available again.
+	ReleasedCount int `json:"released_count"`
+	// IncompleteRooms had no keys before the restore. They stay unavailable, because a later restore would skip them if they were released empty.
+	IncompleteRooms []protocol.RoomID `json:"incomplete_rooms,omitempty"`
+}
+
+// AbortRestore makes the rooms of input available again that an interrupted [Client.RestoreRooms] has left
+// unavailable. Each has its previous content, unless its last part had been committed.
+func (c *Client) AbortRestore(ctx context.Context, input io.Reader, options RestoreOptions) (report AbortReport, err error) {
+	r := c.newRestorer(RestoreOptions{}, 1)
+	rooms, ctx := errgroup.WithContext(ctx)
+	rooms.SetLimit(maxConcurrentRooms)
+	readError := readParts(input, func(part *protocol.RoomPart) error {
+		if !part.Page.More && options.isSelected(part.Room) {
+			room := roomWriter{restorer: r, id: cmp.Or(options.Target, part.Room)}
+			rooms.Go(func() error {
+				if err := room.abortRestore(ctx, &report); err != nil {
+					return fmt.Errorf("room %q: %w", room.id, err)
+				}
+				return nil
+			})
+		}
+		return context.Cause(ctx)
+	})
+	err = cmp.Or(rooms.Wait(), readError)
+	slices.Sort(report.IncompleteRooms)
+	return report, err
+}
+
+func (w *roomWriter) abortRestore(ctx context.Context, report *AbortReport) error {
+	result, err := w.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: w.id})
+	if err != nil || !result.Header.IsRestoring() {
+		return err
+	}
+	if err := w.acquireRoom(ctx, 0); err != nil || w.isSkipped {
+		return err
+	}
+	if err := w.revertToUndoCopy(ctx); err != nil {
+		return err
+	}
+	hasContent, err := w.hasKeyInRange(ctx, "", undoMarkerKey)
+	if err == nil && hasContent {
+		err = w.releaseRoom(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if hasContent {
+		report.ReleasedCount++
+	} else {
+		report.IncompleteRooms = append(report.IncompleteRooms, w.id)
+	}
+	return nil
+}
+
+// ensureUndoCopy keeps a complete copy of an interrupted restore, and overwrites a partial one with the same keys.
+func (w *roomWriter) ensureUndoCopy(ctx context.Context) error {
+	if hasCopy, err := w.hasKeyInRange(ctx, undoMarkerKey, undoKeyPrefix); err != nil || hasCopy {
+		return err
+	}
+	if err := w.copyKeys(ctx, protocol.KeyRange{End: []byte(undoMarkerKey)}, undoKeyPrefix); err != nil {
+		return err
+	}
+	return w.commitWrites(ctx, protocol.Write{Kind: protocol.WritePut, Key: []byte(undoMarkerKey)})
+}
+
+// revertToUndoCopy replaces the room's keys with a complete undo copy, and deletes a partial one.
+func (w *roomWriter) revertToUndoCopy(ctx context.Context) error {
+	hasCopy, err := w.hasKeyInRange(ctx, undoMarkerKey, undoKeyPrefix)
+	if err != nil {
+		return err
+	}
+	if hasCopy {
+		if err := w.commitWrites(ctx, contentDeletion); err != nil {
+			return err
+		}
+		if err := w.copyKeys(ctx, protocol.KeyRange{Start: []byte(undoKeyPrefix)}, ""); err != nil {
+			return err
+		}
+	}
+	return w.commitWrites(ctx, undoCopyDeletion)
+}
+
+// copyKeys copies the keys of source, and replaces their prefix source.Start with targetPrefix.
+func (w *roomWriter) copyKeys(ctx context.Context, source protocol.KeyRange, targetPrefix string) error {
+	prefixSize := len(source.Start)
+	source.MaxBytes = undoPageBytes
+	for {
+		result, err := w.executeAsOwner(ctx, protocol.Command{Operation: protocol.OpLoad, Range: source})
+		entries := result.Page.Entries
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		writes := make([]protocol.Write, len(entries))
+		for index, entry := range entries {
+			writes[index] = protocol.Write{Kind: protocol.WritePut, Key: append([]byte(targetPrefix), entry.Key[prefixSize:]...), Value: entry.Value}
+		}
+		if err := w.commitWrites(ctx, writes...); err != nil || !result.Page.More {
+			return err
+		}
+		source.Start = slices.Concat(entries[len(entries)-1].Key, []byte{0})
+	}
+}
+
+func (w *roomWriter) hasKeyInRange(ctx context.Context, start, end string) (bool, error) {
+	keys := protocol.KeyRange{Start: []byte(start), End: []byte(end), MaxBytes: 1}
+	result, err := w.executeAsOwner(ctx, protocol.Command{Operation: protocol.OpLoad, Range: keys})
+	return len(result.Page.Entries) > 0, err
+}
+
+func (w *roomWriter) commitWrites(ctx context.Context, writes ...protocol.Write) error {
+	return w.commitBatch(ctx, protocol.Batch{Writes: writes})
+}

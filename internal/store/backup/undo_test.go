@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/storeclient/storetest"
+)
+
+const restoredRoom = "board/a"
+
+// interruptibleStore is a store with one room.
+type interruptibleStore struct {
+	*storetest.Store
+	client *Client
+}
+
+func startInterruptibleStore(t *testing.T) (s interruptibleStore) {
+	s.client = connectToMock(t, func(loop env.Loop) (address string, err error) {
+		if s.Store, err = storetest.Start(loop, "store", "127.0.0.1:0"); err != nil {
+			return "", err
+		}
+		s.Latency = 0
+		var view protocol.View
+		s.AddToView(&view)
+		return view.Members[0].Address, nil
+	})
+	return s
+}
+
+// interruptAfter fences the room's writer after requestCount requests. Like a killed one, it changes nothing more.
+func (s interruptibleStore) interruptAfter(requestCount int) {
+	s.client.runOnLoop(func() {
+		s.Intercept = func(*protocol.StoreRequest) storetest.Action {
+			if requestCount--; requestCount == -1 {
+				s.GetRoom(restoredRoom).Header.Epoch++
+			}
+			return storetest.Execute
+		}
+	})
+}
+
+func (s interruptibleStore) setValues(values map[string][]byte) {
+	s.client.runOnLoop(func() {
+		s.Rooms[restoredRoom] = &storetest.Room{Header: protocol.RoomHeader{Epoch: 1, CommitSeq: 1}, Values: maps.Clone(values)}
+	})
+}
+
+func (s interruptibleStore) copyRoom() (room storetest.Room) {
+	s.client.runOnLoop(func() {
+		room = *s.GetRoom(restoredRoom)
+		room.Values = maps.Clone(room.Values)
+	})
+	return room
+}
+
+// Every combination of an interrupted restore, an interrupted repetition or abort, and a complete abort is run.
+func TestInterruptedOverwriteKeepsThePreviousContent(t *testing.T) {
+	const maxRequestCount = 13
+	previous := map[string][]byte{"a": make([]byte, undoPageBytes), "b": []byte("previous"), "key": []byte("previous")}
+	restored := map[string][]byte{"key": []byte("value"), "last": []byte("value")}
+	lastPart := newPart(restoredRoom, 1, false)
+	lastPart.Page.Entries[0].Key = []byte("last")
+	file := encodeFile(t, newPart(restoredRoom, 0, true), lastPart)
+
+	store := startInterruptibleStore(t)
+	runRestore := func() error {
+		_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{Overwrite: true})
+		return err
+	}
+	runAbort := func() error {
+		_, err := store.client.AbortRestore(t.Context(), bytes.NewReader(file), RestoreOptions{})
+		return err
+	}
+	runInterrupted := func(run func() error, requestCount int) {
+		store.interruptAfter(requestCount)
+		if err := run(); err != nil {
+			require.ErrorIs(t, err, errSuperseded)
+			require.Less(t, requestCount, maxRequestCount)
+		}
+	}
+	for firstCount := range maxRequestCount + 1 {
+		for secondCount := range maxRequestCount + 1 {
+			for _, runSecond := range []func() error{runRestore, runAbort} {
+				store.setValues(previous)
+				runInterrupted(runRestore, firstCount)
+				runInterrupted(runSecond, secondCount)
+				expected := previous
+				if values := store.copyRoom().Values; values["last"] != nil || values[undoKeyPrefix+"last"] != nil {
+					expected = restored
+				}
+
+				store.interruptAfter(math.MaxInt)
+				require.NoError(t, runAbort())
+				room := store.copyRoom()
+				require.False(t, room.Header.IsRestoring())
+				require.True(t, reflect.DeepEqual(expected, room.Values), "firstCount=%d, secondCount=%d", firstCount, secondCount)
+			}
+		}
+	}
+}
+
+func TestAbortLeavesARoomWithoutPreviousContentToTheNextRestore(t *testing.T) {
+	file := encodeFile(t, newPart(restoredRoom, 0, true), newPart(restoredRoom, 1, false))
+	store := startInterruptibleStore(t)
+	store.interruptAfter(5) // the first part is committed
+	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{})
+	require.ErrorIs(t, err, errSuperseded)
+
+	abortReport, err := store.client.AbortRestore(t.Context(), bytes.NewReader(file), RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, AbortReport{IncompleteRooms: []protocol.RoomID{restoredRoom}}, abortReport)
+
+	report, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, RestoreReport{RestoredCount: 1}, report)
+	require.Equal(t, map[string][]byte{"key": []byte("value")}, store.copyRoom().Values)
+}
