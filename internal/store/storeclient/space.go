@@ -6,7 +6,7 @@ import (
 )
 
 // ReportFullStorage enables [Client.IsStorageFull], and makes StatusDiskFull a final result
-// of OpCommit and OpAcquire while that is true. An earlier copy of the command may have applied.
+// of every write while that is true. An earlier copy of the command may have applied.
 func (c *Client) ReportFullStorage() { c.storageFullTimes = map[protocol.ShardID]env.Instant{} }
 
 // IsStorageFull returns [protocol.StoreReply.IsStorageFull] of the last reply for the shard
@@ -26,12 +26,7 @@ func (c *Client) observeSpace(request *Request, reply *protocol.StoreReply) (isR
 		return false
 	}
 	c.storageFullTimes[request.shard.id] = c.loop.Now()
-	return reply.Result.Status == protocol.StatusDiskFull && request.isRefusableForSpace()
-}
-
-func (r *Request) isRefusableForSpace() bool {
-	operation := r.message.Command.Operation
-	return operation == protocol.OpCommit || operation == protocol.OpAcquire
+	return reply.Result.Status == protocol.StatusDiskFull && !request.isRead()
 }
 
 // refuseForSpace completes the requests that no leader will refuse: those that
@@ -42,12 +37,9 @@ func (s *shard) refuseForSpace() {
 	}
 	s.client.storageFullTimes[s.id] = s.client.loop.Now()
 	var refused []*Request
-	isBlocked := map[protocol.RoomID]bool{} // a room's writes complete in order
 	for request := s.requests.first; request != nil; request = request.next {
-		if request.isRefusableForSpace() && !isBlocked[request.getRoom()] {
+		if !request.isRead() {
 			refused = append(refused, request)
-		} else if !request.isRead() {
-			isBlocked[request.getRoom()] = true
 		}
 	}
 	for _, request := range refused {
