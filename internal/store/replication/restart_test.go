@@ -332,6 +332,44 @@ func TestUnusedShutdownNoticeIsNoProofForALaterDisk(t *testing.T) {
 	}
 }
 
+// The old disk of removed hides the changes of configuration under which a copy of moved has run.
+func TestUnverifiedPeerConfirmsNoDisk(t *testing.T) {
+	cluster := startCluster(t, 4, 1, 3)
+	leader, moved, removed, added := cluster.stores[0], cluster.stores[1], cluster.stores[2], cluster.stores[3]
+	cluster.world.RunFor(time.Second)
+	removedDisk := removed.disk.clone()
+	cluster.isolate(moved)
+	cluster.setPlacement(0, leader, moved, added)
+	cluster.waitUntil(30*time.Second, "removed has dropped its replica", func() bool { return removed.node.groups[0] == nil })
+	connectOnlyMovedAndRemoved := func() {
+		cluster.switchIsolation(moved)
+		cluster.isolate(removed)
+		cluster.world.Network.SetBlocked(string(moved.id), string(removed.id), false)
+		cluster.world.Network.SetBlocked(string(removed.id), string(moved.id), false)
+	}
+	connectOnlyMovedAndRemoved()
+	removed.restartWithDisk(removedDisk)
+	cluster.world.RunFor(2 * time.Second) // moved records the token of the new process
+
+	moved.kill()
+	original := moved.copyToNewMachine()
+	cluster.switchIsolation(removed)
+	cluster.witnesses[0].unreachableStore = moved
+	moved.start()
+	cluster.runLoad(3 * time.Second)
+	cluster.isolate(added)
+	cluster.commitValues(0, 3)
+
+	moved.kill()
+	connectOnlyMovedAndRemoved()
+	cluster.witnesses[0].unreachableStore = nil
+	moved.restartOn(original)
+	cluster.world.RunFor(3 * time.Second)
+	require.Equal(t, phaseRecovering, moved.node.groups[0].phase)
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}
+
 func TestOutdatedMemoryOfARecoveredPeerConfirmsNothing(t *testing.T) {
 	cluster := startCluster(t, 5, 1, 5)
 	cluster.world.RunFor(time.Second)
