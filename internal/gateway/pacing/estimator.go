@@ -11,7 +11,7 @@ import (
 const (
 	// probeSize connections must all be late for a probe to be late.
 	probeSize = 8
-	// Each probe changes the estimate by a factor of 1 + 1/stepDivisor.
+	// Each conclusive probe changes the estimate by a factor of 1 + 1/stepDivisor.
 	stepDivisor = 16
 	// minDelay is the kernel's default timer slack, below which a deadline is imprecise.
 	minDelay = 50 * time.Microsecond
@@ -19,19 +19,26 @@ const (
 	targetDelay = 500 * time.Microsecond
 	// minStandingDelay separates a standing queue from jitter. It is the target of CoDel (RFC 8289).
 	minStandingDelay = 5 * time.Millisecond
-	// maxAckDelay covers the 40 ms for which a TCP receiver commonly withholds an acknowledgment.
-	maxAckDelay = 50 * time.Millisecond
+	// maxDistantLateness is below the jitter of eight Internet clients.
+	maxDistantLateness = time.Millisecond
+	// The first inconclusive probe raises the estimate by backoffSteps, because a real queue may just have outgrown the second check.
+	backoffSteps = 2
+	// decayTime is the duration of inconclusive probes that halves the estimate.
+	decayTime = 2500 * time.Millisecond
+	// A standing queue raises the estimate to at most 1/linkDelayDivisor of LinkQueueDelay.
+	linkDelayDivisor = minStandingDelay / targetDelay
 )
 
 // DelayEstimator tracks the median delay in the queues that all of a loop's clients share.
 //
 // A probe follows consecutive writes to probeSize different connections. A write is late if TCP
 // has no acknowledgment for it after the connection's shortest round trip plus the estimate.
-// Only a shared queue makes all of them late, so slow or lossy clients have no effect. A late
-// probe raises the estimate by one step, and any other lowers it.
+// One write that is not late proves that the shared queue is shorter, and lowers the estimate by one step.
 //
-// Jitter and delayed acknowledgments do not fall with the write rate, so they must not raise the
-// estimate above targetDelay. That takes a standing queue which LinkQueueDelay shows too.
+// Late writes prove less, because Internet clients have jitter and delay their acknowledgments at any
+// write rate. They raise the estimate only if LinkQueueDelay shows a standing queue too, or, up to
+// targetDelay, if the acknowledgments follow too closely for either cause. Any other
+// late probe is inconclusive, and lets the estimate decay until the links report a queue.
 type DelayEstimator struct {
 	// LinkQueueDelay is a recent queueing delay towards other nodes, which includes this machine's queues.
 	LinkQueueDelay time.Duration
@@ -41,16 +48,42 @@ type DelayEstimator struct {
 	delay     time.Duration
 	probe     []probedWrite
 	isProbing bool
+	decay     *decay // nil unless the last late probe was inconclusive
 }
+
+// decay lowers the estimate during a series of inconclusive probes. Like a window of TCP CUBIC, it stays
+// near the last known value at first, because the links take some time to report a queue.
+type decay struct {
+	startTime  env.Instant
+	startDelay time.Duration
+}
+
+func (d *decay) computeDelay(now env.Instant) time.Duration {
+	age := float64(now.Sub(d.startTime)) / float64(decayTime)
+	return time.Duration(float64(d.startDelay) * math.Exp2(-age*age*age))
+}
+
+// writeState is what is known about the acknowledgment of a probed write.
+type writeState uint8
+
+const (
+	writePending      writeState = iota // its deadline has not passed
+	writeLate                           // it missed its deadline, and waits for a second check
+	writeSlightlyLate                   // it was acknowledged at the second check
+	writeUnacknowledged
+)
 
 type probedWrite struct {
-	conn       env.Conn
-	endOffset  uint64
-	checkTime  env.Instant // noCheck once the write is late
-	isExtended bool        // by getExtension
+	conn         env.Conn
+	endOffset    uint64
+	state        writeState
+	minRoundTrip time.Duration
+	checkTime    env.Instant
 }
 
-const noCheck env.Instant = math.MaxInt64
+func (w probedWrite) needsCheck() bool     { return w.state == writePending || w.state == writeLate }
+func (w probedWrite) isAcknowledged() bool { return env.GetTCPStatus(w.conn).AckedBytes >= w.endOffset }
+func (w probedWrite) isNearby() bool       { return w.minRoundTrip < minStandingDelay }
 
 // NewDelayEstimator must be called on loop.
 func NewDelayEstimator(loop env.Loop) *DelayEstimator {
@@ -74,10 +107,10 @@ func (e *DelayEstimator) RecordWrite(conn env.Conn) {
 	switch {
 	case status.WrittenBytes == 0: // conn has failed, or the platform reports nothing
 	case status.AckedBytes >= status.WrittenBytes:
-		e.finishProbe(false)
+		e.finishPromptProbe()
 	default:
 		now := e.loop.Now()
-		e.probe = append(e.probe, probedWrite{conn: conn, endOffset: status.WrittenBytes, checkTime: now.Add(status.MinRoundTrip + e.delay)})
+		e.probe = append(e.probe, probedWrite{conn: conn, endOffset: status.WrittenBytes, minRoundTrip: status.MinRoundTrip, checkTime: now.Add(status.MinRoundTrip + e.delay)})
 		e.scheduleCheck(now)
 	}
 }
@@ -85,49 +118,83 @@ func (e *DelayEstimator) RecordWrite(conn env.Conn) {
 func (e *DelayEstimator) checkProbe() {
 	now := e.loop.Now()
 	for index := range e.probe {
-		write := &e.probe[index]
-		switch {
-		case write.checkTime > now:
-		case env.GetTCPStatus(write.conn).AckedBytes >= write.endOffset:
-			e.finishProbe(false)
-			return
-		case e.delay >= targetDelay && !write.isExtended:
-			write.checkTime, write.isExtended = write.checkTime.Add(e.getExtension()), true
+		switch write := &e.probe[index]; {
+		case !write.needsCheck() || write.checkTime > now:
+		case !write.isAcknowledged():
+			recordMissedCheck(write)
+		case write.state == writeLate:
+			write.state = writeSlightlyLate
 		default:
-			write.checkTime = noCheck
+			e.finishPromptProbe()
+			return
 		}
 	}
 	e.scheduleCheck(now)
 }
 
-func (e *DelayEstimator) getExtension() time.Duration {
-	if e.LinkQueueDelay < minStandingDelay {
-		return maxAckDelay
+func recordMissedCheck(write *probedWrite) {
+	if write.state == writeLate {
+		write.state = writeUnacknowledged
+		return
 	}
-	return minStandingDelay
+	lateness := maxDistantLateness
+	if write.isNearby() {
+		lateness = minStandingDelay
+	}
+	write.state = writeLate
+	write.checkTime = write.checkTime.Add(lateness)
 }
 
 func (e *DelayEstimator) scheduleCheck(now env.Instant) {
+	const noCheck env.Instant = math.MaxInt64
 	next := noCheck
 	for _, write := range e.probe {
-		next = min(next, write.checkTime)
+		if write.needsCheck() {
+			next = min(next, write.checkTime)
+		}
 	}
 	if next != noCheck {
 		e.timer.Reset(next.Sub(now))
 	} else if len(e.probe) == probeSize {
-		e.finishProbe(true)
+		e.finishLateProbe()
 	}
 }
 
-func (e *DelayEstimator) finishProbe(isLate bool) {
-	switch raised := e.delay + e.delay/stepDivisor; {
-	case !isLate:
-		e.delay = max(e.delay-e.delay/(stepDivisor+1), minDelay)
-	case e.delay < targetDelay:
-		e.delay = min(raised, targetDelay)
+func (e *DelayEstimator) finishPromptProbe() {
+	e.finishProbe(e.delay - e.delay/(stepDivisor+1))
+}
+
+// showsShortQueue reports whether one nearby client, or every client, of a late probe was only slightly late.
+func (e *DelayEstimator) showsShortQueue() bool {
+	return slices.ContainsFunc(e.probe, func(w probedWrite) bool { return w.state == writeSlightlyLate && w.isNearby() }) ||
+		!slices.ContainsFunc(e.probe, func(w probedWrite) bool { return w.state == writeUnacknowledged })
+}
+
+func (e *DelayEstimator) finishLateProbe() {
+	raised := e.delay + e.delay/stepDivisor
+	switch isQueueShort := e.showsShortQueue(); {
+	case isQueueShort && e.delay <= targetDelay:
+		e.finishConclusiveProbe(min(raised, targetDelay))
+	case isQueueShort:
+		e.finishPromptProbe()
+	case e.LinkQueueDelay >= minStandingDelay:
+		e.finishConclusiveProbe(max(e.delay, min(raised, e.LinkQueueDelay/linkDelayDivisor, minStandingDelay)))
 	default:
-		e.delay = min(raised, minStandingDelay)
+		if e.decay == nil {
+			e.delay = max(e.delay, min(e.delay+backoffSteps*e.delay/stepDivisor, targetDelay))
+			e.decay = &decay{startTime: e.loop.Now(), startDelay: e.delay}
+		}
+		e.finishProbe(min(e.delay, e.decay.computeDelay(e.loop.Now())))
 	}
+}
+
+func (e *DelayEstimator) finishConclusiveProbe(delay time.Duration) {
+	e.decay = nil
+	e.finishProbe(delay)
+}
+
+func (e *DelayEstimator) finishProbe(delay time.Duration) {
+	e.delay = max(delay, minDelay)
 	clear(e.probe)
 	e.probe, e.isProbing = e.probe[:0], false
 	e.timer.Stop()

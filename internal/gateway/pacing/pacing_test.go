@@ -206,3 +206,26 @@ func TestRoundsAreBoundedDuringOutageAndRecover(t *testing.T) {
 	f.RunFor(time.Second)
 	assert.Less(t, room.takeP99(), 20*time.Millisecond)
 }
+
+func TestInternetClientsAreNotMistakenForCongestion(t *testing.T) {
+	for _, test := range []struct{ oneWayDelay, jitter, ackDelay time.Duration }{
+		{15 * time.Millisecond, 2 * time.Millisecond, 0},
+		{15 * time.Millisecond, 10 * time.Millisecond, 0},
+		{15 * time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond},
+		{100 * time.Millisecond, 10 * time.Millisecond, 200 * time.Millisecond},
+		{100 * time.Microsecond, 0, 40 * time.Millisecond}, // a proxy in the data center
+	} {
+		for _, editInterval := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
+			f := newFixture(t, simenv.NewWorld(1))
+			f.Network.Latency = simenv.Latency{Min: test.oneWayDelay, Max: test.oneWayDelay + test.jitter}
+			f.estimator.LinkQueueDelay = time.Millisecond
+			room := f.startRoom("clients", 300, editInterval)
+			f.RunFor(500 * time.Millisecond)
+			f.Network.SetLatency("clients", "gateway", simenv.Latency{Min: test.oneWayDelay + test.ackDelay})
+			f.RunFor(5 * time.Second)
+			room.takeP99()
+			f.RunFor(4 * time.Second)
+			assert.Less(t, room.takeP99()-test.oneWayDelay, 25*time.Millisecond, "%v, edit interval %v", test, editInterval)
+		}
+	}
+}
