@@ -127,3 +127,5 @@ roomd, rises as much. What remains are the bytes of a million frames per second,
 - A policer that drops some packets without queueing is noticed only when eight writes in a row are lost.
 - A visit counts as one write whatever its size. Large writes are paced only through the delay that they cause.
 - On loopback the limit is CPU time, and pacing changes nothing: beside the busy room, small rooms' p99 was 22, 25 and 40 ms before, and 23, 25 and 36 ms after.
+
+[Host pacing](host-pacing.md) continues this, and corrects the estimator for Internet clients.
