@@ -58,5 +58,8 @@ a real packet limit, for which a queue and a delayed acknowledgment look alike. 
 | Cubic decay, and eight writes that are all at most 2 ms late are conclusive | 6 | Up to 47, with 2 ms of jitter |
 | **The same with 1 ms** | 18 to 30 over five seeds | 8 to 24 |
 
+On real processes, with round trips of 30 to 40 ms through a TUN device, the added p99 fell from 101 to 12 ms, and with acknowledgments delayed
+by 100 ms, from 875 and 707 to 12 and 12 ms.
+
 The estimate still starts at its target, so a loop's first five seconds of large broadcasts have rounds of up to 105 ms. While the links show a
 standing queue of 5 ms, late acknowledgments count whatever their cause.

@@ -81,7 +81,8 @@ type probedWrite struct {
 	checkTime    env.Instant
 }
 
-func (w probedWrite) needsCheck() bool     { return w.state == writePending || w.state == writeLate }
+func (w probedWrite) needsCheck() bool { return w.state == writePending || w.state == writeLate }
+
 func (w probedWrite) isAcknowledged() bool { return env.GetTCPStatus(w.conn).AckedBytes >= w.endOffset }
 func (w probedWrite) isNearby() bool       { return w.minRoundTrip < minStandingDelay }
 
