@@ -95,7 +95,8 @@ type Handler interface {
 	//
 	// If it stores nothing but the socket's tags and attachment, the frames that it sends
 	// to the socket are not logged. If a crash then loses them, the socket closes with
-	// code 1006 and opens again under a new ID, which its client does not notice.
+	// code 1006 and opens again under a new ID, which its client does not notice. If the
+	// room has sent it any other frame meanwhile, the client is closed with code 1013 instead.
 	OnOpen(object Object, socket Socket, request *Request) error
 
 	// OnFrame handles a WebSocket message. A socket's frames arrive in order, and

@@ -174,7 +174,7 @@ func (s *socket) writeBlobChunk(data []byte) {
 		s.handleLostPayload()
 		return
 	}
-	s.repeatableOpen = nil
+	s.finalizeOpen()
 	w, u := s.stream.worker, s.firstUnicast
 	isFinal := uint64(s.fragmentOffset+len(data)) == u.blob.Size
 	w.writeBuffer = w.writeBuffer[:0]

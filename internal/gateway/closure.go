@@ -16,6 +16,7 @@ const (
 	causeProtocolError  = "protocol_error"
 	causeInvalidRequest = "invalid_request"
 	causeOverload       = "overload"
+	causeRoom           = "room"
 	causeSocketLimit    = "socket_limit"
 )
 
@@ -28,7 +29,7 @@ var (
 	closeStalled          = closure{protocol.CloseTryAgainLater, "stall_timeout", "overload: the room stopped committing in time"}
 	closeStreamEnded      = closure{protocol.CloseTryAgainLater, "stream_ended", "the room ended this gateway's stream"}
 	closeOutputLost       = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: the gateway fell behind the room"}
-	closeBlobLost         = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a large message is no longer available"}
+	closePayloadLost      = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a message is no longer available"}
 	closeStorageFull      = closure{protocol.CloseTryAgainLater, "storage_full", "storage full: the stores accept no writes"}
 	closeSlowReader       = closure{protocol.CloseTryAgainLater, "slow_reader", "slow reader: too much output is queued"}
 	closePeerTimeout      = closure{protocol.CloseTryAgainLater, "peer_timeout", "ping timeout"}

@@ -59,3 +59,14 @@ func TestRedirectOnALinkThatWasUnusedHasTheWholeDeadline(t *testing.T) {
 	c.RunFor(protocol.StallTimeout)
 	assert.True(t, viewer.isOpen)
 }
+
+func TestDeadlineCountsFromAnUnansweredTransfer(t *testing.T) {
+	c := startCluster(t, Config{})
+	viewer := c.openSocket(testRoom)
+	a, transferTime := c.host.getLastAttachment(), c.Now()
+	c.repeatConfirmation(a, 500*time.Millisecond, c.Now)
+	c.host.onAttach = ignoreAttach
+	a.link.Send(&protocol.Detach{StreamHeader: a.getHeader(), Reason: protocol.DetachRetry, ConfirmedTime: int64(transferTime)})
+	c.expectClose(viewer, protocol.CloseTryAgainLater, closeHandoffTimeout.reason)
+	assert.Less(t, c.Now().Sub(transferTime), protocol.HandoffDeadline)
+}

@@ -86,6 +86,11 @@ func (t *handoffTracker) recordOwnerLoss(confirmedTime env.Instant) {
 	t.isAwaitingAnswer = true
 }
 
+// revokeConfirmationsAfter notes that the lost owner may have transferred the room as early as confirmedTime.
+func (t *handoffTracker) revokeConfirmationsAfter(confirmedTime env.Instant) {
+	t.confirmedTime = min(t.confirmedTime, confirmedTime)
+}
+
 // restartWithSameOwner notes that the owner has ended the stream, which continues as a new one.
 func (t *handoffTracker) restartWithSameOwner() {
 	if t.state != ownerMissing {

@@ -32,7 +32,7 @@ func (c *httpConn) writeBlobChunk(data []byte) {
 	switch {
 	case c.state == httpClosed:
 	case len(data) == 0:
-		c.resetConnection(closeBlobLost.cause)
+		c.resetConnection(closePayloadLost.cause)
 	default:
 		c.blobOffset += uint64(len(data))
 		c.writeOutput(data)

@@ -72,6 +72,7 @@ func (st *stream) recordOutputTime(output *protocol.Output, now env.Instant) {
 }
 
 func (st *stream) applyOutput(output *protocol.Output) {
+	st.provisionalOpens.observeOutput(output, st.getLocalID(output.Socket))
 	switch output.Kind {
 	case protocol.OutputBroadcast:
 		st.appendBroadcast(broadcast{frame: newDataFrame(output), excluded: st.getLocalID(output.Socket), tags: output.Tags})
@@ -144,7 +145,7 @@ func (s *socket) applyOutput(output *protocol.Output) {
 }
 
 func (s *socket) applyClose(output *protocol.Output) {
-	closeStatus := closure{output.Code, "room", string(output.Payload)}
+	closeStatus := closure{output.Code, causeRoom, string(output.Payload)}
 	if !websocket.IsValidCloseCode(closeStatus.code) {
 		closeStatus = closeStreamEnded
 	}

@@ -1,43 +1,122 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
+// The log omits what a read-only open sends to its socket. If a crash loses that, the gateway closes
+// the socket towards the room and opens it again under a new ID, while the client stays connected.
+//
+// The invariant is that the client misses only the outputs of the open's own turn, which runs again. Suppose
+// that the room broadcasts a message after the first open, and counts the socket as a recipient. The second open
+// need not send that message. Any later output for the first ID therefore closes the client with 1013 instead.
+
+// provisionalOpen is a committed open whose outputs have not reached the client.
+// It may have been repeated already, and then its socket has a new ID.
+type provisionalOpen struct {
+	socket *socket
+	// lastSeq is the last output of the open's turn.
+	lastSeq uint64
+}
+
+// provisionalOpens has the provisional opens of a stream, by the socket's ID in that open.
+type provisionalOpens map[protocol.SocketID]provisionalOpen
+
+func (p *provisionalOpens) addOpen(s *socket, lastSeq uint64) {
+	if *p == nil {
+		*p = provisionalOpens{}
+	}
+	(*p)[s.id] = provisionalOpen{s, lastSeq}
+}
+
+func (p *provisionalOpens) removeOpen(id protocol.SocketID) {
+	if delete(*p, id); len(*p) == 0 {
+		*p = nil // An idle stream holds no map.
+	}
+}
+
+// observeOutput must precede the application of output. id is the ID of output.Socket on this gateway, or zero.
+func (p *provisionalOpens) observeOutput(output *protocol.Output, id protocol.SocketID) {
+	if len(*p) == 0 {
+		return
+	}
+	switch output.Kind {
+	case protocol.OutputBroadcast:
+		for _, recipient := range slices.Sorted(maps.Keys(*p)) {
+			if recipient != id {
+				p.preventRepetition(recipient, output.Seq)
+			}
+		}
+	case protocol.OutputSend, protocol.OutputClose:
+		p.preventRepetition(id, output.Seq)
+	case protocol.OutputClearPresence:
+		p.removeOpen(id) // The room has closed this ID, and sends it nothing more.
+	}
+}
+
+// preventRepetition notes that output seq is for the socket id. If the open has been repeated, the client has lost that output.
+func (p *provisionalOpens) preventRepetition(id protocol.SocketID, seq uint64) {
+	open, exists := (*p)[id]
+	if !exists || seq <= open.lastSeq {
+		return
+	}
+	p.removeOpen(id)
+	if s := open.socket; s.id == id {
+		s.repeatableOpen = nil
+	} else if s.state != socketClosed {
+		s.abortOutput(closePayloadLost)
+	}
+}
+
 // prepareRepeatableAccept precedes the application of outputs[0], whose commit's other outputs follow
-// it. If they lack a payload for the socket, it gets a new ID, so that none of them reaches it.
+// it. If they lack a payload of the open, the socket gets a new ID, so that none of them reaches it.
 func (s *socket) prepareRepeatableAccept(outputs []protocol.Output) {
-	accept, events := &outputs[0], s.stream.events
-	openIndex := slices.IndexFunc(events, func(event retainedEvent) bool { return event.Socket == s.id })
+	accept, st := &outputs[0], s.stream
+	openIndex := slices.IndexFunc(st.events, func(event retainedEvent) bool { return event.Socket == s.id })
 	if openIndex < 0 {
 		return
 	}
-	request, isFirstMessage := events[openIndex].Request, s.session == nil
-	for index := range outputs {
+	request := st.events[openIndex].Request
+	lastSeq := accept.GetLastSeqOfOpen()
+	isFirstMessage := s.session == nil
+	for index := 0; index < len(outputs) && outputs[index].Seq <= lastSeq; index++ {
 		output := &outputs[index]
 		isReply := output.Kind == protocol.OutputSend && output.Socket == accept.Socket
 		switch {
-		case isReply && output.Blob != nil && s.stream.worker.isBlobLost(output.Blob):
+		case isReply && output.Blob != nil && st.worker.isBlobLost(output.Blob):
 			if s.session != nil {
 				request = s.session.buildRepeatedRequest(request, accept)
 			}
-			s.repeatableOpen = request
+			s.allowRepetition(request, lastSeq)
 			s.handleLostPayload()
 			return
 		case isReply && output.Blob != nil && isFirstMessage:
-			s.repeatableOpen = request
+			s.allowRepetition(request, lastSeq)
 		}
 		isFirstMessage = isFirstMessage && !isReply && output.Kind != protocol.OutputBroadcast
 	}
+}
+
+func (s *socket) allowRepetition(request *protocol.Request, lastSeq uint64) {
+	s.repeatableOpen = request
+	s.stream.provisionalOpens.addOpen(s, lastSeq)
+}
+
+// finalizeOpen notes that the client has received a part of the open's output.
+func (s *socket) finalizeOpen() {
+	s.repeatableOpen = nil
+	s.stream.provisionalOpens.removeOpen(s.id)
 }
 
 // handleLostPayload opens the socket again if its client cannot notice that, and otherwise closes it.
 func (s *socket) handleLostPayload() {
 	st, w, request := s.stream, s.stream.worker, s.repeatableOpen
 	if request == nil || s.frameCount > 0 || s.state != socketOpen {
-		s.abortOutput(closeBlobLost)
+		s.abortOutput(s.explainLostPayload())
 		return
 	}
 	if s.isSubscribed() {
@@ -50,4 +129,15 @@ func (s *socket) handleLostPayload() {
 	// The client has waited since its upgrade.
 	st.events[len(st.events)-1].acceptTime = s.replyTime
 	st.expiry.recordWait(s.replyTime)
+}
+
+// explainLostPayload returns the reason for closing a socket that lacks a payload. A repeated query whose
+// handler has failed has no reply, and that failure is the reason. Any other queued close would hide the loss.
+func (s *socket) explainLostPayload() closure {
+	if last := s.lastUnicast; last != nil && last.opcode == websocket.OpClose {
+		if code, reason := websocket.DecodeClose(last.payload); code == protocol.CloseHandlerFailed {
+			return closure{code, causeRoom, reason}
+		}
+	}
+	return closePayloadLost
 }

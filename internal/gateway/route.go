@@ -206,6 +206,7 @@ func (st *stream) recordOwnerLoss() {
 // restartWithSameOwner attaches again after the owner has ended the stream. That is no handoff.
 func (st *stream) restartWithSameOwner() {
 	st.handoff.restartWithSameOwner()
+	st.provisionalOpens = nil // The room has closed all sockets of the ended stream.
 	st.endAttempt()
 }
 
@@ -287,4 +288,7 @@ func (st *stream) handleDetach(message *protocol.Detach) {
 		return
 	}
 	st.detachFromHost()
+	if message.ConfirmedTime != 0 {
+		st.handoff.revokeConfirmationsAfter(env.Instant(message.ConfirmedTime))
+	}
 }

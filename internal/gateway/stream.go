@@ -43,8 +43,9 @@ type stream struct {
 	windowShare   flow.Share[*stream]
 	creditBalance flow.CreditBalance
 
-	acks          ackTracker
-	autoResponses []protocol.AutoResponse
+	acks             ackTracker
+	autoResponses    []protocol.AutoResponse
+	provisionalOpens provisionalOpens
 
 	input              inputBudget
 	pausedSockets      []*socket

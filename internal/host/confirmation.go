@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -8,6 +10,9 @@ import (
 // maxOutputWait bounds the time for which output waits for a congested link.
 // The link adds less than the handoff deadline, so a gateway lags by less than the stall timeout.
 const maxOutputWait = protocol.StallTimeout - protocol.HandoffDeadline
+
+// transferReplyTimeout is how long the streams of a room stay attached while its transfer has no reply.
+const transferReplyTimeout = 200 * time.Millisecond
 
 // remoteClock converts instants to lower bounds on a peer's clock. It uses the less
 // delayed of the last two samples. Older ones would accumulate the drift between the clocks.
@@ -33,7 +38,7 @@ func (g *gatewayLink) sendConfirmation() {
 		return
 	}
 	h := g.host
-	message := &protocol.Confirmation{Time: int64(g.clock.convertTime(h.getOwnershipTime()))}
+	message := &protocol.Confirmation{Time: int64(g.clock.convertTime(h.contact.getOwnershipTime(h.loop.Now())))}
 	if h.hasController() {
 		duration := min(h.store.GetOutageDuration(), h.loop.Now().Sub(h.contact.lastWithoutController))
 		message.StoreOutageMilliseconds = uint32(duration.Milliseconds())
@@ -41,19 +46,23 @@ func (g *gatewayLink) sendConfirmation() {
 	g.SendLazily(message)
 }
 
-// getOwnershipTime returns a time until which no other host can have served a room of this one.
-// A transfer can apply during a store outage, which then hides its reply.
-func (h *Host) getOwnershipTime() env.Instant {
-	now := h.loop.Now()
-	ownershipTime := h.contact.getOwnershipTime(now)
-	if outageDuration := h.store.GetOutageDuration(); outageDuration > 0 {
-		for _, r := range h.mover.leaving.Items {
-			if r.outgoing != nil && r.outgoing.step == stepTransfer {
-				ownershipTime = min(ownershipTime, max(r.outgoing.stepStart, now.Add(-outageDuration)))
+// detachUnansweredTransfers starts the handoff deadline of each room that may have moved without the host's
+// knowledge, because the store can apply a transfer whose reply is lost. The gateways attach again, and get
+// an answer once the outcome is known. The confirmations of the host's other rooms are not affected.
+func (h *Host) detachUnansweredTransfers(now env.Instant) {
+	for _, r := range h.mover.leaving.Items {
+		m := r.outgoing
+		if m == nil || m.step != stepTransfer || now.Sub(m.stepStart) < transferReplyTimeout {
+			continue
+		}
+		for _, s := range r.streams {
+			detach := protocol.Detach{Reason: protocol.DetachRetry}
+			if s.isAttached() && s.link.clock.hasSamples {
+				detach.ConfirmedTime = int64(s.link.clock.convertTime(m.stepStart))
 			}
+			s.detachLink(detach)
 		}
 	}
-	return ownershipTime
 }
 
 func (g *gatewayLink) hasStreams() bool { return len(g.streams)+len(g.waiting) > 0 }

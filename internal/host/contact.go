@@ -75,6 +75,7 @@ func (h *Host) checkContact() {
 	}
 	now := h.loop.Now()
 	h.contact.recordControllerTimes(h.agent.LastConfirmed(), h.agent.GetUnanimousTime(), now)
+	h.detachUnansweredTransfers(now)
 	for _, g := range h.gatewayLinks.Items {
 		g.handleTick(now)
 	}

@@ -159,13 +159,13 @@ func TestOwnershipEndsAtATransferThatAStoreOutageLeavesUnanswered(t *testing.T) 
 	c.partition("store", source.process.Machine())
 	s.send("add")
 	c.RunFor(time.Second)
-	require.Equal(t, source.loop.Now(), source.getOwnershipTime())
+	stream := source.roomsByID[testRoom].streams[0]
+	require.True(t, stream.isAttached())
 
 	c.startMove(source, target)
 	c.waitUntil("the transfer is submitted", func() bool { return source.isInMoveStep(stepTransfer) })
-	transferTime := source.loop.Now()
-	c.RunFor(time.Second)
-	require.Equal(t, transferTime, source.getOwnershipTime())
+	c.RunFor(transferReplyTimeout + tickInterval)
+	require.False(t, stream.isAttached())
 }
 
 func TestFailureAtAnyStepOfMoveLosesNothing(t *testing.T) {

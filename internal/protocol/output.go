@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+import (
+	"encoding/binary"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
 
 // OutputKind says what a gateway does with an output.
 type OutputKind uint8
@@ -65,13 +69,20 @@ type Output struct {
 // Stream and EventSeq, which that kind does not encode, then identify the turn's frame.
 func (o *Output) IsQueryReply() bool { return o.Kind == OutputSend && o.EventSeq != 0 }
 
-// repeatableMark is the Payload of a repeatable OutputAccept. Receivers that do not know it ignore it.
-var repeatableMark = []byte{1}
-
 // MarkRepeatable says that the turn of an OutputAccept sent frames to its socket and changed nothing
-// else that is stored. The log then omits those frames. If a crash loses them, the gateway closes
-// the socket towards the room, and opens it again under a new SocketID.
-func (o *Output) MarkRepeatable() { o.Payload = repeatableMark }
+// else that is stored. The log then omits those frames. If a crash loses them, and the room has sent the socket
+// nothing else, the gateway closes the socket towards the room, and opens it again under a new SocketID.
+//
+// outputCount is the number of the turn's outputs that follow the accept. It becomes the Payload.
+func (o *Output) MarkRepeatable(outputCount int) {
+	o.Payload = binary.AppendUvarint(nil, uint64(outputCount))
+}
+
+// GetLastSeqOfOpen returns the last Seq that is known to belong to the turn of a repeatable OutputAccept.
+func (o *Output) GetLastSeqOfOpen() uint64 {
+	outputCount, _ := binary.Uvarint(o.Payload)
+	return o.Seq + outputCount
+}
 
 // IsRepeatable reports whether [Output.MarkRepeatable] was called.
 func (o *Output) IsRepeatable() bool { return o.Kind == OutputAccept && len(o.Payload) > 0 }

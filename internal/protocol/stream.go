@@ -166,6 +166,9 @@ type Detach struct {
 	Address string
 	// Watermark is the last event that an ended stream has committed, or zero if that is unknown.
 	Watermark uint64
+	// ConfirmedTime, unless zero, is the last time on the gateway's clock at which the sender
+	// is known to have owned the room. It overrides the later time of a [Confirmation].
+	ConfirmedTime int64
 }
 
 func (*Detach) Type() MessageType { return TypeDetach }
@@ -177,6 +180,9 @@ func (m *Detach) VisitFields(c *wire.Codec) {
 	wire.String(c, &m.Address)
 	if c.HasMore() {
 		wire.Uint(c, &m.Watermark)
+	}
+	if c.HasMore() {
+		wire.Int(c, &m.ConfirmedTime)
 	}
 }
 

@@ -19,8 +19,9 @@ import (
 
 type recordingClient struct {
 	*websocket.Client
-	messages  []string
-	closeCode protocol.CloseCode
+	messages    []string
+	closeCode   protocol.CloseCode
+	closeReason string
 }
 
 func (*recordingClient) OnOpen() {}
@@ -29,7 +30,10 @@ func (c *recordingClient) OnMessage(payload []byte, _ bool) {
 	c.messages = append(c.messages, string(payload))
 }
 
-func (c *recordingClient) OnClose(code protocol.CloseCode, _ string, _ error) { c.closeCode = code }
+func (c *recordingClient) OnClose(code protocol.CloseCode, reason string, _ error) {
+	c.closeCode = code
+	c.closeReason = reason
+}
 
 // countedRoom is one whiteboard on a cluster with two gateways.
 type countedRoom struct {

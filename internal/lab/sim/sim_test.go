@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"flag"
 	"io"
 	"runtime"
 	"sync/atomic"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/lab/sim"
 )
-
-var seedCount = flag.Uint64("seed-count", 100, "the number of seeds of TestSeeds")
 
 // forEachSeed calls check in parallel for count seeds.
 func forEachSeed(first, count uint64, check func(seed uint64)) {
@@ -42,19 +39,19 @@ func checkRun(t *testing.T, run func(context.Context, uint64, io.Writer) sim.Res
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	var editCount, faultCount atomic.Int64
-	forEachSeed(*sim.FirstSeed, *seedCount, func(seed uint64) {
+	forEachSeed(*sim.FirstSeed, *sim.SeedCount, func(seed uint64) {
 		result := checkSeed(t, seed)
 		editCount.Add(result.EditCount)
 		faultCount.Add(int64(result.FaultCount))
 	})
-	t.Logf("%d seeds, %d edits, %d faults", *seedCount, editCount.Load(), faultCount.Load())
+	t.Logf("%d seeds, %d edits, %d faults", *sim.SeedCount, editCount.Load(), faultCount.Load())
 	assert.Positive(t, editCount.Load())
 }
 
 func TestRoomsServeDuringLastingFaults(t *testing.T) {
 	t.Parallel()
 	var faultCount atomic.Int64
-	count := (*seedCount + 3) / 4
+	count := (*sim.SeedCount + 3) / 4
 	forEachSeed(*sim.FirstSeed, count, func(seed uint64) { faultCount.Add(int64(checkRun(t, sim.RunLastingFault, seed).FaultCount)) })
 	assert.InEpsilon(t, count, faultCount.Load(), 0.1)
 }
@@ -80,9 +77,18 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 	forEachSeed(0, uint64(len(seeds)), func(index uint64) { checkSeed(t, seeds[index]) })
 }
 
+// In both, 5% packet loss delayed a series of moves. The last owner attached in
+// time, but its sockets closed because it had not also committed a frame within the 2 s.
+func TestLastingFaultSeedsThatFoundBugs(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{9018561, 9063969} {
+		checkRun(t, sim.RunLastingFault, seed)
+	}
+}
+
 func TestSeedReproducesRun(t *testing.T) {
 	t.Parallel()
-	forEachSeed(*sim.FirstSeed, *seedCount/5, func(seed uint64) {
+	forEachSeed(*sim.FirstSeed, *sim.SeedCount/5, func(seed uint64) {
 		assert.Equal(t, sim.Run(t.Context(), seed, nil).Digest, sim.Run(t.Context(), seed, nil).Digest, "seed %d", seed)
 	})
 }

@@ -84,9 +84,13 @@ type countedCluster struct {
 }
 
 func startCountedCluster(t testing.TB, size shape) *countedCluster {
-	world := simenv.NewWorld(*FirstSeed)
+	return startSeededCluster(t, size, *FirstSeed)
+}
+
+func startSeededCluster(t testing.TB, size shape, seed uint64) *countedCluster {
+	world := simenv.NewWorld(seed)
 	c := &countedCluster{
-		simulation:  &simulation{world: world, random: newRandom(*FirstSeed), logger: newLogger(world, GetTraceOutput(t))},
+		simulation:  &simulation{world: world, random: newRandom(seed), logger: newLogger(world, GetTraceOutput(t))},
 		writeCounts: map[string]int{},
 	}
 	world.Network.Tap = func(dialer, listener *simenv.Process) (toListener, toDialer func([]byte)) {
