@@ -11,7 +11,7 @@
 //   - A token from each controller's process, because the peers may have missed a forced
 //     recovery. A controller that has run ever since would know of that.
 //
-// journal/restart-evidence.md has the safety argument.
+// journal/restart-model.md has the safety argument.
 package continuity
 
 import (

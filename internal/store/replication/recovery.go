@@ -47,6 +47,11 @@ func (g *group) advanceRecovery() {
 	if r.isComplete {
 		return
 	}
+	if !r.hasProof {
+		// Another copy of the disk invalidated tokens only under the configurations that it knew. The
+		// remaining ones could form a quorum of one that this replica reaches before it has caught up.
+		g.env.continuity.DiscardEvidence(g.shard)
+	}
 	r.isComplete, r.votedTerm = true, term
 	g.raiseTerm(term)
 	g.persistState(func() {

@@ -370,6 +370,24 @@ func TestUnverifiedPeerConfirmsNoDisk(t *testing.T) {
 	cluster.waitUntilSettled()
 }
 
+func TestReplicaThatStartsWithoutProofDiscardsItsTokens(t *testing.T) {
+	cluster, a, _, c := startTripleWithTokens(t)
+	c.kill()
+	cluster.commitValues(0, 3)
+	cluster.setWitnessesUnresponsive(true)
+	c.start()
+	require.True(t, cluster.world.RunUntil(time.Second, func() bool { return c.node.groups[0].phase == phaseRunning }))
+	require.False(t, c.node.groups[0].isLogVerified())
+
+	c.kill()
+	a.kill()
+	cluster.setWitnessesUnresponsive(false)
+	c.start()
+	cluster.requireUnavailable(0)
+	require.Contains(t, c.getStatus(0).WaitReason, "not verified before the restart")
+	cluster.requireNewEvidenceAfterRepair()
+}
+
 func TestOutdatedMemoryOfARecoveredPeerConfirmsNothing(t *testing.T) {
 	cluster := startCluster(t, 5, 1, 5)
 	cluster.world.RunFor(time.Second)

@@ -210,6 +210,9 @@ func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed bool) 
 	if step == stepStartWithReports {
 		_, logEnd, _ := r.summarizeReports(0, s.getLogEnd())
 		s.minLastIndex = uint8(logEnd.Index)
+		if m.variant != withRetainedTokens {
+			s.tokens = 0
+		}
 	}
 	s.isRecovering = step == stepWait
 	return m.contactPeers(index, peers), step

@@ -23,6 +23,8 @@ const (
 	withoutLogMark
 	withoutTokenReplacement
 	withUnverifiedPeers
+	// withRetainedTokens lets a replica that starts without proof keep its tokens.
+	withRetainedTokens
 )
 
 func TestNoExecutionOfTheRestartModelForgetsAnAcknowledgment(t *testing.T) {
@@ -41,6 +43,7 @@ func TestSearchFindsTheFaultOfEachUnsafeVariant(t *testing.T) {
 		"no log mark":          {withoutLogMark, 1},
 		"no token replacement": {withoutTokenReplacement, 2},
 		"unverified peers":     {withUnverifiedPeers, 3},
+		"retained tokens":      {withRetainedTokens, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
