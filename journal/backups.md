@@ -37,3 +37,16 @@ average of 100 to 130, so the durations are upper bounds. CPU and memory are tho
 
 At 500 edits/s, in alternating runs of 6 s, p99 latency was 128, 25 and 17 ms without a backup, and 76, 102 and 23 ms
 during one at the default rate. No socket closed. The noise is as large as the difference, so this needs an idle machine.
+
+## Keeping the previous content during a restore
+
+The first part of a room deleted its keys, so a killed `restore --overwrite` could only be completed, never undone. These options were reasoned, not measured.
+
+| Option | Verdict |
+|---|---|
+| One commit per room | A room can be larger than a log entry |
+| Stage the new keys, and rename them in one command | The store has no rename. It would need a new format, and an apply that reads a whole room |
+| Save the old rooms to a local file | The only copy would be on the machine whose failure interrupted the restore |
+| **An undo copy in the room's own key space** | Chosen. It needs no change to stores, and costs nothing for a room of one part |
+
+`TestInterruptedOverwriteKeepsThePreviousContent` interrupts a restore at each request, and then a second restore or an abort at each request.

@@ -4,6 +4,8 @@
 "one store is lost and a second restarts" and "all processes are killed and one never returns" stopped every shard until
 `force-recover --accept-data-loss`, although two intact disks had all the data.
 
+[restart-model.md](restart-model.md) later deleted shutdown notices (rules 5 and 6) and rule 8, and added two conditions. It has the rules that hold today.
+
 ## Options
 
 All were reasoned, not measured.
