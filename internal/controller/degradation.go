@@ -1,20 +1,13 @@
 package controller
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
-	"time"
 
-	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/controller/diagnosis"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
-
-// maxListedLinks bounds the bad links in a status. A fault between two zones affects thousands.
-const maxListedLinks = 10
 
 // updateDegradedMembers takes the faulty members of role out of service, and returns the others to it.
 // It reports whether it took any out.
@@ -52,41 +45,4 @@ func (c *clusterState) describeFault(p *peer) string {
 		return fmt.Sprintf("%s %q stays in service for lack of others, although %s", p.Role, p.ID, condition.Reason)
 	}
 	return ""
-}
-
-// describeHealth adds to status what no single node's fault covers.
-func (c *clusterState) describeHealth(status *admin.Status) {
-	status.IsOverloaded = c.health.IsOverloaded()
-	if status.IsOverloaded {
-		status.Problems = append(status.Problems, fmt.Sprintf("hosts are overloaded: many have queues of over %v", diagnosis.CongestionDelay))
-		return
-	}
-	var links []string
-	for _, p := range slicesx.Filter(c.peers.all, (*peer).isAlive) {
-		for _, detour := range p.links.Detours {
-			links = append(links, fmt.Sprintf("%q reaches %s only through %s", p.ID, c.describeAddress(detour.Destination), c.describeAddress(detour.Relay)))
-		}
-	}
-	for _, l := range c.health.Latest.BadLinks {
-		links = append(links, fmt.Sprintf("the link between %q and %q is degraded: %d ms of delay and %.1f%% loss",
-			l.Node, l.Peer, l.Delay.Milliseconds(), float64(l.LossPermille)/10))
-	}
-	status.Problems = append(status.Problems, links[:min(len(links), maxListedLinks)]...)
-	if len(links) > maxListedLinks {
-		status.Problems = append(status.Problems, fmt.Sprintf("at least %d further links are degraded", len(links)-maxListedLinks))
-	}
-	for _, p := range c.peers.all {
-		if condition := c.health.GetCondition(p.ID); p.getState() == admin.NodeDegraded && !condition.IsFaulty {
-			status.Notes = append(status.Notes, fmt.Sprintf("%s %q returns to service in %v if it stays healthy; its last fault: %s",
-				p.Role, p.ID, condition.RemainingHoldTime.Round(time.Second), cmp.Or(condition.Reason, "unknown")))
-		}
-	}
-}
-
-// describeAddress returns the quoted ID of the node at address, or else the quoted address.
-func (c *clusterState) describeAddress(address string) string {
-	if index := slices.IndexFunc(c.peers.all, func(p *peer) bool { return p.Address == address }); index >= 0 {
-		address = string(c.peers.all[index].ID)
-	}
-	return strconv.Quote(address)
 }

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -29,19 +27,21 @@ func (c *Controller) GetStatus() admin.Status {
 		status.Problems = append(status.Problems,
 			fmt.Sprintf("controller %q is not active and reaches no active one: %s", self.ID, c.election.describeStandby(c.cluster)))
 	}
-	c.cluster.describeCluster(&status, c.loop.Now())
+	c.cluster.describeCluster(&status)
 	return status
 }
 
 // describeCluster adds the other roles, the shards and the isolated rooms to status.
-func (c *clusterState) describeCluster(status *admin.Status, now env.Instant) {
-	c.describeHealth(status)
-	for _, p := range c.listStatusPeers() {
+func (c *clusterState) describeCluster(status *admin.Status) {
+	peers := slicesx.Filter(c.peers.all, (*peer).isInStatus)
+	evictions := c.listAbsentNodes(peers, status.Time)
+	for _, p := range peers {
 		status.Nodes = append(status.Nodes, describePeer(p))
-		if problem := c.findProblem(p, now); problem != "" {
-			status.Problems = append(status.Problems, problem)
-		}
 	}
+	for _, eviction := range evictions {
+		status.Nodes = append(status.Nodes, describeRegistration(eviction.Member, admin.NodeRemoved))
+	}
+	c.describeProblems(status, peers, evictions)
 	slices.SortStableFunc(status.Nodes, func(a, b admin.NodeStatus) int { return cmp.Compare(a.ID, b.ID) })
 	if c.view != nil {
 		status.Cluster, status.Shards = formatCluster(c.view.Cluster), c.describeShards()
@@ -85,49 +85,26 @@ func (c *clusterState) describeControllers(status *admin.Status, self admin.Node
 	return hasActive
 }
 
-// listStatusPeers returns the members, the nodes that ask to join, and the evicted nodes that do not.
-func (c *clusterState) listStatusPeers() []*peer {
-	isJoining := func(p *peer) bool {
-		return p.listing == nil && p.removalTime == 0 && p.isAlive() && p.heartbeat.Intent == protocol.IntentServe
-	}
-	joiningIDs := make(map[protocol.NodeID]bool)
-	for _, p := range slicesx.Filter(c.peers.all, isJoining) {
-		joiningIDs[p.ID] = true
-	}
-	return slicesx.Filter(c.peers.all, func(p *peer) bool {
-		return p.Role != protocol.RoleController && (p.listing != nil || isJoining(p) || p.wasEvicted() && !joiningIDs[p.ID])
-	})
+// isInStatus reports whether p is a member or asks to join. Controllers are described separately.
+func (p *peer) isInStatus() bool {
+	isJoining := p.removalTime == 0 && p.isAlive() && p.heartbeat.Intent == protocol.IntentServe
+	return p.Role != protocol.RoleController && (p.listing != nil || isJoining)
 }
 
-// listServiceProblems describes what clients cannot do for lack of a suitable node.
-func listServiceProblems(peers []*peer) (problems []string) {
-	serving := slicesx.Filter(peers, (*peer).isServing)
-	hosts := slicesx.Filter(serving, func(p *peer) bool { return p.Role == protocol.RoleHost })
-	if !slices.ContainsFunc(serving, func(p *peer) bool { return p.Role == protocol.RoleGateway }) {
-		problems = append(problems, "no gateway is active, so no client can connect")
+// listAbsentNodes returns the recent evictions whose ID none of peers has.
+func (c *clusterState) listAbsentNodes(peers []*peer, wallTime time.Time) []protocol.Eviction {
+	if c.view == nil {
+		return nil
 	}
-	if len(hosts) == 0 {
-		return append(problems, "no host is active, so no room can start")
-	}
-	isReported := make(map[protocol.RoomType]bool)
-	for _, p := range slicesx.Filter(peers, (*peer).isAlive) {
-		for _, room := range p.unrunnableRooms {
-			needed := protocol.RoomType{Name: room.Room.Type(), Schema: room.Schema}
-			if !isReported[needed] && !slices.ContainsFunc(hosts, func(host *peer) bool { return host.canRun(needed) }) {
-				problems = append(problems, fmt.Sprintf("no active host can run rooms of type %q with schema %d, such as %q", needed.Name, needed.Schema, room.Room))
-			}
-			isReported[needed] = true
-		}
-	}
-	return problems
+	return slicesx.Filter(c.view.Evictions, func(record protocol.Eviction) bool {
+		return !c.isEvictionObsolete(record, wallTime) && !slices.ContainsFunc(peers, func(p *peer) bool { return p.ID == record.Member.ID })
+	})
 }
 
 func (p *peer) getState() admin.NodeState {
 	switch {
 	case p.Role == protocol.RoleController:
 		return admin.NodeStandby
-	case p.removalTime != 0:
-		return admin.NodeRemoved
 	case p.listing == nil:
 		return admin.NodeJoining
 	case !p.isAlive() || p.hasState(protocol.MemberDown):
@@ -140,15 +117,20 @@ func (p *peer) getState() admin.NodeState {
 	return admin.NodeActive
 }
 
-func describePeer(p *peer) admin.NodeStatus {
-	status := admin.NodeStatus{
-		ID: p.ID, Role: p.Role, State: p.getState(), Incarnation: p.Incarnation.String(), Address: p.Address,
-		Zone: p.Zone, Machine: p.Machine, Build: p.Build, View: p.heartbeat.View, Notice: p.notice,
+func describeRegistration(m protocol.Member, state admin.NodeState) admin.NodeStatus {
+	return admin.NodeStatus{
+		ID: m.ID, Role: m.Role, State: state, Incarnation: m.Incarnation.String(), Address: m.Address,
+		Zone: m.Zone, Machine: m.Machine, Build: m.Build,
 	}
+}
+
+func describePeer(p *peer) admin.NodeStatus {
+	status := describeRegistration(p.Member, p.getState())
+	status.View, status.Notice = p.heartbeat.View, p.notice
 	if p.listing != nil {
 		status.Weight, status.JoinedView = p.listing.Weight, p.listing.JoinedView
 	}
-	if status.State == admin.NodeDown || status.State == admin.NodeRemoved {
+	if status.State == admin.NodeDown {
 		return status // its last report is obsolete
 	}
 	status.DelayMicroseconds, status.LossPermille = p.links.Typical.Delay.Microseconds(), p.links.Typical.LossPermille
@@ -159,40 +141,4 @@ func describePeer(p *peer) admin.NodeStatus {
 	status.ReplicaCount, status.DiskUsedBytes, status.DiskFreeBytes = len(p.store.Replicas), p.store.DiskUsedBytes, p.store.DiskFreeBytes
 	status.LeaderCount = slicesx.Count(p.store.Replicas, func(replica protocol.ReplicaStatus) bool { return replica.State == protocol.ReplicaLeader })
 	return status
-}
-
-func (c *clusterState) findProblem(p *peer, now env.Instant) string {
-	switch {
-	case c.isForeign(p):
-		return c.describeForeign(p)
-	case p.Role == protocol.RoleStore && !p.isAlive() && c.directory.isStoreAlive(p.ID):
-		return fmt.Sprintf("store %q has restarted, and the view still lists its previous process", p.ID)
-	case p.getState() == admin.NodeDown:
-		return fmt.Sprintf("%s %q does not heartbeat", p.Role, p.ID)
-	case p.getState() == admin.NodeRemoved:
-		return fmt.Sprintf("%s %q was removed as failed %v ago, and has not rejoined", p.Role, p.ID, now.Sub(p.removalTime).Round(time.Second))
-	case p.store.IsDiskFull:
-		return fmt.Sprintf("store %q refuses writes because its disk is full", p.ID)
-	case c.omitsController(p):
-		return c.describeOmission(p)
-	case len(p.host.UnreachableStores) > 0:
-		return fmt.Sprintf("host %q cannot reach stores %q", p.ID, p.host.UnreachableStores)
-	case len(p.gateway.UnreachableHosts) > 0:
-		return fmt.Sprintf("gateway %q cannot reach %d of the hosts", p.ID, len(p.gateway.UnreachableHosts))
-	}
-	return cmp.Or(p.notice, c.describeFault(p))
-}
-
-func listShardProblems(shards []admin.ShardStatus) (problems []string) {
-	if unavailable := slicesx.Filter(shards, func(s admin.ShardStatus) bool { return s.State == admin.ShardUnavailable }); len(unavailable) > 0 {
-		first := unavailable[0]
-		problems = append(problems, fmt.Sprintf("%d of %d shards have no leader; shard %d: %s",
-			len(unavailable), len(shards), first.Shard, cmp.Or(strings.Join(first.WaitReasons, "; "), "no replica reports a reason")))
-	}
-	if count := slicesx.Count(shards, func(s admin.ShardStatus) bool {
-		return s.Leader != "" && len(s.Voters)-len(s.Lagging) < len(s.Stores)
-	}); count > 0 {
-		problems = append(problems, fmt.Sprintf("%d of %d shards have a replica that is missing, unreachable or behind", count, len(shards)))
-	}
-	return problems
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -92,6 +93,69 @@ func TestStatusListsDeadNodesWithoutTheirCounts(t *testing.T) {
 	assert.Contains(t, active.getProblems(), `gateway "gateway-0" was removed as failed`)
 	c.RunFor(removalRetention)
 	assert.NotContains(t, active.getNodes(), protocol.NodeID("host-1"))
+}
+
+func TestRestartedControllersListADeadHost(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	c.nodes["host-1"].Kill()
+	c.nodes["host-2"].agent.Leave(c.nodes["host-2"].Kill)
+	c.RunFor(10 * time.Second)
+	for index, controller := range c.controllers {
+		controller.Kill()
+		c.startController(index)
+	}
+	c.RunFor(10 * time.Second)
+	for _, controller := range c.controllers {
+		assert.Equal(t, admin.NodeRemoved, controller.getNodes()["host-1"].State)
+		assert.Equal(t, `host "host-1" was removed as failed 20s ago, and has not rejoined`, controller.getProblems())
+	}
+
+	// The record must not reappear when the ID rejoins and then leaves.
+	c.startNode(protocol.RoleHost, "host-1")
+	c.RunFor(time.Second)
+	c.nodes["host-1"].agent.Leave(c.nodes["host-1"].Kill)
+	c.RunFor(time.Second)
+	assert.Empty(t, c.findActive().getProblems())
+}
+
+func TestStatusNamesAFailedMachineOnce(t *testing.T) {
+	c := startCluster(t, 1, 9)
+	ids := []protocol.NodeID{"shared-0", "shared-1", "shared-2"}
+	for _, id := range ids {
+		c.startNode(protocol.RoleHost, id)
+	}
+	c.RunFor(time.Second)
+	active := c.findActive()
+	for _, id := range ids {
+		active.cluster.findMember(id).Machine = "shared"
+		c.nodes[id].Kill()
+	}
+	c.nodes["host-0"].Kill()
+	c.RunFor(2 * time.Second)
+	assert.Equal(t, []string{
+		`host "host-0" was removed as failed 2s ago, and has not rejoined`,
+		`machine "shared": host "shared-0" was removed as failed 2s ago, and has not rejoined (and 2 similar)`,
+	}, active.GetStatus().Problems)
+}
+
+func TestPathsAreAttributedToTheMachineThatTheyShare(t *testing.T) {
+	var findings []finding
+	for index := range 6 {
+		findings = append(findings, newNodeFinding("slow", "host %d is degraded", index))
+	}
+	for index := range 180 {
+		machine := strconv.Itoa(index / 12)
+		findings = append(findings,
+			newNodeFinding(machine, "gateway %d cannot reach a host", index).withPeerMachine("slow"),
+			newNodeFinding(machine, "node %d is relayed", index).withPeerMachine("cut"))
+	}
+	assert.Equal(t, []string{
+		`machine "slow": host 0 is degraded (and 5 similar); gateway 0 cannot reach a host (and 179 similar)`,
+		`machine "cut": node 0 is relayed (and 179 similar)`,
+	}, summarizeFindings(findings, true))
+
+	lines := summarizeFindings(findings, false)
+	assert.Equal(t, []string{"at least 350 further links are degraded"}, lines[6+maxListedLinks:])
 }
 
 func TestEvictionCountersStartAtZero(t *testing.T) {

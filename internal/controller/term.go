@@ -78,5 +78,6 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 	}
 	t.formatUpgrade.updateFormat(d, now)
 	d.listChangedMembers(&t.removals)
+	d.updateEvictionRecords(wallTime)
 	d.updateIsolation(wallTime)
 }

@@ -51,6 +51,9 @@ func (v *View) VisitTrailingFields(c *wire.Codec) {
 	}
 	visitTypeSettings(c, v.Members...)
 	v.Format.VisitTrailingField(c)
+	if c.HasMore() {
+		wire.List(c, &v.Evictions)
+	}
 }
 
 func (d *ViewDelta) applyIsolation(base []IsolatedRoom) []IsolatedRoom {

@@ -19,6 +19,8 @@ type View struct {
 	// Format is the newest format that a node may write. Every member reads it, and so does every
 	// member of a later view. It is zero until a controller that knows of formats has set it.
 	Format Format
+	// Evictions is sorted by ID.
+	Evictions []Eviction
 }
 
 // DataShardCount returns the number of shards that rooms hash to.

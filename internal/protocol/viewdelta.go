@@ -21,6 +21,9 @@ type ViewDelta struct {
 	IsolatedRooms []IsolatedRoom
 	// Format is that of the resulting view, also if it is unchanged.
 	Format Format
+	// ClearedEvictions are removed from [View.Evictions], and then Evictions are added.
+	ClearedEvictions []NodeID
+	Evictions        []Eviction
 }
 
 func (*ViewDelta) Type() MessageType { return TypeViewDelta }
@@ -37,9 +40,14 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 	}
 	visitTypeSettings(c, d.Members...)
 	d.Format.VisitTrailingField(c)
+	if c.HasMore() {
+		wire.ListFunc(c, &d.ClearedEvictions, wire.String)
+		wire.List(c, &d.Evictions)
+	}
 }
 
-// IsEmpty reports whether d changes no member, shard or isolated room.
+// IsEmpty reports whether d changes no member, shard or isolated room. Obsolete eviction records are no
+// reason for a view: ClearedEvictions waits for another change, and Evictions implies one.
 func (d *ViewDelta) IsEmpty() bool {
 	return len(d.Removed)+len(d.Members)+len(d.Shards)+len(d.ReleasedRooms)+len(d.IsolatedRooms) == 0
 }
@@ -74,7 +82,7 @@ func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
 	}
 	return &View{
 		Cluster: d.Cluster, Version: d.Version, Format: d.Format,
-		Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms),
+		Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms), Evictions: d.applyEvictions(base.Evictions),
 	}, nil
 }
 

@@ -9,12 +9,13 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// The system room has one key per member, shard and isolated room, so that a commit is as
-// small as its delta. The header sorts first, so its format is checked first.
+// The system room has one key per member, shard, isolated room and eviction, so that a commit is
+// as small as its delta. The header sorts first, so its format is checked first.
 const (
-	headerKey      = "header"
-	shardKeyPrefix = "shard/"
-	roomKeyPrefix  = "isolated/"
+	headerKey         = "header"
+	shardKeyPrefix    = "shard/"
+	roomKeyPrefix     = "isolated/"
+	evictionKeyPrefix = "removed/"
 
 	recordFormat = 1
 )
@@ -56,12 +57,21 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	for _, entry := range delta.IsolatedRooms {
 		putValue([]byte(roomKeyPrefix+entry.Room), &entry)
 	}
+	for _, id := range delta.ClearedEvictions {
+		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(evictionKeyPrefix + id)})
+	}
+	for _, eviction := range delta.Evictions {
+		putValue([]byte(evictionKeyPrefix+eviction.Member.ID), &eviction)
+	}
 	return writes
 }
 
 // encodeView returns the writes that replace the content of the system room with view.
 func encodeView(view *protocol.View) []protocol.Write {
-	delta := protocol.ViewDelta{Cluster: view.Cluster, Version: view.Version, Format: view.Format, Members: view.Members, IsolatedRooms: view.IsolatedRooms}
+	delta := protocol.ViewDelta{
+		Cluster: view.Cluster, Version: view.Version, Format: view.Format,
+		Members: view.Members, IsolatedRooms: view.IsolatedRooms, Evictions: view.Evictions,
+	}
 	for shard, placement := range view.Shards {
 		delta.Shards = append(delta.Shards, protocol.ShardChange{Shard: protocol.ShardID(shard), Placement: placement})
 	}
@@ -91,6 +101,9 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 		case strings.HasPrefix(key, roomKeyPrefix):
 			view.IsolatedRooms = append(view.IsolatedRooms, protocol.IsolatedRoom{})
 			err = wire.Decode(entry.Value, &view.IsolatedRooms[len(view.IsolatedRooms)-1])
+		case strings.HasPrefix(key, evictionKeyPrefix):
+			view.Evictions = append(view.Evictions, protocol.Eviction{})
+			err = wire.Decode(entry.Value, &view.Evictions[len(view.Evictions)-1])
 		case strings.HasPrefix(key, shardKeyPrefix):
 			view.Shards = append(view.Shards, protocol.ShardPlacement{})
 			err = wire.Decode(entry.Value, &view.Shards[len(view.Shards)-1])
