@@ -229,8 +229,11 @@ func (d *Diagnosis) findCutOffHosts(live liveNodes) {
 		}
 	}
 	for host, gatewayCount := range gatewayCounts {
-		d.silentHosts[host] = 2*gatewayCount >= len(gateways)
-		if d.silentHosts[host] && isLive(host) {
+		if 2*gatewayCount < len(gateways) {
+			continue
+		}
+		d.silentHosts[host] = true
+		if isLive(host) {
 			d.CutOffHosts[host] = ReasonGatewayPartition
 		}
 	}

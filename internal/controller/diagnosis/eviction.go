@@ -67,12 +67,29 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 		return false
 	case observer.IsBeingRerouted && host.HeartbeatAge <= 2*observer.HostTimeout:
 		return false
-	case t.mayBeOverloaded() && !t.Latest.silentHosts[host.ID]: // An overloaded host still delivers bytes.
+	case t.mayBeOverloaded() && !t.hasStopped(host.ID):
 		timeout = max(timeout, WidespreadFaultTimeout)
 	case !isCorroborated && (host.Links.LostCount > 0 || host.HasRecentLoss || t.isSuspected(host.ID)):
 		timeout = max(timeout, SlowHostTimeout)
 	}
 	return host.IsTimedOut(timeout, observer.HostTimeout)
+}
+
+// hasStopped tells a host that has failed from an overloaded one, which usually still delivers bytes.
+func (t *Tracker) hasStopped(host protocol.NodeID) bool {
+	return t.Latest.silentHosts[host] && !t.isCascading()
+}
+
+// isCascading reports whether a third of the hosts have just been evicted. The evictions may then be
+// what stalls the next host, since each causes takeovers, and handshakes for the new incarnation.
+func (t *Tracker) isCascading() bool {
+	evictedCount := 0
+	for _, h := range t.histories {
+		if h.evictionAge < minHoldTime && h.evictedIncarnation != 0 {
+			evictedCount++
+		}
+	}
+	return evictedCount >= max(2, getDegradedLimit(t.Latest.memberCounts[protocol.RoleHost]))
 }
 
 // mayEvictAsStalled needs no budget for a degraded host, which has been charged already.
@@ -83,7 +100,7 @@ func (t *Tracker) mayEvictAsStalled(host *Node) bool {
 	case host.IsDegraded:
 		return host.HasRooms
 	}
-	return t.budget.allowsEviction() && t.Latest.canReplaceStalledHosts()
+	return t.budget.allowsEviction() && !t.isCascading() && t.Latest.canReplaceStalledHosts()
 }
 
 // hasCutOffLasted lets the other nodes report a failure that is not specific to host. It

@@ -75,6 +75,7 @@ type history struct {
 	isDegraded, isQuarantined bool
 	// evictedIncarnation stays in the view, as active, until its eviction has been committed.
 	evictedIncarnation protocol.Incarnation
+	evictionAge        time.Duration
 	// holdTime is zero if the node was never degraded.
 	holdTime, remainingHoldTime time.Duration
 	// age is the time since the node's hold or fault ended.
@@ -154,6 +155,7 @@ func (h *history) recordReport(reason string, elapsed time.Duration) {
 	}
 	h.fault.recordInput(reason != "", elapsed, slowConfirmationDelay, slowConfirmationDelay)
 	h.age += elapsed
+	h.evictionAge += elapsed
 	if h.needsDrain() {
 		h.age = 0
 	}
@@ -187,6 +189,7 @@ func (t *Tracker) RecordEviction(node *Node, reason string) {
 	h := t.histories[node.ID]
 	h.isQuarantined = true
 	h.evictedIncarnation = node.Incarnation
+	h.evictionAge = 0
 	h.reason = reason
 }
 
