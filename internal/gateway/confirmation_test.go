@@ -21,6 +21,7 @@ func (c *cluster) repeatConfirmation(a *attachment, duration time.Duration, getT
 func TestLateConfirmationsCloseSocketsAtTheDeadlineWithoutResettingTheLink(t *testing.T) {
 	for delay, expectedReason := range map[time.Duration]string{1800 * time.Millisecond: "", protocol.HandoffDeadline: closeHandoffTimeout.reason} {
 		c := startCluster(t, Config{})
+		c.RunFor(2 * sweepInterval) // Every worker dials the host.
 		viewer := c.openSocket(testRoom)
 		a, start, linkCount := c.host.getLastAttachment(), c.Now(), c.host.linkCount
 		c.repeatConfirmation(a, delay, func() env.Instant { return start })

@@ -45,21 +45,30 @@ type hostLink struct {
 func (w *worker) connectHost(incarnation protocol.Incarnation, address string, now env.Instant) *hostLink {
 	h := w.hosts[incarnation]
 	if h == nil {
-		h = &hostLink{worker: w, incarnation: incarnation, lastReceived: now}
-		h.sendJob = env.NewBatchJob(w.loop, h.sendQueuedEvents)
-		h.transferJob = env.NewBatchJob(w.loop, h.sendEventPart)
-		h.permits, h.stalledPermits = newPermitIssuer(w.loop), newPermitIssuer(w.loop)
-		w.hosts[incarnation] = h
+		h = w.addHostLink(incarnation, now)
 	}
 	h.lastSelected = now
 	if h.link == nil && now >= h.redialAt {
-		h.link = w.endpoint.Dial(address, incarnation, protocol.ClassData, h)
-		h.sendClockSample(now)
+		h.dialHost(address, now)
 	}
 	if h.failureCount > 0 && !h.isEstablished() {
 		return nil
 	}
 	return h
+}
+
+func (w *worker) addHostLink(incarnation protocol.Incarnation, now env.Instant) *hostLink {
+	h := &hostLink{worker: w, incarnation: incarnation, lastReceived: now}
+	h.sendJob = env.NewBatchJob(w.loop, h.sendQueuedEvents)
+	h.transferJob = env.NewBatchJob(w.loop, h.sendEventPart)
+	h.permits, h.stalledPermits = newPermitIssuer(w.loop), newPermitIssuer(w.loop)
+	w.hosts[incarnation] = h
+	return h
+}
+
+func (h *hostLink) dialHost(address string, now env.Instant) {
+	h.link = h.worker.endpoint.Dial(address, h.incarnation, protocol.ClassData, h)
+	h.sendClockSample(now)
 }
 
 func (h *hostLink) isEstablished() bool { return h.link != nil && h.link.IsEstablished() }

@@ -44,6 +44,7 @@ type worker struct {
 	socketsByID    map[protocol.SocketID]*socket // those that can still get output
 	sockets        socketRing
 	hosts          map[protocol.Incarnation]*hostLink
+	undialedHosts  []*protocol.Member
 	blobLinks      map[protocol.Incarnation]*blobLink
 	minPermitCount int                       // per host
 	stalledShards  map[protocol.ShardID]bool // see permitTimeout
@@ -124,6 +125,7 @@ func (w *worker) setView(view *membership.View) {
 	w.view = view
 	w.minPermitCount = minHostPermitCount / (len(view.ListMembers(protocol.RoleGateway)) * len(w.gateway.workers))
 	w.endpoint.SetView(view.View, &w.config.Config)
+	w.planPredials()
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
 		if view.FindByIncarnation(incarnation) == nil {
 			w.hosts[incarnation].closeLink()
@@ -150,6 +152,7 @@ func (w *worker) changeIncarnation(next protocol.Incarnation) {
 	}
 	w.view, w.incarnation = nil, next
 	clear(w.hosts)
+	w.undialedHosts = nil
 	w.endpoint.Reincarnate(next)
 }
 
@@ -176,6 +179,7 @@ func (w *worker) sweepSockets() {
 	for range (w.sockets.Len() + stepCount - 1) / stepCount {
 		w.sockets.getNextSocket().checkLiveness(now)
 	}
+	w.predialHosts(now)
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
 	for _, b := range w.blobLinks {

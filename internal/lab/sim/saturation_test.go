@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -10,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
+	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -106,6 +110,7 @@ func TestSaturatedStoreLosesItsLeadershipsDuringADeploy(t *testing.T) {
 func TestColdStartOfAllLinksEvictsNobody(t *testing.T) {
 	t.Parallel()
 	const minHandshakeCost = 3 * time.Millisecond
+	const generatorLoopCount = 32 // Each loop limits its concurrent dials.
 	c := startFleet(t)
 	model, hosts := newCostModel(c.world), c.cluster.listMachines(protocol.RoleHost)
 	c.world.Network.Tap = func(_, listener *simenv.Process) (toListener, toDialer func([]byte)) {
@@ -117,10 +122,14 @@ func TestColdStartOfAllLinksEvictsNobody(t *testing.T) {
 		return func([]byte) { chargeHandshake() }, nil
 	}
 	before := c.cluster.status.Nodes
-	generator := c.startFleetLoad(t, 2*time.Second)
+	generator := must(loadgen.Start(slices.Repeat([]env.Loop{c.world.NewProcess("clients")}, generatorLoopCount), loadgen.Config{
+		Workload: must(workload.Parse(fmt.Appendf(nil, fleetWorkload, 2*time.Second))), Gateways: c.listGatewayURLs(),
+	}))
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
 	assert.Empty(t, c.listEvictedNodes(before))
-	assert.Empty(t, generator.GetResult().Closes)
+	assert.Zero(t, generator.GetProgress().CloseCount)
 	require.NoError(t, generator.GetResult().Report.Err())
 }
 
