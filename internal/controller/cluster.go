@@ -91,6 +91,7 @@ func (c *clusterState) recordTick(now env.Instant, lateness time.Duration) {
 	nodes := make([]diagnosis.Node, 0, len(c.peers.all))
 	for _, p := range c.peers.all {
 		p.RecordTick(lateness, p.listing != nil && c.health.Latest.IsCutOff(p.ID, p.Role))
+		p.RecordStall(c.health.Latest.StalledNodes[p.ID])
 		p.drainingFor += tickInterval
 		if !p.isAlive() || !p.hasState(protocol.MemberDraining) {
 			p.drainingFor = 0

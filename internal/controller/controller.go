@@ -55,7 +55,7 @@ type Config struct {
 
 // DefaultConfig returns the default tuning values.
 func DefaultConfig() Config {
-	return Config{HostTimeout: 500 * time.Millisecond, GatewayTimeout: 30 * time.Second, StoreReplaceDelay: time.Minute}
+	return Config{HostTimeout: diagnosis.DefaultHostTimeout, GatewayTimeout: 30 * time.Second, StoreReplaceDelay: time.Minute}
 }
 
 func (c *Config) applyDefaults() error {

@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// DefaultHostTimeout is about as long as gateways wait before they report a host. A stall must last for the rest of a longer timeout.
+	DefaultHostTimeout = 500 * time.Millisecond
 	// SlowHostTimeout replaces the host timeout for a slow or lossy host, whose heartbeats
 	// are expected to be late, as long as no gateway misses it.
 	SlowHostTimeout = 5 * time.Second
@@ -51,7 +53,7 @@ func (t *Tracker) FindEvictionReason(node *Node, observer *Observer) string {
 		return t.findGatewayFailure(node, observer)
 	case t.isHostTimedOut(node, observer):
 		return ReasonHeartbeatTimeout
-	case t.mayEvictAsStalled(node):
+	case t.mayEvictAsStalled(node, observer.HostTimeout):
 		return ReasonStall
 	case t.hasCutOffLasted(node, observer.HostTimeout):
 		return t.Latest.CutOffHosts[node.ID]
@@ -93,9 +95,9 @@ func (t *Tracker) isCascading() bool {
 }
 
 // mayEvictAsStalled needs no budget for a degraded host, which has been charged already.
-func (t *Tracker) mayEvictAsStalled(host *Node) bool {
+func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	switch {
-	case !t.Latest.StalledNodes[host.ID]:
+	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < timeout-DefaultHostTimeout:
 		return false
 	case host.IsDegraded:
 		return host.HasRooms

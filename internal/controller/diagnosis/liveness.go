@@ -29,6 +29,8 @@ type Liveness struct {
 	HasHeartbeat             bool
 	// cutOffDuration is how long [Diagnosis.IsCutOff] has been true.
 	cutOffDuration time.Duration
+	// stallDuration is how long the node has been in [Diagnosis.StalledNodes].
+	stallDuration time.Duration
 	// expectedLateness is twice the longest recent delay that ended without a failure.
 	expectedLateness time.Duration
 }
@@ -60,6 +62,15 @@ func (l *Liveness) RecordTick(tickLateness time.Duration, isCutOff bool) {
 		l.observeDelay(l.cutOffDuration)
 	}
 	l.cutOffDuration = 0
+}
+
+// RecordStall accounts for one tick's diagnosis.
+func (l *Liveness) RecordStall(isStalled bool) {
+	if isStalled {
+		l.stallDuration += TickInterval
+	} else {
+		l.stallDuration = 0
+	}
 }
 
 func (l *Liveness) observeDelay(delay time.Duration) {
