@@ -50,7 +50,9 @@ func (c client) bridgeAwareness(tags []string) error {
 // receiveAwareness publishes the client's own state. y-websocket also repeats the states of others.
 func (d *document) receiveAwareness(object roomd.Object, c client, payload []byte) error {
 	entries, err := message.DecodeAwareness(payload)
-	if err != nil {
+	if errors.Is(err, message.ErrAwarenessTooLarge) {
+		return roomd.Refuse(CloseTooLarge, err.Error())
+	} else if err != nil {
 		return wrapMalformed(err)
 	}
 	for _, entry := range entries {
@@ -108,13 +110,11 @@ func (d *document) OnClose(object roomd.Object, socket roomd.Socket, _ roomd.Clo
 
 // encodeDeparture implements [roomd.Type.Departure]. It has no socket to tell it the protocol.
 func encodeDeparture(last roomd.Frame) (roomd.Frame, error) {
-	hocuspocusPrefix, _ := message.DetectPrefix(last.Data)
-	for _, prefix := range []message.Prefix{"", hocuspocusPrefix} {
-		messageType, payload, _ := prefix.Decode(last.Data)
-		if entries, err := message.DecodeAwareness(payload); err == nil && messageType == message.Awareness && len(entries) == 1 {
-			entries[0].State = []byte(message.DepartedState)
-			return roomd.Binary(prefix.EncodeAwareness(entries[0])), nil
-		}
+	prefix, _ := message.DetectPrefix(last.Data)
+	messageType, payload, _ := prefix.Decode(last.Data)
+	if entries, err := message.DecodeAwareness(payload); err == nil && messageType == message.Awareness && len(entries) == 1 {
+		entries[0].State = []byte(message.DepartedState)
+		return roomd.Binary(prefix.EncodeAwareness(entries[0])), nil
 	}
 	return roomd.Frame{}, nil
 }

@@ -23,11 +23,13 @@ type client struct {
 	roomd.Socket
 	access Access
 	phase  phase
-	// framing and prefix are not stored in phaseOpen.
+	// framing and prefix are stored from the first token or state vector on.
 	framing framing
 	prefix  message.Prefix
 	// awareness is the payload of the last awareness message of a socket with bridgedTag.
 	awareness []byte
+	// hasSentToken says that a further message.Token is a renewal.
+	hasSentToken bool
 }
 
 func loadClient(socket roomd.Socket) (client, error) {
@@ -35,7 +37,12 @@ func loadClient(socket roomd.Socket) (client, error) {
 	reader := lib0.Reader{Data: attachment, Err: err}
 	c := client{
 		socket, Access(reader.ReadUint8()), phase(reader.ReadUint8()), framing(reader.ReadUint8()),
-		message.Prefix(reader.ReadBytes()), reader.ReadBytes(),
+		message.Prefix(reader.ReadBytes()), reader.ReadBytes(), false,
+	}
+	if len(reader.Data) > 0 {
+		c.hasSentToken = reader.ReadUint8() != 0
+	} else {
+		c.hasSentToken = c.phase != phaseOpen // The first version of attachments lacks the field.
 	}
 	return c, reader.Err
 }
@@ -56,7 +63,20 @@ func visitClients(object roomd.Object, tag string, visit func(client) error) err
 
 func (c client) saveAttachment() error {
 	attachment := lib0.AppendBytes([]byte{byte(c.access), byte(c.phase), byte(c.framing)}, string(c.prefix))
-	return c.SetAttachment(lib0.AppendBytes(attachment, c.awareness))
+	var tokenFlag byte
+	if c.hasSentToken {
+		tokenFlag = 1
+	}
+	return c.SetAttachment(append(lib0.AppendBytes(attachment, c.awareness), tokenFlag))
+}
+
+// addTag keeps the socket's other tags, which the application may have set.
+func (c client) addTag(tag string) error {
+	tags, err := c.GetTags()
+	if err != nil {
+		return err
+	}
+	return c.SetTags(append(tags, tag)...)
 }
 
 func (c client) setPhase(next phase) error {
@@ -92,13 +112,20 @@ func (c client) requestMissing(content update.Update) error {
 	return c.sendMessage(message.SyncStep1, content.ComputeStateVector().Encode())
 }
 
-// denyAccess closes the socket. Hocuspocus ignores close codes, so it first gets a message.
+// denyAccess closes the socket that sent the current event.
 func (c client) denyAccess(code int, reason error) error {
 	if !c.isHocuspocus() {
 		return roomd.Refuse(code, reason.Error())
 	}
-	if err := c.sendMessage(message.PermissionDenied, []byte(reason.Error())); err != nil {
-		return err
+	return c.closeWithDenial(code, reason)
+}
+
+// closeWithDenial closes the socket. Hocuspocus ignores close codes, so it first gets a message.
+func (c client) closeWithDenial(code int, reason error) error {
+	if c.isHocuspocus() {
+		if err := c.sendMessage(message.PermissionDenied, []byte(reason.Error())); err != nil {
+			return err
+		}
 	}
 	return c.Close(code, reason.Error())
 }

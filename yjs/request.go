@@ -23,9 +23,15 @@ func ServeRequest(object roomd.Object, request *roomd.Request) (roomd.Response, 
 	if err != nil {
 		return roomd.Response{}, err
 	}
-	access := d.options.Authorize(object, request)
+	access, reason, err := d.authorizeRequest(object, request)
+	if err != nil {
+		return roomd.Response{}, err
+	}
 	if access == NoAccess || access == ReadOnly && request.Method != http.MethodGet {
-		return newTextResponse(http.StatusForbidden, errForbidden.Error()), nil
+		return newTextResponse(http.StatusForbidden, reason.Error()), nil
+	}
+	if request.Query.Has("revoke") {
+		return serveRevocation(object, request, access)
 	}
 	switch request.Method {
 	case http.MethodGet:

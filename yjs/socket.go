@@ -12,21 +12,22 @@ import (
 // maxSessionIDSize is well above the 11 characters that Hocuspocus draws.
 const maxSessionIDSize = 64
 
-var (
-	errForbidden = errors.New("yjs: access denied")
-	errStale     = errors.New("yjs: the document was deleted or restored; discard the local copy")
-)
+var errStale = errors.New("yjs: the document was deleted or restored; discard the local copy")
 
 // hocuspocusScopes names each Access in a message.Authenticated.
 var hocuspocusScopes = map[Access]string{ReadOnly: "readonly", ReadWrite: "read-write"}
 
 // OnOpen implements [roomd.Handler].
 func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roomd.Request) error {
-	c := client{Socket: socket, access: d.options.Authorize(object, request)}
-	if c.access == NoAccess {
-		return c.denyAccess(CloseForbidden, errForbidden)
+	access, reason, err := d.authorizeRequest(object, request)
+	if err != nil {
+		return err
 	}
-	return c.setPhase(phaseOpen)
+	c := client{Socket: socket, access: min(access, ReadWrite)}
+	if access == NoAccess {
+		return c.denyAccess(CloseForbidden, reason)
+	}
+	return errors.Join(c.setPhase(phaseOpen), c.tagWithSubject())
 }
 
 // OnChildOpen implements [roomd.Handler].
@@ -75,7 +76,7 @@ func (d *document) handleMessage(object roomd.Object, c client, data []byte) err
 	case err != nil:
 		return wrapMalformed(err)
 	case messageType == message.Token:
-		return c.sendMessage(message.Authenticated, []byte(hocuspocusScopes[c.access]))
+		return c.receiveToken(payload)
 	case messageType == message.Close:
 		return c.Close(roomd.CloseNormal, "")
 	case messageType == message.SyncStep1:
@@ -90,6 +91,16 @@ func (d *document) handleMessage(object roomd.Object, c client, data []byte) err
 		return d.receiveAwareness(object, c, payload)
 	}
 	return nil
+}
+
+// receiveToken confirms the access that the socket was opened with. Only a gateway can verify a token, and
+// only before a socket opens, so a client that renews its token is made to reconnect with it.
+func (c client) receiveToken(token []byte) error {
+	if c.hasSentToken && len(token) > 0 {
+		return c.Close(roomd.CloseTryAgainLater, "yjs: reconnect to present the new token")
+	}
+	c.hasSentToken = true
+	return errors.Join(c.saveAttachment(), c.sendMessage(message.Authenticated, []byte(hocuspocusScopes[c.access])))
 }
 
 // sendDocument answers a state vector with what the client lacks, and asks for what the server lacks.
@@ -112,7 +123,7 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if err != nil || c.phase != phaseOpen {
 		return err
 	}
-	if err := errors.Join(c.setPhase(phaseJoined), c.SetTags(framingTags[c.framing]), d.sender.findUsedFramings(object)); err != nil {
+	if err := errors.Join(c.setPhase(phaseJoined), c.addTag(framingTags[c.framing]), d.sender.findUsedFramings(object)); err != nil {
 		return err
 	}
 	return d.joinAwareness(object, c)
@@ -130,6 +141,11 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		if err := c.setPhase(phaseSynced); err != nil {
 			return err
 		}
+	}
+	if c.access != ReadWrite && messageType == message.SyncStep2 && len(changes.Runs) == 0 {
+		// A viewer reports deletions that it derived from others' updates, such as the loser of two
+		// concurrent Map.set calls. They are not stored, and are no unsaved change.
+		return c.sendStatus(message.UpdateStored)
 	}
 	if c.access != ReadWrite && !changes.IsEmpty() {
 		return c.sendStatus(message.UpdateRejected)

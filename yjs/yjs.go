@@ -12,7 +12,6 @@ package yjs
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 
 	"github.com/mabrook-studio/roomd"
@@ -40,25 +39,14 @@ const (
 // ErrMalformed is wrapped by the error for data that is not a valid Yjs update or message.
 var ErrMalformed = errors.New("yjs: malformed data")
 
-// Access is what a client may do with a document.
-type Access uint8
-
-const (
-	// NoAccess refuses the client.
-	NoAccess Access = iota
-	// ReadOnly clients get the document and share awareness. Their updates are ignored.
-	ReadOnly
-	// ReadWrite clients can also edit and delete the document.
-	ReadWrite
-)
-
 // Options configures a type. The zero value is valid.
 type Options struct {
 	// Name is the [roomd.Type.Name]. The default is "yjs".
 	Name string
 
 	// Authorize decides on a socket or an HTTP request that the gateway has accepted. By default,
-	// a token with the claim "role": "viewer" has ReadOnly, and other clients have ReadWrite.
+	// the claim "role" decides: "viewer" has ReadOnly, "editor" ReadWrite, "admin" Admin, and any other
+	// value NoAccess. A client without that claim has ReadWrite.
 	Authorize func(document roomd.Object, request *roomd.Request) Access
 
 	// OnStateless handles the sendStateless of a Hocuspocus client that has access. By default, such messages are ignored.
@@ -89,14 +77,6 @@ func NewChildType(options Options) *roomd.Type {
 		New:       func(object roomd.Object) (roomd.Handler, error) { return newDocument(object, options) },
 		Departure: encodeDeparture,
 	}
-}
-
-func authorizeByRole(_ roomd.Object, request *roomd.Request) Access {
-	var claims map[string]any
-	if json.Unmarshal(request.Claims, &claims) == nil && claims["role"] == "viewer" {
-		return ReadOnly
-	}
-	return ReadWrite
 }
 
 // ReadUpdate returns the whole document of object, in the format of Y.encodeStateAsUpdate.

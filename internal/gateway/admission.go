@@ -41,7 +41,7 @@ func (c *httpConn) admitRequest(authorizationError error) {
 	case errors.Is(authorizationError, auth.ErrUnavailable):
 		c.refuseRequest(refuseKeyUnavailable)
 	case authorizationError != nil:
-		c.refuseRequest(closure{protocol.ClosePolicyViolation, "not_authorized", "not authorized: " + authorizationError.Error()})
+		c.refuseUnauthorized(authorizationError)
 	case w.isDraining:
 		c.refuseRequest(closeDraining)
 	case w.view == nil:

@@ -12,6 +12,10 @@ const (
 	preflightMaxAge = "7200"
 )
 
+func isPreflight(request *http.Request) bool {
+	return request.Method == http.MethodOptions && request.ContentLength == 0 && request.Header["Access-Control-Request-Method"] != nil
+}
+
 // isTokenPreflight reports whether a browser asks for permission to send an Authorization header.
 // That request has no token itself, so the gateway could not pass it to the room.
 func isTokenPreflight(request *http.Request) bool {

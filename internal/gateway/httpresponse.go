@@ -79,7 +79,7 @@ func (c *httpConn) handleTimeout() {
 	case c.state == httpWriting:
 		c.resetConnection(closeSlowReader.cause)
 	case c.state == httpReadingToken:
-		c.endTokenSearch("")
+		c.abandonTokenSearch()
 	case c.state == httpReadingBody || c.state == httpReadingHead && len(c.input) > 0:
 		c.rejectInvalidRequest(httpwire.NewError(http.StatusRequestTimeout, "timeout while reading the request"))
 	default:

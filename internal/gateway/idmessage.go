@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/binary"
 	"net/http"
 	"net/url"
 	"strings"
@@ -34,12 +33,12 @@ func (c *httpConn) readIDMessage() {
 	if err == nil && message.Opcode == websocket.OpNone && len(c.input) < httpwire.MaxHeadSize {
 		return
 	}
-	size, start := binary.Uvarint(message.Payload)
-	if start <= 0 || size == 0 || size > uint64(len(message.Payload)-start) {
+	address, _ := cutSizedString(message.Payload)
+	if address == "" {
 		c.rejectInvalidRequest(httpwire.NewError(http.StatusBadRequest, "expected the room's ID in the path /rooms/TYPE/ID, or in the first message"))
 		return
 	}
-	id, _, _ := strings.Cut(string(message.Payload[start:][:size]), "\x00")
+	id, _, _ := strings.Cut(address, "\x00")
 	target := c.request.URL
 	target.Path, target.RawPath = "/rooms/"+string(c.room)+id, "/rooms/"+url.PathEscape(c.room.Type())+"/"+url.PathEscape(id)
 	c.subprotocol = "" // admission selects it again, for the room's request

@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"path"
+	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/auth"
 	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
@@ -10,10 +13,18 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
+// The types of the Hocuspocus messages that present and refuse a token.
+const (
+	hocuspocusToken  = "\x02\x00"
+	hocuspocusDenial = "\x02\x01"
+)
+
 // tokenSearch is the state of a socket whose token may be in a message.
 type tokenSearch struct {
 	// anonymousError is the result of authorization without a token.
 	anonymousError error
+	// hocuspocusPrefix starts each message, if the client is a Hocuspocus provider.
+	hocuspocusPrefix []byte
 }
 
 func (c *httpConn) needsTokenSearch(authorizationError error) bool {
@@ -23,7 +34,7 @@ func (c *httpConn) needsTokenSearch(authorizationError error) bool {
 }
 
 func (c *httpConn) beginTokenSearch(anonymousError error) {
-	c.tokenSearch = &tokenSearch{anonymousError}
+	c.tokenSearch = &tokenSearch{anonymousError: anonymousError}
 	c.timer.Reset(c.worker.config.HandshakeTimeout)
 	c.beginHandshake()
 	c.upgradeBeforeAdmission(httpReadingToken)
@@ -35,17 +46,78 @@ func (c *httpConn) searchForToken() {
 	c.scannedSize = len(c.input)
 	for len(data) > 0 {
 		message, rest, err := c.decoder.Decode(data)
-		token := auth.FindTokenInMessage(message.Payload)
-		isAnonymous := c.tokenSearch.anonymousError == nil && message.Opcode != websocket.OpNone
-		if token != "" || isAnonymous || err != nil || message.Opcode == websocket.OpClose {
+		token, isFinal := c.findToken(message)
+		if isFinal || err != nil && c.tokenSearch.hocuspocusPrefix == nil || message.Opcode == websocket.OpClose {
 			c.endTokenSearch(token)
+			return
+		}
+		if err != nil {
+			c.abandonTokenSearch()
 			return
 		}
 		data = rest
 	}
 	if len(c.input) >= httpwire.MaxHeadSize {
-		c.endTokenSearch("")
+		c.abandonTokenSearch()
 	}
+}
+
+// findToken returns the token in message, and whether the search ends there. Hocuspocus always
+// sends a token message, even an empty one. Other binary messages hold users' data, and are not searched.
+func (c *httpConn) findToken(message websocket.Message) (token string, isFinal bool) {
+	switch message.Opcode {
+	case websocket.OpText:
+		token = auth.FindTokenInMessage(message.Payload)
+	case websocket.OpBinary:
+		address, body := cutSizedString(message.Payload)
+		if name, _, _ := strings.Cut(address, "\x00"); name == path.Base(string(c.room)+"/"+c.forwarded.Path) {
+			c.tokenSearch.hocuspocusPrefix = appendSizedString(nil, address)
+			if body, isFinal = bytes.CutPrefix(body, []byte(hocuspocusToken)); isFinal {
+				token, _ = cutSizedString(body)
+			}
+			return token, isFinal
+		}
+	default:
+		return "", false
+	}
+	return token, token != "" || c.tokenSearch.anonymousError == nil
+}
+
+// abandonTokenSearch ends a search at its limit of size or time. A provider whose token is late tries again.
+func (c *httpConn) abandonTokenSearch() {
+	if c.tokenSearch.hocuspocusPrefix == nil {
+		c.endTokenSearch("")
+	} else {
+		c.refuseRequest(closure{protocol.CloseTryAgainLater, "not_authorized", "no token among the first messages"})
+	}
+}
+
+// refuseUnauthorized also tells the reason to clients that cannot read it from the refusal itself.
+func (c *httpConn) refuseUnauthorized(cause error) {
+	reason := "not authorized: " + cause.Error()
+	if isPreflight(c.request) { // The page can read the refusal of the request that follows.
+		c.beginHandshake()
+		c.answerPreflight()
+		return
+	}
+	if c.tokenSearch != nil && c.tokenSearch.hocuspocusPrefix != nil {
+		denial := appendSizedString(append(c.tokenSearch.hocuspocusPrefix, hocuspocusDenial...), reason)
+		c.conn.Write(websocket.AppendFrame(nil, websocket.OpBinary, denial))
+	}
+	c.refuseRequest(closure{protocol.ClosePolicyViolation, "not_authorized", reason})
+}
+
+// cutSizedString reads a varint and that many bytes. It returns zero values if data is too short.
+func cutSizedString(data []byte) (text string, rest []byte) {
+	size, start := binary.Uvarint(data)
+	if start <= 0 || size > uint64(len(data)-start) {
+		return "", nil
+	}
+	return string(data[start:][:size]), data[start:][size:]
+}
+
+func appendSizedString(buffer []byte, text string) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 }
 
 func (c *httpConn) endTokenSearch(token string) {

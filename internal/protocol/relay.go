@@ -65,7 +65,7 @@ func (r *Relay) ClassifyFrame(payload []byte, isBinary bool) FrameClass {
 		}
 	case len(payload) > MaxPresenceSize:
 	case len(r.JSONPrefix) > 0 && (isBinary || !r.hasJSONValue(match.rest)):
-	case r.EndsWithJSON && (!isBinary || !match.hasSizes || !utf8.Valid(match.rest) || !json.Valid(match.rest)):
+	case r.EndsWithJSON && (!isBinary || !match.hasSizes || !utf8.Valid(match.rest) || !isRelayableJSON(match.rest)):
 	default:
 		return FramePresence
 	}
@@ -79,7 +79,28 @@ func (r *Relay) hasJSONValue(rest []byte) bool {
 	for _, literal := range r.JSONPrefix {
 		size += len(literal) + maxSocketNameSize
 	}
-	return isClosed && size <= MaxPresenceSize && json.Valid(value)
+	return isClosed && size <= MaxPresenceSize && isRelayableJSON(value)
+}
+
+// maxRelayedJSONDepth bounds the nesting of a value, which its recipients traverse recursively.
+const maxRelayedJSONDepth = 1000
+
+func isRelayableJSON(value []byte) bool {
+	depth, isInString := 0, false
+	for index := 0; index < len(value) && depth <= maxRelayedJSONDepth; index++ {
+		switch character := value[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character == '[' || character == '{':
+			depth++
+		case character == ']' || character == '}':
+			depth--
+		}
+	}
+	return depth == 0 && json.Valid(value)
 }
 
 // AppendPresence appends the presence for a payload of class FramePresence.

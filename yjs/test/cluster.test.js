@@ -54,7 +54,7 @@ async function fetchText(name) {
 }
 
 function signToken(claims) {
-  const parts = [{ alg: "HS256" }, { ...claims, exp: Math.floor(Date.now() / 1000) + 600 }];
+  const parts = [{ alg: "HS256" }, { exp: Math.floor(Date.now() / 1000) + 600, ...claims }];
   const content = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
   const secret = readFileSync(join(cluster.directory, "jwt-secret"));
   return `${content}.${createHmac("sha256", secret).update(content).digest("base64url")}`;
@@ -287,4 +287,36 @@ test("y-websocket does not reconnect after a malformed update", async (t) => {
   getSocket(client).send(Uint8Array.of(0, 2, 2, 1, 1));
   const [code] = await once(getSocket(client), "close");
   assert.deepEqual([code, client.provider.shouldConnect], [4400, false]);
+});
+
+test("Hocuspocus authenticates after awareness with a signed URL, and fails to renew with an expired token", async (t) => {
+  const claims = { rooms: ["yjs/renewal"], role: "viewer" };
+  let failure;
+  const token = async () => {
+    provider.setAwarenessField("avatar", `a.png?token=${signToken({})}`);
+    return signToken(claims);
+  };
+  const { provider } = openClient(t, "Hocuspocus", "renewal", { token, onAuthenticationFailed: ({ reason }) => (failure = reason) });
+  await waitUntil(() => provider.synced && provider.authorizedScope === "readonly");
+  claims.exp = 1000;
+  await provider.sendToken();
+  await waitUntil(() => failure?.includes("expired"));
+});
+
+test("a page can read the refusal of an expired query token", async () => {
+  const url = `${getHttpUrl("page")}?token=${signToken({ exp: 1000 })}`;
+  const headers = { Origin: "http://localhost", "Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "content-type" };
+  assert.equal((await fetch(url, { method: "OPTIONS", headers })).status, 204);
+  assert.equal((await fetch(url, { method: "POST", headers })).status, 403);
+});
+
+test("a viewer's token gets a synced provider after concurrent writes to one key", async (t) => {
+  for (const doc of [new Y.Doc(), new Y.Doc()]) {
+    doc.getMap("map").set("key", doc.clientID);
+    await fetch(getHttpUrl("concurrent"), { method: "POST", body: Y.encodeStateAsUpdate(doc) });
+  }
+  const { provider } = openClient(t, "Hocuspocus", "concurrent", { token: signToken({ rooms: ["yjs/concurrent"], role: "viewer" }) });
+  await waitUntil(() => provider.synced && !provider.hasUnsyncedChanges);
+  provider.forceSync(); // repeats the handshake, as a reconnection does
+  await waitUntil(() => !provider.hasUnsyncedChanges);
 });

@@ -1,6 +1,19 @@
 package message
 
-import "github.com/mabrook-studio/roomd/yjs/internal/lib0"
+import (
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
+)
+
+// A provider can repeat the states of all clients of its document in one message.
+const (
+	maxAwarenessEntries = 1 << 15
+	maxAwarenessSize    = 8 << 20
+)
+
+// ErrAwarenessTooLarge is returned before any entry is decoded.
+var ErrAwarenessTooLarge = fmt.Errorf("yjs: an awareness message exceeds %d entries or %d bytes", maxAwarenessEntries, maxAwarenessSize)
 
 // DepartedState is the AwarenessEntry.State of a client that has left.
 const DepartedState = "null"
@@ -13,6 +26,10 @@ type AwarenessEntry struct {
 
 // DecodeAwareness parses and validates the payload of an Awareness message.
 func DecodeAwareness(payload []byte) (entries []AwarenessEntry, err error) {
+	header := lib0.Reader{Data: payload}
+	if len(payload) > maxAwarenessSize || header.ReadUint() > maxAwarenessEntries {
+		return nil, ErrAwarenessTooLarge
+	}
 	reader := lib0.Reader{Data: payload}
 	for range reader.ReadElements {
 		entries = append(entries, AwarenessEntry{reader.ReadUint(), reader.ReadUint(), reader.ReadJSON()})

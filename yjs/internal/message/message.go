@@ -36,14 +36,27 @@ const (
 // Prefix starts each message of a socket. It is empty for y-websocket.
 type Prefix string
 
-// DetectPrefix returns the prefix of a socket's first message. That of y-websocket is a SyncStep1,
-// whose first byte is zero, whereas a Hocuspocus name is not empty.
+// DetectPrefix returns the prefix of a message. The name that starts a Hocuspocus message is not empty, whereas
+// a sync message of y-websocket starts with zero. Its other types look like a name's size, so they are parsed.
 func DetectPrefix(data []byte) (Prefix, error) {
+	if Type(data) == QueryAwareness || isAwarenessWithoutPrefix(data) {
+		return "", nil
+	}
 	reader := lib0.Reader{Data: data}
 	if name := reader.ReadString(); len(name) == 0 {
 		return "", reader.Err
 	}
 	return Prefix(reader.GetConsumed(data)), nil
+}
+
+func isAwarenessWithoutPrefix(data []byte) bool {
+	rest, hasType := bytes.CutPrefix(data, []byte(Awareness))
+	if !hasType {
+		return false
+	}
+	reader := lib0.Reader{Data: rest}
+	_, err := DecodeAwareness(reader.ReadBytes())
+	return err == nil && reader.Finish() == nil
 }
 
 // ParseName returns the document's name, and whether the ID of a session follows it.

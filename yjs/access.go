@@ -1,0 +1,124 @@
+package yjs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
+)
+
+// Access is what a client may do with a document.
+type Access uint8
+
+const (
+	// NoAccess refuses the client.
+	NoAccess Access = iota
+	// ReadOnly clients get the document and share awareness. Their updates are ignored.
+	ReadOnly
+	// ReadWrite clients can also edit and delete the document.
+	ReadWrite
+	// Admin clients can also call [RevokeSubject] over HTTP.
+	Admin
+)
+
+const (
+	// revocationKeyPrefix precedes a subject. The value is the Unix time of its latest revocation.
+	revocationKeyPrefix = "x"
+	// reservedTagPrefix starts every tag that a document interprets.
+	reservedTagPrefix = "yjs:"
+)
+
+var (
+	errForbidden      = errors.New(`yjs: access denied by the token's "role", or by Options.Authorize`)
+	errRevoked        = errors.New(`yjs: access was revoked; expected a token whose "iat" is after the revocation`)
+	errInvalidSubject = fmt.Errorf("yjs: subject must have 1 to %d bytes", roomd.MaxTagSize)
+)
+
+var accessByRole = map[string]Access{"viewer": ReadOnly, "editor": ReadWrite, "admin": Admin}
+
+// decodeClaims returns nil for an anonymous client.
+func decodeClaims(request *roomd.Request) (claims map[string]json.RawMessage) {
+	_ = json.Unmarshal(request.Claims, &claims) // The gateway has validated them.
+	return claims
+}
+
+// authorizeByRole refuses an unknown role. With ReadOnly, its user would type edits that are never saved.
+func authorizeByRole(_ roomd.Object, request *roomd.Request) Access {
+	role := "editor"
+	if claim, hasRole := decodeClaims(request)["role"]; hasRole {
+		role = ""
+		_ = json.Unmarshal(claim, &role) // A value that is not a string is an unknown role.
+	}
+	return accessByRole[role]
+}
+
+// authorizeRequest returns the access of a socket or an HTTP request. With NoAccess, reason is for the client.
+func (d *document) authorizeRequest(object roomd.Object, request *roomd.Request) (access Access, reason, err error) {
+	if isRevoked, err := isTokenRevoked(object, request); isRevoked || err != nil {
+		return NoAccess, errRevoked, err
+	}
+	return d.options.Authorize(object, request), errForbidden, nil
+}
+
+func isTokenRevoked(object roomd.Object, request *roomd.Request) (bool, error) {
+	if request.Subject == "" {
+		return false, nil
+	}
+	value, err := object.Storage().Get(revocationKeyPrefix + request.Subject)
+	if value == nil {
+		return false, err
+	}
+	var issueTime float64
+	_ = json.Unmarshal(decodeClaims(request)["iat"], &issueTime) // A token without the claim counts as older.
+	reader := lib0.Reader{Data: value}
+	revocationTime := reader.ReadUint()
+	return issueTime < float64(revocationTime+1), reader.Err
+}
+
+// RevokeSubject closes the sockets that subject has on the document of object. Since providers reconnect,
+// the document then refuses the subject's tokens, except those whose claim "iat" is in a later second.
+func RevokeSubject(object roomd.Object, subject string) error {
+	if subject == "" || len(subject) > roomd.MaxTagSize {
+		return errInvalidSubject
+	}
+	if _, err := roomd.GetInstance[*document](object); err != nil {
+		return err
+	}
+	if err := object.Storage().Put(revocationKeyPrefix+subject, lib0.AppendUints(nil, uint64(object.Now().Unix()))); err != nil {
+		return err
+	}
+	return visitClients(object, "", func(c client) error {
+		if c.Subject() != subject {
+			return nil
+		}
+		return c.closeWithDenial(CloseForbidden, errRevoked)
+	})
+}
+
+// serveRevocation answers a POST whose query has the parameter "revoke".
+func serveRevocation(object roomd.Object, request *roomd.Request, access Access) (roomd.Response, error) {
+	subjects := request.Query["revoke"]
+	switch {
+	case request.Method != http.MethodPost || len(subjects) != 1 || len(request.Body) > 0:
+		return newTextResponse(http.StatusBadRequest, `yjs: expected a POST with one parameter "revoke" and no body`), nil
+	case access != Admin:
+		return newTextResponse(http.StatusForbidden, errForbidden.Error()), nil
+	}
+	err := RevokeSubject(object, subjects[0])
+	if errors.Is(err, errInvalidSubject) {
+		return newTextResponse(http.StatusBadRequest, err.Error()), nil
+	}
+	return roomd.Response{Status: http.StatusNoContent}, err
+}
+
+// tagWithSubject lets an ancestor find the socket, which it never receives in an OnOpen of its own.
+func (c client) tagWithSubject() error {
+	if c.Subject() == "" || strings.HasPrefix(c.Subject(), reservedTagPrefix) {
+		return nil
+	}
+	return c.addTag(c.Subject())
+}

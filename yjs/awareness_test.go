@@ -1,0 +1,55 @@
+package yjs_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/roomtest"
+	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
+)
+
+func encodeAwarenessState(state string) []byte {
+	return message.AwarenessEntry{Client: 7, Clock: 1, State: []byte(state)}.Encode()
+}
+
+func TestAwarenessBeyondLimitClosesItsSender(t *testing.T) {
+	const entryCount = 1<<15 + 1
+	for name, test := range map[string]struct {
+		payload      []byte
+		expectedCode int
+		isRelayed    bool
+	}{
+		"entries":       {append(lib0.AppendUints(nil, entryCount), strings.Repeat("\x01\x01\x010", entryCount)...), yjs.CloseTooLarge, false},
+		"size":          {encodeAwarenessState(strings.Repeat("1", 8<<20)), yjs.CloseTooLarge, false},
+		"relayed depth": {encodeAwarenessState(strings.Repeat("[", 2000) + strings.Repeat("]", 2000)), yjs.CloseMalformed, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender := syncProvider(t, roomtest.New(t, documentType).Connect(), yWebsocket)
+			if test.isRelayed {
+				sender.sendMessage(message.Awareness, encodeAwarenessState("{}"))
+			}
+			sender.sendMessage(message.Awareness, test.payload)
+			require.False(t, sender.IsOpen())
+			assert.Equal(t, test.expectedCode, sender.CloseStatus().Code)
+		})
+	}
+}
+
+func TestAwarenessCanPrecedeTheFirstSync(t *testing.T) {
+	room := roomtest.New(t, projectType)
+	for _, prefix := range []message.Prefix{yWebsocket, "\x01a"} {
+		for stateSize := 1; stateSize < 200; stateSize++ { // One payload's size equals the byte "a".
+			socket := room.ConnectWith(roomd.Request{Path: "a"})
+			socket.Send(roomd.Binary(prefix.Encode(message.Awareness, encodeAwarenessState(strings.Repeat("1", stateSize)))))
+			socket.Send(roomd.Binary(prefix.EncodeType(message.QueryAwareness)))
+			require.Equal(t, len("Title"), syncProvider(t, socket, prefix).getClock(1), "prefix %q, stateSize %d", prefix, stateSize)
+			socket.Close(roomd.CloseNormal, "")
+		}
+	}
+}
