@@ -65,3 +65,19 @@ test("two editors type through a move and a host crash, on one socket each", asy
   assert.equal(socketCount, 3);
   assert.deepEqual(pageErrors, []);
 });
+
+test("offline edits keep a notice in view, and a reload asks for confirmation", async (t) => {
+  const browser = await launchChromium();
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.routeWebSocket(/rooms/, (socket) => socket.close());
+  await page.goto(await servePage(t));
+  await page.locator(".tiptap").click();
+  await page.keyboard.type("a\n".repeat(40));
+  assert.match(await page.textContent("#status"), /Offline.*paragraph's type/);
+  assert.ok((await page.locator("#status").boundingBox()).y >= 0);
+  const dismissal = page.waitForEvent("dialog").then((dialog) => dialog.dismiss());
+  await page.evaluate(() => void setTimeout(() => globalThis.location.reload()));
+  await dismissal;
+  assert.equal(await readText(page), "a\n".repeat(40));
+});

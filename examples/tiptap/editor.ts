@@ -6,6 +6,8 @@ import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 
 const COLORS = ["#b91c1c", "#b45309", "#15803d", "#1d4ed8", "#7e22ce"];
+const OFFLINE_NOTICE =
+  "Offline: keep this page open to save your edits. Text is lost if someone changes its paragraph's type meanwhile.";
 
 const parameters = new URLSearchParams(location.search);
 const gatewayUrl = parameters.get("gateway") ?? "ws://127.0.0.1:8080";
@@ -31,7 +33,20 @@ function showStatus(text: string) {
 }
 
 document.querySelector("h1")!.textContent = documentName;
-provider.on("sync", (isSynced) => showStatus(isSynced ? "Connected" : "Offline: edits are saved on reconnection"));
+provider.on("sync", (isSynced) => {
+  showStatus(isSynced ? "Connected" : OFFLINE_NOTICE);
+});
+
+// y-websocket has no acknowledgments, so after a disconnect any edit of this page may be unsaved.
+let hasEdited = false;
+doc.on("update", (_update, origin) => {
+  if (origin === provider) return;
+  hasEdited = true;
+  if (!provider.synced && editor.isEditable) showStatus(OFFLINE_NOTICE);
+});
+window.addEventListener("beforeunload", (event) => {
+  if (hasEdited && (!provider.synced || provider.ws?.bufferedAmount)) event.preventDefault();
+});
 provider.on("closed", ({ reason }) => {
   editor.setEditable(false);
   showStatus(`Closed: ${reason}`);

@@ -304,3 +304,27 @@ test("the page is reached from the index, and works by touch at a width of 390 p
   for (const selector of [ITEM, "#chat input"]) assert.ok((await page.locator(selector).boundingBox()).width > 280, selector);
   assert.ok((await page.locator("#toolbar").boundingBox()).height < 50, "the toolbar wraps");
 });
+
+test("undo changes only the focused text", async (t) => {
+  const { local, waitForText } = await openBoard(t, "");
+  await typeText(local, NOTE, [0], "kept");
+  await dragPointer(local, [[500, 300], [550, 350]]);
+  await local.keyboard.press("ControlOrMeta+z");
+  await local.focus("#chat input");
+  await local.keyboard.press("ControlOrMeta+z");
+  assert.equal(await local.inputValue(NOTE), "kept");
+  await local.focus(NOTE);
+  await local.keyboard.press("ControlOrMeta+z");
+  assert.notEqual(await local.inputValue(NOTE), "kept");
+  await waitForText(NOTE, await local.inputValue(NOTE));
+});
+
+test("typing in a note that someone deletes triggers no shortcut", async (t) => {
+  const { local, sendCommand } = await openBoard(t, "");
+  await local.route(/\/(move|kill-host)$/, () => undefined); // A triggered control stays disabled.
+  await typeText(local, NOTE, [0], "buy ");
+  await sendCommand({ op: "delete", key: "k" });
+  await local.locator(NOTE).waitFor({ state: "detached" });
+  await local.keyboard.type("milk");
+  assert.equal(await local.locator("header button:disabled").count(), 0);
+});

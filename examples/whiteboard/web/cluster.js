@@ -52,14 +52,18 @@ export function showPlacement({ socket }, roomPath, hosts) {
 
 /** Each control has a shortcut, so that it can be used in the middle of a stroke. */
 export function enableControls(roomPath) {
+  // Only the user ends typing. If someone deletes the focused note, the keys that follow are still no shortcuts.
+  let isTyping = false;
+  for (const type of ["focusin", "pointerdown"]) document.addEventListener(type, ({ target }) => (isTyping = target.matches(":read-write")));
+  document.addEventListener("keydown", ({ key, target }) => (isTyping = key !== "Escape" && (isTyping || target.matches(":read-write"))));
   for (const button of [findElement("#move"), findElement("#kill-host")]) {
     button.addEventListener("click", async () => {
       button.disabled = true;
       await callDev("POST", `${roomPath}/${button.id}`).catch(showError);
       button.disabled = false;
     });
-    document.addEventListener("keydown", ({ key, target, repeat, ctrlKey, metaKey, altKey }) => {
-      if (target.matches(":read-write") || repeat || ctrlKey || metaKey || altKey) return;
+    document.addEventListener("keydown", ({ key, repeat, ctrlKey, metaKey, altKey }) => {
+      if (isTyping || repeat || ctrlKey || metaKey || altKey) return;
       if (key.toUpperCase() === button.querySelector("kbd").textContent) button.click();
     });
   }

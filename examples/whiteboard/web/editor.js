@@ -15,7 +15,9 @@ export class TextEditor {
     this.#input = input;
     this.#replica = replica;
     this.#key = key;
-    input.addEventListener("beforeinput", () => {
+    input.addEventListener("beforeinput", (event) => {
+      // A page has one undo history, so Ctrl+Z anywhere else would revert this text.
+      if (event.inputType.startsWith("history") && input !== document.activeElement) event.preventDefault();
       const [start, end] = this.#getSelection();
       this.#replacedIndex = start < end ? start : Infinity;
     });

@@ -2,6 +2,18 @@
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 6000;
 
+const describeHealth = (status) => [...status.querySelectorAll("div.problem, div.degraded")].map((line) => line.textContent).join();
+
+/** Replacing the content clears the selection, so while text is selected only a change of health does so. */
+function showStatus(content) {
+  const isPaused = !getSelection().isCollapsed && describeHealth(content) === describeHealth(document.querySelector("#status"));
+  document.querySelector("#paused").hidden = !isPaused;
+  if (isPaused) return;
+  const offsets = [...document.querySelectorAll(".table")].map((table) => table.scrollLeft);
+  document.querySelector("#status").replaceWith(content);
+  content.querySelectorAll(".table").forEach((table, index) => (table.scrollLeft = offsets[index] ?? 0));
+}
+
 async function refreshPage() {
   const warning = document.querySelector("#stale");
   try {
@@ -9,9 +21,7 @@ async function refreshPage() {
     const next = new DOMParser().parseFromString(await response.text(), "text/html");
     const content = next.querySelector("#status");
     if (!content) throw new Error(`the reply has status ${response.status} and is not a status page`);
-    const offsets = [...document.querySelectorAll(".table")].map((table) => table.scrollLeft);
-    document.querySelector("#status").replaceWith(content);
-    content.querySelectorAll(".table").forEach((table, index) => (table.scrollLeft = offsets[index] ?? 0));
+    showStatus(content);
     document.title = next.title;
     warning.hidden = true;
   } catch {
@@ -21,7 +31,7 @@ async function refreshPage() {
 }
 
 async function refreshPeriodically() {
-  if (getSelection().isCollapsed) await refreshPage(); // a refresh would clear the selection
+  await refreshPage();
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
 }
 

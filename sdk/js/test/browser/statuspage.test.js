@@ -27,4 +27,10 @@ test("the status page fits 390 px, and recovers after its controller restarts", 
   await page.getByRole("alert").waitFor({ state: "hidden" });
   await waitUntil(async () => (await readTime()) > staleTime);
   await page.getByText("No problems.").waitFor();
+
+  await page.getByText("No problems.").selectText();
+  await page.getByText("Figures are paused").waitFor();
+  const [host] = cluster.listNodes("host");
+  process.kill(host.pid, "SIGSTOP");
+  await page.locator("div.problem").first().waitFor().finally(() => process.kill(host.pid, "SIGCONT"));
 });
