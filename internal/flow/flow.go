@@ -2,8 +2,8 @@
 //
 // Senders that share a path share a [Window].
 // A receiver sizes a [Credit] by the time that its own input queues, and a sender spends it
-// through a [CreditBalance]. Work that can wait for its start, such as a join, takes a permit from a
-// [Limiter]. Work that has failed is retried after a [Backoff].
+// through a [CreditBalance]. Work that can wait for its start, such as a join, waits in a queue of package
+// admission, which a [ConcurrencyLimit] can size. Work that has failed is retried after a [Backoff].
 //
 // The types get the time as a value, start no timer, and are not safe for concurrent use.
 package flow

@@ -111,21 +111,6 @@ func TestCreditBalanceDoublesPerPeriodAfterALimit(t *testing.T) {
 	assert.Equal(t, []int{25, 50, 100, 1000}, []int{countEvents(), countEvents(), countEvents(), countEvents()})
 }
 
-func TestLimiterPrefersForegroundWorkAndStarvesNone(t *testing.T) {
-	var limiter Limiter[Priority]
-	for range 100 {
-		limiter.Enqueue(Background, Background)
-		limiter.Enqueue(Foreground, Foreground)
-	}
-	counts := map[Priority]int{}
-	for range 2 * backgroundPeriod {
-		priority, _ := limiter.GrantPermit()
-		limiter.ReleasePermit()
-		counts[priority]++
-	}
-	assert.Equal(t, map[Priority]int{Foreground: 2*backgroundPeriod - 2, Background: 2}, counts)
-}
-
 func TestBackoffDoublesUpToItsMaximum(t *testing.T) {
 	backoff, random := Backoff{Min: time.Second, Max: 5 * time.Second}, rand.New(rand.NewPCG(1, 1))
 	for failureCount, expected := range map[int]time.Duration{0: 0, 1: time.Second, 3: 4 * time.Second, 4: 5 * time.Second, 1000: 5 * time.Second} {

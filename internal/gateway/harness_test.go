@@ -77,8 +77,8 @@ func (c *cluster) checkNothingLeaks() {
 		assert.Zero(c.t, len(w.socketsByID)+len(w.streamsByRoom)+len(w.tickingStreams)+len(w.busyStreams))
 		for _, h := range w.hosts {
 			assert.Zero(c.t, h.sentBytes, "link window")
-			assert.True(c.t, h.permits.IsIdle() && h.stalledPermits.IsIdle(), "permits")
 		}
+		assert.Zero(c.t, w.permits.queue.GetAdmittedCost()+w.permits.queue.CountWaiting(), "permits")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
@@ -30,8 +31,8 @@ type hostLink struct {
 	transfers   []eventTransfer
 	transferJob *env.BatchJob
 
-	confirmation            confirmationTracker
-	permits, stalledPermits *permitIssuer
+	confirmation confirmationTracker
+	permitPeer   admission.Peer
 
 	failureCount int32 // links that failed since one was established
 	redialAt     env.Instant
@@ -61,7 +62,7 @@ func (w *worker) addHostLink(incarnation protocol.Incarnation, now env.Instant) 
 	h := &hostLink{worker: w, incarnation: incarnation, lastReceived: now}
 	h.sendJob = env.NewBatchJob(w.loop, h.sendQueuedEvents)
 	h.transferJob = env.NewBatchJob(w.loop, h.sendEventPart)
-	h.permits, h.stalledPermits = newPermitIssuer(w.loop), newPermitIssuer(w.loop)
+	w.permits.addHost(h)
 	w.hosts[incarnation] = h
 	return h
 }

@@ -51,7 +51,7 @@ func takeToken(limiter *rate.Limiter, loop env.Loop) bool {
 func (st *stream) admitJoins(now env.Instant) {
 	for st.waitingJoins.Len() > 0 {
 		switch hasCapacity := st.pendingOpenCount < maxPendingOpens; {
-		case hasCapacity && st.permit.isGranted():
+		case hasCapacity && st.hasPermit():
 			st.popJoin().openSocket(st)
 		case now.Sub(st.waitingJoins.Front().queuedAt) >= joinTimeout:
 			st.popJoin().refuseRequest(refuseJoins)
@@ -63,7 +63,10 @@ func (st *stream) admitJoins(now env.Instant) {
 		}
 	}
 	if !st.isEnding && st.pendingOpenCount == 0 {
-		st.releasePermit() // its clients left while they waited
+		st.releasePermit() // its clients left or were refused while they waited
+		if st.state == streamAwaitingPermit && len(st.events) == 0 {
+			st.beginEnd()
+		}
 	}
 }
 
@@ -91,6 +94,7 @@ func (c *httpConn) openSocket(st *stream) {
 	c.conn.Write(c.encodeUpgrade())
 	s := st.addSocket(c.conn, c.forwarded)
 	s.subject = usage
+	st.permit.addSocket(s)
 	s.tracesEpochs = c.request.Header.Get(subprotocol.TraceHeader) != ""
 	s.OnData(c.input)
 }

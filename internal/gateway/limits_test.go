@@ -327,7 +327,14 @@ func TestJoinsThatTimeOutCostTheHostNothing(t *testing.T) {
 	c.host.isHolding = true
 	clients := c.dialRooms("", 100)
 	c.RunFor(joinTimeout + time.Second)
-	expectRetryAfter(t, clients[len(clients)-1])
+	refusedCount := 0
+	for _, client := range clients {
+		if client.err != nil {
+			expectRetryAfter(t, client)
+			refusedCount++
+		}
+	}
+	assert.Greater(t, refusedCount, len(clients)*3/4)
 	assert.Less(t, len(c.host.byStream), len(clients)/4)
 }
 

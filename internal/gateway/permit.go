@@ -1,113 +1,215 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// A join or the end of a stream can wake a room, so each needs a permit from the limiter of its
-// host. Frames, HTTP requests and handoffs need none. The joins of one room share a permit.
+const (
+	// permitTimeout is how long one room can keep others from a permit.
+	permitTimeout = protocol.HandoffDeadline / 2
+	// slowClientPermitTimeout applies instead if the permit only waits for clients to read.
+	slowClientPermitTimeout = flow.TargetDelay
+	// initialHostPermits is one host's share of the permits until it has answered.
+	initialHostPermits = 2
+)
 
-// permitTimeout is how long one room can keep others from a permit. Its shard then counts as stalled until one
-// of its rooms is served. A stalled shard's clients retry often, so they wait in a queue of their own.
-const permitTimeout = protocol.HandoffDeadline / 2
-
-// minHostPermitCount permits for one host are divided among all gateways' loops, however slow its commits are.
-const minHostPermitCount = 16
-
-// permitIssuer grants the permits of one limiter, at the end of a loop iteration.
-type permitIssuer struct {
-	flow.Limiter[*stream]
-	job *env.BatchJob
-}
-
-// permit is a stream's entry in a limiter.
+// permit allows a stream to open sockets, or to end. Either can wake a room, and a join also transfers a snapshot.
+//
+// A permit belongs to its stream until the room has answered, and the joins that arrive until then share it.
+// It then belongs to their sockets, until the output of their open events has left the gateway.
 type permit struct {
-	host      *hostLink
-	issuer    *permitIssuer // nil unless the stream has a permit or waits for one
-	grantTime env.Instant   // zero while it waits
+	ticket  admission.Ticket[*permit]
+	host    *hostLink
+	stream  *stream // nil once the room has answered
+	sockets []*socket
+	// wasUsed is false if all its clients had left before it was granted. Its duration then says nothing about queues.
+	wasUsed bool
 }
 
-func (p *permit) isGranted() bool { return p.grantTime != 0 }
+// permitIssuer grants the permits of one loop. They share one limit, whatever their hosts, because they
+// share the gateway's CPU and network interface. It is the number that completes without a standing queue.
+type permitIssuer struct {
+	loop   env.Loop
+	queue  admission.Queue[*permit]
+	limit  flow.ConcurrencyLimit
+	shards map[protocol.ShardID]*admission.Peer
+	job    *env.BatchJob
+}
 
 func newPermitIssuer(loop env.Loop) *permitIssuer {
-	issuer := new(permitIssuer)
-	issuer.job = env.NewBatchJob(loop, func() (hasMore bool) {
-		for range attachBatchSize {
-			st, isGranted := issuer.GrantPermit()
-			if !isGranted {
-				return false
-			}
-			st.usePermit(loop.Now())
-		}
-		return true
-	})
+	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*admission.Peer{}}
+	issuer.queue.NewestFirstDelay = joinTimeout / 2
+	issuer.job = env.NewBatchJob(loop, issuer.grantPermits)
 	return issuer
 }
 
-func (st *stream) getShard() protocol.ShardID {
-	return st.room.Shard(max(st.worker.view.DataShardCount(), 1))
-}
-
-func (st *stream) selectIssuer(host *hostLink) *permitIssuer {
-	if st.worker.stalledShards[st.getShard()] {
-		return host.stalledPermits
+func (i *permitIssuer) grantPermits() (hasMore bool) {
+	i.queue.Limit = i.limit.GetLimit()
+	for range attachBatchSize {
+		ticket := i.queue.AdmitNext(i.loop.Now())
+		if ticket == nil {
+			return false
+		}
+		ticket.Work.stream.usePermit()
 	}
-	return host.permits
+	return true
 }
 
-func (st *stream) requestPermit(host *hostLink) {
-	if st.permit.issuer != nil {
+func (i *permitIssuer) getShardPeer(shard protocol.ShardID) *admission.Peer {
+	if i.shards[shard] == nil {
+		i.shards[shard] = new(admission.Peer)
+	}
+	return i.shards[shard]
+}
+
+func (i *permitIssuer) addHost(host *hostLink) {
+	i.queue.SetPeerLimit(&host.permitPeer, initialHostPermits)
+}
+
+// removeHost lets the streams that waited for a stalled host continue, because they will now select another.
+func (i *permitIssuer) removeHost(host *hostLink) {
+	i.queue.SetPeerLimit(&host.permitPeer, 0)
+	i.queue.MarkResponsive(&host.permitPeer)
+	i.job.Schedule()
+}
+
+// releaseIfUnused ends p once neither a stream nor a socket holds it.
+func (i *permitIssuer) releaseIfUnused(p *permit) {
+	if p.stream != nil || len(p.sockets) > 0 {
 		return
 	}
-	priority := flow.Foreground
-	if st.isEnding {
-		priority = flow.Background
+	if p.ticket.GetState() == admission.Admitted && p.wasUsed {
+		i.recordLatency(p)
 	}
-	st.permit = permit{host: host, issuer: st.selectIssuer(host)}
-	st.permit.issuer.Enqueue(st, priority)
-	st.permit.issuer.job.Schedule()
+	i.queue.Release(&p.ticket)
+	i.job.Schedule()
 }
 
-func (st *stream) usePermit(now env.Instant) {
-	switch host := st.permit.host; {
-	case st.state == streamForgotten || !st.isEnding && st.waitingJoins.Len() == 0:
-		st.permit.returnToIssuer()
-	case st.permit.issuer != st.selectIssuer(host):
-		st.permit.returnToIssuer()
-		st.requestPermit(host)
+func (i *permitIssuer) recordLatency(p *permit) {
+	now := i.loop.Now()
+	i.limit.AddSample(now.Sub(p.ticket.GetAdmissionTime()), now, i.queue.GetAdmittedCost()+i.queue.CountWaiting())
+	i.queue.SetPeerLimit(&p.host.permitPeer, p.host.getNextPermitLimit())
+}
+
+// getNextPermitLimit adjusts the host's share when one of its permits ends. The loop's limit follows the
+// fastest joins, so it does not protect a host whose network interface all gateways saturate together.
+func (h *hostLink) getNextPermitLimit() int {
+	limit := h.permitPeer.GetLimit()
+	if !h.isEstablished() || h.link.GetQueueDelay() > flow.TargetDelay/2 {
+		return max(1, limit/2)
+	}
+	return min(limit+1, initialHostPermits+2*h.permitPeer.CountAdmitted())
+}
+
+// expirePermits must be called periodically.
+func (i *permitIssuer) expirePermits(now env.Instant) {
+	isOverdue := func(ticket *admission.Ticket[*permit]) bool { return ticket.Work.isOverdue(now) }
+	for _, ticket := range i.queue.ExpireTickets(isOverdue) {
+		i.recordLatency(ticket.Work)
+		ticket.Work.markStalledPeer(now)
+		i.job.Schedule()
+	}
+}
+
+func (p *permit) isOverdue(now env.Instant) bool {
+	age := now.Sub(p.ticket.GetAdmissionTime())
+	isWritable := func(s *socket) bool { return s.conn.Buffered() == 0 }
+	switch {
+	case p.stream != nil && p.ticket.IsProbe():
+		return false // It holds no capacity, and its stream's deadlines end it.
+	case p.stream == nil && !slices.ContainsFunc(p.sockets, isWritable):
+		return age >= slowClientPermitTimeout
+	}
+	return age >= permitTimeout
+}
+
+// markStalledPeer attributes a missing answer to the host if that is silent, and otherwise to the room's shard.
+func (p *permit) markStalledPeer(now env.Instant) {
+	switch {
+	case p.stream == nil:
+	case !p.host.isEstablished() || now.Sub(p.host.link.LastReceived()) > permitTimeout/2:
+		p.host.permitPeer.MarkStalled()
 	default:
-		st.permit.grantTime = now
-		st.markBusy()
-		st.admitJoins(now)
-		st.queueAttach()
+		p.stream.shardPeer.MarkStalled()
 	}
 }
 
-func (p *permit) returnToIssuer() {
-	p.issuer.ReleasePermit()
-	p.issuer.job.Schedule()
-	*p = permit{}
-}
+func (st *stream) hasPermit() bool { return st.permit != nil && st.permit.ticket.HasStarted() }
 
-// releasePermit must follow the success or failure of the work that needed a permit.
-func (st *stream) releasePermit() {
-	if now := st.worker.loop.Now(); st.permit.isGranted() {
-		st.permit.issuer.AddSample(now.Sub(st.permit.grantTime), now, st.worker.minPermitCount)
-		st.permit.returnToIssuer()
+// requestPermit leads to a call of usePermit, unless the stream has a permit or waits for one.
+func (st *stream) requestPermit(host *hostLink) {
+	if st.permit != nil {
+		return
 	}
+	w := st.worker
+	st.shardPeer = w.permits.getShardPeer(st.room.Shard(max(w.view.DataShardCount(), 1)))
+	p := &permit{stream: st, host: host}
+	p.ticket = admission.Ticket[*permit]{Work: p, Priority: admission.Join, Cost: 1, Peers: []*admission.Peer{&host.permitPeer, st.shardPeer}}
+	if st.isEnding {
+		p.ticket.Priority = admission.Background
+	}
+	st.permit = p
+	w.permits.queue.Enqueue(&p.ticket, w.loop.Now())
+	w.permits.job.Schedule()
 }
 
-func (st *stream) expirePermit(now env.Instant) {
-	if p := &st.permit; p.isGranted() && p.issuer == p.host.permits && now.Sub(p.grantTime) >= permitTimeout {
-		st.worker.stalledShards[st.getShard()] = true
+func (st *stream) usePermit() {
+	st.markBusy()
+	st.admitJoins(st.worker.loop.Now())
+	if st.permit != nil {
+		st.permit.wasUsed = true
+	}
+	st.queueAttach()
+}
+
+// completePermit follows the room's answer to the work that needed a permit.
+func (st *stream) completePermit() {
+	if st.hasPermit() {
+		st.recordPeerProgress(st.permit.host)
 		st.releasePermit()
 	}
 }
 
-func (st *stream) recordShardProgress() {
-	if len(st.worker.stalledShards) > 0 {
-		delete(st.worker.stalledShards, st.getShard())
+// recordPeerProgress ends the stalls of host and of the room's shard, because they have answered an event.
+func (st *stream) recordPeerProgress(host *hostLink) {
+	for _, peer := range [...]*admission.Peer{&host.permitPeer, st.shardPeer} {
+		if peer != nil && peer.IsStalled() {
+			st.worker.permits.queue.MarkResponsive(peer)
+			st.worker.permits.job.Schedule()
+		}
+	}
+}
+
+// releasePermit gives up the stream's permit, or its request for one.
+func (st *stream) releasePermit() {
+	if p := st.permit; p != nil {
+		st.permit = nil
+		p.stream = nil
+		st.worker.permits.releaseIfUnused(p)
+	}
+}
+
+func (p *permit) addSocket(s *socket) {
+	s.permit = p
+	p.sockets = append(p.sockets, s)
+}
+
+// releasePermitIfServed ends the socket's share of its permit once the room has accepted it and no output is left.
+func (s *socket) releasePermitIfServed() {
+	if s.permit != nil && s.isSubscribed() && s.firstUnicast == nil && s.conn.Buffered() == 0 {
+		s.releasePermit()
+	}
+}
+
+func (s *socket) releasePermit() {
+	if p := s.permit; p != nil {
+		s.permit = nil
+		p.sockets = slices.DeleteFunc(p.sockets, func(other *socket) bool { return other == s })
+		s.stream.worker.permits.releaseIfUnused(p)
 	}
 }

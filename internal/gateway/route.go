@@ -94,7 +94,7 @@ func (st *stream) retryAttach(now env.Instant) {
 
 func (st *stream) attemptAttach(now env.Instant) {
 	switch host := st.selectHost(now); {
-	case host != nil && !st.permit.isGranted() && (st.isEnding || st.attempt == 0 && len(st.events) == 0 && st.waitingJoins.Len() > 0):
+	case host != nil && !st.hasPermit() && (st.isEnding || st.attempt == 0 && len(st.events) == 0 && st.waitingJoins.Len() > 0):
 		st.state = streamAwaitingPermit
 		if !st.isEnding {
 			st.handoff = handoffTracker{} // joinTimeout applies instead
@@ -274,7 +274,7 @@ func (st *stream) handleDetach(message *protocol.Detach) {
 	case reason == protocol.DetachRedirect:
 		st.owner, st.redirectAddress = message.Owner, message.Address
 	case reason == protocol.DetachEnded:
-		st.recordShardProgress()
+		st.completePermit()
 		st.handleEnd(message.Watermark)
 		return
 	case reason == protocol.DetachUnknownType:

@@ -29,6 +29,7 @@ type socket struct {
 	stream  *stream
 	id      protocol.SocketID
 	subject *subjectUsage // or nil
+	permit  *permit       // nil once its snapshot has left
 
 	// Output.
 	logIndex                          uint64 // of the next broadcast, or notSubscribed
@@ -137,6 +138,7 @@ func (s *socket) queueClose(closeStatus closure) {
 	st := s.stream
 	s.stopInput()
 	s.state = socketFlushing
+	s.releasePermit()
 	delete(st.worker.socketsByID, s.id)
 	st.openSocketCount--
 	st.markUsed()

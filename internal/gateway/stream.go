@@ -9,6 +9,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -21,7 +22,7 @@ type streamState uint8
 const (
 	streamDetached       streamState = iota // waits for retryAt
 	streamQueued                            // is in worker.attachQueue
-	streamAwaitingPermit                    // is in the limiter of a host
+	streamAwaitingPermit                    // is in worker.permits
 	streamAttaching                         // Attach was sent to host
 	streamAttached
 	streamForgotten // its closed sockets may still be sending their last output
@@ -55,8 +56,9 @@ type stream struct {
 	openSocketCount  int         // sockets that can still get output
 	requests         []*httpConn // waiting for a response
 	waitingJoins     *deque.Deque[*httpConn]
-	pendingOpenCount int // open events in events
-	permit           permit
+	pendingOpenCount int             // open events in events
+	permit           *permit         // or nil
+	shardPeer        *admission.Peer // nil before its first permit
 	lastUsed         env.Instant
 
 	isTicking, isBusy, isSendQueued bool
@@ -134,6 +136,10 @@ func (st *stream) advanceWatermark(watermark uint64) {
 		if event.Kind == protocol.EventFrame {
 			event.socket.acknowledgeFrames(event.frameNumber)
 		}
+		if event.Kind == protocol.EventOpen {
+			st.completePermit()
+			event.socket.releasePermitIfServed()
+		}
 		if index < st.sentCount {
 			st.host.window.RecordAnswer(event.batch, now)
 		}
@@ -141,9 +147,11 @@ func (st *stream) advanceWatermark(watermark uint64) {
 	if count > 0 {
 		st.worker.gateway.metrics.commitLatency.Observe(now.Sub(committed[0].acceptTime).Seconds())
 	}
+	if st.host != nil {
+		st.recordPeerProgress(st.host)
+	}
 	st.releaseEvents(count)
 	st.watermark, st.lastProgress = watermark, now
-	st.recordShardProgress()
 	st.admitJoins(st.lastProgress)
 	if len(st.events) == 0 {
 		st.resumeSockets(st.lastProgress)
@@ -157,9 +165,6 @@ func (st *stream) releaseEvents(count int) {
 	for index := range count {
 		event := &st.events[index]
 		st.accountEvent(event, -1)
-		if event.Kind == protocol.EventOpen {
-			st.releasePermit()
-		}
 		if event.socket != nil {
 			event.socket.finishCloseIfCommitted()
 		}
@@ -293,6 +298,7 @@ func (st *stream) beginEnd() {
 		st.removeFromWorker() // no room knows the stream
 		return
 	}
+	st.releasePermit()
 	st.isEnding, st.failureCount = true, 0
 	st.detachFromHost()
 	st.queueAttach()

@@ -66,7 +66,7 @@ func (w *worker) checkBusyStreams(now env.Instant) {
 		}
 	}
 	w.busyStreams = slices.DeleteFunc(w.busyStreams, func(st *stream) bool {
-		st.isBusy = st.state != streamForgotten && (len(st.events) > 0 || st.acks.isScheduled() || st.waitingJoins.Len() > 0 || st.permit.issuer != nil)
+		st.isBusy = st.state != streamForgotten && (len(st.events) > 0 || st.acks.isScheduled() || st.waitingJoins.Len() > 0)
 		if !st.isBusy && len(st.events) == 0 && len(st.log.entries) == 0 {
 			st.events, st.log.entries = nil, nil // an idle stream holds no buffer
 		}
@@ -82,7 +82,6 @@ func (st *stream) handleTick(now env.Instant) {
 	if st.state != streamForgotten && !st.isEnding && len(st.events) == 0 && !st.hasClients() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining) {
 		st.beginEnd()
 	}
-	st.expirePermit(now)
 	st.retryAttach(now)
 	if st.presence.isRoundPending() {
 		st.requestPresenceRound()

@@ -39,15 +39,14 @@ type worker struct {
 	incarnation protocol.Incarnation
 	isDraining  bool
 
-	streamsByRoom  map[protocol.RoomID]*stream
-	streamsByID    map[protocol.StreamID]*stream
-	socketsByID    map[protocol.SocketID]*socket // those that can still get output
-	sockets        socketRing
-	hosts          map[protocol.Incarnation]*hostLink
-	undialedHosts  []*protocol.Member
-	blobLinks      map[protocol.Incarnation]*blobLink
-	minPermitCount int                       // per host
-	stalledShards  map[protocol.ShardID]bool // see permitTimeout
+	streamsByRoom map[protocol.RoomID]*stream
+	streamsByID   map[protocol.StreamID]*stream
+	socketsByID   map[protocol.SocketID]*socket // those that can still get output
+	sockets       socketRing
+	hosts         map[protocol.Incarnation]*hostLink
+	undialedHosts []*protocol.Member
+	blobLinks     map[protocol.Incarnation]*blobLink
+	permits       *permitIssuer
 
 	input, reassembly, largeMessages, output budget
 	// backlogBytes is the part of output that is in the buffers of blocked sockets.
@@ -91,7 +90,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		sockets:       socketRing{kind: workerRing},
 		hosts:         map[protocol.Incarnation]*hostLink{},
 		blobLinks:     map[protocol.Incarnation]*blobLink{},
-		stalledShards: map[protocol.ShardID]bool{},
+		permits:       newPermitIssuer(loop),
 		input:         budget{limit: max(1, g.config.InputLimit/workerCount)},
 		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
 		largeMessages: budget{limit: max(1, g.config.LargeMessageLimit/workerCount)},
@@ -123,12 +122,12 @@ func (w *worker) setView(view *membership.View) {
 		return
 	}
 	w.view = view
-	w.minPermitCount = minHostPermitCount / (len(view.ListMembers(protocol.RoleGateway)) * len(w.gateway.workers))
 	w.endpoint.SetView(view.View, &w.config.Config)
 	w.planPredials()
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
 		if view.FindByIncarnation(incarnation) == nil {
 			w.hosts[incarnation].closeLink()
+			w.permits.removeHost(w.hosts[incarnation])
 			delete(w.hosts, incarnation)
 		}
 	}
@@ -182,6 +181,7 @@ func (w *worker) sweepSockets() {
 	w.predialHosts(now)
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
+	w.permits.expirePermits(now)
 	for _, b := range w.blobLinks {
 		b.clearCacheIfIdle()
 	}

@@ -129,6 +129,7 @@ func (s *socket) flushOutput() pacing.Visit {
 		}
 	}
 	s.setBacklogBytes(s.conn.Buffered())
+	s.releasePermitIfServed()
 	switch {
 	case s.state == socketFlushing && s.firstUnicast == nil && s.conn.Buffered() == 0:
 		s.releaseConn()
