@@ -37,7 +37,11 @@ func (r *report) writeDeploy(w io.Writer, d deploy) error {
 		duration = max(duration, completed.ReadyTime.Sub(startTime))
 		slowestRestart = max(slowestRestart, completed.ReadyTime.Sub(completed.SignalTime))
 	}
-	moveRate := r.computeMoveRate(start, end)
+	// Snapshots exist only between phases, so the count includes the rebalancing that follows the last restart.
+	var moveRate float64
+	if duration > 0 {
+		moveRate = r.computeMoveRate(start, end) * limit.Seconds() / min(duration, limit).Seconds()
+	}
 	fmt.Fprintf(w, "%s\t%d of %d\t%.1f\t%.0f\t%.1f\t%.0f\t%.0f\n",
 		d.From, hostCount-len(remaining), hostCount, duration.Seconds(), limit.Seconds(), slowestRestart.Seconds(), moveRate, d.MinMoveRate)
 

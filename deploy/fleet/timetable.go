@@ -38,7 +38,7 @@ type load struct {
 // deploy is a rolling restart of all hosts, which must end within its span.
 type deploy struct {
 	span `yaml:",inline"`
-	// MinMoveRate is the required number of moves per second, averaged over the span.
+	// MinMoveRate is the required number of the span's moves per second until the last host is ready.
 	MinMoveRate float64 `yaml:"min_move_rate"`
 	Flags       string  `yaml:"flags"`
 }

@@ -35,7 +35,7 @@ loads:
 probe: {from: connect, through: after-deploy}
 
 # "rolling-restart" starts with "from". Every host must have restarted by the end of "through",
-# and rooms must have moved at min_move_rate per second, averaged over those phases.
+# and the moves of those phases, divided by the deploy's seconds, must reach min_move_rate.
 deploys:
   - from: deploy
     through: deploy

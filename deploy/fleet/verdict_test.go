@@ -44,6 +44,7 @@ func TestDeployMustRestartEveryHostInTimeAtItsMoveRate(t *testing.T) {
 		return r.writeDeploy(io.Discard, d)
 	}
 	require.NoError(t, checkDeploy(54, 45*time.Second, 2000))
+	require.NoError(t, checkDeploy(54, 36*time.Second, 1600))
 	require.EqualError(t, checkDeploy(53, 45*time.Second, 2000), "1 of 54 hosts did not restart, such as host-14-5")
 	require.EqualError(t, checkDeploy(54, 46*time.Second, 2000), "the last host was ready after 46.0 s; expected at most 45 s")
 	require.EqualError(t, checkDeploy(54, 45*time.Second, 368), "368 rooms moved per second; expected at least 2000")

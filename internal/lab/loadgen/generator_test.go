@@ -117,6 +117,20 @@ func TestTimelineCountsDisconnectedClients(t *testing.T) {
 	assert.Zero(t, sumTimeline(result).DisconnectedChange)
 }
 
+func TestMeasuresSocketsOfUnaffectedGatewaysSeparately(t *testing.T) {
+	f := newFixture(t, 1, `{duration: 3s, classes: [{rooms: 100, sockets: 4, edit_rate: 1000}]}`)
+	f.config.Gateways = []string{"ws://model:1", "ws://model:2"}
+	f.config.UnaffectedGateways = f.config.Gateways[:1]
+	result := f.runWithFault(t, func() {
+		for _, socket := range f.model.sockets {
+			socket.breakConnection()
+		}
+	})
+	beforeFault := result.SumIntervals(0, time.Second/2)
+	assert.InEpsilon(t, beforeFault.Deliveries.GetCount()/4, beforeFault.UnaffectedDeliveries.GetCount(), 0.3)
+	assert.InEpsilon(t, 200, sumTimeline(result).UnaffectedCloseCount, 0.15)
+}
+
 func TestReportsRoomSizesApart(t *testing.T) {
 	result := newFixture(t, 1, `{duration: 1s, classes: [{rooms: 1, sockets: 1500, edit_rate: 10}, {rooms: 5, sockets: 2, edit_rate: 50}]}`).runGenerator(t, nil)
 	require.NoError(t, result.Report.Err())
