@@ -47,12 +47,3 @@ In a network namespace, with 2,000 sockets, 50 edits/s, cursors, churn and a lim
 | Only the clients' or only the gateway's packets, for 8 s | | 303 and 570 outages, no violation |
 | SIGSTOP to the gateway for 4 s | | No outage, 77 rooms violate P5 |
 | 8,000 sockets at 200 edits/s, cuts of 3, 15, 50 and 75 s | | 264 to 5,157 outages, no violation. After 75 s, 12 rooms were still waiting at the end |
-
-## A lost retransmission after a heal
-
-A run of the slice had P5 reports in 306 rooms of the cut zone's generators. In 65 of their 67 traces the frame arrived 27.5 to 30 s
-after a cut of 10 s began, while the socket's outage was deemed to end after about 21 s. Linux retransmits at about 13 and 27 s, so the
-times fit one lost retransmission, 3 s after the heal, when clients were reconnecting. No packet capture confirmed that.
-
-The window now covers two retransmissions. The other conditions are unchanged: the route failed, the socket has received no byte since, and its
-ping is unanswered. A gateway that stays silent on such a socket is reported later than before: 25 s instead of 9 s after a failure of 8 s.

@@ -15,16 +15,13 @@ const (
 	probeInterval     = time.Second
 	// initialRetransmissionTimeout is that of RFC 6298.
 	initialRetransmissionTimeout = time.Second
-	// backoffFactor bounds the delay of a segment after a failure, in units of its wait during the failure.
-	// Each timeout doubles the next, so the first retransmission follows within one unit. The
-	// reconnections after a heal congest the network and can drop it. The second follows within three.
-	backoffFactor = 3
 )
 
 // route is the network between the generator and one gateway machine.
 type route struct {
 	mutex sync.Mutex
-	// backoffEnd is the latest time at which the machine's TCP may still be in backoff after a failure.
+	// backoffEnd is the latest time at which the machine's TCP may first retransmit after a
+	// failure. Each timeout doubles the next, so it lasts as long again as the failure.
 	backoffEnd time.Duration
 	// lastAckTime and lastFailureTime are the latest on any socket.
 	lastAckTime, lastFailureTime time.Duration
@@ -43,7 +40,7 @@ func (r *route) recordTimeout(now, duration time.Duration) {
 	defer r.mutex.Unlock()
 	if ackAge := now - r.lastAckTime; ackAge > probeInterval {
 		r.lastFailureTime = max(r.lastFailureTime, now)
-		r.backoffEnd = max(r.backoffEnd, now+backoffFactor*min(duration, ackAge+probeInterval)+initialRetransmissionTimeout)
+		r.backoffEnd = max(r.backoffEnd, now+min(duration, ackAge+probeInterval)+initialRetransmissionTimeout)
 	}
 }
 
@@ -51,7 +48,7 @@ func (r *route) recordTimeout(now, duration time.Duration) {
 func (r *route) isInBackoff(sendTime, now time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return now < min(r.backoffEnd, r.lastFailureTime+backoffFactor*(r.lastFailureTime-sendTime)+initialRetransmissionTimeout)
+	return now < min(r.backoffEnd, 2*r.lastFailureTime-sendTime+initialRetransmissionTimeout)
 }
 
 // pathMonitor records whether a socket that waits for a frame is cut off from its gateway. That needs a failure

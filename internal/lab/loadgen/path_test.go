@@ -75,17 +75,8 @@ func TestSilenceCountsAsAnOutageOnlyDuringTheBackoff(t *testing.T) {
 	sender.waitUntil(8*time.Second, 0)
 	sender.waitUntil(time.Minute, never)
 	receiver.waitUntil(time.Minute, never)
-	assert.Equal(t, []string{"path-down 0s", "path-up 33s"}, sender.events)
-	assert.Equal(t, []string{"path-down 10.25s", "path-up 33s"}, receiver.events)
-}
-
-// After a failure of 10 s, Linux retransmits at about 13 s and, if that segment is lost, at 27 s.
-func TestOutageCoversOneLostRetransmission(t *testing.T) {
-	s := newWaitingSocket(new(route), 0)
-	s.waitUntil(10*time.Second, 0)
-	s.waitUntil(27*time.Second, never)
-	s.onPong()
-	assert.Equal(t, []string{"path-down 0s", "path-up 27s"}, s.events)
+	assert.Equal(t, []string{"path-down 0s", "path-up 17s"}, sender.events)
+	assert.Equal(t, []string{"path-down 10.25s", "path-up 17s"}, receiver.events)
 }
 
 func TestAnsweredPingsAreNoOutageDuringTheBackoff(t *testing.T) {
