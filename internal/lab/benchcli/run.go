@@ -48,7 +48,6 @@ func (b *benchmark) runGenerator(ctx context.Context, t *target, config loadgen.
 	if err != nil {
 		return nil, err
 	}
-	config.CheckOptions = config.CheckOptions.ExtendPauses(events.sumGatewayPauses())
 
 	var loops []env.Loop
 	for range b.settings.getLoopCount() {
@@ -101,7 +100,7 @@ func (b *benchmark) newGeneratorConfig(t *target) loadgen.Config {
 		RoomPrefix:         "bench-" + runID + "-",
 		Index:              b.settings.generatorIndex,
 		Count:              b.settings.generatorCount,
-		CheckOptions:       b.settings.checkOptions,
+		CheckOptions:       b.settings.checkOptions.ExtendPauses(sumGatewayPauses(t, b.workload.Schedule)),
 		SettleTimeout:      b.settings.settleTimeout,
 		OnRecord:           b.onRecord,
 		KeepsEditSpans:     t.moveTracePath != "",

@@ -74,9 +74,10 @@ func hasNode(nodes []devcluster.Node, id string) bool {
 }
 
 // sumGatewayPauses returns the time for which some gateway cannot enforce its deadlines.
-func (s *schedule) sumGatewayPauses() (total time.Duration) {
-	for _, event := range s.events {
-		if event.Action == workload.ActionPause && hasNode(s.target.getManifest().ListNodes(protocol.RoleGateway), event.Node) {
+// Every generator must allow for it, although only the first performs the events.
+func sumGatewayPauses(t *target, events []workload.Event) (total time.Duration) {
+	for _, event := range events {
+		if event.Action == workload.ActionPause && hasNode(t.getManifest().ListNodes(protocol.RoleGateway), event.Node) {
 			total += event.Duration
 		}
 	}

@@ -45,6 +45,7 @@ Profiles:
   combined  up to four faults at once, of every kind and on every role
   single    one fault at a time on a host, store or controller; no socket may close
   lasting   one partial partition or slow disk at a time, for 12s; no socket may close
+  takeover  a host is killed, and its last output arrives after that of the new owners
   outage    hosts and controllers fail together; no open socket may pause for over 2.5s
 
 The cluster must recover after each round of faults. A failed run keeps its logs,
@@ -64,7 +65,7 @@ data and history, and exits with status 1.`,
 	flags.SortFlags = false
 	flags.Uint64Var(&s.seed, "seed", 0, "`number` that determines the faults and the load (default random)")
 	flags.DurationVar(&s.duration, "duration", time.Minute, "length of the load")
-	flags.StringVar(&s.profileName, "profile", "combined", "`name` of the profile: combined, single, lasting or outage")
+	flags.StringVar(&s.profileName, "profile", "combined", "`name` of the profile: combined, single, lasting, takeover or outage")
 	flags.StringSliceVar(&s.faultNames, "faults", nil, "use only these `kinds` of the profile's faults: "+formatKinds(faultKinds))
 	flags.StringVar(&s.historyPath, "history", "", "write the history to this `file`, for \"roomd check\"")
 	flags.BoolVar(&s.isJSON, "json", false, "print JSON instead of tables")

@@ -52,6 +52,12 @@ var profiles = map[string]profile{
 		maxPause:            maxHandoffPause,
 		faultDuration:       protocol.StallTimeout + protocol.HandoffDeadline,
 	},
+	"takeover": {
+		kinds:               []*faultKind{lateOutputKind},
+		roles:               []protocol.Role{protocol.RoleHost},
+		maxConcurrentFaults: 1,
+		maxPause:            protocol.StallTimeout + schedulingDelay,
+	},
 	"outage": {
 		kinds:               selectKinds(faultKinds, "kill", "kill-role", "pause", "isolation"),
 		roles:               []protocol.Role{protocol.RoleHost, protocol.RoleController},

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,8 +21,6 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 		flags   string
 	}{
 		safeguard.OutputGate:      {history.Durability, "--faults=kill-role,isolation"},
-		safeguard.Deduplication:   {history.Delivery, "--faults=kill,slow-disk"},
-		safeguard.GatewayFencing:  {history.OutputFencing, "--faults=delay"},
 		safeguard.ChildOwnership:  {history.CoOwnership, "--profile=single"},
 		safeguard.HandoffDeadline: {history.BoundedPause, "--profile=outage --faults=kill-role"},
 		safeguard.ReplicaRecovery: {history.StaleDisks, "--faults=stale-quorum"},
@@ -32,10 +29,6 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 			t.Parallel()
 			environment := []string{"ROOMD_REMOVE_SAFEGUARD=" + string(name), "TMPDIR=" + t.TempDir()}
 			seeds := []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}
-			if name == safeguard.GatewayFencing {
-				// Few seeds can cause this violation, which also depends on the timing of processes.
-				seeds = slices.Repeat([]int{5, 4}, 10)
-			}
 			for _, seed := range seeds {
 				report, err := runChaos(t, environment, append(strings.Fields(test.flags), "--duration=20s", "--seed", strconv.Itoa(seed))...)
 				if violation := report.GetVerdict(test.promise).Counterexample; violation != nil {
@@ -45,6 +38,29 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 				}
 			}
 			t.Errorf("none of %d runs violates %v", len(seeds), test.promise)
+		})
+	}
+}
+
+// TestTakeoverCatchesARemovedSafeguard needs no search for a seed, because the profile enforces the order of its steps.
+func TestTakeoverCatchesARemovedSafeguard(t *testing.T) {
+	t.Parallel()
+	runTakeovers := func(t *testing.T, removed safeguard.Name) (*history.Report, error) {
+		environment := []string{"ROOMD_REMOVE_SAFEGUARD=" + string(removed), "TMPDIR=" + t.TempDir()}
+		return runChaos(t, environment, "--profile=takeover", "--duration=12s", "--seed=1")
+	}
+	t.Run("none", func(t *testing.T) {
+		_, err := runTakeovers(t, "")
+		require.NoError(t, err)
+	})
+	for name, promise := range map[safeguard.Name]history.Promise{
+		safeguard.Deduplication:  history.Delivery,
+		safeguard.GatewayFencing: history.OutputFencing,
+	} {
+		t.Run(string(name), func(t *testing.T) {
+			report, err := runTakeovers(t, name)
+			require.NotNil(t, report.GetVerdict(promise).Counterexample, "the run does not violate %v", promise)
+			require.Error(t, err, "a violation must make the exit status non-zero")
 		})
 	}
 }
