@@ -8,18 +8,31 @@ import (
 
 const (
 	maxRetransmissionInterval = 2 * time.Second
-	// retransmissionTimeout is about the kernel's default for a closed socket, which it derives from the interval.
-	retransmissionTimeout = 100 * time.Second
+	// defaultRetransmissionInterval is the kernel's own maximum.
+	defaultRetransmissionInterval = 2 * time.Minute
+	// These timeouts are about the kernel's defaults, which it would otherwise derive from the interval.
+	openRetransmissionTimeout   = 15 * time.Minute
+	closedRetransmissionTimeout = 100 * time.Second
 )
 
-// limitBackoff lets the peer of the closing socket fd learn of the close soon after a partition.
-// With exponential backoff, an idle peer would wait as long again, and twice that for each lost packet.
+// limitBackoff lets the connections that the listener fd accepts resume soon after a partition. With
+// exponential backoff, a peer would wait as long again for its output, and twice that for each lost packet.
 func limitBackoff(fd int) {
-	// With these options the kernel would also stop waiting for a peer that is only slow to read.
-	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.Retransmits == 0 {
+	setRetransmission(fd, maxRetransmissionInterval, openRetransmissionTimeout)
+}
+
+// limitBackoffAfterClose does the same for the socket fd, which is about to be closed with unacknowledged output.
+func limitBackoffAfterClose(fd int) {
+	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Retransmits > 0 {
+		setRetransmission(fd, maxRetransmissionInterval, closedRetransmissionTimeout)
 		return
 	}
+	// With a short interval, the kernel would stop waiting for a peer that is only slow to read.
+	setRetransmission(fd, defaultRetransmissionInterval, 0)
+}
+
+func setRetransmission(fd int, maxInterval, timeout time.Duration) {
 	// Linux before 6.15 refuses TCP_RTO_MAX_MS.
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionInterval.Milliseconds()))
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmissionTimeout.Milliseconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxInterval.Milliseconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }

@@ -12,11 +12,11 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-func TestCloseArrivesSoonAfterAPartition(t *testing.T) {
-	t.Parallel()
+// writeDuringPartition lets write use an accepted connection while its client is cut off, and returns the client after the partition.
+func writeDuringPartition(t *testing.T, write func(server env.Conn)) net.Conn {
 	loop, err := Start()
 	require.NoError(t, err)
-	defer loop.Stop()
+	t.Cleanup(loop.Stop)
 	accepted := make(chan env.Conn, 1)
 	var listener env.Listener
 	loop.Call(func() {
@@ -28,9 +28,9 @@ func TestCloseArrivesSoonAfterAPartition(t *testing.T) {
 	require.NoError(t, err)
 	client, err := net.Dial("tcp", listener.Addr())
 	require.NoError(t, err)
-	defer client.Close()
+	t.Cleanup(func() { _ = client.Close() })
 	server := <-accepted
-	defer loop.Call(server.Abort)
+	t.Cleanup(func() { loop.Call(server.Abort) })
 
 	rawClient, err := client.(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
@@ -41,15 +41,29 @@ func TestCloseArrivesSoonAfterAPartition(t *testing.T) {
 	}
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	require.NoError(t, unix.SetsockoptSockFprog(clientFD, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
-	loop.Call(func() {
-		server.Write([]byte("last"))
-		server.Close()
-	})
-	// With exponential backoff, the retransmissions follow the close by about 7 s and 13 s.
+	loop.Call(func() { write(server) })
+	// With exponential backoff, the retransmissions follow the write by about 7 s and 13 s.
 	time.Sleep(7500 * time.Millisecond)
 	require.NoError(t, unix.SetsockoptInt(clientFD, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
 
 	require.NoError(t, client.SetReadDeadline(time.Now().Add(5*time.Second)))
+	return client
+}
+
+func TestOutputResumesSoonAfterAPartition(t *testing.T) {
+	t.Parallel()
+	client := writeDuringPartition(t, func(server env.Conn) { server.Write([]byte("next")) })
+	received, err := io.ReadAll(io.LimitReader(client, 4))
+	require.NoError(t, err)
+	require.Equal(t, "next", string(received))
+}
+
+func TestCloseArrivesSoonAfterAPartition(t *testing.T) {
+	t.Parallel()
+	client := writeDuringPartition(t, func(server env.Conn) {
+		server.Write([]byte("last"))
+		server.Close()
+	})
 	received, err := io.ReadAll(client)
 	require.NoError(t, err)
 	require.Equal(t, "last", string(received))

@@ -260,7 +260,7 @@ func (c *conn) Close() {
 	}
 	c.state, c.isReadPaused = stateLingering, false
 	c.cancel = c.loop.AfterFunc(lingerTimeout, func() {
-		limitBackoff(c.fd)
+		limitBackoffAfterClose(c.fd)
 		c.releaseDescriptor()
 	}).Stop
 	if len(c.backlog) == 0 {

@@ -42,6 +42,7 @@ func (l *Loop) Listen(address string, accept func(env.Conn) env.ConnHandler) (en
 	if s.fd, err = takeDescriptor(socket.(*net.TCPListener)); err != nil {
 		return nil, err
 	}
+	limitBackoff(s.fd)
 	if err := l.registerDescriptor(s.fd, s, interest{read: true}); err != nil {
 		return nil, errors.Join(err, unix.Close(s.fd))
 	}
