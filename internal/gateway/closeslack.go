@@ -14,25 +14,31 @@ const (
 	minHandoffLimit = protocol.HandoffDeadline / 2
 	// closeDuration is what a loop that gets half of a core needs to close one socket. See journal/handoff-deadline.md.
 	closeDuration = 40 * time.Microsecond
+	// A loop in which nearly all sockets wait has probably been cut off, together with its whole machine. The other
+	// processes there then test paths and close sockets too, which adds contentionDuration per socket, up to maxContention.
+	contentionDuration = 150 * time.Microsecond
+	maxContention      = 300 * time.Millisecond
 )
 
 // closeSlack decides how long before [protocol.HandoffDeadline] a loop begins to close sockets,
 // so that its last Close frame leaves in time.
 //
 // Only sockets that may have to close count. Of a loop's 19,000 sockets, the failure of one host
-// in 300 affects 63, so the takeover has 1.9 s. If the gateway is cut off from all hosts, closing begins after 1.14 s.
+// in 300 affects 63, so the takeover has 1.9 s. If the gateway is cut off from all hosts, closing begins after 1 s.
 type closeSlack struct {
 	// socketCount is the number of sockets whose handoff deadline was running at the last tick.
 	socketCount int
+	isCutOff    bool
 	// socketCount does not fall before holdEnd. Once closing has begun, the
 	// reconnections of the first clients compete with the remaining closes.
 	holdEnd env.Instant
 }
 
-// recordWaitingSockets takes the number of sockets whose handoff deadline is running.
-func (c *closeSlack) recordWaitingSockets(socketCount int, now env.Instant) {
+// recordWaitingSockets takes the number of sockets whose handoff deadline is running, out of totalCount.
+func (c *closeSlack) recordWaitingSockets(socketCount, totalCount int, now env.Instant) {
 	if now >= c.holdEnd || socketCount > c.socketCount {
 		c.socketCount = socketCount
+		c.isCutOff = 4*socketCount > 3*totalCount
 	}
 }
 
@@ -45,5 +51,9 @@ func (c *closeSlack) recordTimeout(now env.Instant) {
 
 // getHandoffLimit returns how long a handoff may delay a socket before the loop closes it.
 func (c *closeSlack) getHandoffLimit() time.Duration {
-	return max(minHandoffLimit, maxHandoffLimit-time.Duration(c.socketCount)*closeDuration)
+	slack := time.Duration(c.socketCount) * closeDuration
+	if c.isCutOff {
+		slack += min(time.Duration(c.socketCount)*contentionDuration, maxContention)
+	}
+	return max(minHandoffLimit, maxHandoffLimit-slack)
 }

@@ -13,16 +13,16 @@ import (
 func TestSlackFollowsTheWaitingSocketsAndHoldsOnceClosingHasBegun(t *testing.T) {
 	var slack closeSlack
 	now := env.Instant(time.Hour)
-	slack.recordWaitingSockets(1_000_000, now)
+	slack.recordWaitingSockets(1_000_000, 100_000, now)
 	assert.Equal(t, minHandoffLimit, slack.getHandoffLimit())
-	slack.recordWaitingSockets(10_000, now)
+	slack.recordWaitingSockets(10_000, 100_000, now)
 	limit := maxHandoffLimit - 10_000*closeDuration
 	assert.Equal(t, limit, slack.getHandoffLimit())
 
 	slack.recordTimeout(now)
-	slack.recordWaitingSockets(0, now.Add(sweepInterval))
+	slack.recordWaitingSockets(0, 100_000, now.Add(sweepInterval))
 	assert.Equal(t, limit, slack.getHandoffLimit())
-	slack.recordWaitingSockets(0, now.Add(protocol.HandoffDeadline-limit))
+	slack.recordWaitingSockets(0, 100_000, now.Add(protocol.HandoffDeadline-limit))
 	assert.Equal(t, maxHandoffLimit, slack.getHandoffLimit())
 }
 

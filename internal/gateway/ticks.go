@@ -55,7 +55,7 @@ func (w *worker) updateCloseSlack(now env.Instant) {
 	for _, st := range w.tickingStreams {
 		socketCount += st.countWaitingSockets()
 	}
-	w.closeSlack.recordWaitingSockets(socketCount, now)
+	w.closeSlack.recordWaitingSockets(socketCount, w.sockets.Len(), now)
 }
 
 func (w *worker) checkBusyStreams(now env.Instant) {
