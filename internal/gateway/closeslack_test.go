@@ -31,7 +31,7 @@ func TestClosingBeginsEarlyEnoughForTheLastSocket(t *testing.T) {
 	c := startCluster(t, Config{})
 	clients := c.openSockets(testRoom, socketCount)
 	start := c.Now()
-	limit := maxHandoffLimit - socketCount*closeDuration
+	limit := maxHandoffLimit - socketCount*closeDuration - maxContention
 	c.repeatConfirmation(c.host.getLastAttachment(), limit-tickInterval, func() env.Instant { return start })
 	assert.Zero(t, countClosed(clients))
 	c.RunFor(start.Add(limit + 2*tickInterval).Sub(c.Now()))

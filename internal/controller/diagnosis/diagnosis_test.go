@@ -19,7 +19,7 @@ func newFleet(count int) fleet {
 	var nodes []Node
 	for _, role := range []protocol.Role{protocol.RoleHost, protocol.RoleStore, protocol.RoleGateway} {
 		for index := range count {
-			nodes = append(nodes, Node{ID: protocol.NodeID(fmt.Sprintf("%s-%d", role, index)), Role: role})
+			nodes = append(nodes, Node{ID: protocol.NodeID(fmt.Sprintf("%s-%d", role, index)), Role: role, Incarnation: 1, Machine: fmt.Sprint(role, index)})
 		}
 	}
 	setDelay(nodes, time.Millisecond)
