@@ -1,0 +1,82 @@
+package diagnosis
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func reportLag(gateways, hosts []Node) {
+	for index := range gateways {
+		gateways[index].Lagging = nil
+		for _, host := range hosts {
+			gateways[index].Lagging = append(gateways[index].Lagging, host.ID)
+		}
+	}
+}
+
+// stallHosts gives hosts, and no others, both signs of a stall.
+func (f fleet) stallHosts(hosts []Node) {
+	setDelay(f.hosts, 0)
+	setDelay(hosts, faultDelay)
+	reportLag(f.gateways[:minWitnessMachines], hosts)
+}
+
+func TestStallNeedsWitnessesAndASignOfTheNodesOwnFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		inject   func(fleet)
+		expected []protocol.NodeID
+	}{
+		"saturated host": {func(f fleet) { f.stallHosts(f.hosts[:1]) }, []protocol.NodeID{"host-0"}},
+		"broken path":    {func(f fleet) { reportLag(f.gateways, f.hosts[:1]) }, nil},
+		"general load":   {func(f fleet) { f.stallHosts(f.hosts[:5]) }, nil},
+		"one gateway machine": {func(f fleet) {
+			f.stallHosts(f.hosts[:1])
+			f.gateways[1].Machine = f.gateways[0].Machine
+		}, nil},
+		"saturated store": {func(f fleet) {
+			setLoss(&f.stores[0], minLostCount)
+			f.hosts[0].Unreachable = []protocol.NodeID{"store-0", "store-1"}
+		}, []protocol.NodeID{"store-0"}},
+	} {
+		f := newFleet(12)
+		test.inject(f)
+		assert.Equal(t, test.expected, slices.Sorted(maps.Keys(Diagnose(f.nodes, false).StalledNodes)), name)
+	}
+}
+
+func TestHostsOfAMachineShareItsFaultOnlyIfAnotherIsImpaired(t *testing.T) {
+	listNeighbors := func(machineSize, impairedCount int) []protocol.NodeID {
+		f := newFleet(12)
+		for index := range machineSize {
+			f.hosts[index].Machine = "shared"
+		}
+		setDelay(f.hosts[:impairedCount], faultDelay)
+		d := Diagnose(f.nodes, false)
+		return d.ListHostsWithSameFault("host-0")
+	}
+	assert.Empty(t, listNeighbors(3, 1))
+	assert.Equal(t, []protocol.NodeID{"host-1", "host-2"}, listNeighbors(3, 2))
+	assert.Empty(t, listNeighbors(12, 2), "the only machine")
+}
+
+func TestStallThatFollowsTheRoomsExhaustsTheBudget(t *testing.T) {
+	for hostCount, expectedCount := range map[int]int{9: 3, 60: minIndependentFaults + 1} {
+		f, tracker, evictedCount := newFleet(hostCount), new(Tracker), 0
+		for index := range f.hosts {
+			f.stallHosts(f.hosts[index:][:1])
+			tracker.Observe(f.nodes, 100*time.Millisecond)
+			if reason := tracker.FindEvictionReason(&f.hosts[index], &Observer{HostTimeout: DefaultHostTimeout}); reason != "" {
+				tracker.RecordEviction(&f.hosts[index], reason)
+				evictedCount++
+			}
+		}
+		assert.Equal(t, expectedCount, evictedCount)
+		assert.Positive(t, tracker.GetCondition("host-0").RemainingHoldTime, "the quarantine outlasts the view that still lists the host")
+	}
+}
