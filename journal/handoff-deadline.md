@@ -59,3 +59,20 @@ A reference fleet's final read had pauses of up to 2.56 s in three rooms. The si
 | The same, and its reads go first until the original deadline | None in 50 seeds |
 
 With 20 replies of 1 MiB, the gateway took the congested bulk link for a failed path and replaced it, which closed all 20 sockets. It now repeats those reads.
+
+## Where a handoff ends
+
+Ending it with each socket's first frame from the new owner left every hibernated room of a deploy with 2 s instead of 10 s, even an hour later.
+It now ends with the replay. The checker learns that from the epoch message, which plain sockets can request as a pong. A trace file was rejected, because generators check online on other machines.
+
+- Two seconds from a frame's acceptance, whatever the socket receives, was rejected on paper. A planned move would close every sender of a throttled room.
+- A frame can cross the epoch message. A tolerance in the checker would exempt whole planned moves, so the gateway keeps the 2 s for 0.5 s more.
+- In seeds 9018561 and 9063969, the last owner attached after 1.8 and 1.93 s. All sockets still closed, because it had not also committed a frame. That rule is gone,
+  but an attach after 1.93 s would now miss the earlier limit. Both seeds pass, with different executions.
+- A stream that was redirected just after attaching to an unused link counted from that link's last confirmation, and closed at once. It now counts from the link's first use.
+
+## Slack for closing
+
+A fixed slack for 19,000 closes would leave too little time for the takeover of one host, so it grows with the sockets that wait.
+One loop with 17,900 plain sockets shared its core with a busy process, and its only host was stopped. Clients received the first Close frame after
+1.08 s, and the last after 1.999 s (one run). That is 51 us per socket, against the 40 us that the gateway assumes.

@@ -22,7 +22,10 @@ func (topicHandler) OnOpen(_ roomd.Object, socket roomd.Socket, _ *roomd.Request
 
 func (topicHandler) OnFrame(object roomd.Object, sender roomd.Socket, frame roomd.Frame) error {
 	recipientCount := 0
-	for range object.ListSockets("") {
+	for _, err := range object.ListSockets("") {
+		if err != nil {
+			return err
+		}
 		recipientCount++
 	}
 	return errors.Join(object.Storage().Put("last", frame.Data), object.Broadcast(frame), sender.Send(roomd.Text(fmt.Sprint("recipients=", recipientCount))))

@@ -35,7 +35,7 @@ func (varyingHandler) OnOpen(object roomd.Object, socket roomd.Socket, _ *roomd.
 func (varyingHandler) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
 	var kind string
 	var number int
-	fmt.Sscan(string(frame.Data), &kind, &number)
+	must(fmt.Sscan(string(frame.Data), &kind, &number))
 	hash := fnv.New32a()
 	fmt.Fprint(hash, object.Epoch(), socket.ID(), number)
 	choice, version := hash.Sum32()>>8%20, readVersion(object)
@@ -82,7 +82,7 @@ func (c *checkingClient) OnMessage(payload []byte, _ bool) {
 	}
 	var kind string
 	var number, version int
-	fmt.Sscan(text, &kind, &number, &version)
+	must(fmt.Sscan(text, &kind, &number, &version))
 	switch kind {
 	case "open":
 		if c.isOpen || version < c.minVersions[0] {
