@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 )
@@ -136,17 +137,19 @@ func (st *stream) isOwnerOverdue(now env.Instant) bool {
 // expireClients closes all clients of the stream, and ends it.
 func (st *stream) expireClients(reason closure) {
 	st.closeClientsAndEnd(reason)
-	for _, s := range slices.Clone(st.sockets.sockets) {
+	for _, s := range st.sockets.sockets {
 		s.flushClose(reason)
 	}
 }
 
 // flushClose writes the queued Close frame of an expired socket now. That frame has a
 // deadline, so it waits neither for the room's round nor for a blob from an unresponsive host.
+// The socket's next visit closes the connection, which costs as much again.
 func (s *socket) flushClose(reason closure) {
-	if s.flushOutput(); s.isReadingBlob {
+	var visit pacing.Visit
+	if s.writeOutput(&visit); s.isReadingBlob {
 		s.abortOutput(reason)
-		s.flushOutput()
+		s.writeOutput(&visit)
 	}
 }
 

@@ -119,15 +119,7 @@ func (s *socket) flushOutput() pacing.Visit {
 	if s.stream.output.getFreeBytes() < 0 && s.getQueuedBytes() > w.config.SocketOutputLimit {
 		s.abortOutput(closeSlowReader)
 	}
-	for hasMore := true; hasMore && s.conn.Buffered() == 0; {
-		w.writeBuffer = w.writeBuffer[:0]
-		hasMore = s.fillWriteBuffer()
-		if len(w.writeBuffer) > 0 {
-			s.writeBuffer()
-			visit.WriteCount++
-			visit.ByteCount += len(w.writeBuffer)
-		}
-	}
+	s.writeOutput(&visit)
 	s.setBacklogBytes(s.conn.Buffered())
 	s.releasePermitIfServed()
 	switch {
@@ -138,6 +130,20 @@ func (s *socket) flushOutput() pacing.Visit {
 	}
 	s.updateLag()
 	return visit
+}
+
+// writeOutput is the part of flushOutput that writes. It adds its writes to visit.
+func (s *socket) writeOutput(visit *pacing.Visit) {
+	w := s.stream.worker
+	for hasMore := true; hasMore && s.conn.Buffered() == 0; {
+		w.writeBuffer = w.writeBuffer[:0]
+		hasMore = s.fillWriteBuffer()
+		if len(w.writeBuffer) > 0 {
+			s.writeBuffer()
+			visit.WriteCount++
+			visit.ByteCount += len(w.writeBuffer)
+		}
+	}
 }
 
 func (s *socket) writeBuffer() {
