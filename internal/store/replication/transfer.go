@@ -61,6 +61,8 @@ func (g *group) shouldDeposeLeader() bool {
 		return false
 	case now-leader.degradedAt < resendInterval || now-g.election.leaderFoundAt < transferTimeout:
 		return false // The leader may still hand over by itself.
+	case g.raft.BasicStatus().Lead != g.election.leaderID:
+		return false // A message in the current batch of events has raised the term.
 	}
 	canVoteInTime := func(replica protocol.Replica) bool {
 		p := g.routes[replica.ID]
