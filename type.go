@@ -27,6 +27,7 @@ type Type struct {
 	//
 	// If it fails or panics, that turn fails, whatever its handler does. Closes, alarms and
 	// task results that need the object are kept, and tried again once per minute.
+	// Such a task is then reported with [ErrTaskInterrupted], even if it had finished.
 	// [Object.ListSockets] and [Object.GetSocket] also give it the closed sockets that await
 	// [Handler.OnClose], so that it can convert their attachments and tags.
 	Migrate func(object Object, fromSchema uint32) error

@@ -43,6 +43,7 @@ type testStream struct {
 
 	eventIntervalMilliseconds uint32
 	outputsMessageCount       int
+	lastDetach                protocol.Detach
 
 	isAttached  bool
 	watermark   uint64
@@ -155,6 +156,7 @@ func (s *testStream) attachToAddress(incarnation protocol.Incarnation, address s
 
 func (s *testStream) handleDetach(detach *protocol.Detach) {
 	s.link, s.isAttached, s.detaches = nil, false, append(s.detaches, detach.Reason)
+	s.lastDetach = *detach
 	switch {
 	case s.isManual || detach.Reason > protocol.DetachRefused:
 	case detach.Reason == protocol.DetachRedirect:

@@ -156,6 +156,7 @@ func TestOwnershipEndsAtATransferThatAStoreOutageLeavesUnanswered(t *testing.T) 
 	c := newCluster(t)
 	source, target := c.addHost(Config{}), c.addHost(Config{})
 	s := c.addGateway().join(testRoom, source)
+	s.link.Send(&protocol.ClockSample{Time: int64(s.gateway.process.Now())})
 	c.partition("store", source.process.Machine())
 	s.send("add")
 	c.RunFor(time.Second)
@@ -164,8 +165,12 @@ func TestOwnershipEndsAtATransferThatAStoreOutageLeavesUnanswered(t *testing.T) 
 
 	c.startMove(source, target)
 	c.waitUntil("the transfer is submitted", func() bool { return source.isInMoveStep(stepTransfer) })
+	transferTime := s.gateway.process.Now()
 	c.RunFor(transferReplyTimeout + tickInterval)
 	require.False(t, stream.isAttached())
+	c.waitUntil("the gateway has the Detach", func() bool { return !s.isAttached })
+	require.LessOrEqual(t, s.lastDetach.ConfirmedTime, int64(transferTime))
+	require.Greater(t, s.lastDetach.ConfirmedTime, int64(transferTime.Add(-5*time.Millisecond)))
 }
 
 func TestFailureAtAnyStepOfMoveLosesNothing(t *testing.T) {
