@@ -1,9 +1,13 @@
 package gateway
 
+import "github.com/mabrook-studio/roomd/internal/env"
+
 // budget counts bytes against a limit, and against that of its parent.
 type budget struct {
 	used, limit int
 	parent      *budget
+	// refusalTime is when checkFreeBytes last found this limit reached.
+	refusalTime env.Instant
 }
 
 func (b *budget) addBytes(size int) {
@@ -18,4 +22,22 @@ func (b *budget) getFreeBytes() int {
 		return b.limit - b.used
 	}
 	return min(b.limit-b.used, b.parent.getFreeBytes())
+}
+
+// checkFreeBytes reports whether no limit is reached, and otherwise records a refusal at the nearest that is.
+func (b *budget) checkFreeBytes(now env.Instant) bool {
+	for ; b != nil; b = b.parent {
+		if b.used >= b.limit {
+			b.refusalTime = now
+			return false
+		}
+	}
+	return true
+}
+
+func (b *budget) getRoot() *budget {
+	for b.parent != nil {
+		b = b.parent
+	}
+	return b
 }

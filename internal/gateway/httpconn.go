@@ -65,7 +65,8 @@ type exchange struct {
 	stream        *stream // set while it is in stream.requests
 	id            protocol.SocketID
 	// What it holds of the worker's reassembly and output budgets.
-	reservedBytes, outputBytes int
+	reservation *reservation // or nil
+	outputBytes int
 	// isKeptAlive says that the connection outlasts the response, and counts in Gateway.keepAliveCount.
 	isKeptAlive bool
 }
@@ -219,12 +220,11 @@ func (c *httpConn) beginBody() {
 	}
 	c.body, c.bodyStartTime = httpwire.NewBodyDecoder(c.request.ContentLength, maxSize), w.loop.Now()
 	if c.body.GetSizeLimit() > len(c.input) {
-		if w.getReassemblyBudget(c.body.GetSizeLimit()).getFreeBytes() <= 0 {
+		size := c.body.GetSizeLimit()
+		if c.reservation = w.getReassemblyBudget(size).tryReserve(size, len(c.input), w.loop.Now()); c.reservation == nil {
 			c.refuseRequest(refuseBuffersFull)
 			return
 		}
-		c.reservedBytes = c.body.GetSizeLimit()
-		w.getReassemblyBudget(c.reservedBytes).addBytes(c.reservedBytes)
 		if c.request.Header.Get("Expect") != "" && c.request.ProtoAtLeast(1, 1) {
 			c.conn.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 		}
@@ -248,7 +248,21 @@ func (c *httpConn) readBody() {
 	} else if c.body.IsComplete() {
 		c.submitRequest()
 	} else {
-		c.timer.Reset(c.worker.getMessageTimeout(c.body.GetBody().Size) - c.worker.loop.Now().Sub(c.bodyStartTime))
+		c.awaitBody()
+	}
+}
+
+// awaitBody follows each read of an incomplete body, and each expiry of its timer.
+func (c *httpConn) awaitBody() {
+	now, receivedSize := c.worker.loop.Now(), c.body.GetBody().Size
+	c.reservation.recordProgress(receivedSize, now)
+	switch remaining := c.worker.getMessageTimeout(receivedSize) - now.Sub(c.bodyStartTime); {
+	case remaining <= 0 || c.reservation.isBlockingOthers(now):
+		c.rejectSlowRequest()
+	case c.reservation != nil && !c.reservation.tryContinue(receivedSize, now):
+		c.refuseRequest(refuseBuffersFull)
+	default:
+		c.timer.Reset(min(remaining, uploadStallTimeout))
 	}
 }
 
@@ -287,14 +301,14 @@ func (c *httpConn) releaseExchange() {
 	if c.blob != nil {
 		c.worker.releaseBlob(c.blob)
 	}
-	c.worker.getReassemblyBudget(c.reservedBytes).addBytes(-c.reservedBytes)
+	c.reservation.releaseBytes()
 	c.worker.output.addBytes(-c.outputBytes)
 	if st := c.stream; st != nil {
 		index := slices.Index(st.requests, c)
 		st.requests = slices.Delete(st.requests, index, index+1)
 		st.markUsed()
 	}
-	c.reservedBytes, c.outputBytes, c.stream, c.blob = 0, 0, nil, nil
+	c.reservation, c.outputBytes, c.stream, c.blob = nil, 0, nil, nil
 }
 
 // resetConnection resets the connection, which frees its descriptor and its unsent output at once.

@@ -80,11 +80,17 @@ func (c *httpConn) handleTimeout() {
 		c.resetConnection(closeSlowReader.cause)
 	case c.state == httpReadingToken:
 		c.abandonTokenSearch()
-	case c.state == httpReadingBody || c.state == httpReadingHead && len(c.input) > 0:
-		c.rejectInvalidRequest(httpwire.NewError(http.StatusRequestTimeout, "timeout while reading the request"))
+	case c.state == httpReadingBody:
+		c.awaitBody()
+	case c.state == httpReadingHead && len(c.input) > 0:
+		c.rejectSlowRequest()
 	default:
 		c.closeConnection()
 	}
+}
+
+func (c *httpConn) rejectSlowRequest() {
+	c.rejectInvalidRequest(httpwire.NewError(http.StatusRequestTimeout, "timeout while reading the request"))
 }
 
 // rejectInvalidRequest answers an invalid request and closes the connection. A client of the subprotocol

@@ -15,10 +15,9 @@ import (
 // they are exceeded by at most one read however many sockets have input. A socket
 // that may not read is paused and joins its room's queue, which is served in order.
 //
-// A message that outgrows minReadSize reserves its whole size from the reassembly
-// budget, and is then read to its end. Partial messages thus cannot deadlock by
-// sharing out the budget, and a stalled upload never delays small frames. A message that
-// outgrows Config.MaxFrameSize does the same again with the budget of large messages.
+// A message that outgrows minReadSize takes a reservation from the reassembly budget, so
+// a stalled upload never delays small frames. A message that outgrows Config.MaxFrameSize
+// does the same again with the budget of large messages.
 const (
 	minReadSize = 1 << 10
 	maxReadSize = 16 << 10
@@ -38,7 +37,7 @@ func (s *socket) GetReadLimit() int {
 	switch {
 	case s.state != socketOpen:
 		return maxReadSize
-	case s.reservedBytes == 0 && !hasBudget:
+	case s.reservation == nil && !hasBudget:
 		st.isContended = true
 		s.unreadAcceptTime = s.assignAcceptTime(now)
 	case s.backlog.canPostponeRead(now):
@@ -48,7 +47,7 @@ func (s *socket) GetReadLimit() int {
 		s.backlog.beginLargeRead()
 		return st.input.getReadSize(min(st.input.frames.getFreeBytes(), st.worker.config.SocketInputLimit-s.inputBytes), st.sockets.Len())
 	default:
-		return max(st.input.getReadSize(maxReadSize, st.sockets.Len()), s.reservedBytes-s.decoder.Buffered())
+		return max(st.input.getReadSize(maxReadSize, st.sockets.Len()), s.reservation.getGrantedSize()-s.decoder.Buffered())
 	}
 	s.isPaused = true
 	s.conn.SetReadPaused(true)
@@ -108,12 +107,12 @@ func (s *socket) tryAdmitRead(now env.Instant) bool {
 		return false
 	case s.isDirty && (s.unicastBytes > st.worker.config.SocketOutputLimit || st.output.getFreeBytes() < 0):
 		return false // pings would queue more output before the flush finds the slow readers
-	case s.reservedBytes > 0:
-		return s.decoder.Buffered() <= s.reservedBytes || s.tryReserve(s.decoder.GetSizeBound())
+	case s.reservation != nil:
+		return s.tryContinueMessage()
 	case s.inputBytes >= st.worker.config.SocketInputLimit:
 		return false
 	case s.backlog != nil:
-		return st.input.reassembly.getFreeBytes() > 0 // it can end in a partial message
+		return st.input.reassembly.checkFreeBytes(st.worker.loop.Now()) // it can end in a partial message
 	}
 	return s.decoder.Buffered() < minReadSize || s.tryReserve(s.getFirstReservation())
 }
@@ -122,24 +121,30 @@ func (s *socket) getFirstReservation() int {
 	return min(s.decoder.GetSizeBound(), s.stream.worker.config.MaxFrameSize)
 }
 
-func (s *socket) tryReserve(size int) bool {
-	isFree := s.stream.getReassemblyBudget(size).getFreeBytes() > 0
-	if isFree {
-		s.reserveBytes(size)
+func (s *socket) tryContinueMessage() bool {
+	if s.decoder.Buffered() > s.reservation.size {
+		return s.tryReserve(s.decoder.GetSizeBound())
 	}
-	return isFree
+	now := s.stream.worker.loop.Now()
+	canContinue := s.reservation.tryContinue(s.decoder.Buffered(), now)
+	if !canContinue {
+		s.reservation.startTime = now // The client is not responsible for this wait.
+	}
+	return canContinue
 }
 
-// reserveBytes replaces the socket's reservation with one of size bytes.
-func (s *socket) reserveBytes(size int) {
-	s.releaseReservation()
-	s.reservedBytes, s.reservedAt = size, s.stream.worker.loop.Now()
-	s.stream.getReassemblyBudget(size).addBytes(size)
+// tryReserve replaces the socket's reservation with one for a message of size bytes.
+func (s *socket) tryReserve(size int) bool {
+	next := s.stream.getReassemblyBudget(size).tryReserve(size, s.decoder.Buffered(), s.stream.worker.loop.Now())
+	if next != nil {
+		s.setReservation(next)
+	}
+	return next != nil
 }
 
 func (s *socket) releaseReservation() {
-	s.stream.getReassemblyBudget(s.reservedBytes).addBytes(-s.reservedBytes)
-	s.reservedBytes = 0
+	s.reservation.releaseBytes()
+	s.reservation = nil
 }
 
 func (st *stream) getReassemblyBudget(messageSize int) *budget {
@@ -173,9 +178,10 @@ func (st *stream) resumeSockets(now env.Instant) {
 			if !hasBudget || s.backlog.canPostponeRead(now) || !s.tryAdmitRead(now) {
 				return false
 			}
-			freeBytes -= max(expectedBytes, s.reservedBytes)
+			freeBytes -= max(expectedBytes, s.reservation.getGrantedSize())
 		}
 		s.isPaused, s.isResumed, s.lastActive = false, true, now
+		s.reservation.restartStallTimeout(now)
 		s.conn.SetReadPaused(false)
 		return true
 	})
@@ -213,6 +219,7 @@ func (s *socket) decodeInput(data []byte, acceptTime env.Instant, needsMore func
 			s.handleMessage(message, acceptTime)
 		}
 	}
+	s.reservation.recordProgress(s.decoder.Buffered(), s.lastActive)
 	return data
 }
 

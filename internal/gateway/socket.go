@@ -55,13 +55,13 @@ type socket struct {
 	backlog    *inputBacklog // or nil
 	// unreadAcceptTime, if set, is the acceptTime of the input that a pause has left in the kernel. It applies to one read.
 	unreadAcceptTime    env.Instant
-	inputBytes          int    // of uncommitted frames, and the backlog
-	frameCount          uint64 // data messages, as the client counts them
-	reservedBytes       int    // of the reassembly budget
-	reservedAt          env.Instant
-	rateDebtUntil       env.Instant // when the frames so far would have arrived at MaxFrameRate
+	inputBytes          int          // of uncommitted frames, and the backlog
+	frameCount          uint64       // data messages, as the client counts them
+	reservation         *reservation // of its partial message, or nil
+	rateDebtUntil       env.Instant  // when the frames so far would have arrived at MaxFrameRate
 	lastActive          env.Instant
 	isPaused, isResumed bool
+	isListedAsUploading bool // in worker.uploadingSockets
 	isPinged            bool
 	unsentFrameCount    int32
 
@@ -189,7 +189,7 @@ func (s *socket) checkLiveness(now env.Instant) {
 	case idleDuration >= timeout && s.isPinged:
 		s.appendCloseEvent(closure{code: protocol.CloseAbnormal, reason: closePeerTimeout.reason})
 		s.abortOutput(closePeerTimeout)
-	case s.reservedBytes > 0 && now.Sub(s.reservedAt) >= s.stream.worker.getMessageTimeout(s.decoder.Buffered()):
+	case s.reservation != nil && now.Sub(s.reservation.startTime) >= s.stream.worker.getMessageTimeout(s.decoder.Buffered()):
 		s.beginClose(closeMessageTimeout)
 	case idleDuration >= timeout/2 && !s.isPinged && s.state == socketOpen:
 		// The client gets half the timeout to answer, even if this process was paused.

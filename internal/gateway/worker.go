@@ -49,6 +49,8 @@ type worker struct {
 	permits       *permitIssuer
 
 	input, reassembly, largeMessages, output budget
+	// uploadingSockets have had a reservation since the last sweep.
+	uploadingSockets []*socket
 	// backlogBytes is the part of output that is in the buffers of blocked sockets.
 	backlogBytes     int
 	cachedChunkBytes int // of all blobLinks
@@ -178,6 +180,7 @@ func (w *worker) sweepSockets() {
 	for range (w.sockets.Len() + stepCount - 1) / stepCount {
 		w.sockets.getNextSocket().checkLiveness(now)
 	}
+	w.closeStalledUploads(now)
 	w.predialHosts(now)
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
