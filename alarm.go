@@ -20,14 +20,28 @@ type Alarm struct {
 // The alarm is stored: it wakes a room that has no sockets, and survives a restart
 // of the cluster. It is cleared in the turn that handles it, so each occurrence
 // commits once.
-func (o Object) SetAlarm(dueTime time.Time) error {
+func (o Object) SetAlarm(dueTime time.Time) error { return o.setAlarm(dueTime, false) }
+
+// SetCleanupAlarm is like [Object.SetAlarm], for an alarm that removes data which users have already deleted.
+// The command erase first waits until OnAlarm has returned without setting another cleanup alarm.
+func (o Object) SetCleanupAlarm(dueTime time.Time) error { return o.setAlarm(dueTime, true) }
+
+func (o Object) setAlarm(dueTime time.Time, isCleanup bool) error {
 	if err := o.checkHandle(); err != nil {
 		return err
 	}
 	if dueTime.IsZero() {
 		return errors.New("roomd: SetAlarm with a zero dueTime; use DeleteAlarm to cancel an alarm")
 	}
-	o.state.room.replaceAlarm(o.state.prefix, &o.state.record, max(1, dueTime.Add(time.Millisecond-1).UnixMilli()), 0)
+	r, record := o.state.room, &o.state.record
+	if wasCleanup := record.cleanupStartTime != 0; wasCleanup != isCleanup {
+		r.replaceAlarm(o.state.prefix, record, 0, 0) // The record must be written even if dueTime is unchanged.
+		record.cleanupStartTime = 0
+		if isCleanup {
+			record.cleanupStartTime = max(1, r.turn.getUnixMilli())
+		}
+	}
+	r.replaceAlarm(o.state.prefix, record, max(1, dueTime.Add(time.Millisecond-1).UnixMilli()), 0)
 	return nil
 }
 
@@ -45,6 +59,7 @@ func (o Object) DeleteAlarm() error {
 		return err
 	}
 	o.state.room.replaceAlarm(o.state.prefix, &o.state.record, 0, 0)
+	o.state.record.cleanupStartTime = 0
 	return nil
 }
 
@@ -73,7 +88,11 @@ func (r *room) runAlarm(due timer) error {
 		}
 		alarm := Alarm{RetryCount: record.alarmRetryCount}
 		r.replaceAlarm(due.subject, record, 0, 0)
-		return handler.OnAlarm(object, alarm)
+		err := handler.OnAlarm(object, alarm)
+		if record.alarmTime == 0 {
+			record.cleanupStartTime = 0 // A stored record without an alarm already lacks this field.
+		}
+		return err
 	})
 }
 

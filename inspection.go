@@ -3,6 +3,7 @@ package roomd
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -52,5 +53,12 @@ func (d *entryDecoder) decodeObjectEntry(key string, value []byte) (any, error) 
 	err := wire.Decode(value, &record)
 	d.objectPrefix = strings.TrimSuffix(key, objectRecordInfix)
 	d.pathsByPrefix[d.objectPrefix] = strings.TrimSuffix(d.pathsByPrefix[record.parentPrefix], "/") + "/" + record.name
-	return nil, err
+	if record.cleanupStartTime == 0 {
+		return nil, err
+	}
+	return app.StoredCleanup{
+		Object:    d.pathsByPrefix[d.objectPrefix],
+		StartTime: time.UnixMilli(record.cleanupStartTime),
+		DueTime:   time.UnixMilli(record.alarmTime),
+	}, err
 }

@@ -73,6 +73,8 @@ type objectRecord struct {
 	// alarmTime is in Unix milliseconds, or zero.
 	alarmTime       int64
 	alarmRetryCount int
+	// cleanupStartTime, in Unix milliseconds, is when the current series of cleanup alarms began, or zero.
+	cleanupStartTime int64
 }
 
 func (r *objectRecord) VisitFields(c *wire.Codec) {
@@ -84,6 +86,9 @@ func (r *objectRecord) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &r.creationEpoch)
 	wire.Int(c, &r.alarmTime)
 	wire.Int(c, &r.alarmRetryCount)
+	if r.alarmTime != 0 && c.HasMore() {
+		wire.Int(c, &r.cleanupStartTime)
+	}
 }
 
 type socketRecord struct {

@@ -15,7 +15,7 @@ runs of 16 KiB, and are parsed only on arrival and where a run is cut.
 
 - Join an item with the next if cutting one item would have produced the two. Yjs also requires that they are adjacent in
   the document. That is unnecessary, since a client splits the item again when it integrates whatever lies between.
-- Replace deleted content with its length. Deleted shared types stay, since other items name them as their parent.
+- Replace deleted content with its length. The figures below predate the removal of [deleted shared types](#deleted-content).
 
 Traces from github.com/josephg/editing-traces, sent one transaction at a time through a cluster, each ended with the right text:
 
@@ -42,6 +42,33 @@ For an update above one turn's limit, storing a prefix and asking for the rest w
 half of a transaction, and an editor binding deletes nodes that its schema rejects. Its records are hidden instead, until
 the last is written. If the instance is lost first, the author is asked again.
 
+## Deleted content
+
+Deleted text first stayed until the log was long enough for compaction. A later viewer received it, also after `erase`. Keeping deleted
+shared types was also wrong: replacing an array of 50 maps 500 times left 2 MB, where Yjs has 11 KB.
+
+A deletion now rewrites its block in its own turn, and bisects it, so blocks shrink to 2 KiB where a user keeps deleting. The contents
+of a deleted type can be in any block, so a sweep reads the whole document, at most once per second per MB.
+
+Of two concurrent `Y.Map.set` calls, every client deletes the loser, but none sends that deletion before its next handshake. The sweep
+therefore derives it. Map entries have no right origin, so the higher client ID wins among those with one origin, and no document order is needed.
+It derives nothing while an operation is missing, since clients may be unable to integrate the winner. The differential test checks both that
+Yjs reads the same values and that no loser keeps its content.
+
+`erase` did not know of a pending sweep. Waiting for any alarm would never end in a room with a periodic one, and a sweep in each deleting turn
+would read the document for every deleted paragraph. The object's record now says that its alarm is a cleanup, and when that series of alarms
+began. `erase` waits only for the series that it saw first, so later edits do not restart its wait.
+
+## Stalled uploads
+
+A gateway reserved a message's declared size, so 32 sockets that declared 65 MiB and stalled blocked other rooms' pastes for minutes.
+
+| Option | Result |
+|---|---|
+| Count only what has arrived (not built) | Partial messages can share out the budget and deadlock. |
+| Grant half of a loop's budget in doubling steps, and find stalled messages in the 10 s liveness scan | With 200 sockets stalled at 1.1 MiB, no paste arrived in 40 s. A room was charged whole sizes, so its stalled messages ended one at a time. |
+| Steps of an eighth, also for a room's budget, and a check of partial messages every 100 ms (chosen) | With 32 or 200 such sockets, pastes of 2 MiB took 0.1 to 0.4 s. |
+
 ## Stale clients
 
 To the protocol, a client from before a restore looks like one with offline edits.
@@ -53,13 +80,17 @@ To the protocol, a client from before a restore looks like one with offline edit
 | A marker with a fixed client ID, whose clock is the generation | Two markers merge into the higher, which can hide a stale copy. |
 | A marker with a random client ID, recognized by its clock (chosen) | Needs nothing to survive the deletion. The clock is a hash of the address, so a template from another document is accepted. |
 
+`GET` first omitted the marker, so its result could undo a deletion, and `Y.createDocFromSnapshot` threw on it. Every copy now has the
+marker. A restore keeps the old one in a retired form, because snapshots refer to it.
+
 ## Awareness and tokens
 
 y-websocket sends back every awareness state that it receives, so a prefix cannot select a client's own. The room learns
 the client ID in one turn, and then gives the gateway a pattern for it.
 
 Hocuspocus sends its token after the upgrade. Verifying it in the room would put keys on hosts, and let anybody wake any room.
-The gateway searches for the shape of a token instead of parsing a protocol. It reads past the first message, because
+The gateway first searched every message for the shape of a token, and took a signed URL in an awareness state for one. A binary
+message now counts only if it is the token message of Hocuspocus. The gateway reads past the first message, because
 Hocuspocus sends edits while an asynchronous token is pending. The cost: a y-websocket client with no token is refused only after 10 s.
 
 With 1,000 idle providers of both kinds in 250 documents, hosts ran no turn and one commit in 65 s, and no socket closed.

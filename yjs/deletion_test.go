@@ -72,6 +72,20 @@ func TestDeletedMapLosesItsEntriesInEveryBlock(t *testing.T) {
 	assert.Zero(t, strings.Count(w.readStorage(), "secret"))
 }
 
+func TestLoserOfConcurrentMapEntriesLeavesStorage(t *testing.T) {
+	w := newWorkspace(t, yjs.Options{}, 0)
+	for client, value := range []string{"secret", "winner"} {
+		data := append(lib0.AppendUints(nil, 1, 1, uint64(client), 0), "\x28\x01\x01m\x01k\x01\x77"...)
+		require.Equal(t, http.StatusNoContent, w.postUpdate(append(lib0.AppendBytes(data, value), 0)))
+	}
+	w.Crash()
+	w.AdvanceClock(10 * time.Second)
+	for _, content := range []string{w.readStorage(), string(fetchCopy(w.Room))} {
+		assert.NotContains(t, content, "secret")
+		assert.Contains(t, content, "winner")
+	}
+}
+
 func TestReplacedMapsDoNotAccumulate(t *testing.T) {
 	const mapCount, replacementCount = 50, 100
 	w := newWorkspace(t, yjs.Options{}, 0)

@@ -165,6 +165,7 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 }
 
 func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
+	d.store.ScheduleConflictSearch(changes, object.Now())
 	if err := d.publishChanges(object, author, changes); err != nil {
 		return err
 	}
@@ -198,7 +199,7 @@ func (d *document) scheduleStep(object roomd.Object) error {
 	if isScheduled := !alarmTime.IsZero() && !alarmTime.After(stepTime); isScheduled || err != nil {
 		return err
 	}
-	return object.SetAlarm(stepTime)
+	return object.SetCleanupAlarm(stepTime)
 }
 
 // OnAlarm runs one step of the upload, or else of compaction, or else of a sweep.

@@ -40,7 +40,7 @@ func (d *document) continueUpload(object roomd.Object) error {
 	if err != nil {
 		return err
 	}
-	return d.publishChanges(object, authorSocket, changes)
+	return d.finishAppend(object, authorSocket, changes)
 }
 
 // restartUpload asks the author to resend an update that was lost with the previous instance.

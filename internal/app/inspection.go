@@ -2,6 +2,7 @@ package app
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -13,7 +14,7 @@ type Inspector interface {
 
 // EntryDecoder interprets the stored entries of one room, which it must get in ascending order, from the first.
 type EntryDecoder interface {
-	// DecodeEntry returns a [StoredKey], a [StoredSocket], or nil for any other entry.
+	// DecodeEntry returns a [StoredKey], a [StoredSocket], a [StoredCleanup], or nil for any other entry.
 	DecodeEntry(entry protocol.Entry) (any, error)
 }
 
@@ -30,6 +31,19 @@ type StoredSocket struct {
 	Subject    string
 	Tags       []string
 	HasSession bool
+}
+
+// StoredCleanup is an unfinished series of alarms in which an object discards deleted data.
+type StoredCleanup struct {
+	// Object is the path of the object.
+	Object string
+	// StartTime identifies the series, and DueTime is that of its next alarm.
+	StartTime, DueTime time.Time
+}
+
+// IsSameCleanup reports whether both are states of one series.
+func (c StoredCleanup) IsSameCleanup(other StoredCleanup) bool {
+	return c.Object == other.Object && c.StartTime.Equal(other.StartTime)
 }
 
 // IsVisitKey reports whether a room can have key merely because clients have opened it and left:

@@ -158,7 +158,14 @@ func newEraseCommand(application app.Application) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		stores, err := callStores(c, func(client *backup.Client) ([]protocol.NodeID, error) { return client.EraseRoom(c.Context(), room) })
+		stores, err := callStores(c, func(client *backup.Client) ([]protocol.NodeID, error) {
+			if inspector, isInspector := application.(app.Inspector); isInspector {
+				if err := awaitCleanups(c, client, inspector, room); err != nil {
+					return nil, err
+				}
+			}
+			return client.EraseRoom(c.Context(), room)
+		})
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { createHmac, randomBytes, randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { HocuspocusProvider } from "@hocuspocus/provider";
@@ -319,4 +319,24 @@ test("a viewer's token gets a synced provider after concurrent writes to one key
   await waitUntil(() => provider.synced && !provider.hasUnsyncedChanges);
   provider.forceSync(); // repeats the handshake, as a reconnection does
   await waitUntil(() => !provider.hasUnsyncedChanges);
+});
+
+test("erase waits for the removal of a value that lost to a concurrent one", async () => {
+  const values = [randomBytes(64), randomBytes(64)];
+  for (const [index, value] of values.entries()) {
+    const doc = new Y.Doc();
+    doc.clientID = index;
+    doc.getMap("map").set("key", new Uint8Array(value));
+    await fetch(getHttpUrl("erased"), { method: "POST", body: Y.encodeStateAsUpdate(doc) });
+  }
+  await cluster.runAdmin("erase", "yjs/erased");
+  const contents = readdirSync(cluster.directory, { recursive: true }).filter((path) => path.includes("store-")).flatMap((path) => {
+    try {
+      return [readFileSync(join(cluster.directory, path))];
+    } catch (error) {
+      if (["EISDIR", "ENOENT"].includes(error.code)) return [];
+      throw error;
+    }
+  });
+  assert.deepEqual(values.map((value) => contents.some((content) => content.includes(value.subarray(24, 40)))), [false, true]);
 });

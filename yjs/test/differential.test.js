@@ -27,6 +27,14 @@ function listGarbage(update) {
   return structs.filter((struct) => struct instanceof Y.Item && isGarbage(struct)).map(({ id }) => id);
 }
 
+/** Returns the IDs of the map entries that have content in the update, although Yjs deletes them. */
+function listOverwrittenEntries(update) {
+  const doc = new Y.Doc({ gc: false });
+  Y.applyUpdate(doc, update);
+  const items = Y.decodeUpdate(update).structs.filter((struct) => struct instanceof Y.Item && !(struct.content instanceof Y.ContentDeleted));
+  return items.map(({ id }) => Y.getItem(doc.store, id)).filter((item) => item.parentSub && item.deleted).map(({ id }) => id);
+}
+
 test("Yjs reads the same values from their stored encodings", () => {
   let deep = [null, true, -7, 0.5, 0.1, 1e300, "é\"<\n", {}];
   for (let depth = 2; depth < 1000; depth += 2) deep = { key: [deep], depth };
@@ -62,6 +70,7 @@ for (const order of ["updates", "shuffledUpdates"]) {
           assert.deepEqual(describeUpdates(...known, result), expected, `${name} of seed ${seed}`);
         }
         for (const name of ["collected", "stored"]) assert.deepEqual(listGarbage(results[name]), [], `garbage in ${name} of seed ${seed}`);
+        assert.deepEqual(listOverwrittenEntries(results.stored), [], `overwritten entries of seed ${seed}`);
       }
     }
   });

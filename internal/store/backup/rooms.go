@@ -102,6 +102,9 @@ func (c *Client) ReadRoom(ctx context.Context, room protocol.RoomID, visit func(
 	return err
 }
 
+// ErrMissingRoom is wrapped by the error for a room that stores nothing.
+var ErrMissingRoom = errors.New("does not exist")
+
 func newMissingRoomError(room protocol.RoomID) error {
-	return fmt.Errorf("room %q does not exist", room)
+	return fmt.Errorf("room %q %w", room, ErrMissingRoom)
 }

@@ -42,6 +42,9 @@ func (s *Store) Read(storage roomd.Storage) (content update.Update, err error) {
 			return content, err
 		}
 		s.cache = contentCache{isLoaded: true, loadedSize: content.EstimateSize()}
+		if _, isScheduled := s.GetSweepTime(); !isScheduled && !s.keepDeleted && len(content.FindConflictLosers()) > 0 {
+			s.RequestSweep()
+		}
 	case len(s.cache.unmerged) > 0:
 		content = update.Merge(s.cache.content, update.Merge(s.cache.unmerged...).Compact(true))
 		s.cache.unmerged = nil

@@ -1,6 +1,7 @@
 package docstore
 
 import (
+	"errors"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -10,15 +11,24 @@ import (
 // sweepIntervalPerByte spaces the sweeps of a document by one second per MB, because each reads all of it.
 const sweepIntervalPerByte = time.Microsecond
 
+const (
+	// conflictSearchDelay lets one sweep cover many changes of maps, of which few conflict.
+	conflictSearchDelay = 5 * time.Second
+	// maxLoserCount bounds the deletions that one step appends.
+	maxLoserCount = 1 << 16
+)
+
 // sweep removes the garbage that compaction cannot recognize within one block: the items of deleted
-// shared types, with their map keys. Its first step searches the whole document, and each further
-// one rewrites some of the blocks that have garbage.
+// shared types, with their map keys, and the values that lost to a concurrent one. Its first step
+// searches the whole document, and each further one rewrites some of the blocks that have garbage.
 //
 // None of this state is stored. Garbage stays garbage, so an interrupted sweep can start again.
 type sweep struct {
 	isRequested   bool
 	nextStartTime time.Time
-	garbage       update.Garbage
+	// conflictSearchTime, unless zero, is when a sweep is due even if none is requested.
+	conflictSearchTime time.Time
+	garbage            update.Garbage
 	// remaining has one deletion for each range of garbage whose block has yet to be rewritten.
 	remaining update.Update
 }
@@ -26,12 +36,22 @@ type sweep struct {
 // RequestSweep makes a sweep due, unless keepDeleted is set.
 func (s *Store) RequestSweep() { s.sweep.isRequested = !s.keepDeleted }
 
+// ScheduleConflictSearch follows the storing of u. It makes a later sweep due if u sets a map key.
+func (s *Store) ScheduleConflictSearch(u update.Update, now time.Time) {
+	if !s.keepDeleted && s.sweep.conflictSearchTime.IsZero() && u.HasMapEntry() {
+		s.sweep.conflictSearchTime = now.Add(max(conflictSearchDelay, s.sweep.nextStartTime.Sub(now)))
+	}
+}
+
 // GetSweepTime reports whether Sweep has work, and from when. That time may be in the past.
 func (s *Store) GetSweepTime() (dueTime time.Time, hasWork bool) {
 	if !s.sweep.remaining.IsEmpty() {
 		return time.Time{}, true
 	}
-	return s.sweep.nextStartTime, s.sweep.isRequested
+	if s.sweep.isRequested {
+		return s.sweep.nextStartTime, true
+	}
+	return s.sweep.conflictSearchTime, !s.sweep.conflictSearchTime.IsZero()
 }
 
 // Sweep runs one step, if one is due. It must not run during an upload, or while compaction is due.
@@ -51,8 +71,13 @@ func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	garbage := content.FindGarbage()
+	losers, err := s.deleteConflictLosers(storage, content)
+	if err != nil {
+		return err
+	}
+	garbage := update.Merge(content, losers).FindGarbage()
 	s.sweep = sweep{
+		isRequested:   len(losers.Deletions) == maxLoserCount,
 		nextStartTime: now.Add(time.Duration(content.EstimateSize()) * sweepIntervalPerByte),
 		garbage:       garbage,
 		remaining:     update.Update{Deletions: garbage.ListRanges()},
@@ -62,6 +87,21 @@ func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
 		return s.Compact(storage)
 	}
 	return s.sweepBlocks(storage)
+}
+
+// deleteConflictLosers stores and returns the deletions that clients derive from content without sending them.
+func (s *Store) deleteConflictLosers(storage roomd.Storage, content update.Update) (update.Update, error) {
+	ranges := content.FindConflictLosers()
+	losers := update.Update{Deletions: ranges[:min(len(ranges), maxLoserCount)]}
+	if losers.IsEmpty() {
+		return losers, nil
+	}
+	if err := s.AdmitRanges(storage, losers); errors.Is(err, roomd.ErrLimitExceeded) {
+		return update.Update{}, nil // The document takes no further deletion from anyone.
+	} else if err != nil {
+		return losers, err
+	}
+	return losers, s.Append(storage, losers)
 }
 
 func (s *Store) sweepBlocks(storage roomd.Storage) error {

@@ -50,6 +50,7 @@ func handleRequest(r request) response {
 				parts[j] = part.Compact(false)
 			}
 			compacted = update.Merge(parts...)
+			compacted = update.Merge(compacted, update.Update{Deletions: compacted.FindConflictLosers()})
 			compacted = compacted.RemoveGarbage(compacted.FindGarbage())
 		}
 	}
