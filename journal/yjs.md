@@ -66,8 +66,9 @@ A gateway reserved a message's declared size, so 32 sockets that declared 65 MiB
 | Option | Result |
 |---|---|
 | Count only what has arrived (not built) | Partial messages can share out the budget and deadlock. |
-| Grant half of a loop's budget in doubling steps, and find stalled messages in the 10 s liveness scan | With 200 sockets stalled at 1.1 MiB, no paste arrived in 40 s. A room was charged whole sizes, so its stalled messages ended one at a time. |
-| Steps of an eighth, also for a room's budget, and a check of partial messages every 100 ms (chosen) | With 32 or 200 such sockets, pastes of 2 MiB took 0.1 to 0.4 s. |
+| Grant half of a loop's budget in doubling steps, and find stalled messages in the 10 s liveness scan | With 200 sockets stalled at 1.1 MiB, no paste arrived in 40 s. |
+| Steps of an eighth, also for a room's budget, and a check of partial messages every 100 ms | With 32 or 200 such sockets, pastes of 2 MiB took 0.1 to 0.4 s. With 600, none arrived in 40 s: one whole reservation filled the first half, so every later message also took its whole size, and they ended one at a time. |
+| Also count only partial grants against that half (chosen) | With 600, which exceed the whole budget, pastes took 3.3 s for 64 KiB and 8.3 to 8.8 s for 2 MiB. |
 
 ## Stale clients
 

@@ -6,6 +6,8 @@ import "github.com/mabrook-studio/roomd/internal/env"
 type budget struct {
 	used, limit int
 	parent      *budget
+	// partialGrantBytes is the part of used that is held by reservations of less than their whole size.
+	partialGrantBytes int
 	// refusalTime is when checkFreeBytes last found this limit reached.
 	refusalTime env.Instant
 }

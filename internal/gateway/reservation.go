@@ -17,7 +17,7 @@ const (
 //
 // A message that has reserved its whole size can always end, so such messages cannot deadlock.
 // But a client declares a size at no cost, and a few that then stall would exhaust a budget.
-// The first half of each budget is therefore granted in small steps, as bytes arrive. A message
+// Up to half of each budget is therefore granted in small steps, as bytes arrive. A message
 // that needs memory beyond that half takes its whole size at once. If it does so from the loop's
 // budget, it also does from its room's, so that it cannot wait for a message that waits for it.
 type reservation struct {
@@ -51,21 +51,30 @@ func (b *budget) reserveBytes(size, receivedSize int, now env.Instant) *reservat
 func (r *reservation) extendGrant(receivedSize int) {
 	loopBudget := r.budget.getRoot()
 	nextSize := r.chooseGrant(loopBudget, r.grantedSize, receivedSize+max(receivedSize/8, maxReadSize))
-	loopBudget.used += nextSize - r.grantedSize
-	r.grantedSize = nextSize
+	r.replaceGrant(loopBudget, &r.grantedSize, nextSize)
 	if r.budget != loopBudget && r.roomSize < r.size {
-		nextSize = r.chooseGrant(r.budget, r.roomSize, nextSize)
-		r.budget.used += nextSize - r.roomSize
-		r.roomSize = nextSize
+		r.replaceGrant(r.budget, &r.roomSize, r.chooseGrant(r.budget, r.roomSize, nextSize))
 	}
 }
 
 // chooseGrant returns how much of b the message should hold instead of heldSize.
 func (r *reservation) chooseGrant(b *budget, heldSize, neededSize int) int {
-	if b.used+neededSize-heldSize > b.limit/2 {
+	if b.partialGrantBytes+neededSize-heldSize > b.limit/2 {
 		return r.size
 	}
 	return min(neededSize, r.size)
+}
+
+// replaceGrant makes b count nextSize instead of *heldSize, which it updates.
+func (r *reservation) replaceGrant(b *budget, heldSize *int, nextSize int) {
+	b.used += nextSize - *heldSize
+	if *heldSize < r.size {
+		b.partialGrantBytes -= *heldSize
+	}
+	if nextSize < r.size {
+		b.partialGrantBytes += nextSize
+	}
+	*heldSize = nextSize
 }
 
 // tryContinue reports whether more of the message may be read, after receivedSize bytes.
@@ -121,8 +130,8 @@ func (r *reservation) releaseBytes() {
 	if r == nil {
 		return
 	}
-	r.budget.used -= r.roomSize
-	r.budget.getRoot().addBytes(-r.grantedSize)
+	r.replaceGrant(r.budget, &r.roomSize, 0)
+	r.replaceGrant(r.budget.getRoot(), &r.grantedSize, 0)
 }
 
 // setReservation replaces the socket's reservation with next.

@@ -42,6 +42,18 @@ func TestStalledUploadsBeyondTheBudgetEndTogether(t *testing.T) {
 	}
 }
 
+func TestWholeReservationDoesNotEndGrantsInSteps(t *testing.T) {
+	const messageSize = 65 << 20
+	b := &budget{limit: 85 << 20}
+	whole := b.tryReserve(messageSize, 50<<20, 0)
+	partial := b.tryReserve(messageSize, 1<<20, 0)
+	assert.Equal(t, messageSize, whole.getGrantedSize())
+	assert.Less(t, partial.getGrantedSize(), 2<<20)
+	whole.releaseBytes()
+	partial.releaseBytes()
+	assert.Equal(t, budget{limit: b.limit}, *b)
+}
+
 func TestStalledUploadsHoldOnlyWhatTheySentAndDoNotDeadlock(t *testing.T) {
 	const stalledCount = 8
 	for _, sizes := range []struct{ message, sent int }{{90_000, 2_000}, {largeMessageSize, 110_000}} {
