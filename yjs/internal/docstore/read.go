@@ -42,8 +42,10 @@ func (s *Store) Read(storage roomd.Storage) (content update.Update, err error) {
 			return content, err
 		}
 		s.cache = contentCache{isLoaded: true, loadedSize: content.EstimateSize()}
-		if _, isScheduled := s.GetSweepTime(); !isScheduled && !s.keepDeleted && len(content.FindConflictLosers()) > 0 {
-			s.RequestSweep()
+		if _, isScheduled := s.GetSweepTime(); !isScheduled && !s.keepDeleted {
+			losers, isUndecided := content.FindConflictLosers()
+			s.sweep.isRequested = len(losers) > 0
+			s.sweep.hasUndecidedConflict = isUndecided
 		}
 	case len(s.cache.unmerged) > 0:
 		content = update.Merge(s.cache.content, update.Merge(s.cache.unmerged...).Compact(true))

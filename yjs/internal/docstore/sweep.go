@@ -28,7 +28,9 @@ type sweep struct {
 	nextStartTime time.Time
 	// conflictSearchTime, unless zero, is when a sweep is due even if none is requested.
 	conflictSearchTime time.Time
-	garbage            update.Garbage
+	// hasUndecidedConflict is set if the last search lacked an operation, which any update may supply.
+	hasUndecidedConflict bool
+	garbage              update.Garbage
 	// remaining has one deletion for each range of garbage whose block has yet to be rewritten.
 	remaining update.Update
 }
@@ -36,9 +38,9 @@ type sweep struct {
 // RequestSweep makes a sweep due, unless keepDeleted is set.
 func (s *Store) RequestSweep() { s.sweep.isRequested = !s.keepDeleted }
 
-// ScheduleConflictSearch follows the storing of u. It makes a later sweep due if u sets a map key.
+// ScheduleConflictSearch follows the storing of u. It makes a later sweep due if u can cause or decide a conflict.
 func (s *Store) ScheduleConflictSearch(u update.Update, now time.Time) {
-	if !s.keepDeleted && s.sweep.conflictSearchTime.IsZero() && u.HasMapEntry() {
+	if !s.keepDeleted && s.sweep.conflictSearchTime.IsZero() && (s.sweep.hasUndecidedConflict || u.HasMapEntry()) {
 		s.sweep.conflictSearchTime = now.Add(max(conflictSearchDelay, s.sweep.nextStartTime.Sub(now)))
 	}
 }
@@ -71,16 +73,18 @@ func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	losers, err := s.deleteConflictLosers(storage, content)
+	loserRanges, isUndecided := content.FindConflictLosers()
+	losers, err := s.deleteConflictLosers(storage, loserRanges)
 	if err != nil {
 		return err
 	}
 	garbage := update.Merge(content, losers).FindGarbage()
 	s.sweep = sweep{
-		isRequested:   len(losers.Deletions) == maxLoserCount,
-		nextStartTime: now.Add(time.Duration(content.EstimateSize()) * sweepIntervalPerByte),
-		garbage:       garbage,
-		remaining:     update.Update{Deletions: garbage.ListRanges()},
+		hasUndecidedConflict: isUndecided,
+		isRequested:          len(losers.Deletions) == maxLoserCount,
+		nextStartTime:        now.Add(time.Duration(content.EstimateSize()) * sweepIntervalPerByte),
+		garbage:              garbage,
+		remaining:            update.Update{Deletions: garbage.ListRanges()},
 	}
 	if hasLog := s.position > 0; hasLog && !garbage.IsEmpty() {
 		s.makeCompactionDue() // The garbage in the log must reach the blocks first.
@@ -89,9 +93,8 @@ func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
 	return s.sweepBlocks(storage)
 }
 
-// deleteConflictLosers stores and returns the deletions that clients derive from content without sending them.
-func (s *Store) deleteConflictLosers(storage roomd.Storage, content update.Update) (update.Update, error) {
-	ranges := content.FindConflictLosers()
+// deleteConflictLosers stores and returns the deletion of the first maxLoserCount of ranges.
+func (s *Store) deleteConflictLosers(storage roomd.Storage, ranges []update.Range) (update.Update, error) {
 	losers := update.Update{Deletions: ranges[:min(len(ranges), maxLoserCount)]}
 	if losers.IsEmpty() {
 		return losers, nil

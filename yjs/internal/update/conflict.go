@@ -26,10 +26,9 @@ func (u Update) HasMapEntry() bool {
 // map key, and are not among its deletions. Each client deletes them itself, and sends no update for that.
 //
 // Yjs orders the entries of one position by client ID, each followed by those that replaced it,
-// and retains only the last (Item.integrate). The result is empty while the document lacks an
-// operation that another needs, because clients may then be unable to integrate the winner.
-func (u Update) FindConflictLosers() []Range {
-	var losers []Range
+// and retains only the last (Item.integrate). While the document lacks an operation that another
+// needs, clients may be unable to integrate the winner. It then reports only that a conflict isUndecided.
+func (u Update) FindConflictLosers() (losers []Range, isUndecided bool) {
 	for _, entries := range u.groupMapEntries() {
 		winner := slices.MaxFunc(entries, func(a, b Range) int { return a.compare(b.ID) })
 		for _, entry := range entries {
@@ -39,11 +38,11 @@ func (u Update) FindConflictLosers() []Range {
 		}
 	}
 	if len(losers) == 0 || !u.isComplete() {
-		return nil
+		return nil, len(losers) > 0
 	}
 	losers = mergeRanges(losers)
 	losers = mergeRanges(append(losers, u.findDependents(losers)...))
-	return slices.DeleteFunc(losers, func(loser Range) bool { return containsRange(u.Deletions, loser) })
+	return slices.DeleteFunc(losers, func(loser Range) bool { return containsRange(u.Deletions, loser) }), false
 }
 
 // groupMapEntries returns nil if an entry has a right origin, which would change the order. Yjs writes none.

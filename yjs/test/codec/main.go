@@ -50,7 +50,8 @@ func handleRequest(r request) response {
 				parts[j] = part.Compact(false)
 			}
 			compacted = update.Merge(parts...)
-			compacted = update.Merge(compacted, update.Update{Deletions: compacted.FindConflictLosers()})
+			losers, _ := compacted.FindConflictLosers()
+			compacted = update.Merge(compacted, update.Update{Deletions: losers})
 			compacted = compacted.RemoveGarbage(compacted.FindGarbage())
 		}
 	}
