@@ -50,6 +50,17 @@ shared types was also wrong: replacing an array of 50 maps 500 times left 2 MB, 
 A deletion now rewrites its block in its own turn, and bisects it, so blocks shrink to 2 KiB where a user keeps deleting. The contents
 of a deleted type can be in any block, so a sweep reads the whole document, at most once per second per MB.
 
+That has a cost. These are three alternating runs in `roomtest`, on a busy machine:
+
+| Benchmark | aa4d36d | With prompt removal |
+|---|---|---|
+| `Typing`, no deletions | 7.2-8.2 µs | 7.7-9.3 µs |
+| `Typing`, 20% deletions | 9.1-9.7 µs | 18.4-21.2 µs |
+| `Typing`, 50% deletions | 6.4-6.7 µs | 14.9-16.9 µs |
+| `ReadAfterChange`, 200,000 items | 1.4-1.6 ms | 38-47 ms |
+
+The first read after any change searches every item for garbage. An incremental search has not been tried.
+
 Of two concurrent `Y.Map.set` calls, every client deletes the loser, but none sends that deletion before its next handshake. The sweep
 therefore derives it. Map entries have no right origin, so the higher client ID wins among those with one origin, and no document order is needed.
 It derives nothing while an operation is missing, since clients may be unable to integrate the winner. The differential test checks both that
