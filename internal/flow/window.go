@@ -13,6 +13,8 @@ const (
 	quantumBytes = 8 * batchOverheadBytes
 	// minWindowBytes is what remains if the latency has another cause than a queue, such as slow disks.
 	minWindowBytes = 4 * quantumBytes
+	// burstBytes is the unused share that a sender can save, so that a few edits in a row need not wait for a round.
+	burstBytes = 2 * batchOverheadBytes
 )
 
 // Window bounds the queues that many senders share, and divides their capacity by weighted fair
@@ -98,7 +100,10 @@ func (w *Window[T]) GrantBatch(now env.Instant) (sender T, isGranted bool) {
 // RecordBatch accounts for bytes that the sender of share has sent.
 func (w *Window[T]) RecordBatch(share *Share[T], byteCount int, now env.Instant) Batch {
 	cost := float64(byteCount + batchOverheadBytes)
-	share.usedBytes = max(share.usedBytes, w.fairBytes) + cost
+	if share.usedBytes == 0 {
+		share.usedBytes = w.fairBytes // A new sender has saved nothing.
+	}
+	share.usedBytes = max(share.usedBytes, w.fairBytes-burstBytes) + cost
 	if share.state == shareGranted || w.isUncontended() {
 		w.fairBytes += cost / float64(len(w.waiting)+1)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -12,11 +13,11 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
 )
 
-// runMassWake limits the route from sender to receiver, and requires that no promise is violated.
+// runMassWake limits the routes to receiver from the machines whose names begin with sender, and requires that no promise is violated.
 // Half of the rooms move, and all hibernate. The generator's final reads then wake them, 128 at a time
 // per loop. Each reply is its socket's first frame from the new owner, so the handoff deadline applies.
 func runMassWake(t *testing.T, classes string, loopCount int, sender, receiver string, bytesPerSecond int) *loadgen.Result {
-	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 2, gatewayCount: 1, idleTimeout: 100 * time.Millisecond, hasNoDiskFaults: true})
+	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 1, hostCount: 2, gatewayCount: 1, idleTimeout: 100 * time.Millisecond, hasNoDiskFaults: true})
 	c.world.Network.Tap = nil
 	process := c.world.NewProcess("clients")
 	var loops []env.Loop
@@ -29,7 +30,11 @@ func runMassWake(t *testing.T, classes string, loopCount int, sender, receiver s
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
 	generator.BeginLoad(0)
 	c.cluster.findMachine("host-0").restartGracefully()
-	c.world.Network.SetRouteBandwidth(sender, receiver, simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+	for _, m := range c.cluster.machines {
+		if strings.HasPrefix(m.name, sender) {
+			c.world.Network.SetRouteBandwidth(m.name, receiver, simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+		}
+	}
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
 	result := generator.GetResult()
 	require.NoError(t, result.Report.Err())
@@ -61,7 +66,7 @@ func TestMassWakeAfterADrainClosesNoSocket(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runMassWake(t, test.classes, test.loopCount, "store-0", "host-1", 16<<20)
+			result := runMassWake(t, test.classes, test.loopCount, "store", "host-1", 16<<20)
 			require.Empty(t, result.Closes)
 			require.Zero(t, result.UnauditedRoomCount)
 		})

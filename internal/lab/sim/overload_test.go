@@ -148,7 +148,6 @@ func TestOverloadedRoomsAnswerOrCloseInTime(t *testing.T) {
 	t.Parallel()
 	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: 2, hasNoDiskFaults: true, disablesRelaying: true})
 	c.world.Network.Tap, c.world.Network.WindowSize = nil, 64<<10
-	c.world.Network.DisablesShortReads = true // a gateway infers arrival times from its reads
 	generator := c.startLoad("", "{duration: 30s, classes: [{rooms: 6, sockets: 5, edit_rate: 3600, rank_offset: 2, edit_size: 128, cpu: {edit: 8ms}}]}")
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
 	generator.BeginLoad(0)
@@ -156,4 +155,24 @@ func TestOverloadedRoomsAnswerOrCloseInTime(t *testing.T) {
 	result := generator.GetResult()
 	require.NoError(t, result.Report.Err())
 	require.NotEmpty(t, result.Closes)
+}
+
+// The rates are those of one link of bench/workloads/overload.yaml.
+func TestSteadyRoomsInOverload(t *testing.T) {
+	t.Parallel()
+	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: 1, hasNoDiskFaults: true})
+	c.world.Network.Tap, c.world.Network.DisablesShortReads = nil, true
+	generator := c.startLoad("", "{warmup: 1s, duration: 12s, classes: [{name: busy, rooms: 160, sockets: 3, edit_rate: 15000, edit_size: 128}, {name: steady, rooms: 160, sockets: 3, edit_rate: 100, edit_size: 128}]}")
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
+	c.world.Network.SetRouteBandwidth("host-0", "store-0", simenv.Bandwidth{BytesPerSecond: 2 << 20})
+	c.world.RunFor(3 * time.Second)
+	editCount := generator.GetProgress().EditCount
+	c.world.RunFor(6 * time.Second)
+	goodput := (generator.GetProgress().EditCount - editCount) / 6
+	require.True(t, c.world.RunUntil(2*time.Minute, generator.IsDone))
+	result := generator.GetResult()
+	steady := result.Classes[1].Deliveries
+	t.Logf("goodput=%d p50=%v p99=%v closes=%v violation=%v", goodput, steady.GetQuantile(0.5), steady.GetQuantile(0.99), result.Closes, result.Report.Err() != nil)
+	require.Less(t, steady.GetQuantile(0.99), 250*time.Millisecond)
 }
