@@ -1,56 +1,49 @@
 package store
 
 import (
-	"github.com/gammazero/deque"
-
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
 	// maxConcurrentLoads bounds the share of the disk and the processors that loads take from commits.
 	maxConcurrentLoads = 8
-	// maxQueuedLoads bounds each of the two queues.
+	// maxQueuedLoads bounds the waiting loads of each priority.
 	maxQueuedLoads = 8192
-	// backgroundLoadPeriod gives background loads one start in this many while both queues have requests.
-	backgroundLoadPeriod = 8
 	// maxReplyBacklog is the number of unsent bytes at which a client gets no further page.
 	maxReplyBacklog = 16 << 20
 )
 
 // loader reads the pages of all shards.
 type loader struct {
-	store                  *Store
-	foreground, background deque.Deque[request]
-	runningCount           int
-	startCount             int
+	store *Store
+	queue admission.Queue[request]
 }
 
 func (l *loader) enqueueLoad(r request) {
-	queue := &l.foreground
+	priority := admission.Wake
 	if r.isBackground {
-		queue = &l.background
+		priority = admission.Background
 	}
-	if queue.Len() >= maxQueuedLoads {
+	if l.queue.CountWaitingAt(priority) >= maxQueuedLoads {
 		l.store.sendStatus(r, protocol.StatusBusy)
 		return
 	}
-	queue.PushBack(r)
+	l.queue.Enqueue(&admission.Ticket[request]{Work: r, Priority: priority, Cost: 1}, l.store.loop.Now())
 	l.startLoads()
 }
 
 func (l *loader) startLoads() {
-	for l.runningCount < maxConcurrentLoads && l.foreground.Len()+l.background.Len() > 0 {
-		l.startCount++
-		if l.foreground.Len() == 0 || l.background.Len() > 0 && l.startCount%backgroundLoadPeriod == 0 {
-			l.startLoad(l.background.PopFront())
-		} else {
-			l.startLoad(l.foreground.PopFront())
-		}
+	l.queue.Limit = maxConcurrentLoads
+	now := l.store.loop.Now()
+	for ticket := l.queue.AdmitNext(now); ticket != nil; ticket = l.queue.AdmitNext(now) {
+		l.startLoad(ticket)
 	}
 }
 
-// startLoad checks the condition again, because the room may have moved while r was queued.
-func (l *loader) startLoad(r request) {
+// startLoad checks the condition again, because the room may have moved while the request was queued.
+func (l *loader) startLoad(ticket *admission.Ticket[request]) {
+	r := ticket.Work
 	s := l.store
 	var status protocol.Status
 	switch {
@@ -62,10 +55,10 @@ func (l *loader) startLoad(r request) {
 		status = s.checkLocally(r, r.read).Status
 	}
 	if status != protocol.StatusOK {
+		l.queue.Release(ticket)
 		s.sendStatus(r, status)
 		return
 	}
-	l.runningCount++
 	startTime := s.loop.Now()
 	s.rooms.Load(r.shard, r.room, r.read.Range, func(page protocol.Page, err error) {
 		result := protocol.Result{Page: page}
@@ -74,7 +67,7 @@ func (l *loader) startLoad(r request) {
 		}
 		s.sendResult(r, result)
 		s.metrics.loadDuration.Observe(s.loop.Now().Sub(startTime).Seconds())
-		l.runningCount--
+		l.queue.Release(ticket)
 		l.startLoads()
 	})
 }

@@ -160,6 +160,9 @@ func (q *Queue[T]) CountWaiting() (count int) {
 	return count
 }
 
+// CountWaitingAt is like CountWaiting for one priority.
+func (q *Queue[T]) CountWaitingAt(priority Priority) int { return q.waiting[priority].Len() }
+
 // GetAdmittedCost returns the part of Limit that is in use.
 func (q *Queue[T]) GetAdmittedCost() int { return q.admittedCost }
 
