@@ -251,6 +251,26 @@ The findings came from reading the code. The scenarios also passed before the fi
 Without the [revocation of inherited tokens](restart-evidence.md), 2,000 seeds in which two of three or five voters return to old copies in turn lost no write.
 With the rule of all controllers removed as well, 42 of 300 failed.
 
+## Sixth check: stalled hosts and the handoff limit
+
+A sixth model wrote a new recorder and checker; its verdicts are model-labelled. It allows 2.1 s for a pause across a change of epoch,
+unless the epoch message preceded it, and 10.1 s for any frame. A stopped gateway's sockets are exempt, and only the second limit applies
+without a quorum of stores. It rejects all 6 corrupted records.
+
+Each of 14 scenarios has 14 nodes and 120 clients, half with `roomd.v1`, which make about 400 edits/s in 30 moving rooms. The faults are kills,
+pauses, deploys, old and empty disks, repeated stops of 0.4 s, and held or capped connections to a host or a store. Two scenarios upgrade
+from aa4d36d in the changelog's order, and kill an old or an upgraded host midway.
+
+The only run, at **54334b2**, took 155 s and had 208,000 acknowledgments. P1 to P6 held. The longest handoff paused for 1.90 s. The upgrades
+closed sockets only with 1012, and paused for at most 0.43 s. `bench/moves.sh` had no violation and no close in `deploy` and `hot-room-move`.
+Two scenarios failed the promise that sockets stay open beside a slow host, and `flood` failed too.
+
+| | Finding | Outcome |
+|---|---|---|
+| 27 | **A host whose inbound links were capped at 3 to 25 KB/s was evicted only after 1.8 to 5.5 s, and 23 sockets closed** with `handoff timeout`. Its links to stores and controllers had no cap. The machine's load average reached 111, but the recorder stalled for at most 62 ms. | Not diagnosed |
+| 28 | **The eviction of a slow host closed 11 sockets** with `lost output`. They were probably still reading their snapshots from it. | Not fixed |
+| 29 | **Under `flood`, an open socket got no frame for 14.5 s.** The run had 8 CPUs instead of 32, and its generator stalled. | Not diagnosed |
+
 ## Not checked
 
 The independent checker does not cover power loss, clock steps, client TLS and tokens, alarms and tasks, HTTP requests
