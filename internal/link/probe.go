@@ -27,9 +27,6 @@ func (l *Link) getTimeoutExtension() time.Duration {
 	return min(l.prober.SmoothedRoundTrip, maxTimeoutExtension)
 }
 
-// GetRoundTrip returns the latest round trip between the two nodes' loops, or zero before the first one.
-func (l *Link) GetRoundTrip() time.Duration { return l.prober.LatestRoundTrip }
-
 // GetQueueDelay returns by how much the latest round trip exceeded the shortest one.
 func (l *Link) GetQueueDelay() time.Duration { return l.prober.LatestRoundTrip - l.prober.MinRoundTrip }
 
