@@ -20,7 +20,7 @@ In return, stores need no controller after a power loss.
 
 ## The rules
 
-1. After each sync, a store writes the end of its log to shared memory. A process whose disk does not continue that log begins a new lineage, without evidence.
+1. At its start and after each sync, a store writes the end of its log to shared memory. A process whose disk does not continue that log begins a new lineage, without evidence.
 2. Each peer's process issues a token, and replaces it before it answers another lineage. A replica records tokens only while it has all that it ever acknowledged.
 3. A replica has proof if it and the **verified** voters whose tokens it holds form a quorum of the configuration on its disk and of the newest reported one, which is at most one version later.
 4. One controller must have run since the tokens were recorded, and know of no later forced recovery.
@@ -49,6 +49,10 @@ A similar rule had been deleted earlier, because 4,600 random seeds passed witho
 
 **Writing the model found the word "verified" in rule 3.** A removed replica returns on an old disk and issues a token. It has forgotten the configurations
 under which a copy of A then runs, and confirms the original. `TestUnverifiedPeerConfirmsNoDisk` shows that on the production nodes.
+
+**Reading found "at its start" in rule 1.** The model writes a batch and its mark in one step. A process that is killed between them leaves a disk one batch
+ahead of its mark, and a crash loop added one per start. That disk then passed for an earlier copy which had since acknowledged other batches with the same numbers.
+Now a disk is at most one batch ahead, and a process acknowledges nothing in its first.
 
 **What failed.** The first model let the write take any position in the history and kept tokens that no process would read. It needed 15.5 million states to reach the fault
 of the notices. It also reported a false fault, because it let a longer log of another lineage match a memory.

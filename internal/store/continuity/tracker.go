@@ -65,6 +65,10 @@ func Open(memory Memory, diskMark protocol.LogMark, session uint64, witnesses []
 	}
 	if t.startError != nil {
 		t.record = &record{memory: memory, logger: logger, mark: protocol.LogMark{Lineage: t.drawToken()}}
+	} else {
+		// A killed process can leave one batch that it has not recorded. If those accumulated,
+		// the disk could reach the mark of an earlier copy that has since written other batches.
+		t.record.mark.Sequence = diskMark.Sequence
 	}
 	sessions := t.record.sessions
 	t.record.sessions = append(sessions[max(len(sessions)+1-maxSessionCount, 0):], session)

@@ -53,6 +53,20 @@ func TestMemoryVouchesOnlyForTheWholeLog(t *testing.T) {
 	}
 }
 
+// Two processes are killed after writing a batch and before recording it. A copy of the
+// disk from before those batches then acknowledges other content under the same numbers.
+func TestUnrecordedBatchesDoNotStandInForThoseOfACopy(t *testing.T) {
+	memory, peer := &Buffer{}, startProcess(nil, protocol.LogMark{})
+	copied := startProcess(memory, protocol.LogMark{}).serveWith(peer, 7)
+	original := copied
+	original.Sequence++
+	startProcess(memory, original)
+	original.Sequence++
+
+	startProcess(memory, copied).serveWith(peer, original.Sequence)
+	require.False(t, startProcess(memory, original).isConfirmedBy(peer))
+}
+
 func TestRunWithOtherMemoryInvalidatesTheToken(t *testing.T) {
 	memory, peer := &Buffer{}, startProcess(nil, protocol.LogMark{})
 	mark := startProcess(memory, protocol.LogMark{}).serveWith(peer, 7)
