@@ -63,6 +63,9 @@ func (q *Queue[T]) AdmitNext(now env.Instant) *Ticket[T] {
 		q.admissionCount++
 		ticket.admissionTime = now
 		ticket.setState(Admitted, &q.admitted)
+		if len(peers) < len(ticket.Peers) {
+			q.unparkTickets(ticket.Peers...) // a probe takes no slot of its other peers
+		}
 		return ticket
 	}
 	return nil
