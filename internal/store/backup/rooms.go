@@ -86,17 +86,18 @@ func getPrefixEnd(prefix protocol.RoomID) protocol.RoomID { return prefix + "\xf
 
 // ReadRoom passes the parts of one snapshot of room to visit. If the store fails, it starts again at Index 0.
 func (c *Client) ReadRoom(ctx context.Context, room protocol.RoomID, visit func(*protocol.RoomPart) error) error {
-	hasKeys := false
+	// A room that is pruned between two snapshots has no last part.
+	isComplete := false
 	err := c.readShard(ctx, c.newRoomRequest(room), func(reply *protocol.ExportReply) error {
 		for _, part := range reply.Parts {
-			hasKeys = len(part.Page.Entries) > 0
+			isComplete = len(part.Page.Entries) > 0 && !part.Page.More
 			if err := visit(&part); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if err == nil && !hasKeys {
+	if err == nil && !isComplete {
 		return newMissingRoomError(room)
 	}
 	return err
