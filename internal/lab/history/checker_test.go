@@ -103,6 +103,8 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{"handoff timeout is late", sent + "wait 3s; close 1 code=1013 detail=handoff_timeout", "P5 long-handoff"},
 		{"edit precedes the end of the handoff", sent + "handoff-end 1 epoch=2; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
 		{"close is late for an edit that precedes the end", sent + "handoff-end 1 epoch=2; wait 3s; close 1 code=1013", "P5 long-handoff"},
+		{"old owner's update follows the end", acknowledged + "put 2 id=2 key=b value=8; handoff-end 2 epoch=2; update 2 key=a value=7 version=1;" +
+			"wait 3s; ack 2 id=2 version=2 epoch=2", "P5 long-handoff"},
 		{"update was due before the end", acknowledged + "handoff-end 2 epoch=2; wait 3s; update 2 key=a value=7 version=1", "P5 long-handoff"},
 		{"handoff has ended only for another socket", sentAfterHandoff + "ack 1 id=1 version=1 epoch=2; wait 3s; close 2 code=1013", "P5 long-handoff"},
 		{"edit meets the next handoff", sentAfterHandoff + "wait 3s; ack 1 id=1 version=1 epoch=3", "P5 long-handoff"},

@@ -55,11 +55,12 @@ func (s *socket) observeHandoffEnd(record *Record) {
 }
 
 // findSettledEpoch returns the highest epoch whose handoff had provably ended for s at
-// waitStart, which must not precede s.last. A later message excuses no wait that was in progress.
+// waitStart, which must not precede s.last. A later message excuses no wait that was in progress,
+// and neither does one that a frame of an earlier epoch has followed, because the replay had not ended.
 func (s *socket) findSettledEpoch(waitStart time.Duration) protocol.Epoch {
 	epoch := s.last.Epoch
 	for _, end := range s.handoffEnds {
-		if end.time < waitStart {
+		if s.last.Time <= end.time && end.time < waitStart {
 			epoch = max(epoch, end.epoch)
 		}
 	}
