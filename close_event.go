@@ -12,10 +12,29 @@ import (
 // A socket's record is deleted when it closes, and a closeRecord holds its tags and attachment until
 // OnClose has run. That record is queued in the turn, or stored as a timer if a later turn must handle it.
 
+// maxBlockedObjects bounds the attempts at one event, each of which finds one more object for blockedCloses.
+const maxBlockedObjects = 8
+
+// blockedCloses has the prefixes of the objects whose close events a transaction postpones, because they
+// needed a migration that failed. At maxBlockedObjects it contains every object.
+type blockedCloses []string
+
+func (b blockedCloses) containsObject(prefix string) bool {
+	return len(b) >= maxBlockedObjects || slices.Contains(b, prefix)
+}
+
 // runCloseHandlers drains the queue of close events, which the handlers may extend.
 func (r *room) runCloseHandlers() error {
+	outerPrefix := r.turn.closingPrefix // not empty if a close handler has called Delete
+	defer func() { r.turn.closingPrefix = outerPrefix }()
 	for len(r.turn.pendingCloses) > 0 {
 		closed := r.turn.pendingCloses[0]
+		if r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
+			r.turn.pendingCloses = r.turn.pendingCloses[1:]
+			r.storeClose(closed, r.turn.getMigrationRetryTime())
+			continue
+		}
+		r.turn.closingPrefix = closed.socket.objectPrefix
 		// The event stays queued while its object is migrated, so that Migrate converts its socket.
 		if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
 			return err
@@ -95,6 +114,17 @@ func (r *room) requeueCloseHandlers(objectPrefix string) {
 	for key, closed := range r.scanStoredCloses(objectPrefix) {
 		r.deleteTimer(parseTimerKey(key))
 		r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+	}
+}
+
+// discardBlockedCloses deletes the close events that the transaction has postponed in a subtree that it deletes.
+func (o *objectState) discardBlockedCloses() {
+	r := o.room
+	if len(r.turn.blockedCloses) == 0 {
+		return
+	}
+	for key := range r.scanStoredCloses(o.prefix) {
+		r.deleteTimer(parseTimerKey(key))
 	}
 }
 

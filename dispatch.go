@@ -21,12 +21,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	r.hasCommittedOutput = false
 	err := event.Failure
 	if err == nil {
-		err = r.runTransaction(event, effects, func() error {
-			if err := r.dispatchEvent(event); err != nil {
-				return err
-			}
-			return r.runCloseHandlers()
-		})
+		err = r.dispatchInTransaction(event, effects)
 	} else {
 		r.discardDecodedState()
 	}
@@ -42,6 +37,28 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	// A stream's sockets close one per turn, until a turn finds none.
 	effects.Repeat = event.Kind == app.EventStreamEnd && r.hasCommittedOutput
 	return r.loadError
+}
+
+// dispatchInTransaction handles event, and the close events that it causes. If one of those needs a child that cannot be
+// migrated, the transaction runs again and postpones that close. A faulty child thus cannot keep its
+// parent from closing a socket or deleting a subtree. The rollback has undone what Migrate did to other objects.
+func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) error {
+	var blocked blockedCloses
+	for {
+		err := r.runTransaction(event, effects, func() error {
+			r.turn.blockedCloses = blocked
+			if err := r.dispatchEvent(event); err != nil {
+				return err
+			}
+			return r.runCloseHandlers()
+		})
+		failure, isMigration := errors.AsType[*migrationError](err)
+		if !isMigration || failure.isRoot || failure.closingPrefix == "" {
+			return err
+		}
+		r.reportFailure(err, effects)
+		blocked = append(blocked, failure.closingPrefix)
+	}
 }
 
 func (r *room) dispatchEvent(event *app.Event) error {

@@ -1,8 +1,10 @@
 package roomd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -14,16 +16,22 @@ import (
 //   - The room's schema rises only in a turn that commits an object under the new one.
 //   - A client is told of the failure and can repeat its event. Nobody can repeat a close, an alarm or
 //     the result of a task, so those stay stored, and are tried again after migrationRetryDelay.
+//   - A close handler that needs a child does not fail the event that closed its socket. See dispatchInTransaction.
 const migrationRetryDelay = time.Minute
 
-// migrationError is the failure of a turn in which object could not be migrated.
+var errMigrationInterrupted = errors.New("an earlier attempt at this turn timed out or ended its process after it began a migration of this type")
+
+// migrationError is the failure of a turn in which the object at path could not be migrated.
 type migrationError struct {
-	object *objectState
-	cause  error
+	path   string
+	isRoot bool
+	// closingPrefix is the prefix of the object whose close event needed the migration, or empty.
+	closingPrefix string
+	cause         error
 }
 
 func (e *migrationError) Error() string {
-	return fmt.Sprintf("roomd: migrate object %q: %v", e.object.path, e.cause)
+	return fmt.Sprintf("roomd: migrate object %q: %v", e.path, e.cause)
 }
 
 func (e *migrationError) Unwrap() error { return e.cause }
@@ -33,7 +41,9 @@ func (o *objectState) migrateSchema() error {
 	if o.record.schema == o.room.definition.Schema {
 		return nil
 	}
-	return o.room.callOrFailTurn(o.runMigration, func(cause error) error { return &migrationError{o, cause} })
+	return o.room.callOrFailTurn(o.runMigration, func(cause error) error {
+		return &migrationError{path: o.path, isRoot: o.parent == nil, closingPrefix: o.room.turn.closingPrefix, cause: cause}
+	})
 }
 
 func (o *objectState) runMigration() error {
@@ -50,13 +60,35 @@ func (o *objectState) runMigration() error {
 	if o.definition.Migrate == nil {
 		return nil
 	}
+	if o.parent != nil {
+		if slices.Contains(r.turn.failedMigrations, o.definition.Name) {
+			return errMigrationInterrupted
+		}
+		if r.config.OnChildMigration != nil {
+			r.config.OnChildMigration(o.definition.Name)
+		}
+	}
 	r.turn.migrationDepth++
 	defer func() { r.turn.migrationDepth-- }()
 	handle := o.newHandle()
 	if err := o.definition.Migrate(handle, storedSchema); err != nil {
 		return err
 	}
-	return handle.checkHandle()
+	return cmp.Or(handle.checkHandle(), r.turn.checkSize())
+}
+
+// migrationSizeError is the failure of a turn above MaxTurnSize, most of whose effects came from migrations.
+// Its handler may succeed once a smaller turn has committed those.
+type migrationSizeError struct{ error }
+
+func (e migrationSizeError) Unwrap() error { return e.error }
+
+// attributeSizeFailure returns err, the turn's result, as a migrationSizeError if it is one.
+func (t *turn) attributeSizeFailure(err error) error {
+	if err != nil && t.size > MaxTurnSize && t.migrationSize > t.size/2 {
+		return migrationSizeError{err}
+	}
+	return err
 }
 
 // assignSchema gives record the current schema, which a host needs once the turn has committed.
@@ -68,7 +100,7 @@ func (r *room) assignSchema(record *objectRecord) {
 // isRootMigrationFailure reports whether cause would fail any other turn of the room too.
 func isRootMigrationFailure(cause error) bool {
 	failure, isMigration := errors.AsType[*migrationError](cause)
-	return isMigration && failure.object.prefix == rootPrefix
+	return isMigration && failure.isRoot
 }
 
 // isBlockedByMigration reports whether a migration, and not the handler, may have made
@@ -76,9 +108,10 @@ func isRootMigrationFailure(cause error) bool {
 func (r *room) isBlockedByMigration(event *app.Event, cause error, prefix string) bool {
 	if event.Failure == nil {
 		_, isMigration := errors.AsType[*migrationError](cause)
-		return isMigration
+		_, isMigrationSize := errors.AsType[migrationSizeError](cause)
+		return isMigration || isMigrationSize
 	}
-	// The turn timed out or ended its process, and left no record of how far it got.
+	// The turn timed out or ended its process before any child's migration, so possibly in that of the root.
 	var record objectRecord
 	return r.readRecord(prefix+objectRecordInfix, &record) && record.schema != r.definition.Schema
 }

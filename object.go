@@ -88,8 +88,9 @@ func (o Object) Abort() error {
 // discards the results of their tasks. Deleting the root deletes the room.
 //
 // It first closes their sockets with code 1000 and runs the pending
-// [Handler.OnClose] calls. The cost does not depend on the amount of stored data. An
-// object that is later created under the same name shares nothing with this one.
+// [Handler.OnClose] calls, except those that need a child whose [Type.Migrate] fails.
+// The cost does not depend on the amount of stored data. An object that is later
+// created under the same name shares nothing with this one.
 func (o Object) Delete() error {
 	if err := o.checkHandle(); err != nil {
 		return err
@@ -108,6 +109,7 @@ func (o Object) Delete() error {
 	if _, exists := r.cache.Get(object.prefix + objectRecordInfix); !exists {
 		return nil
 	}
+	object.discardBlockedCloses()
 	if loaded := r.objects[object.prefix]; loaded != nil {
 		loaded.unloadSubtree()
 	}

@@ -42,6 +42,13 @@ type turn struct {
 	size           int
 	// pendingCloses holds the sockets that were closed and whose OnClose has yet to run.
 	pendingCloses []*closeRecord
+	// closingPrefix is the prefix of the object whose close event is being handled, or empty.
+	closingPrefix string
+	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.
+	blockedCloses    blockedCloses
+	failedMigrations []string
+	// migrationSize is the part of size that calls of Migrate added.
+	migrationSize int
 	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.
 	migrationDepth int
 	closingSockets map[string]*socketState
@@ -70,7 +77,12 @@ func (t *turn) recordWrite(key string, valueSize int) {
 	}
 }
 
-func (t *turn) addEffectSize(dataSize int) { t.size += effectOverhead + dataSize }
+func (t *turn) addEffectSize(dataSize int) {
+	t.size += effectOverhead + dataSize
+	if t.migrationDepth > 0 {
+		t.migrationSize += effectOverhead + dataSize
+	}
+}
 
 func (t *turn) checkSize() error { return checkLimit("turn size", t.size, MaxTurnSize) }
 
@@ -94,10 +106,11 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
 	r.turn.instant = event.Instant
 	r.turn.eventSeq = event.Seq
+	r.turn.failedMigrations = event.FailedMigrations
 	r.turn.timersChanged = event.Kind == app.EventAlarm
 
 	r.activeTurn.Store(r.turn.number)
-	err := r.runProtected(body)
+	err := r.turn.attributeSizeFailure(r.runProtected(body))
 	r.activeTurn.Store(0)
 
 	if failure := r.turn.failure; failure != nil && !errors.Is(err, failure) {

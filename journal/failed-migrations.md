@@ -17,5 +17,15 @@ The rejected options were reasoned, not built.
 | How does `OnClose` get a migrated attachment? | `Migrate` also sees the sockets that await `OnClose`. | Migrating before the socket's record is deleted: it misses a close that was stored under the old schema, and a child's socket that its parent closes. Restoring those records during `Migrate`: thousands of them count against the turn size. |
 | What if a parent recovers a child's panic? | A deferred call fails the turn, and the panic continues. | Converting the panic to an error: a failed load also unwinds the turn by a panic. |
 
-A turn that times out or ends its process leaves no record of whether `Migrate` or the handler was at fault. Its event is kept if
-the object is unmigrated, so a handler that always hangs on such an object is tried once per minute until another turn migrates it.
+## A child's migration in its parent's turn
+
+At first, the event of a turn that timed out was kept only if its own object was unmigrated. That missed a migrated parent whose `OnClose`
+or `OnAlarm` calls `GetChild`. `Delete` also failed for as long as a descendant with a socket or a stored close could not be migrated.
+The rejected options were again reasoned, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Was a migration at fault? | A turn tells its host before it runs a child's `Migrate`, also from a child process. After a timeout or a crash, the event runs again and that type's `Migrate` fails at once, so one path handles errors, panics, timeouts and crashes. | Keeping the event if any object is unmigrated: a dormant child would keep a hanging alarm alive for months. Failing one object per attempt: a hundred children would take a hundred timeouts. |
+| How does `Delete` get past the child? | The whole turn is rolled back and runs again without that object's closes. After eight objects it postpones all closes. | Never migrating what is deleted: a healthy child would lose its `OnClose` after every deploy. A savepoint: `Migrate` may have changed its parent's instance. |
+
+A handler that always hangs after a migration cannot be told from a slow migration. Its event is tried once per minute until another turn migrates that object.

@@ -37,8 +37,11 @@ type RoomConfig struct {
 	// reflects all earlier turns, because the host commits them first, and none of
 	// the current turn. The cache may therefore drop anything between turns. An
 	// error means that the activation has ended; RunTurn must return it.
-	Load   func(protocol.KeyRange) (protocol.Page, error)
-	Logger *slog.Logger
+	Load func(protocol.KeyRange) (protocol.Page, error)
+	// OnChildMigration, unless it is nil, is called by a turn before it runs the Migrate
+	// function of a child's type. See [Event.RecordInterruption].
+	OnChildMigration func(typeName string)
+	Logger           *slog.Logger
 }
 
 // Room is the in-memory state of a room: object instances and cached keys. All of
@@ -124,9 +127,25 @@ type Event struct {
 	// error, without running application code. The host sets it for an event that
 	// timed out or that crashed the process of an isolated room.
 	Failure error
+	// FailedMigrations names the child types whose Migrate function fails in this turn without running.
+	FailedMigrations []string
 	// IsStorageFull makes the turn fail if [NeedsSpace] is true for its writes. The
 	// sender is refused, and an event without a sender is postponed.
 	IsStorageFull bool
+}
+
+// RecordInterruption prepares the next attempt at an event whose turn timed out or ended its process.
+// migratedType is the last argument of [RoomConfig.OnChildMigration] in that turn, or empty.
+//
+// If the turn began a migration, the event runs again as if that Migrate had returned an error, so the
+// room keeps or completes the event as it does after such an error. Each further attempt adds a type
+// to FailedMigrations, which bounds their number. Any other turn fails with cause.
+func (e *Event) RecordInterruption(cause error, migratedType string) {
+	if migratedType == "" {
+		e.Failure = cause
+	} else {
+		e.FailedMigrations = append(slices.Clip(e.FailedMigrations), migratedType)
+	}
 }
 
 // NewDeparture returns the event that must follow an OutputClearPresence, if any, for a socket with the value last.

@@ -144,11 +144,11 @@ func (h *Host) storeBlob(payload *protocol.Blob) *protocol.Blob {
 
 // FailTurn implements [executor.Owner]. The turns before that of queue[index]
 // had no effect yet, so they run again, on a new instance.
-func (r *room) FailTurn(index int, cause error) {
+func (r *room) FailTurn(index int, cause error, migratedType string) {
 	h, a := r.host, r.activity
 	h.logger.Error("a turn timed out; abandoning its goroutine", "room", r.id, "turn_timeout", h.config.TurnTimeout)
 	h.metrics.turnTimeouts.Inc()
-	a.queue.events[index].Failure = cause
+	a.queue.events[index].RecordInterruption(cause, migratedType)
 	a.executor = nil
 	r.discardInstance()
 	r.runTurns()

@@ -29,8 +29,8 @@ type Owner interface {
 	// FinishBatch ends a batch that computed for duration. Some events may not have been consumed.
 	FinishBatch(duration time.Duration)
 	// FailTurn ends a batch whose turn has timed out. index counts from the first event that was not consumed.
-	// cause is nil if that event must run again without a failure.
-	FailTurn(index int, cause error)
+	// cause and migratedType are for [app.Event.RecordInterruption]. cause is nil if that event must run again without a failure.
+	FailTurn(index int, cause error, migratedType string)
 }
 
 // Executor runs one batch. Its methods must be called on the loop.
@@ -53,6 +53,8 @@ type Executor struct {
 	currentTurn   atomic.Int32 // 1 + the index in events of the running turn, or zero
 	isInterrupted atomic.Bool
 	isRepeating   atomic.Bool // the running turn's event has had another in this batch
+	// migratedType is the child type whose migration the running turn began last, or nil.
+	migratedType atomic.Pointer[string]
 }
 
 // batch is the input and output of an executor.
@@ -146,6 +148,9 @@ func (e *Executor) runBatch() {
 	defer e.currentTurn.Store(0)
 	for e.consumedCount < len(e.events) {
 		event := &e.events[e.consumedCount]
+		if e.migratedType.Load() != nil {
+			e.migratedType.Store(nil)
+		}
 		e.currentTurn.Store(int32(e.consumedCount) + 1)
 		if err := e.instance.RunTurn(event, &e.effects); err != nil {
 			return // only a canceled batch has errors

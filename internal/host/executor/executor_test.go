@@ -27,10 +27,12 @@ type fixture struct {
 	repeatCount                  int // of the next event
 	isIsolated                   bool
 	failures                     []error
+	onChildMigration             func(string)
+	migratedTypes                []string
 }
 
 func (f *fixture) NewRoom(config app.RoomConfig) app.Room {
-	f.load = config.Load
+	f.load, f.onChildMigration = config.Load, config.OnChildMigration
 	return f
 }
 
@@ -43,7 +45,10 @@ func (f *fixture) RunTurn(_ *app.Event, effects *app.Effects) error {
 func (f *fixture) ApplyEffects(_ *app.Effects, eventCount int) { f.consumedCount += eventCount }
 func (f *fixture) FinishBatch(time.Duration)                   { f.finishedCount++ }
 func (*fixture) RequestLoad(protocol.KeyRange)                 {}
-func (f *fixture) FailTurn(_ int, cause error)                 { f.failures = append(f.failures, cause) }
+
+func (f *fixture) FailTurn(_ int, cause error, migratedType string) {
+	f.failures, f.migratedTypes = append(f.failures, cause), append(f.migratedTypes, migratedType)
+}
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{world: simenv.NewWorld(1)}
@@ -141,4 +146,22 @@ func TestTimeoutOfARepeatedEventFailsOnlyItsOwnTurn(t *testing.T) {
 	require.Equal(t, []error{nil}, f.failures)
 	f.runBatch(1)
 	require.ErrorContains(t, f.failures[1], "turn timeout")
+}
+
+func TestTimeoutNamesOnlyAMigrationOfItsOwnTurn(t *testing.T) {
+	for migratingTurn, expectedType := range []string{"", "child"} {
+		f := newFixture(t)
+		turnIndex := 0
+		f.runTurn = func() error {
+			if turnIndex == migratingTurn {
+				f.onChildMigration("child")
+			}
+			if turnIndex++; turnIndex == 2 {
+				f.pool.CheckTimeouts(time.Second)
+			}
+			return nil
+		}
+		f.runBatch(2)
+		require.Equal(t, []string{expectedType}, f.migratedTypes)
+	}
 }

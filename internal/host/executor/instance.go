@@ -30,10 +30,11 @@ type Instance struct {
 	virtualTime                        time.Duration
 }
 
-// NewInstance sets config.Load, and returns a new room of application.
+// NewInstance sets the callbacks of config, and returns a new room of application.
 func NewInstance(application app.Application, config app.RoomConfig) *Instance {
 	instance := &Instance{RoomID: config.ID}
 	config.Load = func(keys protocol.KeyRange) (protocol.Page, error) { return instance.executor.loadPage(keys) }
+	config.OnChildMigration = func(typeName string) { instance.executor.migratedType.Store(&typeName) }
 	instance.Room = application.NewRoom(config)
 	return instance
 }

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -129,7 +130,7 @@ func (p *Pool) abandonTurn(e *Executor, index int) {
 		if e.isRepeating.Load() {
 			cause = nil // It would fail the event's first turn. The room is now isolated, so each turn gets its own batch.
 		}
-		owner.FailTurn(index-e.collectedCount, cause)
+		owner.FailTurn(index-e.collectedCount, cause, *cmp.Or(e.migratedType.Load(), new("")))
 	}
 }
 

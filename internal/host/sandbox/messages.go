@@ -21,7 +21,7 @@ type TurnRequest struct {
 	EvictsIdle bool
 }
 
-// ResumeRequest answers [TurnReply.LoadRange].
+// ResumeRequest answers [TurnReply.LoadRange] with a page, or [TurnReply.MigratedType] without one.
 type ResumeRequest struct {
 	Instance uint64
 	Page     protocol.Page
@@ -32,9 +32,10 @@ type TaskRequest struct {
 	Instance, TaskID uint64
 }
 
-// TurnReply has either the range that the turn waits for, or the turn's [app.Effects].
+// TurnReply has the range that the turn waits for, the child type that it is about to migrate, or the turn's [app.Effects].
 type TurnReply struct {
-	LoadRange *protocol.KeyRange
+	LoadRange    *protocol.KeyRange
+	MigratedType string
 
 	Writes         []protocol.Write
 	LazyWriteCount int

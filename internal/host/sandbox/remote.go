@@ -18,6 +18,8 @@ type remoteInstance struct {
 	taskCount     int
 	needsEviction bool
 	blobs         blobDecoder
+	// migratedType is the child type whose migration the latest turn began last, or empty.
+	migratedType string
 	// isComputing says that the process runs a turn of this instance, and does not wait for a page.
 	isComputing atomic.Bool
 }
@@ -36,14 +38,15 @@ func (i *remoteInstance) openInstance(config app.RoomConfig) error {
 	return nil
 }
 
-// runTurn returns errProcessEnded or an error of load, and then leaves effects unchanged.
-func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, load func(protocol.KeyRange) (protocol.Page, error)) error {
+// runTurn returns errProcessEnded or an error of config.Load, and then leaves effects unchanged.
+func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config *app.RoomConfig) error {
 	request := TurnRequest{Instance: i.id, Event: *event, EvictsIdle: i.needsEviction}
 	if result, ok := event.TaskResult.(remoteResult); ok {
 		request.Event.TaskResult = result.taskID
 		i.taskCount--
 	}
 	i.needsEviction = false
+	i.migratedType = ""
 	i.pool.recordUse(i.process, useTurn)
 	defer func() {
 		if i.taskCount > 0 {
@@ -54,9 +57,14 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, load fu
 	}()
 
 	reply, err := i.callTurnMethod("RunTurn", &request)
-	for err == nil && reply.LoadRange != nil {
+	for err == nil && (reply.LoadRange != nil || reply.MigratedType != "") {
 		var page protocol.Page
-		if page, err = load(*reply.LoadRange); err == nil {
+		if reply.LoadRange != nil {
+			page, err = config.Load(*reply.LoadRange)
+		} else if i.migratedType = reply.MigratedType; config.OnChildMigration != nil {
+			config.OnChildMigration(i.migratedType)
+		}
+		if err == nil {
 			reply, err = i.callTurnMethod("ResumeTurn", &ResumeRequest{Instance: i.id, Page: page})
 		}
 	}

@@ -69,19 +69,20 @@ func (r *room) isLostResult(event *app.Event) bool {
 
 // runIsolatedTurn repeats the turn if its process ends. The event fails only if it then also ends a
 // process that has run nothing else, so a task, another room or an operator's signal fails no event.
-func (r *room) runIsolatedTurn(event *app.Event, effects *app.Effects) error {
-	failure := event.Failure
+func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error {
+	event := new(*original)
 	isRetry := false
-	for failure == nil && !r.isLostResult(event) {
+	for event.Failure == nil && !r.isLostResult(event) {
 		isNew := r.remote == nil
 		if isNew {
+			r.needsOwnProcess = r.needsOwnProcess || len(event.FailedMigrations) > 0
 			if err := r.openRemote(); err != nil {
 				return err
 			}
 		}
 		remote := r.remote
 		wasRunning := !remote.process.hasEnded() || remote.taskCount > 0
-		if err := remote.runTurn(event, effects, r.config.Load); !errors.Is(err, errProcessEnded) {
+		if err := remote.runTurn(event, effects, &r.config); !errors.Is(err, errProcessEnded) {
 			return err
 		}
 		crash := remote.process.waitForEnd()
@@ -91,13 +92,13 @@ func (r *room) runIsolatedTurn(event *app.Event, effects *app.Effects) error {
 		case remote.process.owner == "":
 			r.needsOwnProcess = crash.Room == r.config.ID || crash.Room == "" && wasRunning
 		case isNew && isRetry:
-			failure = errors.New("the room's process ended: " + crash.Cause)
+			event.RecordInterruption(errors.New("the room's process ended: "+crash.Cause), remote.migratedType)
 		default:
 			r.needsOwnProcess = true
 		}
 		isRetry = isRetry || wasRunning && crash.Cause != ""
 	}
-	if failure != nil {
+	if event.Failure != nil {
 		r.needsOwnProcess = true
 		r.closeRemote()
 	}
@@ -105,9 +106,7 @@ func (r *room) runIsolatedTurn(event *app.Event, effects *app.Effects) error {
 		return nil
 	}
 	defer r.discardInstances() // the cache would miss the writes of the next process
-	failed := *event
-	failed.Failure = failure
-	return r.Room.RunTurn(&failed, effects)
+	return r.Room.RunTurn(event, effects)
 }
 
 // openRemote sets r.remote. It fails only if the room is closed.

@@ -47,7 +47,7 @@ var (
 			}
 			return nil, errSentinel
 		}},
-	}))
+	}, newParentType(1)))
 )
 
 func must[T any](value T, err error) T {

@@ -78,7 +78,7 @@ type servedInstance struct {
 	app.Room
 	context context.Context
 	cancel  context.CancelFunc
-	// The goroutine of a turn sends one reply per request, and receives a page after each LoadRange.
+	// The goroutine of a turn sends one reply per request, and receives a page after each LoadRange or MigratedType.
 	replies chan TurnReply
 	pages   chan protocol.Page
 	blobs   blobEncoder
@@ -98,7 +98,9 @@ func (s *server) useInstance(id uint64, use func(*servedInstance)) error {
 func (s *server) Open(request *OpenRequest, _ *struct{}) error {
 	instance := &servedInstance{replies: make(chan TurnReply, 1), pages: make(chan protocol.Page, 1)}
 	instance.context, instance.cancel = context.WithCancel(context.Background())
-	instance.Room = s.application.NewRoom(app.RoomConfig{ID: request.Room, Epoch: request.Epoch, Load: instance.loadPage, Logger: s.logger})
+	instance.Room = s.application.NewRoom(app.RoomConfig{
+		ID: request.Room, Epoch: request.Epoch, Load: instance.loadPage, OnChildMigration: instance.reportMigration, Logger: s.logger,
+	})
 	s.instances.Store(request.Instance, instance)
 	return nil
 }
@@ -156,7 +158,20 @@ func (i *servedInstance) runTurn(request *TurnRequest) {
 }
 
 func (i *servedInstance) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
-	i.replies <- TurnReply{LoadRange: &keys}
+	return i.suspendTurn(TurnReply{LoadRange: &keys})
+}
+
+// reportMigration waits until the host knows of the migration, which may end this process.
+func (i *servedInstance) reportMigration(typeName string) {
+	_, _ = i.suspendTurn(TurnReply{MigratedType: typeName}) // after Close, the host ignores the turn
+}
+
+// suspendTurn sends reply, and waits for ResumeTurn.
+func (i *servedInstance) suspendTurn(reply TurnReply) (protocol.Page, error) {
+	select {
+	case i.replies <- reply:
+	case <-i.context.Done():
+	}
 	select {
 	case page := <-i.pages:
 		return page, nil
