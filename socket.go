@@ -45,7 +45,7 @@ func (s Socket) Subject() string { return s.state.record.subject }
 // therefore acknowledges the writes that preceded it.
 //
 // A frame above 128 KiB is streamed from the host's memory at the client's pace. If
-// the host crashes meanwhile, the socket closes with code 1013, unless it has received nothing.
+// the host crashes meanwhile, the socket closes with code 1013, unless [Handler.OnOpen] can be repeated.
 func (s Socket) Send(frame Frame) error {
 	if err := cmp.Or(s.checkOpen(), frame.validate("frame size", MaxSendSize)); err != nil {
 		return err

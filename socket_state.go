@@ -121,7 +121,7 @@ func (r *room) handleOpen(event *app.Event) error {
 		return output.Kind == protocol.OutputSend && output.Socket == accept.Socket
 	}
 	if !r.turn.hasSharedWrite && !socket.isClosed && slices.ContainsFunc(r.turn.outputs, isReply) {
-		r.turn.outputs[acceptIndex].MarkRepeatable(len(r.turn.outputs) - acceptIndex - 1)
+		r.turn.outputs[acceptIndex].MarkRepeatable(len(r.turn.outputs)-acceptIndex-1, object.definition.OpenSendsSnapshot)
 	}
 	return err
 }

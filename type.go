@@ -40,6 +40,11 @@ type Type struct {
 	// a crash of the host or a move at that moment can skip. It may be nil.
 	Departure func(last Frame) (Frame, error)
 
+	// OpenSendsSnapshot declares that the frames which [Handler.OnOpen] sends to its socket make all earlier
+	// broadcasts obsolete, as a copy of the current state does. A socket that joins a busy room then stays
+	// open if the host fails. Leave it unset if a client needs every broadcast, as in a message queue.
+	OpenSendsSnapshot bool
+
 	// The remaining fields apply to a whole room, and are set only on a root type.
 
 	// ChildTypes lists the types of the room's children, at any depth.
@@ -98,6 +103,7 @@ type Handler interface {
 	// to the socket are not logged. If a crash then loses them, the socket closes with
 	// code 1006 and opens again under a new ID, which its client does not notice. If the
 	// room has sent it any other frame meanwhile, the client is closed with code 1013 instead.
+	// With [Type.OpenSendsSnapshot], broadcasts do not count as such frames.
 	OnOpen(object Object, socket Socket, request *Request) error
 
 	// OnFrame handles a WebSocket message. A socket's frames arrive in order, and

@@ -20,6 +20,8 @@ var Type = &roomd.Type{
 	New:        newBoard,
 	ChildTypes: []*roomd.Type{{Name: documentTypeName, New: newDocument}},
 	DevPage:    web.Files,
+
+	OpenSendsSnapshot: true,
 }
 
 const documentTypeName = "document"

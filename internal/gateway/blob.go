@@ -40,6 +40,8 @@ type blobRead struct {
 	// isUrgent says that a handoff deadline is running, so the read precedes the other unsent ones.
 	// Among urgent reads the newest goes first, so that a blob which has begun also finishes.
 	isUrgent bool
+	// retainsData says that complete keeps data, which otherwise can alias the loop's read buffer.
+	retainsData bool
 	// complete gets no data if the blob is lost.
 	complete func(data []byte)
 }
@@ -115,7 +117,11 @@ func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
 		l.Fail(errors.New("the host sent a blob chunk that was not requested"))
 		return
 	}
-	read, data := b.reads.PopFront(), b.resolveChunk(chunk)
+	read := b.reads.PopFront()
+	data, isCached := b.resolveChunk(chunk)
+	if read.retainsData && !isCached {
+		data = bytes.Clone(data)
+	}
 	b.sendRead(maxBlobReads - 1)
 	if uint64(len(data)) > read.message.Length {
 		data = nil
@@ -124,9 +130,9 @@ func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
 }
 
 // resolveChunk returns the bytes of chunk, which it stores in its slot or takes from there.
-func (b *blobLink) resolveChunk(chunk *protocol.BlobData) []byte {
+func (b *blobLink) resolveChunk(chunk *protocol.BlobData) (data []byte, isCached bool) {
 	if chunk.Slot == 0 || chunk.Slot > protocol.BlobSlotCount {
-		return chunk.Data
+		return chunk.Data, false
 	}
 	if len(chunk.Data) > 0 {
 		if b.cachedChunks == nil {
@@ -135,7 +141,7 @@ func (b *blobLink) resolveChunk(chunk *protocol.BlobData) []byte {
 		b.worker.cachedChunkBytes += len(chunk.Data) - len(b.cachedChunks[chunk.Slot])
 		b.cachedChunks[chunk.Slot] = bytes.Clone(chunk.Data)
 	}
-	return b.cachedChunks[chunk.Slot]
+	return b.cachedChunks[chunk.Slot], true
 }
 
 func (b *blobLink) clearCacheIfIdle() {
@@ -159,32 +165,46 @@ func (b *blobLink) OnClose(_ *link.Link, err error) {
 	b.clearCache()
 	for b.reads.Len() > 0 {
 		if read := b.reads.PopFront(); errors.Is(err, link.ErrReplaced) {
-			b.worker.queueBlobRead(newBlobRead(read.blob, read.message.Offset, read.complete))
+			read.message.CacheGeneration = 0
+			b.worker.queueBlobRead(read)
 		} else {
 			read.complete(nil)
 		}
 	}
 }
 
-func (s *socket) writeBlobChunk(data []byte) {
-	if !s.isReadingBlob { // its output was discarded
-		return
+// finishBlobRead ends the socket's read, and reports whether data is a chunk that the socket still needs.
+func (s *socket) finishBlobRead(data []byte) bool {
+	if !s.isReadingBlob { // Its output was discarded.
+		return false
 	}
 	if len(data) == 0 {
 		s.handleLostPayload()
+		return false
+	}
+	s.isReadingBlob = false
+	return true
+}
+
+func (s *socket) writeBlobChunk(data []byte) {
+	if !s.finishBlobRead(data) {
 		return
 	}
-	s.finalizeOpen()
-	w, u := s.stream.worker, s.firstUnicast
-	isFinal := uint64(s.fragmentOffset+len(data)) == u.blob.Size
+	w := s.stream.worker
 	w.writeBuffer = w.writeBuffer[:0]
-	s.appendFragment(&u.frame, data, isFinal)
+	s.appendBlobFragment(data)
 	s.writeBuffer()
-	s.isReadingBlob = false
+	s.markDirty()
+}
+
+// appendBlobFragment appends the next bytes of the blob in firstUnicast to the write buffer.
+func (s *socket) appendBlobFragment(fragment []byte) {
+	u := s.firstUnicast
+	isFinal := uint64(s.fragmentOffset+len(fragment)) == u.blob.Size
+	s.appendFragment(&u.frame, fragment, isFinal)
 	if isFinal {
 		s.popUnicast()
 	}
-	s.markDirty()
 }
 
 // watchBlobProgress closes the socket if it still waits for the same chunk at deadline, or later

@@ -99,11 +99,11 @@ func (st *stream) admitsIdleSockets() bool {
 }
 
 // tryAdmitRead checks the socket's own limits, and reserves memory for a large
-// message. A plain socket is not read before its accept, because a frame would prevent a repetition of its open.
+// message. A plain socket is not read while its open is pending, because a frame would prevent a repetition.
 func (s *socket) tryAdmitRead(now env.Instant) bool {
 	st := s.stream
 	switch {
-	case s.session == nil && !s.isSubscribed() || s.rateDebtUntil > now.Add(frameRateBurst):
+	case s.session == nil && s.isOpenPending() || s.rateDebtUntil > now.Add(frameRateBurst):
 		return false
 	case s.isDirty && (s.unicastBytes > st.worker.config.SocketOutputLimit || st.output.getFreeBytes() < 0):
 		return false // pings would queue more output before the flush finds the slow readers

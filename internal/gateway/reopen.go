@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -14,6 +13,7 @@ import (
 // The invariant is that the client misses only the outputs of the open's own turn, which runs again. Suppose
 // that the room broadcasts a message after the first open, and counts the socket as a recipient. The second open
 // need not send that message. Any later output for the first ID therefore closes the client with 1013 instead.
+// The exception is a broadcast after an open that the application has declared a snapshot, since the second one covers it.
 
 // provisionalOpen is a committed open whose outputs have not reached the client.
 // It may have been repeated already, and then its socket has a new ID.
@@ -21,16 +21,18 @@ type provisionalOpen struct {
 	socket *socket
 	// lastSeq is the last output of the open's turn.
 	lastSeq uint64
+	// isSnapshot says that the outputs of a repeated open make all earlier broadcasts obsolete.
+	isSnapshot bool
 }
 
 // provisionalOpens has the provisional opens of a stream, by the socket's ID in that open.
 type provisionalOpens map[protocol.SocketID]provisionalOpen
 
-func (p *provisionalOpens) addOpen(s *socket, lastSeq uint64) {
+func (p *provisionalOpens) addOpen(s *socket, accept *protocol.Output) {
 	if *p == nil {
 		*p = provisionalOpens{}
 	}
-	(*p)[s.id] = provisionalOpen{s, lastSeq}
+	(*p)[s.id] = provisionalOpen{socket: s, lastSeq: accept.GetLastSeqOfOpen(), isSnapshot: accept.IsSnapshot()}
 }
 
 func (p *provisionalOpens) removeOpen(id protocol.SocketID) {
@@ -46,7 +48,7 @@ func (p *provisionalOpens) observeOutput(output *protocol.Output, id protocol.So
 	}
 	switch output.Kind {
 	case protocol.OutputBroadcast:
-		for _, recipient := range slices.Sorted(maps.Keys(*p)) {
+		for _, recipient := range p.listOpensThatNeedBroadcasts() {
 			if recipient != id {
 				p.preventRepetition(recipient, output.Seq)
 			}
@@ -58,6 +60,16 @@ func (p *provisionalOpens) observeOutput(output *protocol.Output, id protocol.So
 	}
 }
 
+func (p *provisionalOpens) listOpensThatNeedBroadcasts() (ids []protocol.SocketID) {
+	for id, open := range *p {
+		if !open.isSnapshot {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // preventRepetition notes that output seq is for the socket id. If the open has been repeated, the client has lost that output.
 func (p *provisionalOpens) preventRepetition(id protocol.SocketID, seq uint64) {
 	open, exists := (*p)[id]
@@ -66,56 +78,58 @@ func (p *provisionalOpens) preventRepetition(id protocol.SocketID, seq uint64) {
 	}
 	p.removeOpen(id)
 	if s := open.socket; s.id == id {
-		s.repeatableOpen = nil
+		s.finalizeOpen()
 	} else if s.state != socketClosed {
 		s.abortOutput(closePayloadLost)
 	}
 }
 
-// prepareRepeatableAccept precedes the application of outputs[0], whose commit's other outputs follow
-// it. If they lack a payload of the open, the socket gets a new ID, so that none of them reaches it.
+// prepareRepeatableAccept precedes the application of outputs[0], whose commit's other outputs follow it. If the open has sent
+// a blob, it stays repeatable. If that blob is lost already, the socket gets a new ID, so that none of the outputs reaches it.
 func (s *socket) prepareRepeatableAccept(outputs []protocol.Output) {
 	accept, st := &outputs[0], s.stream
 	openIndex := slices.IndexFunc(st.events, func(event retainedEvent) bool { return event.Socket == s.id })
 	if openIndex < 0 {
 		return
 	}
-	request := st.events[openIndex].Request
-	lastSeq := accept.GetLastSeqOfOpen()
-	isFirstMessage := s.session == nil
-	for index := 0; index < len(outputs) && outputs[index].Seq <= lastSeq; index++ {
-		output := &outputs[index]
-		isReply := output.Kind == protocol.OutputSend && output.Socket == accept.Socket
-		switch {
-		case isReply && output.Blob != nil && st.worker.isBlobLost(output.Blob):
-			if s.session != nil {
-				request = s.session.buildRepeatedRequest(request, accept)
-			}
-			s.allowRepetition(request, lastSeq)
-			s.handleLostPayload()
-			return
-		case isReply && output.Blob != nil && isFirstMessage:
-			s.allowRepetition(request, lastSeq)
+	hasBlob, hasLostBlob := false, false
+	for index := 0; index < len(outputs) && outputs[index].Seq <= accept.GetLastSeqOfOpen(); index++ {
+		if output := &outputs[index]; output.Kind == protocol.OutputSend && output.Socket == accept.Socket && output.Blob != nil {
+			hasBlob = true
+			hasLostBlob = hasLostBlob || st.worker.isBlobLost(output.Blob)
 		}
-		isFirstMessage = isFirstMessage && !isReply && output.Kind != protocol.OutputBroadcast
+	}
+	// Only frames that arrived together with the upgrade request can have been read.
+	hasSentFrame := s.session == nil && s.frameCount > 0
+	if !hasBlob || hasSentFrame {
+		return
+	}
+	s.repeatableOpen = st.events[openIndex].Request
+	if s.session != nil {
+		s.repeatableOpen = s.session.buildRepeatedRequest(s.repeatableOpen, accept)
+	}
+	st.provisionalOpens.addOpen(s, accept)
+	if hasLostBlob {
+		s.handleLostPayload()
 	}
 }
 
-func (s *socket) allowRepetition(request *protocol.Request, lastSeq uint64) {
-	s.repeatableOpen = request
-	s.stream.provisionalOpens.addOpen(s, lastSeq)
-}
-
-// finalizeOpen notes that the client has received a part of the open's output.
+// finalizeOpen notes that the open will not be repeated, so the socket can write its output and read its input.
 func (s *socket) finalizeOpen() {
+	st := s.stream
 	s.repeatableOpen = nil
-	s.stream.provisionalOpens.removeOpen(s.id)
+	st.provisionalOpens.removeOpen(s.id)
+	if s.session != nil {
+		*s.session = session{}
+	} else if s.isPaused {
+		st.resumeSockets(st.worker.loop.Now())
+	}
 }
 
 // handleLostPayload opens the socket again if its client cannot notice that, and otherwise closes it.
 func (s *socket) handleLostPayload() {
 	st, w, request := s.stream, s.stream.worker, s.repeatableOpen
-	if request == nil || s.frameCount > 0 || s.state != socketOpen {
+	if request == nil || s.session == nil && s.frameCount > 0 || s.state != socketOpen {
 		s.abortOutput(s.explainLostPayload())
 		return
 	}

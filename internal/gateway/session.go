@@ -43,7 +43,7 @@ func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accep
 		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindPong}.Append(nil))
 	case message.Kind != subprotocol.KindData && message.Kind != subprotocol.KindVolatile:
 		err = fmt.Errorf("%s: unexpected message of kind %q", subprotocol.Name, message.Kind)
-	case !s.isSubscribed():
+	case s.isOpenPending():
 		err = fmt.Errorf("%s: data before the welcome", subprotocol.Name)
 	default:
 		s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: tail, Binary: isBinary, IsVolatile: message.Kind == subprotocol.KindVolatile}, acceptTime)
@@ -59,7 +59,10 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 		Session: s.session.id, Resumed: !s.session.isNew, Committed: accept.FrameCount,
 		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1,
 	}
-	*s.session, s.frameCount = session{}, accept.FrameCount
+	s.frameCount = accept.FrameCount
+	if s.repeatableOpen == nil {
+		*s.session = session{}
+	}
 	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindWelcome, Welcome: welcome}.Append(nil))
 }
 

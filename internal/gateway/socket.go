@@ -65,10 +65,13 @@ type socket struct {
 	isPinged            bool
 	unsentFrameCount    int32
 
-	repeatableOpen *protocol.Request // set while the socket waits for the first chunk of its first message
+	repeatableOpen *protocol.Request // set while the socket withholds its output; see blobPrefetch
 	pendingClose   *closure          // set in socketCommitting
 	ringIndexes    [ringCount]int32
 }
+
+// isOpenPending reports whether the room has not accepted the socket yet, or may have to do so again.
+func (s *socket) isOpenPending() bool { return !s.isSubscribed() || s.repeatableOpen != nil }
 
 // addSocket takes over conn after its upgrade, and appends the open event.
 func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {

@@ -32,6 +32,7 @@ func (w *worker) getFragmentSize() int {
 type unicast struct {
 	frame
 	blob       *protocol.Blob
+	prefetch   *blobPrefetch // or nil
 	tags       *[]string
 	ackNumber  uint64
 	leavesRoom bool
@@ -86,6 +87,9 @@ func (s *socket) popUnicast() {
 	s.addUnicastBytes(-len(u.payload) - queuedOverhead)
 	if u.blob != nil {
 		s.stream.worker.releaseBlob(u.blob)
+	}
+	if u.prefetch != nil {
+		s.stream.worker.output.addBytes(-u.prefetch.reservedBytes)
 	}
 }
 
@@ -174,14 +178,19 @@ func (s *socket) isSlowReader() bool {
 func (s *socket) fillWriteBuffer() (hasMore bool) {
 	f := &s.stream.fanout
 	f.worker.writeBuffer = append(f.worker.writeBuffer, s.takePongs()...)
+	if s.repeatableOpen != nil && !s.prefetchOpenOutput() {
+		return false
+	}
 	for len(f.worker.writeBuffer) < f.worker.getFragmentSize() {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
-			if u.blob != nil {
+			switch {
+			case u.prefetch.hasChunk():
+				s.appendBlobFragment(u.prefetch.takeFragment(f.worker.getFragmentSize()))
+			case u.blob != nil:
 				s.requestBlobChunk(u.blob)
 				return false
-			}
-			if s.appendUnicast(u) {
+			case s.appendUnicast(u):
 				s.popUnicast()
 			}
 		case s.logIndex < f.log.getEndIndex():

@@ -73,9 +73,22 @@ func (o *Output) IsQueryReply() bool { return o.Kind == OutputSend && o.EventSeq
 // else that is stored. The log then omits those frames. If a crash loses them, and the room has sent the socket
 // nothing else, the gateway closes the socket towards the room, and opens it again under a new SocketID.
 //
-// outputCount is the number of the turn's outputs that follow the accept. It becomes the Payload.
-func (o *Output) MarkRepeatable(outputCount int) {
+// outputCount is the number of the turn's outputs that follow the accept. With isSnapshot, broadcasts do not
+// prevent a repetition, because the frames of a later open include their effect. Both become the Payload.
+func (o *Output) MarkRepeatable(outputCount int, isSnapshot bool) {
 	o.Payload = binary.AppendUvarint(nil, uint64(outputCount))
+	if isSnapshot {
+		o.Payload = append(o.Payload, snapshotFlag)
+	}
+}
+
+// snapshotFlag follows the output count in the Payload of a repeatable OutputAccept.
+const snapshotFlag = 1
+
+// IsSnapshot returns the isSnapshot of [Output.MarkRepeatable].
+func (o *Output) IsSnapshot() bool {
+	_, size := binary.Uvarint(o.Payload)
+	return size > 0 && size < len(o.Payload) && o.Payload[size] == snapshotFlag
 }
 
 // GetLastSeqOfOpen returns the last Seq that is known to belong to the turn of a repeatable OutputAccept.
