@@ -18,6 +18,9 @@ type objectState struct {
 	parent     *objectState
 	children   map[string]*objectState // the loaded ones, by name
 
+	// migrationFailure keeps the rest of a failed turn from running a handler on partly converted storage.
+	migrationFailure error
+
 	// handler is nil until an event or a call needs the instance.
 	handler        Handler
 	instanceSize   int
@@ -96,7 +99,7 @@ func (r *room) callObject(prefix string, call func(Handler, Object) error) error
 // loadObject loads and migrates an existing object and its ancestors.
 func (r *room) loadObject(prefix string) (*objectState, error) {
 	if object := r.objects[prefix]; object != nil {
-		return object, nil
+		return object, object.migrationFailure
 	}
 	object := &objectState{room: r, definition: r.definition.Type, prefix: prefix}
 	if !r.readRecord(prefix+objectRecordInfix, &object.record) {
@@ -104,7 +107,7 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 	}
 	if prefix != rootPrefix {
 		parent := r.objects[object.record.parentPrefix]
-		if parent == nil {
+		if parent == nil || parent.migrationFailure != nil {
 			// The parent's migration may load or delete this object, so start again after it.
 			if _, err := r.loadObject(object.record.parentPrefix); err != nil {
 				return nil, err
@@ -116,10 +119,8 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 		}
 	}
 	r.objects[prefix] = object
-	if err := object.migrateSchema(); err != nil {
-		return nil, err
-	}
-	return object, nil
+	object.migrationFailure = object.migrateSchema()
+	return object, object.migrationFailure
 }
 
 func (o *objectState) attachChild(child *objectState) error {
