@@ -111,6 +111,7 @@ func (w *worker) checkConfirmations(now env.Instant) {
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
 		if h := w.hosts[incarnation]; h.link != nil {
 			h.updateOwnerStates(now)
+			h.updateKeepalives(now)
 			h.sendClockSample(now)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// unreachableHostThreshold is above the keepalive interval of a link.
+	// unreachableHostThreshold is above the keepalive interval of a link with streams.
 	unreachableHostThreshold = 600 * time.Millisecond
 	// laggingHostThreshold is the age of a confirmation at which its host is reported. On an idle link, a healthy host's
 	// confirmation gets 500 ms old, because it waits for a keepalive. The rest of the handoff deadline is for a takeover.

@@ -52,6 +52,7 @@ func (w *worker) connectHost(incarnation protocol.Incarnation, address string, n
 	if h.link == nil && now >= h.redialAt {
 		h.dialHost(address, now)
 	}
+	h.updateKeepalives(now)
 	if h.failureCount > 0 && !h.isEstablished() {
 		return nil
 	}
@@ -74,13 +75,28 @@ func (h *hostLink) dialHost(address string, now env.Instant) {
 
 func (h *hostLink) isEstablished() bool { return h.link != nil && h.link.IsEstablished() }
 
+// isNeeded reports whether a stream uses the link, or has recently tried to.
+func (h *hostLink) isNeeded(now env.Instant) bool {
+	return len(h.streams) > 0 || h.lastSelected != 0 && now.Sub(h.lastSelected) < protocol.HandoffDeadline
+}
+
+// updateKeepalives asks for frequent keepalives only while the link is needed, because no deadline depends on any other.
+func (h *hostLink) updateKeepalives(now env.Instant) {
+	switch {
+	case !h.isEstablished():
+	case h.isNeeded(now):
+		h.link.ResumeKeepalives()
+	default:
+		h.link.RelaxKeepalives()
+	}
+}
+
 func (h *hostLink) isNeededAndUnreachable(now env.Instant) bool {
 	lastReceived := h.lastReceived
 	if h.isEstablished() {
 		lastReceived = h.link.LastReceived()
 	}
-	isNeeded := len(h.streams) > 0 || now.Sub(h.lastSelected) < protocol.HandoffDeadline
-	return isNeeded && now.Sub(lastReceived) > unreachableHostThreshold
+	return h.isNeeded(now) && now.Sub(lastReceived) > unreachableHostThreshold
 }
 
 func (h *hostLink) addStream(st *stream) {

@@ -195,7 +195,7 @@ func (w *worker) sweepSockets() {
 func (w *worker) findMedianQueueDelay() time.Duration {
 	delays := make([]time.Duration, 0, len(w.hosts))
 	for _, host := range w.hosts {
-		if host.link != nil {
+		if len(host.streams) > 0 { // An unused link has no recent round trip.
 			delays = append(delays, host.link.GetQueueDelay())
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -44,6 +45,13 @@ func (g *gatewayLink) sendConfirmation() {
 		message.StoreOutageMilliseconds = uint32(duration.Milliseconds())
 	}
 	g.SendLazily(message)
+}
+
+// OnKeepalive implements link.KeepaliveHandler. The confirmation of the last tick can be a whole tick old.
+func (g *gatewayLink) OnKeepalive(*link.Link) {
+	if g.hasStreams() {
+		g.sendConfirmation()
+	}
 }
 
 // detachUnansweredTransfers starts the handoff deadline of each room that may have moved without the host's

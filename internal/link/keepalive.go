@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	tickInterval = 200 * time.Millisecond
+	tickInterval = 100 * time.Millisecond
 	// maxLazyTicks bounds the delay of [Link.SendLazily].
-	maxLazyTicks = 5
+	maxLazyTicks = 10
 )
 
 // keepalivePolicy applies to one direction of a link. Timeouts are counted in ticks
@@ -20,8 +20,12 @@ type keepalivePolicy struct {
 }
 
 var (
-	dataKeepalives    = keepalivePolicy{intervalTicks: 2, timeoutTicks: 6}
-	relaxedKeepalives = keepalivePolicy{intervalTicks: 50, timeoutTicks: 100}
+	// The interval of dataKeepalives is the age that the confirmation of a healthy host can reach.
+	// A longer one would leave too little of the handoff deadline for a takeover or a relay.
+	dataKeepalives = keepalivePolicy{intervalTicks: 5, timeoutTicks: 12}
+	// controlKeepalives apply to the other classes, which delay no edit.
+	controlKeepalives = keepalivePolicy{intervalTicks: 20, timeoutTicks: 50}
+	relaxedKeepalives = keepalivePolicy{intervalTicks: 100, timeoutTicks: 200}
 )
 
 func (l *Link) getKeepalivePolicy(isReceiverRelaxed bool) keepalivePolicy {
@@ -30,8 +34,8 @@ func (l *Link) getKeepalivePolicy(isReceiverRelaxed bool) keepalivePolicy {
 		return relaxedKeepalives
 	case l.class == protocol.ClassData:
 		return dataKeepalives
-	default: // the other classes delay no edit
-		return keepalivePolicy{intervalTicks: 10, timeoutTicks: 25}
+	default:
+		return controlKeepalives
 	}
 }
 
@@ -39,11 +43,34 @@ func (l *Link) getKeepalivePolicy(isReceiverRelaxed bool) keepalivePolicy {
 // to send fewer keepalives. It suits an end that has no alternative to this link, or
 // that has its own timeout. The other direction is not affected.
 func (l *Link) RelaxKeepalives() {
-	l.isRelaxed = true
+	if !l.isRelaxed {
+		l.isRelaxed = true
+		l.sendKeepalive()
+	}
+}
+
+// ResumeKeepalives reverses [Link.RelaxKeepalives]. The peer answers at once, so a path that
+// broke unnoticed is found as quickly as on a new link. The earlier silence counts for no timeout.
+func (l *Link) ResumeKeepalives() {
+	if !l.isRelaxed {
+		return
+	}
+	l.isRelaxed = false
+	l.lastReceived = l.endpoint.loop.Now()
+	l.ticksSinceReceive = 0
+	l.receipts.waitStartTime = 0
 	l.sendKeepalive()
+	l.ExpectReply()
 }
 
 func (l *Link) sendKeepalive() { l.Send(&protocol.Keepalive{IsRelaxed: l.isRelaxed}) }
+
+func (l *Link) handleKeepalive(keepalive *protocol.Keepalive) {
+	if l.isPeerRelaxed && !keepalive.IsRelaxed {
+		l.sendKeepalive()
+	}
+	l.isPeerRelaxed = keepalive.IsRelaxed
+}
 
 // hasTimedOut does not relax the timeout of an expected reply. After a partition, a new
 // connection works at once, while one with unacknowledged data waits out TCP's retransmission backoff.
@@ -72,6 +99,9 @@ func (l *Link) tickKeepalive() {
 	case l.lazyTicks >= maxLazyTicks:
 		l.scheduleFlush()
 	case l.ticksSinceSend >= l.getKeepalivePolicy(l.isPeerRelaxed).intervalTicks && l.IsEstablished():
+		if handler, ok := l.handler.(KeepaliveHandler); ok {
+			handler.OnKeepalive(l)
+		}
 		l.sendKeepalive()
 	}
 }

@@ -44,6 +44,13 @@ type DrainHandler interface {
 	OnDrained(l *Link)
 }
 
+// KeepaliveHandler is a Handler that adds a message to the keepalives of an idle link.
+type KeepaliveHandler interface {
+	Handler
+	// OnKeepalive reports that the link is about to write a keepalive.
+	OnKeepalive(l *Link)
+}
+
 // ScratchHandler is a Handler that does not retain its most frequent messages, which the
 // link then decodes without allocating them or copying its input.
 type ScratchHandler interface {
@@ -115,7 +122,7 @@ func (l *Link) IsEstablished() bool { return l.version != 0 }
 // IsClosed reports whether the link has closed or failed.
 func (l *Link) IsClosed() bool { return l.element == nil }
 
-// LastReceived returns when bytes last arrived, or else when the link was created.
+// LastReceived returns when the link's current silence began: at the arrival of bytes, at its creation, or at [Link.ResumeKeepalives].
 func (l *Link) LastReceived() env.Instant { return l.lastReceived }
 
 // Backlog returns the number of sent bytes that the kernel has not accepted.
@@ -278,7 +285,7 @@ func (l connHandler) OnData(data []byte) {
 		if !l.IsEstablished() {
 			relayRequest = l.completeHandshake(message)
 		} else if keepalive, ok := message.(*protocol.Keepalive); ok {
-			l.isPeerRelaxed = keepalive.IsRelaxed
+			l.handleKeepalive(keepalive)
 		} else if probe, ok := message.(*protocol.Probe); ok {
 			l.handleProbe(probe)
 		} else {

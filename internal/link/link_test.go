@@ -109,6 +109,23 @@ func TestRelaxedKeepalivesAffectOneDirection(t *testing.T) {
 	assert.ErrorIs(t, host.closeError, link.ErrKeepaliveTimeout)
 }
 
+func TestResumedLinkIsAnsweredAtOnceAndHasTheShortTimeout(t *testing.T) {
+	world, gateway, host := startPeers(t)
+	l := gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)
+	l.RelaxKeepalives()
+	world.RunFor(5 * time.Second)
+	l.ResumeKeepalives()
+	resumeTime := world.Now()
+	world.RunFor(10 * time.Millisecond)
+	assert.Greater(t, l.LastReceived(), resumeTime)
+
+	world.RunFor(5 * time.Second)
+	require.False(t, l.IsClosed())
+	host.process.Pause()
+	world.RunFor(1500 * time.Millisecond)
+	assert.ErrorIs(t, gateway.closeError, link.ErrKeepaliveTimeout)
+}
+
 func TestRelaxedLinkFailsWithoutAnExpectedReply(t *testing.T) {
 	world, gateway, host := startPeers(t)
 	l := gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)

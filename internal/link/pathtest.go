@@ -8,7 +8,7 @@ import (
 )
 
 // connectTimeout is how long a TCP connect may take beyond two typical round trips.
-const connectTimeout = tickInterval / 4
+const connectTimeout = 50 * time.Millisecond
 
 func isTestClass(class protocol.LinkClass) bool {
 	return class == protocol.ClassConnectTest || class == protocol.ClassHandshakeTest

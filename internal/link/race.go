@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	raceTimeout = 2 * tickInterval
+	raceTimeout = 400 * time.Millisecond
 	// Races that change nothing are limited to maxFutileRaces at once, and to one per futileRaceInterval.
 	maxFutileRaces     = 3
 	futileRaceInterval = 4 * minRelayDuration

@@ -123,6 +123,19 @@ func TestOutgoingCutIsDetectedFromOneLostMessage(t *testing.T) {
 	}
 }
 
+func TestResumedLinkTakesARelayAroundAnUnnoticedCut(t *testing.T) {
+	c := startRelayCluster(t)
+	c.runFor(time.Second)
+	c.link.RelaxKeepalives()
+	c.runFor(time.Second)
+	c.setCut(true)
+	c.runFor(5 * time.Second)
+	require.Empty(t, c.gateway.ListDetours())
+	c.link.ResumeKeepalives()
+	c.runFor(400 * time.Millisecond)
+	c.requireRelay(t)
+}
+
 func TestCutBetweenConnectAndHelloTakesARelay(t *testing.T) {
 	for delay := time.Millisecond; delay < 25*time.Millisecond; delay += 2 * time.Millisecond {
 		c := startRelayCluster(t)

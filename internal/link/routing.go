@@ -18,7 +18,7 @@ import (
 const overdueTolerance = 150 * time.Millisecond
 
 // busyInputSize is the input per tick from which a link's own traffic can explain a delay.
-const busyInputSize = 256 << 10
+const busyInputSize = 128 << 10
 
 // ErrReplaced is wrapped by the error of a link that was closed because a redial will work better.
 var ErrReplaced = errors.New("link: replaced")

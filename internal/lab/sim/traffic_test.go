@@ -23,8 +23,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// sparseWorkload gives each link of 30 hosts and 12 gateways the traffic that
-// 450,000 studio rooms give each link of 300 hosts and 120 gateways. With
+// sparseWorkload gives each link of 30 hosts and 12 gateways the traffic that 450,000 studio rooms
+// give each link of 300 hosts and 120 gateways. With 44 hosts, it is that of 180 gateways. With
 // 4 hosts, it is that of 42,000 rooms on 24 hosts and 18 gateways.
 const sparseWorkload = `
 duration: 1m
@@ -46,6 +46,10 @@ func BenchmarkLinkWrites(b *testing.B) {
 	b.Run("membership", func(b *testing.B) {
 		startCountedCluster(b, shape{storeCount: 36, shardCount: 144, hostCount: 300, gatewayCount: 120}).reportWrites(b)
 	})
+	b.Run("unused-links", func(b *testing.B) {
+		startCountedCluster(b, shape{storeCount: 4, shardCount: 4, hostCount: 30, gatewayCount: 12}).reportWrites(b)
+	})
+	b.Run("180-gateways", func(b *testing.B) { measureWorkloads(b, 44) })
 	b.Run("full-fleet", func(b *testing.B) { measureWorkloads(b, 30) })
 	b.Run("reference-fleet", func(b *testing.B) { measureWorkloads(b, 4) })
 }
@@ -121,7 +125,7 @@ func (c *countedCluster) newTap(sender, receiver *simenv.Process) func([]byte) {
 	return func(data []byte) {
 		var last protocol.Message
 		_ = decoder.Feed(data, func(message protocol.Message) bool {
-			if message.Type() != protocol.TypeProbe && message.Type() != protocol.TypeConfirmation || last == nil {
+			if message.Type() != protocol.TypeProbe && message.Type() != protocol.TypeConfirmation {
 				last = message
 			}
 			if request, ok := message.(*protocol.StoreRequest); ok && senderRole == "host" && !request.Command.Operation.IsRead() {
@@ -132,6 +136,7 @@ func (c *countedCluster) newTap(sender, receiver *simenv.Process) func([]byte) {
 			}
 			return true
 		})
+		// The network splits writes, so a part with only a probe or a confirmation is no write of its own.
 		if last != nil {
 			c.writeCounts[fmt.Sprintf("%s to %s: %T", senderRole, receiverRole, last)]++
 		}
