@@ -187,7 +187,7 @@ func TestConnectionInRetransmissionBackoffIsReplaced(t *testing.T) {
 	c := startRelayCluster(t)
 	c.runFor(time.Second)
 	stalled := c.link
-	c.Network.SetLoss("gateway", "host", 0.99)
+	c.Network.SetLoss("gateway", "host", 0.999999) // The connection stalls only after three losses in a row.
 	stalled.Send(&protocol.BlobRelease{})
 	c.runFor(10 * time.Millisecond)
 	c.Network.Heal()
