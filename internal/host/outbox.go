@@ -104,7 +104,7 @@ func (r *room) trimOutbox() {
 		limit = min(limit, minOutboxBytes)
 	}
 	if box.GetSize() > limit {
-		r.releaseHeldOutput() // a stream loses the outputs that are trimmed before it has sent them
+		r.releaseOutputAboveLimit(limit)
 	}
 	// A room that is leaving can no longer record what its streams lose.
 	for r.phase == phaseServing {

@@ -22,8 +22,6 @@ const (
 	maxRound = 80 * time.Millisecond
 	// roundGranularity lets the rounds of several streams end in one iteration of the loop.
 	roundGranularity = 2 * time.Millisecond
-	// maxPacedOutboxBytes exempts a room whose output fills its packets without pacing.
-	maxPacedOutboxBytes = 1 << 20
 )
 
 // outputPacer limits how often a large room writes to one gateway.
@@ -82,7 +80,7 @@ func (s *stream) holdUntilRoundEnd() bool {
 		return false
 	}
 	remaining := p.roundEnd.Sub(r.host.loop.Now())
-	if remaining <= 0 || s.progress.HasUrgentProgress() || r.outbox.GetSize() > maxPacedOutboxBytes {
+	if remaining <= 0 || s.progress.HasUrgentProgress() {
 		return false
 	}
 	if p.timer == nil {
@@ -116,6 +114,16 @@ func (s *stream) releaseHeldOutput() {
 func (r *room) releaseHeldOutput() {
 	for _, s := range r.streams {
 		s.releaseHeldOutput()
+	}
+}
+
+// releaseOutputAboveLimit ends the rounds of the streams that would lose held output if the outbox were trimmed to limit.
+// The other streams stay paced, because one gateway that acknowledges nothing suffices to fill the outbox.
+func (r *room) releaseOutputAboveLimit(limit int) {
+	for _, s := range r.streams {
+		if s.pacer != nil && s.pacer.isHolding && r.outbox.CountUnreadBytes(&s.cursor) > limit {
+			s.releaseHeldOutput()
+		}
 	}
 }
 

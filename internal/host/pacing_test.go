@@ -127,6 +127,24 @@ func TestHeldOutputIsSentBeforeFullOutboxIsTrimmed(t *testing.T) {
 	}
 }
 
+// A gateway that is cut off fills the outbox. Writes to all the others at every edit would then saturate their machines.
+func TestGatewayThatAcknowledgesNothingDoesNotEndPacing(t *testing.T) {
+	for _, maxOutboxBytes := range []int{1 << 20, 8 << 20} {
+		const editCount = 90
+		r := startLargeRoom(t)
+		r.owner.config.MaxOutboxBytes = maxOutboxBytes
+		r.viewers[0].withholdsAcks = true
+		viewer := r.viewers[1]
+		for r.owner.outboxBytes < 1<<20-4<<10 {
+			r.sendEdits(1)
+		}
+		r.sendEdits(editCount)
+		viewer.outputsMessageCount = 0
+		r.sendEdits(editCount)
+		require.LessOrEqual(t, viewer.outputsMessageCount, 2*int(editCount*unpacedLatency/largeRoomRound))
+	}
+}
+
 func TestHeldPresenceConvergesAndOmitsClosedSockets(t *testing.T) {
 	r := startLargeRoom(t)
 	leaver, viewers := r.viewers[0], r.viewers[1:]

@@ -109,6 +109,14 @@ func (o *Outbox) FindLastUrgentSeq(c *Cursor, gateway protocol.Incarnation) uint
 	return 0
 }
 
+// CountUnreadBytes returns the memory of the segments that have an output after c.
+func (o *Outbox) CountUnreadBytes(c *Cursor) (byteCount int) {
+	for _, segment := range o.listSegmentsAfter(c.scannedSeq) {
+		byteCount += segment.size
+	}
+	return byteCount
+}
+
 // GetUnreadAge returns the age of the oldest committed output that follows c, or zero.
 func (o *Outbox) GetUnreadAge(c *Cursor, now env.Instant) time.Duration {
 	if unread := o.listSegmentsAfter(c.scannedSeq); o.HasUnreadOutputs(c) && len(unread) > 0 {
