@@ -25,11 +25,11 @@ type Credit struct {
 // AddSample records the time from the receipt of an event to its answer. While a queue
 // stands, no sender is granted more events than fit in a period at eventDuration each.
 func (c *Credit) AddSample(latency, eventDuration time.Duration, now env.Instant) {
-	switch delay, isPeriodOver := c.filter.addSample(latency, now); {
+	switch delay, isPeriodOver := c.filter.addSample(latency, TargetDelay, now); {
 	case !isPeriodOver:
 	case delay > TargetDelay:
 		capacity := int(TargetDelay / max(eventDuration, minInterval))
-		c.eventCount = min(reduceLimit(cmp.Or(c.eventCount, maxCredit), delay), max(capacity, 1))
+		c.eventCount = min(reduceLimit(cmp.Or(c.eventCount, maxCredit), delay, TargetDelay), max(capacity, 1))
 	case c.IsLimited():
 		c.eventCount += 1 + int(time.Duration(c.eventCount)*(TargetDelay-delay)/TargetDelay)/growthDivisor
 		if c.eventCount > maxCredit {

@@ -30,8 +30,8 @@ type delayFilter struct {
 	hasSamples     bool
 }
 
-// addSample returns, once per period, the least time that its samples have queued.
-func (f *delayFilter) addSample(latency time.Duration, now env.Instant) (delay time.Duration, isPeriodOver bool) {
+// addSample returns, once per period, the least time that its samples have queued. The caller reduces its work if that exceeds target.
+func (f *delayFilter) addSample(latency, target time.Duration, now env.Instant) (delay time.Duration, isPeriodOver bool) {
 	if !f.hasSamples {
 		f.minLatency, f.hasSamples = min(latency, maxPathLatency), true
 	}
@@ -47,29 +47,29 @@ func (f *delayFilter) addSample(latency time.Duration, now env.Instant) (delay t
 	}
 	f.periodEnd = 0
 	delay = f.periodMinLatency - f.minLatency
-	if delay > TargetDelay {
+	if delay > target {
 		f.congestionTime = now
 	}
 	return delay, true
 }
 
-// reduceLimit returns the part of limit that would queue for TargetDelay instead of delay, but at least half.
-func reduceLimit(limit int, delay time.Duration) int {
-	return max(1, limit/2, int(time.Duration(limit)*TargetDelay/delay))
+// reduceLimit returns the part of limit that would queue for target instead of delay, but at least half.
+func reduceLimit(limit int, delay, target time.Duration) int {
+	return max(1, limit/2, int(time.Duration(limit)*target/delay))
 }
 
-// adaptiveLimit is the amount of work that can be in progress without a standing queue.
+// adaptiveLimit is the amount of work that can be in progress without queueing for longer than a target.
 type adaptiveLimit struct {
 	limit  int
 	filter delayFilter
 }
 
 // addSample records the latency of a completed amount. While more work waits, the limit doubles per round trip.
-func (l *adaptiveLimit) addSample(latency time.Duration, now env.Instant, amount int, hasWaitingWork bool) {
-	switch delay, _ := l.filter.addSample(latency, now); {
-	case delay > TargetDelay:
-		l.limit = reduceLimit(l.limit, delay)
-	case latency-l.filter.minLatency < TargetDelay/2 && hasWaitingWork:
+func (l *adaptiveLimit) addSample(latency, target time.Duration, now env.Instant, amount int, hasWaitingWork bool) {
+	switch delay, _ := l.filter.addSample(latency, target, now); {
+	case delay > target:
+		l.limit = reduceLimit(l.limit, delay, target)
+	case latency-l.filter.minLatency < target/2 && hasWaitingWork:
 		l.limit += amount
 	}
 }

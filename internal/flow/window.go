@@ -116,7 +116,7 @@ func (w *Window[T]) RecordBatch(share *Share[T], byteCount int, now env.Instant)
 func (w *Window[T]) RecordAnswer(batch Batch, now env.Instant) {
 	if freedBytes := batch.endOffset - w.answeredOffset; freedBytes > 0 {
 		w.answeredOffset = batch.endOffset
-		w.size.addSample(now.Sub(batch.sendTime), now, freedBytes, w.HasWaitingSenders())
+		w.size.addSample(now.Sub(batch.sendTime), TargetDelay, now, freedBytes, w.HasWaitingSenders())
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
@@ -16,6 +17,12 @@ const (
 	slowClientPermitTimeout = flow.TargetDelay
 	// initialHostPermits is one host's share of the permits until it has answered.
 	initialHostPermits = 2
+	// joinQueueTarget is the queueing delay that joins may cause. Edits wait in the same queues.
+	joinQueueTarget = 20 * time.Millisecond
+	// However long joins take, each loop keeps an equal share of minMachinePermits, within loopPermitFloor and loopPermitCeiling.
+	minMachinePermits = 36
+	loopPermitFloor   = 2
+	loopPermitCeiling = 16
 )
 
 // permit allows a stream to open sockets, or to end. Either can wake a room, and a join also transfers a snapshot.
@@ -43,9 +50,15 @@ type permitIssuer struct {
 
 func newPermitIssuer(loop env.Loop) *permitIssuer {
 	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*admission.Peer{}}
+	issuer.limit = flow.ConcurrencyLimit{Min: loopPermitCeiling, Target: joinQueueTarget}
 	issuer.queue.NewestFirstDelay = joinTimeout / 2
 	issuer.job = env.NewBatchJob(loop, issuer.grantPermits)
 	return issuer
+}
+
+// shareMachine divides the minimum among loopCount loops, because one machine's packet rate bounds the joins of all its gateways.
+func (i *permitIssuer) shareMachine(loopCount int) {
+	i.limit.Min = min(max(minMachinePermits/loopCount, loopPermitFloor), loopPermitCeiling)
 }
 
 func (i *permitIssuer) grantPermits() (hasMore bool) {

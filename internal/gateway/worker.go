@@ -120,10 +120,12 @@ func (w *worker) stopEndpointAndTimers() {
 
 // setView reroutes at once the streams of removed hosts, and those that had no route.
 func (w *worker) setView(view *membership.View) {
-	if view.FindByIncarnation(w.incarnation) == nil {
+	self := view.FindByIncarnation(w.incarnation)
+	if self == nil {
 		return
 	}
 	w.view = view
+	w.permits.shareMachine(countMachineGateways(view, self) * len(w.gateway.workers))
 	w.endpoint.SetView(view.View, &w.config.Config)
 	w.planPredials()
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
@@ -144,6 +146,16 @@ func (w *worker) setView(view *membership.View) {
 			st.queueAttach()
 		}
 	}
+}
+
+// countMachineGateways returns the number of gateways on the machine of self, including self.
+func countMachineGateways(view *membership.View, self *protocol.Member) (count int) {
+	for _, member := range view.ListMembers(protocol.RoleGateway) {
+		if member.ID == self.ID || member.Machine != "" && member.Machine == self.Machine {
+			count++
+		}
+	}
+	return count
 }
 
 // changeIncarnation closes every socket, because the rooms have committed or will commit their closes.
