@@ -103,6 +103,7 @@ func (g *gatewayLink) handleAttach(attach *protocol.Attach) {
 		g.refuseAttach(attach, protocol.Detach{Reason: protocol.DetachUnknownType})
 	case !isKnownType:
 		g.refuseAttach(attach, protocol.Detach{Reason: protocol.DetachRefused})
+	case r == nil && g.redirectByHint(attach):
 	case r == nil:
 		r = h.addRoom(attach.Room)
 		r.holdAttach(g, attach)

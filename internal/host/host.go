@@ -46,6 +46,7 @@ type Host struct {
 
 	roomErrors     errorHistory
 	roomsByID      map[protocol.RoomID]*room
+	transferHints  map[protocol.RoomID]transferHint
 	rooms          slicesx.OrderedSet[*room]
 	awakeRooms     slicesx.OrderedSet[*room]
 	lastActivation uint64
@@ -87,19 +88,20 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		loop:         loop,
-		config:       config,
-		logger:       config.Logger,
-		metrics:      newMetrics(config.Metrics),
-		schemas:      make(map[string]uint32),
-		turnDelayer:  newTurnDelayer(loop),
-		containment:  newContainment(loop, &config),
-		coldWork:     workwindow.New(loop, coldWorkBytes),
-		maintenance:  pacedqueue.New(loop, maxMaintenanceRate, (*room).runMaintenance),
-		mover:        newMover(loop, config.MoveRate),
-		roomsByID:    make(map[protocol.RoomID]*room),
-		gatewayViews: make(map[protocol.Incarnation]protocol.ViewVersion),
-		tombstones:   make(tombstoneTable),
+		loop:          loop,
+		config:        config,
+		logger:        config.Logger,
+		metrics:       newMetrics(config.Metrics),
+		schemas:       make(map[string]uint32),
+		turnDelayer:   newTurnDelayer(loop),
+		containment:   newContainment(loop, &config),
+		coldWork:      workwindow.New(loop, coldWorkBytes),
+		maintenance:   pacedqueue.New(loop, maxMaintenanceRate, (*room).runMaintenance),
+		mover:         newMover(loop, config.MoveRate),
+		roomsByID:     make(map[protocol.RoomID]*room),
+		transferHints: make(map[protocol.RoomID]transferHint),
+		gatewayViews:  make(map[protocol.Incarnation]protocol.ViewVersion),
+		tombstones:    make(tombstoneTable),
 	}
 	h.commits.flushCallback = h.flushCommits
 	h.blobs = blobstore.New(loop.Now, config.MaxBlobBytes)

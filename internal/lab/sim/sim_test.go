@@ -77,8 +77,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 	forEachSeed(0, uint64(len(seeds)), func(index uint64) { checkSeed(t, seeds[index]) })
 }
 
-// In both, 5% packet loss delayed a series of moves. The last owner attached in
-// time, but its sockets closed because it had not also committed a frame within the 2 s.
+// In both, 5% packet loss delayed the redirects of a series of moves. delayedredirect_test.go has the direct tests.
 func TestLastingFaultSeedsThatFoundBugs(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{9018561, 9063969} {
