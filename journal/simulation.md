@@ -105,7 +105,7 @@ At ee1faf7, as many seeds from 9,000,000 had three failures. None lost or reorde
 | Seed | Failure |
 |---|---|
 | 9032149 | A partition began 7 ms after a store had received a move's transfer. The target served the other side. The source lacked the reply, and kept confirming its membership without reporting an outage, which counts only beside an active controller. A socket stayed open for 2.17 s of that handoff, until its client left. Fixed: in a store outage, a host confirms no time after an unanswered transfer. That also covers sockets that only receive, but can close those of the host's other rooms |
-| 9018561, 9063969 | With 5% loss, a gateway got no answer for a stream for 1.15 s, during a series of at least three moves of its room. Two sockets closed, and one. Open |
+| 9018561, 9063969 | With 5% loss, a gateway got no answer for a stream for 1.15 s, during a series of at least three moves of its room. Two sockets closed, and one. [Fixed](#two-seeds-with-late-redirects) |
 
 In each of the last two runs, about 90 of the seeds for lasting faults injected none.
 
@@ -113,4 +113,34 @@ In each of the last two runs, about 90 of the seeds for lasting faults injected 
 
 Ten seeds of `one-way-isolation` once showed no P3 violation without the fence, and neither did six more runs. Cutting a host from the gateways
 200 ms before its other links gave 3 of 10 seeds, but those repeated in only 4 of 18 runs. With `delay`, seed 4 showed it in 5 of 10 runs, and
-seed 5 in 6 of 10. `TestChaosCatchesARemovedSafeguard` therefore uses that fault, and for this safeguard repeats those two seeds for up to 20 runs instead of trying ten once.
+seed 5 in 6 of 10. Repeating those two seeds for up to 20 runs was slow, and could still miss.
+
+The first `takeover` profile held all of a host's output for 20 messages, killed the host, and released the output after 100 messages of others.
+That left several things to chance: the host could own no busy room, the gateway could replace the silent link and so never read the held bytes,
+and a stale cursor could violate P2 first, which ends the checks of its room.
+
+The proxy now holds one message that acknowledges an edit, and passes on one byte of it per 50 ms, so that the link stays in use. It releases the
+rest when the gateway has acknowledged an edit of the next epoch on that stream. With three such clusters on two CPUs, every room
+with a complete takeover violated P3, in 11 of 12 runs. In the twelfth, the only takeover timed out on that starved machine. A run reports that, and the test is
+decided by its first run with a complete takeover.
+
+## Directed faults for rare safeguards
+
+The search for a seed that exposes a removed `fsync`, log mark or lineage token needed 700 to 1,400 seeds, and 48 minutes on 8 CPUs. The gateway's
+fence needed 238. Any change to the roles moved those seeds. Each now has a scripted fault under the same load generator and checker, which takes under
+a second. It must violate its promise without the safeguard, and none with it. Both held for all of 40 seeds.
+
+Two first versions were wrong. Without any sync, a power loss also erases the shards, so the cluster never serves again and clients see no
+violation; the scenario now writes the log back once. A run that continued after its violation took 4 minutes, so it now stops there.
+
+## Two seeds with late redirects
+
+Seeds 9018561 and 9063969 passed once the [deadline rule](handoff-deadline.md) had changed, but any change alters a seed's execution. Their traces at aa4d36d show two causes.
+
+| Seed | Trace | Cause | State |
+|---|---|---|---|
+| 9018561 | A redirect arrived 1.03 s late, and the next attach 0.54 s late. The owner answered, but its reply to two edits took another 0.2 s | The 2 s lasted until the waiting frames had committed, although the socket had received acks meanwhile | Fixed by that rule |
+| 9063969 | A redirect arrived 0.55 s late, after two further moves. The gateway attached to a host that had transferred the room 0.17 s earlier. That host asked the store for the owner, on a link that lost packets, and answered after 1.15 s | A former owner forgot where it had sent the room | Was still there. A host now keeps that route for 2 s |
+
+`TestSlowCommitAfterASlowHandoffClosesNoSocket` and `TestFormerOwnerRedirectsALateAttachWithoutTheStore` script them. Both fail at aa4d36d, and the second also
+failed with the new rule. A longer deadline was no option, because the socket really had no owner for 1.9 s.

@@ -97,6 +97,10 @@ func (c *cluster) runCleanups() {
 	}
 }
 
+func (c *cluster) findNode(id string) devcluster.Node {
+	return c.nodes[slices.IndexFunc(c.nodes, func(node devcluster.Node) bool { return node.ID == id })]
+}
+
 // killNode also makes the proxy refuse connections, because the failure detector acts on a refusal.
 func (c *cluster) killNode(node devcluster.Node) error {
 	c.proxies[node.ID].stopListening()

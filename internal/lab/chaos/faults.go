@@ -58,6 +58,7 @@ func newStaleDiskKind(name string, run func(*fault, context.Context) error) *fau
 type fault struct {
 	plannedFault
 	cluster          *cluster
+	isIncomplete     bool
 	random           *rand.Rand
 	recordSuspension func(history.Kind, devcluster.Node)
 	// detail describes the parameters that run drew.

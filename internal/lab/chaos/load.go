@@ -20,6 +20,8 @@ const (
 	moveInterval = 100 * time.Millisecond
 	moveTimeout  = time.Second
 	leaveTimeout = gatewayTimeout + 15*time.Second
+	// busyRoomPrefix begins the ID of each room of the class "busy".
+	busyRoomPrefix = "whiteboard/busy-"
 )
 
 // workloadTemplate has busy rooms, and quiet ones that hibernate. It leaves most of two cores idle.
@@ -41,7 +43,7 @@ classes:
     handled_cursor_share: 0.5
     subprotocol_share: 0.5
     gets_per_edit: 0.02
-    session_duration: 20s
+    session_duration: %v
   - name: quiet
     rooms: 10
     sockets: {min: 1, max: 2}
@@ -61,7 +63,11 @@ func (r *run) startLoad() (err error) {
 		// A large snapshot travels as a blob, whose loss in a crash closes its socket.
 		stateSize, appendShare = "10KiB", 0
 	}
-	if r.workload, err = workload.Parse(fmt.Appendf(nil, workloadTemplate, r.seed, r.duration, stateSize, appendShare)); err != nil {
+	sessionDuration := 20 * time.Second
+	if r.profile.keepsBusyClients {
+		sessionDuration = 0
+	}
+	if r.workload, err = workload.Parse(fmt.Appendf(nil, workloadTemplate, r.seed, r.duration, stateSize, appendShare, sessionDuration)); err != nil {
 		return err
 	}
 	options := history.Options{MaxPause: r.profile.maxPause, MaxHandoffPause: maxHandoffPause, LeaveTimeout: leaveTimeout}

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,11 +21,21 @@ type routeState struct {
 	delay      time.Duration
 }
 
-// trigger waits for a message. An empty nodeID matches any sender and receiver.
+// messageFilter selects a message. Calls are serialized, and none follows a match.
+type messageFilter func(route, protocol.Message) bool
+
+// trigger waits for one message.
 type trigger struct {
-	messageType protocol.MessageType
-	nodeID      string
-	fired       chan struct{}
+	matches messageFilter
+	fired   chan struct{}
+	// released is nil unless the proxy must hold the message until it is closed.
+	released chan struct{}
+}
+
+// streamKey identifies a stream in the cluster.
+type streamKey struct {
+	gatewayID string
+	stream    protocol.StreamID
 }
 
 // network decides when the proxies deliver. A blocked route holds its bytes until
@@ -34,10 +45,12 @@ type network struct {
 	changed  sync.Cond
 	routes   map[route]routeState
 	triggers map[*trigger]struct{}
+	// rooms has the room of each stream that has attached.
+	rooms map[streamKey]protocol.RoomID
 }
 
 func newNetwork() *network {
-	n := &network{routes: map[route]routeState{}, triggers: map[*trigger]struct{}{}}
+	n := &network{routes: map[route]routeState{}, triggers: map[*trigger]struct{}{}, rooms: map[streamKey]protocol.RoomID{}}
 	n.changed.L = &n.mutex
 	return n
 }
@@ -73,32 +86,61 @@ func (n *network) waitForDelivery(r route, sendTime time.Time) {
 }
 
 // waitForMessage reports whether nodeID sent or was sent a message of messageType before ctx ended.
+// An empty nodeID matches any sender and receiver.
 func (n *network) waitForMessage(ctx context.Context, messageType protocol.MessageType, nodeID string) bool {
-	t := &trigger{messageType, nodeID, make(chan struct{})}
+	return n.waitForMatch(ctx, func(r route, message protocol.Message) bool {
+		return message.Type() == messageType && (nodeID == "" || nodeID == r.from || nodeID == r.to)
+	})
+}
+
+// waitForMatch reports whether matches selected a message before ctx ended.
+func (n *network) waitForMatch(ctx context.Context, matches messageFilter) bool {
+	return n.waitForTrigger(ctx, &trigger{matches: matches, fired: make(chan struct{})})
+}
+
+// holdMessage is like waitForMatch, but the selected message arrives only after the call of
+// release, and is the last one of its connection. The caller must kill its sender.
+func (n *network) holdMessage(ctx context.Context, matches messageFilter) (release func(), isHeld bool) {
+	t := &trigger{matches: matches, fired: make(chan struct{}), released: make(chan struct{})}
+	return func() { close(t.released) }, n.waitForTrigger(ctx, t)
+}
+
+func (n *network) waitForTrigger(ctx context.Context, t *trigger) (hasFired bool) {
 	n.mutex.Lock()
 	n.triggers[t] = struct{}{}
 	n.mutex.Unlock()
 	select {
 	case <-t.fired:
-		return true
 	case <-ctx.Done():
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		delete(n.triggers, t)
-		return false
 	}
-}
-
-// fireTriggers reports whether any trigger was waiting for this message.
-func (n *network) fireTriggers(r route, messageType protocol.MessageType) (hasFired bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	_, isWaiting := n.triggers[t]
+	delete(n.triggers, t)
+	return !isWaiting
+}
+
+// findRoom may be called only by a messageFilter, which runs under the mutex.
+func (n *network) findRoom(gatewayID string, stream protocol.StreamID) protocol.RoomID {
+	return n.rooms[streamKey{gatewayID, stream}]
+}
+
+// observeMessage reports whether any trigger was waiting for message, and whether one holds it until released is closed.
+func (n *network) observeMessage(r route, message protocol.Message) (hasFired bool, released <-chan struct{}) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if attach, isAttach := message.(*protocol.Attach); isAttach {
+		n.rooms[streamKey{r.from, attach.Stream}] = protocol.RoomID(strings.Clone(string(attach.Room)))
+	}
 	for t := range n.triggers {
-		if t.messageType == messageType && (t.nodeID == "" || t.nodeID == r.from || t.nodeID == r.to) {
+		if t.matches(r, message) {
 			delete(n.triggers, t)
 			close(t.fired)
 			hasFired = true
+			if t.released != nil {
+				released = t.released
+			}
 		}
 	}
-	return hasFired
+	return hasFired, released
 }

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,9 +29,23 @@ func TestTriggerFiresOnceForItsMessageAndNode(t *testing.T) {
 		n := newNetwork()
 		go n.waitForMessage(t.Context(), protocol.TypeHandoffCommit, "a")
 		synctest.Wait()
-		require.False(t, n.fireTriggers(route{"a", "b"}, protocol.TypeHandoffOffer))
-		require.False(t, n.fireTriggers(route{"b", "c"}, protocol.TypeHandoffCommit))
-		require.True(t, n.fireTriggers(route{"b", "a"}, protocol.TypeHandoffCommit))
-		require.False(t, n.fireTriggers(route{"b", "a"}, protocol.TypeHandoffCommit))
+		hasFired := func(r route, message protocol.Message) bool {
+			hasFired, _ := n.observeMessage(r, message)
+			return hasFired
+		}
+		require.False(t, hasFired(route{"a", "b"}, &protocol.HandoffOffer{}))
+		require.False(t, hasFired(route{"b", "c"}, &protocol.HandoffCommit{}))
+		require.True(t, hasFired(route{"b", "a"}, &protocol.HandoffCommit{}))
+		require.False(t, hasFired(route{"b", "a"}, &protocol.HandoffCommit{}))
+	})
+}
+
+func TestHeldMessageIsIncompleteUntilItsRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var written bytes.Buffer
+		released := make(chan struct{})
+		time.AfterFunc(time.Minute, func() { close(released) })
+		require.Equal(t, "e", string(writeSlowly(&written, []byte("message"), released)))
+		require.Equal(t, "messag", written.String())
 	})
 }

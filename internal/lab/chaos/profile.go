@@ -24,6 +24,8 @@ type profile struct {
 	maxConcurrentFaults int
 	// keepsSocketsOpen makes any closed socket a failure.
 	keepsSocketsOpen bool
+	// keepsBusyClients says that no client of a busy room leaves, so that the recipients of a held message remain.
+	keepsBusyClients bool
 	// maxPause bounds the time for which an open socket is owed a frame.
 	maxPause time.Duration
 	// faultDuration is zero for random durations.
@@ -56,6 +58,7 @@ var profiles = map[string]profile{
 		kinds:               []*faultKind{lateOutputKind},
 		roles:               []protocol.Role{protocol.RoleHost},
 		maxConcurrentFaults: 1,
+		keepsBusyClients:    true,
 		maxPause:            protocol.StallTimeout + schedulingDelay,
 	},
 	"outage": {

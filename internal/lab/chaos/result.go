@@ -72,6 +72,8 @@ type faultResult struct {
 	Detail      string        `json:"detail,omitempty"`
 	HandoffStep string        `json:"handoff_step,omitempty"`
 	Start       time.Duration `json:"start_ns"`
+	// IsIncomplete says that a step timed out, as on a starved machine, so the fault may have had no effect.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 	// End is when the fault was repaired and any restarted node was ready.
 	End time.Duration `json:"end_ns"`
 }
@@ -135,6 +137,9 @@ func (r *roundResult) writeRows(output io.Writer, number int) {
 		description := strings.TrimSpace(f.Kind + " " + f.Node + " " + f.Detail)
 		if f.HandoffStep != "" {
 			description += fmt.Sprintf(", at handoff step %q", f.HandoffStep)
+		}
+		if f.IsIncomplete {
+			description += ", incomplete"
 		}
 		fmt.Fprintf(output, "%s%.1f-%.1f\t%s\n", cells, f.Start.Seconds(), f.End.Seconds(), description)
 		cells = strings.Repeat("\t", strings.Count(cells, "\t"))

@@ -156,7 +156,7 @@ func (r *run) runRound(ctx context.Context, plan []plannedFault) (roundResult, e
 }
 
 func (r *run) runFault(ctx context.Context, planned plannedFault) (faultResult, error) {
-	outcome := faultResult{Kind: planned.kind.name, Node: planned.target.ID}
+	outcome := faultResult{Kind: planned.kind.name}
 	sleepFor(ctx, planned.startDelay)
 	if planned.step != nil && r.waitForStep(ctx, planned) {
 		outcome.HandoffStep = planned.step.name
@@ -165,7 +165,10 @@ func (r *run) runFault(ctx context.Context, planned plannedFault) (faultResult, 
 	f := &fault{plannedFault: planned, cluster: r.cluster, recordSuspension: r.recordSuspension, random: rand.New(rand.NewPCG(planned.seed, 0))}
 	outcome.Start = time.Since(r.startTime)
 	err := planned.kind.run(f, ctx)
-	outcome.End, outcome.Detail = time.Since(r.startTime), f.detail
+	outcome.End = time.Since(r.startTime)
+	outcome.Node = f.target.ID // a fault may replace its target
+	outcome.Detail = f.detail
+	outcome.IsIncomplete = f.isIncomplete
 	if planned.kind.isStaleDisk {
 		record := &history.Record{Time: outcome.End, Kind: history.KindStaleDisk, Detail: outcome.Node}
 		r.loop.Post(func() { r.observeRecord(record) })

@@ -27,8 +27,20 @@ func newTemporaryDirectory(t *testing.T) string {
 	return directory
 }
 
+type (
+	chaosResult struct {
+		*history.Report `json:"report"`
+		Rounds          []chaosRound `json:"rounds"`
+	}
+	chaosRound struct {
+		Faults []struct {
+			IsIncomplete bool `json:"incomplete"`
+		} `json:"faults"`
+	}
+)
+
 // runChaos sets no timeout, because the command bounds each of its own waits.
-func runChaos(t *testing.T, environment []string, flags ...string) (*history.Report, error) {
+func runChaos(t *testing.T, environment []string, flags ...string) (chaosResult, error) {
 	t.Helper()
 	var stderr bytes.Buffer
 	command := exec.CommandContext(t.Context(), binaryPath, append([]string{"chaos", "--json"}, flags...)...)
@@ -37,9 +49,9 @@ func runChaos(t *testing.T, environment []string, flags ...string) (*history.Rep
 	if err != nil {
 		err = fmt.Errorf("%w\n%s\n%s", err, &stderr, output)
 	}
-	var result struct{ Report *history.Report }
+	var result chaosResult
 	require.NoError(t, json.Unmarshal(output, &result), err)
-	return result.Report, err
+	return result, err
 }
 
 func TestChaosExercisesEveryPromise(t *testing.T) {

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -43,11 +44,23 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 }
 
 // TestTakeoverCatchesARemovedSafeguard needs no search for a seed, because the profile enforces the order of its steps.
+// The first run with a complete takeover decides. Only a machine that is starved of CPU time needs a second run.
 func TestTakeoverCatchesARemovedSafeguard(t *testing.T) {
 	t.Parallel()
-	runTakeovers := func(t *testing.T, removed safeguard.Name) (*history.Report, error) {
+	runTakeovers := func(t *testing.T, removed safeguard.Name) (result chaosResult, err error) {
+		const maxRunCount = 5
 		environment := []string{"ROOMD_REMOVE_SAFEGUARD=" + string(removed), "TMPDIR=" + t.TempDir()}
-		return runChaos(t, environment, "--profile=takeover", "--duration=12s", "--seed=1")
+		for range maxRunCount {
+			result, err = runChaos(t, environment, "--profile=takeover", "--duration=12s", "--seed=1")
+			if slices.ContainsFunc(result.Rounds, func(round chaosRound) bool { return !round.Faults[0].IsIncomplete }) {
+				return result, err
+			}
+			if removed == "" {
+				require.NoError(t, err)
+			}
+		}
+		require.FailNow(t, "no takeover was complete", "in %d runs; the last error was %v", maxRunCount, err)
+		return result, err
 	}
 	t.Run("none", func(t *testing.T) {
 		_, err := runTakeovers(t, "")

@@ -12,26 +12,22 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/lab/sim"
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
-	"github.com/mabrook-studio/roomd/internal/store/continuity"
 )
 
 // TestRemovedSafeguardIsCaught shows that the checks can fail: without each
 // safeguard, the clients' history alone must violate the promise that it protects.
+// The safeguards that random schedules rarely need are in directedfault_test.go.
 func TestRemovedSafeguardIsCaught(t *testing.T) {
 	const maxSeedCount = 2000
 	for name, promise := range map[safeguard.Name]string{
-		safeguard.Fsync:           "P1",
 		safeguard.StoreEpochCheck: "P1",
 		safeguard.OutputGate:      "P1",
 		safeguard.Deduplication:   "P2",
 		safeguard.InputReplay:     "P2",
 		safeguard.OutboxReplay:    "P2",
-		safeguard.GatewayFencing:  "P3",
 		safeguard.ChildOwnership:  "P4",
 		safeguard.HandoffDeadline: "P5",
 		safeguard.ReplicaRecovery: "P6",
-		continuity.LogMarkCheck:   "P6",
-		safeguard.LineageCheck:    "P6",
 	} {
 		t.Run(string(name), func(t *testing.T) {
 			t.Setenv("ROOMD_REMOVE_SAFEGUARD", string(name))
