@@ -45,7 +45,7 @@ func (r *room) continueConstruction() {
 		r.runTurns()
 		return
 	}
-	r.host.mover.admissions.RecordConstruction(r.host.loop.Now().Sub(a.construction.startTime), r.host.loop.GetCPUPressure())
+	r.host.work.RecordMoveConstruction(r.host.loop.Now().Sub(a.construction.startTime))
 	a.endConstruction()
 }
 

@@ -24,6 +24,7 @@
 //	pipeline.Pipeline   the pending commit, and the limits on those in flight
 //	outbox.Outbox       submitted outputs, with an outbox.Cursor for each stream
 //	presence.Table      presence values, with presence.Uncommitted for those of recent turns
+//	workqueue.Queue     when wakes, long scans, moves and maintenance start
 //	pageload.Planner    the page that a turn waits for, and the prefetch of the next
 //	cachecopy.Sender    the snapshot and later writes of a room that is moving
 //

@@ -73,7 +73,7 @@ func (h *Host) updateDrain() {
 	}
 	m.drainTargets = nil
 	h.logger.Info("draining", "room_count", len(h.rooms.Items))
-	m.requests.SpreadUntil(h.loop.Now().Add(plannedDrainDuration))
+	m.plannedDrainEnd = h.loop.Now().Add(plannedDrainDuration)
 	if view := h.agent.View(); view != nil { // otherwise no room serves yet
 		rooms := listInDrainOrder(h.rooms.Items, max(view.DataShardCount(), 1), h.loop.Rand())
 		if h.agent.IsDegraded() { // Every edit is slow until its room has left, and most rooms are idle.
@@ -115,7 +115,7 @@ func (r *room) moveOrRelease() {
 	member := r.chooseDrainTarget()
 	switch {
 	case r.isReleasable() && (member == nil || !r.hasImminentAlarm()):
-		m.addLeavingRoom(r)
+		m.leaving.Add(r)
 		r.releaseOwnership(r.restartActivation)
 	case member == nil || r.outgoing != nil || r.host.store.IsShardOverdue(r.id): // A transfer would shorten the clients' deadline.
 		m.postponed = append(m.postponed, r)

@@ -11,8 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/node"
-	"github.com/mabrook-studio/roomd/internal/host/movepacing"
-	"github.com/mabrook-studio/roomd/internal/host/pacedqueue"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -66,12 +65,12 @@ func TestDrainPacing(t *testing.T) {
 		return c.drainHost(source)
 	}
 	const usual = time.Millisecond
-	require.InEpsilon(t, pacedqueue.MaxSlowdown*time.Second/6, measureDrain(Config{MoveRate: 6 * roomCount}, usual), 0.05)
+	require.InEpsilon(t, maxDrainSlowdown*time.Second/6, measureDrain(Config{MoveRate: 6 * roomCount}, usual), 0.05)
 	require.InEpsilon(t, plannedDrainDuration, measureDrain(Config{MoveRate: roomCount}, usual), 0.05)
 	require.InEpsilon(t, 4*time.Second, measureDrain(Config{MoveRate: roomCount / 4}, usual), 0.05)
 	// A slow store gets only the moves that the target has admitted.
 	const slow = 400 * time.Millisecond
-	duration, minDuration := measureDrain(Config{MoveRate: 1e6}, slow), slow*roomCount/movepacing.MaxConcurrentMoves
+	duration, minDuration := measureDrain(Config{MoveRate: 1e6}, slow), slow*roomCount/workqueue.MaxIncomingMoves
 	require.Greater(t, duration, minDuration)
 	require.Less(t, duration, minDuration+2*slow)
 }

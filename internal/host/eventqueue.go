@@ -1,12 +1,11 @@
 package host
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -18,18 +17,17 @@ type queuedEvent struct {
 	arrivalTime env.Instant
 }
 
-// getDueTime ranks the wake and the loads of event: first frames that may be under the handoff
-// deadline, then other frames, then joins and alarms. No client waits for a close.
-func (event *queuedEvent) getDueTime() env.Instant {
+// getPriority ranks the wake and the loads of event.
+func (event *queuedEvent) getPriority() admission.Priority {
 	switch isFrame := event.Kind == app.EventInput && event.Input.Kind == protocol.EventFrame; {
-	case isFrame && event.stream.hasHadHandoff:
-		return event.arrivalTime
+	case isFrame && event.arrivalTime < event.stream.handoffDeadline:
+		return admission.Edit
 	case isFrame:
-		return event.arrivalTime.Add(protocol.HandoffDeadline / 2)
+		return admission.Wake
 	case event.Input.Kind == protocol.EventClose || event.Kind == app.EventStreamEnd:
-		return event.arrivalTime.Add(time.Hour)
+		return admission.Background
 	}
-	return event.arrivalTime.Add(protocol.HandoffDeadline)
+	return admission.Join
 }
 
 // eventQueue holds a room's events whose effects have not been collected. An executor works on a copy of the first ones.
@@ -68,13 +66,13 @@ func (q *eventQueue) removeEvents(count int) {
 	q.events = slicesx.DropPrefix(q.events, count)
 }
 
-// getDueTime returns the earliest due time in the queue, because an event waits for all that precede it.
-func (q *eventQueue) getDueTime() env.Instant {
-	dueTime := env.Instant(math.MaxInt64)
-	for index := 0; index < len(q.events) && q.events[index].arrivalTime < dueTime; index++ {
-		dueTime = min(dueTime, q.events[index].getDueTime())
+// getPriority returns the most urgent priority in the queue, because an event waits for all that precede it.
+func (q *eventQueue) getPriority() admission.Priority {
+	priority := admission.Background
+	for index := range q.events {
+		priority = min(priority, q.events[index].getPriority())
 	}
-	return dueTime
+	return priority
 }
 
 // interleaveGateways reorders queue round-robin by gateway. After a handoff, each gateway resends its

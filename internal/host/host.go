@@ -14,8 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/blobstore"
 	"github.com/mabrook-studio/roomd/internal/host/executor"
 	"github.com/mabrook-studio/roomd/internal/host/outbox"
-	"github.com/mabrook-studio/roomd/internal/host/pacedqueue"
-	"github.com/mabrook-studio/roomd/internal/host/workwindow"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -60,11 +59,11 @@ type Host struct {
 	tombstones   tombstoneTable
 
 	executors   *executor.Pool
-	coldWork    *workwindow.Window
+	work        *workqueue.Queue
 	commits     commitQueue
 	turnDelayer *turnDelayer
 	blobs       *blobstore.Store
-	maintenance *pacedqueue.Queue[*room]
+	maintenance *workqueue.Backlog[*room]
 	contact     contactState
 	probes      deque.Deque[*storeclient.Request]
 	mover       mover
@@ -95,14 +94,14 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		schemas:       make(map[string]uint32),
 		turnDelayer:   newTurnDelayer(loop),
 		containment:   newContainment(loop, &config),
-		coldWork:      workwindow.New(loop, coldWorkBytes),
-		maintenance:   pacedqueue.New(loop, maxMaintenanceRate, (*room).runMaintenance),
-		mover:         newMover(loop, config.MoveRate),
+		work:          workqueue.New(loop, loop.GetCoreCount()),
 		roomsByID:     make(map[protocol.RoomID]*room),
 		transferHints: make(map[protocol.RoomID]transferHint),
 		gatewayViews:  make(map[protocol.Incarnation]protocol.ViewVersion),
 		tombstones:    make(tombstoneTable),
 	}
+	h.maintenance = newMaintenanceBacklog(h.work)
+	h.mover = newMover(h)
 	h.commits.flushCallback = h.flushCommits
 	h.blobs = blobstore.New(loop.Now, config.MaxBlobBytes)
 	h.executors = executor.NewPool(loop, executor.Config{TurnTimeout: config.TurnTimeout, IsIsolated: h.containment.isIsolated, OnTimeout: h.ReportFault})
@@ -196,7 +195,7 @@ func (h *Host) handleTick() {
 	h.checkContact()
 	h.checkHungCode(h.executors.CountAbandonedTurns())
 	h.executors.CheckTimeouts(tickInterval)
-	h.coldWork.ExpireStalledWork()
+	h.work.ExpireStalledWork()
 	h.hibernateIdleRooms()
 	h.enforceCacheLimit()
 	h.updateDrain()

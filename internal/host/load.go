@@ -2,7 +2,7 @@ package host
 
 import (
 	"github.com/mabrook-studio/roomd/internal/host/pageload"
-	"github.com/mabrook-studio/roomd/internal/host/workwindow"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -19,29 +19,32 @@ func (r *room) RequestLoad(keys protocol.KeyRange) {
 	r.advancePipeline()
 }
 
+// submitLoad reads a page. That of a long scan first waits in the host's work queue, in place of the room's wake.
 func (r *room) submitLoad(load *pageload.Load) {
-	h, a := r.host, r.activity
-	work := &workwindow.Work{Size: int(load.Keys.MaxBytes), MayBeStalled: func() bool { return true }}
-	work.Start = func() {
-		if r.phase == phaseDropped {
-			h.coldWork.FinishWork(work)
-			return
-		}
-		h.metrics.loads.Inc()
-		r.submitCommand(protocol.Command{Operation: protocol.OpLoad, Range: load.Keys}, func(result protocol.Result) {
-			h.coldWork.FinishWork(work)
-			h.coldWork.RecordProgress(a.wake)
-			load.Result = &result
-			r.finishLoad(load)
-		})
-	}
+	a := r.activity
 	if !a.loads.IsLongScan(load) {
-		work.Start()
+		r.readPage(load, nil)
 		return
 	}
 	r.finishWake()
-	work.DueTime = pageload.GetDueTime(a.queue.getDueTime(), a.lastUsed, h.loop.Now())
-	h.coldWork.AddWork(work)
+	var work *workqueue.Work
+	work = r.host.work.AddPage(a.queue.getPriority(), int(load.Keys.MaxBytes), func() { r.readPage(load, work) })
+}
+
+// readPage sends load to the store, and then finishes work, which may be nil. If the room is dropped meanwhile, work expires.
+func (r *room) readPage(load *pageload.Load, work *workqueue.Work) {
+	h, a := r.host, r.activity
+	if r.phase == phaseDropped || a == nil {
+		h.work.FinishWork(work)
+		return
+	}
+	h.metrics.loads.Inc()
+	r.submitCommand(protocol.Command{Operation: protocol.OpLoad, Range: load.Keys}, func(result protocol.Result) {
+		h.work.FinishWork(work)
+		h.work.RecordProgress(a.wake)
+		load.Result = &result
+		r.finishLoad(load)
+	})
 }
 
 // finishLoad resumes the turn, if load is both awaited and answered.

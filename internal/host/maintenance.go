@@ -7,6 +7,8 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -17,6 +19,20 @@ const (
 	// maxAlarmDelay keeps the deadline of a distant alarm's timer from overflowing.
 	maxAlarmDelay = time.Hour
 )
+
+// newMaintenanceBacklog returns the rooms that wait for runMaintenance. A wake that it causes is work of its own.
+func newMaintenanceBacklog(queue *workqueue.Queue) *workqueue.Backlog[*room] {
+	return workqueue.NewBacklog(queue, workqueue.BacklogConfig[*room]{
+		Priority: admission.Join,
+		GetRate:  func(int) float64 { return maxMaintenanceRate },
+		StartItem: func(r *room, work *workqueue.Work) (hasWork bool) {
+			if hasWork = r.runMaintenance(); hasWork {
+				queue.FinishWork(work)
+			}
+			return hasWork
+		},
+	})
+}
 
 func (r *room) queueMaintenance() {
 	if !r.isMaintenanceQueued {

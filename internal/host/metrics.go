@@ -16,7 +16,7 @@ type metrics struct {
 	hibernations, cacheEvictions       prometheus.Counter
 	refusedBlobs, copiedBytes          prometheus.Counter
 	commitSeconds, movePauseSeconds    prometheus.Histogram
-	waitingMoves                       prometheus.Gauge
+	waitingMoves, waitingWork          prometheus.Gauge
 	moves                              *prometheus.CounterVec
 	moveStepSeconds                    *prometheus.HistogramVec
 }
@@ -41,6 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		outboxBytes:    newGauge("outbox_bytes", "Output that gateways have not acknowledged."),
 		blobBytes:      newGauge("blob_bytes", "Large sends that gateways have not read."),
 		waitingMoves:   newGauge("waiting_moves", "Offered moves that wait for admission."),
+		waitingWork:    newGauge("waiting_work", "Wakes, pages and moves that wait for a slot or a core."),
 
 		turns:             newCounter("turns_total", "Events that rooms have handled."),
 		duplicateEvents:   newCounter("duplicate_events_total", "Replayed events that were dropped."),
@@ -76,5 +77,6 @@ func (h *Host) updateGauges() {
 	h.metrics.cacheBytes.Set(float64(h.cacheBytes))
 	h.metrics.outboxBytes.Set(float64(h.outboxBytes))
 	h.metrics.blobBytes.Set(float64(h.blobs.GetSize()))
-	h.metrics.waitingMoves.Set(float64(h.mover.admissions.CountWaiting()))
+	h.metrics.waitingMoves.Set(float64(max(len(h.mover.incoming.Items)-h.work.CountAdmittedMoves(), 0)))
+	h.metrics.waitingWork.Set(float64(h.work.CountWaiting()))
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/host/cachecopy"
-	"github.com/mabrook-studio/roomd/internal/host/movepacing"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient/storetest"
 )
@@ -85,7 +85,7 @@ func TestIdleRoomMovesWithoutLargeCache(t *testing.T) {
 func TestCopiesWaitForCongestedLink(t *testing.T) {
 	c := newCluster(t)
 	source, target := c.addHost(Config{MoveRate: 1e6}), c.addHost(Config{})
-	target.mover.admissions = movepacing.NewAdmissionQueue(80)
+	target.work = workqueue.New(target.loop, 80)
 	streams := c.addGateway().joinRooms(40, source)
 	for _, s := range streams {
 		s.commit("grow 4")

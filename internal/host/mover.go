@@ -7,15 +7,19 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/host/movepacing"
-	"github.com/mabrook-studio/roomd/internal/host/pacedqueue"
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
-// maxLeavingRooms bounds the moves and releases that a host has started and not completed.
-// It exceeds what one target admits, so that a slow target leaves capacity for the others.
-const maxLeavingRooms = 2 * movepacing.MaxConcurrentMoves
+const (
+	// maxLeavingRooms bounds the moves and releases that a host has started and not completed.
+	// It exceeds what one target admits, so that a slow target leaves capacity for the others.
+	maxLeavingRooms = 2 * workqueue.MaxIncomingMoves
+	// maxDrainSlowdown bounds the factor by which a short drain stays below Config.MoveRate.
+	maxDrainSlowdown = 4
+)
 
 var (
 	errRoomLost      = errors.New("the host lost the room during the move")
@@ -24,17 +28,18 @@ var (
 
 // mover holds the moves that wait or are in progress, in both directions.
 type mover struct {
-	requests       *pacedqueue.Queue[moveRequest]
-	postponed      []*room // rooms of a drain that are tried again on the next tick
-	isDraining     bool    // every serving room is requested, postponed or leaving
-	leaving        slicesx.OrderedSet[*room]
-	targets        map[protocol.Incarnation]*target
-	drainTargets   []protocol.Incarnation
-	copies         *copyQueue
-	lastMoveNumber uint64
+	requests        *workqueue.Backlog[moveRequest]
+	plannedDrainEnd env.Instant
+	postponed       []*room // rooms of a drain that are tried again on the next tick
+	isDraining      bool    // every serving room is requested, postponed or leaving
+	leaving         slicesx.OrderedSet[*room]
+	leavingWork     map[*room]*workqueue.Work // of the leaving rooms that came from requests
+	targets         map[protocol.Incarnation]*target
+	drainTargets    []protocol.Incarnation
+	copies          *copyQueue
+	lastMoveNumber  uint64
 
-	incoming   slicesx.OrderedSet[*room]
-	admissions movepacing.AdmissionQueue
+	incoming slicesx.OrderedSet[*room]
 
 	movedInCount, movedOutCount uint64
 }
@@ -47,23 +52,44 @@ type moveRequest struct {
 	done   func(error)
 }
 
-func newMover(loop env.Loop, maxRate int) mover {
+func newMover(h *Host) mover {
 	return mover{
-		requests:   pacedqueue.New(loop, maxRate, moveRequest.startMove),
-		targets:    make(map[protocol.Incarnation]*target),
-		copies:     newCopyQueue(loop),
-		admissions: movepacing.NewAdmissionQueue(loop.GetCoreCount()),
+		requests: workqueue.NewBacklog(h.work, workqueue.BacklogConfig[moveRequest]{
+			Priority: admission.Control, MaxStartedCount: maxLeavingRooms, GetRate: h.getMoveRate, StartItem: moveRequest.startMove,
+		}),
+		leavingWork: make(map[*room]*workqueue.Work),
+		targets:     make(map[protocol.Incarnation]*target),
+		copies:      newCopyQueue(h.loop),
 	}
 }
 
-func (request moveRequest) startMove() (hasWork bool) {
-	hasWork = request.room.phase == phaseServing
-	if request.done == nil {
-		request.room.moveOrRelease()
-	} else {
-		request.room.moveToHost(request.target, request.done)
+// getMoveRate returns the moves per second at which requestCount end at plannedDrainEnd, within the limits of Config.MoveRate.
+func (h *Host) getMoveRate(requestCount int) float64 {
+	maxRate, remaining := float64(h.config.MoveRate), h.mover.plannedDrainEnd.Sub(h.loop.Now())
+	if remaining <= 0 {
+		return maxRate
 	}
-	return hasWork
+	return min(max(float64(requestCount)/remaining.Seconds(), maxRate/maxDrainSlowdown), maxRate)
+}
+
+// startMove keeps work until the room has left, or has failed to.
+func (request moveRequest) startMove(work *workqueue.Work) (hasWork bool) {
+	r := request.room
+	m, wasServing := &r.host.mover, r.phase == phaseServing
+	if request.done == nil {
+		r.moveOrRelease()
+	} else {
+		r.moveToHost(request.target, request.done)
+	}
+	switch {
+	case !wasServing:
+		return false
+	case m.leaving.Contains(r) && m.leavingWork[r] == nil:
+		m.leavingWork[r] = work
+	default:
+		r.host.work.FinishWork(work)
+	}
+	return true
 }
 
 // moveToHost moves the room to the host with incarnation, or if that is zero, to any other.
@@ -101,14 +127,10 @@ func (m *mover) retryPostponedRooms() {
 	m.postponed = nil
 }
 
-func (m *mover) addLeavingRoom(r *room) {
-	m.leaving.Add(r)
-	m.requests.SetPaused(len(m.leaving.Items) >= maxLeavingRooms)
-}
-
 func (m *mover) removeLeavingRoom(r *room) {
 	m.leaving.Remove(r)
-	m.requests.SetPaused(len(m.leaving.Items) >= maxLeavingRooms)
+	r.host.work.FinishWork(m.leavingWork[r])
+	delete(m.leavingWork, r)
 }
 
 // forgetRoom ends the move of a room that has been dropped.

@@ -56,7 +56,7 @@ func (r *room) startMove(member *protocol.Member, done func(error)) {
 		}
 	}
 	r.outgoing = m
-	h.mover.addLeavingRoom(r)
+	h.mover.leaving.Add(r)
 	m.target.sendMessage(protocol.ClassData, &protocol.HandoffOffer{
 		HandoffID: m.id, Epoch: r.header.Epoch, Schema: r.getMetadata().Schema,
 		Address: h.config.AdvertiseAddress, View: h.agent.View().Version,

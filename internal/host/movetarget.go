@@ -6,7 +6,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/host/movepacing"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -24,7 +24,7 @@ const (
 type incomingMove struct {
 	offer  *protocol.HandoffOffer
 	source *link.Link
-	ticket movepacing.Ticket
+	work   *workqueue.Work // nil until the host has a view
 	// importedWriteCount counts the writes that followed the snapshot in chunks.
 	importedWriteCount int
 	// isCacheInvalid says that the chunks so far were discarded, for example because
@@ -85,15 +85,13 @@ func (h *Host) handleOffer(l *link.Link, offer *protocol.HandoffOffer) {
 	r.incoming = &incomingMove{offer: offer, source: l}
 	h.mover.incoming.Add(r)
 	h.agent.NoteVersion(offer.View)
-	ticket := &r.incoming.ticket
-	ticket.HasInstances, ticket.OnAdmission = offer.HasInstances, r.admitIncoming
 	r.awaitView(func() bool { return h.agent.Self() != nil }, func() {
 		if err := cmp.Or(h.checkCapacity(), r.checkSchema(offer.Schema)); err != nil {
 			r.refuseIncoming(err.Error())
 			r.restartActivation()
 			return
 		}
-		h.mover.admissions.AddTicket(ticket)
+		r.incoming.work = h.work.AddIncomingMove(offer.HasInstances, r.admitIncoming)
 	})
 }
 
@@ -106,7 +104,7 @@ func (r *room) admitIncoming() {
 func (r *room) refuseIncoming(reason string) {
 	move := r.takeIncoming()
 	move.source.Send(&protocol.HandoffAbort{HandoffID: move.offer.HandoffID, Reason: reason})
-	r.host.mover.admissions.ReleaseTicket(&move.ticket)
+	r.host.work.FinishWork(move.work)
 }
 
 // importChunk acknowledges chunk on l once the instances that it lists are constructed.
@@ -175,7 +173,7 @@ func (r *room) completeIncoming(commit *protocol.HandoffCommit) {
 		h.ReportFault(app.Fault{Room: r.id, Cause: commit.FaultCause})
 	}
 	r.startServing(&commit.Header, commit.Outbox, commit.Tombstone)
-	r.startConstruction(app.EventConstruct, commit.Objects, func() { h.mover.admissions.ReleaseTicket(&move.ticket) })
+	r.startConstruction(app.EventConstruct, commit.Objects, func() { h.work.FinishWork(move.work) })
 }
 
 // observeArrival records the pause of a move, when the first of the room's streams returns.

@@ -13,7 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/pageload"
 	"github.com/mabrook-studio/roomd/internal/host/pipeline"
 	"github.com/mabrook-studio/roomd/internal/host/presence"
-	"github.com/mabrook-studio/roomd/internal/host/workwindow"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -68,7 +68,7 @@ type activity struct {
 
 	queue        eventQueue
 	executor     *executor.Executor // nil between batches
-	wake         *workwindow.Work   // from stateCold until the end of the first batch
+	wake         *workqueue.Work    // from stateCold until the end of the first batch
 	construction *construction
 
 	pipeline  pipeline.Pipeline

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/host/outbox"
 	"github.com/mabrook-studio/roomd/internal/host/watermark"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -22,6 +23,8 @@ type stream struct {
 	repeatedSeq               uint64   // the last query that was queued again
 	presenceAck               uint64
 	socketCount, laggingCount uint32 // as the gateway last reported
+	// handoffDeadline is zero unless the stream came from another owner. Frames that arrive before it may be subject to it.
+	handoffDeadline env.Instant
 
 	attempt       uint32
 	isEnding      bool // its EventStreamEnd is queued or has run
@@ -29,7 +32,6 @@ type stream struct {
 	needsPresence bool // it must be sent all presence values
 	wasOnlyStream bool // in the last Outputs
 	hasOneSocket  bool
-	hasHadHandoff bool
 }
 
 func newStream(r *room, state protocol.StreamState) *stream {
@@ -107,7 +109,10 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 		return
 	}
 	s.progress.RecordAttach()
-	s.needsPresence, s.hasHadHandoff = true, attach.PreviousOwner != 0
+	s.needsPresence = true
+	if attach.PreviousOwner != 0 {
+		s.handoffDeadline = r.host.loop.Now().Add(protocol.HandoffDeadline)
+	}
 	if attach.OutputAck >= s.cursor.GetAcknowledgedSeq() {
 		s.acceptPresence(attach.Presence, attach.OutputAck)
 	}

@@ -61,6 +61,9 @@ func (r *room) startBatch() {
 func (r *room) FinishBatch(duration time.Duration) {
 	a := r.activity
 	a.executor = nil
+	if a.wake != nil {
+		r.host.work.RecordWakeTime(duration)
+	}
 	r.finishWake()
 	a.work.addWork(r.host.tickCount, int(duration))
 	r.updateCacheBytes()

@@ -1,30 +1,21 @@
 package host
 
-import (
-	"github.com/mabrook-studio/roomd/internal/app/keycache"
-	"github.com/mabrook-studio/roomd/internal/host/workwindow"
-)
-
-// Wakes and the pages of long scans share one window. It keeps the workers and stores busy, and leaves
-// few constructors and pages ahead of an edit. A wake lasts until the end of the new instance's first batch.
-const (
-	coldWorkBytes      = 2 * keycache.MaxPageSize
-	maxConcurrentWakes = 32 // each can have a first page of 64 KiB in transit
-)
+// A wake builds the instance of a room that has events and no instance. It waits in the host's work
+// queue, and lasts until the end of the instance's first batch.
 
 // queueWake must be called in stateCold. A room that already waits advances if it has a more urgent event.
 func (r *room) queueWake() {
 	a := r.activity
-	dueTime := a.queue.getDueTime()
-	if a.wake != nil && a.wake.DueTime <= dueTime {
+	priority := a.queue.getPriority()
+	if a.wake != nil && a.wake.GetPriority() <= priority {
 		return
 	}
 	r.finishWake()
-	a.wake = &workwindow.Work{
-		DueTime: dueTime, Size: coldWorkBytes / maxConcurrentWakes, UsesCPU: true, Start: r.startWake,
-		MayBeStalled: func() bool { return r.getRunState() == stateLoading || r.host.containment.isIsolated(r.id) },
-	}
-	r.host.coldWork.AddWork(a.wake)
+	a.wake = r.host.work.AddWake(priority, r.startWake, r.isWaitingForAnotherProcess)
+}
+
+func (r *room) isWaitingForAnotherProcess() bool {
+	return r.getRunState() == stateLoading || r.host.containment.isIsolated(r.id)
 }
 
 func (r *room) startWake() {
@@ -36,8 +27,7 @@ func (r *room) startWake() {
 }
 
 func (r *room) finishWake() {
-	if a := r.activity; a.wake != nil {
-		r.host.coldWork.FinishWork(a.wake)
-		a.wake = nil
-	}
+	a := r.activity
+	r.host.work.FinishWork(a.wake)
+	a.wake = nil
 }

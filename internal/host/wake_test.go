@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient/storetest"
 )
@@ -14,7 +15,7 @@ import (
 func TestMassDisconnectWakesRoomsGraduallyAndEditsFirst(t *testing.T) {
 	c := newCluster(t)
 	h := c.addHost(Config{})
-	streams := c.addGateway().joinRooms(16*maxConcurrentWakes, h)
+	streams := c.addGateway().joinRooms(16*workqueue.SlotCount, h)
 	c.RunFor(30 * time.Second)
 	require.Zero(t, len(h.awakeRooms.Items))
 
@@ -31,7 +32,7 @@ func TestMassDisconnectWakesRoomsGraduallyAndEditsFirst(t *testing.T) {
 	}
 	edited.commit("add")
 	edited.requireCounts(1)
-	require.LessOrEqual(t, h.executors.CountBatches(), 4*maxConcurrentWakes)
+	require.LessOrEqual(t, h.executors.CountBatches(), 4*workqueue.SlotCount)
 
 	c.store.Resume()
 	for _, s := range streams {
@@ -42,7 +43,7 @@ func TestMassDisconnectWakesRoomsGraduallyAndEditsFirst(t *testing.T) {
 func TestHungIsolatedRoomsDoNotBlockOtherWakes(t *testing.T) {
 	c := newCluster(t)
 	h := c.addHost(Config{})
-	streams := c.addGateway().joinRooms(1+maxConcurrentWakes, h)
+	streams := c.addGateway().joinRooms(1+workqueue.SlotCount, h)
 	c.RunFor(30 * time.Second)
 	for _, s := range streams[1:] {
 		h.ReportFault(app.Fault{Room: s.attach.Room, Cause: "a turn timed out"})

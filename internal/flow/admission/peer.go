@@ -5,7 +5,7 @@ import (
 	"math"
 )
 
-// Peer is one queue's record of a host or shard on which tickets depend. It keeps a slow peer from
+// Peer is one queue's record of a host, shard or other resource on which tickets depend. It keeps a slow peer from
 // collecting all of the queue's capacity: tickets beyond its limit are parked, and others pass them.
 //
 // A stalled peer has one admitted ticket at a time, its probe. A probe waits for capacity like any ticket but

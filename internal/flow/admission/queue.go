@@ -23,7 +23,7 @@ const StarvationPeriod = 8
 // gateway expires the ticket, so that another join can start, and marks the host's [Peer] as stalled.
 //
 // The invariant is that admittedCost is the sum of the costs of the Admitted tickets that are not probes.
-// It exceeds Limit by less than the cost of one ticket, unless Limit was lowered.
+// It exceeds Limit by less than the cost of one ticket, unless Limit was lowered or a Control ticket has a cost.
 type Queue[T any] struct {
 	// Limit is the cost in progress at which admission stops. The owner may change it at any time.
 	Limit int
@@ -48,7 +48,7 @@ func (q *Queue[T]) Enqueue(ticket *Ticket[T], now env.Instant) {
 
 // AdmitNext returns the next ticket whose work may start, or nil. The caller must later release it.
 func (q *Queue[T]) AdmitNext(now env.Instant) *Ticket[T] {
-	for q.admittedCost < q.Limit {
+	for q.admittedCost < q.Limit || q.waiting[Control].Len() > 0 {
 		ticket := q.selectTicket(now)
 		if ticket == nil {
 			break
@@ -60,7 +60,9 @@ func (q *Queue[T]) AdmitNext(now env.Instant) *Ticket[T] {
 			continue
 		}
 		q.takeCapacity(ticket, cost, peers)
-		q.admissionCount++
+		if ticket.Priority != Control {
+			q.admissionCount++
+		}
 		ticket.admissionTime = now
 		ticket.setState(Admitted, &q.admitted)
 		if len(peers) < len(ticket.Peers) {
@@ -73,6 +75,9 @@ func (q *Queue[T]) AdmitNext(now env.Instant) *Ticket[T] {
 
 // selectTicket returns the Waiting ticket that is next in order, or nil.
 func (q *Queue[T]) selectTicket(now env.Instant) *Ticket[T] {
+	if control := getTicket[T](q.waiting[Control].Front()); control != nil {
+		return control
+	}
 	var selected, oldestOfLowerPriority *Ticket[T]
 	for priority := range q.waiting {
 		switch first := getTicket[T](q.waiting[priority].Front()); {

@@ -6,16 +6,17 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// Priority ranks the tickets that wait in a [Queue], most urgent first. Control messages rank above all
-// of them: they have links of their own, and never wait for admission.
+// Priority ranks the tickets that wait in a [Queue], most urgent first.
 type Priority uint8
 
 const (
+	// Control is for work that relieves a bottleneck, such as a drain. It waits for its peers, but not for the queue's limit.
+	Control Priority = iota
 	// Edit is for work that delays the frames of a running room, or a frame under the handoff deadline.
-	Edit Priority = iota
+	Edit
 	// Wake is for work that delays a frame for a hibernated room.
 	Wake
-	// Join is for work that delays a new socket, an HTTP request or an alarm.
+	// Join is for work that delays a new socket, an HTTP request, an alarm or a move.
 	Join
 	// Background is for work that no client waits for.
 	Background

@@ -1,4 +1,4 @@
-// Package pageload decides which pages of a room's keys are read from the store, and how urgently.
+// Package pageload decides which pages of a room's keys are read from the store.
 package pageload
 
 import (
@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app/keycache"
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient"
 )
@@ -49,7 +48,7 @@ func (p *Planner) TakeWaitingLoad() (load *Load) {
 	return load
 }
 
-// IsLongScan reports whether load must wait for a share of the host's work window.
+// IsLongScan reports whether load must wait in the host's work queue.
 // A room whose shard is unavailable stops at its first load, and so takes none.
 func (p *Planner) IsLongScan(load *Load) bool {
 	return p.hasLoaded && load.Keys.MaxBytes > storeclient.MaxDataLinkLoadBytes
@@ -91,17 +90,6 @@ func (p *Planner) InvalidatePrefetch(writes []protocol.Write) {
 
 // DiscardPrefetch frees the prefetched page, if there is one.
 func (p *Planner) DiscardPrefetch() { p.prefetch = nil }
-
-// GetDueTime ranks the next page of a long scan. The scan keeps its event's rank for half of the handoff
-// deadline, so later work neither overtakes it until that deadline nor waits behind it for so long.
-// After that deadline, or if no client waits, it alternates with other such scans and with joins.
-func GetDueTime(eventDueTime, batchStart, now env.Instant) env.Instant {
-	joinDueTime, duration := now.Add(protocol.HandoffDeadline), now.Sub(batchStart)
-	if duration >= protocol.HandoffDeadline {
-		return joinDueTime
-	}
-	return min(eventDueTime.Add(max(0, duration-protocol.HandoffDeadline/2)), joinDueTime)
-}
 
 func isSameRange(a, b *protocol.KeyRange) bool {
 	return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) && a.Reverse == b.Reverse && a.MaxBytes == b.MaxBytes

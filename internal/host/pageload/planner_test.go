@@ -2,12 +2,10 @@ package pageload
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app/keycache"
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -47,12 +45,5 @@ func TestPrefetchIsUsedUnlessWriteMayOverlap(t *testing.T) {
 		require.Equal(t, test.isUsed, p.RequestKeys(prefetch.Keys) == prefetch, "%+v", test)
 		require.Equal(t, test.isUsed, prefetch.CanResumeTurn(), "%+v", test)
 		require.Equal(t, !test.isUsed, p.HasWaitingLoad(), "%+v", test)
-	}
-}
-
-func TestScanLosesRankAfterHalfOfHandoffDeadline(t *testing.T) {
-	const deadline = protocol.HandoffDeadline
-	for duration, expected := range map[time.Duration]time.Duration{deadline / 2: 0, 3 * deadline / 4: deadline / 4, deadline: 2 * deadline} {
-		require.Equal(t, env.Instant(expected), GetDueTime(0, 0, env.Instant(duration)), "after %v", duration)
 	}
 }
