@@ -26,6 +26,9 @@ type ackTracker struct {
 func (a *ackTracker) recordOutput(output *protocol.Output) {
 	a.outputSeq = max(a.outputSeq, output.Seq)
 	a.unacknowledgedBytes += len(output.Payload) + queuedOverhead
+	if output.IsLargeSend() {
+		a.unacknowledgedBytes = max(a.unacknowledgedBytes, outputAckBytes)
+	}
 }
 
 func (a *ackTracker) recordPresence(version uint64) {

@@ -133,7 +133,7 @@ func (r *room) buildBatch() (protocol.Batch, pipeline.Commit) {
 		if box.GetSize() >= pipeline.MaxUncommittedBytes { // bounds the replies that a later commit must log
 			box.RequireReplies(a.pipeline.GetLastOutputSeq(&r.header))
 		}
-		replacements = a.pipeline.CollectReplacements(&r.header, box.TakeRequiredReplies())
+		replacements = a.pipeline.CollectReplacements(&r.header, box.TakeRequiredReplies(r.streams.hasAcknowledgedReply))
 	} else {
 		// The stored outbox becomes empty, so the room's release needs no further commit.
 		trimSeq = r.header.OutputSeq
@@ -150,6 +150,7 @@ func (r *room) buildBatch() (protocol.Batch, pipeline.Commit) {
 		segment, size := box.AppendOutputs(commit.Outputs, replacements, &h.outboxEncoder, h.loop.Now())
 		batch.Outbox = segment
 		h.outboxBytes += size
+		h.metrics.loggedOutputBytes.Add(float64(len(segment.Data)))
 	}
 	return batch, commit
 }

@@ -15,6 +15,7 @@ type metrics struct {
 	fencedRooms, lostOutputStreams     prometheus.Counter
 	hibernations, cacheEvictions       prometheus.Counter
 	refusedBlobs, copiedBytes          prometheus.Counter
+	loggedOutputBytes                  prometheus.Counter
 	commitSeconds, movePauseSeconds    prometheus.Histogram
 	waitingMoves, waitingWork          prometheus.Gauge
 	moves                              *prometheus.CounterVec
@@ -56,6 +57,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		hibernations:      newCounter("hibernations_total", "Rooms that hibernated because they were idle."),
 		cacheEvictions:    newCounter("cache_evictions_total", "Room caches discarded under memory pressure."),
 		refusedBlobs:      newCounter("refused_blobs_total", "Large sends discarded at the memory limit."),
+		loggedOutputBytes: newCounter("logged_output_bytes_total", "Output that commits have stored for a later owner."),
 		copiedBytes:       newCounter("move_copied_bytes_total", "Cached state sent to the targets of moves."),
 
 		commitSeconds: factory.NewHistogram(describeLatency("commit_seconds", "Time from submitting a commit to its acknowledgment.")),

@@ -134,7 +134,7 @@ func (m *outgoingMove) transferOwnership() {
 	r.traceMove(r.header.Epoch+1, true)
 	m.step = stepTransfer
 	r.outbox.RequireReplies(math.MaxUint64) // the target cannot tell which replies the log omits
-	if r.hasUnsubmittedChanges() || r.outbox.HasRequiredReplies() {
+	if r.hasUnsubmittedChanges() || r.outbox.HasRequiredReplies(r.streams.hasAcknowledgedReply) {
 		r.ensureActivity()
 		r.submitCommit()
 	}

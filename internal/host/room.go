@@ -68,8 +68,10 @@ type activity struct {
 
 	queue        eventQueue
 	executor     *executor.Executor // nil between batches
-	wake         *workqueue.Work    // from stateCold until the end of the first batch
+	wake         *workqueue.Work    // nil unless the room is waking
+	hasWakeBatch bool               // the wake has run its first batch
 	construction *construction
+	replyWait    replyWait
 
 	pipeline  pipeline.Pipeline
 	presence  presence.Uncommitted
@@ -193,6 +195,7 @@ func (r *room) discardActivity() {
 	if a.cancelTasks != nil {
 		a.cancelTasks()
 	}
+	a.replyWait.resetWait()
 	a.endConstruction()
 	r.discardInstance()
 	r.activity = nil

@@ -6,14 +6,15 @@ import "github.com/mabrook-studio/roomd/internal/host/executor"
 type runState string
 
 const (
-	stateStopped   runState = "stopped" // it is changing its owner
-	stateIdle      runState = "idle"    // no event waits
-	stateDelayed   runState = "waiting for a larger batch"
-	stateBlocked   runState = "waiting for commits"
-	stateCold      runState = "waiting for an instance"
-	stateRunnable  runState = "runnable"
-	stateComputing runState = "computing" // or waiting for a worker
-	stateLoading   runState = "loading"
+	stateStopped     runState = "stopped" // it is changing its owner
+	stateIdle        runState = "idle"    // no event waits
+	stateDelayed     runState = "waiting for a larger batch"
+	stateBlocked     runState = "waiting for commits"
+	stateAwaitingAck runState = "waiting for a gateway to acknowledge a reply"
+	stateCold        runState = "waiting for an instance"
+	stateRunnable    runState = "runnable"
+	stateComputing   runState = "computing" // or waiting for a worker
+	stateLoading     runState = "loading"
 )
 
 func (r *room) getRunState() runState {
@@ -31,6 +32,8 @@ func (r *room) getRunState() runState {
 		return stateDelayed
 	case a.pipeline.IsFull(r.host.outboxBytes > maxHostOutboxBytes):
 		return stateBlocked
+	case a.isNextEventBehindReply():
+		return stateAwaitingAck
 	case a.instance == nil:
 		return stateCold
 	}
@@ -47,10 +50,19 @@ func (r *room) runTurns() {
 	}
 	switch r.getRunState() {
 	case stateIdle:
+		r.finishIdleWaits()
 		r.continueConstruction()
 	case stateCold:
 		r.queueWake()
 	case stateRunnable:
 		r.startBatch()
+	}
+}
+
+// finishIdleWaits must be called in stateIdle. The next event gets a new timeout, unless a reply is still unacknowledged.
+func (r *room) finishIdleWaits() {
+	if a := r.activity; a != nil && a.replyWait.state != replyWaitPending {
+		a.replyWait.resetWait()
+		r.finishWake()
 	}
 }

@@ -130,6 +130,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	s.flushOutputs()
 	s.resetPacer() // the replay must not delay the first new output after a handoff
 	r.trimOutbox()
+	s.endReplyWaitIfAcknowledged()
 }
 
 // detachLink ends the attachment, if there is one, and tells the gateway why.
@@ -170,6 +171,7 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 	s.recordReaderLag(message)
 	if s.cursor.RecordAck(message.OutputAck) {
 		r.trimOutbox()
+		s.endReplyWaitIfAcknowledged()
 	}
 	if s.isEnding || r.phase != phaseServing {
 		return

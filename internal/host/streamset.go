@@ -48,6 +48,12 @@ func (set streamSet) getSettledSeq() uint64 {
 	return settledSeq
 }
 
+// hasAcknowledgedReply reports whether the gateway of a query's reply has received it, so that no owner needs it again.
+func (set streamSet) hasAcknowledgedReply(reply *protocol.Output) bool {
+	s := set.findStream(reply.Socket.Gateway, reply.Stream)
+	return s != nil && s.cursor.GetAcknowledgedSeq() >= reply.Seq
+}
+
 // hasAcknowledgedPresence reports whether the gateway of value's socket could offer it to the next owner.
 func (set streamSet) hasAcknowledgedPresence(value *protocol.PresenceValue) bool {
 	return slices.ContainsFunc(set, func(s *stream) bool {

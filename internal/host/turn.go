@@ -54,17 +54,14 @@ func (r *room) startBatch() {
 		queued.Time, queued.Instant, queued.IsStorageFull = now, a.lastUsed, isStorageFull
 		a.executor.AddEvent(queued.Event)
 	}
-	a.executor.Start()
+	a.executor.Start(a.canWaitForReply())
 }
 
 // FinishBatch implements [executor.Owner].
 func (r *room) FinishBatch(duration time.Duration) {
 	a := r.activity
 	a.executor = nil
-	if a.wake != nil {
-		r.host.work.RecordWakeTime(duration)
-	}
-	r.finishWake()
+	r.recordWakeBatch(duration)
 	a.work.addWork(r.host.tickCount, int(duration))
 	r.updateCacheBytes()
 	r.runTurns()

@@ -69,6 +69,22 @@ type Output struct {
 // Stream and EventSeq, which that kind does not encode, then identify the turn's frame.
 func (o *Output) IsQueryReply() bool { return o.Kind == OutputSend && o.EventSeq != 0 }
 
+// LargeSendBytes is the size from which a gateway acknowledges an OutputSend at once, because the room's next turn may wait for that.
+const LargeSendBytes = 16 << 10
+
+// IsLargeSend reports whether o is an OutputSend of at least [LargeSendBytes], and not a blob.
+func (o *Output) IsLargeSend() bool { return o.Kind == OutputSend && len(o.Payload) >= LargeSendBytes }
+
+// FindLastLargeReply returns the last of outputs that is both a query's reply and a large send, or nil.
+func FindLastLargeReply(outputs []Output) *Output {
+	for index := len(outputs) - 1; index >= 0; index-- {
+		if output := &outputs[index]; output.IsQueryReply() && output.IsLargeSend() {
+			return output
+		}
+	}
+	return nil
+}
+
 // MarkRepeatable says that the turn of an OutputAccept sent frames to its socket and changed nothing
 // else that is stored. The log then omits those frames. If a crash loses them, and the room has sent the socket
 // nothing else, the gateway closes the socket towards the room, and opens it again under a new SocketID.

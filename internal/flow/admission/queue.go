@@ -23,7 +23,7 @@ const StarvationPeriod = 8
 // gateway expires the ticket, so that another join can start, and marks the host's [Peer] as stalled.
 //
 // The invariant is that admittedCost is the sum of the costs of the Admitted tickets that are not probes.
-// It exceeds Limit by less than the cost of one ticket, unless Limit was lowered or a Control ticket has a cost.
+// It exceeds Limit by less than the cost of one ticket, unless Limit was lowered, a cost was raised, or a Control ticket has one.
 type Queue[T any] struct {
 	// Limit is the cost in progress at which admission stops. The owner may change it at any time.
 	Limit int
@@ -101,6 +101,14 @@ func (q *Queue[T]) selectTicket(now env.Instant) *Ticket[T] {
 func (q *Queue[T]) Release(ticket *Ticket[T]) {
 	ticket.setState(Idle, nil)
 	q.returnCapacity(ticket)
+}
+
+// RaiseCost makes an Admitted ticket that is not a probe count as at least cost, once its work has turned out to be larger.
+func (q *Queue[T]) RaiseCost(ticket *Ticket[T], cost int) {
+	if ticket.state == Admitted && !ticket.IsProbe() && cost > ticket.heldCost {
+		q.admittedCost += cost - ticket.heldCost
+		ticket.heldCost = cost
+	}
 }
 
 // ExpireTickets stops counting the Admitted tickets for which isOverdue is true. The owner calls it

@@ -90,3 +90,15 @@ func TestStalledPeersHoldNoCapacity(t *testing.T) {
 	q.MarkResponsive(&peers[0])
 	assert.Equal(t, "s", admitAll(q))
 }
+
+func TestControlWaitsForItsPeersButNotForTheLimit(t *testing.T) {
+	q := &Queue[string]{}
+	peer := new(Peer)
+	q.SetPeerLimit(peer, 1)
+	enqueueTicket(q, "e", Edit)
+	first := enqueueTicket(q, "1", Control, peer)
+	enqueueTicket(q, "2", Control, peer)
+	assert.Equal(t, "1", admitAll(q))
+	q.Release(first)
+	assert.Equal(t, "2", admitAll(q))
+}

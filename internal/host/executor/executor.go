@@ -64,6 +64,7 @@ type batch struct {
 	duration time.Duration
 	// An event is repeated only while turnCount is below repeatLimit.
 	turnCount, repeatLimit int
+	endsAtLargeReply       bool
 	// The owner has collected the effects of events[:collectedCount], and effects
 	// holds those of the rest of events[:consumedCount].
 	collectedCount, consumedCount int
@@ -81,8 +82,9 @@ type batch struct {
 // AddEvent must precede [Executor.Start].
 func (e *Executor) AddEvent(event app.Event) { e.events = append(e.events, event) }
 
-// Start queues the batch for a worker.
-func (e *Executor) Start() {
+// Start queues the batch for a worker. With endsAtLargeReply, it ends after a query whose reply is large.
+func (e *Executor) Start(endsAtLargeReply bool) {
+	e.endsAtLargeReply = endsAtLargeReply
 	e.isInterrupted.Store(false)
 	e.isRepeating.Store(false)
 	if !e.pool.config.IsIsolated(e.instance.RoomID) {
@@ -163,9 +165,10 @@ func (e *Executor) runBatch() {
 		} else if e.turnCount >= e.repeatLimit {
 			return // the event stays at the head of the queue
 		}
-		e.size += app.MeasureWrites(e.effects.Writes[e.measuredWrites:]) + app.MeasureOutputs(e.effects.Outputs[e.measuredOutputs:])
+		turnOutputs := e.effects.Outputs[e.measuredOutputs:]
+		e.size += app.MeasureWrites(e.effects.Writes[e.measuredWrites:]) + app.MeasureOutputs(turnOutputs)
 		e.measuredWrites, e.measuredOutputs = len(e.effects.Writes), len(e.effects.Outputs)
-		if e.size >= maxBatchBytes || e.isInterrupted.Load() {
+		if e.size >= maxBatchBytes || e.isInterrupted.Load() || e.endsAtLargeReply && protocol.FindLastLargeReply(turnOutputs) != nil {
 			return
 		}
 	}

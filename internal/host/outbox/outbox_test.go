@@ -106,8 +106,9 @@ func TestOmittedReplyIsLostUnlessLaterCommitLogsIt(t *testing.T) {
 	reply[0].Stream, reply[0].EventSeq = stream, 7
 	first, _ := box.AppendOutputs(reply, nil, new(Encoder), 0)
 	box.RequireReplies(2)
-	second, _ := box.AppendOutputs(newSend(2, gateway), box.TakeRequiredReplies(), new(Encoder), 0)
-	require.False(t, box.HasRequiredReplies())
+	isAcknowledged := func(*protocol.Output) bool { return false }
+	second, _ := box.AppendOutputs(newSend(2, gateway), box.TakeRequiredReplies(isAcknowledged), new(Encoder), 0)
+	require.False(t, box.HasRequiredReplies(isAcknowledged))
 
 	for name, test := range map[string]struct {
 		segments          []protocol.OutboxSegment

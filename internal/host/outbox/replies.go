@@ -11,11 +11,11 @@ import (
 // frame, because a watermark never precedes its outputs, and the next owner runs the query again.
 //
 // That equals running it once only if no other turn has committed since. The commit
-// of any other turn therefore logs the omitted replies that are still in the outbox.
+// of any other turn therefore logs the omitted replies that precede it, unless their gateway has acknowledged them.
 
 // replyLog records which replies of an outbox the store lacks.
 type replyLog struct {
-	// The store has every output up to loggedSeq, and after the next commit every one up to requiredSeq.
+	// The store has every unacknowledged output up to loggedSeq, and after the next commit every one up to requiredSeq.
 	loggedSeq, requiredSeq uint64
 	// restoredSeq is the last output of earlier owners. No later one in memory is an OutputOmitted.
 	restoredSeq uint64
@@ -25,18 +25,20 @@ type replyLog struct {
 func (o *Outbox) RequireReplies(lastSeq uint64) { o.requiredSeq = lastSeq }
 
 // HasRequiredReplies reports whether TakeRequiredReplies would return any.
-func (o *Outbox) HasRequiredReplies() bool { return len(o.listRequiredReplies()) > 0 }
+func (o *Outbox) HasRequiredReplies(isAcknowledged func(*protocol.Output) bool) bool {
+	return len(o.listRequiredReplies(isAcknowledged)) > 0
+}
 
 // TakeRequiredReplies returns the replies that earlier commits omitted and that the next one must log.
-func (o *Outbox) TakeRequiredReplies() []protocol.Output {
-	replies := o.listRequiredReplies()
+func (o *Outbox) TakeRequiredReplies(isAcknowledged func(*protocol.Output) bool) []protocol.Output {
+	replies := o.listRequiredReplies(isAcknowledged)
 	o.loggedSeq = o.requiredSeq
 	return replies
 }
 
-func (o *Outbox) listRequiredReplies() (replies []protocol.Output) {
+func (o *Outbox) listRequiredReplies(isAcknowledged func(*protocol.Output) bool) (replies []protocol.Output) {
 	for output := range o.IterateOutputs(o.loggedSeq, o.requiredSeq) {
-		if output.IsQueryReply() {
+		if output.IsQueryReply() && !isAcknowledged(output) {
 			replies = append(replies, *output)
 		}
 	}

@@ -88,6 +88,14 @@ func (q *Queue) AddWake(priority admission.Priority, start func(), mayBeStalled 
 	return q.addWork(work, priority, 1)
 }
 
+// RecordReply makes wake, which may be nil, hold the slots for a reply of byteCount bytes. Each byte
+// crosses two connections, to the gateway and to the client, and edits queue behind it on the first.
+func (q *Queue) RecordReply(wake *Work, byteCount int) {
+	if wake.holdsSlot() {
+		q.tickets.RaiseCost(&wake.ticket, 1+2*byteCount/slotBytes)
+	}
+}
+
 // AddPage queues the load of up to byteCount bytes, for an event with eventPriority. The page ranks above
 // the wakes for such events, or else a scan would wait for all of them once per page.
 func (q *Queue) AddPage(eventPriority admission.Priority, byteCount int, start func()) *Work {
