@@ -11,12 +11,13 @@ import (
 )
 
 // NewEntryDecoder implements [app.Inspector].
-func (application) NewEntryDecoder() app.EntryDecoder {
-	return &entryDecoder{pathsByPrefix: map[string]string{}}
+func (a application) NewEntryDecoder(roomType string) app.EntryDecoder {
+	return &entryDecoder{definition: a[roomType], pathsByPrefix: map[string]string{}}
 }
 
 // entryDecoder relies on the order of keys: an object's record precedes its other keys, and those precede its children.
 type entryDecoder struct {
+	definition    *rootType // nil if the application lacks the room's type
 	pathsByPrefix map[string]string
 	objectPrefix  string
 }
@@ -54,11 +55,32 @@ func (d *entryDecoder) decodeObjectEntry(key string, value []byte) (any, error) 
 	d.objectPrefix = strings.TrimSuffix(key, objectRecordInfix)
 	d.pathsByPrefix[d.objectPrefix] = strings.TrimSuffix(d.pathsByPrefix[record.parentPrefix], "/") + "/" + record.name
 	if record.cleanupStartTime == 0 {
-		return nil, err
+		return d.findErasureCheck(record.typeName), err
 	}
 	return app.StoredCleanup{
 		Object:    d.pathsByPrefix[d.objectPrefix],
 		StartTime: time.UnixMilli(record.cleanupStartTime),
 		DueTime:   time.UnixMilli(record.alarmTime),
 	}, err
+}
+
+// findErasureCheck returns the [app.ErasureCheck] of the current object, or nil if its type has none.
+func (d *entryDecoder) findErasureCheck(typeName string) any {
+	if d.definition == nil {
+		return nil
+	}
+	definition := d.definition.childTypes[typeName]
+	if d.objectPrefix == rootPrefix {
+		definition = d.definition.Type
+	}
+	if definition == nil || definition.HasDeletedData == nil {
+		return nil
+	}
+	return app.ErasureCheck{Object: d.pathsByPrefix[d.objectPrefix], HasDeletedData: func(keys []app.StoredKey) (bool, error) {
+		entries := make([]Entry, len(keys))
+		for index, key := range keys {
+			entries[index] = Entry{Key: string(key.Key), Value: key.Value}
+		}
+		return definition.HasDeletedData(entries)
+	}}
 }

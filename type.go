@@ -45,6 +45,10 @@ type Type struct {
 	// open if the host fails. Leave it unset if a client needs every broadcast, as in a message queue.
 	OpenSendsSnapshot bool
 
+	// HasDeletedData reports whether an object's keys and values, in ascending order, still hold data that users have
+	// deleted. The command erase calls it for each object without a cleanup alarm, and fails if it is true. It may be nil.
+	HasDeletedData func(entries []Entry) (bool, error)
+
 	// The remaining fields apply to a whole room, and are set only on a root type.
 
 	// ChildTypes lists the types of the room's children, at any depth.

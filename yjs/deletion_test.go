@@ -86,6 +86,56 @@ func TestLoserOfConcurrentMapEntriesLeavesStorage(t *testing.T) {
 	}
 }
 
+// encodeMapEntry returns a string value of client for the key "k" of a root map, which has no previous value.
+func encodeMapEntry(client, clock uint64, value string) []byte {
+	data := append(lib0.AppendUints(nil, 1, 1, client, clock), "\x28\x01\x01m\x01k\x01\x77"...)
+	return append(lib0.AppendBytes(data, value), 0)
+}
+
+// Each case ends with an update that makes garbage, and yet neither deletes anything nor starts a client's clocks.
+func TestDocumentWithoutAlarmStoresNothingDeleted(t *testing.T) {
+	for name, updates := range map[string][][]byte{
+		"text after its deletion": {encodeInsertion(1, 0, "a"), encodeDeletion(1, 1, 6), encodeInsertion(1, 1, "secret")},
+		"repeated text":           {encodeInsertion(1, 0, "asecret"), encodeDeletion(1, 1, 6), encodeInsertion(1, 1, "secret")},
+		"insertion in a deleted type": {
+			encodeMaps(1, 0, 1, "key"), encodeInsertion(2, 0, "a"), encodeDeletion(1, 0, 2),
+			[]byte("\x01\x01\x02\x01\x04\x00\x01\x00\x06secret\x00"),
+		},
+		"conflict beside a gap": {encodeInsertion(3, 9, "gap"), encodeInsertion(2, 0, "a"), encodeMapEntry(1, 0, "secret"), encodeMapEntry(2, 1, "winner")},
+		"conflict that text decides": {
+			encodeInsertion(2, 0, "a"), encodeMapEntry(1, 0, "secret"), encodeMapEntry(2, 2, "winner"), encodeInsertion(2, 1, "b"),
+		},
+		"conflict in merged updates": {
+			encodeMapEntry(1, 0, "first"), encodeInsertion(2, 0, "a"), []byte("\x01\x01\x01\x01\x88\x01\x00\x01\x77\x06secret\x01\x01\x01\x00\x01"),
+			[]byte("\x01\x01\x02\x01\x88\x01\x00\x01\x77\x06winner\x00"),
+		},
+	} {
+		for _, shouldCrash := range []bool{false, true} {
+			w := newWorkspace(t, yjs.Options{}, 0)
+			for _, data := range updates {
+				if shouldCrash {
+					w.Crash()
+				}
+				require.Equal(t, http.StatusNoContent, w.postUpdate(data))
+				w.AdvanceClock(time.Minute)
+			}
+			assert.NotContains(t, w.readStorage(), "secret", "%s, shouldCrash %t", name, shouldCrash)
+			assert.False(t, w.hasDeletedData(), name)
+		}
+	}
+}
+
+func TestDeletingTurnRemovesTextFromTheLog(t *testing.T) {
+	w := newWorkspace(t, yjs.Options{}, 0)
+	author := w.syncProvider()
+	author.sendUpdate(encodeInsertion(1, 0, "a"))
+	author.sendUpdate(encodeInsertion(1, 1, "secret retained"))
+	author.sendUpdate(encodeDeletion(1, 1, 6))
+	assert.NotContains(t, w.readStorage(), "secret")
+	w.Crash()
+	assert.Contains(t, string(fetchCopy(w.Room)), " retained")
+}
+
 func TestReplacedMapsDoNotAccumulate(t *testing.T) {
 	const mapCount, replacementCount = 50, 100
 	w := newWorkspace(t, yjs.Options{}, 0)

@@ -43,9 +43,7 @@ func newDocument(object roomd.Object, options Options) (d *document, err error) 
 	if err != nil {
 		return nil, err
 	}
-	if !alarmTime.IsZero() {
-		d.store.RequestSweep() // The alarm is all that the previous instance stored of an unfinished sweep.
-	}
+	d.store.ResumeSweep(alarmTime) // The alarm is all that the previous instance stored of a check or a sweep.
 	d.sender, err = newSender(object)
 	return d, err
 }
@@ -77,7 +75,7 @@ func (d *document) readContent(object roomd.Object) (update.Update, error) {
 	if err != nil {
 		return content, err
 	}
-	return content, d.reportMemorySize(object)
+	return content, errors.Join(d.reportMemorySize(object), d.scheduleStep(object)) // Reading may have found garbage.
 }
 
 // readCopy returns the document with its marker. Every copy that leaves the room must come from here.
@@ -97,7 +95,7 @@ func (d *document) reportMemorySize(object roomd.Object) error {
 }
 
 // prepareImport returns what to store of an update that is not from a socket. It accepts content of an
-// earlier lifetime, since its caller imports that deliberately. It writes nothing.
+// earlier lifetime, since its caller imports that deliberately. It stores nothing of data.
 func (d *document) prepareImport(object roomd.Object, data []byte) (update.Update, error) {
 	changes, err := decodeUpdate(data, MaxApplySize)
 	if err != nil {
@@ -126,11 +124,7 @@ func (d *document) decodeSyncMessage(object roomd.Object, messageType message.Ty
 	if err != nil {
 		return content, err
 	}
-	changes, err := checkDecodedUpdate(update.DecodeMissing(payload, content))
-	if err != nil {
-		return changes, err
-	}
-	return changes, d.scheduleStep(object) // Reading the content may have found garbage.
+	return checkDecodedUpdate(update.DecodeMissing(payload, content))
 }
 
 // admitChanges fails with [roomd.ErrLimitExceeded] if the document cannot take changes. It writes nothing.
@@ -165,7 +159,7 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 }
 
 func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
-	d.store.ScheduleConflictSearch(changes, object.Now())
+	d.store.ScheduleCheck(changes, object.Now())
 	if err := d.publishChanges(object, author, changes); err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ func TestVersion1DocumentOpensWholeAndLosesDeletedContent(t *testing.T) {
 			}
 		})
 		w.Crash()
+		assert.True(t, w.hasDeletedData(), "erase must fail until the document has been read")
 		expected := original
 		if !keepDeleted {
 			expected = original.RemoveGarbage(original.FindGarbage())
@@ -54,5 +55,6 @@ func TestVersion1DocumentOpensWholeAndLosesDeletedContent(t *testing.T) {
 			w.Crash()
 		}
 		assert.Equal(t, keepDeleted, strings.Contains(w.readStorage(), "secret"))
+		assert.Equal(t, keepDeleted, w.hasDeletedData())
 	}
 }

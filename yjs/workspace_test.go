@@ -63,14 +63,28 @@ func (w *workspace) postUpdate(data []byte) (status int) {
 	return w.SendRequest(roomd.Request{Method: http.MethodPost, Body: data}).Status
 }
 
-// readStorage returns the concatenation of the document's keys and values.
-func (w *workspace) readStorage() string {
-	var data []byte
+func (w *workspace) listEntries() (entries []roomd.Entry) {
 	w.runTurn(func(document roomd.Object) {
 		for entry, err := range document.Storage().List(roomd.Range{}) {
 			require.NoError(w.t, err)
-			data = append(append(data, entry.Key...), entry.Value...)
+			entries = append(entries, entry)
 		}
 	})
+	return entries
+}
+
+// hasDeletedData returns the result of the check that erase makes.
+func (w *workspace) hasDeletedData() bool {
+	hasDeletedData, err := documentType.HasDeletedData(w.listEntries())
+	require.NoError(w.t, err)
+	return hasDeletedData
+}
+
+// readStorage returns the concatenation of the document's keys and values.
+func (w *workspace) readStorage() string {
+	var data []byte
+	for _, entry := range w.listEntries() {
+		data = append(append(data, entry.Key...), entry.Value...)
+	}
 	return string(data)
 }

@@ -72,11 +72,15 @@ func NewChildType(options Options) *roomd.Type {
 	if options.Authorize == nil {
 		options.Authorize = authorizeByRole
 	}
-	return &roomd.Type{
+	documentType := &roomd.Type{
 		Name:      cmp.Or(options.Name, "yjs"),
 		New:       func(object roomd.Object) (roomd.Handler, error) { return newDocument(object, options) },
 		Departure: encodeDeparture,
 	}
+	if !options.KeepDeleted {
+		documentType.HasDeletedData = docstore.HasGarbage
+	}
+	return documentType
 }
 
 // ReadUpdate returns the whole document of object, in the format of Y.encodeStateAsUpdate.

@@ -9,12 +9,12 @@ import (
 
 // Inspector is implemented by an [Application] whose stored rooms can be read without running them.
 type Inspector interface {
-	NewEntryDecoder() EntryDecoder
+	NewEntryDecoder(roomType string) EntryDecoder
 }
 
 // EntryDecoder interprets the stored entries of one room, which it must get in ascending order, from the first.
 type EntryDecoder interface {
-	// DecodeEntry returns a [StoredKey], a [StoredSocket], a [StoredCleanup], or nil for any other entry.
+	// DecodeEntry returns a [StoredKey], a [StoredSocket], a [StoredCleanup], an [ErasureCheck], or nil for any other entry.
 	DecodeEntry(entry protocol.Entry) (any, error)
 }
 
@@ -44,6 +44,13 @@ type StoredCleanup struct {
 // IsSameCleanup reports whether both are states of one series.
 func (c StoredCleanup) IsSameCleanup(other StoredCleanup) bool {
 	return c.Object == other.Object && c.StartTime.Equal(other.StartTime)
+}
+
+// ErasureCheck stands for an object without a cleanup, whose type can recognize deleted data. Its [StoredKey] entries follow.
+type ErasureCheck struct {
+	// Object is the path of the object.
+	Object         string
+	HasDeletedData func(keys []StoredKey) (bool, error)
 }
 
 // IsVisitKey reports whether a room can have key merely because clients have opened it and left:

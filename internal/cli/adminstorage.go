@@ -31,7 +31,7 @@ func readStoredRows[Row any](c *listCommand, application app.Application, argume
 		var decoder app.EntryDecoder
 		err = client.ReadRoom(c.Context(), room, func(part *protocol.RoomPart) error {
 			if part.Index == 0 {
-				rows, decoder = nil, inspector.NewEntryDecoder()
+				rows, decoder = nil, inspector.NewEntryDecoder(room.Type())
 			}
 			for _, entry := range part.Page.Entries {
 				decoded, err := decoder.DecodeEntry(entry)

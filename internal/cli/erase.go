@@ -54,25 +54,76 @@ func getCleanupDelay(cleanups []app.StoredCleanup) (delay time.Duration) {
 	return delay
 }
 
-func listCleanups(ctx context.Context, client *backup.Client, inspector app.Inspector, room protocol.RoomID) (cleanups []app.StoredCleanup, err error) {
+// cleanupScan is the result of reading one state of a room.
+type cleanupScan struct {
+	cleanups []app.StoredCleanup
+	// uncleanObjects has the paths of the objects that hold deleted data and have no cleanup.
+	uncleanObjects []string
+	// check, unless nil, is that of the object whose keys are being collected.
+	check *app.ErasureCheck
+	keys  []app.StoredKey
+}
+
+// listCleanups fails if an object holds deleted data without a cleanup, as one that an earlier release wrote can.
+func listCleanups(ctx context.Context, client *backup.Client, inspector app.Inspector, room protocol.RoomID) ([]app.StoredCleanup, error) {
+	var s cleanupScan
 	var decoder app.EntryDecoder
-	err = client.ReadRoom(ctx, room, func(part *protocol.RoomPart) error {
+	err := client.ReadRoom(ctx, room, func(part *protocol.RoomPart) error {
 		if part.Index == 0 {
-			cleanups, decoder = nil, inspector.NewEntryDecoder()
+			s = cleanupScan{}
+			decoder = inspector.NewEntryDecoder(room.Type())
 		}
 		for _, entry := range part.Page.Entries {
 			decoded, err := decoder.DecodeEntry(entry)
+			if err == nil {
+				err = s.addEntry(decoded)
+			}
 			if err != nil {
 				return err
-			}
-			if cleanup, isCleanup := decoded.(app.StoredCleanup); isCleanup {
-				cleanups = append(cleanups, cleanup)
 			}
 		}
 		return nil
 	})
-	if errors.Is(err, backup.ErrMissingRoom) {
-		return nil, nil
+	if err != nil && !errors.Is(err, backup.ErrMissingRoom) {
+		return nil, err
 	}
-	return cleanups, err
+	if err := s.finishCheck(); err != nil {
+		return nil, err
+	}
+	if len(s.uncleanObjects) > 0 {
+		return nil, fmt.Errorf("objects %q of %s hold deleted content and are not discarding it; open each on a host of this release, and repeat the command", s.uncleanObjects, room)
+	}
+	return s.cleanups, nil
+}
+
+func (s *cleanupScan) addEntry(decoded any) (err error) {
+	switch entry := decoded.(type) {
+	case app.StoredCleanup:
+		s.cleanups = append(s.cleanups, entry)
+	case app.ErasureCheck:
+		err = s.finishCheck()
+		s.check = &entry
+	case app.StoredKey:
+		if s.check != nil && s.check.Object == entry.Object {
+			s.keys = append(s.keys, entry)
+		}
+	}
+	return err
+}
+
+func (s *cleanupScan) finishCheck() error {
+	check, keys := s.check, s.keys
+	s.check = nil
+	s.keys = nil
+	if check == nil {
+		return nil
+	}
+	hasDeletedData, err := check.HasDeletedData(keys)
+	if err != nil {
+		return fmt.Errorf("check object %q for deleted content: %w", check.Object, err)
+	}
+	if hasDeletedData {
+		s.uncleanObjects = append(s.uncleanObjects, check.Object)
+	}
+	return nil
 }

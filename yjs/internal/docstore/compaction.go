@@ -20,6 +20,7 @@ func (s *Store) makeCompactionDue() { s.position = max(s.position, compactionPos
 
 // canLeaveDeletedContent reports whether u deletes something, or may repeat what is already deleted.
 // An old copy of the document does that, and it has the first operation of each of its clients.
+// Any other repetition is left to checkChanges.
 func (s *Store) canLeaveDeletedContent(u update.Update) bool {
 	return !s.keepDeleted && (len(u.Deletions) > 0 || len(u.Runs) > 0 && u.Runs[0].Clock == 0)
 }
@@ -32,6 +33,9 @@ func (s *Store) AppendAndCompact(storage roomd.Storage, u update.Update) error {
 		return s.Append(storage, u)
 	}
 	s.cache.addChanges(u)
+	if s.tail.update.CanDeleteLocally(u) {
+		return s.deleteFromTail(storage, u)
+	}
 	batch, err := s.takeLogBatch(storage, math.MaxInt) // The log is short, since compaction is not due.
 	if err != nil {
 		return err
@@ -40,6 +44,12 @@ func (s *Store) AppendAndCompact(storage roomd.Storage, u update.Update) error {
 	batch.changes = update.Merge(batch.changes, u)
 	batch.lastKey = formatKey(logPrefix, s.position)
 	return s.mergeBatch(storage, batch)
+}
+
+// deleteFromTail stores the deletion of content in the last log record, as after a typing error. It rewrites no block.
+func (s *Store) deleteFromTail(storage roomd.Storage, u update.Update) error {
+	s.position += uint64(u.EstimateSize() + recordOverhead)
+	return s.putTail(storage, record{key: s.tail.key, update: update.Merge(s.tail.update, u).Compact(false)})
 }
 
 // Compact runs one step of compaction, whose cost is bounded. It must not run during an upload.
@@ -111,7 +121,7 @@ func (s *Store) mergeIntoBlock(storage roomd.Storage, changes *update.Update) (c
 	blockChanges := changes.CutBefore(limit)
 	content := update.Merge(block.update, blockChanges)
 	if !s.keepDeleted && content.HasDeletedType() {
-		s.RequestSweep()
+		s.requestSweep()
 	}
 	shouldBisect := !s.keepDeleted && len(blockChanges.Deletions) > 0
 	return replaceBlock(storage, block, content.Compact(s.keepDeleted), shouldBisect)

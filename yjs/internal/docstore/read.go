@@ -5,14 +5,18 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// maxCachedChangeSize bounds the changes that a contentCache takes, each with recordOverhead.
-const maxCachedChangeSize = 64 << 10
+// A contentCache takes changes, each with recordOverhead, up to minChangeLimit or 1/changeLimitDivisor
+// of its size. The cost of loading it again is thus proportional to the changes.
+const (
+	minChangeLimit     = 64 << 10
+	changeLimitDivisor = 4
+)
 
-// contentCache retains the result of Read, so that a crowd of clients shares its runs.
-// The zero value is empty.
+// contentCache retains the result of Read, so that a crowd of clients shares its runs, and
+// a search for garbage needs only the changes. The zero value is empty.
 type contentCache struct {
 	isLoaded bool
-	content  update.Update
+	content  update.Document
 	// unmerged holds the updates that content lacks.
 	unmerged []update.Update
 	// loadedSize is the size of the content when it was loaded, and changeSize that of all later updates.
@@ -25,44 +29,69 @@ func (c *contentCache) addChanges(u update.Update) {
 	}
 	c.unmerged = append(c.unmerged, u)
 	c.changeSize += u.EstimateSize() + recordOverhead
-	if c.changeSize > maxCachedChangeSize {
+	if c.changeSize > max(minChangeLimit, c.loadedSize/changeLimitDivisor) {
 		*c = contentCache{}
 	}
+}
+
+// takeChanges removes and returns the union of the unmerged updates.
+func (c *contentCache) takeChanges() update.Update {
+	changes := update.Merge(c.unmerged...).Compact(true)
+	c.unmerged = nil
+	return changes
 }
 
 // GetCacheSize returns about the bytes that Read has cached. It changes only when the cache is loaded or dropped.
 func (s *Store) GetCacheSize() int { return s.cache.loadedSize }
 
 // Read returns the whole document. Unless keepDeleted is set, the result has no deleted content,
-// even if storage still has some. Read then requests a sweep.
-func (s *Store) Read(storage roomd.Storage) (content update.Update, err error) {
-	switch {
-	case !s.cache.isLoaded:
-		if content, err = s.readRecords(storage); err != nil {
+// even if storage still has some. Read then makes a sweep due.
+func (s *Store) Read(storage roomd.Storage) (update.Update, error) {
+	if s.cache.isLoaded {
+		s.mergeCachedChanges()
+		return s.cache.content.Update, nil
+	}
+	content, err := s.readRecords(storage)
+	if err != nil {
+		return content, err
+	}
+	if garbage := s.loadCache(content); !garbage.IsEmpty() {
+		s.requestSweep()
+	}
+	if _, isScheduled := s.GetSweepTime(); !isScheduled && !s.keepDeleted {
+		// Without a pending check, only a release that had no sweeps can have left garbage.
+		losers, isUndecided := content.FindConflictLosers()
+		hasDeletedLog, err := s.hasDeletedLog(storage)
+		if err != nil {
 			return content, err
 		}
-		s.cache = contentCache{isLoaded: true, loadedSize: content.EstimateSize()}
-		if _, isScheduled := s.GetSweepTime(); !isScheduled && !s.keepDeleted {
-			losers, isUndecided := content.FindConflictLosers()
-			s.sweep.isRequested = len(losers) > 0
-			s.sweep.hasUndecidedConflict = isUndecided
-		}
-	case len(s.cache.unmerged) > 0:
-		content = update.Merge(s.cache.content, update.Merge(s.cache.unmerged...).Compact(true))
-		s.cache.unmerged = nil
-	default:
-		return s.cache.content, nil
+		s.sweep.isRequested = len(losers) > 0 || hasDeletedLog
+		s.sweep.isConflictFree = len(losers) == 0 && !isUndecided
 	}
+	return s.cache.content.Update, nil
+}
+
+// loadCache caches content, which is the whole document, and returns the garbage that it omitted.
+func (s *Store) loadCache(content update.Update) (garbage update.Garbage) {
+	s.cache = contentCache{isLoaded: true, content: update.Document{Update: content}, loadedSize: content.EstimateSize()}
 	if !s.keepDeleted {
-		garbage := content.FindGarbage()
-		// Cached content also has what compaction has since removed from storage.
-		if isFromStorage := s.cache.changeSize == 0; len(garbage.Orphaned) > 0 || isFromStorage && !garbage.IsEmpty() {
-			s.RequestSweep()
-		}
-		content = content.RemoveGarbage(garbage)
+		s.cache.content, garbage = update.NewDocument(content)
 	}
-	s.cache.content = content
-	return content, nil
+	return garbage
+}
+
+func (s *Store) mergeCachedChanges() {
+	switch c := &s.cache; {
+	case len(c.unmerged) == 0:
+	case s.keepDeleted:
+		c.content.Update = update.Merge(c.content.Update, c.takeChanges())
+	default:
+		var garbage update.Garbage
+		// Compaction removes garbage.Deleted, which is in the block of its deletion.
+		if c.content, garbage = c.content.AddChanges(c.takeChanges()); len(garbage.Orphaned) > 0 {
+			s.requestSweep()
+		}
+	}
 }
 
 // readRecords returns the union of the blocks and the visible log.

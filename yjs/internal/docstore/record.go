@@ -3,6 +3,7 @@ package docstore
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -18,6 +19,10 @@ type record struct {
 }
 
 func formatChunkKey(key string, index int) string { return key + string(rune(index)) }
+
+func isRecordKey(key string) bool {
+	return strings.HasPrefix(key, blockPrefix) || strings.HasPrefix(key, logPrefix)
+}
 
 func trimChunkIndex(chunkKey string) string { return chunkKey[:len(chunkKey)-1] }
 
@@ -43,6 +48,11 @@ func deleteRecord(storage roomd.Storage, r record) error {
 
 // listRecords iterates in ascending order. An error is the last element.
 func listRecords(storage roomd.Storage, keys roomd.Range) iter.Seq2[record, error] {
+	return decodeRecords(storage.List(keys))
+}
+
+// decodeRecords joins the chunks in entries, which are in ascending order.
+func decodeRecords(entries iter.Seq2[roomd.Entry, error]) iter.Seq2[record, error] {
 	return func(yield func(record, error) bool) {
 		var key string
 		var chunks [][]byte
@@ -54,7 +64,7 @@ func listRecords(storage roomd.Storage, keys roomd.Range) iter.Seq2[record, erro
 			u, err := update.Unmarshal(data)
 			return yield(record{key, u, len(data), len(chunks)}, err) && err == nil
 		}
-		for entry, err := range storage.List(keys) {
+		for entry, err := range entries {
 			if err != nil {
 				yield(record{}, err)
 				return

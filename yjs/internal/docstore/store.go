@@ -7,6 +7,7 @@
 //
 // Deleted content must not stay in storage, so a deletion starts compaction at once. What a deleted
 // shared type contained can be in any block, and a sweep of the whole document removes that.
+// Every change is also followed by a check, so storage has no garbage while no step is due.
 package docstore
 
 import (
@@ -98,13 +99,19 @@ func (s *Store) Append(storage roomd.Storage, u update.Update) error {
 		if s.tail.key != "" && !s.IsCompactionDue() && s.tail.update.EstimateSize()+u.EstimateSize() <= maxTailSize {
 			r = record{key: s.tail.key, update: update.Merge(s.tail.update, u).Compact(true)}
 		}
-		if _, err := putRecord(storage, r.key, r.update); err != nil {
+		if err := s.putTail(storage, r); err != nil {
 			return err
-		}
-		s.tail = r
-		if r.update.EstimateSize() > maxTailSize {
-			s.tail = record{}
 		}
 	}
 	return nil
+}
+
+// putTail stores r as the last log record.
+func (s *Store) putTail(storage roomd.Storage, r record) error {
+	s.tail = r
+	if r.update.EstimateSize() > maxTailSize {
+		s.tail = record{}
+	}
+	_, err := putRecord(storage, r.key, r.update)
+	return err
 }

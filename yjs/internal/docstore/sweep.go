@@ -1,7 +1,7 @@
 package docstore
 
 import (
-	"errors"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -12,8 +12,8 @@ import (
 const sweepIntervalPerByte = time.Microsecond
 
 const (
-	// conflictSearchDelay lets one sweep cover many changes of maps, of which few conflict.
-	conflictSearchDelay = 5 * time.Second
+	// checkDelay lets one check cover many changes, of which few leave garbage.
+	checkDelay = 5 * time.Second
 	// maxLoserCount bounds the deletions that one step appends.
 	maxLoserCount = 1 << 16
 )
@@ -22,26 +22,41 @@ const (
 // shared types, with their map keys, and the values that lost to a concurrent one. Its first step
 // searches the whole document, and each further one rewrites some of the blocks that have garbage.
 //
+// An insertion can be garbage on arrival, as when an offline user has typed in a paragraph that another has
+// deleted. An append reads nothing, so it cannot tell. Each therefore schedules a check, which looks up the
+// changes in the cache, and which is a sweep if the cache cannot answer. The invariant, on which erase
+// relies: while there is no upload, and neither compaction nor Sweep has work, storage has no garbage.
+//
 // None of this state is stored. Garbage stays garbage, so an interrupted sweep can start again.
 type sweep struct {
 	isRequested   bool
 	nextStartTime time.Time
-	// conflictSearchTime, unless zero, is when a sweep is due even if none is requested.
-	conflictSearchTime time.Time
-	// hasUndecidedConflict is set if the last search lacked an operation, which any update may supply.
-	hasUndecidedConflict bool
-	garbage              update.Garbage
+	// checkTime, unless zero, is when the changes since the last check or sweep are checked.
+	checkTime time.Time
+	// isConflictFree says that a search left no conflict undecided, and that no map entry has arrived since.
+	isConflictFree bool
+	garbage        update.Garbage
 	// remaining has one deletion for each range of garbage whose block has yet to be rewritten.
 	remaining update.Update
 }
 
-// RequestSweep makes a sweep due, unless keepDeleted is set.
-func (s *Store) RequestSweep() { s.sweep.isRequested = !s.keepDeleted }
+func (s *Store) requestSweep() { s.sweep.isRequested = !s.keepDeleted }
 
-// ScheduleConflictSearch follows the storing of u. It makes a later sweep due if u can cause or decide a conflict.
-func (s *Store) ScheduleConflictSearch(u update.Update, now time.Time) {
-	if !s.keepDeleted && s.sweep.conflictSearchTime.IsZero() && (s.sweep.hasUndecidedConflict || u.HasMapEntry()) {
-		s.sweep.conflictSearchTime = now.Add(max(conflictSearchDelay, s.sweep.nextStartTime.Sub(now)))
+// ResumeSweep replaces the work that the previous instance had due at dueTime with a sweep. dueTime is zero if it had none.
+func (s *Store) ResumeSweep(dueTime time.Time) {
+	if !s.keepDeleted {
+		s.sweep.checkTime = dueTime
+	}
+}
+
+// ScheduleCheck must follow the storing of u.
+func (s *Store) ScheduleCheck(u update.Update, now time.Time) {
+	if s.keepDeleted {
+		return
+	}
+	s.sweep.isConflictFree = s.sweep.isConflictFree && !u.CanHaveMapEntry()
+	if s.sweep.checkTime.IsZero() {
+		s.sweep.checkTime = now.Add(max(checkDelay, s.sweep.nextStartTime.Sub(now)))
 	}
 }
 
@@ -53,7 +68,7 @@ func (s *Store) GetSweepTime() (dueTime time.Time, hasWork bool) {
 	if s.sweep.isRequested {
 		return s.sweep.nextStartTime, true
 	}
-	return s.sweep.conflictSearchTime, !s.sweep.conflictSearchTime.IsZero()
+	return s.sweep.checkTime, !s.sweep.checkTime.IsZero()
 }
 
 // Sweep runs one step, if one is due. It must not run during an upload, or while compaction is due.
@@ -61,11 +76,44 @@ func (s *Store) Sweep(storage roomd.Storage, now time.Time) error {
 	switch dueTime, hasWork := s.GetSweepTime(); {
 	case !hasWork || now.Before(dueTime):
 		return nil
-	case s.sweep.remaining.IsEmpty():
+	case !s.sweep.remaining.IsEmpty():
+		return s.sweepBlocks(storage)
+	case s.sweep.isRequested || !s.cache.isLoaded || !s.sweep.isConflictFree:
 		return s.beginSweep(storage, now)
 	default:
-		return s.sweepBlocks(storage)
+		return s.checkChanges(storage)
 	}
+}
+
+// checkChanges requests a sweep if a cached change has orphans.
+func (s *Store) checkChanges(storage roomd.Storage) error {
+	s.sweep.checkTime = time.Time{}
+	s.mergeCachedChanges()
+	return s.compactDeletedLog(storage)
+}
+
+// compactDeletedLog starts compaction if hasDeletedLog.
+func (s *Store) compactDeletedLog(storage roomd.Storage) error {
+	if hasDeleted, err := s.hasDeletedLog(storage); err != nil {
+		return err
+	} else if hasDeleted {
+		s.makeCompactionDue()
+	}
+	if !s.IsCompactionDue() {
+		return nil
+	}
+	return s.Compact(storage)
+}
+
+// hasDeletedLog reports whether the log has an operation that the cached document has deleted.
+// That finds content which arrived after its deletion, even if an older copy hides it from readers.
+func (s *Store) hasDeletedLog(storage roomd.Storage) (bool, error) {
+	for r, err := range listRecords(storage, roomd.Range{Prefix: logPrefix}) {
+		if err != nil || s.cache.content.HasDeletedOperation(r.update) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
@@ -73,38 +121,53 @@ func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	loserRanges, isUndecided := content.FindConflictLosers()
-	losers, err := s.deleteConflictLosers(storage, loserRanges)
-	if err != nil {
-		return err
+	var loserRanges []update.Range
+	var isUndecided bool
+	if !s.sweep.isConflictFree {
+		loserRanges, isUndecided = content.FindConflictLosers()
 	}
-	garbage := update.Merge(content, losers).FindGarbage()
+	hasMoreLosers := len(loserRanges) > maxLoserCount
+	losers := update.Update{Deletions: loserRanges[:min(len(loserRanges), maxLoserCount)]}
+	if !losers.IsEmpty() {
+		// Every client has these ranges already, so refusing them at the limit would protect none.
+		s.ranges.bounds.Deletions += len(losers.Deletions)
+		if err := s.Append(storage, losers); err != nil {
+			return err
+		}
+	}
+	garbage := s.loadCache(update.Merge(content, losers))
+	// An orphan loses its references, so clients may then integrate a winner that waited behind it.
+	canDecideConflict := isUndecided && len(garbage.Orphaned) > 0
 	s.sweep = sweep{
-		hasUndecidedConflict: isUndecided,
-		isRequested:          len(losers.Deletions) == maxLoserCount,
-		nextStartTime:        now.Add(time.Duration(content.EstimateSize()) * sweepIntervalPerByte),
-		garbage:              garbage,
-		remaining:            update.Update{Deletions: garbage.ListRanges()},
+		isRequested:    hasMoreLosers || canDecideConflict,
+		nextStartTime:  now.Add(time.Duration(content.EstimateSize()) * sweepIntervalPerByte),
+		isConflictFree: !isUndecided && !hasMoreLosers,
+		garbage:        garbage,
+		remaining:      update.Update{Deletions: garbage.ListRanges()},
 	}
-	if hasLog := s.position > 0; hasLog && !garbage.IsEmpty() {
-		s.makeCompactionDue() // The garbage in the log must reach the blocks first.
-		return s.Compact(storage)
-	}
-	return s.sweepBlocks(storage)
+	return s.compactDeletedLog(storage) // The garbage in the log must reach the blocks before they are rewritten.
 }
 
-// deleteConflictLosers stores and returns the deletion of the first maxLoserCount of ranges.
-func (s *Store) deleteConflictLosers(storage roomd.Storage, ranges []update.Range) (update.Update, error) {
-	losers := update.Update{Deletions: ranges[:min(len(ranges), maxLoserCount)]}
-	if losers.IsEmpty() {
-		return losers, nil
+// HasGarbage reports whether the keys and values of a document, in ascending order, have any garbage.
+func HasGarbage(entries []roomd.Entry) (bool, error) {
+	var updates []update.Update
+	for r, err := range decodeRecords(func(yield func(roomd.Entry, error) bool) {
+		for _, entry := range entries {
+			if isRecordKey(entry.Key) && !yield(entry, nil) {
+				return
+			}
+		}
+	}) {
+		if err != nil {
+			return false, err
+		}
+		updates = append(updates, r.update)
 	}
-	if err := s.AdmitRanges(storage, losers); errors.Is(err, roomd.ErrLimitExceeded) {
-		return update.Update{}, nil // The document takes no further deletion from anyone.
-	} else if err != nil {
-		return losers, err
-	}
-	return losers, s.Append(storage, losers)
+	content := update.Merge(updates...)
+	losers, _ := content.FindConflictLosers()
+	// Merge retains only the first copy of an operation, so later ones are checked apart.
+	hasDeletedCopy := slices.ContainsFunc(updates, func(u update.Update) bool { return u.HasContentOf(content.Deletions) })
+	return len(losers) > 0 || hasDeletedCopy || !content.FindGarbage().IsEmpty(), nil
 }
 
 func (s *Store) sweepBlocks(storage roomd.Storage) error {

@@ -1,92 +1,163 @@
 package update
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 )
 
-// mapPosition is where an entry of a map was inserted: after the previous entry of its key, or else
-// under the encoded parent and key. Entries with the same position were set concurrently.
-type mapPosition struct {
+// mapEntry is an item that may set a key of a map, or an XML attribute. Each of its operations is one value.
+type mapEntry struct {
+	Range
+	// An entry has either the encoded parent and key, or the previous value of its key as its origin.
+	parent []byte
 	origin ID
-	parent string
 }
 
-// HasMapEntry reports whether the update sets a key of a map, or an XML attribute.
-func (u Update) HasMapEntry() bool {
+// comparePosition returns zero for entries that were set concurrently, on the same state of their key.
+func (e mapEntry) comparePosition(other mapEntry) int {
+	return cmp.Or(e.origin.compare(other.origin), bytes.Compare(e.parent, other.parent))
+}
+
+// sortEntries sorts by position, with the highest client first. No Yjs client writes two entries
+// at one position, so it omits the later of such a pair, whose content then stays.
+func sortEntries(entries []mapEntry) []mapEntry {
+	slices.SortFunc(entries, func(a, b mapEntry) int {
+		if order := a.comparePosition(b); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(b.Client, a.Client), cmp.Compare(a.Clock, b.Clock))
+	})
+	return slices.CompactFunc(entries, func(a, b mapEntry) bool { return a.Client == b.Client && a.comparePosition(b) == 0 })
+}
+
+// canBeMapEntry reports whether the header has the form that Yjs gives to a map entry.
+func (it *item) canBeMapEntry() bool {
+	switch {
+	case it.flags&hasRightOrigin != 0:
+		return false
+	case it.flags&hasMapKey != 0:
+		return true
+	default: // Y.mergeUpdates drops hasMapKey from an entry that has an origin.
+		return it.flags&hasOrigin != 0 && it.kind != kindString && it.kind != kindFormat && it.kind != kindEmbed
+	}
+}
+
+// CanHaveMapEntry reports false only if the update sets no key of a map, and no XML attribute.
+func (u Update) CanHaveMapEntry() bool {
 	for it := range u.listHeaders {
-		if it.flags&hasMapKey != 0 {
+		if it.canBeMapEntry() {
 			return true
 		}
 	}
 	return false
 }
 
-// FindConflictLosers returns the operations of a document that lost to a concurrent entry of the same
-// map key, and are not among its deletions. Each client deletes them itself, and sends no update for that.
+// FindConflictLosers returns the values that another value of their map key has replaced, and that are not among
+// the document's deletions. Each client deletes the loser of a conflict itself, and sends no update for that.
 //
-// Yjs orders the entries of one position by client ID, each followed by those that replaced it,
-// and retains only the last (Item.integrate). While the document lacks an operation that another
-// needs, clients may be unable to integrate the winner. It then reports only that a conflict isUndecided.
+// The entries of a key form a tree through their origins. Yjs orders the entries of one position by client ID,
+// each followed by its subtree, and retains only the last (Item.integrate). Further entries never change
+// that order, so a value that loses among some entries also loses among all of them.
+//
+// An entry counts only if a client can integrate it. If the document lacks an operation that a
+// possible winner needs, isUndecided is set, and any later update can produce further losers.
 func (u Update) FindConflictLosers() (losers []Range, isUndecided bool) {
-	for _, entries := range u.groupMapEntries() {
-		winner := slices.MaxFunc(entries, func(a, b Range) int { return a.compare(b.ID) })
-		for _, entry := range entries {
-			if entry.Client < winner.Client {
-				losers = append(losers, entry)
-			}
+	var forest entryForest
+	for it := range u.listHeaders {
+		switch entry := (mapEntry{it.Range, it.parent, it.origin}); {
+		case !it.canBeMapEntry():
+		case it.flags&hasOrigin == 0:
+			forest.roots = append(forest.roots, entry)
+		default:
+			forest.successors = append(forest.successors, entry)
 		}
 	}
-	if len(losers) == 0 || !u.isComplete() {
-		return nil, len(losers) > 0
+	forest = entryForest{sortEntries(forest.roots), sortEntries(forest.successors)}
+	possibleLosers := subtractRanges(forest.listReplacedValues(), u.Deletions)
+	if len(possibleLosers) == 0 {
+		return nil, false
 	}
-	losers = mergeRanges(losers)
-	losers = mergeRanges(append(losers, u.findDependents(losers)...))
-	return slices.DeleteFunc(losers, func(loser Range) bool { return containsRange(u.Deletions, loser) }), false
+	vector := u.computeIntegratedVector()
+	isPending := func(entry mapEntry) bool { return entry.End() > vector[entry.Client] }
+	forest = entryForest{slices.DeleteFunc(forest.roots, isPending), slices.DeleteFunc(forest.successors, isPending)}
+	losers = subtractRanges(forest.listReplacedValues(), u.Deletions)
+	return losers, !slices.Equal(losers, possibleLosers)
 }
 
-// groupMapEntries returns nil if an entry has a right origin, which would change the order. Yjs writes none.
-func (u Update) groupMapEntries() map[mapPosition][]Range {
-	groups := map[mapPosition][]Range{}
-	var origins []ID
-	for it := range u.listHeaders {
-		if it.flags&hasMapKey != 0 && it.flags&hasOrigin != 0 {
-			origins = append(origins, it.origin)
+// entryForest has one tree for each key of each map. Both lists come from sortEntries.
+// A successor that no root leads to is no map entry, or has lost its map.
+type entryForest struct{ roots, successors []mapEntry }
+
+// listReplacedValues returns the operations of all trees, except the current value of each.
+func (f entryForest) listReplacedValues() []Range {
+	var values, currentValues []Range
+	for index, root := range f.roots {
+		isWinner := index == 0 || root.comparePosition(f.roots[index-1]) != 0
+		if isWinner && root.Length == 1 && len(f.listSuccessors(root.Range)) == 0 {
+			continue // Most keys are set once.
+		}
+		values = append(values, root.Range)
+		if isWinner {
+			currentValues = append(currentValues, f.findCurrentValue(root.Range))
 		}
 	}
-	slices.SortFunc(origins, ID.compare)
-	origins = slices.Compact(origins)
-	for it := range u.listHeaders {
-		// Y.mergeUpdates drops hasMapKey from an entry that has an origin.
-		_, followsEntry := slices.BinarySearchFunc(origins, it.origin, ID.compare)
-		if it.flags&hasMapKey != 0 || it.flags&hasOrigin != 0 && followsEntry {
-			if it.flags&hasRightOrigin != 0 {
-				return nil
-			}
-			position := mapPosition{it.origin, string(it.parent)}
-			groups[position] = append(groups[position], it.Range)
-		}
-		// Within an item, each operation is the origin of the next.
-		index := sort.Search(len(origins), func(i int) bool { return origins[i].compare(it.ID) >= 0 })
-		for _, origin := range origins[index:] {
-			next := ID{origin.Client, origin.Clock + 1}
-			if next.compare(it.endID()) >= 0 {
-				break
-			}
-			position := mapPosition{origin: origin}
-			groups[position] = append(groups[position], Range{next, it.End() - next.Clock})
+	for next := 0; next < len(values); next++ {
+		for _, successor := range f.listSuccessors(values[next]) {
+			values = append(values, successor.Range)
 		}
 	}
-	return groups
+	return subtractRanges(mergeRanges(values), mergeRanges(currentValues))
 }
 
-// isComplete reports whether the clocks have no gap, and every parent and origin is present.
-func (u Update) isComplete() bool {
+// listSuccessors returns the entries whose origin is one of operations.
+func (f entryForest) listSuccessors(operations Range) []mapEntry {
+	findIndex := func(id ID) int {
+		return sort.Search(len(f.successors), func(i int) bool { return f.successors[i].origin.compare(id) >= 0 })
+	}
+	return f.successors[findIndex(operations.ID):findIndex(operations.endID())]
+}
+
+// findCurrentValue follows the winner of each position from entry, and returns the last one's operation.
+func (f entryForest) findCurrentValue(entry Range) Range {
+	for {
+		last, successors := ID{entry.Client, entry.End() - 1}, f.listSuccessors(entry)
+		// Within an item, each operation is the origin of the next, which competes with the successors.
+		index := slices.IndexFunc(successors, func(next mapEntry) bool { return next.origin == last || next.Client > entry.Client })
+		if index < 0 {
+			return Range{last, 1}
+		}
+		entry = successors[index].Range
+	}
+}
+
+// computeIntegratedVector returns the state vector of a Y.Doc that has applied u. Yjs postpones an item
+// whose parent or origin is missing or postponed, and with it all later items of its client.
+func (u Update) computeIntegratedVector() StateVector {
 	vector := u.ComputeStateVector()
+	referencesByClient := map[uint64][]reference{}
+	var uncheckedClients []uint64
 	for r := range u.listReferences {
-		if r.target.Clock >= vector[r.target.Client] {
-			return false
+		if r.target.Client != r.source.Client {
+			referencesByClient[r.target.Client] = append(referencesByClient[r.target.Client], r)
 		}
 	}
-	return !slices.ContainsFunc(u.Runs, func(run Run) bool { return run.End() > vector[run.Client] })
+	for client, references := range referencesByClient {
+		slices.SortFunc(references, func(a, b reference) int { return a.target.compare(b.target) })
+		uncheckedClients = append(uncheckedClients, client)
+	}
+	for next := 0; next < len(uncheckedClients); next++ {
+		client := uncheckedClients[next]
+		references := referencesByClient[client]
+		presentCount := sort.Search(len(references), func(i int) bool { return references[i].target.Clock >= vector[client] })
+		referencesByClient[client] = references[:presentCount]
+		for _, r := range references[presentCount:] {
+			if r.source.Clock < vector[r.source.Client] {
+				vector[r.source.Client] = r.source.Clock
+				uncheckedClients = append(uncheckedClients, r.source.Client)
+			}
+		}
+	}
+	return vector
 }

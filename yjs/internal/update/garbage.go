@@ -24,12 +24,12 @@ func (g Garbage) ListRanges() []Range { return mergeRanges(slices.Concat(g.Delet
 // It applies the rule with which Yjs integrates an item (Item.getMissing): an item is an orphan if
 // its parent is deleted, or if its parent or an origin is an orphan. That needs no document order.
 func (u Update) FindGarbage() Garbage {
-	var garbage Garbage
-	var collected []Range
+	garbage, _ := u.findGarbage()
+	return garbage
+}
+
+func (u Update) findGarbage() (garbage Garbage, collected []Range) {
 	deletions := u.Deletions
-	if len(deletions) == 0 {
-		return garbage
-	}
 	for it := range u.listHeaders {
 		deletions = skipRangesBefore(deletions, it.ID)
 		switch parent, hasParent := it.getParentID(); {
@@ -43,7 +43,7 @@ func (u Update) FindGarbage() Garbage {
 	}
 	dependents := u.findDependents(slices.Concat(collected, garbage.Orphaned))
 	garbage.Orphaned = mergeRanges(append(garbage.Orphaned, dependents...))
-	return garbage
+	return garbage, collected
 }
 
 func (u Update) listHeaders(yield func(*item) bool) {
@@ -118,6 +118,16 @@ func (u Update) findDependents(orphans []Range) (dependents []Range) {
 	return dependents
 }
 
+// HasContentOf reports whether the update has the content of any operation of ranges.
+func (u Update) HasContentOf(ranges []Range) bool {
+	for it := range u.listHeaders {
+		if it.kind != kindDeleted && it.kind != kindCollected && overlapsRange(ranges, it.Range) {
+			return true
+		}
+	}
+	return false
+}
+
 // HasDeletedType reports whether the update contains a shared type together with its deletion.
 func (u Update) HasDeletedType() bool {
 	for _, run := range u.Runs {
@@ -150,6 +160,9 @@ func (u Update) RemoveGarbage(garbage Garbage) Update {
 		builder.addRunWithout(run, garbage)
 		runs = append(runs, builder.finishRuns()...)
 		orphaned = appendIntersection(orphaned, garbage.Orphaned, run.Range)
+	}
+	if len(orphaned) == 0 {
+		return Update{runs, u.Deletions}
 	}
 	return Update{runs, mergeRanges(slices.Concat(u.Deletions, orphaned))}
 }

@@ -59,6 +59,22 @@ func overlapsRange(ranges []Range, operations Range) bool {
 	return isContained || length < operations.Length
 }
 
+// subtractRanges returns the operations of ranges that excluded lacks.
+func subtractRanges(ranges, excluded []Range) (rest []Range) {
+	for _, operations := range ranges {
+		for operations.Length > 0 {
+			excluded = skipRangesBefore(excluded, operations.ID)
+			length, isExcluded := measureOverlap(excluded, operations)
+			if !isExcluded {
+				rest = append(rest, Range{operations.ID, length})
+			}
+			operations.Clock += length
+			operations.Length -= length
+		}
+	}
+	return rest
+}
+
 // mergeRuns sorts runs. Where they overlap, the one with the lowest index retains the operations.
 func mergeRuns(runs []Run) []Run {
 	sortedCount := 1

@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"log"
 	"net/http"
 	"os"
@@ -19,6 +20,7 @@ import (
 type request struct {
 	Updates     [][]byte
 	StateVector []byte
+	Seed        uint64
 }
 
 type response struct {
@@ -84,11 +86,17 @@ func storeInRoom(updates [][]byte) []byte {
 }
 
 func main() {
+	shouldObserve := flag.Bool("observe", false, "report a room's storage between the updates")
+	flag.Parse()
 	var requests []request
 	requireNoError(json.NewDecoder(os.Stdin).Decode(&requests))
-	var responses []response
+	var responses []any
 	for _, r := range requests {
-		responses = append(responses, handleRequest(r))
+		if *shouldObserve {
+			responses = append(responses, observeRoom(r))
+		} else {
+			responses = append(responses, handleRequest(r))
+		}
 	}
 	requireNoError(json.NewEncoder(os.Stdout).Encode(responses))
 }
