@@ -47,6 +47,15 @@ func (o Object) Epoch() uint64 {
 	return uint64(o.state.room.config.Epoch)
 }
 
+// StoredFormat returns the version of stored data that every node of the cluster reads. It rises some
+// time after an upgrade of roomd. Packages of roomd use it to postpone what an earlier release would misread.
+func (o Object) StoredFormat() (int, error) {
+	if err := o.checkHandle(); err != nil {
+		return 0, err
+	}
+	return int(o.state.room.turn.format), nil
+}
+
 // Logger returns the host's logger with the attribute "room", and for a child, "object".
 // Unlike the handle, it may be kept and used on any goroutine.
 func (o Object) Logger() *slog.Logger {

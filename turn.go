@@ -29,6 +29,7 @@ type turnStamp struct {
 type turn struct {
 	turnStamp
 	instant env.Instant
+	format  protocol.Format
 	// sender is the socket whose open or frame is being handled, and eventSeq that event's number.
 	sender   *socketState
 	eventSeq uint64
@@ -105,6 +106,7 @@ func (t *turn) emitOutput(output protocol.Output) {
 func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func() error) error {
 	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
 	r.turn.instant = event.Instant
+	r.turn.format = event.Format
 	r.turn.eventSeq = event.Seq
 	r.turn.failedMigrations = event.FailedMigrations
 	r.turn.timersChanged = event.Kind == app.EventAlarm

@@ -1,6 +1,7 @@
 package yjs
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
 
@@ -31,6 +33,9 @@ const (
 	// reservedTagPrefix starts every tag that a document interprets.
 	reservedTagPrefix = "yjs:"
 )
+
+// ErrUpgradeUnfinished is the error of [RevokeSubject] while a host that ignores revocations can still join the cluster.
+var ErrUpgradeUnfinished = errors.New("yjs: revocations need stored format 3, which starts 10 minutes after the last node is upgraded")
 
 var (
 	errForbidden      = errors.New(`yjs: access denied by the token's "role", or by Options.Authorize`)
@@ -79,16 +84,30 @@ func isTokenRevoked(object roomd.Object, request *roomd.Request) (bool, error) {
 	return issueTime < float64(revocationTime+1), reader.Err
 }
 
+func hasRevocation(object roomd.Object) (bool, error) {
+	for _, err := range object.Storage().List(roomd.Range{Prefix: revocationKeyPrefix, Limit: 1}) {
+		return true, err
+	}
+	return false, nil
+}
+
 // RevokeSubject closes the sockets that subject has on the document of object. Since providers reconnect,
 // the document then refuses the subject's tokens, except those whose claim "iat" is in a later second.
 func RevokeSubject(object roomd.Object, subject string) error {
 	if subject == "" || len(subject) > roomd.MaxTagSize {
 		return errInvalidSubject
 	}
-	if _, err := roomd.GetInstance[*document](object); err != nil {
+	d, err := roomd.GetInstance[*document](object)
+	if err != nil {
 		return err
 	}
+	if format, err := object.StoredFormat(); err != nil || format < int(protocol.FormatRevocations) {
+		return cmp.Or(err, ErrUpgradeUnfinished)
+	}
 	if err := object.Storage().Put(revocationKeyPrefix+subject, lib0.AppendUints(nil, uint64(object.Now().Unix()))); err != nil {
+		return err
+	}
+	if err := errors.Join(d.ensureMarker(object), d.marker.saveClient(object)); err != nil { // adds revocationGuard
 		return err
 	}
 	return visitClients(object, "", func(c client) error {
@@ -109,8 +128,11 @@ func serveRevocation(object roomd.Object, request *roomd.Request, access Access)
 		return newTextResponse(http.StatusForbidden, errForbidden.Error()), nil
 	}
 	err := RevokeSubject(object, subjects[0])
-	if errors.Is(err, errInvalidSubject) {
+	switch {
+	case errors.Is(err, errInvalidSubject):
 		return newTextResponse(http.StatusBadRequest, err.Error()), nil
+	case errors.Is(err, ErrUpgradeUnfinished):
+		return newTextResponse(http.StatusServiceUnavailable, err.Error()), nil
 	}
 	return roomd.Response{Status: http.StatusNoContent}, err
 }

@@ -1,15 +1,23 @@
 package yjs_test
 
 import (
+	"bytes"
+	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
 
 func TestUnknownRoleHasNoAccess(t *testing.T) {
@@ -70,4 +78,37 @@ func TestRevocationByTagClosesTheDocumentSocket(t *testing.T) {
 	assert.Empty(t, other.Receive(), "a subject must not become one of the document's own tags")
 	room.SendRequest(roomd.Request{Path: "bob"})
 	assert.Equal(t, []bool{false, false, true}, []bool{silent.IsOpen(), synced.IsOpen(), other.IsOpen()})
+}
+
+func TestRevocationFailsUntilEveryHostEnforcesIt(t *testing.T) {
+	application, err := app.New(documentType)
+	require.NoError(t, err)
+	host := apptest.NewHost(application, "yjs/test", slog.New(slog.DiscardHandler))
+	request := &protocol.Request{Method: http.MethodPost, Query: "revoke=bob", Claims: []byte(`{"role":"admin"}`)}
+	for _, step := range []struct {
+		format         protocol.Format
+		expectedStatus int
+	}{{protocol.FormatTombstones, http.StatusServiceUnavailable}, {protocol.FormatRevocations, http.StatusNoContent}} {
+		host.Format = step.format
+		effects := host.RunTurn(app.Event{Input: protocol.Event{Kind: protocol.EventRequest, Request: request}})
+		assert.EqualValues(t, step.expectedStatus, effects.Outputs[0].Status)
+		isStored := slices.ContainsFunc(effects.Writes, func(write protocol.Write) bool { return bytes.HasSuffix(write.Key, []byte("bob")) })
+		assert.Equal(t, step.format == protocol.FormatRevocations, isStored)
+	}
+}
+
+func TestPreviousReleaseCannotReadMarkerOfDocumentWithRevocation(t *testing.T) {
+	w := newWorkspace(t, yjs.Options{}, 0)
+	w.postUpdate(encodeInsertion(1, 0, "text"))
+	original := fetchCopy(w.Room)
+	w.runTurn(func(document roomd.Object) {
+		require.NoError(t, yjs.RevokeSubject(document, "bob"))
+		value, err := document.Storage().Get("m")
+		require.NoError(t, err)
+		reader := lib0.Reader{Data: value}
+		reader.ReadUint()
+		assert.Error(t, reader.Err)
+	})
+	w.Crash()
+	assert.Equal(t, original, fetchCopy(w.Room))
 }

@@ -94,11 +94,10 @@ func (c client) relayAwareness(entry message.AwarenessEntry) error {
 	})
 }
 
-// OnClose announces the departure of a socket with bridgedTag.
-func (d *document) OnClose(object roomd.Object, socket roomd.Socket, _ roomd.CloseStatus) error {
-	c, err := loadClient(socket)
-	if err != nil || len(c.awareness) == 0 {
-		return err
+// announceDeparture removes the state of a closed socket with bridgedTag.
+func (d *document) announceDeparture(object roomd.Object, c client) error {
+	if len(c.awareness) == 0 {
+		return nil
 	}
 	entries, err := message.DecodeAwareness(c.awareness)
 	if err != nil {
@@ -110,7 +109,7 @@ func (d *document) OnClose(object roomd.Object, socket roomd.Socket, _ roomd.Clo
 
 // encodeDeparture implements [roomd.Type.Departure]. It has no socket to tell it the protocol.
 func encodeDeparture(last roomd.Frame) (roomd.Frame, error) {
-	prefix, _ := message.DetectPrefix(last.Data)
+	prefix := message.DetectPrefix(last.Data)
 	messageType, payload, _ := prefix.Decode(last.Data)
 	if entries, err := message.DecodeAwareness(payload); err == nil && messageType == message.Awareness && len(entries) == 1 {
 		entries[0].State = []byte(message.DepartedState)

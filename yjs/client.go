@@ -14,7 +14,7 @@ type phase uint8
 
 const (
 	phaseOpen   phase = iota
-	phaseJoined       // it has sent its state vector, and receives updates
+	phaseJoined       // it has sent its state vector or is assumed to be current, and receives updates
 	phaseSynced       // it has also answered the server's state vector
 )
 
@@ -23,7 +23,7 @@ type client struct {
 	roomd.Socket
 	access Access
 	phase  phase
-	// framing and prefix are stored from the first token or state vector on.
+	// framing and prefix are stored from the first token, update or state vector on.
 	framing framing
 	prefix  message.Prefix
 	// awareness is the payload of the last awareness message of a socket with bridgedTag.
@@ -85,6 +85,8 @@ func (c client) setPhase(next phase) error {
 }
 
 func (c client) isHocuspocus() bool { return c.framing != framingYWebsocket }
+
+func (c client) awaitsToken() bool { return c.isHocuspocus() && !c.hasSentToken }
 
 func (c client) sendMessage(messageType message.Type, payload []byte) error {
 	return c.Send(roomd.Binary(c.prefix.Encode(messageType, payload)))

@@ -29,6 +29,8 @@ type document struct {
 	upload *update.Update
 	// cacheSize is the size of the store's cache that was last reported to the runtime.
 	cacheSize int
+	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
+	earlyDueTime time.Time
 }
 
 func newDocument(object roomd.Object, options Options) (d *document, err error) {
@@ -44,6 +46,7 @@ func newDocument(object roomd.Object, options Options) (d *document, err error) 
 		return nil, err
 	}
 	d.store.ResumeSweep(alarmTime) // The alarm is all that the previous instance stored of a check or a sweep.
+	d.earlyDueTime = alarmTime
 	d.sender, err = newSender(object)
 	return d, err
 }
@@ -168,26 +171,36 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 
 // publishChanges sends changes to every client but author. The first changes create the marker.
 func (d *document) publishChanges(object roomd.Object, author roomd.Socket, changes update.Update) error {
-	if d.marker.Client == 0 {
-		if err := d.marker.assignClient(object); err != nil {
-			return err
-		}
-		if err := d.sender.broadcastUpdate(object, roomd.Socket{}, d.marker.addTo(update.Update{})); err != nil {
-			return err
-		}
+	if err := d.ensureMarker(object); err != nil {
+		return err
 	}
 	return d.sender.broadcastUpdate(object, author, changes)
 }
 
-// scheduleStep sets the alarm if an upload, compaction or a sweep needs another turn.
+// ensureMarker creates the marker of an empty document, and sends it to every client.
+func (d *document) ensureMarker(object roomd.Object) error {
+	if d.marker.Client != 0 {
+		return nil
+	}
+	if err := d.marker.assignClient(object); err != nil {
+		return err
+	}
+	return d.sender.broadcastUpdate(object, roomd.Socket{}, d.marker.addTo(update.Update{}))
+}
+
+// scheduleStep sets the alarm if an upload, compaction, a sweep or early updates need another turn.
 func (d *document) scheduleStep(object roomd.Object) error {
 	stepTime := object.Now().Add(time.Millisecond)
-	switch sweepTime, needsSweep := d.store.GetSweepTime(); {
+	dueTime, hasWork := d.store.GetSweepTime()
+	if !d.earlyDueTime.IsZero() && (!hasWork || d.earlyDueTime.Before(dueTime)) {
+		dueTime, hasWork = d.earlyDueTime, true
+	}
+	switch {
 	case d.store.IsUploading() || d.store.IsCompactionDue():
-	case !needsSweep:
+	case !hasWork:
 		return nil
-	case sweepTime.After(stepTime):
-		stepTime = sweepTime
+	case dueTime.After(stepTime):
+		stepTime = dueTime
 	}
 	alarmTime, err := object.GetAlarm()
 	if isScheduled := !alarmTime.IsZero() && !alarmTime.After(stepTime); isScheduled || err != nil {
@@ -196,9 +209,14 @@ func (d *document) scheduleStep(object roomd.Object) error {
 	return object.SetCleanupAlarm(stepTime)
 }
 
-// OnAlarm runs one step of the upload, or else of compaction, or else of a sweep.
+// OnAlarm ends the wait of early updates, or else runs one step of the upload, of compaction or of a sweep.
 func (d *document) OnAlarm(object roomd.Object, _ roomd.Alarm) (err error) {
+	var hasExpired bool
+	if !d.earlyDueTime.IsZero() && !d.earlyDueTime.After(object.Now()) {
+		hasExpired, err = d.expireEarlyUpdates(object)
+	}
 	switch {
+	case hasExpired || err != nil:
 	case d.upload != nil:
 		err = d.continueUpload(object)
 	case d.store.IsUploading():

@@ -1,6 +1,7 @@
 package yjs
 
 import (
+	"bytes"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,9 @@ import (
 const (
 	// markerKey holds the marker's client ID, a recent epoch, and the marker's length, which older documents lack.
 	markerKey = "m"
+	// revocationGuard precedes that value in a document with revocations. Release aa4d36d would ignore them, and this
+	// integer above 53 bits makes it fail to open the document instead, as after a restore into a cluster of that release.
+	revocationGuard = "\xff\xff\xff\xff\xff\xff\xff\x7f"
 	// restoreEpochGap is the least by which a restore from a backup advances the epoch.
 	restoreEpochGap = 1_000_000
 	// minMarkerLength exceeds the clock of any real client. Twice it fits the 32-bit clocks of Yjs ports.
@@ -42,7 +46,7 @@ func loadMarker(object roomd.Object, store *docstore.Store) (marker, error) {
 	if value == nil {
 		return m, err
 	}
-	reader := lib0.Reader{Data: value}
+	reader := lib0.Reader{Data: bytes.TrimPrefix(value, []byte(revocationGuard))}
 	m.Client = reader.ReadUint()
 	epochGap := object.Epoch() - reader.ReadUint()
 	stored := m
@@ -83,7 +87,13 @@ func (m *marker) assignClient(object roomd.Object) error {
 }
 
 func (m *marker) saveClient(object roomd.Object) error {
-	return object.Storage().Put(markerKey, lib0.AppendUints(nil, m.Client, object.Epoch(), m.Length))
+	var value []byte
+	if needsGuard, err := hasRevocation(object); err != nil {
+		return err
+	} else if needsGuard {
+		value = []byte(revocationGuard)
+	}
+	return object.Storage().Put(markerKey, lib0.AppendUints(value, m.Client, object.Epoch(), m.Length))
 }
 
 func (m *marker) addTo(u update.Update) update.Update {

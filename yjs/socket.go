@@ -3,8 +3,11 @@ package yjs
 import (
 	"errors"
 	"fmt"
+	"net/url"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -25,9 +28,20 @@ func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roo
 	}
 	c := client{Socket: socket, access: min(access, ReadWrite)}
 	if access == NoAccess {
-		return c.denyAccess(CloseForbidden, reason)
+		return c.refuseOpen(request, reason)
 	}
 	return errors.Join(c.setPhase(phaseOpen), c.tagWithSubject())
+}
+
+// refuseOpen also sends a denial if the gateway has recognized a Hocuspocus provider in the socket's first messages.
+func (c client) refuseOpen(request *roomd.Request, reason error) error {
+	address, err := url.PathUnescape(request.Header.Get(protocol.MessageAddressHeader))
+	if address == "" || err != nil {
+		return c.denyAccess(CloseForbidden, reason)
+	}
+	c.framing = framingHocuspocus
+	c.prefix = message.Prefix(lib0.AppendBytes(nil, address))
+	return errors.Join(c.saveAttachment(), c.denyAccess(CloseForbidden, reason))
 }
 
 // OnChildOpen implements [roomd.Handler].
@@ -38,7 +52,7 @@ func (*document) OnChildOpen(roomd.Object, string, *roomd.Request) error {
 // OnFrame implements [roomd.Handler].
 func (d *document) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
 	c, err := loadClient(socket)
-	if err == nil && c.phase == phaseOpen {
+	if err == nil && c.phase == phaseOpen && !c.hasSentToken {
 		c.framing, c.prefix, err = detectFraming(object, frame.Data)
 	}
 	if err == nil {
@@ -53,21 +67,30 @@ func (d *document) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd
 	return err
 }
 
+// OnClose implements [roomd.Handler].
+func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status roomd.CloseStatus) error {
+	c, err := loadClient(socket)
+	if err == nil && c.phase == phaseOpen {
+		err = d.closeEarlyUpdates(object, c, status)
+	}
+	if err != nil {
+		return err
+	}
+	return d.announceDeparture(object, c)
+}
+
 // detectFraming refuses any other Hocuspocus name, which would merge two documents.
 func detectFraming(object roomd.Object, data []byte) (framing, message.Prefix, error) {
-	prefix, err := message.DetectPrefix(data)
-	switch name, hasSession := prefix.ParseName(); {
-	case err != nil:
+	switch prefix := message.DetectPrefix(data); {
 	case prefix == "":
 		return framingYWebsocket, prefix, nil
-	case name != getDocumentName(object) || len(prefix) > len(name)+maxSessionIDSize:
-		err = fmt.Errorf("a Hocuspocus provider for this URL must have the name %q", getDocumentName(object))
-	case hasSession:
+	case prefix.ParseName() != getDocumentName(object) || len(prefix) > len(prefix.ParseName())+maxSessionIDSize:
+		return 0, "", wrapMalformed(fmt.Errorf("a Hocuspocus provider for this URL must have the name %q", getDocumentName(object)))
+	case prefix.HasSession():
 		return framingSession, prefix, nil
 	default:
 		return framingHocuspocus, prefix, nil
 	}
-	return 0, "", wrapMalformed(err)
 }
 
 func (d *document) handleMessage(object roomd.Object, c client, data []byte) error {
@@ -76,15 +99,13 @@ func (d *document) handleMessage(object roomd.Object, c client, data []byte) err
 	case err != nil:
 		return wrapMalformed(err)
 	case messageType == message.Token:
-		return c.receiveToken(payload)
+		return d.receiveToken(object, c, payload)
 	case messageType == message.Close:
 		return c.Close(roomd.CloseNormal, "")
 	case messageType == message.SyncStep1:
 		return d.sendDocument(object, c, payload)
 	case messageType == message.Stateless && d.options.OnStateless != nil:
 		return d.options.OnStateless(object, c.Socket, c.access, string(payload))
-	case c.phase == phaseOpen:
-		// The client may be stale. Otherwise its handshake repeats what it sent earlier.
 	case messageType == message.SyncStep2, messageType == message.Update:
 		return d.receiveUpdate(object, c, messageType, payload)
 	case messageType == message.Awareness:
@@ -95,11 +116,16 @@ func (d *document) handleMessage(object roomd.Object, c client, data []byte) err
 
 // receiveToken confirms the access that the socket was opened with. Only a gateway can verify a token, and
 // only before a socket opens, so a client that renews its token is made to reconnect with it.
-func (c client) receiveToken(token []byte) error {
+func (d *document) receiveToken(object roomd.Object, c client, token []byte) error {
 	if c.hasSentToken && len(token) > 0 {
 		return c.Close(roomd.CloseTryAgainLater, "yjs: reconnect to present the new token")
 	}
 	c.hasSentToken = true
+	if c.phase == phaseOpen {
+		if err := d.startEarlyTimeout(object, c); err != nil {
+			return err
+		}
+	}
 	return errors.Join(c.saveAttachment(), c.sendMessage(message.Authenticated, []byte(hocuspocusScopes[c.access])))
 }
 
@@ -114,6 +140,11 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 			return c.denyAccess(CloseStale, errStale)
 		}
 	}
+	if c.phase == phaseOpen {
+		if err := d.appendEarlyUpdates(object, c); err != nil {
+			return err
+		}
+	}
 	content, err := d.readCopy(object)
 	if err != nil {
 		return err
@@ -123,6 +154,11 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if err != nil || c.phase != phaseOpen {
 		return err
 	}
+	return d.joinClient(object, c)
+}
+
+// joinClient makes a client in phaseOpen a recipient of updates and awareness.
+func (d *document) joinClient(object roomd.Object, c client) error {
 	if err := errors.Join(c.setPhase(phaseJoined), c.addTag(framingTags[c.framing]), d.sender.findUsedFramings(object)); err != nil {
 		return err
 	}
@@ -137,7 +173,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if isStale := d.marker.removeFrom(&changes); isStale {
 		return c.denyAccess(CloseStale, errStale)
 	}
-	if messageType == message.SyncStep2 {
+	if messageType == message.SyncStep2 && c.phase != phaseOpen {
 		if err := c.setPhase(phaseSynced); err != nil {
 			return err
 		}
@@ -150,9 +186,17 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if c.access != ReadWrite && !changes.IsEmpty() {
 		return c.sendStatus(message.UpdateRejected)
 	}
+	if c.phase == phaseOpen && !changes.IsEmpty() {
+		return d.receiveEarlyUpdate(object, c, changes)
+	}
 	if err := d.admitChanges(object, changes); err != nil {
 		return err
 	}
+	return d.storeChanges(object, c, changes)
+}
+
+// storeChanges stores and acknowledges admitted changes, in this turn unless they need an upload.
+func (d *document) storeChanges(object roomd.Object, c client, changes update.Update) error {
 	if changes.EstimateSize() > MaxApplySize {
 		return d.beginUpload(object, c.Socket, changes)
 	}

@@ -138,7 +138,7 @@ func TestInvalidMessageClosesItsSenderAndStoresNothing(t *testing.T) {
 	valid := encodeInsertion(1, 0, "text")
 	for _, data := range [][]byte{
 		{},
-		[]byte("hello"),
+		{0, 3},
 		yWebsocket.Encode(message.Update, valid[:len(valid)-1]),
 		yWebsocket.Encode(message.SyncStep1, []byte{9}),
 		yWebsocket.EncodeAwareness(message.AwarenessEntry{State: []byte("{")}),

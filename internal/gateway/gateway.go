@@ -46,6 +46,7 @@ type Gateway struct {
 	connectionCount  atomic.Int64
 	keepAliveCount   atomic.Int64 // HTTP connections that wait for their next request
 	subjects         subjectLimiter
+	earlyInputBytes  atomic.Int64 // the sum of httpConn.earlyInputBytes
 	pendingJoinCount atomic.Int64
 	joinLimiter      *rate.Limiter
 }

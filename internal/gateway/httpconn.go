@@ -48,22 +48,24 @@ type httpConn struct {
 
 // exchange is the state of one request.
 type exchange struct {
-	// decoder is set if the upgrade was answered before admission. What it reads has the same limits of size, time and number as a request head.
-	decoder       *websocket.Decoder
-	tokenSearch   *tokenSearch
-	request       *http.Request
-	room          protocol.RoomID
-	forwarded     *protocol.Request
-	isUpgrade     bool
-	subprotocol   string
-	settings      protocol.TypeSettings // set on admission
-	queuedAt      env.Instant           // in stream.waitingJoins
-	body          httpwire.BodyDecoder
-	bodyStartTime env.Instant
-	blob          *protocol.Blob // the body of a large response
-	blobOffset    uint64
-	stream        *stream // set while it is in stream.requests
-	id            protocol.SocketID
+	// decoder is set if the upgrade was answered before admission. What it reads has the same limits of time and number as a request head.
+	decoder *websocket.Decoder
+	// earlyInputBytes is the memory for that input, if it exceeds the size of a request head.
+	earlyInputBytes int
+	tokenSearch     *tokenSearch
+	request         *http.Request
+	room            protocol.RoomID
+	forwarded       *protocol.Request
+	isUpgrade       bool
+	subprotocol     string
+	settings        protocol.TypeSettings // set on admission
+	queuedAt        env.Instant           // in stream.waitingJoins
+	body            httpwire.BodyDecoder
+	bodyStartTime   env.Instant
+	blob            *protocol.Blob // the body of a large response
+	blobOffset      uint64
+	stream          *stream // set while it is in stream.requests
+	id              protocol.SocketID
 	// What it holds of the worker's reassembly and output budgets.
 	reservation *reservation // or nil
 	outputBytes int
@@ -185,7 +187,7 @@ func (c *httpConn) readHead() {
 // upgradeBeforeAdmission lets the client send the messages that the gateway reads in state.
 func (c *httpConn) upgradeBeforeAdmission(state httpState) {
 	c.conn.Write(c.encodeUpgrade())
-	c.state, c.scannedSize, c.decoder = state, 0, new(websocket.NewServerDecoder(httpwire.MaxHeadSize))
+	c.state, c.scannedSize, c.decoder = state, 0, new(websocket.NewServerDecoder(maxEarlyInputSize))
 	c.conn.SetReadPaused(false)
 	c.readInput()
 }
@@ -302,6 +304,7 @@ func (c *httpConn) releaseExchange() {
 		c.worker.releaseBlob(c.blob)
 	}
 	c.reservation.releaseBytes()
+	c.setEarlyInputBytes(0)
 	c.worker.output.addBytes(-c.outputBytes)
 	if st := c.stream; st != nil {
 		index := slices.Index(st.requests, c)

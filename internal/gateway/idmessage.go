@@ -30,7 +30,7 @@ func (c *httpConn) readIDMessage() {
 		message, rest, err = c.decoder.Decode(rest)
 	}
 	c.scannedSize = len(c.input)
-	if err == nil && message.Opcode == websocket.OpNone && len(c.input) < httpwire.MaxHeadSize {
+	if err == nil && message.Opcode == websocket.OpNone && c.tryHoldEarlyInput() {
 		return
 	}
 	address, _ := cutSizedString(message.Payload)
@@ -45,6 +45,7 @@ func (c *httpConn) readIDMessage() {
 	if err := c.describeRequest(); err != nil {
 		c.rejectInvalidRequest(err)
 	} else {
+		c.forwardMessageAddress(address)
 		c.routeRequest()
 	}
 }

@@ -91,6 +91,7 @@ func (c *httpConn) openSocket(st *stream) {
 		return
 	}
 	c.state = httpClosed
+	c.setEarlyInputBytes(0)
 	c.conn.Write(c.encodeUpgrade())
 	s := st.addSocket(c.conn, c.forwarded)
 	s.subject = usage

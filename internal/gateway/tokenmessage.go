@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/auth"
@@ -19,22 +21,35 @@ const (
 	hocuspocusDenial = "\x02\x01"
 )
 
+const (
+	// maxEarlyInputSize bounds what a Hocuspocus provider can send before its token, as its own server does.
+	maxEarlyInputSize = 5 << 20
+	// All such input together may take 1/earlyInputDivisor of Config.ReassemblyLimit. It has a budget of
+	// its own because anyone can send it.
+	earlyInputDivisor = 4
+	// maxForwardedAddressSize is well above a document's name and a session's ID.
+	maxForwardedAddressSize = 1 << 10
+)
+
 // tokenSearch is the state of a socket whose token may be in a message.
 type tokenSearch struct {
-	// anonymousError is the result of authorization without a token.
-	anonymousError error
+	// requestError is the result of authorizing the request alone. Unless it is nil or auth.ErrNoToken, the
+	// refusal is certain, and the search only finds out whether the client needs a denial message.
+	requestError error
+	hasMessage   bool
 	// hocuspocusPrefix starts each message, if the client is a Hocuspocus provider.
 	hocuspocusPrefix []byte
 }
 
 func (c *httpConn) needsTokenSearch(authorizationError error) bool {
-	isAnonymous := authorizationError == nil && len(c.forwarded.Claims) == 0 || errors.Is(authorizationError, auth.ErrNoToken)
+	isAnonymous := authorizationError == nil && len(c.forwarded.Claims) == 0
+	isRefused := authorizationError != nil && !errors.Is(authorizationError, auth.ErrUnavailable)
 	canSendToken := c.isUpgrade && c.forwarded.Session == "" // a session may send no data before its welcome
-	return isAnonymous && canSendToken && c.settings.AcceptsTokenMessage && c.tokenSearch == nil && !c.worker.isDraining
+	return (isAnonymous || isRefused) && canSendToken && c.settings.AcceptsTokenMessage && c.tokenSearch == nil && !c.worker.isDraining
 }
 
-func (c *httpConn) beginTokenSearch(anonymousError error) {
-	c.tokenSearch = &tokenSearch{anonymousError: anonymousError}
+func (c *httpConn) beginTokenSearch(requestError error) {
+	c.tokenSearch = &tokenSearch{requestError: requestError}
 	c.timer.Reset(c.worker.config.HandshakeTimeout)
 	c.beginHandshake()
 	c.upgradeBeforeAdmission(httpReadingToken)
@@ -47,6 +62,10 @@ func (c *httpConn) searchForToken() {
 	for len(data) > 0 {
 		message, rest, err := c.decoder.Decode(data)
 		token, isFinal := c.findToken(message)
+		if c.tokenSearch.isRefusalCertain() && c.tokenSearch.hasMessage {
+			c.endTokenSearch("")
+			return
+		}
 		if isFinal || err != nil && c.tokenSearch.hocuspocusPrefix == nil || message.Opcode == websocket.OpClose {
 			c.endTokenSearch(token)
 			return
@@ -57,14 +76,48 @@ func (c *httpConn) searchForToken() {
 		}
 		data = rest
 	}
-	if len(c.input) >= httpwire.MaxHeadSize {
+	isOtherProtocol := c.tokenSearch.hasMessage && c.tokenSearch.hocuspocusPrefix == nil
+	if isOtherProtocol && len(c.input) >= httpwire.MaxHeadSize || !c.tryHoldEarlyInput() {
 		c.abandonTokenSearch()
+	}
+}
+
+func (s *tokenSearch) isRefusalCertain() bool {
+	return s.requestError != nil && !errors.Is(s.requestError, auth.ErrNoToken)
+}
+
+// tryHoldEarlyInput reports whether c may keep its input and read more. A provider sends edits while it awaits its token.
+func (c *httpConn) tryHoldEarlyInput() bool {
+	if len(c.input) < httpwire.MaxHeadSize {
+		return true
+	}
+	totalBytes := c.setEarlyInputBytes(2 * len(c.input)) // The decoder has a copy of a partial message.
+	return len(c.input) < maxEarlyInputSize && totalBytes <= c.worker.config.ReassemblyLimit/earlyInputDivisor
+}
+
+// setEarlyInputBytes returns the gateway's new total.
+func (c *httpConn) setEarlyInputBytes(size int) int {
+	change := size - c.earlyInputBytes
+	c.earlyInputBytes = size
+	return int(c.worker.gateway.earlyInputBytes.Add(int64(change)))
+}
+
+// forwardMessageAddress lets the room address a message to a provider that it refuses to open.
+func (c *httpConn) forwardMessageAddress(address string) {
+	c.forwarded.Header = slices.DeleteFunc(c.forwarded.Header, func(field protocol.HeaderField) bool {
+		return field.Name == protocol.MessageAddressHeader
+	})
+	if len(address) <= maxForwardedAddressSize {
+		c.forwarded.Header = append(c.forwarded.Header, protocol.HeaderField{Name: protocol.MessageAddressHeader, Value: url.PathEscape(address)})
 	}
 }
 
 // findToken returns the token in message, and whether the search ends there. Hocuspocus always
 // sends a token message, even an empty one. Other binary messages hold users' data, and are not searched.
 func (c *httpConn) findToken(message websocket.Message) (token string, isFinal bool) {
+	if message.Opcode == websocket.OpText || message.Opcode == websocket.OpBinary {
+		c.tokenSearch.hasMessage = true
+	}
 	switch message.Opcode {
 	case websocket.OpText:
 		token = auth.FindTokenInMessage(message.Payload)
@@ -72,6 +125,7 @@ func (c *httpConn) findToken(message websocket.Message) (token string, isFinal b
 		address, body := cutSizedString(message.Payload)
 		if name, _, _ := strings.Cut(address, "\x00"); name == path.Base(string(c.room)+"/"+c.forwarded.Path) {
 			c.tokenSearch.hocuspocusPrefix = appendSizedString(nil, address)
+			c.forwardMessageAddress(address)
 			if body, isFinal = bytes.CutPrefix(body, []byte(hocuspocusToken)); isFinal {
 				token, _ = cutSizedString(body)
 			}
@@ -80,7 +134,7 @@ func (c *httpConn) findToken(message websocket.Message) (token string, isFinal b
 	default:
 		return "", false
 	}
-	return token, token != "" || c.tokenSearch.anonymousError == nil
+	return token, token != "" || c.tokenSearch.requestError == nil
 }
 
 // abandonTokenSearch ends a search at its limit of size or time. A provider whose token is late tries again.
@@ -124,7 +178,7 @@ func (c *httpConn) endTokenSearch(token string) {
 	c.state = httpWaiting
 	c.endHandshake()
 	if token == "" {
-		c.admitRequest(c.tokenSearch.anonymousError)
+		c.admitRequest(c.tokenSearch.requestError)
 		return
 	}
 	field := protocol.HeaderField{Name: "Authorization", Value: "Bearer " + token}

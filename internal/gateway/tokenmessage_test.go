@@ -116,3 +116,38 @@ func TestControlFramesCanPrecedeTheIDMessage(t *testing.T) {
 	require.False(t, client.isClosed())
 	assert.Equal(t, []string{"open", "\x01a"}, host.getLastAttachment().describeEvents())
 }
+
+func (c *cluster) openProvider(target string, messages ...string) *client {
+	client := c.openSocket(target)
+	for _, message := range messages {
+		client.sendRawFrame(websocket.OpBinary, true, "\x01a"+message)
+		c.RunFor(time.Second)
+	}
+	return client
+}
+
+func TestProviderCanSendLargeEditsBeforeItsToken(t *testing.T) {
+	c, host := startTokenCluster(t, Config{ReassemblyLimit: earlyInputDivisor * 2 * 500_000}, false)
+	edit, token := strings.Repeat("x", 200_000), string(appendSizedString([]byte(hocuspocusToken), signToken(t, tokenRoom)))
+	for _, target := range []string{tokenRoom, "document"} {
+		require.False(t, c.openProvider(target, edit, edit, token).isClosed())
+		events := host.getLastAttachment().events
+		events = events[len(events)-4:]
+		assert.Contains(t, events[0].Request.Header, protocol.HeaderField{Name: protocol.MessageAddressHeader, Value: "a"})
+		assert.Equal(t, []int{len(edit) + 2, len(edit) + 2}, []int{len(events[1].Payload), len(events[2].Payload)})
+	}
+
+	waiting := c.openProvider(tokenRoom, edit, edit)
+	c.expectClose(c.openProvider(tokenRoom, "small", edit), protocol.CloseTryAgainLater, "no token among the first messages")
+	assert.False(t, c.openProvider(tokenRoom, "small", token).isClosed(), "a full budget must not affect small messages")
+	c.RunFor(time.Minute)
+	assert.True(t, waiting.isClosed())
+	assert.Zero(t, c.gateway.earlyInputBytes.Load())
+}
+
+func TestTokenMessageDoesNotReplaceARefusedQueryToken(t *testing.T) {
+	c, host := startTokenCluster(t, Config{}, false)
+	token := string(appendSizedString([]byte(hocuspocusToken), signToken(t, tokenRoom)))
+	c.expectClose(c.openProvider(tokenRoom+"?token="+signToken(t, "document/other"), token), protocol.ClosePolicyViolation, "do not include this room")
+	assert.Empty(t, host.attachments)
+}

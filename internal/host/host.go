@@ -49,7 +49,8 @@ type Host struct {
 	rooms          slicesx.OrderedSet[*room]
 	awakeRooms     slicesx.OrderedSet[*room]
 	lastActivation uint64
-	viewWaiters    []func() // activations that continue at the next view or tick
+	storedFormat   protocol.Format // of the latest view
+	viewWaiters    []func()        // activations that continue at the next view or tick
 	cacheBytes     int
 	outboxBytes    int
 
@@ -181,6 +182,7 @@ func (h *Host) applyView(view *membership.View) {
 	h.recordHeartbeat()
 	h.containment.applyView(view.View)
 	h.store.SetView(view.View)
+	h.storedFormat = view.Format
 	h.resumeViewWaiters()
 	h.checkGateways(view)
 	h.mover.applyView(view)

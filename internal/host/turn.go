@@ -52,6 +52,7 @@ func (r *room) startBatch() {
 	now, isStorageFull := h.loop.WallTime(), h.store.IsStorageFull(r.id)
 	for _, queued := range a.queue.selectBatch(a.instance.GetBatchLimit()) {
 		queued.Time, queued.Instant, queued.IsStorageFull = now, a.lastUsed, isStorageFull
+		queued.Format = h.storedFormat
 		a.executor.AddEvent(queued.Event)
 	}
 	a.executor.Start(a.canWaitForReply())

@@ -105,6 +105,10 @@ func (r *Request) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.FallbackSession)
 }
 
+// MessageAddressHeader is the field of [Request.Header] that holds, path-escaped, the string with which a
+// socket's messages start. The gateway sets it if it has read a message of Hocuspocus before the socket opens.
+const MessageAddressHeader = "Roomd-Message-Address"
+
 // SubprotocolHeader is the field of [Request.Header] that holds the one of [TypeSettings.Subprotocols] that the gateway selected.
 const SubprotocolHeader = "Sec-Websocket-Protocol"
 

@@ -15,9 +15,11 @@ const (
 	FormatInitial Format = 1
 	// FormatTombstones adds OpPrune, OpSweep and the [Tombstone].
 	FormatTombstones Format = 2
+	// FormatRevocations adds the revocations of a Yjs document, which every host must enforce.
+	FormatRevocations Format = 3
 
 	// LatestFormat is the newest format that this build reads.
-	LatestFormat = FormatTombstones
+	LatestFormat = FormatRevocations
 )
 
 // VisitTrailingField visits f at the end of a top-level value. It stays zero if the encoder omitted it.

@@ -303,6 +303,51 @@ test("Hocuspocus authenticates after awareness with a signed URL, and fails to r
   await waitUntil(() => failure?.includes("expired"));
 });
 
+test("every refusal of a Hocuspocus token triggers onAuthenticationFailed", async (t) => {
+  const rooms = ["yjs/refusal"];
+  const headers = { Authorization: `Bearer ${signToken({ rooms, role: "admin" })}` };
+  assert.equal((await fetch(`${getHttpUrl("refusal")}?revoke=bob`, { method: "POST", headers })).status, 204);
+  const [baseUrl] = cluster.listRoomUrls("yjs");
+  for (const [expected, claims] of Object.entries({ revoked: { sub: "bob" }, role: { role: "commenter" }, expired: { exp: 1000 } })) {
+    const token = signToken({ rooms, ...claims });
+    for (const options of [{ token }, { token, sessionAwareness: true }, { token, url: `${baseUrl}/refusal` }, { url: `${baseUrl}?token=${token}` }]) {
+      let failure;
+      const { provider } = openClient(t, "Hocuspocus", "refusal", { ...options, onAuthenticationFailed: ({ reason }) => (failure = reason) });
+      await waitUntil(() => failure?.includes(expected));
+      provider.destroy();
+    }
+  }
+});
+
+test("Hocuspocus can edit while it awaits its token", async (t) => {
+  for (const size of [10, 100_000, 4_500_000]) {
+    const name = randomUUID();
+    const token = async () => {
+      await waitUntil(() => client);
+      client.text.insert(0, "x".repeat(size));
+      return signToken({ rooms: [`yjs/${name}`] });
+    };
+    const client = openClient(t, "Hocuspocus", name, { token });
+    await waitUntil(() => client.provider.synced && !client.provider.hasUnsyncedChanges);
+    assert.deepEqual([(await fetchText(name)).length, client.closeCodes], [size, []]);
+  }
+});
+
+test("an edit that precedes the handshake of y-websocket is stored, unless the client is stale", async (t) => {
+  const [client] = await openPair(t, "y-websocket", "early");
+  client.provider.on("status", ({ status }) => status === "connected" && client.text.insert(0, "x"));
+  getSocket(client).terminate();
+  await waitUntil(async () => client.provider.synced && (await fetchText("early")) === "x");
+  const before = await (await fetch(getHttpUrl("early"))).arrayBuffer();
+  const stale = new Y.Doc();
+  Y.applyUpdate(stale, new Uint8Array(before));
+  await fetch(getHttpUrl("early"), { method: "DELETE" });
+  const { provider, closeCodes } = openClient(t, "y-websocket", "early", { doc: stale });
+  provider.on("status", ({ status }) => status === "connected" && stale.getMap("map").set("key", "value"));
+  await waitUntil(() => closeCodes.includes(4410));
+  assert.deepEqual(Y.decodeUpdate(new Uint8Array(await (await fetch(getHttpUrl("early"))).arrayBuffer())).structs, []);
+});
+
 test("a page can read the refusal of an expired query token", async () => {
   const url = `${getHttpUrl("page")}?token=${signToken({ exp: 1000 })}`;
   const headers = { Origin: "http://localhost", "Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "content-type" };

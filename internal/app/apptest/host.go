@@ -25,6 +25,8 @@ type Host struct {
 	AlarmTime int64
 	// Tasks holds the tasks that the current activation has started.
 	Tasks []app.Task
+	// Format is the stored format of the cluster.
+	Format protocol.Format
 	// LoadError, unless nil, fails every load.
 	LoadError error
 
@@ -34,7 +36,7 @@ type Host struct {
 
 // NewHost activates an empty room at epoch 1, on January 1, 2030 UTC.
 func NewHost(application app.Application, id protocol.RoomID, logger *slog.Logger) *Host {
-	host := &Host{Application: application, Epoch: 1, Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), id: id, logger: logger}
+	host := &Host{Application: application, Epoch: 1, Format: protocol.LatestFormat, Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), id: id, logger: logger}
 	host.ReloadRoom()
 	return host
 }
@@ -43,6 +45,7 @@ func NewHost(application app.Application, id protocol.RoomID, logger *slog.Logge
 func (h *Host) RunTurn(event app.Event) *app.Effects {
 	var effects app.Effects
 	event.Time, event.Instant = h.Now.Add(h.ClockOffset), env.Instant(h.Now.UnixNano())
+	event.Format = h.Format
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
 		panic(err)
 	}

@@ -33,20 +33,28 @@ const (
 	UpdateStored     Type = "\x08\x01"
 )
 
+// Unknown stands for any other type. The servers of both protocols ignore such a message.
+const Unknown Type = ""
+
+// syncReply is a second first byte of the sync types, in Hocuspocus.
+const syncReply = 4
+
 // Prefix starts each message of a socket. It is empty for y-websocket.
 type Prefix string
 
 // DetectPrefix returns the prefix of a message. The name that starts a Hocuspocus message is not empty, whereas
-// a sync message of y-websocket starts with zero. Its other types look like a name's size, so they are parsed.
-func DetectPrefix(data []byte) (Prefix, error) {
-	if Type(data) == QueryAwareness || isAwarenessWithoutPrefix(data) {
-		return "", nil
-	}
+// a sync message of y-websocket starts with zero. Its other types look like a name's size, so a message has a
+// prefix only if it is no valid awareness message, and if a known message of Hocuspocus follows the name.
+func DetectPrefix(data []byte) Prefix {
 	reader := lib0.Reader{Data: data}
-	if name := reader.ReadString(); len(name) == 0 {
-		return "", reader.Err
+	if name := reader.ReadString(); len(name) == 0 || isAwarenessWithoutPrefix(data) {
+		return ""
 	}
-	return Prefix(reader.GetConsumed(data)), nil
+	prefix := Prefix(reader.GetConsumed(data))
+	if messageType, _, err := prefix.Decode(data); messageType == Unknown || err != nil {
+		return ""
+	}
+	return prefix
 }
 
 func isAwarenessWithoutPrefix(data []byte) bool {
@@ -59,33 +67,58 @@ func isAwarenessWithoutPrefix(data []byte) bool {
 	return err == nil && reader.Finish() == nil
 }
 
-// ParseName returns the document's name, and whether the ID of a session follows it.
-func (p Prefix) ParseName() (name string, hasSession bool) {
+// ParseName returns the document's name.
+func (p Prefix) ParseName() string {
+	name, _, _ := strings.Cut(p.parseAddress(), "\x00")
+	return name
+}
+
+// HasSession reports whether the ID of a session follows the name.
+func (p Prefix) HasSession() bool { return strings.Contains(p.parseAddress(), "\x00") }
+
+func (p Prefix) parseAddress() string {
 	reader := lib0.Reader{Data: []byte(p)}
-	name, _, hasSession = strings.Cut(string(reader.ReadBytes()), "\x00")
-	return name, hasSession
+	return string(reader.ReadBytes())
 }
 
 // Decode returns the type of a message, and its payload if the server uses that.
 func (p Prefix) Decode(data []byte) (Type, []byte, error) {
+	if isPingOrPong := p != "" && len(data) == 1; isPingOrPong { // These have no prefix.
+		return Unknown, nil, nil
+	}
 	data, hasPrefix := bytes.CutPrefix(data, []byte(p))
 	if !hasPrefix {
-		return "", nil, errors.New("document name differs from the socket's first; use one socket per document")
+		return Unknown, nil, errors.New("document name differs from the socket's first; use one socket per document")
 	}
 	reader := lib0.Reader{Data: data}
-	if first := reader.ReadUint8(); first == Update[0] || first == Token[0] {
-		reader.ReadUint8()
-	}
-	messageType := Type(reader.GetConsumed(data))
-	var payload []byte
+	messageType := p.readType(&reader)
 	switch messageType {
 	case SyncStep1, SyncStep2, Update, Awareness, Token, Stateless:
-		payload = reader.ReadBytes()
+		payload := reader.ReadBytes()
+		return messageType, payload, reader.Err
 	case QueryAwareness, Close:
-	default:
-		reader.Failf("unknown message type %d", []byte(messageType))
+		return messageType, nil, nil
 	}
-	return messageType, payload, reader.Err
+	return Unknown, nil, reader.Err
+}
+
+func (p Prefix) readType(reader *lib0.Reader) Type {
+	start := reader.Data
+	switch first := reader.ReadUint8(); {
+	case first == Update[0] || p != "" && first == syncReply:
+		syncTypes := [...]Type{SyncStep1, SyncStep2, Update}
+		subtype := reader.ReadUint8()
+		if int(subtype) < len(syncTypes) {
+			return syncTypes[subtype]
+		}
+		reader.Failf("unknown sync message type %d", subtype)
+		return Unknown
+	case p == "" && first != Awareness[0]:
+		return Unknown
+	case first == Token[0]:
+		reader.ReadUint8()
+	}
+	return Type(reader.GetConsumed(start))
 }
 
 // Encode returns a message with a payload.
