@@ -10,6 +10,8 @@ type budget struct {
 	partialGrantBytes int
 	// refusalTime is when checkFreeBytes last found this limit reached.
 	refusalTime env.Instant
+	// admissionTime is when the last reservation began. Only a budget without a parent has it.
+	admissionTime env.Instant
 }
 
 func (b *budget) addBytes(size int) {

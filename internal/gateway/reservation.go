@@ -13,6 +13,10 @@ const (
 	uploadStallTimeout = 5 * time.Second
 )
 
+// largeBudgetWaitTimeout is how long the budget of large messages may admit none before those that wait for
+// it count as stalled. It exceeds the time in which stalled holders of that budget end.
+const largeBudgetWaitTimeout = 3 * uploadStallTimeout
+
 // reservation is the memory that one partially received message or HTTP body holds of a budget.
 //
 // A message that has reserved its whole size can always end, so such messages cannot deadlock.
@@ -44,6 +48,7 @@ func (b *budget) tryReserve(size, receivedSize int, now env.Instant) *reservatio
 func (b *budget) reserveBytes(size, receivedSize int, now env.Instant) *reservation {
 	r := &reservation{budget: b, size: size, startTime: now, progressSize: receivedSize, progressTime: now}
 	r.extendGrant(receivedSize)
+	b.getRoot().admissionTime = now
 	return r
 }
 
@@ -144,13 +149,26 @@ func (s *socket) setReservation(next *reservation) {
 	}
 }
 
+// isUploadBlockingOthers excuses a socket that the gateway has paused, with one exception. A message that waits
+// for the budget of large messages keeps its reassembly memory. Behind one slow upload, a few such
+// messages would stop every message above minReadSize, in all rooms of the loop.
+func (s *socket) isUploadBlockingOthers(now env.Instant) bool {
+	r := s.reservation
+	if r == nil || !s.isPaused {
+		return r.isBlockingOthers(now)
+	}
+	awaitsLargeBudget := s.decoder.Buffered() > r.size
+	isLargeBudgetHeld := now.Sub(s.stream.worker.largeMessages.admissionTime) >= largeBudgetWaitTimeout
+	return awaitsLargeBudget && isLargeBudgetHeld && r.budget.getRoot().refusalTime >= r.progressTime
+}
+
 // closeStalledUploads closes each socket whose stalled message holds memory for which another waits.
 func (w *worker) closeStalledUploads(now env.Instant) {
 	for _, s := range w.uploadingSockets {
 		switch {
 		case w.resumeTime == now:
 			s.reservation.restartStallTimeout(now)
-		case s.state == socketOpen && !s.isPaused && s.reservation.isBlockingOthers(now):
+		case s.state == socketOpen && s.isUploadBlockingOthers(now):
 			s.beginClose(closeMessageTimeout)
 		}
 	}

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -117,4 +120,65 @@ func TestSlowUploadContinuesWhileAnotherWaits(t *testing.T) {
 		c.RunFor(time.Second)
 	}
 	assert.Equal(t, 200_000+partCount*partSize, a.getLastPayloadSize())
+}
+
+func TestMessagesThatWaitForTheLargeBudgetDoNotBlockOtherRooms(t *testing.T) {
+	const waitingCount, mediumSize = 12, 50_000
+	c := startCluster(t, Config{MaxFrameSize: 100_000, ReassemblyLimit: 600_000, LargeMessageLimit: 1, PeerTimeout: 100 * time.Second})
+	room := c.findRoomOnLoopOf("large/medium")
+	slow := c.openSocket(room)
+	slow.sendRawFrame(websocket.OpText, false, strings.Repeat("x", 200_000))
+	c.RunFor(time.Second)
+	for range waitingCount {
+		c.openSocket(room).Conn().Write(encodeFrames(largeMessageSize, 1))
+	}
+	c.RunFor(time.Second)
+	c.openSocket("large/medium").Conn().Write(encodeFrames(mediumSize, 1))
+	medium := c.host.getLastAttachment()
+	for range 60 {
+		slow.sendRawFrame(websocket.OpContinuation, false, strings.Repeat("x", minProgressSize))
+		c.RunFor(time.Second)
+	}
+	assert.Equal(t, mediumSize, medium.getLastPayloadSize())
+	assert.False(t, slow.isClosed())
+}
+
+// Each client keeps sending, in a random order, so some message must always be able to continue.
+func TestRandomReservationsStayBoundedAndNeverDeadlock(t *testing.T) {
+	const maxMessageSize, messageCount = 600_000, 40
+	type upload struct {
+		budget             *budget
+		size, receivedSize int
+		reservation        *reservation
+	}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		loop := &budget{limit: 1 + random.IntN(3_000_000)}
+		roomLimit := 1 + random.IntN(2_000_000)
+		budgets := []*budget{loop, {limit: roomLimit, parent: loop}, {limit: roomLimit, parent: loop}, {limit: roomLimit, parent: loop}}
+		var uploads []*upload
+		for range messageCount {
+			uploads = append(uploads, &upload{budget: budgets[random.IntN(len(budgets))], size: 1 + random.IntN(maxMessageSize)})
+		}
+		tryRead := func(u *upload) bool {
+			if u.reservation == nil {
+				u.reservation = u.budget.tryReserve(u.size, 0, 0)
+			}
+			return u.reservation != nil && u.reservation.tryContinue(u.receivedSize, 0)
+		}
+		for len(uploads) > 0 {
+			random.Shuffle(len(uploads), func(i, j int) { uploads[i], uploads[j] = uploads[j], uploads[i] })
+			index := slices.IndexFunc(uploads, tryRead)
+			require.NotEqual(t, -1, index, "deadlock with seed %d", seed)
+			require.Less(t, loop.used, loop.limit+maxMessageSize, "seed %d", seed)
+			u := uploads[index]
+			if u.receivedSize = u.reservation.grantedSize; u.receivedSize == u.size {
+				u.reservation.releaseBytes()
+				uploads = slices.Delete(uploads, index, index+1)
+			}
+		}
+		for _, b := range budgets {
+			require.Equal(t, []int{0, 0}, []int{b.used, b.partialGrantBytes})
+		}
+	}
 }
