@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/gammazero/deque"
@@ -26,6 +27,8 @@ type blobLink struct {
 	worker *worker
 	host   protocol.Incarnation
 	link   *link.Link
+	// isHostRemoved says that the view does not list host. See removedblobhost.go.
+	isHostRemoved bool
 	// reads is answered in order. The first maxBlobReads have been sent.
 	reads deque.Deque[*blobRead]
 
@@ -40,8 +43,10 @@ type blobRead struct {
 	// isUrgent says that a handoff deadline is running, so the read precedes the other unsent ones.
 	// Among urgent reads the newest goes first, so that a blob which has begun also finishes.
 	isUrgent bool
-	// retainsData says that complete keeps data, which otherwise can alias the loop's read buffer.
-	retainsData bool
+	// isPrefetch says that the read is for a [blobPrefetch], so its data must not alias the loop's read buffer.
+	isPrefetch bool
+	// waitStart is when the reader began to wait.
+	waitStart env.Instant
 	// complete gets no data if the blob is lost.
 	complete func(data []byte)
 }
@@ -49,24 +54,19 @@ type blobRead struct {
 func (w *worker) connectBlobHost(blob *protocol.Blob) *blobLink {
 	b := w.blobLinks[blob.Host]
 	if b == nil {
-		b = &blobLink{worker: w, host: blob.Host, cacheGeneration: 1}
+		b = &blobLink{worker: w, host: blob.Host, isHostRemoved: w.isBlobHostRemoved(blob), cacheGeneration: 1}
 		b.link = w.endpoint.Dial(blob.Address, blob.Host, protocol.ClassBulk, b)
-		if w.isBlobLost(blob) {
-			b.link.Fail(errHostRemoved) // a stopped host would accept the connection and never answer
+		if blob.Host == 0 { // The log has omitted the payload.
+			b.link.Fail(errHostRemoved)
 		}
 		w.blobLinks[blob.Host] = b
 	}
 	return b
 }
 
-// isBlobLost reports whether blob has no host, or one that was removed.
-func (w *worker) isBlobLost(blob *protocol.Blob) bool {
-	isLinked := w.hosts[blob.Host] != nil && w.hosts[blob.Host].link != nil || w.blobLinks[blob.Host] != nil
-	return !isLinked && (w.view == nil || w.view.FindByIncarnation(blob.Host) == nil)
-}
-
+// releaseBlob dials no removed host, whose blobs expire instead.
 func (w *worker) releaseBlob(blob *protocol.Blob) {
-	if !w.isBlobLost(blob) {
+	if w.blobLinks[blob.Host] != nil || !w.isBlobHostRemoved(blob) {
 		w.connectBlobHost(blob).link.Send(&protocol.BlobRelease{Blob: blob.ID})
 	}
 }
@@ -87,6 +87,7 @@ func newBlobRead(blob *protocol.Blob, offset uint64, complete func(data []byte))
 
 func (w *worker) queueBlobRead(read *blobRead) {
 	b := w.connectBlobHost(read.blob)
+	read.waitStart = cmp.Or(read.waitStart, w.loop.Now())
 	index := b.reads.Len()
 	if read.isUrgent {
 		index = min(index, maxBlobReads)
@@ -119,7 +120,7 @@ func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
 	}
 	read := b.reads.PopFront()
 	data, isCached := b.resolveChunk(chunk)
-	if read.retainsData && !isCached {
+	if read.isPrefetch && !isCached {
 		data = bytes.Clone(data)
 	}
 	b.sendRead(maxBlobReads - 1)
@@ -144,8 +145,10 @@ func (b *blobLink) resolveChunk(chunk *protocol.BlobData) (data []byte, isCached
 	return b.cachedChunks[chunk.Slot], true
 }
 
+func (b *blobLink) isIdle() bool { return !b.hasRecentRead && b.reads.Len() == 0 }
+
 func (b *blobLink) clearCacheIfIdle() {
-	if !b.hasRecentRead && b.reads.Len() == 0 && b.cachedChunks != nil {
+	if b.isIdle() && b.cachedChunks != nil {
 		b.clearCache()
 	}
 	b.hasRecentRead = false

@@ -51,7 +51,7 @@ func (s *socket) prefetchBlobChunk(u *unicast) {
 	}
 	s.isReadingBlob = true
 	read := newBlobRead(u.blob, u.prefetch.readSize, func(data []byte) { s.storeBlobChunk(u.prefetch, data) })
-	read.retainsData = true
+	read.isPrefetch = true
 	s.stream.worker.queueBlobRead(read)
 }
 

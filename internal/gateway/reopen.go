@@ -96,7 +96,7 @@ func (s *socket) prepareRepeatableAccept(outputs []protocol.Output) {
 	for index := 0; index < len(outputs) && outputs[index].Seq <= accept.GetLastSeqOfOpen(); index++ {
 		if output := &outputs[index]; output.Kind == protocol.OutputSend && output.Socket == accept.Socket && output.Blob != nil {
 			hasBlob = true
-			hasLostBlob = hasLostBlob || st.worker.isBlobLost(output.Blob)
+			hasLostBlob = hasLostBlob || st.worker.isBlobHostRemoved(output.Blob)
 		}
 	}
 	// Only frames that arrived together with the upgrade request can have been read.

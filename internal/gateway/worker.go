@@ -128,16 +128,12 @@ func (w *worker) setView(view *membership.View) {
 	w.permits.shareMachine(countMachineGateways(view, self) * len(w.gateway.workers))
 	w.endpoint.SetView(view.View, &w.config.Config)
 	w.planPredials()
+	w.markRemovedBlobHosts()
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
 		if view.FindByIncarnation(incarnation) == nil {
 			w.hosts[incarnation].closeLink()
 			w.permits.removeHost(w.hosts[incarnation])
 			delete(w.hosts, incarnation)
-		}
-	}
-	for _, incarnation := range slices.Sorted(maps.Keys(w.blobLinks)) {
-		if view.FindByIncarnation(incarnation) == nil {
-			w.blobLinks[incarnation].link.Fail(errHostRemoved)
 		}
 	}
 	for _, st := range w.tickingStreams {
@@ -197,9 +193,7 @@ func (w *worker) sweepSockets() {
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
 	w.permits.expirePermits(now)
-	for _, b := range w.blobLinks {
-		b.clearCacheIfIdle()
-	}
+	w.sweepBlobLinks(now)
 	w.delayEstimator.LinkQueueDelay = w.findMedianQueueDelay()
 	w.publishStatistics()
 }

@@ -158,6 +158,7 @@ func (h *Host) Close() {
 	h.endpoint.Close()
 	h.executors.Close()
 	h.dropRooms()
+	h.blobs.Clear()
 }
 
 func (h *Host) acceptLink(l *link.Link) link.Handler {
@@ -210,12 +211,11 @@ func (h *Host) handleTick() {
 	h.tickShutdown()
 }
 
-// dropRooms forgets everything that the host holds under its incarnation.
+// dropRooms forgets everything that the host holds under its incarnation, except for blobs, which gateways may still read.
 func (h *Host) dropRooms() {
 	for _, r := range h.rooms.CopyItems() {
 		r.dropFromHost(protocol.Detach{Reason: protocol.DetachRetry})
 	}
-	h.blobs.Clear()
 	h.cancelProbes(0)
 	h.contact = contactState{}
 }

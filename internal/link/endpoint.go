@@ -44,6 +44,8 @@ type Endpoint struct {
 	ticker       env.Timer
 	codec        wire.Codec
 	isClosed     bool
+	// previousIncarnation is zero before the first call of Reincarnate.
+	previousIncarnation protocol.Incarnation
 	// nextWarning is the earliest time at which a malformed message is logged.
 	nextWarning env.Instant
 	// typicalRoundTrip is the median of the dialed links.
@@ -81,12 +83,21 @@ func (e *Endpoint) LinkCount() int { return e.links.Len() }
 // SetCluster makes new links refuse peers of any other cluster.
 func (e *Endpoint) SetCluster(cluster protocol.ClusterID) { e.identity.Cluster = cluster }
 
-// Reincarnate fails every link with [ErrReincarnated] and presents incarnation from now on.
+// Reincarnate presents incarnation from now on. It fails with [ErrReincarnated] every
+// link that is bound to the previous incarnation, which an accepted link is from its handshake on.
 func (e *Endpoint) Reincarnate(incarnation protocol.Incarnation) {
+	e.previousIncarnation = e.identity.Incarnation
 	e.identity.Incarnation = incarnation
 	for _, l := range e.listLinks() {
-		l.Fail(ErrReincarnated)
+		if l.accept == nil || l.IsEstablished() && !isBlobLink(l.peer.Role, l.class) {
+			l.Fail(ErrReincarnated)
+		}
 	}
+}
+
+// isBlobLink reports whether a link only reads blobs. Those are immutable, so they outlive their host's incarnation.
+func isBlobLink(dialer protocol.Role, class protocol.LinkClass) bool {
+	return dialer == protocol.RoleGateway && class == protocol.ClassBulk
 }
 
 // Listen accepts links on address. accept runs after the peer's handshake and

@@ -28,6 +28,9 @@ func (l *Link) completeHandshake(message protocol.Message) (relayRequest *protoc
 		return nil
 	}
 	hello := message.(*protocol.Hello)
+	if isBlobLink(hello.Sender.Role, hello.Class) && hello.Expected == l.endpoint.previousIncarnation {
+		hello.Expected = 0
+	}
 	switch err := checkHello(hello, l.endpoint.identity); {
 	case err != nil:
 		l.refuseHandshake(err)
