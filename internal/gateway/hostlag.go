@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,10 +39,15 @@ func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
 	return evidence
 }
 
-// isLagging disregards a link without a first confirmation. Handshakes come in bursts, whose length says little about a host.
+// isLagging reports whether either direction of the link is late: the host's confirmations, or its receipts.
+// It disregards a link without a first confirmation. Handshakes come in bursts, whose length says little about a host.
 func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 	c := &h.confirmation
-	return len(h.streams) > 0 && c.confirmedTime != 0 && now.Sub(max(c.confirmedTime, c.useTime)) > threshold
+	if len(h.streams) == 0 || c.confirmedTime == 0 {
+		return false
+	}
+	waitStart := min(c.confirmedTime, cmp.Or(h.link.GetOldestUnreceivedTime(), now))
+	return now.Sub(max(waitStart, c.useTime)) > threshold
 }
 
 // addEvidence merges the evidence of another worker.

@@ -12,12 +12,14 @@ type receiptTracker struct {
 	// sentCount includes the messages that wait for a write. The counts wrap around.
 	sentCount, writtenCount, receivedCount uint32
 	lastWriteTime, waitStartTime           env.Instant
+	samples                                writeSamples
 }
 
 func (r *receiptTracker) recordWrite(now env.Instant) {
 	r.writtenCount, r.lastWriteTime = r.sentCount, now
 	if r.receivedCount != 0 { // A peer of protocol version 1 sends no probes.
 		r.waitStartTime = cmp.Or(r.waitStartTime, now)
+		r.samples.recordWrite(r.writtenCount, now)
 	}
 }
 
@@ -29,4 +31,5 @@ func (r *receiptTracker) recordReceipt(receivedCount uint32) {
 		r.waitStartTime = r.lastWriteTime
 	}
 	r.receivedCount = receivedCount
+	r.samples.recordReceipt(receivedCount)
 }

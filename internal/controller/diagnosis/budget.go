@@ -1,31 +1,64 @@
 package diagnosis
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// budgetRefillInterval is the time in which a removalBudget regains one machine.
-const budgetRefillInterval = minHoldTime
+const (
+	// budgetRefillInterval is the time in which a removalBudget regains one machine, and for which it remembers an eviction.
+	budgetRefillInterval = minHoldTime
+	// WidespreadEvictionInterval is the least time between two evictions while a fault affects many hosts.
+	WidespreadEvictionInterval = 5 * time.Second
+)
 
-// removalBudget is a token bucket that bounds the harm of wrong diagnoses. Every host that leaves service for a
-// fault uses it, and while it is empty, only hosts that have stopped responding may follow at once.
+// removalBudget bounds the harm of wrong diagnoses. It is the only record of how many hosts have recently left service for a fault.
+//
+// Its invariant is that the weaker the reason for a removal, the sooner the budget refuses it. A slow host may use half
+// of a token bucket, and a stalled host all of it. A host that has stopped needs no token, so a whole zone can leave at once.
 //
 // For example, one room saturates any machine that it runs on. Each eviction then causes the next, until the budget ends that.
 // The zero value is full.
 type removalBudget struct {
 	// The bucket's unit is a host. machineSize is the mean number of hosts per machine.
 	used, capacity, machineSize float64
+	hostCount                   int
+	// evictionTimes has the values of clock at the evictions of the last budgetRefillInterval.
+	evictionTimes []time.Duration
+	clock         time.Duration
 }
 
 // refillBudget accounts for elapsed, in a cluster that now has hostCount hosts on machineCount machines.
 func (b *removalBudget) refillBudget(elapsed time.Duration, hostCount, machineCount int) {
+	b.hostCount = hostCount
 	b.machineSize = float64(max(hostCount, 1)) / float64(max(machineCount, 1))
 	b.capacity = b.machineSize * float64(getIndependentFaultLimit(machineCount))
 	b.used = max(b.used-b.machineSize*float64(elapsed)/float64(budgetRefillInterval), 0)
+	b.clock += elapsed
+	b.evictionTimes = slices.DeleteFunc(b.evictionTimes, func(evictionTime time.Duration) bool { return b.clock-evictionTime >= budgetRefillInterval })
 }
 
-// chargeHost accounts for one host. The bucket can be overdrawn by one machine, whose hosts leave together.
+// chargeHost accounts for a host that leaves service. The bucket can be overdrawn by one machine, whose hosts leave together.
 func (b *removalBudget) chargeHost() { b.used = min(b.used+1, b.capacity+b.machineSize) }
 
-func (b *removalBudget) allowsEviction() bool { return b.used <= b.capacity }
+// recordEviction accounts for the takeovers and handshakes of an eviction, whether or not its host was still in service.
+func (b *removalBudget) recordEviction() { b.evictionTimes = append(b.evictionTimes, b.clock) }
 
-// allowsDegradation leaves half of the budget to evictions, because a host that is merely slow closes no socket.
+func (b *removalBudget) isOverdrawn() bool { return b.used > b.capacity }
+
+// allowsDegradation leaves half of the bucket to evictions, because a host that is merely slow closes no socket.
 func (b *removalBudget) allowsDegradation() bool { return b.used <= b.capacity/2 }
+
+func (b *removalBudget) allowsStallEviction() bool {
+	return !b.isOverdrawn() && b.allowsEvictionDuringOverload()
+}
+
+// allowsEvictionDuringOverload is false once a third of the hosts have just been evicted. Those evictions may be what stalls the next host.
+func (b *removalBudget) allowsEvictionDuringOverload() bool {
+	return len(b.evictionTimes) < max(2, getDegradedLimit(b.hostCount))
+}
+
+// allowsPacedEviction applies to a fault that has outlasted WidespreadFaultTimeout, which no budget may tolerate forever.
+func (b *removalBudget) allowsPacedEviction() bool {
+	return len(b.evictionTimes) == 0 || b.clock-b.evictionTimes[len(b.evictionTimes)-1] >= WidespreadEvictionInterval
+}

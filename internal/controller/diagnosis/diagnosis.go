@@ -74,6 +74,8 @@ type Diagnosis struct {
 
 	machines      []machine
 	impairedNodes map[protocol.NodeID]bool
+	// saturatedNodes has those of SlowNodes whose links have a standing queue.
+	saturatedNodes map[protocol.NodeID]bool
 	// silentHosts has the hosts from which half of the gateways receive nothing.
 	silentHosts   map[protocol.NodeID]bool
 	memberCounts  map[protocol.Role]int
@@ -99,6 +101,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		SlowNodes: map[protocol.NodeID]string{}, CutOffHosts: map[protocol.NodeID]string{},
 		MissedNodes: map[protocol.NodeID]bool{}, CongestedHosts: map[protocol.NodeID]bool{}, memberCounts: map[protocol.Role]int{},
 		StalledNodes: map[protocol.NodeID]bool{}, impairedNodes: map[protocol.NodeID]bool{}, silentHosts: map[protocol.NodeID]bool{},
+		saturatedNodes: map[protocol.NodeID]bool{},
 	}
 	live := liveNodes{byID: make(map[protocol.NodeID]*Node, len(nodes)), byRole: map[protocol.Role][]*Node{}}
 	var hosts []*Node
@@ -175,6 +178,7 @@ func (d *Diagnosis) findSlowNodes(nodes []*Node, typical protocol.LinkQuality) {
 		case node.CPUPermille >= busyPermille: // Its work would take the delay with it.
 		case linkFault != "":
 			d.SlowNodes[node.ID] = linkFault
+			d.recordSaturation(node)
 		case !peerhealth.IsOutlier(node.WorkDelay, typicalWorkDelay, workDelayTolerance):
 		case node.Role == protocol.RoleStore:
 			d.SlowNodes[node.ID] = fmt.Sprintf("its log syncs take %d ms", node.WorkDelay.Milliseconds())

@@ -14,8 +14,9 @@ const (
 	SlowHostTimeout = 5 * time.Second
 	// While a fault affects many hosts, evictions would add to the load that may have caused it. A host
 	// must then fail for WidespreadFaultTimeout, and only one that is cut off is evicted per WidespreadEvictionInterval.
-	WidespreadFaultTimeout     = 10 * time.Second
-	WidespreadEvictionInterval = 5 * time.Second
+	WidespreadFaultTimeout = 10 * time.Second
+	// relayAllowance is the further time for which a host without a sign of its own must stall. A relay repairs a broken path by then.
+	relayAllowance = 200 * time.Millisecond
 )
 
 // The reasons for an eviction. The last two are those in [Diagnosis.CutOffHosts].
@@ -79,30 +80,22 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 
 // hasStopped tells a host that has failed from an overloaded one, which usually still delivers bytes.
 func (t *Tracker) hasStopped(host protocol.NodeID) bool {
-	return t.Latest.silentHosts[host] && !t.isCascading()
-}
-
-// isCascading reports whether a third of the hosts have just been evicted. The evictions may then be
-// what stalls the next host, since each causes takeovers, and handshakes for the new incarnation.
-func (t *Tracker) isCascading() bool {
-	evictedCount := 0
-	for _, h := range t.histories {
-		if h.evictionAge < minHoldTime && h.evictedIncarnation != 0 {
-			evictedCount++
-		}
-	}
-	return evictedCount >= max(2, getDegradedLimit(t.Latest.memberCounts[protocol.RoleHost]))
+	return t.Latest.silentHosts[host] && t.budget.allowsEvictionDuringOverload()
 }
 
 // mayEvictAsStalled needs no budget for a degraded host, which has been charged already.
 func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
+	requiredDuration := timeout - DefaultHostTimeout
+	if !t.Latest.impairedNodes[host.ID] {
+		requiredDuration = max(requiredDuration, 0) + relayAllowance
+	}
 	switch {
-	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < timeout-DefaultHostTimeout:
+	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < requiredDuration:
 		return false
 	case host.IsDegraded:
 		return host.HasRooms
 	}
-	return t.budget.allowsEviction() && !t.isCascading() && t.Latest.canReplaceStalledHosts()
+	return t.budget.allowsStallEviction() && t.Latest.canReplaceStalledHosts()
 }
 
 // hasCutOffLasted lets the other nodes report a failure that is not specific to host. It
@@ -112,7 +105,7 @@ func (t *Tracker) hasCutOffLasted(host *Node, timeout time.Duration) bool {
 	case host.cutOffDuration == 0 || host.IsDegraded && !host.HasRooms:
 		return false
 	case t.mayBeOverloaded() || t.IsPartitionWidespread():
-		return host.cutOffDuration >= WidespreadFaultTimeout && t.remainingEvictionDelay == 0
+		return host.cutOffDuration >= WidespreadFaultTimeout && t.budget.allowsPacedEviction()
 	}
 	return host.cutOffDuration > timeout+host.expectedLateness+t.Latest.missedStoreLateness
 }

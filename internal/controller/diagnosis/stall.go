@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -13,6 +14,8 @@ const (
 	minWitnessMachines = 3
 	// lateHeartbeatAge is the heartbeat age from which a node shows a sign of a fault.
 	lateHeartbeatAge = 2*membership.HeartbeatInterval + TickInterval
+	// From maxHandoverDelay on, a takeover is faster than a planned move, which needs several round trips through the host's queue.
+	maxHandoverDelay = 2 * flow.TargetDelay
 )
 
 // findImpairedNodes finds the nodes with any sign of a fault of their own, however brief.
@@ -28,16 +31,37 @@ func (d *Diagnosis) findImpairedNodes(nodes []Node, typical protocol.LinkQuality
 //
 // The evidence comes from the gateways, because a saturated host reports late or not at all. For example, a machine gets
 // 60% of the bandwidth that it needs. Its heartbeats still arrive, but within a second, some gateways have had no confirmation
-// for 700 ms. A host that is behind and not impaired has a broken path instead, which is left to a relay.
+// for 700 ms. A host without any sign of its own needs more witnesses, because the fault may be on their side.
 func (d *Diagnosis) findStalledHosts(live liveNodes) {
-	behind := findHostsBehind(live.byRole[protocol.RoleGateway], d.memberCounts[protocol.RoleHost])
-	if d.IsOverloaded || d.hasCommonCause(behind) {
+	gateways := live.byRole[protocol.RoleGateway]
+	witnesses, behind := d.findWitnesses(gateways), map[protocol.NodeID]bool{}
+	isMajority := func(id protocol.NodeID) bool { return 2*len(witnesses[id]) >= len(gateways) }
+	for id := range witnesses {
+		if isMajority(id) || countMachines(witnesses[id]) >= minWitnessMachines {
+			behind[id] = true
+		}
+	}
+	if len(behind) == 0 || d.IsOverloaded || d.hasCommonCause(behind) {
 		return
 	}
+	widespreadCount := max(minWitnessMachines, countMachines(gateways)/4)
 	for id := range behind {
-		if d.impairedNodes[id] {
+		if d.impairedNodes[id] || isMajority(id) && len(witnesses[id]) > 1 || countMachines(witnesses[id]) >= widespreadCount {
 			d.StalledNodes[id] = true
 		}
+	}
+}
+
+// recordSaturation examines a node whose links are outliers. Flow control holds a saturated node's queue above
+// [flow.TargetDelay] and below the age that gateways report, while its work accumulates at the senders.
+func (d *Diagnosis) recordSaturation(node *Node) {
+	delay := node.Links.Typical.Delay
+	if delay < flow.TargetDelay || delay >= maxLateness { // A longer delay is a pause.
+		return
+	}
+	d.saturatedNodes[node.ID] = true
+	if node.IsDegraded && node.HasRooms && delay >= maxHandoverDelay {
+		d.StalledNodes[node.ID] = true
 	}
 }
 
@@ -53,25 +77,28 @@ func (d *Diagnosis) findStalledStores(live liveNodes) {
 	}
 }
 
-// findHostsBehind returns the hosts that enough gateways wait for.
-func findHostsBehind(gateways []*Node, hostCount int) map[protocol.NodeID]bool {
-	witnessMachines := map[protocol.NodeID][]string{}
+// findWitnesses returns the gateways that wait for each host. It omits a gateway that
+// is impaired itself or waits for most hosts, such as one whose machine is starved of CPU.
+func (d *Diagnosis) findWitnesses(gateways []*Node) map[protocol.NodeID][]*Node {
+	witnesses := map[protocol.NodeID][]*Node{}
 	for _, gateway := range gateways {
-		if 2*len(gateway.Lagging) > hostCount { // The fault is the gateway's own, or common to all.
+		if d.impairedNodes[gateway.ID] || 2*len(gateway.Lagging) > d.memberCounts[protocol.RoleHost] {
 			continue
 		}
 		for _, id := range gateway.Lagging {
-			witnessMachines[id] = append(witnessMachines[id], gateway.Machine)
+			witnesses[id] = append(witnesses[id], gateway)
 		}
 	}
-	behind := map[protocol.NodeID]bool{}
-	for id, machines := range witnessMachines {
-		slices.Sort(machines)
-		if 2*len(machines) >= len(gateways) || len(slices.Compact(machines)) >= minWitnessMachines {
-			behind[id] = true
-		}
+	return witnesses
+}
+
+func countMachines(nodes []*Node) int {
+	machines := make([]string, len(nodes))
+	for index, node := range nodes {
+		machines[index] = node.Machine
 	}
-	return behind
+	slices.Sort(machines)
+	return len(slices.Compact(machines))
 }
 
 // canReplaceStalledHosts reports whether the other hosts have the capacity for their rooms.

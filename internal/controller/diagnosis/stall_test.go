@@ -27,14 +27,28 @@ func (f fleet) stallHosts(hosts []Node) {
 	reportLag(f.gateways[:minWitnessMachines], hosts)
 }
 
-func TestStallNeedsWitnessesAndASignOfTheNodesOwnFault(t *testing.T) {
+func TestStallNeedsHealthyWitnesses(t *testing.T) {
 	for name, test := range map[string]struct {
 		inject   func(fleet)
 		expected []protocol.NodeID
 	}{
-		"saturated host": {func(f fleet) { f.stallHosts(f.hosts[:1]) }, []protocol.NodeID{"host-0"}},
-		"broken path":    {func(f fleet) { reportLag(f.gateways, f.hosts[:1]) }, nil},
-		"general load":   {func(f fleet) { f.stallHosts(f.hosts[:5]) }, nil},
+		"saturated host":         {func(f fleet) { f.stallHosts(f.hosts[:1]) }, []protocol.NodeID{"host-0"}},
+		"slow gateway links":     {func(f fleet) { reportLag(f.gateways[:10], f.hosts[:1]) }, []protocol.NodeID{"host-0"}},
+		"few slow gateway links": {func(f fleet) { reportLag(f.gateways[:9], f.hosts[:1]) }, nil},
+		"starved gateways": {func(f fleet) {
+			f.stallHosts(f.hosts[:1])
+			reportLag(f.gateways[:12], f.hosts[:1])
+			setDelay(f.gateways[:6], faultDelay)
+			for index := range 6 {
+				f.gateways[6+index].HeartbeatAge = lateHeartbeatAge
+			}
+		}, nil},
+		"degraded and saturated host": {func(f fleet) {
+			setDelay(f.hosts[:2], maxHandoverDelay)
+			f.hosts[0].IsDegraded = true
+			f.hosts[0].HasRooms = true
+		}, []protocol.NodeID{"host-0"}},
+		"general load": {func(f fleet) { f.stallHosts(f.hosts[:minIndependentFaults+1]) }, nil},
 		"one gateway machine": {func(f fleet) {
 			f.stallHosts(f.hosts[:1])
 			f.gateways[1].Machine = f.gateways[0].Machine
@@ -44,10 +58,22 @@ func TestStallNeedsWitnessesAndASignOfTheNodesOwnFault(t *testing.T) {
 			f.hosts[0].Unreachable = []protocol.NodeID{"store-0", "store-1"}
 		}, []protocol.NodeID{"store-0"}},
 	} {
-		f := newFleet(12)
+		f := newFleet(40)
 		test.inject(f)
 		assert.Equal(t, test.expected, slices.Sorted(maps.Keys(Diagnose(f.nodes, false).StalledNodes)), name)
 	}
+}
+
+func TestBrokenPathIsLeftToARelayAtFirst(t *testing.T) {
+	f, tracker := newFleet(12), new(Tracker)
+	reportLag(f.gateways, f.hosts[:1])
+	tracker.Observe(f.nodes, TickInterval)
+	host, observer := &f.hosts[0], &Observer{HostTimeout: DefaultHostTimeout}
+	for range relayAllowance / TickInterval {
+		assert.Empty(t, tracker.FindEvictionReason(host, observer))
+		host.RecordStall(tracker.Latest.StalledNodes[host.ID])
+	}
+	assert.Equal(t, ReasonStall, tracker.FindEvictionReason(host, observer))
 }
 
 func TestHostsOfAMachineShareItsFaultOnlyIfAnotherIsImpaired(t *testing.T) {

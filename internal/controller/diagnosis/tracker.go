@@ -14,12 +14,15 @@ const (
 	// A node is faulty after slowConfirmationDelay of bad reports, which is four of its
 	// windows, so that no single pause counts. It takes as long of good reports to end that.
 	slowConfirmationDelay = 3*peerhealth.WindowDuration + membership.ReportInterval
+	// A saturated node is faulty after two windows, because the work that waits for it keeps growing.
+	saturationConfirmationDelay = peerhealth.WindowDuration + membership.ReportInterval
 	// An overload ends slowly, because the hosts may not be ready for each other's rooms.
 	overloadStartDelay = 500 * time.Millisecond
 	overloadEndDelay   = 5 * time.Second
 
 	// A degraded node returns after minHoldTime of good reports. A node without work can look healthy,
-	// so each relapse within maxHoldTime multiplies that time by holdTimeFactor.
+	// so each relapse within maxHoldTime multiplies that time by holdTimeFactor. Doubling would let a machine that
+	// stays faulty pause its rooms six times before it reaches that maximum, and quadrupling allows three.
 	minHoldTime    = 20 * time.Second
 	maxHoldTime    = 20 * time.Minute
 	holdTimeFactor = 4
@@ -61,9 +64,7 @@ type Tracker struct {
 	Latest                Diagnosis
 	overload              hysteresis
 	remainingRecoveryTime time.Duration
-	// remainingEvictionDelay counts down WidespreadEvictionInterval.
-	remainingEvictionDelay time.Duration
-	budget                 removalBudget
+	budget                removalBudget
 	// histories has the nodes with a recent fault, whether or not they are still members.
 	histories map[protocol.NodeID]*history
 }
@@ -75,7 +76,6 @@ type history struct {
 	isDegraded, isQuarantined bool
 	// evictedIncarnation stays in the view, as active, until its eviction has been committed.
 	evictedIncarnation protocol.Incarnation
-	evictionAge        time.Duration
 	// holdTime is zero if the node was never degraded.
 	holdTime, remainingHoldTime time.Duration
 	// age is the time since the node's hold or fault ended.
@@ -92,7 +92,6 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 	if t.overload.isSet && t.Latest.IsOverloaded {
 		t.remainingRecoveryTime = overloadRecoveryTime
 	}
-	t.remainingEvictionDelay = max(t.remainingEvictionDelay-elapsed, 0)
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
 	isUnresponsive := make(map[protocol.NodeID]bool)
 	for _, node := range nodes {
@@ -109,7 +108,7 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		if h.isDegraded { // Any other host that is cut off cannot hand over its rooms, and must be evicted.
 			reason = cmp.Or(t.Latest.CutOffHosts[id], reason)
 		}
-		h.recordReport(reason, elapsed)
+		h.recordReport(reason, t.Latest.getConfirmationDelay(id), elapsed)
 		if reason != "" && t.Latest.StalledNodes[id] { // Those who wait confirm the fault.
 			h.fault = hysteresis{isSet: true}
 		}
@@ -143,8 +142,16 @@ func (t *Tracker) setDegraded(node *Node, isDegraded bool) {
 	h.isDegraded = isDegraded
 }
 
+// getConfirmationDelay returns for how long the node with id must have bad reports to be faulty.
+func (d *Diagnosis) getConfirmationDelay(id protocol.NodeID) time.Duration {
+	if d.saturatedNodes[id] {
+		return saturationConfirmationDelay
+	}
+	return slowConfirmationDelay
+}
+
 // recordReport accounts for a report, which is good if reason is empty.
-func (h *history) recordReport(reason string, elapsed time.Duration) {
+func (h *history) recordReport(reason string, confirmationDelay, elapsed time.Duration) {
 	if reason == "" {
 		h.remainingHoldTime = max(h.remainingHoldTime-elapsed, 0)
 	} else if h.isDegraded {
@@ -153,9 +160,8 @@ func (h *history) recordReport(reason string, elapsed time.Duration) {
 	if !h.fault.isSet { // The reason of a confirmed fault stays, because nodes log each change.
 		h.reason = cmp.Or(reason, h.reason)
 	}
-	h.fault.recordInput(reason != "", elapsed, slowConfirmationDelay, slowConfirmationDelay)
+	h.fault.recordInput(reason != "", elapsed, confirmationDelay, slowConfirmationDelay)
 	h.age += elapsed
-	h.evictionAge += elapsed
 	if h.needsDrain() {
 		h.age = 0
 	}
@@ -173,23 +179,21 @@ func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} }
 // IsPartitionWidespread reports whether too many hosts are cut off, or have recently left service, for independent
 // faults. An overloaded store or gateway looks unreachable to some hosts, and moves would add to its load.
 func (t *Tracker) IsPartitionWidespread() bool {
-	return len(t.Latest.CutOffHosts) > getIndependentFaultLimit(t.Latest.memberCounts[protocol.RoleHost]) || !t.budget.allowsEviction()
+	return len(t.Latest.CutOffHosts) > getIndependentFaultLimit(t.Latest.memberCounts[protocol.RoleHost]) || t.budget.isOverdrawn()
 }
 
 // RecordEviction quarantines a host that has not exited: it rejoins as degraded. Without rooms it has no
 // load and needs neither stores nor gateways, so it would look healthy at once and be given rooms again.
+// An exit is no evidence against a machine: a faulty room ends every host that takes it over, until it is isolated.
 func (t *Tracker) RecordEviction(node *Node, reason string) {
 	if node.Role != protocol.RoleHost || reason == ReasonExit {
 		return
 	}
-	if t.Latest.CutOffHosts[node.ID] == reason {
-		t.remainingEvictionDelay = WidespreadEvictionInterval
-	}
+	t.budget.recordEviction()
 	t.setDegraded(node, true)
 	h := t.histories[node.ID]
 	h.isQuarantined = true
 	h.evictedIncarnation = node.Incarnation
-	h.evictionAge = 0
 	h.reason = reason
 }
 

@@ -197,10 +197,7 @@ func TestMachineWithATenthOfItsCPUTimeLosesItsWork(t *testing.T) {
 			t.Parallel()
 			c := startLoadedCluster(t, lowEditRate)
 			m := c.cluster.findMachine(name)
-			env.Repeat(c.cluster.operator.Loop, 100*time.Millisecond, func() {
-				m.process.Pause()
-				c.world.AfterFunc(90*time.Millisecond, m.process.Resume)
-			})
+			throttleCPU(m)
 			c.requireRelief(t, m, "CPU delays", 5*time.Second)
 		})
 	}

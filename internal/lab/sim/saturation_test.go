@@ -32,28 +32,22 @@ func (c *countedCluster) listEvictedNodes(before []admin.NodeStatus) (ids []prot
 	return ids
 }
 
-// limitBandwidth measures what saturatedMachine sends in a second, and then allows it percent of that.
-func limitBandwidth(percent int) func(*countedCluster) {
-	return func(c *countedCluster) {
+// limitBandwidth measures what a machine sends in a second, and then allows it percent of that.
+func limitBandwidth(percent int) machineFault {
+	return func(c *countedCluster, physicalName string) {
 		network := c.world.Network
-		network.SetBandwidth(saturatedMachine, getInterfaceBandwidth(1<<30))
+		network.SetBandwidth(physicalName, getInterfaceBandwidth(1<<30))
 		c.world.RunFor(time.Second)
-		network.SetBandwidth(saturatedMachine, getInterfaceBandwidth(network.CountSentBytes(saturatedMachine)*percent/100))
+		network.SetBandwidth(physicalName, getInterfaceBandwidth(network.CountSentBytes(physicalName)*percent/100))
 	}
 }
 
 // dropPackets models a saturated interface with a short queue.
-func dropPackets(c *countedCluster) {
-	for _, m := range c.cluster.machines {
-		if m.physicalName == saturatedMachine {
-			setOutputLoss(m, 0.3)
-		}
-	}
-}
+var dropPackets = applyToEachNode(func(m *machine) { setOutputLoss(m, 0.3) })
 
 func TestSaturatedHostMachineIsReplacedWithoutAClose(t *testing.T) {
 	t.Parallel()
-	for name, saturate := range map[string]func(*countedCluster){
+	for name, saturate := range map[string]machineFault{
 		"30% of its bandwidth": limitBandwidth(30),
 		"60% of its bandwidth": limitBandwidth(60),
 		"90% of its bandwidth": limitBandwidth(90),
@@ -65,7 +59,7 @@ func TestSaturatedHostMachineIsReplacedWithoutAClose(t *testing.T) {
 			generator := c.startFleetLoad(t, 8*time.Second)
 			c.world.RunFor(time.Second)
 			before := c.cluster.status.Nodes
-			saturate(c)
+			saturate(c, saturatedMachine)
 			require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
 
 			result := generator.GetResult()

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -53,4 +57,156 @@ func TestJoinsSurviveTheEvictionOfTheirHost(t *testing.T) {
 			assert.Zero(t, result.FailedDialCount, generator.GetProgress().LastDialFailure)
 		})
 	}
+}
+
+// A reply cannot be repeated once the gateway has its marker, so the gateway must read it from the evicted host.
+func TestLargeRepliesSurviveTheEvictionOfASlowHost(t *testing.T) {
+	t.Parallel()
+	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 3, hostCount: 4, gatewayCount: 6, hasNoDiskFaults: true})
+	c.world.Network.Tap = nil
+	generator := c.startLoad("", `{duration: 5s, classes: [
+  {rooms: 200, sockets: 3, edit_rate: 2000, edit_size: 1KiB},
+  {rooms: 24, sockets: 3, edit_rate: 48, edit_size: 100, state_size: 200KiB, children: [a], child_share: 1, gets_per_edit: 1, subprotocol_share: 0.5}]}`)
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
+	before := c.cluster.status.Nodes
+	limitBandwidth(60)(c, "host-1")
+	c.requireNoCloseOrSlowEdit(t, generator)
+	assert.Equal(t, []protocol.NodeID{"host-1"}, c.listEvictedNodes(before))
+}
+
+// The host's links to stores and controllers stay fast, so it shows no sign of its own.
+func TestHostWithSlowGatewayLinksIsReplacedInTime(t *testing.T) {
+	t.Parallel()
+	for _, bytesPerSecond := range []int{3 << 10, 10 << 10, 25 << 10} {
+		for _, direction := range []string{"inbound", "outbound", "both"} {
+			t.Run(fmt.Sprintf("%s %d", direction, bytesPerSecond), func(t *testing.T) {
+				t.Parallel()
+				c := startCountedCluster(t, shape{storeCount: 6, shardCount: 6, hostCount: 4, gatewayCount: 3, hasNoDiskFaults: true})
+				c.world.Network.Tap = nil
+				generator := c.startLoad("", `{duration: 6s, classes: [{rooms: 40, sockets: 4, edit_rate: 800, edit_size: 1KiB, subprotocol_share: 0.5}]}`)
+				require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+				generator.BeginLoad(0)
+				c.world.RunFor(time.Second)
+				before := c.cluster.status.Nodes
+				for _, gateway := range c.cluster.listMachines(protocol.RoleGateway) {
+					if direction != "outbound" {
+						c.world.Network.SetRouteBandwidth(gateway.name, "host-1", simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+					}
+					if direction != "inbound" {
+						c.world.Network.SetRouteBandwidth("host-1", gateway.name, simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+					}
+				}
+				c.requireNoCloseOrSlowEdit(t, generator)
+				assert.Subset(t, []protocol.NodeID{"host-1"}, c.listEvictedNodes(before))
+			})
+		}
+	}
+}
+
+func TestOneShortPauseMovesNothing(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, lowEditRate)
+	view := c.cluster.status.View
+	for index := range 16 {
+		m := c.cluster.findMachine([]string{"host-1", "store-1"}[index%2])
+		m.process.Pause()
+		c.world.RunFor(time.Duration(150+10*index) * time.Millisecond)
+		m.process.Resume()
+		c.world.RunFor(1070 * time.Millisecond)
+	}
+	assert.Equal(t, view, c.cluster.status.View)
+}
+
+// mixedWorkload has the distributions of bench/workloads/fleet.yaml, with fifteen times as many joins per socket.
+const mixedWorkload = `
+duration: 7s
+classes:
+  - rooms: 600
+    sockets: {min: 1, median: 3, mean: 4.5, max: 100}
+    state_size: {median: 1KiB, mean: 10KiB, max: 6MiB}
+    edit_rate: 800
+    activity: {median: 1, mean: 3, max: 100}
+    edit_size: {min: 100, median: 250, mean: 1KiB, max: 100KiB}
+    child_share: 0.2
+    delete_share: 0.05
+    append_share: 0.01
+    gets_per_edit: 0.01
+    subprotocol_share: 0.5
+    session_duration: 20s
+`
+
+// throttleCPU stops the process of m for nine tenths of the time.
+func throttleCPU(m *machine) {
+	world := m.cluster.sim.world
+	env.Repeat(m.cluster.operator.Loop, 100*time.Millisecond, func() {
+		m.process.Pause()
+		world.AfterFunc(90*time.Millisecond, m.process.Resume)
+	})
+}
+
+// machineFault impairs the physical machine with that name.
+type machineFault func(c *countedCluster, physicalName string)
+
+func applyToEachNode(inject func(*machine)) machineFault {
+	return func(c *countedCluster, physicalName string) {
+		for _, m := range c.cluster.machines {
+			if m.physicalName == physicalName {
+				inject(m)
+			}
+		}
+	}
+}
+
+func TestSlowMachineClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	faults := map[string]machineFault{
+		"40 ms delay":   applyToEachNode(delayOutput),
+		"5% loss":       applyToEachNode(func(m *machine) { setOutputLoss(m, 0.05) }),
+		"50 ms syncs":   applyToEachNode(delayDisk),
+		"10% CPU":       applyToEachNode(throttleCPU),
+		"30% bandwidth": limitBandwidth(30),
+		"60% bandwidth": limitBandwidth(60),
+		"90% bandwidth": limitBandwidth(90),
+	}
+	for role, physicalName := range map[protocol.Role]string{protocol.RoleHost: saturatedMachine, protocol.RoleStore: "store-1"} {
+		for name, inject := range faults {
+			if role == protocol.RoleHost && name == "50 ms syncs" { // A host has no disk.
+				continue
+			}
+			for _, hasDeploy := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s %s deploy=%t", role, name, hasDeploy), func(t *testing.T) {
+					t.Parallel()
+					requireNoCloseOnSlowMachine(t, physicalName, inject, hasDeploy)
+				})
+			}
+		}
+	}
+}
+
+func requireNoCloseOnSlowMachine(t *testing.T, physicalName string, inject machineFault, hasDeploy bool) {
+	c := startCountedCluster(t, shape{storeCount: 6, shardCount: 12, hostCount: 12, hostMachineCount: 6, gatewayCount: 9, zoneCount: 3, hasNoDiskFaults: true})
+	c.world.Network.Tap = nil
+	generator := c.startLoad("", mixedWorkload)
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
+	c.world.RunFor(time.Second)
+	if hasDeploy {
+		for index, host := range c.cluster.listMachines(protocol.RoleHost) {
+			c.world.AfterFunc(time.Duration(index)*400*time.Millisecond, host.restartGracefully)
+		}
+	}
+	inject(c, physicalName)
+	c.requireNoCloseOrSlowEdit(t, generator)
+}
+
+// requireNoCloseOrSlowEdit runs the load to its end.
+func (c *countedCluster) requireNoCloseOrSlowEdit(t *testing.T, generator *loadgen.Generator) {
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+	result := generator.GetResult()
+	t.Logf("slowest edit: %v; closes: %v; failed joins: %d %s", result.Edits.GetQuantile(1), result.Closes, result.FailedDialCount, generator.GetProgress().LastDialFailure)
+	require.NoError(t, result.Report.Err())
+	assert.Empty(t, result.Closes)
+	assert.Zero(t, result.FailedDialCount)
+	assert.LessOrEqual(t, result.Edits.GetQuantile(1), 1500*time.Millisecond)
 }

@@ -1,0 +1,32 @@
+package diagnosis
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestBudgetRefusesWeakerReasonsFirst(t *testing.T) {
+	const hostCount, machineSize = 300, 6
+	var budget removalBudget
+	budget.refillBudget(0, hostCount, hostCount/machineSize)
+	evictedCount := 0
+	evictWhile := func(isAllowed func() bool) int {
+		for ; isAllowed(); evictedCount++ {
+			budget.chargeHost()
+			budget.recordEviction()
+		}
+		return evictedCount
+	}
+	assert.Equal(t, 1, evictWhile(budget.allowsPacedEviction))
+	assert.Equal(t, minIndependentFaults*machineSize/2+1, evictWhile(budget.allowsDegradation))
+	assert.Equal(t, minIndependentFaults*machineSize+1, evictWhile(budget.allowsStallEviction))
+	assert.Equal(t, hostCount/3, evictWhile(budget.allowsEvictionDuringOverload))
+
+	budget.refillBudget(WidespreadEvictionInterval, hostCount, hostCount/machineSize)
+	assert.True(t, budget.allowsPacedEviction())
+	assert.False(t, budget.allowsStallEviction())
+	budget.refillBudget(budgetRefillInterval, hostCount, hostCount/machineSize)
+	assert.True(t, budget.allowsStallEviction())
+	assert.False(t, budget.allowsDegradation())
+}
