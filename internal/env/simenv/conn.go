@@ -202,7 +202,7 @@ func (c *conn) deliver() {
 }
 
 func (c *conn) takeArrivedData(limit int) (data []byte) {
-	if random := c.network.world.random; !c.network.DisablesShortReads && random.IntN(splitOdds) == 0 {
+	if random := c.network.world.random; random.IntN(splitOdds) == 0 {
 		limit = 1 + random.IntN(min(limit, c.outputSize))
 	}
 	for len(data) < limit && len(c.output) > 0 && c.output[0].err == nil && c.output[0].arrival <= c.process.Now() {

@@ -22,8 +22,6 @@ type Network struct {
 	Latency Latency
 	// WindowSize is how many unread bytes the kernels hold per direction of a connection.
 	WindowSize int
-	// DisablesShortReads makes a read return all that has arrived, up to its limit, as a kernel does.
-	DisablesShortReads bool
 	// Tap, if set, is called for each new connection. The functions that it
 	// returns, if any, see the bytes of one direction just before the receiver does.
 	Tap func(dialer, listener *Process) (toListener, toDialer func(data []byte))

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -125,17 +124,8 @@ func TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased(t *testing.T) {
 		sendOverflowUntilFailed(t, gatewayURL)
 		peer.requireEcho()
 	}
-	waitForView := func() {
-		view := cluster.getIsolationStatus().View
-		waitUntil(t, func() error {
-			if slices.ContainsFunc(cluster.getIsolationStatus().Nodes, func(node admin.NodeStatus) bool { return node.View < view }) {
-				return fmt.Errorf("a node does not have view %d", view)
-			}
-			return nil
-		})
-	}
 	cluster.runAdmin("isolate", "faulty/room").requireSuccess()
-	waitForView()
+	cluster.waitForView()
 	sendOverflow()
 	cluster.runAdmin("move", "faulty/room").requireSuccess()
 	sendOverflow()
@@ -143,7 +133,7 @@ func TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased(t *testing.T) {
 
 	require.Contains(t, cluster.runAdmin("release", "faulty/room").requireSuccess(), "Released")
 	require.Empty(t, cluster.getIsolationStatus().IsolatedRooms)
-	waitForView()
+	cluster.waitForView()
 	sendOverflow()
 	waitUntil(t, func() error {
 		page, err := getMonitoringPage(cluster.GetManifest().ListNodes(protocol.RoleController)[0], "/metrics")

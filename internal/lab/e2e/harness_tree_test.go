@@ -23,7 +23,7 @@ import (
 //	POST PATH?alarm=UNIX_MS    sets the alarm, which stores "alarm" = "fired"
 //	GET PATH                   returns the treeNode
 //
-// A frame is stored under "frame". A socket with ?record_close stores its close code under "close".
+// A frame is stored under "frame". A socket with ?record_close=SUFFIX stores its close code under "closeSUFFIX".
 var treeType = &roomd.Type{
 	Name: "tree", Schema: 2, New: newTreeHandler,
 	ChildTypes: []*roomd.Type{{Name: "node", New: newTreeHandler}},
@@ -43,7 +43,7 @@ func (treeHandler) OnOpen(_ roomd.Object, socket roomd.Socket, request *roomd.Re
 	if !request.Query.Has("record_close") {
 		return nil
 	}
-	return socket.SetAttachment([]byte("close"))
+	return socket.SetAttachment([]byte("close" + request.Query.Get("record_close")))
 }
 
 func (treeHandler) OnClose(object roomd.Object, socket roomd.Socket, status roomd.CloseStatus) error {

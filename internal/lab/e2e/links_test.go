@@ -44,12 +44,20 @@ func TestLinkTLSAdmitsOnlyTheClustersCredentials(t *testing.T) {
 	load.stopAndVerify()
 }
 
-// startProxy forwards connections to target, and returns its own address.
-func startProxy(t *testing.T, target string, onConnection func()) string {
+// dataObserver is an [io.Writer] that never fails.
+type dataObserver func([]byte)
+
+func (observe dataObserver) Write(data []byte) (int, error) {
+	observe(data)
+	return len(data), nil
+}
+
+// startProxy forwards connections to target, and returns its own address. Data for target waits until observe has returned.
+func startProxy(t *testing.T, target string, observe dataObserver) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	forward := func(destination, source net.Conn) {
+	forward := func(destination net.Conn, source io.Reader) {
 		_, _ = io.Copy(destination, source)
 		destination.Close()
 	}
@@ -60,8 +68,7 @@ func startProxy(t *testing.T, target string, onConnection func()) string {
 				client.Close()
 				continue
 			}
-			onConnection()
-			go forward(server, client)
+			go forward(server, io.TeeReader(client, observe))
 			go forward(client, server)
 		}
 	}()
@@ -73,7 +80,7 @@ func TestNodesDialAdvertisedAddresses(t *testing.T) {
 	var dialedNodes sync.Map
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.AdvertiseAddress = func(node devcluster.Node) string {
-			return startProxy(t, node.Address, func() { dialedNodes.Store(node.ID, true) })
+			return startProxy(t, node.Address, func([]byte) { dialedNodes.Store(node.ID, true) })
 		}
 	})
 	startLoad(t, cluster.GetManifest()).stopAndVerify()

@@ -161,7 +161,7 @@ func TestOverloadedRoomsAnswerOrCloseInTime(t *testing.T) {
 func TestSteadyRoomsInOverload(t *testing.T) {
 	t.Parallel()
 	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: 1, hasNoDiskFaults: true})
-	c.world.Network.Tap, c.world.Network.DisablesShortReads = nil, true
+	c.world.Network.Tap = nil
 	generator := c.startLoad("", "{warmup: 1s, duration: 12s, classes: [{name: busy, rooms: 160, sockets: 3, edit_rate: 15000, edit_size: 128}, {name: steady, rooms: 160, sockets: 3, edit_rate: 100, edit_size: 128}]}")
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
 	generator.BeginLoad(0)
