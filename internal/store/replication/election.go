@@ -39,9 +39,20 @@ func (g *group) replaceLeader() {
 }
 
 func (g *group) canCampaign() bool {
-	// A node that is degraded or about to stop campaigns only when no other replica has won.
-	isDeferring := (g.env.isHandingOver || g.env.isDegraded) && (g.election.hasLeader() || g.env.now-g.election.leaderLostAt < peerTimeout)
-	return isVoter(g.configuration.getReplica(g.id)) && g.isLogVerified() && g.env.disk.isLogAvailable() && !isDeferring
+	return isVoter(g.configuration.getReplica(g.id)) && g.isLogVerified() && g.env.disk.isLogAvailable() && !g.shouldDeferCampaign()
+}
+
+// shouldDeferCampaign gives the other replicas time to win, if this node is about to stop or is degraded. A degraded
+// node does not wait if every quorum needs it. It then delays each commit anyway, and may have the only electable log.
+func (g *group) shouldDeferCampaign() bool {
+	if !g.election.hasLeader() && g.env.now-g.election.leaderLostAt >= peerTimeout {
+		return false
+	}
+	isLivePeer := func(replica protocol.Replica) bool {
+		p := g.routes[replica.ID]
+		return replica.ID != g.id && p != nil && p.isAlive(g.env.now)
+	}
+	return g.env.isHandingOver || g.env.isDegraded && g.configuration.hasQuorum(isLivePeer)
 }
 
 func (g *group) startCampaign() {
