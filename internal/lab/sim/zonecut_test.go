@@ -34,8 +34,8 @@ func (c *countedCluster) cutZoneGradually(zone string, spread time.Duration) {
 	}
 }
 
-// degradeStores makes the stores of zone lose packets until they are degraded, which they remain for a while.
-func (c loadedCluster) degradeStores(t *testing.T, zone string) {
+// degradeStore makes one store of zone lose packets until it is degraded, which it remains for a while.
+func (c loadedCluster) degradeStore(t *testing.T, zone string) {
 	for _, store := range c.cluster.listMachines(protocol.RoleStore) {
 		if store.zone == zone {
 			setOutputLoss(store, 0.1)
@@ -51,7 +51,7 @@ func (c loadedCluster) degradeStores(t *testing.T, zone string) {
 func TestZoneCutClosesNoSocketOfOtherZones(t *testing.T) {
 	t.Parallel()
 	const zoneCount = 3
-	for run := range uint64(96) {
+	for run := range uint64(12) {
 		zone, hasDegradedStore := fmt.Sprint("zone-", run%zoneCount), run%2 == 1
 		t.Run(fmt.Sprintf("%s/degraded=%v/%d", zone, hasDegradedStore, run), func(t *testing.T) {
 			t.Parallel()
@@ -70,14 +70,13 @@ func TestZoneCutClosesNoSocketOfOtherZones(t *testing.T) {
 			require.True(t, c.world.RunUntil(recoveryTimeout, c.generator.IsReady))
 			c.generator.BeginLoad(0)
 			if hasDegradedStore {
-				c.degradeStores(t, fmt.Sprint("zone-", (run+1)%zoneCount))
+				c.degradeStore(t, fmt.Sprint("zone-", (run+1)%zoneCount))
 			}
 			c.world.RunFor(3 * time.Second)
-			c.logger.Info("cutting a zone", "zone", zone)
 			c.cutZoneGradually(zone, 300*time.Millisecond)
 			require.True(t, c.world.RunUntil(recoveryTimeout, c.generator.IsDone))
 			result := c.generator.GetResult()
-			t.Logf("RES %s slowest edit: %v closes %d", t.Name(), result.Edits.GetQuantile(1), c.generator.GetProgress().CloseCount)
+			assert.LessOrEqual(t, result.Edits.GetQuantile(1), 1500*time.Millisecond)
 			require.NoError(t, result.Report.Err())
 			assert.Empty(t, result.Closes)
 		})

@@ -37,6 +37,8 @@ type follower struct {
 	match, commit uint64
 	lag           lagMeter
 
+	// lastAppendIndex is that of the first entry in the last append that had any.
+	lastAppendIndex uint64
 	// expectsProbe says that Raft's next append locates the end of the replica's log.
 	expectsProbe  bool
 	needsSnapshot bool

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -26,6 +28,9 @@ func (g *group) sendRaftMessage(message *raftpb.Message) {
 		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(),
 		Context: message.Context, Entries: g.env.encoder.encodeEntries(message.Entries),
+	}
+	if len(message.Entries) > 0 && g.isRepeatedProbe(message) {
+		encoded.Entries = nil
 	}
 	if message.GetType() == raftpb.MsgHeartbeat {
 		encoded.LogTerm = g.log.getID(encoded.Commit).Term
@@ -54,6 +59,25 @@ func (g *group) interceptMessage(message *raftpb.Message) bool {
 		return isAnnouncement
 	}
 	return false
+}
+
+// isRepeatedProbe records an append with entries, and reports whether it repeats the last one to a follower that Raft is probing.
+//
+// Raft repeats a probe for each heartbeat that the follower answers, and every batch of reads causes a heartbeat.
+// The copies would fill the link of a slow follower. A probe needs no entries: Raft does not count them as sent.
+func (g *group) isRepeatedProbe(message *raftpb.Message) (isRepeated bool) {
+	f := g.getFollower(message.GetTo())
+	if f == nil || f.peer.spaceLevel >= SpaceLow { // Such a follower may admit only an append that reaches the commit index.
+		return false
+	}
+	if firstIndex := message.GetIndex() + 1; firstIndex != f.lastAppendIndex {
+		f.lastAppendIndex = firstIndex
+		return false
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isRepeated = isRepeated || id == f.id && progress.State == tracker.StateProbe
+	})
+	return isRepeated
 }
 
 // onRaftMessage retains no memory of message.
