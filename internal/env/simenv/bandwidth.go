@@ -40,19 +40,21 @@ func (n *Network) SetRouteBandwidth(from, to string, bandwidth Bandwidth) {
 	n.queues[route{from, to}] = &transmitQueue{Bandwidth: bandwidth}
 }
 
-// queueWrite returns when a write of size bytes has passed the interfaces at both ends of r.
+// queueWrite returns when a write of size bytes has passed the interfaces at both ends of r. It joins
+// all queues at once. If it reserved the receiver for a later time, one congested sender would block all its peers.
 func (n *Network) queueWrite(r route, size int, isFirst bool) env.Instant {
 	now := n.world.Now()
+	endTime := now
 	for _, key := range [...]route{{from: n.getInterface(r.from)}, r, {to: n.getInterface(r.to)}} {
 		if q := n.queues[key]; q != nil {
 			byteCount := size + q.WriteOverhead
 			if isFirst {
 				byteCount += q.HandshakeOverhead
 			}
-			now = max(now, q.idleTime).Add(time.Duration(byteCount) * time.Second / time.Duration(q.BytesPerSecond))
-			q.idleTime = now
+			q.idleTime = max(now, q.idleTime).Add(time.Duration(byteCount) * time.Second / time.Duration(q.BytesPerSecond))
+			endTime = max(endTime, q.idleTime)
 			q.byteCount += byteCount
 		}
 	}
-	return now
+	return endTime
 }

@@ -24,6 +24,8 @@ type segment struct {
 	err       error
 	arrival   env.Instant
 	lossCount int
+	// isUnsent says that the segment has used no interface yet, because its connection was not established or its route was blocked.
+	isUnsent, isFirst bool
 }
 
 // conn is one end of a connection. It holds what it has written until the peer reads it.
@@ -146,7 +148,13 @@ func (c *conn) discardOutput(keptSize int) {
 }
 
 func (c *conn) send(s segment) {
-	s.arrival = c.network.queueWrite(c.route, len(s.data), !c.hasSent && s.err == nil).Add(c.queuePackets(len(s.data)) + c.network.drawDelay(c.route))
+	s.isFirst = !c.hasSent && s.err == nil
+	s.isUnsent = c.peer == nil || c.network.blocked[c.route]
+	s.arrival = c.network.world.Now()
+	if !s.isUnsent {
+		s.arrival = c.network.queueWrite(c.route, len(s.data), s.isFirst)
+	}
+	s.arrival = s.arrival.Add(c.queuePackets(len(s.data)) + c.network.drawDelay(c.route))
 	c.applyLoss(&s)
 	c.expectAck(&s)
 	c.hasSent = true
@@ -170,6 +178,9 @@ func (c *conn) deliver() {
 	case c.network.blocked[c.route]:
 		c.isDeliveryScheduled = true
 		c.network.onHeal = append(c.network.onHeal, c.deliver)
+	case c.output[0].isUnsent:
+		c.queueUnsentSegments()
+		c.deliver()
 	case receiver.isClosed():
 		hasData := c.outputSize > 0
 		if c.discardOutput(0); hasData && !c.isClosed() {
@@ -201,11 +212,23 @@ func (c *conn) deliver() {
 	}
 }
 
+// queueUnsentSegments charges nothing if either end has closed, because a reset ends a real connection's retransmissions.
+func (c *conn) queueUnsentSegments() {
+	for index := range c.output {
+		if s := &c.output[index]; s.isUnsent {
+			s.isUnsent = false
+			if !c.isClosed() && !c.peer.isClosed() {
+				s.arrival = max(s.arrival, c.network.queueWrite(c.route, len(s.data), s.isFirst))
+			}
+		}
+	}
+}
+
 func (c *conn) takeArrivedData(limit int) (data []byte) {
 	if random := c.network.world.random; random.IntN(splitOdds) == 0 {
 		limit = 1 + random.IntN(min(limit, c.outputSize))
 	}
-	for len(data) < limit && len(c.output) > 0 && c.output[0].err == nil && c.output[0].arrival <= c.process.Now() {
+	for len(data) < limit && len(c.output) > 0 && c.output[0].err == nil && !c.output[0].isUnsent && c.output[0].arrival <= c.process.Now() {
 		first := &c.output[0]
 		size := min(len(first.data), limit-len(data))
 		data = append(data, first.data[:size]...)

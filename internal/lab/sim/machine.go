@@ -55,8 +55,11 @@ func newMachine(c *cluster, role protocol.Role, index int) *machine {
 	m.physicalName = m.name
 	if role == protocol.RoleHost && c.shape.hostMachineCount > 0 {
 		m.physicalName = fmt.Sprint("machine-", index%c.shape.hostMachineCount)
-		c.sim.world.Network.ShareInterface(m.name, m.physicalName)
 	}
+	if role == protocol.RoleGateway && c.shape.gatewayMachineCount > 0 {
+		m.physicalName = fmt.Sprint("gateway-machine-", index%c.shape.gatewayMachineCount)
+	}
+	c.sim.world.Network.ShareInterface(m.name, m.physicalName)
 	if c.shape.zoneCount > 0 {
 		m.zone = fmt.Sprint("zone-", index%c.shape.zoneCount)
 	}

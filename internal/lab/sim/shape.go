@@ -12,8 +12,8 @@ import (
 type shape struct {
 	controllerCount, storeCount, hostCount, gatewayCount int
 	shardCount, gatewayLoopCount, zoneCount              int
-	// hostMachineCount, if positive, spreads the hosts over that many physical machines, each with one network interface.
-	hostMachineCount int
+	// hostMachineCount and gatewayMachineCount, if positive, spread a role over that many physical machines, each with one network interface.
+	hostMachineCount, gatewayMachineCount int
 
 	networkLatency, diskLatency, computeLatency simenv.Latency
 	cpuPressure                                 float64
