@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
+
+// maxRedialDelay bounds what the backoff adds to a long outage.
+const maxRedialDelay = 3 * time.Second
 
 var errHostRemoved = errors.New("the host was removed from the view")
 
@@ -34,7 +38,8 @@ type hostLink struct {
 	confirmation confirmationTracker
 	permitPeer   admission.Peer
 
-	failureCount int32 // links that failed since one was established
+	failureCount int32       // links that failed since one was established
+	failureStart env.Instant // when the first of them failed
 	redialAt     env.Instant
 	lastReceived env.Instant // on an earlier link
 	lastSelected env.Instant // by a stream that was looking for its owner
@@ -175,12 +180,24 @@ func (h *hostLink) OnClose(l *link.Link, err error) {
 			h.worker.config.Logger.Warn("lost the link to a host", "host", l.Peer().Node, "room_count", len(h.streams), "error", err)
 		}
 	}
-	h.redialAt = h.worker.loop.Now().Add(retryBackoff.DrawDelay(int(h.failureCount), h.worker.loop.Rand()))
+	now := h.worker.loop.Now()
+	if h.failureCount == 0 {
+		h.failureStart = now
+	}
+	h.redialAt = now.Add(h.drawRedialDelay(now))
 	h.failureCount++
 	if errors.Is(err, link.ErrReplaced) { // The streams need not wait for the handshake.
 		h.failureCount, h.redialAt = 0, 0
 	}
 	h.closeLink()
+}
+
+// drawRedialDelay is short while a redial can still save the sockets that had the link, and then grows with
+// the age of the failure. A host that is cut off from the cluster refuses each link, after its TLS handshake.
+func (h *hostLink) drawRedialDelay(now env.Instant) time.Duration {
+	backoff := retryBackoff
+	backoff.Max = min(max(backoff.Max, now.Sub(h.failureStart)-protocol.HandoffDeadline), maxRedialDelay)
+	return backoff.DrawDelay(int(h.failureCount), h.worker.loop.Rand())
 }
 
 // GetScratchMessage implements link.ScratchHandler.

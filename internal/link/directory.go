@@ -20,11 +20,18 @@ func (d *directory) hasAddress(address string) bool {
 		slices.ContainsFunc(d.members, func(member protocol.Member) bool { return member.Address == address && acceptsLinks(member) })
 }
 
-// isDegraded reports whether the node at address is known to be slow, so that its links are late on any path.
-func (d *directory) isDegraded(address string) bool {
-	return slices.ContainsFunc(d.members, func(member protocol.Member) bool {
-		return member.Address == address && member.State == protocol.MemberDegraded
-	})
+// mayBeReachable reports whether another path to address could help. It cannot if the controller finds that node slow or down.
+func (d *directory) mayBeReachable(address string) bool {
+	for index := range d.members {
+		if member := &d.members[index]; member.Address == address && acceptsLinks(*member) {
+			return member.State != protocol.MemberDegraded && member.State != protocol.MemberDown
+		}
+	}
+	return slices.Contains(d.controllers, address)
+}
+
+func (d *directory) isNodeDegraded(id protocol.NodeID) bool {
+	return slices.ContainsFunc(d.members, func(member protocol.Member) bool { return member.ID == id && member.State == protocol.MemberDegraded })
 }
 
 // drawRelays returns the addresses of up to count nodes that may connect self with destination. The first and third are in the zone of

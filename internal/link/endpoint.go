@@ -56,7 +56,7 @@ type Endpoint struct {
 // NewEndpoint returns an endpoint that presents identity. Its links are plaintext if tlsConfig is nil.
 func NewEndpoint(loop env.Loop, identity protocol.Identity, tlsConfig *tls.Config, logger *slog.Logger) *Endpoint {
 	e := &Endpoint{loop: loop, identity: identity, tlsConfig: tlsConfig, logger: logger, health: new(peerhealth.Monitor)}
-	e.router = router{loop: loop, self: identity.Node, links: e}
+	e.router = newRouter(loop, identity.Node, e)
 	e.ticker = env.Repeat(loop, tickInterval, func() {
 		for _, l := range e.listLinks() {
 			l.tickKeepalive()

@@ -222,8 +222,7 @@ func TestProbesMeasureDelayAndLossAtBothEnds(t *testing.T) {
 func TestSlowHandshakeExtendsTheTimeoutUntilRoundTripsAreShort(t *testing.T) {
 	world, gateway, host := startPeers(t)
 	host.process.Pause()
-	l := gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)
-	l.TolerateSlowPeer()
+	gateway.Dial(hostAddress, 0, protocol.ClassData, gateway)
 	for _, pause := range []time.Duration{5 * time.Second, 3 * time.Second} {
 		host.process.Pause()
 		world.RunFor(pause)

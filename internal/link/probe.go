@@ -16,14 +16,9 @@ func (e *Endpoint) Health() *peerhealth.Monitor { return e.health }
 // SetHealth replaces the monitor, so that the endpoints of one node can share one.
 func (e *Endpoint) SetHealth(monitor *peerhealth.Monitor) { e.health = monitor }
 
-// TolerateSlowPeer extends the keepalive timeout by the link's round trip, up to 8 seconds. A slow
+// getTimeoutExtension returns the link's round trip, which begins as the age of its handshake. A slow
 // peer is reachable but overloaded, and a redial would only cost it another TLS handshake.
-func (l *Link) TolerateSlowPeer() { l.toleratesSlowPeer = true }
-
 func (l *Link) getTimeoutExtension() time.Duration {
-	if !l.toleratesSlowPeer {
-		return 0
-	}
 	return min(l.prober.SmoothedRoundTrip, maxTimeoutExtension)
 }
 

@@ -6,26 +6,28 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-const (
-	raceTimeout = 400 * time.Millisecond
-	// Races that change nothing are limited to maxFutileRaces at once, and to one per futileRaceInterval.
-	maxFutileRaces     = 3
-	futileRaceInterval = 4 * minRelayDuration
-)
+const raceTimeout = 400 * time.Millisecond
 
-// raceBudget limits futile races. It is full from restorationTime on.
-type raceBudget struct{ restorationTime env.Instant }
+// maxFutileRaces is the capacity of a raceBudget.
+const maxFutileRaces = 3
 
-func (b *raceBudget) takeRace(now env.Instant) bool {
-	next := max(b.restorationTime, now).Add(futileRaceInterval)
-	if next.Sub(now) > maxFutileRaces*futileRaceInterval {
+// raceBudget is a token bucket for races. One that finds a new path fills it, so only futile races are limited.
+type raceBudget struct {
+	refillInterval time.Duration // of one token
+	fullTime       env.Instant
+}
+
+// takeToken reports whether the bucket had a token beyond reservedCount.
+func (b *raceBudget) takeToken(now env.Instant, reservedCount int) bool {
+	fullTime := max(b.fullTime, now).Add(b.refillInterval)
+	if fullTime.Sub(now) > time.Duration(maxFutileRaces-reservedCount)*b.refillInterval {
 		return false
 	}
-	b.restorationTime = next
+	b.fullTime = fullTime
 	return true
 }
 
-func (b *raceBudget) refundRace() { b.restorationTime = b.restorationTime.Add(-futileRaceInterval) }
+func (b *raceBudget) fillBucket() { b.fullTime = 0 }
 
 // race tests paths to one peer. The first that answers wins, unless currentPath
 // answers within as much time again, or maxWait. If none answers, currentPath wins.

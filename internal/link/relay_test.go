@@ -141,7 +141,6 @@ func TestCutBetweenConnectAndHelloTakesARelay(t *testing.T) {
 		c := startRelayCluster(t)
 		c.Network.Latency = simenv.Latency{Min: 5 * time.Millisecond, Max: 5 * time.Millisecond}
 		c.link = c.gateway.Dial(hostAddress, hostIncarnation, protocol.ClassData, c.gateway)
-		c.link.TolerateSlowPeer()
 		c.RunFor(delay)
 		c.setCut(true)
 		c.runFor(900 * time.Millisecond)
@@ -226,6 +225,39 @@ func TestPeersBehindOnePartitionShareTheSearchForRelays(t *testing.T) {
 		require.Less(t, routeCounts[detour.Relay], hostCount/2)
 		require.Less(t, connectionCounts[detour.Relay], 10)
 	}
+}
+
+func TestDeadPeersCostTheRelaysFewHandshakes(t *testing.T) {
+	const deadCount, storeCount, secondCount = 100, 12, 10
+	world, gateway, _ := startPeers(t)
+	view := &protocol.View{Cluster: 1}
+	for index := range deadCount + storeCount {
+		name := fmt.Sprint("node-", index)
+		view.Members = append(view.Members, protocol.Member{ID: protocol.NodeID(name), Role: protocol.RoleStore, Machine: name, Address: name + ":1"})
+	}
+	gateway.SetView(view, &node.Config{})
+	for _, store := range view.Members[deadCount:] {
+		startRelay(t, world, view, store)
+	}
+	for _, dead := range view.Members[:deadCount] {
+		for _, other := range view.Members[deadCount:] {
+			world.Network.SetBlocked(other.Machine, dead.Machine, true)
+		}
+		world.Network.SetBlocked("gateway", dead.Machine, true)
+	}
+	connectionCounts := countConnections(world)
+	for range secondCount {
+		for _, dead := range view.Members[:deadCount] {
+			gateway.Dial(dead.Address, 0, protocol.ClassData, gateway)
+		}
+		world.RunFor(time.Second)
+	}
+	totalCount := 0
+	for _, count := range connectionCounts {
+		totalCount += count
+	}
+	require.Positive(t, totalCount)
+	require.Less(t, totalCount, 3*secondCount)
 }
 
 func TestTransferThatSaturatesAPathChangesNoRoute(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// maxConcurrentRaces bounds the handshakes that dead peers cost, because their races run until raceTimeout.
+	// maxConcurrentSearches bounds the connects that dead peers cost, because their searches run until raceTimeout.
 	// It does not delay the peers behind one partition, which take the relays that the first races find.
-	maxConcurrentRaces = 8
-	maxRelayCount      = 8 // of one race
+	maxConcurrentSearches = 8
+	maxRelayCount         = 8 // of one race
 	// Behind a proxy no test fails early, so a race of handshakes starts all its relays at once. It has at least
 	// the first two of drawRelays, and more while all members together would cost a peer at most maxPeerHandshakes.
 	maxPeerHandshakes = 256
@@ -42,28 +42,52 @@ type routedLinks interface {
 // the current path, and if that fails, races it against a few others.
 //
 // A test is a TCP connect, because a late peer is usually overloaded, and handshakes would add to its load. But a proxy can accept
-// and acknowledge for a peer that it cannot reach. A peer that is silent, and not merely slow, therefore has races of handshakes, within a raceBudget.
+// and acknowledge for a peer that it cannot reach. A peer that is silent, and not merely slow, therefore has races of handshakes.
+//
+// Each test through a relay costs that healthy node a handshake, so futile races have a budget. If a zone with 100 hosts fails, a
+// gateway races three of them and then one per second. If only the paths have failed, each race succeeds, and the next starts at once.
 type router struct {
 	loop      env.Loop
 	self      protocol.NodeID
 	directory directory
 	links     routedLinks
 
-	routes    []*route // in order of creation
-	waiting   []*route // for a race, oldest first
-	raceCount int
-	budget    raceBudget
+	routes []*route // in order of creation
+	// A search is a test of the current path, and perhaps a race. waiting lists the routes that need one, oldest first.
+	waiting     []*route
+	searchCount int
+	// blocked lists the routes whose search has found a dead path, and has no token for a race.
+	blocked                        []*route
+	connectBudget, handshakeBudget raceBudget
+}
+
+func newRouter(loop env.Loop, self protocol.NodeID, links routedLinks) router {
+	return router{
+		loop: loop, self: self, links: links,
+		connectBudget:   raceBudget{refillInterval: time.Second},
+		handshakeBudget: raceBudget{refillInterval: 20 * time.Second},
+	}
 }
 
 // route is the state of an address that has been overdue recently.
 type route struct {
 	address, path string
-	// isRacing includes the wait for a race.
-	isRacing bool
+	// isSearching includes the wait for a search.
+	isSearching bool
+	// raceCount is the number of races of connects for the current fault, the last of which began at lastRaceTime.
+	raceCount    int
+	lastRaceTime env.Instant
+	// blockTimer ends the route's wait in router.blocked.
+	blockTimer env.Timer
 	// The links have been overdue, without a winner, from overdueSince to lastOverdue.
-	overdueSince, lastOverdue env.Instant
-	nextRaceTime, returnTime  env.Instant
-	relayDuration             time.Duration
+	overdueSince, lastOverdue  env.Instant
+	nextSearchTime, returnTime env.Instant
+	relayDuration              time.Duration
+}
+
+// seemsDead reports whether two races have found no path to the peer, and the last one is recent.
+func (r *route) seemsDead(now env.Instant) bool {
+	return r.raceCount >= 2 && now.Sub(r.lastRaceTime) < minRelayDuration
 }
 
 func (r *router) findRoute(address string) *route {
@@ -83,7 +107,7 @@ func (r *router) getPath(address string) string {
 // reportOverdue says that a link to address is late, or that its relay has failed. lastSuccess is
 // when the link last worked, or zero. Races for an earlier fault do not delay the one for a new fault.
 func (r *router) reportOverdue(address string, lastSuccess env.Instant) {
-	if !r.directory.hasAddress(address) || r.directory.isDegraded(address) {
+	if !r.directory.mayBeReachable(address) {
 		return
 	}
 	target, now := r.findRoute(address), r.loop.Now()
@@ -92,13 +116,14 @@ func (r *router) reportOverdue(address string, lastSuccess env.Instant) {
 		r.routes = append(r.routes, target)
 	}
 	if target.overdueSince == 0 || target.overdueSince < lastSuccess || now.Sub(target.lastOverdue) > minRelayDuration {
-		target.overdueSince, target.nextRaceTime = cmp.Or(lastSuccess, now), now
+		target.overdueSince, target.nextSearchTime = cmp.Or(lastSuccess, now), now
+		target.raceCount = 0
 	}
 	target.lastOverdue = now
-	if now >= target.nextRaceTime && !target.isRacing {
-		target.isRacing = true
+	if now >= target.nextSearchTime && !target.isSearching {
+		target.isSearching = true
 		r.waiting = append(r.waiting, target)
-		r.startRaces()
+		r.startSearches()
 	}
 }
 
@@ -119,20 +144,20 @@ func (r *router) maintainRoutes() {
 // testDirectPath ends the detour if the peer answers. It is not limited like a race, because a failure costs no handshake.
 func (r *router) testDirectPath(route *route) {
 	cancel := r.links.testPath(route.address, directPath, protocol.ClassHandshakeTest, func(hasAnswered bool) {
-		if hasAnswered && !route.isRacing {
+		if hasAnswered && !route.isSearching {
 			r.setPath(route, directPath)
 		}
 	})
 	r.loop.AfterFunc(raceTimeout, cancel)
 }
 
-func (r *router) startRaces() {
-	for len(r.waiting) > 0 && r.raceCount < maxConcurrentRaces {
+func (r *router) startSearches() {
+	for len(r.waiting) > 0 && r.searchCount < maxConcurrentSearches {
 		route := r.waiting[0]
 		r.waiting = r.waiting[1:]
-		route.isRacing = !r.links.isPathWorking(route.address)
-		if route.isRacing {
-			r.raceCount++
+		route.isSearching = !r.links.isPathWorking(route.address)
+		if route.isSearching {
+			r.searchCount++
 			r.testCurrentPath(route)
 		}
 	}
@@ -154,17 +179,46 @@ func (r *router) testCurrentPath(route *route) {
 		switch {
 		case r.links.isPathWorking(route.address):
 		case !isConnected:
-			r.racePaths(route, protocol.ClassConnectTest, 1)
+			r.requestRace(route)
 			return
 		case isStalled:
 			r.links.failStalledLinks(route.address)
 		case !isAcked || !r.links.isSilent(route.address):
-		case r.budget.takeRace(now):
+		case r.handshakeBudget.takeToken(now, 0):
 			r.racePaths(route, protocol.ClassHandshakeTest, max(2, maxPeerHandshakes/max(len(r.directory.members), 1)))
 			return
 		}
-		r.finishRace(route, route.path)
-		route.nextRaceTime = max(route.nextRaceTime, now.Add(overdueTolerance))
+		r.finishSearch(route, route.path)
+		route.nextSearchTime = max(route.nextSearchTime, now.Add(overdueTolerance))
+	})
+}
+
+// requestRace races a route whose path is dead, if the budget allows that within raceTimeout.
+func (r *router) requestRace(route *route) {
+	r.blocked = append(r.blocked, route)
+	route.blockTimer = r.loop.AfterFunc(raceTimeout, func() {
+		index := slices.Index(r.blocked, route)
+		r.blocked = slices.Delete(r.blocked, index, index+1)
+		r.finishSearch(route, route.path)
+	})
+	r.startBlockedRaces()
+}
+
+// startBlockedRaces keeps the last token for a new fault. A degraded node races nothing, because all its paths are bad.
+func (r *router) startBlockedRaces() {
+	if r.directory.isNodeDegraded(r.self) {
+		return
+	}
+	r.blocked = slices.DeleteFunc(r.blocked, func(route *route) bool {
+		now := r.loop.Now()
+		if route.seemsDead(now) || !r.connectBudget.takeToken(now, min(route.raceCount, 1)) {
+			return false
+		}
+		route.blockTimer.Stop()
+		route.raceCount++
+		route.lastRaceTime = now
+		r.racePaths(route, protocol.ClassConnectTest, 1)
+		return true
 	})
 }
 
@@ -186,37 +240,39 @@ func (r *router) racePaths(route *route, class protocol.LinkClass, initialCount 
 	race.startRace(initialCount, func(path string, hasAnswered bool) {
 		switch {
 		case path != route.path && class == protocol.ClassHandshakeTest:
-			r.budget.refundRace()
+			r.handshakeBudget.fillBucket()
 		case path != route.path:
+			r.connectBudget.fillBucket()
 			r.sharePath(route.path, path)
 		case hasAnswered:
 			r.links.failStalledLinks(route.address)
 		}
-		r.finishRace(route, path)
+		r.finishSearch(route, path)
+		r.startBlockedRaces()
 	})
 }
 
 // sharePath moves waiting routes from failedPath to winner without a race, because they probably have the same fault.
-// Each of the concurrent races moves an equal share, which spreads them over the relays. A route that stays overdue is raced.
+// Each of the first races moves an equal share, which spreads them over the relays. A route that stays overdue is raced.
 func (r *router) sharePath(failedPath, winner string) {
 	similar := slicesx.Filter(r.waiting, func(route *route) bool {
 		return route.path == failedPath && route.address != winner && !r.links.isPathWorking(route.address)
 	})
-	for _, route := range similar[:min(len(similar), len(r.routes)/maxConcurrentRaces)] {
-		route.isRacing = false
+	for _, route := range similar[:min(len(similar), len(r.routes)/maxFutileRaces)] {
+		route.isSearching = false
 		r.setPath(route, winner)
 	}
-	r.waiting = slices.DeleteFunc(r.waiting, func(route *route) bool { return !route.isRacing })
+	r.waiting = slices.DeleteFunc(r.waiting, func(route *route) bool { return !route.isSearching })
 }
 
-func (r *router) finishRace(route *route, winner string) {
+func (r *router) finishSearch(route *route, winner string) {
 	now := r.loop.Now()
-	r.raceCount--
-	route.isRacing = false
+	r.searchCount--
+	route.isSearching = false
 	// Races follow each other at once while a handoff could still meet its deadline, and then ever more slowly.
-	route.nextRaceTime = now.Add(min((now.Sub(route.overdueSince)-protocol.HandoffDeadline)/4, minRelayDuration))
+	route.nextSearchTime = now.Add(min((now.Sub(route.overdueSince)-protocol.HandoffDeadline)/4, minRelayDuration))
 	r.setPath(route, winner)
-	r.startRaces()
+	r.startSearches()
 }
 
 func (r *router) setPath(route *route, path string) {
@@ -228,6 +284,6 @@ func (r *router) setPath(route *route, path string) {
 	default:
 		route.returnTime = r.loop.Now().Add(route.relayDuration)
 	}
-	route.path, route.overdueSince, route.nextRaceTime = path, 0, 0
+	route.path, route.overdueSince, route.nextSearchTime = path, 0, 0
 	r.links.applyRoute(route.address, path)
 }

@@ -41,7 +41,6 @@ func (c *controllerLink) maintainLink() bool {
 	}
 	c.lastReport, c.skippableTicks, c.isViewRequested = nil, 0, false
 	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
-	c.link.TolerateSlowPeer()
 	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf(), LatestFormat: protocol.LatestFormat})
 	return true
 }

@@ -91,8 +91,6 @@ func (p *peer) dialLink(endpoint *link.Endpoint, handler link.Handler, now tick)
 	p.dialedAt = now
 	p.control = endpoint.Dial(p.address, 0, protocol.ClassControl, handler)
 	p.data = endpoint.Dial(p.address, 0, protocol.ClassData, handler)
-	p.control.TolerateSlowPeer()
-	p.data.TolerateSlowPeer()
 }
 
 func (p *peer) closeLink() {

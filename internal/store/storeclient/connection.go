@@ -46,7 +46,6 @@ func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) 
 		conn = &connection{connectionKey: key, client: c, replyWait: c.replyWaits[store]}
 		// Any incarnation is accepted, because a store can restart while no controller publishes views.
 		conn.link = c.endpoint.Dial(c.addresses[store], 0, class, conn)
-		conn.link.TolerateSlowPeer()
 		if class == protocol.ClassData {
 			conn.link.RelaxKeepalives() // leader queries test the link while commands wait
 		}
