@@ -76,8 +76,34 @@ its host for seconds before it crashes.
 | Memory growth while a turn or task runs | A blocked task runs for hours, and a host grows at every takeover (reasoned) |
 | **Stacks grow by 16 MiB between two heartbeats, or memory by 128 MiB within one stall** | The same run: 2 evictions, no room isolated. All five faults in all four locations still cost one restart each. |
 
-One run each. The two thresholds are reasoned from the cost of a copy, and were not varied. The turn timeout is still elapsed time of a running loop, so
-a turn of one second that gets a sixth of a core exceeds it.
+One run each. The two thresholds are reasoned from the cost of a copy, and were not varied.
+
+## A turn that waits for a CPU
+
+The turn timeout counted the ticks of the host's loop. A loop needs little CPU time, so it keeps ticking on a starved machine, and it also ticks while
+the process of an isolated room is stopped. Go has no CPU clock per goroutine. The rejected options were reasoned, not built.
+
+| Option | Verdict |
+|---|---|
+| The CPU time of the turn's thread | A goroutine changes threads, and a deadlock uses no CPU time |
+| Subtract the wait in the kernel's run queue | It misses a stopped process, a paused virtual machine and Go's own run queues |
+| A goroutine that spins, to measure what a turn could get | It adds load to a starved host |
+| **The process's CPU time, divided among its runnable goroutines; the whole tick if it has none** | Chosen. It is sampled only while a turn outlasts a tick. A child process is measured from outside, by its threads |
+
+Seconds until the timeout, with `--turn-timeout 1s`, a host on one CPU of a shared machine, and three runs each:
+
+| Turn | Other busy processes on that CPU | Ticks | CPU time |
+|---|---|---|---|
+| Computes for 0.5 s | 5 | 1.08 to 1.11 | None; it finishes after 3.1 |
+| Loops | 5 | 1.04 to 1.07 | 9.2 to 10.1 |
+| Loops | 0 | 1.05 to 1.06 | 1.23 to 1.31 |
+| Deadlocks | 5 | 1.08 to 1.09 | 1.35 to 2.16 |
+| Deadlocks | 0 | 1.05 to 1.08 | 1.08 to 1.35 |
+
+The estimate errs in the room's favor, because threads that wake briefly count as demand. A turn that has lasted for the timeout therefore gives up its worker, even if it continues.
+
+*Wrong guess: Go's count of runnable goroutines suffices.* It passed a test that stops and resumes the host, but beside five busy processes the turn of 0.5 s still timed out
+after 1.4 to 1.7 s. That turn makes system calls, and a goroutine that is preempted in one does not count as runnable. The kernel's count of runnable threads is now used too.
 
 ## Not covered
 

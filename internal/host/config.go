@@ -22,7 +22,7 @@ type Config struct {
 	// IdleTimeout is how long a room stays in memory without an event. It then
 	// hibernates, or is released if it has no sockets.
 	IdleTimeout time.Duration
-	// TurnTimeout is how long a turn may compute without finishing or loading.
+	// TurnTimeout is how long a turn may compute or block without finishing or loading. Waiting for a CPU does not count.
 	TurnTimeout time.Duration
 	// ShutdownTimeout is how long Shutdown waits while no room leaves, for example
 	// because there is no other host.

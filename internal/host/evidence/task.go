@@ -7,7 +7,6 @@ import (
 	"runtime/pprof"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -90,13 +89,6 @@ func (r *Recorder) WatchTasks(timeout time.Duration, report func(app.Fault)) {
 			r.tasks.checkTasks(timeout, report)
 		}
 	}
-}
-
-// measureCPUTime returns the CPU time that this process has used.
-func measureCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (t *taskRegistry) checkTasks(timeout time.Duration, report func(app.Fault)) {

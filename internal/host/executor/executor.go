@@ -43,7 +43,7 @@ type Executor struct {
 	isComputing  bool
 	isAbandoned  bool
 	observedTurn int32
-	stalledFor   time.Duration
+	clock        turnClock // of observedTurn
 
 	// Used by a worker while isComputing is set, and by the loop otherwise.
 	batch

@@ -39,6 +39,14 @@ func NewInstance(application app.Application, config app.RoomConfig) *Instance {
 	return instance
 }
 
+// sampleCPU returns the zero sample if the room cannot measure its process, as in virtual time.
+func (i *Instance) sampleCPU() app.CPUSample {
+	if sampler, canSample := i.Room.(app.CPUSampler); canSample {
+		return sampler.SampleCPU()
+	}
+	return app.CPUSample{}
+}
+
 // GetTurnDuration estimates the cost of a turn. Durations include the time for
 // which the kernel or the collector suspended a worker, so one long batch is no evidence.
 func (i *Instance) GetTurnDuration() time.Duration {

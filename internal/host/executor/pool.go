@@ -17,7 +17,7 @@ const maxIdleCount = 1024
 
 // Config configures a [Pool]. Its functions run on the loop.
 type Config struct {
-	// TurnTimeout is how long a turn may compute without finishing or loading.
+	// TurnTimeout is how long a turn may compute or block without finishing or loading. See turnClock.
 	TurnTimeout time.Duration
 	// IsIsolated reports whether a room's turns run in another process.
 	IsIsolated func(protocol.RoomID) bool
@@ -35,6 +35,9 @@ type Pool struct {
 	abandonedCount int
 	statistics     Statistics
 	isClosed       bool
+	// lastCheckTime is when CheckTimeouts last ran, and lastBusyTime the loop's busy time then.
+	lastCheckTime env.Instant
+	lastBusyTime  time.Duration
 }
 
 // Statistics covers the jobs that finished in an interval.
@@ -101,22 +104,34 @@ func (p *Pool) returnExecutor(e *Executor) {
 }
 
 // CheckTimeouts must be called once per interval. It abandons the turns that exceed the turn timeout.
-// It counts its calls and not elapsed time, so that a pause of the process is not blamed on a turn.
 func (p *Pool) CheckTimeouts(interval time.Duration) {
+	loopLoad := p.measureLoopLoad()
 	for _, e := range p.all.Items {
 		turn := e.currentTurn.Load()
 		if !e.isComputing || e.isAbandoned || turn == 0 {
 			continue
 		}
 		e.Interrupt() // a batch of slow turns must not hold back their output
-		e.stalledFor += interval
 		if turn != e.observedTurn {
-			e.observedTurn, e.stalledFor = turn, 0
+			e.observedTurn, e.clock = turn, turnClock{}
+		} else {
+			e.clock.addInterval(interval, e.instance.sampleCPU(), loopLoad)
 		}
-		if e.stalledFor >= p.config.TurnTimeout {
+		switch {
+		case e.clock.chargedTime >= p.config.TurnTimeout:
 			p.abandonTurn(e, int(turn)-1)
+		case e.clock.observedTime >= p.config.TurnTimeout:
+			p.loop.AbandonJob(&e.job) // The turn may be healthy and continues, but other rooms have waited long enough for its worker.
 		}
 	}
+}
+
+// measureLoopLoad returns the fraction of the time since its previous call that the loop spent in callbacks.
+func (p *Pool) measureLoopLoad() float64 {
+	now, busyTime := p.loop.Now(), p.loop.GetBusyTime()
+	load := float64(busyTime-p.lastBusyTime) / float64(max(now.Sub(p.lastCheckTime), 1))
+	p.lastCheckTime, p.lastBusyTime = now, busyTime
+	return min(load, 1)
 }
 
 func (p *Pool) abandonTurn(e *Executor, index int) {

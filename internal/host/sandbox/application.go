@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -32,6 +33,7 @@ type Application struct {
 	app.Application
 	pool      *pool
 	isolation atomic.Pointer[map[protocol.RoomID]bool]
+	sampler   evidence.CPUSampler // of the host's process
 }
 
 // NewApplication returns an application that runs the other rooms with local.

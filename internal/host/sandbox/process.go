@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -49,6 +50,9 @@ type process struct {
 	ended   chan struct{}
 	endOnce sync.Once
 	crash   evidence.Crash // set before ended is closed
+	// turnCount counts the turns that the process is running, and that wait for no page.
+	turnCount atomic.Int32
+	sampler   evidence.CPUSampler
 
 	// Guarded by the pool's mutex.
 	instanceCount int
@@ -108,6 +112,15 @@ func (p *process) endProcess(crash evidence.Crash) {
 		p.crash = crash
 		close(p.ended)
 	})
+}
+
+// sampleCPU must not be called concurrently.
+func (p *process) sampleCPU() app.CPUSample {
+	sample := p.sampler.SampleProcess(p.command.Process.Pid)
+	if sample.RunnableCount > 0 { // The kernel sees only threads, and several turns can share one.
+		sample.RunnableCount = max(sample.RunnableCount, int(p.turnCount.Load()))
+	}
+	return sample
 }
 
 func (p *process) hasEnded() bool {

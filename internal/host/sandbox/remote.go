@@ -77,6 +77,8 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 func (i *remoteInstance) callTurnMethod(method string, request any) (reply TurnReply, err error) {
 	i.isComputing.Store(true)
 	defer i.isComputing.Store(false)
+	i.process.turnCount.Add(1)
+	defer i.process.turnCount.Add(-1)
 	err = i.process.callMethod(method, request, &reply)
 	return reply, err
 }

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ type room struct {
 	needsOwnProcess bool
 	config          app.RoomConfig
 
-	// mutex guards what Close uses during a turn: isClosed, and assignments to remote and Room.
+	// mutex guards what Close and SampleCPU use during a turn: isClosed, and assignments to remote and Room.
 	mutex    sync.Mutex
 	remote   *remoteInstance // nil until a turn needs it
 	isClosed bool
@@ -171,6 +172,17 @@ func (r *room) Close() {
 	}
 	r.isClosed = true
 	r.Room.Close()
+}
+
+// SampleCPU implements [app.CPUSampler].
+func (r *room) SampleCPU() app.CPUSample {
+	r.mutex.Lock()
+	remote := r.remote
+	r.mutex.Unlock()
+	if remote == nil {
+		return r.application.sampler.SampleProcess(os.Getpid())
+	}
+	return remote.process.sampleCPU()
 }
 
 func (r *room) ImportCache(chunk []byte) error {

@@ -1,0 +1,41 @@
+package executor
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+)
+
+// turnClock measures how much of a turn's duration is due to its room. The turn timeout applies to that.
+//
+// A turn is charged for the time in which it computes or blocks, and not for the time in which it waits for a CPU.
+// Go has no clock per goroutine, so each interval is charged the CPU time that the process used in it, divided among all
+// that needed a CPU. If nothing did, the turn is blocked and is charged the whole interval. No interval costs more
+// than its nominal length, so a pause of the host, which delays the next check, costs at most that.
+//
+// For example, a turn needs one second and its host gets a tenth of a core. After ten seconds it finishes, and has
+// been charged one. A turn that loops on that host times out after at least 50 s, and one that deadlocks after about 5 s.
+type turnClock struct {
+	// observedTime is the sum of the intervals, and chargedTime the part that counts.
+	observedTime, chargedTime time.Duration
+	previous                  app.CPUSample
+}
+
+// addInterval takes the sample at the end of interval, during which the host's loop needed loopLoad CPUs.
+func (c *turnClock) addInterval(interval time.Duration, sample app.CPUSample, loopLoad float64) {
+	// The turn of a room that has just been isolated starts in the host, until it has a process.
+	isComparable := c.observedTime > 0 && sample.IsOwnProcess == c.previous.IsOwnProcess && sample.CPUTime >= c.previous.CPUTime
+	switch {
+	case sample.RunnableCount == 0:
+		c.chargedTime += interval
+	case isComparable:
+		// One sample can include threads that the loop has just woken, and that go back to sleep.
+		demand := float64(max(min(sample.RunnableCount, c.previous.RunnableCount), 1))
+		if sample.IsOwnProcess {
+			demand += loopLoad
+		}
+		c.chargedTime += min(interval, time.Duration(float64(sample.CPUTime-c.previous.CPUTime)/demand))
+	}
+	c.observedTime += interval
+	c.previous = sample
+}
