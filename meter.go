@@ -33,6 +33,7 @@ func (r *room) putKey(key, value string) {
 	r.prepareWrite(key)
 	r.meterWrite(key, len(key)+len(value), r.cache.Put(key, value))
 	r.turn.recordWrite(key, len(value))
+	r.turn.recordPut(key, value)
 }
 
 func (r *room) deleteKey(key string) {

@@ -55,6 +55,11 @@ func (o *objectState) runMigration() error {
 	if r.turn.isSpeculative {
 		return errNotOwner
 	}
+	r.turn.migrationDepth++
+	defer func() { r.turn.migrationDepth-- }()
+	if r.turn.migrationPuts != nil {
+		r.deleteKey(o.prefix + objectRecordInfix) // Full storage accepts the new record as the replacement of a deleted key.
+	}
 	r.assignSchema(&o.record)
 	o.saveRecord()
 	if o.definition.Migrate == nil {
@@ -68,8 +73,6 @@ func (o *objectState) runMigration() error {
 			r.config.OnChildMigration(o.definition.Name)
 		}
 	}
-	r.turn.migrationDepth++
-	defer func() { r.turn.migrationDepth-- }()
 	handle := o.newHandle()
 	if err := o.definition.Migrate(handle, storedSchema); err != nil {
 		return err

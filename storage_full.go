@@ -1,9 +1,11 @@
 package roomd
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // storageFullRetryDelay postpones the timers of a room after one of them could not store its writes.
@@ -11,12 +13,37 @@ const storageFullRetryDelay = 5 * time.Second
 
 var errStorageFull = &CloseError{Code: CloseTryAgainLater, Reason: "storage full: only reads and deletes are accepted"}
 
+// migrationPut is a key and a value that a migration has put on full storage.
+type migrationPut struct{ key, value string }
+
 // checkSpace fails a turn whose commit the store would refuse, together with all later commits of the room.
+//
+// An object cannot be read, or a key of it deleted, before it is migrated. A store therefore accepts the writes
+// of migrations from a budget, which only events with a waiting client use. The others can be postponed.
 func (r *room) checkSpace(event *app.Event) error {
-	if event.IsStorageFull && app.NeedsSpace(r.cache.AppendWrites(nil)) {
+	if !event.IsStorageFull {
+		return nil
+	}
+	writes := r.cache.AppendWrites(nil)
+	if !app.NeedsSpace(writes) {
+		return nil
+	}
+	handlerWrites := slices.DeleteFunc(writes, func(write protocol.Write) bool {
+		return write.Kind == protocol.WritePut && r.turn.migrationPuts[migrationPut{string(write.Key), string(write.Value)}]
+	})
+	hasClient := event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose
+	if !event.AcceptsMigrations || !hasClient || app.NeedsSpace(handlerWrites) {
 		return errStorageFull
 	}
+	r.cache.Delete(app.MigrationMarkerKey)
 	return nil
+}
+
+// recordPut remembers the puts that checkSpace exempts.
+func (t *turn) recordPut(key, value string) {
+	if t.migrationPuts != nil && t.migrationDepth > 0 {
+		t.migrationPuts[migrationPut{key, value}] = true
+	}
 }
 
 // handleFullStorage follows a turn that failed with errStorageFull. A client can repeat its

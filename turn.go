@@ -48,8 +48,10 @@ type turn struct {
 	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.
 	blockedCloses    blockedCloses
 	failedMigrations []string
-	// migrationSize is the part of size that calls of Migrate added.
+	// migrationSize is the part of size that migrations added.
 	migrationSize int
+	// migrationPuts is nil unless the storage is full.
+	migrationPuts map[migrationPut]bool
 	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.
 	migrationDepth int
 	closingSockets map[string]*socketState
@@ -109,6 +111,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.format = event.Format
 	r.turn.eventSeq = event.Seq
 	r.turn.failedMigrations = event.FailedMigrations
+	if event.IsStorageFull {
+		r.turn.migrationPuts = map[migrationPut]bool{}
+	}
 	r.turn.timersChanged = event.Kind == app.EventAlarm
 
 	r.activeTurn.Store(r.turn.number)
@@ -118,7 +123,10 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	if failure := r.turn.failure; failure != nil && !errors.Is(err, failure) {
 		err = errors.Join(failure, err) // the handler panicked, or returned an error of its own instead
 	}
-	if err = cmp.Or(r.loadError, err, r.checkSpace(event)); err == nil {
+	if err = cmp.Or(r.loadError, err); err == nil {
+		err = r.checkSpace(event)
+	}
+	if err == nil {
 		r.commitTurn(event, effects)
 	} else {
 		r.rollbackTurn(err)

@@ -29,6 +29,31 @@ Commits are numbered, so every later one waited behind a refused one, and client
 Every reply of the leader says whether a majority is low. The host believes that for a second, so the first write after
 space was added is not refused on old news. A single full store, even beside a silent one, only causes retries.
 
+## Migrations
+
+After a deploy with a new schema, the first turn of each object writes, so low disks refused even its opens and reads. The rejected options were reasoned, not built.
+
+| Option | Verdict |
+|---|---|
+| Keep the migration in memory until there is space | A socket's attachment would be stored in the new format beside an unmigrated object, and a key could still not be deleted |
+| Answer a read, and roll its migration back | A `Migrate` that draws IDs would give each reader different ones |
+| Accept every migration | One deploy could exhaust the disks, and then nothing can be deleted |
+| Accept them while the leader's disk has space | The same, because the leader is the replica with the most space |
+| **A budget of bytes per store** | Chosen. The turn marks its commit, and each reply says whether budget is left. An old store says no |
+
+## Moves on exhausted disks
+
+A refused transfer dropped its room, and no host could acquire it again, so a move closed sockets that would have stayed open.
+
+| Option | Verdict |
+|---|---|
+| Resume after the refusal | Unsafe. An earlier copy of the transfer may have applied, and without a leader nobody can tell (reasoned) |
+| Check before every offer and every stop | Three tests that submit a transfer during a store's outage never got that far. It also delays the moves of busy rooms |
+| **Check unless the room has a commit in flight** | Chosen. Exhausted disks refuse that commit, which drops the room in any case. The check is an inspection, whose reply says whether the disks are exhausted, and which the moves of one shard share |
+
+The first check was an empty duplicate commit. It changed nothing, but the simulator rightly reported two different commits as acknowledged under one number.
+The second was a release in epoch 0, which still cost a log entry and counted as a fenced command.
+
 ## Compactions on a full disk
 
 Measured on three 600 MiB tmpfs mounts, `--checkpoint-interval=2s`, 40 rooms that put random 60 KB values until refused.

@@ -132,6 +132,8 @@ type Event struct {
 	// IsStorageFull makes the turn fail if [NeedsSpace] is true for its writes. The
 	// sender is refused, and an event without a sender is postponed.
 	IsStorageFull bool
+	// AcceptsMigrations exempts the writes of migrations from that rule, if a client waits for the turn.
+	AcceptsMigrations bool
 	// Format is that of the host's view. The turn writes nothing newer.
 	Format protocol.Format
 }

@@ -17,14 +17,16 @@ func checkRoomID(room protocol.RoomID) error {
 }
 
 // lookUpRoom passes the header and the owner of room to found, or fails the call. The
-// owner is nil if no member owns the room.
-func (call *adminCall) lookUpRoom(room protocol.RoomID, found func(header *protocol.RoomHeader, owner *peer)) {
+// owner is nil if no member owns the room. With needsWrites, the call does not wait for exhausted disks.
+func (call *adminCall) lookUpRoom(room protocol.RoomID, needsWrites bool, found func(header *protocol.RoomHeader, owner *peer)) {
 	if err := checkRoomID(room); err != nil {
 		call.sendReply(nil, err)
 		return
 	}
-	call.cancel = call.store.Submit(protocol.Command{Operation: protocol.OpInspect, Room: room}, func(result protocol.Result) {
+	request := call.store.Submit(protocol.Command{Operation: protocol.OpInspect, Room: room}, func(result protocol.Result) {
 		switch header := result.Header; {
+		case result.Status == protocol.StatusDiskFull:
+			call.sendReply(nil, fmt.Errorf("storage full: the stores of room %q accept no writes", room))
 		case !header.Exists():
 			call.sendReply(nil, fmt.Errorf("room %q does not exist", room))
 		case call.cluster.view.FindByIncarnation(header.Owner) == nil:
@@ -32,7 +34,11 @@ func (call *adminCall) lookUpRoom(room protocol.RoomID, found func(header *proto
 		default:
 			found(header, call.cluster.peers.byIncarnation[header.Owner])
 		}
-	}).Cancel
+	})
+	if needsWrites {
+		request.FailIfExhausted()
+	}
+	call.cancel = request.Cancel
 }
 
 func (call *adminCall) serveMove(request admin.MoveRequest) {
@@ -48,7 +54,7 @@ func (call *adminCall) serveMove(request admin.MoveRequest) {
 		}
 		order.Target = target.Incarnation
 	}
-	call.lookUpRoom(request.Room, func(header *protocol.RoomHeader, source *peer) {
+	call.lookUpRoom(request.Room, true, func(header *protocol.RoomHeader, source *peer) {
 		switch {
 		case source == nil:
 			call.sendReply(nil, fmt.Errorf("room %q is not on any host; it is placed when a client connects", request.Room))
@@ -67,7 +73,7 @@ func (call *adminCall) orderMove(source *peer, order protocol.Order) {
 			call.sendReply(nil, err)
 			return
 		}
-		call.lookUpRoom(order.Room, func(header *protocol.RoomHeader, owner *peer) {
+		call.lookUpRoom(order.Room, false, func(header *protocol.RoomHeader, owner *peer) {
 			result := admin.MoveResult{Room: order.Room, Source: source.ID, Epoch: header.Epoch}
 			if owner != nil {
 				result.Target = owner.ID
@@ -78,7 +84,7 @@ func (call *adminCall) orderMove(source *peer, order protocol.Order) {
 }
 
 func (call *adminCall) serveInspect(request admin.InspectRequest) {
-	call.lookUpRoom(request.Room, func(header *protocol.RoomHeader, owner *peer) {
+	call.lookUpRoom(request.Room, false, func(header *protocol.RoomHeader, owner *peer) {
 		description := call.cluster.describeRoom(request.Room, header)
 		if owner == nil {
 			call.sendReply(description, nil)

@@ -18,7 +18,8 @@ const maxMovedInstances = 256
 type moveStep uint8
 
 const (
-	stepAdmission moveStep = iota // waiting for the target's admission
+	stepCheck     moveStep = iota // waiting for the store to confirm that it accepts writes
+	stepAdmission                 // waiting for the target's admission
 	stepExport                    // waiting for a turn boundary, to snapshot the cache
 	stepCopy                      // sending the snapshot, or waiting for the target to construct instances
 	stepStop                      // waiting for a turn boundary, to stop
@@ -36,6 +37,8 @@ type outgoingMove struct {
 
 	step      moveStep
 	stepStart env.Instant
+	// hasCheckedForStop says that the move has been in stepCheck after its admission.
+	hasCheckedForStop bool
 
 	cache        cachecopy.Sender
 	isCopyQueued bool
@@ -57,6 +60,12 @@ func (r *room) startMove(member *protocol.Member, done func(error)) {
 	}
 	r.outgoing = m
 	h.mover.leaving.Add(r)
+	m.offerIfWritable()
+}
+
+func (m *outgoingMove) sendOffer() {
+	r, h := m.room, m.room.host
+	m.step = stepAdmission
 	m.target.sendMessage(protocol.ClassData, &protocol.HandoffOffer{
 		HandoffID: m.id, Epoch: r.header.Epoch, Schema: r.getMetadata().Schema,
 		Address: h.config.AdvertiseAddress, View: h.agent.View().Version,
@@ -108,8 +117,7 @@ func (m *outgoingMove) advancePhase() {
 		m.step, m.objects = stepCopy, r.listInstances()
 		m.sendChunk()
 	case m.step == stepExport || m.step == stepStop:
-		m.objects = r.listInstances()
-		m.transferOwnership()
+		m.stopIfWritable()
 	}
 }
 

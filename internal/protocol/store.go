@@ -167,6 +167,10 @@ type StoreReply struct {
 	Leader NodeID
 	// IsStorageFull says that a majority of the shard's replicas is low on disk space.
 	IsStorageFull bool
+	// AcceptsMigrations says that the leader nevertheless accepts a commit in which only migrations need space.
+	AcceptsMigrations bool
+	// IsExhausted says that the leader refuses every write for lack of disk space, at least for now.
+	IsExhausted bool
 }
 
 func (*StoreReply) Type() MessageType { return TypeStoreReply }
@@ -180,6 +184,10 @@ func (m *StoreReply) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Optional(c, &m.Result.Tombstone)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.AcceptsMigrations)
+		wire.Bool(c, &m.IsExhausted)
 	}
 }
 

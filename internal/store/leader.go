@@ -82,11 +82,12 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 	}
 	queue, storeBytes, share := &l.queues[class], &s.proposer.queuedBytes[class], roundShareBytes[class]
 	switch currentSpace, lastingSpace := s.replicas.GetSpaceLevels(l.shard); {
-	case isRefusedForSpace(lastingSpace, command):
+	case s.isRefusedForSpace(lastingSpace, command):
 		s.sendStatus(r, protocol.StatusDiskFull)
-	case isRefusedForSpace(currentSpace, command) || queue.byteCount >= maxQueuedRounds*share || *storeBytes >= maxStoreQueuedRounds*share:
+	case s.isRefusedForSpace(currentSpace, command) || queue.byteCount >= maxQueuedRounds*share || *storeBytes >= maxStoreQueuedRounds*share:
 		s.sendStatus(r, protocol.StatusBusy)
 	default:
+		s.chargeMigration(currentSpace, command)
 		if pipeline == nil {
 			pipeline = &roomPipeline{}
 			l.pipelines[r.room] = pipeline

@@ -138,8 +138,10 @@ func (s *Store) sendResult(r request, result protocol.Result) {
 	if result.Status == protocol.StatusNotLeader {
 		s.reply.Leader = s.replicas.GetLeader(r.shard)
 	}
-	_, lastingSpace := s.replicas.GetSpaceLevels(r.shard)
+	currentSpace, lastingSpace := s.replicas.GetSpaceLevels(r.shard)
+	s.reply.IsExhausted = max(currentSpace, lastingSpace) == replication.SpaceExhausted
 	s.reply.IsStorageFull = lastingSpace >= replication.SpaceLow
+	s.reply.AcceptsMigrations = lastingSpace == replication.SpaceLow && s.hasMigrationBudget()
 	r.link.Send(&s.reply)
 	s.reply = protocol.StoreReply{}
 }

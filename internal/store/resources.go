@@ -15,6 +15,10 @@ const (
 	diskCheckInterval = 250 * time.Millisecond
 	// maxDirtyCheckpoints is the multiple of Config.CheckpointBytes at which the store stops accepting entries.
 	maxDirtyCheckpoints = 4
+	// migrationBudgetDivisor gives the part of the reserve that a store accepts for migrations while its shards
+	// are low on space. Each disk gets the commits of three leaders, as a log entry and in a table, which
+	// leaves most of the reserve's upper half for deletes. Without a bound, one deploy could exhaust the disks.
+	migrationBudgetDivisor = 32
 )
 
 // resourceState says whether the store has the disk space and the memory for more writes.
@@ -24,6 +28,8 @@ type resourceState struct {
 	spaceLevel            replication.SpaceLevel
 	isMemoryFull          bool
 	isCheckpointRequested bool
+	// migrationBytes is what the store has accepted for migrations since it last had space, also for the shards that it led.
+	migrationBytes uint64
 }
 
 // measureDisk keeps a reserve free, so that the checkpoints and compactions in progress can finish.
@@ -60,8 +66,11 @@ func (s *Store) setDiskUsage(usage vfs.DiskUsage, compactionBytes uint64) {
 	r := &s.resources
 	r.diskUsage = usage
 	s.metrics.diskFreeBytes.Set(float64(usage.AvailBytes))
-	reserve := cmp.Or(uint64(s.config.DiskReserveBytes), min(DefaultDiskReserveBytes, usage.TotalBytes/4))
+	reserve := s.getReserveBytes()
 	level := classifySpace(usage.AvailBytes, reserve, compactionBytes)
+	if r.migrationBytes > 0 && level == replication.SpaceSufficient && !s.leadsFullShard() {
+		r.migrationBytes = 0
+	}
 	switch level {
 	case r.spaceLevel:
 		return
@@ -76,13 +85,42 @@ func (s *Store) setDiskUsage(usage vfs.DiskUsage, compactionBytes uint64) {
 	s.rooms.SetReclaimsDeletes(s.isDiskFull())
 }
 
+func (s *Store) getReserveBytes() uint64 {
+	return cmp.Or(uint64(s.config.DiskReserveBytes), min(DefaultDiskReserveBytes, s.resources.diskUsage.TotalBytes/4))
+}
+
+func (s *Store) leadsFullShard() bool {
+	for shard := range s.leaders {
+		if current, _ := s.replicas.GetSpaceLevels(shard); current >= replication.SpaceLow {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) hasMigrationBudget() bool {
+	return s.resources.migrationBytes < s.getReserveBytes()/migrationBudgetDivisor
+}
+
+// chargeMigration counts an accepted command against the budget, if only that let it pass at level.
+func (s *Store) chargeMigration(level replication.SpaceLevel, command *protocol.Command) {
+	if level == replication.SpaceLow && app.HasMigrationMarker(command.Batch.Writes) {
+		s.resources.migrationBytes += uint64(max(app.MeasureNeededSpace(command.Batch.Writes), 0))
+	}
+}
+
 func (s *Store) isDiskFull() bool { return s.resources.spaceLevel >= replication.SpaceLow }
 
 // isRefusedForSpace lets a shard that is low on space do what a deletion needs: change
 // owners, open and close sockets, and commit turns that store no data or that delete some.
-func isRefusedForSpace(level replication.SpaceLevel, command *protocol.Command) bool {
-	return level == replication.SpaceExhausted ||
-		level == replication.SpaceLow && command.Room != protocol.SystemRoom && app.NeedsSpace(command.Batch.Writes)
+// No handler runs on an object before its migration, so those are accepted too, within a budget.
+func (s *Store) isRefusedForSpace(level replication.SpaceLevel, command *protocol.Command) bool {
+	if level != replication.SpaceLow {
+		return level == replication.SpaceExhausted
+	}
+	writes := command.Batch.Writes
+	isBudgeted := s.hasMigrationBudget() && app.HasMigrationMarker(writes)
+	return command.Room != protocol.SystemRoom && app.NeedsSpace(writes) && !isBudgeted
 }
 
 // checkMemory runs after every entry. It starts a checkpoint, and applies backpressure if that lags.

@@ -59,9 +59,11 @@ type Client struct {
 	timer    env.Timer
 	wakeTime env.Instant // zero while timer is stopped
 
-	// storageFullTimes has the time of each shard's last reply, if that reported full storage.
+	// spaceReports has each shard's last reply, if that reported full storage.
 	// It is nil before ReportFullStorage.
-	storageFullTimes map[protocol.ShardID]env.Instant
+	spaceReports map[protocol.ShardID]spaceReport
+	// writeChecks has the callbacks that wait for each shard's command of CheckWritable.
+	writeChecks map[protocol.ShardID][]func(isWritable bool)
 
 	commitLatency  time.Duration
 	lastCommitTime env.Instant
@@ -79,6 +81,7 @@ func New(endpoint *link.Endpoint) *Client {
 		replyWaits:  map[protocol.NodeID]*replyWait{},
 		shards:      map[protocol.ShardID]*shard{},
 		attempts:    map[uint64]*Request{},
+		writeChecks: map[protocol.ShardID][]func(bool){},
 	}
 	c.timer = c.loop.AfterFunc(queryInterval, c.checkShards)
 	c.timer.Stop()

@@ -20,6 +20,8 @@ type Request struct {
 	previous, next *Request
 	// resendTime is zero unless the latest transmission counts against the shard's retry window.
 	resendTime env.Instant
+	// failsIfExhausted is set by FailIfExhausted.
+	failsIfExhausted bool
 }
 
 // Cancel stops resending the command and suppresses its callback. The command may

@@ -48,6 +48,10 @@ type shard struct {
 	waitStartTime env.Instant
 	// lastWriteTime is when a write last succeeded, which only a current leader can report.
 	lastWriteTime env.Instant
+	// lastWriteCheckTime is when CheckWritable last succeeded.
+	lastWriteCheckTime env.Instant
+	// isExhausted is [protocol.StoreReply.IsExhausted] of the last reply.
+	isExhausted bool
 
 	retryState
 }

@@ -18,12 +18,13 @@ type Action uint8
 
 // A link never loses a single message, so the actions that drop one also reset the link.
 const (
-	Execute     Action = iota
-	DropRequest        // the command is not applied
-	DropReply          // the command is applied
-	HoldRequest        // the command is applied and answered at Resume
-	HoldReply          // the command is applied, and answered at Resume
-	ReplyBusy          // the command is refused with StatusBusy
+	Execute        Action = iota
+	DropRequest           // the command is not applied
+	DropReply             // the command is applied
+	HoldRequest           // the command is applied and answered at Resume
+	HoldReply             // the command is applied, and answered at Resume
+	ReplyBusy             // the command is refused with StatusBusy
+	ReplyExhausted        // a read is answered, and a write is refused with StatusDiskFull
 )
 
 var errDropped = errors.New("storetest: dropped a message")
@@ -135,6 +136,13 @@ func (s *Store) handleRequest(l *link.Link, request *protocol.StoreRequest) {
 		s.held = append(s.held, func() { l.Send(reply) })
 	case ReplyBusy:
 		l.Send(&protocol.StoreReply{ID: request.ID, Result: protocol.Result{Status: protocol.StatusBusy}})
+	case ReplyExhausted:
+		reply := &protocol.StoreReply{ID: request.ID, Result: protocol.Result{Status: protocol.StatusDiskFull}}
+		if request.Command.Operation.IsRead() {
+			reply = s.executeRequest(request)
+		}
+		reply.IsStorageFull, reply.IsExhausted = true, true
+		l.Send(reply)
 	}
 }
 
