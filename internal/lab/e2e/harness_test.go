@@ -52,6 +52,7 @@ var (
 
 func TestMain(m *testing.M) {
 	runProbeMainIfNamed()
+	runMigratingMainIfNamed()
 	switch filepath.Base(os.Args[0]) {
 	case edgeBinaryName:
 		lab.Main(echoType, limitsType, foreignType, cursorType, largeEchoType)
