@@ -185,7 +185,7 @@ func TestBadLinkIsNamedAndMovesNothing(t *testing.T) {
 	view := c.cluster.status.View
 	c.world.Network.SetLatency("host-1", "gateway-2", simenv.Latency{Min: 40 * time.Millisecond, Max: 41 * time.Millisecond})
 	require.True(t, c.world.RunUntil(5*time.Second, func() bool { return len(c.cluster.status.Problems) > 0 }))
-	require.Regexp(t, `^the link between "(host-1|gateway-2)" and "(host-1|gateway-2)" is degraded: 40 ms`, c.cluster.status.Problems[0])
+	require.Regexp(t, `^the link between "(host-1|gateway-2)" and "(host-1|gateway-2)" is degraded: 4[01] ms`, c.cluster.status.Problems[0])
 	c.world.RunFor(20 * time.Second)
 	require.Equal(t, view, c.cluster.status.View)
 }
