@@ -50,25 +50,51 @@ shared types was also wrong: replacing an array of 50 maps 500 times left 2 MB, 
 A deletion now rewrites its block in its own turn, and bisects it, so blocks shrink to 2 KiB where a user keeps deleting. The contents
 of a deleted type can be in any block, so a sweep reads the whole document, at most once per second per MB.
 
-That has a cost. These are three alternating runs in `roomtest`, on a busy machine:
-
-| Benchmark | aa4d36d | With prompt removal |
-|---|---|---|
-| `Typing`, no deletions | 7.2-8.2 µs | 7.7-9.3 µs |
-| `Typing`, 20% deletions | 9.1-9.7 µs | 18.4-21.2 µs |
-| `Typing`, 50% deletions | 6.4-6.7 µs | 14.9-16.9 µs |
-| `ReadAfterChange`, 200,000 items | 1.4-1.6 ms | 38-47 ms |
-
-The first read after any change searches every item for garbage. An incremental search has not been tried.
-
 Of two concurrent `Y.Map.set` calls, every client deletes the loser, but none sends that deletion before its next handshake. The sweep
-therefore derives it. Map entries have no right origin, so the higher client ID wins among those with one origin, and no document order is needed.
-It derives nothing while an operation is missing, since clients may be unable to integrate the winner. The differential test checks both that
-Yjs reads the same values and that no loser keeps its content.
+therefore derives it. The entries of a key form a tree, in which the higher client ID wins among those with one origin, so no document order is needed.
+An entry counts only if a client can integrate it.
 
 `erase` did not know of a pending sweep. Waiting for any alarm would never end in a room with a periodic one, and a sweep in each deleting turn
 would read the document for every deleted paragraph. The object's record now says that its alarm is a cleanup, and when that series of alarms
 began. `erase` waits only for the series that it saw first, so later edits do not restart its wait.
+
+### What the first sweeps missed
+
+They started only on a hint: a deleted type, or the flag of a map entry. A second differential test has clients that undo, work offline, merge
+their updates, and lose, delay or repeat some, and it reads the room's storage whenever no alarm is set. In 1,000 histories it found no
+value that was wrongly deleted, but 620 left deleted content in storage:
+
+- Content that arrived after its deletion, and an insertion into a type that was already deleted.
+- Every conflict, while any client's clocks had a gap, and after a wake, a conflict that a later keystroke decided.
+- Conflicts between entries that `Y.mergeUpdates` had stripped of their flag.
+
+| Option | Result |
+|---|---|
+| `erase` asks each document to sweep (not built) | Needs a new event for rooms without an owner, and proof that its turn committed. |
+| Look up each insertion's origins in storage (not built) | An append would read, and conflicts need a reverse index anyway. |
+| Every change schedules a check of the cached document, 5 s later (chosen) | No failure in 3,000 histories. It costs one alarm turn per 5 s of editing. |
+
+`erase` now also searches the keys that it reads, and fails if a document without an alarm has garbage. That covers documents of aa4d36d.
+
+The test's first oracle was wrong: a copy can have a higher state vector than Yjs with the same updates, because an orphan loses the reference that
+made its client's later items wait. For the same reason a sweep can decide a conflict, so another follows it.
+
+### Cost
+
+These are three alternating runs in `roomtest`, on a busy machine. The document of `ReadAfterChange` has 200,000 items.
+
+| Benchmark | aa4d36d | First sweeps | Now | What changed it |
+|---|---|---|---|---|
+| `ReadAfterChange`, keystroke | 0.9-1.8 ms | 25-49 ms | 0.8-1.7 ms | The cache has no garbage, so only the changes are searched. |
+| The same, deleted value | 0.9-1.8 ms | 32-45 ms | 1.0-1.7 ms | The same |
+| The same, deleted map | 0.9-1.9 ms | 29-46 ms | 1.4-2.3 ms | A Bloom filter of each run's references; 34 ms without it |
+| The same, after hibernation | 3.8-7.3 ms | 93-178 ms | 3.6-6.8 ms | A stored mark of the last clean version; 176 ms without it |
+| `Typing`, no deletions | 5.8-7.8 µs | 5.6-8.7 µs | 5.6-9.0 µs | |
+| `Typing`, 20% deletions | 7.3-11.1 µs | 12.7-20.0 µs | 9.1-12.1 µs | Deleting what the last log record holds rewrites only that record. |
+| `Typing`, 50% deletions | 4.8-7.1 µs | 10.6-19.2 µs | 5.5-7.3 µs | The same |
+
+Postponing each deletion to an alarm would look faster still in that benchmark, but at five keystrokes per second it adds a commit to most deletions.
+A sweep still reads the whole document, and so does the first search after a wake.
 
 ## Stalled uploads
 
@@ -80,6 +106,10 @@ A gateway reserved a message's declared size, so 32 sockets that declared 65 MiB
 | Grant half of a loop's budget in doubling steps, and find stalled messages in the 10 s liveness scan | With 200 sockets stalled at 1.1 MiB, no paste arrived in 40 s. |
 | Steps of an eighth, also for a room's budget, and a check of partial messages every 100 ms | With 32 or 200 such sockets, pastes of 2 MiB took 0.1 to 0.4 s. With 600, none arrived in 40 s: one whole reservation filled the first half, so every later message also took its whole size, and they ended one at a time. |
 | Also count only partial grants against that half (chosen) | With 600, which exceed the whole budget, pastes took 3.3 s for 64 KiB and 8.3 to 8.8 s for 2 MiB. |
+
+A random model of the budgets found no deadlock in 500 seeds. Reading the code found a priority inversion instead: a message that waits for the budget of
+large messages keeps its reassembly memory, so twelve of them behind one slow upload stopped another room's 50 KB message for the whole 60 s of a test.
+Ending each after 15 s of its own wait failed that test too, as the next ones took over the memory. They now end once that budget has admitted nothing for 15 s.
 
 ## Stale clients
 
@@ -112,6 +142,23 @@ not see each other. Rewriting frames per socket would burden every room's fan-ou
 
 Hocuspocus names its document only in messages, and its usual URL got 404 and endless retries. The gateway now reads the ID from the
 first message. Several documents on one socket would need one socket in several rooms, and remain unsupported.
+
+## Order of messages
+
+The reference servers apply an update whenever it arrives. Doing so would let a stale client change a restored document, because an edit has no marker,
+and both providers can send one before their state vector. Ignoring such updates lost those of clients that only write. They now wait in storage for the vector,
+for at most 1 s. Holding them in memory would lose them in a move.
+
+The server of Hocuspocus queues 5 MiB before a token. The gateway does too, within a budget that authenticated clients do not share.
+To refuse a provider, a document needs its prefix, which the gateway now forwards. Keeping the refused socket open until its first message would have let
+it receive its root's broadcasts, and a host of aa4d36d would have taken it for a viewer.
+
+## Revocations in a mixed cluster
+
+aa4d36d ignores the key of a revocation, so revoking waits for stored format 3. A controller of that release ignores the format too, so a document with a
+revocation also has a marker that aa4d36d cannot parse. With real processes, a document under edits moved between old and new hosts and through a whole rollback
+with the right content. Revoking got 400 on old hosts, 503 on new ones, and 204 after 600 s. An old host was then refused. After a forced rollback
+of the controllers, that document answered 500, and another still opened.
 
 ## Throughput
 

@@ -125,6 +125,23 @@ func TestDocumentWithoutAlarmStoresNothingDeleted(t *testing.T) {
 	}
 }
 
+func TestChangeByPreviousReleaseInvalidatesTheCleanMark(t *testing.T) {
+	w := newWorkspace(t, yjs.Options{}, 0)
+	w.postUpdate(encodeInsertion(1, 0, "a secret"))
+	w.AdvanceClock(time.Minute)
+	w.runTurn(func(document roomd.Object) {
+		mark, err := document.Storage().Get("c")
+		require.NoError(t, err)
+		require.NotNil(t, mark)
+		const logKey = "l\x00\x00\x00\x00\x00\x00\x01\x00\x00"
+		require.NoError(t, document.Storage().Put(logKey, decodeUpdate(t, encodeDeletion(1, 2, 6)).Marshal()))
+	})
+	w.Crash()
+	assert.NotContains(t, string(fetchCopy(w.Room)), "secret")
+	w.AdvanceClock(time.Second)
+	assert.NotContains(t, w.readStorage(), "secret")
+}
+
 func TestDeletingTurnRemovesTextFromTheLog(t *testing.T) {
 	w := newWorkspace(t, yjs.Options{}, 0)
 	author := w.syncProvider()
@@ -239,14 +256,24 @@ func BenchmarkTyping(b *testing.B) {
 	}
 }
 
-// BenchmarkReadAfterChange measures a GET of a document of 200,000 items (2 MB) after each keystroke.
+// BenchmarkReadAfterChange measures a GET of a document of 200,000 items (2 MB) after each change.
 func BenchmarkReadAfterChange(b *testing.B) {
-	w := newWorkspace(b, yjs.Options{}, 0)
-	w.postUpdate(encodeMaps(1, 0, 100_000, "property"))
-	w.postUpdate(encodeDeletion(1, 0, 2))
-	w.AdvanceClock(time.Minute)
-	for clock := uint64(0); b.Loop(); clock++ {
-		w.postUpdate(encodeInsertion(2, clock, "x"))
-		fetchCopy(w.Room)
+	const mapCount = 100_000
+	for name, change := range map[string]func(w *workspace, index uint64){
+		"keystroke":     func(w *workspace, index uint64) { w.postUpdate(encodeInsertion(2, index, "x")) },
+		"deleted value": func(w *workspace, index uint64) { w.postUpdate(encodeDeletion(1, 2*(index%mapCount)+3, 1)) },
+		"deleted map":   func(w *workspace, index uint64) { w.postUpdate(encodeDeletion(1, 4*(index%mapCount)+4, 2)) },
+		"hibernation":   func(w *workspace, _ uint64) { w.Hibernate() },
+	} {
+		b.Run(name, func(b *testing.B) {
+			w := newWorkspace(b, yjs.Options{}, 0)
+			w.postUpdate(encodeMaps(1, 0, mapCount, "property"))
+			w.postUpdate(encodeDeletion(1, 0, 2))
+			w.AdvanceClock(time.Minute)
+			for index := uint64(0); b.Loop(); index++ {
+				change(w, index)
+				fetchCopy(w.Room)
+			}
+		})
 	}
 }

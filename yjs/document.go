@@ -161,6 +161,14 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 	return d.finishAppend(object, author, changes)
 }
 
+// appendWithoutCompaction leaves compaction to the alarm, because the caller may need the rest of this turn's size limit.
+func (d *document) appendWithoutCompaction(object roomd.Object, author roomd.Socket, changes update.Update) error {
+	if err := d.store.Append(object.Storage(), changes); err != nil {
+		return err
+	}
+	return d.finishAppend(object, author, changes)
+}
+
 func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
 	d.store.ScheduleCheck(changes, object.Now())
 	if err := d.publishChanges(object, author, changes); err != nil {
@@ -229,5 +237,5 @@ func (d *document) OnAlarm(object roomd.Object, _ roomd.Alarm) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.reportMemorySize(object), d.scheduleStep(object))
+	return errors.Join(d.store.SaveCleanMark(object.Storage()), d.reportMemorySize(object), d.scheduleStep(object))
 }

@@ -129,7 +129,7 @@ func (d *document) appendEarlyUpdates(object roomd.Object, c client) error {
 	if err != nil || early.changes.IsEmpty() {
 		return err
 	}
-	return d.appendLeavingTurnSize(object, c.Socket, early.changes)
+	return d.admitAndAppend(object, c.Socket, early.changes)
 }
 
 // closeEarlyUpdates follows the close of c before any state vector. The updates of a refused client are discarded.
@@ -139,21 +139,17 @@ func (d *document) closeEarlyUpdates(object roomd.Object, c client, status roomd
 	if err != nil || isRefused || early.dueTime.IsZero() || early.changes.IsEmpty() {
 		return err
 	}
-	if err := d.appendLeavingTurnSize(object, c.Socket, early.changes); !errors.Is(err, roomd.ErrLimitExceeded) {
+	if err := d.admitAndAppend(object, c.Socket, early.changes); !errors.Is(err, roomd.ErrLimitExceeded) {
 		return err
 	}
 	return nil
 }
 
-// appendLeavingTurnSize admits and appends changes. Compaction waits for the alarm, because the turn has other work.
-func (d *document) appendLeavingTurnSize(object roomd.Object, author roomd.Socket, changes update.Update) error {
+func (d *document) admitAndAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
 	if err := d.admitChanges(object, changes); err != nil {
 		return err
 	}
-	if err := d.store.Append(object.Storage(), changes); err != nil {
-		return err
-	}
-	return d.finishAppend(object, author, changes)
+	return d.appendWithoutCompaction(object, author, changes)
 }
 
 // expireEarlyUpdates ends the wait of one socket whose timeout has passed, and finds when the next is due.

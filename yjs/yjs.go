@@ -107,11 +107,7 @@ func ApplyUpdate(object roomd.Object, data []byte) error {
 	if err != nil || changes.IsEmpty() {
 		return err
 	}
-	// Compaction waits for the alarm, because the caller may need the rest of this turn's size limit.
-	if err := d.store.Append(object.Storage(), changes); err != nil {
-		return err
-	}
-	return d.finishAppend(object, roomd.Socket{}, changes)
+	return d.appendWithoutCompaction(object, roomd.Socket{}, changes)
 }
 
 // SendStateless sends payload to the onStateless callback of socket, if that is a Hocuspocus client that has joined its document.

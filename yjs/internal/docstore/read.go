@@ -23,6 +23,10 @@ type contentCache struct {
 	loadedSize, changeSize int
 }
 
+func newContentCache(content update.Update) contentCache {
+	return contentCache{isLoaded: true, content: update.Document{Update: content}, loadedSize: content.EstimateSize()}
+}
+
 func (c *contentCache) addChanges(u update.Update) {
 	if !c.isLoaded {
 		return
@@ -55,25 +59,37 @@ func (s *Store) Read(storage roomd.Storage) (update.Update, error) {
 	if err != nil {
 		return content, err
 	}
-	if garbage := s.loadCache(content); !garbage.IsEmpty() {
+	isClean, err := hasCleanMark(storage, content)
+	if err != nil {
+		return content, err
+	}
+	if isClean && !s.keepDeleted {
+		s.cache = newContentCache(content)
+		s.sweep.isConflictFree = true
+	} else if garbage := s.loadCache(content); !garbage.IsEmpty() {
 		s.requestSweep()
 	}
 	if _, isScheduled := s.GetSweepTime(); !isScheduled && !s.keepDeleted {
-		// Without a pending check, only a release that had no sweeps can have left garbage.
-		losers, isUndecided := content.FindConflictLosers()
-		hasDeletedLog, err := s.hasDeletedLog(storage)
-		if err != nil {
-			return content, err
-		}
-		s.sweep.isRequested = len(losers) > 0 || hasDeletedLog
-		s.sweep.isConflictFree = len(losers) == 0 && !isUndecided
+		err = s.findUnscheduledGarbage(storage)
 	}
-	return s.cache.content.Update, nil
+	return s.cache.content.Update, err
+}
+
+// findUnscheduledGarbage requests a sweep if the cached document has conflict losers, or its log a deleted
+// operation. Without a pending check, only a release that had no sweeps can have left those.
+func (s *Store) findUnscheduledGarbage(storage roomd.Storage) (err error) {
+	if s.sweep.isRequested, err = s.hasDeletedLog(storage); err != nil || s.sweep.isConflictFree {
+		return err
+	}
+	losers, isUndecided := s.cache.content.FindConflictLosers()
+	s.sweep.isRequested = s.sweep.isRequested || len(losers) > 0
+	s.sweep.isConflictFree = len(losers) == 0 && !isUndecided
+	return nil
 }
 
 // loadCache caches content, which is the whole document, and returns the garbage that it omitted.
 func (s *Store) loadCache(content update.Update) (garbage update.Garbage) {
-	s.cache = contentCache{isLoaded: true, content: update.Document{Update: content}, loadedSize: content.EstimateSize()}
+	s.cache = newContentCache(content)
 	if !s.keepDeleted {
 		s.cache.content, garbage = update.NewDocument(content)
 	}

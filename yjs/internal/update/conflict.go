@@ -10,14 +10,18 @@ import (
 // mapEntry is an item that may set a key of a map, or an XML attribute. Each of its operations is one value.
 type mapEntry struct {
 	Range
-	// An entry has either the encoded parent and key, or the previous value of its key as its origin.
+	// The first entry of a key has the encoded parent and key, and origin is that parent's ID, if it has one.
+	// For any other, origin is the previous value of its key.
 	parent []byte
 	origin ID
 }
 
 // comparePosition returns zero for entries that were set concurrently, on the same state of their key.
 func (e mapEntry) comparePosition(other mapEntry) int {
-	return cmp.Or(e.origin.compare(other.origin), bytes.Compare(e.parent, other.parent))
+	if order := e.origin.compare(other.origin); order != 0 {
+		return order
+	}
+	return bytes.Compare(e.parent, other.parent)
 }
 
 // sortEntries sorts by position, with the highest client first. No Yjs client writes two entries
@@ -69,6 +73,7 @@ func (u Update) FindConflictLosers() (losers []Range, isUndecided bool) {
 		switch entry := (mapEntry{it.Range, it.parent, it.origin}); {
 		case !it.canBeMapEntry():
 		case it.flags&hasOrigin == 0:
+			entry.origin, _ = it.getParentID() // This nearly sorts the roots in advance.
 			forest.roots = append(forest.roots, entry)
 		default:
 			forest.successors = append(forest.successors, entry)

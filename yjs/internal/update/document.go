@@ -5,29 +5,43 @@ import (
 	"sort"
 )
 
-// Document is a whole document without garbage. The zero value is empty.
+// maxSelectionRounds bounds how often a search extends its selection of runs, before it takes all of them.
+const maxSelectionRounds = 4
+
+// Document is a whole document without garbage.
 //
 // Since it has none, new garbage must be in a change, be deleted by one, or depend on one. A keystroke or the
-// deletion of a value therefore needs only the runs that it touches. If a change deletes or adds to a deleted
-// shared type, as when a user types in a paragraph that another has removed, every item is searched.
+// deletion of a value therefore needs only the runs that it touches. If a change deletes a shared type or adds
+// to a deleted one, as when a user types in a paragraph that another has removed, the runs that may refer to it
+// are searched too, and then those that may refer to the orphans in them.
 type Document struct {
 	Update
-	// collected has the operations of kindCollected. An item that refers to one is an orphan.
-	collected []Range
+	// If isSearched is set, collected has the operations of kindCollected. An item that refers to one is an orphan.
+	isSearched bool
+	collected  []Range
 }
 
 // NewDocument returns u without its garbage, and that garbage. It reads the header of every item.
 func NewDocument(u Update) (Document, Garbage) {
-	garbage, collected := u.findGarbage()
-	return Document{u.RemoveGarbage(garbage), mergeRanges(append(collected, garbage.Orphaned...))}, garbage
+	garbage, collected := u.findGarbage(nil)
+	return Document{Update: u}.removeGarbage(garbage, collected), garbage
+}
+
+func (d Document) removeGarbage(garbage Garbage, collected []Range) Document {
+	return Document{d.RemoveGarbage(garbage), true, mergeRanges(slices.Concat(d.collected, collected, garbage.Orphaned))}
 }
 
 // AddChanges is like NewDocument, for the union of d and changes.
 func (d Document) AddChanges(changes Update) (Document, Garbage) {
 	changes = Update{subtractRuns(changes.Runs, d.Runs), subtractRanges(changes.Deletions, d.Deletions)}
-	next := Document{Merge(d.Update, changes), d.collected}
-	if next.canAddOrphans(changes) || !next.hasOnlyValues(changes.Deletions) {
+	next := d
+	next.Update = Merge(d.Update, changes)
+	switch {
+	case !d.isSearched:
 		return NewDocument(next.Update)
+	case next.canAddOrphans(changes) || !next.hasOnlyValues(changes.Deletions):
+		garbage, collected := next.findGarbageOf(changes)
+		return next.removeGarbage(garbage, collected), garbage
 	}
 	deleted := slices.Clone(changes.Deletions)
 	for _, run := range changes.Runs {
@@ -36,6 +50,30 @@ func (d Document) AddChanges(changes Update) (Document, Garbage) {
 	garbage := Garbage{Deleted: mergeRanges(deleted)}
 	next.Update = next.RemoveGarbage(garbage)
 	return next, garbage
+}
+
+// findGarbageOf is like findGarbage, for a document whose only garbage comes from changes.
+func (d Document) findGarbageOf(changes Update) (garbage Garbage, collected []Range) {
+	changed := mergeRanges(append(listOperationRanges(changes.Runs), changes.Deletions...))
+	targets, selectedCount := changed, 0
+	var filter idFilter
+	for range maxSelectionRounds {
+		for _, target := range targets {
+			filter.addRange(target)
+		}
+		selected := Update{Deletions: d.Deletions}
+		for index := range d.Runs {
+			if run := &d.Runs[index]; overlapsRange(changed, run.Range) || run.canReferTo(&filter) {
+				selected.Runs = append(selected.Runs, *run)
+			}
+		}
+		if len(selected.Runs) == selectedCount {
+			return garbage, collected
+		}
+		garbage, collected = selected.findGarbage(d.collected)
+		targets, selectedCount = garbage.Orphaned, len(selected.Runs)
+	}
+	return d.findGarbage(nil)
 }
 
 // canAddOrphans reports whether an item of changes is an orphan, or is collected so that others can be.

@@ -155,7 +155,7 @@ func (u Update) Marshal() []byte {
 func Unmarshal(data []byte) (u Update, err error) {
 	reader := lib0.Reader{Data: data}
 	for range reader.ReadElements {
-		u.Runs = append(u.Runs, Run{Range{readID(&reader), reader.ReadUint()}, reader.ReadUint(), reader.ReadBytes()})
+		u.Runs = append(u.Runs, Run{Range: Range{readID(&reader), reader.ReadUint()}, itemCount: reader.ReadUint(), data: reader.ReadBytes()})
 	}
 	u.Deletions = readDeletions(&reader, nil)
 	return u, reader.Finish()

@@ -24,11 +24,12 @@ func (g Garbage) ListRanges() []Range { return mergeRanges(slices.Concat(g.Delet
 // It applies the rule with which Yjs integrates an item (Item.getMissing): an item is an orphan if
 // its parent is deleted, or if its parent or an origin is an orphan. That needs no document order.
 func (u Update) FindGarbage() Garbage {
-	garbage, _ := u.findGarbage()
+	garbage, _ := u.findGarbage(nil)
 	return garbage
 }
 
-func (u Update) findGarbage() (garbage Garbage, collected []Range) {
+// findGarbage also returns the collected operations of u. otherCollected has those in the rest of its document.
+func (u Update) findGarbage(otherCollected []Range) (garbage Garbage, collected []Range) {
 	deletions := u.Deletions
 	for it := range u.listHeaders {
 		deletions = skipRangesBefore(deletions, it.ID)
@@ -41,7 +42,7 @@ func (u Update) findGarbage() (garbage Garbage, collected []Range) {
 			garbage.Deleted = appendIntersection(garbage.Deleted, deletions, it.Range)
 		}
 	}
-	dependents := u.findDependents(slices.Concat(collected, garbage.Orphaned))
+	dependents := u.findDependents(slices.Concat(otherCollected, collected, garbage.Orphaned))
 	garbage.Orphaned = mergeRanges(append(garbage.Orphaned, dependents...))
 	return garbage, collected
 }

@@ -34,17 +34,19 @@ func (r Range) End() uint64 { return r.Clock + r.Length }
 
 func (r Range) endID() ID { return ID{r.Client, r.End()} }
 
-// Run holds the validated, encoded items of a Range. It is immutable.
+// Run holds the validated, encoded items of a Range. Its items never change.
 type Run struct {
 	Range
 	itemCount uint64
 	data      []byte
+	// references, unless nil, has the parents and origins of the items. See canReferTo.
+	references *idFilter
 }
 
 // NewCollectedRun returns a run of operations that have no content and belong to no shared type.
 func NewCollectedRun(operations Range) Run {
 	collected := item{Range: operations, kind: kindCollected}
-	return Run{operations, 1, collected.appendTo(nil)}
+	return Run{Range: operations, itemCount: 1, data: collected.appendTo(nil)}
 }
 
 // NewPlaceholderRun returns one operation that is not deleted, and yet adds no element to the root
@@ -55,7 +57,7 @@ func NewPlaceholderRun(id ID, rootName string) Run {
 		parent:  lib0.AppendBytes([]byte{parentIsRoot}, rootName),
 		content: lib0.AppendBytes(lib0.AppendBytes(nil, ""), "true"),
 	}
-	return Run{Range{id, 1}, 1, placeholder.appendTo(nil)}
+	return Run{Range: Range{id, 1}, itemCount: 1, data: placeholder.appendTo(nil)}
 }
 
 // Size returns the encoded size in bytes.

@@ -82,7 +82,7 @@ func TestDecodeLimitsDepthOfJSON(t *testing.T) {
 
 func TestStoredJSONAboveDepthLimitStaysIntact(t *testing.T) {
 	data := "\x05\x01\x01t" + nestJSON(2*lib0.MaxDepth, "") + "\x84\x05\x00\x04text"
-	stored := Update{Runs: []Run{{Range{ID{5, 0}, 5}, 2, []byte(data)}}}
+	stored := Update{Runs: []Run{{Range: Range{ID{5, 0}, 5}, itemCount: 2, data: []byte(data)}}}
 	assert.Equal(t, stored, stored.Compact(false))
 }
 
