@@ -136,11 +136,10 @@ func (c *clusterState) describeMember(p *peer) diagnosis.Node {
 		IsDegraded: p.hasState(protocol.MemberDegraded), IsDraining: p.hasState(protocol.MemberDraining),
 		Liveness: p.Liveness, IsUnresponsive: !p.isAlive(), HasExited: p.exit.isRefused && !c.evidence.IsAwaited(p.Incarnation),
 		Links: p.links, HasRecentLoss: p.hasRecentLoss, WorkDelay: p.workDelay, CPUPermille: p.cpuPermille,
-		HasRooms: p.host.RoomCount > 0, Unreachable: p.host.UnreachableStores,
+		HasRooms: p.host.RoomCount > 0, Unreachable: p.host.UnreachableStores, Lagging: c.listMemberIDs(p.laggingPeers),
 	}
 	if p.Role == protocol.RoleGateway {
 		node.Unreachable = c.listMemberIDs(p.gateway.UnreachableHosts)
-		node.Lagging = c.listMemberIDs(p.laggingHosts)
 	}
 	return node
 }

@@ -33,7 +33,7 @@ type peer struct {
 	store           protocol.StoreReport
 	diskHistory     protocol.DiskHistory
 	unrunnableRooms []protocol.RoomSchema
-	laggingHosts    []protocol.Incarnation
+	laggingPeers    []protocol.Incarnation
 	links           protocol.LinkHealth
 	cpuPermille     uint32
 	workDelay       time.Duration

@@ -155,12 +155,12 @@ func (c *clusterState) describeForeign(p *peer) string {
 func (s *session) recordReport(report *protocol.Report) {
 	s.peer.links, s.peer.workDelay, s.peer.unrunnableRooms = report.Links, report.WorkDelay, report.UnrunnableRooms
 	s.peer.isUnready, s.peer.diskHistory, s.peer.hasRecentLoss = report.IsUnready, report.DiskHistory, report.HasRecentLoss
+	s.peer.laggingPeers = report.LaggingPeers
 	switch {
 	case report.Host != nil:
 		s.peer.host, s.peer.cpuPermille = *report.Host, report.Host.CPUPermille
 	case report.Gateway != nil:
 		s.peer.gateway = *report.Gateway
-		s.peer.laggingHosts = report.LaggingHosts
 	case report.Store != nil:
 		s.peer.store, s.peer.cpuPermille = *report.Store, report.StoreCPUPermille
 	}

@@ -99,7 +99,7 @@ func (g *Gateway) sumStatistics() (sum workerStatistics) {
 
 func (g *Gateway) buildReport() protocol.Report {
 	sum := g.sumStatistics()
-	return protocol.Report{LaggingHosts: sum.hosts.lagging, Gateway: &protocol.GatewayReport{
+	return protocol.Report{LaggingPeers: sum.hosts.lagging, Gateway: &protocol.GatewayReport{
 		SocketCount: uint64(sum.socketCount), RoomCount: uint64(sum.roomCount), UnreachableHosts: sum.hosts.unreachable,
 	}}
 }

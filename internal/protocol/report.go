@@ -26,8 +26,8 @@ type Report struct {
 	HasRecentLoss bool
 	// StoreCPUPermille is like [HostReport.CPUPermille].
 	StoreCPUPermille uint32
-	// LaggingHosts lists the hosts whose latest [Confirmation] has grown old at a gateway.
-	LaggingHosts []Incarnation
+	// LaggingPeers lists the hosts of a gateway, or the stores of a host, whose links deliver late or not at all.
+	LaggingPeers []Incarnation
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -48,7 +48,7 @@ func (m *Report) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.StoreCPUPermille)
 	}
 	if c.HasMore() {
-		wire.ListFunc(c, &m.LaggingHosts, wire.Fixed64)
+		wire.ListFunc(c, &m.LaggingPeers, wire.Fixed64)
 	}
 }
 

@@ -51,7 +51,7 @@ type Node struct {
 	HasRecentLoss, HasRooms bool
 	// Unreachable has the stores that a host needs and does not hear, or such hosts of a gateway.
 	Unreachable []protocol.NodeID
-	// Lagging has the hosts of [protocol.Report.LaggingHosts].
+	// Lagging has the nodes of [protocol.Report.LaggingPeers].
 	Lagging []protocol.NodeID
 }
 
@@ -251,7 +251,7 @@ func (d *Diagnosis) findCutOffHosts(live liveNodes) {
 	}
 	for _, store := range live.byRole[protocol.RoleStore] {
 		hosts := hostsByMissedStore[store.ID]
-		if d.impairedNodes[store.ID] || 2*len(hosts) > d.liveHostCount { // A saturated store stalls the links of random hosts.
+		if d.impairedNodes[store.ID] || d.StalledNodes[store.ID] || 2*len(hosts) > d.liveHostCount { // A saturated store stalls the links of random hosts.
 			continue
 		}
 		for _, host := range hosts {

@@ -1,17 +1,12 @@
 package diagnosis
 
 import (
-	"slices"
-
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
-	// A host is behind if gateways on minWitnessMachines machines wait for it, or half of all gateways. A majority
-	// is not needed: loss stalls only some connections at a time, and each of those closes its sockets.
-	minWitnessMachines = 3
 	// lateHeartbeatAge is the heartbeat age from which a node shows a sign of a fault.
 	lateHeartbeatAge = 2*membership.HeartbeatInterval + TickInterval
 	// From maxHandoverDelay on, a takeover is faster than a planned move, which needs several round trips through the host's queue.
@@ -33,20 +28,13 @@ func (d *Diagnosis) findImpairedNodes(nodes []Node, typical protocol.LinkQuality
 // 60% of the bandwidth that it needs. Its heartbeats still arrive, but within a second, some gateways have had no confirmation
 // for 700 ms. A host without any sign of its own needs more witnesses, because the fault may be on their side.
 func (d *Diagnosis) findStalledHosts(live liveNodes) {
-	gateways := live.byRole[protocol.RoleGateway]
-	witnesses, behind := d.findWitnesses(gateways), map[protocol.NodeID]bool{}
-	isMajority := func(id protocol.NodeID) bool { return 2*len(witnesses[id]) >= len(gateways) }
-	for id := range witnesses {
-		if isMajority(id) || countMachines(witnesses[id]) >= minWitnessMachines {
-			behind[id] = true
-		}
-	}
-	if len(behind) == 0 || d.IsOverloaded || d.hasCommonCause(behind) {
+	lag := d.collectLagReports(live.byRole[protocol.RoleGateway], protocol.RoleHost)
+	behind := lag.findNodesBehind()
+	if d.IsOverloaded || d.hasCommonCause(behind) {
 		return
 	}
-	widespreadCount := max(minWitnessMachines, countMachines(gateways)/4)
 	for id := range behind {
-		if d.impairedNodes[id] || isMajority(id) && len(witnesses[id]) > 1 || countMachines(witnesses[id]) >= widespreadCount {
+		if d.impairedNodes[id] || lag.isConclusive(id) {
 			d.StalledNodes[id] = true
 		}
 	}
@@ -65,40 +53,31 @@ func (d *Diagnosis) recordSaturation(node *Node) {
 	}
 }
 
-// findStalledStores finds the impaired stores for which a healthy host waits. One witness suffices, because moving a leadership costs little.
+// findStalledStores finds the stores whose leaderships must move now. For an impaired store, one healthy
+// host that cannot reach it suffices, because moving a leadership costs little.
 func (d *Diagnosis) findStalledStores(live liveNodes) {
+	if d.IsOverloaded {
+		return
+	}
+	recordStall := func(store protocol.NodeID) {
+		d.StalledNodes[store] = true
+		d.SlowNodes[store] = "hosts wait for it much longer than for other stores"
+	}
 	for _, host := range live.byRole[protocol.RoleHost] {
 		for _, store := range host.Unreachable {
-			if d.impairedNodes[store] && !d.impairedNodes[host.ID] && !d.IsOverloaded {
-				d.StalledNodes[store] = true
-				d.SlowNodes[store] = "hosts wait for it much longer than for other stores"
+			if d.impairedNodes[store] && !d.impairedNodes[host.ID] {
+				recordStall(store)
 			}
 		}
 	}
-}
-
-// findWitnesses returns the gateways that wait for each host. It omits a gateway that
-// is impaired itself or waits for most hosts, such as one whose machine is starved of CPU.
-func (d *Diagnosis) findWitnesses(gateways []*Node) map[protocol.NodeID][]*Node {
-	witnesses := map[protocol.NodeID][]*Node{}
-	for _, gateway := range gateways {
-		if d.impairedNodes[gateway.ID] || 2*len(gateway.Lagging) > d.memberCounts[protocol.RoleHost] {
-			continue
-		}
-		for _, id := range gateway.Lagging {
-			witnesses[id] = append(witnesses[id], gateway)
+	lag := d.collectLagReports(live.byRole[protocol.RoleHost], protocol.RoleStore)
+	if behind := lag.findNodesBehind(); len(behind) <= getDegradedLimit(d.memberCounts[protocol.RoleStore]) {
+		for store := range behind {
+			if lag.isConclusive(store) {
+				recordStall(store)
+			}
 		}
 	}
-	return witnesses
-}
-
-func countMachines(nodes []*Node) int {
-	machines := make([]string, len(nodes))
-	for index, node := range nodes {
-		machines[index] = node.Machine
-	}
-	slices.Sort(machines)
-	return len(slices.Compact(machines))
 }
 
 // canReplaceStalledHosts reports whether the other hosts have the capacity for their rooms.

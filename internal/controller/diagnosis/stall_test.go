@@ -11,11 +11,11 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func reportLag(gateways, hosts []Node) {
-	for index := range gateways {
-		gateways[index].Lagging = nil
-		for _, host := range hosts {
-			gateways[index].Lagging = append(gateways[index].Lagging, host.ID)
+func reportLag(clients, servers []Node) {
+	for index := range clients {
+		clients[index].Lagging = nil
+		for _, server := range servers {
+			clients[index].Lagging = append(clients[index].Lagging, server.ID)
 		}
 	}
 }
@@ -53,6 +53,8 @@ func TestStallNeedsHealthyWitnesses(t *testing.T) {
 			f.stallHosts(f.hosts[:1])
 			f.gateways[1].Machine = f.gateways[0].Machine
 		}, nil},
+		"slow host links of a store": {func(f fleet) { reportLag(f.hosts[:10], f.stores[:1]) }, []protocol.NodeID{"store-0"}},
+		"overloaded stores":          {func(f fleet) { reportLag(f.hosts, f.stores[:14]) }, nil},
 		"saturated store": {func(f fleet) {
 			setLoss(&f.stores[0], minLostCount)
 			f.hosts[0].Unreachable = []protocol.NodeID{"store-0", "store-1"}

@@ -17,7 +17,7 @@ func (c *controllerLink) countSkippableTicks() int {
 	switch {
 	case self == nil || a.activeController == nil || a.unansweredTicks > 1:
 	case a.view.hasSystemReplica(self.ID):
-	case c == a.activeController && (a.report.Gateway == nil || len(a.report.Gateway.UnreachableHosts)+len(a.report.LaggingHosts) > 0):
+	case c == a.activeController && (a.report.Gateway == nil || len(a.report.Gateway.UnreachableHosts)+len(a.report.LaggingPeers) > 0):
 	default:
 		return min(len(a.view.Members)/membersPerSkippedTick, maxSkippedTicks)
 	}

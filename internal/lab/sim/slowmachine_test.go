@@ -75,33 +75,39 @@ func TestLargeRepliesSurviveTheEvictionOfASlowHost(t *testing.T) {
 	assert.Equal(t, []protocol.NodeID{"host-1"}, c.listEvictedNodes(before))
 }
 
-// The host's links to stores and controllers stay fast, so it shows no sign of its own.
-func TestHostWithSlowGatewayLinksIsReplacedInTime(t *testing.T) {
+// Only the links to the node's clients are slow, so its heartbeats and its other links show no fault.
+func TestNodeWithSlowClientLinksIsReplacedInTime(t *testing.T) {
 	t.Parallel()
-	for _, bytesPerSecond := range []int{3 << 10, 10 << 10, 25 << 10} {
-		for _, direction := range []string{"inbound", "outbound", "both"} {
-			t.Run(fmt.Sprintf("%s %d", direction, bytesPerSecond), func(t *testing.T) {
-				t.Parallel()
-				c := startCountedCluster(t, shape{storeCount: 6, shardCount: 6, hostCount: 4, gatewayCount: 3, hasNoDiskFaults: true})
-				c.world.Network.Tap = nil
-				generator := c.startLoad("", `{duration: 6s, classes: [{rooms: 40, sockets: 4, edit_rate: 800, edit_size: 1KiB, subprotocol_share: 0.5}]}`)
-				require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
-				generator.BeginLoad(0)
-				c.world.RunFor(time.Second)
-				before := c.cluster.status.Nodes
-				for _, gateway := range c.cluster.listMachines(protocol.RoleGateway) {
-					if direction != "outbound" {
-						c.world.Network.SetRouteBandwidth(gateway.name, "host-1", simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
-					}
-					if direction != "inbound" {
-						c.world.Network.SetRouteBandwidth("host-1", gateway.name, simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
-					}
-				}
-				c.requireNoCloseOrSlowEdit(t, generator)
-				assert.Subset(t, []protocol.NodeID{"host-1"}, c.listEvictedNodes(before))
-			})
+	for name, clientRole := range map[string]protocol.Role{"host-1": protocol.RoleGateway, "store-1": protocol.RoleHost} {
+		for _, bytesPerSecond := range []int{3 << 10, 25 << 10} {
+			for _, direction := range []string{"inbound", "outbound", "both"} {
+				t.Run(fmt.Sprintf("%s %s %d", name, direction, bytesPerSecond), func(t *testing.T) {
+					t.Parallel()
+					requireNoCloseOnSlowLinks(t, name, clientRole, direction, simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+				})
+			}
 		}
 	}
+}
+
+func requireNoCloseOnSlowLinks(t *testing.T, name string, clientRole protocol.Role, direction string, bandwidth simenv.Bandwidth) {
+	c := startCountedCluster(t, shape{storeCount: 6, shardCount: 12, hostCount: 4, gatewayCount: 3, hasNoDiskFaults: true})
+	c.world.Network.Tap = nil
+	generator := c.startLoad("", `{duration: 6s, classes: [{rooms: 40, sockets: 4, edit_rate: 800, edit_size: 1KiB, subprotocol_share: 0.5}]}`)
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
+	c.world.RunFor(time.Second)
+	before := c.cluster.status.Nodes
+	for _, client := range c.cluster.listMachines(clientRole) {
+		if direction != "outbound" {
+			c.world.Network.SetRouteBandwidth(client.name, name, bandwidth)
+		}
+		if direction != "inbound" {
+			c.world.Network.SetRouteBandwidth(name, client.name, bandwidth)
+		}
+	}
+	c.requireNoCloseOrSlowEdit(t, generator)
+	assert.Subset(t, []protocol.NodeID{protocol.NodeID(name)}, c.listEvictedNodes(before))
 }
 
 func TestOneShortPauseMovesNothing(t *testing.T) {
@@ -209,4 +215,34 @@ func (c *countedCluster) requireNoCloseOrSlowEdit(t *testing.T, generator *loadg
 	assert.Empty(t, result.Closes)
 	assert.Zero(t, result.FailedDialCount)
 	assert.LessOrEqual(t, result.Edits.GetQuantile(1), 1500*time.Millisecond)
+}
+
+// A starved gateway is late for random hosts. A host that pauses briefly meanwhile has a sign of its own, but no witness.
+func TestStarvedGatewaysEvictNoHost(t *testing.T) {
+	t.Parallel()
+	const starvedCount = 4
+	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 3, hostCount: 12, hostMachineCount: 6, gatewayCount: 12, hasNoDiskFaults: true})
+	c.world.Network.Tap = nil
+	generator := c.startFleetLoad(t, 10*time.Second)
+	c.world.RunFor(time.Second)
+	before := c.cluster.status.Nodes
+	for _, gateway := range c.cluster.listMachines(protocol.RoleGateway)[:starvedCount] {
+		throttleCPU(gateway)
+		for _, other := range c.cluster.machines {
+			c.world.Network.SetLoss(other.name, gateway.name, 0.25)
+		}
+	}
+	hosts := c.cluster.listMachines(protocol.RoleHost)
+	env.Repeat(c.cluster.operator.Loop, 100*time.Millisecond, func() {
+		host := chooseRandom(c.random, hosts...)
+		if host.pausedSince == 0 || c.world.Now().Sub(host.pausedSince) > 3*time.Second {
+			host.pausedSince = c.world.Now()
+			host.process.Pause()
+			c.world.AfterFunc(180*time.Millisecond, host.process.Resume)
+		}
+	})
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+	for _, host := range hosts {
+		assert.NotContains(t, c.listEvictedNodes(before), protocol.NodeID(host.name))
+	}
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// laggingStoreThreshold leaves time for a relay before it, and for a change of leader within the handoff deadline after it.
+const laggingStoreThreshold = 400 * time.Millisecond
+
 type connectionKey struct {
 	store protocol.NodeID
 	class protocol.LinkClass
@@ -29,6 +32,9 @@ type connection struct {
 	replyWait *replyWait
 	// One query at a time is unanswered, so a slow store gets fewer.
 	isQueryDeferred, isQueryUnanswered bool
+	// queryWait is how long the current query has been unanswered on an established link, counted like replyWait.
+	// previousQueryWait is that of the query whose answer it followed at once.
+	queryWait, previousQueryWait time.Duration
 }
 
 // replyWait is how long a store has sent no message while it was queried. Each query adds
@@ -60,6 +66,18 @@ func (c *Client) listConnections() []*connection {
 	})
 }
 
+// ListLaggingStores returns the stores whose links hold two consecutive leader queries for too long, even if they deliver other messages.
+// A store answers a query without its disk or its followers, so slow commits do not count.
+func (c *Client) ListLaggingStores() (stores []protocol.Incarnation) {
+	for _, conn := range c.connections {
+		if conn.previousQueryWait+conn.queryWait >= laggingStoreThreshold {
+			stores = append(stores, conn.link.Peer().Incarnation)
+		}
+	}
+	slices.Sort(stores)
+	return stores
+}
+
 func (c *connection) sendRequest(request *Request) {
 	if c.unsentIDs.Len() > 0 || c.link.IsCongested() {
 		c.unsentIDs.PushBack(request.message.ID)
@@ -85,8 +103,20 @@ func (c *connection) queryLeader(id protocol.ShardID) {
 
 func (c *connection) extendReplyWait() {
 	now := c.client.loop.Now()
-	c.replyWait.duration += min(now.Sub(c.replyWait.lastQueryTime), queryInterval)
+	elapsed := min(now.Sub(c.replyWait.lastQueryTime), queryInterval)
+	c.replyWait.duration += elapsed
+	if c.isQueryUnanswered && c.link.IsEstablished() {
+		c.queryWait += elapsed
+	}
 	c.replyWait.lastQueryTime = now
+}
+
+func (c *connection) restartQueryWait() {
+	c.previousQueryWait = 0
+	if c.isQueryUnanswered {
+		c.previousQueryWait = c.queryWait
+	}
+	c.queryWait = 0
 }
 
 func (c *connection) sendQuery() {
@@ -119,6 +149,7 @@ func (c *connection) OnMessage(_ *link.Link, message protocol.Message) {
 	case *protocol.LeaderReport:
 		c.isQueryUnanswered = false
 		c.sendQuery()
+		c.restartQueryWait()
 		for _, report := range message.Leaders {
 			if s := c.client.shards[report.Shard]; s != nil {
 				s.handleReport(c.store, report)

@@ -1,0 +1,64 @@
+package diagnosis
+
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// minWitnessMachines is the number of machines whose nodes must wait for a node, unless half of all its clients do.
+// A majority is not needed: loss stalls only some connections at a time, and each of those closes its sockets.
+const minWitnessMachines = 3
+
+// lagReports says which clients wait for which servers: gateways for hosts, or hosts for stores.
+//
+// Its invariant is that no witness shows a fault of its own. For example, a hypervisor starves four gateway
+// machines of CPU. Their gateways are late for random hosts, but they are impaired, so no host is behind.
+type lagReports struct {
+	clients   []*Node
+	witnesses map[protocol.NodeID][]*Node // by server
+}
+
+// collectLagReports omits a client that is impaired, or that waits for most nodes of serverRole.
+func (d *Diagnosis) collectLagReports(clients []*Node, serverRole protocol.Role) lagReports {
+	reports := lagReports{clients: clients, witnesses: map[protocol.NodeID][]*Node{}}
+	for _, client := range clients {
+		if d.impairedNodes[client.ID] || 2*len(client.Lagging) > d.memberCounts[serverRole] {
+			continue
+		}
+		for _, server := range client.Lagging {
+			reports.witnesses[server] = append(reports.witnesses[server], client)
+		}
+	}
+	return reports
+}
+
+// findNodesBehind returns the servers with enough witnesses to confirm a sign of a fault.
+func (r lagReports) findNodesBehind() map[protocol.NodeID]bool {
+	behind := map[protocol.NodeID]bool{}
+	for server, witnesses := range r.witnesses {
+		if r.hasMajority(server) || countMachines(witnesses) >= minWitnessMachines {
+			behind[server] = true
+		}
+	}
+	return behind
+}
+
+// isConclusive reports whether server has so many witnesses that it needs no sign of its own.
+func (r lagReports) isConclusive(server protocol.NodeID) bool {
+	witnesses := r.witnesses[server]
+	return len(witnesses) > 1 && r.hasMajority(server) || countMachines(witnesses) >= max(minWitnessMachines, countMachines(r.clients)/4)
+}
+
+func (r lagReports) hasMajority(server protocol.NodeID) bool {
+	return 2*len(r.witnesses[server]) >= len(r.clients)
+}
+
+func countMachines(nodes []*Node) int {
+	machines := make([]string, len(nodes))
+	for index, node := range nodes {
+		machines[index] = node.Machine
+	}
+	slices.Sort(machines)
+	return len(slices.Compact(machines))
+}
