@@ -14,7 +14,7 @@ const (
 	minHandoffLimit = protocol.HandoffDeadline / 2
 	// closeDuration is what a loop that gets half of a core needs to close one socket. See journal/handoff-deadline.md.
 	closeDuration = 40 * time.Microsecond
-	// A loop in which nearly all sockets wait has probably been cut off, together with its whole machine. The other
+	// A loop in which most sockets wait has probably been cut off, together with its machine or zone. The other
 	// processes there then test paths and close sockets too, which adds contentionDuration per socket, up to maxContention.
 	contentionDuration = 150 * time.Microsecond
 	maxContention      = 300 * time.Millisecond
@@ -38,7 +38,7 @@ type closeSlack struct {
 func (c *closeSlack) recordWaitingSockets(socketCount, totalCount int, now env.Instant) {
 	if now >= c.holdEnd || socketCount > c.socketCount {
 		c.socketCount = socketCount
-		c.isCutOff = 4*socketCount > 3*totalCount
+		c.isCutOff = 2*socketCount > totalCount
 	}
 }
 
