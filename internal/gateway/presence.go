@@ -3,7 +3,7 @@ package gateway
 import (
 	"math"
 
-	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -33,10 +33,10 @@ func (st *stream) setPresence(value protocol.PresenceValue) {
 	}
 }
 
-// requestPresenceRound lets new values wait for the room's next round while CPUs are scarce, unless its last one is old.
+// requestPresenceRound lets new values wait for the room's next round while CPUs or the network are scarce, unless its last one is old.
 func (st *stream) requestPresenceRound() {
 	st.presence.needsRound = true
-	if loop := st.worker.loop; loop.Now().Sub(st.presence.lastRoundTime) >= env.ScaleByPressure(loop, protocol.MaxPresenceDelay) {
+	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= flow.GetPresenceInterval(w.loop, w.delayEstimator.LinkQueueDelay) {
 		st.startRound()
 	} else {
 		st.startTicking()

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/host/presence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -163,7 +163,7 @@ func (s *stream) sendPresence(values []protocol.PresenceValue) {
 		s.link.SendLazily(message) // the gateway only stores it
 	} else {
 		h := s.room.host
-		s.link.SendCoalesced(message, max(h.config.PresenceDelay, env.ScaleByPressure(h.loop, protocol.MaxPresenceDelay)))
+		s.link.SendCoalesced(message, max(h.config.PresenceDelay, flow.GetPresenceInterval(h.loop, s.link.GetQueueDelay())))
 	}
 	message.Values = nil
 }

@@ -1,0 +1,25 @@
+package flow
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// A queueing delay of up to toleratedQueueDelay is jitter. Any excess lengthens the interval queueDelayFactor times as much.
+	toleratedQueueDelay = 5 * time.Millisecond
+	queueDelayFactor    = 10
+	// MaxPresenceInterval is about the interval of a link's keepalives, whose packets presence then shares.
+	MaxPresenceInterval = 400 * time.Millisecond
+)
+
+// GetPresenceInterval returns how long after a write the next one must wait, if only presence needs it.
+//
+// Presence is most of a cluster's packets, and a newer value replaces an older one. It therefore yields
+// to edits when loop lacks CPU time, or when its links have queueDelay. See journal/presence-delay.md.
+func GetPresenceInterval(loop env.Loop, queueDelay time.Duration) time.Duration {
+	congestionInterval := min(queueDelayFactor*(queueDelay-toleratedQueueDelay), MaxPresenceInterval)
+	return max(env.ScaleByPressure(loop, protocol.MaxPresenceDelay), congestionInterval)
+}
