@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -146,7 +145,7 @@ func (c *httpConn) closeWithError(status int, message string) {
 	exposeToPage(header)
 	switch status {
 	case http.StatusServiceUnavailable:
-		header.Set("Retry-After", strconv.Itoa(1+c.worker.loop.Rand().IntN(int(retrySpread/time.Second))))
+		header.Set("Retry-After", strconv.Itoa(c.drawRetrySeconds()))
 	case http.StatusUpgradeRequired:
 		header.Set("Sec-WebSocket-Version", websocket.Version)
 	}

@@ -43,6 +43,16 @@ func (c *httpConn) queueJoin() {
 	st.admitJoins(c.queuedAt)
 }
 
+// drawRetrySeconds returns the Retry-After of a refusal. A join that has waited in the queue may return sooner: the wait
+// already limits its rate, and a further delay would only leave it without a socket after the queue has emptied.
+func (c *httpConn) drawRetrySeconds() int {
+	loop, spread := c.worker.loop, retrySpread
+	if c.queuedAt != 0 {
+		spread = max(time.Second, spread-loop.Now().Sub(c.queuedAt))
+	}
+	return 1 + loop.Rand().IntN(int(spread/time.Second))
+}
+
 // takeToken runs limiter on the clock of loop.
 func takeToken(limiter *rate.Limiter, loop env.Loop) bool {
 	return limiter.AllowN(time.Unix(0, int64(loop.Now())), 1)
