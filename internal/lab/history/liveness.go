@@ -48,7 +48,15 @@ func (r *Room) measureSilence(missing omission, end *Record) time.Duration {
 		downtime := gatewayDowntime.sumOverlap(start, end.Time) + s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end.Time)
 		silence = max(silence, end.Time-start-downtime)
 	}
-	return silence - end.RecorderStall
+	return silence - getFinalStall(s, end)
+}
+
+// getFinalStall returns how long the recorder could not read s before end, which has KindEnd.
+func getFinalStall(s *socket, end *Record) time.Duration {
+	if stall, isListed := end.SocketStalls[s.number]; isListed {
+		return stall
+	}
+	return end.RecorderStall
 }
 
 func (r *Room) observeEnd(record *Record) {
@@ -58,7 +66,9 @@ func (r *Room) observeEnd(record *Record) {
 		r.reportViolation(Delivery, missing.rule,
 			fmt.Sprintf("socket %d is open and lacks %s after %v of silence", missing.receiver.number, missing.frame, silence.Round(time.Millisecond)),
 			&missing.receiver.last, missing.cause, record)
-		r.checkPause(missing.receiver, record)
+		socketEnd := *record
+		socketEnd.RecorderStall = getFinalStall(missing.receiver, record)
+		r.checkPause(missing.receiver, &socketEnd)
 	}
 }
 

@@ -47,6 +47,8 @@ type client struct {
 	sessionStart time.Duration
 	// stallTotal is the reading of the loop's stallMeter at the latest frame with a version.
 	stallTotal time.Duration
+	// checkedStallTotal is stallTotal at the latest such frame that the checker has seen. The room's mutex guards it.
+	checkedStallTotal time.Duration
 
 	// connectionTimer is the join timeout or the backoff, and behaviorTimer ends a
 	// session or toggles a slow reader.

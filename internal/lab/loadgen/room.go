@@ -79,6 +79,9 @@ func (r *room) trackObservations(w *worker, observations []observation) (isRunni
 	for index := range observations {
 		o := &observations[index]
 		o.client.checkedSocketNumber = o.record.Socket
+		if o.record.HasVersion() {
+			o.client.checkedStallTotal += o.record.RecorderStall
+		}
 		o.timing = r.trackRecord(o.client, &o.record, r.checkRecord(w, &o.record))
 		if o.knownCount > 0 {
 			r.checker.ObserveKnownUpdates(&o.record, o.knownCount)
@@ -180,12 +183,25 @@ func (r *room) getLastRecordTime() time.Duration {
 	return max(r.lastRecordTime, r.lastPathEventTime)
 }
 
+// buildEndRecord has the stall of each socket that waits for a frame. One iteration
+// of an overloaded loop can take many seconds, in which it reads its sockets at different times.
+func (r *room) buildEndRecord(now time.Duration) *history.Record {
+	getStall := func(c *client) time.Duration { return c.worker.stalls.getTotalFromAnyLoop(now) - c.checkedStallTotal }
+	end := &history.Record{Time: now, Kind: history.KindEnd, RecorderStall: getStall(r.clients[0]), SocketStalls: map[int]time.Duration{}}
+	for _, c := range r.clients {
+		if _, isWaiting := r.checker.FindDueTime(c.checkedSocketNumber); isWaiting {
+			end.SocketStalls[c.checkedSocketNumber] = getStall(c)
+		}
+	}
+	return end
+}
+
 // finishHistory ends the room's history, and adds its verdicts and remaining edits to the result of w.
 func (r *room) finishHistory(w *worker) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := w.getTime()
-	r.checkRecord(w, &history.Record{Time: now, Kind: history.KindEnd, RecorderStall: w.stalls.getTotal(now) - r.clients[0].stallTotal})
+	r.checkRecord(w, r.buildEndRecord(now))
 	r.isFinished = true
 	for _, c := range r.clients {
 		r.beginOutage(c) // whatever it lacks now is undelivered

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"sync"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -15,7 +16,9 @@ const (
 // of a timer. The loop read no socket promptly in that time, so the checker must
 // not attribute it to the cluster. Latencies are not corrected.
 type stallMeter struct {
-	timer                env.Timer
+	timer env.Timer
+	// mutex guards writes to the fields below, and reads from other loops.
+	mutex                sync.Mutex
 	total, nextProbeTime time.Duration
 }
 
@@ -23,8 +26,17 @@ func (m *stallMeter) startProbing(loop env.Loop, getTime func() time.Duration) {
 	m.nextProbeTime = getTime() + stallProbeInterval
 	m.timer = env.Repeat(loop, stallProbeInterval, func() {
 		now := getTime()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
 		m.total, m.nextProbeTime = m.getTotal(now), now+stallProbeInterval
 	})
+}
+
+// getTotalFromAnyLoop is getTotal for a caller on another loop.
+func (m *stallMeter) getTotalFromAnyLoop(now time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getTotal(now)
 }
 
 // getTotal returns the sum of the stalls up to now, the current one included.
