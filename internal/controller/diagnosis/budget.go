@@ -26,6 +26,9 @@ type removalBudget struct {
 	// evictionTimes has the values of clock at the evictions of the last budgetRefillInterval.
 	evictionTimes []time.Duration
 	clock         time.Duration
+	// Until shortageEnd, too few hosts are in service, and of those that respond, only the ones on shortageMachine may leave.
+	shortageEnd     time.Duration
+	shortageMachine string
 }
 
 // refillBudget accounts for elapsed, in a cluster that now has hostCount hosts on machineCount machines.
@@ -44,12 +47,31 @@ func (b *removalBudget) chargeHost() { b.used = min(b.used+1, b.capacity+b.machi
 // recordEviction accounts for the takeovers and handshakes of an eviction, whether or not its host was still in service.
 func (b *removalBudget) recordEviction() { b.evictionTimes = append(b.evictionTimes, b.clock) }
 
+// hasSpareMachine reports whether another machine can leave service while degradedCount hosts are out of it.
+func (b *removalBudget) hasSpareMachine(degradedCount int) bool {
+	return degradedCount == 0 || float64(degradedCount)+b.machineSize <= float64(getDegradedLimit(b.hostCount))
+}
+
+// recordShortage notes an eviction on machine although none was spare. The remaining machines are then
+// nearly full, so their stalls say more about the load than about them, and each takeover would cause the next.
+func (b *removalBudget) recordShortage(machine string) {
+	if !b.hasShortage() {
+		b.shortageEnd = b.clock + budgetRefillInterval
+		b.shortageMachine = machine
+	}
+}
+
+func (b *removalBudget) hasShortage() bool { return b.clock < b.shortageEnd }
+
 func (b *removalBudget) isOverdrawn() bool { return b.used > b.capacity }
 
 // allowsDegradation leaves half of the bucket to evictions, because a host that is merely slow closes no socket.
-func (b *removalBudget) allowsDegradation() bool { return b.used <= b.capacity/2 }
+func (b *removalBudget) allowsDegradation() bool { return b.used <= b.capacity/2 && !b.hasShortage() }
 
-func (b *removalBudget) allowsStallEviction() bool {
+func (b *removalBudget) allowsStallEviction(machine string) bool {
+	if b.hasShortage() && machine != b.shortageMachine {
+		return false
+	}
 	return !b.isOverdrawn() && b.allowsEvictionDuringOverload()
 }
 

@@ -20,13 +20,13 @@ func TestBudgetRefusesWeakerReasonsFirst(t *testing.T) {
 	}
 	assert.Equal(t, 1, evictWhile(budget.allowsPacedEviction))
 	assert.Equal(t, minIndependentFaults*machineSize/2+1, evictWhile(budget.allowsDegradation))
-	assert.Equal(t, minIndependentFaults*machineSize+1, evictWhile(budget.allowsStallEviction))
+	assert.Equal(t, minIndependentFaults*machineSize+1, evictWhile(func() bool { return budget.allowsStallEviction("a") }))
 	assert.Equal(t, hostCount/3, evictWhile(budget.allowsEvictionDuringOverload))
 
 	budget.refillBudget(WidespreadEvictionInterval, hostCount, hostCount/machineSize)
 	assert.True(t, budget.allowsPacedEviction())
-	assert.False(t, budget.allowsStallEviction())
+	assert.False(t, budget.allowsStallEviction("a"))
 	budget.refillBudget(budgetRefillInterval, hostCount, hostCount/machineSize)
-	assert.True(t, budget.allowsStallEviction())
+	assert.True(t, budget.allowsStallEviction("a"))
 	assert.False(t, budget.allowsDegradation())
 }

@@ -80,6 +80,8 @@ type Diagnosis struct {
 	silentHosts   map[protocol.NodeID]bool
 	memberCounts  map[protocol.Role]int
 	liveHostCount int
+	// degradedHosts has the responsive hosts that are out of service.
+	degradedHosts []protocol.NodeID
 	// missedStoreLateness is the highest expected lateness of the stores that CutOffHosts cannot reach.
 	missedStoreLateness time.Duration
 }
@@ -113,6 +115,9 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		if !node.IsUnresponsive {
 			live.byID[node.ID] = node
 			live.byRole[node.Role] = append(live.byRole[node.Role], node)
+		}
+		if node.Role == protocol.RoleHost && node.IsDegraded && !node.IsUnresponsive {
+			d.degradedHosts = append(d.degradedHosts, node.ID)
 		}
 		d.memberCounts[node.Role]++
 		if node.Role == protocol.RoleHost && (node.IsUnresponsive && wasOverloaded || node.Links.Typical.Delay+node.WorkDelay >= CongestionDelay) {

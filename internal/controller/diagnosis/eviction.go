@@ -95,7 +95,7 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	case host.IsDegraded:
 		return host.HasRooms
 	}
-	return t.budget.allowsStallEviction() && t.Latest.canReplaceStalledHosts()
+	return t.budget.allowsStallEviction(host.Machine) && t.Latest.canReplaceStalledHosts()
 }
 
 // hasCutOffLasted lets the other nodes report a failure that is not specific to host. It

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -107,4 +108,39 @@ func TestStallThatFollowsTheRoomsExhaustsTheBudget(t *testing.T) {
 		assert.Equal(t, expectedCount, evictedCount)
 		assert.Positive(t, tracker.GetCondition("host-0").RemainingHoldTime, "the quarantine outlasts the view that still lists the host")
 	}
+}
+
+// A zone has just healed, so its hosts are quarantined, and plain load saturates one machine after another.
+func TestStallsAtTheLimitOfDegradedHostsReturnThoseInsteadOfCascading(t *testing.T) {
+	const hostCount, machineSize, zoneSize = 54, 6, 18
+	f := trackedFleet{fleet: newFleet(hostCount)}
+	for index := range f.hosts {
+		f.hosts[index].Machine = fmt.Sprint("machine-", index/machineSize)
+	}
+	evictHost := func(index int, reason string) {
+		f.RecordEviction(&f.hosts[index], reason)
+		f.hosts[index].Incarnation++
+		f.hosts[index].IsDegraded = true
+	}
+	f.runFor(time.Second)
+	for range 2 { // The relapse lengthens the quarantine beyond the budget's memory.
+		f.runFor(10 * time.Minute)
+		for index := range zoneSize {
+			evictHost(index, ReasonHeartbeatTimeout)
+		}
+	}
+	f.runFor(budgetRefillInterval + time.Second)
+	assert.Len(t, f.degraded, zoneSize)
+
+	var evicted []protocol.NodeID
+	for index := zoneSize; index < hostCount; index++ {
+		f.stallHosts(f.hosts[index:][:1])
+		f.runFor(100 * time.Millisecond)
+		if reason := f.FindEvictionReason(&f.hosts[index], &Observer{HostTimeout: DefaultHostTimeout}); reason != "" {
+			evictHost(index, reason)
+			evicted = append(evicted, f.hosts[index].ID)
+		}
+	}
+	assert.Len(t, evicted, machineSize)
+	assert.Equal(t, evicted, f.degraded)
 }

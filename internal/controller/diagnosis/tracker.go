@@ -26,6 +26,8 @@ const (
 	minHoldTime    = 20 * time.Second
 	maxHoldTime    = 20 * time.Minute
 	holdTimeFactor = 4
+	// minRecoveryTime replaces the hold time when too few hosts are in service.
+	minRecoveryTime = minHoldTime / 4
 	// One bad report cancels badReportWeight good ones, because sparse traffic shows loss only now and then.
 	badReportWeight = 8
 
@@ -190,11 +192,25 @@ func (t *Tracker) RecordEviction(node *Node, reason string) {
 		return
 	}
 	t.budget.recordEviction()
+	if !node.IsDegraded && !t.budget.hasSpareMachine(len(t.Latest.degradedHosts)) {
+		t.budget.recordShortage(node.Machine)
+		t.releaseRecoveredHosts()
+	}
 	t.setDegraded(node, true)
 	h := t.histories[node.ID]
 	h.isQuarantined = true
 	h.evictedIncarnation = node.Incarnation
 	h.reason = reason
+}
+
+// releaseRecoveredHosts ends the hold of the hosts that have been healthy for minRecoveryTime. For example, a zone
+// has healed, and its clients' return saturates the other zones. Swapping one machine for another would add no capacity.
+func (t *Tracker) releaseRecoveredHosts() {
+	for _, id := range t.Latest.degradedHosts {
+		if h := t.histories[id]; h != nil && !h.fault.isSet && h.holdTime-h.remainingHoldTime >= minRecoveryTime {
+			h.remainingHoldTime = 0
+		}
+	}
 }
 
 // isSuspected reports whether the node is degraded as slow, or has had recent bad reports.
