@@ -31,7 +31,14 @@ type addressedMessage struct {
 	IsUnicast bool
 	// IsRepeatedWrite says that an open which wrote to storage has run again.
 	IsRepeatedWrite bool
+	// Sender and FrameNumber identify the frame that the message answers. The reply to a query has the current Number.
+	Sender      string
+	FrameNumber int
+	IsReply     bool
 }
+
+// addressedFrame is an edit, or a query if ReplySize is positive.
+type addressedFrame struct{ Number, ReplySize int }
 
 // addressingHandler sends no snapshot, so a repeated open makes up for no lost message.
 type addressingHandler struct{ roomd.BaseHandler }
@@ -52,8 +59,15 @@ func (addressingHandler) OnOpen(object roomd.Object, socket roomd.Socket, reques
 	return errors.Join(socket.SetAttachment([]byte(name)), socket.Send(roomd.Text(string(must(json.Marshal(answer)))+padding)))
 }
 
-func (addressingHandler) OnFrame(object roomd.Object, _ roomd.Socket, _ roomd.Frame) error {
-	message := addressedMessage{Number: readMessageCount(object) + 1}
+func (addressingHandler) OnFrame(object roomd.Object, sender roomd.Socket, frame roomd.Frame) error {
+	var request addressedFrame
+	must(0, json.Unmarshal(frame.Data, &request))
+	message := addressedMessage{Number: readMessageCount(object), Sender: string(must(sender.GetAttachment())), FrameNumber: request.Number}
+	if request.ReplySize > 0 {
+		message.IsReply = true
+		return sender.Send(roomd.Text(string(must(json.Marshal(message))) + strings.Repeat(" ", request.ReplySize)))
+	}
+	message.Number++
 	var sockets []roomd.Socket
 	for socket, err := range object.ListSockets("") {
 		sockets = append(sockets, must(socket, err))
@@ -72,9 +86,10 @@ type addressedClient struct {
 	*recordingClient
 	name       string
 	hasSession bool
+	frameCount int
 }
 
-func (c addressedClient) decodeMessages(t *testing.T) (messages []addressedMessage) {
+func (c *addressedClient) decodeMessages(t *testing.T) (messages []addressedMessage) {
 	for index, text := range c.messages {
 		if c.hasSession {
 			envelope := must(subprotocol.Decode([]byte(text), false))
@@ -92,9 +107,33 @@ func (c addressedClient) decodeMessages(t *testing.T) (messages []addressedMessa
 	return messages
 }
 
-func (c addressedClient) sendFrame() {
-	if c.closeCode == 0 && len(c.messages) > 1 {
-		c.Send([]byte{byte(subprotocol.KindData)}, false)
+func (c *addressedClient) sendFrame(replySize int) {
+	if c.closeCode != 0 || len(c.messages) < 2 {
+		return
+	}
+	c.frameCount++
+	payload := must(json.Marshal(addressedFrame{c.frameCount, replySize}))
+	if c.hasSession {
+		payload = slices.Insert(payload, 0, byte(subprotocol.KindData))
+	}
+	c.Send(payload, false)
+}
+
+// requireOrderedAnswers checks that each frame has one answer, in order, and that each reply matches the broadcasts before it.
+func (c *addressedClient) requireOrderedAnswers(t *testing.T, messages []addressedMessage) {
+	answerCount, lastNumber := 0, 0
+	for _, message := range messages {
+		if message.Sender == c.name {
+			answerCount++
+			require.Equal(t, answerCount, message.FrameNumber, "an answer to %s", c.name)
+		}
+		if message.IsReply && lastNumber != 0 {
+			require.Equal(t, lastNumber, message.Number, "the reply to frame %d of %s", message.FrameNumber, c.name)
+		}
+		lastNumber = message.Number
+	}
+	if c.closeCode == 0 {
+		require.Equal(t, c.frameCount, answerCount, "the answers to %s", c.name)
 	}
 }
 
@@ -104,7 +143,7 @@ type deliveryRun struct {
 	t       *testing.T
 	random  *rand.Rand
 	hosts   []*simenv.Process
-	clients []addressedClient
+	clients []*addressedClient
 }
 
 func (r *deliveryRun) addHost() {
@@ -115,7 +154,8 @@ func (r *deliveryRun) addHost() {
 func (r *deliveryRun) addClient() {
 	r.gatewayIndex = r.random.IntN(r.cluster.shape.gatewayCount)
 	name, subprotocolName := fmt.Sprint("c", len(r.clients)), chooseRandom(r.random, "", subprotocol.Name)
-	r.clients = append(r.clients, addressedClient{r.dialTarget("/rooms/topic/a?name="+name, subprotocolName), name, subprotocolName != ""})
+	client := r.dialTarget("/rooms/topic/a?name="+name, subprotocolName)
+	r.clients = append(r.clients, &addressedClient{recordingClient: client, name: name, hasSession: subprotocolName != ""})
 }
 
 func (r *deliveryRun) runTraffic(stepCount int) {
@@ -123,7 +163,10 @@ func (r *deliveryRun) runTraffic(stepCount int) {
 		if r.random.IntN(3) == 0 {
 			r.addClient()
 		} else {
-			chooseRandom(r.random, r.clients...).sendFrame()
+			sender := chooseRandom(r.random, r.clients...)
+			for range 1 + r.random.IntN(3) {
+				sender.sendFrame(chooseRandom(r.random, 0, 0, 1, protocol.LargeSendBytes))
+			}
 		}
 		r.world.RunFor(chooseRandom(r.random, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond))
 	}
@@ -158,7 +201,9 @@ func (r *deliveryRun) injectFault() {
 func (r *deliveryRun) requireCompleteDelivery() {
 	broadcasts, received := map[int]addressedMessage{}, map[string][]string{}
 	for _, client := range r.clients {
-		for _, message := range client.decodeMessages(r.t) {
+		messages := client.decodeMessages(r.t)
+		client.requireOrderedAnswers(r.t, messages)
+		for _, message := range slices.DeleteFunc(messages, func(message addressedMessage) bool { return message.IsReply }) {
 			require.False(r.t, message.IsRepeatedWrite, client.name)
 			received[client.name] = append(received[client.name], fmt.Sprint(message.Number, message.IsUnicast))
 			if message.Recipients != nil {
