@@ -271,6 +271,31 @@ Two scenarios failed the promise that sockets stay open beside a slow host, and 
 | 28 | **The eviction of a slow host closed 11 sockets** with `lost output`. They were probably still reading their snapshots from it. | Not fixed |
 | 29 | **Under `flood`, an open socket got no frame for 14.5 s.** The run had 8 CPUs instead of 32, and its generator stalled. | Not diagnosed |
 
+## Review of restarts, dropped output, backups and migrations
+
+A model that had written none of this code read the changes since aa4d36d to restart evidence, repeated opens, replies, transfers, isolated caches,
+backups, full disks, migrations, formats, admission, evictions, deadlines, pacing and elections. Its verdicts are model-labelled. It also wrote the fixes
+below, each with a test that failed first.
+
+| Finding | Outcome |
+|---|---|
+| **After a crash loop, an old disk could have a proof.** Each process that was killed before it had marked its batch put the disk further ahead of its mark. The [model](restart-model.md) writes both in one step. | Fixed in d1b53f4 |
+| A ticket that became a stalled shard's probe left its host's other joins parked. | Fixed in 3ea2c03 |
+| `keys` and `sockets` printed part of a room that was pruned between two snapshots. | Fixed in e52581a |
+| The checker's handoff rule allowed 10 s for an edit from within a handoff, if an older owner's frame followed the epoch message. | Fixed in ab25828 |
+| After a failed `Migrate`, the rest of the turn could run `New` and `OnClose` on partly converted data. Nothing of that committed. | Fixed in 83ef8d8 |
+
+Two random tests came from the review. `TestRandomMigrationFailuresLoseNoEvent` found the last fault, and then passed 10,000 seeds.
+`TestOpenSocketsGetEveryMessageAddressedToThem` passed 200 seeds with queries, and 360 without. It failed 14 of 20 when repeated opens ignored broadcasts,
+and 8 of 40 when commits omitted unacknowledged replies.
+
+| Changed test | Verdict |
+|---|---|
+| The checker's handoff rule | With ab25828, a wait has 10 s only if it began after the epoch message, and no older frame followed that. Every other wait has its former limit. |
+| Restarts beside a lost store now expect a wait | Accepted. They follow the deleted proofs, and still assert that nothing is lost. |
+| Four removed safeguards moved to directed faults (d812398) | Accepted. Each must still violate its promise. |
+| A loss share of 0.999999 instead of 0.99 (d3a2a26); 40 or 41 ms in a report (5d9e450) | Accepted. Both tests had depended on a random draw that their subject does not control. |
+
 ## Not checked
 
 The independent checker does not cover power loss, clock steps, client TLS and tokens, alarms and tasks, HTTP requests
