@@ -5,6 +5,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -58,6 +59,11 @@ func (q *eventQueue) selectBatch(maxCount int) []queuedEvent {
 		interleaveGateways(q.events)
 	}
 	return q.events[:min(len(q.events), maxCount)]
+}
+
+// hasBacklog reports whether more events wait than one batch takes, the first for longer than a burst explains.
+func (q *eventQueue) hasBacklog(batchLimit int, now env.Instant) bool {
+	return len(q.events) > batchLimit && now.Sub(q.events[0].arrivalTime) > flow.TargetDelay
 }
 
 // removeEvents removes the first count events.

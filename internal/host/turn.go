@@ -57,7 +57,10 @@ func (r *room) startBatch() {
 		queued.Format = h.storedFormat
 		a.executor.AddEvent(queued.Event)
 	}
-	a.executor.Start(a.canWaitForReply())
+	a.executor.Start(executor.BatchOptions{
+		EndsAtLargeReply: a.canWaitForReply(),
+		IsBacklogged:     a.queue.hasBacklog(a.instance.GetBatchLimit(), a.lastUsed),
+	})
 }
 
 // FinishBatch implements [executor.Owner].

@@ -2,7 +2,8 @@
 //
 // Jobs are not preempted, so costly and cheap ones have separate lanes: a cheap job never waits
 // for a costly one to end. Each lane is a start-time fair queue, in which owners that
-// compete get equal CPU time and an owner that has used little goes first. See journal/turn-scheduler.md.
+// compete get equal CPU time and an owner that has used little goes first. In an overload, owners
+// that keep up go before those with a backlog. See journal/turn-scheduler.md.
 package scheduler
 
 import (
@@ -40,6 +41,8 @@ type Job struct {
 	IsBrief bool
 	// NeedsOwnCPU says that Work probably takes several milliseconds, which no other thread should wait for.
 	NeedsOwnCPU bool
+	// IsBacklogged says that the owner is far behind, so that a prompt start would not make its answers prompt.
+	IsBacklogged bool
 	// IsResumed says that the job continues its previous run after a wait. It keeps the rank of that run.
 	IsResumed bool
 	// VirtualTime must have the value with which the owner's previous job finished, or zero.
@@ -61,9 +64,34 @@ type Scheduler struct {
 	jobCount                 uint64
 }
 
+// lane has two queues, because one alone becomes first-in, first-out once more than maxSlowdown owners compete per core.
+// An owner with one small job would then wait for a full batch of every overloaded owner.
+//
+// While both queues have jobs, each gets half of the lane's time. An owner that keeps up therefore
+// waits only for a free worker, unless such owners together need more than that half.
 type lane struct {
-	queue                    jobHeap
+	prompt, backlogged jobHeap
+	// backloggedLead is how much longer backlogged jobs have run than prompt ones, from zero to maxCharge.
+	backloggedLead           time.Duration
 	runningCount, maxRunning int
+}
+
+func (l *lane) countQueuedJobs() int { return len(l.prompt) + len(l.backlogged) }
+
+// selectQueue must be called while a job is queued.
+func (l *lane) selectQueue() *jobHeap {
+	if len(l.prompt) == 0 || len(l.backlogged) > 0 && l.backloggedLead == 0 {
+		return &l.backlogged
+	}
+	return &l.prompt
+}
+
+func (l *lane) recordCharge(job *Job, charge time.Duration) {
+	if job.IsBacklogged {
+		l.backloggedLead = min(l.backloggedLead+charge, maxCharge)
+	} else {
+		l.backloggedLead = max(l.backloggedLead-charge, 0)
+	}
 }
 
 // New returns a scheduler for coreCount cores. Each lane has two workers even on one core, so that one job
@@ -85,16 +113,20 @@ func (s *Scheduler) AddJob(job *Job, now time.Duration) {
 		job.rank = max(job.VirtualTime, s.virtualTime)
 	}
 	job.VirtualTime, job.addTime, job.number = job.rank, now, s.jobCount
-	heap.Push(&s.lanes[job.Lane].queue, job)
+	if l := &s.lanes[job.Lane]; job.IsBacklogged {
+		heap.Push(&l.backlogged, job)
+	} else {
+		heap.Push(&l.prompt, job)
+	}
 }
 
-func (l lane) canStartJob() bool { return len(l.queue) > 0 && l.runningCount < l.maxRunning }
+func (l lane) canStartJob() bool { return l.countQueuedJobs() > 0 && l.runningCount < l.maxRunning }
 
 // CanStartJob reports whether StartJob would return a job.
 func (s *Scheduler) CanStartJob() bool { return slices.ContainsFunc(s.lanes[:], lane.canStartJob) }
 
 // CountQueuedJobs returns the number of jobs in lane that have not started.
-func (s *Scheduler) CountQueuedJobs(lane Lane) int { return len(s.lanes[lane].queue) }
+func (s *Scheduler) CountQueuedJobs(lane Lane) int { return s.lanes[lane].countQueuedJobs() }
 
 // CountRunningJobs returns the number of jobs that use a core.
 func (s *Scheduler) CountRunningJobs() int {
@@ -105,7 +137,7 @@ func (s *Scheduler) CountRunningJobs() int {
 func (s *Scheduler) StartJob(now time.Duration) *Job {
 	for index := range s.lanes {
 		if l := &s.lanes[index]; l.canStartJob() {
-			job := heap.Pop(&l.queue).(*Job)
+			job := heap.Pop(l.selectQueue()).(*Job)
 			job.Wait, job.holdsWorker = now-job.addTime, true
 			l.runningCount++
 			s.virtualTime = max(s.virtualTime, job.VirtualTime)
@@ -118,7 +150,9 @@ func (s *Scheduler) StartJob(now time.Duration) *Job {
 // FinishJob accounts for the return of job's Work.
 func (s *Scheduler) FinishJob(job *Job, now time.Duration) {
 	job.Duration = now - job.addTime - job.Wait
-	job.VirtualTime += min(job.Duration, maxCharge)
+	charge := min(job.Duration, maxCharge)
+	job.VirtualTime += charge
+	s.lanes[job.Lane].recordCharge(job, charge)
 	s.AbandonJob(job)
 }
 

@@ -73,3 +73,29 @@ func TestStreamOfNewOwnersStarvesNoOwner(t *testing.T) {
 	require.Greater(t, o.cpuTime, 10*time.Second)
 	require.Less(t, o.maxWait, time.Second)
 }
+
+func TestOwnersWithABacklogAndPromptOwnersShareALane(t *testing.T) {
+	const backloggedCount, batchDuration, duration = 100, 4 * time.Millisecond, 10 * time.Second
+	world := simenv.NewWorld(1)
+	process := world.NewProcess("host")
+	process.SetCoreCount(2)
+	var backloggedTime time.Duration
+	for range backloggedCount {
+		job := &scheduler.Job{Lane: scheduler.LaneCostly, IsBacklogged: true, Work: func() { process.UseCPU(batchDuration) }}
+		job.Done = func() {
+			backloggedTime += batchDuration
+			process.Compute(job)
+		}
+		process.Compute(job)
+	}
+	steady := startOwner(process, 200*time.Microsecond, 50*time.Millisecond, scheduler.LaneCostly)
+	world.RunFor(duration)
+	require.Less(t, steady.maxWait, 2*batchDuration)
+
+	for range 10 {
+		startOwner(process, time.Millisecond, 0, scheduler.LaneCostly)
+	}
+	backloggedTime = 0
+	world.RunFor(duration)
+	require.InEpsilon(t, duration, backloggedTime, 0.1, "half of two cores")
+}

@@ -82,9 +82,18 @@ type batch struct {
 // AddEvent must precede [Executor.Start].
 func (e *Executor) AddEvent(event app.Event) { e.events = append(e.events, event) }
 
-// Start queues the batch for a worker. With endsAtLargeReply, it ends after a query whose reply is large.
-func (e *Executor) Start(endsAtLargeReply bool) {
-	e.endsAtLargeReply = endsAtLargeReply
+// BatchOptions says how a batch is scheduled.
+type BatchOptions struct {
+	// EndsAtLargeReply ends the batch after a query whose reply is large.
+	EndsAtLargeReply bool
+	// IsBacklogged is [scheduler.Job.IsBacklogged].
+	IsBacklogged bool
+}
+
+// Start queues the batch for a worker.
+func (e *Executor) Start(options BatchOptions) {
+	e.endsAtLargeReply = options.EndsAtLargeReply
+	e.job.IsBacklogged = options.IsBacklogged
 	e.isInterrupted.Store(false)
 	e.isRepeating.Store(false)
 	if !e.pool.config.IsIsolated(e.instance.RoomID) {

@@ -67,7 +67,7 @@ func (f *fixture) runBatch(eventCount int) *executor.Executor {
 	for range eventCount {
 		e.AddEvent(app.Event{})
 	}
-	e.Start(false)
+	e.Start(executor.BatchOptions{})
 	f.world.RunFor(time.Minute)
 	return e
 }
