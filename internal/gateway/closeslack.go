@@ -14,10 +14,6 @@ const (
 	minHandoffLimit = protocol.HandoffDeadline / 2
 	// closeDuration is what a loop that gets half of a core needs to close one socket. See journal/handoff-deadline.md.
 	closeDuration = 40 * time.Microsecond
-	// A loop in which most sockets wait has probably been cut off, together with its machine or zone. The other
-	// processes there then test paths and close sockets too, which adds contentionDuration per socket, up to maxContention.
-	contentionDuration = 150 * time.Microsecond
-	maxContention      = 300 * time.Millisecond
 )
 
 // closeSlack decides how long before [protocol.HandoffDeadline] a loop begins to close sockets,
@@ -26,9 +22,13 @@ const (
 // Only sockets that may have to close count. Of a loop's 19,000 sockets, the failure of one host
 // in 300 affects 63, so the takeover has 1.9 s. If the gateway is cut off from all hosts, closing begins after 1 s.
 type closeSlack struct {
+	// machineLoopCount is the number of gateway loops on this machine.
+	machineLoopCount int
 	// socketCount is the number of sockets whose handoff deadline was running at the last tick.
 	socketCount int
-	isCutOff    bool
+	// isCutOff says that most of the loop's sockets wait. The fault is then probably that of its machine
+	// or zone, so the machine's other loops close as many sockets, through the same network interface.
+	isCutOff bool
 	// socketCount does not fall before holdEnd. Once closing has begun, the
 	// reconnections of the first clients compete with the remaining closes.
 	holdEnd env.Instant
@@ -53,7 +53,7 @@ func (c *closeSlack) recordTimeout(now env.Instant) {
 func (c *closeSlack) getHandoffLimit() time.Duration {
 	slack := time.Duration(c.socketCount) * closeDuration
 	if c.isCutOff {
-		slack += min(time.Duration(c.socketCount)*contentionDuration, maxContention)
+		slack *= time.Duration(max(c.machineLoopCount, 1))
 	}
 	return max(minHandoffLimit, maxHandoffLimit-slack)
 }

@@ -26,12 +26,20 @@ func TestSlackFollowsTheWaitingSocketsAndHoldsOnceClosingHasBegun(t *testing.T) 
 	assert.Equal(t, maxHandoffLimit, slack.getHandoffLimit())
 }
 
+func TestSlackOfALoopThatIsCutOffCoversItsWholeMachine(t *testing.T) {
+	slack := closeSlack{machineLoopCount: 12}
+	slack.recordWaitingSockets(700, 2000, 0)
+	assert.Equal(t, maxHandoffLimit-700*closeDuration, slack.getHandoffLimit())
+	slack.recordWaitingSockets(1300, 2000, 0)
+	assert.Equal(t, maxHandoffLimit-12*1300*closeDuration, slack.getHandoffLimit())
+}
+
 func TestClosingBeginsEarlyEnoughForTheLastSocket(t *testing.T) {
 	const socketCount = 2000
 	c := startCluster(t, Config{})
 	clients := c.openSockets(testRoom, socketCount)
 	start := c.Now()
-	limit := maxHandoffLimit - socketCount*closeDuration - maxContention
+	limit := maxHandoffLimit - socketCount*closeDuration*time.Duration(len(c.gateway.workers))
 	c.repeatConfirmation(c.host.getLastAttachment(), limit-tickInterval, func() env.Instant { return start })
 	assert.Zero(t, countClosed(clients))
 	c.RunFor(start.Add(limit + 2*tickInterval).Sub(c.Now()))

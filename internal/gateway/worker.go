@@ -125,7 +125,9 @@ func (w *worker) setView(view *membership.View) {
 		return
 	}
 	w.view = view
-	w.permits.shareMachine(countMachineGateways(view, self) * len(w.gateway.workers))
+	machineLoopCount := countMachineGateways(view, self) * len(w.gateway.workers)
+	w.permits.shareMachine(machineLoopCount)
+	w.closeSlack.machineLoopCount = machineLoopCount
 	w.endpoint.SetView(view.View, &w.config.Config)
 	w.planPredials()
 	w.markRemovedBlobHosts()
