@@ -96,6 +96,8 @@ func NewDelayEstimator(loop env.Loop) *DelayEstimator {
 // GetDelay returns the estimate.
 func (e *DelayEstimator) GetDelay() time.Duration { return e.delay }
 
+func (e *DelayEstimator) hasStandingQueue() bool { return e.LinkQueueDelay >= minStandingDelay }
+
 // StartProbe begins a probe with the next write, unless one is in progress.
 func (e *DelayEstimator) StartProbe() { e.isProbing = true }
 
@@ -178,7 +180,7 @@ func (e *DelayEstimator) finishLateProbe() {
 		e.finishConclusiveProbe(min(raised, targetDelay))
 	case isQueueShort:
 		e.finishPromptProbe()
-	case e.LinkQueueDelay >= minStandingDelay:
+	case e.hasStandingQueue():
 		e.finishConclusiveProbe(max(e.delay, min(raised, e.LinkQueueDelay/linkDelayDivisor, minStandingDelay)))
 	default:
 		if e.decay == nil {

@@ -109,7 +109,9 @@ func (s *Scheduler) serveReadyRooms() (hasMore bool) {
 	for range s.ready.Len() {
 		room := s.ready.PopFront()
 		s.serveRoom(room)
-		if room.isQueued { // an estimate from light load would say nothing about the capacity
+		// An estimate from light load would say nothing about the capacity. But with many
+		// gateways on a machine, rooms that finish each round at once can saturate it together.
+		if room.isQueued || s.estimator.hasStandingQueue() {
 			s.estimator.StartProbe()
 		}
 	}
