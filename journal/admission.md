@@ -44,8 +44,100 @@ the closed sockets and the p99 of 50 other rooms over the whole run of 14 s.
 | `New` takes 2 ms | 2,462; 74 ms | 0; 55 ms |
 | A read of 100 KiB per edit | 0; 72 ms | 0; 68 ms |
 
-Hosts advertise no wake capacity, so wakes that need more than 10 s in all still close their senders.
+That table dilutes the wake in a longer run, and so hid that other rooms were slow during it. In the runs below, a second generator drove the 50 rooms of
+`bench/workloads/mass-wake.yaml` and `mass-wake-reads.yaml`, for 8 s around the wake, or 13 s around a larger one. All servers shared four cores, and both generators a fifth. Other work on the
+machine changed its speed by a factor of two or more between runs. Each value is one run.
 
-By reading, the reads' log volume comes from the rule that a room's next edit logs the replies which their gateway has not acknowledged. A repeated
-read would otherwise see that edit. In a mass wake both wait for the same wake, and so share a commit. Holding the edit's commit until the acknowledgment would
-avoid the logging, but would let one gateway delay a room's edits. It was not tried.
+| 6,000 rooms | Before (323acbd) | With the work queue and the reply wait |
+|---|---|---|
+| `New` takes 2 ms: p99 of other rooms | 223, 118 ms | 62, 69 ms |
+| The slowest waking edit | 5.4, 4.5 s | 5.8, 4.8 s |
+| Reads of 100 KiB: p99 of other rooms | 4,063 ms | **152, 116, 105 ms** |
+| Output that commits logged | 666 MB | 6.8, 5.2, 5.5 MB |
+| The same while the stores compact: closed sockets; p99 | 4,885; 7,143 ms | 0; 201 ms |
+
+No other run of that size closed a socket. With reads, the goal of 100 ms is **missed** in the two seconds in which the gateways receive the 24,000 frames. The p99 is about 40 ms afterwards.
+
+With reads, 12,000 rooms closed no socket and others had a p99 of 126 ms. The generator was saturated in all runs with reads, and so spread the load.
+With `New`, 12,000 rooms closed no socket and others had a p99 of 47 ms. **18,000 rooms closed 2,031,** with a p99 of 43 ms. Their constructors alone need 31 s of CPU time, and a frame has 10 s.
+
+**Hosts advertise no wake capacity.** It would move the queue to the gateways, where the same 10 s apply, so it could prevent no close. The host's queue is first-in, first-out
+within a priority, and holds at most one entry per room. Its events are bounded by the gateways' windows. Other rooms' frames waited at most 29 ms at p99 for those windows.
+
+### One queue per host
+
+`workqueue.Queue` replaces the work window, the paced queue and the admission of moves, and holds the limit on leaving rooms. Priorities replace due times.
+A scan no longer ages, because its event now has 10 s. The copy window stays: it counts the chunks of one move on one link.
+
+Drains and maintenance still need a rate, because a room that waits only for a store is cheap to start and costly in bulk; see [drain-pacing.md](drain-pacing.md).
+A `Backlog` gives the queue one entry at a time, from a token bucket.
+
+Other rooms were slow because three hosts ran 12 constructors on four cores, and each thread on an edit's path waited for the kernel.
+
+| Constructors per host | p99 of other rooms (ms) | Slowest waking edit (s) |
+|---|---|---|
+| Up to 4 | 223, 110 | 5.4, 4.6 |
+| Up to 2 | 98, 89 | 5.6, 6.3 |
+| 1 | 87, 49 | 6.9, 5.8 |
+| **A rate: all cores without CPU pressure, and a quarter at full pressure** | 62, 69 | 5.8, 4.8 |
+
+With a limit of one worker, a single slow constructor would stop all wakes. A rate has no such case, and does not depend on the latency of loads.
+
+Moves did not change measurably. Separate runs of one build gave 800 to 6,300 moves/s on that machine, so the two builds ran at the same time on the same four cores,
+with `--move-rate 1000000`. Six drains reached 9,600 to 17,900 moves/s before, with a median of 12,400, and 9,700 to 14,700 after, with a median of 13,600.
+In three earlier pairs, whose builds also differed in other commits, the later build was 2 to 27% slower. In virtual time, a drain of 20,000 rooms takes 1 to 4% longer.
+13,000 small rooms drained in 2.55 s before and 2.52 s after.
+
+### Replies in a mass wake
+
+A room's next edit logs the replies that their gateway has not acknowledged, because a repeated read would otherwise see that edit. In a mass wake
+both wait for the same wake, and so shared a commit.
+
+| Design | Result |
+|---|---|
+| Every large reply is a blob | Rejected on paper: a crash closes the socket. |
+| Only the reader's own edit logs its reply | Rejected on paper: that is the case here. |
+| Hold the edit's commit | Rejected on paper: a load waits for earlier writes, and would have to know about the hold. |
+| The next turn waits for the acknowledgment, for up to 250 ms | 34 and 86 MB instead of 666. A second read behind an undelivered reply waited too, which a crash test forbids. |
+| **Only the events that were already queued wait** | Kept, so a room without a queue never waits. |
+
+The wait changes no rule of the log. Two things that were logged needlessly no longer are: a reply that its own gateway has acknowledged
+while another gateway keeps it in the outbox, and the replies that follow a batch's last edit.
+
+A wake keeps its slot until its reply has arrived. These runs began while the stores compacted.
+
+| Slots | p99 of other rooms (ms) | Closed sockets |
+|---|---|---|
+| 32 | 373, 336, 504 | 0 |
+| 8 | 100 | 464 |
+| **32, and a reply holds one more per 32 KiB** | 201 | 0 |
+
+## Overloads on real processes
+
+**Handlers are the bottleneck.** A lane was first-in, first-out beyond four saturating rooms per core, so a steady room's turn waited for a batch of every busy room.
+Rooms with more than one batch waiting for over 100 ms now have a second queue, which keeps half of the lane.
+
+| p99 of steady rooms (ms) | One queue | Two |
+|---|---|---|
+| `overload-handlers`, four server cores; the steady rooms have their own generator | 590 | 190, 126 |
+| 100 rooms with 200 us per edit, two server cores | 819, 844 | 352, 324 |
+| `TestSteadyRoomsBesideOverloadedHandlers`, simulated | 190 | 10 |
+
+Hosts then got 2.9 instead of 3.2 of the four cores. Goodput was not measured. Before that change, 950 busy rooms on two cores made one run close sockets 70 ms after the checker's limit. Two runs after it did not.
+
+**Sockets and commits are the bottleneck: the goal of 250 ms is missed.** Half of `overload` ran on two server cores, with the steady rooms in their own generator.
+Goodput varied from 21,000 to 90,000 edits/s, and by a factor of two between equal runs, so no variant was kept.
+
+| Variant | p99 of steady rooms (s) |
+|---|---|
+| Unchanged | 3.4, 1.4, 2.7, 1.8 |
+| The link window aims at 40 ms of queueing instead of 100 | 0.7, 2.1, 2.2 |
+| At 25 ms | 1.4 |
+| At 40 ms, and 128 events per iteration instead of 512 | 3.1 |
+| At 25 ms, and 128 events | 1.0 |
+| At 20 ms, and 64 events | 3.4 |
+| A socket with a backlog is read at most once per second | 1.3 |
+| That, 40 ms and 128 events | 0.7, but a socket closed 70 ms late |
+
+In the best runs, a steady edit's round trip from its gateway took 150 to 270 ms at p99, and an iteration of the gateway's loop 110 to 220 ms. The edit meets one
+iteration on its way in and one on its way out. Each gateway had a third of a core, most of which went to socket calls, so the order in the window cannot reach the goal.

@@ -1,5 +1,7 @@
 # Waking every room at once
 
+The window of this entry later became part of the [host's work queue](admission.md#one-queue-per-host).
+
 A benchmark with 130,000 hibernated rooms on one host closed exactly 16,250 sockets with a handoff timeout. That is
 the share of one of its eight generators, which suggested that the other seven had just disconnected. Each close is an
 event that wakes its room, and each waking room holds a coroutine until its load returns.
