@@ -17,6 +17,9 @@ const (
 	laggingHostThreshold = 700 * time.Millisecond
 	// maxLagAllowance bounds what the gateway's own queues add to that threshold, so that a takeover still fits.
 	maxLagAllowance = 300 * time.Millisecond
+	// A link without an event that has waited for minEventWait always gets the whole allowance. One
+	// retransmission of a keepalive reaches laggingHostThreshold, and then delays no client.
+	minEventWait = 500 * time.Millisecond
 )
 
 // hostEvidence lists the hosts that a gateway waits for. The controller compares the lists of all gateways.
@@ -40,14 +43,18 @@ func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
 }
 
 // isLagging reports whether either direction of the link is late: the host's confirmations, or its receipts.
-// It disregards a link without a first confirmation. Handshakes come in bursts, whose length says little about a host.
+// Handshakes come in bursts, whose length says little about a host. Before its first confirmation, a link therefore counts
+// only if it is established and has a stream whose handoff deadline is running, as after the return from a relay to a slow path.
 func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 	c := &h.confirmation
-	if len(h.streams) == 0 || c.confirmedTime == 0 {
+	hasDeadline := func(st *stream) bool { return st.handoff.isDeadlineRunning() }
+	if len(h.streams) == 0 || c.confirmedTime == 0 && (!h.isEstablished() || !slices.ContainsFunc(h.streams, hasDeadline)) {
 		return false
 	}
 	waitStart := min(c.confirmedTime, cmp.Or(h.link.GetOldestUnreceivedTime(), now))
-	return now.Sub(max(waitStart, c.useTime)) > threshold
+	lag := now.Sub(max(waitStart, c.useTime))
+	hasWaitingEvent := func(st *stream) bool { return len(st.events) > 0 && now.Sub(st.events[0].acceptTime) >= minEventWait }
+	return lag > laggingHostThreshold+maxLagAllowance || lag > threshold && slices.ContainsFunc(h.streams, hasWaitingEvent)
 }
 
 // addEvidence merges the evidence of another worker.

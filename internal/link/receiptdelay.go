@@ -7,13 +7,13 @@ import (
 )
 
 // writeSampleInterval is the least time between two samples, and so the usual error of [Link.GetOldestUnreceivedTime].
-const writeSampleInterval = 150 * time.Millisecond
+const writeSampleInterval = 100 * time.Millisecond
 
 // writeSamples has the times of a few writes that the peer has not reported as received, oldest first.
 type writeSamples struct {
-	times [4]env.Instant
+	times [8]env.Instant
 	// messageCounts has the number of messages up to the end of each write. It wraps around.
-	messageCounts [4]uint32
+	messageCounts [8]uint32
 	length        uint8
 }
 

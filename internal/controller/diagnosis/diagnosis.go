@@ -74,6 +74,9 @@ type Diagnosis struct {
 
 	machines      []machine
 	impairedNodes map[protocol.NodeID]bool
+	gatewayLag    lagReports
+	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.
+	tentativeStalls map[protocol.NodeID]bool
 	// saturatedNodes has those of SlowNodes whose links have a standing queue.
 	saturatedNodes map[protocol.NodeID]bool
 	// silentHosts has the hosts from which half of the gateways receive nothing.
@@ -103,7 +106,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		SlowNodes: map[protocol.NodeID]string{}, CutOffHosts: map[protocol.NodeID]string{},
 		MissedNodes: map[protocol.NodeID]bool{}, CongestedHosts: map[protocol.NodeID]bool{}, memberCounts: map[protocol.Role]int{},
 		StalledNodes: map[protocol.NodeID]bool{}, impairedNodes: map[protocol.NodeID]bool{}, silentHosts: map[protocol.NodeID]bool{},
-		saturatedNodes: map[protocol.NodeID]bool{},
+		saturatedNodes: map[protocol.NodeID]bool{}, tentativeStalls: map[protocol.NodeID]bool{},
 	}
 	live := liveNodes{byID: make(map[protocol.NodeID]*Node, len(nodes)), byRole: map[protocol.Role][]*Node{}}
 	var hosts []*Node

@@ -15,8 +15,8 @@ const (
 	// While a fault affects many hosts, evictions would add to the load that may have caused it. A host
 	// must then fail for WidespreadFaultTimeout, and only one that is cut off is evicted per WidespreadEvictionInterval.
 	WidespreadFaultTimeout = 10 * time.Second
-	// relayAllowance is the further time for which a host without a sign of its own must stall. A relay repairs a broken path by then.
-	relayAllowance = 200 * time.Millisecond
+	// tentativeStallDelay is the further time for which a tentative stall must last. A relay or a retransmission ends most by then.
+	tentativeStallDelay = 200 * time.Millisecond
 )
 
 // The reasons for an eviction. The last two are those in [Diagnosis.CutOffHosts].
@@ -86,8 +86,8 @@ func (t *Tracker) hasStopped(host protocol.NodeID) bool {
 // mayEvictAsStalled needs no budget for a degraded host, which has been charged already.
 func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	requiredDuration := timeout - DefaultHostTimeout
-	if !t.Latest.impairedNodes[host.ID] {
-		requiredDuration = max(requiredDuration, 0) + relayAllowance
+	if t.Latest.tentativeStalls[host.ID] {
+		requiredDuration = max(requiredDuration, 0) + tentativeStallDelay
 	}
 	switch {
 	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < requiredDuration:

@@ -44,10 +44,14 @@ func (r lagReports) findNodesBehind() map[protocol.NodeID]bool {
 	return behind
 }
 
-// isConclusive reports whether server has so many witnesses that it needs no sign of its own.
+// isConclusive reports whether a server that is behind has so many witnesses that it needs no sign of its own.
 func (r lagReports) isConclusive(server protocol.NodeID) bool {
-	witnesses := r.witnesses[server]
-	return len(witnesses) > 1 && r.hasMajority(server) || countMachines(witnesses) >= max(minWitnessMachines, countMachines(r.clients)/4)
+	return len(r.witnesses[server]) >= max(2, len(r.clients)/4)
+}
+
+// isWidespread reports whether more clients wait for server than the stray retransmissions of a large fleet explain.
+func (r lagReports) isWidespread(server protocol.NodeID) bool {
+	return len(r.witnesses[server]) >= len(r.clients)/10
 }
 
 func (r lagReports) hasMajority(server protocol.NodeID) bool {

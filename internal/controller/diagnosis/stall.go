@@ -29,6 +29,7 @@ func (d *Diagnosis) findImpairedNodes(nodes []Node, typical protocol.LinkQuality
 // for 700 ms. A host without any sign of its own needs more witnesses, because the fault may be on their side.
 func (d *Diagnosis) findStalledHosts(live liveNodes) {
 	lag := d.collectLagReports(live.byRole[protocol.RoleGateway], protocol.RoleHost)
+	d.gatewayLag = lag
 	behind := lag.findNodesBehind()
 	if d.IsOverloaded || d.hasCommonCause(behind) {
 		return
@@ -36,8 +37,14 @@ func (d *Diagnosis) findStalledHosts(live liveNodes) {
 	for id := range behind {
 		if d.impairedNodes[id] || lag.isConclusive(id) {
 			d.StalledNodes[id] = true
+			d.tentativeStalls[id] = !d.impairedNodes[id] || !lag.isWidespread(id)
 		}
 	}
+}
+
+// CountWitnesses returns the number of healthy gateways that wait for host.
+func (d *Diagnosis) CountWitnesses(host protocol.NodeID) int {
+	return len(d.gatewayLag.witnesses[host])
 }
 
 // recordSaturation examines a node whose links are outliers. Flow control holds a saturated node's queue above

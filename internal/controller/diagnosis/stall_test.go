@@ -25,7 +25,7 @@ func reportLag(clients, servers []Node) {
 func (f fleet) stallHosts(hosts []Node) {
 	setDelay(f.hosts, 0)
 	setDelay(hosts, faultDelay)
-	reportLag(f.gateways[:minWitnessMachines], hosts)
+	reportLag(f.gateways[:max(minWitnessMachines, len(f.gateways)/10)], hosts)
 }
 
 func TestStallNeedsHealthyWitnesses(t *testing.T) {
@@ -50,9 +50,10 @@ func TestStallNeedsHealthyWitnesses(t *testing.T) {
 			f.hosts[0].HasRooms = true
 		}, []protocol.NodeID{"host-0"}},
 		"general load": {func(f fleet) { f.stallHosts(f.hosts[:minIndependentFaults+1]) }, nil},
-		"one gateway machine": {func(f fleet) {
+		"two gateway machines": {func(f fleet) {
 			f.stallHosts(f.hosts[:1])
 			f.gateways[1].Machine = f.gateways[0].Machine
+			f.gateways[3].Machine = f.gateways[2].Machine
 		}, nil},
 		"slow host links of a store": {func(f fleet) { reportLag(f.hosts[:10], f.stores[:1]) }, []protocol.NodeID{"store-0"}},
 		"overloaded stores":          {func(f fleet) { reportLag(f.hosts, f.stores[:14]) }, nil},
@@ -67,16 +68,24 @@ func TestStallNeedsHealthyWitnesses(t *testing.T) {
 	}
 }
 
-func TestBrokenPathIsLeftToARelayAtFirst(t *testing.T) {
-	f, tracker := newFleet(12), new(Tracker)
-	reportLag(f.gateways, f.hosts[:1])
-	tracker.Observe(f.nodes, TickInterval)
-	host, observer := &f.hosts[0], &Observer{HostTimeout: DefaultHostTimeout}
-	for range relayAllowance / TickInterval {
-		assert.Empty(t, tracker.FindEvictionReason(host, observer))
-		host.RecordStall(tracker.Latest.StalledNodes[host.ID])
+func TestTentativeStallMustLast(t *testing.T) {
+	for name, inject := range map[string]func(fleet){
+		"broken path": func(f fleet) { reportLag(f.gateways, f.hosts[:1]) },
+		"stray retransmissions": func(f fleet) {
+			setDelay(f.hosts[:1], faultDelay)
+			reportLag(f.gateways[:17], f.hosts[:1])
+		},
+	} {
+		f, tracker := newFleet(180), new(Tracker)
+		inject(f)
+		tracker.Observe(f.nodes, TickInterval)
+		host, observer := &f.hosts[0], &Observer{HostTimeout: DefaultHostTimeout}
+		for range tentativeStallDelay / TickInterval {
+			assert.Empty(t, tracker.FindEvictionReason(host, observer), name)
+			host.RecordStall(tracker.Latest.StalledNodes[host.ID])
+		}
+		assert.Equal(t, ReasonStall, tracker.FindEvictionReason(host, observer), name)
 	}
-	assert.Equal(t, ReasonStall, tracker.FindEvictionReason(host, observer))
 }
 
 func TestHostsOfAMachineShareItsFaultOnlyIfAnotherIsImpaired(t *testing.T) {

@@ -111,7 +111,7 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 			reason = cmp.Or(t.Latest.CutOffHosts[id], reason)
 		}
 		h.recordReport(reason, t.Latest.getConfirmationDelay(id), elapsed)
-		if reason != "" && t.Latest.StalledNodes[id] { // Those who wait confirm the fault.
+		if reason != "" && t.Latest.StalledNodes[id] && !t.Latest.tentativeStalls[id] { // Those who wait confirm the fault.
 			h.fault = hysteresis{isSet: true}
 		}
 		if h.age > maxHoldTime || h.holdTime == 0 && h.fault == (hysteresis{}) {
