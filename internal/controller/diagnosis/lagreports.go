@@ -19,11 +19,16 @@ type lagReports struct {
 	witnesses map[protocol.NodeID][]*Node // by server
 }
 
-// collectLagReports omits a client that is impaired, or that waits for most nodes of serverRole.
+// canWitness also excludes a host without rooms. After a partition, its report describes the links that it had before.
+func (d *Diagnosis) canWitness(client *Node) bool {
+	return !d.impairedNodes[client.ID] && (client.Role != protocol.RoleHost || client.HasRooms && !client.IsDegraded)
+}
+
+// collectLagReports omits a client that waits for most nodes of serverRole.
 func (d *Diagnosis) collectLagReports(clients []*Node, serverRole protocol.Role) lagReports {
 	reports := lagReports{clients: clients, witnesses: map[protocol.NodeID][]*Node{}}
 	for _, client := range clients {
-		if d.impairedNodes[client.ID] || 2*len(client.Lagging) > d.memberCounts[serverRole] {
+		if !d.canWitness(client) || 2*len(client.Lagging) > d.memberCounts[serverRole] {
 			continue
 		}
 		for _, server := range client.Lagging {

@@ -72,7 +72,7 @@ func (d *Diagnosis) findStalledStores(live liveNodes) {
 	}
 	for _, host := range live.byRole[protocol.RoleHost] {
 		for _, store := range host.Unreachable {
-			if d.impairedNodes[store] && !d.impairedNodes[host.ID] {
+			if d.impairedNodes[store] && d.canWitness(host) {
 				recordStall(store)
 			}
 		}

@@ -47,7 +47,6 @@ func TestStallNeedsHealthyWitnesses(t *testing.T) {
 		"degraded and saturated host": {func(f fleet) {
 			setDelay(f.hosts[:2], maxHandoverDelay)
 			f.hosts[0].IsDegraded = true
-			f.hosts[0].HasRooms = true
 		}, []protocol.NodeID{"host-0"}},
 		"general load": {func(f fleet) { f.stallHosts(f.hosts[:minIndependentFaults+1]) }, nil},
 		"two gateway machines": {func(f fleet) {
@@ -57,12 +56,22 @@ func TestStallNeedsHealthyWitnesses(t *testing.T) {
 		}, nil},
 		"slow host links of a store": {func(f fleet) { reportLag(f.hosts[:10], f.stores[:1]) }, []protocol.NodeID{"store-0"}},
 		"overloaded stores":          {func(f fleet) { reportLag(f.hosts, f.stores[:14]) }, nil},
+		"hosts that have just rejoined": {func(f fleet) {
+			setLoss(&f.stores[0], minLostCount)
+			f.hosts[0].Unreachable = []protocol.NodeID{"store-0"}
+			f.hosts[0].HasRooms = false
+			f.hosts[1].Unreachable = []protocol.NodeID{"store-0"}
+			f.hosts[1].IsDegraded = true
+		}, nil},
 		"saturated store": {func(f fleet) {
 			setLoss(&f.stores[0], minLostCount)
 			f.hosts[0].Unreachable = []protocol.NodeID{"store-0", "store-1"}
 		}, []protocol.NodeID{"store-0"}},
 	} {
 		f := newFleet(40)
+		for index := range f.hosts {
+			f.hosts[index].HasRooms = true
+		}
 		test.inject(f)
 		assert.Equal(t, test.expected, slices.Sorted(maps.Keys(Diagnose(f.nodes, false).StalledNodes)), name)
 	}
