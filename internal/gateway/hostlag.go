@@ -17,9 +17,10 @@ const (
 	laggingHostThreshold = 700 * time.Millisecond
 	// maxLagAllowance bounds what the gateway's own queues add to that threshold, so that a takeover still fits.
 	maxLagAllowance = 300 * time.Millisecond
-	// A link without an event that has waited for minEventWait always gets the whole allowance. One
-	// retransmission of a keepalive reaches laggingHostThreshold, and then delays no client.
+	// A link gets the whole allowance unless an event has waited for minEventWait, or the host has been silent for minSilence.
+	// A short queue or one retransmission of a keepalive reaches laggingHostThreshold, and then delays no client.
 	minEventWait = 500 * time.Millisecond
+	minSilence   = 750 * time.Millisecond
 )
 
 // hostEvidence lists the hosts that a gateway waits for. The controller compares the lists of all gateways.
@@ -54,7 +55,10 @@ func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 	waitStart := min(c.confirmedTime, cmp.Or(h.link.GetOldestUnreceivedTime(), now))
 	lag := now.Sub(max(waitStart, c.useTime))
 	hasWaitingEvent := func(st *stream) bool { return len(st.events) > 0 && now.Sub(st.events[0].acceptTime) >= minEventWait }
-	return lag > laggingHostThreshold+maxLagAllowance || lag > threshold && slices.ContainsFunc(h.streams, hasWaitingEvent)
+	if lag <= threshold {
+		return false
+	}
+	return lag > laggingHostThreshold+maxLagAllowance || now.Sub(h.link.LastReceived()) > minSilence || slices.ContainsFunc(h.streams, hasWaitingEvent)
 }
 
 // addEvidence merges the evidence of another worker.

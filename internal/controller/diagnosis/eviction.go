@@ -94,6 +94,8 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 		return false
 	case host.IsDegraded:
 		return host.HasRooms
+	case t.wasJustOverloaded() && !host.IsUnresponsive:
+		return false
 	}
 	return t.budget.allowsStallEviction(host.Machine) && t.Latest.canReplaceStalledHosts()
 }

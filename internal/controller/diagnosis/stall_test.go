@@ -162,3 +162,14 @@ func TestStallsAtTheLimitOfDegradedHostsReturnThoseInsteadOfCascading(t *testing
 	assert.Len(t, evicted, machineSize)
 	assert.Equal(t, evicted, f.degraded)
 }
+
+func TestLastCongestedHostOfAnOverloadIsEvictedOnlyIfItStaysStalled(t *testing.T) {
+	f, observer := trackedFleet{fleet: newFleet(12)}, &Observer{HostTimeout: DefaultHostTimeout}
+	setDelay(f.hosts, CongestionDelay)
+	f.runFor(time.Second)
+	f.stallHosts(f.hosts[:1])
+	f.runFor(time.Second)
+	assert.Empty(t, f.FindEvictionReason(&f.hosts[0], observer))
+	f.runFor(overloadEndDelay)
+	assert.Equal(t, ReasonStall, f.FindEvictionReason(&f.hosts[0], observer))
+}

@@ -175,6 +175,12 @@ func (h *history) needsDrain() bool { return h.fault.isSet || h.remainingHoldTim
 // host is then more work for the others, which sustains the overload.
 func (t *Tracker) IsOverloaded() bool { return t.overload.isSet }
 
+// wasJustOverloaded reports whether many hosts were congested within overloadEndDelay. Their queues
+// shrink at different times, so the last ones look like stalls of single machines.
+func (t *Tracker) wasJustOverloaded() bool {
+	return t.remainingRecoveryTime > overloadRecoveryTime-overloadEndDelay
+}
+
 // mayBeOverloaded also reports an overload that has not lasted yet. Queues can exceed the host timeout sooner than that.
 func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} }
 
