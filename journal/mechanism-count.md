@@ -33,6 +33,10 @@ The list behind the 54 was not kept, so the two may divide mechanisms differentl
 fan-out pacing and degradation are new, and each gained special cases on the fleet. The batching delays stayed, because
 [removing them cost CPU or latency](batching.md).
 
+**Machines, after stall evictions.** That row now has nine entries. The pacing of widespread evictions, the limit on cascades and the token bucket are
+[one removal budget](stalled-hosts.md#one-budget-and-the-quarantine), and the clients' lag reports are new. They made no older entry redundant. The exit probe
+is faster, and the others prevent wrong evictions by the heartbeat timeout, which a host without streams still needs. That is a result of reading, not of removing them.
+
 ## Removing one at a time
 
 At c8eb471, 24 rules were disabled one by one, each followed by its package's tests. Six of those that passed also had the whole simulator, and passed it too.

@@ -57,7 +57,7 @@ Each column is one run of `timetable-slice.yaml`, on different machines. None pa
 - Most P5 traces of the first two runs were frames that arrived 28 s after the cut began, which is when TCP retransmits for the second time after the heal. `TCP_RTO_MAX_MS` now limits
   that interval to 2 s. Widening the checker's allowance was committed and reverted.
 - Four late closes at the cut led to up to 300 ms of further slack when nearly all of a loop's sockets wait. It was not measured alone, and it makes a starved gateway close sooner.
-- The single closes under a cap are `output_lost`, probably snapshots in transfer from the evicted host.
+- The single closes under a cap are `output_lost`; see [Output in transfer](#output-in-transfer).
 - **In the third run, the hypervisor withheld up to 2.6 of one gateway machine's four cores.** It had all but four of the 9,337 closes before the cut. After the heal, another
   gateway machine, with less steal, closed 25,000 sockets. That cause is unexamined. A gateway cannot hand over its sockets, and sheds no work while degraded.
 
@@ -67,9 +67,59 @@ One shortened run was started although the slice had not passed, and **its main 
 With only the ten busy rooms and their 50,000 sockets, no host was evicted before the zone cut, and all 306 restarted in 215 s. One gateway machine that lacked 1.9 cores closed
 565 sockets. Idle, with all links dialed in advance, the gateways' machines sent 339,000 packets/s and the hosts' 311,000; without links, a prototype's had sent 87,000 and 61,000.
 
+## Output in transfer
+
+An eviction closed sockets with `lost output` for four reasons. The load generator counts the first three as failed dials, so the first reproduction passed.
+
+| Cause | Fix |
+|---|---|
+| The room broadcast something before a lost open was repeated | `Type.OpenSendsSnapshot` declares that the new open covers it. The default must still close. |
+| A session's welcome had been written before its snapshot | The socket writes nothing until the gateway has the whole snapshot. |
+| A part of the snapshot had been written | The same |
+| A reply above 128 KiB was being read | The evicted host keeps serving its blobs. |
+
+With 250 joins/s, a slow, paused or killed host failed 6, 4 and 4 joins before, and none after. The first two fixes were not measured apart. Without the
+last, each of three seeds closed one socket. After all of them, the slice closed no socket in any capped phase of one run.
+
+**Not solved.** A large reply still closes its socket if the host is dead, or cannot send 128 KiB in 1.8 s. With a 140 KiB reply about every second from a machine that otherwise
+sends little, 4 of 36 simulations with a bandwidth cap closed one socket. The simulator is pessimistic there, because its queue keeps the bytes of closed connections.
+
+## Nodes without a sign of their own
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Gateways also report late receipts, and enough witnesses need no sign; not measured apart | Links from the gateways to a host at 3 to 25 KB/s | 15 to 40 closes | None; slowest edits 1.0 to 1.2 s |
+| Hosts report late answers to leader queries | Links from the hosts to a store at 3 or 25 KB/s | 8 to 12 closes | None; 0.8 and 1.65 s |
+| Two consecutive queries count together | The same at 25 KB/s | 1.65 s | 1.3 s |
+| A queue of 100 ms confirms a fault in two windows | A store with 60% of its bandwidth in a deploy | 1.5 to 1.8 s in 6 of 7 seeds | 0.7 s in 3 seeds |
+| A degraded host with a queue of 200 ms is evicted | A host with 60%, and large replies | 1.6 to 1.9 s | 0.6 to 0.7 s |
+| An impaired gateway is no witness | Four starved gateways, and hosts that pause for 180 ms | An eviction in 1 of 5 seeds | None |
+
+- **Flow control hides saturation.** It held a capped host's queue at 350 ms, below the reported age, while edits waited for 2 s at the gateways. Its planned moves then took over 2 s.
+- Evicting from a queue of 100 ms also evicted a host with a tenth of its CPU, which can hand over its rooms.
+- **Open:** a gateway that has relayed around a capped path returns to it after 5 s. In 1 of 5 seeds, that closed 14 sockets during the final read.
+
+## Wrong evictions on the slice
+
+- With a healed zone's 18 hosts in quarantine, load saturated the other machines, and each eviction only swapped one machine for another. That closed 106 sockets.
+  An eviction at that limit now returns every recovered host, and is the last for 20 s.
+- A mass read evicted 13 to 20 hosts in each run, and a plain deploy once evicted one. An idle link's confirmation is 500 ms old anyway, so a queue of 200 ms on three links sufficed.
+  Such links now count from 1 s, and a stall with under a tenth of the gateways as witnesses must last for 200 ms.
+- In a simulated heal, the last congested hosts of an overload were evicted in 4 of 5 seeds. With a pause of 5 s after an overload, that fell to 1 of 5.
+
+The first two changes have unit tests, and have not been measured on the slice.
+
+## One budget, and the quarantine
+
+`removalBudget` now holds every limit on removals. One counter could not replace its token bucket and its list of recent evictions. A lost zone must be
+able to leave at once even if hosts were degraded shortly before, while hosts that respond must leave at only one machine per 20 s.
+
+The quarantine quadruples. Each return of a faulty machine pauses its rooms again, and doubling needs six of those to reach 20 minutes instead of three.
+An exit causes no quarantine, because a faulty room ends every host that takes it over, and would leave a third of them idle.
+
 ## Untried
 
 - A degraded gateway asks hosts to send its presence lazily, and refuses joins.
 - A lower floor for join permits. Clients return in 8 s where 20 are allowed, and the network's own p99 is then about 300 ms.
 - Relaxed keepalives on links without streams, placement groups, and one link per gateway process.
-- Evicting a host that is behind and shows no sign of its own. With only its gateways' links capped, an eviction took 1.8 to 5.5 s, and 23 sockets closed.
+- Repeating a query at the new owner when its blob is lost. It is valid only if the socket has sent no later frame.

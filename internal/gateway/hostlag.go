@@ -17,10 +17,9 @@ const (
 	laggingHostThreshold = 700 * time.Millisecond
 	// maxLagAllowance bounds what the gateway's own queues add to that threshold, so that a takeover still fits.
 	maxLagAllowance = 300 * time.Millisecond
-	// A link gets the whole allowance unless an event has waited for minEventWait, or the host has been silent for minSilence.
-	// A short queue or one retransmission of a keepalive reaches laggingHostThreshold, and then delays no client.
+	// A link that delivers gets the whole allowance, unless an event has waited for minEventWait.
+	// On an idle link, a short queue reaches laggingHostThreshold, and then delays no client.
 	minEventWait = 500 * time.Millisecond
-	minSilence   = 750 * time.Millisecond
 )
 
 // hostEvidence lists the hosts that a gateway waits for. The controller compares the lists of all gateways.
@@ -58,7 +57,8 @@ func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 	if lag <= threshold {
 		return false
 	}
-	return lag > laggingHostThreshold+maxLagAllowance || now.Sub(h.link.LastReceived()) > minSilence || slices.ContainsFunc(h.streams, hasWaitingEvent)
+	isSilent := now.Sub(h.link.LastReceived()) > threshold
+	return isSilent || lag > laggingHostThreshold+maxLagAllowance || slices.ContainsFunc(h.streams, hasWaitingEvent)
 }
 
 // addEvidence merges the evidence of another worker.
