@@ -82,7 +82,12 @@ func (r *room) loadRoomRecord() error {
 		return nil
 	}
 	r.record.layoutVersion = layoutVersion
-	if r.readRecord(roomKey, &r.record); r.record.layoutVersion != layoutVersion {
+	// An earlier release omits this field when it rewrites the record, but retains the postponed closes.
+	r.record.latestCloseTime = r.turn.getMigrationRetryTime()
+	if !r.readRecord(roomKey, &r.record) {
+		r.record.latestCloseTime = 0
+	}
+	if r.record.layoutVersion != layoutVersion {
 		return fmt.Errorf("roomd: stored layout version is %d, this build supports %d", r.record.layoutVersion, layoutVersion)
 	}
 	if !r.meter.isExact {
