@@ -284,8 +284,9 @@ below, each with a test that failed first.
 | `keys` and `sockets` printed part of a room that was pruned between two snapshots. | Fixed in e52581a |
 | The checker's handoff rule allowed 10 s for an edit from within a handoff, if an older owner's frame followed the epoch message. | Fixed in ab25828 |
 | After a failed `Migrate`, the rest of the turn could run `New` and `OnClose` on partly converted data. Nothing of that committed. | Fixed in 83ef8d8 |
+| A host of aa4d36d dropped the time bound of postponed closes, so a later `Migrate` missed their sockets. The author of the Yjs changes noticed this. | Fixed in 3ddf302 |
 
-Two random tests came from the review. `TestRandomMigrationFailuresLoseNoEvent` found the last fault, and then passed 10,000 seeds.
+Two random tests came from the review. `TestRandomMigrationFailuresLoseNoEvent` found the fault of 83ef8d8, and then passed 10,000 seeds.
 `TestOpenSocketsGetEveryMessageAddressedToThem` passed 200 seeds with queries, and 360 without. It failed 14 of 20 when repeated opens ignored broadcasts,
 and 8 of 40 when commits omitted unacknowledged replies.
 
@@ -294,6 +295,7 @@ and 8 of 40 when commits omitted unacknowledged replies.
 | The checker's handoff rule | With ab25828, a wait has 10 s only if it began after the epoch message, and no older frame followed that. Every other wait has its former limit. |
 | Restarts beside a lost store now expect a wait | Accepted. They follow the deleted proofs, and still assert that nothing is lost. |
 | Four removed safeguards moved to directed faults (d812398) | Accepted. Each must still violate its promise. |
+| The end of a room deducts each socket's own recorder stall (58fc4d0) | Accepted. It is the deduction that any other record of that socket gets. |
 | A loss share of 0.999999 instead of 0.99 (d3a2a26); 40 or 41 ms in a report (5d9e450) | Accepted. Both tests had depended on a random draw that their subject does not control. |
 
 ## Not checked
