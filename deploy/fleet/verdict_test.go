@@ -21,9 +21,11 @@ func newSliceReport(t *testing.T) *report {
 	return &report{directory: t.TempDir(), timetable: table, inventory: v, startTime: time.Unix(1000, 0)}
 }
 
-func TestRateTimetableIsValid(t *testing.T) {
-	_, err := (&launcher{timetablePath: "timetable-rates.yaml"}).readTimetable()
-	require.NoError(t, err)
+func TestOtherTimetablesAreValid(t *testing.T) {
+	for _, path := range []string{"timetable-rates.yaml", "timetable-slow-machines.yaml"} {
+		_, err := (&launcher{timetablePath: path}).readTimetable()
+		require.NoError(t, err, path)
+	}
 }
 
 func TestDeployMustRestartEveryHostInTimeAtItsMoveRate(t *testing.T) {

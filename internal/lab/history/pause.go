@@ -126,8 +126,12 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		gatewayDowntime := r.gatewayDowntimes[s.gateway]
 		wait := end - min(start, end) - deduction - gatewayDowntime.sumOverlap(start, end)
 		if connectedWait := wait - s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end); connectedWait > limit {
-			r.reportViolation(BoundedPause, rule, fmt.Sprintf("socket %d stayed open for %v %s, limit %v", s.number, connectedWait.Round(time.Millisecond), description, limit),
-				&s.last, cause, record)
+			message := fmt.Sprintf("socket %d stayed open for %v %s, limit %v", s.number, connectedWait.Round(time.Millisecond), description, limit)
+			if connectedWait < wait {
+				last := s.pathDowntime[len(s.pathDowntime)-1]
+				message += fmt.Sprintf("; its path was last down from %v to %v", last.start, min(last.end, end))
+			}
+			r.reportViolation(BoundedPause, rule, message, &s.last, cause, record)
 		} else if wait > limit && !s.wasCutOff {
 			s.wasCutOff = true
 			r.report.CutOffSocketCount++
