@@ -97,7 +97,9 @@ sends little, 4 of 36 simulations with a bandwidth cap closed one socket. The si
 
 - **Flow control hides saturation.** It held a capped host's queue at 350 ms, below the reported age, while edits waited for 2 s at the gateways. Its planned moves then took over 2 s.
 - Evicting from a queue of 100 ms also evicted a host with a tenth of its CPU, which can hand over its rooms.
-- **Open:** a gateway that has relayed around a capped path returns to it after 5 s. In 1 of 5 seeds, that closed 14 sockets during the final read.
+- **Open:** in 1 of 5 seeds with a host's output capped at 25 KB/s, two of three gateways relayed around the cap. The third was then the only witness,
+  so the host stayed and 14 sockets closed. No mechanism repairs a single link that is slow but delivers. The first guess, the return from the relays, was wrong.
+- At the end, 116 of 117 simulations passed: `TestSlowMachineClosesNoSocket`, the capped links and the large replies, with seeds 2 to 4. Their slowest edit took 1.47 s.
 
 ## Wrong evictions on the slice
 
@@ -107,7 +109,7 @@ sends little, 4 of 36 simulations with a bandwidth cap closed one socket. The si
   Such links now count from 1 s, and a stall with under a tenth of the gateways as witnesses must last for 200 ms.
 - In a simulated heal, the last congested hosts of an overload were evicted in 4 of 5 seeds. With a pause of 5 s after an overload, that fell to 1 of 5.
 
-The first two changes have unit tests, and have not been measured on the slice.
+The first two changes have unit tests in the controller, and have not been measured on the slice.
 
 ## One budget, and the quarantine
 
