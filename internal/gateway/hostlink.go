@@ -123,12 +123,8 @@ func (h *hostLink) removeStream(st *stream) {
 func (h *hostLink) hasCredit() bool { return h.sentBytes < protocol.LinkWindowBytes }
 
 // getStreamWindowBytes gives a stream a share of the link's memory limit, so that slow rooms leave some for others.
-// While output queues on the link, even the smallest window is too large, so a stream has one event in flight.
 func (h *hostLink) getStreamWindowBytes() int {
-	const shareDivisor, maxLinkDelay = 8, maxConfirmationAge * 2 / 5
-	if h.link.LastReceived().Sub(h.getConfirmedTime()) > maxLinkDelay && h.confirmation.useTime == 0 {
-		return 1
-	}
+	const shareDivisor = 8
 	return max(1, protocol.StreamWindowBytes-h.sentBytes/shareDivisor)
 }
 

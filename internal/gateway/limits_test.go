@@ -380,15 +380,3 @@ func TestStalledRoomsLeavePartOfTheirLinkToOthers(t *testing.T) {
 		a.commitEvents()
 	}
 }
-
-func TestLateLinkCarriesOneEventPerStream(t *testing.T) {
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	c.host.isHolding = true
-	a.link.Send(&protocol.Confirmation{Time: int64(c.Now().Add(-maxConfirmationAge))})
-	c.RunFor(settleTime)
-	alice.sendText("first", "second")
-	c.RunFor(settleTime)
-	assert.Equal(t, []string{"open", "first"}, a.describeEvents())
-}
