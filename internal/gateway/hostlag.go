@@ -13,7 +13,7 @@ const (
 	// unreachableHostThreshold is above the keepalive interval of a link with streams.
 	unreachableHostThreshold = 600 * time.Millisecond
 	// laggingHostThreshold is the age of a confirmation at which its host is reported. On an idle link, a healthy host's
-	// confirmation gets 500 ms old, because it waits for a keepalive. The rest of the handoff deadline is for a takeover.
+	// confirmation gets 400 ms old, because it waits for a keepalive. The rest of the handoff deadline is for a takeover.
 	laggingHostThreshold = 700 * time.Millisecond
 	// maxLagAllowance bounds what the gateway's own queues add to that threshold, so that a takeover still fits.
 	maxLagAllowance = 300 * time.Millisecond

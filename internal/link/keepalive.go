@@ -21,8 +21,8 @@ type keepalivePolicy struct {
 
 var (
 	// The interval of dataKeepalives is the age that the confirmation of a healthy host can reach.
-	// A longer one would leave too little of the handoff deadline for a takeover or a relay.
-	dataKeepalives = keepalivePolicy{intervalTicks: 5, timeoutTicks: 12}
+	// With a longer one, gateways would report a host as lagging before they have replaced a stalled connection to it.
+	dataKeepalives = keepalivePolicy{intervalTicks: 4, timeoutTicks: 12}
 	// controlKeepalives apply to the other classes, which delay no edit.
 	controlKeepalives = keepalivePolicy{intervalTicks: 20, timeoutTicks: 50}
 	relaxedKeepalives = keepalivePolicy{intervalTicks: 100, timeoutTicks: 200}
