@@ -147,6 +147,27 @@ the kernel, and a sender whose congestion window loss has reduced would wait 40 
 **Why the goals are out of reach without delays.** An edit with its cursors and joins causes about 20 writes between gateways and hosts, and its 1.47 commits 9 more.
 A link carries at most about 100 writes per second, so they rarely coincide. That is 29 packets before any acknowledgment or heartbeat.
 
+## Links that are dialed in advance
+
+With all 55,000 links dialed, an idle full fleet sent 650,000 packets/s instead of 148,000. The table has simulated writes per second between
+gateways and hosts: 360 links without streams, and 528 with the traffic of 180 gateways. Each row is one seed, and includes the rows above it.
+
+| Change | No streams | Keepalives with edits only; with cursors | All writes with cursors |
+|---|---|---|---|
+| None | 936 | 1,062; 714 | 5,529 |
+| A link without streams has keepalives every 10 s, and its first stream asks for one at once | 72 | 1,049; 721 | 5,556 |
+| Ticks of 100 ms, a fresh confirmation in each keepalive, and an interval of 500 ms (the interval was reverted) | 72 | 685; 381 | 5,321 |
+| **The same with 400 ms** | 72 | 950; 581 | 5,563 |
+
+Between 8 real gateways and 8 hosts, a link without streams carried 5.29 packets/s before and 0.47 after, with TCP's acknowledgments. With 0.45 edits/s per link,
+it carried 9.5 before and 8.0 with 500 ms. Each is one run.
+
+**Wrong guess: that keepalives are most of the packets under load.** With cursors they were 13% of the writes. Presence was 41%, events and
+acknowledgments 22%, and outputs 20%. The total under that load did not fall.
+
+**500 ms caused false evictions.** Under 5% loss on all routes for 30 s, 96 simulations evicted 12 hosts before, 41 with 500 ms and 6 with 400 ms.
+Raising the threshold for a lagging host from 700 to 725 ms changed nothing. Probably a stalled connection must be replaced before that threshold.
+
 ## Not kept
 
 - **Few shards per host.** A host of the full fleet makes about 200 commits per second, so two rarely share an

@@ -269,7 +269,7 @@ Two scenarios failed the promise that sockets stay open beside a slow host, and 
 |---|---|---|
 | 27 | **A host whose inbound links were capped at 3 to 25 KB/s was evicted only after 1.8 to 5.5 s, and 23 sockets closed** with `handoff timeout`. Its links to stores and controllers had no cap. The machine's load average reached 111, but the recorder stalled for at most 62 ms. | Not diagnosed |
 | 28 | **The eviction of a slow host closed 11 sockets** with `lost output`. They were probably still reading their snapshots from it. | Not fixed |
-| 29 | **Under `flood`, an open socket got no frame for 14.5 s.** The run had 8 CPUs instead of 32, and its generator stalled. | Not diagnosed |
+| 29 | **Under `flood`, an open socket got no frame for 14.5 s.** The run had 8 CPUs instead of 32, and its generator stalled. | A fault of the checker. A room's last record deducted only its first client's stall: 1.9 s for a socket whose loop had not read it for 15.4 of 15.9 s. It now has each socket's. On 4 CPUs, 4 of 6 runs failed before, and none of 4 after. |
 
 ## Review of restarts, dropped output, backups and migrations
 

@@ -55,3 +55,19 @@ random rooms, which the probe of the system room covers, and a shutdown's own ti
 
 **Wrong guess: that the four general mechanisms had left many older ones idle.** Halving the count would mean giving up behavior, such as relaying behind
 proxies or batching in the stores.
+
+## The link layer's candidates
+
+Each was disabled alone, after gateways had begun to report stalling hosts.
+
+| Mechanism | Without it | Outcome |
+|---|---|---|
+| Late-link rule | Hosts with limited bandwidth recovered in 12 of 12 seeds, with the same median. Two seeds had 500 to 650 further closes, against one with 145 | Deleted |
+| Handshake timeout extension | A slow handshake is repeated, and its test fails | Now part of every link's timeout, instead of an option |
+| Stream share | 64 stalled rooms fill a link's window and block a quiet room | Kept |
+| Busy-path exemption | A transfer that saturates its path is rerouted | Kept |
+| Replacement of stalled connections | 400 lasting faults passed, but 5% loss on all routes evicted 48 hosts in 32 seeds instead of 14 | Kept |
+| Handshake races | In `chaos`, two of three cuts between zones closed about 30 sockets, against none | Kept |
+
+Connect tests were not disabled, because handshake races would then be the only test, which [sustained an overload](relaying.md#races-sustained-an-overload).
+That leaves 7 entries for paths, and one fewer for packets and queues. The budget for futile races and the longer redial backoff are new rules within existing entries.

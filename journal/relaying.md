@@ -96,6 +96,27 @@ The remaining collapses are probably the simulator's. A write reserves its recei
 congested host blocks every host that it writes to. With independent queues, the second variant had 2 runs with over 7,000 closes instead of 14, but its one host stayed
 congested for 88 s or more. The model is unchanged.
 
+## The cost of a dead zone
+
+On the slice, a zone cut raised the gateways' CPU from 15 to 24 cores although there was less traffic. `TestZoneHealOverFiniteInterfacesClosesNoOtherSocket`
+has 180 gateways, and counts the handshakes between nodes in a cut of 10 s. Each row is one seed, and includes the rows above it.
+
+| Change | Handshakes in the cut |
+|---|---|
+| None | 24,609 |
+| Three futile races, then one per second; none by a degraded node or to a store that is down | 21,776 |
+| Every link's timeout includes its round trip. In the first 4 s after the heal, the zone's gateways made 1,100 handshakes with hosts instead of 2,500 | 21,776 |
+| A route waits 5 s after two futile races, and a gateway's redials back off to 3 s | 10,064 |
+
+About half were no races: the zone's gateways redialed its isolated hosts five times per second, and each refusal followed a handshake.
+`BenchmarkPartialPartition` still passes for two zones, with a slowest edit of 1.05 s. Its other cases were not repeated.
+
+**The first version of that test collapsed because of the simulator.** It charged receivers for writes on blocked routes and unconnected sockets, and a
+congested sender reserved its receivers' queues. With twice the bandwidth, all 9,000 sockets closed; with the model corrected and no other change, only the zone's did.
+
+**The heal remains marginal.** The first round of rejoins queues for 2 s, because 180 loops each keep their minimum of permits, and with 70% of the bandwidth
+the cluster does not recover. Pausing one host's permits after a queue changed nothing, since a gateway has only about two joins per host.
+
 ## What is left
 
 - With 5% loss between zones or random machines, 1 of 2,000 seeds once closed sockets. Its room moved five times in two seconds, and the gateway stayed one move behind.

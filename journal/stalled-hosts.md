@@ -123,5 +123,5 @@ An exit causes no quarantine, because a faulty room ends every host that takes i
 
 - A degraded gateway asks hosts to send its presence lazily, and refuses joins.
 - A lower floor for join permits. Clients return in 8 s where 20 are allowed, and the network's own p99 is then about 300 ms.
-- Relaxed keepalives on links without streams, placement groups, and one link per gateway process.
+- Placement groups, and one link per gateway process.
 - Repeating a query at the new owner when its blob is lost. It is valid only if the socket has sent no later frame.
