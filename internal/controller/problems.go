@@ -107,7 +107,7 @@ func (c *clusterState) listLinkProblems() (problems []finding) {
 	}
 	for _, l := range c.health.Latest.BadLinks {
 		problem := newNodeFinding(machines[l.Node], "the link between %q and %q is degraded: %d ms of delay and %.1f%% loss",
-			l.Node, l.Peer, l.Delay.Milliseconds(), float64(l.LossPermille)/10)
+			l.Node, l.Peer, l.Delay.Round(time.Millisecond).Milliseconds(), float64(l.LossPermille)/10)
 		problems = append(problems, problem.withPeerMachine(machines[l.Peer]))
 	}
 	return problems
