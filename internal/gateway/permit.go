@@ -20,9 +20,9 @@ const (
 	// joinQueueTarget is the queueing delay that joins may cause. Edits wait in the same queues.
 	joinQueueTarget = 20 * time.Millisecond
 	// However long joins take, each loop keeps an equal share of minMachinePermits, within loopPermitFloor and loopPermitCeiling.
-	minMachinePermits = 48
+	minMachinePermits = 36
 	loopPermitFloor   = 2
-	loopPermitCeiling = 24
+	loopPermitCeiling = 16
 )
 
 // permit allows a stream to open sockets, or to end. Either can wake a room, and a join also transfers a snapshot.
