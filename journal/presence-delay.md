@@ -41,3 +41,5 @@ CPU pressure. Where a network limits packets, `--presence-delay` selects the oth
 
 The gateway's wait sets the p99, because some of these gateways have a pressure of 0.3 to 0.6. Deleting it (23ca5e4, reverted by b3cc197) cost too much
 at 14,000 `studio` edits/s on four cores: 133, 132, 130 us per edit in gateways instead of 93, 97, 100, and an edit p99 of 63, 109, 70 ms instead of 40, 38, 40.
+
+Presence also waits while links queue; see [Recovering from a zone's cut](zone-heal.md#shedding-packets).
