@@ -101,6 +101,20 @@ sends little, 4 of 36 simulations with a bandwidth cap closed one socket. The si
   so the host stayed and 14 sockets closed. No mechanism repairs a single link that is slow but delivers. The first guess, the return from the relays, was wrong.
 - At the end, 116 of 117 simulations passed: `TestSlowMachineClosesNoSocket`, the capped links and the large replies, with seeds 2 to 4. Their slowest edit took 1.47 s.
 
+## Hosts whose busy links lag
+
+A limit that connections share fairly leaves heartbeats fast and the typical delay near 100 ms. Such a host was only degraded, and drained through its slow links.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A slow host stalls with a quarter of its links lagging, or with one if it is degraded. Lagging stores that no other machine waits for count against a host. Not measured apart. | Real processes; all links of a host at 25 KB/s, through a proxy | 25 to 71 closes in 5 of 7 runs | One close in 2 of 6 runs; slowest edits 0.75 to 1.68 s |
+| The second of those | Simulated; only its store links at 10, 25 or 50 KB/s | 12, 24, 24 closes | 0, 0, 4 closes; slowest edits 0.8 and 3.4 s in the first two |
+| A deploy does not prefer a host that has just returned to service | The slice: a quarantine ended under a lasting cap | 1,660 rooms in 1.7 s, and 21 closes | A unit test only |
+
+- Both remaining closes with real processes awaited a reply of 315 KB; see [Output in transfer](#output-in-transfer).
+- **Open:** at 25 and 50 KB/s, flow control keeps the store links below the reported lag for seconds, while edits wait at the gateways.
+- Holding all hosts of a machine until the last has recovered was not tried. Any loss counts against a degraded host, so six of them might never return.
+
 ## Wrong evictions on the slice
 
 - With a healed zone's 18 hosts in quarantine, load saturated the other machines, and each eviction only swapped one machine for another. That closed 106 sockets.

@@ -50,6 +50,24 @@ func TestDegradedHostCanDrain(t *testing.T) {
 	c.assertViewIsStable(time.Minute)
 }
 
+func TestDeployDoesNotPreferAHostThatHasJustReturnedToService(t *testing.T) {
+	c := startCluster(t, 1, 4)
+	for _, id := range listIDs(protocol.RoleHost, 4) {
+		c.nodes[id].host.RoomCount = 100
+	}
+	c.startNode(protocol.RoleHost, "returned")
+	c.startNode(protocol.RoleHost, "restarted")
+	c.RunFor(2 * time.Second)
+	c.delayAcknowledgments("returned")
+	c.waitForState(time.Second, "returned", protocol.MemberDegraded)
+	c.Network.Heal()
+	c.waitForState(time.Minute, "returned", protocol.MemberActive)
+	c.nodes["host-0"].agent.RequestDrain()
+	c.waitForState(time.Second, "host-0", protocol.MemberDraining)
+	assert.Greater(t, c.view.FindByID("restarted").Weight, uint32(baseWeight))
+	assert.EqualValues(t, baseWeight, c.view.FindByID("returned").Weight)
+}
+
 func TestTakeoverKeepsTheReasonAndTheHoldTime(t *testing.T) {
 	c := startClusterWithDegradedHost(t)
 	c.Network.Heal()

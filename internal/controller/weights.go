@@ -54,11 +54,13 @@ func (d *draft) updateWeights() {
 
 // selectUpgradedHosts returns the hosts with spare capacity that joined after the
 // oldest draining host. If some of those run another build, it returns only them.
+// It omits a host that has just returned to service: that host is empty and has rejoined, but only load can show whether its fault has ended.
 func selectUpgradedHosts(d *draft, active, draining []*peer) []*peer {
 	oldest := slices.MinFunc(draining, func(a, b *peer) int { return cmp.Compare(a.listing.JoinedView, b.listing.JoinedView) })
 	restarted := slicesx.Filter(active, func(p *peer) bool {
 		return d.getListing(p).JoinedView > oldest.listing.JoinedView && p.isAlive() &&
-			p.heartbeat.Intent == protocol.IntentServe && max(p.host.CPUPermille, p.host.MemoryPermille) < maxPreferredLoad
+			p.heartbeat.Intent == protocol.IntentServe && max(p.host.CPUPermille, p.host.MemoryPermille) < maxPreferredLoad &&
+			d.cluster.health.GetCondition(p.ID).WorkShare == 1
 	})
 	if upgraded := slicesx.Filter(restarted, func(p *peer) bool { return p.Build != oldest.Build }); len(upgraded) > 0 {
 		return upgraded

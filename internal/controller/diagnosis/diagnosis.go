@@ -75,9 +75,11 @@ type Diagnosis struct {
 	machines      []machine
 	impairedNodes map[protocol.NodeID]bool
 	gatewayLag    lagReports
+	// laggingStoreCounts has the result of countLaggingStores.
+	laggingStoreCounts map[protocol.NodeID]int
 	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.
 	tentativeStalls map[protocol.NodeID]bool
-	// saturatedNodes has those of SlowNodes whose links have a standing queue.
+	// saturatedNodes is true for those of SlowNodes whose links have a standing queue.
 	saturatedNodes map[protocol.NodeID]bool
 	// silentHosts has the hosts from which half of the gateways receive nothing.
 	silentHosts   map[protocol.NodeID]bool

@@ -51,7 +51,32 @@ func (r lagReports) findNodesBehind() map[protocol.NodeID]bool {
 
 // isConclusive reports whether a server that is behind has so many witnesses that it needs no sign of its own.
 func (r lagReports) isConclusive(server protocol.NodeID) bool {
-	return len(r.witnesses[server]) >= max(2, len(r.clients)/4)
+	return isConclusiveCount(len(r.witnesses[server]), len(r.clients))
+}
+
+// isConclusiveCount reports whether laggingCount of a node's linkCount links to one role are more than faults of single paths explain.
+func isConclusiveCount(laggingCount, linkCount int) bool { return laggingCount >= max(2, linkCount/4) }
+
+// countLaggingStores returns, for each of hosts that has rooms, how many stores it waits for
+// through a fault on its own side: they are not impaired, and no other machine waits for them.
+func (d *Diagnosis) countLaggingStores(hosts []*Node) map[protocol.NodeID]int {
+	waitingHosts := map[protocol.NodeID][]*Node{}
+	for _, host := range hosts {
+		for _, store := range host.Lagging {
+			if host.HasRooms && !d.impairedNodes[store] {
+				waitingHosts[store] = append(waitingHosts[store], host)
+			}
+		}
+	}
+	storeCounts := map[protocol.NodeID]int{}
+	for _, group := range waitingHosts {
+		if countMachines(group) == 1 && 2*len(group) <= len(hosts) { // What most hosts have in common is the store's fault.
+			for _, host := range group {
+				storeCounts[host.ID]++
+			}
+		}
+	}
+	return storeCounts
 }
 
 // isWidespread reports whether more clients wait for server than the stray retransmissions of a large fleet explain.

@@ -54,8 +54,11 @@ func TestStallNeedsHealthyWitnesses(t *testing.T) {
 			f.gateways[1].Machine = f.gateways[0].Machine
 			f.gateways[3].Machine = f.gateways[2].Machine
 		}, nil},
-		"slow host links of a store": {func(f fleet) { reportLag(f.hosts[:10], f.stores[:1]) }, []protocol.NodeID{"store-0"}},
-		"overloaded stores":          {func(f fleet) { reportLag(f.hosts, f.stores[:14]) }, nil},
+		"slow host links of a store":        {func(f fleet) { reportLag(f.hosts[:10], f.stores[:1]) }, []protocol.NodeID{"store-0"}},
+		"slow store links of a host":        {func(f fleet) { reportLag(f.hosts[:1], f.stores[:10]) }, []protocol.NodeID{"host-0"}},
+		"few slow store links":              {func(f fleet) { reportLag(f.hosts[:1], f.stores[:9]) }, nil},
+		"stores that two machines wait for": {func(f fleet) { reportLag(f.hosts[:2], f.stores[:10]) }, nil},
+		"overloaded stores":                 {func(f fleet) { reportLag(f.hosts, f.stores[:14]) }, nil},
 		"hosts that have just rejoined": {func(f fleet) {
 			setLoss(&f.stores[0], minLostCount)
 			f.hosts[0].Unreachable = []protocol.NodeID{"store-0"}
@@ -74,6 +77,38 @@ func TestStallNeedsHealthyWitnesses(t *testing.T) {
 		}
 		test.inject(f)
 		assert.Equal(t, test.expected, slices.Sorted(maps.Keys(Diagnose(f.nodes, false).StalledNodes)), name)
+	}
+}
+
+func TestSlowHostWithLaggingLinksIsStalled(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount, gatewayCount, storeCount int
+		delay                               time.Duration
+		isDegraded, isStoreImpaired         bool
+		isStallExpected                     bool
+	}{
+		"one of three gateways":          {nodeCount: 3, gatewayCount: 1, delay: minSaturationDelay, isStallExpected: true},
+		"one of three stores":            {nodeCount: 3, storeCount: 1, delay: minSaturationDelay, isStallExpected: true},
+		"short queue":                    {nodeCount: 3, gatewayCount: 1, storeCount: 1, delay: faultDelay},
+		"stray links in a large fleet":   {nodeCount: 40, gatewayCount: 2, storeCount: 2, delay: minSaturationDelay},
+		"degraded, one gateway":          {nodeCount: 40, gatewayCount: 1, delay: faultDelay, isDegraded: true, isStallExpected: true},
+		"degraded, one store":            {nodeCount: 40, storeCount: 1, delay: faultDelay, isDegraded: true, isStallExpected: true},
+		"degraded, one impaired store":   {nodeCount: 40, storeCount: 1, delay: faultDelay, isDegraded: true, isStoreImpaired: true},
+		"degraded, no lagging link":      {nodeCount: 40, delay: minSaturationDelay, isDegraded: true},
+		"degraded, links have recovered": {nodeCount: 40, gatewayCount: 1, isDegraded: true},
+	} {
+		f := newFleet(test.nodeCount)
+		host := &f.hosts[0]
+		host.HasRooms, host.IsDegraded = true, test.isDegraded
+		setDelay(f.hosts[:1], test.delay)
+		reportLag(f.gateways[:test.gatewayCount], f.hosts[:1])
+		reportLag(f.hosts[:1], f.stores[:test.storeCount])
+		if test.isStoreImpaired {
+			setLoss(&f.stores[0], minLostCount)
+		}
+		d := Diagnose(f.nodes, false)
+		assert.Equal(t, test.isStallExpected, d.StalledNodes[host.ID], name)
+		assert.Equal(t, test.isStallExpected, d.tentativeStalls[host.ID], name)
 	}
 }
 
