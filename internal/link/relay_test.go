@@ -380,3 +380,28 @@ func TestRelayForwardsOnlyToNodesOfItsCluster(t *testing.T) {
 	require.Positive(t, connectionCounts["store-0"])
 	require.Zero(t, connectionCounts["other"])
 }
+
+// A paused host acknowledges every byte and answers nothing, like one whose input has suddenly queued.
+func TestSilentPeerOfALargeClusterGetsFewTestHandshakes(t *testing.T) {
+	const storeCount, raceCount, relaysPerRace = 200, 3, 3
+	c := startRelayCluster(t)
+	view := &protocol.View{Cluster: 1, Members: []protocol.Member{{ID: "host", Role: protocol.RoleHost, Address: hostAddress}}}
+	for index := range storeCount {
+		name := fmt.Sprint("relay-", index)
+		view.Members = append(view.Members, protocol.Member{ID: protocol.NodeID(name), Role: protocol.RoleStore, Machine: name, Address: name + ":1"})
+	}
+	for _, store := range view.Members[1:] {
+		startRelay(t, c.World, view, store)
+	}
+	c.gateway.SetView(view, &node.Config{})
+	c.runFor(time.Second)
+	connectionCounts := countConnections(c.World)
+	c.host.process.Pause()
+	c.runFor(5 * time.Second)
+	handshakeCount := 0
+	for _, store := range view.Members[1:] {
+		handshakeCount += connectionCounts[store.Machine]
+	}
+	require.Positive(t, handshakeCount)
+	require.LessOrEqual(t, handshakeCount, raceCount*relaysPerRace)
+}

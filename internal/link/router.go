@@ -223,7 +223,11 @@ func (r *router) startBlockedRaces() {
 }
 
 func (r *router) racePaths(route *route, class protocol.LinkClass, initialCount int) {
-	paths := r.directory.drawRelays(r.self, route.address, maxRelayCount, r.loop.Rand())
+	relayCount := maxRelayCount
+	if class == protocol.ClassHandshakeTest { // A queue at the peer makes every test late, which would otherwise start all further relays.
+		relayCount = min(initialCount, maxRelayCount)
+	}
+	paths := r.directory.drawRelays(r.self, route.address, relayCount, r.loop.Rand())
 	if route.path != directPath {
 		paths = slices.Insert(slices.DeleteFunc(paths, func(path string) bool { return path == route.path }), 0, directPath)
 		initialCount++
