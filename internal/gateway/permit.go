@@ -23,6 +23,8 @@ const (
 	minMachinePermits = 36
 	loopPermitFloor   = 2
 	loopPermitCeiling = 16
+	// cooldownFactor multiplies a link's queueing delay above flow.TargetDelay. See [permitIssuer.startCooldown].
+	cooldownFactor = 8
 )
 
 // permit allows a stream to open sockets, or to end. Either can wake a room, and a join also transfers a snapshot.
@@ -36,6 +38,8 @@ type permit struct {
 	sockets []*socket
 	// wasUsed is false if all its clients had left before it was granted. Its duration then says nothing about queues.
 	wasUsed bool
+	// linkQueueDelay is that of the link on which the room has answered. After a redirect, that is not the link to host.
+	linkQueueDelay time.Duration
 }
 
 // permitIssuer grants the permits of one loop. They share one limit, whatever their hosts, because they
@@ -46,6 +50,8 @@ type permitIssuer struct {
 	limit  flow.ConcurrencyLimit
 	shards map[protocol.ShardID]*admission.Peer
 	job    *env.BatchJob
+	// cooldownCount permits have ended, but still count against limit.
+	cooldownCount int
 }
 
 func newPermitIssuer(loop env.Loop) *permitIssuer {
@@ -62,7 +68,7 @@ func (i *permitIssuer) shareMachine(loopCount int) {
 }
 
 func (i *permitIssuer) grantPermits() (hasMore bool) {
-	i.queue.Limit = i.limit.GetLimit()
+	i.queue.Limit = i.limit.GetLimit() - i.cooldownCount
 	for range attachBatchSize {
 		ticket := i.queue.AdmitNext(i.loop.Now())
 		if ticket == nil {
@@ -98,9 +104,24 @@ func (i *permitIssuer) releaseIfUnused(p *permit) {
 	}
 	if p.ticket.GetState() == admission.Admitted && p.wasUsed {
 		i.recordLatency(p)
+		i.startCooldown(p)
 	}
 	i.queue.Release(&p.ticket)
 	i.job.Schedule()
+}
+
+// startCooldown delays the reuse of p's capacity if its link queues. The limit's minimum is meant for latency that joins
+// do not cause, such as that of slow disks. On a link they do cause it: 180 loops with 3 permits each queue 6 MB of 11 KB snapshots.
+func (i *permitIssuer) startCooldown(p *permit) {
+	excessDelay := p.linkQueueDelay - flow.TargetDelay
+	if excessDelay <= 0 || p.ticket.IsProbe() {
+		return
+	}
+	i.cooldownCount++
+	i.loop.AfterFunc(min(cooldownFactor*excessDelay, permitTimeout), func() {
+		i.cooldownCount--
+		i.job.Schedule()
+	})
 }
 
 func (i *permitIssuer) recordLatency(p *permit) {
@@ -183,6 +204,9 @@ func (st *stream) usePermit() {
 // completePermit follows the room's answer to the work that needed a permit.
 func (st *stream) completePermit() {
 	if st.hasPermit() {
+		if st.host != nil {
+			st.permit.linkQueueDelay = st.host.link.GetQueueDelay()
+		}
 		st.recordPeerProgress(st.permit.host)
 		st.releasePermit()
 	}
