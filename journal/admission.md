@@ -25,6 +25,52 @@ where the test allows 24. A probe now lasts until its stream's deadline.
 **A permit does not cover the TLS handshake.** That was rejected on paper. The room, and so the loop, is unknown until after the handshake, and an anonymous client could
 hold all permits with unfinished handshakes. `MaxHandshakeRate` and `MaxPendingHandshakes` bound that work instead.
 
+### Rejoins after a zone heals
+
+On 42 machines, 115,000 rejoins raised the p99 of open sockets to 7 times its value before the cut. The aim was a rejoin that costs 20% less. **None was found.**
+
+These are the link writes per rejoin, including the end of the stream that it replaces. They are from one seed of the simulator's zone heal with unlimited interfaces, less its steady traffic.
+
+| Last message of the write | Writes |
+|---|---|
+| `Attach`, for the join or the end | 1.3 |
+| `Attached` | 1.0 |
+| `Detach` | 0.8 |
+| `Outputs`: the snapshot, and the broadcast of the old socket's close | 3.0 |
+| `Events`: acknowledgments | 1.0 |
+| Store requests and replies | 2.2 |
+| All writes from or to a host | 9.7 |
+
+| Option | Gain |
+|---|---|
+| `Attached` of a new stream waits for the link's next write | 8% of those writes. Not kept: a large event waits for `Attached`. |
+| A host remembers where it last redirected a room | None in the simulator, whose rooms are on their hash-placed hosts. After deploys, 0.8 of the real joins were redirected, at 4 writes each. By estimate, half of those repeat a room, and save 2 writes: 6%. |
+| Gateways ask the store for the owner | Not built. It would take all redirects off the hosts, about 25% of their writes per rejoin, but needs a link from each gateway loop to each store. |
+| Permits in batches per host | Not built. After a redirect, the joins of a batch have different owners. |
+
+A profile of real processes had 1,200 joins and closes per second, TLS, and rooms that hibernate after 1 s. Client handshakes took 36% of the gateways' CPU time, and system calls 29%.
+On the hosts, system calls took 25%, all turns 13%, and the open handler with its snapshot 6%. Avoiding the wake therefore gains little.
+
+The real run had a larger cause. The healed zone's hosts returned as degraded, and held 1% of the rooms after 10 s and 13% after 20 s. In the second ten seconds, four of nine host machines ran 80% of the turns.
+
+**The simulator's queues of 2 s were first blamed on the minimum of permits. That was a wrong guess:** with one permit per loop, the p99 was still 2.0 s. The first snapshots made the hosts'
+keepalives 250 ms late. The healthy gateways took that for a proxy, and raced handshakes through relays. Each late test started two more, up to eight, so test handshakes alone filled the interfaces for 1.4 s.
+A race of handshakes now keeps to the relays that it starts with. The minimum matters only after that.
+
+Each cell has seeds 1 to 3, and gives the p99 of the other zones' sockets in the 12 s after the heal, and how many of their sockets closed.
+
+| Design | Host machines of 2,500 kB/s | 1,750 kB/s |
+|---|---|---|
+| Before | 2.46-2.62 s; 0 | 6,499-6,847 closes |
+| The bound on relays alone | 1.36-1.47 s; 0 | 5,810-7,413 closes |
+| A cooldown of permits alone | 2.20-2.36 s; 0 | 6,390-6,800 closes |
+| **Both** | 1.11-1.23 s; 0 | 1.90-2.13 s; 0, 141 and 238 |
+
+The cooldown starts at a queue of 100 ms, so that the bottleneck stays busy. It was not measured on real machines. The first round of permits still queues for over a second, because nothing has been answered yet.
+
+These did not prevent the collapse at 1,750 kB/s, in one seed each: no races while the gateway's typical delay exceeds 50 ms, which is known too late; no races of connects;
+and returning the loop's limit to its minimum when a link queues.
+
 ## Steady rooms in an overload
 
 `TestSteadyRoomsInOverload` offers three times what a host can commit. A steady room's second edit within one round of the fair queue had to wait for the next round.
