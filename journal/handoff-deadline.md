@@ -76,3 +76,4 @@ It now ends with the replay. The checker learns that from the epoch message, whi
 A fixed slack for 19,000 closes would leave too little time for the takeover of one host, so it grows with the sockets that wait.
 One loop with 17,900 plain sockets shared its core with a busy process, and its only host was stopped. Clients received the first Close frame after
 1.08 s, and the last after 1.999 s (one run). That is 51 us per socket, against the 40 us that the gateway assumes.
+A loop that is cut off allows for [all loops of its machine](zone-heal.md#late-close-frames).

@@ -61,6 +61,8 @@ Each column is one run of `timetable-slice.yaml`, on different machines. None pa
 - **In the third run, the hypervisor withheld up to 2.6 of one gateway machine's four cores.** It had all but four of the 9,337 closes before the cut. After the heal, another
   gateway machine, with less steal, closed 25,000 sockets. That cause is unexamined. A gateway cannot hand over its sockets, and sheds no work while degraded.
 
+[Recovering from a zone's cut](zone-heal.md) has the later runs.
+
 ## 252 machines
 
 One shortened run was started although the slice had not passed, and **its main load never ran**: `fleet run` reached the machines after its start time, and omits past jobs.
@@ -123,7 +125,7 @@ A limit that connections share fairly leaves heartbeats fast and the typical del
   Such links now count from 1 s, and a stall with under a tenth of the gateways as witnesses must last for 200 ms.
 - In a simulated heal, the last congested hosts of an overload were evicted in 4 of 5 seeds. With a pause of 5 s after an overload, that fell to 1 of 5.
 
-The first two changes have unit tests in the controller, and have not been measured on the slice.
+On the slice, the mass read evicted 24 hosts with only the first change, and 1, 6 and 12 with all three. The run with 12 still closed a few sockets.
 
 ## One budget, and the quarantine
 

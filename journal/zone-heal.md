@@ -3,11 +3,11 @@
 ## Problem
 
 When a zone heals, 115,000 of the slice's 366,000 clients reconnect, while the other zones' hosts still run all rooms. On some sets of
-machines that closed 15,000 to 25,000 further sockets, which the cut had not affected. Packets are the limit: a machine's tunnel
+machines that closed 16,000 to 24,000 further sockets, which the cut had not affected. Packets are the limit: a machine's tunnel
 carries 32,000 to 55,000 per second each way, depending on its processor, and a gateway machine needs 26,000 without any fault.
 
 The goal is to serve 99.9% of the clients within 20 s, while open sockets keep within twice their p99. **It is not met.** The collapse is gone, but the
-recovery takes 15 to 24 s, the p99 rises about sevenfold, and the slowest gateway machine can still close a few hundred sockets.
+recovery takes 15 to 24 s, the p99 rises fivefold or more, and the slowest gateway machine can still close a few hundred sockets.
 
 ## One silent gateway ended the pacing of busy rooms
 
@@ -49,14 +49,14 @@ Neither change was measured alone, and the machines differed between the runs.
 
 - **A degraded store delayed the evictions.** It lets other replicas campaign first, even if the cut has left no quorum without it. The view that evicted the zone's hosts then took 1.1 s to commit,
   and 60,155 sockets of the other zones closed. That cause is inferred from the logs. It now campaigns at once in that case. In 48 simulated cuts with a degraded store,
-  the edits above 0.9 s fell from 7 to 3. None of the seven later cuts on the slice closed such a socket.
+  those with an edit above 0.9 s fell from 7 to 3. None of the seven later cuts on the slice closed such a socket.
 - **A capped follower slowed its leaders.** Raft repeats a probe with up to 1 MiB of entries for each answered heartbeat, and each batch of reads causes one. A repeated probe now has no
   entries. A simulated follower received 8.1 MB of copies beside 5.5 MB of new entries, and now none. From 5 s after the cap, the slice's p99 was 1,278 ms before, and 61 to 129 ms in five runs since.
 - Wrong guess: that a deposal is slow when the candidate lacks an entry. Letting the follower that refuses it campaign at once changed none of 48 simulations by more than 20 ms.
 
 ## Late Close frames
 
-Three runs each had three or four rooms whose Close frame came after 2.2 to 2.35 s. A cut-off machine closes 24,000 sockets through one interface, but each of its twelve loops
+Four runs violated P5 in three to six rooms. The first trace of each was a Close frame after 2.2 to 2.35 s. A cut-off machine closes 24,000 sockets through one interface, but each of its twelve loops
 allowed only for its own 2,000, plus 300 ms. Counting a loop as cut off when half of its sockets wait, instead of three quarters, did not help by itself. The slack is now multiplied by the loops
 of the machine, which replaces the two constants for contention. None of the four later cuts had a late close as its first violation.
 
