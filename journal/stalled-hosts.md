@@ -117,6 +117,15 @@ A limit that connections share fairly leaves heartbeats fast and the typical del
 - **Open:** at 25 and 50 KB/s, flow control keeps the store links below the reported lag for seconds, while edits wait at the gateways.
 - Holding all hosts of a machine until the last has recovered was not tried. Any loss counts against a degraded host, so six of them might never return.
 
+## A second slow store
+
+When a shard's preferred replica deposed a capped leader, an earlier degraded follower sometimes had the only electable log. It deferred its campaign, because the capped
+store still counted toward a quorum, and the shard had no leader for 0.7 s. Degraded peers no longer count. In 40 simulations, that changed two slowest edits:
+from 1.61 to 1.19 s, and from 1.38 to 1.10 s. The slowest of all is now 1.33 s.
+
+**Open:** the view that degrades a store is committed through the system shard. If the capped store leads that shard, the commit took 0.14 and 0.39 s in two simulations instead of 3 ms.
+That may explain an edit of 2.1 s on the slice. Both stores of the machine were degraded in one view after 0.8 s, but the next view followed only 0.9 s later.
+
 ## Wrong evictions on the slice
 
 - With a healed zone's 18 hosts in quarantine, load saturated the other machines, and each eviction only swapped one machine for another. That closed 106 sockets.

@@ -33,3 +33,16 @@ func TestFollowerSkipsThePreVoteOnlyInTheTermOfItsLeader(t *testing.T) {
 		})
 	}
 }
+
+// A degraded follower can have the only electable log when the preferred replica deposes a saturated leader.
+func TestDegradedReplicaDefersItsCampaignOnlyToAHealthyQuorum(t *testing.T) {
+	for name, isPeerDegraded := range map[string]bool{"healthy peers": false, "a degraded peer": true} {
+		t.Run(name, func(t *testing.T) {
+			_, leader, follower, _ := startTriple(t)
+			node := follower.node
+			node.isDegraded = true
+			node.peers.findPeer(leader.id).setDegraded(isPeerDegraded, node.now)
+			require.Equal(t, !isPeerDegraded, node.groups[0].shouldDeferCampaign())
+		})
+	}
+}

@@ -43,16 +43,16 @@ func (g *group) canCampaign() bool {
 }
 
 // shouldDeferCampaign gives the other replicas time to win, if this node is about to stop or is degraded. A degraded
-// node does not wait if every quorum needs it. It then delays each commit anyway, and may have the only electable log.
+// node does not wait if every quorum needs a degraded node. One then delays each commit anyway, and this one may have the only electable log.
 func (g *group) shouldDeferCampaign() bool {
 	if !g.election.hasLeader() && g.env.now-g.election.leaderLostAt >= peerTimeout {
 		return false
 	}
-	isLivePeer := func(replica protocol.Replica) bool {
+	isHealthyPeer := func(replica protocol.Replica) bool {
 		p := g.routes[replica.ID]
-		return replica.ID != g.id && p != nil && p.isAlive(g.env.now)
+		return replica.ID != g.id && p != nil && p.isAlive(g.env.now) && !p.isDegraded
 	}
-	return g.env.isHandingOver || g.env.isDegraded && g.configuration.hasQuorum(isLivePeer)
+	return g.env.isHandingOver || g.env.isDegraded && g.configuration.hasQuorum(isHealthyPeer)
 }
 
 func (g *group) startCampaign() {
