@@ -298,6 +298,35 @@ and 8 of 40 when commits omitted unacknowledged replies.
 | The end of a room deducts each socket's own recorder stall (58fc4d0) | Accepted. It is the deduction that any other record of that socket gets. |
 | A loss share of 0.999999 instead of 0.99 (d3a2a26); 40 or 41 ms in a report (5d9e450) | Accepted. Both tests had depended on a random draw that their subject does not control. |
 
+## Seventh check: large replies, partial partitions and capped links
+
+A seventh model wrote a new recorder, checker and room type, a hash-chained log with a child, from the documents; its verdicts are model-labelled.
+It checks P1 to P6, `roomd.v1`, replies, cursors, leaves and closes, and reads each log again after killing every node. It rejects all 17 corrupted records.
+
+Each of 26 scenarios has 13 nodes and 104 clients, half with `roomd.v1`, in 24 moving rooms. They make about 350 edits/s, join, leave, and read replies of up to 315 KB.
+That is far below peak load. The faults are those of the sixth check, a stale quorum, a flood, and one-sided partitions. Proxies hold or cap the links,
+and six scenarios repeat that with dropped packets and link TLS in network namespaces.
+
+The last run, at **3cced32**, took 226 s and had 157,000 acknowledged edits, 19,000 replies and 1.3 million frames. The recorder stalled for at most 0.19 s.
+**23 scenarios passed and 3 failed.** Those closed 5 sockets, each of which awaited a reply of 315 KB from a host that was evicted.
+
+| Promise | Verdict |
+|---|---|
+| P1 to P4, P6, `roomd.v1`, replies, cursors, leaves | No violation, also in the earlier runs |
+| P5 | No violation. The longest handoff paused for 1.91 s, and the longest silence, without a quorum, was 5.41 s. |
+| A host or a store leader is killed, stopped or cut off | No close, and at most 0.73 s |
+| A partial partition with an indirect path | With dropped packets, no close and at most 1.17 s. **Missed behind proxies:** findings 31 and 32. |
+| Upgrade from aa4d36d, with a crash of an old or an upgraded host | Only 1012 closes, and at most 0.26 s |
+
+| | Finding | Outcome |
+|---|---|---|
+| 27 | A host's inbound links were capped at 3 and 8 KB/s. | Not seen again: no close in 8 runs, and at most 1.38 s |
+| 28 | **The eviction of a slow host still closes sockets that await a reply above 128 KiB,** because the reply is read over the same slow link. With 100 KB/s to the gateways, 4 of 7 runs at 3cced32 closed 2 or 3. With 25 KB/s on all links, 2 of 7 closed one. | Not fixed, and the guarantees permit it. Joins now survive. |
+| 29 | One run of `flood` at f3105af, on 5 CPUs, had no close and no violation. Its hot room ended with a backlog, and its final state could not be read. | Not seen again |
+| 30 | **A host with 25 KB/s each way on all links was evicted after 3.6 to 6.5 s, or never, and 25 to 56 sockets closed,** in 4 of 7 runs. The proxy shares the cap between connections, so heartbeats were delayed by only about 100 ms. | Not seen in 7 runs after dcbe3a9 |
+| 31 | **When proxies held a host's bytes to all gateways, 1 to 4 sockets that awaited a large reply closed** with `lost output`, in 5 of 7 runs at 3cced32. The host is evicted at about the time when its links get a relay. | Not fixed. With dropped packets, none of 7 runs closed a socket. |
+| 32 | **When proxies held a gateway's bytes to all hosts, one room's edits took 2.37 s,** in 1 of 4 runs, at cb3edfc. The links got their relays after 1.3 to 2.7 s. No socket closed. | Not fixed |
+
 ## Not checked
 
 The independent checker does not cover power loss, clock steps, client TLS and tokens, alarms and tasks, HTTP requests
