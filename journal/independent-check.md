@@ -298,6 +298,10 @@ and 8 of 40 when commits omitted unacknowledged replies.
 | The end of a room deducts each socket's own recorder stall (58fc4d0) | Accepted. It is the deduction that any other record of that socket gets. |
 | A loss share of 0.999999 instead of 0.99 (d3a2a26); 40 or 41 ms in a report (5d9e450) | Accepted. Both tests had depended on a random draw that their subject does not control. |
 
+A second model reviewed those fixes and found one more lost write; its verdict is model-labelled. On a slow disk, a store could finish its recovery within its first batch, and then
+acknowledge an entry of its predecessor's unmarked batch while another copy of the disk, one batch ahead, still matched the mark. Raft now starts only after
+the second batch (`TestCopyHasNoProofAfterAnInheritedEntryWasAcknowledged`); no one has reviewed that fix.
+
 ## Seventh check: large replies, partial partitions and capped links
 
 A seventh model wrote a new recorder, checker and room type, a hash-chained log with a child, from the documents; its verdicts are model-labelled.

@@ -52,7 +52,7 @@ under which a copy of A then runs, and confirms the original. `TestUnverifiedPee
 
 **Reading found "at its start" in rule 1.** The model writes a batch and its mark in one step. A process that is killed between them leaves a disk one batch
 ahead of its mark, and a crash loop added one per start. That disk then passed for an earlier copy which had since acknowledged other batches with the same numbers.
-Now a disk is at most one batch ahead, and a process acknowledges nothing in its first.
+Now a disk is at most one batch ahead, and a process starts Raft only after it has marked its second.
 
 **What failed.** The first model let the write take any position in the history and kept tokens that no process would read. It needed 15.5 million states to reach the fault
 of the notices. It also reported a false fault, because it let a longer log of another lineage match a memory.

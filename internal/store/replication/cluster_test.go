@@ -49,6 +49,8 @@ type testStore struct {
 	restoreCount       int
 	// checkChunk, unless it is nil, returns the result of writing a chunk of a snapshot.
 	checkChunk func() error
+	// initialDiskLatency, unless it is zero, applies to each new process from its first write.
+	initialDiskLatency time.Duration
 
 	process *simenv.Process
 	machine *testMachine
@@ -239,6 +241,9 @@ func (s *testStore) getStatus(shard protocol.ShardID) protocol.ReplicaStatus {
 func (s *testStore) start() {
 	c := s.cluster
 	s.process = c.world.NewProcess(string(s.id))
+	if s.initialDiskLatency != 0 {
+		s.process.DiskLatency = simenv.Latency{Min: s.initialDiskLatency, Max: s.initialDiskLatency}
+	}
 	s.machine = &testMachine{
 		testStore: s, values: map[protocol.ShardID][]uint64{},
 		isLeader: map[protocol.ShardID]bool{}, hasWriter: map[protocol.ShardID]bool{},

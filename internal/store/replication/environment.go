@@ -24,6 +24,8 @@ type environment struct {
 	isHandingOver bool
 	isDegraded    bool // according to view
 	isClosed      bool
+	// isLineageDurable says that the log has a startup record of this process.
+	isLineageDurable bool
 
 	peers      peerTable
 	disk       disk

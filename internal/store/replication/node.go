@@ -41,9 +41,7 @@ type Node struct {
 	// receivedMessage is reused for decoding.
 	receivedMessage protocol.RaftMessage
 
-	// isLineageDurable says that the log has a startup record of this process.
-	isLineageDurable bool
-	stopState        stopState
+	stopState stopState
 }
 
 // Open reads the log. The node contacts its peers once it has been given a view.

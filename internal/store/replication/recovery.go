@@ -54,11 +54,25 @@ func (g *group) advanceRecovery() {
 	}
 	r.isComplete, r.votedTerm = true, term
 	g.raiseTerm(term)
-	g.persistState(func() {
-		if g.phase == phaseRecovering {
-			g.startRaft()
-		}
-	})
+	g.startRaftAfterSecondBatch()
+}
+
+// startRaftAfterSecondBatch logs the hard state in a later batch than the startup record, and then starts Raft.
+//
+// Any copy of the disk can be one batch ahead of the mark that this process started with. Raft acknowledges
+// the loaded entries without a further write, so the mark must first pass the end of every such copy.
+func (g *group) startRaftAfterSecondBatch() {
+	switch {
+	case g.phase != phaseRecovering:
+	case !g.env.isLineageDurable:
+		g.env.disk.wal.AfterSync(g.startRaftAfterSecondBatch)
+	default:
+		g.persistState(func() {
+			if g.phase == phaseRecovering {
+				g.startRaft()
+			}
+		})
+	}
 }
 
 // isLogVerified reports whether the replica has everything that it may have
