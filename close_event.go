@@ -24,13 +24,29 @@ func (b blockedCloses) containsObject(prefix string) bool {
 }
 
 // runCloseHandlers drains the queue of close events, which the handlers may extend.
-func (r *room) runCloseHandlers() error {
+func (r *room) runCloseHandlers() error { return r.runCloseHandlersInSubtree(rootPrefix) }
+
+// runCloseHandlersBeforeDelete handles at least the queued close events of the object's subtree. Within Migrate or
+// New the others stay queued, because their handlers could use an object that is partly converted or has no instance yet.
+func (o *objectState) runCloseHandlersBeforeDelete() error {
+	r := o.room
+	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 {
+		return r.runCloseHandlersInSubtree(o.prefix)
+	}
+	return r.runCloseHandlers()
+}
+
+func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 	outerPrefix := r.turn.closingPrefix // not empty if a close handler has called Delete
 	defer func() { r.turn.closingPrefix = outerPrefix }()
-	for len(r.turn.pendingCloses) > 0 {
-		closed := r.turn.pendingCloses[0]
+	for {
+		index := slices.IndexFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(objectPrefix) })
+		if index < 0 {
+			return nil
+		}
+		closed := r.turn.pendingCloses[index]
 		if r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
-			r.turn.pendingCloses = r.turn.pendingCloses[1:]
+			r.turn.dequeueClose(closed)
 			r.storeClose(closed, r.turn.getMigrationRetryTime())
 			continue
 		}
@@ -39,10 +55,9 @@ func (r *room) runCloseHandlers() error {
 		if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
 			return err
 		}
-		if len(r.turn.pendingCloses) == 0 || r.turn.pendingCloses[0] != closed {
+		if !r.turn.dequeueClose(closed) {
 			continue // Migrate called Delete, which has handled the event.
 		}
-		r.turn.pendingCloses = r.turn.pendingCloses[1:]
 		if err := r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
 			if object.state.record.id > closed.lastID {
 				return nil
@@ -52,7 +67,21 @@ func (r *room) runCloseHandlers() error {
 			return err
 		}
 	}
-	return nil
+}
+
+// dequeueClose reports whether closed was queued. It takes constant time for the first event of the queue.
+func (t *turn) dequeueClose(closed *closeRecord) bool {
+	index := slices.Index(t.pendingCloses, closed)
+	if index < 0 {
+		return false
+	}
+	copy(t.pendingCloses[1:], t.pendingCloses[:index])
+	t.pendingCloses = t.pendingCloses[1:]
+	return true
+}
+
+func (r *closeRecord) isInSubtree(objectPrefix string) bool {
+	return strings.HasPrefix(r.socket.objectPrefix, objectPrefix)
 }
 
 func (r *room) newClosedSocket(closed *closeRecord) *socketState {
@@ -102,7 +131,7 @@ func (r *room) scanStoredCloses(objectPrefix string) iter.Seq2[string, *closeRec
 				continue
 			}
 			closed := r.decodeClose(value)
-			if strings.HasPrefix(closed.socket.objectPrefix, objectPrefix) && !yield(key, closed) {
+			if closed.isInSubtree(objectPrefix) && !yield(key, closed) {
 				return
 			}
 		}
@@ -155,7 +184,7 @@ func (o *objectState) listClosingSockets(tag string) (sockets []*socketState) {
 		addSocket(closed, key)
 	}
 	for _, closed := range r.turn.pendingCloses {
-		if strings.HasPrefix(closed.socket.objectPrefix, o.prefix) {
+		if closed.isInSubtree(o.prefix) {
 			addSocket(closed, "")
 		}
 	}

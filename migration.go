@@ -77,6 +77,9 @@ func (o *objectState) runMigration() error {
 	if err := o.definition.Migrate(handle, storedSchema); err != nil {
 		return err
 	}
+	// An instance exists only if something called GetInstance during Migrate. It has read partly converted storage.
+	o.handler = nil
+	r.discards.discardInstance(o)
 	return cmp.Or(handle.checkHandle(), r.turn.checkSize())
 }
 

@@ -98,6 +98,7 @@ func (o Object) Abort() error {
 //
 // It first closes their sockets with code 1000 and runs the pending
 // [Handler.OnClose] calls, except those that need a child whose [Type.Migrate] fails.
+// Within Migrate or [Type.New], it runs only the calls for the objects that it deletes.
 // The cost does not depend on the amount of stored data. An object that is later
 // created under the same name shares nothing with this one.
 func (o Object) Delete() error {
@@ -109,7 +110,7 @@ func (o Object) Delete() error {
 	for socket := range object.scanSockets("") {
 		socket.closeWithStatus(CloseStatus{Code: CloseNormal, Reason: "object deleted"})
 	}
-	if err := r.callOrFailTurn(r.runCloseHandlers, func(cause error) error {
+	if err := r.callOrFailTurn(object.runCloseHandlersBeforeDelete, func(cause error) error {
 		return fmt.Errorf("roomd: close the sockets of object %q: %w", object.path, cause)
 	}); err != nil {
 		return err

@@ -152,7 +152,9 @@ func (o *objectState) ensureHandler() error {
 func (o *objectState) constructHandler() error {
 	handle := o.newHandle()
 	o.isConstructing = true
+	o.room.turn.constructionDepth++
 	handler, err := o.definition.New(handle)
+	o.room.turn.constructionDepth--
 	o.isConstructing = false
 	if instance, isDiscarder := handler.(Discarder); isDiscarder && err == nil {
 		o.room.discards.addInstance(o, instance)
