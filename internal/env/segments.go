@@ -20,11 +20,15 @@ func CountSegments(conn Conn) SegmentCounts {
 type TCPStatus struct {
 	WrittenBytes, AckedBytes uint64
 	MinRoundTrip             time.Duration
-	// UnresponsiveDuration is zero unless a retransmission timeout has expired
-	// since the last acknowledgment. It is then the age of that acknowledgment.
+	// UnresponsiveDuration is zero unless a segment has timed out and is still
+	// unacknowledged. It is then the time since the peer's last segment.
 	UnresponsiveDuration time.Duration
+	// RetransmissionTimeout includes the exponential backoff.
+	RetransmissionTimeout time.Duration
 	// DataAge is the time since data last arrived in order.
 	DataAge time.Duration
+	// OutOfOrderCount counts the received segments that followed a gap.
+	OutOfOrderCount uint32
 }
 
 // GetTCPStatus returns zero if conn is not an open TCP connection, and on macOS, which has no MinRoundTrip.

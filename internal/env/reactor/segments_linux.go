@@ -21,16 +21,22 @@ func (c *conn) readTCPInfo() (info unix.TCPInfo) {
 }
 
 // GetTCPStatus implements [env.GetTCPStatus].
-func (c *conn) GetTCPStatus() env.TCPStatus {
-	info := c.readTCPInfo()
+func (c *conn) GetTCPStatus() env.TCPStatus { return convertTCPInfo(new(c.readTCPInfo())) }
+
+func convertTCPInfo(info *unix.TCPInfo) env.TCPStatus {
 	status := env.TCPStatus{
 		WrittenBytes: info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes),
 		AckedBytes:   info.Bytes_acked,
 		MinRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, // Min_rtt is MaxUint32 before the first sample
 		DataAge:      time.Duration(info.Last_data_recv) * time.Millisecond,
+
+		RetransmissionTimeout: time.Duration(info.Rto) * time.Microsecond,
+		OutOfOrderCount:       info.Rcv_ooopack,
 	}
+	// Data from the peer can reset Retransmits without acknowledging anything. The segment then still waits for its backoff.
+	hasTimedOut := info.Retransmits > 0 || info.Backoff > 0 && info.Unacked > 0
 	// A peer that does not read still answers each probe of its closed window.
-	if info.Retransmits > 0 || info.Probes > 1 {
+	if hasTimedOut || info.Probes > 1 {
 		status.UnresponsiveDuration = time.Duration(info.Last_ack_recv) * time.Millisecond
 	}
 	return status

@@ -18,6 +18,8 @@ const (
 	editOverhead = 128
 	// handoffTimeoutReason begins the reason of a close by the handoff deadline.
 	handoffTimeoutReason = "handoff timeout"
+	// maxPathEvents bounds the records about its path that a socket keeps.
+	maxPathEvents = 10
 )
 
 // epochStart is the first receipt of a frame of epoch by any socket.
@@ -52,6 +54,27 @@ type handoffEnd struct {
 func (s *socket) observeHandoffEnd(record *Record) {
 	s.handoffEnds = slices.DeleteFunc(s.handoffEnds, func(end handoffEnd) bool { return end.epoch <= s.last.Epoch })
 	s.handoffEnds = append(s.handoffEnds, handoffEnd{record.Epoch, record.Time})
+}
+
+func (s *socket) observePathEvent(record *Record) {
+	if record.Kind != KindPathSample {
+		s.pathDowntime = s.pathDowntime.observeRecord(record, record.Kind == KindPathDown)
+	}
+	if len(s.pathEvents) == maxPathEvents {
+		s.pathEvents = slices.Delete(s.pathEvents, 0, 1)
+	}
+	s.pathEvents = append(s.pathEvents, *record)
+}
+
+// listWaitEvidence returns the records since waitStart that tell a late gateway from a failed path.
+func (s *socket) listWaitEvidence(waitStart time.Duration) (evidence []*Record) {
+	for index := range s.pathEvents {
+		evidence = append(evidence, &s.pathEvents[index])
+	}
+	for _, end := range s.handoffEnds {
+		evidence = append(evidence, &Record{Time: end.time, Socket: s.number, Kind: KindHandoffEnd, Epoch: end.epoch})
+	}
+	return slices.DeleteFunc(evidence, func(record *Record) bool { return record.Time < waitStart })
 }
 
 // findSettledEpoch returns the highest epoch whose handoff had provably ended for s at
@@ -131,7 +154,10 @@ func (r *Room) checkPause(s *socket, record *Record) {
 				last := s.pathDowntime[len(s.pathDowntime)-1]
 				message += fmt.Sprintf("; its path was last down from %v to %v", last.start, min(last.end, end))
 			}
-			r.reportViolation(BoundedPause, rule, message, &s.last, cause, record)
+			if s.gateway != "" {
+				message += "; its gateway is " + s.gateway
+			}
+			r.reportViolation(BoundedPause, rule, message, append(s.listWaitEvidence(start), &s.last, cause, record)...)
 		} else if wait > limit && !s.wasCutOff {
 			s.wasCutOff = true
 			r.report.CutOffSocketCount++

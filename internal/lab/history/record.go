@@ -76,18 +76,20 @@ const (
 	// KindHandoffEnd is the gateway's message that the handoff to Epoch has ended.
 	// Without it, a handoff lasts until the socket receives a version from the new owner.
 	KindHandoffEnd
+	// KindPathSample has the state of a waiting socket's TCP connection in Detail. It affects no verdict.
+	KindPathSample
 )
 
 var kindNames = []string{
 	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
 	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk", "gateway-pause", "gateway-resume",
-	"path-down", "path-up", "handoff-end",
+	"path-down", "path-up", "handoff-end", "path-sample",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
-// IsPathEvent reports whether k is KindPathDown or KindPathUp, which do not end a room's silence.
-func (k Kind) IsPathEvent() bool { return k == KindPathDown || k == KindPathUp }
+// IsPathEvent reports whether k describes the network, so that it does not end a room's silence.
+func (k Kind) IsPathEvent() bool { return k == KindPathDown || k == KindPathUp || k == KindPathSample }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }

@@ -103,6 +103,16 @@ type Report struct {
 // GetVerdict returns the verdict on promise.
 func (r *Report) GetVerdict(promise Promise) *Verdict { return &r.Verdicts[promise-1] }
 
+// ListCounterexamples returns the counterexample of each violated promise.
+func (r *Report) ListCounterexamples() (violations []*Violation) {
+	for _, verdict := range r.Verdicts {
+		if verdict.Counterexample != nil {
+			violations = append(violations, verdict.Counterexample)
+		}
+	}
+	return violations
+}
+
 // Merge adds the report of other rooms to r.
 func (r *Report) Merge(other *Report) {
 	for index := range r.Verdicts {

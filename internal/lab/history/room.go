@@ -136,7 +136,7 @@ func (r *Room) dispatchRecord(record *Record) *Edit {
 	case kind == KindHandoffEnd:
 		s.observeHandoffEnd(record)
 	case kind.IsPathEvent():
-		s.pathDowntime = s.pathDowntime.observeRecord(record, kind == KindPathDown)
+		s.observePathEvent(record)
 	case kind >= KindSendEdit && kind <= KindSendCursor:
 		return r.observeSend(s, record)
 	case kind >= KindSnapshot && kind <= KindError:

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -10,9 +11,10 @@ import (
 
 const (
 	// A first probe after minProbedWait times out and is noticed within the handoff deadline.
-	minProbedWait     = 500 * time.Millisecond
-	pathCheckInterval = 250 * time.Millisecond
-	probeInterval     = time.Second
+	minProbedWait      = 500 * time.Millisecond
+	pathCheckInterval  = 250 * time.Millisecond
+	probeInterval      = time.Second
+	pathSampleInterval = 500 * time.Millisecond
 	// initialRetransmissionTimeout is that of RFC 6298.
 	initialRetransmissionTimeout = time.Second
 )
@@ -63,6 +65,7 @@ type pathMonitor struct {
 	observe func(*history.Record)
 
 	lastCheckTime, nextProbeTime time.Duration
+	nextSampleTime               time.Duration
 	ackedBytes                   uint64 // at lastCheckTime
 	isPingPending, isDown        bool
 }
@@ -86,6 +89,7 @@ func (m *pathMonitor) checkPath(waitStart, now time.Duration) {
 		failureDuration = max(failureDuration, pathCheckInterval)
 	}
 	m.recordState(failureDuration)
+	m.recordSample(status, isInBackoff, now)
 	switch {
 	case now < m.nextProbeTime && !m.isDown:
 		return
@@ -110,4 +114,17 @@ func (m *pathMonitor) recordState(failureDuration time.Duration) {
 	case !m.isDown && wasDown:
 		m.observe(&history.Record{Kind: history.KindPathUp})
 	}
+}
+
+// recordSample describes a wait that counts against the socket's limits. Unacknowledged
+// bytes show that the gateway lacks some input, and segments out of order that it has written more output.
+func (m *pathMonitor) recordSample(status env.TCPStatus, isInBackoff bool, now time.Duration) {
+	if m.isDown || now < m.nextSampleTime {
+		return
+	}
+	m.nextSampleTime = now + pathSampleInterval
+	m.observe(&history.Record{Kind: history.KindPathSample, Detail: fmt.Sprintf(
+		"unacknowledged_bytes=%d retransmission_timeout=%v unresponsive=%v data_age=%v out_of_order=%d route_in_backoff=%t ping_pending=%t",
+		status.WrittenBytes-min(status.AckedBytes, status.WrittenBytes), status.RetransmissionTimeout, status.UnresponsiveDuration,
+		status.DataAge, status.OutOfOrderCount, isInBackoff, m.isPingPending)})
 }

@@ -32,7 +32,9 @@ func (c statusConn) GetTCPStatus() env.TCPStatus { return c.status }
 func newWaitingSocket(r *route, now time.Duration) *waitingSocket {
 	s := &waitingSocket{now: now}
 	s.monitor = pathMonitor{socket: s, route: r, observe: func(record *history.Record) {
-		s.events = append(s.events, fmt.Sprint(record.Kind, " ", s.now-record.Age))
+		if record.Kind != history.KindPathSample {
+			s.events = append(s.events, fmt.Sprint(record.Kind, " ", s.now-record.Age))
+		}
 	}}
 	return s
 }

@@ -110,8 +110,9 @@ type Closes struct {
 
 // Trace has the last records of a room up to its violation.
 type Trace struct {
-	Room    string           `json:"room"`
-	Records []history.Record `json:"records"`
+	Room       string               `json:"room"`
+	Violations []*history.Violation `json:"violations,omitempty"`
+	Records    []history.Record     `json:"records"`
 }
 
 func newResult(config *Config) *Result {

@@ -137,10 +137,10 @@ func (r *room) beginAudit() {
 func (r *room) checkRecord(w *worker, record *history.Record) *history.Edit {
 	record.Room = r.name
 	r.worker = w
-	if record.Kind.IsPathEvent() {
-		r.lastPathEventTime = record.Time
-	} else {
+	if !record.Kind.IsPathEvent() {
 		r.lastRecordTime = record.Time
+	} else if record.Kind != history.KindPathSample {
+		r.lastPathEventTime = record.Time
 	}
 	if r.config.OnRecord != nil {
 		r.config.OnRecord(record)
@@ -206,10 +206,11 @@ func (r *room) finishHistory(w *worker) {
 	for _, c := range r.clients {
 		r.beginOutage(c) // whatever it lacks now is undelivered
 	}
-	w.result.Report.Merge(r.checker.Finish())
+	report := r.checker.Finish()
+	w.result.Report.Merge(report)
 	w.result.DisconnectedClientCount += len(r.clients) - r.joinedCount
 	r.moves.finishMeasurements(w)
 	if r.checker.HasFailed() {
-		w.result.addTrace(Trace{Room: r.name, Records: slices.Collect(r.trace.Iter())})
+		w.result.addTrace(Trace{Room: r.name, Violations: report.ListCounterexamples(), Records: slices.Collect(r.trace.Iter())})
 	}
 }
