@@ -20,6 +20,8 @@ const (
 	lingerTimeout = 5 * time.Second
 	// minBulkReadSize is the size of a read that gains nothing from further batching.
 	minBulkReadSize = 64 << 10
+	// maxLinkReadSize bounds how far one read overruns its time slice. It can hold the events of a thousand rooms.
+	maxLinkReadSize = minBulkReadSize
 )
 
 type connState uint8
@@ -39,6 +41,7 @@ type conn struct {
 	cancel         func() // stops the dial or the linger timer
 	fd             int
 	state          connState
+	class          readyClass
 	isReadPaused   bool
 	hasBatchedSend bool
 	registered     interest
@@ -84,6 +87,7 @@ func (c *conn) adoptDescriptor(fd int) {
 		return
 	}
 	c.state = stateOpen
+	c.class = classDefault
 }
 
 func (c *conn) getInterest() interest {
@@ -116,19 +120,22 @@ func (c *conn) onReady(event readiness) {
 	}
 }
 
-// maxReadsPerEvent lets a link that carries the traffic of thousands of sockets keep up with them in a long iteration.
-const maxReadsPerEvent = 16
-
+// readInput queues another read after a full one, so that a link which carries the traffic of thousands of sockets keeps up with them.
 func (c *conn) readInput() {
-	for range maxReadsPerEvent {
-		if isBufferFull := c.readOnce(); !isBufferFull || c.isReadPaused || c.handler == nil {
-			return
-		}
+	if c.class == classResumed {
+		c.class = classDefault
+	}
+	if isBufferFull := c.readOnce(); isBufferFull && c.hasDescriptor() {
+		c.loop.ready.addEvent(readiness{c.fd, readyConditions{isReadable: true}}, c.class)
 	}
 }
 
 func (c *conn) readOnce() (isBufferFull bool) {
-	limit := min(env.GetReadLimit(c.handler), readBufferSize)
+	bufferSize := readBufferSize
+	if c.class == classLink {
+		bufferSize = maxLinkReadSize
+	}
+	limit := min(env.GetReadLimit(c.handler), bufferSize)
 	if limit == 0 || !c.hasDescriptor() {
 		return false
 	}
@@ -146,7 +153,7 @@ func (c *conn) readOnce() (isBufferFull bool) {
 	case c.handler != nil:
 		c.handler.OnData(c.loop.readBuffer[:size])
 	}
-	return size == readBufferSize
+	return size == bufferSize
 }
 
 // sendData returns the part of data that remains to be sent.
@@ -203,10 +210,14 @@ func (c *conn) Buffered() int { return len(c.backlog) }
 func (c *conn) IsConnecting() bool { return c.state < stateOpen }
 
 func (c *conn) SetReadPaused(paused bool) {
-	if c.state <= stateOpen {
-		c.isReadPaused = paused
-		c.updateInterest()
+	if c.state > stateOpen {
+		return
 	}
+	if paused && c.class == classDefault {
+		c.class = classResumed
+	}
+	c.isReadPaused = paused
+	c.updateInterest()
 }
 
 func (c *conn) SetHandler(handler env.ConnHandler) {

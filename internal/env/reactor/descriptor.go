@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEventsPerWait bounds an iteration, and with it the delay of deferred flushes.
+// maxEventsPerWait bounds the cost of one call to the poller, and the events of one class that an iteration serves.
 const maxEventsPerWait = 512
 
 // interest is the set of events that the poller reports for a descriptor.

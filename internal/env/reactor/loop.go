@@ -1,8 +1,8 @@
 // Package reactor implements [env.Loop] on epoll (Linux) and kqueue (macOS).
 //
 // Client sockets, links and timers share one goroutine, and jobs run on a pool of
-// others. An iteration handles ready sockets, posted callbacks and due timers, and then runs
-// the deferred callbacks, which flush what those produced. While CPUs are scarce, iterations are
+// others. An iteration handles ready sockets for a bounded time, posted callbacks and due timers,
+// and then runs the deferred callbacks, which flush what those produced. While CPUs are scarce, iterations are
 // paced so that each one has a batch of events.
 package reactor
 
@@ -42,7 +42,11 @@ type pollable interface {
 
 // readiness is what the poller reports about a file descriptor.
 type readiness struct {
-	fd                               int
+	fd int
+	readyConditions
+}
+
+type readyConditions struct {
 	isReadable, isWritable, hasError bool
 }
 
@@ -50,6 +54,7 @@ type readiness struct {
 type Loop struct {
 	poller     *poller
 	pollables  []pollable // indexed by file descriptor
+	ready      readyQueue
 	readBuffer []byte
 	sendBatch  sendBatch
 	random     *rand.Rand
@@ -61,7 +66,7 @@ type Loop struct {
 	spare      []func() // the previous array of posted
 	isStopping bool
 	stopped    chan struct{}
-	// priorityConns are served in every iteration.
+	// priorityConns have classControl or classLink.
 	priorityConns slicesx.OrderedSet[*conn]
 	// hasBacklog says that this iteration had a full batch of I/O, so the next one starts without a pause.
 	hasBacklog bool
@@ -92,6 +97,7 @@ func Start() (*Loop, error) {
 	}
 	l.workers = newWorkerPool(l)
 	l.waitStart, l.iterationStart = l.Now(), l.Now()
+	l.ready.lastStartTime = l.iterationStart
 	go l.runIterations()
 	return l, nil
 }
@@ -152,14 +158,8 @@ func (l *Loop) Go(work, done func()) {
 
 func (l *Loop) runIterations() {
 	for !l.isStopping {
-		events, posted := l.waitForWork()
-		for _, event := range events {
-			// An earlier event may have closed the descriptor. If it was also
-			// reused, its new owner sees a harmless spurious event.
-			if owner := l.pollables[event.fd]; owner != nil {
-				owner.onReady(event)
-			}
-		}
+		posted := l.waitForWork()
+		l.ready.serveEvents(l.Now, l.dispatchEvent)
 		for _, callback := range posted {
 			callback()
 		}
@@ -176,8 +176,16 @@ func (l *Loop) runIterations() {
 	close(l.stopped)
 }
 
-// waitForWork blocks until there is something to do, and returns the ready descriptors and posted callbacks.
-func (l *Loop) waitForWork() (events []readiness, posted []func()) {
+// dispatchEvent ignores a descriptor that was closed after event was queued. If
+// that was also reused, its new owner sees a harmless spurious event.
+func (l *Loop) dispatchEvent(event readiness) {
+	if owner := l.pollables[event.fd]; owner != nil {
+		owner.onReady(event)
+	}
+}
+
+// waitForWork blocks until there is something to do, queues the ready descriptors, and returns the posted callbacks.
+func (l *Loop) waitForWork() (posted []func()) {
 	if pause := env.ScaleByPressure(l, maxPeriod) - l.finishIteration(); pause >= idleLateness && !l.hasBacklog {
 		l.sleepIfIdle(pause)
 	}
@@ -187,21 +195,17 @@ func (l *Loop) waitForWork() (events []readiness, posted []func()) {
 	l.mutex.Unlock()
 
 	if l.isBusy() {
-		events = l.poller.waitForEvents(timeout)
+		l.queueEvents(l.poller.waitForEvents(timeout))
 	} else {
-		events = l.poller.parkForEvents(timeout)
+		l.queueEvents(l.poller.parkForEvents(timeout))
 	}
 	l.iterationStart = l.Now()
-	l.hasBacklog = len(events) >= maxEventsPerWait-1 // one may have been the wake-up
-	if l.hasBacklog {
-		events = l.appendPriorityEvents(events)
-	}
 
 	l.mutex.Lock()
 	l.isWaiting = false
 	posted, l.posted = l.posted, l.spare
 	l.mutex.Unlock()
-	return events, posted
+	return posted
 }
 
 // finishIteration returns the iteration's duration.
@@ -236,10 +240,10 @@ func (l *Loop) sleepIfIdle(pause time.Duration) {
 	}
 }
 
-// getTimeout returns the time until the loop has work other than I/O. The caller holds l.mutex.
+// getTimeout returns the time until the loop has work other than new I/O. The caller holds l.mutex.
 func (l *Loop) getTimeout() time.Duration {
 	switch {
-	case len(l.posted) > 0 || len(l.deferred) > 0:
+	case len(l.posted) > 0 || len(l.deferred) > 0 || !l.ready.isEmpty():
 		return 0
 	case len(l.timers) > 0:
 		return min(max(l.timers[0].deadline.Sub(l.Now()), 0), time.Minute)

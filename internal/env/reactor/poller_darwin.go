@@ -66,11 +66,10 @@ func (p *poller) waitForEvents(timeout time.Duration) []readiness {
 	p.events = p.events[:0]
 	for _, event := range p.raw[:max(count, 0)] {
 		if event.Filter != unix.EVFILT_USER {
-			p.events = append(p.events, readiness{
-				fd:         int(event.Ident),
+			p.events = append(p.events, readiness{int(event.Ident), readyConditions{
 				isReadable: event.Filter == unix.EVFILT_READ,
 				isWritable: event.Filter == unix.EVFILT_WRITE,
-			})
+			}})
 		}
 	}
 	return p.events

@@ -99,12 +99,11 @@ func (p *poller) convertEvents(count int) []readiness {
 	p.events = p.events[:0]
 	for _, event := range p.raw[:max(count, 0)] {
 		if int(event.Fd) != p.wakeFD {
-			p.events = append(p.events, readiness{
-				fd:         int(event.Fd),
+			p.events = append(p.events, readiness{int(event.Fd), readyConditions{
 				isReadable: event.Events&unix.EPOLLIN != 0,
 				isWritable: event.Events&unix.EPOLLOUT != 0,
 				hasError:   event.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
-			})
+			}})
 		}
 	}
 	return p.events

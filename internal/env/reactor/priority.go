@@ -8,16 +8,27 @@ func (c *conn) SetPriority(priority env.Priority) {
 		return
 	}
 	c.loop.priorityConns.Add(c)
+	c.class = classLink
 	if priority == env.PriorityControl {
+		c.class = classControl
 		prioritizePackets(c.fd)
 	}
 }
 
-// appendPriorityEvents completes a full batch of events. The poller reports descriptors
-// round-robin, so it would reach a link only once per pass over all ready clients.
-func (l *Loop) appendPriorityEvents(events []readiness) []readiness {
-	for _, c := range l.priorityConns.Items {
-		events = append(events, readiness{fd: c.fd, isReadable: true, isWritable: true})
+// queueEvents takes a result of the poller. That reports descriptors round-robin, so it would reach
+// a link only once per pass over all ready clients. After a full batch, every link therefore counts as ready.
+func (l *Loop) queueEvents(events []readiness) {
+	for _, event := range events {
+		class := classDefault
+		if c, isConn := l.pollables[event.fd].(*conn); isConn {
+			class = c.class
+		}
+		l.ready.addEvent(event, class)
 	}
-	return events
+	l.hasBacklog = len(events) >= maxEventsPerWait-1 // one may have been the wake-up
+	if l.hasBacklog {
+		for _, c := range l.priorityConns.Items {
+			l.ready.addEvent(readiness{c.fd, readyConditions{isReadable: true, isWritable: true}}, c.class)
+		}
+	}
 }

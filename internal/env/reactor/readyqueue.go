@@ -1,0 +1,92 @@
+package reactor
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const (
+	// minTimeSlice is the time for which an iteration serves one class, if that has more ready descriptors.
+	minTimeSlice = 5 * time.Millisecond
+	// After a suspension, the slice is 1/suspensionDivisor of its length. The loop then
+	// reads what arrived meanwhile, before its timers conclude that the peers were silent.
+	suspensionDivisor = 16
+)
+
+// readyClass ranks a ready descriptor. An iteration serves the classes in this order.
+type readyClass uint8
+
+const (
+	// classControl has the links for heartbeats and views. Their messages are small, so the class has no time limit.
+	classControl readyClass = iota
+	// classLink has the links for edits.
+	classLink
+	// classDefault has clients, listeners and bulk transfers.
+	classDefault
+	// classResumed has the connections whose handler has postponed this read, and so expects no prompt one.
+	classResumed
+
+	classCount
+)
+
+// readyQueue bounds an iteration by time. It holds the descriptors that the poller has reported and the loop has not served.
+//
+// The invariant is that a descriptor is queued at most once, so each class is served round-robin. Each class has its own
+// time slice, so none starves.
+//
+// For example, 120,000 clients disconnect at once, and a host's links hold a second's worth of close events. The host
+// reads them for one slice, sends its heartbeat and its commits, reads the controller's reply, and continues.
+type readyQueue struct {
+	classes [classCount]deque.Deque[int]
+	// conditions is indexed by descriptor. An element is zero unless its descriptor is queued.
+	conditions []readyConditions
+	// lastStartTime is that of the last call to serveEvents.
+	lastStartTime env.Instant
+}
+
+// addEvent queues the descriptor of event. If that is already queued, it keeps its position.
+func (q *readyQueue) addEvent(event readiness, class readyClass) {
+	if missingCount := event.fd + 1 - len(q.conditions); missingCount > 0 {
+		q.conditions = append(q.conditions, make([]readyConditions, missingCount)...)
+	}
+	queued := &q.conditions[event.fd]
+	if *queued == (readyConditions{}) {
+		q.classes[class].PushBack(event.fd)
+	}
+	queued.isReadable = queued.isReadable || event.isReadable
+	queued.isWritable = queued.isWritable || event.isWritable
+	queued.hasError = queued.hasError || event.hasError
+}
+
+func (q *readyQueue) isEmpty() bool {
+	for class := range q.classes {
+		if q.classes[class].Len() > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// serveEvents passes one iteration's events to handleEvent, which may add more.
+func (q *readyQueue) serveEvents(getTime func() env.Instant, handleEvent func(readiness)) {
+	now := getTime()
+	timeSlice := max(minTimeSlice, now.Sub(q.lastStartTime)/suspensionDivisor)
+	q.lastStartTime = now
+	for class := range classCount {
+		descriptors := &q.classes[class]
+		deadline := now.Add(timeSlice)
+		for servedCount := 0; descriptors.Len() > 0; servedCount++ {
+			if isSliceOver := now >= deadline || servedCount >= maxEventsPerWait; isSliceOver && class != classControl {
+				break
+			}
+			fd := descriptors.PopFront()
+			event := readiness{fd, q.conditions[fd]}
+			q.conditions[fd] = readyConditions{}
+			handleEvent(event)
+			now = getTime()
+		}
+	}
+}
