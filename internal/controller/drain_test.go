@@ -15,6 +15,18 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+func TestOnlyTargetOfADrainIsNotEvictedForSilence(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	c.nodes["host-0"].host.RoomCount = 10
+	mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-0"})
+	c.RunFor(time.Second)
+	c.nodes["host-1"].Pause()
+	c.assertViewIsStable(1500 * time.Millisecond)
+
+	mustCall(c, admin.Undrain, admin.NodeRequest{Node: "host-0"})
+	c.waitUntilRemoved(200*time.Millisecond, "host-1")
+}
+
 func TestDrainReportsProgressAndCanBeCanceled(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	host := c.nodes["host-0"]

@@ -7,6 +7,7 @@ package diagnosis
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/flow"
@@ -85,6 +86,8 @@ type Diagnosis struct {
 	silentHosts   map[protocol.NodeID]bool
 	memberCounts  map[protocol.Role]int
 	liveHostCount int
+	// hasTakeoverTarget says that a responsive host is not draining.
+	hasTakeoverTarget bool
 	// degradedHosts has the responsive hosts that are out of service.
 	degradedHosts []protocol.NodeID
 	// missedStoreLateness is the highest expected lateness of the stores that CutOffHosts cannot reach.
@@ -131,6 +134,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 	}
 	d.machines = groupByMachine(hosts)
 	d.liveHostCount = len(live.byRole[protocol.RoleHost])
+	d.hasTakeoverTarget = slices.ContainsFunc(live.byRole[protocol.RoleHost], func(host *Node) bool { return !host.IsDraining })
 	d.IsOverloaded = d.hasCommonCause(d.CongestedHosts)
 	typical := live.findTypicalQuality()
 	d.findImpairedNodes(nodes, typical)

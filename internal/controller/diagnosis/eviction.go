@@ -63,10 +63,11 @@ func (t *Tracker) FindEvictionReason(node *Node, observer *Observer) string {
 }
 
 // isHostTimedOut disregards silence that can be the controller's own fault, unless a gateway misses the host too or it is draining.
+// While no other host can take its rooms, an eviction would only make the host lose them all if it resumes.
 func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 	timeout, isCorroborated := observer.HostTimeout, t.Latest.MissedNodes[host.ID] || host.IsDraining
 	switch {
-	case t.Latest.liveHostCount == 0 || !isCorroborated && !observer.Hosts.IsReliable():
+	case !t.Latest.hasTakeoverTarget || !isCorroborated && !observer.Hosts.IsReliable():
 		return false
 	case observer.IsBeingRerouted && host.HeartbeatAge <= 2*observer.HostTimeout:
 		return false
