@@ -44,8 +44,8 @@ func (s Socket) Subject() string { return s.state.record.subject }
 // Send sends frame once the turn has committed. Any frame that a client receives
 // therefore acknowledges the writes that preceded it.
 //
-// A frame above 128 KiB is streamed from the host's memory at the client's pace. If
-// the host crashes meanwhile, the socket closes with code 1013, unless [Handler.OnOpen] can be repeated.
+// A frame above 128 KiB is kept only in the host's memory. If the host crashes before the gateway
+// has it, the socket closes with code 1013, unless the turn was read-only and can be repeated.
 func (s Socket) Send(frame Frame) error {
 	if err := cmp.Or(s.checkOpen(), frame.validate("frame size", MaxSendSize)); err != nil {
 		return err

@@ -47,3 +47,21 @@ In a network namespace, with 2,000 sockets, 50 edits/s, cursors, churn and a lim
 | Only the clients' or only the gateway's packets, for 8 s | | 303 and 570 outages, no violation |
 | SIGSTOP to the gateway for 4 s | | No outage, 77 rooms violate P5 |
 | 8,000 sockets at 200 edits/s, cuts of 3, 15, 50 and 75 s | | 264 to 5,157 outages, no violation. After 75 s, 12 rooms were still waiting at the end |
+
+## A backoff that the kernel no longer reported
+
+After most [zone cuts](zone-heal.md), single sockets exceeded the 2.2 s by up to 1.1 s. The cuts above had never shown that, because their network was perfect afterwards.
+The reproduction relays packets between two network namespaces with a round trip of 20 ms. It drops all for 10 s while two hosts drain, and then a few at random. It has 4,500 sockets and 200 edits/s.
+
+Samples of `TCP_INFO` showed the same state in nine of ten traces; the tenth had no sample left. The client's kernel had not sent the socket's edits, and waited for a retransmission timeout of 7 s.
+But `tcpi_retransmits` had returned to zero once the gateway's data arrived, which is within 2 s of the heal. The generator took that for the end of the outage, up to 5 s early.
+**The gateway was not late: it had not received the edit.** A segment now also counts as timed out while `tcpi_backoff` is positive and data is unacknowledged. A stopped gateway
+causes no such state, because its kernel acknowledges the data or closes the window.
+
+| Loss after the heal | Rooms that violated P5 before | After |
+|---|---|---|
+| None | 0 (one run) | |
+| 1% | 2, 5, 0 | 0, 0, 0 |
+| 3% | 6, 0, 0 | 0, 0, 0 |
+
+A violation now lists the socket's TCP state, sampled twice per second. Unacknowledged bytes mean that the gateway lacked input, and segments out of order that it had written output which was lost.

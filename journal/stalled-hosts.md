@@ -83,7 +83,7 @@ An eviction closed sockets with `lost output` for four reasons. The load generat
 With 250 joins/s, a slow, paused or killed host failed 6, 4 and 4 joins before, and none after. The first two fixes were not measured apart. Without the
 last, each of three seeds closed one socket. After all of them, the slice closed no socket in any capped phase of one run.
 
-**Not solved.** A large reply still closes its socket if the host is dead, or cannot send 128 KiB in 1.8 s. With a 140 KiB reply about every second from a machine that otherwise
+Until queries were [repeated](large-replies.md), a large reply still closed its socket if the host was dead, or could not send 128 KiB in 1.8 s. With a 140 KiB reply about every second from a machine that otherwise
 sends little, 4 of 36 simulations with a bandwidth cap closed one socket. The simulator is pessimistic there, because its queue keeps the bytes of closed connections.
 
 ## Nodes without a sign of their own
@@ -149,4 +149,3 @@ An exit causes no quarantine, because a faulty room ends every host that takes i
 - A degraded gateway asks hosts to send its presence lazily, and refuses joins.
 - A lower floor for join permits. Clients return in 8 s where 20 are allowed, and the network's own p99 is then about 300 ms.
 - Placement groups, and one link per gateway process.
-- Repeating a query at the new owner when its blob is lost. It is valid only if the socket has sent no later frame.

@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/gammazero/deque"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -27,7 +27,7 @@ type blobLink struct {
 	worker *worker
 	host   protocol.Incarnation
 	link   *link.Link
-	// isHostRemoved says that the view does not list host. See removedblobhost.go.
+	// isHostRemoved says that the view does not list host.
 	isHostRemoved bool
 	// reads is answered in order. The first maxBlobReads have been sent.
 	reads deque.Deque[*blobRead]
@@ -45,8 +45,6 @@ type blobRead struct {
 	isUrgent bool
 	// isPrefetch says that the read is for a [blobPrefetch], so its data must not alias the loop's read buffer.
 	isPrefetch bool
-	// waitStart is when the reader began to wait.
-	waitStart env.Instant
 	// complete gets no data if the blob is lost.
 	complete func(data []byte)
 }
@@ -71,14 +69,30 @@ func (w *worker) releaseBlob(blob *protocol.Blob) {
 	}
 }
 
-func (s *socket) requestBlobChunk(blob *protocol.Blob) {
-	if s.isReadingBlob {
-		return
+// isBlobHostRemoved reports whether blob has no host, or one that was removed.
+func (w *worker) isBlobHostRemoved(blob *protocol.Blob) bool {
+	if b := w.blobLinks[blob.Host]; b != nil {
+		return b.isHostRemoved
 	}
-	s.isReadingBlob = true
-	w, read := s.stream.worker, newBlobRead(blob, uint64(s.fragmentOffset), s.writeBlobChunk)
-	read.isUrgent = w.loop.Now() < s.firstUnicast.handoffDeadline
-	w.queueBlobRead(read)
+	isLinked := w.hosts[blob.Host] != nil && w.hosts[blob.Host].link != nil
+	return !isLinked && (w.view == nil || w.view.FindByIncarnation(blob.Host) == nil)
+}
+
+// markRemovedBlobHosts follows a new view.
+func (w *worker) markRemovedBlobHosts() {
+	for incarnation, b := range w.blobLinks {
+		b.isHostRemoved = w.view.FindByIncarnation(incarnation) == nil
+	}
+}
+
+func (w *worker) sweepBlobLinks() {
+	for _, incarnation := range slices.Sorted(maps.Keys(w.blobLinks)) {
+		b := w.blobLinks[incarnation]
+		if b.isHostRemoved && b.isIdle() {
+			b.link.Fail(errHostRemoved)
+		}
+		b.clearCacheIfIdle()
+	}
 }
 
 func newBlobRead(blob *protocol.Blob, offset uint64, complete func(data []byte)) *blobRead {
@@ -87,7 +101,6 @@ func newBlobRead(blob *protocol.Blob, offset uint64, complete func(data []byte))
 
 func (w *worker) queueBlobRead(read *blobRead) {
 	b := w.connectBlobHost(read.blob)
-	read.waitStart = cmp.Or(read.waitStart, w.loop.Now())
 	index := b.reads.Len()
 	if read.isUrgent {
 		index = min(index, maxBlobReads)
@@ -174,60 +187,4 @@ func (b *blobLink) OnClose(_ *link.Link, err error) {
 			read.complete(nil)
 		}
 	}
-}
-
-// finishBlobRead ends the socket's read, and reports whether data is a chunk that the socket still needs.
-func (s *socket) finishBlobRead(data []byte) bool {
-	if !s.isReadingBlob { // Its output was discarded.
-		return false
-	}
-	if len(data) == 0 {
-		s.handleLostPayload()
-		return false
-	}
-	s.isReadingBlob = false
-	return true
-}
-
-func (s *socket) writeBlobChunk(data []byte) {
-	if !s.finishBlobRead(data) {
-		return
-	}
-	w := s.stream.worker
-	w.writeBuffer = w.writeBuffer[:0]
-	s.appendBlobFragment(data)
-	s.writeBuffer()
-	s.markDirty()
-}
-
-// appendBlobFragment appends the next bytes of the blob in firstUnicast to the write buffer.
-func (s *socket) appendBlobFragment(fragment []byte) {
-	u := s.firstUnicast
-	isFinal := uint64(s.fragmentOffset+len(fragment)) == u.blob.Size
-	s.appendFragment(&u.frame, fragment, isFinal)
-	if isFinal {
-		s.popUnicast()
-	}
-}
-
-// watchBlobProgress closes the socket if it still waits for the same chunk at deadline, or later
-// for maxHandoffLimit for another, until blob is sent. A wait for the client to read does not count.
-func (s *socket) watchBlobProgress(blob *protocol.Blob, deadline env.Instant) {
-	w, first, offset := s.stream.worker, s.firstUnicast, s.fragmentOffset
-	checkTime := w.loop.Now()
-	w.loop.AfterFunc(min(deadline.Sub(checkTime), sweepInterval), func() {
-		queued := s.firstUnicast
-		for queued != nil && queued.blob != blob {
-			queued = queued.next
-		}
-		switch {
-		case queued == nil:
-		case !s.isReadingBlob || s.firstUnicast != first || s.fragmentOffset != offset:
-			s.watchBlobProgress(blob, checkTime.Add(maxHandoffLimit))
-		case w.loop.Now() < deadline:
-			s.watchBlobProgress(blob, deadline)
-		default:
-			s.abortOutput(w.attributeTimeout(closeHandoffTimeout, deadline.Add(-maxHandoffLimit)))
-		}
-	})
 }

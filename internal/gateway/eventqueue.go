@@ -18,6 +18,7 @@ type retainedEvent struct {
 	acceptTime env.Instant
 	batch      flow.Batch // of this attempt, in the last event of a batch
 	wasSent    bool       // in any attempt, which fixes its number
+	isRepeated bool       // a query whose first reply was lost
 }
 
 // eventQueue numbers a stream's events, and retains them until the owner has handled them.
@@ -37,6 +38,14 @@ func (q *eventQueue) pushEvent(event retainedEvent, now env.Instant) {
 }
 
 func (q *eventQueue) getNextSeq() uint64 { return q.watermark + uint64(q.sentCount) + 1 }
+
+// findEvent returns the retained event with the number seq, or nil.
+func (q *eventQueue) findEvent(seq uint64) *retainedEvent {
+	if seq <= q.watermark || seq > q.watermark+uint64(len(q.events)) {
+		return nil
+	}
+	return &q.events[seq-q.watermark-1]
+}
 
 // hasEventInWindow reports whether an event is unsent, and fewer than windowBytes are in flight.
 func (q *eventQueue) hasEventInWindow(windowBytes int) bool {

@@ -94,11 +94,12 @@ func (c *cluster) getStream(room protocol.RoomID) *stream {
 // scriptedHost accepts every attach and commits every event, unless a test changes its fields.
 type scriptedHost struct {
 	protocol.Member
-	process          *simenv.Process
-	epoch            protocol.Epoch
-	editBlobData     func(*protocol.BlobRead, *protocol.BlobData)
-	ignoresBlobReads bool
-	onAttach         func(*attachment)
+	process               *simenv.Process
+	epoch                 protocol.Epoch
+	editBlobData          func(*protocol.BlobRead, *protocol.BlobData)
+	ignoresBlobReads      bool
+	servesOnlyFirstChunks bool
+	onAttach              func(*attachment)
 	// isHolding leaves events uncommitted.
 	isHolding   bool
 	attachments []*attachment
@@ -177,7 +178,7 @@ func (h *scriptedHost) OnMessage(l *link.Link, message protocol.Message) {
 			h.OnMessage(l, &protocol.Events{Stream: message.Stream, FirstSeq: message.Seq, Events: []protocol.Event{message.Event}})
 		}
 	case *protocol.BlobRead:
-		if h.ignoresBlobReads {
+		if h.ignoresBlobReads || h.servesOnlyFirstChunks && message.Offset > 0 {
 			return
 		}
 		reply := &protocol.BlobData{Blob: message.Blob, Offset: message.Offset}

@@ -63,9 +63,6 @@ func (st *stream) recordOutputTime(output *protocol.Output, now env.Instant) {
 		st.broadcasts.recordBroadcast(st.getLocalID(output.Socket), now)
 	case output.Kind == protocol.OutputSend:
 		if s := st.findSocket(output.Socket); s != nil {
-			if output.Blob != nil {
-				s.enforceBlobDeadline(output.Blob)
-			}
 			s.replyTime = now
 		}
 	}
@@ -127,7 +124,7 @@ func (st *stream) findSocket(key protocol.SocketKey) *socket {
 func (s *socket) applyOutput(output *protocol.Output) {
 	switch output.Kind {
 	case protocol.OutputSend:
-		s.queueUnicast(&unicast{frame: newDataFrame(output), blob: output.Blob})
+		s.queueUnicast(&unicast{frame: newDataFrame(output), blob: output.Blob, querySeq: output.EventSeq})
 	case protocol.OutputAccept:
 		s.subscribeToBroadcasts()
 		if s.session != nil {
@@ -155,4 +152,7 @@ func (s *socket) applyClose(output *protocol.Output) {
 	}
 	s.acknowledgeFrames(output.FrameCount)
 	s.queueClose(closeStatus)
+	if s.hasUnansweredRepetition() { // The room has counted that query, and now discards it.
+		s.abortOutput(s.explainLostPayload())
+	}
 }

@@ -3,70 +3,24 @@ package gateway
 // prefetchShareDivisor limits prefetching to a quarter of a worker's output limit.
 const prefetchShareDivisor = 4
 
-// blobPrefetch holds the chunks of a blob that were read before the socket could write them.
-//
-// A WebSocket message cannot be retracted. While its open can be repeated, a socket therefore writes nothing,
-// not even a session's welcome, until the gateway has all of that open's blobs. Suppose that the host fails after
-// half of a 1 MiB snapshot. The client has seen none of it, and the next owner sends a new one.
-//
-// Of a blob that exceeds the free memory, only the first chunk is prefetched.
+// blobPrefetch holds the chunks of a blob that a [download] has read before the socket could write them.
 type blobPrefetch struct {
-	chunks [][]byte // immutable, and possibly shared with other sockets
-	// readSize counts the bytes that have arrived, and the prefetch is complete from targetSize on.
-	readSize, targetSize uint64
-	// reservedBytes count against the worker's output limit until the blob has been written.
+	chunks   [][]byte // immutable, and possibly shared with other sockets
+	readSize int
+	// reservedBytes count against the worker's output limit until the blob has been
+	// written. They are the blob's size, or zero if only its first chunk is prefetched.
 	reservedBytes int
 }
 
-// prefetchOpenOutput requests the next missing chunk of the socket's repeatable open.
-// If none is missing, it finalizes the open, so that its output can be written.
-func (s *socket) prefetchOpenOutput() (isComplete bool) {
-	for u := s.firstUnicast; u != nil && s.state == socketOpen; u = u.next {
-		if u.blob == nil {
-			continue
-		}
-		if u.prefetch == nil {
-			u.prefetch = s.stream.worker.newBlobPrefetch(u.blob.Size)
-		}
-		if u.prefetch.readSize < u.prefetch.targetSize {
-			s.prefetchBlobChunk(u)
-			return false
-		}
-	}
-	s.finalizeOpen()
-	return true
+func (p *blobPrefetch) isComplete() bool {
+	return p != nil && p.readSize > 0 && p.readSize >= p.reservedBytes
 }
-
-func (w *worker) newBlobPrefetch(size uint64) *blobPrefetch {
-	if freeBytes := w.output.limit/prefetchShareDivisor - w.output.used; freeBytes < 0 || size > uint64(freeBytes) {
-		return &blobPrefetch{targetSize: 1}
-	}
-	w.output.addBytes(int(size))
-	return &blobPrefetch{targetSize: size, reservedBytes: int(size)}
-}
-
-func (s *socket) prefetchBlobChunk(u *unicast) {
-	if s.isReadingBlob {
-		return
-	}
-	s.isReadingBlob = true
-	read := newBlobRead(u.blob, u.prefetch.readSize, func(data []byte) { s.storeBlobChunk(u.prefetch, data) })
-	read.isPrefetch = true
-	s.stream.worker.queueBlobRead(read)
-}
-
-func (s *socket) storeBlobChunk(prefetch *blobPrefetch, data []byte) {
-	if !s.finishBlobRead(data) {
-		return
-	}
-	prefetch.chunks = append(prefetch.chunks, data)
-	prefetch.readSize += uint64(len(data))
-	if s.repeatableOpen == nil || s.prefetchOpenOutput() {
-		s.markDirty()
-	}
-}
-
 func (p *blobPrefetch) hasChunk() bool { return p != nil && len(p.chunks) > 0 }
+
+func (p *blobPrefetch) addChunk(data []byte) {
+	p.chunks = append(p.chunks, data)
+	p.readSize += len(data)
+}
 
 // takeFragment removes and returns up to maxSize bytes of the first chunk.
 func (p *blobPrefetch) takeFragment(maxSize int) []byte {
@@ -78,4 +32,61 @@ func (p *blobPrefetch) takeFragment(maxSize int) []byte {
 	p.chunks[0] = nil
 	p.chunks = p.chunks[1:]
 	return chunk
+}
+
+// prefetchNextChunk requests the next missing chunk of the withheld output. If none is missing, that output can be written.
+func (d *download) prefetchNextChunk() {
+	u := d.findIncompleteBlob()
+	switch {
+	case u == nil:
+		d.becomeStreaming()
+	case d.socket.stream.worker.isBlobHostRemoved(u.blob):
+		d.handleLoss()
+	case u.prefetch == nil && !d.tryBeginPrefetch(u):
+		d.becomeStreaming()
+	default:
+		d.startRead(u.blob, uint64(u.prefetch.readSize), func(data []byte) {
+			u.prefetch.addChunk(data)
+			if d.state == downloadStreaming {
+				d.socket.markDirty()
+			}
+			d.advanceDownload()
+		})
+	}
+}
+
+func (d *download) findIncompleteBlob() *unicast {
+	for u := range d.socket.iterateUnicasts() {
+		if u.blob != nil && d.isWithheld(u) && !u.prefetch.isComplete() {
+			return u
+		}
+	}
+	return nil
+}
+
+// tryBeginPrefetch reserves the memory for the blob of u. Without that, an open still waits for
+// the first chunk, which is bounded by the join permits. Replies also count against the socket's own limit.
+func (d *download) tryBeginPrefetch(u *unicast) bool {
+	w := d.socket.stream.worker
+	freeBytes := w.output.limit/prefetchShareDivisor - w.output.used
+	if d.hasRepeatableQueries() {
+		freeBytes = min(freeBytes, w.config.SocketOutputLimit-d.sumReservedBytes())
+	}
+	switch {
+	case freeBytes >= 0 && u.blob.Size <= uint64(freeBytes):
+		u.prefetch = &blobPrefetch{reservedBytes: int(u.blob.Size)}
+		w.output.addBytes(u.prefetch.reservedBytes)
+	case d.hasRepeatableOpen():
+		u.prefetch = new(blobPrefetch)
+	}
+	return u.prefetch != nil
+}
+
+func (d *download) sumReservedBytes() (byteCount int) {
+	for u := range d.socket.iterateUnicasts() {
+		if u.prefetch != nil {
+			byteCount += u.prefetch.reservedBytes
+		}
+	}
+	return byteCount
 }

@@ -77,9 +77,10 @@ func (p *provisionalOpens) preventRepetition(id protocol.SocketID, seq uint64) {
 		return
 	}
 	p.removeOpen(id)
-	if s := open.socket; s.id == id {
-		s.finalizeOpen()
-	} else if s.state != socketClosed {
+	switch s := open.socket; {
+	case s.id == id && s.download.hasRepeatableOpen():
+		s.download.becomeStreaming()
+	case s.id != id && s.state != socketClosed:
 		s.abortOutput(closePayloadLost)
 	}
 }
@@ -99,37 +100,43 @@ func (s *socket) prepareRepeatableAccept(outputs []protocol.Output) {
 			hasLostBlob = hasLostBlob || st.worker.isBlobHostRemoved(output.Blob)
 		}
 	}
-	// Only frames that arrived together with the upgrade request can have been read.
-	hasSentFrame := s.session == nil && s.frameCount > 0
-	if !hasBlob || hasSentFrame {
+	if !hasBlob || s.hasSentPlainFrame() {
 		return
 	}
-	s.repeatableOpen = st.events[openIndex].Request
+	request := st.events[openIndex].Request
 	if s.session != nil {
-		s.repeatableOpen = s.session.buildRepeatedRequest(s.repeatableOpen, accept)
+		request = s.session.buildRepeatedRequest(request, accept)
 	}
 	st.provisionalOpens.addOpen(s, accept)
 	if hasLostBlob {
-		s.handleLostPayload()
+		s.repeatOpen(request)
+	} else {
+		s.ensureDownload().prefetchOpen(request)
 	}
 }
 
-// finalizeOpen notes that the open will not be repeated, so the socket can write its output and read its input.
+// prefetchOpen withholds all output of the socket, even a session's welcome, until its blobs have arrived.
+func (d *download) prefetchOpen(request *protocol.Request) {
+	d.state = downloadPrefetching
+	d.open = request
+}
+
+// hasSentPlainFrame reports whether a socket without a session has sent a frame. While
+// its open is pending, only those that arrived together with the upgrade request can have been read.
+func (s *socket) hasSentPlainFrame() bool { return s.session == nil && s.frameCount > 0 }
+
+// finalizeOpen forgets what a repetition of the socket's open would need.
 func (s *socket) finalizeOpen() {
-	st := s.stream
-	s.repeatableOpen = nil
-	st.provisionalOpens.removeOpen(s.id)
+	s.stream.provisionalOpens.removeOpen(s.id)
 	if s.session != nil {
 		*s.session = session{}
-	} else if s.isPaused {
-		st.resumeSockets(st.worker.loop.Now())
 	}
 }
 
-// handleLostPayload opens the socket again if its client cannot notice that, and otherwise closes it.
-func (s *socket) handleLostPayload() {
-	st, w, request := s.stream, s.stream.worker, s.repeatableOpen
-	if request == nil || s.session == nil && s.frameCount > 0 || s.state != socketOpen {
+// repeatOpen opens the socket again with request if its client cannot notice that, and otherwise closes it.
+func (s *socket) repeatOpen(request *protocol.Request) {
+	st, w := s.stream, s.stream.worker
+	if s.hasSentPlainFrame() || s.state != socketOpen {
 		s.abortOutput(s.explainLostPayload())
 		return
 	}

@@ -47,8 +47,8 @@ func (b replayBuffer) buildMessage(stream protocol.StreamID) *protocol.Events {
 // findFrameNumber returns the frame number of the uncommitted event seq, or zero.
 func (s *socket) findFrameNumber(seq uint64) uint64 {
 	st := s.stream
-	if seq > st.watermark && seq <= st.watermark+uint64(len(st.events)) && st.events[seq-st.watermark-1].socket == s {
-		return st.events[seq-st.watermark-1].frameNumber
+	if event := st.findEvent(seq); event != nil && event.socket == s {
+		return event.frameNumber
 	}
 	for _, frame := range st.handledFrames {
 		if frame.seq == seq && frame.Socket == s.id {

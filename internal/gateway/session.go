@@ -60,7 +60,7 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1,
 	}
 	s.frameCount = accept.FrameCount
-	if s.repeatableOpen == nil {
+	if !s.download.hasRepeatableOpen() {
 		*s.session = session{}
 	}
 	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindWelcome, Welcome: welcome}.Append(nil))

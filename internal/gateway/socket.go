@@ -32,21 +32,21 @@ type socket struct {
 	permit  *permit       // nil once its snapshot has left
 
 	// Output.
-	logIndex                          uint64 // of the next broadcast, or notSubscribed
-	firstUnicast, lastUnicast         *unicast
-	pongs                             *bytes.Buffer // encoded frames, or nil; counted in unicastBytes
-	unicastBytes                      int
-	replyTime                         env.Instant // of the upgrade, or the room's last frame for this socket alone
-	fragmentOffset                    int         // bytes of the current message that were written
-	presenceSerial                    uint64
-	session                           *session // nil without the subprotocol
-	state                             socketState
-	isLagging, isDirty, isReadingBlob bool
-	tracesEpochs                      bool  // its request had subprotocol.TraceHeader
-	backlogBytes                      int32 // in conn after the last write, until it has drained
-	hasLeftRoom                       bool  // later broadcasts follow its close event
-	nextDirty                         *socket
-	tags                              []string
+	logIndex                  uint64 // of the next broadcast, or notSubscribed
+	firstUnicast, lastUnicast *unicast
+	pongs                     *bytes.Buffer // encoded frames, or nil; counted in unicastBytes
+	unicastBytes              int
+	replyTime                 env.Instant // of the upgrade, or the room's last frame for this socket alone
+	fragmentOffset            int         // bytes of the current message that were written
+	presenceSerial            uint64
+	session                   *session // nil without the subprotocol
+	state                     socketState
+	isLagging, isDirty        bool
+	tracesEpochs              bool  // its request had subprotocol.TraceHeader
+	backlogBytes              int32 // in conn after the last write, until it has drained
+	hasLeftRoom               bool  // later broadcasts follow its close event
+	nextDirty                 *socket
+	tags                      []string
 
 	// Input.
 	relay      *protocol.Relay // or nil
@@ -65,13 +65,20 @@ type socket struct {
 	isPinged            bool
 	unsentFrameCount    int32
 
-	repeatableOpen *protocol.Request // set while the socket withholds its output; see blobPrefetch
-	pendingClose   *closure          // set in socketCommitting
-	ringIndexes    [ringCount]int32
+	download     *download // nil unless a blob is queued
+	pendingClose *closure  // set in socketCommitting
+	ringIndexes  [ringCount]int32
 }
 
 // isOpenPending reports whether the room has not accepted the socket yet, or may have to do so again.
-func (s *socket) isOpenPending() bool { return !s.isSubscribed() || s.repeatableOpen != nil }
+func (s *socket) isOpenPending() bool { return !s.isSubscribed() || s.download.hasRepeatableOpen() }
+
+// resumeInput follows the end of a reason not to read the socket.
+func (s *socket) resumeInput() {
+	if s.isPaused {
+		s.stream.resumeSockets(s.stream.worker.loop.Now())
+	}
+}
 
 // addSocket takes over conn after its upgrade, and appends the open event.
 func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
@@ -95,7 +102,8 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 }
 
 func (s *socket) appendOpenEvent(request *protocol.Request) {
-	s.tags, s.presenceSerial, s.repeatableOpen = nil, 0, nil
+	s.tags = nil
+	s.presenceSerial = 0
 	if request.Path != "" {
 		s.presenceSerial = awaitingTags
 	}

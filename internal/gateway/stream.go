@@ -134,7 +134,7 @@ func (st *stream) advanceWatermark(watermark uint64) {
 	for index := range committed {
 		event := &committed[index]
 		if event.Kind == protocol.EventFrame {
-			event.socket.acknowledgeFrames(event.frameNumber)
+			event.socket.recordAnswer(event, st.watermark+uint64(index)+1)
 		}
 		if event.Kind == protocol.EventOpen {
 			st.completePermit()

@@ -60,8 +60,7 @@ func (st *stream) renewForJoins() {
 	st.renewID()
 	for _, open := range opens {
 		if s := open.socket; s.state == socketOpen {
-			s.repeatableOpen = open.Request
-			s.handleLostPayload()
+			s.repeatOpen(open.Request)
 		}
 	}
 }

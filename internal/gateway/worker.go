@@ -46,6 +46,7 @@ type worker struct {
 	hosts         map[protocol.Incarnation]*hostLink
 	undialedHosts []*protocol.Member
 	blobLinks     map[protocol.Incarnation]*blobLink
+	downloads     []*download // including those that have ended since the last sweep
 	permits       *permitIssuer
 
 	input, reassembly, largeMessages, output budget
@@ -131,6 +132,7 @@ func (w *worker) setView(view *membership.View) {
 	w.endpoint.SetView(view.View, &w.config.Config)
 	w.planPredials()
 	w.markRemovedBlobHosts()
+	w.checkDownloads(w.loop.Now())
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
 		if view.FindByIncarnation(incarnation) == nil {
 			w.hosts[incarnation].closeLink()
@@ -195,7 +197,8 @@ func (w *worker) sweepSockets() {
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
 	w.permits.expirePermits(now)
-	w.sweepBlobLinks(now)
+	w.checkDownloads(now)
+	w.sweepBlobLinks()
 	w.delayEstimator.LinkQueueDelay = w.findMedianQueueDelay()
 	w.publishStatistics()
 }

@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"iter"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
@@ -39,11 +39,14 @@ type unicast struct {
 	// logIndex orders it after the broadcasts below that index, and before the others.
 	logIndex uint64
 	next     *unicast
-	// handoffDeadline is that of the frame which blob answers, or zero.
-	handoffDeadline env.Instant
+	// querySeq is the number in the stream of the query that the frame answers, or zero.
+	querySeq uint64
 }
 
 func (s *socket) queueUnicast(u *unicast) {
+	if u.blob != nil {
+		s.recordBlob(u)
+	}
 	u.logIndex = s.stream.log.getEndIndex()
 	if s.firstUnicast == nil {
 		s.firstUnicast = u
@@ -78,15 +81,45 @@ func (s *socket) takePongs() (frames []byte) {
 	return frames
 }
 
+func (s *socket) iterateUnicasts() iter.Seq[*unicast] {
+	return func(yield func(*unicast) bool) {
+		for u := s.firstUnicast; u != nil; u = u.next {
+			if !yield(u) {
+				return
+			}
+		}
+	}
+}
+
+// removeUnicasts drops the queued unicasts that satisfy matches. None of them may be partly written.
+func (s *socket) removeUnicasts(matches func(*unicast) bool) {
+	link := &s.firstUnicast
+	s.lastUnicast = nil
+	for u := range s.iterateUnicasts() {
+		if matches(u) {
+			*link = u.next
+			s.releaseUnicast(u)
+		} else {
+			link = &u.next
+			s.lastUnicast = u
+		}
+	}
+}
+
 func (s *socket) popUnicast() {
 	u := s.firstUnicast
 	s.firstUnicast = u.next
 	if u.next == nil {
 		s.lastUnicast = nil
 	}
+	s.releaseUnicast(u)
+}
+
+func (s *socket) releaseUnicast(u *unicast) {
 	s.addUnicastBytes(-len(u.payload) - queuedOverhead)
 	if u.blob != nil {
 		s.stream.worker.releaseBlob(u.blob)
+		s.download.recordBlobEnd()
 	}
 	if u.prefetch != nil {
 		s.stream.worker.output.addBytes(-u.prefetch.reservedBytes)
@@ -104,7 +137,7 @@ func (s *socket) discardOutput() {
 		s.popUnicast()
 	}
 	s.takePongs()
-	s.fragmentOffset, s.isReadingBlob = 0, false
+	s.fragmentOffset = 0
 	s.unsubscribeFromBroadcasts()
 }
 
@@ -139,6 +172,9 @@ func (s *socket) flushOutput() pacing.Visit {
 // writeOutput is the part of flushOutput that writes. It adds its writes to visit.
 func (s *socket) writeOutput(visit *pacing.Visit) {
 	w := s.stream.worker
+	if s.download != nil {
+		s.download.advanceDownload()
+	}
 	for hasMore := true; hasMore && s.conn.Buffered() == 0; {
 		w.writeBuffer = w.writeBuffer[:0]
 		hasMore = s.fillWriteBuffer()
@@ -178,17 +214,19 @@ func (s *socket) isSlowReader() bool {
 func (s *socket) fillWriteBuffer() (hasMore bool) {
 	f := &s.stream.fanout
 	f.worker.writeBuffer = append(f.worker.writeBuffer, s.takePongs()...)
-	if s.repeatableOpen != nil && !s.prefetchOpenOutput() {
+	if s.download.hasRepeatableOpen() {
 		return false
 	}
 	for len(f.worker.writeBuffer) < f.worker.getFragmentSize() {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
 			switch {
+			case s.download.isWithheld(u):
+				return false
 			case u.prefetch.hasChunk():
 				s.appendBlobFragment(u.prefetch.takeFragment(f.worker.getFragmentSize()))
 			case u.blob != nil:
-				s.requestBlobChunk(u.blob)
+				s.download.startRead(u.blob, uint64(s.fragmentOffset), s.writeBlobChunk)
 				return false
 			case s.appendUnicast(u):
 				s.popUnicast()
@@ -219,6 +257,25 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 		s.unsubscribeFromBroadcasts()
 	}
 	return s.appendFrame(&u.frame)
+}
+
+func (s *socket) writeBlobChunk(data []byte) {
+	w := s.stream.worker
+	w.writeBuffer = w.writeBuffer[:0]
+	s.appendBlobFragment(data)
+	s.writeBuffer()
+	s.markDirty()
+}
+
+// appendBlobFragment appends the next bytes of the blob in firstUnicast to the write buffer.
+func (s *socket) appendBlobFragment(fragment []byte) {
+	u := s.firstUnicast
+	isFinal := uint64(s.fragmentOffset+len(fragment)) == u.blob.Size
+	s.appendFragment(&u.frame, fragment, isFinal)
+	s.download.pauseStart = s.stream.worker.loop.Now()
+	if isFinal {
+		s.popUnicast()
+	}
 }
 
 // appendFrame appends the next fragment of f to the write buffer.

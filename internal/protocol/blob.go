@@ -6,7 +6,7 @@ import "github.com/mabrook-studio/roomd/internal/protocol/wire"
 // committed. The bytes stay in the memory of the host that produced them, also
 // after the room has moved, and the gateway reads them over a bulk link at the
 // rate of the receiving socket. That socket's later output waits behind the blob.
-// If the blob is lost, that socket alone closes with 1013, unless its open is repeatable.
+// If the blob is lost, that socket alone closes with 1013, unless the gateway can repeat its open or its query.
 // The zero value stands for a payload that is lost already.
 type Blob struct {
 	Host    Incarnation

@@ -66,8 +66,18 @@ type Output struct {
 }
 
 // IsQueryReply reports whether o is an OutputSend of a turn that only replied to its sender.
-// Stream and EventSeq, which that kind does not encode, then identify the turn's frame.
+// Stream and EventSeq then identify the turn's frame. Only [VisitQuerySeqs] encodes EventSeq, and nothing Stream.
 func (o *Output) IsQueryReply() bool { return o.Kind == OutputSend && o.EventSeq != 0 }
+
+// VisitQuerySeqs visits the EventSeq of each OutputSend among outputs, at the end of the
+// top-level value that contains them. If the encoder omitted it, no output is a query's reply.
+func VisitQuerySeqs(c *wire.Codec, outputs []Output) {
+	for index := range outputs {
+		if output := &outputs[index]; output.Kind == OutputSend && c.HasMore() {
+			wire.Uint(c, &output.EventSeq)
+		}
+	}
+}
 
 // LargeSendBytes is the size from which a gateway acknowledges an OutputSend at once, because the room's next turn may wait for that.
 const LargeSendBytes = 16 << 10

@@ -264,6 +264,7 @@ func (m *Outputs) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.HandledSeq)
 		wire.Uint(c, &m.StreamCount)
 	}
+	VisitQuerySeqs(c, m.Outputs)
 }
 
 // Presence carries presence values, which bypass the output gate. A host sends a

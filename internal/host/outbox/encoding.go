@@ -37,6 +37,9 @@ func (s *storedSegment) VisitFields(c *wire.Codec) {
 	if format >= 2 {
 		wire.List(c, &s.replacements)
 	}
+	// Earlier builds ignore these, and then only prevent a gateway from repeating a query.
+	protocol.VisitQuerySeqs(c, s.outputs)
+	protocol.VisitQuerySeqs(c, s.replacements)
 }
 
 // Encoder holds the buffers that the outboxes of one event loop share.

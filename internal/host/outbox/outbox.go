@@ -54,7 +54,9 @@ func (o *Outbox) GetStaleBytes() int { return o.staleBytes }
 
 // RestoreSegments installs the committed outputs of earlier owners, which end at lastSeq.
 func (o *Outbox) RestoreSegments(segments []protocol.OutboxSegment, lastSeq uint64, now env.Instant) error {
-	o.committedSeq, o.trimSeq, o.replyLog = lastSeq, lastSeq, replyLog{restoredSeq: lastSeq}
+	o.committedSeq = lastSeq
+	o.trimSeq = lastSeq
+	o.replyLog = replyLog{loggedSeq: lastSeq, requiredSeq: lastSeq, restoredSeq: lastSeq}
 	for _, stored := range segments {
 		var decoded storedSegment
 		if err := wire.Decode(bytes.Clone(stored.Data), &decoded); err != nil || len(decoded.outputs) == 0 {

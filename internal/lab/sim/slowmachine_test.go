@@ -59,7 +59,27 @@ func TestJoinsSurviveTheEvictionOfTheirHost(t *testing.T) {
 	}
 }
 
-// A reply cannot be repeated once the gateway has its marker, so the gateway must read it from the evicted host.
+// The bandwidth limit leaves several replies half read when the host fails.
+func TestLargeRepliesSurviveTheLossOfTheirHost(t *testing.T) {
+	t.Parallel()
+	for name, inject := range map[string]func(*machine){"killed": (*machine).killProcess, "paused": func(m *machine) { m.process.Pause() }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCountedCluster(t, shape{storeCount: 3, shardCount: 1, hostCount: 3, gatewayCount: 2, hasNoDiskFaults: true})
+			c.world.Network.Tap = nil
+			generator := c.startLoad("", `{duration: 1s, classes: [
+  {rooms: 10, sockets: 5, edit_rate: 1, edit_size: 100, state_size: 300KiB, children: [a], child_share: 1, gets_per_edit: 100, subprotocol_share: 0.5}]}`)
+			require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+			generator.BeginLoad(0)
+			c.world.Network.SetBandwidth("host-1", getInterfaceBandwidth(2<<20))
+			c.world.RunFor(300 * time.Millisecond)
+			inject(c.cluster.findMachine("host-1"))
+			c.requireNoCloseOrSlowEdit(t, generator)
+		})
+	}
+}
+
+// A query cannot be repeated once an edit of its socket has followed it, so the gateway must read its reply from the evicted host.
 func TestLargeRepliesSurviveTheEvictionOfASlowHost(t *testing.T) {
 	t.Parallel()
 	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 3, hostCount: 4, gatewayCount: 6, hasNoDiskFaults: true})
