@@ -15,6 +15,9 @@ const (
 	MaxPresenceInterval = 400 * time.Millisecond
 )
 
+// IsQueueing reports whether a link's queueDelay is more than jitter.
+func IsQueueing(queueDelay time.Duration) bool { return queueDelay > toleratedQueueDelay }
+
 // GetPresenceInterval returns how long after a write the next one must wait, if only presence needs it.
 //
 // Presence is most of a cluster's packets, and a newer value replaces an older one. It therefore yields

@@ -40,6 +40,9 @@ func (c *httpConn) queueJoin() {
 	st.waitingJoins.PushBack(c)
 	g.pendingJoinCount.Add(1)
 	st.markBusy()
+	if st.permit != nil {
+		w.permits.queue.RenewTicket(&st.permit.ticket, c.queuedAt)
+	}
 	st.admitJoins(c.queuedAt)
 }
 

@@ -175,6 +175,7 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 	}
 	host.addStream(st)
 	st.startTicking()
+	st.queueSend() // The send job must be scheduled before the link's flush, or the events need a second packet.
 	host.link.Send(&protocol.Attach{
 		Room: st.room, Stream: st.id, Attempt: st.attempt, Epoch: st.epoch, View: st.worker.view.Version,
 		PreviousOwner: st.previousOwner, OutputAck: st.acks.outputSeq, End: st.isEnding, Presence: st.listOwnPresence(),
@@ -182,7 +183,6 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 	if len(st.handledFrames) > 0 {
 		host.link.Send(st.handledFrames.buildMessage(st.id))
 	}
-	st.queueSend()
 }
 
 // detachFromHost ends the current attempt and schedules the next. If the stream was attached, a handoff begins.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -84,7 +85,7 @@ func (s *stream) sendOutputs() (isUrgent bool) {
 	message.StreamHeader, message.StreamCount = s.buildHeader(), uint32(len(s.room.streams))
 	message.EventIntervalMilliseconds = s.room.getEventIntervalMilliseconds()
 	hasProgress, isUrgent := s.progress.FillReport(message, box.HasUnreadOutputs(&s.cursor))
-	isUrgent = isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, box.IsUrgent)
+	isUrgent = isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, s.needsWrite)
 	if isUrgent {
 		s.link.Send(message)
 	} else if hasProgress || len(message.Outputs) > 0 {
@@ -93,6 +94,16 @@ func (s *stream) sendOutputs() (isUrgent bool) {
 	s.wasOnlyStream = message.StreamCount == 1
 	message.Outputs = slicesx.Truncate(message.Outputs)
 	return isUrgent
+}
+
+// needsWrite reports whether output is worth a packet of its own. On a link that queues, the notices of closed sockets
+// wait for the next write or keepalive. After a gateway's outage, they would be half of the packets that its clients' return causes.
+func (s *stream) needsWrite(output protocol.Output) bool {
+	box := &s.room.outbox
+	if box.IsCloseNotice(output) && flow.IsQueueing(s.link.GetQueueDelay()) {
+		return false
+	}
+	return box.IsUrgent(output)
 }
 
 // trimOutbox removes the segments that every stream has, and then the oldest ones

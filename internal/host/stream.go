@@ -126,11 +126,27 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if s.isSubscribed() {
 		attached.ReplaySeq = r.outbox.FindLastUrgentSeq(&s.cursor, s.getState().Gateway)
 	}
-	g.Send(attached)
+	s.sendAttached(attached)
 	s.flushOutputs()
 	s.resetPacer() // the replay must not delay the first new output after a handoff
 	r.trimOutbox()
 	s.endReplyWaitIfAcknowledged()
+}
+
+// sendAttached lets the answer to a new stream's first event carry message, which saves a packet per join.
+// That event arrives with the attach, unless it is so large that the gateway waits for message.
+func (s *stream) sendAttached(message *protocol.Attached) {
+	g := s.link
+	if s.progress.IsStored() {
+		g.Send(message)
+		return
+	}
+	g.SendLazily(message)
+	g.host.loop.Defer(func() {
+		if !s.progress.HasReceived(1) {
+			g.Flush()
+		}
+	})
 }
 
 // detachLink ends the attachment, if there is one, and tells the gateway why.

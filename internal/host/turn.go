@@ -84,7 +84,9 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		a.queue.removeEvents(1)
 		return
 	}
+	startedEvents := events
 	if effects.Repeat {
+		startedEvents = a.queue.events[:eventCount+1]
 		a.queue.events[eventCount].Failure = nil // it applies to one turn of a repeated event
 	}
 	// Turns without a durable effect need no commit. If they also count a session's presence, a late one suffices.
@@ -120,6 +122,9 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	}
 	a.pipeline.AddOutputs(&r.header, effects.Outputs...)
 	r.outbox.RecordCloses(effects.Outputs)
+	if !isCloseBatch(startedEvents) && len(effects.Outputs) > 0 {
+		r.outbox.RecordAwaitedOutputs(a.pipeline.GetLastOutputSeq(&r.header))
+	}
 	r.recordQueries(events, effects)
 	a.queue.removeEvents(eventCount)
 	r.applyPresence(effects)
@@ -137,6 +142,20 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	} else if effects.LazyWriteCount > 0 {
 		r.requestLazyCommit()
 	}
+}
+
+// isCloseBatch reports whether events close sockets, and do nothing else but open their replacements.
+// The answer to an open is never delayed, because it carries its stream's watermark.
+func isCloseBatch(events []queuedEvent) (hasClose bool) {
+	for index := range events {
+		switch event := &events[index]; {
+		case event.Kind == app.EventStreamEnd, event.Kind == app.EventDeparture, event.Kind == app.EventInput && event.Input.Kind == protocol.EventClose:
+			hasClose = true
+		case event.Kind != app.EventInput || event.Input.Kind != protocol.EventOpen:
+			return false
+		}
+	}
+	return hasClose
 }
 
 // storeBlob returns the marker of payload.

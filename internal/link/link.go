@@ -166,6 +166,9 @@ func (l *Link) SendLazily(message protocol.Message) {
 	}
 }
 
+// Flush writes the messages of [Link.SendLazily] at the end of the loop's iteration.
+func (l *Link) Flush() { l.scheduleFlush() }
+
 func (l *Link) appendMessage(message protocol.Message) {
 	l.output = l.endpoint.appendMessage(l.output, message)
 	l.receipts.sentCount++

@@ -46,6 +46,20 @@ func (q *Queue[T]) Enqueue(ticket *Ticket[T], now env.Instant) {
 	ticket.setState(Waiting, &q.waiting[ticket.Priority])
 }
 
+// RenewTicket notes that further work has joined a ticket. While the newest tickets go first, it becomes the newest.
+// A ticket that many arrivals share would otherwise be the last to be admitted, because it is always among the oldest.
+func (q *Queue[T]) RenewTicket(ticket *Ticket[T], now env.Instant) {
+	if ticket.state == Waiting && q.isNewestFirst(ticket.list, now) {
+		ticket.arrivalTime = now
+		ticket.list.MoveToBack(ticket.element)
+	}
+}
+
+// isNewestFirst reports the order in which waiting, which must not be empty, is admitted.
+func (q *Queue[T]) isNewestFirst(waiting *list.List, now env.Instant) bool {
+	return q.NewestFirstDelay > 0 && now.Sub(getTicket[T](waiting.Front()).arrivalTime) >= q.NewestFirstDelay
+}
+
 // AdmitNext returns the next ticket whose work may start, or nil. The caller must later release it.
 func (q *Queue[T]) AdmitNext(now env.Instant) *Ticket[T] {
 	for q.admittedCost < q.Limit || q.waiting[Control].Len() > 0 {
@@ -91,7 +105,7 @@ func (q *Queue[T]) selectTicket(now env.Instant) *Ticket[T] {
 	if oldestOfLowerPriority != nil && (q.admissionCount+1)%StarvationPeriod == 0 {
 		selected = oldestOfLowerPriority
 	}
-	if selected != nil && q.NewestFirstDelay > 0 && now.Sub(selected.arrivalTime) >= q.NewestFirstDelay {
+	if selected != nil && q.isNewestFirst(selected.list, now) {
 		return getTicket[T](selected.list.Back())
 	}
 	return selected

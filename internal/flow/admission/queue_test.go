@@ -62,6 +62,17 @@ func TestStandingQueueServesTheNewest(t *testing.T) {
 	assert.Equal(t, "3", q.AdmitNext(env.Instant(time.Second)).Work)
 }
 
+func TestRenewedTicketIsNewestOnlyInAStandingQueue(t *testing.T) {
+	q := &Queue[string]{Limit: 2, NewestFirstDelay: time.Second}
+	first := enqueueTicket(q, "1", Join)
+	second := enqueueTicket(q, "2", Join)
+	enqueueTicket(q, "3", Join)
+	q.RenewTicket(first, 1)
+	assert.Equal(t, "1", q.AdmitNext(1).Work)
+	q.RenewTicket(second, env.Instant(time.Second))
+	assert.Equal(t, "2", q.AdmitNext(env.Instant(time.Second)).Work)
+}
+
 func TestOthersPassTheTicketsOfAFullPeer(t *testing.T) {
 	q := &Queue[string]{Limit: 10}
 	peer := new(Peer)

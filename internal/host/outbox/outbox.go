@@ -31,6 +31,8 @@ type Outbox struct {
 	// lastWithheldSeq is the last OutputPresence whose value was not sent before its commit.
 	lastWithheldSeq uint64
 	lastCloseSeq    uint64 // of an OutputClose
+	// Every output after lastAwaitedSeq was caused by a socket that closed.
+	lastAwaitedSeq uint64
 	replyLog
 }
 
@@ -57,6 +59,7 @@ func (o *Outbox) RestoreSegments(segments []protocol.OutboxSegment, lastSeq uint
 	o.committedSeq = lastSeq
 	o.trimSeq = lastSeq
 	o.replyLog = replyLog{loggedSeq: lastSeq, requiredSeq: lastSeq, restoredSeq: lastSeq}
+	o.lastAwaitedSeq = lastSeq
 	for _, stored := range segments {
 		var decoded storedSegment
 		if err := wire.Decode(bytes.Clone(stored.Data), &decoded); err != nil || len(decoded.outputs) == 0 {
@@ -119,6 +122,14 @@ func (o *Outbox) RecordWithheldPresence(lastSeq uint64) { o.lastWithheldSeq = la
 // IsUrgent reports whether output is more than the logged copy of a presence value that was already sent.
 func (o *Outbox) IsUrgent(output protocol.Output) bool {
 	return output.Kind != protocol.OutputPresence || output.Seq <= o.lastWithheldSeq
+}
+
+// RecordAwaitedOutputs notes that no output up to lastSeq may be treated as a close notice.
+func (o *Outbox) RecordAwaitedOutputs(lastSeq uint64) { o.lastAwaitedSeq = lastSeq }
+
+// IsCloseNotice reports whether output only tells the room's sockets that another one has closed.
+func (o *Outbox) IsCloseNotice(output protocol.Output) bool {
+	return output.Seq > o.lastAwaitedSeq && (output.Kind == protocol.OutputBroadcast || output.Kind == protocol.OutputClearPresence)
 }
 
 // TrimSegment removes the oldest segment if it ends by settledSeq, or if the committed
