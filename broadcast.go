@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -158,15 +157,24 @@ func (o *objectState) scanSockets(tag string) iter.Seq[*socketState] {
 }
 
 // scanVisibleSockets yields the open sockets, and then those of listClosingSockets.
+// Migrate gets each socket once, even if that closes during the iteration.
 func (o *objectState) scanVisibleSockets(tag string) iter.Seq[*socketState] {
+	if o.room.turn.migrationDepth == 0 {
+		return o.scanSockets(tag)
+	}
 	return func(yield func(*socketState) bool) {
-		closing := o.listClosingSockets(tag) // first, or a socket that the caller closes would be yielded twice
+		isVisited := map[socketAddress]bool{}
 		for socket := range o.scanSockets(tag) {
+			isVisited[socket.address] = true
 			if !yield(socket) {
 				return
 			}
 		}
-		slices.Values(closing)(yield)
+		for _, socket := range o.listClosingSockets(tag) {
+			if !isVisited[socket.address] && !yield(socket) {
+				return
+			}
+		}
 	}
 }
 
