@@ -18,9 +18,6 @@ type objectState struct {
 	parent     *objectState
 	children   map[string]*objectState // the loaded ones, by name
 
-	// migrationFailure keeps the rest of a failed turn from running a handler on partly converted storage.
-	migrationFailure error
-
 	// handler is nil until an event or a call needs the instance.
 	handler        Handler
 	instanceSize   int
@@ -96,10 +93,14 @@ func (r *room) callObject(prefix string, call func(Handler, Object) error) error
 	return err
 }
 
-// loadObject loads and migrates an existing object and its ancestors.
+// loadObject loads and migrates an existing object and its ancestors. It returns no object to a turn
+// that has failed, because a handler could then read what an interrupted Migrate has partly converted.
 func (r *room) loadObject(prefix string) (*objectState, error) {
+	if r.turn.failure != nil {
+		return nil, r.turn.failure
+	}
 	if object := r.objects[prefix]; object != nil {
-		return object, object.migrationFailure
+		return object, nil
 	}
 	object := &objectState{room: r, definition: r.definition.Type, prefix: prefix}
 	if !r.readRecord(prefix+objectRecordInfix, &object.record) {
@@ -107,7 +108,7 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 	}
 	if prefix != rootPrefix {
 		parent := r.objects[object.record.parentPrefix]
-		if parent == nil || parent.migrationFailure != nil {
+		if parent == nil {
 			// The parent's migration may load or delete this object, so start again after it.
 			if _, err := r.loadObject(object.record.parentPrefix); err != nil {
 				return nil, err
@@ -119,8 +120,10 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 		}
 	}
 	r.objects[prefix] = object
-	object.migrationFailure = object.migrateSchema()
-	return object, object.migrationFailure
+	if err := object.migrateSchema(); err != nil {
+		return nil, err
+	}
+	return object, r.turn.failure // Migrate may have ignored the failure of a child's migration.
 }
 
 func (o *objectState) attachChild(child *objectState) error {

@@ -30,6 +30,8 @@ type ledgerBuild struct {
 	failures map[string]func() error
 	// migratesChildren makes Migrate load the object's children.
 	migratesChildren bool
+	// deletedName is the name of a child that its parent's Migrate deletes before it converts anything.
+	deletedName string
 }
 
 func (b *ledgerBuild) newType() *roomd.Type {
@@ -54,6 +56,11 @@ func formatAttachment(object roomd.Object, schema uint32, peerPath string) []byt
 }
 
 func (b *ledgerBuild) migrateObject(object roomd.Object, fromSchema uint32) error {
+	if child, err := object.GetChild(b.deletedName); err == nil {
+		if err := deleteWithEvents(child); err != nil {
+			return err
+		}
+	}
 	for socket, err := range object.ListSockets("") {
 		if err != nil {
 			return err
@@ -100,6 +107,12 @@ func formatLedgerKey(object roomd.Object, event string) string {
 
 func expectEvent(object roomd.Object, event string) error {
 	return getRoot(object).Storage().Put(formatLedgerKey(object, event), []byte("expected"))
+}
+
+// deleteWithEvents deletes child, and the ledger's keys for its subtree.
+func deleteWithEvents(child roomd.Object) error {
+	storage, keys := getRoot(child).Storage(), roomd.Range{Prefix: "ledger/" + child.Path() + "/"}
+	return errors.Join(child.Delete(), storage.DeleteRange(keys))
 }
 
 func (b *ledgerBuild) recordEvent(object roomd.Object, event string) error {
@@ -156,9 +169,8 @@ func (b *ledgerBuild) OnFrame(object roomd.Object, sender roomd.Socket, frame ro
 			}
 		}
 	case "delete":
-		if root := getRoot(object); object.Path() != "" {
-			keys := roomd.Range{Prefix: "ledger/" + object.Path() + "/"}
-			return errors.Join(object.Delete(), root.Storage().DeleteRange(keys))
+		if object.Path() != "" {
+			return deleteWithEvents(object)
 		}
 	}
 	return nil
@@ -180,6 +192,9 @@ func chooseElement[T any](random *rand.Rand, elements ...T) T {
 
 func drawBuild(t *testing.T, random *rand.Rand, schema uint32) *ledgerBuild {
 	build := &ledgerBuild{t: t, schema: schema, failures: map[string]func() error{}, migratesChildren: random.IntN(4) == 0}
+	if random.IntN(4) == 0 {
+		build.deletedName = chooseElement(random, "a", "b", "c", "d")
+	}
 	for range random.IntN(3) {
 		build.failures[chooseElement(random, ledgerPaths...)] = chooseElement(random,
 			func() error { return errors.New("injected failure") },
