@@ -36,9 +36,10 @@ func newGatewayCommand() *cobra.Command {
 		return gateway.Start(loops, config)
 	}
 	c.loopCount = max(runtime.GOMAXPROCS(0)/coresPerGatewayLoop, 1)
-	c.batchesSends, c.gcLimits = true, gcpacer.CompactLimits
+	c.gcLimits = gcpacer.CompactLimits
 	flags := c.Flags()
 	flags.Var(newCountValue(&c.loopCount), "loops", "number of event loops, each of which uses up to one core")
+	flags.BoolVar(&c.batchesSends, "io-uring", true, "batch socket writes through io_uring, where Linux permits it")
 	flags.Var(newSizeValue(&config.MaxFrameSize), "max-frame-size", "largest message or HTTP body from a client, unless its room type sets MaxMessageSize")
 	flags.Var(newCountValue(&config.MaxFrameRate), "max-frame-rate", "frames per second above which a socket is read more slowly")
 	flags.Var(newCountValue(&config.MaxSockets), "max-sockets", "most client connections (default 90% of the descriptor limit)")

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -39,7 +40,7 @@ func TestSlowJobsUseEveryCoreAndDelayNoFlush(t *testing.T) {
 	jobs.Wait()
 }
 
-func TestBriefJobThatHangsBlocksNoOtherJobOfItsSeries(t *testing.T) {
+func TestBriefJobThatHangsBlocksNoOtherJob(t *testing.T) {
 	loop, err := Start()
 	require.NoError(t, err)
 	defer loop.Stop()
@@ -57,6 +58,66 @@ func TestBriefJobThatHangsBlocksNoOtherJobOfItsSeries(t *testing.T) {
 			}
 		})
 		hung.Wait()
-		loop.Call(func() { assert.Nil(t, loop.workers.seriesTimer, "an idle pool needs no timer") })
 	}
+}
+
+func TestTimersRunWhileBriefJobsHang(t *testing.T) {
+	loop, err := Start()
+	require.NoError(t, err)
+	defer loop.Stop()
+	const jobCount = 20
+	var timers, jobs sync.WaitGroup
+	timers.Add(jobCount)
+	jobs.Add(jobCount)
+	loop.Call(func() {
+		for index := range time.Duration(jobCount) {
+			loop.AfterFunc(index*2*inlineTimeout, func() {
+				loop.Compute(&scheduler.Job{IsBrief: true, Work: timers.Wait, Done: jobs.Done})
+				timers.Done()
+			})
+		}
+	})
+	jobs.Wait()
+}
+
+// The jobs end at about the time at which the watchdog expires. The race detector checks the access to doneCount.
+func TestLoopHasOneOwnerWhenAJobRacesWithTheWatchdog(t *testing.T) {
+	loop, err := Start()
+	require.NoError(t, err)
+	defer loop.Stop()
+	const jobCount = 100
+	var inCallback sync.Mutex
+	doneCount := 0
+	for index := range time.Duration(jobCount) {
+		var callbacks sync.WaitGroup
+		callbacks.Add(2)
+		countCallback := func() {
+			defer callbacks.Done()
+			if assert.True(t, inCallback.TryLock(), "two callbacks run at once") {
+				doneCount++
+				runtime.Gosched()
+				inCallback.Unlock()
+			}
+		}
+		job := &scheduler.Job{IsBrief: true, Done: countCallback, Work: func() {
+			loop.Post(countCallback)
+			time.Sleep(2 * inlineTimeout * index / jobCount)
+		}}
+		loop.Post(func() { loop.Compute(job) })
+		callbacks.Wait()
+	}
+	require.Equal(t, 2*jobCount, doneCount)
+}
+
+func TestStalledBlockingWorkDelaysNoOtherWork(t *testing.T) {
+	loop, err := Start()
+	require.NoError(t, err)
+	unblock, finished := make(chan struct{}), make(chan struct{})
+	defer close(unblock)
+	defer loop.Stop() // It must not wait for the stalled work either.
+	loop.Call(func() {
+		loop.Go(func() { <-unblock }, func() { t.Error("the stalled work finished") })
+		loop.Go(func() {}, func() { close(finished) })
+	})
+	<-finished
 }

@@ -1,7 +1,7 @@
 // Package reactor implements [env.Loop] on epoll (Linux) and kqueue (macOS).
 //
-// Client sockets, links and timers share one goroutine, and jobs run on a pool of
-// others. An iteration handles ready sockets for a bounded time, posted callbacks and due timers,
+// Client sockets, links, timers and brief jobs share one goroutine, and other jobs run on a
+// pool. An iteration handles ready sockets for a bounded time, posted callbacks and due timers,
 // and then runs the deferred callbacks, which flush what those produced. While CPUs are scarce, iterations are
 // paced so that each one has a batch of events.
 package reactor
@@ -10,27 +10,15 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
-const (
-	readBufferSize = 256 << 10
-	// yieldInterval is half of the time slice of Go's scheduler.
-	yieldInterval = 5 * time.Millisecond
-	// maxPeriod is the least time between the starts of two iterations at full CPU pressure. A loop that wakes
-	// for every message pays for a context switch, cold caches and a write per link each time, as do its peers.
-	maxPeriod = time.Millisecond
-	// From minBusyUtilization, a loop blocks its thread while it waits. Below, it parks in Go's poller.
-	minBusyUtilization = 0.05
-)
+const readBufferSize = 256 << 10
 
 // clockOrigin precedes the start of the process, so that instants are positive.
 var clockOrigin = time.Now().Add(-time.Hour)
@@ -62,7 +50,7 @@ type Loop struct {
 	deferred   []func()
 	workers    *workerPool
 	pressure   pressureMeter
-	lastYield  env.Instant
+	helper     helper
 	spare      []func() // the previous array of posted
 	isStopping bool
 	stopped    chan struct{}
@@ -73,7 +61,9 @@ type Loop struct {
 
 	// The last wait lasted from waitStart to iterationStart.
 	waitStart, iterationStart env.Instant
-	utilization               float64 // a moving average
+	lastYieldTime             env.Instant
+	// These are moving averages: of the fraction of the time in iterations, and of the waits per second that end with work.
+	utilization, activityRate float64
 	busyTime                  atomic.Int64
 
 	mutex     sync.Mutex // guards the fields below
@@ -87,6 +77,7 @@ func Start() (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create an event loop: %w", err)
 	}
+	addSpareProcessors()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	l := &Loop{
@@ -148,14 +139,7 @@ func (l *Loop) Post(callback func()) {
 // Defer implements [env.Loop].
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
 
-// Go implements [env.Loop].
-func (l *Loop) Go(work, done func()) {
-	go func() {
-		work()
-		l.Post(done)
-	}()
-}
-
+// runIterations returns when the loop has stopped, or continues on another goroutine.
 func (l *Loop) runIterations() {
 	for !l.isStopping {
 		posted := l.waitForWork()
@@ -166,12 +150,15 @@ func (l *Loop) runIterations() {
 		clear(posted)
 		l.spare = posted[:0]
 		l.runTimers()
-		l.workers.queueSubmittedJobs() // they run during the flushes
-		l.runDeferred()
-		l.workers.queueSubmittedJobs()
-		l.sendBatch.flushSends()
-		l.yieldIfDue()
+		l.workers.queueSubmittedJobs() // Workers run during the flush.
+		l.flushOutput()
+		if ownsLoop := l.workers.runQueuedJobs(); !ownsLoop {
+			return
+		}
+		l.flushOutput()
 	}
+	l.helper.stopLoop()
+	l.workers.stopWatchdog()
 	l.closeDescriptors()
 	close(l.stopped)
 }
@@ -184,77 +171,11 @@ func (l *Loop) dispatchEvent(event readiness) {
 	}
 }
 
-// waitForWork blocks until there is something to do, queues the ready descriptors, and returns the posted callbacks.
-func (l *Loop) waitForWork() (posted []func()) {
-	if pause := env.ScaleByPressure(l, maxPeriod) - l.finishIteration(); pause >= idleLateness && !l.hasBacklog {
-		l.sleepIfIdle(pause)
-	}
-	l.mutex.Lock()
-	timeout := l.getTimeout()
-	l.isWaiting = timeout > 0
-	l.mutex.Unlock()
-
-	if l.isBusy() {
-		l.queueEvents(l.poller.waitForEvents(timeout))
-	} else {
-		l.queueEvents(l.poller.parkForEvents(timeout))
-	}
-	l.iterationStart = l.Now()
-
-	l.mutex.Lock()
-	l.isWaiting = false
-	posted, l.posted = l.posted, l.spare
-	l.mutex.Unlock()
-	return posted
-}
-
-// finishIteration returns the iteration's duration.
-func (l *Loop) finishIteration() time.Duration {
-	now := l.Now()
-	duration := now.Sub(l.iterationStart)
-	l.busyTime.Add(int64(duration))
-	l.utilization = updateAverage(l.utilization, duration, now.Sub(l.waitStart))
-	l.waitStart = now
-	return duration
-}
-
-func (l *Loop) isBusy() bool { return l.utilization >= minBusyUtilization }
-
-// yieldIfDue starts a new time slice. At the end of one, the runtime takes the processor
-// from a goroutine that is in a system call, and its monitor thread then polls every 20 us.
-func (l *Loop) yieldIfDue() {
-	if now := l.Now(); l.isBusy() && now.Sub(l.lastYield) >= yieldInterval {
-		l.lastYield = now
-		runtime.Gosched()
-	}
-}
-
-// sleepIfIdle ignores sockets and posts for at most pause. It delays no timer and no queued work.
-func (l *Loop) sleepIfIdle(pause time.Duration) {
-	l.mutex.Lock()
-	pause = min(pause, l.getTimeout())
-	l.mutex.Unlock()
-	if pause > 0 {
-		// time.Sleep would round up to a millisecond and wake other threads.
-		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(pause))))
-	}
-}
-
-// getTimeout returns the time until the loop has work other than new I/O. The caller holds l.mutex.
-func (l *Loop) getTimeout() time.Duration {
-	switch {
-	case len(l.posted) > 0 || len(l.deferred) > 0 || !l.ready.isEmpty():
-		return 0
-	case len(l.timers) > 0:
-		return min(max(l.timers[0].deadline.Sub(l.Now()), 0), time.Minute)
-	}
-	return time.Minute
-}
-
-func (l *Loop) runDeferred() {
+func (l *Loop) flushOutput() {
 	for index := 0; index < len(l.deferred); index++ { //nolint:intrange // callbacks may defer more
 		l.deferred[index]()
 	}
 	clear(l.deferred)
 	l.deferred = l.deferred[:0]
+	l.sendBatch.flushSends()
 }

@@ -61,36 +61,46 @@ func (p *poller) setInterest(fd int, events interest) error {
 
 func (p *poller) removeDescriptor(fd int) { _ = controlEpoll(p.fd, unix.EPOLL_CTL_DEL, fd, 0) }
 
-func (p *poller) interruptWait() { _, _ = unix.Write(p.wakeFD, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
+// interruptWait makes a raw system call, because any other kind can wake the runtime's monitor thread.
+func (p *poller) interruptWait() {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeFD), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+}
 
 func (p *poller) waitForEvents(timeout time.Duration) []readiness {
-	if timeout > 0 && timeout < time.Millisecond {
-		// epoll_wait counts whole milliseconds, so ppoll waits for the remainder.
-		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(timeout))), nil)
+	limit := unix.NsecToTimespec(int64(timeout))
+	count, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.fd), uintptr(unsafe.Pointer(&p.raw)), maxEventsPerWait, uintptr(unsafe.Pointer(&limit)), 0, 0)
+	switch errno {
+	case 0, unix.EINTR:
+		return p.convertEvents(int(count))
+	case unix.ENOSYS, unix.EPERM: // Linux is older than 5.11, or a seccomp filter is.
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, &limit, nil)
+		return p.convertEvents(p.pollEvents())
+	default:
+		panic(os.NewSyscallError("epoll_pwait2", errno))
 	}
-	count, err := unix.EpollWait(p.fd, p.raw[:], int(timeout.Milliseconds()))
-	if err != nil && !isTransient(err) {
-		panic(os.NewSyscallError("epoll_wait", err))
-	}
-	return p.convertEvents(count)
+}
+
+// pollEvents fills p.raw without waiting, and returns the number of events.
+func (p *poller) pollEvents() int {
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.raw)), maxEventsPerWait, 0, 0, 0)
+	return int(count)
 }
 
 // parkForEvents is like waitForEvents, for a loop that is mostly idle. It may return early.
 func (p *poller) parkForEvents(timeout time.Duration) []readiness {
 	var count int
-	// The system calls are raw, because any other kind wakes the runtime's monitor thread.
-	pollEvents := func() bool {
-		result, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.raw)), maxEventsPerWait, 0, 0, 0)
-		count = int(result)
+	hasEvents := func() bool {
+		count = p.pollEvents()
 		return count > 0
 	}
 	// Go's timers can be a millisecond late.
 	if timeout > time.Millisecond {
-		p.parker.waitUntil(pollEvents, timeout-time.Millisecond)
-	} else if !pollEvents() && timeout > 0 {
+		p.parker.waitUntil(hasEvents, timeout-time.Millisecond)
+	} else if !hasEvents() && timeout > 0 {
 		request, remainder := unix.PollFd{Fd: int32(p.fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(timeout))
 		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&remainder)), 0, 0, 0)
-		pollEvents()
+		count = p.pollEvents()
 	}
 	return p.convertEvents(count)
 }

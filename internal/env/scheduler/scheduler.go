@@ -125,8 +125,11 @@ func (l lane) canStartJob() bool { return l.countQueuedJobs() > 0 && l.runningCo
 // CanStartJob reports whether StartJob would return a job.
 func (s *Scheduler) CanStartJob() bool { return slices.ContainsFunc(s.lanes[:], lane.canStartJob) }
 
-// CountQueuedJobs returns the number of jobs in lane that have not started.
-func (s *Scheduler) CountQueuedJobs(lane Lane) int { return s.lanes[lane].countQueuedJobs() }
+// IsNextJobBrief reports whether StartJob would return a brief job.
+func (s *Scheduler) IsNextJobBrief() bool {
+	l := &s.lanes[LaneCheap]
+	return l.canStartJob() && (*l.selectQueue())[0].IsBrief
+}
 
 // CountRunningJobs returns the number of jobs that use a core.
 func (s *Scheduler) CountRunningJobs() int {

@@ -148,7 +148,7 @@ func applyOverride[T any](flags *pflag.FlagSet, name string, field *T, value T) 
 
 // getLoopCount returns the number of loops of each generator process.
 func (s *benchSettings) getLoopCount() int {
-	return cmp.Or(s.loopCount, max(min(runtime.GOMAXPROCS(0)*3/4, maxDefaultLoopCount)/s.processCount, 1))
+	return cmp.Or(s.loopCount, max(min(min(runtime.GOMAXPROCS(0), runtime.NumCPU())*3/4, maxDefaultLoopCount)/s.processCount, 1))
 }
 
 func (s *benchSettings) startsCluster() bool { return s.dataDirectory == "" && len(s.gatewayURLs) == 0 }
