@@ -300,7 +300,20 @@ and 8 of 40 when commits omitted unacknowledged replies.
 
 A second model reviewed those fixes and found one more lost write; its verdict is model-labelled. On a slow disk, a store could finish its recovery within its first batch, and then
 acknowledge an entry of its predecessor's unmarked batch while another copy of the disk, one batch ahead, still matched the mark. Raft now starts only after
-the second batch (`TestCopyHasNoProofAfterAnInheritedEntryWasAcknowledged`); no one has reviewed that fix.
+the second batch (`TestCopyHasNoProofAfterAnInheritedEntryWasAcknowledged`).
+
+A third model reviewed those seven fixes and the same areas, and also `ResumeKeepalives`, the reply wait, the Raft probe without entries and 3cced32. Its verdicts are model-labelled.
+It found no further fault in restart evidence, output, caches, backups or full disks. A temporary random test restarted one store on copies of its disk, with one shared memory,
+slow syncs, and kills before a mark. It lost a write in 4 of 6,000 seeds without 1205c0d, and in none of 100,000 with it.
+It found three faults in migrations, and wrote their fixes, which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **If a close woke a room whose `Migrate` deleted a child, the root's `New` and `OnClose` ran on unconverted data.** `Delete` drained every queued close. The turn committed, and that instance handled all later events. | Fixed in 0b809cd. Outside `Migrate` and `New`, `Delete` still drains the queue, because a released program's `OnClose` may need the child. |
+| `ListSockets` in `Migrate` missed a socket that closed during the iteration, so `OnClose` got its unconverted attachment. | Fixed in af017ef |
+| After a parent's failed `Migrate`, `OnClose` still ran for a child that it had loaded. Nothing of that committed. | Fixed in 1044934, which replaces the flag of 83ef8d8 |
+
+`Migrate` now also deletes children in `TestRandomMigrationFailuresLoseNoEvent`. That shows the first fault at seed 7, found the third at seed 207, and then passed 20,000 seeds.
 
 ## Seventh check: large replies, partial partitions and capped links
 
