@@ -174,15 +174,15 @@ func (c *Controller) acceptLink(l *link.Link) link.Handler {
 func (c *Controller) onTick() {
 	now := c.loop.Now()
 	c.cluster.peers.removeStalePeers(now)
+	c.cluster.observer.IsBeingRerouted = now.Sub(c.endpoint.GetLastRelayedHandshake()) < c.config.HostTimeout
+	c.cluster.recordTick(now, now.Sub(c.lastTick)-tickInterval)
+	c.lastTick = now
 	if c.cluster.updateDirectory() && c.cluster.view != nil {
 		c.store.SetView(c.cluster.buildStoreRoutes())
 	}
 	for _, store := range c.cluster.directory.stores {
 		store.session.sendDirectory(&c.cluster.directory)
 	}
-	c.cluster.observer.IsBeingRerouted = now.Sub(c.endpoint.GetLastRelayedHandshake()) < c.config.HostTimeout
-	c.cluster.recordTick(now, now.Sub(c.lastTick)-tickInterval)
-	c.lastTick = now
 	for _, p := range c.cluster.peers.all {
 		p.probeIfDisconnected(c.loop)
 	}

@@ -11,8 +11,10 @@ import (
 // this purpose: recording a store's new address in it needs the system shard,
 // whose replicas need each other's addresses first.
 type storeDirectory struct {
-	stores  []*peer
-	version uint64
+	stores []*peer
+	// faultyStores is this controller's own diagnosis, whether or not it is active.
+	faultyStores []protocol.NodeID
+	version      uint64
 }
 
 func (d *storeDirectory) findStore(id protocol.NodeID) *peer {
@@ -36,7 +38,10 @@ func (c *clusterState) updateDirectory() bool {
 			next.stores = append(next.stores, p)
 		}
 	}
-	if slices.Equal(next.stores, c.directory.stores) {
+	if c.observer.Stores.IsReliable() {
+		next.faultyStores = c.health.ListFaultyStores()
+	}
+	if slices.Equal(next.stores, c.directory.stores) && slices.Equal(next.faultyStores, c.directory.faultyStores) {
 		return false
 	}
 	c.directory = next

@@ -28,17 +28,18 @@ type peer struct {
 	readableFormat protocol.Format
 	heartbeat      protocol.Heartbeat
 	// The latest report. Those of the other roles are zero.
-	host            protocol.HostReport
-	gateway         protocol.GatewayReport
-	store           protocol.StoreReport
-	diskHistory     protocol.DiskHistory
-	unrunnableRooms []protocol.RoomSchema
-	laggingPeers    []protocol.Incarnation
-	links           protocol.LinkHealth
-	cpuPermille     uint32
-	workDelay       time.Duration
-	hasRecentLoss   bool
-	isUnready       bool
+	host               protocol.HostReport
+	gateway            protocol.GatewayReport
+	store              protocol.StoreReport
+	diskHistory        protocol.DiskHistory
+	unrunnableRooms    []protocol.RoomSchema
+	outputKiBPerSecond uint32
+	laggingPeers       []protocol.Incarnation
+	links              protocol.LinkHealth
+	cpuPermille        uint32
+	workDelay          time.Duration
+	hasRecentLoss      bool
+	isUnready          bool
 	// notice says why the peer's admission or drain is not granted.
 	notice string
 

@@ -132,7 +132,7 @@ func (s *session) sendDirectory(directory *storeDirectory) {
 	if s.directoryVersion == directory.version {
 		return
 	}
-	var message protocol.StoreDirectory
+	message := protocol.StoreDirectory{FaultyStores: directory.faultyStores}
 	for _, store := range directory.stores {
 		message.Stores = append(message.Stores, store.Member)
 	}
@@ -156,6 +156,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.links, s.peer.workDelay, s.peer.unrunnableRooms = report.Links, report.WorkDelay, report.UnrunnableRooms
 	s.peer.isUnready, s.peer.diskHistory, s.peer.hasRecentLoss = report.IsUnready, report.DiskHistory, report.HasRecentLoss
 	s.peer.laggingPeers = report.LaggingPeers
+	s.peer.outputKiBPerSecond = report.OutputKiBPerSecond
 	switch {
 	case report.Host != nil:
 		s.peer.host, s.peer.cpuPermille = *report.Host, report.Host.CPUPermille

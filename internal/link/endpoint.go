@@ -43,6 +43,7 @@ type Endpoint struct {
 	listeners    []env.Listener
 	ticker       env.Timer
 	codec        wire.Codec
+	writtenBytes uint64
 	isClosed     bool
 	// previousIncarnation is zero before the first call of Reincarnate.
 	previousIncarnation protocol.Incarnation
@@ -79,6 +80,9 @@ func (e *Endpoint) Identity() protocol.Identity { return e.identity }
 
 // LinkCount returns the number of links that have not closed.
 func (e *Endpoint) LinkCount() int { return e.links.Len() }
+
+// CountWrittenBytes returns the total output of the endpoint's links, including closed ones.
+func (e *Endpoint) CountWrittenBytes() uint64 { return e.writtenBytes }
 
 // SetCluster makes new links refuse peers of any other cluster.
 func (e *Endpoint) SetCluster(cluster protocol.ClusterID) { e.identity.Cluster = cluster }

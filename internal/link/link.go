@@ -237,6 +237,7 @@ func (l *Link) flushOutput() {
 		l.appendProbe()
 	}
 	l.conn.Write(l.output)
+	l.endpoint.writtenBytes += uint64(len(l.output))
 	l.receipts.recordWrite(l.endpoint.loop.Now())
 	l.coalescing.recordFlush(l.endpoint.loop.Now())
 	l.ticksSinceSend, l.lazyTicks = 0, 0

@@ -147,11 +147,19 @@ func (m *ViewSnapshot) VisitFields(c *wire.Codec) {
 // each other while the system shard is down and no view can be committed.
 type StoreDirectory struct {
 	Stores []Member
+	// FaultyStores should lead no shard. A view would say so too late, because one of
+	// them may lead the system shard, or share its machine with the active controller.
+	FaultyStores []NodeID
 }
 
 func (*StoreDirectory) Type() MessageType { return TypeStoreDirectory }
 
-func (m *StoreDirectory) VisitFields(c *wire.Codec) { wire.List(c, &m.Stores) }
+func (m *StoreDirectory) VisitFields(c *wire.Codec) {
+	wire.List(c, &m.Stores)
+	if c.HasMore() {
+		wire.ListFunc(c, &m.FaultyStores, wire.String)
+	}
+}
 
 // OrderKind is the kind of an [Order].
 type OrderKind uint8

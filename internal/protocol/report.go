@@ -28,6 +28,8 @@ type Report struct {
 	StoreCPUPermille uint32
 	// LaggingPeers lists the hosts of a gateway, or the stores of a host, whose links deliver late or not at all.
 	LaggingPeers []Incarnation
+	// OutputKiBPerSecond is what a host has written to its links since its previous report.
+	OutputKiBPerSecond uint32
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -49,6 +51,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.ListFunc(c, &m.LaggingPeers, wire.Fixed64)
+	}
+	if c.HasMore() {
+		wire.Uint(c, &m.OutputKiBPerSecond)
 	}
 }
 

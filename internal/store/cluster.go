@@ -31,7 +31,8 @@ func (s *Store) joinCluster() {
 		OnOrder: func(order *protocol.Order, reply func([]byte, error)) {
 			s.executeOrder(order, func(err error) { reply(nil, err) })
 		},
-		OnAttestation: s.replicas.OnAttestation,
+		OnAttestation:  s.replicas.OnAttestation,
+		OnFaultyStores: s.replicas.SetFaultyStores,
 		OnStoreDirectory: func(stores []protocol.Member) {
 			s.cluster.storeDirectory = stores
 			s.updateReplicaView()

@@ -40,6 +40,8 @@ type Node struct {
 	// IsDegraded says that the view has taken the node out of service.
 	IsDegraded bool
 	IsDraining bool
+	// IsDown says that the view lists a store as [protocol.MemberDown].
+	IsDown bool
 
 	Liveness
 	// IsUnresponsive says that the node does not heartbeat, so its report counts only as a sign of congestion.
@@ -49,6 +51,7 @@ type Node struct {
 	Links                   protocol.LinkHealth
 	WorkDelay               time.Duration
 	CPUPermille             uint32
+	OutputKiBPerSecond      uint32
 	HasRecentLoss, HasRooms bool
 	// Unreachable has the stores that a host needs and does not hear, or such hosts of a gateway.
 	Unreachable []protocol.NodeID
@@ -73,11 +76,11 @@ type Diagnosis struct {
 	// BadLinks has the slow or lossy links of which neither end is at fault.
 	BadLinks []Link
 
+	hosts         []*Node
 	machines      []machine
+	stores        []Candidate
 	impairedNodes map[protocol.NodeID]bool
 	gatewayLag    lagReports
-	// laggingStoreCounts has the result of countLaggingStores.
-	laggingStoreCounts map[protocol.NodeID]int
 	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.
 	tentativeStalls map[protocol.NodeID]bool
 	// saturatedNodes is true for those of SlowNodes whose links have a standing queue.
@@ -114,11 +117,13 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		saturatedNodes: map[protocol.NodeID]bool{}, tentativeStalls: map[protocol.NodeID]bool{},
 	}
 	live := liveNodes{byID: make(map[protocol.NodeID]*Node, len(nodes)), byRole: map[protocol.Role][]*Node{}}
-	var hosts []*Node
 	for index := range nodes {
 		node := &nodes[index]
 		if node.Role == protocol.RoleHost {
-			hosts = append(hosts, node)
+			d.hosts = append(d.hosts, node)
+		}
+		if node.Role == protocol.RoleStore && !node.IsDown {
+			d.stores = append(d.stores, Candidate{node.ID, node.CPUPermille})
 		}
 		if !node.IsUnresponsive {
 			live.byID[node.ID] = node
@@ -132,7 +137,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 			d.CongestedHosts[node.ID] = true
 		}
 	}
-	d.machines = groupByMachine(hosts)
+	d.machines = groupByMachine(d.hosts)
 	d.liveHostCount = len(live.byRole[protocol.RoleHost])
 	d.hasTakeoverTarget = slices.ContainsFunc(live.byRole[protocol.RoleHost], func(host *Node) bool { return !host.IsDraining })
 	d.IsOverloaded = d.hasCommonCause(d.CongestedHosts)
@@ -141,11 +146,15 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 	d.findStalledHosts(live)
 	d.findStalledStores(live)
 	d.findCutOffHosts(live)
+	if d.IsOverloaded {
+		return d
+	}
+	d.findSlowNodes(live.byRole[protocol.RoleStore], typical)
 	// Where most nodes of any role have queues, their lengths differ widely without any fault.
-	if !d.IsOverloaded && typical.Delay <= peerhealth.DelayTolerance {
-		for _, nodes := range live.byRole {
-			d.findSlowNodes(nodes, typical)
-		}
+	// A wrong diagnosis is then likely, and only the work of a store is cheap enough to move.
+	if typical.Delay <= peerhealth.DelayTolerance {
+		d.findSlowNodes(live.byRole[protocol.RoleHost], typical)
+		d.findSlowNodes(live.byRole[protocol.RoleGateway], typical)
 		d.findBadLinks(nodes, live, typical)
 	}
 	return d
@@ -192,7 +201,7 @@ func (d *Diagnosis) findSlowNodes(nodes []*Node, typical protocol.LinkQuality) {
 		case node.CPUPermille >= busyPermille: // Its work would take the delay with it.
 		case linkFault != "":
 			d.SlowNodes[node.ID] = linkFault
-			d.recordSaturation(node)
+			d.saturatedNodes[node.ID] = node.hasQueue(flow.TargetDelay)
 		case !peerhealth.IsOutlier(node.WorkDelay, typicalWorkDelay, workDelayTolerance):
 		case node.Role == protocol.RoleStore:
 			d.SlowNodes[node.ID] = fmt.Sprintf("its log syncs take %d ms", node.WorkDelay.Milliseconds())

@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -15,8 +16,9 @@ const (
 	// While a fault affects many hosts, evictions would add to the load that may have caused it. A host
 	// must then fail for WidespreadFaultTimeout, and only one that is cut off is evicted per WidespreadEvictionInterval.
 	WidespreadFaultTimeout = 10 * time.Second
-	// tentativeStallDelay is the further time for which a tentative stall must last. A relay or a retransmission ends most by then.
-	tentativeStallDelay = 200 * time.Millisecond
+	// tentativeStallDelay is the further time for which a tentative stall must last. It takes
+	// two reports of each witness. A relay or a retransmission ends most stalls by then.
+	tentativeStallDelay = membership.ReportInterval + TickInterval
 )
 
 // The reasons for an eviction. The last two are those in [Diagnosis.CutOffHosts].
@@ -93,10 +95,10 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	switch {
 	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < requiredDuration:
 		return false
+	case t.hasBacklog() && !t.hasStopped(host.ID):
+		return false
 	case host.IsDegraded:
 		return host.HasRooms
-	case t.wasJustOverloaded() && !host.IsUnresponsive:
-		return false
 	}
 	return t.budget.allowsStallEviction(host.Machine) && t.Latest.canReplaceStalledHosts()
 }

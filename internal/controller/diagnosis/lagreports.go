@@ -38,20 +38,25 @@ func (d *Diagnosis) collectLagReports(clients []*Node, serverRole protocol.Role)
 	return reports
 }
 
-// findNodesBehind returns the servers with enough witnesses to confirm a sign of a fault.
+// isBehind reports whether server has enough witnesses to confirm a sign of a fault.
+func (r lagReports) isBehind(server protocol.NodeID) bool {
+	witnesses := r.witnesses[server]
+	return len(witnesses) > 0 && (2*len(witnesses) >= len(r.clients) || countMachines(witnesses) >= minWitnessMachines)
+}
+
 func (r lagReports) findNodesBehind() map[protocol.NodeID]bool {
 	behind := map[protocol.NodeID]bool{}
-	for server, witnesses := range r.witnesses {
-		if r.hasMajority(server) || countMachines(witnesses) >= minWitnessMachines {
+	for server := range r.witnesses {
+		if r.isBehind(server) {
 			behind[server] = true
 		}
 	}
 	return behind
 }
 
-// isConclusive reports whether a server that is behind has so many witnesses that it needs no sign of its own.
+// isConclusive reports whether server has so many witnesses that it needs no sign of its own.
 func (r lagReports) isConclusive(server protocol.NodeID) bool {
-	return isConclusiveCount(len(r.witnesses[server]), len(r.clients))
+	return r.isBehind(server) && isConclusiveCount(len(r.witnesses[server]), len(r.clients))
 }
 
 // isConclusiveCount reports whether laggingCount of a node's linkCount links to one role are more than faults of single paths explain.
@@ -82,10 +87,6 @@ func (d *Diagnosis) countLaggingStores(hosts []*Node) map[protocol.NodeID]int {
 // isWidespread reports whether more clients wait for server than the stray retransmissions of a large fleet explain.
 func (r lagReports) isWidespread(server protocol.NodeID) bool {
 	return len(r.witnesses[server]) >= len(r.clients)/10
-}
-
-func (r lagReports) hasMajority(server protocol.NodeID) bool {
-	return 2*len(r.witnesses[server]) >= len(r.clients)
 }
 
 func countMachines(nodes []*Node) int {

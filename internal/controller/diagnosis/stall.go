@@ -1,6 +1,9 @@
 package diagnosis
 
 import (
+	"slices"
+	"time"
+
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -15,41 +18,72 @@ const (
 	minSaturationDelay = flow.TargetDelay / 2
 )
 
+func (n *Node) hasLateHeartbeat() bool { return n.IsUnresponsive || n.HeartbeatAge >= lateHeartbeatAge }
+
 // findImpairedNodes finds the nodes with any sign of a fault of their own, however brief.
 func (d *Diagnosis) findImpairedNodes(nodes []Node, typical protocol.LinkQuality) {
 	for index := range nodes {
-		if node := &nodes[index]; node.IsUnresponsive || node.HeartbeatAge >= lateHeartbeatAge || describeLinkFault(node, typical) != "" {
+		if node := &nodes[index]; node.hasLateHeartbeat() || describeLinkFault(node, typical) != "" {
 			d.impairedNodes[node.ID] = true
 		}
 	}
 }
 
+// hasQueue reports whether the node's links have a standing queue of at least minDelay. A delay of maxLateness is a pause.
+func (n *Node) hasQueue(minDelay time.Duration) bool {
+	return n.Links.Typical.Delay >= minDelay && n.Links.Typical.Delay < maxLateness
+}
+
+// stallEvidence is the strength of the evidence that a host's rooms must be taken over.
+type stallEvidence int
+
+const (
+	stallAbsent stallEvidence = iota
+	// stallTentative must last for tentativeStallDelay.
+	stallTentative
+	stallConfirmed
+)
+
 // findStalledHosts finds the hosts whose rooms must be taken over now, if their sockets are to stay open.
 //
 // The evidence comes from the gateways, because a saturated host reports late or not at all. For example, a machine gets
-// 60% of the bandwidth that it needs. Its heartbeats still arrive, but within a second, some gateways have had no confirmation
-// for 700 ms. A host without any sign of its own needs more witnesses, because the fault may be on their side.
-// The stores that only one host's machine waits for count against that host in the same way.
+// 60% of the bandwidth that it needs. Its heartbeats still arrive, but within a second, some gateways have had no confirmation for 700 ms.
 func (d *Diagnosis) findStalledHosts(live liveNodes) {
-	lag := d.collectLagReports(live.byRole[protocol.RoleGateway], protocol.RoleHost)
-	d.gatewayLag = lag
-	d.laggingStoreCounts = d.countLaggingStores(live.byRole[protocol.RoleHost])
-	behind := lag.findNodesBehind()
-	if d.IsOverloaded || d.hasCommonCause(behind) {
+	d.gatewayLag = d.collectLagReports(live.byRole[protocol.RoleGateway], protocol.RoleHost)
+	if d.IsOverloaded || d.hasCommonCause(d.gatewayLag.findNodesBehind()) {
 		return
 	}
-	for id, storeCount := range d.laggingStoreCounts {
-		if isConclusiveCount(storeCount, d.memberCounts[protocol.RoleStore]) {
-			d.StalledNodes[id] = true
-			d.tentativeStalls[id] = true
+	laggingStoreCounts := d.countLaggingStores(live.byRole[protocol.RoleHost])
+	for _, host := range d.hosts {
+		if evidence := d.getStallEvidence(host, laggingStoreCounts[host.ID]); evidence != stallAbsent {
+			d.StalledNodes[host.ID] = true
+			d.tentativeStalls[host.ID] = evidence == stallTentative
 		}
 	}
-	for id := range behind {
-		if d.impairedNodes[id] || lag.isConclusive(id) {
-			d.StalledNodes[id] = true
-			d.tentativeStalls[id] = !d.impairedNodes[id] || !lag.isWidespread(id)
-		}
+}
+
+// getStallEvidence judges a host that waits for storeCount stores through its own fault. The worse its own condition, the fewer
+// of its links must lag: under loss, or a limit that its connections share fairly, only the busy ones fall behind.
+func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
+	lag := d.gatewayLag
+	gatewayCount := d.CountWitnesses(host.ID)
+	isHandingOver := host.IsDegraded && host.HasRooms
+	isQuarter := func(count int, role protocol.Role) bool { return count > 0 && 4*count >= d.memberCounts[role] }
+	switch {
+	case !d.impairedNodes[host.ID]:
+	case lag.isBehind(host.ID) && lag.isWidespread(host.ID):
+		return stallConfirmed
+	case isHandingOver && host.hasQueue(maxHandoverDelay):
+		return stallConfirmed
+	case lag.isBehind(host.ID) || isHandingOver && gatewayCount+storeCount > 0:
+		return stallTentative
+	case host.hasQueue(minSaturationDelay) && (isQuarter(gatewayCount, protocol.RoleGateway) || isQuarter(storeCount, protocol.RoleStore)):
+		return stallTentative
 	}
+	if lag.isConclusive(host.ID) || isConclusiveCount(storeCount, d.memberCounts[protocol.RoleStore]) {
+		return stallTentative
+	}
+	return stallAbsent
 }
 
 // CountWitnesses returns the number of healthy gateways that wait for host.
@@ -57,39 +91,8 @@ func (d *Diagnosis) CountWitnesses(host protocol.NodeID) int {
 	return len(d.gatewayLag.witnesses[host])
 }
 
-// recordSaturation examines a node whose links are outliers. Flow control holds a saturated node's queue above
-// [flow.TargetDelay] and below the age that gateways report, while its work accumulates at the senders.
-func (d *Diagnosis) recordSaturation(node *Node) {
-	delay := node.Links.Typical.Delay
-	if delay >= maxLateness { // A longer delay is a pause.
-		return
-	}
-	d.saturatedNodes[node.ID] = delay >= flow.TargetDelay
-	switch {
-	case !node.HasRooms:
-	case node.IsDegraded && delay >= maxHandoverDelay:
-		d.StalledNodes[node.ID] = true
-	case !d.StalledNodes[node.ID] && d.hasEnoughLaggingLinks(node):
-		d.StalledNodes[node.ID] = true
-		d.tentativeStalls[node.ID] = true
-	}
-}
-
-// hasEnoughLaggingLinks reports whether a host whose links are outliers would fail to hand over its rooms in time. Its typical
-// delay can hide that: under loss, or a limit that its connections share fairly, only the busy links fall behind.
-// One link to a healthy gateway or store suffices for a degraded host, whose rooms must move anyway.
-func (d *Diagnosis) hasEnoughLaggingLinks(host *Node) bool {
-	gatewayCount := d.CountWitnesses(host.ID)
-	storeCount := d.laggingStoreCounts[host.ID]
-	if host.IsDegraded {
-		return gatewayCount+storeCount > 0
-	}
-	isQuarter := func(count int, role protocol.Role) bool { return count > 0 && 4*count >= d.memberCounts[role] }
-	return host.Links.Typical.Delay >= minSaturationDelay && (isQuarter(gatewayCount, protocol.RoleGateway) || isQuarter(storeCount, protocol.RoleStore))
-}
-
 // findStalledStores finds the stores whose leaderships must move now. For an impaired store, one healthy
-// host that cannot reach it suffices, because moving a leadership costs little.
+// host that waits for it suffices, because moving a leadership costs little.
 func (d *Diagnosis) findStalledStores(live liveNodes) {
 	if d.IsOverloaded {
 		return
@@ -99,7 +102,7 @@ func (d *Diagnosis) findStalledStores(live liveNodes) {
 		d.SlowNodes[store] = "hosts wait for it much longer than for other stores"
 	}
 	for _, host := range live.byRole[protocol.RoleHost] {
-		for _, store := range host.Unreachable {
+		for _, store := range slices.Concat(host.Unreachable, host.Lagging) {
 			if d.impairedNodes[store] && d.canWitness(host) {
 				recordStall(store)
 			}
@@ -118,12 +121,10 @@ func (d *Diagnosis) findStalledStores(live liveNodes) {
 // canReplaceStalledHosts reports whether the other hosts have the capacity for their rooms.
 func (d *Diagnosis) canReplaceStalledHosts() bool {
 	totalLoad, remainingCount := 0, 0
-	for _, m := range d.machines {
-		for _, host := range m {
-			totalLoad += int(host.CPUPermille)
-			if !d.StalledNodes[host.ID] && !host.IsUnresponsive && !host.IsDraining {
-				remainingCount++
-			}
+	for _, host := range d.hosts {
+		totalLoad += int(host.CPUPermille)
+		if !d.StalledNodes[host.ID] && !host.IsUnresponsive && !host.IsDraining {
+			remainingCount++
 		}
 	}
 	return remainingCount > 0 && totalLoad <= maxLoadPermille*remainingCount

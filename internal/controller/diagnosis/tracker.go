@@ -8,6 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 const (
@@ -66,7 +67,9 @@ type Tracker struct {
 	Latest                Diagnosis
 	overload              hysteresis
 	remainingRecoveryTime time.Duration
+	remainingBacklogTime  time.Duration
 	budget                removalBudget
+	surges                surgeDetector
 	// histories has the nodes with a recent fault, whether or not they are still members.
 	histories map[protocol.NodeID]*history
 }
@@ -91,14 +94,21 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 	isCongested := t.Latest.IsOverloaded || t.remainingRecoveryTime > 0 && len(t.Latest.CongestedHosts) > 0
 	t.overload.recordInput(isCongested, elapsed, overloadStartDelay, overloadEndDelay)
 	t.remainingRecoveryTime = max(t.remainingRecoveryTime-elapsed, 0)
-	if t.overload.isSet && t.Latest.IsOverloaded {
+	isOverloadLasting := t.overload.isSet && t.Latest.IsOverloaded
+	if isOverloadLasting {
 		t.remainingRecoveryTime = overloadRecoveryTime
+	}
+	t.remainingBacklogTime = max(t.remainingBacklogTime-elapsed, 0)
+	if t.surges.recordDiagnosis(&t.Latest, elapsed) || isOverloadLasting {
+		t.remainingBacklogTime = overloadEndDelay
 	}
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
 	isUnresponsive := make(map[protocol.NodeID]bool)
 	for _, node := range nodes {
 		if node.IsDegraded || t.Latest.SlowNodes[node.ID] != "" || t.histories[node.ID] != nil {
-			t.setDegraded(&node, node.IsDegraded)
+			if !node.IsDown { // A store's return from that state would count as a relapse.
+				t.setDegraded(&node, node.IsDegraded)
+			}
 			isUnresponsive[node.ID] = node.IsUnresponsive
 		}
 	}
@@ -175,14 +185,12 @@ func (h *history) needsDrain() bool { return h.fault.isSet || h.remainingHoldTim
 // host is then more work for the others, which sustains the overload.
 func (t *Tracker) IsOverloaded() bool { return t.overload.isSet }
 
-// wasJustOverloaded reports whether many hosts were congested within overloadEndDelay. Their queues
-// shrink at different times, so the last ones look like stalls of single machines.
-func (t *Tracker) wasJustOverloaded() bool {
-	return t.remainingRecoveryTime > overloadRecoveryTime-overloadEndDelay
-}
+// hasBacklog reports whether the hosts had a surge or an overload within overloadEndDelay. Their queues
+// grow and shrink at different times, so the first and the last ones look like faults of single machines.
+func (t *Tracker) hasBacklog() bool { return t.remainingBacklogTime > 0 }
 
 // mayBeOverloaded also reports an overload that has not lasted yet. Queues can exceed the host timeout sooner than that.
-func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} }
+func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} || t.hasBacklog() }
 
 // IsPartitionWidespread reports whether too many hosts are cut off, or have recently left service, for independent
 // faults. An overloaded store or gateway looks unreachable to some hosts, and moves would add to its load.
@@ -268,31 +276,61 @@ func (t *Tracker) SelectDegraded(role protocol.Role, candidates []Candidate) (se
 			faulty = append(faulty, candidate.ID)
 		}
 	}
-	slices.SortStableFunc(faulty, func(a, b protocol.NodeID) int { return t.histories[a].getRank() - t.histories[b].getRank() })
-	hasBudget := role != protocol.RoleHost || t.budget.allowsDegradation()
+	slices.SortStableFunc(faulty, func(a, b protocol.NodeID) int { return cmp.Compare(t.getRank(a, role), t.getRank(b, role)) })
 	for _, id := range faulty {
-		hasCapacity := !t.overload.isSet && t.remainingRecoveryTime == 0 && totalLoad <= maxLoadPermille*(len(candidates)-len(selected)-1)
+		hasCapacity := totalLoad <= maxLoadPermille*(len(candidates)-len(selected)-1)
 		h := t.histories[id]
 		staysOut := h.isDegraded && (h.fault.isSet || !t.overload.isSet) // an overload needs every node
-		if len(selected) < getDegradedLimit(len(candidates)) && (hasCapacity && hasBudget || staysOut) {
+		if len(selected) < getDegradedLimit(len(candidates)) && (hasCapacity && t.allowsDegradation(role) || staysOut) {
 			selected = append(selected, id)
 		}
 	}
 	return selected
 }
 
-// getRank orders the nodes that compete for the limit. Only a node's first fault displaces a node that
-// looks healthy again. A delay that follows the work therefore moves it once per node, and then once per hold.
-func (h *history) getRank() int {
+// allowsDegradation reports whether the hosts can bear the loss of a further node of role. A store's leaderships move without them.
+func (t *Tracker) allowsDegradation(role protocol.Role) bool {
 	switch {
-	case h.isQuarantined:
-		return 0
-	case h.isDegraded && h.fault.isSet:
-		return 1
-	case h.holdTime == 0:
-		return 2
-	case h.isDegraded:
-		return 3
+	case role == protocol.RoleStore:
+		return true
+	case t.overload.isSet || t.remainingRecoveryTime > 0:
+		return false
 	}
-	return 4
+	return role == protocol.RoleGateway || !t.hasBacklog() && t.budget.allowsDegradation()
+}
+
+// ListFaultyStores returns, sorted, the stores that should be out of service and whose fault still lasts.
+func (t *Tracker) ListFaultyStores() []protocol.NodeID {
+	stores := slicesx.Filter(t.SelectDegraded(protocol.RoleStore, t.Latest.stores), func(id protocol.NodeID) bool { return t.histories[id].fault.isSet })
+	slices.Sort(stores)
+	return stores
+}
+
+// removalRank orders the nodes that compete for the limit of degraded nodes. The lowest go first.
+type removalRank int
+
+const (
+	// rankUnusable is that of a quarantined host or a stalled store.
+	rankUnusable removalRank = iota
+	rankStillFaulty
+	rankNewlyFaulty
+	// rankRecovering is that of a degraded node that looks healthy again.
+	rankRecovering
+	// rankRelapsed is that of a host or gateway that has been degraded before. It displaces nobody,
+	// so a delay that follows the rooms moves them once per node, and then once per hold.
+	rankRelapsed
+)
+
+func (t *Tracker) getRank(id protocol.NodeID, role protocol.Role) removalRank {
+	switch h, isStore := t.histories[id], role == protocol.RoleStore; {
+	case h.isQuarantined || isStore && t.Latest.StalledNodes[id]:
+		return rankUnusable
+	case h.isDegraded && h.fault.isSet:
+		return rankStillFaulty
+	case h.isDegraded:
+		return rankRecovering
+	case h.holdTime == 0 || isStore:
+		return rankNewlyFaulty
+	}
+	return rankRelapsed
 }

@@ -51,6 +51,8 @@ type Config struct {
 	OnOrder func(order *protocol.Order, reply func(body []byte, err error))
 	// OnStoreDirectory gives a store the content of a [protocol.StoreDirectory].
 	OnStoreDirectory func(stores []protocol.Member)
+	// OnFaultyStores gives a store the [protocol.StoreDirectory.FaultyStores] of all connected controllers.
+	OnFaultyStores func(stores []protocol.NodeID)
 	// OnAttestation gives a store the answer of the controller at address to its [protocol.DiskHistory].
 	OnAttestation func(address string, attestation *protocol.Attestation)
 }
@@ -70,6 +72,7 @@ type Agent struct {
 	encodedReport []byte
 	unrunnable    unrunnableRooms
 	linkHealth    protocol.LinkHealth
+	output        outputMeter
 
 	view            *View
 	unlistedThrough protocol.ViewVersion
@@ -237,6 +240,9 @@ func (a *Agent) onTick() {
 		a.linkHealth = a.endpoint.Health().EndWindow()
 		a.linkHealth.Typical.Delay = max(a.linkHealth.Typical.Delay, a.loopSampler.EndWindow())
 	}
+	if isReportDue {
+		a.output.recordTotal(a.endpoint.CountWrittenBytes(), a.loop.Now())
+	}
 	a.tickCount++
 	a.unansweredTicks++
 	a.metrics.links.Set(float64(a.endpoint.LinkCount()))
@@ -271,6 +277,9 @@ func (a *Agent) updateReport() {
 	report := a.config.BuildReport()
 	report.Links, report.UnrunnableRooms = a.linkHealth, a.unrunnable.listRooms(a.loop.Now())
 	report.HasRecentLoss = a.endpoint.Health().HasRecentLoss()
+	if report.Host != nil {
+		report.OutputKiBPerSecond = a.output.kibPerSecond
+	}
 	if report.Store != nil {
 		report.Store.Compact()
 	}

@@ -32,6 +32,8 @@ type controllerLink struct {
 	isViewRequested  bool
 	// The last heartbeat announced that skippableTicks may pass without one, and skippedTicks have.
 	skippableTicks, skippedTicks int
+	// faultyStores is from the last [protocol.StoreDirectory] on link.
+	faultyStores []protocol.NodeID
 }
 
 // maintainLink dials if the link is closed, and reports whether it did.
@@ -77,8 +79,21 @@ func (c *controllerLink) sendReport() {
 	}
 }
 
+// setFaultyStores replaces this controller's list, and reports the stores that any controller lists.
+func (c *controllerLink) setFaultyStores(stores []protocol.NodeID) {
+	c.faultyStores = stores
+	var union []protocol.NodeID
+	for _, controller := range c.agent.controllers {
+		union = append(union, controller.faultyStores...)
+	}
+	if onFaultyStores := c.agent.config.OnFaultyStores; onFaultyStores != nil {
+		onFaultyStores(union)
+	}
+}
+
 func (c *controllerLink) OnClose(_ *link.Link, err error) {
 	c.link, c.lastError = nil, err
+	c.setFaultyStores(nil)
 	if a := c.agent; a.activeController == c {
 		// One redial may fail before the node asks for a takeover.
 		a.activeController, a.unansweredTicks = nil, max(a.unansweredTicks, controllerTimeoutTicks-2)
@@ -109,6 +124,7 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 			l.Send(&protocol.ViewSnapshot{View: *a.view.View})
 		}
 	case *protocol.StoreDirectory:
+		c.setFaultyStores(message.FaultyStores)
 		if a.config.OnStoreDirectory != nil {
 			a.config.OnStoreDirectory(message.Stores)
 		}

@@ -1,5 +1,7 @@
 package membership
 
+import "github.com/mabrook-studio/roomd/internal/link/peerhealth"
+
 const (
 	// A node skips one heartbeat in a row per membersPerSkippedTick members, so the
 	// load of a standby stays constant until maxSkippedTicks is reached.
@@ -10,18 +12,26 @@ const (
 // countSkippableTicks returns how many heartbeats in a row the controller does not
 // need. The active controller needs all those of hosts and stores. A standby needs
 // them once it may have to take over, and always those of the system shard's stores,
-// by which it notices its own isolation.
+// by which it notices its own isolation. It also needs the evidence against a faulty store at once.
 func (c *controllerLink) countSkippableTicks() int {
 	a := c.agent
 	self := a.Self()
 	switch {
 	case self == nil || a.activeController == nil || a.unansweredTicks > 1:
-	case a.view.hasSystemReplica(self.ID):
+	case a.view.hasSystemReplica(self.ID) || a.hasEvidenceAgainstStore():
 	case c == a.activeController && (a.report.Gateway == nil || len(a.report.Gateway.UnreachableHosts)+len(a.report.LaggingPeers) > 0):
 	default:
 		return min(len(a.view.Members)/membersPerSkippedTick, maxSkippedTicks)
 	}
 	return 0
+}
+
+// hasEvidenceAgainstStore reports whether the node is a host that waits for a store, or a store whose links queue.
+func (a *Agent) hasEvidenceAgainstStore() bool {
+	if host := a.report.Host; host != nil {
+		return len(host.UnreachableStores)+len(a.report.LaggingPeers) > 0
+	}
+	return a.report.Store != nil && a.report.Links.Typical.Delay > peerhealth.DelayTolerance
 }
 
 func (c *controllerLink) sendHeartbeatIfDue() {

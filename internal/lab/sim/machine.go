@@ -59,6 +59,9 @@ func newMachine(c *cluster, role protocol.Role, index int) *machine {
 	if role == protocol.RoleGateway && c.shape.gatewayMachineCount > 0 {
 		m.physicalName = fmt.Sprint("gateway-machine-", index%c.shape.gatewayMachineCount)
 	}
+	if (role == protocol.RoleStore || role == protocol.RoleController) && c.shape.storeMachineCount > 0 {
+		m.physicalName = fmt.Sprint("store-machine-", index%c.shape.storeMachineCount)
+	}
 	c.sim.world.Network.ShareInterface(m.name, m.physicalName)
 	if c.shape.zoneCount > 0 {
 		m.zone = fmt.Sprint("zone-", index%c.shape.zoneCount)

@@ -14,6 +14,8 @@ type shape struct {
 	shardCount, gatewayLoopCount, zoneCount              int
 	// hostMachineCount and gatewayMachineCount, if positive, spread a role over that many physical machines, each with one network interface.
 	hostMachineCount, gatewayMachineCount int
+	// storeMachineCount does the same for the stores, whose first machines also run the controllers.
+	storeMachineCount int
 
 	networkLatency, diskLatency, computeLatency simenv.Latency
 	cpuPressure                                 float64

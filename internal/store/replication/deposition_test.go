@@ -13,13 +13,12 @@ import (
 func TestFollowerSkipsThePreVoteOnlyInTheTermOfItsLeader(t *testing.T) {
 	for name, hasVoted := range map[string]bool{"in the leader's term": false, "after a vote in the same batch of events": true} {
 		t.Run(name, func(t *testing.T) {
-			cluster, leader, preferred, candidate := startTripleWithTokens(t)
+			cluster, leader, successor, candidate := startTripleWithTokens(t)
 			cluster.world.RunFor(transferTimeout.toDuration())
-			node, g := preferred.node, preferred.node.groups[0]
+			node, g := successor.node, successor.node.groups[0]
 			leaderTerm, logEnd := g.term, g.log.getEnd()
-			cluster.changePlacement(0, preferred, leader, candidate)
-			node.SetView(cluster.view)
-			node.peers.findPeer(leader.id).setDegraded(true, node.now-resendInterval)
+			node.SetFaultyStores([]protocol.NodeID{leader.id})
+			require.Equal(t, g.id, g.chooseSuccessor())
 
 			if hasVoted {
 				node.onRaftMessage(node.peers.findPeer(candidate.id), &protocol.RaftMessage{
@@ -34,15 +33,27 @@ func TestFollowerSkipsThePreVoteOnlyInTheTermOfItsLeader(t *testing.T) {
 	}
 }
 
-// A degraded follower can have the only electable log when the preferred replica deposes a saturated leader.
-func TestDegradedReplicaDefersItsCampaignOnlyToAHealthyQuorum(t *testing.T) {
-	for name, isPeerDegraded := range map[string]bool{"healthy peers": false, "a degraded peer": true} {
-		t.Run(name, func(t *testing.T) {
-			_, leader, follower, _ := startTriple(t)
-			node := follower.node
-			node.isDegraded = true
-			node.peers.findPeer(leader.id).setDegraded(isPeerDegraded, node.now)
-			require.Equal(t, !isPeerDegraded, node.groups[0].shouldDeferCampaign())
-		})
+// A faulty follower can have the only electable log when a saturated leader has been deposed.
+func TestFaultyReplicaDefersItsCampaignOnlyToAHealthyQuorum(t *testing.T) {
+	_, leader, follower, _ := startTriple(t)
+	node := follower.node
+	node.SetFaultyStores([]protocol.NodeID{follower.id})
+	require.True(t, node.groups[0].shouldDeferCampaign())
+	node.SetFaultyStores([]protocol.NodeID{follower.id, leader.id})
+	require.False(t, node.groups[0].shouldDeferCampaign())
+}
+
+func TestFaultyLeaderIsReplacedOnceAlthoughTheViewPrefersIt(t *testing.T) {
+	cluster, leader, first, second := startTriple(t)
+	term := leader.node.GetTerm(0)
+	setFaultyStores := func(stores ...protocol.NodeID) {
+		first.node.SetFaultyStores(stores)
+		second.node.SetFaultyStores(stores)
+		cluster.world.RunFor(3 * retryInterval.toDuration())
 	}
+	setFaultyStores(leader.id)
+	require.True(t, first.node.IsLeader(0) || second.node.IsLeader(0))
+	require.Equal(t, term+1, leader.node.GetTerm(0))
+	setFaultyStores()
+	require.True(t, leader.node.IsLeader(0))
 }

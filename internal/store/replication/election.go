@@ -42,17 +42,19 @@ func (g *group) canCampaign() bool {
 	return isVoter(g.configuration.getReplica(g.id)) && g.isLogVerified() && g.env.disk.isLogAvailable() && !g.shouldDeferCampaign()
 }
 
-// shouldDeferCampaign gives the other replicas time to win, if this node is about to stop or is degraded. A degraded
-// node does not wait if every quorum needs a degraded node. One then delays each commit anyway, and this one may have the only electable log.
+// shouldDeferCampaign gives the other replicas time to win, if this node is about to stop or is faulty. A faulty
+// node does not wait if every quorum needs a faulty node. One then delays each commit anyway, and this one may have the only electable log.
 func (g *group) shouldDeferCampaign() bool {
 	if !g.election.hasLeader() && g.env.now-g.election.leaderLostAt >= peerTimeout {
 		return false
 	}
-	isHealthyPeer := func(replica protocol.Replica) bool {
-		p := g.routes[replica.ID]
-		return replica.ID != g.id && p != nil && p.isAlive(g.env.now) && !p.isDegraded
-	}
-	return g.env.isHandingOver || g.env.isDegraded && g.configuration.hasQuorum(isHealthyPeer)
+	return g.env.isHandingOver || g.env.isFaulty(g.env.id) && g.configuration.hasQuorum(g.isHealthy)
+}
+
+// isHealthy reports whether the store of replica is alive and not faulty.
+func (g *group) isHealthy(replica protocol.Replica) bool {
+	p := g.routes[replica.ID]
+	return !g.env.isFaulty(replica.Node) && (replica.ID == g.id || p != nil && p.isAlive(g.env.now))
 }
 
 func (g *group) startCampaign() {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"log/slog"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -21,8 +22,8 @@ type environment struct {
 
 	now           tick
 	view          *protocol.View
+	faultyStores  []protocol.NodeID
 	isHandingOver bool
-	isDegraded    bool // according to view
 	isClosed      bool
 	// isLineageDurable says that the log has a startup record of this process.
 	isLineageDurable bool
@@ -44,6 +45,11 @@ func (e *environment) getPlacement(shard protocol.ShardID) protocol.ShardPlaceme
 
 // canLead reports whether the store accepts leadership transfers and keeps its leaderships.
 func (e *environment) canLead() bool { return !e.isHandingOver && e.disk.monitor.isHealthy(e.now) }
+
+// isFaulty reports whether store, which may be this one, is in the list of [Node.SetFaultyStores].
+func (e *environment) isFaulty(store protocol.NodeID) bool {
+	return slices.Contains(e.faultyStores, store)
+}
 
 // getPeerSession returns zero unless store is a peer that is alive.
 func (e *environment) getPeerSession(store protocol.NodeID) uint64 {

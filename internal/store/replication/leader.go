@@ -53,6 +53,7 @@ func (g *group) beginLeadership() {
 	g.leader = &leaderState{term: g.term}
 	g.updateFollowers()
 	g.env.metrics.elections.Inc()
+	g.env.logger.Debug("became the leader of a shard", "shard", g.shard, "term", g.term)
 }
 
 func (g *group) endLeadership() {

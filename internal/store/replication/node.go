@@ -87,6 +87,10 @@ func (n *Node) SetView(view *protocol.View) {
 	n.updatePeers()
 }
 
+// SetFaultyStores names the stores that should not lead where others can. Like
+// heartbeats, the list decides only when elections happen, so it may be wrong or differ between nodes.
+func (n *Node) SetFaultyStores(stores []protocol.NodeID) { n.faultyStores = stores }
+
 // Close releases the node's files and timers at once. It calls no callback. The
 // caller closes the endpoint, and with it the node's links.
 func (n *Node) Close() {

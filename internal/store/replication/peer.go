@@ -14,9 +14,6 @@ type peer struct {
 	address           string
 	advertisesAddress bool
 	isInView          bool
-	// degradedAt is when the view marked the peer as degraded, if isDegraded.
-	isDegraded bool
-	degradedAt tick
 
 	control, data *link.Link // both nil while disconnected
 	// appendLink is the peer's own data link that carried its last append.
@@ -67,13 +64,6 @@ func (p *peer) recordHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat, 
 	if isReturning {
 		p.aliveSince = now
 	}
-}
-
-func (p *peer) setDegraded(isDegraded bool, now tick) {
-	if isDegraded && !p.isDegraded {
-		p.degradedAt = now
-	}
-	p.isDegraded = isDegraded
 }
 
 func (p *peer) setAddress(address string) {

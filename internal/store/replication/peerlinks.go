@@ -27,12 +27,9 @@ func (n *Node) updatePeers() {
 		p.isInView = false
 	}
 	for _, member := range n.view.Members {
-		if member.ID == n.id {
-			n.isDegraded = member.State == protocol.MemberDegraded
-		} else if member.Role == protocol.RoleStore {
+		if member.ID != n.id && member.Role == protocol.RoleStore {
 			p := n.peers.findOrAdd(member.ID)
 			p.isInView = true
-			p.setDegraded(member.State == protocol.MemberDegraded, n.now)
 			if !p.isAlive(n.now) || !p.advertisesAddress {
 				p.setAddress(member.Address)
 			}

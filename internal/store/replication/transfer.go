@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 func (g *group) hasTransferTarget() bool {
@@ -21,7 +22,7 @@ func (g *group) chooseTransferTarget() (target *follower) {
 	for offset := range followers {
 		f := followers[(offset+int(g.shard))%len(followers)] // spreads a node's shards over its peers
 		// A peer with an older view might transfer the leadership back.
-		isPreferred := f.peer.id == g.getPlacement().PreferredLeader && f.peer.viewVersion >= g.env.view.Version
+		isPreferred := f.peer.id == g.getPlacement().PreferredLeader && f.peer.viewVersion >= g.env.view.Version && !g.env.isFaulty(f.peer.id)
 		if (isPreferred || mustTransfer && target == nil) && g.canTransferTo(f) && f.isWithinLag(g.env.now, resendInterval) {
 			target = f
 		}
@@ -51,22 +52,35 @@ func (g *group) expireTransfer() {
 }
 
 // shouldDeposeLeader reports whether this follower should begin the next term as if it had been
-// given the leadership. A degraded leader whose network is saturated cannot complete a transfer, yet
+// given the leadership. A faulty leader whose network is saturated cannot complete a transfer, yet
 // enough of its heartbeats arrive to prevent an election. Skipping the pre-vote is as safe as in a
 // transfer: a known leader proves that a quorum has reached the current term.
 func (g *group) shouldDeposeLeader() bool {
-	now, leader := g.env.now, g.routes[g.election.leaderID]
-	switch {
-	case leader == nil || !leader.isDegraded || g.getPlacement().PreferredLeader != g.env.id:
+	switch leader := g.routes[g.election.leaderID]; {
+	case leader == nil || !g.env.isFaulty(leader.id) || !g.configuration.hasQuorum(g.isHealthy):
 		return false
-	case now-leader.degradedAt < resendInterval || now-g.election.leaderFoundAt < transferTimeout:
-		return false // The leader may still hand over by itself.
+	case g.env.now-g.election.leaderFoundAt < transferTimeout:
+		return false // A leader that wins again serves between the elections.
 	case g.raft.BasicStatus().Lead != g.election.leaderID:
 		return false // A message in the current batch of events has raised the term.
 	}
-	canVoteInTime := func(replica protocol.Replica) bool {
-		p := g.routes[replica.ID]
-		return replica.ID == g.id || p != nil && p != leader && p.isAlive(now)
+	return g.chooseSuccessor() == g.id && g.canCampaign()
+}
+
+// chooseSuccessor returns the voter that should depose a faulty leader, or zero. Followers
+// receive a view at different times, so a choice by its placement could split the vote.
+func (g *group) chooseSuccessor() protocol.ReplicaID {
+	candidates := slicesx.Filter(g.configuration.Replicas, func(replica protocol.Replica) bool {
+		switch {
+		case !replica.IsVoter || !g.isHealthy(replica):
+			return false
+		case replica.ID == g.id:
+			return g.env.canLead()
+		}
+		return g.routes[replica.ID].canLead
+	})
+	if len(candidates) == 0 {
+		return 0
 	}
-	return g.env.canLead() && g.canCampaign() && g.configuration.hasQuorum(canVoteInTime)
+	return candidates[int(g.shard)%len(candidates)].ID
 }

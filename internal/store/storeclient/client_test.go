@@ -321,3 +321,23 @@ func TestSlowStoreGetsOneLeaderQueryAtATime(t *testing.T) {
 }
 
 func (f *fixture) isReachable() bool { return f.client.GetOutageDuration() == 0 }
+
+func TestStoreLagsOnlyWhileItsLinkDelaysACommand(t *testing.T) {
+	f := newFixture(t, 1)
+	submitCommits := func() {
+		for range 20 {
+			f.submitCommit()
+			f.world.RunFor(50 * time.Millisecond)
+		}
+	}
+	submitCommits()
+	f.world.Network.SetLatency("store-0", "host", simenv.Latency{Min: 300 * time.Millisecond})
+	submitCommits()
+	assert.Len(t, f.client.ListLaggingStores(), 1, "commits succeed, but late")
+	f.waitForCommits(time.Second)
+	assert.Empty(t, f.client.ListLaggingStores(), "no command waits")
+	f.world.Network.Heal()
+	f.stores[0].Stall()
+	submitCommits()
+	assert.Empty(t, f.client.ListLaggingStores(), "the link is fast")
+}

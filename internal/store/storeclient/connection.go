@@ -9,12 +9,17 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// laggingStoreThreshold leaves time for a relay before it, and for a change of leader within the handoff deadline after it.
-const laggingStoreThreshold = 400 * time.Millisecond
+const (
+	// laggingQueryWait leaves time for a relay before it, and for a change of leader within the handoff deadline after it.
+	laggingQueryWait = 400 * time.Millisecond
+	// laggingQueueDelay is above the queue that flow control keeps in front of a busy store.
+	laggingQueueDelay = 2 * flow.TargetDelay
+)
 
 type connectionKey struct {
 	store protocol.NodeID
@@ -33,8 +38,7 @@ type connection struct {
 	// One query at a time is unanswered, so a slow store gets fewer.
 	isQueryDeferred, isQueryUnanswered bool
 	// queryWait is how long the current query has been unanswered on an established link, counted like replyWait.
-	// previousQueryWait is that of the query whose answer it followed at once.
-	queryWait, previousQueryWait time.Duration
+	queryWait time.Duration
 }
 
 // replyWait is how long a store has sent no message while it was queried. Each query adds
@@ -66,16 +70,25 @@ func (c *Client) listConnections() []*connection {
 	})
 }
 
-// ListLaggingStores returns the stores whose links hold two consecutive leader queries for too long, even if they deliver other messages.
-// A store answers a query without its disk or its followers, so slow commits do not count.
+// ListLaggingStores returns, sorted, the stores whose links delay a leader query or a command for too long. A store
+// answers a query or a link's probe without its disk or its followers, so slow commits alone do not count.
 func (c *Client) ListLaggingStores() (stores []protocol.Incarnation) {
 	for _, conn := range c.connections {
-		if conn.previousQueryWait+conn.queryWait >= laggingStoreThreshold {
+		if conn.queryWait >= laggingQueryWait || conn.hasQueuedCommand() {
 			stores = append(stores, conn.link.Peer().Incarnation)
 		}
 	}
 	slices.Sort(stores)
 	return stores
+}
+
+// hasQueuedCommand reports whether the link has a queue of laggingQueueDelay. Its
+// latest round trip can be old, so a command must have waited for that long too.
+func (c *connection) hasQueuedCommand() bool {
+	isWaiting := func(s *shard) bool {
+		return s.leader == c.store && s.requests.first != nil && c.client.loop.Now().Sub(s.requests.first.submitTime) >= laggingQueueDelay
+	}
+	return c.link.GetQueueDelay() >= laggingQueueDelay && slices.ContainsFunc(c.client.activeShards, isWaiting)
 }
 
 func (c *connection) sendRequest(request *Request) {
@@ -111,14 +124,6 @@ func (c *connection) extendReplyWait() {
 	c.replyWait.lastQueryTime = now
 }
 
-func (c *connection) restartQueryWait() {
-	c.previousQueryWait = 0
-	if c.isQueryUnanswered {
-		c.previousQueryWait = c.queryWait
-	}
-	c.queryWait = 0
-}
-
 func (c *connection) sendQuery() {
 	if !c.isQueryUnanswered && len(c.query.Shards) > 0 {
 		c.link.Send(&c.query)
@@ -148,8 +153,8 @@ func (c *connection) OnMessage(_ *link.Link, message protocol.Message) {
 		}
 	case *protocol.LeaderReport:
 		c.isQueryUnanswered = false
+		c.queryWait = 0
 		c.sendQuery()
-		c.restartQueryWait()
 		for _, report := range message.Leaders {
 			if s := c.client.shards[report.Shard]; s != nil {
 				s.handleReport(c.store, report)
