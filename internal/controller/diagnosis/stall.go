@@ -69,18 +69,25 @@ func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
 	gatewayCount := d.CountWitnesses(host.ID)
 	isHandingOver := host.IsDegraded && host.HasRooms
 	isQuarter := func(count int, role protocol.Role) bool { return count > 0 && 4*count >= d.memberCounts[role] }
-	switch {
-	case !d.impairedNodes[host.ID]:
-	case lag.isBehind(host.ID) && lag.isWidespread(host.ID):
-		return stallConfirmed
-	case isHandingOver && host.hasQueue(maxHandoverDelay):
-		return stallConfirmed
-	case lag.isBehind(host.ID) || isHandingOver && gatewayCount+storeCount > 0:
-		return stallTentative
-	case host.hasQueue(minSaturationDelay) && (isQuarter(gatewayCount, protocol.RoleGateway) || isQuarter(storeCount, protocol.RoleStore)):
-		return stallTentative
+	hasLaggingQuarter := isQuarter(gatewayCount, protocol.RoleGateway) || isQuarter(storeCount, protocol.RoleStore)
+	if d.impairedNodes[host.ID] {
+		switch {
+		case lag.isBehind(host.ID) && lag.isWidespread(host.ID):
+			return stallConfirmed
+		case isHandingOver && host.hasQueue(maxHandoverDelay):
+			return stallConfirmed
+		case lag.isBehind(host.ID):
+			return stallTentative
+		case isHandingOver && gatewayCount+storeCount > 0: // Its rooms must move anyway.
+			return stallTentative
+		case hasLaggingQuarter && host.hasQueue(minSaturationDelay):
+			return stallTentative
+		}
 	}
-	if lag.isConclusive(host.ID) || isConclusiveCount(storeCount, d.memberCounts[protocol.RoleStore]) {
+	switch {
+	case lag.isConclusive(host.ID) || isConclusiveCount(storeCount, d.memberCounts[protocol.RoleStore]):
+		return stallTentative
+	case hasLaggingQuarter && host.stallDuration > 0: // Relays have repaired only some of the links.
 		return stallTentative
 	}
 	return stallAbsent

@@ -112,6 +112,14 @@ func TestSlowHostWithLaggingLinksIsStalled(t *testing.T) {
 	}
 }
 
+func TestOneOfThreeGatewaysContinuesAStallButBeginsNone(t *testing.T) {
+	f := newFleet(3)
+	reportLag(f.gateways[:1], f.hosts[:1])
+	assert.Empty(t, Diagnose(f.nodes, false).StalledNodes)
+	f.hosts[0].RecordStall(true)
+	assert.True(t, Diagnose(f.nodes, false).StalledNodes["host-0"])
+}
+
 func TestTentativeStallMustLast(t *testing.T) {
 	for name, inject := range map[string]func(fleet){
 		"broken path": func(f fleet) { reportLag(f.gateways, f.hosts[:1]) },
