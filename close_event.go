@@ -168,16 +168,11 @@ func (o *objectState) listClosingSockets(tag string) (sockets []*socketState) {
 		if o.record.id > closed.lastID || tag != "" && !slices.Contains(closed.socket.tags, tag) {
 			return
 		}
-		// Like the handles of an open socket, all those of a closing one share their state.
-		if r.turn.closingSockets == nil {
-			r.turn.closingSockets = map[string]*socketState{}
-		}
 		socket := r.turn.closingSockets[closed.socketKey]
 		if socket == nil {
 			socket = r.newClosedSocket(closed)
-			r.turn.closingSockets[closed.socketKey] = socket
 		}
-		socket.closeEvent = &closeEvent{closed, timerKey}
+		socket.bindCloseEvent(&closeEvent{closed, timerKey})
 		sockets = append(sockets, socket)
 	}
 	for key, closed := range r.scanStoredCloses(o.prefix) {
@@ -195,6 +190,16 @@ func (o *objectState) listClosingSockets(tag string) (sockets []*socketState) {
 type closeEvent struct {
 	record   *closeRecord
 	timerKey string // empty if the event is queued in the turn
+}
+
+// bindCloseEvent lets Migrate modify a closed socket. Like the handles of an open socket, all of its handles then share s.
+func (s *socketState) bindCloseEvent(event *closeEvent) {
+	t := &s.room.turn
+	if t.closingSockets == nil {
+		t.closingSockets = map[string]*socketState{}
+	}
+	t.closingSockets[event.record.socketKey] = s
+	s.closeEvent = event
 }
 
 func (e *closeEvent) saveSocket(r *room, socket socketRecord) {

@@ -53,7 +53,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) err
 			return r.runCloseHandlers()
 		})
 		failure, isMigration := errors.AsType[*migrationError](err)
-		if !isMigration || failure.isRoot || failure.closingPrefix == "" {
+		if !isMigration || failure.closingPrefix == "" {
 			return err
 		}
 		r.reportFailure(err, effects)

@@ -25,7 +25,7 @@ var errMigrationInterrupted = errors.New("an earlier attempt at this turn timed 
 type migrationError struct {
 	path   string
 	isRoot bool
-	// closingPrefix is the prefix of the object whose close event needed the migration, or empty.
+	// closingPrefix is the prefix of the object whose close events the turn must postpone to avoid the failure, or empty.
 	closingPrefix string
 	cause         error
 }
@@ -41,8 +41,18 @@ func (o *objectState) migrateSchema() error {
 	if o.record.schema == o.room.definition.Schema {
 		return nil
 	}
+	t, isRoot := &o.room.turn, o.parent == nil
+	if isRoot { // Every handler needs the root, so its failure is not due to the close event that loads it.
+		outerPrefix := t.closingPrefix
+		defer func() { t.closingPrefix = outerPrefix }()
+		t.closingPrefix = ""
+	}
 	return o.room.callOrFailTurn(o.runMigration, func(cause error) error {
-		return &migrationError{path: o.path, isRoot: o.parent == nil, closingPrefix: o.room.turn.closingPrefix, cause: cause}
+		failure := &migrationError{path: o.path, isRoot: isRoot, closingPrefix: t.closingPrefix, cause: cause}
+		if nested, isNested := errors.AsType[*migrationError](t.failure); isNested {
+			failure.closingPrefix = nested.closingPrefix // It differs if Migrate called Delete.
+		}
+		return failure
 	})
 }
 
@@ -74,16 +84,20 @@ func (o *objectState) runMigration() error {
 		}
 	}
 	handle := o.newHandle()
+	earlierInstanceCount := len(r.turn.migrationInstances)
 	if err := o.definition.Migrate(handle, storedSchema); err != nil {
 		return err
 	}
-	// An instance exists only if something called GetInstance during Migrate. It has read partly converted storage.
-	o.handler = nil
-	r.discards.discardInstance(o)
+	// The New function of any object may have read this one's partly converted storage.
+	for _, object := range r.turn.migrationInstances[earlierInstanceCount:] {
+		object.handler = nil
+		r.discards.discardInstance(object)
+	}
+	r.turn.migrationInstances = r.turn.migrationInstances[:earlierInstanceCount]
 	return cmp.Or(handle.checkHandle(), r.turn.checkSize())
 }
 
-// migrationSizeError is the failure of a turn above MaxTurnSize, most of whose effects came from migrations.
+// migrationSizeError is the failure of a turn that exceeds MaxTurnSize only with the effects of its migrations.
 // Its handler may succeed once a smaller turn has committed those.
 type migrationSizeError struct{ error }
 
@@ -91,7 +105,7 @@ func (e migrationSizeError) Unwrap() error { return e.error }
 
 // attributeSizeFailure returns err, the turn's result, as a migrationSizeError if it is one.
 func (t *turn) attributeSizeFailure(err error) error {
-	if err != nil && t.size > MaxTurnSize && t.migrationSize > t.size/2 {
+	if err != nil && t.size > MaxTurnSize && t.size-t.migrationSize <= MaxTurnSize {
 		return migrationSizeError{err}
 	}
 	return err

@@ -83,15 +83,17 @@ func TestMigrationThatFillsTheTurnKeepsTheCloseEvent(t *testing.T) {
 		}
 		return err
 	}
-	host, handler := newHostWithUnmigratedChild(t, func(child roomd.Object, _ uint32) error { return putValues(child, roomd.MaxTurnSize/4*3) })
-	handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
-		return errors.Join(loadChild(root), putValues(root, roomd.MaxTurnSize/2))
+	for _, migrationSize := range []int{roomd.MaxTurnSize / 4 * 3, roomd.MaxTurnSize / 3} {
+		host, handler := newHostWithUnmigratedChild(t, func(child roomd.Object, _ uint32) error { return putValues(child, migrationSize) })
+		handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
+			return errors.Join(loadChild(root), putValues(root, roomd.MaxTurnSize/4*3))
+		}
+		require.Empty(t, host.RunTurn(newCloseEvent(1)).RequiredSchema)
+		handler.takeEvents()
+		require.NoError(t, runRequest(host, handler, loadChild))
+		runTimers(t, host, 2*time.Minute)
+		require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents())
 	}
-	require.Empty(t, host.RunTurn(newCloseEvent(1)).RequiredSchema)
-	handler.takeEvents()
-	require.NoError(t, runRequest(host, handler, loadChild))
-	runTimers(t, host, 2*time.Minute)
-	require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents())
 }
 
 // requireDeletion deletes the root in a request, and requires that nothing but the room's own record remains.
@@ -193,4 +195,23 @@ func TestParentCanCloseTheSocketOfAChildThatCannotBeMigrated(t *testing.T) {
 	deploySchema(host, handler, 1, nil, nil)
 	runTimers(t, host, 2*time.Minute)
 	require.Equal(t, []string{"/child close ann 4000", "/child close bob 4000"}, handler.takeEvents())
+}
+
+func TestInstanceFromWithinAChildsMigrateHandlesNoLaterEvent(t *testing.T) {
+	host, handler := newHost()
+	openChildSockets(host, handler)
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		must(roomd.GetInstance[*recorder](must(child.GetParent())))
+		return child.Storage().Put("converted", nil)
+	})
+	var cachedKeys []string
+	handler.onNew = func(object roomd.Object) error {
+		if object.Path() == "" {
+			cachedKeys = listKeys(must(object.GetChild("child")), roomd.Range{})
+		}
+		return nil
+	}
+	require.Empty(t, host.RunTurn(newFrameEvent(1, "")).Failure)
+	require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
+	require.Equal(t, []string{"converted"}, cachedKeys)
 }

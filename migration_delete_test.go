@@ -2,12 +2,15 @@ package roomd_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -69,4 +72,33 @@ func TestDeleteWithinNewRunsNoCloseHandlerOfAnotherObject(t *testing.T) {
 	handler.onNew = func(root roomd.Object) error { return ensurePath(root, "child").Delete() }
 	require.Empty(t, host.RunTurn(newFrameEvent(1, "edit")).Failure)
 	require.Equal(t, []string{"/ close ann 1013"}, handler.takeEvents())
+}
+
+func TestDeleteWithinMigrateSucceedsWhileADescendantCannotBeMigrated(t *testing.T) {
+	for name, event := range map[string]app.Event{"frame": newFrameEvent(3, ""), "close": newCloseEvent(4), "alarm": {Kind: app.EventAlarm}} {
+		for _, path := range []string{"", "parent"} {
+			t.Run(name+"/"+path, func(t *testing.T) {
+				host, handler := newHost()
+				openChildSockets(host, handler)
+				host.RunTurn(newOpenEvent(4, protocol.Request{Path: strings.TrimPrefix(path+"/obsolete/faulty", "/")}))
+				handler.onOpen = func(object roomd.Object, _ roomd.Socket, _ *roomd.Request) error { return object.SetAlarm(host.Now) }
+				host.RunTurn(newOpenEvent(3, protocol.Request{Path: path}))
+				migrate := func(object roomd.Object, _ uint32) error {
+					switch {
+					case object.Path() == path:
+						return must(object.GetChild("obsolete")).Delete()
+					case object.Name() == "faulty":
+						return errInjected
+					}
+					return nil
+				}
+				deploySchema(host, handler, 1, migrate, migrate)
+				host.RunTurn(event)
+				runTimers(t, host, 2*time.Minute)
+				host.RunTurn(newFrameEvent(3, "edit"))
+				require.Equal(t, []string{"/" + path + " alarm 0", "/" + path + " frame edit"}, handler.takeEvents())
+				require.Zero(t, host.AlarmTime)
+			})
+		}
+	}
 }

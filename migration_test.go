@@ -215,28 +215,33 @@ func TestRecoveredPanicOfANestedConstructorOrCloseHandlerCommitsNothing(t *testi
 }
 
 func TestMigrateListsEachSocketOnceIfSomeCloseDuringTheIteration(t *testing.T) {
-	host, handler := newHost()
-	openChildSockets(host, handler)
-	convertSockets := func(root roomd.Object, _ uint32) error {
-		for socket, err := range root.ListSockets("") {
-			attachment := must(must(socket, err).GetAttachment())
-			must(0, socket.SetAttachment(append(attachment, "converted"...)))
-			must(root.GetChild("child"))
+	for _, closesBeforeConversion := range []bool{false, true} {
+		host, handler := newHost()
+		openChildSockets(host, handler)
+		convertSockets := func(root roomd.Object, _ uint32) error {
+			for socket, err := range root.ListSockets("") {
+				attachment := must(must(socket, err).GetAttachment())
+				if closesBeforeConversion {
+					must(root.GetChild("child"))
+				}
+				must(0, socket.SetAttachment(append(attachment, "converted"...)))
+				must(root.GetChild("child"))
+			}
+			return nil
 		}
-		return nil
-	}
-	closeSockets := func(child roomd.Object, _ uint32) (err error) {
-		for _, socket := range must(collectValues(child.ListSockets(""))) {
-			err = errors.Join(err, socket.Close(roomd.CloseTryAgainLater, "reload"))
+		closeSockets := func(child roomd.Object, _ uint32) (err error) {
+			for _, socket := range must(collectValues(child.ListSockets(""))) {
+				err = errors.Join(err, socket.Close(roomd.CloseTryAgainLater, "reload"))
+			}
+			return err
 		}
-		return err
+		deploySchema(host, handler, 1, convertSockets, closeSockets)
+		var attachments []string
+		handler.onClose = func(_ roomd.Object, socket roomd.Socket) error {
+			attachments = append(attachments, string(must(socket.GetAttachment())))
+			return nil
+		}
+		require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
+		require.Equal(t, []string{"converted", "converted"}, attachments)
 	}
-	deploySchema(host, handler, 1, convertSockets, closeSockets)
-	var attachments []string
-	handler.onClose = func(_ roomd.Object, socket roomd.Socket) error {
-		attachments = append(attachments, string(must(socket.GetAttachment())))
-		return nil
-	}
-	require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
-	require.Equal(t, []string{"converted", "converted"}, attachments)
 }

@@ -169,6 +169,9 @@ func (o *objectState) constructHandler() error {
 		return err
 	}
 	o.handler = handler
+	if t := &o.room.turn; t.migrationDepth > 0 {
+		t.migrationInstances = append(t.migrationInstances, o)
+	}
 	return nil
 }
 

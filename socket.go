@@ -28,7 +28,7 @@ func (s Socket) checkHandle() error {
 
 func (s Socket) checkOpen() error {
 	err := s.checkHandle()
-	if err == nil && s.state.isClosed && s.state.closeEvent == nil {
+	if err == nil && s.state.isClosed && !s.state.isConvertible() {
 		return ErrSocketClosed
 	}
 	return err

@@ -57,6 +57,11 @@ func (r *room) newSocketState(address socketAddress, record socketRecord) *socke
 
 func (s *socketState) newHandle() Socket { return Socket{s, s.room.turn.number} }
 
+// isConvertible reports whether the socket is a closed one that a running Migrate may modify.
+func (s *socketState) isConvertible() bool {
+	return s.closeEvent != nil && s.room.turn.migrationDepth > 0
+}
+
 func (s *socketState) saveRecord() {
 	if s.closeEvent != nil {
 		s.closeEvent.saveSocket(s.room, s.record)
@@ -215,5 +220,9 @@ func (s *socketState) removeRecord(status CloseStatus) {
 		r.detachSession(s.record.sessionKey)
 	}
 	s.clearPresence()
-	r.turn.pendingCloses = append(r.turn.pendingCloses, &closeRecord{key, s.record, status, r.record.lastID})
+	closed := &closeRecord{key, s.record, status, r.record.lastID}
+	r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+	if r.turn.migrationDepth > 0 { // Migrate may have a handle, and may not have converted the socket yet.
+		s.bindCloseEvent(&closeEvent{record: closed})
+	}
 }

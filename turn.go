@@ -55,6 +55,8 @@ type turn struct {
 	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.
 	migrationDepth int
 	closingSockets map[string]*socketState
+	// migrationInstances has the objects whose instances were constructed during those calls.
+	migrationInstances []*objectState
 	// constructionDepth counts the running calls of New.
 	constructionDepth int
 	// requiredSchema is the schema of the objects that the turn created or migrated, or zero.

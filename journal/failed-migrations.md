@@ -29,3 +29,4 @@ The rejected options were again reasoned, not built.
 | How does `Delete` get past the child? | The whole turn is rolled back and runs again without that object's closes. After eight objects it postpones all closes. | Never migrating what is deleted: a healthy child would lose its `OnClose` after every deploy. A savepoint: `Migrate` may have changed its parent's instance. |
 
 A handler that always hangs after a migration cannot be told from a slow migration. Its event is tried once per minute until another turn migrates that object.
+The same holds for a handler that always exceeds the turn size, if it stops writing before its own effects have exceeded it.

@@ -315,6 +315,17 @@ It found three faults in migrations, and wrote their fixes, which no other model
 
 `Migrate` now also deletes children in `TestRandomMigrationFailuresLoseNoEvent`. That shows the first fault at seed 7, found the third at seed 207, and then passed 20,000 seeds.
 
+A fourth model reviewed those three fixes and the rest of migrations. Its verdicts are model-labelled. It found no execution in which a failed `Migrate` raises the schema,
+a partial migration commits, or an event commits twice. It found four other faults, each with a test that failed first, and wrote their fixes, which no other model has reviewed.
+It also read the controllers' witness, pruning during a backup, `restore --overwrite`, and the sandbox's pool and server. It found no fault there, and wrote no test for them.
+
+| Finding | Fix |
+|---|---|
+| **If `Migrate` deleted a subtree in which a descendant with a socket could not be migrated, every event of the migrating object failed.** The outer failure hid which close to postpone. | The outer failure names the close of the inner one. |
+| **A parent's instance that a child's `Migrate` constructed kept what it had read of the unconverted child.** 0b809cd discarded only the child's. | Every instance that was constructed during a `Migrate` is discarded. |
+| `OnClose` was lost if it fitted the turn size alone, but not together with a smaller migration. | The event is kept unless the handler's own effects exceed the limit. |
+| A socket that closed after `ListSockets` had yielded it could not be converted, and af017ef did not yield it again. | Its handle stays usable within `Migrate`. |
+
 ## Seventh check: large replies, partial partitions and capped links
 
 A seventh model wrote a new recorder, checker and room type, a hash-chained log with a child, from the documents; its verdicts are model-labelled.
