@@ -11,8 +11,8 @@ const (
 	// A queueing delay of up to toleratedQueueDelay is jitter. Any excess lengthens the interval queueDelayFactor times as much.
 	toleratedQueueDelay = 5 * time.Millisecond
 	queueDelayFactor    = 10
-	// MaxPresenceInterval is about the interval of a link's keepalives, whose packets presence then shares.
-	MaxPresenceInterval = 400 * time.Millisecond
+	// MaxPresenceInterval is reached at a queue of 400 ms. Most rooms have too little presence for a short interval to save packets.
+	MaxPresenceInterval = 4 * time.Second
 )
 
 // IsQueueing reports whether a link's queueDelay is more than jitter.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -84,9 +85,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		a.queue.removeEvents(1)
 		return
 	}
-	startedEvents := events
 	if effects.Repeat {
-		startedEvents = a.queue.events[:eventCount+1]
 		a.queue.events[eventCount].Failure = nil // it applies to one turn of a repeated event
 	}
 	// Turns without a durable effect need no commit. If they also count a session's presence, a late one suffices.
@@ -122,7 +121,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	}
 	a.pipeline.AddOutputs(&r.header, effects.Outputs...)
 	r.outbox.RecordCloses(effects.Outputs)
-	if !isCloseBatch(startedEvents) && len(effects.Outputs) > 0 {
+	if len(effects.Outputs) > 0 && !isCloseBatch(events, effects.Outputs) {
 		r.outbox.RecordAwaitedOutputs(a.pipeline.GetLastOutputSeq(&r.header))
 	}
 	r.recordQueries(events, effects)
@@ -144,18 +143,17 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	}
 }
 
-// isCloseBatch reports whether events close sockets, and do nothing else but open their replacements.
-// The answer to an open is never delayed, because it carries its stream's watermark.
-func isCloseBatch(events []queuedEvent) (hasClose bool) {
+// isCloseBatch reports whether outputs close a socket, and stem only from events that open or close sockets. An open
+// closes the earlier socket of its session. Its own answer is never delayed, because that carries its stream's watermark.
+func isCloseBatch(events []queuedEvent, outputs []protocol.Output) bool {
 	for index := range events {
-		switch event := &events[index]; {
-		case event.Kind == app.EventStreamEnd, event.Kind == app.EventDeparture, event.Kind == app.EventInput && event.Input.Kind == protocol.EventClose:
-			hasClose = true
-		case event.Kind != app.EventInput || event.Input.Kind != protocol.EventOpen:
+		event := &events[index]
+		isOpenOrClose := event.Kind == app.EventInput && (event.Input.Kind == protocol.EventOpen || event.Input.Kind == protocol.EventClose)
+		if !isOpenOrClose && event.Kind != app.EventStreamEnd {
 			return false
 		}
 	}
-	return hasClose
+	return slices.ContainsFunc(outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClearPresence })
 }
 
 // storeBlob returns the marker of payload.

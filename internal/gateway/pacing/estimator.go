@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
 )
 
 const (
@@ -98,6 +99,10 @@ func (e *DelayEstimator) GetDelay() time.Duration { return e.delay }
 
 func (e *DelayEstimator) hasStandingQueue() bool { return e.LinkQueueDelay >= minStandingDelay }
 
+func (e *DelayEstimator) getStandingCeiling() time.Duration {
+	return e.LinkQueueDelay / linkDelayDivisor
+}
+
 // StartProbe begins a probe with the next write, unless one is in progress.
 func (e *DelayEstimator) StartProbe() { e.isProbing = true }
 
@@ -181,7 +186,9 @@ func (e *DelayEstimator) finishLateProbe() {
 	case isQueueShort:
 		e.finishPromptProbe()
 	case e.hasStandingQueue():
-		e.finishConclusiveProbe(max(e.delay, min(raised, e.LinkQueueDelay/linkDelayDivisor, minStandingDelay)))
+		// Single steps would need seconds to follow a queue that is already long.
+		floor := (e.LinkQueueDelay - flow.TargetDelay) / linkDelayDivisor
+		e.finishConclusiveProbe(max(e.delay, min(raised, e.getStandingCeiling()), floor))
 	default:
 		if e.decay == nil {
 			e.delay = max(e.delay, min(e.delay+backoffSteps*e.delay/stepDivisor, targetDelay))
@@ -197,7 +204,7 @@ func (e *DelayEstimator) finishConclusiveProbe(delay time.Duration) {
 }
 
 func (e *DelayEstimator) finishProbe(delay time.Duration) {
-	e.delay = max(delay, minDelay)
+	e.delay = min(max(delay, minDelay), max(minStandingDelay, e.getStandingCeiling()))
 	clear(e.probe)
 	e.probe, e.isProbing = e.probe[:0], false
 	e.timer.Stop()

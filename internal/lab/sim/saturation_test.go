@@ -79,6 +79,37 @@ func TestSaturatedHostMachineIsReplacedWithoutAClose(t *testing.T) {
 	}
 }
 
+// A gateway's sockets cannot move, so it must save packets on presence and on its busy room.
+func TestGatewayMachineWithTwoFifthsOfItsPacketRateKeepsItsSockets(t *testing.T) {
+	t.Parallel()
+	const definition = `
+duration: 16s
+classes:
+  - {name: board, rooms: 2400, sockets: {min: 1, median: 3, mean: 4.5, max: 500}, edit_rate: 130, edit_size: 250,
+     idle_share: 0.8, activity: {median: 1, mean: 3, max: 100}, cursors_per_edit: 4, session_duration: 5m}
+  - {name: busy, rooms: 1, sockets: 10, spectators: 300, edit_rate: 14, edit_size: 128}`
+	const packetCost, unlimited = 5000, 1 << 30
+	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 3, hostCount: 24, gatewayCount: 12, gatewayMachineCount: 6, hasNoDiskFaults: true})
+	network, machineName := c.world.Network, c.cluster.findMachine("gateway-0").physicalName
+	network.Tap = nil
+	generator := c.startLoad("", definition)
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
+	c.world.RunFor(time.Second)
+	network.SetBandwidth(machineName, simenv.Bandwidth{BytesPerSecond: unlimited, WriteOverhead: packetCost})
+	c.world.RunFor(2 * time.Second)
+	demand := network.CountSentBytes(machineName) / 2
+	network.SetBandwidth(machineName, simenv.Bandwidth{BytesPerSecond: demand * 2 / 5, WriteOverhead: packetCost})
+	c.world.RunFor(12 * time.Second)
+	network.SetBandwidth(machineName, simenv.Bandwidth{BytesPerSecond: unlimited})
+
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+	result := generator.GetResult()
+	t.Logf("closes: %d; slowest edit: %v", generator.GetProgress().CloseCount, result.Edits.GetQuantile(1))
+	require.NoError(t, result.Report.Err())
+	assert.Empty(t, result.Closes)
+}
+
 // Each room of a drain has only the handoff deadline for its transfer, although the store's heartbeats keep it the leader.
 func TestSaturatedStoreLosesItsLeadershipsDuringADeploy(t *testing.T) {
 	t.Parallel()
