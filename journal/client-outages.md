@@ -64,4 +64,6 @@ causes no such state, because its kernel acknowledges the data or closes the win
 | 1% | 2, 5, 0 | 0, 0, 0 |
 | 3% | 6, 0, 0 | 0, 0, 0 |
 
+A [review](independent-check.md#review-of-the-backoff-rule-and-of-repeated-queries) found that this excused too much. That state is now an input delay, which postpones only the frames that the gateway lacks.
+
 A violation now lists the socket's TCP state, sampled twice per second. Unacknowledged bytes mean that the gateway lacked input, and segments out of order that it had written output which was lost.

@@ -361,3 +361,32 @@ The independent checker does not cover power loss, clock steps, client TLS and t
 to rooms, session expiry, memory bounds, `force-recover`, or drains of thousands of rooms.
 
 The same 55 scenarios, with the README and the upgrade, passed again in one run at 2d818e6, with 790,682 acknowledgments. The longest handoff took 1.86 s.
+
+## Review of the backoff rule and of repeated queries
+
+A model that had written neither commit reviewed them; its verdicts are model-labelled.
+
+### 729e66b was less strict, and is replaced
+
+It counted a socket as cut off while the client's TCP waited to retransmit, even though the gateway's data was arriving. That state says nothing about the gateway's output. By reading, it excused three real violations of P5:
+
+| Excused until the client's retransmission, which can be 10 s away | Now |
+|---|---|
+| The gateway sends cursors, but neither another client's update nor a Close frame | The state is an input delay, and updates keep their limits |
+| The gateway's kernel had acknowledged the edit, and only a later probe was lost | An input delay begins after the last bytes that are known to be acknowledged |
+| One such socket kept its whole route in backoff, which excused a stopped gateway on the other sockets | It is no evidence about the route |
+
+The rules for outages are again those before that commit. A frame that is sent in an input delay counts as sent at its end. The checker's and the monitor's tests have each case.
+One gap remains: the kernel is first read after 0.5 s of waiting, so an edit that arrived is still excused if a segment of that half second is in backoff.
+
+A relay between two network namespaces, with a round trip of 20 ms, dropped all packets for 10 s while two hosts drained, and then some at random. There were 4,500 sockets in 900 rooms. Each figure is the rooms that one run reported for P5.
+
+| Edits/s; cursors per edit; loss | 729e66b | Now | The same histories without their input delays |
+|---|---|---|---|
+| 200; 4; 1% | | 0, 0, 0 | 0, 0, 0 |
+| 200; 4; 3% | | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 400; 12; 3% | 3, 8 | 0, 7, 0 | 5, 69, 16 |
+| 400; 12; 6% | 6 | 6, 12, 2 | 15, 22, 15 |
+
+**Under lasting loss, both versions report waits that the network has probably caused.** Of 13 reports that were read, six had a client's segment that stayed unacknowledged while the route worked.
+In seven, the gateway's data stopped or trickled for 2 to 5 s after the heal, as it would after another lost retransmission. 729e66b would have excused most of those seven. A client cannot tell them from a late gateway, so they stay reported.

@@ -20,9 +20,12 @@ func CountSegments(conn Conn) SegmentCounts {
 type TCPStatus struct {
 	WrittenBytes, AckedBytes uint64
 	MinRoundTrip             time.Duration
-	// UnresponsiveDuration is zero unless a segment has timed out and is still
-	// unacknowledged. It is then the time since the peer's last segment.
+	// UnresponsiveDuration is zero unless a retransmission timeout has expired
+	// since the last acknowledgment. It is then the age of that acknowledgment.
 	UnresponsiveDuration time.Duration
+	// AwaitsRetransmission says that a segment has timed out and is still unacknowledged. That can outlast
+	// UnresponsiveDuration, which the peer's data can reset. It says nothing about the other direction.
+	AwaitsRetransmission bool
 	// RetransmissionTimeout includes the exponential backoff.
 	RetransmissionTimeout time.Duration
 	// DataAge is the time since data last arrived in order.

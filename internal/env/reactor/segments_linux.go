@@ -30,13 +30,12 @@ func convertTCPInfo(info *unix.TCPInfo) env.TCPStatus {
 		MinRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, // Min_rtt is MaxUint32 before the first sample
 		DataAge:      time.Duration(info.Last_data_recv) * time.Millisecond,
 
+		AwaitsRetransmission:  info.Backoff > 0 && info.Unacked > 0,
 		RetransmissionTimeout: time.Duration(info.Rto) * time.Microsecond,
 		OutOfOrderCount:       info.Rcv_ooopack,
 	}
-	// Data from the peer can reset Retransmits without acknowledging anything. The segment then still waits for its backoff.
-	hasTimedOut := info.Retransmits > 0 || info.Backoff > 0 && info.Unacked > 0
 	// A peer that does not read still answers each probe of its closed window.
-	if hasTimedOut || info.Probes > 1 {
+	if info.Retransmits > 0 || info.Probes > 1 {
 		status.UnresponsiveDuration = time.Duration(info.Last_ack_recv) * time.Millisecond
 	}
 	return status

@@ -20,6 +20,7 @@ const (
 	sent         = joined + "put 1 id=1 key=a value=7;"
 	acknowledged = sent + "ack 1 id=1 version=1;"
 	delivered    = acknowledged + "update 2 key=a value=7 version=1;"
+	delayed      = joined + "input-delay 1; put 1 id=1 key=a value=7; wait 1m;"
 	// Only socket 1 is told that the handoff has ended.
 	sentAfterHandoff = joined + "handoff-end 1 epoch=2; put 1 id=1 key=a value=7;"
 	// Both sockets close while two edits are in flight.
@@ -115,6 +116,10 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{"pause outlasts the gateway's", sent + "gateway-pause; wait 3s; gateway-resume; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
 		{"another socket is cut off", sent + "path-down 2; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
 		{"pause outlasts the outage", sent + "path-down 1; wait 1m; path-up 1; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
+		{"update is late during an input delay", sent + "input-delay 2; put 2 id=2 key=b value=8; ack 1 id=1 version=1 epoch=2; wait 3s; close 2 code=1013", "P5 long-handoff"},
+		{"update is missing during an input delay", sent + "input-delay 2; put 2 id=2 key=b value=8; ack 1 id=1 version=1; wait 11s; end", "P2 stale-socket, P5 long-pause"},
+		{"edit precedes the input delay", sent + "input-delay 1; wait 3s; input-resume 1; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
+		{"pause outlasts the input delay", delayed + "input-resume 1; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
 		{"reply is missing after an outage", sent + "wait 11s; path-down 1; path-up 1; end", "P2 missing-reply, P5 long-pause"},
 		{"gateway is paused during an outage", sent + "gateway-pause; path-down 1; wait 3s; path-up 1; gateway-resume; wait 3s; ack 1 id=1 version=1 epoch=2", "P5 long-handoff"},
 		{"transfer spans an outage", sent + "wait 3s; path-down 1; wait 2s; path-up 1; ack 1 id=1 version=1 epoch=2 transfer_seconds=2", "P5 long-handoff"},
@@ -161,6 +166,9 @@ func TestValidHistoriesPass(t *testing.T) {
 		"leave follows a long outage":      joined + "close 2 code=1013; close 1 code=1013; wait 1m; join 3; close 3 code=1013; join 4; leave 4 peer=2",
 		"leave reaches a delayed socket":   joined + "join 3; disconnect 3; leave 1 peer=3; wait 1m; disconnect 1; leave 2 peer=3",
 		"sender of a cursor is cut off":    joined + "send-cursor 2 id=4; path-down 2; wait 1m; end",
+		"edit waits for a retransmission":  delayed + "input-resume 1; ack 1 id=1 version=1 epoch=2; update 2 key=a value=7 version=1 epoch=2",
+		"edit is delayed until the end":    delayed + "end",
+		"cursor is delayed until the end":  joined + "input-delay 2; send-cursor 2 id=4; wait 1m; end",
 		"socket is cut off until the end":  sent + "path-down 1; wait 1m; end",
 		"join follows an unnoticed close":  joined + "close 1 code=1006; wait 1m; end",
 	} {

@@ -25,6 +25,16 @@ func (d downtime) observeRecord(record *Record, isDown bool) downtime {
 	return d
 }
 
+// findEnd returns the end of the interval that contains instant, or instant itself if none does.
+func (d downtime) findEnd(instant time.Duration) time.Duration {
+	for _, down := range d {
+		if down.start <= instant && instant < down.end {
+			return down.end
+		}
+	}
+	return instant
+}
+
 func (d downtime) sumOverlap(start, end time.Duration) (total time.Duration) {
 	for _, down := range d {
 		total += max(min(down.end, end)-max(down.start, start), 0)

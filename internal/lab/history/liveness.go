@@ -48,6 +48,7 @@ func (r *Room) measureSilence(missing omission, end *Record) time.Duration {
 		downtime := gatewayDowntime.sumOverlap(start, end.Time) + s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end.Time)
 		silence = max(silence, end.Time-start-downtime)
 	}
+	silence = min(silence, end.Time-min(r.getDueTime(missing.cause), end.Time))
 	return silence - getFinalStall(s, end)
 }
 

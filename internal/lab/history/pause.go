@@ -57,8 +57,11 @@ func (s *socket) observeHandoffEnd(record *Record) {
 }
 
 func (s *socket) observePathEvent(record *Record) {
-	if record.Kind != KindPathSample {
+	switch record.Kind {
+	case KindPathDown, KindPathUp:
 		s.pathDowntime = s.pathDowntime.observeRecord(record, record.Kind == KindPathDown)
+	case KindInputDelay, KindInputResume:
+		s.inputDelays = s.inputDelays.observeRecord(record, record.Kind == KindInputDelay)
 	}
 	if len(s.pathEvents) == maxPathEvents {
 		s.pathEvents = slices.Delete(s.pathEvents, 0, 1)
@@ -108,10 +111,20 @@ func (r *Room) findDueUpdate(s *socket) *Record {
 	return &r.getVersion(s.version + 1).first
 }
 
+// getDueTime returns when the frame that cause requires became due. That is never for a send whose input delay still lasts.
+func (r *Room) getDueTime(cause *Record) time.Duration {
+	if cause.Kind >= KindSendEdit && cause.Kind <= KindSendCursor {
+		if sender := r.sockets[cause.Socket]; sender != nil {
+			return sender.inputDelays.findEnd(cause.Time)
+		}
+	}
+	return cause.Time
+}
+
 // findDueFrame returns the earliest record which shows that s must receive another frame, or nil.
 func (r *Room) findDueFrame(s *socket) *Record {
 	cause := r.findDueUpdate(s)
-	if s.requests.Len() > 0 && (cause == nil || s.requests.Front().sent.Time < cause.Time) {
+	if s.requests.Len() > 0 && (cause == nil || r.getDueTime(s.requests.Front().sent) < cause.Time) {
 		cause = s.requests.Front().sent
 	}
 	return cause
@@ -142,7 +155,7 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		s.backlogStall = 0
 	}
 	s.backlogStall += record.RecorderStall
-	if cause == nil || record.Time-cause.Time <= min(r.options.MaxPause, r.options.MaxHandoffPause) {
+	if cause == nil || record.Time-r.getDueTime(cause) <= min(r.options.MaxPause, r.options.MaxHandoffPause) {
 		return
 	}
 	checkWait := func(rule, description string, start, end, deduction, limit time.Duration) {
@@ -164,7 +177,7 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		}
 	}
 
-	pauseStart := max(cause.Time, s.last.Time)
+	pauseStart := max(r.getDueTime(cause), s.last.Time)
 	checkWait("long-pause", "without a frame that was due", pauseStart, record.Time, record.RecorderStall, r.options.MaxPause)
 
 	// The wait has the handoff's limit unless the socket knew its owner before the wait began.
@@ -184,6 +197,6 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		cause = r.findDueUpdate(s)
 	}
 	if cause != nil {
-		checkWait("long-lag", "after a frame became due", max(cause.Time, s.joinTime), record.Time, s.backlogStall, max(r.options.MaxPause, minLagLimit))
+		checkWait("long-lag", "after a frame became due", max(r.getDueTime(cause), s.joinTime), record.Time, s.backlogStall, max(r.options.MaxPause, minLagLimit))
 	}
 }

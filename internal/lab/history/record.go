@@ -78,18 +78,25 @@ const (
 	KindHandoffEnd
 	// KindPathSample has the state of a waiting socket's TCP connection in Detail. It affects no verdict.
 	KindPathSample
+	// KindInputDelay and KindInputResume enclose a time in which the client's TCP still waited to retransmit, although
+	// the network had recovered. It began Age before the record. A frame that the socket sent in that time counts as
+	// sent at its end. The limits on all other waits of the socket apply as usual.
+	KindInputDelay
+	KindInputResume
 )
 
 var kindNames = []string{
 	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
 	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk", "gateway-pause", "gateway-resume",
-	"path-down", "path-up", "handoff-end", "path-sample",
+	"path-down", "path-up", "handoff-end", "path-sample", "input-delay", "input-resume",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
 // IsPathEvent reports whether k describes the network, so that it does not end a room's silence.
-func (k Kind) IsPathEvent() bool { return k == KindPathDown || k == KindPathUp || k == KindPathSample }
+func (k Kind) IsPathEvent() bool {
+	return k == KindPathDown || k == KindPathUp || k == KindPathSample || k == KindInputDelay || k == KindInputResume
+}
 
 // MarshalText implements [encoding.TextMarshaler].
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }

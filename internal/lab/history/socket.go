@@ -28,6 +28,8 @@ type socket struct {
 	// backlogStall sums Record.RecorderStall since the socket last had no frame due.
 	backlogStall time.Duration
 	pathDowntime downtime
+	// inputDelays are the intervals that begin with [KindInputDelay].
+	inputDelays downtime
 	// pathEvents has the latest records about the socket's network path, which explain a long pause.
 	pathEvents []Record
 	// wasCutOff says that the socket is counted in Report.CutOffSocketCount.

@@ -59,6 +59,9 @@ func (r *route) isInBackoff(sendTime, now time.Duration) bool {
 //
 //   - until the kernel acknowledges the segment that timed out, and
 //   - while its ping is unanswered, if the gateway's TCP may be in backoff on this socket.
+//
+// After such a failure, the gateway's data can arrive while the client's TCP still waits to retransmit. That
+// is an input delay. It excuses only the frames that the gateway lacks, and is no evidence about the route.
 type pathMonitor struct {
 	socket  Socket
 	route   *route
@@ -67,7 +70,10 @@ type pathMonitor struct {
 	lastCheckTime, nextProbeTime time.Duration
 	nextSampleTime               time.Duration
 	ackedBytes                   uint64 // at lastCheckTime
-	isPingPending, isDown        bool
+	writtenBytes                 uint64 // at lastCheckTime
+	// ackedSendTime is a time before which all that the socket sent is known to be acknowledged.
+	ackedSendTime                         time.Duration
+	isPingPending, isDown, isInputDelayed bool
 }
 
 // checkPath is called every pathCheckInterval while the socket waits.
@@ -76,7 +82,7 @@ func (m *pathMonitor) checkPath(waitStart, now time.Duration) {
 	if status.AckedBytes > m.ackedBytes {
 		m.route.recordAck(min(now, m.lastCheckTime+pathCheckInterval))
 	}
-	m.ackedBytes, m.lastCheckTime = status.AckedBytes, now
+	m.recordProgress(status, now)
 	failureDuration := min(status.UnresponsiveDuration, now-waitStart)
 	if failureDuration > 0 {
 		m.route.recordTimeout(now, failureDuration)
@@ -88,21 +94,52 @@ func (m *pathMonitor) checkPath(waitStart, now time.Duration) {
 	if isInBackoff && m.isPingPending {
 		failureDuration = max(failureDuration, pathCheckInterval)
 	}
+	followsFailure := m.isDown || m.isInputDelayed || m.route.isInBackoff(0, now)
 	m.recordState(failureDuration)
+	m.recordInputDelay(status.AwaitsRetransmission && followsFailure, now)
 	m.recordSample(status, isInBackoff, now)
 	switch {
-	case now < m.nextProbeTime && !m.isDown:
+	case now < m.nextProbeTime && !m.isDown && !m.isInputDelayed:
 		return
-	case (isInBackoff || m.isDown) && !m.isPingPending:
+	case (isInBackoff || m.isDown || m.isInputDelayed) && !m.isPingPending:
 		m.isPingPending = true
 		m.socket.SendPing(func() {
 			m.isPingPending = false
 			m.recordState(0)
+			m.endInputDelay()
 		})
-	case !m.isDown:
+	case !m.isDown && !m.isInputDelayed:
 		m.socket.SendPong()
 	}
 	m.nextProbeTime = now + probeInterval
+}
+
+func (m *pathMonitor) recordProgress(status env.TCPStatus, now time.Duration) {
+	if status.AckedBytes >= status.WrittenBytes {
+		m.ackedSendTime = now
+	} else if status.AckedBytes >= m.writtenBytes {
+		m.ackedSendTime = m.lastCheckTime
+	}
+	m.ackedBytes = status.AckedBytes
+	m.writtenBytes = status.WrittenBytes
+	m.lastCheckTime = now
+}
+
+// recordInputDelay begins no delay while the path is down, which excuses every wait.
+func (m *pathMonitor) recordInputDelay(isDelayed bool, now time.Duration) {
+	if !isDelayed {
+		m.endInputDelay()
+	} else if !m.isInputDelayed && !m.isDown {
+		m.isInputDelayed = true
+		m.observe(&history.Record{Kind: history.KindInputDelay, Age: now - m.ackedSendTime})
+	}
+}
+
+func (m *pathMonitor) endInputDelay() {
+	if m.isInputDelayed {
+		m.isInputDelayed = false
+		m.observe(&history.Record{Kind: history.KindInputResume})
+	}
 }
 
 func (m *pathMonitor) recordState(failureDuration time.Duration) {

@@ -111,3 +111,26 @@ func TestSocketThatReceivedDataAfterTheFailureIsNotInBackoff(t *testing.T) {
 	assert.Empty(t, stalled.events)
 	assert.Nil(t, stalled.onPong)
 }
+
+func TestBackoffAfterTheGatewaysDataDelaysOnlyUnacknowledgedInput(t *testing.T) {
+	shared := new(route)
+	s := newWaitingSocket(shared, 0)
+	s.waitUntil(pathCheckInterval, never)
+	s.conn.status.WrittenBytes = 100
+	s.conn.status.AwaitsRetransmission = true
+	s.waitUntil(8*time.Second, pathCheckInterval)
+	for s.now < 14*time.Second {
+		s.lastDataTime = s.now + pathCheckInterval
+		s.waitUntil(s.lastDataTime, never)
+	}
+	s.onPong()
+	assert.Equal(t, []string{"path-down 250ms", "path-up 8.5s", "input-delay 250ms", "input-resume 14s"}, s.events)
+	assert.Equal(t, 8*time.Second, shared.lastFailureTime)
+}
+
+func TestBackoffWithoutAFailureOfTheRouteIsNoInputDelay(t *testing.T) {
+	s := newWaitingSocket(new(route), 0)
+	s.conn.status.AwaitsRetransmission = true
+	s.waitUntil(time.Minute, never)
+	assert.Empty(t, s.events)
+}
