@@ -26,14 +26,15 @@ type inputBacklog struct {
 }
 
 type inputChunk struct {
-	data                 []byte
-	acceptTime, readTime env.Instant
+	data       []byte
+	acceptance acceptance
+	readTime   env.Instant
 }
 
 // appendBytes copies data. The TLS records of one read share a chunk.
-func (b *inputBacklog) appendBytes(data []byte, acceptTime, now env.Instant) {
-	if len(b.chunks) == 0 || b.chunks[len(b.chunks)-1].acceptTime != acceptTime {
-		b.chunks = append(b.chunks, inputChunk{acceptTime: acceptTime, readTime: now})
+func (b *inputBacklog) appendBytes(data []byte, accepted acceptance, now env.Instant) {
+	if len(b.chunks) == 0 || b.chunks[len(b.chunks)-1].acceptance != accepted {
+		b.chunks = append(b.chunks, inputChunk{acceptance: accepted, readTime: now})
 	}
 	last := &b.chunks[len(b.chunks)-1]
 	last.data, b.size, b.lastReadTime = append(last.data, data...), b.size+len(data), now
@@ -44,7 +45,7 @@ func (b *inputBacklog) beginLargeRead() { b.lastReadSize, b.hasLargeRead = 0, tr
 
 func (b *inputBacklog) acceptChunks(now env.Instant) {
 	for index := range b.chunks {
-		b.chunks[index].acceptTime = min(b.chunks[index].acceptTime, now)
+		b.chunks[index].acceptance.acceptIfDeferred(now)
 	}
 }
 
@@ -72,12 +73,12 @@ func (s *socket) accountBacklog(sign int) {
 	s.stream.input.frames.addBytes(sign * (size + min(size, maxReadSize)))
 }
 
-func (s *socket) appendBacklog(data []byte, acceptTime env.Instant) {
+func (s *socket) appendBacklog(data []byte, accepted acceptance) {
 	if s.backlog == nil {
 		s.backlog = new(inputBacklog)
 	}
 	s.accountBacklog(-1)
-	s.backlog.appendBytes(data, acceptTime, s.lastActive)
+	s.backlog.appendBytes(data, accepted, s.lastActive)
 	s.accountBacklog(+1)
 }
 
@@ -87,7 +88,7 @@ func (s *socket) needsFrame() bool { return s.unsentFrameCount < maxUnsentFrames
 func (s *socket) decodeBacklog(needsMore func(*socket) bool) {
 	for s.backlog != nil && needsMore(s) {
 		chunk := s.backlog.chunks[0]
-		rest := s.decodeInput(chunk.data, chunk.acceptTime, needsMore)
+		rest := s.decodeInput(chunk.data, chunk.acceptance, needsMore)
 		if s.state != socketOpen {
 			return
 		}

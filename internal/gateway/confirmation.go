@@ -17,23 +17,56 @@ const maxConfirmationAge = minHandoffLimit - sweepInterval
 // clockSampleBackoff makes clock samples frequent at first, because the handshake delays the first ones.
 var clockSampleBackoff = flow.Backoff{Min: sweepInterval, Max: 8 * time.Second}
 
-// confirmationTracker follows the [protocol.Confirmation] messages of one link.
+// confirmationTracker follows the [protocol.Confirmation] messages of one link. With each, the host states a time on the
+// gateway's clock until which it owned the rooms of the link's streams. The invariant is that only a confirmation advances
+// that time, and other traffic does not: a host that is cut off together with the gateway keeps sending, while its rooms move.
 //
-// Late confirmations never reset the link. A new connection would add a handshake and a replay
-// to a host that is already behind. The link's streams become unconfirmed instead, until the
-// link catches up, the controller removes the host, or the handoff deadline closes their clients.
+// Suppose that a saturated host delivers its confirmation of 1.0 s at 2.2 s. From 1.9 s on, the link's streams are unconfirmed.
+// They stay so until the link catches up, the controller removes the host, or the handoff deadline closes their clients.
+// The link is never reset for that, because a new connection would add a handshake and a replay to a host that is already behind.
 type confirmationTracker struct {
-	// confirmedTime is zero before the first confirmation.
-	confirmedTime env.Instant
-	// useTime is when an unused link got a stream, or zero after the next confirmation. A host confirms only links with streams.
-	useTime          env.Instant
-	storeOutageStart env.Instant // zero while the host reaches its stores
-	wasLate          bool        // when the link's streams were last updated
-	nextSampleTime   env.Instant
-	sampleInterval   time.Duration
+	// confirmedTime is valid if hasConfirmation is set.
+	hasConfirmation bool
+	confirmedTime   env.Instant
+	// useTime is when the link last got its first stream. isNewlyUsed is set from then until the next confirmation.
+	isNewlyUsed bool
+	useTime     env.Instant
+	// hasStoreOutage says that the host has not reached one of its stores since storeOutageStart.
+	hasStoreOutage   bool
+	storeOutageStart env.Instant
+	// wasLate says that the link's streams were last told that their owner is unconfirmed.
+	wasLate bool
+
+	nextSampleTime env.Instant
+	sampleInterval time.Duration
 }
 
-func (c *confirmationTracker) hasStoreOutage() bool { return c.storeOutageStart != 0 }
+// recordFirstStream notes that a link without streams has got one.
+func (c *confirmationTracker) recordFirstStream(now env.Instant) {
+	c.isNewlyUsed = true
+	c.useTime = now
+}
+
+func (c *confirmationTracker) recordConfirmation(confirmedTime env.Instant) {
+	c.hasConfirmation = true
+	c.confirmedTime = confirmedTime
+	c.isNewlyUsed = false
+}
+
+func (c *confirmationTracker) recordStoreOutage(outageStart env.Instant) {
+	c.hasStoreOutage = true
+	c.storeOutageStart = outageStart
+}
+
+func (c *confirmationTracker) recordStoreContact() { c.hasStoreOutage = false }
+
+// skipUnusedTime returns the start of a wait for the host, without the time in which the link had no stream. A host confirms no such link.
+func (c *confirmationTracker) skipUnusedTime(waitStart env.Instant) env.Instant {
+	if c.isNewlyUsed {
+		return max(waitStart, c.useTime)
+	}
+	return waitStart
+}
 
 // takeSample reports whether a clock sample is due.
 func (c *confirmationTracker) takeSample(now env.Instant) bool {
@@ -48,10 +81,10 @@ func (c *confirmationTracker) takeSample(now env.Instant) bool {
 // getConfirmedTime returns the time until which the link's attached streams are known to have had their owner.
 func (h *hostLink) getConfirmedTime() env.Instant {
 	c := &h.confirmation
-	if c.confirmedTime == 0 {
+	if !c.hasConfirmation {
 		return h.link.LastReceived()
 	}
-	return min(max(c.confirmedTime, c.useTime), h.link.LastReceived())
+	return min(c.skipUnusedTime(c.confirmedTime), h.link.LastReceived())
 }
 
 func (h *hostLink) sendClockSample(now env.Instant) {
@@ -62,22 +95,21 @@ func (h *hostLink) sendClockSample(now env.Instant) {
 
 func (h *hostLink) handleConfirmation(message *protocol.Confirmation) {
 	c := &h.confirmation
-	c.confirmedTime = env.Instant(message.Time)
-	c.useTime = 0
+	c.recordConfirmation(env.Instant(message.Time))
 	if c.wasLate {
 		h.updateOwnerStates(h.worker.loop.Now())
 	}
 	if message.StoreOutageMilliseconds == 0 {
-		c.storeOutageStart = 0
+		c.recordStoreContact()
 	} else {
-		h.recordStoreOutage(c.confirmedTime.Add(-time.Duration(message.StoreOutageMilliseconds) * time.Millisecond))
+		h.handleStoreOutage(c.confirmedTime.Add(-time.Duration(message.StoreOutageMilliseconds) * time.Millisecond))
 	}
 }
 
-// recordStoreOutage gives the link's waiting events the handoff deadline, counted from outageStart.
-func (h *hostLink) recordStoreOutage(outageStart env.Instant) {
-	isOutageNew := !h.confirmation.hasStoreOutage()
-	h.confirmation.storeOutageStart = outageStart
+// handleStoreOutage gives the link's waiting events the handoff deadline, counted from outageStart.
+func (h *hostLink) handleStoreOutage(outageStart env.Instant) {
+	isOutageNew := !h.confirmation.hasStoreOutage
+	h.confirmation.recordStoreOutage(outageStart)
 	for _, st := range h.streams {
 		if len(st.events) > 0 {
 			st.expiry.recordWait(outageStart)

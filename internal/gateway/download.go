@@ -211,6 +211,6 @@ func (d *download) checkProgress(now env.Instant) {
 	case isOverdue && isHostRemoved:
 		s.flushClose(s.explainLostPayload())
 	case isOverdue && d.overlapsHandoff:
-		s.flushClose(w.attributeTimeout(closeHandoffTimeout, d.pauseStart))
+		s.flushClose(w.suspension.attributeTimeout(closeHandoffTimeout, d.pauseStart))
 	}
 }

@@ -14,11 +14,10 @@ type retainedEvent struct {
 	socket *socket // nil for an HTTP request
 	// frameNumber is the position of a frame among those of its socket or session, from 1. A volatile frame has none.
 	frameNumber uint64
-	// acceptTime is never for a frame that met backpressure, until that ends or the frame is sent.
-	acceptTime env.Instant
-	batch      flow.Batch // of this attempt, in the last event of a batch
-	wasSent    bool       // in any attempt, which fixes its number
-	isRepeated bool       // a query whose first reply was lost
+	acceptance  acceptance
+	batch       flow.Batch // of this attempt, in the last event of a batch
+	wasSent     bool       // in any attempt, which fixes its number
+	isRepeated  bool       // a query whose first reply was lost
 }
 
 // eventQueue numbers a stream's events, and retains them until the owner has handled them.
@@ -98,10 +97,7 @@ func (q *eventQueue) getWaitStart(now env.Instant) env.Instant {
 
 // getAcceptTime returns the start of event's deadlines. A frame that met backpressure may wait while the stream progresses.
 func (q *eventQueue) getAcceptTime(event *retainedEvent) env.Instant {
-	if event.acceptTime == never {
-		return q.lastProgress
-	}
-	return event.acceptTime
+	return event.acceptance.getTimeOr(q.lastProgress)
 }
 
 func (q *eventQueue) isStalled(now env.Instant) bool {

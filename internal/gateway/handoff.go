@@ -1,20 +1,14 @@
 package gateway
 
 import (
-	"math"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-const (
-	// transitAllowance is the time after the end of a handoff in which an arriving frame still overlaps
-	// it, because its client may have sent the frame before the epoch message could reach that client.
-	transitAllowance = 500 * time.Millisecond
-
-	never env.Instant = math.MaxInt64
-)
+// transitAllowance is the time after the end of a handoff in which an arriving frame still overlaps
+// it, because its client may have sent the frame before the epoch message could reach that client.
+const transitAllowance = 500 * time.Millisecond
 
 // ownerState is what a stream knows about the owner of its room.
 type ownerState uint8
@@ -33,6 +27,16 @@ const (
 	ownerMissing
 )
 
+// handoffPhase is the stage of a stream's latest handoff.
+type handoffPhase uint8
+
+const (
+	// handoffNone means that the stream has lost no owner, although it may have failed to find its first.
+	handoffNone handoffPhase = iota
+	handoffInProgress
+	handoffEnded
+)
+
 // handoffTracker follows the handoffs of one stream. It only keeps the times; deadline.go enforces them.
 //
 // Its invariant is that confirmedTime does not advance while the owner is missing. Suppose that host A
@@ -40,6 +44,7 @@ const (
 // the outbox. The clients have received nothing, so their deadline still counts from 1.0 s.
 type handoffTracker struct {
 	state ownerState
+	phase handoffPhase
 	// isAwaitingAnswer is set from the loss of an owner until a host answers one of the stream's events.
 	isAwaitingAnswer bool
 	// confirmedTime is the last time at which the stream is known to have had an owner.
@@ -47,7 +52,7 @@ type handoffTracker struct {
 	confirmedTime env.Instant
 	// replaySeq is the last output that the current attempt's host must replay.
 	replaySeq uint64
-	// endTime is when the last handoff ended. It is zero before the first, and never during one.
+	// endTime is when the last handoff ended. It is valid in the phase handoffEnded.
 	endTime env.Instant
 }
 
@@ -56,9 +61,14 @@ func (t *handoffTracker) isDeadlineRunning() bool {
 	return t.state == ownerUnconfirmed || t.state == ownerMissing
 }
 
+// hasOwner reports whether the stream is attached to a host that has completed its replay.
+func (t *handoffTracker) hasOwner() bool {
+	return t.state == ownerConfirmed || t.state == ownerUnconfirmed
+}
+
 // recordLateConfirmation notes that the stream's link has confirmed no time after confirmedTime.
 func (t *handoffTracker) recordLateConfirmation(confirmedTime env.Instant) {
-	if t.state == ownerConfirmed || t.state == ownerUnconfirmed {
+	if t.hasOwner() {
 		t.state = ownerUnconfirmed
 		t.confirmedTime = confirmedTime
 	}
@@ -79,10 +89,13 @@ func (t *handoffTracker) recordFailedSearch(startTime env.Instant) {
 	}
 }
 
+// recordPermitWait notes that a new stream has only joins, which wait for a permit. Their joinTimeout applies instead of a deadline.
+func (t *handoffTracker) recordPermitWait() { *t = handoffTracker{} }
+
 // recordOwnerLoss begins a handoff from an owner that was last confirmed at confirmedTime.
 func (t *handoffTracker) recordOwnerLoss(confirmedTime env.Instant) {
 	t.recordFailedSearch(confirmedTime)
-	t.endTime = never
+	t.phase = handoffInProgress
 	t.isAwaitingAnswer = true
 }
 
@@ -107,35 +120,22 @@ func (t *handoffTracker) recordAnswer() { t.isAwaitingAnswer = false }
 // recordDelivery notes that an attached stream has the outputs up to outputSeq.
 // It reports whether that has completed the replay.
 func (t *handoffTracker) recordDelivery(outputSeq uint64, now env.Instant) bool {
-	if t.state == ownerConfirmed || t.state == ownerUnconfirmed || outputSeq < t.replaySeq {
+	if t.hasOwner() || outputSeq < t.replaySeq {
 		return false
 	}
 	t.state = ownerConfirmed
-	t.endTime = min(t.endTime, now)
+	if t.phase == handoffInProgress {
+		t.phase = handoffEnded
+		t.endTime = now
+	}
 	return true
 }
 
 // overlapsHandoff reports whether a handoff delays an event that was accepted at acceptTime, and whose
 // socket last received output at outputTime. Output after the replay shows that delivery has resumed.
 func (t *handoffTracker) overlapsHandoff(acceptTime, outputTime env.Instant) bool {
-	return acceptTime.Add(-transitAllowance) <= t.endTime && outputTime <= t.endTime
-}
-
-// broadcastClock tells in constant space when each socket of a stream was last sent an untagged broadcast.
-type broadcastClock struct {
-	lastTime env.Instant
-	// The last broadcast omitted the socket excluded, whose last one was at excludedTime.
-	excluded     protocol.SocketID
-	excludedTime env.Instant
-}
-
-func (c *broadcastClock) recordBroadcast(excluded protocol.SocketID, now env.Instant) {
-	*c = broadcastClock{lastTime: now, excluded: excluded, excludedTime: c.getLastTime(excluded)}
-}
-
-func (c *broadcastClock) getLastTime(socket protocol.SocketID) env.Instant {
-	if socket == c.excluded {
-		return c.excludedTime
+	if t.phase == handoffEnded {
+		return acceptTime <= t.endTime.Add(transitAllowance) && outputTime <= t.endTime
 	}
-	return c.lastTime
+	return t.phase == handoffInProgress
 }

@@ -48,12 +48,17 @@ func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
 func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 	c := &h.confirmation
 	hasDeadline := func(st *stream) bool { return st.handoff.isDeadlineRunning() }
-	if len(h.streams) == 0 || c.confirmedTime == 0 && (!h.isEstablished() || !slices.ContainsFunc(h.streams, hasDeadline)) {
+	if len(h.streams) == 0 || !c.hasConfirmation && (!h.isEstablished() || !slices.ContainsFunc(h.streams, hasDeadline)) {
 		return false
 	}
-	waitStart := min(c.confirmedTime, cmp.Or(h.link.GetOldestUnreceivedTime(), now))
-	lag := now.Sub(max(waitStart, c.useTime))
-	hasWaitingEvent := func(st *stream) bool { return len(st.events) > 0 && now.Sub(st.events[0].acceptTime) >= minEventWait }
+	waitStart := c.useTime
+	if c.hasConfirmation {
+		waitStart = c.skipUnusedTime(min(c.confirmedTime, cmp.Or(h.link.GetOldestUnreceivedTime(), now)))
+	}
+	lag := now.Sub(waitStart)
+	hasWaitingEvent := func(st *stream) bool {
+		return len(st.events) > 0 && now.Sub(st.events[0].acceptance.getTimeOr(now)) >= minEventWait
+	}
 	if lag <= threshold {
 		return false
 	}

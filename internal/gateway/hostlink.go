@@ -106,7 +106,7 @@ func (h *hostLink) isNeededAndUnreachable(now env.Instant) bool {
 
 func (h *hostLink) addStream(st *stream) {
 	if len(h.streams) == 0 {
-		h.confirmation.useTime = h.worker.loop.Now()
+		h.confirmation.recordFirstStream(h.worker.loop.Now())
 	}
 	st.host, st.hostIndex = h, len(h.streams)
 	h.streams = append(h.streams, st)

@@ -31,7 +31,7 @@ func (s *socket) GetReadLimit() int {
 	hasTurn := s.isResumed || !st.isContended
 	hasBudget := hasTurn && st.getFreeInputBytes() > 0 || s.inputBytes == 0 && st.admitsIdleSockets()
 	if !s.isResumed {
-		s.unreadAcceptTime = 0
+		s.hasUnreadInput = false
 	}
 	s.isResumed = false
 	switch {
@@ -39,9 +39,9 @@ func (s *socket) GetReadLimit() int {
 		return maxReadSize
 	case s.reservation == nil && !hasBudget:
 		st.isContended = true
-		s.unreadAcceptTime = s.assignAcceptTime(now)
+		s.recordUnreadInput(now)
 	case s.backlog.canPostponeRead(now):
-		s.unreadAcceptTime = s.assignAcceptTime(now)
+		s.recordUnreadInput(now)
 	case !s.tryAdmitRead(s.lastActive):
 	case s.backlog != nil:
 		s.backlog.beginLargeRead()
@@ -54,33 +54,6 @@ func (s *socket) GetReadLimit() int {
 	st.pausedSockets = append(st.pausedSockets, s)
 	st.startTicking()
 	return 0
-}
-
-// assignAcceptTime returns the acceptTime of the socket's next input. While a room has over half of its input
-// limit waiting, further input meets backpressure, whether it waits in the kernel or in a backlog.
-func (s *socket) assignAcceptTime(now env.Instant) env.Instant {
-	switch st := s.stream; {
-	case s.unreadAcceptTime != 0:
-		return s.unreadAcceptTime
-	case st.input.hasBackpressure(st.isContended):
-		st.hasUnacceptedInput = true
-		return never
-	}
-	return now
-}
-
-// acceptInput starts the deadlines of the input that met backpressure, because new input waits behind it.
-func (st *stream) acceptInput(now env.Instant) {
-	st.hasUnacceptedInput = false
-	for index := range st.events {
-		st.events[index].acceptTime = min(st.events[index].acceptTime, now)
-	}
-	for _, s := range st.sockets.sockets {
-		s.unreadAcceptTime = min(s.unreadAcceptTime, now)
-		if s.backlog != nil {
-			s.backlog.acceptChunks(now)
-		}
-	}
 }
 
 // getFreeInputBytes lets a room with no uncommitted input read even if busy rooms
@@ -161,8 +134,8 @@ func (w *worker) getMessageTimeout(receivedSize int) time.Duration {
 
 // resumeSockets resumes as many paused sockets as the free input budget can take.
 func (st *stream) resumeSockets(now env.Instant) {
-	if st.hasUnacceptedInput && !st.input.hasBackpressure(st.isContended) {
-		st.acceptInput(now)
+	if st.hasDeferredInput && !st.input.hasBackpressure(st.isContended) {
+		st.acceptDeferredInput(now)
 	}
 	st.isContended = false
 	if len(st.pausedSockets) == 0 {
@@ -196,17 +169,17 @@ func (s *socket) OnData(data []byte) {
 		return
 	}
 	s.lastActive, s.isPinged = s.stream.worker.loop.Now(), false
-	acceptTime := s.assignAcceptTime(s.lastActive)
+	accepted := s.decideAcceptance(s.lastActive)
 	if s.backlog == nil {
-		data = s.decodeInput(data, acceptTime, (*socket).needsFrame)
+		data = s.decodeInput(data, accepted, (*socket).needsFrame)
 	}
 	if len(data) > 0 && s.state == socketOpen {
-		s.appendBacklog(data, acceptTime)
+		s.appendBacklog(data, accepted)
 	}
 }
 
 // decodeInput handles the messages of data while needsMore holds, and returns the rest.
-func (s *socket) decodeInput(data []byte, acceptTime env.Instant, needsMore func(*socket) bool) []byte {
+func (s *socket) decodeInput(data []byte, accepted acceptance, needsMore func(*socket) bool) []byte {
 	w := s.stream.worker
 	for len(data) > 0 && s.state == socketOpen && needsMore(s) {
 		message, rest, err := s.decoder.Decode(data)
@@ -216,7 +189,7 @@ func (s *socket) decodeInput(data []byte, acceptTime env.Instant, needsMore func
 		} else if message.Opcode != websocket.OpNone {
 			s.rateDebtUntil = max(s.rateDebtUntil, s.lastActive).Add(time.Second / time.Duration(w.config.MaxFrameRate))
 			w.counters.receivedFrameCount++
-			s.handleMessage(message, acceptTime)
+			s.handleMessage(message, accepted)
 		}
 	}
 	s.reservation.recordProgress(s.decoder.Buffered(), s.lastActive)
@@ -231,14 +204,14 @@ func (s *socket) rejectInput(err *websocket.Error) {
 	s.beginClose(closure{code, causeProtocolError, err.Reason})
 }
 
-func (s *socket) handleMessage(message websocket.Message, acceptTime env.Instant) {
+func (s *socket) handleMessage(message websocket.Message, accepted acceptance) {
 	switch message.Opcode {
 	case websocket.OpText, websocket.OpBinary:
 		s.releaseReservation()
 		if isBinary := message.Opcode == websocket.OpBinary; s.session != nil {
-			s.handleEnvelope(message.Payload, message.Tail, isBinary, acceptTime)
+			s.handleEnvelope(message.Payload, message.Tail, isBinary, accepted)
 		} else if isBinary || !s.tryAutoResponse(message.Payload) {
-			s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: message.Tail, Binary: isBinary}, acceptTime)
+			s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: message.Tail, Binary: isBinary}, accepted)
 		}
 	case websocket.OpPing:
 		s.queuePong(message.Payload)
@@ -259,9 +232,9 @@ func (s *socket) tryAutoResponse(payload []byte) bool {
 	return false
 }
 
-func (s *socket) appendFrameEvent(event protocol.Event, acceptTime env.Instant) {
+func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
 	event.Kind, event.Socket = protocol.EventFrame, s.id
-	retained := retainedEvent{Event: event, socket: s, acceptTime: acceptTime}
+	retained := retainedEvent{Event: event, socket: s, acceptance: accepted}
 	if !event.IsVolatile {
 		s.frameCount++
 		retained.frameNumber = s.frameCount
@@ -269,6 +242,6 @@ func (s *socket) appendFrameEvent(event protocol.Event, acceptTime env.Instant) 
 	if !s.tryRelayFrame(&event) {
 		retained.Payload = bytes.Clone(event.Payload)
 		s.unsentFrameCount++
-		s.stream.appendEvent(retained)
+		s.stream.appendWaitingEvent(retained)
 	}
 }

@@ -146,10 +146,7 @@ func (s *socket) repeatOpen(request *protocol.Request) {
 	st.appendEvent(retainedEvent{Event: protocol.Event{Kind: protocol.EventClose, Socket: s.id, Code: protocol.CloseAbnormal}, socket: s})
 	delete(w.socketsByID, s.id)
 	s.id += protocol.ReopenIncrement
-	s.appendOpenEvent(request)
-	// The client has waited since its upgrade.
-	st.events[len(st.events)-1].acceptTime = s.replyTime
-	st.expiry.recordWait(s.replyTime)
+	s.appendOpenEvent(request, s.replyTime) // The client has waited since its upgrade.
 }
 
 // explainLostPayload returns the reason for closing a socket that lacks a payload. A repeated query whose

@@ -56,7 +56,7 @@ func (s *socket) recordAnswer(event *retainedEvent, seq uint64) {
 		d.becomeStreaming()
 		return
 	}
-	repeated := retainedEvent{Event: event.Event, socket: s, frameNumber: event.frameNumber, acceptTime: s.stream.getAcceptTime(event), isRepeated: true}
+	repeated := retainedEvent{Event: event.Event, socket: s, frameNumber: event.frameNumber, acceptance: newAcceptance(s.stream.getAcceptTime(event)), isRepeated: true}
 	repeated.IsVolatile = true // Its session has counted it.
 	d.queries.events = append(d.queries.events, repeated)
 	s.stream.worker.output.addBytes(repeated.Size())
@@ -99,7 +99,7 @@ func (q *repeatableQueries) isAnswer(u *unicast) bool {
 func (s *socket) repeatQueries(queries *repeatableQueries) {
 	for _, event := range queries.events {
 		s.unsentFrameCount++
-		s.stream.appendEvent(event)
+		s.stream.appendWaitingEvent(event)
 	}
 	s.replyTime = min(s.replyTime, queries.acceptTime) // The client has received none of the replies.
 	s.download.becomeStreaming()

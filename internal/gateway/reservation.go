@@ -166,7 +166,7 @@ func (s *socket) isUploadBlockingOthers(now env.Instant) bool {
 func (w *worker) closeStalledUploads(now env.Instant) {
 	for _, s := range w.uploadingSockets {
 		switch {
-		case w.resumeTime == now:
+		case w.suspension.hasResumedAt(now):
 			s.reservation.restartStallTimeout(now)
 		case s.state == socketOpen && s.isUploadBlockingOthers(now):
 			s.beginClose(closeMessageTimeout)

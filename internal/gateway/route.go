@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -41,15 +40,17 @@ type route struct {
 	previousOwner   protocol.Incarnation
 	refusingHosts   []protocol.Incarnation
 
-	detachTime   env.Instant // of the last message from the previous owner
+	// pauseStart is the time of the last message from the previous owner. It is valid if isPauseMeasured is set.
+	pauseStart   env.Instant
 	retryAt      env.Instant // when to start the next attempt, unless attached
 	attempt      uint32
 	failureCount int32 // attempts since the stream was last attached
 
 	state streamState
 	// isEnding says that the stream has no clients, and that its attempts ask the owner to end it.
-	isEnding       bool
-	hasPredecessor bool // an attach ends an earlier stream
+	isEnding        bool
+	hasPredecessor  bool // an attach ends an earlier stream
+	isPauseMeasured bool // the end of the handoff reports its duration as a metric
 }
 
 func (r *route) wasEverAttached() bool { return r.previousOwner != 0 }
@@ -86,7 +87,7 @@ func (st *stream) retryAttach(now env.Instant) {
 	switch {
 	case now < st.retryAt:
 	case st.state == streamAttaching:
-		st.detachFromHost()
+		st.endAttempt()
 	case st.state == streamDetached:
 		st.queueAttach()
 	}
@@ -97,7 +98,7 @@ func (st *stream) attemptAttach(now env.Instant) {
 	case host != nil && !st.hasPermit() && (st.isEnding || st.attempt == 0 && len(st.events) == 0 && st.waitingJoins.Len() > 0):
 		st.state = streamAwaitingPermit
 		if !st.isEnding {
-			st.handoff = handoffTracker{} // joinTimeout applies instead
+			st.handoff.recordPermitWait()
 		}
 		st.requestPermit(host)
 	case host != nil:
@@ -169,7 +170,8 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 	st.attempt++
 	st.failureCount++
 	st.acks.recordAttachSent()
-	st.state, st.retryAt = streamAttaching, now.Add(protocol.StallTimeout)
+	st.state = streamAttaching
+	st.retryAt = now.Add(protocol.StallTimeout)
 	if st.worker.view.FindByIncarnation(host.incarnation) == nil {
 		st.retryAt = now.Add(unlistedAttachTimeout)
 	}
@@ -200,12 +202,16 @@ func (st *stream) detachFromHost() {
 func (st *stream) recordOwnerLoss() {
 	st.handoff.recordOwnerLoss(st.host.getConfirmedTime())
 	st.expiry.recordNewCause()
-	st.detachTime = cmp.Or(st.detachTime, st.host.link.LastReceived())
+	if !st.isPauseMeasured {
+		st.isPauseMeasured = true
+		st.pauseStart = st.host.link.LastReceived()
+	}
 }
 
 // restartWithSameOwner attaches again after the owner has ended the stream. That is no handoff.
 func (st *stream) restartWithSameOwner() {
 	st.handoff.restartWithSameOwner()
+	st.isPauseMeasured = false
 	st.provisionalOpens = nil // The room has closed all sockets of the ended stream.
 	st.endAttempt()
 }
@@ -224,7 +230,8 @@ func (st *stream) scheduleRetry(now env.Instant) {
 	if st.failureCount > immediateRetryCount {
 		st.handoff.recordFailedSearch(st.getWaitStart(now))
 	}
-	st.state, st.retryAt = streamDetached, now.Add(retryBackoff.DrawDelay(int(st.failureCount-immediateRetryCount), st.worker.loop.Rand()))
+	st.state = streamDetached
+	st.retryAt = now.Add(retryBackoff.DrawDelay(int(st.failureCount-immediateRetryCount), st.worker.loop.Rand()))
 	if st.retryAt == now {
 		st.queueAttach()
 	}
@@ -242,10 +249,13 @@ func (st *stream) leaveHost() {
 
 func (st *stream) handleAttached(message *protocol.Attached) {
 	now := st.worker.loop.Now()
-	st.state, st.failureCount, st.refusingHosts = streamAttached, 0, nil
+	st.state = streamAttached
+	st.failureCount = 0
+	st.refusingHosts = nil
 	st.handoff.recordAttachment(message.ReplaySeq)
 	st.endHandoffIfReplayed(now)
-	st.owner, st.previousOwner = st.host.incarnation, st.host.incarnation
+	st.owner = st.host.incarnation
+	st.previousOwner = st.owner
 	st.autoResponses = message.AutoResponses
 	st.resumeSockets(now)
 }
@@ -259,9 +269,9 @@ func (st *stream) endHandoffIfReplayed(now env.Instant) {
 		st.announcedEpoch = st.epoch
 		st.announceEpoch()
 	}
-	if st.detachTime != 0 {
-		st.worker.gateway.metrics.deliveryPause.Observe(now.Sub(st.detachTime).Seconds())
-		st.detachTime = 0
+	if st.isPauseMeasured {
+		st.worker.gateway.metrics.deliveryPause.Observe(now.Sub(st.pauseStart).Seconds())
+		st.isPauseMeasured = false
 	}
 }
 

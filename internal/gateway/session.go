@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -35,7 +34,7 @@ func (s *session) recordAccept(accept *protocol.Output) {
 	s.fallbackID = ""
 }
 
-func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, acceptTime env.Instant) {
+func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accepted acceptance) {
 	message, err := subprotocol.Decode(data, isBinary)
 	switch {
 	case err != nil:
@@ -46,7 +45,7 @@ func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accep
 	case s.isOpenPending():
 		err = fmt.Errorf("%s: data before the welcome", subprotocol.Name)
 	default:
-		s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: tail, Binary: isBinary, IsVolatile: message.Kind == subprotocol.KindVolatile}, acceptTime)
+		s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: tail, Binary: isBinary, IsVolatile: message.Kind == subprotocol.KindVolatile}, accepted)
 	}
 	if err != nil {
 		s.beginClose(closure{protocol.CloseProtocolError, causeProtocolError, fmt.Sprintf("%.*s", websocket.MaxCloseReasonSize, err)})
@@ -70,7 +69,7 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 // number. Once the room has closed the socket, the watermark also passes frames that
 // the room discarded, so none is acknowledged any more.
 func (s *socket) acknowledgeFrames(number uint64) {
-	if s.session == nil || s.state >= socketFlushing || !s.isSubscribed() || number == 0 {
+	if s.session == nil || s.hasQueuedClose() || !s.isSubscribed() || number == 0 {
 		return
 	}
 	if last := s.lastUnicast; last != nil && last.ackNumber != 0 && last.logIndex == s.stream.log.getEndIndex() {
@@ -93,7 +92,7 @@ func (st *stream) announceEpoch() {
 		st.appendBroadcast(broadcast{frame: frame{opcode: websocket.OpText, payload: payload}})
 	}
 	for _, s := range st.sockets.sockets {
-		if s.tracesEpochs && s.session == nil && s.isSubscribed() && s.state < socketFlushing {
+		if s.tracesEpochs && s.session == nil && s.isSubscribed() && !s.hasQueuedClose() {
 			s.queueFrame(websocket.OpPong, payload)
 		}
 	}

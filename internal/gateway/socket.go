@@ -40,30 +40,32 @@ type socket struct {
 	fragmentOffset            int         // bytes of the current message that were written
 	presenceSerial            uint64
 	session                   *session // nil without the subprotocol
-	state                     socketState
-	isLagging, isDirty        bool
-	tracesEpochs              bool  // its request had subprotocol.TraceHeader
-	backlogBytes              int32 // in conn after the last write, until it has drained
-	hasLeftRoom               bool  // later broadcasts follow its close event
 	nextDirty                 *socket
 	tags                      []string
+	backlogBytes              int32 // in conn after the last write, until it has drained
+	state                     socketState
+	isLagging, isDirty        bool
+	tracesEpochs              bool // its request had subprotocol.TraceHeader
+	hasLeftRoom               bool // later broadcasts follow its close event
 
-	// Input.
-	relay      *protocol.Relay // or nil
-	relayedSeq uint64          // the last event before its latest relayed value, or zero
-	decoder    websocket.Decoder
-	backlog    *inputBacklog // or nil
-	// unreadAcceptTime, if set, is the acceptTime of the input that a pause has left in the kernel. It applies to one read.
-	unreadAcceptTime    env.Instant
-	inputBytes          int          // of uncommitted frames, and the backlog
-	frameCount          uint64       // data messages, as the client counts them
-	reservation         *reservation // of its partial message, or nil
-	rateDebtUntil       env.Instant  // when the frames so far would have arrived at MaxFrameRate
-	lastActive          env.Instant
+	// Input. Its small fields are next to those above, which saves padding.
 	isPaused, isResumed bool
 	isListedAsUploading bool // in worker.uploadingSockets
 	isPinged            bool
-	unsentFrameCount    int32
+	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
+	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
+	hasUnreadInput, isUnreadInputDeferred bool
+	unsentFrameCount                      int32
+	unreadAcceptTime                      env.Instant
+	relay                                 *protocol.Relay // or nil
+	relayedSeq                            uint64          // the last event before its latest relayed value, or zero
+	decoder                               websocket.Decoder
+	backlog                               *inputBacklog // or nil
+	inputBytes                            int           // of uncommitted frames, and the backlog
+	frameCount                            uint64        // data messages, as the client counts them
+	reservation                           *reservation  // of its partial message, or nil
+	rateDebtUntil                         env.Instant   // when the frames so far would have arrived at MaxFrameRate
+	lastActive                            env.Instant
 
 	download     *download // nil unless a blob is queued
 	pendingClose *closure  // set in socketCommitting
@@ -72,6 +74,9 @@ type socket struct {
 
 // isOpenPending reports whether the room has not accepted the socket yet, or may have to do so again.
 func (s *socket) isOpenPending() bool { return !s.isSubscribed() || s.download.hasRepeatableOpen() }
+
+// hasQueuedClose reports whether the socket's Close frame is queued or written, so that its client waits for nothing else.
+func (s *socket) hasQueuedClose() bool { return s.state >= socketFlushing }
 
 // resumeInput follows the end of a reason not to read the socket.
 func (s *socket) resumeInput() {
@@ -97,18 +102,19 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	st.openSocketCount++
 	conn.SetHandler(s)
 	conn.SetReadPaused(false)
-	s.appendOpenEvent(request)
+	s.appendOpenEvent(request, w.loop.Now())
 	return s
 }
 
-func (s *socket) appendOpenEvent(request *protocol.Request) {
+func (s *socket) appendOpenEvent(request *protocol.Request, acceptTime env.Instant) {
 	s.tags = nil
 	s.presenceSerial = 0
 	if request.Path != "" {
 		s.presenceSerial = awaitingTags
 	}
 	s.stream.worker.socketsByID[s.id] = s
-	s.stream.appendEvent(retainedEvent{Event: protocol.Event{Kind: protocol.EventOpen, Socket: s.id, Request: request}, socket: s})
+	event := protocol.Event{Kind: protocol.EventOpen, Socket: s.id, Request: request}
+	s.stream.appendWaitingEvent(retainedEvent{Event: event, socket: s, acceptance: newAcceptance(acceptTime)})
 }
 
 // beginClose closes the socket in order: its frames commit, their output is sent,
@@ -143,7 +149,7 @@ func (s *socket) finishCloseIfCommitted() {
 
 // queueClose puts the Close frame behind the queued output, and admits no more.
 func (s *socket) queueClose(closeStatus closure) {
-	if s.state >= socketFlushing {
+	if s.hasQueuedClose() {
 		return
 	}
 	st := s.stream

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -48,10 +47,10 @@ type stream struct {
 	autoResponses    []protocol.AutoResponse
 	provisionalOpens provisionalOpens
 
-	input              inputBudget
-	pausedSockets      []*socket
-	isContended        bool // sockets wait in pausedSockets for the input budget
-	hasUnacceptedInput bool // some input may have the acceptTime never
+	input            inputBudget
+	pausedSockets    []*socket
+	isContended      bool // sockets wait in pausedSockets for the input budget
+	hasDeferredInput bool // some input may have a deferred acceptance
 
 	openSocketCount  int         // sockets that can still get output
 	requests         []*httpConn // waiting for a response
@@ -95,12 +94,17 @@ func (st *stream) markUsed() {
 	st.startTicking()
 }
 
-// appendEvent numbers event and retains it until it has committed.
+// appendEvent accepts event now, numbers it, and retains it until it has committed.
 func (st *stream) appendEvent(event retainedEvent) {
+	event.acceptance = newAcceptance(st.worker.loop.Now())
+	st.appendWaitingEvent(event)
+}
+
+// appendWaitingEvent is like appendEvent, for an event that has its acceptance already.
+func (st *stream) appendWaitingEvent(event retainedEvent) {
 	now := st.worker.loop.Now()
-	event.acceptTime = cmp.Or(event.acceptTime, now)
-	if event.acceptTime < now {
-		st.expiry.recordWait(event.acceptTime)
+	if acceptTime := event.acceptance.getTimeOr(now); acceptTime < now {
+		st.expiry.recordWait(acceptTime)
 	}
 	st.pushEvent(event, now)
 	st.accountEvent(&event, +1)
@@ -145,7 +149,7 @@ func (st *stream) advanceWatermark(watermark uint64) {
 		}
 	}
 	if count > 0 {
-		st.worker.gateway.metrics.commitLatency.Observe(now.Sub(committed[0].acceptTime).Seconds())
+		st.worker.gateway.metrics.commitLatency.Observe(now.Sub(st.getAcceptTime(&committed[0])).Seconds())
 	}
 	if st.host != nil {
 		st.recordPeerProgress(st.host)
@@ -256,7 +260,8 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 func (st *stream) markNextEventSent(now env.Instant) (needsInput bool) {
 	event := &st.events[st.sentCount]
 	isNewFrame := !event.wasSent && event.Kind == protocol.EventFrame
-	event.wasSent, event.acceptTime = true, min(event.acceptTime, now)
+	event.wasSent = true
+	event.acceptance.acceptIfDeferred(now)
 	if !isNewFrame {
 		return false
 	}

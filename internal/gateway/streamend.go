@@ -72,6 +72,8 @@ func (st *stream) renewID() {
 	delete(w.streamsByID, st.id)
 	st.id = protocol.StreamID(w.gateway.lastID.Add(1))
 	w.streamsByID[st.id] = st
-	st.finalSeq, st.watermark, st.presence, st.detachTime = 0, 0, nil, 0
+	st.finalSeq = 0
+	st.watermark = 0
+	st.presence = nil
 	st.acks.resetPositions()
 }

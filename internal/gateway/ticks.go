@@ -35,7 +35,7 @@ func (st *stream) needsTicks(now env.Instant) bool {
 
 func (w *worker) tickStreams() {
 	now := w.loop.Now()
-	w.detectSuspension(now)
+	w.suspension.recordTimer(now)
 	w.updateCloseSlack(now)
 	for _, st := range w.tickingStreams {
 		st.handleTick(now)

@@ -24,8 +24,6 @@ const (
 	// liveness of every socket sweepsPerPeerTimeout times per Config.PeerTimeout.
 	sweepInterval        = 100 * time.Millisecond
 	sweepsPerPeerTimeout = 6
-	// minSuspension is the time between two timers from which the process counts as having been stopped.
-	minSuspension = protocol.HandoffDeadline / 2
 )
 
 // worker is the part of a gateway that runs on one loop.
@@ -68,8 +66,7 @@ type worker struct {
 	delayEstimator              *pacing.DelayEstimator
 
 	closeSlack closeSlack
-	// lastTimerTime is that of the last tick or sweep, and resumeTime the end of the last suspension.
-	lastTimerTime, resumeTime env.Instant
+	suspension suspensionDetector
 
 	// Scratch space, valid during one call.
 	writeBuffer     []byte
@@ -83,7 +80,7 @@ type worker struct {
 
 func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 	w := &worker{
-		lastTimerTime: loop.Now(),
+		suspension:    suspensionDetector{lastTimerTime: loop.Now()},
 		gateway:       g,
 		config:        &g.config,
 		loop:          loop,
@@ -169,25 +166,9 @@ func (w *worker) changeIncarnation(next protocol.Incarnation) {
 	w.endpoint.Reincarnate(next)
 }
 
-func (w *worker) detectSuspension(now env.Instant) {
-	if now.Sub(w.lastTimerTime) >= minSuspension {
-		w.resumeTime = now
-	}
-	w.lastTimerTime = now
-}
-
-// attributeTimeout returns timeout, unless the gateway itself was suspended after waitStart.
-// Its timers then fire before it has read the rooms' output, or the view that removes it.
-func (w *worker) attributeTimeout(timeout closure, waitStart env.Instant) closure {
-	if w.resumeTime > waitStart {
-		return closeGatewaySuspended
-	}
-	return timeout
-}
-
 func (w *worker) sweepSockets() {
 	now := w.loop.Now()
-	w.detectSuspension(now)
+	w.suspension.recordTimer(now)
 	stepCount := max(1, int(w.config.PeerTimeout/sweepsPerPeerTimeout/sweepInterval))
 	for range (w.sockets.Len() + stepCount - 1) / stepCount {
 		w.sockets.getNextSocket().checkLiveness(now)

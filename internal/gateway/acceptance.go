@@ -1,0 +1,73 @@
+package gateway
+
+import "github.com/mabrook-studio/roomd/internal/env"
+
+// acceptance says whether the gateway has accepted some input, and when. The deadlines of that input count from then.
+//
+// Input is accepted on arrival, unless it meets backpressure. It is then deferred, until the backpressure ends or
+// a host is sent it. The invariant is that acceptance is final: its time never changes, and no sent event is deferred.
+//
+// Suppose that a flood gives a room 30 s of input. A frame that arrives behind it would be overdue before any host
+// had seen it. It is deferred instead, and expires only if the room stops answering this gateway.
+type acceptance struct {
+	isDeferred bool
+	// time is valid unless isDeferred is set.
+	time env.Instant
+}
+
+var deferredAcceptance = acceptance{isDeferred: true}
+
+func newAcceptance(acceptTime env.Instant) acceptance { return acceptance{time: acceptTime} }
+
+// acceptIfDeferred starts the deadlines of deferred input.
+func (a *acceptance) acceptIfDeferred(now env.Instant) {
+	if a.isDeferred {
+		*a = newAcceptance(now)
+	}
+}
+
+// getTimeOr returns the time of the acceptance, or fallback while it is deferred.
+func (a acceptance) getTimeOr(fallback env.Instant) env.Instant {
+	if a.isDeferred {
+		return fallback
+	}
+	return a.time
+}
+
+// decideAcceptance returns the acceptance of the socket's next input. While a room has over half of its input
+// limit waiting, further input meets backpressure, whether it waits in the kernel or in a backlog.
+func (s *socket) decideAcceptance(now env.Instant) acceptance {
+	switch st := s.stream; {
+	case s.hasUnreadInput:
+		return acceptance{isDeferred: s.isUnreadInputDeferred, time: s.unreadAcceptTime}
+	case st.input.hasBackpressure(st.isContended):
+		st.hasDeferredInput = true
+		return deferredAcceptance
+	}
+	return newAcceptance(now)
+}
+
+// recordUnreadInput decides the acceptance of the input that a pause leaves in the kernel.
+func (s *socket) recordUnreadInput(now env.Instant) {
+	accepted := s.decideAcceptance(now)
+	s.hasUnreadInput = true
+	s.isUnreadInputDeferred = accepted.isDeferred
+	s.unreadAcceptTime = accepted.time
+}
+
+// acceptDeferredInput follows the end of backpressure. New input waits behind the deferred input, so that must expire first.
+func (st *stream) acceptDeferredInput(now env.Instant) {
+	st.hasDeferredInput = false
+	for index := range st.events {
+		st.events[index].acceptance.acceptIfDeferred(now)
+	}
+	for _, s := range st.sockets.sockets {
+		if s.isUnreadInputDeferred {
+			s.isUnreadInputDeferred = false
+			s.unreadAcceptTime = now
+		}
+		if s.backlog != nil {
+			s.backlog.acceptChunks(now)
+		}
+	}
+}
