@@ -49,6 +49,6 @@ func (d *draft) evictMember(p *peer, reason string) {
 	d.removeMember(p)
 	d.evictionReasons[p] = reason
 	d.config.Logger.Warn("evicting a node", "node_id", p.ID, "reason", reason, "heartbeat_age", p.HeartbeatAge,
-		"link_delay", p.links.Typical.Delay, "loss_permille", p.links.Typical.LossPermille,
+		"link_delay", p.links.Typical.Delay, "work_delay", p.workDelay, "loss_permille", p.links.Typical.LossPermille,
 		"waiting_gateway_count", d.cluster.health.Latest.CountWitnesses(p.ID), "view", d.Version)
 }

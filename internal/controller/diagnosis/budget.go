@@ -26,6 +26,8 @@ type removalBudget struct {
 	// evictionTimes has the values of clock at the evictions of the last budgetRefillInterval.
 	evictionTimes []time.Duration
 	clock         time.Duration
+	// recentStallEnd is budgetRefillInterval after the last eviction for a stall.
+	recentStallEnd time.Duration
 	// Until shortageEnd, too few hosts are in service, and of those that respond, only the ones on shortageMachine may leave.
 	shortageEnd     time.Duration
 	shortageMachine string
@@ -46,6 +48,9 @@ func (b *removalBudget) chargeHost() { b.used = min(b.used+1, b.capacity+b.machi
 
 // recordEviction accounts for the takeovers and handshakes of an eviction, whether or not its host was still in service.
 func (b *removalBudget) recordEviction() { b.evictionTimes = append(b.evictionTimes, b.clock) }
+
+// recordStall notes that the reason for the last eviction was a stall.
+func (b *removalBudget) recordStall() { b.recentStallEnd = b.clock + budgetRefillInterval }
 
 // hasSpareMachine reports whether another machine can leave service while degradedCount hosts are out of it.
 func (b *removalBudget) hasSpareMachine(degradedCount int) bool {
@@ -68,11 +73,14 @@ func (b *removalBudget) isOverdrawn() bool { return b.used > b.capacity }
 // allowsDegradation leaves half of the bucket to evictions, because a host that is merely slow closes no socket.
 func (b *removalBudget) allowsDegradation() bool { return b.used <= b.capacity/2 && !b.hasShortage() }
 
+// allowsStallEviction exempts the first stall in budgetRefillInterval from the limits that a lost zone exhausts.
+// The takeovers of that zone explain a stall only for WidespreadEvictionInterval.
 func (b *removalBudget) allowsStallEviction(machine string) bool {
 	if b.hasShortage() && machine != b.shortageMachine {
 		return false
 	}
-	return !b.isOverdrawn() && b.allowsEvictionDuringOverload()
+	isFirstStall := b.clock >= b.recentStallEnd
+	return !b.isOverdrawn() && b.allowsEvictionDuringOverload() || isFirstStall && b.allowsPacedEviction()
 }
 
 // allowsEvictionDuringOverload is false once a third of the hosts have just been evicted. Those evictions may be what stalls the next host.
@@ -80,7 +88,7 @@ func (b *removalBudget) allowsEvictionDuringOverload() bool {
 	return len(b.evictionTimes) < max(2, getDegradedLimit(b.hostCount))
 }
 
-// allowsPacedEviction applies to a fault that has outlasted WidespreadFaultTimeout, which no budget may tolerate forever.
+// allowsPacedEviction applies to a fault that no budget may tolerate, such as one that has outlasted WidespreadFaultTimeout.
 func (b *removalBudget) allowsPacedEviction() bool {
 	return len(b.evictionTimes) == 0 || b.clock-b.evictionTimes[len(b.evictionTimes)-1] >= WidespreadEvictionInterval
 }

@@ -21,6 +21,7 @@ func TestBudgetRefusesWeakerReasonsFirst(t *testing.T) {
 	assert.Equal(t, 1, evictWhile(budget.allowsPacedEviction))
 	assert.Equal(t, minIndependentFaults*machineSize/2+1, evictWhile(budget.allowsDegradation))
 	assert.Equal(t, minIndependentFaults*machineSize+1, evictWhile(func() bool { return budget.allowsStallEviction("a") }))
+	budget.recordStall()
 	assert.Equal(t, hostCount/3, evictWhile(budget.allowsEvictionDuringOverload))
 
 	budget.refillBudget(WidespreadEvictionInterval, hostCount, hostCount/machineSize)
@@ -29,4 +30,21 @@ func TestBudgetRefusesWeakerReasonsFirst(t *testing.T) {
 	budget.refillBudget(budgetRefillInterval, hostCount, hostCount/machineSize)
 	assert.True(t, budget.allowsStallEviction("a"))
 	assert.False(t, budget.allowsDegradation())
+}
+
+func TestLostZoneLeavesBudgetForOneStall(t *testing.T) {
+	const hostCount, machineCount = 300, 50
+	var budget removalBudget
+	budget.refillBudget(0, hostCount, machineCount)
+	for range hostCount / 3 {
+		budget.chargeHost()
+		budget.recordEviction()
+	}
+	assert.False(t, budget.allowsStallEviction("a"))
+	budget.refillBudget(WidespreadEvictionInterval, hostCount, machineCount)
+	assert.True(t, budget.allowsStallEviction("a"))
+	budget.recordEviction()
+	budget.recordStall()
+	budget.refillBudget(WidespreadEvictionInterval, hostCount, machineCount)
+	assert.False(t, budget.allowsStallEviction("b"))
 }

@@ -39,6 +39,8 @@ type Node struct {
 	Machine     string
 	// IsDegraded says that the view has taken the node out of service.
 	IsDegraded bool
+	// IsFaulty is [Condition.IsFaulty]. A faulty node stays in service if a limit forbids its degradation.
+	IsFaulty   bool
 	IsDraining bool
 	// IsDown says that the view lists a store as [protocol.MemberDown].
 	IsDown bool
@@ -58,6 +60,8 @@ type Node struct {
 	// Lagging has the nodes of [protocol.Report.LaggingPeers].
 	Lagging []protocol.NodeID
 }
+
+func (n *Node) getTotalDelay() time.Duration { return n.Links.Typical.Delay + n.WorkDelay }
 
 // Diagnosis is the interpretation of one set of reports. A reason completes "NODE is degraded, because".
 type Diagnosis struct {
@@ -80,10 +84,12 @@ type Diagnosis struct {
 	machines      []machine
 	stores        []Candidate
 	impairedNodes map[protocol.NodeID]bool
-	gatewayLag    lagReports
+	// queuedHosts has the hosts with rooms that show any sign of a queue.
+	queuedHosts map[protocol.NodeID]bool
+	gatewayLag  lagReports
 	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.
 	tentativeStalls map[protocol.NodeID]bool
-	// saturatedNodes is true for those of SlowNodes whose links have a standing queue.
+	// saturatedNodes is true for those of SlowNodes whose links or turns have a standing queue.
 	saturatedNodes map[protocol.NodeID]bool
 	// silentHosts has the hosts from which half of the gateways receive nothing.
 	silentHosts   map[protocol.NodeID]bool
@@ -133,7 +139,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 			d.degradedHosts = append(d.degradedHosts, node.ID)
 		}
 		d.memberCounts[node.Role]++
-		if node.Role == protocol.RoleHost && (node.IsUnresponsive && wasOverloaded || node.Links.Typical.Delay+node.WorkDelay >= CongestionDelay) {
+		if node.Role == protocol.RoleHost && (node.IsUnresponsive && wasOverloaded || node.getTotalDelay() >= CongestionDelay) {
 			d.CongestedHosts[node.ID] = true
 		}
 	}
@@ -144,19 +150,28 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 	typical := live.findTypicalQuality()
 	d.findImpairedNodes(nodes, typical)
 	d.findStalledHosts(live)
+	d.queuedHosts = d.findQueuedHosts()
 	d.findStalledStores(live)
 	d.findCutOffHosts(live)
 	if d.IsOverloaded {
 		return d
 	}
-	d.findSlowNodes(live.byRole[protocol.RoleStore], typical)
-	// Where most nodes of any role have queues, their lengths differ widely without any fault.
-	// A wrong diagnosis is then likely, and only the work of a store is cheap enough to move.
+	d.findSlowNodes(live.byRole[protocol.RoleHost], typical)
+	// Where most nodes of any role have queues, their lengths differ widely without any fault. A wrong diagnosis is
+	// then likely. The work of a store is cheap to move, but a host must have a long queue while few others have any.
 	if typical.Delay <= peerhealth.DelayTolerance {
-		d.findSlowNodes(live.byRole[protocol.RoleHost], typical)
 		d.findSlowNodes(live.byRole[protocol.RoleGateway], typical)
 		d.findBadLinks(nodes, live, typical)
+	} else {
+		areQueuesCommon := d.hasCommonCause(d.queuedHosts)
+		for _, host := range d.hosts {
+			hasLongQueue := d.CongestedHosts[host.ID] || host.WorkDelay >= minSaturationDelay
+			if areQueuesCommon || !hasLongQueue {
+				delete(d.SlowNodes, host.ID)
+			}
+		}
 	}
+	d.findSlowNodes(live.byRole[protocol.RoleStore], typical)
 	return d
 }
 
@@ -207,6 +222,7 @@ func (d *Diagnosis) findSlowNodes(nodes []*Node, typical protocol.LinkQuality) {
 			d.SlowNodes[node.ID] = fmt.Sprintf("its log syncs take %d ms", node.WorkDelay.Milliseconds())
 		default:
 			d.SlowNodes[node.ID] = fmt.Sprintf("its turns wait %d ms for a core", node.WorkDelay.Milliseconds())
+			d.saturatedNodes[node.ID] = node.WorkDelay >= flow.TargetDelay
 		}
 	}
 }

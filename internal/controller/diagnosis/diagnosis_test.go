@@ -59,6 +59,16 @@ func TestOnlyOutliersAreSlow(t *testing.T) {
 			setDelay(f.gateways, delay/2)
 			setDelay(f.hosts[:1], 3*delay)
 		}, nil},
+		"one congested host among short queues": {func(f fleet) {
+			setDelay(f.gateways, delay/2)
+			f.hosts[0].WorkDelay = CongestionDelay
+		}, []protocol.NodeID{"host-0"}},
+		"one congested host among long queues": {func(f fleet) {
+			setDelay(f.gateways, delay/2)
+			setDelay(f.hosts[:3], minSaturationDelay)
+			f.hosts[0].WorkDelay = CongestionDelay
+			setOutput(f.hosts, 0)
+		}, nil},
 	} {
 		f := newFleet(6)
 		test.inject(f)

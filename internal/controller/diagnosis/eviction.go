@@ -86,19 +86,20 @@ func (t *Tracker) hasStopped(host protocol.NodeID) bool {
 	return t.Latest.silentHosts[host] && t.budget.allowsEvictionDuringOverload()
 }
 
-// mayEvictAsStalled needs no budget for a degraded host, which has been charged already.
+// mayEvictAsStalled needs no budget for a degraded host, which has been charged already and whose rooms
+// must move anyway. During a surge, the other hosts get tentativeStallDelay to report that they have queues too.
 func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	requiredDuration := timeout - DefaultHostTimeout
-	if t.Latest.tentativeStalls[host.ID] {
+	if t.Latest.tentativeStalls[host.ID] || t.backlog.isPossible() && !host.IsDegraded && !t.hasStopped(host.ID) {
 		requiredDuration = max(requiredDuration, 0) + tentativeStallDelay
 	}
 	switch {
 	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < requiredDuration:
 		return false
-	case t.hasBacklog() && !t.hasStopped(host.ID):
-		return false
 	case host.IsDegraded:
 		return host.HasRooms
+	case t.backlog.hosts[host.ID] && !t.hasStopped(host.ID):
+		return false
 	}
 	return t.budget.allowsStallEviction(host.Machine) && t.Latest.canReplaceStalledHosts()
 }

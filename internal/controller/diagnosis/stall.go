@@ -70,11 +70,12 @@ func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
 	isHandingOver := host.IsDegraded && host.HasRooms
 	isQuarter := func(count int, role protocol.Role) bool { return count > 0 && 4*count >= d.memberCounts[role] }
 	hasLaggingQuarter := isQuarter(gatewayCount, protocol.RoleGateway) || isQuarter(storeCount, protocol.RoleStore)
+	if d.isTooSlowToHandOver(host) {
+		return stallConfirmed
+	}
 	if d.impairedNodes[host.ID] {
 		switch {
 		case lag.isBehind(host.ID) && lag.isWidespread(host.ID):
-			return stallConfirmed
-		case isHandingOver && host.hasQueue(maxHandoverDelay):
 			return stallConfirmed
 		case lag.isBehind(host.ID):
 			return stallTentative
@@ -91,6 +92,13 @@ func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
 		return stallTentative
 	}
 	return stallAbsent
+}
+
+// isTooSlowToHandOver needs no witness. For example, a hypervisor withholds a machine's cores, and turns wait
+// for 500 ms. The loop still sends heartbeats and confirmations in time, so no gateway reports the host.
+func (d *Diagnosis) isTooSlowToHandOver(host *Node) bool {
+	hasLongQueue := d.impairedNodes[host.ID] && host.hasQueue(maxHandoverDelay) || host.WorkDelay >= maxHandoverDelay
+	return hasLongQueue && host.HasRooms && (host.IsDegraded || host.IsFaulty)
 }
 
 // CountWitnesses returns the number of healthy gateways that wait for host.

@@ -67,7 +67,7 @@ type Tracker struct {
 	Latest                Diagnosis
 	overload              hysteresis
 	remainingRecoveryTime time.Duration
-	remainingBacklogTime  time.Duration
+	backlog               backlogTracker
 	budget                removalBudget
 	surges                surgeDetector
 	// histories has the nodes with a recent fault, whether or not they are still members.
@@ -98,10 +98,8 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 	if isOverloadLasting {
 		t.remainingRecoveryTime = overloadRecoveryTime
 	}
-	t.remainingBacklogTime = max(t.remainingBacklogTime-elapsed, 0)
-	if t.surges.recordDiagnosis(&t.Latest, elapsed) || isOverloadLasting {
-		t.remainingBacklogTime = overloadEndDelay
-	}
+	hasSurge := t.surges.recordDiagnosis(&t.Latest, elapsed)
+	t.backlog.recordDiagnosis(&t.Latest, hasSurge || isOverloadLasting, elapsed)
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
 	isUnresponsive := make(map[protocol.NodeID]bool)
 	for _, node := range nodes {
@@ -185,12 +183,8 @@ func (h *history) needsDrain() bool { return h.fault.isSet || h.remainingHoldTim
 // host is then more work for the others, which sustains the overload.
 func (t *Tracker) IsOverloaded() bool { return t.overload.isSet }
 
-// hasBacklog reports whether the hosts had a surge or an overload within overloadEndDelay. Their queues
-// grow and shrink at different times, so the first and the last ones look like faults of single machines.
-func (t *Tracker) hasBacklog() bool { return t.remainingBacklogTime > 0 }
-
 // mayBeOverloaded also reports an overload that has not lasted yet. Queues can exceed the host timeout sooner than that.
-func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} || t.hasBacklog() }
+func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} || t.backlog.isPossible() }
 
 // IsPartitionWidespread reports whether too many hosts are cut off, or have recently left service, for independent
 // faults. An overloaded store or gateway looks unreachable to some hosts, and moves would add to its load.
@@ -206,6 +200,9 @@ func (t *Tracker) RecordEviction(node *Node, reason string) {
 		return
 	}
 	t.budget.recordEviction()
+	if reason == ReasonStall {
+		t.budget.recordStall()
+	}
 	if !node.IsDegraded && !t.budget.hasSpareMachine(len(t.Latest.degradedHosts)) {
 		t.budget.recordShortage(node.Machine)
 		t.releaseRecoveredHosts()
@@ -296,7 +293,7 @@ func (t *Tracker) allowsDegradation(role protocol.Role) bool {
 	case t.overload.isSet || t.remainingRecoveryTime > 0:
 		return false
 	}
-	return role == protocol.RoleGateway || !t.hasBacklog() && t.budget.allowsDegradation()
+	return role == protocol.RoleGateway || !t.backlog.isPossible() && t.budget.allowsDegradation()
 }
 
 // ListFaultyStores returns, sorted, the stores that should be out of service and whose fault still lasts.
