@@ -19,9 +19,9 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		return nil
 	}
 	r.hasCommittedOutput = false
-	err := event.Failure
+	isUnhandled, err := false, event.Failure
 	if err == nil {
-		err = r.dispatchInTransaction(event, effects)
+		isUnhandled, err = r.dispatchInTransaction(event, effects)
 	} else {
 		r.discardDecodedState()
 	}
@@ -36,28 +36,46 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	}
 	// A stream's sockets close one per turn, until a turn finds none.
 	effects.Repeat = event.Kind == app.EventStreamEnd && r.hasCommittedOutput
+	// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
+	if isUnhandled && event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult {
+		effects.Repeat = true
+	}
 	return r.loadError
 }
 
 // dispatchInTransaction handles event, and the close events that it causes. If one of those needs a child that cannot be
 // migrated, the transaction runs again and postpones that close. A faulty child thus cannot keep its
 // parent from closing a socket or deleting a subtree. The rollback has undone what Migrate did to other objects.
-func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) error {
+//
+// After a migrationSizeError, it instead commits the first half of the migrations, and leaves event unhandled.
+func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (isUnhandled bool, err error) {
 	var blocked blockedCloses
+	var prefixes []string // the objects to migrate instead of handling event
 	for {
 		err := r.runTransaction(event, effects, func() error {
 			r.turn.blockedCloses = blocked
+			if prefixes != nil {
+				return r.migrateObjects(prefixes)
+			}
 			if err := r.dispatchEvent(event); err != nil {
 				return err
 			}
 			return r.runCloseHandlers()
 		})
-		failure, isMigration := errors.AsType[*migrationError](err)
-		if !isMigration || failure.closingPrefix == "" {
-			return err
+		if err == nil {
+			return prefixes != nil, nil
 		}
-		r.reportFailure(err, effects)
-		blocked = append(blocked, failure.closingPrefix)
+		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && failure.closingPrefix != "" {
+			r.reportFailure(err, effects)
+			blocked = append(blocked, failure.closingPrefix)
+		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(prefixes) != 1 {
+			if prefixes == nil {
+				prefixes = overflow.prefixes
+			}
+			prefixes = prefixes[:(len(prefixes)+1)/2]
+		} else {
+			return false, err
+		}
 	}
 }
 

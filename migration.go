@@ -17,6 +17,9 @@ import (
 //   - A client is told of the failure and can repeat its event. Nobody can repeat a close, an alarm or
 //     the result of a task, so those stay stored, and are tried again after migrationRetryDelay.
 //   - A close handler that needs a child does not fail the event that closed its socket. See dispatchInTransaction.
+//
+// The handlers of a turn share one MaxTurnSize, and each Migrate has another, which includes the functions that it causes
+// to run. Whichever exceeds its own limit has failed. If only their sum does, see migrationSizeError.
 const migrationRetryDelay = time.Minute
 
 var errMigrationInterrupted = errors.New("an earlier attempt at this turn timed out or ended its process after it began a migration of this type")
@@ -38,22 +41,37 @@ func (e *migrationError) Unwrap() error { return e.cause }
 
 // migrateSchema fails the turn unless the object has the current schema afterwards.
 func (o *objectState) migrateSchema() error {
-	if o.record.schema == o.room.definition.Schema {
+	r, t := o.room, &o.room.turn
+	if o.record.schema == r.definition.Schema {
 		return nil
 	}
-	t, isRoot := &o.room.turn, o.parent == nil
-	if isRoot { // Every handler needs the root, so its failure is not due to the close event that loads it.
+	if o.parent == nil { // Every handler needs the root, so its failure is not due to the close event that loads it.
 		outerPrefix := t.closingPrefix
 		defer func() { t.closingPrefix = outerPrefix }()
 		t.closingPrefix = ""
 	}
-	return o.room.callOrFailTurn(o.runMigration, func(cause error) error {
-		failure := &migrationError{path: o.path, isRoot: isRoot, closingPrefix: t.closingPrefix, cause: cause}
-		if nested, isNested := errors.AsType[*migrationError](t.failure); isNested {
-			failure.closingPrefix = nested.closingPrefix // It differs if Migrate called Delete.
-		}
-		return failure
-	})
+	initialSize, outerExemptSize := t.size, t.exemptSize
+	t.exemptSize = initialSize
+	if err := r.callOrFailTurn(o.runMigration, o.recordMigrationFailure); err != nil {
+		return err
+	}
+	if t.exemptSize = outerExemptSize; t.migrationDepth == 0 {
+		t.exemptSize += t.size - initialSize
+		t.migratedPrefixes = append(t.migratedPrefixes, o.prefix)
+	}
+	return r.failTurn(t.checkCommitSize())
+}
+
+// recordMigrationFailure replaces the turn's failure. No object is loaded after a failure, so an earlier one comes from
+// a function that this Migrate caused to run: New, OnClose or another Migrate. It is therefore a failure of this migration too.
+func (o *objectState) recordMigrationFailure(cause error) error {
+	t := &o.room.turn
+	failure := &migrationError{path: o.path, isRoot: o.parent == nil, closingPrefix: t.closingPrefix, cause: t.joinFailure(cause)}
+	if nested, isNested := errors.AsType[*migrationError](t.failure); isNested {
+		failure.closingPrefix = nested.closingPrefix // It differs if Migrate called Delete.
+	}
+	t.failure = failure
+	return failure
 }
 
 func (o *objectState) runMigration() error {
@@ -94,21 +112,37 @@ func (o *objectState) runMigration() error {
 		r.discards.discardInstance(object)
 	}
 	r.turn.migrationInstances = r.turn.migrationInstances[:earlierInstanceCount]
-	return cmp.Or(handle.checkHandle(), r.turn.checkSize())
+	return cmp.Or(r.turn.failure, handle.checkHandle(), r.turn.checkSize())
 }
 
-// migrationSizeError is the failure of a turn that exceeds MaxTurnSize only with the effects of its migrations.
-// Its handler may succeed once a smaller turn has committed those.
-type migrationSizeError struct{ error }
+// migrationSizeError is the failure of a turn whose handlers and migrations exceed MaxTurnSize only together.
+// None of them is at fault, so the event runs again after a smaller turn has committed some of the migrations.
+type migrationSizeError struct {
+	// prefixes has the migrated objects, in the order of their migrations.
+	prefixes []string
+}
 
-func (e migrationSizeError) Unwrap() error { return e.error }
+func (e *migrationSizeError) Error() string {
+	return fmt.Sprintf("roomd: the turn exceeds MaxTurnSize together with its %d migrations", len(e.prefixes))
+}
 
-// attributeSizeFailure returns err, the turn's result, as a migrationSizeError if it is one.
-func (t *turn) attributeSizeFailure(err error) error {
-	if err != nil && t.size > MaxTurnSize && t.size-t.migrationSize <= MaxTurnSize {
-		return migrationSizeError{err}
+// checkCommitSize is like checkSize, and outside Migrate it also checks the sum of all effects.
+func (t *turn) checkCommitSize() error {
+	if err := t.checkSize(); err != nil || t.migrationDepth > 0 || t.size <= MaxTurnSize {
+		return err
 	}
-	return err
+	return &migrationSizeError{t.migratedPrefixes}
+}
+
+// migrateObjects is the body of a transaction that only migrates the objects at prefixes.
+func (r *room) migrateObjects(prefixes []string) error {
+	for _, prefix := range prefixes {
+		// An earlier migration may have deleted the object. A failed one has failed the turn.
+		_, _ = r.loadObject(prefix)
+	}
+	r.deferCloseHandlers()
+	r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
+	return nil
 }
 
 // assignSchema gives record the current schema, which a host needs once the turn has committed.
@@ -128,7 +162,7 @@ func isRootMigrationFailure(cause error) bool {
 func (r *room) isBlockedByMigration(event *app.Event, cause error, prefix string) bool {
 	if event.Failure == nil {
 		_, isMigration := errors.AsType[*migrationError](cause)
-		_, isMigrationSize := errors.AsType[migrationSizeError](cause)
+		_, isMigrationSize := errors.AsType[*migrationSizeError](cause)
 		return isMigration || isMigrationSize
 	}
 	// The turn timed out or ended its process before any child's migration, so possibly in that of the root.

@@ -75,24 +75,29 @@ func TestTimeoutOutsideAMigrationConsumesTheCloseEvent(t *testing.T) {
 	require.Zero(t, host.AlarmTime)
 }
 
-func TestMigrationThatFillsTheTurnKeepsTheCloseEvent(t *testing.T) {
-	value := make([]byte, 64<<10)
-	putValues := func(object roomd.Object, size int) (err error) {
-		for index := 0; index < size/len(value) && err == nil; index++ {
-			err = object.Storage().Put(strconv.Itoa(index), value)
-		}
-		return err
-	}
-	for _, migrationSize := range []int{roomd.MaxTurnSize / 4 * 3, roomd.MaxTurnSize / 3} {
-		host, handler := newHostWithUnmigratedChild(t, func(child roomd.Object, _ uint32) error { return putValues(child, migrationSize) })
-		handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
-			return errors.Join(loadChild(root), putValues(root, roomd.MaxTurnSize/4*3))
-		}
-		require.Empty(t, host.RunTurn(newCloseEvent(1)).RequiredSchema)
-		handler.takeEvents()
-		require.NoError(t, runRequest(host, handler, loadChild))
-		runTimers(t, host, 2*time.Minute)
-		require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents())
+func TestFailureOfAFunctionThatMigrateCallsKeepsTheCloseEvent(t *testing.T) {
+	for name, migrate := range map[string]migrateFunc{
+		"New": func(root roomd.Object, _ uint32) error {
+			return getError(roomd.GetInstance[*recorder](must(root.GetChild("child"))))
+		},
+		"OnClose": deleteChildAndConvert,
+	} {
+		t.Run(name, func(t *testing.T) {
+			host, handler := newHost()
+			openChildSockets(host, handler)
+			host.RunTurn(newOpenEvent(3, protocol.Request{Subject: "eve"}))
+			if name == "New" {
+				handler.onNew = func(roomd.Object) error { panic(errInjected) }
+			}
+			handler.onClose = func(roomd.Object, roomd.Socket) error { panic(errInjected) }
+			deploySchema(host, handler, 1, migrate, nil)
+			require.Zero(t, host.RunTurn(newCloseEvent(3)).RequiredSchema)
+
+			*handler = *newRecorder()
+			deploySchema(host, handler, 0, nil, nil)
+			runTimers(t, host, 2*time.Minute)
+			require.Equal(t, []string{"/ close eve 1000"}, handler.takeEvents())
+		})
 	}
 }
 

@@ -123,7 +123,7 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 	if err := object.migrateSchema(); err != nil {
 		return nil, err
 	}
-	return object, r.turn.failure // Migrate may have ignored the failure of a child's migration.
+	return object, nil
 }
 
 func (o *objectState) attachChild(child *objectState) error {

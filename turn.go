@@ -48,8 +48,11 @@ type turn struct {
 	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.
 	blockedCloses    blockedCloses
 	failedMigrations []string
-	// migrationSize is the part of size that migrations added.
-	migrationSize int
+	// exemptSize is the part of size that does not count for the running function. For Migrate it is
+	// the size at its start, and for a handler what the migrations of migratedPrefixes added.
+	exemptSize int
+	// migratedPrefixes has the objects that the turn has migrated, except within another migration.
+	migratedPrefixes []string
 	// migrationPuts is nil unless the storage is full.
 	migrationPuts map[migrationPut]bool
 	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.
@@ -84,14 +87,17 @@ func (t *turn) recordWrite(key string, valueSize int) {
 	}
 }
 
-func (t *turn) addEffectSize(dataSize int) {
-	t.size += effectOverhead + dataSize
-	if t.migrationDepth > 0 {
-		t.migrationSize += effectOverhead + dataSize
-	}
-}
+func (t *turn) addEffectSize(dataSize int) { t.size += effectOverhead + dataSize }
 
-func (t *turn) checkSize() error { return checkLimit("turn size", t.size, MaxTurnSize) }
+func (t *turn) checkSize() error { return checkLimit("turn size", t.size-t.exemptSize, MaxTurnSize) }
+
+// joinFailure adds the turn's failure to err, which lacks it if application code panicked or returned an error of its own instead.
+func (t *turn) joinFailure(err error) error {
+	if t.failure == nil || errors.Is(err, t.failure) {
+		return err
+	}
+	return errors.Join(t.failure, err)
+}
 
 func (t *turn) getUnixMilli() int64 { return t.unixNano / 1e6 }
 
@@ -121,12 +127,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.timersChanged = event.Kind == app.EventAlarm
 
 	r.activeTurn.Store(r.turn.number)
-	err := r.turn.attributeSizeFailure(r.runProtected(body))
+	err := r.turn.joinFailure(r.runProtected(body))
 	r.activeTurn.Store(0)
 
-	if failure := r.turn.failure; failure != nil && !errors.Is(err, failure) {
-		err = errors.Join(failure, err) // the handler panicked, or returned an error of its own instead
-	}
 	if err = cmp.Or(r.loadError, err); err == nil {
 		err = r.checkSpace(event)
 	}
@@ -153,7 +156,7 @@ func (r *room) runProtected(body func() error) (err error) {
 	if err := body(); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.turn.failure, r.turn.checkSize()); err != nil {
+	if err := cmp.Or(r.turn.failure, r.turn.checkCommitSize()); err != nil {
 		return err
 	}
 	if r.turn.isSpeculative {

@@ -23,7 +23,8 @@ type Type struct {
 
 	// Migrate converts the storage of an object that last ran under fromSchema to
 	// the root type's Schema. It runs once per object, before New, as part of the
-	// first turn that uses the object. It may be nil.
+	// first turn that uses the object, or just before that turn if both together
+	// would exceed [MaxTurnSize]. It may be nil.
 	//
 	// If it fails or panics, that turn fails, whatever its handler does. Closes, alarms and
 	// task results that need the object are kept, and tried again once per minute.

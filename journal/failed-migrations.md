@@ -29,4 +29,20 @@ The rejected options were again reasoned, not built.
 | How does `Delete` get past the child? | The whole turn is rolled back and runs again without that object's closes. After eight objects it postpones all closes. | Never migrating what is deleted: a healthy child would lose its `OnClose` after every deploy. A savepoint: `Migrate` may have changed its parent's instance. |
 
 A handler that always hangs after a migration cannot be told from a slow migration. Its event is tried once per minute until another turn migrates that object.
-The same holds for a handler that always exceeds the turn size, if it stops writing before its own effects have exceeded it.
+
+## Whose failure it is
+
+**Problem.** The cause of a failed turn was inferred afterwards, from its first error and from one shared size. Both misled. A `New` or `OnClose` that failed
+inside `Migrate` came first, so the turn did not count as a failed migration. And whichever function happened to cross `MaxTurnSize` took the blame:
+`Delete` discarded the `OnClose` of a healthy child, and a handler that was too large by itself was retried forever.
+
+| Question | Chosen | Rejected (reasoned, not built) |
+|---|---|---|
+| Which failures belong to a migration? | All that occur while it runs. Its error replaces the turn's failure, and wraps it. | Wrapping at each call that can fail the turn: every new caller could forget it. |
+| Who exceeded the size? | The handlers have one limit, and each `Migrate` has its own. | One limit, and a guess afterwards: a function stops at its first error, so its own size is never known. |
+| What if only the sum is too large? | The turn commits the first half of its migrations, and the event is repeated, as a stream's end is. | Not counting writes to a subtree that is being deleted: it helps only `Delete`, not outputs, and holds up to a whole room in one turn. Committing both transactions at once: the commit has no bound. |
+
+On a local cluster, a request, three pipelined frames and an alarm each needed four migrations of 9 MiB. Each committed once, the request in 0.52 s and the frames
+in order in 0.30 s. An isolated room took 0.47 and 0.31 s. That was one run. The price: on low disks, a `Delete` with over 16 MiB of migrations is refused, where it used to discard `OnClose` calls.
+
+Time is still shared. If the migrations of one `Delete` time out only together, the `OnClose` calls that need their type are discarded.

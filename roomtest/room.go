@@ -111,9 +111,7 @@ func (r *Room) CrashGateway() {
 	for _, client := range crashed.clients {
 		client.closeStatus = roomd.CloseStatus{Code: roomd.CloseAbnormal}
 	}
-	for repeat := true; repeat; {
-		repeat = r.runTurn(app.Event{Kind: app.EventStreamEnd, Gateway: crashed.incarnation, Stream: streamID}).Repeat
-	}
+	r.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: crashed.incarnation, Stream: streamID})
 	r.AdvanceClock(0)
 }
 
@@ -130,7 +128,7 @@ func (r *Room) AdvanceClock(duration time.Duration) {
 		} else if count == maxAlarmsPerInstant {
 			r.t.Fatalf("roomtest: %d alarms were due at %v; an alarm probably schedules itself without a delay", count, r.host.Now)
 		}
-		r.runTurn(app.Event{Kind: app.EventAlarm})
+		r.runEvent(app.Event{Kind: app.EventAlarm})
 	}
 	r.host.Now = end
 }
@@ -140,7 +138,7 @@ func (r *Room) AdvanceClock(duration time.Duration) {
 func (r *Room) RunTasks() int {
 	count := len(r.host.Tasks)
 	for range count {
-		r.runTurn(app.Event{Kind: app.EventTaskResult, TaskResult: r.host.Tasks[0](r.t.Context())})
+		r.runEvent(app.Event{Kind: app.EventTaskResult, TaskResult: r.host.Tasks[0](r.t.Context())})
 		r.host.Tasks = r.host.Tasks[1:]
 	}
 	r.AdvanceClock(0)
@@ -175,11 +173,18 @@ func (r *Room) runTurn(event app.Event) *app.Effects {
 		if last := r.presence[output.Socket]; last != nil && output.Kind == protocol.OutputClearPresence {
 			delete(r.presence, output.Socket)
 			if departure, isNeeded := app.NewDeparture(&output, last); isNeeded {
-				r.runTurn(departure)
+				r.runEvent(departure)
 			}
 		}
 	}
 	return effects
+}
+
+// runEvent runs turns until event is consumed.
+func (r *Room) runEvent(event app.Event) {
+	for repeat := true; repeat; {
+		repeat = r.runTurn(event).Repeat
+	}
 }
 
 func (r *Room) storePresence(value protocol.PresenceValue) {
@@ -189,6 +194,6 @@ func (r *Room) storePresence(value protocol.PresenceValue) {
 // runInput runs an event from the gateway, and then the alarms that are due.
 func (r *Room) runInput(input protocol.Event) {
 	r.gateway.eventSeq++
-	r.runTurn(app.Event{Gateway: r.gateway.incarnation, Stream: streamID, Seq: r.gateway.eventSeq, Input: input})
+	r.runEvent(app.Event{Gateway: r.gateway.incarnation, Stream: streamID, Seq: r.gateway.eventSeq, Input: input})
 	r.AdvanceClock(0)
 }

@@ -1,0 +1,264 @@
+package roomd_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd"
+)
+
+var (
+	modelPaths   = []string{"", "a", "a/a", "a/b", "a/a/a", "b", "b/a", "c"}
+	modelPadding = make([]byte, 1<<20)
+)
+
+// modelCall is a function of the application, for the object at a path such as "/" or "/a/b/".
+type modelCall struct{ function, path string }
+
+// modelApp is an application whose functions call random operations on random objects. They
+// return, ignore or recover failures at random, and cause one only while a Migrate runs.
+type modelApp struct {
+	t      *testing.T
+	random *rand.Rand
+	schema uint32
+	faults map[modelCall]func() error
+	// usesPadding lets functions fill much of a turn, and isPassive disables the random operations.
+	usesPadding, isPassive bool
+
+	callStack []modelCall
+	// failedCalls has the calls that were running at each of the current turn's failureCount faults.
+	failedCalls               []modelCall
+	failureCount, paddingSize int
+}
+
+func (a *modelApp) newType() *roomd.Type {
+	tasks := map[string]roomd.TaskFunc{"task": func(context.Context, roomd.Task) ([]byte, error) { return nil, nil }}
+	child := &roomd.Type{Name: "node", New: a.newInstance, Migrate: a.migrateObject, Tasks: tasks}
+	return &roomd.Type{Name: "root", Schema: a.schema, New: a.newInstance, Migrate: a.migrateObject, Tasks: tasks, ChildTypes: []*roomd.Type{child}}
+}
+
+func formatModelPath(path string) string { return strings.TrimSuffix("/"+path, "/") + "/" }
+
+func (a *modelApp) drawFaults() {
+	a.faults = map[modelCall]func() error{}
+	for range a.random.IntN(5) {
+		call := modelCall{chooseElement(a.random, "Migrate", "New", "OnClose"), formatModelPath(chooseElement(a.random, modelPaths...))}
+		a.faults[call] = chooseElement(a.random,
+			func() error { return errInjected },
+			func() error { return roomd.ErrNotFound },
+			func() error { panic(errInjected) },
+		)
+	}
+}
+
+func (a *modelApp) isMigrating() bool {
+	return slices.ContainsFunc(a.callStack, func(call modelCall) bool { return call.function == "Migrate" })
+}
+
+func (a *modelApp) recordFailure() {
+	a.failedCalls = append(a.failedCalls, a.callStack...)
+	a.failureCount++
+}
+
+func getRoot(object roomd.Object) roomd.Object {
+	for object.Path() != "" {
+		object = must(object.GetParent())
+	}
+	return object
+}
+
+// emitFact ignores the error of a turn that is too large, because that turn must not commit.
+func emitFact(root roomd.Object, fact string, object roomd.Object, argument any) {
+	_ = root.Broadcast(roomd.Text(fmt.Sprint(fact, " ", formatModelPath(object.Path()), " ", argument)))
+}
+
+func (a *modelApp) addPadding(object roomd.Object, mebibytes int) (err error) {
+	if !a.usesPadding {
+		return nil
+	}
+	a.paddingSize += mebibytes * len(modelPadding)
+	for index := 0; index < mebibytes && err == nil; index++ {
+		err = object.Broadcast(roomd.Frame{Data: modelPadding, Binary: true})
+	}
+	return err
+}
+
+// runFunction runs body among random operations, and then the function's fault.
+func (a *modelApp) runFunction(function string, object roomd.Object, body func() error) error {
+	call, root, initialPaddingSize := modelCall{function, formatModelPath(object.Path())}, getRoot(object), a.paddingSize
+	a.callStack = append(a.callStack, call)
+	defer func() {
+		if function == "Migrate" && a.paddingSize-initialPaddingSize >= roomd.MaxTurnSize {
+			a.recordFailure()
+		}
+		a.callStack = a.callStack[:len(a.callStack)-1]
+	}()
+	if err := cmp.Or(a.runOperations(root), body(), a.runOperations(root)); err != nil {
+		return err
+	}
+	if fault := a.faults[call]; fault != nil && a.isMigrating() {
+		a.recordFailure()
+		return fault()
+	}
+	return nil
+}
+
+func (a *modelApp) runOperations(root roomd.Object) error {
+	if a.isPassive || a.random.IntN(3) != 0 {
+		return nil
+	}
+	if a.random.IntN(2) == 0 {
+		defer func() { _ = recover() }()
+	}
+	err := a.runOperation(root)
+	if err == roomd.ErrNotFound || err == roomd.ErrStaleHandle || a.random.IntN(2) == 0 { //nolint:errorlint // A failed Migrate can wrap them.
+		return nil
+	}
+	return err
+}
+
+func (a *modelApp) runOperation(root roomd.Object) (err error) {
+	object := root
+	for name := range strings.FieldsFuncSeq(chooseElement(a.random, modelPaths...), func(r rune) bool { return r == '/' }) {
+		if object, err = object.GetChild(name); err != nil {
+			return err
+		}
+	}
+	// Migrate and New fail if their own object is deleted or aborted, and New cannot use its own instance.
+	path := formatModelPath(object.Path())
+	isRemovable := !slices.ContainsFunc(a.callStack, func(call modelCall) bool {
+		return (call.function == "Migrate" || call.function == "New") && strings.HasPrefix(call.path, path)
+	})
+	switch choice := a.random.IntN(12); {
+	case choice < 3 && path == "/":
+		if isRemovable && choice == 0 {
+			emitFact(root, "delete-room", root, "") // The handle is stale afterwards.
+			err = root.Delete()
+		}
+	case choice < 2 && isRemovable:
+		if err = object.Delete(); err == nil {
+			emitFact(root, "delete", object, "")
+		}
+	case choice < 3 && isRemovable:
+		err = object.Abort()
+	case choice < 5 && !slices.Contains(a.callStack, modelCall{"New", path}):
+		_, err = roomd.GetInstance[*modelInstance](object)
+	case choice < 8:
+		emitFact(root, "expect", object, "alarm"+path)
+		err = object.SetAlarm(object.Now().Add(time.Second))
+	case choice < 9:
+		id, _ := object.StartTask("task", nil)
+		emitFact(root, "expect", object, fmt.Sprint("task", id))
+	default:
+		if sockets, _ := collectValues(object.ListSockets("")); len(sockets) > 0 {
+			err = chooseElement(a.random, sockets...).Close(roomd.CloseNormal, "")
+		}
+	}
+	return err
+}
+
+// formatVersion returns what an object stores, and attaches to its sockets, under schema.
+func formatVersion(object roomd.Object, schema uint32) string {
+	return fmt.Sprint(formatModelPath(object.Path()), schema)
+}
+
+func getVersion(object roomd.Object) string { return string(must(object.Storage().Get("version"))) }
+
+func setSocketVersion(socket roomd.Socket, version string) error {
+	return errors.Join(socket.SetAttachment([]byte(version)), socket.SetTags(version))
+}
+
+func (a *modelApp) assertSocketVersion(object roomd.Object, socket roomd.Socket) {
+	version := formatVersion(object, a.schema)
+	assert.Equal(a.t, []string{version, version}, append(must(socket.GetTags()), string(must(socket.GetAttachment()))))
+}
+
+func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
+	assert.Equal(a.t, formatVersion(object, fromSchema), getVersion(object))
+	root, version := getRoot(object), formatVersion(object, a.schema)
+	emitFact(root, "begin-migration", object, fromSchema)
+	err := a.runFunction("Migrate", object, func() error {
+		for socket, err := range object.ListSockets(chooseElement(a.random, "", formatVersion(object, fromSchema))) {
+			if string(must(must(socket, err).GetAttachment())) == formatVersion(object, fromSchema) {
+				_ = errors.Join(a.runOperations(root), setSocketVersion(socket, version))
+			}
+		}
+		return errors.Join(object.Storage().Put("version", []byte(version)), a.addPadding(object, chooseElement(a.random, 0, 0, 0, 0, 6, 6, 10, 17)))
+	})
+	if err == nil {
+		emitFact(root, "end-migration", object, "")
+	}
+	return err
+}
+
+type modelInstance struct {
+	roomd.BaseHandler
+	app             *modelApp
+	isFromMigration bool
+}
+
+func (a *modelApp) newInstance(object roomd.Object) (roomd.Handler, error) {
+	if getVersion(object) == "" {
+		emitFact(getRoot(object), "create", object, "")
+		_ = object.Storage().Put("version", []byte(formatVersion(object, a.schema)))
+	}
+	return &modelInstance{app: a, isFromMigration: a.isMigrating()}, a.runFunction("New", object, func() error { return nil })
+}
+
+// handleEvent emits fact for event. The model ignores an empty fact.
+func (i *modelInstance) handleEvent(function string, object roomd.Object, fact, event string) error {
+	a, root := i.app, getRoot(object)
+	assert.Equal(a.t, formatVersion(object, a.schema), getVersion(object), function)
+	assert.True(a.t, a.isMigrating() || !i.isFromMigration, "%s uses an instance from within Migrate", function)
+	emitFact(root, fact, object, event)
+	return a.runFunction(function, object, func() error {
+		if function == "OnClose" { // Several calls could exceed the turn size without any migration.
+			return nil
+		}
+		if err := a.addPadding(root, chooseElement(a.random, 0, 0, 0, 0, 0, 10)); !errors.Is(err, roomd.ErrStaleHandle) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (i *modelInstance) OnChildOpen(object roomd.Object, name string, _ *roomd.Request) error {
+	return getError(object.EnsureChild("node", name))
+}
+
+func (i *modelInstance) OnOpen(object roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
+	must(0, setSocketVersion(socket, formatVersion(object, i.app.schema)))
+	return i.handleEvent("OnOpen", object, "expect", "close"+socket.ID())
+}
+
+func (i *modelInstance) OnFrame(object roomd.Object, socket roomd.Socket, _ roomd.Frame) error {
+	i.app.assertSocketVersion(object, socket)
+	return i.handleEvent("OnFrame", object, "", "")
+}
+
+func (i *modelInstance) OnClose(object roomd.Object, socket roomd.Socket, _ roomd.CloseStatus) error {
+	i.app.assertSocketVersion(object, socket)
+	return i.handleEvent("OnClose", object, "handle", "close"+socket.ID())
+}
+
+func (i *modelInstance) OnAlarm(object roomd.Object, alarm roomd.Alarm) error {
+	assert.Zero(i.app.t, alarm.RetryCount)
+	return i.handleEvent("OnAlarm", object, "handle", "alarm"+formatModelPath(object.Path()))
+}
+
+func (i *modelInstance) OnTaskResult(object roomd.Object, result roomd.TaskResult) error {
+	return i.handleEvent("OnTaskResult", object, "handle", fmt.Sprint("task", result.ID))
+}
+
+func (i *modelInstance) OnRequest(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+	return roomd.Response{}, i.handleEvent("OnRequest", root, "", "")
+}

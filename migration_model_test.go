@@ -1,0 +1,203 @@
+package roomd_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var modelSeedCount = flag.Uint64("model-seeds", 200, "the number of seeds of TestMigrationInvariants")
+
+// TestMigrationInvariants runs random events and deploys on the application of migration_model_app_test.go.
+//
+//  1. A failed Migrate commits nothing, and only a committed creation or migration raises the schema.
+//  2. No handler sees unmigrated data or attachments of its object, and each object is migrated once.
+//  3. Each close, alarm and task result is handled once, and uses no retry. Delete discards a close
+//     only if that needed a Migrate which failed.
+//  4. Any build whose schema is at least the room's can run the room.
+//  5. A turn fails only if a Migrate did, and commits at most MaxTurnSize.
+func TestMigrationInvariants(t *testing.T) {
+	for seed := range *modelSeedCount {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runMigrationModel(t, seed) }) {
+			return
+		}
+	}
+}
+
+// migrationModel derives the expected state of a room from the facts that its handlers broadcast.
+// A broadcast leaves only with a commit, so the model never sees an attempt that was rolled back.
+type migrationModel struct {
+	t      *testing.T
+	host   *apptest.Host
+	random *rand.Rand
+	app    *modelApp
+	// roomSchema is the highest RequiredSchema. objectSchemas has the existing objects, by path.
+	roomSchema    uint32
+	objectSchemas map[string]uint32
+	// expectedEvents has the path of the object for each event that is still to be handled.
+	expectedEvents map[string]string
+}
+
+func runMigrationModel(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	m := &migrationModel{t: t, random: random, objectSchemas: map[string]uint32{}, expectedEvents: map[string]string{}}
+	m.app = &modelApp{t: t, random: random, usesPadding: seed%10 == 0}
+	m.host = apptest.NewHost(must(app.New(m.app.newType())), "root/test", slog.New(slog.DiscardHandler))
+	for socket := range protocol.SocketID(40) {
+		m.runRandomEvents(socket + 1)
+	}
+	m.app.faults, m.app.usesPadding, m.app.isPassive = nil, false, true
+	m.deployBuild(m.roomSchema + random.Uint32N(2))
+	m.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: 1, Stream: 1})
+	for range 3 {
+		m.advanceClock(time.Minute)
+	}
+	require.Empty(t, m.expectedEvents, "events were lost")
+}
+
+func chooseElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (m *migrationModel) deployBuild(schema uint32) {
+	m.app.schema = schema
+	m.host.Application = must(app.New(m.app.newType()))
+	m.host.CrashRoom()
+}
+
+func (m *migrationModel) runRandomEvents(newSocket protocol.SocketID) {
+	random := m.random
+	m.runEvent(newOpenEvent(newSocket, protocol.Request{Path: chooseElement(random, modelPaths...), Session: chooseElement(random, "", "", "", "1")}))
+	if random.IntN(4) == 0 {
+		m.app.drawFaults()
+		m.deployBuild(m.roomSchema + chooseElement[uint32](random, 0, 1, 1, 2))
+	}
+	socket := 1 + protocol.SocketID(random.IntN(int(newSocket)))
+	switch choice := random.IntN(40); {
+	case choice < 8:
+		m.runEvent(newFrameEvent(socket, ""))
+	case choice < 16:
+		m.runEvent(newCloseEvent(socket))
+	case choice < 22:
+		m.runEvent(newRequestEvent())
+	case choice < 30:
+		m.advanceClock(chooseElement(random, time.Second, time.Minute))
+	case choice < 31:
+		m.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: 1, Stream: 1})
+	case choice < 33:
+		m.runEvent(app.Event{Kind: app.EventConstruct, Object: "o"})
+	case choice < 36 && len(m.host.Tasks) > 0:
+		task := m.host.Tasks[0]
+		m.host.Tasks = m.host.Tasks[1:]
+		m.runEvent(app.Event{Kind: app.EventTaskResult, TaskResult: task(context.Background())})
+	default:
+		chooseElement(random, m.host.CrashRoom, m.host.MoveRoom, m.host.Room.EvictIdle)()
+	}
+}
+
+func (m *migrationModel) advanceClock(duration time.Duration) {
+	m.host.Now = m.host.Now.Add(duration)
+	for turnCount := 0; m.host.AlarmTime != 0 && m.host.AlarmTime <= m.host.Now.UnixMilli(); turnCount++ {
+		require.Less(m.t, turnCount, 1000, "a timer stays due")
+		m.runEvent(app.Event{Kind: app.EventAlarm})
+	}
+}
+
+func (m *migrationModel) runEvent(event app.Event) {
+	for turnCount := 0; m.runTurn(event); turnCount++ {
+		require.Less(m.t, turnCount, 1000, "the event is repeated without progress")
+	}
+}
+
+// runTurn may add what a host reports after a timeout or on full storage.
+func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
+	m.app.failedCalls, m.app.failureCount, m.app.paddingSize = nil, 0, 0
+	rootSchema, hasRoot := m.objectSchemas["/"]
+	switch choice := m.random.IntN(30); {
+	case m.app.isPassive:
+	case choice == 0 && hasRoot && rootSchema != m.app.schema:
+		event.Failure = errInjected // The root's Migrate timed out.
+	case choice == 1:
+		event.FailedMigrations = []string{"node"}
+	case choice == 2:
+		event.IsStorageFull, event.AcceptsMigrations = true, m.random.IntN(2) == 0
+	}
+	effects := m.host.RunTurn(event)
+	if m.app.failureCount == 0 && event.Failure == nil && event.FailedMigrations == nil {
+		require.Empty(m.t, effects.Failure)
+	}
+	require.LessOrEqual(m.t, app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
+	m.applyFacts(effects, event.FailedMigrations != nil)
+	return effects.Repeat
+}
+
+func (m *migrationModel) applyFacts(effects *app.Effects, hasTimedOut bool) {
+	var expectedSchema uint32
+	migrationCount, isRoomDeleted := 0, false
+	for _, output := range effects.Outputs {
+		if output.Kind != protocol.OutputBroadcast || output.Binary {
+			continue
+		}
+		fields := strings.Split(string(output.Payload), " ")
+		fact, path, argument := fields[0], fields[1], fields[2]
+		if isRoomDeleted && fact == "create" {
+			m.deleteSubtree("/", hasTimedOut)
+			isRoomDeleted = false
+		}
+		switch fact {
+		case "begin-migration":
+			require.Equal(m.t, strconv.Itoa(int(m.objectSchemas[path])), argument, "fromSchema of %s", path)
+			migrationCount++
+		case "end-migration":
+			migrationCount--
+			fallthrough
+		case "create":
+			m.objectSchemas[path], expectedSchema = m.app.schema, m.app.schema
+		case "expect":
+			m.expectedEvents[argument] = path
+		case "handle":
+			require.Contains(m.t, m.expectedEvents, argument)
+			delete(m.expectedEvents, argument)
+		case "delete":
+			m.deleteSubtree(path, hasTimedOut)
+		case "delete-room":
+			isRoomDeleted = true
+		}
+	}
+	if isRoomDeleted {
+		m.deleteSubtree("/", hasTimedOut)
+	}
+	require.Zero(m.t, migrationCount, "a failed Migrate has committed")
+	require.Equal(m.t, expectedSchema, effects.RequiredSchema)
+	m.roomSchema = max(m.roomSchema, effects.RequiredSchema)
+}
+
+func (m *migrationModel) deleteSubtree(root string, hasTimedOut bool) {
+	const maxBlockedObjects = 8
+	maps.DeleteFunc(m.objectSchemas, func(path string, _ uint32) bool { return strings.HasPrefix(path, root) })
+	maps.DeleteFunc(m.expectedEvents, func(event, path string) bool {
+		if !strings.HasPrefix(path, root) {
+			return false
+		}
+		isBlocked := hasTimedOut || m.app.failureCount >= maxBlockedObjects || slices.ContainsFunc(m.app.failedCalls, func(call modelCall) bool {
+			return call.path == path || call.function == "Migrate" && strings.HasPrefix(path, call.path)
+		})
+		require.True(m.t, isBlocked || !strings.HasPrefix(event, "close"), "Delete of %s discarded %s of %s", root, event, path)
+		return true
+	})
+}
