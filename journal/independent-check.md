@@ -326,6 +326,28 @@ It also read the controllers' witness, pruning during a backup, `restore --overw
 | `OnClose` was lost if it fitted the turn size alone, but not together with a smaller migration. | The event is kept unless the handler's own effects exceed the limit. |
 | A socket that closed after `ListSockets` had yielded it could not be converted, and af017ef did not yield it again. | Its handle stays usable within `Migrate`. |
 
+A fifth model reviewed 257a73b and the rest of migrations. Its verdicts are model-labelled. It wrote `TestMigrationInvariants`, in which `Migrate`, `New` and every handler
+delete, abort, load and construct random objects, close sockets, and set alarms and tasks. Functions fail, panic or fill the turn, and hosts report timeouts and full storage.
+A model follows the committed broadcasts, and checks five invariants:
+
+1. A failed `Migrate` commits nothing, and only a committed creation or migration raises the schema.
+2. No handler sees unmigrated data, attachments or tags of its object, and each object is migrated once.
+3. Each close, alarm and task result is handled once, and uses no retry. `Delete` discards a close only if that needed a `Migrate` which failed.
+4. Any build whose schema is at least the room's can run the room.
+5. A turn fails only if a `Migrate` did, and commits at most `MaxTurnSize`.
+
+The code that it received failed 36 of 200 seeds, under invariants 3 and 5. The same model wrote the [fixes](failed-migrations.md#whose-failure-it-is), which no other model has reviewed.
+
+| Finding | Fix |
+|---|---|
+| **If a `New` or `OnClose` failed inside `Migrate`, the turn's close or task result was lost, or its alarm used a retry.** That needed a panic, or a caller that ignored the error. Without large turns, 212 of 2,000 seeds failed. | Any failure during a migration is that migration's. |
+| **`Delete` discarded the `OnClose` of a healthy child** whose migration crossed the turn size. This was known. | Each `Migrate` has its own limit, and those that fit only separately commit before the event. |
+| An event that fitted the turn size only without its migrations failed until another turn had migrated the objects. | The same |
+| A handler that exceeded the turn size by itself after a migration was retried once per minute. This was known. | The same: it now fails like any handler. |
+
+The test then passed 10,000 seeds. Its default 200 seeds detect 11 of 12 single-line mutations of the mechanism. The twelfth only makes a faulty descendant block a `Delete`
+within `Migrate`, which has a test of its own. The test does not cover handlers that fail outside a migration, or a `Migrate` that deletes its own object.
+
 ## Seventh check: large replies, partial partitions and capped links
 
 A seventh model wrote a new recorder, checker and room type, a hash-chained log with a child, from the documents; its verdicts are model-labelled.
