@@ -26,6 +26,6 @@ func (r countedRoom) startCustomHost(t *testing.T, name string, roomType *roomd.
 		ID: protocol.NodeID(name), ListenAddress: name + ":7000", AdvertiseAddress: name + ":7000", Machine: name,
 		Controllers: r.cluster.listAddresses(protocol.RoleController), Logger: r.logger.With("node", name),
 	}
-	t.Cleanup(must(host.Start(process, host.Config{Config: config, Application: must(app.New(roomType)), IdleTimeout: r.cluster.shape.idleTimeout})).Close)
+	registerCleanup(t, must(host.Start(process, host.Config{Config: config, Application: must(app.New(roomType)), IdleTimeout: r.cluster.shape.idleTimeout})).Close)
 	return process
 }

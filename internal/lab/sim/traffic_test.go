@@ -112,10 +112,19 @@ func startSeededCluster(t testing.TB, size shape, seed uint64) *countedCluster {
 	c.cluster.addMachines(protocol.RoleGateway, size.gatewayCount)
 	c.cluster.operator = &admin.Client{Loop: world.NewProcess("operator"), Controllers: c.cluster.listAddresses(protocol.RoleController)}
 	c.cluster.startMachines()
-	t.Cleanup(c.cluster.killMachines)
+	registerCleanup(t, c.cluster.killMachines)
 	world.RunFor(5 * time.Second)
 	require.True(t, c.cluster.isHealthy(), c.cluster.describeProblems())
 	return c
+}
+
+// registerCleanup replaces t.Cleanup for a function that references a world. Package testing retains the cleanup
+// functions of a parallel test until the binary exits, so this one drops its reference after the call.
+func registerCleanup(t testing.TB, cleanup func()) {
+	t.Cleanup(func() {
+		cleanup()
+		cleanup = nil
+	})
 }
 
 func (c *countedCluster) newTap(sender, receiver *simenv.Process) func([]byte) {
