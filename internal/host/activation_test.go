@@ -180,3 +180,22 @@ func TestSocketsCloseAfterHostAndGatewayDie(t *testing.T) {
 	require.Empty(t, c.getHeader().Streams)
 	require.Empty(t, c.store.GetRoom(testRoom).Outbox)
 }
+
+func TestRedirectIsRepeatedWithoutTheStoreUntilItsHintExpires(t *testing.T) {
+	c := newCluster(t)
+	owner, other := c.addHost(Config{}), c.addHost(Config{})
+	c.addGateway().join(testRoom, owner)
+	attachNewStream := func() *testStream {
+		s := c.addGateway().newStream(testRoom)
+		s.attachTo(other)
+		c.RunFor(time.Second)
+		return s
+	}
+	redirect := []protocol.DetachReason{protocol.DetachRedirect}
+	require.Equal(t, redirect, attachNewStream().detaches)
+
+	c.interceptOperation(protocol.OpAcquire, storetest.DropRequest)
+	require.Equal(t, redirect, attachNewStream().detaches)
+	c.RunFor(time.Minute)
+	require.Empty(t, attachNewStream().detaches, "the host must ask the store again")
+}

@@ -45,7 +45,7 @@ type Host struct {
 
 	roomErrors     errorHistory
 	roomsByID      map[protocol.RoomID]*room
-	transferHints  map[protocol.RoomID]transferHint
+	ownerHints     ownerHints
 	rooms          slicesx.OrderedSet[*room]
 	awakeRooms     slicesx.OrderedSet[*room]
 	lastActivation uint64
@@ -88,18 +88,17 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		loop:          loop,
-		config:        config,
-		logger:        config.Logger,
-		metrics:       newMetrics(config.Metrics),
-		schemas:       make(map[string]uint32),
-		turnDelayer:   newTurnDelayer(loop),
-		containment:   newContainment(loop, &config),
-		work:          workqueue.New(loop, loop.GetCoreCount()),
-		roomsByID:     make(map[protocol.RoomID]*room),
-		transferHints: make(map[protocol.RoomID]transferHint),
-		gatewayViews:  make(map[protocol.Incarnation]protocol.ViewVersion),
-		tombstones:    make(tombstoneTable),
+		loop:         loop,
+		config:       config,
+		logger:       config.Logger,
+		metrics:      newMetrics(config.Metrics),
+		schemas:      make(map[string]uint32),
+		turnDelayer:  newTurnDelayer(loop),
+		containment:  newContainment(loop, &config),
+		work:         workqueue.New(loop, loop.GetCoreCount()),
+		roomsByID:    make(map[protocol.RoomID]*room),
+		gatewayViews: make(map[protocol.Incarnation]protocol.ViewVersion),
+		tombstones:   make(tombstoneTable),
 	}
 	h.maintenance = newMaintenanceBacklog(h.work)
 	h.mover = newMover(h)
@@ -203,6 +202,9 @@ func (h *Host) handleTick() {
 	h.enforceCacheLimit()
 	h.updateDrain()
 	h.mover.retryPostponedRooms()
+	if h.tickCount%ownerHintPeriodTicks == 0 {
+		h.ownerHints.startPeriod()
+	}
 	if h.tickCount%ticksPerSecond == 0 {
 		h.blobs.ExpireBlobs()
 		h.measureUsage()

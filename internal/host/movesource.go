@@ -177,7 +177,7 @@ func (m *outgoingMove) completeMove() {
 	m.target.sendMessage(protocol.ClassData, &commit)
 
 	m.finishMove(nil)
-	h.recordTransfer(r.id, transferHint{epoch: header.Epoch, owner: header.Owner})
+	h.ownerHints.recordOwner(r.id, header)
 	r.dropFromHost(protocol.Detach{
 		StreamHeader: protocol.StreamHeader{Epoch: header.Epoch},
 		Reason:       protocol.DetachRedirect, Owner: m.target.incarnation, Address: m.target.address,
