@@ -236,7 +236,21 @@ func (s *socket) OnClose(error) {
 	// The client need not have waited for an answer to its last frames.
 	s.decodeBacklog(func(s *socket) bool { return s.stream.worker.input.getFreeBytes() > 0 })
 	closeStatus := closure{code: protocol.CloseAbnormal, cause: causeConnectionLost}
-	s.appendCloseEvent(closeStatus)
+	endsStream := s.isLastUseOfStream()
+	if !endsStream {
+		s.appendCloseEvent(closeStatus)
+	}
 	s.queueClose(closeStatus)
 	s.releaseConn()
+	if endsStream {
+		s.stream.beginEnd()
+	}
+}
+
+// isLastUseOfStream reports whether the end of the stream can replace the close event of a lost connection. The room
+// sees the same close either way. But an end waits for a permit, so a load balancer that drops all its connections floods no host.
+func (s *socket) isLastUseOfStream() bool {
+	st := s.stream
+	return s.state == socketOpen && st.state == streamAttached && st.openSocketCount == 1 &&
+		len(st.events)+len(st.requests)+st.waitingJoins.Len() == 0
 }
