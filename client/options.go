@@ -54,7 +54,7 @@ type Options struct {
 	InitialBackoff, MaxBackoff time.Duration
 	// StableDuration is how long a connection must stay open to reset the backoff. The default is 10 s.
 	StableDuration time.Duration
-	// ConnectTimeout limits an attempt, from GetURL to the room's welcome. The default is 15 s.
+	// ConnectTimeout limits an attempt, from GetURL to the room's welcome. The default is 25 s.
 	ConnectTimeout time.Duration
 	// LivenessTimeout is the silence that ends a connection. A ping is sent after
 	// half of it. The default is 30 s.
@@ -82,7 +82,7 @@ func (o *Options) applyDefaults() error {
 		applyDefault("InitialBackoff", &o.InitialBackoff, 250*time.Millisecond),
 		applyDefault("MaxBackoff", &o.MaxBackoff, 15*time.Second),
 		applyDefault("StableDuration", &o.StableDuration, 10*time.Second),
-		applyDefault("ConnectTimeout", &o.ConnectTimeout, 15*time.Second),
+		applyDefault("ConnectTimeout", &o.ConnectTimeout, 25*time.Second),
 		applyDefault("LivenessTimeout", &o.LivenessTimeout, 30*time.Second),
 	)
 }

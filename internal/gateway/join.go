@@ -15,7 +15,10 @@ import (
 // outside it for a permit, and until few enough open events are ahead of the next edit.
 const (
 	maxPendingOpens = 32
-	joinTimeout     = 10 * time.Second
+	// joinTimeout covers the recovery from a zone's outage, because a refusal and its retry cost about as many packets as a join.
+	joinTimeout = 20 * time.Second
+	// newestFirstDelay is the wait after which the newest joins go first.
+	newestFirstDelay = 5 * time.Second
 	// retrySpread is the range of Retry-After for a refused request.
 	retrySpread = 5 * time.Second
 )

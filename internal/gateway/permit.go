@@ -20,9 +20,9 @@ const (
 	// joinQueueTarget is the queueing delay that joins may cause. Edits wait in the same queues.
 	joinQueueTarget = 20 * time.Millisecond
 	// However long joins take, each loop keeps an equal share of minMachinePermits, within loopPermitFloor and loopPermitCeiling.
-	minMachinePermits = 36
+	minMachinePermits = 48
 	loopPermitFloor   = 2
-	loopPermitCeiling = 16
+	loopPermitCeiling = 24
 	// cooldownFactor multiplies a link's queueing delay above flow.TargetDelay. See [permitIssuer.startCooldown].
 	cooldownFactor = 8
 )
@@ -57,7 +57,7 @@ type permitIssuer struct {
 func newPermitIssuer(loop env.Loop) *permitIssuer {
 	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*admission.Peer{}}
 	issuer.limit = flow.ConcurrencyLimit{Min: loopPermitCeiling, Target: joinQueueTarget}
-	issuer.queue.NewestFirstDelay = joinTimeout / 2
+	issuer.queue.NewestFirstDelay = newestFirstDelay
 	issuer.job = env.NewBatchJob(loop, issuer.grantPermits)
 	return issuer
 }
@@ -111,7 +111,7 @@ func (i *permitIssuer) releaseIfUnused(p *permit) {
 }
 
 // startCooldown delays the reuse of p's capacity if its link queues. The limit's minimum is meant for latency that joins
-// do not cause, such as that of slow disks. On a link they do cause it: 180 loops with 3 permits each queue 6 MB of 11 KB snapshots.
+// do not cause, such as that of slow disks. On a link they do cause it: 180 loops with 4 permits each queue 8 MB of 11 KB snapshots.
 func (i *permitIssuer) startCooldown(p *permit) {
 	excessDelay := p.linkQueueDelay - flow.TargetDelay
 	if excessDelay <= 0 || p.ticket.IsProbe() {

@@ -196,7 +196,7 @@ var DEFAULT_LIMITS = {
   initialBackoffMs: 250,
   maxBackoffMs: 15e3,
   stableDurationMs: 1e4,
-  connectTimeoutMs: 15e3,
+  connectTimeoutMs: 25e3,
   livenessTimeoutMs: 3e4
 };
 var MAX_LIMIT = 2 ** 31 - 1;

@@ -36,7 +36,7 @@ const DEFAULT_LIMITS = {
   initialBackoffMs: 250,
   maxBackoffMs: 15_000,
   stableDurationMs: 10_000,
-  connectTimeoutMs: 15_000,
+  connectTimeoutMs: 25_000,
   livenessTimeoutMs: 30_000,
 };
 
