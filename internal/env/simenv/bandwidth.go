@@ -44,6 +44,9 @@ func (n *Network) SetRouteBandwidth(from, to string, bandwidth Bandwidth) {
 // all queues at once. If it reserved the receiver for a later time, one congested sender would block all its peers.
 func (n *Network) queueWrite(r route, size int, isFirst bool) env.Instant {
 	now := n.world.Now()
+	if len(n.queues) == 0 {
+		return now
+	}
 	endTime := now
 	for _, key := range [...]route{{from: n.getInterface(r.from)}, r, {to: n.getInterface(r.to)}} {
 		if q := n.queues[key]; q != nil {

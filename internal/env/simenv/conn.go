@@ -1,7 +1,6 @@
 package simenv
 
 import (
-	"bytes"
 	"container/list"
 	"io"
 	"net/netip"
@@ -20,7 +19,8 @@ var remoteAddress = netip.MustParseAddrPort("192.0.2.1:1024")
 
 // segment is one write in flight, or with err set, the end of the stream.
 type segment struct {
-	data      []byte
+	data      []byte // the part of buffer that the peer has not read
+	buffer    []byte
 	err       error
 	arrival   env.Instant
 	lossCount int
@@ -38,6 +38,8 @@ type conn struct {
 	handler  env.ConnHandler
 	tap      func(data []byte)
 	isDialer bool
+	// deliverCallback is deliver, whose method value would be allocated at each use.
+	deliverCallback func()
 
 	output              []segment
 	outputSize          int
@@ -54,6 +56,7 @@ type conn struct {
 
 func (n *Network) newConn(process *Process, r route) *conn {
 	c := &conn{network: n, process: process, route: r}
+	c.deliverCallback = c.deliver
 	c.element = n.conns.PushBack(c)
 	return c
 }
@@ -62,7 +65,8 @@ func (c *conn) isClosed() bool { return c.element == nil }
 
 func (c *conn) Write(data []byte) {
 	if !c.isClosed() && !c.isReset && len(data) > 0 {
-		c.send(segment{data: bytes.Clone(data)})
+		buffer := append(c.network.buffers.takeBuffer(len(data)), data...)
+		c.send(segment{data: buffer, buffer: buffer})
 	}
 }
 
@@ -166,7 +170,7 @@ func (c *conn) send(s segment) {
 func (c *conn) scheduleDelivery() {
 	if !c.isDeliveryScheduled && c.peer != nil && len(c.output) > 0 {
 		c.isDeliveryScheduled = true
-		c.network.world.scheduleEvent(nil, c.output[0].arrival.Sub(c.process.Now()), c.deliver)
+		c.network.world.scheduleEvent(nil, c.output[0].arrival.Sub(c.process.Now()), c.deliverCallback)
 	}
 }
 
@@ -207,6 +211,7 @@ func (c *conn) deliver() {
 				receiver.handler.OnData(data)
 				clear(data) // A real loop reuses its read buffer, so a handler that retains data must fail here too.
 			}
+			c.network.buffers.releaseBuffer(data)
 		})
 		c.scheduleDelivery()
 	}
@@ -228,13 +233,15 @@ func (c *conn) takeArrivedData(limit int) (data []byte) {
 	if random := c.network.world.random; random.IntN(splitOdds) == 0 {
 		limit = 1 + random.IntN(min(limit, c.outputSize))
 	}
+	data = c.network.buffers.takeBuffer(min(limit, c.outputSize))
 	for len(data) < limit && len(c.output) > 0 && c.output[0].err == nil && !c.output[0].isUnsent && c.output[0].arrival <= c.process.Now() {
 		first := &c.output[0]
 		size := min(len(first.data), limit-len(data))
 		data = append(data, first.data[:size]...)
 		first.data = first.data[size:]
 		if len(first.data) == 0 {
-			c.output = c.output[1:]
+			c.network.buffers.releaseBuffer(first.buffer)
+			c.output = dropFirst(c.output)
 		}
 	}
 	wasBuffered := c.Buffered() > 0

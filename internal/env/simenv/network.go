@@ -36,6 +36,7 @@ type Network struct {
 	packetQueues map[string]*packetQueue  // by machine
 	interfaces   map[string]string        // by machine, if it has a shared one
 	onHeal       []func()
+	buffers      bufferPool
 	lastPort     int
 }
 

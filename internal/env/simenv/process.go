@@ -31,6 +31,8 @@ type Process struct {
 	backlog  []func() // steps that came due during a pause
 	isPaused bool
 	isDead   bool
+	// deferredCallback is runDeferred, whose method value would be allocated at each use.
+	deferredCallback func()
 
 	coreCount  int
 	scheduler  *scheduler.Scheduler
@@ -47,6 +49,7 @@ func (w *World) NewProcess(machine string) *Process {
 		machine:        machine,
 		random:         rand.New(rand.NewPCG(w.random.Uint64(), w.random.Uint64())),
 	}
+	p.deferredCallback = p.runDeferred
 	p.SetCoreCount(defaultCoreCount)
 	return p
 }
@@ -118,7 +121,7 @@ func (p *Process) Post(callback func()) { p.world.scheduleEvent(p, 0, callback) 
 func (p *Process) Defer(callback func()) {
 	p.deferred = append(p.deferred, callback)
 	if len(p.deferred) == 1 {
-		p.world.scheduleEvent(p, p.world.drawDelay(p.BatchLatency), p.runDeferred)
+		p.world.scheduleEvent(p, p.world.drawDelay(p.BatchLatency), p.deferredCallback)
 	}
 }
 

@@ -24,7 +24,7 @@ func (c *conn) applyAcks() {
 	isBlocked := c.network.blocked[c.route] || c.network.blocked[route{c.route.to, c.route.from}]
 	for len(c.pendingAcks) > 0 && c.pendingAcks[0].arrival <= c.process.Now() && !isBlocked {
 		c.status.AckedBytes = c.pendingAcks[0].endOffset
-		c.pendingAcks = c.pendingAcks[1:]
+		c.pendingAcks = dropFirst(c.pendingAcks)
 	}
 }
 

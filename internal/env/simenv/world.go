@@ -6,7 +6,6 @@
 package simenv
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 
@@ -22,11 +21,10 @@ type World struct {
 	// Network connects the processes.
 	Network *Network
 
-	random     *rand.Rand
-	now        env.Instant
-	queue      stepHeap
-	stepCount  uint64
-	lastStepID uint64
+	random    *rand.Rand
+	now       env.Instant
+	queue     stepQueue
+	stepCount uint64
 }
 
 // NewWorld returns an empty world.
@@ -60,12 +58,12 @@ func (w *World) RunFor(duration time.Duration) { w.RunUntil(duration, func() boo
 func (w *World) RunUntil(timeout time.Duration, condition func() bool) bool {
 	deadline := w.now.Add(timeout)
 	for !condition() {
-		if len(w.queue) == 0 || w.queue[0].time > deadline {
+		if !w.queue.hasStepBy(deadline) {
 			w.now = deadline
 			return false
 		}
-		next := heap.Pop(&w.queue).(*step)
-		w.now = next.time
+		var next step
+		w.now, next = w.queue.popStep()
 		w.stepCount++
 		if next.process == nil {
 			next.callback()
@@ -89,30 +87,5 @@ func (w *World) drawDelay(latency Latency) time.Duration {
 }
 
 func (w *World) scheduleEvent(process *Process, delay time.Duration, callback func()) {
-	w.lastStepID++
-	heap.Push(&w.queue, &step{time: w.now.Add(max(delay, 0)), id: w.lastStepID, process: process, callback: callback})
-}
-
-type step struct {
-	time     env.Instant
-	id       uint64 // orders steps with the same time
-	process  *Process
-	callback func()
-}
-
-type stepHeap []*step
-
-func (h stepHeap) Len() int      { return len(h) }
-func (h stepHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-
-func (h stepHeap) Less(i, j int) bool {
-	return h[i].time < h[j].time || h[i].time == h[j].time && h[i].id < h[j].id
-}
-
-func (h *stepHeap) Push(element any) { *h = append(*h, element.(*step)) }
-
-func (h *stepHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+	w.queue.pushStep(w.now.Add(max(delay, 0)), step{process, callback})
 }

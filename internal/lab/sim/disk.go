@@ -40,7 +40,7 @@ func newDisk(size shape) *disk {
 // mountFileSystem returns the file system for a new process.
 func (d *disk) mountFileSystem() vfs.FS {
 	d.setFull(d.isFull.Load())
-	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return errorfs.Wrap(extendingFS{d.files}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if d.isFull.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(operation.Path, logDirectory) {
 			return syscall.ENOSPC
 		}

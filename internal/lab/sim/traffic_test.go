@@ -127,11 +127,16 @@ func registerCleanup(t testing.TB, cleanup func()) {
 	})
 }
 
+// newTap returns a tap that stops counting once the test has set Network.Tap to nil.
 func (c *countedCluster) newTap(sender, receiver *simenv.Process) func([]byte) {
 	var decoder link.Decoder
 	senderRole, _, _ := strings.Cut(sender.Machine(), "-")
 	receiverRole, _, _ := strings.Cut(receiver.Machine(), "-")
+	isStopped := false
 	return func(data []byte) {
+		if isStopped = isStopped || c.world.Network.Tap == nil; isStopped {
+			return
+		}
 		var last protocol.Message
 		_ = decoder.Feed(data, func(message protocol.Message) bool {
 			if message.Type() != protocol.TypeProbe && message.Type() != protocol.TypeConfirmation {
