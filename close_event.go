@@ -1,6 +1,7 @@
 package roomd
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -30,6 +31,9 @@ func (r *room) runCloseHandlers() error { return r.runCloseHandlersInSubtree(roo
 // New the others stay queued, because their handlers could use an object that is partly converted or has no instance yet.
 func (o *objectState) runCloseHandlersBeforeDelete() error {
 	r := o.room
+	outerPrefixes := r.turn.deletingPrefixes
+	defer func() { r.turn.deletingPrefixes = outerPrefixes }()
+	r.turn.deletingPrefixes = append(r.turn.deletingPrefixes, o.prefix)
 	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 {
 		return r.runCloseHandlersInSubtree(o.prefix)
 	}
@@ -47,7 +51,10 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 		closed := r.turn.pendingCloses[index]
 		if r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
 			r.turn.dequeueClose(closed)
-			r.storeClose(closed, r.turn.getMigrationRetryTime())
+			// Delete discards the event together with its object.
+			if !slices.ContainsFunc(r.turn.deletingPrefixes, closed.isInSubtree) {
+				r.storeClose(closed, r.turn.getMigrationRetryTime())
+			}
 			continue
 		}
 		r.turn.closingPrefix = closed.socket.objectPrefix
@@ -58,15 +65,33 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 		if !r.turn.dequeueClose(closed) {
 			continue // Migrate called Delete, which has handled the event.
 		}
-		if err := r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
-			if object.state.record.id > closed.lastID {
-				return nil
-			}
-			return handler.OnClose(object, r.newClosedSocket(closed).newHandle(), closed.status)
-		}); err != nil {
+		if err := r.runCloseHandler(closed); err != nil {
 			return err
 		}
 	}
+}
+
+// runCloseHandler attributes a failure to the migration that closed the socket, if any,
+// because every later turn that needs that migration would fail in the same way.
+func (r *room) runCloseHandler(closed *closeRecord) error {
+	if closed.migration == nil || r.turn.migrationDepth > 0 {
+		return r.deliverClose(closed)
+	}
+	return r.runForMigration(closed.migration, func() error {
+		if err := r.deliverClose(closed); err != nil {
+			return err
+		}
+		return cmp.Or(r.turn.failure, r.turn.checkSize())
+	})
+}
+
+func (r *room) deliverClose(closed *closeRecord) error {
+	return r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
+		if object.state.record.id > closed.lastID {
+			return nil
+		}
+		return handler.OnClose(object, r.newClosedSocket(closed).newHandle(), closed.status)
+	})
 }
 
 // dequeueClose reports whether closed was queued. It takes constant time for the first event of the queue.
@@ -143,17 +168,6 @@ func (r *room) requeueCloseHandlers(objectPrefix string) {
 	for key, closed := range r.scanStoredCloses(objectPrefix) {
 		r.deleteTimer(parseTimerKey(key))
 		r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
-	}
-}
-
-// discardBlockedCloses deletes the close events that the transaction has postponed in a subtree that it deletes.
-func (o *objectState) discardBlockedCloses() {
-	r := o.room
-	if len(r.turn.blockedCloses) == 0 {
-		return
-	}
-	for key := range r.scanStoredCloses(o.prefix) {
-		r.deleteTimer(parseTimerKey(key))
 	}
 }
 

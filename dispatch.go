@@ -178,7 +178,11 @@ func newFailureOutput(event *app.Event, cause error) protocol.Output {
 }
 
 // findCloseStatus returns the status of the valid CloseError that err wraps, if any.
+// A failed migration has none, because it is a defect that must be logged, and a client should try again.
 func findCloseStatus(err error) (status CloseStatus, found bool) {
+	if _, isMigration := errors.AsType[*migrationError](err); isMigration {
+		return CloseStatus{}, false
+	}
 	if closeError, found := errors.AsType[*CloseError](err); found && closeError != nil && validateCloseCode(closeError.Code) == nil {
 		return CloseStatus(*closeError), true
 	}

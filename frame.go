@@ -58,6 +58,7 @@ type CloseStatus struct {
 // CloseError is an error that [Handler.OnOpen], [Handler.OnChildOpen] or
 // [Handler.OnFrame] returns in order to roll the turn back and close the socket with
 // a chosen status. The fields are as for [Socket.Close]. It is not logged.
+// It has no such effect in a turn in which a [Type.Migrate] fails.
 // The rollback discards the room's instances, which [Refuse] avoids.
 type CloseError struct {
 	Code   int

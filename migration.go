@@ -19,18 +19,24 @@ import (
 //   - A close handler that needs a child does not fail the event that closed its socket. See dispatchInTransaction.
 //
 // The handlers of a turn share one MaxTurnSize, and each Migrate has another, which includes the functions that it causes
-// to run. Whichever exceeds its own limit has failed. If only their sum does, see migrationSizeError.
+// to run. So has the close handler of each socket that a Migrate closed. Whichever exceeds its own limit has failed.
+// If only their sum does, see migrationSizeError.
 const migrationRetryDelay = time.Minute
 
 var errMigrationInterrupted = errors.New("an earlier attempt at this turn timed out or ended its process after it began a migration of this type")
 
-// migrationError is the failure of a turn in which the object at path could not be migrated.
-type migrationError struct {
+// migration identifies the migration of the object at path within one transaction.
+type migration struct {
 	path   string
 	isRoot bool
-	// closingPrefix is the prefix of the object whose close events the turn must postpone to avoid the failure, or empty.
+	// closingPrefix is the prefix of the object whose close events the turn must postpone to avoid the migration, or empty.
 	closingPrefix string
-	cause         error
+}
+
+// migrationError is the failure of a turn in which an object could not be migrated.
+type migrationError struct {
+	migration
+	cause error
 }
 
 func (e *migrationError) Error() string {
@@ -50,23 +56,42 @@ func (o *objectState) migrateSchema() error {
 		defer func() { t.closingPrefix = outerPrefix }()
 		t.closingPrefix = ""
 	}
+	if t.migrationDepth == 0 {
+		t.migratedPrefixes = append(t.migratedPrefixes, o.prefix)
+	}
+	return r.runForMigration(o.newMigration(), o.runMigration)
+}
+
+func (o *objectState) newMigration() *migration {
+	return &migration{path: o.path, isRoot: o.parent == nil, closingPrefix: o.room.turn.closingPrefix}
+}
+
+// runForMigration runs call with a size limit of its own, and makes its failure a failure of m. The call is either
+// the migration itself or the close handler of a socket that it closed, which runs after Migrate has returned.
+func (r *room) runForMigration(m *migration, call func() error) error {
+	t := &r.turn
+	if t.outermostMigration == nil {
+		t.outermostMigration = m
+		defer func() { t.outermostMigration = nil }()
+	}
 	initialSize, outerExemptSize := t.size, t.exemptSize
 	t.exemptSize = initialSize
-	if err := r.callOrFailTurn(o.runMigration, o.recordMigrationFailure); err != nil {
+	if err := r.callOrFailTurn(call, func(cause error) error { return t.recordMigrationFailure(m, cause) }); err != nil {
 		return err
 	}
 	if t.exemptSize = outerExemptSize; t.migrationDepth == 0 {
 		t.exemptSize += t.size - initialSize
-		t.migratedPrefixes = append(t.migratedPrefixes, o.prefix)
 	}
 	return r.failTurn(t.checkCommitSize())
 }
 
 // recordMigrationFailure replaces the turn's failure. No object is loaded after a failure, so an earlier one comes from
-// a function that this Migrate caused to run: New, OnClose or another Migrate. It is therefore a failure of this migration too.
-func (o *objectState) recordMigrationFailure(cause error) error {
-	t := &o.room.turn
-	failure := &migrationError{path: o.path, isRoot: o.parent == nil, closingPrefix: t.closingPrefix, cause: t.joinFailure(cause)}
+// a function that m caused to run: New, OnClose or another Migrate. It is therefore a failure of m too.
+func (t *turn) recordMigrationFailure(m *migration, cause error) error {
+	if _, isOverflow := errors.AsType[*migrationSizeError](t.failure); isOverflow {
+		return t.failure // A close handler has loaded another object, and neither is at fault.
+	}
+	failure := &migrationError{*m, t.joinFailure(cause)}
 	if nested, isNested := errors.AsType[*migrationError](t.failure); isNested {
 		failure.closingPrefix = nested.closingPrefix // It differs if Migrate called Delete.
 	}

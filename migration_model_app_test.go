@@ -55,6 +55,7 @@ func (a *modelApp) drawFaults() {
 		a.faults[call] = chooseElement(a.random,
 			func() error { return errInjected },
 			func() error { return roomd.ErrNotFound },
+			func() error { return roomd.Refuse(4000, "") },
 			func() error { panic(errInjected) },
 		)
 	}
@@ -87,7 +88,11 @@ func (a *modelApp) addPadding(object roomd.Object, mebibytes int) (err error) {
 	}
 	a.paddingSize += mebibytes * len(modelPadding)
 	for index := 0; index < mebibytes && err == nil; index++ {
-		err = object.Broadcast(roomd.Frame{Data: modelPadding, Binary: true})
+		if index%2 == 0 {
+			err = object.Broadcast(roomd.Frame{Data: modelPadding, Binary: true})
+		} else {
+			err = object.Storage().Put(fmt.Sprint("padding", index), modelPadding)
+		}
 	}
 	return err
 }
@@ -210,6 +215,9 @@ func (a *modelApp) newInstance(object roomd.Object) (roomd.Handler, error) {
 	if getVersion(object) == "" {
 		emitFact(getRoot(object), "create", object, "")
 		_ = object.Storage().Put("version", []byte(formatVersion(object, a.schema)))
+	}
+	if !slices.Contains(a.callStack, modelCall{"Migrate", formatModelPath(object.Path())}) {
+		assert.Equal(a.t, formatVersion(object, a.schema), getVersion(object), "New")
 	}
 	return &modelInstance{app: a, isFromMigration: a.isMigrating()}, a.runFunction("New", object, func() error { return nil })
 }

@@ -28,9 +28,9 @@ var modelSeedCount = flag.Uint64("model-seeds", 200, "the number of seeds of Tes
 //  1. A failed Migrate commits nothing, and only a committed creation or migration raises the schema.
 //  2. No handler sees unmigrated data or attachments of its object, and each object is migrated once.
 //  3. Each close, alarm and task result is handled once, and uses no retry. Delete discards a close
-//     only if that needed a Migrate which failed.
+//     only if a close of the same object needed a Migrate which failed, or after eight failures or a timeout.
 //  4. Any build whose schema is at least the room's can run the room.
-//  5. A turn fails only if a Migrate did, and commits at most MaxTurnSize.
+//  5. A turn reports a failure exactly if a Migrate failed, and commits at most MaxTurnSize.
 func TestMigrationInvariants(t *testing.T) {
 	for seed := range *modelSeedCount {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runMigrationModel(t, seed) }) {
@@ -140,8 +140,11 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 	effects := m.host.RunTurn(event)
 	if m.app.failureCount == 0 && event.Failure == nil && event.FailedMigrations == nil {
 		require.Empty(m.t, effects.Failure)
+	} else if m.app.failureCount > 0 {
+		require.NotEmpty(m.t, effects.Failure, "a failed migration was not reported")
 	}
-	require.LessOrEqual(m.t, app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
+	// These functions assume more overhead per element than MaxTurnSize does.
+	require.LessOrEqual(m.t, app.MeasureWrites(effects.Writes)+app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
 	m.applyFacts(effects, event.FailedMigrations != nil)
 	return effects.Repeat
 }
@@ -162,6 +165,7 @@ func (m *migrationModel) applyFacts(effects *app.Effects, hasTimedOut bool) {
 		switch fact {
 		case "begin-migration":
 			require.Equal(m.t, strconv.Itoa(int(m.objectSchemas[path])), argument, "fromSchema of %s", path)
+			require.Less(m.t, m.objectSchemas[path], m.app.schema, "%s is migrated twice", path)
 			migrationCount++
 		case "end-migration":
 			migrationCount--

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 )
 
 // putValues writes size bytes, and stops at the first error.
@@ -30,10 +31,14 @@ func TestCloseIsHandledIfItFitsTheTurnOnlyWithoutAMigration(t *testing.T) {
 		handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
 			return errors.Join(loadChild(root), fillMostOfTurn(root, 0))
 		}
-		require.True(t, host.RunTurn(newCloseEvent(1)).Repeat)
-		handler.takeEvents()
 		effects := host.RunTurn(newCloseEvent(1))
+		require.True(t, effects.Repeat)
+		require.InDelta(t, migrationSize, app.MeasureWrites(effects.Writes), 64<<10, "only the migration commits")
+		handler.takeEvents()
+		host.CrashRoom()
+		effects = host.RunTurn(newCloseEvent(1))
 		require.False(t, effects.Repeat)
+		require.InDelta(t, roomd.MaxTurnSize/4*3, app.MeasureWrites(effects.Writes), 64<<10, "only the handler commits")
 		require.Empty(t, effects.Failure)
 		runTimers(t, host, 2*time.Minute)
 		require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents())

@@ -97,7 +97,7 @@ func (o Object) Abort() error {
 // discards the results of their tasks. Deleting the root deletes the room.
 //
 // It first closes their sockets with code 1000 and runs the pending
-// [Handler.OnClose] calls, except those that need a child whose [Type.Migrate] fails.
+// [Handler.OnClose] calls, except those of an object for which one of them needs a child that cannot be migrated.
 // Within Migrate or [Type.New], it runs only the calls for the objects that it deletes.
 // The cost does not depend on the amount of stored data. An object that is later
 // created under the same name shares nothing with this one.
@@ -119,7 +119,6 @@ func (o Object) Delete() error {
 	if _, exists := r.cache.Get(object.prefix + objectRecordInfix); !exists {
 		return nil
 	}
-	object.discardBlockedCloses()
 	if loaded := r.objects[object.prefix]; loaded != nil {
 		loaded.unloadSubtree()
 	}

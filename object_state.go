@@ -131,7 +131,8 @@ func (o *objectState) attachChild(child *objectState) error {
 	child.path = strings.TrimPrefix(o.path+"/"+child.record.name, "/")
 	child.definition = o.room.definition.childTypes[child.record.typeName]
 	if child.definition == nil {
-		return fmt.Errorf("roomd: stored child %q has type %q, which is not in ChildTypes", child.path, child.record.typeName)
+		// The next deploy can list the type again, so the child's events wait as they do after a failed Migrate.
+		return &migrationError{*child.newMigration(), fmt.Errorf("its stored type %q is not in ChildTypes", child.record.typeName)}
 	}
 	if o.children == nil {
 		o.children = map[string]*objectState{}

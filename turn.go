@@ -45,12 +45,16 @@ type turn struct {
 	pendingCloses []*closeRecord
 	// closingPrefix is the prefix of the object whose close event is being handled, or empty.
 	closingPrefix string
+	// deletingPrefixes has the objects whose running calls of Delete handle close events.
+	deletingPrefixes []string
 	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.
 	blockedCloses    blockedCloses
 	failedMigrations []string
 	// exemptSize is the part of size that does not count for the running function. For Migrate it is
 	// the size at its start, and for a handler what the migrations of migratedPrefixes added.
 	exemptSize int
+	// outermostMigration is the migration that caused the running function, or nil.
+	outermostMigration *migration
 	// migratedPrefixes has the objects that the turn has migrated, except within another migration.
 	migratedPrefixes []string
 	// migrationPuts is nil unless the storage is full.
