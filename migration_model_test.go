@@ -31,6 +31,7 @@ var modelSeedCount = flag.Uint64("model-seeds", 200, "the number of seeds of Tes
 //     only if a close of the same object needed a Migrate which failed, or after eight failures or a timeout.
 //  4. Any build whose schema is at least the room's can run the room.
 //  5. A turn reports a failure exactly if a Migrate failed, and commits at most MaxTurnSize.
+//  6. An open or a request is answered once, also if its migrations commit first.
 func TestMigrationInvariants(t *testing.T) {
 	for seed := range *modelSeedCount {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runMigrationModel(t, seed) }) {
@@ -145,6 +146,10 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 	}
 	// These functions assume more overhead per element than MaxTurnSize does.
 	require.LessOrEqual(m.t, app.MeasureWrites(effects.Writes)+app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
+	if input := event.Input; event.Kind == app.EventInput && (input.Kind == protocol.EventOpen || input.Kind == protocol.EventRequest) {
+		isAnswered := slices.ContainsFunc(effects.Outputs, func(output protocol.Output) bool { return output.Socket.ID == input.Socket })
+		require.NotEqual(m.t, isAnswered, effects.Repeat, "an open or a request must be either answered or repeated")
+	}
 	m.applyFacts(effects, event.FailedMigrations != nil)
 	return effects.Repeat
 }

@@ -412,3 +412,29 @@ A relay between two network namespaces, with a round trip of 20 ms, dropped all 
 
 **Under lasting loss, both versions report waits that the network has probably caused.** Of 13 reports that were read, six had a client's segment that stayed unacknowledged while the route worked.
 In seven, the gateway's data stopped or trickled for 2 to 5 s after the heal, as it would after another lost retransmission. 729e66b would have excused most of those seven. A client cannot tell them from a late gateway, so they stay reported.
+
+## Review of failed migrations at e93d29c
+
+A model that had not written the code reviewed it against [the contract](../docs/programming.md#changing-the-stored-format); its verdicts are model-labelled.
+It found no lost write, half-committed migration, wrongly raised schema or unmigrated attachment. **It found lost events and false statements.**
+Each row was shown by a failing test, which is in `migration_close_test.go`. The tests for the last two rows now assert the corrected manual. The review ran no cluster.
+
+| Finding | Outcome |
+|---|---|
+| **A `Migrate` closes a socket, and that socket's `OnClose` fails.** The call runs after `Migrate` has returned, so it did not count as a failed migration. The migration never committed, and each close, alarm and task result that tried it was consumed. | Fixed. A queued close remembers the migration that caused it. |
+| Those calls also counted against the size of the event's handler, so a valid frame failed. | Fixed. Each has its own limit, and the migration commits first if only the sum is too large. |
+| A `CloseError` from `Migrate`, or from the handler after it, kept the failure out of the log and replaced 1011. | Fixed |
+| **A child whose type was missing from `ChildTypes` lost its closes and alarms,** and its socket failed an ancestor's `Delete`. | Fixed: it counts as a child that cannot be migrated. If the type never returns, each such event costs one commit per minute. |
+| `Delete` failed if a child that cannot be migrated had 16 MiB of attachments, because it stored their closes before it discarded them. | Fixed. It no longer stores them. |
+| If one `OnClose` needs such a child, all those of the same object are postponed or discarded. The manual named only those that need the child. | The manual is corrected. Blocking single sockets would reach the limit of eight attempts sooner, and then block every object. |
+| A postponed `OnClose` can follow the `OnOpen` that resumes its session. The manual promised the opposite order. | The manual is corrected. Keeping the order would scan the stored closes for each resumption. |
+
+By reading only: a postponed close still counts toward the turn size. Closing sockets with over 16 MiB of attachments therefore fails while their child cannot
+be migrated. A migration that commits before its event must also fit together with the closes that it stores.
+
+**The substituted test.** `TestCloseIsHandledIfItFitsTheTurnOnlyWithoutAMigration` requires the same single `OnClose` at the same sizes, and without the help of a request.
+It had no counterpart of the old assertion about what the first turn commits. It now checks the writes of both turns, with a crash between them.
+
+**`TestMigrationInvariants` asserted less than it claimed.** It did not measure writes, check the data that `New` sees, or reject a second migration from the current schema.
+It also passed if the event was dropped after its migrations had committed first. It now checks those, and that a failed migration is reported, and it passes 3,000 seeds.
+It fails for each of ten faults that were put into the runtime one at a time. It injects failures only while `Migrate` runs, which is why it missed the first finding.
