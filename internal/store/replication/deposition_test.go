@@ -57,3 +57,14 @@ func TestFaultyLeaderIsReplacedOnceAlthoughTheViewPrefersIt(t *testing.T) {
 	setFaultyStores()
 	require.True(t, leader.node.IsLeader(0))
 }
+
+func TestFaultyLeaderIsReplacedAlthoughItsSuccessorNoLongerHearsIt(t *testing.T) {
+	cluster, leader, successor, other := startTripleWithTokens(t)
+	cluster.blockRoute(leader, successor)
+	cluster.world.RunFor(2 * peerTimeout.toDuration())
+	require.True(t, leader.node.IsLeader(0))
+	successor.node.SetFaultyStores([]protocol.NodeID{leader.id})
+	other.node.SetFaultyStores([]protocol.NodeID{leader.id})
+	require.Equal(t, successor.getReplicaID(0), other.node.groups[0].chooseSuccessor())
+	cluster.waitUntil(2*peerTimeout.toDuration(), "a healthy leader", func() bool { return successor.node.IsLeader(0) || other.node.IsLeader(0) })
+}

@@ -65,6 +65,17 @@ func (g *group) startCampaign() {
 	}
 }
 
+// forgetFaultyLeader lets a follower of a faulty leader consider the pre-vote request of a healthy replica.
+// That replica may be the chosen successor, which cannot depose a leader that it no longer hears.
+func (g *group) forgetFaultyLeader(request *protocol.RaftMessage) {
+	leader, candidate := g.routes[g.election.leaderID], g.routes[request.From]
+	if g.raft == nil || request.Term <= g.term || leader == nil || !g.env.isFaulty(leader.id) || g.env.isFaulty(candidate.id) {
+		return
+	}
+	g.stepLocal(raftpb.MsgForgetLeader, 0)
+	g.processReady()
+}
+
 // preemptCandidate campaigns instead of answering a pre-vote request, if this replica
 // is the better candidate. Followers notice a dead leader at the same moment, or their timers
 // expire on the same tick, and would otherwise split the vote. It applies only to the first attempt

@@ -145,6 +145,7 @@ func (g *group) admitMessage(kind raftpb.MessageType, message *protocol.RaftMess
 		// Adopting the sender's term means that a term begins only once a quorum has
 		// reached the previous one. Recovery's fence relies on that.
 		g.raiseTerm(message.Term - 1)
+		g.forgetFaultyLeader(message)
 		return g.raft != nil && g.env.disk.isLogAvailable() && !g.preemptCandidate(message) && g.recovery.mayVoteForLog(getLogEnd(message))
 	case raftpb.MsgVote:
 		// Pre-votes are not limited by votedTerm, so that a candidate can get past it.
