@@ -99,8 +99,9 @@ sends little, 4 of 36 simulations with a bandwidth cap closed one socket. The si
 
 - **Flow control hides saturation.** It held a capped host's queue at 350 ms, below the reported age, while edits waited for 2 s at the gateways. Its planned moves then took over 2 s.
 - Evicting from a queue of 100 ms also evicted a host with a tenth of its CPU, which can hand over its rooms.
-- **Open:** in 1 of 5 seeds with a host's output capped at 25 KB/s, two of three gateways relayed around the cap. The third was then the only witness,
+- In 1 of 5 seeds with a host's output capped at 25 KB/s, two of three gateways relayed around the cap. The third was then the only witness,
   so the host stayed and 14 sockets closed. No mechanism repairs a single link that is slow but delivers. The first guess, the return from the relays, was wrong.
+  A stall that has begun now continues while a quarter of the links lag. That case failed in 11 of 60 seeds on 7b9d593, and in none on 3f04016.
 - At the end, 116 of 117 simulations passed: `TestSlowMachineClosesNoSocket`, the capped links and the large replies, with seeds 2 to 4. Their slowest edit took 1.47 s.
 
 ## Hosts whose busy links lag
@@ -123,8 +124,63 @@ When a shard's preferred replica deposed a capped leader, an earlier degraded fo
 store still counted toward a quorum, and the shard had no leader for 0.7 s. Degraded peers no longer count. In 40 simulations, that changed two slowest edits:
 from 1.61 to 1.19 s, and from 1.38 to 1.10 s. The slowest of all is now 1.33 s.
 
-**Open:** the view that degrades a store is committed through the system shard. If the capped store leads that shard, the commit took 0.14 and 0.39 s in two simulations instead of 3 ms.
+The view that degrades a store is committed through the system shard. If the capped store leads that shard, the commit took 0.14 and 0.39 s in two simulations instead of 3 ms.
 That may explain an edit of 2.1 s on the slice. Both stores of the machine were degraded in one view after 0.8 s, but the next view followed only 0.9 s later.
+
+## Deposing a store without a view
+
+That view also needs the active controller, which can share the capped machine. Every controller now sends the stores its own list of faulty ones,
+and one follower per shard, chosen without the view, campaigns. The list decides only when elections happen. The same commit, e1218cf, also lets a faulty store
+leave service on a noisy network, after an overload, and while a third of the stores are in their hold time. Those parts were not measured apart.
+
+Each row has ten seeds, with two stores on each of six machines, and a typical delay of 14 ms on all links.
+
+| Fault of a store machine | 7b9d593 | 3f04016 |
+|---|---|---|
+| 60% of its bandwidth; it has the active controller | Slowest edit: median 3.45 s, at most 4.17 s | 1.13 s, 1.34 s |
+| The same; it leads the system shard | 1.88 s, 2.31 s | 0.95 s, 1.23 s |
+| 40 ms of delay | The test of the p99 after 5 s fails in all seeds | It passes in all |
+
+On a7abaef, seven faults ran with 15 seeds each: on a plain store machine, on that of the active controller, and on the latter during a deploy.
+None of the 315 simulations closed a socket.
+
+| Fault | 40 ms delay | 5% loss | 50 ms syncs | 10% CPU | 30% bandwidth | 60% | 90% |
+|---|---|---|---|---|---|---|---|
+| Slowest edit (s) | 0.59 | 1.31 | 0.55 | 0.52 | 1.30 | 1.39 | 1.13 |
+
+- **The successor may have lost the leader already.** It then needs a pre-vote, which the other follower ignored because it still heard the leader. With 25% loss in a deploy,
+  one shard kept its faulty leader for 1.4 s longer, and 10 sockets closed. Such a follower now answers. Of 60 seeds, one closed sockets before and none after, and the slowest edit of the others fell from 1.37 to 1.19 s.
+- Tried again and dropped: the follower that refuses an outdated successor campaigns at once. Over the same seeds, the median slowest edit went from 0.73 to 0.72 s.
+- **Open:** seeds 7 and 11 of that test close nothing, but fail because the status does not show the store as degraded within 2 s. The controller logs that state after about 1 s.
+
+## A surge is not a fault
+
+A read of all rooms saturates the weakest host machine first, and the others report their queues only about a second after it begins. Hosts therefore report their output.
+If its median doubles and many hosts have any delay, that is a surge. `TestReadOfAllRoomsEvictsNobody` failed in 10 of 10 seeds before, some with closes.
+**It still fails in 2 of 20,** without a close: the machine is silent for 550 ms before enough others show a delay.
+
+At first, a surge protected every host for 5 s, even one that was degraded already. The next section narrows that.
+
+## A host that is slow but answers
+
+On a fleet, a host machine lost CPU time to the hypervisor. It was degraded but never evicted, edits took 6.5 s, and 58 sockets closed. That run's logs were not examined,
+so its cause is inferred. Simulations of pauses, costly messages, slow workers and bandwidth limits, each also after a zone's heal, a surge and an overload, found three gaps.
+
+| Gap | Change | Before | After |
+|---|---|---|---|
+| Turns wait 700 ms for a core while the loop stays prompt, so no gateway reports the host. It is degraded, and drains too slowly. | A confirmed fault with a queue of 200 ms, in links or turns, is a stall | 32 closes, and half of the rooms left after 5.5 s (1 seed) | None; slowest edit 1.21 s (5 seeds) |
+| | Turns that wait 100 ms confirm the fault in two windows | 1.21 s | 0.66 s (10 seeds) |
+| The same on a noisy network, where no host was ever slow | Both, and a long queue counts if few others have one | 4.2 s (1 seed) | 1.25 s (10 seeds); 2.36 s without the faster confirmation |
+| A lost zone exhausts the budget for 20 s | The first stall may exceed it, 5 s after the last eviction | A capped machine after a heal: 380 to 383 closes in 5 of 5 seeds | None in 10; 1.18 s |
+| A surge or an overload protects every host for 5 s | Only a queue that has lasted since many machines had one is protected | After an overload: 173 to 188 closes in 5 of 5. After a heal: about 380 in 3 of 5 | None in 10; 0.95 and 1.18 s |
+
+In the last two rows, "before" lacks only that row's change. The mass read failed in the same 2 of 20 seeds with and without those two.
+
+- Letting any stall exceed the budget every 5 s evicted one more host when a stall followed the rooms. Only the first stall in 20 s may now.
+- Counting 50 ms of link delay as slow on a noisy network moved the rooms of a host with a tenth of its CPU, and halved its p99 of 180 ms. But it also blames a host whose
+  queue is merely the longest, so links need 150 ms. **Such a host therefore keeps its rooms** on a noisy network, and also after a heal or an overload. It closes no socket.
+- Hosts measure their CPU use once per second. One whose own rooms suddenly fill all workers could be evicted before it reports that it is busy. No test has shown that.
+- **Open:** if turns become so slow that they all count as costly, the host reports no wait. Edits then took 2 to 6 s without a close. Only load shedding can help, and simulated hosts report no CPU use.
 
 ## Wrong evictions on the slice
 
