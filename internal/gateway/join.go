@@ -17,8 +17,8 @@ const (
 	maxPendingOpens = 32
 	// joinTimeout covers the recovery from a zone's outage, because a refusal and its retry cost about as many packets as a join.
 	joinTimeout = 20 * time.Second
-	// newestFirstDelay is the wait after which the newest joins go first.
-	newestFirstDelay = 5 * time.Second
+	// newestFirstDelay is the wait after which the newest joins go first. Until then the queue may still empty without a refusal.
+	newestFirstDelay = joinTimeout * 3 / 4
 	// retrySpread is the range of Retry-After for a refused request.
 	retrySpread = 5 * time.Second
 )
