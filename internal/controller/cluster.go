@@ -132,7 +132,7 @@ func (c *clusterState) isHalfAlive(role protocol.Role, now env.Instant) bool {
 
 func (c *clusterState) describeMember(p *peer) diagnosis.Node {
 	node := diagnosis.Node{
-		ID: p.ID, Role: p.Role, Incarnation: p.Incarnation, Machine: p.Machine,
+		ID: p.ID, Role: p.Role, Incarnation: p.Incarnation, Machine: p.Machine, Zone: p.Zone,
 		IsDegraded: p.hasState(protocol.MemberDegraded), IsDraining: p.hasState(protocol.MemberDraining), IsDown: p.hasState(protocol.MemberDown),
 		IsFaulty: c.health.GetCondition(p.ID).IsFaulty,
 		Liveness: p.Liveness, IsUnresponsive: !p.isAlive(), HasExited: p.exit.isRefused && !c.evidence.IsAwaited(p.Incarnation),

@@ -25,7 +25,7 @@ func (d *draft) planShedding(shedder *loadbalance.Shedder, now env.Instant) {
 			shedder.SuspendUntil(now.Add(loadbalance.SettleDelay)) // a deploy needs its empty hosts
 		}
 	}
-	if len(c.health.Latest.StalledNodes) > 0 {
+	if len(c.health.Latest.StalledNodes) > 0 || c.health.HasSurge() {
 		shedder.SuspendUntil(now.Add(loadbalance.SettleDelay))
 	}
 	if c.health.IsPartitionWidespread() {

@@ -37,6 +37,7 @@ type Node struct {
 	Role        protocol.Role
 	Incarnation protocol.Incarnation
 	Machine     string
+	Zone        string
 	// IsDegraded says that the view has taken the node out of service.
 	IsDegraded bool
 	// IsFaulty is [Condition.IsFaulty]. A faulty node stays in service if a limit forbids its degradation.

@@ -70,6 +70,8 @@ type Tracker struct {
 	backlog               backlogTracker
 	budget                removalBudget
 	surges                surgeDetector
+	hasSurge              bool
+	zoneOutages           zoneOutages
 	// histories has the nodes with a recent fault, whether or not they are still members.
 	histories map[protocol.NodeID]*history
 }
@@ -83,6 +85,9 @@ type history struct {
 	evictedIncarnation protocol.Incarnation
 	// holdTime is zero if the node was never degraded.
 	holdTime, remainingHoldTime time.Duration
+	zone                        string
+	// sharesZoneOutage says that the current hold is shortened, because the node's whole zone was silent.
+	sharesZoneOutage bool
 	// age is the time since the node's hold or fault ended.
 	age time.Duration
 }
@@ -98,8 +103,9 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 	if isOverloadLasting {
 		t.remainingRecoveryTime = overloadRecoveryTime
 	}
-	hasSurge := t.surges.recordDiagnosis(&t.Latest, elapsed)
-	t.backlog.recordDiagnosis(&t.Latest, hasSurge || isOverloadLasting, elapsed)
+	t.hasSurge = t.surges.recordDiagnosis(&t.Latest, elapsed)
+	t.zoneOutages.recordNodes(nodes, elapsed)
+	t.backlog.recordDiagnosis(&t.Latest, t.hasSurge || isOverloadLasting, elapsed)
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
 	isUnresponsive := make(map[protocol.NodeID]bool)
 	for _, node := range nodes {
@@ -111,6 +117,7 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		}
 	}
 	for id, h := range t.histories {
+		h.sharesZoneOutage = h.sharesZoneOutage || t.zoneOutages.hasRecentOutage(h.zone)
 		if isUnresponsive[id] && t.Latest.SlowNodes[id] == "" { // Loss delays heartbeats too, and a missing report is not a good one.
 			continue
 		}
@@ -140,13 +147,18 @@ func (t *Tracker) getHistory(id protocol.NodeID) *history {
 
 func (t *Tracker) setDegraded(node *Node, isDegraded bool) {
 	h := t.getHistory(node.ID)
-	if isDegraded && !h.isDegraded {
+	h.zone = node.Zone
+	switch {
+	case !isDegraded && h.isQuarantined && node.Incarnation == h.evictedIncarnation:
+		return // Its rejoin as degraded would otherwise count as a relapse.
+	case isDegraded && !h.isDegraded:
 		if node.Role == protocol.RoleHost {
 			t.budget.chargeHost()
 		}
 		h.holdTime = min(max(holdTimeFactor*h.holdTime, minHoldTime), maxHoldTime)
 		h.remainingHoldTime = h.holdTime
-	} else if isEvicted := h.isQuarantined && node.Incarnation == h.evictedIncarnation; !isDegraded && !isEvicted {
+		h.sharesZoneOutage = false
+	case !isDegraded:
 		h.remainingHoldTime, h.isQuarantined = 0, false
 	}
 	h.isDegraded = isDegraded
@@ -165,8 +177,9 @@ func (h *history) recordReport(reason string, confirmationDelay, elapsed time.Du
 	if reason == "" {
 		h.remainingHoldTime = max(h.remainingHoldTime-elapsed, 0)
 	} else if h.isDegraded {
-		h.remainingHoldTime = min(h.remainingHoldTime+badReportWeight*elapsed, h.holdTime)
+		h.remainingHoldTime += badReportWeight * elapsed
 	}
+	h.remainingHoldTime = min(h.remainingHoldTime, h.getHoldLimit())
 	if !h.fault.isSet { // The reason of a confirmed fault stays, because nodes log each change.
 		h.reason = cmp.Or(reason, h.reason)
 	}
@@ -177,11 +190,21 @@ func (h *history) recordReport(reason string, confirmationDelay, elapsed time.Du
 	}
 }
 
+func (h *history) getHoldLimit() time.Duration {
+	if h.sharesZoneOutage {
+		return h.holdTime / zoneHoldDivisor
+	}
+	return h.holdTime
+}
+
 func (h *history) needsDrain() bool { return h.fault.isSet || h.remainingHoldTime > 0 }
 
 // IsOverloaded reports whether [Diagnosis.IsOverloaded] has lasted. Every reaction to a slow
 // host is then more work for the others, which sustains the overload.
 func (t *Tracker) IsOverloaded() bool { return t.overload.isSet }
+
+// HasSurge reports whether most hosts suddenly send much more than usual. Their loads then say little about the next seconds.
+func (t *Tracker) HasSurge() bool { return t.hasSurge }
 
 // mayBeOverloaded also reports an overload that has not lasted yet. Queues can exceed the host timeout sooner than that.
 func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} || t.backlog.isPossible() }
@@ -214,8 +237,8 @@ func (t *Tracker) RecordEviction(node *Node, reason string) {
 	h.reason = reason
 }
 
-// releaseRecoveredHosts ends the hold of the hosts that have been healthy for minRecoveryTime. For example, a zone
-// has healed, and its clients' return saturates the other zones. Swapping one machine for another would add no capacity.
+// releaseRecoveredHosts ends the hold of the hosts that have been healthy for minRecoveryTime.
+// Too few hosts are in service, and swapping one machine for another would add no capacity.
 func (t *Tracker) releaseRecoveredHosts() {
 	for _, id := range t.Latest.degradedHosts {
 		if h := t.histories[id]; h != nil && !h.fault.isSet && h.holdTime-h.remainingHoldTime >= minRecoveryTime {

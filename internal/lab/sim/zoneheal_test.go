@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
@@ -84,7 +85,11 @@ func TestZoneHealOverFiniteInterfacesClosesNoOtherSocket(t *testing.T) {
 	t.Logf("handshakes during the cut: %d", *handshakeCount)
 	assert.Less(t, *handshakeCount, maxHandshakesPerGateway*size.gatewayCount)
 	c.world.Network.Heal()
-	c.world.RunFor(recoveryLimit)
+	c.world.RunFor(recoveryLimit / 2)
+	for _, node := range c.cluster.status.Nodes {
+		assert.False(t, node.Zone == cutZone && node.State == admin.NodeDegraded, "%s is still degraded", node.ID)
+	}
+	c.world.RunFor(recoveryLimit / 2)
 	assert.GreaterOrEqual(t, c.countSockets(), generator.GetProgress().SocketCount*999/1000)
 
 	// The generator's final read of all rooms at once is no part of the scenario.
