@@ -52,6 +52,11 @@ func (d *download) isReading() bool            { return d != nil && d.read != ni
 func (d *download) hasRepeatableOpen() bool    { return d != nil && d.open != nil }
 func (d *download) hasRepeatableQueries() bool { return d != nil && d.queries != nil }
 
+// hasWaitedBefore reports whether the client's wait for the next chunk began before instant.
+func (d *download) hasWaitedBefore(instant env.Instant) bool {
+	return d.isReading() && d.pauseStart < instant
+}
+
 // isWithheld reports whether a repetition would discard u.
 func (d *download) isWithheld(u *unicast) bool {
 	return d.hasRepeatableOpen() || d.hasRepeatableQueries() && u.querySeq >= d.queries.firstSeq
@@ -75,7 +80,7 @@ func (s *socket) recordBlob(u *unicast) {
 	isFirst := s.download == nil
 	d := s.ensureDownload()
 	d.blobCount++
-	d.inheritHandoffDeadline()
+	d.inheritWait()
 	if isFirst {
 		d.prefetchIfQuery(u.querySeq)
 	}
@@ -161,20 +166,23 @@ func (d *download) cancelRead() {
 	}
 }
 
-// inheritHandoffDeadline continues the handoff deadline of the socket's waiting
-// frame, because the client receives nothing when the marker of its reply arrives.
-func (d *download) inheritHandoffDeadline() {
+// inheritWait continues the wait of the socket's oldest frame, and its handoff
+// deadline if it has one, because the client receives nothing when the marker of its reply arrives.
+func (d *download) inheritWait() {
 	st := d.socket.stream
 	index := slices.IndexFunc(st.events, func(event retainedEvent) bool { return event.socket == d.socket && event.Kind == protocol.EventFrame })
 	if index < 0 {
 		return
 	}
-	if wait := st.classifyWait(&st.events[index]); wait.cause == waitForHandoff {
+	switch wait := st.classifyWait(&st.events[index]); {
+	case wait.cause == waitForHandoff:
 		if d.blobCount == 1 || d.pauseStart < wait.pauseStart {
 			d.pauseStart = wait.pauseStart
 		}
 		d.overlapsHandoff = true
 		d.urgentEnd = wait.getDeadline(st.worker.closeSlack.getHandoffLimit())
+	case d.blobCount == 1:
+		d.pauseStart = min(d.pauseStart, wait.pauseStart)
 	}
 }
 

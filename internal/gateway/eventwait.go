@@ -31,7 +31,7 @@ const (
 type eventWait struct {
 	cause      waitCause
 	acceptTime env.Instant
-	// pauseStart is when the handoff deadline began to count, unless cause is waitForOwner.
+	// pauseStart is when delivery to the sender paused. The handoff deadline counts from then, unless cause is waitForOwner.
 	pauseStart env.Instant
 	// beganAsStall says that the client's wait is longer than a handoff explains.
 	beganAsStall bool
@@ -47,7 +47,8 @@ func (w eventWait) getDeadline(handoffLimit time.Duration) env.Instant {
 // classifyWait returns the wait of one of the stream's events.
 func (st *stream) classifyWait(event *retainedEvent) eventWait {
 	s := event.socket
-	wait := eventWait{cause: waitForOwner, acceptTime: st.getAcceptTime(event)}
+	acceptTime := st.getAcceptTime(event)
+	wait := eventWait{cause: waitForOwner, acceptTime: acceptTime, pauseStart: acceptTime}
 	if s == nil || safeguard.IsRemoved(safeguard.HandoffDeadline) {
 		return wait
 	}

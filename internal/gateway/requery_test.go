@@ -3,10 +3,12 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -135,4 +137,26 @@ func TestReplyIsStreamedWithoutTheTimeOrMemoryToPrefetchIt(t *testing.T) {
 		assert.NotZero(t, s.fragmentOffset)
 		assert.Equal(t, []string{"open", "large", "later"}, q.attachment.describeEvents())
 	}
+}
+
+func TestWaitForALargeReplyCountsFromItsRequest(t *testing.T) {
+	const replyDelay = 1600 * time.Millisecond
+	startLateReply := func() stalledQuery {
+		q := startStalledQuery(t, Config{}, "mlarge")
+		q.host.ignoresBlobReads = true
+		q.repeatConfirmation(q.attachment, replyDelay, q.Now)
+		q.attachment.commitEvents(q.attachment.newLargeReply(1))
+		return q
+	}
+
+	q := startLateReply()
+	q.removeHost()
+	q.RunFor(protocol.HandoffDeadline - replyDelay - 3*settleTime)
+	assert.Equal(t, closePayloadLost.reason, q.client.reason)
+
+	// A wait that precedes the owner's last confirmation began as a stall, like that of an unanswered frame.
+	q = startLateReply()
+	confirmedTime := q.Now()
+	q.repeatConfirmation(q.attachment, protocol.HandoffDeadline, func() env.Instant { return confirmedTime })
+	assert.Equal(t, closeStalled.reason, q.client.reason)
 }
