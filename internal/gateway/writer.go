@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
@@ -255,6 +256,7 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 		return true
 	case u.opcode == websocket.OpClose:
 		s.unsubscribeFromBroadcasts()
+		env.Cork(s.conn) // flushOutput closes the connection next.
 	}
 	return s.appendFrame(&u.frame)
 }

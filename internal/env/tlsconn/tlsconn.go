@@ -182,6 +182,9 @@ func (c *Conn) IsConnecting() bool { return c.raw.IsConnecting() }
 // GetTCPStatus implements [env.GetTCPStatus]. It counts encrypted bytes.
 func (c *Conn) GetTCPStatus() env.TCPStatus { return env.GetTCPStatus(c.raw) }
 
+// Cork implements [env.Cork].
+func (c *Conn) Cork() { env.Cork(c.raw) }
+
 // SetReadPaused implements [env.Conn].
 func (c *Conn) SetReadPaused(paused bool) {
 	if c.isEstablished && paused != c.isReadPaused {
