@@ -77,3 +77,35 @@ A fixed slack for 19,000 closes would leave too little time for the takeover of 
 One loop with 17,900 plain sockets shared its core with a busy process, and its only host was stopped. Clients received the first Close frame after
 1.08 s, and the last after 1.999 s (one run). That is 51 us per socket, against the 40 us that the gateway assumes.
 A loop that is cut off allows for [all loops of its machine](zone-heal.md#late-close-frames).
+
+## Closing 24,000 sockets through one interface
+
+Four gateways with three loops each held 24,000 plain sockets, ten per room, and all hosts were stopped. One socket in 40 sent a frame within the next second. A relay between two network
+namespaces carried 30,000 packets/s each way, with a round trip of 20 ms and a finite queue. All shared five cores, and no client reconnected. Each cell has three alternating runs.
+
+| Queue (packets) | Variant | Gateways' packets (thousands) | Last Close frame (s) | Close frames after 2 s | Senders that waited over 2 s, of about 570 |
+|---|---|---|---|---|---|
+| 1,000 | Before | 173, 173, 163 | Over 7, over 7, 4.8 | 11,114; 11,366; 9,808 | Over 220, over 239, 159 |
+| 1,000 | Cork | 116, 114, 128 | 4.7, 4.9, 6.7 | 6,133; 6,076; 8,756 | 121, 107, 181 |
+| 1,000 | Cork and spread | 94, 94, 96 | 3.0, 3.1, 3.1 | 5,200; 5,221; 4,678 | 114, 82, 42 |
+| 30,000 | Before | 197, 199, 192 | 3.8, 3.6, 3.6 | 8,454; 10,227; 7,984 | 129, 167, 164 |
+| 30,000 | Cork | 141, 143, 149 | 1.6, 3.7, 3.8 | 0; 2,220; 2,477 | 0, 19, 25 |
+| 30,000 | Cork and spread | 136, 150, 140 | 4.1, 4.3, 2.9 | 5,204; 9,168; 4,770 | 0, 0, 0 |
+
+- **Cork:** `TCP_CORK` before the Close frame and an immediate shutdown put the frame and the FIN into one packet. Without a limit on packets, one loop delivered
+  the last of 17,600 Close frames after 1.57, 1.38 and 1.58 s, against 1.75, 1.53 and 1.65 s before.
+- **Spread:** rooms with waiting frames close first, and idle ones follow until 1.7 s. With a long queue, that delays the idle sockets. It was kept, because no frame waits on those.
+
+**The goal of 2 s is not met at this packet rate.** A close still needs two packets, since the gateway's kernel acknowledges the client's Close frame and FIN. That is 1.6 s for 24,000 sockets,
+and closing may not begin before 1 s. Each retransmission adds to that. Such an interface therefore suffices for about 13,000 sockets, by calculation.
+
+## The wait for a large reply
+
+The wait for a reply's first chunk counted only from the host's last confirmation before its marker. With a marker after 1.6 s and an eviction then, a test's socket was still open
+and silent after 2 s. It now counts from the request, like that of an unanswered frame. If the owner becomes overdue without being removed, a wait that began earlier closes as a stall, again like that frame.
+Wrong guess: that this caused the report in the [search with two failing hosts](independent-check.md#fc256ae-no-duplicate-or-dropped-frame-was-found), which remains.
+
+## Explicit states
+
+Zero and the largest instant stood for states in four places: an input's acceptance, a handoff's end, a link's confirmations and a suspension. With types for those,
+60 simulator seeds sent the same messages at the same times. A socket still has 288 bytes, and a retained event grew from 120 to 128.

@@ -413,6 +413,22 @@ A relay between two network namespaces, with a round trip of 20 ms, dropped all 
 **Under lasting loss, both versions report waits that the network has probably caused.** Of 13 reports that were read, six had a client's segment that stayed unacknowledged while the route worked.
 In seven, the gateway's data stopped or trickled for 2 to 5 s after the heal, as it would after another lost retransmission. 729e66b would have excused most of those seven. A client cannot tell them from a late gateway, so they stay reported.
 
+### fc256ae: no duplicate or dropped frame was found
+
+| Suspicion | Result of reading |
+|---|---|
+| A small first reply is written before the same turn's blob arrives, and is then sent again | A host sends whole commits, and the gateway applies a message before it writes |
+| A later edit overtakes the repeated query | A repetition waits for the answers to all later frames, and any that is no query ends it |
+| An acknowledgment or a close confirms a query whose reply was discarded | Such acknowledgments are removed, and such a close becomes 1013 |
+| A session counts the query twice | The repeated frame is volatile |
+| An earlier build's output inherits a query's number from a reused message | Decoding clears each element |
+
+In 300 simulations, one or two hosts with limited bandwidth were killed or paused during reads of 150 to 400 KiB, beside edits, cursors and joins. Gateways made 745 repetitions, of 1 to 11 queries each.
+None violated P2, and neither did any of 1,000 on the later code. The guarantees now say that a handler can run twice for a lost reply, which it can also do on a host that has only discarded the blob.
+
+**One of those simulations is reported for P5, and is not fixed.** Its socket got the first bytes of a reply after 1.55 s, more after 2.08 s, and `handoff timeout` after 2.6 s. The checker
+credits the first bytes only of a frame that completes, so it counts the whole wait. Tracing that run exposed [another defect](handoff-deadline.md#the-wait-for-a-large-reply).
+
 ## Review of failed migrations at e93d29c
 
 A model that had not written the code reviewed it against [the contract](../docs/programming.md#changing-the-stored-format); its verdicts are model-labelled.

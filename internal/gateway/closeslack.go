@@ -14,46 +14,60 @@ const (
 	minHandoffLimit = protocol.HandoffDeadline / 2
 	// closeDuration is what a loop that gets half of a core needs to close one socket. See journal/handoff-deadline.md.
 	closeDuration = 40 * time.Microsecond
+	// spreadShare is the part of the slack over which the closes are spread. The
+	// rest is for retransmissions, and for the reconnections that compete with the last closes.
+	spreadShare = 0.75
 )
 
-// closeSlack decides how long before [protocol.HandoffDeadline] a loop begins to close sockets,
-// so that its last Close frame leaves in time.
+// closeSlack decides how long before [protocol.HandoffDeadline] a loop closes sockets, so that its last Close
+// frame arrives in time. Its invariant is that every limit lies between minHandoffLimit and maxHandoffLimit.
 //
-// Only sockets that may have to close count. Of a loop's 19,000 sockets, the failure of one host
-// in 300 affects 63, so the takeover has 1.9 s. If the gateway is cut off from all hosts, closing begins after 1 s.
+// Only sockets that may have to close count. Of a loop's 19,000 sockets, the failure of one host in 300 affects 63, so
+// the takeover has 1.9 s. If the gateway is cut off from all hosts, the rooms with waiting frames close after 1 s. The idle
+// ones follow until 1.7 s, because a burst would overflow the network's queue, and TCP repeats a lost frame only after 0.2 s.
 type closeSlack struct {
 	// machineLoopCount is the number of gateway loops on this machine.
 	machineLoopCount int
-	// socketCount is the number of sockets whose handoff deadline was running at the last tick.
-	socketCount int
+	// waitingCount is the number of open sockets whose handoff deadline is running.
+	waitingCount int
+	// plannedCount determines the slack. It follows waitingCount, but does not fall before closingEnd.
+	plannedCount int
+	// closingEnd is the handoff deadline of the first stream that the latest series of closes included.
+	closingEnd env.Instant
 	// isCutOff says that most of the loop's sockets wait. The fault is then probably that of its machine
 	// or zone, so the machine's other loops close as many sockets, through the same network interface.
 	isCutOff bool
-	// socketCount does not fall before holdEnd. Once closing has begun, the
-	// reconnections of the first clients compete with the remaining closes.
-	holdEnd env.Instant
 }
 
 // recordWaitingSockets takes the number of sockets whose handoff deadline is running, out of totalCount.
 func (c *closeSlack) recordWaitingSockets(socketCount, totalCount int, now env.Instant) {
-	if now >= c.holdEnd || socketCount > c.socketCount {
-		c.socketCount = socketCount
+	c.waitingCount = socketCount
+	if now >= c.closingEnd || socketCount > c.plannedCount {
+		c.plannedCount = socketCount
 		c.isCutOff = 2*socketCount > totalCount
 	}
 }
 
-// recordTimeout notes that a stream has reached the limit.
-func (c *closeSlack) recordTimeout(now env.Instant) {
-	if now >= c.holdEnd {
-		c.holdEnd = now.Add(protocol.HandoffDeadline - c.getHandoffLimit())
+// recordTimeout notes that a stream with socketCount sockets has reached its limit.
+func (c *closeSlack) recordTimeout(socketCount int, now env.Instant) {
+	c.waitingCount = max(c.waitingCount-socketCount, 0)
+	if now >= c.closingEnd {
+		c.closingEnd = now.Add(protocol.HandoffDeadline - c.getHandoffLimit())
 	}
 }
 
-// getHandoffLimit returns how long a handoff may delay a socket before the loop closes it.
+// getHandoffLimit returns how long a handoff may delay a frame before the loop closes its socket.
 func (c *closeSlack) getHandoffLimit() time.Duration {
-	slack := time.Duration(c.socketCount) * closeDuration
+	slack := time.Duration(c.plannedCount) * closeDuration
 	if c.isCutOff {
 		slack *= time.Duration(max(c.machineLoopCount, 1))
 	}
 	return max(minHandoffLimit, maxHandoffLimit-slack)
+}
+
+// getIdleLimit returns how long a stream without waiting events may lack an owner. It rises as sockets close.
+func (c *closeSlack) getIdleLimit() time.Duration {
+	limit := c.getHandoffLimit()
+	closedShare := float64(c.plannedCount-c.waitingCount) / float64(max(c.plannedCount, 1))
+	return limit + time.Duration(spreadShare*closedShare*float64(maxHandoffLimit-limit))
 }

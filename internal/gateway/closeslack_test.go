@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func TestSlackFollowsTheWaitingSocketsAndHoldsOnceClosingHasBegun(t *testing.T) 
 	limit := maxHandoffLimit - 10_000*closeDuration
 	assert.Equal(t, limit, slack.getHandoffLimit())
 
-	slack.recordTimeout(now)
+	slack.recordTimeout(1, now)
 	slack.recordWaitingSockets(0, 100_000, now.Add(sweepInterval))
 	assert.Equal(t, limit, slack.getHandoffLimit())
 	slack.recordWaitingSockets(0, 100_000, now.Add(protocol.HandoffDeadline-limit))
@@ -44,6 +45,34 @@ func TestClosingBeginsEarlyEnoughForTheLastSocket(t *testing.T) {
 	assert.Zero(t, countClosed(clients))
 	c.RunFor(start.Add(limit + 2*tickInterval).Sub(c.Now()))
 	assert.Equal(t, socketCount, countClosed(clients))
+}
+
+func TestRoomsWithWaitingFramesCloseFirstAndIdleRoomsAreSpread(t *testing.T) {
+	const roomCount, socketsPerRoom = 100, 10
+	c := startCluster(t, Config{})
+	var clients []*client
+	for index := range roomCount * socketsPerRoom {
+		clients = append(clients, c.dialSocket(fmt.Sprint("board/", index/socketsPerRoom), ""))
+	}
+	c.RunFor(5 * time.Second)
+	for _, w := range c.gateway.workers {
+		w.closeSlack.machineLoopCount = 100
+	}
+	c.host.isHolding = true
+	sender := clients[len(clients)-1]
+	sender.sendText("edit")
+	for _, a := range c.host.attachments {
+		a.link.Send(&protocol.Confirmation{Time: int64(c.Now())})
+	}
+
+	c.RunFor(minHandoffLimit + settleTime)
+	assert.True(t, sender.isClosed())
+	for previousCount, step := 0, 0; step < 7; step++ {
+		c.RunFor(sweepInterval)
+		assert.Less(t, countClosed(clients)-previousCount, len(clients)/4)
+		previousCount = countClosed(clients)
+	}
+	assert.Equal(t, len(clients), countClosed(clients))
 }
 
 func TestCloseFrameDoesNotWaitForABlobOfAnUnconfirmedOwner(t *testing.T) {
