@@ -53,6 +53,9 @@ func (f *delayFilter) addSample(latency, target time.Duration, now env.Instant) 
 	return delay, true
 }
 
+// raiseMinLatency attributes the last period's delay to the path. Any faster sample undoes that.
+func (f *delayFilter) raiseMinLatency() { f.minLatency = min(f.periodMinLatency, maxPathLatency) }
+
 // reduceLimit returns the part of limit that would queue for target instead of delay, but at least half.
 func reduceLimit(limit int, delay, target time.Duration) int {
 	return max(1, limit/2, int(time.Duration(limit)*target/delay))
@@ -65,11 +68,13 @@ type adaptiveLimit struct {
 }
 
 // addSample records the latency of a completed amount. While more work waits, the limit doubles per round trip.
-func (l *adaptiveLimit) addSample(latency, target time.Duration, now env.Instant, amount int, hasWaitingWork bool) {
-	switch delay, _ := l.filter.addSample(latency, target, now); {
+func (l *adaptiveLimit) addSample(latency, target time.Duration, now env.Instant, amount int, hasWaitingWork bool) (isPeriodOver bool) {
+	delay, isPeriodOver := l.filter.addSample(latency, target, now)
+	switch {
 	case delay > target:
 		l.limit = reduceLimit(l.limit, delay, target)
 	case latency-l.filter.minLatency < target/2 && hasWaitingWork:
 		l.limit += amount
 	}
+	return isPeriodOver
 }

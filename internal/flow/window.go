@@ -7,29 +7,65 @@ import (
 )
 
 const (
-	// batchOverheadBytes of small events cost about as much as a batch's commit and socket writes.
-	batchOverheadBytes = 2 << 10
+	// A window is overloaded once senders have waited for overloadDuration without interruption.
+	overloadDuration = 2 * TargetDelay
+	// overloadTarget then replaces TargetDelay. It applies to a period's fastest batch, and the slowest take about five times as long.
+	overloadTarget = TargetDelay / 5
+	// An overloaded window grows by 1/overloadGrowthDivisor per round trip, instead of doubling.
+	overloadGrowthDivisor = 8
+	// batchOverheadBytes is added to the size of each batch, for its commit and its socket writes.
+	batchOverheadBytes = 512
+	// smallBatchBytes is the size of a batch that need not wait for the window.
+	smallBatchBytes = 2 << 10
 	// quantumBytes is the size of a batch from a backlog.
-	quantumBytes = 8 * batchOverheadBytes
-	// minWindowBytes is what remains if the latency has another cause than a queue, such as slow disks.
+	quantumBytes = 8 * smallBatchBytes
+	// minWindowBytes keeps the receiver busy while the answers to earlier batches return. An overloaded window keeps half of it.
 	minWindowBytes = 4 * quantumBytes
-	// burstBytes is the unused share that a sender can save, so that a few edits in a row need not wait for a round.
-	burstBytes = 2 * batchOverheadBytes
+	// maxWeightedClients bounds the clients that add to a sender's share.
+	maxWeightedClients = 8
 )
 
 // Window bounds the queues that many senders share, and divides their capacity by weighted fair
-// queueing. A sender within its fair share can always send a small batch. The others wait here,
+// queueing. A sender within its fair share can always have one small batch in flight. The others wait here,
 // where their batches grow and so become cheaper.
 //
 // Bytes leave the window when they or any later ones are answered. A sender
 // whose own receiver is slow therefore holds nobody back. The zero value is ready for use.
+//
+// A burst may queue at the receiver for [TargetDelay], so that it ends soon. In an overload, such a queue
+// would never end, and would only delay the senders within their share. The window then aims at overloadTarget.
+//
+// The invariant is that waitingWeight is the sum of the weights of the shares in waiting.
+//
+// For example, 300 rooms offer a link three times what its host can commit. They take turns, with 16 KiB
+// each, so the host has work for about 50 ms. An edit in any other room is sent at once, and waits only for that work.
 type Window[T any] struct {
 	size                       adaptiveLimit // in bytes above minWindowBytes
 	sentOffset, answeredOffset int
 	lastSendTime               env.Instant
-	// fairBytes is what a sender would have used had it always been waiting.
-	fairBytes float64
-	waiting   shareHeap[T]
+	// fairBytes is what a sender of weight 1 would have used had it always been waiting.
+	fairBytes     float64
+	waiting       shareHeap[T]
+	waitingWeight int
+	// waitStart is when waiting last stopped being empty.
+	waitStart    env.Instant
+	isOverloaded bool // as of the last answer
+}
+
+// Demand describes a sender that has something to send.
+type Demand struct {
+	PendingBytes, ClientCount int
+	HasBatchInFlight          bool
+}
+
+// getWeight shares by client, so a room's share does not depend on how its sockets are spread over gateways. A sender
+// with a backlog gets half as much, because its clients wait anyway, and small batches cost the others more.
+func (d Demand) getWeight() uint8 {
+	weight := uint8(min(max(d.ClientCount, 1), maxWeightedClients))
+	if d.PendingBytes > quantumBytes {
+		return weight
+	}
+	return 2 * weight
 }
 
 // Share is one sender's state in a [Window].
@@ -39,6 +75,7 @@ type Share[T any] struct {
 	usedBytes, finishBytes float64
 	heapIndex              int32
 	state                  shareState
+	weight                 uint8 // as of the last request
 }
 
 // IsWaiting reports whether a later [Window.GrantBatch] returns the sender.
@@ -59,7 +96,11 @@ type Batch struct {
 }
 
 func (w *Window[T]) getFreeBytes() int {
-	return minWindowBytes + w.size.limit - (w.sentOffset - w.answeredOffset)
+	minBytes := minWindowBytes
+	if w.isOverloaded {
+		minBytes /= 2
+	}
+	return minBytes + w.size.limit - (w.sentOffset - w.answeredOffset)
 }
 
 // HasWaitingSenders reports whether [Window.GrantBatch] must be called after each answer, and periodically.
@@ -67,21 +108,28 @@ func (w *Window[T]) HasWaitingSenders() bool { return len(w.waiting) > 0 }
 
 func (w *Window[T]) isUncontended() bool { return !w.HasWaitingSenders() && w.getFreeBytes() > 0 }
 
-// RequestBatch returns how many of pendingBytes sender may send now, which it may round
+// RequestBatch returns how many bytes sender may send now, which it may round
 // up to a whole event. If that is zero, a later [Window.GrantBatch] returns sender.
-func (w *Window[T]) RequestBatch(sender T, share *Share[T], pendingBytes int) (maxBytes int) {
-	switch {
-	case share.state == shareWaiting:
+func (w *Window[T]) RequestBatch(sender T, share *Share[T], demand Demand, now env.Instant) (maxBytes int) {
+	if share.state == shareWaiting {
 		return 0
+	}
+	share.weight = demand.getWeight()
+	switch {
 	case w.isUncontended():
 		return max(w.getFreeBytes(), quantumBytes)
 	case share.state == shareGranted:
 		return quantumBytes
-	case share.usedBytes <= w.fairBytes:
-		return batchOverheadBytes
+	case share.usedBytes <= w.fairBytes && !demand.HasBatchInFlight:
+		return smallBatchBytes
 	}
-	finishBytes := share.usedBytes + float64(min(pendingBytes, quantumBytes))
-	share.sender, share.state, share.finishBytes = sender, shareWaiting, finishBytes
+	if !w.HasWaitingSenders() {
+		w.waitStart = now
+	}
+	share.sender = sender
+	share.state = shareWaiting
+	share.finishBytes = share.usedBytes + float64(min(demand.PendingBytes, quantumBytes))/float64(share.weight)
+	w.waitingWeight += int(share.weight)
 	heap.Push(&w.waiting, share)
 	return 0
 }
@@ -94,29 +142,44 @@ func (w *Window[T]) GrantBatch(now env.Instant) (sender T, isGranted bool) {
 	}
 	share := heap.Pop(&w.waiting).(*Share[T])
 	share.state = shareGranted
+	w.waitingWeight -= int(share.weight)
 	return share.sender, true
 }
 
-// RecordBatch accounts for bytes that the sender of share has sent.
+// RecordBatch accounts for bytes that the sender of share has sent after [Window.RequestBatch].
+// A sender can save smallBatchBytes per unit of its weight, so that a few edits in a row need not wait for a round.
 func (w *Window[T]) RecordBatch(share *Share[T], byteCount int, now env.Instant) Batch {
-	cost := float64(byteCount + batchOverheadBytes)
+	cost := byteCount + batchOverheadBytes
 	if share.usedBytes == 0 {
 		share.usedBytes = w.fairBytes // A new sender has saved nothing.
 	}
-	share.usedBytes = max(share.usedBytes, w.fairBytes-burstBytes) + cost
+	share.usedBytes = max(share.usedBytes, w.fairBytes-smallBatchBytes) + float64(cost)/float64(share.weight)
 	if share.state == shareGranted || w.isUncontended() {
-		w.fairBytes += cost / float64(len(w.waiting)+1)
+		w.fairBytes += float64(cost) / float64(w.waitingWeight+int(share.weight))
 	}
-	share.state, w.lastSendTime = shareIdle, now
-	w.sentOffset += byteCount
+	share.state = shareIdle
+	w.lastSendTime = now
+	w.sentOffset += cost
 	return Batch{w.sentOffset, now}
 }
 
 // RecordAnswer frees the window up to the end of batch. It ignores the zero Batch.
 func (w *Window[T]) RecordAnswer(batch Batch, now env.Instant) {
-	if freedBytes := batch.endOffset - w.answeredOffset; freedBytes > 0 {
-		w.answeredOffset = batch.endOffset
-		w.size.addSample(now.Sub(batch.sendTime), TargetDelay, now, freedBytes, w.HasWaitingSenders())
+	freedBytes := batch.endOffset - w.answeredOffset
+	if freedBytes <= 0 {
+		return
+	}
+	w.answeredOffset = batch.endOffset
+	latency := now.Sub(batch.sendTime)
+	w.isOverloaded = w.HasWaitingSenders() && now.Sub(w.waitStart) >= overloadDuration
+	if !w.isOverloaded {
+		w.size.addSample(latency, TargetDelay, now, freedBytes, w.HasWaitingSenders())
+		return
+	}
+	wasMinimal := w.size.limit < smallBatchBytes
+	isPeriodOver := w.size.addSample(latency, overloadTarget, now, freedBytes/overloadGrowthDivisor, true)
+	if isPeriodOver && wasMinimal {
+		w.size.filter.raiseMinLatency() // The delay has another cause than this window's queue, such as slow disks.
 	}
 }
 
@@ -124,6 +187,7 @@ func (w *Window[T]) RecordAnswer(batch Batch, now env.Instant) {
 func (w *Window[T]) RemoveShare(share *Share[T]) {
 	if share.state == shareWaiting {
 		heap.Remove(&w.waiting, int(share.heapIndex))
+		w.waitingWeight -= int(share.weight)
 	}
 	*share = Share[T]{}
 }

@@ -21,6 +21,7 @@ type windowModel struct {
 	Window[*windowSender]
 	now, idleTime  env.Instant
 	bytesPerSecond int
+	pathLatency    time.Duration
 	answers        deque.Deque[windowAnswer]
 }
 
@@ -30,14 +31,13 @@ type windowAnswer struct {
 }
 
 func (m *windowModel) sendBatch(s *windowSender) {
-	const pathLatency = 30 * time.Millisecond
 	if s.pendingBytes == 0 {
 		return
 	}
-	if size := min(s.pendingBytes, m.RequestBatch(s, &s.share, s.pendingBytes)); size > 0 {
+	if size := min(s.pendingBytes, m.RequestBatch(s, &s.share, Demand{PendingBytes: s.pendingBytes}, m.now)); size > 0 {
 		s.pendingBytes, s.sentBytes = s.pendingBytes-size, s.sentBytes+size
 		m.idleTime = max(m.idleTime, m.now).Add(time.Duration(size) * time.Second / time.Duration(m.bytesPerSecond))
-		m.answers.PushBack(windowAnswer{m.RecordBatch(&s.share, size, m.now), m.idleTime.Add(pathLatency)})
+		m.answers.PushBack(windowAnswer{m.RecordBatch(&s.share, size, m.now), m.idleTime.Add(m.pathLatency)})
 	}
 }
 
@@ -54,7 +54,7 @@ func (m *windowModel) advanceTime(duration time.Duration) {
 func TestWindowKeepsGoodputAndAShortQueueAtThreeTimesCapacity(t *testing.T) {
 	const secondCount, busyCount = 20, 50
 	for _, capacity := range []int{2 << 20, 200 << 20} {
-		m := windowModel{now: 1, bytesPerSecond: capacity}
+		m := windowModel{now: 1, bytesPerSecond: capacity, pathLatency: 30 * time.Millisecond}
 		steady, busy, maxQueueing := new(windowSender), make([]windowSender, busyCount), time.Duration(0)
 		for millisecond := range secondCount * 1000 {
 			m.advanceTime(time.Millisecond)
@@ -69,38 +69,90 @@ func TestWindowKeepsGoodputAndAShortQueueAtThreeTimesCapacity(t *testing.T) {
 				maxQueueing = max(maxQueueing, m.idleTime.Sub(m.now))
 			}
 		}
-		assert.Less(t, maxQueueing, 3*TargetDelay/2)
+		assert.Less(t, maxQueueing, 3*overloadTarget)
 		for _, s := range busy {
 			require.InEpsilon(t, secondCount*capacity/busyCount, s.sentBytes, 0.05)
 		}
 	}
 }
 
+func TestWindowRegainsItsGoodputOnAPathThatHasBecomeLonger(t *testing.T) {
+	const capacity = 2 << 20
+	m := windowModel{now: 1, bytesPerSecond: capacity, pathLatency: time.Millisecond}
+	senders := make([]windowSender, 10)
+	measureSentBytes := func(duration time.Duration) int {
+		startOffset := m.sentOffset
+		for range duration / time.Millisecond {
+			m.advanceTime(time.Millisecond)
+			for index := range senders {
+				senders[index].pendingBytes = capacity
+				m.sendBatch(&senders[index])
+			}
+		}
+		return m.sentOffset - startOffset
+	}
+	measureSentBytes(time.Second)
+	m.pathLatency = 80 * time.Millisecond
+	measureSentBytes(4 * time.Second)
+	require.InEpsilon(t, capacity, measureSentBytes(time.Second), 0.05)
+}
+
+// sendAdmittedBatch requires that window admits a batch of share, and then records byteCount bytes.
+func sendAdmittedBatch(t *testing.T, window *Window[string], share *Share[string], byteCount int) Batch {
+	t.Helper()
+	require.Positive(t, window.RequestBatch("", share, Demand{PendingBytes: byteCount}, 1))
+	return window.RecordBatch(share, byteCount, 1)
+}
+
 func TestUnansweredBytesDoNotBlockAWindow(t *testing.T) {
 	var window Window[string]
 	var stalled, removed, busy Share[string]
 	now := env.Instant(1)
-	window.RecordBatch(&stalled, 100*minWindowBytes, now)
-	window.RecordBatch(&removed, 1, now)
-	batch := window.RecordBatch(&busy, 1, now)
-	require.Zero(t, window.RequestBatch("removed", &removed, quantumBytes))
-	require.Zero(t, window.RequestBatch("busy", &busy, quantumBytes))
+	sendAdmittedBatch(t, &window, &stalled, 100*minWindowBytes)
+	sendAdmittedBatch(t, &window, &removed, 1)
+	batch := sendAdmittedBatch(t, &window, &busy, 1)
+	require.Zero(t, window.RequestBatch("removed", &removed, Demand{PendingBytes: quantumBytes}, now))
+	require.Zero(t, window.RequestBatch("busy", &busy, Demand{PendingBytes: quantumBytes}, now))
 	window.RemoveShare(&removed)
 	_, isGranted := window.GrantBatch(now)
 	require.False(t, isGranted)
 
 	sender, _ := window.GrantBatch(now.Add(TargetDelay))
 	require.Equal(t, "busy", sender)
+	require.Zero(t, window.waitingWeight)
 	window.RecordAnswer(batch, now.Add(TargetDelay))
-	require.Equal(t, minWindowBytes, window.RequestBatch("busy", &busy, minWindowBytes))
+	require.Equal(t, minWindowBytes, window.RequestBatch("busy", &busy, Demand{PendingBytes: minWindowBytes}, now))
 }
 
 func TestSenderExceedsAFullWindowWithOnlyOneBatch(t *testing.T) {
 	var window Window[string]
 	var busy, quiet Share[string]
-	window.RecordBatch(&busy, minWindowBytes, 1)
-	require.Positive(t, window.RequestBatch("quiet", &quiet, 1))
-	window.RecordBatch(&quiet, 1, 1)
-	require.Zero(t, window.RequestBatch("quiet", &quiet, 1))
+	sendAdmittedBatch(t, &window, &quiet, 1)
+	sendAdmittedBatch(t, &window, &busy, minWindowBytes) // Meanwhile, quiet saves its share.
+	sendAdmittedBatch(t, &window, &quiet, 1)
+	require.Zero(t, window.RequestBatch("quiet", &quiet, Demand{PendingBytes: 1, HasBatchInFlight: true}, 1))
 	require.True(t, quiet.IsWaiting())
+}
+
+func TestSendersShareAWindowByTheirClientCounts(t *testing.T) {
+	var window Window[int]
+	clientCounts := []int{1, 3, 1000}
+	shares, batchCounts := make([]Share[int], len(clientCounts)), make([]int, len(clientCounts))
+	now := env.Instant(1)
+	sendBatches := func(index int) {
+		demand := Demand{PendingBytes: 1 << 20, ClientCount: clientCounts[index], HasBatchInFlight: true}
+		for window.RequestBatch(index, &shares[index], demand, now) > 0 {
+			window.RecordBatch(&shares[index], quantumBytes, now)
+			batchCounts[index]++
+		}
+	}
+	for index := range shares {
+		sendBatches(index)
+	}
+	for range 100 * (1 + 3 + maxWeightedClients) {
+		now = now.Add(TargetDelay)
+		index, _ := window.GrantBatch(now)
+		sendBatches(index)
+	}
+	require.InEpsilonSlice(t, []int{100, 300, 100 * maxWeightedClients}, batchCounts, 0.06)
 }

@@ -233,7 +233,8 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 		return events
 	}
 	h, now, byteCount, needsInput := st.host, st.worker.loop.Now(), 0, false
-	maxBytes := h.window.RequestBatch(st, &st.windowShare, st.input.events.used-st.sentBytes)
+	demand := flow.Demand{PendingBytes: st.input.events.used - st.sentBytes, ClientCount: st.openSocketCount, HasBatchInFlight: st.sentCount > 0}
+	maxBytes := h.window.RequestBatch(st, &st.windowShare, demand, now)
 	for maxBytes > 0 && st.canSendEvent() && h.hasCredit() && (byteCount < maxBytes || st.events[st.sentCount].wasSent) {
 		if st.events[st.sentCount].IsLarge() {
 			h.startTransfer(st)
