@@ -108,19 +108,36 @@ func (w *Window[T]) HasWaitingSenders() bool { return len(w.waiting) > 0 }
 
 func (w *Window[T]) isUncontended() bool { return !w.HasWaitingSenders() && w.getFreeBytes() > 0 }
 
+// canBypassWindow reports whether a sender may send a small batch although others wait.
+func (w *Window[T]) canBypassWindow(share *Share[T], demand Demand) bool {
+	return share.usedBytes <= w.fairBytes && !demand.HasBatchInFlight
+}
+
+func (w *Window[T]) hasEarlierSender(finishBytes float64) bool {
+	return w.HasWaitingSenders() && w.waiting[0].finishBytes < finishBytes
+}
+
 // RequestBatch returns how many bytes sender may send now, which it may round
 // up to a whole event. If that is zero, a later [Window.GrantBatch] returns sender.
+//
+// A granted sender whose batch has grown waits again, at the rank of its new size. Otherwise each busy sender would
+// rank by the first few events of its batch and then send quantumBytes, and a small batch would wait for all of them.
+// The rank stops rising at quantumBytes, so no sender starves.
 func (w *Window[T]) RequestBatch(sender T, share *Share[T], demand Demand, now env.Instant) (maxBytes int) {
 	if share.state == shareWaiting {
-		return 0
+		if demand.PendingBytes > smallBatchBytes || !w.canBypassWindow(share, demand) {
+			return 0
+		}
+		w.removeWaitingShare(share) // The small batches of other senders can keep the window full, and then no grant comes.
 	}
 	share.weight = demand.getWeight()
+	finishBytes := share.usedBytes + float64(min(demand.PendingBytes, quantumBytes))/float64(share.weight)
 	switch {
 	case w.isUncontended():
 		return max(w.getFreeBytes(), quantumBytes)
-	case share.state == shareGranted:
+	case share.state == shareGranted && !w.hasEarlierSender(finishBytes):
 		return quantumBytes
-	case share.usedBytes <= w.fairBytes && !demand.HasBatchInFlight:
+	case share.state == shareIdle && w.canBypassWindow(share, demand):
 		return smallBatchBytes
 	}
 	if !w.HasWaitingSenders() {
@@ -128,32 +145,33 @@ func (w *Window[T]) RequestBatch(sender T, share *Share[T], demand Demand, now e
 	}
 	share.sender = sender
 	share.state = shareWaiting
-	share.finishBytes = share.usedBytes + float64(min(demand.PendingBytes, quantumBytes))/float64(share.weight)
+	share.finishBytes = finishBytes
 	w.waitingWeight += int(share.weight)
 	heap.Push(&w.waiting, share)
 	return 0
 }
 
-// GrantBatch returns the next waiting sender whose request will succeed. After TargetDelay
-// without a batch, one may exceed the window, in case only slow receivers fill it.
+// GrantBatch returns the waiting sender with the lowest rank, which should repeat its request.
+// After TargetDelay without a batch, one may exceed the window, in case only slow receivers fill it.
 func (w *Window[T]) GrantBatch(now env.Instant) (sender T, isGranted bool) {
 	if !w.HasWaitingSenders() || w.getFreeBytes() <= 0 && now.Sub(w.lastSendTime) < TargetDelay {
 		return sender, false
 	}
-	share := heap.Pop(&w.waiting).(*Share[T])
+	share := w.waiting[0]
+	w.removeWaitingShare(share)
 	share.state = shareGranted
-	w.waitingWeight -= int(share.weight)
 	return share.sender, true
 }
 
 // RecordBatch accounts for bytes that the sender of share has sent after [Window.RequestBatch].
-// A sender can save smallBatchBytes per unit of its weight, so that a few edits in a row need not wait for a round.
+// A sender can save smallBatchBytes, so that a few edits in a row need not wait for a round.
 func (w *Window[T]) RecordBatch(share *Share[T], byteCount int, now env.Instant) Batch {
 	cost := byteCount + batchOverheadBytes
 	if share.usedBytes == 0 {
 		share.usedBytes = w.fairBytes // A new sender has saved nothing.
 	}
-	share.usedBytes = max(share.usedBytes, w.fairBytes-smallBatchBytes) + float64(cost)/float64(share.weight)
+	weight := float64(share.weight)
+	share.usedBytes = max(share.usedBytes, w.fairBytes-smallBatchBytes/weight) + float64(cost)/weight
 	if share.state == shareGranted || w.isUncontended() {
 		w.fairBytes += float64(cost) / float64(w.waitingWeight+int(share.weight))
 	}
@@ -186,10 +204,15 @@ func (w *Window[T]) RecordAnswer(batch Batch, now env.Instant) {
 // RemoveShare cancels the request of share, which can then be used in any window.
 func (w *Window[T]) RemoveShare(share *Share[T]) {
 	if share.state == shareWaiting {
-		heap.Remove(&w.waiting, int(share.heapIndex))
-		w.waitingWeight -= int(share.weight)
+		w.removeWaitingShare(share)
 	}
 	*share = Share[T]{}
+}
+
+func (w *Window[T]) removeWaitingShare(share *Share[T]) {
+	heap.Remove(&w.waiting, int(share.heapIndex))
+	w.waitingWeight -= int(share.weight)
+	share.state = shareIdle
 }
 
 // shareHeap implements heap.Interface.

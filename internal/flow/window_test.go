@@ -132,6 +132,11 @@ func TestSenderExceedsAFullWindowWithOnlyOneBatch(t *testing.T) {
 	sendAdmittedBatch(t, &window, &quiet, 1)
 	require.Zero(t, window.RequestBatch("quiet", &quiet, Demand{PendingBytes: 1, HasBatchInFlight: true}, 1))
 	require.True(t, quiet.IsWaiting())
+	require.Zero(t, window.RequestBatch("quiet", &quiet, Demand{PendingBytes: 2 * smallBatchBytes}, 1))
+
+	require.Positive(t, window.RequestBatch("quiet", &quiet, Demand{PendingBytes: 1}, 1), "the previous batch has been answered")
+	require.False(t, window.HasWaitingSenders())
+	require.Zero(t, window.waitingWeight)
 }
 
 func TestSendersShareAWindowByTheirClientCounts(t *testing.T) {
@@ -155,4 +160,37 @@ func TestSendersShareAWindowByTheirClientCounts(t *testing.T) {
 		sendBatches(index)
 	}
 	require.InEpsilonSlice(t, []int{100, 300, 100 * maxWeightedClients}, batchCounts, 0.06)
+}
+
+func TestBatchesThatGrowWhileTheyWaitDoNotDelayASmallOne(t *testing.T) {
+	const busyCount, smallIndex = 100, 100
+	var window Window[int]
+	shares, pendingBytes := make([]Share[int], busyCount+1), make([]int, busyCount+1)
+	now := env.Instant(1)
+	requestBatch := func(index int) int {
+		return window.RequestBatch(index, &shares[index], Demand{PendingBytes: pendingBytes[index], HasBatchInFlight: true}, now)
+	}
+	var first Share[int]
+	window.RequestBatch(-1, &first, Demand{}, now)
+	window.RecordBatch(&first, minWindowBytes, now)
+	for index := range shares {
+		pendingBytes[index] = 100 + index
+		require.Zero(t, requestBatch(index))
+	}
+	for index := range busyCount {
+		pendingBytes[index] = 1 << 20
+	}
+
+	var sendOrder []int
+	for now = now.Add(TargetDelay); window.HasWaitingSenders(); {
+		index, isGranted := window.GrantBatch(now)
+		require.True(t, isGranted)
+		if requestBatch(index) > 0 {
+			window.RecordBatch(&shares[index], min(pendingBytes[index], quantumBytes), now)
+			sendOrder = append(sendOrder, index)
+			now = now.Add(TargetDelay)
+		}
+	}
+	require.Len(t, sendOrder, busyCount+1)
+	require.Equal(t, smallIndex, sendOrder[0])
 }
