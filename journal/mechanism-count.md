@@ -1,13 +1,13 @@
 # Counting mechanisms and time constants
 
-**Aim.** 36ae850 had 54 control mechanisms by one count. Four general ones, for cores, packets, queues and machines, were to replace half of them.
+**Aim.** 36ae850 had 54 control mechanisms by one count. Four general ones, for cores, packets, queues and machines, were to replace half of them. A later aim was 48.
 
-**Result: missed.** Both counts are above those of 36ae850.
+**Result: missed.** Both counts are higher than ever.
 
-| | 36ae850 | 0ee0df8 | 20d085e |
-|---|---|---|---|
-| Lines with a time unit | 177 | 212 | 197 |
-| Control mechanisms | 54 | 59 | 63 |
+| | 36ae850 | 0ee0df8 | 20d085e | After 8e28fb0 |
+|---|---|---|---|---|
+| Lines with a time unit | 177 | 212 | 197 | 236 |
+| Control mechanisms | 54 | 59 | 63 | 72 |
 
 The lines are those that name `time.Microsecond` to `time.Hour` in the roles, their libraries and the root package, without tests, test tools,
 the command line, the SDKs and `yjs`. Seven of the lines that went after 0ee0df8 are constants that now derive from another.
@@ -17,23 +17,25 @@ git grep -E 'time\.(Microsecond|Millisecond|Second|Minute|Hour)\b' -- ':(glob)*.
   ':!*_test.go' ':!internal/lab' ':!internal/cli' ':!*/simenv/*' ':!*/storetest/*' | wc -l
 ```
 
-The list below is of the last column, and model-labelled. Entries in bold came after 0ee0df8. A changed rule within an entry is not counted.
+The list below is of the last column, and model-labelled. Entries in bold came after 20d085e. A changed rule within an entry is not counted.
 The list behind the 54 was not kept, so the two may divide mechanisms differently.
 
-| Area | Count | Mechanisms |
-|---|---|---|
-| Cores | 7 | lanes, fair queue, batch limit, series of cheap jobs, CPU reservation, spare processors, turn timeout |
-| Moves and wakes | 15 | work window, paced queue, move admission, limit on leaving rooms, copy window, idle-cache rule, target retry, view and handoff waits, contact probes, hibernation, cache eviction, handoff and stall deadlines, **interleaving of gateways after a handoff**, **urgent blob reads**, **unlogged replies to queries** |
-| Packets and queues | 16 | link window, credit, limiter, backoff, stream share, late-link rule, link priority, coalescing, lazy sends, keepalives, presence rounds, write scheduler, delay estimator, late-round hold, reader-lag throttle, **socket backlogs under a shared input limit** |
-| Batching | 9 | send batch, pressure meter, loop pause, turn delay, proposal delay, log delay, checkpoint and compaction pacing, parking, GC pacer |
-| Paths | 8 | races, connect tests, shared relays, return to the direct path, replacement of stalled connections, busy-path exemption, handshake timeout extension, link timeout |
-| Machines | 8 | exit probe, lateness, contact guard, slow-host timeout, pacing of widespread evictions, majority rule, overload hysteresis, degradation hold and ramp |
+| Area | Count | Mechanisms | Gone since 20d085e |
+|---|---|---|---|
+| Cores | 9 | lanes, fair queue, batch limit, CPU reservation, spare processors, turn timeout, **inline jobs**, **time slices of an iteration**, **helper loop** | series of cheap jobs |
+| Moves and wakes | 19 | limit on leaving rooms, copy window, idle-cache rule, target retry, view and handoff waits, contact probes, hibernation, cache eviction, handoff and stall deadlines, interleaving of gateways after a handoff, urgent blob reads, unlogged replies to queries, **work queue**, **constructor budget**, **reply wait**, **close slack**, **write check before a move**, **owner hints**, **prefetch and repetition of blobs** | work window, paced queue, move admission |
+| Packets and queues | 17 | link window, credit, backoff, stream share, link priority, coalescing, lazy sends, keepalives, presence rounds, write scheduler, delay estimator, late-round hold, reader-lag throttle, socket backlogs under a shared input limit, **join permits per loop**, **cooldown of permits**, **pacing at the host** | limiter per host, late-link rule |
+| Batching | 9 | send batch, pressure meter, loop pause, turn delay, proposal delay, log delay, checkpoint and compaction pacing, parking, GC pacer | |
+| Paths | 8 | races, connect tests, shared relays, return to the direct path, replacement of stalled connections, busy-path exemption, link timeout, **dialing in advance** | handshake timeout extension |
+| Machines | 10 | exit probe, lateness, contact guard, slow-host timeout, majority rule, overload hysteresis, degradation hold and ramp, **removal budget**, **lag reports**, **surge and backlog detection** | pacing of widespread evictions |
 
-**Why.** The attempt markers, `/proc/stat`, the join window, `incident` and the eviction budgets are gone. But parallel turns, relaying,
+Eight entries went and 17 came. Twelve of those replace nothing.
+
+**Why 63.** The attempt markers, `/proc/stat`, the join window, `incident` and the eviction budgets are gone. But parallel turns, relaying,
 fan-out pacing and degradation are new, and each gained special cases on the fleet. The batching delays stayed, because
 [removing them cost CPU or latency](batching.md).
 
-**Machines, after stall evictions.** That row now has nine entries. The pacing of widespread evictions, the limit on cascades and the token bucket are
+**Machines, after stall evictions.** The pacing of widespread evictions, the limit on cascades and the token bucket are
 [one removal budget](stalled-hosts.md#one-budget-and-the-quarantine), and the clients' lag reports are new. They made no older entry redundant. The exit probe
 is faster, and the others prevent wrong evictions by the heartbeat timeout, which a host without streams still needs. That is a result of reading, not of removing them.
 
@@ -71,3 +73,16 @@ Each was disabled alone, after gateways had begun to report stalling hosts.
 
 Connect tests were not disabled, because handshake races would then be the only test, which [sustained an overload](relaying.md#races-sustained-an-overload).
 That leaves 7 entries for paths, and one fewer for packets and queues. The budget for futile races and the longer redial backoff are new rules within existing entries.
+
+## Candidates in the host and in flow control
+
+These look like duplicates. None was merged. The reasons are from reading and from the linked measurements, and not from new trials.
+
+| Pair | Why both stay |
+|---|---|
+| The constructor budget's rate for wakes, and its count for moves | A count for wakes [delays edits or stops at one slow constructor](admission.md#one-queue-per-host). A move is measured a copy after its admission, so a rate would admit up to 256 slow constructors before it reacts. |
+| Credit and reader-lag throttle | They already share one field of the protocol and one enforcement. Only their signals differ: the wait for turns, and readers that lag. |
+| Link window and stream share | The window frees a stalled room's bytes at any later answer, so it bounds no memory. |
+| Copy window, and the wait for a congested link | The first bounds one large room's bytes in the network, and the second the memory of 256 small copies. |
+| Limit on leaving rooms, and the target's 256 moves | The target cannot limit offers that it never receives. |
+| Maintenance rate and wake slots | Forgetting a gateway commits without a wake, and so holds no slot. |
