@@ -2,18 +2,18 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/env"
 )
 
 // construction rebuilds, on the target of a move, the instances that the room had on the
 // source. Each takes a turn of its own, which is queued only while no other event waits.
 type construction struct {
-	kind      app.EventKind
-	objects   []string // those whose turn has not been queued
-	startTime env.Instant
-	done      func()
+	kind        app.EventKind
+	objects     []string      // those whose turn has not been queued
+	computeTime time.Duration // of the batches so far
+	done        func()
 }
 
 // startConstruction calls done when it has tried each of objects, or the room has been dropped.
@@ -29,7 +29,7 @@ func (r *room) startConstruction(kind app.EventKind, objects []string, done func
 		done()
 		return
 	}
-	r.ensureActivity().construction = &construction{kind: kind, objects: objects, startTime: r.host.loop.Now(), done: done}
+	r.ensureActivity().construction = &construction{kind: kind, objects: objects, done: done}
 	r.runTurns()
 }
 
@@ -45,7 +45,7 @@ func (r *room) continueConstruction() {
 		r.runTurns()
 		return
 	}
-	r.host.work.RecordMoveConstruction(r.host.loop.Now().Sub(a.construction.startTime))
+	r.host.work.RecordMoveConstruction(a.construction.computeTime)
 	a.endConstruction()
 }
 

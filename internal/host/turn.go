@@ -69,6 +69,9 @@ func (r *room) FinishBatch(duration time.Duration) {
 	a := r.activity
 	a.executor = nil
 	r.recordWakeBatch(duration)
+	if a.construction != nil {
+		a.construction.computeTime += duration
+	}
 	a.work.addWork(r.host.tickCount, int(duration))
 	r.updateCacheBytes()
 	r.runTurns()

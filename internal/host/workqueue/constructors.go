@@ -26,7 +26,7 @@ type constructorBudget struct {
 	coreCount int
 	// wakeSeconds holds the CPU time that wakes may still use.
 	wakeSeconds admission.TokenBucket
-	// meanWakeTime is the time for which a wake computes. meanMoveTime also includes the waits for a worker.
+	// Both means omit the waits for a worker and for the loop, which make cheap constructors look costly while CPUs are scarce.
 	meanWakeTime, meanMoveTime time.Duration
 }
 
@@ -57,7 +57,7 @@ func (q *Queue) RecordWakeTime(duration time.Duration) {
 	q.constructors.meanWakeTime = updateMean(q.constructors.meanWakeTime, duration)
 }
 
-// RecordMoveConstruction takes the time in which the instances of an incoming room were constructed.
+// RecordMoveConstruction takes the time for which the constructors of an incoming room computed.
 // It counts twice at full CPU pressure.
 func (q *Queue) RecordMoveConstruction(duration time.Duration) {
 	q.constructors.meanMoveTime = updateMean(q.constructors.meanMoveTime, duration+env.ScaleByPressure(q.loop, duration))

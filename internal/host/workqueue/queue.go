@@ -78,11 +78,14 @@ func New(loop env.Loop, coreCount int) *Queue {
 	return q
 }
 
-// AddWake queues the construction of a hibernated room's instance.
+// AddWake queues the construction of a hibernated room's instance. One with the priority
+// Edit does not wait for a core, because its sockets close unless it ends within the handoff deadline.
 func (q *Queue) AddWake(priority admission.Priority, start func(), mayBeStalled func() bool) *Work {
 	work := &Work{mayBeStalled: mayBeStalled}
 	work.start = func() {
-		q.constructors.chargeWake()
+		if priority != admission.Edit {
+			q.constructors.chargeWake()
+		}
 		start()
 	}
 	return q.addWork(work, priority, 1)
@@ -155,7 +158,7 @@ func (q *Queue) startWork() (hasMore bool) {
 			backlog.offerNextItem(now)
 		}
 		q.tickets.Limit = SlotCount
-		if q.tickets.CountWaiting() > 0 && !q.constructors.hasCPUTime(q.loop.GetCPUPressure(), now) {
+		if q.isWaitingForACore(now) {
 			q.tickets.Limit = 0
 			q.awaitRefill()
 		}
@@ -166,6 +169,10 @@ func (q *Queue) startWork() (hasMore bool) {
 		ticket.Work.start()
 	}
 	return true
+}
+
+func (q *Queue) isWaitingForACore(now env.Instant) bool {
+	return q.tickets.CountWaiting() > 0 && q.tickets.CountWaitingAt(admission.Edit) == 0 && !q.constructors.hasCPUTime(q.loop.GetCPUPressure(), now)
 }
 
 // awaitRefill runs the queue again when an empty token bucket may have gained tokens.

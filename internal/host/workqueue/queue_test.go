@@ -122,6 +122,18 @@ func TestWakesUseFewerCoresUnderCPUPressure(t *testing.T) {
 	}
 }
 
+func TestWakeUnderTheHandoffDeadlineDoesNotWaitForACore(t *testing.T) {
+	f := newFixture(1)
+	f.process.CPUPressure = 1
+	for range 100 {
+		f.RecordWakeTime(maxConstructionTime)
+	}
+	f.addWakes(2, admission.Wake)
+	require.Len(t, f.takeStarted(), 1)
+	urgentWakes := f.addWakes(3, admission.Edit)
+	require.Equal(t, urgentWakes, f.takeStarted())
+}
+
 func TestMoveLimitFollowsTheConstructionTime(t *testing.T) {
 	const workerCount = 4
 	for _, test := range []struct {
