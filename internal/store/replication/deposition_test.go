@@ -68,3 +68,14 @@ func TestFaultyLeaderIsReplacedAlthoughItsSuccessorNoLongerHearsIt(t *testing.T)
 	require.Equal(t, successor.getReplicaID(0), other.node.groups[0].chooseSuccessor())
 	cluster.waitUntil(2*peerTimeout.toDuration(), "a healthy leader", func() bool { return successor.node.IsLeader(0) || other.node.IsLeader(0) })
 }
+
+func TestPreferredLeaderWaitsForTheTakeoversAfterAFailure(t *testing.T) {
+	cluster, leader, preferred, failed := startTriple(t)
+	cluster.isolate(failed)
+	cluster.world.RunFor(2 * peerTimeout.toDuration())
+	cluster.setPlacement(0, preferred, leader, failed)
+	cluster.world.RunFor(protocol.HandoffDeadline / 2)
+	require.True(t, leader.node.IsLeader(0))
+	cluster.world.RunFor(protocol.HandoffDeadline)
+	require.True(t, preferred.node.IsLeader(0))
+}

@@ -15,10 +15,19 @@ func (g *group) canTransferTo(f *follower) bool {
 	return g.configuration.getReplica(f.id).IsVoter && !f.isLost && f.peer.isAlive(g.env.now) && f.peer.canLead
 }
 
+// hasJustFallenSilent reports whether hosts may have failed together with f, as in a zone's outage. Their rooms
+// are then being taken over under a deadline, and a transfer that only balances the stores would delay that.
+func (g *group) hasJustFallenSilent(f *follower) bool {
+	return !f.peer.isAlive(g.env.now) && (g.env.now-f.peer.lastHeartbeatAt).toDuration() < protocol.HandoffDeadline
+}
+
 // chooseTransferTarget returns the follower that should lead instead of this replica, or nil.
 func (g *group) chooseTransferTarget() (target *follower) {
 	followers := g.leader.followers
 	mustTransfer := !g.env.canLead() || !g.configuration.getReplica(g.id).IsVoter
+	if !mustTransfer && slices.ContainsFunc(followers, g.hasJustFallenSilent) {
+		return nil
+	}
 	for offset := range followers {
 		f := followers[(offset+int(g.shard))%len(followers)] // spreads a node's shards over its peers
 		// A peer with an older view might transfer the leadership back.
