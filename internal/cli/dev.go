@@ -126,7 +126,8 @@ func (c *devCommand) printSummary(w io.Writer, manifest devcluster.Manifest, pag
 	for _, url := range pageURLs {
 		fmt.Fprintf(w, "\nOpen %s in a browser.\n", url)
 	}
-	fmt.Fprintf(w, "\n%s lists the nodes, their addresses and their logs.\n", filepath.Join(c.config.DataDirectory, devcluster.ManifestName))
+	fmt.Fprintf(w, "\nThe status page is at http://%s/\n", manifest.ListNodes(protocol.RoleController)[0].MonitoringAddress)
+	fmt.Fprintf(w, "%s lists the nodes, their addresses and their logs.\n", filepath.Join(c.config.DataDirectory, devcluster.ManifestName))
 }
 
 func isGoCommand(pid int) bool {

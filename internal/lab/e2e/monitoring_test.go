@@ -82,6 +82,16 @@ func TestControllersServeAStatusPageWithEveryNode(t *testing.T) {
 	}
 }
 
+func TestDevPrintsStatusPageAddress(t *testing.T) {
+	t.Parallel()
+	dev, manifest := newDevFixture(t).startDev()
+	controller := manifest.ListNodes(protocol.RoleController)[0]
+	dev.waitForOutput("The status page is at http://" + controller.MonitoringAddress + "/\n")
+	page, err := getMonitoringPage(controller, "/")
+	require.NoError(t, err)
+	require.Contains(t, page, "<td>"+controller.ID)
+}
+
 func TestDeployedConfigFilesHaveOnlyKnownKeys(t *testing.T) {
 	t.Parallel()
 	for _, platform := range []string{"systemd", "kubernetes"} {
