@@ -53,7 +53,9 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 			r.turn.dequeueClose(closed)
 			// Delete discards the event together with its object.
 			if !slices.ContainsFunc(r.turn.deletingPrefixes, closed.isInSubtree) {
+				initialSize := r.turn.size
 				r.storeClose(closed, r.turn.getMigrationRetryTime())
+				r.turn.exemptSize += r.turn.size - initialSize // A failed migration causes this write, and no handler does.
 			}
 			continue
 		}
@@ -90,7 +92,8 @@ func (r *room) deliverClose(closed *closeRecord) error {
 		if object.state.record.id > closed.lastID {
 			return nil
 		}
-		return handler.OnClose(object, r.newClosedSocket(closed).newHandle(), closed.status)
+		socket := r.newClosedSocket(closed).newHandle()
+		return r.callAndTrackMissingType(func() error { return handler.OnClose(object, socket, closed.status) })
 	})
 }
 

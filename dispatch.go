@@ -68,7 +68,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && failure.closingPrefix != "" {
 			r.reportFailure(err, effects)
 			blocked = append(blocked, failure.closingPrefix)
-		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(prefixes) != 1 {
+		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.prefixes) > 0 && len(prefixes) != 1 {
 			if prefixes == nil {
 				prefixes = overflow.prefixes
 			}
@@ -82,13 +82,13 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 func (r *room) dispatchEvent(event *app.Event) error {
 	switch {
 	case event.Kind == app.EventAlarm:
-		return r.runDueTimer()
+		return r.callAndTrackMissingType(r.runDueTimer)
 	case event.Kind == app.EventConstruct:
 		return r.constructInstance(event.Object)
 	case event.Kind == app.EventDeparture:
 		return r.handleDeparture(event)
 	case event.Kind == app.EventTaskResult:
-		return r.deliverTaskResult(event.TaskResult.(TaskResult))
+		return r.callAndTrackMissingType(func() error { return r.deliverTaskResult(event.TaskResult.(TaskResult)) })
 	case isInput(event, protocol.EventFrame):
 		return r.handleFrame(event)
 	case isInput(event, protocol.EventOpen):

@@ -99,6 +99,23 @@ func (t *turn) recordMigrationFailure(m *migration, cause error) error {
 	return failure
 }
 
+// callAndTrackMissingType runs one function of the application. A child of a missing type does not fail the turn, because the
+// function may ignore it. If the function then fails, that child counts as the cause, whatever the function returns or panics with.
+// The handlers of opens, frames and requests do not need this, because a client can repeat its event.
+func (r *room) callAndTrackMissingType(call func() error) (err error) {
+	t := &r.turn
+	outerMissingType := t.missingType
+	t.missingType = nil
+	err = errPanicked // until call returns
+	defer func() {
+		if err != nil && t.missingType != nil && !isCausedByMigration(t.failure) {
+			t.failure = t.joinFailure(t.missingType)
+		}
+		t.missingType = outerMissingType
+	}()
+	return call()
+}
+
 func (o *objectState) runMigration() error {
 	r := o.room
 	storedSchema := o.record.schema
@@ -128,7 +145,7 @@ func (o *objectState) runMigration() error {
 	}
 	handle := o.newHandle()
 	earlierInstanceCount := len(r.turn.migrationInstances)
-	if err := o.definition.Migrate(handle, storedSchema); err != nil {
+	if err := r.callAndTrackMissingType(func() error { return o.definition.Migrate(handle, storedSchema) }); err != nil {
 		return err
 	}
 	// The New function of any object may have read this one's partly converted storage.
@@ -142,13 +159,14 @@ func (o *objectState) runMigration() error {
 
 // migrationSizeError is the failure of a turn whose handlers and migrations exceed MaxTurnSize only together.
 // None of them is at fault, so the event runs again after a smaller turn has committed some of the migrations.
+// If the closes that the turn postpones are what does not fit, the event waits as it does after a failed migration.
 type migrationSizeError struct {
 	// prefixes has the migrated objects, in the order of their migrations.
 	prefixes []string
 }
 
 func (e *migrationSizeError) Error() string {
-	return fmt.Sprintf("roomd: the turn exceeds MaxTurnSize together with its %d migrations", len(e.prefixes))
+	return fmt.Sprintf("roomd: the turn exceeds MaxTurnSize together with its %d migrations and its postponed closes", len(e.prefixes))
 }
 
 // checkCommitSize is like checkSize, and outside Migrate it also checks the sum of all effects.
@@ -182,13 +200,17 @@ func isRootMigrationFailure(cause error) bool {
 	return isMigration && failure.isRoot
 }
 
+func isCausedByMigration(failure error) bool {
+	_, isMigration := errors.AsType[*migrationError](failure)
+	_, isMigrationSize := errors.AsType[*migrationSizeError](failure)
+	return isMigration || isMigrationSize
+}
+
 // isBlockedByMigration reports whether a migration, and not the handler, may have made
 // an event for the object at prefix fail with cause.
 func (r *room) isBlockedByMigration(event *app.Event, cause error, prefix string) bool {
 	if event.Failure == nil {
-		_, isMigration := errors.AsType[*migrationError](cause)
-		_, isMigrationSize := errors.AsType[*migrationSizeError](cause)
-		return isMigration || isMigrationSize
+		return isCausedByMigration(cause)
 	}
 	// The turn timed out or ended its process before any child's migration, so possibly in that of the root.
 	var record objectRecord

@@ -1,12 +1,14 @@
 package roomd_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,11 +23,20 @@ var (
 	modelPadding = make([]byte, 1<<20)
 )
 
+const (
+	// migrationCloseCode marks a close that a migration caused. Its reason is a key of modelApp.closingCalls.
+	migrationCloseCode = 4001
+	// migrationClose is the modelCall.function of an OnClose for such a socket, in the turn that closed it.
+	migrationClose = "OnClose after Migrate"
+	// bulkSubject marks the sockets with a large attachment. They are numerous, so they cause no random operations.
+	bulkSubject = "bulk"
+)
+
 // modelCall is a function of the application, for the object at a path such as "/" or "/a/b/".
 type modelCall struct{ function, path string }
 
 // modelApp is an application whose functions call random operations on random objects. They
-// return, ignore or recover failures at random, and cause one only while a Migrate runs.
+// return, replace, ignore or recover failures at random, and cause one only as part of a migration.
 type modelApp struct {
 	t      *testing.T
 	random *rand.Rand
@@ -33,17 +44,35 @@ type modelApp struct {
 	faults map[modelCall]func() error
 	// usesPadding lets functions fill much of a turn, and isPassive disables the random operations.
 	usesPadding, isPassive bool
+	// isTypeMissing omits the type of the children named "b" from ChildTypes.
+	isTypeMissing bool
 
 	callStack []modelCall
 	// failedCalls has the calls that were running at each of the current turn's failureCount faults.
 	failedCalls               []modelCall
 	failureCount, paddingSize int
+	// missingTypeCount counts the errors for the missing type that functions got in the current turn.
+	missingTypeCount int
+	// hasOverflowed says that a function of the current turn saw it exceed MaxTurnSize together with its migrations.
+	hasOverflowed bool
+	// closingCalls has the calls that were running when a migration of the current turn closed a socket.
+	closingCalls map[string][]modelCall
+	closeCount   int
+}
+
+func (a *modelApp) beginTurn() {
+	a.failedCalls, a.failureCount, a.paddingSize, a.missingTypeCount, a.hasOverflowed = nil, 0, 0, 0, false
+	a.closingCalls = map[string][]modelCall{}
 }
 
 func (a *modelApp) newType() *roomd.Type {
 	tasks := map[string]roomd.TaskFunc{"task": func(context.Context, roomd.Task) ([]byte, error) { return nil, nil }}
 	child := &roomd.Type{Name: "node", New: a.newInstance, Migrate: a.migrateObject, Tasks: tasks}
-	return &roomd.Type{Name: "root", Schema: a.schema, New: a.newInstance, Migrate: a.migrateObject, Tasks: tasks, ChildTypes: []*roomd.Type{child}}
+	childTypes := []*roomd.Type{child}
+	if !a.isTypeMissing {
+		childTypes = append(childTypes, &roomd.Type{Name: "optional", New: a.newInstance, Migrate: a.migrateObject, Tasks: tasks})
+	}
+	return &roomd.Type{Name: "root", Schema: a.schema, New: a.newInstance, Migrate: a.migrateObject, Tasks: tasks, ChildTypes: childTypes}
 }
 
 func formatModelPath(path string) string { return strings.TrimSuffix("/"+path, "/") + "/" }
@@ -51,11 +80,12 @@ func formatModelPath(path string) string { return strings.TrimSuffix("/"+path, "
 func (a *modelApp) drawFaults() {
 	a.faults = map[modelCall]func() error{}
 	for range a.random.IntN(5) {
-		call := modelCall{chooseElement(a.random, "Migrate", "New", "OnClose"), formatModelPath(chooseElement(a.random, modelPaths...))}
+		call := modelCall{chooseElement(a.random, "Migrate", "New", "OnClose", migrationClose), formatModelPath(chooseElement(a.random, modelPaths...))}
 		a.faults[call] = chooseElement(a.random,
 			func() error { return errInjected },
 			func() error { return roomd.ErrNotFound },
 			func() error { return roomd.Refuse(4000, "") },
+			func() error { return &roomd.CloseError{Code: 4000} },
 			func() error { panic(errInjected) },
 		)
 	}
@@ -65,9 +95,42 @@ func (a *modelApp) isMigrating() bool {
 	return slices.ContainsFunc(a.callStack, func(call modelCall) bool { return call.function == "Migrate" })
 }
 
+func (a *modelApp) isCausedByMigration() bool {
+	return a.isMigrating() || slices.ContainsFunc(a.callStack, func(call modelCall) bool { return call.function == migrationClose })
+}
+
+// listCausingCalls returns the running calls, and those that closed the sockets whose OnClose is running.
+func (a *modelApp) listCausingCalls() (calls []modelCall) {
+	for _, call := range a.callStack {
+		if calls = append(calls, call); call.function == "Close" {
+			calls = append(calls, a.closingCalls[call.path]...)
+		}
+	}
+	return calls
+}
+
 func (a *modelApp) recordFailure() {
-	a.failedCalls = append(a.failedCalls, a.callStack...)
+	a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
 	a.failureCount++
+}
+
+// recordError notes the failures that the runtime causes without an injected fault.
+func (a *modelApp) recordError(err error) {
+	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText)
+	if strings.Contains(err.Error(), missingTypeText) {
+		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
+		a.missingTypeCount++
+	}
+}
+
+func (a *modelApp) closeSocket(socket roomd.Socket) error {
+	if !a.isCausedByMigration() {
+		return socket.Close(roomd.CloseNormal, "")
+	}
+	a.closeCount++
+	reason := strconv.Itoa(a.closeCount)
+	a.closingCalls[reason] = a.listCausingCalls()
+	return socket.Close(migrationCloseCode, reason)
 }
 
 func getRoot(object roomd.Object) roomd.Object {
@@ -110,7 +173,7 @@ func (a *modelApp) runFunction(function string, object roomd.Object, body func()
 	if err := cmp.Or(a.runOperations(root), body(), a.runOperations(root)); err != nil {
 		return err
 	}
-	if fault := a.faults[call]; fault != nil && a.isMigrating() {
+	if fault := a.faults[call]; fault != nil && a.isCausedByMigration() {
 		a.recordFailure()
 		return fault()
 	}
@@ -125,10 +188,14 @@ func (a *modelApp) runOperations(root roomd.Object) error {
 		defer func() { _ = recover() }()
 	}
 	err := a.runOperation(root)
-	if err == roomd.ErrNotFound || err == roomd.ErrStaleHandle || a.random.IntN(2) == 0 { //nolint:errorlint // A failed Migrate can wrap them.
+	if err == nil || err == roomd.ErrNotFound || err == roomd.ErrStaleHandle { //nolint:errorlint // A failed Migrate can wrap them.
 		return nil
 	}
-	return err
+	a.recordError(err)
+	if a.random.IntN(8) == 0 {
+		panic(err)
+	}
+	return chooseElement[error](a.random, nil, nil, nil, nil, err, err, errInjected, &roomd.CloseError{Code: 4000})
 }
 
 func (a *modelApp) runOperation(root roomd.Object) (err error) {
@@ -164,8 +231,12 @@ func (a *modelApp) runOperation(root roomd.Object) (err error) {
 		id, _ := object.StartTask("task", nil)
 		emitFact(root, "expect", object, fmt.Sprint("task", id))
 	default:
-		if sockets, _ := collectValues(object.ListSockets("")); len(sockets) > 0 {
-			err = chooseElement(a.random, sockets...).Close(roomd.CloseNormal, "")
+		sockets, _ := collectValues(object.ListSockets(""))
+		if len(sockets) > 0 && choice < 11 {
+			sockets = []roomd.Socket{chooseElement(a.random, sockets...)}
+		}
+		for _, socket := range sockets {
+			err = cmp.Or(err, a.closeSocket(socket))
 		}
 	}
 	return err
@@ -182,9 +253,14 @@ func setSocketVersion(socket roomd.Socket, version string) error {
 	return errors.Join(socket.SetAttachment([]byte(version)), socket.SetTags(version))
 }
 
+func getSocketVersion(socket roomd.Socket) string {
+	version, _, _ := bytes.Cut(must(socket.GetAttachment()), []byte{0})
+	return string(version)
+}
+
 func (a *modelApp) assertSocketVersion(object roomd.Object, socket roomd.Socket) {
 	version := formatVersion(object, a.schema)
-	assert.Equal(a.t, []string{version, version}, append(must(socket.GetTags()), string(must(socket.GetAttachment()))))
+	assert.Equal(a.t, []string{version, version}, append(must(socket.GetTags()), getSocketVersion(socket)))
 }
 
 func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
@@ -193,9 +269,13 @@ func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
 	emitFact(root, "begin-migration", object, fromSchema)
 	err := a.runFunction("Migrate", object, func() error {
 		for socket, err := range object.ListSockets(chooseElement(a.random, "", formatVersion(object, fromSchema))) {
-			if string(must(must(socket, err).GetAttachment())) == formatVersion(object, fromSchema) {
-				_ = errors.Join(a.runOperations(root), setSocketVersion(socket, version))
+			if getSocketVersion(must(socket, err)) != formatVersion(object, fromSchema) {
+				continue
 			}
+			if socket.Subject() != bulkSubject {
+				_ = a.runOperations(root)
+			}
+			_ = setSocketVersion(socket, version)
 		}
 		return errors.Join(object.Storage().Put("version", []byte(version)), a.addPadding(object, chooseElement(a.random, 0, 0, 0, 0, 6, 6, 10, 17)))
 	})
@@ -232,19 +312,38 @@ func (i *modelInstance) handleEvent(function string, object roomd.Object, fact, 
 		if function == "OnClose" { // Several calls could exceed the turn size without any migration.
 			return nil
 		}
-		if err := a.addPadding(root, chooseElement(a.random, 0, 0, 0, 0, 0, 10)); !errors.Is(err, roomd.ErrStaleHandle) {
-			return err
+		mebibytes := chooseElement(a.random, 0, 0, 0, 0, 0, 10)
+		if function == migrationClose {
+			mebibytes = chooseElement(a.random, 0, 0, 0, 6, 10, 17)
 		}
-		return nil
+		err := a.addPadding(root, mebibytes)
+		if errors.Is(err, roomd.ErrStaleHandle) {
+			return nil
+		}
+		if err != nil && function == migrationClose {
+			a.recordFailure()
+		}
+		return err
 	})
 }
 
 func (i *modelInstance) OnChildOpen(object roomd.Object, name string, _ *roomd.Request) error {
-	return getError(object.EnsureChild("node", name))
+	if name != "b" {
+		return getError(object.EnsureChild("node", name))
+	}
+	if i.app.isTypeMissing {
+		return nil
+	}
+	return getError(object.EnsureChild("optional", name))
 }
 
 func (i *modelInstance) OnOpen(object roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
-	must(0, setSocketVersion(socket, formatVersion(object, i.app.schema)))
+	version := formatVersion(object, i.app.schema)
+	must(0, setSocketVersion(socket, version))
+	if socket.Subject() == bulkSubject {
+		emitFact(getRoot(object), "expect", object, "close"+socket.ID())
+		return socket.SetAttachment(append([]byte(version), modelPadding[:roomd.MaxAttachmentSize-len(version)]...))
+	}
 	return i.handleEvent("OnOpen", object, "expect", "close"+socket.ID())
 }
 
@@ -253,9 +352,19 @@ func (i *modelInstance) OnFrame(object roomd.Object, socket roomd.Socket, _ room
 	return i.handleEvent("OnFrame", object, "", "")
 }
 
-func (i *modelInstance) OnClose(object roomd.Object, socket roomd.Socket, _ roomd.CloseStatus) error {
-	i.app.assertSocketVersion(object, socket)
-	return i.handleEvent("OnClose", object, "handle", "close"+socket.ID())
+func (i *modelInstance) OnClose(object roomd.Object, socket roomd.Socket, status roomd.CloseStatus) error {
+	a := i.app
+	a.assertSocketVersion(object, socket)
+	if socket.Subject() == bulkSubject {
+		emitFact(getRoot(object), "handle", object, "close"+socket.ID())
+		return nil
+	}
+	if status.Code != migrationCloseCode || a.closingCalls[status.Reason] == nil {
+		return i.handleEvent("OnClose", object, "handle", "close"+socket.ID())
+	}
+	a.callStack = append(a.callStack, modelCall{"Close", status.Reason}) // for listCausingCalls
+	defer func() { a.callStack = a.callStack[:len(a.callStack)-1] }()
+	return i.handleEvent(migrationClose, object, "handle", "close"+socket.ID())
 }
 
 func (i *modelInstance) OnAlarm(object roomd.Object, alarm roomd.Alarm) error {

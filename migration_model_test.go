@@ -21,19 +21,33 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-var modelSeedCount = flag.Uint64("model-seeds", 200, "the number of seeds of TestMigrationInvariants")
+var (
+	modelSeedCount = flag.Uint64("model-seeds", 200, "the number of seeds of TestMigrationInvariants")
+	firstModelSeed = flag.Uint64("first-model-seed", 0, "the first seed of TestMigrationInvariants")
+)
+
+const (
+	// The texts identify two errors of the runtime whose types are not exported.
+	missingTypeText = "is not in ChildTypes"
+	overflowText    = "exceeds MaxTurnSize together"
+	// bulkSocketCount sockets with the largest attachment exceed MaxTurnSize if their closes are stored.
+	bulkSocketCount = roomd.MaxTurnSize / roomd.MaxAttachmentSize
+	// maxTurnsPerEvent allows a turn for each socket.
+	maxTurnsPerEvent = bulkSocketCount + 1000
+)
 
 // TestMigrationInvariants runs random events and deploys on the application of migration_model_app_test.go.
 //
 //  1. A failed Migrate commits nothing, and only a committed creation or migration raises the schema.
 //  2. No handler sees unmigrated data or attachments of its object, and each object is migrated once.
 //  3. Each close, alarm and task result is handled once, and uses no retry. Delete discards a close
-//     only if a close of the same object needed a Migrate which failed, or after eight failures or a timeout.
+//     only if a close of the same object needed a failed migration or a missing type, or after eight failures or a timeout.
 //  4. Any build whose schema is at least the room's can run the room.
-//  5. A turn reports a failure exactly if a Migrate failed, and commits at most MaxTurnSize.
+//  5. A turn reports each failed migration, and otherwise only a missing type. It commits at most MaxTurnSize.
 //  6. An open or a request is answered once, also if its migrations commit first.
+//  7. A client gets no CloseError from a turn in which a migration failed.
 func TestMigrationInvariants(t *testing.T) {
-	for seed := range *modelSeedCount {
+	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runMigrationModel(t, seed) }) {
 			return
 		}
@@ -52,6 +66,8 @@ type migrationModel struct {
 	objectSchemas map[string]uint32
 	// expectedEvents has the path of the object for each event that is still to be handled.
 	expectedEvents map[string]string
+	// omitsTypes lets deploys omit a child type.
+	omitsTypes, hasBulkSockets bool
 }
 
 func runMigrationModel(t *testing.T, seed uint64) {
@@ -59,10 +75,15 @@ func runMigrationModel(t *testing.T, seed uint64) {
 	m := &migrationModel{t: t, random: random, objectSchemas: map[string]uint32{}, expectedEvents: map[string]string{}}
 	m.app = &modelApp{t: t, random: random, usesPadding: seed%10 == 0}
 	m.host = apptest.NewHost(must(app.New(m.app.newType())), "root/test", slog.New(slog.DiscardHandler))
+	m.omitsTypes, m.hasBulkSockets = seed%3 == 0, seed%25 == 0
 	for socket := range protocol.SocketID(40) {
+		if m.hasBulkSockets && socket == 10 {
+			m.openBulkSockets()
+		}
 		m.runRandomEvents(socket + 1)
 	}
 	m.app.faults, m.app.usesPadding, m.app.isPassive = nil, false, true
+	m.app.isTypeMissing = false
 	m.deployBuild(m.roomSchema + random.Uint32N(2))
 	m.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: 1, Stream: 1})
 	for range 3 {
@@ -73,6 +94,16 @@ func runMigrationModel(t *testing.T, seed uint64) {
 
 func chooseElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
+}
+
+func (m *migrationModel) openBulkSockets() {
+	m.app.faults, m.app.isTypeMissing, m.app.isPassive = nil, false, true
+	m.deployBuild(m.app.schema)
+	path := chooseElement(m.random, modelPaths...)
+	for index := range protocol.SocketID(bulkSocketCount) {
+		m.runEvent(newOpenEvent(2000+index, protocol.Request{Path: path, Subject: bulkSubject}))
+	}
+	m.app.isPassive = false
 }
 
 func (m *migrationModel) deployBuild(schema uint32) {
@@ -86,6 +117,7 @@ func (m *migrationModel) runRandomEvents(newSocket protocol.SocketID) {
 	m.runEvent(newOpenEvent(newSocket, protocol.Request{Path: chooseElement(random, modelPaths...), Session: chooseElement(random, "", "", "", "1")}))
 	if random.IntN(4) == 0 {
 		m.app.drawFaults()
+		m.app.isTypeMissing = m.omitsTypes && random.IntN(2) == 0
 		m.deployBuild(m.roomSchema + chooseElement[uint32](random, 0, 1, 1, 2))
 	}
 	socket := 1 + protocol.SocketID(random.IntN(int(newSocket)))
@@ -114,36 +146,32 @@ func (m *migrationModel) runRandomEvents(newSocket protocol.SocketID) {
 func (m *migrationModel) advanceClock(duration time.Duration) {
 	m.host.Now = m.host.Now.Add(duration)
 	for turnCount := 0; m.host.AlarmTime != 0 && m.host.AlarmTime <= m.host.Now.UnixMilli(); turnCount++ {
-		require.Less(m.t, turnCount, 1000, "a timer stays due")
+		require.Less(m.t, turnCount, maxTurnsPerEvent, "a timer stays due")
 		m.runEvent(app.Event{Kind: app.EventAlarm})
 	}
 }
 
 func (m *migrationModel) runEvent(event app.Event) {
 	for turnCount := 0; m.runTurn(event); turnCount++ {
-		require.Less(m.t, turnCount, 1000, "the event is repeated without progress")
+		require.Less(m.t, turnCount, maxTurnsPerEvent, "the event is repeated without progress")
 	}
 }
 
 // runTurn may add what a host reports after a timeout or on full storage.
 func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
-	m.app.failedCalls, m.app.failureCount, m.app.paddingSize = nil, 0, 0
+	m.app.beginTurn()
 	rootSchema, hasRoot := m.objectSchemas["/"]
 	switch choice := m.random.IntN(30); {
 	case m.app.isPassive:
 	case choice == 0 && hasRoot && rootSchema != m.app.schema:
 		event.Failure = errInjected // The root's Migrate timed out.
 	case choice == 1:
-		event.FailedMigrations = []string{"node"}
+		event.FailedMigrations = []string{"node", "optional"}
 	case choice == 2:
 		event.IsStorageFull, event.AcceptsMigrations = true, m.random.IntN(2) == 0
 	}
 	effects := m.host.RunTurn(event)
-	if m.app.failureCount == 0 && event.Failure == nil && event.FailedMigrations == nil {
-		require.Empty(m.t, effects.Failure)
-	} else if m.app.failureCount > 0 {
-		require.NotEmpty(m.t, effects.Failure, "a failed migration was not reported")
-	}
+	m.checkFailure(event, effects)
 	// These functions assume more overhead per element than MaxTurnSize does.
 	require.LessOrEqual(m.t, app.MeasureWrites(effects.Writes)+app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
 	if input := event.Input; event.Kind == app.EventInput && (input.Kind == protocol.EventOpen || input.Kind == protocol.EventRequest) {
@@ -152,6 +180,21 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 	}
 	m.applyFacts(effects, event.FailedMigrations != nil)
 	return effects.Repeat
+}
+
+func (m *migrationModel) checkFailure(event app.Event, effects *app.Effects) {
+	a := m.app
+	// A handler may answer a missing type with an error of its own. The stored closes of the bulk sockets fit no turn.
+	isPermitted := a.missingTypeCount > 0 || a.isTypeMissing && strings.Contains(effects.Failure, missingTypeText) ||
+		m.hasBulkSockets && strings.Contains(effects.Failure, overflowText)
+	if a.failureCount == 0 && event.Failure == nil && event.FailedMigrations == nil && !isPermitted {
+		require.Empty(m.t, effects.Failure)
+	} else if a.failureCount > 0 && !a.hasOverflowed { // After an overflow, a close handler's failure is not its own.
+		require.NotEmpty(m.t, effects.Failure, "a failed migration was not reported")
+	}
+	for _, output := range effects.Outputs {
+		require.False(m.t, output.Kind == protocol.OutputClose && output.Code == 4000 && a.missingTypeCount == 0, "a CloseError hid a failed migration")
+	}
 }
 
 func (m *migrationModel) applyFacts(effects *app.Effects, hasTimedOut bool) {
@@ -198,12 +241,19 @@ func (m *migrationModel) applyFacts(effects *app.Effects, hasTimedOut bool) {
 
 func (m *migrationModel) deleteSubtree(root string, hasTimedOut bool) {
 	const maxBlockedObjects = 8
+	isTypeMissing := func(path string) bool { return m.app.isTypeMissing && strings.Contains(path, "/b/") }
+	failureCount := m.app.failureCount + m.app.missingTypeCount
+	for _, path := range modelPaths {
+		if isTypeMissing(formatModelPath(path)) {
+			failureCount++
+		}
+	}
 	maps.DeleteFunc(m.objectSchemas, func(path string, _ uint32) bool { return strings.HasPrefix(path, root) })
 	maps.DeleteFunc(m.expectedEvents, func(event, path string) bool {
 		if !strings.HasPrefix(path, root) {
 			return false
 		}
-		isBlocked := hasTimedOut || m.app.failureCount >= maxBlockedObjects || slices.ContainsFunc(m.app.failedCalls, func(call modelCall) bool {
+		isBlocked := hasTimedOut || failureCount >= maxBlockedObjects || isTypeMissing(path) || slices.ContainsFunc(m.app.failedCalls, func(call modelCall) bool {
 			return call.path == path || call.function == "Migrate" && strings.HasPrefix(path, call.path)
 		})
 		require.True(m.t, isBlocked || !strings.HasPrefix(event, "close"), "Delete of %s discarded %s of %s", root, event, path)

@@ -132,7 +132,9 @@ func (o *objectState) attachChild(child *objectState) error {
 	child.definition = o.room.definition.childTypes[child.record.typeName]
 	if child.definition == nil {
 		// The next deploy can list the type again, so the child's events wait as they do after a failed Migrate.
-		return &migrationError{*child.newMigration(), fmt.Errorf("its stored type %q is not in ChildTypes", child.record.typeName)}
+		t := &o.room.turn
+		t.missingType = &migrationError{*child.newMigration(), fmt.Errorf("its stored type %q is not in ChildTypes", child.record.typeName)}
+		return t.missingType
 	}
 	if o.children == nil {
 		o.children = map[string]*objectState{}
@@ -148,8 +150,10 @@ func (o *objectState) ensureHandler() error {
 	if o.isConstructing {
 		return fmt.Errorf("roomd: instance of object %q is needed by its own New function", o.path)
 	}
-	return o.room.callOrFailTurn(o.constructHandler, func(cause error) error {
-		return fmt.Errorf("roomd: construct object %q: %w", o.path, cause)
+	return o.room.callAndTrackMissingType(func() error {
+		return o.room.callOrFailTurn(o.constructHandler, func(cause error) error {
+			return fmt.Errorf("roomd: construct object %q: %w", o.path, cause)
+		})
 	})
 }
 

@@ -51,10 +51,12 @@ type turn struct {
 	blockedCloses    blockedCloses
 	failedMigrations []string
 	// exemptSize is the part of size that does not count for the running function. For Migrate it is
-	// the size at its start, and for a handler what the migrations of migratedPrefixes added.
+	// the size at its start, and for a handler what the migrations of migratedPrefixes and the postponed closes added.
 	exemptSize int
 	// outermostMigration is the migration that caused the running function, or nil.
 	outermostMigration *migration
+	// missingType is the last error for a child of a missing type that the running function got, or nil.
+	missingType *migrationError
 	// migratedPrefixes has the objects that the turn has migrated, except within another migration.
 	migratedPrefixes []string
 	// migrationPuts is nil unless the storage is full.

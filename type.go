@@ -48,6 +48,7 @@ type Type struct {
 
 	// HasDeletedData reports whether an object's keys and values, in ascending order, still hold data that users have
 	// deleted. The command erase calls it for each object without a cleanup alarm, and fails if it is true. It may be nil.
+	// The object is not migrated first, so entries can have any older Schema.
 	HasDeletedData func(entries []Entry) (bool, error)
 
 	// The remaining fields apply to a whole room, and are set only on a root type.

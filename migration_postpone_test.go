@@ -1,0 +1,143 @@
+package roomd_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+)
+
+// deployWithoutChildTypes deploys a build that cannot load any stored child.
+func (f *fixture) deployWithoutChildTypes(schema uint32, migrate migrateFunc) {
+	roomType := f.newType()
+	roomType.Schema, roomType.Migrate, roomType.ChildTypes = schema, migrate, nil
+	f.Deploy(roomType)
+}
+
+// startRootEvents gives the root an alarm and a task, and returns their events followed by the close of ann.
+func (f *fixture) startRootEvents() (expectedEvents []string) {
+	f.runTurn(func(root roomd.Object) {
+		ensurePath(root, "child")
+		f.NoError(errors.Join(getError(root.StartTask("echo", nil)), root.SetAlarm(root.Now().Add(time.Second))))
+	})
+	return []string{"/ alarm 0", fmt.Sprintf("/ task echo() = , %.23v", roomd.ErrTaskInterrupted), "/ close ann 1000"}
+}
+
+// setRootHandlers makes the root's OnAlarm, OnClose and OnTaskResult call handle.
+func (f *fixture) setRootHandlers(handle func(root roomd.Object) error) {
+	f.onAlarm = handle
+	f.onTaskResult = func(root roomd.Object, _ roomd.TaskResult) error { return handle(root) }
+	f.onClose = func(object roomd.Object, _ roomd.Socket) error {
+		if object.Path() != "" {
+			return nil
+		}
+		return handle(object)
+	}
+}
+
+func TestEventIsKeptIfItsHandlerReplacesTheErrorOfAMissingType(t *testing.T) {
+	for name, replaceError := range map[string]func(error) error{
+		"error":      func(error) error { return errInjected },
+		"CloseError": func(error) error { return &roomd.CloseError{Code: 4000} },
+		"panic":      func(err error) error { panic(err) },
+	} {
+		for _, function := range []string{"handler", "New"} {
+			t.Run(name+"/"+function, func(t *testing.T) {
+				f := newFixture(t)
+				ann := f.connectAs("ann", "")
+				expectedEvents := f.startRootEvents()
+				useChild := func(root roomd.Object) error {
+					if err := loadChild(root); err != nil {
+						return replaceError(err)
+					}
+					return nil
+				}
+				if function == "New" {
+					f.onNew = useChild
+				} else {
+					f.setRootHandlers(useChild)
+				}
+				f.deployWithoutChildTypes(0, nil)
+				ann.Close(roomd.CloseNormal, "")
+				f.AdvanceClock(10 * time.Minute)
+				f.takeEvents()
+
+				f.Deploy(f.newType())
+				f.AdvanceClock(2 * time.Minute)
+				f.ElementsMatch(expectedEvents, f.takeEvents())
+			})
+		}
+	}
+}
+
+func TestMissingTypeThatAnotherFunctionIgnoredDoesNotKeepAFailedEvent(t *testing.T) {
+	f := newFixture(t)
+	ann := f.connectAs("ann", "")
+	f.runTurn(func(root roomd.Object) { ensurePath(root, "child") })
+	f.onNew = func(root roomd.Object) error { _ = loadChild(root); return nil }
+	f.onClose = func(roomd.Object, roomd.Socket) error { return errInjected }
+	f.deployWithoutChildTypes(1, func(root roomd.Object, _ uint32) error { return f.onNew(root) })
+	ann.Close(roomd.CloseNormal, "")
+	f.AdvanceClock(10 * time.Minute)
+	f.requireEvents("/ close ann 1000")
+}
+
+func TestHandlerOfAFrameCanAnswerAMissingTypeWithACloseError(t *testing.T) {
+	f := newFixture(t)
+	ann := f.connectAs("ann", "")
+	f.runTurn(func(root roomd.Object) { ensurePath(root, "child") })
+	f.deployWithoutChildTypes(0, nil)
+	f.runFrame(ann, func(root roomd.Object, _ roomd.Socket) error {
+		f.Error(loadChild(root))
+		return roomd.Refuse(4004, "")
+	})
+	f.Equal(4004, ann.CloseStatus().Code)
+}
+
+func TestMigrateCanCloseASocketWhoseCloseHandlerNeedsAMissingType(t *testing.T) {
+	f := newFixture(t)
+	f.connectAs("ann", "")
+	f.runTurn(func(root roomd.Object) { ensurePath(root, "child") })
+	f.onClose = func(root roomd.Object, _ roomd.Socket) error { return loadChild(root) }
+	f.deployWithoutChildTypes(1, closeOpenSockets)
+	require.True(t, f.connectAs("bob", "").IsOpen())
+	f.takeEvents()
+
+	roomType := f.newType()
+	roomType.Schema = 1
+	f.Deploy(roomType)
+	f.AdvanceClock(2 * time.Minute)
+	f.requireEvents("/ close ann 1013")
+}
+
+func TestEventIsKeptIfTheClosesThatItPostponesExceedTheTurnSize(t *testing.T) {
+	f := newFixture(t)
+	ann := f.connectAs("ann", "")
+	expectedEvents := f.startRootEvents()
+	f.onOpen = func(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
+		return socket.SetAttachment(make([]byte, roomd.MaxAttachmentSize))
+	}
+	for range bulkSocketCount {
+		f.connectAs(bulkSubject, "child")
+		expectedEvents = append(expectedEvents, "/child close bulk 1013")
+	}
+	f.setRootHandlers(func(root roomd.Object) error { return closeOpenSockets(root, 0) })
+	roomType := f.newType()
+	roomType.Schema, roomType.ChildTypes[0].Migrate = 1, failMigration
+	f.Deploy(roomType)
+	ann.Close(roomd.CloseNormal, "")
+	f.AdvanceClock(5 * time.Minute)
+	f.takeEvents()
+
+	roomType = f.newType()
+	roomType.Schema = 1
+	f.Deploy(roomType)
+	f.AdvanceClock(2 * time.Minute)
+	events := f.takeEvents()
+	f.Subset(events, expectedEvents[:3])
+	f.Equal(len(expectedEvents), len(events))
+}
