@@ -44,6 +44,8 @@ type modelApp struct {
 	faults map[modelCall]func() error
 	// usesPadding lets functions fill much of a turn, and isPassive disables the random operations.
 	usesPadding, isPassive bool
+	// targetPaths has the objects of the random operations.
+	targetPaths []string
 	// isTypeMissing omits the type of the children named "b" from ChildTypes.
 	isTypeMissing bool
 
@@ -55,13 +57,16 @@ type modelApp struct {
 	missingTypeCount int
 	// hasOverflowed says that a function of the current turn saw it exceed MaxTurnSize together with its migrations.
 	hasOverflowed bool
+	// hasClosedBulkSocket says that a function of the current turn called Close on a bulk socket.
+	hasClosedBulkSocket bool
 	// closingCalls has the calls that were running when a migration of the current turn closed a socket.
 	closingCalls map[string][]modelCall
 	closeCount   int
 }
 
 func (a *modelApp) beginTurn() {
-	a.failedCalls, a.failureCount, a.paddingSize, a.missingTypeCount, a.hasOverflowed = nil, 0, 0, 0, false
+	a.failedCalls, a.failureCount, a.paddingSize, a.missingTypeCount = nil, 0, 0, 0
+	a.hasOverflowed, a.hasClosedBulkSocket = false, false
 	a.closingCalls = map[string][]modelCall{}
 }
 
@@ -124,6 +129,7 @@ func (a *modelApp) recordError(err error) {
 }
 
 func (a *modelApp) closeSocket(socket roomd.Socket) error {
+	a.hasClosedBulkSocket = a.hasClosedBulkSocket || socket.Subject() == bulkSubject
 	if !a.isCausedByMigration() {
 		return socket.Close(roomd.CloseNormal, "")
 	}
@@ -200,7 +206,7 @@ func (a *modelApp) runOperations(root roomd.Object) error {
 
 func (a *modelApp) runOperation(root roomd.Object) (err error) {
 	object := root
-	for name := range strings.FieldsFuncSeq(chooseElement(a.random, modelPaths...), func(r rune) bool { return r == '/' }) {
+	for name := range strings.FieldsFuncSeq(chooseElement(a.random, a.targetPaths...), func(r rune) bool { return r == '/' }) {
 		if object, err = object.GetChild(name); err != nil {
 			return err
 		}

@@ -67,43 +67,58 @@ type migrationModel struct {
 	// expectedEvents has the path of the object for each event that is still to be handled.
 	expectedEvents map[string]string
 	// omitsTypes lets deploys omit a child type.
-	omitsTypes, hasBulkSockets bool
+	omitsTypes bool
 }
 
 func runMigrationModel(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &migrationModel{t: t, random: random, objectSchemas: map[string]uint32{}, expectedEvents: map[string]string{}}
-	m.app = &modelApp{t: t, random: random, usesPadding: seed%10 == 0}
+	m.app = &modelApp{t: t, random: random, usesPadding: seed%10 == 0, targetPaths: modelPaths}
 	m.host = apptest.NewHost(must(app.New(m.app.newType())), "root/test", slog.New(slog.DiscardHandler))
-	m.omitsTypes, m.hasBulkSockets = seed%3 == 0, seed%25 == 0
+	m.omitsTypes = seed%3 == 0
 	for socket := range protocol.SocketID(40) {
-		if m.hasBulkSockets && socket == 10 {
-			m.openBulkSockets()
-		}
 		m.runRandomEvents(socket + 1)
 	}
-	m.app.faults, m.app.usesPadding, m.app.isPassive = nil, false, true
-	m.app.isTypeMissing = false
-	m.deployBuild(m.roomSchema + random.Uint32N(2))
-	m.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: 1, Stream: 1})
-	for range 3 {
-		m.advanceClock(time.Minute)
+	if seed%20 == 3 {
+		m.runBulkEvents()
 	}
-	require.Empty(t, m.expectedEvents, "events were lost")
+	m.handleRemainingEvents()
 }
 
 func chooseElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func (m *migrationModel) openBulkSockets() {
-	m.app.faults, m.app.isTypeMissing, m.app.isPassive = nil, false, true
-	m.deployBuild(m.app.schema)
-	path := chooseElement(m.random, modelPaths...)
+// runBulkEvents lets the root's handlers close or delete the bulk sockets while their child cannot be migrated.
+// It runs no timer, because each postponed close would repeat the migration of all those sockets.
+func (m *migrationModel) runBulkEvents() {
+	a, path := m.app, chooseElement(m.random, modelPaths[1:]...)
+	m.handleRemainingEvents()
 	for index := range protocol.SocketID(bulkSocketCount) {
 		m.runEvent(newOpenEvent(2000+index, protocol.Request{Path: path, Subject: bulkSubject}))
 	}
-	m.app.isPassive = false
+	if a.isTypeMissing = m.omitsTypes; !a.isTypeMissing || !strings.Contains(path, "b") {
+		a.faults = map[modelCall]func() error{{"Migrate", formatModelPath(path)}: func() error { return errInjected }}
+	}
+	m.deployBuild(a.schema + 1)
+	a.targetPaths = []string{""}
+	for socket := range protocol.SocketID(20) {
+		a.isPassive = true
+		m.runEvent(newOpenEvent(100+socket, protocol.Request{}))
+		a.isPassive = false
+		m.runEvent(newCloseEvent(100 + socket))
+	}
+}
+
+// handleRemainingEvents deploys a passive build without faults, and requires that it gets every expected event.
+func (m *migrationModel) handleRemainingEvents() {
+	m.app.faults, m.app.usesPadding, m.app.isPassive, m.app.isTypeMissing = nil, false, true, false
+	m.deployBuild(m.roomSchema + m.random.Uint32N(2))
+	m.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: 1, Stream: 1})
+	for range 3 {
+		m.advanceClock(time.Minute)
+	}
+	require.Empty(m.t, m.expectedEvents, "events were lost")
 }
 
 func (m *migrationModel) deployBuild(schema uint32) {
@@ -186,11 +201,15 @@ func (m *migrationModel) checkFailure(event app.Event, effects *app.Effects) {
 	a := m.app
 	// A handler may answer a missing type with an error of its own. The stored closes of the bulk sockets fit no turn.
 	isPermitted := a.missingTypeCount > 0 || a.isTypeMissing && strings.Contains(effects.Failure, missingTypeText) ||
-		m.hasBulkSockets && strings.Contains(effects.Failure, overflowText)
+		a.hasClosedBulkSocket && strings.Contains(effects.Failure, overflowText)
 	if a.failureCount == 0 && event.Failure == nil && event.FailedMigrations == nil && !isPermitted {
 		require.Empty(m.t, effects.Failure)
 	} else if a.failureCount > 0 && !a.hasOverflowed { // After an overflow, a close handler's failure is not its own.
 		require.NotEmpty(m.t, effects.Failure, "a failed migration was not reported")
+	}
+	// After a frame has failed, the close of its sender is postponed instead of being repeated.
+	if isFrame := event.Kind == app.EventInput && event.Input.Kind == protocol.EventFrame; !isFrame && !a.hasClosedBulkSocket && a.missingTypeCount == 0 {
+		require.NotContains(m.t, effects.Failure, overflowText)
 	}
 	for _, output := range effects.Outputs {
 		require.False(m.t, output.Kind == protocol.OutputClose && output.Code == 4000 && a.missingTypeCount == 0, "a CloseError hid a failed migration")
