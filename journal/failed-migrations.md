@@ -46,3 +46,13 @@ On a local cluster, a request, three pipelined frames and an alarm each needed f
 in order in 0.30 s. An isolated room took 0.47 and 0.31 s. That was one run. The price: on low disks, a `Delete` with over 16 MiB of migrations is refused, where it used to discard `OnClose` calls.
 
 Time is still shared. If the migrations of one `Delete` time out only together, the `OnClose` calls that need their type are discarded.
+
+## Missing types and postponed closes
+
+**Problem.** Two failures that a later deploy can correct still counted as the handler's, and consumed its event. The error for a child of a missing type
+does not fail the turn, so it was recognized only if the handler returned it. And the closes that a turn postpones counted against the handler's size.
+
+| Question | Chosen | Rejected (reasoned, not built) |
+|---|---|---|
+| When is a missing type the cause? | If the function that got its error then fails in any way. | Always failing the turn: a parent could no longer skip such a child. Any such error in the turn: a `New` that ignores it would keep every failing alarm of the room alive. |
+| What if the postponed closes do not fit? | The turn fails, and its event waits as after a failed migration. | Not counting them: the commit would have no bound. |

@@ -454,3 +454,28 @@ It had no counterpart of the old assertion about what the first turn commits. It
 **`TestMigrationInvariants` asserted less than it claimed.** It did not measure writes, check the data that `New` sees, or reject a second migration from the current schema.
 It also passed if the event was dropped after its migrations had committed first. It now checks those, and that a failed migration is reported, and it passes 3,000 seeds.
 It fails for each of ten faults that were put into the runtime one at a time. It injects failures only while `Migrate` runs, which is why it missed the first finding.
+
+## Review of failed migrations at 2c611bf
+
+A model that had written neither e93d29c nor 2c611bf reviewed them; its verdicts are model-labelled. It ran no cluster.
+It found no lost write, half-committed migration, wrongly raised schema, duplicated event or livelock. **It found two ways to lose an event, and a false statement.**
+Each has a test in `migration_postpone_test.go` that failed first. The same model wrote the [fixes](failed-migrations.md#missing-types-and-postponed-closes), which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **A handler or `New` that replaced the error for a child of a missing type, or panicked with it, lost its close or task result, or used its alarm's retries.** Only an error that wrapped the original kept the event. | Fixed |
+| If `Migrate` closed a socket whose `OnClose` needed such a child, the migration failed, and with the root's, every event of the room. The manual says that this close is postponed. | Fixed by the same change |
+| **A handler that closed 1,024 sockets with attachments of 16 KiB lost its own event while their child could not be migrated.** Storing their closes counted against its size. The last review noted that the turn fails, but not that the event is consumed. | Fixed. The turn still fails, and the event is kept. |
+
+By reading only: `erase` gives `HasDeletedData` the keys of an object that has not been migrated. The manual did not say so, and now does.
+
+**`TestMigrationInvariants`** now also generates a failing or oversized `OnClose` for a socket that a migration closed, handlers that replace an error or panic with it,
+`CloseError`, deploys without a child type, and 1,024 sockets with the largest attachment. The code that the review received fails 24 of its 200 default seeds.
+The fixed code passes seeds 8,000 to 10,999, and passed 0 to 7,999 before the last assertion was added. The default seeds detect each of six mutations, which undo four fixes of the last review and both of this one.
+The test still injects no failure into a handler that has nothing to do with a migration.
+
+Two costs of a broken deploy remain. Neither loses an event.
+
+- Each postponed close tries the migration again. If `Migrate` converts every socket before it fails, the work per minute is quadratic in the number of closed sockets.
+  A seed of an earlier version of the test, with 1,024 of them, took 26 s. The test therefore runs no timer while those sockets are blocked.
+- A postponed task result keeps the task check running every 2 s. One such result caused 309 turns in 10 minutes, so the last review's "one commit per minute" holds only for closes and alarms.
