@@ -8,12 +8,24 @@ import (
 )
 
 // TestMain trades memory for fewer garbage collections, up to a limit that grows with the number of
-// parallel tests. GOGC and GOMEMLIMIT override it. See journal/test-suite.md.
+// parallel tests. GOGC and GOMEMLIMIT override it. The race detector multiplies the size of
+// the heap, so it keeps the defaults. See journal/test-suite.md.
 func TestMain(m *testing.M) {
 	const gcPercent, baseBytes, bytesPerCore = 400, 2 << 30, 320 << 20
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+	if !isRaceEnabled && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(gcPercent)
 		debug.SetMemoryLimit(baseBytes + bytesPerCore*int64(runtime.GOMAXPROCS(0)))
 	}
 	m.Run()
+}
+
+// maxSmallNodeCount is the number of stores, hosts and gateways above which a scenario is large.
+const maxSmallNodeCount = 10
+
+// skipLargeScenario skips t under the race detector or with -short. A world runs on one goroutine, and
+// the smaller scenarios also start the others that it uses: Pebble's and the rooms' coroutines.
+func skipLargeScenario(t testing.TB) {
+	if isRaceEnabled || testing.Short() {
+		t.Skip("a large scenario runs neither with -race nor with -short")
+	}
 }

@@ -4,26 +4,29 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/mabrook-studio/roomd/internal/lab/sim"
 )
 
+// seedSemaphore bounds the concurrent seeds of all tests, and with them their memory.
+var seedSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // forEachSeed calls check in parallel for count seeds.
 func forEachSeed(first, count uint64, check func(seed uint64)) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	var group sync.WaitGroup
 	for offset := range count {
-		group.Go(func() error {
+		seedSemaphore <- struct{}{}
+		group.Go(func() {
+			defer func() { <-seedSemaphore }()
 			check(first + offset)
-			return nil
 		})
 	}
-	_ = group.Wait()
+	group.Wait()
 }
 
 func checkSeed(t *testing.T, seed uint64) sim.Result { return checkRun(t, sim.Run, seed) }

@@ -18,6 +18,7 @@ import (
 
 // The host's workers run two thirds of its turns. Its loop stays prompt, so heartbeats and confirmations show no fault.
 func TestHostWhoseTurnsWaitForACoreIsReplacedInTime(t *testing.T) {
+	skipLargeScenario(t)
 	t.Parallel()
 	for _, isNoisy := range []bool{false, true} {
 		t.Run(fmt.Sprintf("noisy=%t", isNoisy), func(t *testing.T) {

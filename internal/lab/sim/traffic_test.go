@@ -92,6 +92,9 @@ func startCountedCluster(t testing.TB, size shape) *countedCluster {
 }
 
 func startSeededCluster(t testing.TB, size shape, seed uint64) *countedCluster {
+	if size.storeCount+size.hostCount+size.gatewayCount > maxSmallNodeCount {
+		skipLargeScenario(t)
+	}
 	world := simenv.NewWorld(seed)
 	c := &countedCluster{
 		simulation:  &simulation{world: world, random: newRandom(seed), logger: newLogger(world, GetTraceOutput(t))},
