@@ -17,6 +17,7 @@ import (
 // Half of the rooms move, and all hibernate. The generator's final reads then wake them, 128 at a time
 // per loop. Each reply is its socket's first frame from the new owner, so the handoff deadline applies.
 func runMassWake(t *testing.T, classes string, loopCount int, sender, receiver string, bytesPerSecond int) *loadgen.Result {
+	skipLargeScenario(t)
 	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 1, hostCount: 2, gatewayCount: 1, idleTimeout: 100 * time.Millisecond, hasNoDiskFaults: true})
 	c.world.Network.Tap = nil
 	process := c.world.NewProcess("clients")
