@@ -12,3 +12,46 @@ With three at a time and the smaller alarm test below, they take 136 s on two co
 
 The first guess for the last row was the test log, to which each `os.Getenv` wrote a line: 193 MB in one run. Removing
 that did not end the stall.
+
+## The simulator's memory
+
+`go test ./internal/lab/sim` reached 41 GB of RSS after 160 s on five cores. The live heap grew with each finished test.
+Package `testing` removes a cleanup function by shortening a slice, whose array keeps the reference, and it retains each
+parallel test until the binary exits. So `t.Cleanup(c.cluster.killMachines)` retained every world.
+`registerCleanup` drops the reference, and `TestFinishedTestReleasesItsWorld` fails without that. The product does not leak
+a closed node: with this change alone, the live heap at the end of the suite was 47 MB.
+
+Each row is one run on a shared machine. The runs on four cores after the first were profiled, and the suite grew between rows.
+
+| Version | Cores | Wall time | CPU time | Peak RSS |
+|---|---|---|---|---|
+| Before | 4 | stopped at 80 s | | 13.6 GB, rising |
+| Worlds released | 4 | 217 s | 718 s | 4.5 GB |
+| Fewer allocations, and the collector's settings | 4 | 121 s | 476 s | 3.4 GB |
+| The same, with coverage and `GOMAXPROCS=32` | 4 | 223 s | 867 s | 12.4 GB |
+| Final, with `GOGC=100` and no memory limit | 2 | 254 s | 498 s | 2.4 GB |
+| Final | 2 | 204 s | 402 s | 2.8 GB |
+
+## The simulator's CPU time
+
+The profile was flat, apart from the allocator and the collector: the suite allocated 188 GB in 900 million objects.
+These changes leave the digests of 16 seeds as they were. Only the collector's settings were timed alone, in the last two rows above.
+
+| Cost before | Change |
+|---|---|
+| `container/heap` took 5% of the CPU time, and each step was an allocation. | A 4-ary heap of keys without pointers. |
+| Each write and each read of a connection allocated a buffer: 37 GB. | A pool per network. A read buffer is still cleared after its handler returns. |
+| `vfs.MemFS` extends a file in `WriteAt` one byte at a time: 2%, and 24 GB. | `extendingFS` appends once. |
+| Links that were dialed before a test set `Network.Tap` to nil were still decoded and counted: up to 4%. | Their taps stop. |
+| Collections at `GOGC=100`. | `GOGC=400`, with a soft limit of 2 GiB plus 320 MiB per core. |
+
+## The simulator under the race detector
+
+It took 1,073 s on 12 cores, and 34 GB. A seed costs about ten times its usual CPU time there. A world runs on one goroutine, so a larger
+cluster gives the detector nothing new. `-race` and `-short` therefore skip clusters of more than ten stores, hosts and gateways, the mass wakes,
+and one test with 9,000 rooms. All seeds still run, and the tests that run seeds share one limit of a seed per core.
+With the limit on nodes alone, the other tests reach all but 67 of the 14,089 statements of the product that the whole suite reaches.
+Half of the 67 are in the host's `pacing.go` and `presence.go`. With all skips it is about 110, measured across two commits.
+
+Before the mass wakes were skipped, a run with `GOMAXPROCS=32` on four cores was stopped after 11 minutes, with 2,460 s of CPU time, a peak of 14.8 GB
+and nine tests unfinished. Four of them were mass wakes. The final selection has not been timed as a whole.
