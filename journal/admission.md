@@ -171,7 +171,7 @@ Rooms with more than one batch waiting for over 100 ms now have a second queue, 
 
 Hosts then got 2.9 instead of 3.2 of the four cores. Goodput was not measured. Before that change, 950 busy rooms on two cores made one run close sockets 70 ms after the checker's limit. Two runs after it did not.
 
-**Sockets and commits are the bottleneck: the goal of 250 ms is missed.** Half of `overload` ran on two server cores, with the steady rooms in their own generator.
+**Sockets and commits are the bottleneck: the goal of 250 ms is missed.** [Later work](overload.md#steady-rooms-at-three-times-the-capacity) came closer. Half of `overload` ran on two server cores, with the steady rooms in their own generator.
 Goodput varied from 21,000 to 90,000 edits/s, and by a factor of two between equal runs, so no variant was kept.
 
 | Variant | p99 of steady rooms (s) |

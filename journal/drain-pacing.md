@@ -131,3 +131,20 @@ With `GOMAXPROCS=4` and no batching delays, the p99 during the drain was 21.8 ms
 
 On a slower machine, a move cost 140 µs in the two hosts' loops, 145 in the gateways' and 65 in the stores'. No step is above a sixth of the hosts' share:
 completing the move and detaching, attaching, importing, and encoding the copy. The source's runtime also spent a fifth of a core on returning memory.
+
+## Cheap rooms under CPU pressure
+
+A target sized its admission by the time from a construction's start to its end. While CPUs were scarce, that was mostly the wait for a worker and for the loop,
+so cheap rooms moved as slowly as costly ones. It now uses the time for which the constructors ran.
+
+One of two hosts drained about 2,500 awake rooms, with stores on tmpfs. The builds alternated, and each value is one run.
+
+| Load | Duration before (s) | After (s) | p99 of edits that met a move, before (ms) | After (ms) |
+|---|---|---|---|---|
+| Two cores, 9,000 edits/s | 6.2, 6.0, 6.9 | **1.8, 1.7, 1.7** | 88, 32, 67 | 38, 34, 35 |
+| Two cores, 4,000 edits/s | 1.7, 2.0, 1.7 | 1.7, 1.7, 1.7 | 11, 16, 11 | 15, 10, 11 |
+| Four cores, 4,000 edits/s, `New` takes 2 ms | 6.0, 5.5, 3.5 | 4.8, 3.5, 4.8 | 14, 15, 10 | 13, 11, 14 |
+| Two cores, 12,000 edits/s, which saturates them | Over 9.2 | 2.5 | 109 | **356** |
+
+In the first row, the earlier build already had the higher latency before its drain, for no known reason. The last row is the cost: a saturated target no longer slows a drain of cheap rooms.
+The same commit exempts wakes under the handoff deadline from the wait for a core. That part was not measured alone.

@@ -78,3 +78,21 @@ One host served 3,000 `studio` rooms for 10 s, and its clients then left. One ru
 |---|---|---|---|---|---|
 | 36ae850, which releases memory once | 26 | 1,007 | 641 | 641 | 641 |
 | Again whenever the idle time has doubled | 32 | 1,002 | 665 | 71 | 63 |
+
+## Other rooms during a wake of 6,000
+
+The goal is no closed socket, and 100 ms for other rooms. With reads, [earlier runs](admission.md#mass-wakes) had missed it, with both generators on one core.
+Here the servers had four cores and the generators two, and the steady rooms' generator had priority. The p99 covers the 8 s from the first waking edit. Each value is one run, and none closed a socket.
+
+| Workload | Build | p99 of other rooms (ms) | In the worst second (ms) |
+|---|---|---|---|
+| `mass-wake-reads`, stores on tmpfs | 1637640 | 62, 58, 74 | 85, 74, 93 |
+| | be9f413 | 62, 50, 65 | 81, 59, 91 |
+| The same, stores on a disk | be9f413 | 69 | 100 |
+| `mass-wake`, stores on tmpfs | be9f413 | 47, 43, 48 | 61, 48, 59 |
+
+The two builds alternated, and do not differ beyond the noise. The goal is thus met by the conditions of the measurement, and not by a change. With reads, the servers used 3.4 of their four cores,
+and the generator that parses the replies was near its limit. Copies are a third of the hosts' profile, and collections a fifth of the gateways'.
+
+**Limit.** In a second run on the disk, the setup was late, so the deploy began with the wake instead of before it. Frames then overlapped handoffs and had 2 s,
+and **1,274 sockets closed.** Other rooms had a p99 of 126 ms. A drain does not hold back rooms whose frames wait for a wake.
