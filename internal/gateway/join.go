@@ -17,8 +17,6 @@ const (
 	maxPendingOpens = 32
 	// joinTimeout covers the recovery from a zone's outage, because a refusal and its retry cost about as many packets as a join.
 	joinTimeout = 20 * time.Second
-	// newestFirstDelay is the wait after which the newest joins go first. Until then the queue may still empty without a refusal.
-	newestFirstDelay = joinTimeout * 3 / 4
 	// retrySpread is the range of Retry-After for a refused request.
 	retrySpread = 5 * time.Second
 )
@@ -43,9 +41,6 @@ func (c *httpConn) queueJoin() {
 	st.waitingJoins.PushBack(c)
 	g.pendingJoinCount.Add(1)
 	st.markBusy()
-	if st.permit != nil {
-		w.permits.queue.RenewTicket(&st.permit.ticket, c.queuedAt)
-	}
 	st.admitJoins(c.queuedAt)
 }
 
@@ -69,7 +64,7 @@ func (st *stream) admitJoins(now env.Instant) {
 		switch hasCapacity := st.pendingOpenCount < maxPendingOpens; {
 		case hasCapacity && st.hasPermit():
 			st.popJoin().openSocket(st)
-		case now.Sub(st.waitingJoins.Front().queuedAt) >= joinTimeout:
+		case now.Sub(st.waitingJoins.Front().queuedAt) >= st.worker.permits.getJoinTimeout():
 			st.popJoin().refuseRequest(refuseJoins)
 		case hasCapacity && st.host != nil:
 			st.requestPermit(st.host)

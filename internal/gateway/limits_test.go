@@ -19,6 +19,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 func expectRetryAfter(t *testing.T, client *client) string {
@@ -320,6 +321,21 @@ func TestStalledShardDoesNotBlockTheJoinsOfOthers(t *testing.T) {
 		}
 	}
 	assert.Greater(t, healthyCount, 100)
+}
+
+func TestOnlyJoinsBeyondTheGatewaysRateAreRefusedEarly(t *testing.T) {
+	const joinCost = 10 * time.Millisecond
+	for roomCount, isRefusalExpected := range map[int]bool{1500: false, 2500: true} {
+		c := startCluster(t, Config{})
+		c.answerAttachesSlowly(joinCost)
+		clients := c.dialRooms("", roomCount)
+		c.RunFor(joinTimeout/2 + time.Second)
+		refusedCount := slicesx.Count(clients, func(client *client) bool { return client.err != nil })
+		assert.Equal(t, isRefusalExpected, refusedCount > 0, roomCount)
+		assert.Less(t, refusedCount, roomCount/3)
+		c.RunFor(joinTimeout / 2)
+		assert.Equal(t, roomCount-refusedCount, slicesx.Count(clients, func(client *client) bool { return client.isOpen }), roomCount)
+	}
 }
 
 func TestJoinsThatTimeOutCostTheHostNothing(t *testing.T) {

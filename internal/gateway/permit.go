@@ -45,11 +45,12 @@ type permit struct {
 // permitIssuer grants the permits of one loop. They share one limit, whatever their hosts, because they
 // share the gateway's CPU and network interface. It is the number that completes without a standing queue.
 type permitIssuer struct {
-	loop   env.Loop
-	queue  admission.Queue[*permit]
-	limit  flow.ConcurrencyLimit
-	shards map[protocol.ShardID]*admission.Peer
-	job    *env.BatchJob
+	loop    env.Loop
+	queue   admission.Queue[*permit]
+	limit   flow.ConcurrencyLimit
+	shards  map[protocol.ShardID]*admission.Peer
+	job     *env.BatchJob
+	backlog joinBacklog
 	// cooldownCount permits have ended, but still count against limit.
 	cooldownCount int
 }
@@ -57,7 +58,6 @@ type permitIssuer struct {
 func newPermitIssuer(loop env.Loop) *permitIssuer {
 	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*admission.Peer{}}
 	issuer.limit = flow.ConcurrencyLimit{Min: loopPermitCeiling, Target: joinQueueTarget}
-	issuer.queue.NewestFirstDelay = newestFirstDelay
 	issuer.job = env.NewBatchJob(loop, issuer.grantPermits)
 	return issuer
 }
@@ -74,9 +74,16 @@ func (i *permitIssuer) grantPermits() (hasMore bool) {
 		if ticket == nil {
 			return false
 		}
+		if ticket.Priority == admission.Join {
+			i.backlog.recordAdmission()
+		}
 		ticket.Work.stream.usePermit()
 	}
 	return true
+}
+
+func (i *permitIssuer) getJoinTimeout() time.Duration {
+	return i.backlog.getTimeout(i.queue.CountWaitingAt(admission.Join))
 }
 
 func (i *permitIssuer) getShardPeer(shard protocol.ShardID) *admission.Peer {
@@ -142,6 +149,7 @@ func (h *hostLink) getNextPermitLimit() int {
 
 // expirePermits must be called periodically.
 func (i *permitIssuer) expirePermits(now env.Instant) {
+	i.backlog.updateRate(now)
 	isOverdue := func(ticket *admission.Ticket[*permit]) bool { return ticket.Work.isOverdue(now) }
 	for _, ticket := range i.queue.ExpireTickets(isOverdue) {
 		i.recordLatency(ticket.Work)
@@ -184,11 +192,14 @@ func (st *stream) requestPermit(host *hostLink) {
 	st.shardPeer = w.permits.getShardPeer(st.room.Shard(max(w.view.DataShardCount(), 1)))
 	p := &permit{stream: st, host: host}
 	p.ticket = admission.Ticket[*permit]{Work: p, Priority: admission.Join, Cost: 1, Peers: []*admission.Peer{&host.permitPeer, st.shardPeer}}
+	arrivalTime := w.loop.Now()
 	if st.isEnding {
 		p.ticket.Priority = admission.Background
+	} else if st.waitingJoins.Len() > 0 {
+		arrivalTime = st.waitingJoins.Front().queuedAt // A large room needs several permits, and keeps its position.
 	}
 	st.permit = p
-	w.permits.queue.Enqueue(&p.ticket, w.loop.Now())
+	w.permits.queue.Enqueue(&p.ticket, arrivalTime)
 	w.permits.job.Schedule()
 }
 

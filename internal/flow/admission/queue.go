@@ -5,7 +5,6 @@ package admission
 
 import (
 	"container/list"
-	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 )
@@ -27,9 +26,6 @@ const StarvationPeriod = 8
 type Queue[T any] struct {
 	// Limit is the cost in progress at which admission stops. The owner may change it at any time.
 	Limit int
-	// NewestFirstDelay, if set, is the wait of a priority's oldest ticket from which its newest is admitted first.
-	// Under a lasting overload, some clients are then served promptly, instead of all just before they time out.
-	NewestFirstDelay time.Duration
 
 	waiting        [priorityCount]list.List // of *Ticket[T], oldest first
 	admitted       list.List                // of *Ticket[T], oldest first
@@ -37,33 +33,22 @@ type Queue[T any] struct {
 	admissionCount int
 }
 
-// Enqueue makes an Idle ticket wait behind the others of its priority.
-func (q *Queue[T]) Enqueue(ticket *Ticket[T], now env.Instant) {
+// Enqueue makes an Idle ticket wait behind the others of its priority, unless its work has arrived before all of theirs.
+func (q *Queue[T]) Enqueue(ticket *Ticket[T], arrivalTime env.Instant) {
 	if ticket.state != Idle {
 		panic("admission: Enqueue of a ticket that is not Idle")
 	}
-	ticket.arrivalTime = now
+	ticket.arrivalTime = arrivalTime
 	ticket.setState(Waiting, &q.waiting[ticket.Priority])
-}
-
-// RenewTicket notes that further work has joined a ticket. While the newest tickets go first, it becomes the newest.
-// A ticket that many arrivals share would otherwise be the last to be admitted, because it is always among the oldest.
-func (q *Queue[T]) RenewTicket(ticket *Ticket[T], now env.Instant) {
-	if ticket.state == Waiting && q.isNewestFirst(ticket.list, now) {
-		ticket.arrivalTime = now
-		ticket.list.MoveToBack(ticket.element)
+	if arrivalTime < getTicket[T](ticket.list.Front()).arrivalTime {
+		ticket.list.MoveToFront(ticket.element)
 	}
-}
-
-// isNewestFirst reports the order in which waiting, which must not be empty, is admitted.
-func (q *Queue[T]) isNewestFirst(waiting *list.List, now env.Instant) bool {
-	return q.NewestFirstDelay > 0 && now.Sub(getTicket[T](waiting.Front()).arrivalTime) >= q.NewestFirstDelay
 }
 
 // AdmitNext returns the next ticket whose work may start, or nil. The caller must later release it.
 func (q *Queue[T]) AdmitNext(now env.Instant) *Ticket[T] {
 	for q.admittedCost < q.Limit || q.waiting[Control].Len() > 0 {
-		ticket := q.selectTicket(now)
+		ticket := q.selectTicket()
 		if ticket == nil {
 			break
 		}
@@ -88,7 +73,7 @@ func (q *Queue[T]) AdmitNext(now env.Instant) *Ticket[T] {
 }
 
 // selectTicket returns the Waiting ticket that is next in order, or nil.
-func (q *Queue[T]) selectTicket(now env.Instant) *Ticket[T] {
+func (q *Queue[T]) selectTicket() *Ticket[T] {
 	if control := getTicket[T](q.waiting[Control].Front()); control != nil {
 		return control
 	}
@@ -104,9 +89,6 @@ func (q *Queue[T]) selectTicket(now env.Instant) *Ticket[T] {
 	}
 	if oldestOfLowerPriority != nil && (q.admissionCount+1)%StarvationPeriod == 0 {
 		selected = oldestOfLowerPriority
-	}
-	if selected != nil && q.isNewestFirst(selected.list, now) {
-		return getTicket[T](selected.list.Back())
 	}
 	return selected
 }

@@ -1,8 +1,8 @@
 package admission
 
 import (
+	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -53,24 +53,12 @@ func TestLowerPriorityDoesNotStarve(t *testing.T) {
 	assert.Equal(t, "jjjjjjjbjjjjjjjb", admitAll(q))
 }
 
-func TestStandingQueueServesTheNewest(t *testing.T) {
-	q := &Queue[string]{Limit: 2, NewestFirstDelay: time.Second}
-	for _, name := range []string{"1", "2", "3"} {
-		enqueueTicket(q, name, Join)
+func TestOlderWorkGoesFirst(t *testing.T) {
+	q := &Queue[string]{Limit: 3}
+	for name, arrivalTime := range []env.Instant{5, 5, 4} {
+		q.Enqueue(&Ticket[string]{Work: strconv.Itoa(name), Priority: Join, Cost: 1}, arrivalTime)
 	}
-	assert.Equal(t, "1", q.AdmitNext(env.Instant(time.Second-1)).Work)
-	assert.Equal(t, "3", q.AdmitNext(env.Instant(time.Second)).Work)
-}
-
-func TestRenewedTicketIsNewestOnlyInAStandingQueue(t *testing.T) {
-	q := &Queue[string]{Limit: 2, NewestFirstDelay: time.Second}
-	first := enqueueTicket(q, "1", Join)
-	second := enqueueTicket(q, "2", Join)
-	enqueueTicket(q, "3", Join)
-	q.RenewTicket(first, 1)
-	assert.Equal(t, "1", q.AdmitNext(1).Work)
-	q.RenewTicket(second, env.Instant(time.Second))
-	assert.Equal(t, "2", q.AdmitNext(env.Instant(time.Second)).Work)
+	assert.Equal(t, "201", admitAll(q))
 }
 
 func TestOthersPassTheTicketsOfAFullPeer(t *testing.T) {

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const (
+	// maxDrainTime is the longest backlog in which a join may wait beyond half of joinTimeout.
+	maxDrainTime = joinTimeout * 2 / 5
+	// joinRatePeriod is the period over which a joinBacklog counts admissions.
+	joinRatePeriod = 2 * time.Second
+)
+
+// joinBacklog estimates whether a loop will serve its waiting joins before they time out.
+//
+// For example, each of ten gateways gets 7,700 joins when a zone heals. Nine serve 600 per second and refuse none, because
+// a retry would only add packets. The tenth serves 300. After 10 s it refuses half of the rest, which then find the other nine idle.
+type joinBacklog struct {
+	periodStart env.Instant
+	// admissionCount is that of the current period, and admissionsPerSecond is the rate of the last.
+	admissionCount      int
+	admissionsPerSecond float64
+}
+
+func (b *joinBacklog) recordAdmission() { b.admissionCount++ }
+
+// updateRate must be called periodically.
+func (b *joinBacklog) updateRate(now env.Instant) {
+	if elapsed := now.Sub(b.periodStart); elapsed >= joinRatePeriod {
+		*b = joinBacklog{periodStart: now, admissionsPerSecond: float64(b.admissionCount) / elapsed.Seconds()}
+	}
+}
+
+// getTimeout returns how long a join may wait while waitingCount requests for a permit do.
+func (b *joinBacklog) getTimeout(waitingCount int) time.Duration {
+	if float64(waitingCount) > b.admissionsPerSecond*maxDrainTime.Seconds() {
+		return joinTimeout / 2
+	}
+	return joinTimeout
+}
