@@ -45,3 +45,18 @@ func TestCloseFrameWaitsUntilHandledFramesCommit(t *testing.T) {
 	c.host.getLastAttachment().commitEvents()
 	c.expectClose(sender, protocol.CloseNormal, "")
 }
+
+// A host ignores the frames that follow an attach which ends its stream.
+func TestHandledFramesOfALostConnectionReachTheNextOwner(t *testing.T) {
+	c := startCluster(t, Config{})
+	sender := sendHandledFrames(c)
+	c.host.onAttach = ignoreAttach
+	sender.Conn().Abort()
+	c.RunFor(settleTime)
+	c.host.getLastAttachment().sendDetach(protocol.DetachRetry)
+	c.RunFor(settleTime)
+	a := c.host.getLastAttachment()
+	require.False(t, a.End)
+	require.Equal(t, []string{"first", "second", "close 1006"}, a.describeEvents())
+	c.host.isHolding = false
+}

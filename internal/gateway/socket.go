@@ -249,8 +249,10 @@ func (s *socket) OnClose(error) {
 
 // isLastUseOfStream reports whether the end of the stream can replace the close event of a lost connection. The room
 // sees the same close either way. But an end waits for a permit, so a load balancer that drops all its connections floods no host.
+//
+// All frames must have committed, and the last relayed value must have been sent, because a host accepts neither from a stream that is ending.
 func (s *socket) isLastUseOfStream() bool {
 	st := s.stream
 	return s.state == socketOpen && st.state == streamAttached && st.openSocketCount == 1 &&
-		len(st.events)+len(st.requests)+st.waitingJoins.Len() == 0
+		len(st.events)+len(st.handledFrames)+len(st.requests)+st.waitingJoins.Len() == 0 && !st.presence.hasUnsent()
 }

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 func TestJoinOutlivesTheDeletionOfItsRoom(t *testing.T) {
@@ -30,4 +33,26 @@ func TestJoinOutlivesTheDeletionOfItsRoom(t *testing.T) {
 	require.False(t, joiner.isClosed())
 	require.Equal(t, []string{"new state"}, joiner.messages)
 	require.Empty(t, member.messages)
+}
+
+// The room derives a socket's departure from its last value, and a host ignores the values of an attach that ends its stream.
+func TestLastRelayedValueOfALostConnectionPrecedesItsClose(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.openSocket(testRoom)
+	a := c.host.getLastAttachment()
+	relay := protocol.Relay{Match: []string{"cursor"}, HasDeparture: true}
+	a.sendOutputs(protocol.Output{Kind: protocol.OutputSetRelay, Socket: a.getSocket(0), Payload: wire.Append(nil, &relay)})
+	c.RunFor(settleTime)
+
+	// The gateway reads the value and the end of the connection in one iteration of its loop.
+	s := c.getStream(testRoom).sockets.sockets[0]
+	c.process.Post(func() {
+		s.OnData(websocket.AppendMaskedFrame(nil, websocket.OpText, true, 1, []byte("cursor 1")))
+		s.OnClose(io.EOF)
+	})
+	c.RunFor(settleTime)
+	last := a.messages[len(a.messages)-1]
+	require.Len(t, last.Presence, 1)
+	require.Equal(t, "cursor 1", string(last.Presence[0].Payload))
+	require.Equal(t, []string{"open", "close 1006"}, a.describeEvents())
 }
