@@ -119,7 +119,7 @@ func (r *room) resolveOwner(header *protocol.RoomHeader) {
 		case isAvailable && h.checkCapacity() == nil && r.checkMetadata(&header.Metadata) == nil:
 			r.acquireOwnership(header.Owner)
 		case owner != nil:
-			h.ownerHints.recordOwner(r.id, header)
+			h.ownerHints.recordOwner(r.id, header, h.loop.Now())
 			detach.Reason, detach.Owner, detach.Address = protocol.DetachRedirect, owner.Incarnation, owner.Address
 			r.dropFromHost(detach)
 		default:

@@ -199,3 +199,19 @@ func TestRedirectIsRepeatedWithoutTheStoreUntilItsHintExpires(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.Empty(t, attachNewStream().detaches, "the host must ask the store again")
 }
+
+func TestOldHintDoesNotRedirectToAHostThatIsOutOfService(t *testing.T) {
+	c := newCluster(t)
+	formerOwner, other, owner := c.addHost(Config{}), c.addHost(Config{}), c.addHost(Config{})
+	c.addGateway().join(testRoom, formerOwner)
+	c.addGateway().join(testRoom, other)
+	require.NoError(t, c.startMove(formerOwner, owner).wait())
+	c.controller.SetMemberState(formerOwner.config.ID, protocol.MemberDegraded)
+	c.RunFor(5 * time.Second)
+
+	s := c.addGateway().newStream(testRoom)
+	c.partition(string(s.gateway.id), string(formerOwner.config.ID))
+	s.attachTo(other)
+	c.RunFor(time.Second)
+	require.True(t, s.isAttached)
+}

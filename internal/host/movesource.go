@@ -177,7 +177,7 @@ func (m *outgoingMove) completeMove() {
 	m.target.sendMessage(protocol.ClassData, &commit)
 
 	m.finishMove(nil)
-	h.ownerHints.recordOwner(r.id, header)
+	h.ownerHints.recordOwner(r.id, header, h.loop.Now())
 	r.dropFromHost(protocol.Detach{
 		StreamHeader: protocol.StreamHeader{Epoch: header.Epoch},
 		Reason:       protocol.DetachRedirect, Owner: m.target.incarnation, Address: m.target.address,

@@ -1,6 +1,9 @@
 package host
 
-import "github.com/mabrook-studio/roomd/internal/protocol"
+import (
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
 
 const (
 	// A hint lasts for one to two periods of ownerHintPeriodTicks, or less if a period has more than maxOwnerHintsPerPeriod.
@@ -8,10 +11,26 @@ const (
 	maxOwnerHintsPerPeriod = 16384
 )
 
-// ownerHint names the host that owned a room under epoch.
+// ownerHint names the host that owned a room under epoch, at recordTime.
 type ownerHint struct {
-	epoch protocol.Epoch
-	owner protocol.Incarnation
+	epoch      protocol.Epoch
+	owner      protocol.Incarnation
+	recordTime env.Instant
+}
+
+// isUsable reports whether the hint may redirect a stream that has streamEpoch to owner.
+//
+// A hint that is older than a handoff may be stale, so it serves only as a new stream's first redirect. Otherwise a stream
+// could visit every host that has owned the room in the last minute. It also names no host that is out of service, because
+// such a host has handed over its rooms, and may be slow or unreachable.
+func (hint ownerHint) isUsable(streamEpoch protocol.Epoch, owner *protocol.Member, now env.Instant) bool {
+	switch {
+	case owner == nil || streamEpoch >= hint.epoch:
+		return false
+	case now.Sub(hint.recordTime) < protocol.HandoffDeadline:
+		return true
+	}
+	return streamEpoch == 0 && owner.State == protocol.MemberActive
 }
 
 // ownerHints has the owners to which the host has recently redirected gateways, so that it need not ask the store again.
@@ -23,14 +42,14 @@ type ownerHints struct {
 	current, previous map[protocol.RoomID]ownerHint
 }
 
-func (o *ownerHints) recordOwner(id protocol.RoomID, header *protocol.RoomHeader) {
+func (o *ownerHints) recordOwner(id protocol.RoomID, header *protocol.RoomHeader, now env.Instant) {
 	if len(o.current) >= maxOwnerHintsPerPeriod {
 		o.startPeriod()
 	}
 	if o.current == nil {
 		o.current = make(map[protocol.RoomID]ownerHint)
 	}
-	o.current[id] = ownerHint{epoch: header.Epoch, owner: header.Owner}
+	o.current[id] = ownerHint{epoch: header.Epoch, owner: header.Owner, recordTime: now}
 }
 
 // startPeriod forgets the oldest hints. Nothing else corrects a hint whose room has moved on.
@@ -39,23 +58,22 @@ func (o *ownerHints) startPeriod() {
 	o.current = nil
 }
 
-// findHint returns the zero hint for an unknown room.
-func (o *ownerHints) findHint(id protocol.RoomID) ownerHint {
-	if hint, isFound := o.current[id]; isFound {
-		return hint
+func (o *ownerHints) findHint(id protocol.RoomID) (hint ownerHint, isFound bool) {
+	if hint, isFound = o.current[id]; !isFound {
+		hint, isFound = o.previous[id]
 	}
-	return o.previous[id]
+	return hint, isFound
 }
 
 // redirectByHint reports whether it has answered attach, which is for a room that the host does not hold.
 // The redirect raises the stream's epoch to that of the hint, so no stream gets one hint twice.
 func (g *gatewayLink) redirectByHint(attach *protocol.Attach) bool {
-	hint := g.host.ownerHints.findHint(attach.Room)
-	if attach.Epoch >= hint.epoch {
+	hint, isFound := g.host.ownerHints.findHint(attach.Room)
+	if !isFound {
 		return false
 	}
 	owner := g.host.agent.View().FindByIncarnation(hint.owner)
-	if owner == nil {
+	if !hint.isUsable(attach.Epoch, owner, g.host.loop.Now()) {
 		return false
 	}
 	g.refuseAttach(attach, protocol.Detach{
