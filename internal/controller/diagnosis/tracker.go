@@ -85,7 +85,9 @@ type history struct {
 	evictedIncarnation protocol.Incarnation
 	// holdTime is zero if the node was never degraded.
 	holdTime, remainingHoldTime time.Duration
-	zone                        string
+	// holdAge is the time since the latest hold began.
+	holdAge time.Duration
+	zone    string
 	// sharesZoneOutage says that the current hold is shortened, because the node's whole zone was silent.
 	sharesZoneOutage bool
 	// age is the time since the node's hold or fault ended.
@@ -117,7 +119,9 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		}
 	}
 	for id, h := range t.histories {
-		h.sharesZoneOutage = h.sharesZoneOutage || t.zoneOutages.hasRecentOutage(h.zone)
+		// An outage does not explain a fault that preceded it.
+		h.sharesZoneOutage = h.sharesZoneOutage || h.holdAge < zoneOutageMemory && t.zoneOutages.hasRecentOutage(h.zone)
+		h.holdAge += elapsed
 		if isUnresponsive[id] && t.Latest.SlowNodes[id] == "" { // Loss delays heartbeats too, and a missing report is not a good one.
 			continue
 		}
@@ -149,14 +153,15 @@ func (t *Tracker) setDegraded(node *Node, isDegraded bool) {
 	h := t.getHistory(node.ID)
 	h.zone = node.Zone
 	switch {
-	case !isDegraded && h.isQuarantined && node.Incarnation == h.evictedIncarnation:
-		return // Its rejoin as degraded would otherwise count as a relapse.
+	case !isDegraded && h.isQuarantined && node.Incarnation == h.evictedIncarnation && h.needsDrain():
+		return // Its rejoin as degraded would otherwise count as a relapse. An eviction that never commits ends with its hold.
 	case isDegraded && !h.isDegraded:
 		if node.Role == protocol.RoleHost {
 			t.budget.chargeHost()
 		}
 		h.holdTime = min(max(holdTimeFactor*h.holdTime, minHoldTime), maxHoldTime)
 		h.remainingHoldTime = h.holdTime
+		h.holdAge = 0
 		h.sharesZoneOutage = false
 	case !isDegraded:
 		h.remainingHoldTime, h.isQuarantined = 0, false
@@ -241,7 +246,7 @@ func (t *Tracker) RecordEviction(node *Node, reason string) {
 // Too few hosts are in service, and swapping one machine for another would add no capacity.
 func (t *Tracker) releaseRecoveredHosts() {
 	for _, id := range t.Latest.degradedHosts {
-		if h := t.histories[id]; h != nil && !h.fault.isSet && h.holdTime-h.remainingHoldTime >= minRecoveryTime {
+		if h := t.histories[id]; h != nil && !h.fault.isSet && h.getHoldLimit()-h.remainingHoldTime >= minRecoveryTime {
 			h.remainingHoldTime = 0
 		}
 	}

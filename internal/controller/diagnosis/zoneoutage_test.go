@@ -36,3 +36,56 @@ func TestHoldIsShortOnlyAfterTheOutageOfAWholeZone(t *testing.T) {
 		}
 	}
 }
+
+// newZonedFleet returns a fleet whose zone "c" has one host and one gateway.
+func newZonedFleet() (f *trackedFleet, host *Node, setOutage func(bool)) {
+	f = &trackedFleet{fleet: newFleet(6)}
+	host, gateway := &f.hosts[0], &f.gateways[0]
+	host.Zone, gateway.Zone = "c", "c"
+	return f, host, func(isSilent bool) { host.IsUnresponsive, gateway.IsUnresponsive = isSilent, isSilent }
+}
+
+func TestZoneOutageDoesNotShortenAnEarlierHold(t *testing.T) {
+	f, host, setOutage := newZonedFleet()
+	setDelay(f.hosts[:1], faultDelay)
+	f.runFor(time.Minute)
+	assert.True(t, host.IsDegraded)
+	setDelay(f.hosts[:1], 0) // A host without rooms looks healthy.
+	setOutage(true)
+	f.runFor(time.Second)
+	setOutage(false)
+	f.runFor(minHoldTime - time.Second)
+	assert.True(t, host.IsDegraded)
+}
+
+func TestShortenedHoldDoesNotCountAsHealthyTime(t *testing.T) {
+	f, host, setOutage := newZonedFleet()
+	for range 2 {
+		f.runFor(10 * time.Second)
+		setOutage(true)
+		f.RecordEviction(host, ReasonHeartbeatTimeout)
+		f.runFor(time.Second)
+		host.Incarnation++
+		setOutage(false)
+	}
+	f.runFor(time.Second)
+	f.releaseRecoveredHosts()
+	assert.Positive(t, f.GetCondition(host.ID).RemainingHoldTime)
+	f.runFor(minRecoveryTime)
+	f.releaseRecoveredHosts()
+	assert.Zero(t, f.GetCondition(host.ID).RemainingHoldTime)
+}
+
+func TestHostIsHeldAgainAfterAnEvictionThatNeverCommitted(t *testing.T) {
+	f := trackedFleet{fleet: newFleet(6)}
+	host := &f.hosts[0]
+	f.RecordEviction(host, ReasonHeartbeatTimeout)
+	f.runFor(2 * minHoldTime)
+	assert.False(t, host.IsDegraded)
+
+	f.RecordEviction(host, ReasonHeartbeatTimeout)
+	f.runFor(time.Second)
+	host.Incarnation++
+	f.runFor(minHoldTime / 2)
+	assert.True(t, host.IsDegraded)
+}
