@@ -71,7 +71,7 @@ type pathMonitor struct {
 	nextSampleTime               time.Duration
 	ackedBytes                   uint64 // at lastCheckTime
 	writtenBytes                 uint64 // at lastCheckTime
-	// ackedSendTime is a time before which all that the socket sent is known to be acknowledged.
+	// ackedSendTime is a time before which all that the socket sent counts as acknowledged.
 	ackedSendTime                         time.Duration
 	isPingPending, isDown, isInputDelayed bool
 }
@@ -119,6 +119,10 @@ func (m *pathMonitor) recordProgress(status env.TCPStatus, now time.Duration) {
 		m.ackedSendTime = now
 	} else if status.AckedBytes >= m.writtenBytes {
 		m.ackedSendTime = m.lastCheckTime
+	}
+	// The first check of a wait can find a failure that began after the awaited frame had arrived.
+	if status.AckedBytes > m.ackedBytes && status.UnresponsiveDuration > 0 {
+		m.ackedSendTime = max(m.ackedSendTime, now-status.UnresponsiveDuration-status.MinRoundTrip)
 	}
 	m.ackedBytes = status.AckedBytes
 	m.writtenBytes = status.WrittenBytes

@@ -134,3 +134,17 @@ func TestBackoffWithoutAFailureOfTheRouteIsNoInputDelay(t *testing.T) {
 	s.waitUntil(time.Minute, never)
 	assert.Empty(t, s.events)
 }
+
+// The edit of time zero is acknowledged at 100 ms. A later cursor is lost, before the monitor first reads the kernel's state.
+func TestInputDelayOmitsFramesThatWereAcknowledgedBeforeTheFirstCheck(t *testing.T) {
+	s := newWaitingSocket(new(route), minProbedWait)
+	s.conn.status = env.TCPStatus{WrittenBytes: 200, AckedBytes: 100, MinRoundTrip: 20 * time.Millisecond, AwaitsRetransmission: true}
+	s.waitUntil(8*time.Second, 100*time.Millisecond)
+	for s.now < 10*time.Second {
+		s.lastDataTime = s.now + pathCheckInterval
+		s.conn.status.UnresponsiveDuration, s.conn.status.DataAge = 0, 0
+		s.now = s.lastDataTime
+		s.monitor.checkPath(0, s.now)
+	}
+	assert.Equal(t, "input-delay 80ms", s.events[len(s.events)-1])
+}
