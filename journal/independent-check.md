@@ -479,3 +479,42 @@ Two costs of a broken deploy remain. Neither loses an event.
 - Each postponed close tries the migration again. If `Migrate` converts every socket before it fails, the work per minute is quadratic in the number of closed sockets.
   A seed of an earlier version of the test, with 1,024 of them, took 26 s. The test therefore runs no timer while those sockets are blocked.
 - A postponed task result keeps the task check running every 2 s. One such result caused 309 turns in 10 minutes, so the last review's "one commit per minute" holds only for closes and alarms.
+
+## Review of owner hints, stream ends, closes and zone holds at be9f413
+
+A model that had written none of these commits reviewed them; its verdicts are model-labelled. **It found eight faults.** None loses an acknowledged write.
+Each was shown by a failing test and is fixed. The simulator passed 600 new seeds before the fixes and 1,000 after them, so its random faults reach none of these. The review ran no real cluster.
+
+| Commit | Fault | Fix |
+|---|---|---|
+| 4438459 | **Frames that had run without a commit were lost** if their connection was lost and their owner then failed. A host ignores the frames of a stream that is ending, so `OnClose` ran without them. | Such a socket sends its close event again. That event needs no permit. |
+| 4438459 | A relayed value that the gateway had not yet sent was dropped, so the departure was derived from an older value, or skipped. | The same |
+| b36d318 | **A join visited every host that had owned the room in the last minute.** After 23 moves among 24 hosts, it closed with 1013 after 1.9 s. | A hint older than 2 s serves only a stream with epoch 0. That join takes 6 ms. |
+| b36d318 | A hint sent new streams to a degraded host that had handed over the room, and that their gateway could not reach. | Such a hint names only a host in service. |
+| 69a1341 | A zone's outage also shortened the hold of a host that had been degraded for a fault of its own. | Only a hold that is less than 5 s old is shortened. |
+| 69a1341 | The part of a hold that was cut counted as healthy time, so a shortage released a host after 1 s instead of 5 s. | Healthy time counts from the shortened hold. |
+| 69a1341 | After an eviction that never committed, the tracker kept the host as degraded. Its next eviction then had no hold. | That state ends with its hold. |
+| 12b82ff | The checker was less strict than at b084394. An edit that had arrived up to 0.75 s before an outage was excused until the client's next retransmission. | An input delay begins no earlier than one round trip before the last acknowledgment. |
+
+**The checker still has a smaller gap.** If the gateway's data is arriving at a wait's first check, the age of the last acknowledgment says nothing. An edit that arrived is then excused while a later segment
+of that half second is in backoff, provided that the route has recently failed. Closing the gap needs each frame's offset in the TCP stream. The fix was not measured under packet loss, and has had no second review.
+
+No fault was found in 2f95d0b, f305a9a or 3ca4c91. The other suspicions were checked by reading:
+
+| Suspicion | Result |
+|---|---|
+| A hint's epoch is too high after a deletion, pruning, restore or import | Each of those keeps a room's epoch rising within a cluster |
+| Hints form a loop | Each redirect raises the stream's epoch, so no hint applies twice |
+| A rejoin overtakes the end that waits, or the close runs twice | The new stream's attach queues the end ahead of its open. If its clients leave first, its own end covers the earlier stream. |
+| A host of aa4d36d treats the end differently | Its code for an ending attach is the same |
+| The outbox grows while the end waits | Its limit applies, and only that stream loses output |
+| A corked connection stays open | The Close frame is always the last output, and the visit that drains it closes the connection |
+| The spread of idle closes exceeds the deadline | The limit is below 1.9 s, and a stream that gets an event has the shorter limit at once |
+
+Three effects remain:
+
+- **A forced recovery can lower a room's epoch below that of a stream,** which is older than the hints. Each attach of that stream then fences the room and raises its epoch by one, until the store has caught up.
+  That is brief after a few lost moves, but a lost restore leaves a gap of 1,000,000. With such a stream and retries every 20 ms, a host's test detached another gateway 314 times in 10 s.
+  By reading, a gateway retries the stream's end until it restarts, and a hint can give the lost epoch to new streams for a minute. Ending such a stream would let clients see an epoch decrease, and could leave its sockets open in the room.
+- By reading, a large frame for the lost socket stays in its host's memory for 30 s if it is sent while the end waits, because the gateway no longer releases it.
+- By reading, a session that resumes through another gateway while the end waits gives `OnClose` the code 1013 instead of 1006. That race existed before, but lasted one round trip.
