@@ -106,8 +106,12 @@ func (r *room) callAndTrackMissingType(call func() error) (err error) {
 	t := &r.turn
 	outerMissingType := t.missingType
 	t.missingType = nil
+	wasWithinSizeLimit := t.checkSize() == nil
 	err = errPanicked // until call returns
 	defer func() {
+		if err == nil && t.missingType != nil && wasWithinSizeLimit {
+			err = t.checkSize() // The function may have ignored this error too.
+		}
 		if err != nil && t.missingType != nil && !isCausedByMigration(t.failure) {
 			t.failure = t.joinFailure(t.missingType)
 		}
@@ -136,11 +140,8 @@ func (o *objectState) runMigration() error {
 		return nil
 	}
 	if o.parent != nil {
-		if slices.Contains(r.turn.failedMigrations, o.definition.Name) {
-			return errMigrationInterrupted
-		}
-		if r.config.OnChildMigration != nil {
-			r.config.OnChildMigration(o.definition.Name)
+		if err := r.beginChildMigration(o.definition.Name); err != nil {
+			return err
 		}
 	}
 	handle := o.newHandle()
@@ -155,6 +156,18 @@ func (o *objectState) runMigration() error {
 	}
 	r.turn.migrationInstances = r.turn.migrationInstances[:earlierInstanceCount]
 	return cmp.Or(r.turn.failure, handle.checkHandle(), r.turn.checkSize())
+}
+
+// beginChildMigration tells the host that a timeout or a crash of this turn may be due to the child type typeName.
+// It fails instead if an earlier attempt at the event ended that way.
+func (r *room) beginChildMigration(typeName string) error {
+	if slices.Contains(r.turn.failedMigrations, typeName) {
+		return errMigrationInterrupted
+	}
+	if r.config.OnChildMigration != nil {
+		r.config.OnChildMigration(typeName)
+	}
+	return nil
 }
 
 // migrationSizeError is the failure of a turn whose handlers and migrations exceed MaxTurnSize only together.
@@ -211,6 +224,9 @@ func isCausedByMigration(failure error) bool {
 func (r *room) isBlockedByMigration(event *app.Event, cause error, prefix string) bool {
 	if event.Failure == nil {
 		return isCausedByMigration(cause)
+	}
+	if len(event.FailedMigrations) > 0 {
+		return true // The handler may have timed out or ended its process because of the error that it got for a child.
 	}
 	// The turn timed out or ended its process before any child's migration, so possibly in that of the root.
 	var record objectRecord

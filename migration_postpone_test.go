@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
 )
 
 // deployWithoutChildTypes deploys a build that cannot load any stored child.
@@ -140,4 +142,90 @@ func TestEventIsKeptIfTheClosesThatItPostponesExceedTheTurnSize(t *testing.T) {
 	events := f.takeEvents()
 	f.Subset(events, expectedEvents[:3])
 	f.Equal(len(expectedEvents), len(events))
+}
+
+func TestEventIsKeptIfItsHandlerExceedsTheTurnSizeAfterAMissingType(t *testing.T) {
+	f := newFixture(t)
+	ann := f.connectAs("ann", "")
+	expectedEvents := f.startRootEvents()
+	f.setRootHandlers(func(root roomd.Object) error {
+		if loadChild(root) != nil {
+			_ = putValues(root, 2*roomd.MaxTurnSize)
+		}
+		return nil
+	})
+	f.deployWithoutChildTypes(0, nil)
+	ann.Close(roomd.CloseNormal, "")
+	f.AdvanceClock(5 * time.Minute)
+	f.takeEvents()
+
+	f.Deploy(f.newType())
+	f.AdvanceClock(2 * time.Minute)
+	f.ElementsMatch(expectedEvents, f.takeEvents())
+}
+
+// runTimedOutEvent runs event as a host does if every attempt that runs application code times out.
+func runTimedOutEvent(t *testing.T, host *apptest.Host, event app.Event) {
+	for event.Failure == nil {
+		require.LessOrEqual(t, len(event.FailedMigrations), 1, "the event is repeated more than once for one type")
+		event.RecordInterruption(errInjected, findMigratedType(t, host, event))
+	}
+	host.RunTurn(event)
+}
+
+func TestEventIsKeptIfItsHandlerTimesOutAfterTheErrorOfGetChild(t *testing.T) {
+	for _, cause := range []string{"failed Migrate", "missing type"} {
+		t.Run(cause, func(t *testing.T) {
+			host, handler := newHostWithUnmigratedChild(t, failMigration)
+			require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
+				return errors.Join(getError(root.StartTask("echo", nil)), root.SetAlarm(host.Now))
+			}))
+			if cause == "missing type" {
+				roomType := handler.newType()
+				roomType.Schema, roomType.ChildTypes = 1, nil
+				host.Application = must(app.New(roomType))
+			}
+			host.CrashRoom()
+			// The timeouts stand for a handler that repeats GetChild until it succeeds.
+			(&fixture{recorder: handler}).setRootHandlers(loadChild)
+			runTimedOutEvent(t, host, newCloseEvent(1))
+			for end := host.Now.Add(10 * time.Minute); host.AlarmTime != 0 && host.Now.Before(end); {
+				host.Now = time.UnixMilli(max(host.AlarmTime, host.Now.UnixMilli()))
+				runTimedOutEvent(t, host, app.Event{Kind: app.EventAlarm})
+			}
+			handler.takeEvents()
+
+			deploySchema(host, handler, 1, nil, nil)
+			runTimers(t, host, 2*time.Minute)
+			taskEvent := fmt.Sprintf("/ task echo() = , %.23v", roomd.ErrTaskInterrupted)
+			require.ElementsMatch(t, []string{"/ close ann 1000", "/ alarm 0", taskEvent}, handler.takeEvents())
+		})
+	}
+}
+
+func TestDepartureIsSentWhileItsObjectCannotBeMigrated(t *testing.T) {
+	for _, path := range []string{"", "child"} {
+		t.Run("/"+path, func(t *testing.T) {
+			f := newFixture(t)
+			deployType := func(schema uint32) {
+				roomType := f.newType()
+				roomType.Schema, roomType.Migrate = schema, failMigration
+				objectType := roomType
+				if path != "" {
+					objectType = roomType.ChildTypes[0]
+				}
+				objectType.Departure = func(last roomd.Frame) (roomd.Frame, error) { return roomd.Text(string(last.Data) + " left"), nil }
+				f.Deploy(roomType)
+			}
+			deployType(0)
+			f.runTurn(func(root roomd.Object) { ensurePath(root, "child") })
+			ann, bob := f.connectAs("ann", path), f.connectAs("bob", path)
+			f.runFrame(ann, func(_ roomd.Object, socket roomd.Socket) error { return socket.SetPresence(roomd.Text("ann")) })
+			deployType(1)
+			ann.Close(roomd.CloseNormal, "")
+			deployType(0)
+			f.AdvanceClock(2 * time.Minute)
+			f.Equal([]string{"ann left"}, bob.ReceiveText())
+		})
+	}
 }

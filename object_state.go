@@ -132,6 +132,7 @@ func (o *objectState) attachChild(child *objectState) error {
 	child.definition = o.room.definition.childTypes[child.record.typeName]
 	if child.definition == nil {
 		// The next deploy can list the type again, so the child's events wait as they do after a failed Migrate.
+		_ = o.room.beginChildMigration(child.record.typeName) // The child fails to load in every attempt.
 		t := &o.room.turn
 		t.missingType = &migrationError{*child.newMigration(), fmt.Errorf("its stored type %q is not in ChildTypes", child.record.typeName)}
 		return t.missingType

@@ -2,7 +2,6 @@ package roomd
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -112,16 +111,21 @@ func (s *socketState) clearPresence() {
 	s.room.turn.emitOutput(output)
 }
 
+// handleDeparture does not load the object. The event is not stored, so a failed migration would lose it.
 func (r *room) handleDeparture(event *app.Event) error {
-	object, err := r.loadObject(event.Object)
-	if errors.Is(err, ErrNotFound) {
-		return nil // It was deleted, which closed the recipients too.
+	var record objectRecord
+	if !r.readRecord(event.Object+objectRecordInfix, &record) {
+		return nil // The object was deleted, which closed the recipients too.
 	}
-	if err != nil || object.definition.Departure == nil {
-		return err
+	definition := r.definition.Type
+	if event.Object != rootPrefix {
+		definition = r.definition.childTypes[record.typeName]
+	}
+	if definition == nil || definition.Departure == nil {
+		return nil
 	}
 	last := event.Presence
-	frame, err := object.definition.Departure(Frame{Data: copyBytes(last.Payload), Binary: last.Binary})
+	frame, err := definition.Departure(Frame{Data: copyBytes(last.Payload), Binary: last.Binary})
 	if err = cmp.Or(err, frame.validate("departure size", MaxPresenceSize)); err != nil || len(frame.Data) == 0 {
 		return err
 	}

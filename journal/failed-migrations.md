@@ -56,3 +56,16 @@ does not fail the turn, so it was recognized only if the handler returned it. An
 |---|---|---|
 | When is a missing type the cause? | If the function that got its error then fails in any way. | Always failing the turn: a parent could no longer skip such a child. Any such error in the turn: a `New` that ignores it would keep every failing alarm of the room alive. |
 | What if the postponed closes do not fit? | The turn fails, and its event waits as after a failed migration. | Not counting them: the commit would have no bound. |
+
+## Timeouts after a child's error, and departures
+
+**Problem.** A handler that got the error of `GetChild` kept its event if it then returned an error or panicked, but not if it timed out or ended its process.
+And a departure loaded its object, so a failed migration lost it.
+
+| Question | Chosen | Rejected (reasoned, not built) |
+|---|---|---|
+| Whose failure is the second timeout? | The migration's. A missing type is reported to the host like the start of a migration, so it takes the same path. | The handler's: a loop that repeats `GetChild` loses its event, although a corrected deploy would handle it. Unwinding the handler by a panic: a parent could no longer skip a child of a missing type. |
+| How does a departure survive? | It reads only the object's record. `Departure` gets no storage, so it needs no migration. | Storing it like a close: presence is never stored. |
+
+The price: a host knows only that the turn met such a child, not which function did. A handler that always hangs in such a turn is tried once per minute,
+with two timeouts each, until the child is migrated or its type is listed again.

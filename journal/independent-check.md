@@ -518,3 +518,22 @@ Three effects remain:
   By reading, a gateway retries the stream's end until it restarts, and a hint can give the lost epoch to new streams for a minute. Ending such a stream would let clients see an epoch decrease, and could leave its sockets open in the room.
 - By reading, a large frame for the lost socket stays in its host's memory for 30 s if it is sent while the end waits, because the gateway no longer releases it.
 - By reading, a session that resumes through another gateway while the end waits gives `OnClose` the code 1013 instead of 1006. That race existed before, but lasted one round trip.
+
+## Review of failed migrations at 121c0d9
+
+A model that had not written this code reviewed it; its verdicts are model-labelled. It ran no cluster.
+It found no lost write, half-committed migration, wrongly raised schema, duplicated event, unmigrated data or livelock. **It found three ways to lose an event.**
+Each has a test in `migration_postpone_test.go` that failed first. The same model wrote the [fixes](failed-migrations.md#timeouts-after-a-childs-error-and-departures), which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **A failed migration lost the frame of `Type.Departure`,** so the other clients kept the presence of a closed socket. The manual named only a move and a crash. | Fixed. A departure no longer loads its object. It is still skipped if the object's type is missing, which the manual now says. |
+| **A handler that timed out or ended its process after the error of `GetChild` lost its close or task result, or used its alarm's retries.** That held for a failed `Migrate` and for a missing type. | Fixed. The test supplies the host's reports of the timeouts; no handler really hangs. |
+| A handler that got the error for a missing type, exceeded the turn size and returned nil lost its event likewise. The manual says "fails in any way". | Fixed |
+
+The comment of `Type.Departure` said that it runs after `OnClose`, which is false for a postponed close. It is corrected.
+
+By reading only: the end of a stream closes one socket per turn, and keeps its failed types for all of those turns. After one timeout, that type's `Migrate`
+therefore counts as failed for the stream's remaining sockets too. That saves a timeout per socket, and is unchanged.
+
+`TestMigrationInvariants` generates none of the three situations. It passes seeds 50,000 to 50,199 before the fixes, and 50,000 to 51,999 after them.

@@ -39,7 +39,7 @@ type RoomConfig struct {
 	// error means that the activation has ended; RunTurn must return it.
 	Load func(protocol.KeyRange) (protocol.Page, error)
 	// OnChildMigration, unless it is nil, is called by a turn before it runs the Migrate
-	// function of a child's type. See [Event.RecordInterruption].
+	// function of a child's type, and when it finds a child whose type is missing. See [Event.RecordInterruption].
 	OnChildMigration func(typeName string)
 	Logger           *slog.Logger
 }
