@@ -45,6 +45,7 @@ type Host struct {
 
 	roomErrors     errorHistory
 	roomsByID      map[protocol.RoomID]*room
+	bulkFlushes    bulkFlushQueue
 	ownerHints     ownerHints
 	rooms          slicesx.OrderedSet[*room]
 	awakeRooms     slicesx.OrderedSet[*room]
@@ -111,6 +112,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	}
 
 	identity := protocol.Identity{Node: config.ID, Role: protocol.RoleHost, Incarnation: protocol.NewIncarnation(loop.Rand())}
+	h.bulkFlushes.job = env.NewBatchJob(loop, h.bulkFlushes.flushStreams)
 	h.endpoint = link.NewEndpoint(loop, identity, config.LinkTLS, config.Logger)
 	listener, err := h.endpoint.Listen(config.ListenAddress, h.acceptLink)
 	if err != nil {

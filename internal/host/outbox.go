@@ -38,8 +38,14 @@ func (s *stream) isSubscribed() bool {
 	return s.link != nil && s.progress.IsStored() && !s.isEnding
 }
 
-// flushOutputs sends the stream whatever it lacks, as far as its link and its pacer allow.
+// flushOutputs sends the stream whatever it lacks, as far as its link, its pacer and the loop's time allow.
 func (s *stream) flushOutputs() {
+	if s.isSubscribed() && !s.queueIfBulk() {
+		s.flushOutputsNow()
+	}
+}
+
+func (s *stream) flushOutputsNow() {
 	if !s.isSubscribed() || len(s.listLostReplies()) > 0 {
 		return
 	}

@@ -106,8 +106,15 @@ func (p *outputPacer) stopHolding() (wasHolding bool) {
 // releaseHeldOutput ends the stream's round, if it holds output.
 func (s *stream) releaseHeldOutput() {
 	if p := s.pacer; p != nil && p.isHolding {
-		p.roundEnd = 0
+		p.endRound()
 		s.flushOutputs()
+	}
+}
+
+// endRound lets the next flush pass. p may be nil.
+func (p *outputPacer) endRound() {
+	if p != nil {
+		p.roundEnd = 0
 	}
 }
 
@@ -117,12 +124,14 @@ func (r *room) releaseHeldOutput() {
 	}
 }
 
-// releaseOutputAboveLimit ends the rounds of the streams that would lose held output if the outbox were trimmed to limit.
+// releaseOutputAboveLimit flushes the streams that would lose waiting output if the outbox were trimmed to limit.
 // The other streams stay paced, because one gateway that acknowledges nothing suffices to fill the outbox.
 func (r *room) releaseOutputAboveLimit(limit int) {
 	for _, s := range r.streams {
-		if s.pacer != nil && s.pacer.isHolding && r.outbox.CountUnreadBytes(&s.cursor) > limit {
-			s.releaseHeldOutput()
+		isWaiting := s.isBulkFlushQueued || s.pacer != nil && s.pacer.isHolding
+		if isWaiting && r.outbox.CountUnreadBytes(&s.cursor) > limit {
+			s.pacer.endRound()
+			s.flushOutputsNow()
 		}
 	}
 }

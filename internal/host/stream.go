@@ -26,12 +26,13 @@ type stream struct {
 	// handoffDeadline is zero unless the stream came from another owner. Frames that arrive before it may be subject to it.
 	handoffDeadline env.Instant
 
-	attempt       uint32
-	isEnding      bool // its EventStreamEnd is queued or has run
-	isBlocked     bool // it is in link.blockedStreams
-	needsPresence bool // it must be sent all presence values
-	wasOnlyStream bool // in the last Outputs
-	hasOneSocket  bool
+	attempt           uint32
+	isBulkFlushQueued bool // it is in host.bulkFlushes
+	isEnding          bool // its EventStreamEnd is queued or has run
+	isBlocked         bool // it is in link.blockedStreams
+	needsPresence     bool // it must be sent all presence values
+	wasOnlyStream     bool // in the last Outputs
+	hasOneSocket      bool
 }
 
 func newStream(r *room, state protocol.StreamState) *stream {
@@ -127,7 +128,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 		attached.ReplaySeq = r.outbox.FindLastUrgentSeq(&s.cursor, s.getState().Gateway)
 	}
 	s.sendAttached(attached)
-	s.flushOutputs()
+	s.flushOutputsNow()
 	s.resetPacer() // the replay must not delay the first new output after a handoff
 	r.trimOutbox()
 	s.endReplyWaitIfAcknowledged()

@@ -73,6 +73,11 @@ func (o *Outbox) RewindCursor(c *Cursor, outputAck uint64) {
 // HasUnreadOutputs reports whether a committed output follows c.
 func (o *Outbox) HasUnreadOutputs(c *Cursor) bool { return !c.HasPassed(o.committedSeq) }
 
+// CountUnreadOutputs returns the number of committed outputs that follow c, for any gateway.
+func (o *Outbox) CountUnreadOutputs(c *Cursor) int {
+	return int(max(o.committedSeq, c.scannedSeq) - c.scannedSeq)
+}
+
 // ReadOutputs appends to outputs the committed ones for gateway that follow c, and
 // advances c. It stops after the segment with which it has scanned targetBytes.
 func (o *Outbox) ReadOutputs(outputs []protocol.Output, c *Cursor, gateway protocol.Incarnation, targetBytes int) []protocol.Output {
