@@ -50,12 +50,12 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 // After a migrationSizeError, it instead commits the first half of the migrations, and leaves event unhandled.
 func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (isUnhandled bool, err error) {
 	var blocked blockedCloses
-	var prefixes []string // the objects to migrate instead of handling event
+	var migrations []*migration // to commit instead of handling event
 	for {
 		err := r.runTransaction(event, effects, func() error {
 			r.turn.blockedCloses = blocked
-			if prefixes != nil {
-				return r.migrateObjects(prefixes)
+			if migrations != nil {
+				return r.migrateObjects(migrations)
 			}
 			if err := r.dispatchEvent(event); err != nil {
 				return err
@@ -63,16 +63,17 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 			return r.runCloseHandlers()
 		})
 		if err == nil {
-			return prefixes != nil, nil
+			return migrations != nil, nil
 		}
 		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && failure.closingPrefix != "" {
 			r.reportFailure(err, effects)
 			blocked = append(blocked, failure.closingPrefix)
-		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.prefixes) > 0 && len(prefixes) != 1 {
-			if prefixes == nil {
-				prefixes = overflow.prefixes
+			migrations = nil // Without those close events, event may need other migrations.
+		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.migrations) > 0 && len(migrations) != 1 {
+			if migrations == nil {
+				migrations = overflow.migrations
 			}
-			prefixes = prefixes[:(len(prefixes)+1)/2]
+			migrations = migrations[:(len(migrations)+1)/2]
 		} else {
 			return false, err
 		}

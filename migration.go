@@ -28,6 +28,7 @@ var errMigrationInterrupted = errors.New("an earlier attempt at this turn timed 
 // migration identifies the migration of the object at path within one transaction.
 type migration struct {
 	path   string
+	prefix string
 	isRoot bool
 	// closingPrefix is the prefix of the object whose close events the turn must postpone to avoid the migration, or empty.
 	closingPrefix string
@@ -56,14 +57,15 @@ func (o *objectState) migrateSchema() error {
 		defer func() { t.closingPrefix = outerPrefix }()
 		t.closingPrefix = ""
 	}
+	m := o.newMigration()
 	if t.migrationDepth == 0 {
-		t.migratedPrefixes = append(t.migratedPrefixes, o.prefix)
+		t.migrations = append(t.migrations, m)
 	}
-	return r.runForMigration(o.newMigration(), o.runMigration)
+	return r.runForMigration(m, o.runMigration)
 }
 
 func (o *objectState) newMigration() *migration {
-	return &migration{path: o.path, isRoot: o.parent == nil, closingPrefix: o.room.turn.closingPrefix}
+	return &migration{path: o.path, prefix: o.prefix, isRoot: o.parent == nil, closingPrefix: o.room.turn.closingPrefix}
 }
 
 // runForMigration runs call with a size limit of its own, and makes its failure a failure of m. The call is either
@@ -109,8 +111,11 @@ func (r *room) callAndTrackMissingType(call func() error) (err error) {
 	wasWithinSizeLimit := t.checkSize() == nil
 	err = errPanicked // until call returns
 	defer func() {
-		if err == nil && t.missingType != nil && wasWithinSizeLimit {
-			err = t.checkSize() // The function may have ignored this error too.
+		// The function may also have ignored an error that fails the turn.
+		if err == nil && t.missingType != nil {
+			if err = t.failure; err == nil && wasWithinSizeLimit {
+				err = t.checkSize()
+			}
 		}
 		if err != nil && t.missingType != nil && !isCausedByMigration(t.failure) {
 			t.failure = t.joinFailure(t.missingType)
@@ -174,12 +179,12 @@ func (r *room) beginChildMigration(typeName string) error {
 // None of them is at fault, so the event runs again after a smaller turn has committed some of the migrations.
 // If the closes that the turn postpones are what does not fit, the event waits as it does after a failed migration.
 type migrationSizeError struct {
-	// prefixes has the migrated objects, in the order of their migrations.
-	prefixes []string
+	// migrations is in the order in which the turn ran them.
+	migrations []*migration
 }
 
 func (e *migrationSizeError) Error() string {
-	return fmt.Sprintf("roomd: the turn exceeds MaxTurnSize together with its %d migrations and its postponed closes", len(e.prefixes))
+	return fmt.Sprintf("roomd: the turn exceeds MaxTurnSize together with its %d migrations and its postponed closes", len(e.migrations))
 }
 
 // checkCommitSize is like checkSize, and outside Migrate it also checks the sum of all effects.
@@ -187,14 +192,17 @@ func (t *turn) checkCommitSize() error {
 	if err := t.checkSize(); err != nil || t.migrationDepth > 0 || t.size <= MaxTurnSize {
 		return err
 	}
-	return &migrationSizeError{t.migratedPrefixes}
+	return &migrationSizeError{t.migrations}
 }
 
-// migrateObjects is the body of a transaction that only migrates the objects at prefixes.
-func (r *room) migrateObjects(prefixes []string) error {
-	for _, prefix := range prefixes {
+// migrateObjects is the body of a transaction that only repeats the migrations of one that was rolled back.
+// A Migrate can fail only here, because it sees the state before the event, in which the event's sockets are still open.
+// Its failure then blocks the same close events as it would have blocked in that transaction.
+func (r *room) migrateObjects(migrations []*migration) error {
+	for _, m := range migrations {
+		r.turn.closingPrefix = m.closingPrefix
 		// An earlier migration may have deleted the object. A failed one has failed the turn.
-		_, _ = r.loadObject(prefix)
+		_, _ = r.loadObject(m.prefix)
 	}
 	r.deferCloseHandlers()
 	r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.

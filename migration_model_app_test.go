@@ -62,12 +62,16 @@ type modelApp struct {
 	// closingCalls has the calls that were running when a migration of the current turn closed a socket.
 	closingCalls map[string][]modelCall
 	closeCount   int
+	// loadingCalls has, by path, the calls that last caused an object's migration in the current turn.
+	// They are not running when that migration is repeated in order to commit ahead of the event.
+	loadingCalls map[string][]modelCall
 }
 
 func (a *modelApp) beginTurn() {
 	a.failedCalls, a.failureCount, a.paddingSize, a.missingTypeCount = nil, 0, 0, 0
 	a.hasOverflowed, a.hasClosedBulkSocket = false, false
 	a.closingCalls = map[string][]modelCall{}
+	a.loadingCalls = map[string][]modelCall{}
 }
 
 func (a *modelApp) newType() *roomd.Type {
@@ -104,8 +108,11 @@ func (a *modelApp) isCausedByMigration() bool {
 	return a.isMigrating() || slices.ContainsFunc(a.callStack, func(call modelCall) bool { return call.function == migrationClose })
 }
 
-// listCausingCalls returns the running calls, and those that closed the sockets whose OnClose is running.
+// listCausingCalls returns the running calls, those that closed the sockets whose OnClose is running, and those that need a repeated migration.
 func (a *modelApp) listCausingCalls() (calls []modelCall) {
+	if len(a.callStack) > 0 && a.callStack[0].function == "Migrate" {
+		calls = slices.Clone(a.loadingCalls[a.callStack[0].path])
+	}
 	for _, call := range a.callStack {
 		if calls = append(calls, call); call.function == "Close" {
 			calls = append(calls, a.closingCalls[call.path]...)
@@ -273,6 +280,9 @@ func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
 	assert.Equal(a.t, formatVersion(object, fromSchema), getVersion(object))
 	root, version := getRoot(object), formatVersion(object, a.schema)
 	emitFact(root, "begin-migration", object, fromSchema)
+	if len(a.callStack) > 0 && !a.isMigrating() {
+		a.loadingCalls[formatModelPath(object.Path())] = a.listCausingCalls()
+	}
 	err := a.runFunction("Migrate", object, func() error {
 		for socket, err := range object.ListSockets(chooseElement(a.random, "", formatVersion(object, fromSchema))) {
 			if getSocketVersion(must(socket, err)) != formatVersion(object, fromSchema) {

@@ -1,6 +1,7 @@
 package roomd_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -228,4 +229,67 @@ func TestDepartureIsSentWhileItsObjectCannotBeMigrated(t *testing.T) {
 			f.Equal([]string{"ann left"}, bob.ReceiveText())
 		})
 	}
+}
+
+func TestEventIsKeptIfItsHandlerIgnoresAFailureOfTheTurnAfterAMissingType(t *testing.T) {
+	f := newFixture(t)
+	ann := f.connectAs("ann", "")
+	expectedEvents := f.startRootEvents()
+	f.onNew = func(object roomd.Object) error {
+		if object.Path() == "fallback" {
+			return errInjected
+		}
+		return nil
+	}
+	f.setRootHandlers(func(root roomd.Object) error {
+		if loadChild(root) != nil {
+			_, _ = roomd.GetInstance[*recorder](must(root.EnsureChild("leaf", "fallback")))
+		}
+		return nil
+	})
+	roomType := f.newType()
+	roomType.ChildTypes = roomType.ChildTypes[1:]
+	f.Deploy(roomType)
+	ann.Close(roomd.CloseNormal, "")
+	f.AdvanceClock(5 * time.Minute)
+	f.takeEvents()
+
+	f.Deploy(f.newType())
+	f.AdvanceClock(2 * time.Minute)
+	f.ElementsMatch(expectedEvents, f.takeEvents())
+}
+
+// Converting a closed socket writes nothing, so the Migrate of "crowded" exceeds MaxTurnSize only while its sockets are open.
+// They are open in the turn that commits that migration ahead of Delete.
+func TestDeleteSucceedsIfAMigrationFailsOnlyAheadOfItsEvent(t *testing.T) {
+	f := newFixture(t)
+	f.connectAs("cat", "")
+	f.runTurn(func(root roomd.Object) {
+		ensurePath(root, "crowded")
+		ensurePath(root, "healthy")
+	})
+	for range roomd.MaxTurnSize / 2 / roomd.MaxAttachmentSize {
+		f.connectAs("ann", "crowded")
+	}
+	f.connectAs("bob", "healthy")
+	roomType := f.newType()
+	roomType.Schema = 1
+	roomType.ChildTypes[0].Migrate = func(child roomd.Object, _ uint32) error {
+		err := putValues(child, roomd.MaxTurnSize*9/16)
+		for _, socket := range must(collectValues(child.ListSockets(""))) {
+			err = cmp.Or(err, socket.SetAttachment(make([]byte, roomd.MaxAttachmentSize)))
+		}
+		return err
+	}
+	f.Deploy(roomType)
+	f.ErrorIs(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }), roomd.ErrLimitExceeded)
+
+	// The root's OnClose needs that child too, so Delete discards it.
+	f.setRootHandlers(func(root roomd.Object) error { return getError(root.GetChild("crowded")) })
+	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		f.takeEvents() // The earlier attempts were rolled back.
+		return roomd.Response{}, root.Delete()
+	}
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.requireEvents("/healthy close bob 1000")
 }

@@ -51,14 +51,14 @@ type turn struct {
 	blockedCloses    blockedCloses
 	failedMigrations []string
 	// exemptSize is the part of size that does not count for the running function. For Migrate it is
-	// the size at its start, and for a handler what the migrations of migratedPrefixes and the postponed closes added.
+	// the size at its start, and for a handler what the elements of migrations and the postponed closes added.
 	exemptSize int
 	// outermostMigration is the migration that caused the running function, or nil.
 	outermostMigration *migration
 	// missingType is the last error for a child of a missing type that the running function got, or nil.
 	missingType *migrationError
-	// migratedPrefixes has the objects that the turn has migrated, except within another migration.
-	migratedPrefixes []string
+	// migrations has those that the turn has begun, except within another migration.
+	migrations []*migration
 	// migrationPuts is nil unless the storage is full.
 	migrationPuts map[migrationPut]bool
 	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.
