@@ -69,3 +69,12 @@ And a departure loaded its object, so a failed migration lost it.
 
 The price: a host knows only that the turn met such a child, not which function did. A handler that always hangs in such a turn is tried once per minute,
 with two timeouts each, until the child is migrated or its type is listed again.
+
+## A migration that fails only ahead of its event
+
+**Problem.** Converting a socket that the same turn has closed writes nothing. A `Migrate` could therefore fit in the turn of a `Delete`, but exceed its limit
+when it was repeated in order to commit first, with those sockets still open. No close event was running then, so none was blocked, and every `Delete` failed.
+
+Each repeated migration now remembers the close event that needed it. Its failure blocks that object's closes, and the event runs again.
+Two options were reasoned, not built. Blocking only the migrated object's own closes misses an ancestor's `OnClose` that calls `GetChild`.
+Counting those conversions in the first attempt would discard the `OnClose` calls of a `Delete` that fits in one turn.

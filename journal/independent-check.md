@@ -537,3 +537,25 @@ By reading only: the end of a stream closes one socket per turn, and keeps its f
 therefore counts as failed for the stream's remaining sockets too. That saves a timeout per socket, and is unchanged.
 
 `TestMigrationInvariants` generates none of the three situations. It passes seeds 50,000 to 50,199 before the fixes, and 50,000 to 51,999 after them.
+
+## Review of failed migrations at 355c496, and of the checker at 1001562
+
+A model that had not written this code reviewed it; its verdicts are model-labelled. It ran no cluster.
+It found no lost write, half-committed migration, wrongly raised schema, duplicated event, unmigrated data or livelock. **It found a false statement and one way to lose an event.**
+Each has a test in `migration_postpone_test.go` that fails at 355c496. The same model wrote the fixes, which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **A child that cannot be migrated still failed its ancestor's `Delete`,** if its `Migrate` failed only when it [committed ahead of that event](failed-migrations.md#a-migration-that-fails-only-ahead-of-its-event). The test has two migrations of 9 MiB, one of which also converts 512 attachments of 16 KiB. | Fixed |
+| A handler that got the error for a missing type, then ignored the failure of another object's `New` and returned nil, lost its close or task result, or used its alarm's retries. 355c496 covered only an ignored turn size. | Fixed for every failure of the turn |
+
+**The first fix needed a change to the oracle of `TestMigrationInvariants`, which no other model has checked.** With that fix, seed 70,780 reported a discarded close.
+Its `OnClose` had loaded a child whose `Migrate` then failed ahead of the event, so the manual and the test's third invariant permit that. The oracle knew only the calls that
+were running at a failure. It now also counts those that loaded the object earlier in the same turn. No seed, limit or generated operation changed.
+355c496 passes seeds 70,000 to 71,999 with the old oracle, and the fixed code passes 70,000 to 77,999 with the new one.
+
+**1001562 excuses no send that its parent did not excuse.** It changes only the monitor, where it can only raise `ackedSendTime`. That moves the start of an input delay later,
+and changes neither its end, the probes nor a path's downtime. A frame therefore becomes due at the same time or earlier.
+
+By reading only, one indirect effect can be more lenient. `checkPause` resets `backlogStall` according to the oldest due frame. If that is now a request that is no longer excused,
+a stall of the recorder during that request's wait can also be deducted from a later `long-lag` wait. A history without input delays has always been treated that way. It is unchanged.
