@@ -1,18 +1,25 @@
 #!/bin/sh
-# Usage: bench/moves.sh [NAME...]
+# Usage: bench/moves.sh [--tls] [NAME...]
 # Measures moves, drains and failures once, and prints a summary last. The servers are $ROOMD,
 # or else this checkout. The generator is always this checkout, so two builds get the same load.
+# --tls encrypts the client connections and the links.
 # It needs jq, and about 32 cores. $RESULT_DIRECTORY keeps each workload's full report.
 set -eu
 # shellcheck source=bench/setup.sh
 . "$(dirname "$0")/setup.sh"
 
+uses_tls=false
+if [ "${1:-}" = --tls ]; then
+	uses_tls=true
+	shift
+fi
+
 run_workload() {
 	if [ "$1" = flood ]; then
 		"$generator" bench --workload flood --gateway-count 40 --gateway-flag=--loops=1 --settle-timeout 2s \
-			--server-binary "$server" --json
+			--server-binary "$server" --tls="$uses_tls" --json
 	else
-		ROOMD="$generator" "$bench_directory/run.sh" "$1" --server-binary "$server" --json
+		ROOMD="$generator" "$bench_directory/run.sh" "$1" --server-binary "$server" --tls="$uses_tls" --json
 	fi
 }
 
@@ -27,6 +34,6 @@ for name; do
 		echo "$name: FAILED"
 	fi >>"$scratch_directory/summary"
 done
-echo "Latencies are in ms."
+echo "Latencies are in ms. TLS: $uses_tls."
 cat "$scratch_directory/summary"
 exit $status

@@ -161,7 +161,9 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 }
 
 func TestProcessesDivideTheWorkload(t *testing.T) {
-	output, err := runCommand(t, "bench", "--processes=3", "--rooms=7", "--rate=100", "--warmup=0s", "--duration=1s", "--json")
-	require.NoError(t, err)
-	assert.EqualValues(t, 35, gjson.Get(output, "socket_count").Int())
+	for _, tlsFlag := range []string{"--tls=false", "--tls"} {
+		output, err := runCommand(t, "bench", tlsFlag, "--processes=3", "--rooms=7", "--rate=100", "--warmup=0s", "--duration=1s", "--json")
+		require.NoError(t, err, tlsFlag)
+		assert.EqualValues(t, 35, gjson.Get(output, "socket_count").Int(), tlsFlag)
+	}
 }

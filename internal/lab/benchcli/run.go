@@ -96,7 +96,7 @@ func (b *benchmark) newGeneratorConfig(t *target) loadgen.Config {
 		Gateways:           t.gatewayURLs,
 		UnaffectedGateways: b.settings.unaffectedGatewayURLs,
 		HasRoomAffinity:    b.settings.hasRoomAffinity,
-		Authorities:        t.authorities,
+		AuthorityPEM:       t.authorityPEM,
 		RoomPrefix:         "bench-" + runID + "-",
 		Index:              b.settings.generatorIndex,
 		Count:              b.settings.generatorCount,

@@ -106,7 +106,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 	} {
 		command.MarkFlagsMutuallyExclusive("data-dir", "gateways", name)
 	}
-	for _, name := range []string{"count", "start-at", "history", "tls"} {
+	for _, name := range []string{"count", "start-at", "history"} {
 		command.MarkFlagsMutuallyExclusive("processes", name)
 	}
 	command.MarkFlagsMutuallyExclusive("max-p99", "history")

@@ -3,7 +3,6 @@ package benchcli
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"os"
@@ -24,8 +23,8 @@ import (
 // target is the cluster under test.
 type target struct {
 	gatewayURLs []string
-	// authorities is nil unless the benchmark created the gateways' certificate.
-	authorities *x509.CertPool
+	// authorityPEM is nil unless the benchmark created the gateways' certificate.
+	authorityPEM []byte
 	// getManifest returns no nodes for a cluster that is known only by its URLs.
 	getManifest func() devcluster.Manifest
 	// cluster is nil unless the benchmark started it.
@@ -101,7 +100,7 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 		addRoleArgs(&config, protocol.RoleStore, "--"+faultfile.Flag, t.faultFilePath)
 	}
 	if b.settings.usesTLS {
-		if t.authorities, err = enableTLS(&config); err != nil {
+		if t.authorityPEM, err = enableTLS(&config); err != nil {
 			return nil, err
 		}
 	}
@@ -146,8 +145,8 @@ func addRoleArgs(config *devcluster.Config, role protocol.Role, args ...string) 
 	}
 }
 
-// enableTLS creates certificates for links and gateways, and returns a pool that trusts the gateways.
-func enableTLS(config *devcluster.Config) (*x509.CertPool, error) {
+// enableTLS creates certificates for links and gateways, and returns the gateways' certificate, which is self-signed.
+func enableTLS(config *devcluster.Config) (certificatePEM []byte, err error) {
 	directory := filepath.Join(config.DataDirectory, "credentials")
 	if err := credentials.Create(directory, 365*24*time.Hour); err != nil {
 		return nil, err
@@ -155,7 +154,10 @@ func enableTLS(config *devcluster.Config) (*x509.CertPool, error) {
 	certificatePath, keyPath := filepath.Join(directory, "gateway.crt"), filepath.Join(directory, "gateway.key")
 	config.CredentialsDirectory = directory
 	addRoleArgs(config, protocol.RoleGateway, "--tls-cert-file", certificatePath, "--tls-key-file", keyPath)
-	return credentials.CreateLoopbackServer(certificatePath, keyPath)
+	if _, err := credentials.CreateLoopbackServer(certificatePath, keyPath); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(certificatePath)
 }
 
 // prepareBinary returns an executable that runs binary, or this program if that is empty. It may create directory.

@@ -40,8 +40,8 @@ type Config struct {
 	// UnaffectedGateways are the elements of Gateways that a planned fault leaves
 	// reachable. [Interval] has separate figures for their sockets.
 	UnaffectedGateways []string
-	// Authorities verifies wss:// gateways. The default is the system's.
-	Authorities *x509.CertPool `json:"-"`
+	// AuthorityPEM has the certificates that verify wss:// gateways. The default is the system's.
+	AuthorityPEM []byte
 	// RoomPrefix starts the name of every room. The rooms must not exist yet.
 	RoomPrefix string
 	// The generator runs part number Index of a workload that is split Count ways.
@@ -92,7 +92,11 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 	config.Count = cmp.Or(config.Count, 1)
 	config.SettleTimeout = cmp.Or(config.SettleTimeout, cmp.Or(config.CheckOptions.MaxPause, history.DefaultMaxPause)+time.Second)
 	if config.NewDialect == nil {
-		config.NewDialect = func(loop env.Loop) Dialect { return NewWhiteboardDialect(loop, config.Authorities) }
+		authorities, err := parseAuthorities(config.AuthorityPEM)
+		if err != nil {
+			return nil, err
+		}
+		config.NewDialect = func(loop env.Loop) Dialect { return NewWhiteboardDialect(loop, authorities) }
 	}
 	if config.Index < 0 || config.Index >= config.Count {
 		return nil, fmt.Errorf("generator index is %d, expected at least 0 and less than count %d", config.Index, config.Count)
@@ -122,6 +126,18 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 	g.runningLoopCount.Store(int64(len(loops)))
 	g.postToWorkers((*worker).startClients)
 	return g, nil
+}
+
+// parseAuthorities returns nil, which selects the system's authorities, if authorityPEM is empty.
+func parseAuthorities(authorityPEM []byte) (*x509.CertPool, error) {
+	if len(authorityPEM) == 0 {
+		return nil, nil
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(authorityPEM) {
+		return nil, fmt.Errorf("the %d bytes of AuthorityPEM contain no certificate", len(authorityPEM))
+	}
+	return authorities, nil
 }
 
 func parseGateways(texts []string) (gateways []*url.URL, err error) {
