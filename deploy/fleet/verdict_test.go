@@ -22,7 +22,7 @@ func newSliceReport(t *testing.T) *report {
 }
 
 func TestOtherTimetablesAreValid(t *testing.T) {
-	for _, path := range []string{"timetable-rates.yaml", "timetable-slow-machines.yaml"} {
+	for _, path := range []string{"timetable-rates.yaml", "timetable-slice-short.yaml", "timetable-slow-machines.yaml"} {
 		_, err := (&launcher{timetablePath: path}).readTimetable()
 		require.NoError(t, err, path)
 	}
