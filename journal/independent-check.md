@@ -516,6 +516,7 @@ Three effects remain:
 - **A forced recovery can lower a room's epoch below that of a stream,** which is older than the hints. Each attach of that stream then fences the room and raises its epoch by one, until the store has caught up.
   That is brief after a few lost moves, but a lost restore leaves a gap of 1,000,000. With such a stream and retries every 20 ms, a host's test detached another gateway 314 times in 10 s.
   By reading, a gateway retries the stream's end until it restarts, and a hint can give the lost epoch to new streams for a minute. Ending such a stream would let clients see an epoch decrease, and could leave its sockets open in the room.
+  This has since been [fixed](replica-recovery.md#epochs-that-a-forced-recovery-loses).
 - By reading, a large frame for the lost socket stays in its host's memory for 30 s if it is sent while the end waits, because the gateway no longer releases it.
 - By reading, a session that resumes through another gateway while the end waits gives `OnClose` the code 1013 instead of 1006. That race existed before, but lasted one round trip.
 

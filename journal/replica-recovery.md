@@ -54,3 +54,26 @@ reason, and checks that nothing is lost.
 - **The random test's exception was too wide.** It forced a recovery on the strength of the product's own wait reason,
   so it would have accepted a needless wait, such as five replicas blocked by one empty disk. It now checks that the
   victim lacks the voter and that the remaining voters cannot intersect every quorum.
+
+## Epochs that a forced recovery loses
+
+A gateway refuses every owner below the highest epoch that it has seen. After a forced recovery had lost that epoch, each attach fenced the room and raised its epoch by one.
+A lost restore leaves a gap of 1,000,000. With real processes, a join through that gateway then closed with `handoff timeout`. These options were reasoned, not measured.
+
+| Option | Verdict |
+|---|---|
+| An acquisition carries a minimum epoch | Replicas of earlier releases would apply it differently, so it needs a new stored format, and would not work until that is raised |
+| The recovery raises the epoch of every room in its shard | It rewrites all headers, and no increment is certain to suffice, because an import takes its epoch from a file. Yjs would take a large one for a restore. |
+| The host submits a restore under its own name, and then acquires | A crash between the two leaves a room that no host can take |
+| **The host submits a restore without an owner, and then acquires** | Chosen. Every release applies that command alike, and any host can acquire the result. |
+
+The evidence is an acquisition whose epoch does not exceed one that an attach had named before its submission. The host then first revokes all stored streams, as a restore does, so their sockets close with 1013 and their close handlers run.
+That includes streams that began after the recovery, because the header does not distinguish them.
+
+Two more checks were needed:
+
+- A stream that began in the lost history is not in the header, so it cannot be revoked. A viewer of such a stream would stay open and receive nothing. An attach that acknowledges output now closes its sockets if the header lacks its stream or that output.
+- A gateway follows no redirect with a lower epoch than its own, so it found the owner only by trying each host. Such a redirect now has no epoch.
+
+**Limits.** A host notices the loss only when it commits or acquires, so viewers of an idle room keep their lost state until then. If no epoch was lost, a listed stream that attaches only after new outputs have reused the lost numbers is not detected.
+A gateway that has no stream to the room remembers no epoch, so a client that reconnects can see a lower one. Until the next acquisition, tools of earlier releases report the unowned room as being restored.

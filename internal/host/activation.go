@@ -63,7 +63,8 @@ func (r *room) startActivation(previousOwner protocol.Incarnation) {
 			// Refusing at once could strand the room: if the store names this
 			// host as its owner, every other host redirects here. Acquiring at once
 			// would take an epoch for each attempt on a room that the host cannot run.
-			r.submitCommand(protocol.Command{Operation: protocol.OpInspect}, func(result protocol.Result) { r.resolveOwner(result.Header) })
+			attachEpoch := r.getHighestAttachEpoch()
+			r.submitCommand(protocol.Command{Operation: protocol.OpInspect}, func(result protocol.Result) { r.resolveOwner(result.Header, attachEpoch) })
 		case h.agent.View().FindByIncarnation(previousOwner) == nil:
 			r.acquireOwnership(previousOwner)
 		default:
@@ -79,22 +80,28 @@ func (r *room) acquireOwnership(replace protocol.Incarnation) {
 		Operation: protocol.OpAcquire, Owner: h.agent.Incarnation(), View: h.agent.View().Version,
 		Activation: h.allocateActivation(), Replace: replace,
 	}
+	attachEpoch := r.getHighestAttachEpoch()
 	r.submitCommand(command, func(result protocol.Result) {
 		if result.Status == protocol.StatusDiskFull {
 			r.dropFromHost(protocol.Detach{Reason: protocol.DetachStorageFull})
 			return
 		}
 		if result.Status != protocol.StatusOK {
-			r.resolveOwner(result.Header)
+			r.resolveOwner(result.Header, attachEpoch)
 			return
 		}
 		h.metrics.acquiredRooms.Inc()
+		if result.Header.Epoch <= attachEpoch {
+			r.skipLostEpochs(result.Header, attachEpoch)
+			return
+		}
 		r.startServing(result.Header, result.Outbox, result.Tombstone)
 	})
 }
 
 // resolveOwner acquires, redirects or refuses, given a header that this activation did not write.
-func (r *room) resolveOwner(header *protocol.RoomHeader) {
+// attachEpoch is the highest epoch that an attach had named before header was requested.
+func (r *room) resolveOwner(header *protocol.RoomHeader, attachEpoch protocol.Epoch) {
 	if header.IsRestoring() {
 		r.dropFromHost(protocol.Detach{Reason: protocol.DetachRefused})
 		return
@@ -121,6 +128,9 @@ func (r *room) resolveOwner(header *protocol.RoomHeader) {
 		case owner != nil:
 			h.ownerHints.recordOwner(r.id, header, h.loop.Now())
 			detach.Reason, detach.Owner, detach.Address = protocol.DetachRedirect, owner.Incarnation, owner.Address
+			if attachEpoch > header.Epoch {
+				detach.Epoch = 0 // A gateway follows no stale redirect, but only the owner can skip an epoch that the store has lost.
+			}
 			r.dropFromHost(detach)
 		default:
 			r.dropFromHost(detach)

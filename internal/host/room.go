@@ -23,7 +23,7 @@ type phase uint8
 const (
 	phaseActivating phase = iota // waiting for the store, a view, or the source of a move
 	phaseServing
-	phaseLeaving // an OpTransfer or OpRelease is outstanding
+	phaseLeaving // a command that ends the ownership is outstanding
 	phaseDropped
 )
 

@@ -105,7 +105,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if s.isEnding {
 		return // DetachEnded follows the commit
 	}
-	if attach.OutputAck < s.getState().TrimmedSeq {
+	if attach.OutputAck < s.getState().TrimmedSeq || s.hasLostHistory(attach) {
 		s.reportLostOutput()
 		return
 	}

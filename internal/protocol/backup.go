@@ -36,7 +36,7 @@ const (
 )
 
 // IsRestoring reports whether a restore owns the room, whose keys may be incomplete.
-func (h *RoomHeader) IsRestoring() bool { return h.OwnerView == restoreView }
+func (h *RoomHeader) IsRestoring() bool { return h.OwnerView == restoreView && h.Owner != 0 }
 
 // ExportRequest asks the leader of Shard for the next parts of the rooms in [Start, End).
 // An empty End means no upper bound. The first request on a link takes a linearizable

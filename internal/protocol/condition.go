@@ -94,7 +94,7 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 		h.Epoch, h.Owner, h.OwnerView, h.Activation = command.NextEpoch, command.Owner, restoreView, 0
 	case OpRelease:
 		h.Owner = 0
-		if h.IsRestoring() {
+		if h.OwnerView == restoreView {
 			h.OwnerView = 0
 		}
 	case OpPrune:

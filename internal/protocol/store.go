@@ -50,6 +50,7 @@ const (
 	// OpRestore makes Owner the owner under NextEpoch, if Epoch is current, whoever owns
 	// it. No OpAcquire succeeds until Owner releases or transfers the room. If the header
 	// has NextEpoch and Owner, it is a retry. It returns the header with either status.
+	// With a zero Owner, it only raises the epoch and leaves the room unowned.
 	OpRestore
 	// OpPrune applies Batch, which deletes all keys, and merges the header into the
 	// shard's [Tombstone], if Epoch is current and released. Only a leader submits it.

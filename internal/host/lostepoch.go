@@ -1,0 +1,54 @@
+package host
+
+import (
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// A forced recovery of a shard can lose epochs that gateways have seen. Such a gateway refuses every owner with a
+// lower epoch, because its clients must see no epoch decrease. The host that acquires the room repairs that.
+//
+// The invariant is that only committed epochs reach a gateway. An acquisition therefore takes a higher epoch than any
+// attach named before its submission, unless the store has lost state. A later attach proves nothing, because the
+// room may have changed its owner again. It fences the room as usual, and its retry precedes the next acquisition.
+//
+// For example, a recovery returns a restored room from epoch 1,000,005 to 5. A host acquires epoch 6 for an attach
+// with 1,000,005. It revokes the stored streams, releases the room under 1,000,006, and acquires 1,000,007.
+
+// getHighestAttachEpoch returns the highest epoch that a waiting attach has named, or zero.
+func (r *room) getHighestAttachEpoch() (epoch protocol.Epoch) {
+	for _, waiting := range r.waitingAttaches {
+		epoch = max(epoch, waiting.attach.Epoch)
+	}
+	return epoch
+}
+
+// skipLostEpochs takes the room, which the host has acquired with header and does not serve, past lostEpoch.
+//
+// Any stored stream may have seen lost state, so all of them end, as after a restore. That commits first, because
+// the raised epoch removes the evidence. A host that crashes after either command leaves a room that any other can take.
+func (r *room) skipLostEpochs(header *protocol.RoomHeader, lostEpoch protocol.Epoch) {
+	r.host.logger.Warn("a gateway has seen an epoch that the store has lost; closing the room's sockets",
+		"room", r.id, "acquired_epoch", header.Epoch, "lost_epoch", lostEpoch)
+	var batch protocol.Batch
+	for _, state := range header.Streams {
+		if !state.Ended {
+			state.TrimmedSeq = protocol.RevokedSeq
+			batch.Streams = append(batch.Streams, state)
+		}
+	}
+	r.header, r.phase = *header, phaseLeaving
+	r.header.ApplyBatch(&batch)
+	r.submitCommand(protocol.Command{Operation: protocol.OpCommit, Batch: batch}, func(result protocol.Result) {
+		if result.Status != protocol.StatusOK {
+			r.dropFenced()
+			return
+		}
+		r.submitCommand(protocol.Command{Operation: protocol.OpRestore, NextEpoch: lostEpoch + 1}, func(protocol.Result) { r.restartActivation() })
+	})
+}
+
+// hasLostHistory reports whether the gateway has received output that the store no longer records.
+// Output is sent only after its commit, and only to streams that the header lists.
+func (s *stream) hasLostHistory(attach *protocol.Attach) bool {
+	return attach.OutputAck > s.room.header.OutputSeq || attach.OutputAck > 0 && !s.progress.IsStored()
+}
