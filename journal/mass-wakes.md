@@ -95,4 +95,48 @@ The two builds alternated, and do not differ beyond the noise. The goal is thus 
 and the generator that parses the replies was near its limit. Copies are a third of the hosts' profile, and collections a fifth of the gateways'.
 
 **Limit.** In a second run on the disk, the setup was late, so the deploy began with the wake instead of before it. Frames then overlapped handoffs and had 2 s,
-and **1,274 sockets closed.** Other rooms had a p99 of 126 ms. A drain does not hold back rooms whose frames wait for a wake.
+and **1,274 sockets closed.** Other rooms had a p99 of 126 ms. A drain did not hold back rooms whose frames waited for a wake; the next section changes that.
+
+## A drain during a mass wake
+
+A frame has 10 s, but 2 s from its acceptance once a handoff overlaps it. In the simulator, 1,500 hibernated rooms on two hosts get 3,000 edits in one second, and their wakes take 3 to 7 s.
+One host begins its drain at an offset from the first edit. The table counts closed sockets for one seed, at the offsets -300, 0, 500 and 1,500 ms. Each row includes those above it.
+
+| Change | Loads of 60 KiB over 12 MiB/s | Constructors of 40 ms | The same, with edits of 24 KiB |
+|---|---|---|---|
+| Before | 150, 242, 219, 204 | 46, 107, 205, 155 | 142, 113, 164, 126 |
+| The source does not stop a room whose first event is older than 250 ms | 150, 119, 0, 0 | 46, 124, 47, 0 | 142, 120, 66, 0 |
+| Nor one that waits for its wake, however briefly | 125, 0, 0, 0 | 46, 190, 0, 0 | 142, 176, 0, 0 |
+| The target admits a hibernated room behind its earlier wakes, instead of at once | 0, 0, 0, 0 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+
+The first guess, that the frames had aged on the source, thus explains only the later offsets. At the earlier ones, the source moved idle rooms at 1,500 per second. Their frames arrived within
+the 0.5 s after the handoff, and so had 2 s, which was more than the target could wake. A test had required that such a move never waits for a wake; it now requires the new order.
+
+A drain that begins 600 ms before the first edit has ended before any backlog exists. The target ranked a stream's frames first for 2 s after its move, although only those of the first 0.5 s have the shorter limit.
+
+| Frames rank first for | Loads, two seeds | Constructors |
+|---|---|---|
+| 2 s | 38, 57 | 3, 7 |
+| 1 s | 38, 57 | 3, 7 |
+| 750 ms | 38, 57 | 0, 0 |
+| **600 ms** | 5, 30 | 0, 0 |
+
+The committed test has edits of 16 KiB and constructors of 32 ms in its third class. With the larger values, one host exceeded the 10 s even after a drain that had ended earlier, before and after these changes.
+
+With real processes, `mass-wake-reads` had its deploy at different times before the first edit. Stores were on tmpfs, and each value is one run.
+
+| The deploy begins before the wake by | 4 s | 3 s | 1 s | 0 s |
+|---|---|---|---|---|
+| Closed sockets before | 817 | 629 | 1,054 | 1,018 |
+| With all changes but the 600 ms | | 161 | 0 | 0 |
+| With all changes | 0 | 0, 0, 0 | 0 | 0 |
+| p99 of other rooms before (ms) | 76 | 71 | 90 | 92 |
+| With all changes (ms) | 56 | 69, 76, 74 | 77 | 60 |
+
+The deploy then takes 7.5 to 9.8 s, against about 4.4 s without a wake. In each of the four runs before, the checker also reported a pause of 2.20 to 2.27 s, above its limit. Why those closes were late was not examined.
+
+- A waiting move keeps its admission on the target. That slows the whole drain, which also protects the frames in a gateway's window, of which the source knows nothing. It can delay other hosts' moves to that target by as long as a wake waits.
+- A room with an instance delays its stop by at most 500 ms and one batch, because a slow handler's backlog need never end. A degraded host delays nothing.
+
+**Limits.** The rooms that moved in the last 0.5 s before a mass wake must still wake within 2 s, which is the miss with loads above. Preventing it needs a slower drain at all times, or a weaker promise.
+Nothing tells the source of a frame that still waits in its gateway, so that room can move. No test closed such a socket after these changes.

@@ -21,7 +21,7 @@ type queuedEvent struct {
 // getPriority ranks the wake and the loads of event.
 func (event *queuedEvent) getPriority() admission.Priority {
 	switch isFrame := event.Kind == app.EventInput && event.Input.Kind == protocol.EventFrame; {
-	case isFrame && event.arrivalTime < event.stream.handoffDeadline:
+	case isFrame && event.arrivalTime < event.stream.handoffOverlapEnd:
 		return admission.Edit
 	case isFrame:
 		return admission.Wake
@@ -64,6 +64,16 @@ func (q *eventQueue) selectBatch(maxCount int) []queuedEvent {
 // hasBacklog reports whether more events wait than one batch takes, the first for longer than a burst explains.
 func (q *eventQueue) hasBacklog(batchLimit int, now env.Instant) bool {
 	return len(q.events) > batchLimit && now.Sub(q.events[0].arrivalTime) > flow.TargetDelay
+}
+
+// findFirstAwaitedInput returns the first event whose answer a client waits for, or nil.
+func (q *eventQueue) findFirstAwaitedInput() *queuedEvent {
+	for index := range q.events {
+		if event := &q.events[index]; event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose {
+			return event
+		}
+	}
+	return nil
 }
 
 // removeEvents removes the first count events.

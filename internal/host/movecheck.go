@@ -44,6 +44,9 @@ func (m *outgoingMove) checkStorage(next func()) {
 // stopIfWritable must be called between batches.
 func (m *outgoingMove) stopIfWritable() {
 	r := m.room
+	if m.shouldDelayStop() {
+		return
+	}
 	if m.hasCheckedForStop || r.hasCommitInFlight() || r.host.store.WasRecentlyWritable(r.id, maxWriteEvidenceAge) {
 		m.objects = r.listInstances()
 		m.transferOwnership()

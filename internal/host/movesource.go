@@ -39,6 +39,7 @@ type outgoingMove struct {
 	stepStart env.Instant
 	// hasCheckedForStop says that the move has been in stepCheck after its admission.
 	hasCheckedForStop bool
+	stopDelay         stopDelay
 
 	cache        cachecopy.Sender
 	isCopyQueued bool

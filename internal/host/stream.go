@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -10,6 +11,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 )
+
+// handoffOverlapDuration is the 500 ms after a handoff in which a gateway applies the handoff deadline to new frames, plus
+// their transit. Frames of that period rank first. A longer one would make them share that rank with frames that have 10 s.
+const handoffOverlapDuration = 600 * time.Millisecond
 
 // stream is one gateway incarnation's attachment to a room.
 type stream struct {
@@ -23,8 +28,8 @@ type stream struct {
 	repeatedSeq               uint64   // the last query that was queued again
 	presenceAck               uint64
 	socketCount, laggingCount uint32 // as the gateway last reported
-	// handoffDeadline is zero unless the stream came from another owner. Frames that arrive before it may be subject to it.
-	handoffDeadline env.Instant
+	// handoffOverlapEnd is zero unless the stream came from another owner. Frames that arrive before it may have the handoff deadline.
+	handoffOverlapEnd env.Instant
 
 	attempt           uint32
 	isBulkFlushQueued bool // it is in host.bulkFlushes
@@ -112,7 +117,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	s.progress.RecordAttach()
 	s.needsPresence = true
 	if attach.PreviousOwner != 0 {
-		s.handoffDeadline = r.host.loop.Now().Add(protocol.HandoffDeadline)
+		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)
 	}
 	if attach.OutputAck >= s.cursor.GetAcknowledgedSeq() {
 		s.acceptPresence(attach.Presence, attach.OutputAck)

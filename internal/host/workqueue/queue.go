@@ -38,7 +38,7 @@ func (w *Work) GetPriority() admission.Priority { return w.ticket.Priority }
 //
 //	Work                     Priority                    Limit
 //	a room leaves            Control                     a Backlog's rate and count
-//	a hibernated room comes  Control                     MaxIncomingMoves
+//	a hibernated room comes  Wake                        MaxIncomingMoves
 //	a page of a long scan    one above that of its event slots
 //	a wake                   that of its event           one slot, and the cores that constructors may use
 //	an awake room comes      Join                        MaxIncomingMoves, and those cores
@@ -112,11 +112,13 @@ func (q *Queue) AddPage(eventPriority admission.Priority, byteCount int, start f
 
 // AddIncomingMove queues an offered room. The move counts until its room is ready for a turn, so a slower store,
 // loop or constructor lowers the rate of all sources. It holds no slot, because it mostly waits for its source.
+//
+// A hibernated room waits behind the earlier wakes, because a frame that follows its move needs a wake within the handoff deadline.
 func (q *Queue) AddIncomingMove(hasInstances bool, start func()) *Work {
 	if hasInstances {
 		return q.addWork(&Work{start: start}, admission.Join, 0, &q.movesWithInstances, &q.moves)
 	}
-	return q.addWork(&Work{start: start}, admission.Control, 0, &q.moves)
+	return q.addWork(&Work{start: start}, admission.Wake, 0, &q.moves)
 }
 
 // CountAdmittedMoves returns the number of incoming moves that have started and not finished.

@@ -1,6 +1,7 @@
 package workqueue
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -160,13 +161,19 @@ func TestMoveLimitFollowsTheConstructionTime(t *testing.T) {
 	}
 }
 
-func TestOnlyMovesWithInstancesWaitForWakes(t *testing.T) {
+func TestMovesOfHibernatedRoomsWaitOnlyForEarlierWakes(t *testing.T) {
 	f := newFixture(4)
-	f.addWakes(2*SlotCount, admission.Wake)
+	running := f.addWakes(SlotCount, admission.Wake)
 	f.takeStarted()
-	f.addMoves(1, true)
+	earlier := f.addWakes(1, admission.Wake)
 	moves := f.addMoves(MaxIncomingMoves+2, false)
-	require.Equal(t, moves[:MaxIncomingMoves], f.takeStarted())
+	later := f.addWakes(1, admission.Wake)
+	require.Empty(t, f.takeStarted())
+	f.FinishWork(running[0])
+	require.Equal(t, earlier, f.takeStarted())
+	f.FinishWork(running[1])
+	require.Equal(t, slices.Concat(moves[:MaxIncomingMoves], later), f.takeStarted())
+	f.FinishWork(running[2])
 	f.FinishWork(moves[MaxIncomingMoves])
 	f.FinishWork(moves[0])
 	require.Equal(t, moves[MaxIncomingMoves+1:], f.takeStarted())

@@ -1,0 +1,57 @@
+package host
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// maxMovedInputAge is the part of the handoff deadline that an input may have used when its room stops.
+	maxMovedInputAge = protocol.HandoffDeadline / 8
+	// maxBacklogDelay bounds the delay of a stop by a room that has an instance, because a backlog need never end.
+	maxBacklogDelay = 500 * time.Millisecond
+)
+
+// stopDelay keeps a planned move from closing the senders of queued inputs. An input has [protocol.StallTimeout], but
+// only [protocol.HandoffDeadline] once a handoff overlaps it, and both count from its acceptance by the gateway.
+//
+// The delay only chooses when the room stops, so ending it at any moment is safe. It needs no timer, because a
+// room with a queued input reaches another turn boundary.
+//
+// For example, an edit has waited 1.5 s for its room's wake when the target admits the move. The source first runs
+// that wake and the edit. Meanwhile the move keeps its admission, so a drain slows down to the rate of the source's wakes.
+type stopDelay struct {
+	wake, backlog boundedWait
+}
+
+// boundedWait is a wait whose timeout counts from its first check.
+type boundedWait struct {
+	hasStarted bool
+	startTime  env.Instant
+}
+
+func (w *boundedWait) continueWait(timeout time.Duration, now env.Instant) (canWait bool) {
+	if !w.hasStarted {
+		*w = boundedWait{hasStarted: true, startTime: now}
+	}
+	return now.Sub(w.startTime) < timeout
+}
+
+// shouldDelayStop must be called between batches. A degraded host never delays, because its own fault is what makes inputs wait.
+func (m *outgoingMove) shouldDelayStop() bool {
+	h, a := m.room.host, m.room.activity
+	if a == nil || h.agent.IsDegraded() {
+		return false
+	}
+	now := h.loop.Now()
+	switch input := a.queue.findFirstAwaitedInput(); {
+	case input == nil:
+		return false
+	case a.instance == nil: // A recent input counts too, because its wake would take the target's capacity for the handoff deadline.
+		return m.stopDelay.wake.continueWait(protocol.StallTimeout, now)
+	default:
+		return now.Sub(input.arrivalTime) > maxMovedInputAge && m.stopDelay.backlog.continueWait(maxBacklogDelay, now)
+	}
+}

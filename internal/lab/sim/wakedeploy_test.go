@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+)
+
+// All rooms hibernate, and get 3,000 edits in the third second of the load. Their wakes take 3 to 7 s. One host begins
+// its drain at an offset from the first edit, so frames wait on the source, in the gateway's window and on the target.
+func TestDrainDuringAMassWakeClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	const millisecond = time.Millisecond
+	overlappingOffsets := []time.Duration{-300 * millisecond, 0, 500 * millisecond, 1500 * millisecond}
+	// This drain ends 100 ms before the first edit. journal/mass-wakes.md says why loads then exceed the target's capacity.
+	allOffsets := append([]time.Duration{-600 * millisecond}, overlappingOffsets...)
+	for name, test := range map[string]struct {
+		class        string
+		drainOffsets []time.Duration
+	}{
+		"loads":        {"sockets: 1, state_size: 60KiB, gets_per_edit: 1, edit_size: 128", overlappingOffsets},
+		"constructors": {"sockets: 2, cpu: {new: 40ms}, edit_size: 128", allOffsets},
+		"large edits":  {"sockets: 1, cpu: {new: 32ms}, edit_size: 16KiB", allOffsets},
+	} {
+		for _, drainOffset := range test.drainOffsets {
+			t.Run(fmt.Sprint(name, "/", drainOffset), func(t *testing.T) {
+				t.Parallel()
+				runDrainDuringMassWake(t, test.class, drainOffset)
+			})
+		}
+	}
+}
+
+func runDrainDuringMassWake(t *testing.T, class string, drainOffset time.Duration) {
+	const firstEditTime = 2 * time.Second
+	skipLargeScenario(t)
+	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 2, gatewayCount: 1, idleTimeout: 100 * time.Millisecond, hasNoDiskFaults: true})
+	c.world.Network.Tap = nil
+	generator := c.startLoad("", "{warmup: 0s, duration: 10s, classes: [{rooms: 1500, edit_rate: 3000, rate_steps: [0, 0, 1, 0, 0, 0, 0, 0, 0, 0], "+class+"}]}")
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+	generator.BeginLoad(0)
+	for _, host := range []string{"host-0", "host-1"} {
+		c.world.Network.SetRouteBandwidth("store-0", host, simenv.Bandwidth{BytesPerSecond: 12 << 20})
+	}
+	c.world.RunFor(firstEditTime + drainOffset)
+	hasExited := false
+	c.cluster.findMachine("host-0").stopGracefully(func() { hasExited = true })
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+	require.True(t, hasExited, "the drain must end within the load")
+	result := generator.GetResult()
+	require.NoError(t, result.Report.Err())
+	require.Empty(t, result.Closes)
+}
