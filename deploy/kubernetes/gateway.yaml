@@ -26,7 +26,7 @@ spec:
             - --loops=2
             - --tls-cert-file=/etc/roomd/tls/tls.crt
             - --tls-key-file=/etc/roomd/tls/tls.key
-            - --jwt-secret-file=/etc/roomd/jwt/jwt-secret
+            - --jwt-secret-file=/etc/roomd/jwt
           resources:
             requests: {cpu: "4", memory: 6Gi}
             limits: {memory: 8Gi}

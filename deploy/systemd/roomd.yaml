@@ -19,4 +19,4 @@ gateway:
   monitoring-listen: ADDRESS:8180
   tls-cert-file: /etc/roomd/gateway/tls.crt
   tls-key-file: /etc/roomd/gateway/tls.key
-  jwt-secret-file: /etc/roomd/gateway/jwt-secret
+  jwt-secret-file: /etc/roomd/gateway/jwt

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -67,7 +69,7 @@ func (c *adminCommand) configureClient() (err error) {
 	if c.client.Controllers, err = normalizeControllers(c.client.Controllers); err != nil {
 		return err
 	}
-	c.client.LinkTLS, err = loadLinkTLS(c.credentialsDirectory, c.client.Controllers)
+	c.client.LinkTLS, err = watchLinkTLS(filewatch.NewWatcher(c.Context(), slog.New(slog.DiscardHandler)), c.credentialsDirectory, c.client.Controllers)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 	"github.com/mabrook-studio/roomd/internal/gateway"
 	"github.com/mabrook-studio/roomd/internal/gateway/auth"
 	"github.com/mabrook-studio/roomd/internal/link/credentials"
@@ -28,8 +29,8 @@ func (s *clientAccessSettings) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&s.certificatePath, "tls-cert-file", "", "PEM `file` with the certificate chain for clients; reloaded when it changes")
 	flags.StringVar(&s.keyPath, "tls-key-file", "", "PEM `file` with the key of --tls-cert-file")
-	flags.StringSliceVar(&s.secretPaths, "jwt-secret-file", nil, "verify tokens with the shared secret in any of these `files`")
-	flags.StringSliceVar(&s.publicKeyPaths, "jwt-public-key-file", nil, "verify tokens with the PEM public key in any of these `files`")
+	flags.StringSliceVar(&s.secretPaths, "jwt-secret-file", nil, "verify tokens with the shared secret in any of these `files` or directories; reloaded when they change")
+	flags.StringSliceVar(&s.publicKeyPaths, "jwt-public-key-file", nil, "verify tokens with the PEM public key in any of these `files` or directories; reloaded when they change")
 	flags.StringVar(&s.jwksURL, "jwks-url", "", "verify tokens with the JSON Web Key Set at this `URL`")
 	flags.StringVar(&s.policy.Issuer, "jwt-issuer", "", "`value` that a token must have as \"iss\"")
 	flags.StringVar(&s.policy.Audience, "jwt-audience", "", "`value` that a token must have in \"aud\"")
@@ -41,8 +42,8 @@ func (s *clientAccessSettings) addFlags(command *cobra.Command) {
 }
 
 // completeConfig validates the settings and applies them to config.
-func (s *clientAccessSettings) completeConfig(ctx context.Context, config *gateway.Config) (err error) {
-	if err := s.loadKeys(ctx, config); err != nil {
+func (s *clientAccessSettings) completeConfig(ctx context.Context, watcher *filewatch.Watcher, config *gateway.Config) (err error) {
+	if err := s.loadKeys(ctx, watcher, config); err != nil {
 		return err
 	}
 	if err := s.resolveOrigins(config.ListenAddress); err != nil {
@@ -52,18 +53,18 @@ func (s *clientAccessSettings) completeConfig(ctx context.Context, config *gatew
 	if config.TrustedProxies, err = parseTrustedProxies(s.proxies); err != nil {
 		return err
 	}
-	return s.loadCertificate(config)
+	return s.loadCertificate(watcher, config)
 }
 
-func (s *clientAccessSettings) loadKeys(ctx context.Context, config *gateway.Config) (err error) {
+func (s *clientAccessSettings) loadKeys(ctx context.Context, watcher *filewatch.Watcher, config *gateway.Config) (err error) {
 	policy, flagName := &s.policy, ""
 	switch {
 	case len(s.secretPaths) > 0:
 		flagName = "jwt-secret-file"
-		policy.FindKey, err = auth.LoadSecrets(s.secretPaths)
+		policy.FindKey, err = auth.WatchSecrets(watcher, s.secretPaths)
 	case len(s.publicKeyPaths) > 0:
 		flagName = "jwt-public-key-file"
-		policy.FindKey, err = auth.LoadPublicKeys(s.publicKeyPaths)
+		policy.FindKey, err = auth.WatchPublicKeys(watcher, s.publicKeyPaths)
 	case s.jwksURL != "":
 		flagName = "jwks-url"
 		policy.FindKey, err = auth.FetchKeySet(ctx, s.jwksURL, config.Logger)
@@ -104,12 +105,12 @@ func (s *clientAccessSettings) resolveOrigins(listenAddress string) error {
 	return nil
 }
 
-func (s *clientAccessSettings) loadCertificate(config *gateway.Config) (err error) {
+func (s *clientAccessSettings) loadCertificate(watcher *filewatch.Watcher, config *gateway.Config) (err error) {
 	switch {
 	case (s.certificatePath == "") != (s.keyPath == ""):
 		return newUsageError("--tls-cert-file is %q and --tls-key-file is %q; expected both or neither", s.certificatePath, s.keyPath)
 	case s.certificatePath != "":
-		if config.TLS, err = credentials.LoadServer(s.certificatePath, s.keyPath, config.Logger); err != nil {
+		if config.TLS, err = credentials.WatchServer(watcher, s.certificatePath, s.keyPath, config.Logger); err != nil {
 			return fmt.Errorf("--tls-cert-file: %w", err)
 		}
 	case !isLoopback(config.ListenAddress):

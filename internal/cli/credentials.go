@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 	"github.com/mabrook-studio/roomd/internal/link/credentials"
 )
 
@@ -34,17 +35,17 @@ func newCredentialsCommand() *cobra.Command {
 }
 
 func addCredentialsFlag(flags *pflag.FlagSet, directory *string) {
-	flags.StringVar(directory, "credentials-dir", "", "`directory` made by the credentials command; required off loopback")
+	flags.StringVar(directory, "credentials-dir", "", "`directory` made by the credentials command; required off loopback, and reloaded when it changes")
 }
 
-// loadLinkTLS returns nil, for plaintext links, only if every one of addresses is on loopback.
-func loadLinkTLS(directory string, addresses []string) (*tls.Config, error) {
+// watchLinkTLS returns nil, for plaintext links, only if every one of addresses is on loopback.
+func watchLinkTLS(watcher *filewatch.Watcher, directory string, addresses []string) (func() *tls.Config, error) {
 	if directory != "" {
-		config, err := credentials.Load(directory)
+		getConfig, err := credentials.Watch(watcher, directory)
 		if err != nil {
 			return nil, fmt.Errorf("--credentials-dir: %w", err)
 		}
-		return config, nil
+		return getConfig, nil
 	}
 	for _, address := range addresses {
 		if !isLoopback(address) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/cli/devpage"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -34,7 +36,7 @@ func (c *devCommand) servePages(ctx context.Context, cluster *devcluster.Cluster
 	}
 
 	controllers := cluster.GetManifest().ListControllerAddresses()
-	linkTLS, err := loadLinkTLS(c.config.CredentialsDirectory, controllers)
+	linkTLS, err := watchLinkTLS(filewatch.NewWatcher(c.Context(), slog.New(slog.DiscardHandler)), c.config.CredentialsDirectory, controllers)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -155,6 +156,10 @@ func (p *hostProcesses) runChild(name string) error {
 		return sandbox.Serve(p.config.Application, p.taskComputeTimeout, slog.Default())
 	}
 	if err := p.command.settings.completeConfig(os.Stderr); err != nil {
+		return err
+	}
+	// The host logs the same reloads.
+	if err := p.command.settings.watchCredentials(context.Background(), slog.New(slog.DiscardHandler)); err != nil {
 		return err
 	}
 	return monitor.Run(p.config.Config, p.maxMemoryBytes)

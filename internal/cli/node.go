@@ -72,6 +72,11 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	processContext, endProcessContext := context.WithCancel(context.WithoutCancel(ctx)) // A node can serve long after ctx has ended.
+	defer endProcessContext()
+	if err := c.settings.watchCredentials(processContext, config.Logger); err != nil {
+		return err
+	}
 	if c.printsSettings {
 		return printTable(c.OutOrStdout(), func(w io.Writer) { writeSettings(w, c.Flags()) })
 	}
@@ -91,9 +96,7 @@ func (c *nodeCommand) runNode(ctx context.Context) error {
 	if err != nil {
 		return c.replaceFieldNames(err)
 	}
-	pacerContext, stopPacer := context.WithCancel(context.WithoutCancel(ctx)) // A node can serve long after ctx has ended.
-	defer stopPacer()
-	go gcpacer.Run(pacerContext, c.gcLimits)
+	go gcpacer.Run(processContext, c.gcLimits)
 	if monitoringListener != nil {
 		registerNodeMetrics(c.settings.role, config, loop, role.CheckReady)
 		mux := newMonitoringHandler(registry, loop, role.CheckReady)

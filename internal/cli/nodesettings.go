@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -27,6 +29,8 @@ type nodeSettings struct {
 	monitoringAddress    string
 	logLevel             slog.Level
 	logFormat            string
+	// watcher reloads the node's certificates and keys. watchCredentials sets it.
+	watcher *filewatch.Watcher
 }
 
 func (s *nodeSettings) addFlags(flags *pflag.FlagSet) {
@@ -45,21 +49,26 @@ func (s *nodeSettings) addFlags(flags *pflag.FlagSet) {
 	flags.Var(newChoiceValue(&s.logFormat, "text", "json"), "log-format", "`format` of the log: text or json")
 }
 
-// completeConfig validates the settings and fills in the rest of config.
-func (s *nodeSettings) completeConfig(logOutput io.Writer) (err error) {
+// completeConfig validates the settings and fills in the rest of config, except for its credentials.
+func (s *nodeSettings) completeConfig(logOutput io.Writer) error {
 	if err := s.resolveAddresses(); err != nil {
-		return err
-	}
-	config := s.config
-	addresses := append([]string{config.ListenAddress, config.AdvertiseAddress}, config.Controllers...)
-	if config.LinkTLS, err = loadLinkTLS(s.credentialsDirectory, addresses); err != nil {
 		return err
 	}
 	if err := s.resolveIdentity(); err != nil {
 		return err
 	}
-	config.Logger = s.newLogger(logOutput)
+	s.config.Logger = s.newLogger(logOutput)
 	return nil
+}
+
+// watchCredentials loads the link credentials into config, and reloads them until ctx ends. It follows completeConfig.
+func (s *nodeSettings) watchCredentials(ctx context.Context, logger *slog.Logger) (err error) {
+	config := s.config
+	s.watcher = filewatch.NewWatcher(ctx, logger)
+	config.GetReloadError = s.watcher.GetError
+	addresses := append([]string{config.ListenAddress, config.AdvertiseAddress}, config.Controllers...)
+	config.LinkTLS, err = watchLinkTLS(s.watcher, s.credentialsDirectory, addresses)
+	return err
 }
 
 func (s *nodeSettings) resolveAddresses() (err error) {

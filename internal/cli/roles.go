@@ -30,7 +30,7 @@ func newGatewayCommand() *cobra.Command {
 	var access clientAccessSettings
 	access.addFlags(c.Command)
 	c.start = func(loops []env.Loop) (node.Node, error) {
-		if err := access.completeConfig(c.Context(), &config); err != nil {
+		if err := access.completeConfig(c.Context(), c.settings.watcher, &config); err != nil {
 			return nil, err
 		}
 		return gateway.Start(loops, config)

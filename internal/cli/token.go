@@ -37,7 +37,7 @@ func newTokenCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringSliceVar(&s.secretPaths, "jwt-secret-file", nil, "`file` with the secret; of several, the first (required)")
+	flags.StringSliceVar(&s.secretPaths, "jwt-secret-file", nil, "`file` with the secret; of several, or of a directory, the first (required)")
 	flags.StringArrayVar((*[]string)(&s.claims.Rooms), "room", nil, "grant the room `TYPE/ID`; repeatable")
 	flags.StringArrayVar((*[]string)(&s.claims.RoomPrefixes), "room-prefix", nil, "grant every room that starts with `prefix`, such as TYPE/; repeatable")
 	flags.StringVar(&s.claims.Subject, "subject", "", "`ID` of the user, as the claim \"sub\"")

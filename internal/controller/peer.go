@@ -34,6 +34,7 @@ type peer struct {
 	diskHistory        protocol.DiskHistory
 	unrunnableRooms    []protocol.RoomSchema
 	outputKiBPerSecond uint32
+	reloadError        string
 	laggingPeers       []protocol.Incarnation
 	links              protocol.LinkHealth
 	cpuPermille        uint32

@@ -23,6 +23,11 @@ func (c *clusterState) describeProblems(status *admin.Status, peers []*peer, evi
 				p.Role, p.ID, condition.RemainingHoldTime.Round(time.Second), cmp.Or(condition.Reason, "unknown")))
 		}
 	}
+	for _, p := range c.peers.all { // Unlike peers, these include the other controllers.
+		if p.reloadError != "" && p.isAlive() {
+			problems = append(problems, newNodeFinding(p.Machine, "%s %q %s", p.Role, p.ID, p.reloadError))
+		}
+	}
 	for _, eviction := range evictions {
 		node, age := eviction.Member, max(status.Time.Sub(time.UnixMilli(eviction.Time)), 0)
 		problems = append(problems, newNodeFinding(node.Machine, "%s %q was removed as failed %v ago, and has not rejoined", node.Role, node.ID, age.Round(time.Second)))

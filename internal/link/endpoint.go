@@ -34,7 +34,7 @@ var ErrReincarnated = errors.New("link: this node took a new incarnation")
 type Endpoint struct {
 	loop         env.Loop
 	identity     protocol.Identity
-	tlsConfig    *tls.Config
+	getTLSConfig func() *tls.Config
 	logger       *slog.Logger
 	health       *peerhealth.Monitor
 	links        list.List
@@ -54,9 +54,9 @@ type Endpoint struct {
 	lastRelayedHandshake env.Instant
 }
 
-// NewEndpoint returns an endpoint that presents identity. Its links are plaintext if tlsConfig is nil.
-func NewEndpoint(loop env.Loop, identity protocol.Identity, tlsConfig *tls.Config, logger *slog.Logger) *Endpoint {
-	e := &Endpoint{loop: loop, identity: identity, tlsConfig: tlsConfig, logger: logger, health: new(peerhealth.Monitor)}
+// NewEndpoint returns an endpoint that presents identity. Its links are plaintext if getTLSConfig is nil.
+func NewEndpoint(loop env.Loop, identity protocol.Identity, getTLSConfig func() *tls.Config, logger *slog.Logger) *Endpoint {
+	e := &Endpoint{loop: loop, identity: identity, getTLSConfig: getTLSConfig, logger: logger, health: new(peerhealth.Monitor)}
 	e.router = newRouter(loop, identity.Node, e)
 	e.ticker = env.Repeat(loop, tickInterval, func() {
 		for _, l := range e.listLinks() {
@@ -202,9 +202,9 @@ type tlsStarter func(env.Loop, env.Conn, *tls.Config, env.ConnHandler) *tlsconn.
 
 // secureConn returns the connection that handler uses, through TLS if configured, and the handler for transport.
 func (e *Endpoint) secureConn(transport env.Conn, startTLS tlsStarter, handler env.ConnHandler) (env.Conn, env.ConnHandler) {
-	if e.tlsConfig == nil {
+	if e.getTLSConfig == nil {
 		return transport, handler
 	}
-	secured := startTLS(e.loop, transport, e.tlsConfig, handler)
+	secured := startTLS(e.loop, transport, e.getTLSConfig(), handler)
 	return secured, secured.TransportHandler()
 }

@@ -30,6 +30,8 @@ type Report struct {
 	LaggingPeers []Incarnation
 	// OutputKiBPerSecond is what a host has written to its links since its previous report.
 	OutputKiBPerSecond uint32
+	// ReloadError says why the node does not use the content of its certificate or key files.
+	ReloadError string
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -54,6 +56,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Uint(c, &m.OutputKiBPerSecond)
+	}
+	if c.HasMore() {
+		wire.String(c, &m.ReloadError)
 	}
 }
 

@@ -18,7 +18,7 @@ type Client struct {
 	// Controllers lists the controllers' addresses.
 	Controllers []string
 	// LinkTLS is nil for plaintext.
-	LinkTLS *tls.Config
+	LinkTLS func() *tls.Config
 	// OnWait, if set, is called on Loop with each new reason for which a call is retried.
 	OnWait func(reason string)
 }

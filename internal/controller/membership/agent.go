@@ -277,6 +277,7 @@ func (a *Agent) updateReport() {
 	report := a.config.BuildReport()
 	report.Links, report.UnrunnableRooms = a.linkHealth, a.unrunnable.listRooms(a.loop.Now())
 	report.HasRecentLoss = a.endpoint.Health().HasRecentLoss()
+	report.ReloadError = a.config.DescribeReloadError()
 	if report.Host != nil {
 		report.OutputKiBPerSecond = a.output.kibPerSecond
 	}

@@ -27,8 +27,10 @@ type Config struct {
 	Zone, Machine string
 	// Build identifies the executable.
 	Build string
-	// LinkTLS authenticates both ends of every link. Nil means plaintext.
-	LinkTLS *tls.Config
+	// LinkTLS returns the current configuration that authenticates both ends of a new link. Nil means plaintext.
+	LinkTLS func() *tls.Config
+	// GetReloadError returns the reason why the node does not use the content of its certificate or key files. It may be nil.
+	GetReloadError func() error
 	// DisablesRelaying leaves partial partitions to evictions and elections, which close sockets. Only tests
 	// set it: to reach those fallbacks with a simple cut, and for the comparison in journal/relaying.md.
 	DisablesRelaying bool
@@ -37,6 +39,16 @@ type Config struct {
 	MeasureCPU func() uint32
 	// Metrics receives the role's collectors. It may be nil.
 	Metrics prometheus.Registerer
+}
+
+// DescribeReloadError returns the text of GetReloadError's result, or "" if there is no error.
+func (c *Config) DescribeReloadError() string {
+	if c.GetReloadError != nil {
+		if err := c.GetReloadError(); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
 }
 
 // ApplyDefault replaces a zero value of the setting name with defaultValue, and refuses a negative one.

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 	"github.com/mabrook-studio/roomd/internal/link/credentials"
 )
 
@@ -60,7 +61,8 @@ func connectPeer(t *testing.T) *testPeer {
 	certificatePath, keyPath := filepath.Join(t.TempDir(), "tls.crt"), filepath.Join(t.TempDir(), "tls.key")
 	authorities, err := credentials.CreateLoopbackServer(certificatePath, keyPath)
 	require.NoError(t, err)
-	config, err := credentials.LoadServer(certificatePath, keyPath, slog.New(slog.DiscardHandler))
+	logger := slog.New(slog.DiscardHandler)
+	config, err := credentials.WatchServer(filewatch.NewWatcher(t.Context(), logger), certificatePath, keyPath, logger)
 	require.NoError(t, err)
 	clientPipe, serverPipe := net.Pipe()
 	serverSide, keyLog, p := &recordingConn{Conn: serverPipe}, new(bytes.Buffer), new(testPeer)

@@ -8,18 +8,27 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 )
 
 // minSecretSize is what RFC 7518 requires for HS256. Anyone with a token can test guesses offline.
 const minSecretSize = 32
 
-// ReadSecret returns the content of a file, without the white space around it.
+// ReadSecret returns the secret in the file at path, or in the first file of a directory.
 func ReadSecret(path string) ([]byte, error) {
-	content, err := readKeyFile(path)
+	files, err := filewatch.ReadFilesAndDirectories(path)
 	if err != nil {
+		return nil, err
+	}
+	return parseSecret(files[0].Path, files[0].Content)
+}
+
+// parseSecret returns content without the white space around it.
+func parseSecret(path string, content []byte) ([]byte, error) {
+	if err := checkByteOrderMark(path, content); err != nil {
 		return nil, err
 	}
 	if block, _ := pem.Decode(content); block != nil {
@@ -32,27 +41,39 @@ func ReadSecret(path string) ([]byte, error) {
 	return secret, nil
 }
 
-// LoadSecrets accepts the tokens that the secret in any of paths has signed.
-func LoadSecrets(paths []string) (jwt.Keyfunc, error) { return loadKeys(paths, ReadSecret) }
-
-// LoadPublicKeys accepts the tokens that the RSA, ECDSA or Ed25519 key in any of paths verifies.
-func LoadPublicKeys(paths []string) (jwt.Keyfunc, error) { return loadKeys(paths, readPublicKey) }
-
-func loadKeys[Key any](paths []string, readKey func(path string) (Key, error)) (jwt.Keyfunc, error) {
-	var set jwt.VerificationKeySet
-	for _, path := range paths {
-		key, err := readKey(path)
-		if err != nil {
-			return nil, err
-		}
-		set.Keys = append(set.Keys, key)
-	}
-	return func(*jwt.Token) (any, error) { return set, nil }, nil
+// WatchSecrets accepts the tokens that any secret in paths, which are files or directories, has signed.
+func WatchSecrets(watcher *filewatch.Watcher, paths []string) (jwt.Keyfunc, error) {
+	return watchKeys(watcher, "JWT secrets", paths, parseSecret)
 }
 
-func readPublicKey(path string) (any, error) {
-	content, err := readKeyFile(path)
+// WatchPublicKeys is like [WatchSecrets] for RSA, ECDSA and Ed25519 keys.
+func WatchPublicKeys(watcher *filewatch.Watcher, paths []string) (jwt.Keyfunc, error) {
+	return watchKeys(watcher, "JWT public keys", paths, parsePublicKey)
+}
+
+func watchKeys[Key any](watcher *filewatch.Watcher, name string, paths []string, parseKey func(path string, content []byte) (Key, error)) (jwt.Keyfunc, error) {
+	getKeys, err := filewatch.Watch(watcher, filewatch.Source[jwt.VerificationKeySet]{
+		Name: name,
+		Read: func() ([]filewatch.File, error) { return filewatch.ReadFilesAndDirectories(paths...) },
+		Parse: func(files []filewatch.File) (set jwt.VerificationKeySet, _ error) {
+			for _, file := range files {
+				key, err := parseKey(file.Path, file.Content)
+				if err != nil {
+					return set, err
+				}
+				set.Keys = append(set.Keys, key)
+			}
+			return set, nil
+		},
+	})
 	if err != nil {
+		return nil, err
+	}
+	return func(*jwt.Token) (any, error) { return getKeys(), nil }, nil
+}
+
+func parsePublicKey(path string, content []byte) (any, error) {
+	if err := checkByteOrderMark(path, content); err != nil {
 		return nil, err
 	}
 	block, rest := pem.Decode(content)
@@ -60,10 +81,13 @@ func readPublicKey(path string) (any, error) {
 		return nil, fmt.Errorf(`%s is not one PEM PUBLIC KEY, as from "openssl pkey -pubout"`, path)
 	}
 	key, err := x509.ParsePKIXPublicKey(block.Bytes)
-	if err == nil && !isSignatureKey(key) {
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if !isSignatureKey(key) {
 		return nil, fmt.Errorf("%s contains a %T; expected an RSA, ECDSA or Ed25519 key", path, key)
 	}
-	return key, err
+	return key, nil
 }
 
 func isSignatureKey(key any) bool {
@@ -74,14 +98,13 @@ func isSignatureKey(key any) bool {
 	return false
 }
 
-// readKeyFile refuses a byte order mark, which some editors add invisibly. As part of a
+// checkByteOrderMark refuses a byte order mark, which some editors add invisibly. As part of a
 // secret, it would make the gateway refuse every token.
-func readKeyFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
+func checkByteOrderMark(path string, content []byte) error {
 	for _, mark := range []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"} {
 		if bytes.HasPrefix(content, []byte(mark)) {
-			return nil, fmt.Errorf("%s starts with a byte order mark (BOM); save it as UTF-8 without one", path)
+			return fmt.Errorf("%s starts with a byte order mark (BOM); save it as UTF-8 without one", path)
 		}
 	}
-	return content, err
+	return nil
 }

@@ -3,12 +3,16 @@ package auth
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,9 +20,15 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
+
+func newWatcher(t *testing.T) *filewatch.Watcher {
+	return filewatch.NewWatcher(t.Context(), discardLogger)
+}
 
 func deriveKey(keyID string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(keyID))
@@ -130,9 +140,38 @@ func TestKeySetSurvivesUnusableKeysAndRepliesWithoutKeys(t *testing.T) {
 
 func TestByteOrderMarkIsRefusedByName(t *testing.T) {
 	for _, mark := range []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"} {
-		for _, loadFiles := range []func([]string) (jwt.Keyfunc, error){LoadSecrets, LoadPublicKeys} {
-			_, err := loadFiles(writeFiles(t, append([]byte(mark), testSecret...)))
+		for _, loadFiles := range []func(*filewatch.Watcher, []string) (jwt.Keyfunc, error){WatchSecrets, WatchPublicKeys} {
+			_, err := loadFiles(newWatcher(t), writeFiles(t, append([]byte(mark), testSecret...)))
 			assert.ErrorContains(t, err, "byte order mark")
 		}
 	}
+}
+
+func TestPublicKeysOfADirectoryRotate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, watcher := t.TempDir(), newWatcher(t)
+		encodePEM := func(keyID string) []byte {
+			return pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(deriveKey(keyID).Public()))})
+		}
+		writeKey := func(name string, content []byte) {
+			assert.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+			time.Sleep(2 * time.Second)
+		}
+		writeKey("old", encodePEM("old"))
+		policy := Policy{FindKey: must(WatchPublicKeys(watcher, []string{directory}))}
+
+		writeKey("new", encodePEM("new")[:50])
+		assert.ErrorContains(t, watcher.GetError(), "is not one PEM PUBLIC KEY")
+		assert.NoError(t, policy.checkToken(signWithKeyID("old")))
+
+		writeKey("new", encodePEM("new"))
+		assert.NoError(t, watcher.GetError())
+		assert.NoError(t, policy.checkToken(signWithKeyID("old")))
+		assert.NoError(t, policy.checkToken(signWithKeyID("new")))
+
+		assert.NoError(t, os.Remove(filepath.Join(directory, "old")))
+		time.Sleep(2 * time.Second)
+		assert.ErrorIs(t, policy.checkToken(signWithKeyID("old")), jwt.ErrTokenSignatureInvalid)
+		assert.NoError(t, policy.checkToken(signWithKeyID("new")))
+	})
 }

@@ -61,7 +61,7 @@ func (p Policy) checkToken(token string) error {
 }
 
 func TestClaimsDecideAdmission(t *testing.T) {
-	policy := Policy{FindKey: must(LoadSecrets(writeFiles(t, testSecret))), Issuer: "login", Audience: "roomd"}
+	policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, testSecret))), Issuer: "login", Audience: "roomd"}
 	now := time.Now().Unix()
 	for _, changes := range []jwt.MapClaims{
 		{"rooms": testRoom},
@@ -93,7 +93,7 @@ func TestClaimsDecideAdmission(t *testing.T) {
 }
 
 func TestRoomGetsExactClaimsAndNoToken(t *testing.T) {
-	policy := Policy{FindKey: must(LoadSecrets(writeFiles(t, testSecret)))}
+	policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, testSecret)))}
 	header := "bearer " + signToken(jwt.MapClaims{"team": int64(1<<62 + 1)})
 	request := httptest.NewRequest(http.MethodGet, "/?token=x&name=a+b&%74oken=y&z;token=z", nil)
 	request.Header.Set("Authorization", header)
@@ -106,7 +106,7 @@ func TestRoomGetsExactClaimsAndNoToken(t *testing.T) {
 }
 
 func TestAnonymousAccessStillRefusesInvalidToken(t *testing.T) {
-	policy := Policy{FindKey: must(LoadSecrets(writeFiles(t, testSecret)))}
+	policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, testSecret)))}
 	assert.ErrorContains(t, policy.checkToken(""), "no token")
 	policy.AllowsAnonymous = true
 	assert.NoError(t, policy.checkToken(""))
@@ -115,9 +115,9 @@ func TestAnonymousAccessStillRefusesInvalidToken(t *testing.T) {
 
 func TestSecretsRotateAndWeakOnesAreRefused(t *testing.T) {
 	newSecret := []byte(strings.Repeat("n", minSecretSize))
-	assert.NoError(t, Policy{FindKey: must(LoadSecrets(writeFiles(t, newSecret, []byte(string(testSecret)+"\n"))))}.checkToken(signToken(nil)))
-	assert.ErrorIs(t, Policy{FindKey: must(LoadSecrets(writeFiles(t, newSecret)))}.checkToken(signToken(nil)), jwt.ErrTokenSignatureInvalid)
-	_, err := LoadSecrets(writeFiles(t, testSecret[1:]))
+	assert.NoError(t, Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, newSecret, []byte(string(testSecret)+"\n"))))}.checkToken(signToken(nil)))
+	assert.ErrorIs(t, Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, newSecret)))}.checkToken(signToken(nil)), jwt.ErrTokenSignatureInvalid)
+	_, err := WatchSecrets(newWatcher(t), writeFiles(t, testSecret[1:]))
 	assert.ErrorContains(t, err, "has 31 bytes; expected at least 32")
 }
 
@@ -128,11 +128,11 @@ func TestPublicKeyVerifiesOnlyItsOwnAlgorithm(t *testing.T) {
 		jwt.SigningMethodEdDSA: ed25519.NewKeyFromSeed(testSecret),
 	} {
 		encoded := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(key.Public()))})
-		policy := Policy{FindKey: must(LoadPublicKeys(writeFiles(t, encoded)))}
+		policy := Policy{FindKey: must(WatchPublicKeys(newWatcher(t), writeFiles(t, encoded)))}
 		assert.NoError(t, policy.checkToken(must(newToken(method, nil).SignedString(key))))
 		assert.Error(t, policy.checkToken(must(newToken(jwt.SigningMethodHS256, nil).SignedString(encoded))))
 		assert.Error(t, policy.checkToken(must(newToken(jwt.SigningMethodNone, nil).SignedString(jwt.UnsafeAllowNoneSignatureType))))
-		_, err := LoadSecrets(writeFiles(t, encoded))
+		_, err := WatchSecrets(newWatcher(t), writeFiles(t, encoded))
 		assert.ErrorContains(t, err, "expected a shared secret")
 	}
 }
@@ -162,7 +162,7 @@ func TestOriginsMatchWholeNames(t *testing.T) {
 }
 
 func TestClaimNamesAreCaseSensitive(t *testing.T) {
-	policy := Policy{FindKey: must(LoadSecrets(writeFiles(t, testSecret)))}
+	policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, testSecret)))}
 	expiry := time.Now().Add(time.Hour).Unix()
 	for _, claims := range []jwt.MapClaims{
 		{"exp": expiry, "ROOM_PREFIXES": "board/"}, {"exp": expiry, "Rooms": testRoom}, {"exp": expiry, "room\u017f": testRoom}, {"EXP": expiry, "rooms": testRoom},
@@ -173,7 +173,7 @@ func TestClaimNamesAreCaseSensitive(t *testing.T) {
 }
 
 func TestCriticalHeaderIsRefused(t *testing.T) {
-	policy := Policy{FindKey: must(LoadSecrets(writeFiles(t, testSecret)))}
+	policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, testSecret)))}
 	token := newToken(jwt.SigningMethodHS256, nil)
 	token.Header["crit"], token.Header["extension"] = []string{"extension"}, true
 	assert.ErrorContains(t, policy.checkToken(must(token.SignedString(testSecret))), `"crit"`)
@@ -181,7 +181,7 @@ func TestCriticalHeaderIsRefused(t *testing.T) {
 
 func TestRefusalNamesClaimWithinCloseReason(t *testing.T) {
 	const maxSize = 123 - len("not authorized: ")
-	policy := Policy{FindKey: must(LoadSecrets(writeFiles(t, testSecret))), Issuer: "login", Audience: "roomd"}
+	policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, testSecret))), Issuer: "login", Audience: "roomd"}
 	for name, values := range map[string][]any{
 		"exp": {1, nil, "tomorrow"}, "nbf": {time.Now().Unix() + 3600, true}, "iss": {"other", nil, 7}, "aud": {"other", nil, 7},
 		"sub": {7, strings.Repeat("x", MaxSubjectSize+1)}, "rooms": {7, nil}, "room_prefixes": {7},

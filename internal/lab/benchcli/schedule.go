@@ -3,6 +3,7 @@ package benchcli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -196,9 +197,11 @@ func (s *schedule) callControllers(call func(*admin.Client) error) error {
 	manifest := s.target.getManifest()
 	client := &admin.Client{Loop: loop, Controllers: manifest.ListControllerAddresses()}
 	if manifest.CredentialsDirectory != "" {
-		if client.LinkTLS, err = credentials.Load(manifest.CredentialsDirectory); err != nil {
+		config, err := credentials.Load(manifest.CredentialsDirectory)
+		if err != nil {
 			return err
 		}
+		client.LinkTLS = func() *tls.Config { return config }
 	}
 	return call(client)
 }

@@ -7,6 +7,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -18,6 +19,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 )
 
 // The files of a credentials directory. AuthorityFile may hold several
@@ -107,22 +110,44 @@ func generateKey() ed25519.PrivateKey {
 // Load returns a configuration for both ends of a link: TLS 1.3, with each end
 // verifying the other against the authorities in directory.
 func Load(directory string) (*tls.Config, error) {
-	authorityPath, certificatePath := filepath.Join(directory, AuthorityFile), filepath.Join(directory, CertificateFile)
-	authorityPEM, err := os.ReadFile(authorityPath)
+	files, err := readDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(authorityPEM) {
-		return nil, fmt.Errorf("%s contains no PEM certificate", authorityPath)
+	return parseDirectory(files)
+}
+
+// Watch is like [Load], but returns a function that gets the configuration of the last
+// valid files. A change affects only later handshakes, so it closes no link.
+func Watch(watcher *filewatch.Watcher, directory string) (getConfig func() *tls.Config, _ error) {
+	return filewatch.Watch(watcher, filewatch.Source[*tls.Config]{
+		Name:  "link credentials",
+		Read:  func() ([]filewatch.File, error) { return readDirectory(directory) },
+		Parse: parseDirectory,
+	})
+}
+
+func readDirectory(directory string) ([]filewatch.File, error) {
+	return filewatch.ReadFiles(filepath.Join(directory, AuthorityFile), filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile))
+}
+
+// parseDirectory takes the result of readDirectory.
+func parseDirectory(files []filewatch.File) (*tls.Config, error) {
+	authorityFile, certificateFile, keyFile := files[0], files[1], files[2]
+	if err := checkCompletePEM(authorityFile); err != nil {
+		return nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(certificatePath, filepath.Join(directory, KeyFile))
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(authorityFile.Content) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", authorityFile.Path)
+	}
+	certificate, err := parseKeyPair(certificateFile, keyFile)
 	if err != nil {
-		return nil, fmt.Errorf("load %s with %s: %w", certificatePath, KeyFile, err)
+		return nil, err
 	}
 	// Peers would refuse such a certificate too, with a less useful error.
 	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: serverName, Roots: authorities}); err != nil {
-		return nil, fmt.Errorf("verify %s against %s: %w", certificatePath, AuthorityFile, err)
+		return nil, fmt.Errorf("verify %s against %s: %w", certificateFile.Path, AuthorityFile, err)
 	}
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
@@ -133,4 +158,29 @@ func Load(directory string) (*tls.Config, error) {
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled: true,
 	}, nil
+}
+
+func parseKeyPair(certificateFile, keyFile filewatch.File) (tls.Certificate, error) {
+	if err := checkCompletePEM(certificateFile); err != nil {
+		return tls.Certificate{}, err
+	}
+	certificate, err := tls.X509KeyPair(certificateFile.Content, keyFile.Content)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("load %s with %s: %w", certificateFile.Path, keyFile.Path, err)
+	}
+	return certificate, nil
+}
+
+// checkCompletePEM refuses a truncated or damaged block. The standard library skips such
+// a block, so a partial write would silently remove an authority or a part of a chain.
+func checkCompletePEM(file filewatch.File) error {
+	blockCount := 0
+	block, rest := pem.Decode(file.Content)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		blockCount++
+	}
+	if blockCount < bytes.Count(file.Content, []byte("-----BEGIN ")) || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
+		return fmt.Errorf("%s has a truncated or malformed PEM block", file.Path)
+	}
+	return nil
 }

@@ -92,3 +92,13 @@ func TestLoadRefusesExpiredCredentials(t *testing.T) {
 	_, err = Load(directory)
 	require.ErrorContains(t, err, "expired")
 }
+
+func TestTruncatedAuthorityFileIsRefused(t *testing.T) {
+	directory := createDirectory(t)
+	first, second := readFile(t, directory, AuthorityFile), readFile(t, createDirectory(t), AuthorityFile)
+	for size := 1; size < len(second)-len("\n"); size++ {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, AuthorityFile), slices.Concat(first, second[:size]), 0o600))
+		_, err := Load(directory)
+		require.ErrorContains(t, err, "truncated or malformed", "size %d", size)
+	}
+}

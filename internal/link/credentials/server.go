@@ -8,58 +8,34 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 )
 
-const reloadInterval = time.Second
-
-// serverCertificate follows a pair of files. Handshakes have their own goroutines,
-// so they can read the files, which works for any way of replacing them.
-type serverCertificate struct {
-	certificatePath, keyPath string
-	logger                   *slog.Logger
-	current                  atomic.Pointer[tls.Certificate]
-	reloadLimiter            *rate.Limiter
-	failureLog               rate.Sometimes
-}
-
-// LoadServer returns the configuration with which a gateway serves clients. A
-// replaced pair of files applies to the handshakes that start a second later.
-func LoadServer(certificatePath, keyPath string, logger *slog.Logger) (*tls.Config, error) {
-	s := &serverCertificate{
-		certificatePath: certificatePath, keyPath: keyPath, logger: logger,
-		reloadLimiter: rate.NewLimiter(rate.Every(reloadInterval), 1), failureLog: rate.Sometimes{Interval: time.Minute},
-	}
-	if err := s.loadFiles(); err != nil {
+// WatchServer returns the configuration with which a gateway serves clients. Each
+// handshake uses the last valid pair of files.
+func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, logger *slog.Logger) (*tls.Config, error) {
+	getCertificate, err := filewatch.Watch(watcher, filewatch.Source[*tls.Certificate]{
+		Name: "TLS certificate",
+		Read: func() ([]filewatch.File, error) { return filewatch.ReadFiles(certificatePath, keyPath) },
+		Parse: func(files []filewatch.File) (*tls.Certificate, error) {
+			certificate, err := parseKeyPair(files[0], files[1])
+			if err == nil {
+				logger.Info("loaded a TLS certificate", "path", certificatePath, "not_after", certificate.Leaf.NotAfter)
+			}
+			return &certificate, err
+		},
+	})
+	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: s.getCertificate}, nil
-}
-
-func (s *serverCertificate) loadFiles() error {
-	certificate, err := tls.LoadX509KeyPair(s.certificatePath, s.keyPath)
-	if err != nil {
-		return fmt.Errorf("load %s with %s: %w", s.certificatePath, s.keyPath, err)
-	}
-	if previous := s.current.Swap(&certificate); previous == nil || !previous.Leaf.Equal(certificate.Leaf) {
-		s.logger.Info("loaded a TLS certificate", "path", s.certificatePath, "not_after", certificate.Leaf.NotAfter)
-	}
-	return nil
-}
-
-func (s *serverCertificate) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	if s.reloadLimiter.Allow() {
-		if err := s.loadFiles(); err != nil {
-			s.failureLog.Do(func() { s.logger.Warn("the previous TLS certificate stays in use", "error", err) })
-		}
-	}
-	return s.current.Load(), nil
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
+	}, nil
 }
 
 // CreateLoopbackServer writes a self-signed certificate for 127.0.0.1, for benchmarks
