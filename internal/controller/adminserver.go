@@ -75,6 +75,8 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		dispatchEdit(call, admin.Drain, request.Body, (*draft).drainHost)
 	case admin.Undrain.Name:
 		dispatchEdit(call, admin.Undrain, request.Body, (*draft).cancelDrain)
+	case admin.CloseSockets.Name:
+		dispatchRequest(call, admin.CloseSockets, request.Body, call.serveCloseSockets)
 	case admin.Move.Name:
 		dispatchRequest(call, admin.Move, request.Body, call.serveMove)
 	case admin.Inspect.Name:

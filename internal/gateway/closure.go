@@ -22,6 +22,7 @@ const (
 
 var (
 	closeDraining         = closure{protocol.CloseGatewayDraining, "draining", errDraining.Error()}
+	closeRebalancing      = closure{protocol.CloseGatewayDraining, "rebalancing", "gateway is rebalancing"}
 	closeNotMember        = closure{protocol.CloseTryAgainLater, "not_member", "gateway has not joined the cluster"}
 	closeGatewayRemoved   = closure{protocol.CloseTryAgainLater, "gateway_removed", "gateway was removed from the cluster"}
 	closeGatewaySuspended = closure{protocol.CloseTryAgainLater, "gateway_suspended", "gateway was suspended: its process did not run"}

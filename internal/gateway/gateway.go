@@ -79,6 +79,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 	g.agent = membership.StartAgent(g.endpoint, membership.Config{
 		Config:      config.Config,
 		BuildReport: g.buildReport,
+		OnOrder:     g.executeOrder,
 		OnView:      func(view *membership.View) { g.postToWorkers(func(w *worker) { w.setView(view) }) },
 		OnRemoved:   func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.changeIncarnation(next) }) },
 	})

@@ -182,6 +182,9 @@ const (
 	OrderForceRecover
 	// OrderSurvey makes a host reply with a [Survey] of the rooms whose ID starts with Room.
 	OrderSurvey
+	// OrderCloseSockets makes a gateway close up to SocketCount of the sockets with an ID of
+	// at most LastSocket, so that their clients reconnect. It replies with [ClosedSockets].
+	OrderCloseSockets
 )
 
 // Order is a controller's command to a node. Kind says which fields are used.
@@ -196,6 +199,15 @@ type Order struct {
 	Shard    ShardID
 	// StoppedControllers are the addresses of the controllers that need not record a forced recovery.
 	StoppedControllers []string
+	SocketCount        uint32
+	LastSocket         SocketID
+}
+
+// ClosedSockets is the JSON reply to [OrderCloseSockets].
+type ClosedSockets struct {
+	Count int `json:"count"`
+	// LastSocket is at least the ID of every socket that the gateway has, and below that of every later one.
+	LastSocket SocketID `json:"last_socket"`
 }
 
 func (*Order) Type() MessageType { return TypeOrder }
@@ -211,6 +223,10 @@ func (m *Order) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.Shard)
 	if c.HasMore() {
 		wire.ListFunc(c, &m.StoppedControllers, wire.String)
+	}
+	if c.HasMore() {
+		wire.Uint(c, &m.SocketCount)
+		wire.Uint(c, &m.LastSocket)
 	}
 }
 

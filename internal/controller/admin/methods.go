@@ -25,6 +25,8 @@ var (
 	Drain = Method[DrainRequest, DrainProgress]{Name: "drain"}
 	// Undrain cancels the drain of a host or the decommissioning of a store.
 	Undrain = Method[NodeRequest, struct{}]{Name: "undrain"}
+	// CloseSockets makes some clients of a gateway reconnect. A repetition closes further sockets, but never a later one.
+	CloseSockets = Method[CloseSocketsRequest, protocol.ClosedSockets]{Name: "close-sockets"}
 	// Move moves a room, and returns once it has moved.
 	Move = Method[MoveRequest, MoveResult]{Name: "move"}
 	// Inspect describes a room.
@@ -87,6 +89,15 @@ type DrainProgress struct {
 	IsComplete bool   `json:"complete"`
 	// WaitReason is the reason that the drain has not started. It starts only if the request is repeated.
 	WaitReason string `json:"wait_reason,omitempty"`
+}
+
+// CloseSocketsRequest is the request of [CloseSockets].
+type CloseSocketsRequest struct {
+	Gateway     protocol.NodeID `json:"gateway"`
+	Incarnation string          `json:"incarnation"`
+	MaxCount    uint32          `json:"max_count"`
+	// LastSocket is from an earlier result of the same incarnation. Later sockets stay open.
+	LastSocket protocol.SocketID `json:"last_socket"`
 }
 
 // MoveRequest is the request of [Move].
