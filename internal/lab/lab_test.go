@@ -12,4 +12,5 @@ func TestApplicationsLinkNoTestTools(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(dependencies), "roomd/internal/host\n")
 	require.NotContains(t, string(dependencies), "roomd/internal/lab")
+	require.NotContains(t, string(dependencies), "errorfs")
 }

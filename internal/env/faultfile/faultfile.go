@@ -11,14 +11,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 )
@@ -94,41 +88,4 @@ type faultyLoop struct {
 
 func (l *faultyLoop) WallTime() time.Time {
 	return l.Loop.WallTime().Add(l.injector.settings.Load().ClockOffset)
-}
-
-// WrapFS returns fileSystem with the injected disk faults.
-func (i *Injector) WrapFS(fileSystem vfs.FS) vfs.FS {
-	return &faultyFS{errorfs.Wrap(fileSystem, errorfs.InjectorFunc(i.interceptOperation)), i}
-}
-
-func (i *Injector) interceptOperation(operation errorfs.Op) error {
-	switch operation.Kind {
-	case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
-		for start := time.Now(); time.Since(start) < i.settings.Load().SyncDelay; {
-			time.Sleep(time.Millisecond)
-		}
-	case errorfs.OpFileRead, errorfs.OpFileReadAt:
-		if suffix := i.settings.Load().UnreadableSuffix; suffix != "" && strings.HasSuffix(operation.Path, suffix) {
-			return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
-		}
-	case errorfs.OpCreate, errorfs.OpFilePreallocate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-		settings := i.settings.Load()
-		if settings.IsDiskFull || settings.NoSpacePrefix != "" && strings.HasPrefix(filepath.Base(operation.Path), settings.NoSpacePrefix) {
-			return &fs.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
-		}
-	}
-	return nil
-}
-
-type faultyFS struct {
-	vfs.FS
-	injector *Injector
-}
-
-func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	usage, err := f.FS.GetDiskUsage(path)
-	if settings := f.injector.settings.Load(); settings.IsDiskFull || settings.FreeBytes != 0 {
-		usage.AvailBytes, usage.UsedBytes = settings.FreeBytes, usage.TotalBytes-settings.FreeBytes
-	}
-	return usage, err
 }
