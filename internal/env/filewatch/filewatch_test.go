@@ -86,3 +86,24 @@ func TestDirectoryHasTheFilesOfAKubernetesVolume(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, files)
 }
+
+func TestDirectoryCanReplaceAFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "keys")
+		writeFile(t, path, "old")
+		getFileCount, err := Watch(NewWatcher(t.Context(), slog.New(slog.DiscardHandler)), Source[int]{
+			Read:  func() ([]File, error) { return ReadFilesAndDirectories(path) },
+			Parse: func(files []File) (int, error) { return len(files), nil },
+		})
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Mkdir(path, 0o700))
+		waitForPolls(2)
+		require.Equal(t, 1, getFileCount())
+
+		writeFile(t, filepath.Join(path, "1"), "old")
+		writeFile(t, filepath.Join(path, "2"), "new")
+		waitForPolls(2)
+		require.Equal(t, 2, getFileCount())
+	})
+}
