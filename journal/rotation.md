@@ -64,3 +64,7 @@ With the same cluster and load behind HAProxy in TCP mode, a rolling restart lef
 |---|---|---|---|---|
 | `leastconn` | 419 | 481 to 419 | 6.6 s | 0 |
 | `roundrobin` | 822 | 489 to 411 | 11.2 s | 0 |
+| The room hash of `deploy/haproxy`, in HTTP mode | 784 | 488 to 412 | 10.8 s | 0 |
+
+In those runs, some dials failed and the p99 of joins was 3 to 5 s. A run with `roundrobin` that started the second gateway late, instead of restarting both,
+isolated the command: 819 closes, no failed dial, and joins with a p99 of 18 ms.
