@@ -174,6 +174,11 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 	if err := d.publishChanges(object, author, changes); err != nil {
 		return err
 	}
+	if d.options.OnUpdate != nil {
+		if err := d.options.OnUpdate(object, author, changes.Encode()); err != nil {
+			return err
+		}
+	}
 	return errors.Join(d.reportMemorySize(object), d.scheduleStep(object))
 }
 

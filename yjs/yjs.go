@@ -52,6 +52,11 @@ type Options struct {
 	// OnStateless handles the sendStateless of a Hocuspocus client that has access. By default, such messages are ignored.
 	OnStateless func(document roomd.Object, sender roomd.Socket, access Access, payload string) error
 
+	// OnUpdate runs in the turn that stores an update, so its writes commit with that. An error fails the turn. update is in the
+	// format of Y.applyUpdate, and may repeat content that the document has. author is zero unless a socket sent it and is still open.
+	// A call of [ApplyUpdate] on the same document runs OnUpdate again.
+	OnUpdate func(document roomd.Object, author roomd.Socket, update []byte) error
+
 	// KeepDeleted retains deleted content, which Y.snapshot needs. It corresponds to gc: false.
 	KeepDeleted bool
 }

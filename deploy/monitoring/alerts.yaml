@@ -105,3 +105,12 @@ groups:
         expr: max(roomd_controller_isolated_rooms{state="confirmed"} and on (instance) roomd_controller_active == 1) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} rooms are isolated until they are released."}
+
+      - alert: RoomdBackupBehind
+        # The second term covers a backup that has stopped, for a day.
+        expr: >-
+          roomd_backup_lag_seconds > 10
+          or (last_over_time(roomd_backup_lag_seconds[1d]) unless on () roomd_backup_lag_seconds)
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The continuous backup has stopped, or lacks more than 10 s of edits."}

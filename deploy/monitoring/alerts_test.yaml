@@ -38,3 +38,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, role: host}
             exp_annotations: {summary: No host is active.}
+
+  - name: a continuous backup that stops is reported
+    interval: 1m
+    input_series:
+      - {series: 'roomd_backup_lag_seconds{instance="backup"}', values: 2x4 stale}
+    alert_rule_test:
+      - {alertname: RoomdBackupBehind, eval_time: 4m}
+      - alertname: RoomdBackupBehind
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: backup}
+            exp_annotations: {summary: "The continuous backup has stopped, or lacks more than 10 s of edits."}

@@ -41,6 +41,7 @@ func newRoomCommands(application app.Application) []*cobra.Command {
 			func(c *listCommand, args []string) error { return runKeys(c, application, args[0]) }),
 		newListCommand("sockets ROOM", "List the sockets of the room TYPE/ID", "only subjects that start with this `text`", defaultPageRows, maxPageRows,
 			func(c *listCommand, args []string) error { return runSockets(c, application, args[0]) }),
+		newChangesCommand(),
 		newDeleteCommand(application),
 		newEraseCommand(application),
 	}

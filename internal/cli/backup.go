@@ -28,17 +28,21 @@ type backupCommand struct {
 	overwrite bool
 	abort     bool
 	maxRate   int
+	// restoreTime is the text of --at.
+	restoreTime string
 }
 
 func newBackupCommands(application app.Application) []*cobra.Command {
-	const replacesFile = "replace FILE if it exists"
+	var sourceRoom string
+	importCommand := newRestoreCommand("import ROOM PATH", "Create the room TYPE/ID from an export or a backup", "replace ROOM if it exists, and close its sockets",
+		func(c *backupCommand, args []string) error { return runImport(c, application, sourceRoom, args) })
+	importCommand.Flags().StringVar(&sourceRoom, "from", "", "`room` of the backup to import (default ROOM, or the only room of a file)")
 	return []*cobra.Command{
-		newBackupCommand("backup FILE", "Write every room to a file, while the cluster serves", replacesFile, runBackup).Command,
-		newRestoreCommand("restore FILE", "Create the rooms of a backup", "replace the rooms that exist, and close their sockets", runRestore),
-		newBackupCommand("export ROOM FILE", "Write the room TYPE/ID to a file", replacesFile,
+		newClusterBackupCommand("replace the file PATH if it exists"),
+		newRestoreCommand("restore PATH", "Create the rooms of a backup", "replace the rooms that exist, and close their sockets", runRestore),
+		newBackupCommand("export ROOM FILE", "Write the room TYPE/ID to a file", "replace FILE if it exists",
 			func(c *backupCommand, args []string) error { return runExport(c, application, args) }).Command,
-		newRestoreCommand("import ROOM FILE", "Create the room TYPE/ID from an export", "replace ROOM if it exists, and close its sockets",
-			func(c *backupCommand, args []string) error { return runImport(c, application, args) }),
+		importCommand,
 		newCheckBackupCommand(),
 	}
 }
@@ -55,6 +59,7 @@ func newBackupCommand(use, description, overwriteUsage string, run func(*backupC
 func newRestoreCommand(use, description, overwriteUsage string, run func(*backupCommand, []string) error) *cobra.Command {
 	c := newBackupCommand(use, description, overwriteUsage, run)
 	c.Flags().BoolVar(&c.abort, "abort", false, "give the rooms that an interrupted run left incomplete their previous content")
+	c.Flags().StringVar(&c.restoreTime, "at", "", "`time` to which a continuous backup is restored, in RFC 3339 or as in \"10m ago\" (default the latest)")
 	c.MarkFlagsMutuallyExclusive("abort", "overwrite")
 	return c.Command
 }

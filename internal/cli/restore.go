@@ -1,55 +1,63 @@
 package cli
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"io"
-	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/backup"
 )
 
-// openVerifiedFile reads all of path, and returns it positioned at the start.
-func openVerifiedFile(ctx context.Context, path string) (*os.File, backup.Contents, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, backup.Contents{}, err
-	}
-	defer context.AfterFunc(ctx, func() { file.Close() })()
-	contents, err := backup.VerifyFile(file)
-	if err == nil {
-		_, err = file.Seek(0, io.SeekStart)
-	}
-	if err != nil {
-		file.Close()
-		return nil, contents, fmt.Errorf("%s: %w", path, err)
-	}
-	return file, contents, nil
-}
-
 func newCheckBackupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "check-backup FILE", Short: "Verify a backup or an export, without a cluster", Args: requireArgs}
+	command := &cobra.Command{Use: "check-backup PATH", Short: "Verify a backup or an export, without a cluster", Args: requireArgs}
 	output := addOutputFlags(command)
 	command.RunE = func(_ *cobra.Command, args []string) error {
-		file, contents, err := openVerifiedFile(command.Context(), args[0])
+		source, err := openBackupSource(command.Context(), args[0], "", time.Time{})
 		if err != nil {
 			return err
 		}
-		defer file.Close()
-		return output.printSummary(contents, "%s is intact, and has %s.", args[0], describeContents(contents))
+		defer source.close()
+		result := struct {
+			backup.Contents
+			*backup.Coverage
+		}{source.contents, source.coverage}
+		return output.printResult(result, func(w io.Writer) {
+			writeRow(w, fmt.Sprintf("%s is intact, and has %s.", args[0], describeContents(source.contents)))
+			if source.coverage == nil {
+				return
+			}
+			writeRow(w, fmt.Sprintf("It covers %s to %s.", backup.FormatTime(result.StartTime), backup.FormatTime(result.EndTime)))
+			for _, gap := range result.Gaps {
+				writeRow(w, fmt.Sprintf("It has a gap from %s to %s.", backup.FormatTime(gap.Start), backup.FormatTime(gap.End)))
+			}
+		})
 	}
 	return command
 }
 
+// openSource is like openBackupSource, for the time of --at.
+func (c *backupCommand) openSource(path string, room protocol.RoomID) (source backupSource, err error) {
+	var at time.Time
+	if c.Flag("at").Changed {
+		if at, err = parseRestoreTime(c.restoreTime, time.Now()); err != nil {
+			return source, newUsageError("invalid --at %q: %v", c.restoreTime, err)
+		}
+		c.printProgress("Reading the state at %s.", backup.FormatTime(at))
+	}
+	return openBackupSource(c.Context(), path, room, at)
+}
+
 func runRestore(c *backupCommand, args []string) error {
-	file, _, err := openVerifiedFile(c.Context(), args[0])
+	file, err := c.openSource(args[0], "")
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer file.close()
 	if c.abort {
 		return c.abortRestore(file, backup.RestoreOptions{})
 	}
@@ -69,7 +77,7 @@ func runRestore(c *backupCommand, args []string) error {
 	return err
 }
 
-func runImport(c *backupCommand, application app.Application, args []string) error {
+func runImport(c *backupCommand, application app.Application, sourceText string, args []string) error {
 	room, err := parseRoom(application, args[0])
 	if err != nil {
 		return err
@@ -77,14 +85,20 @@ func runImport(c *backupCommand, application app.Application, args []string) err
 	if err := backup.ValidateRoomID(room); err != nil {
 		return usageError{err}
 	}
-	file, contents, err := openVerifiedFile(c.Context(), args[1])
+	var sourceRoom protocol.RoomID
+	if sourceText != "" {
+		if sourceRoom, err = parseRoom(application, sourceText); err != nil {
+			return err
+		}
+	}
+	options := backup.RestoreOptions{Overwrite: c.overwrite, Source: cmp.Or(sourceRoom, room), Target: room}
+	file, err := c.openSource(args[1], options.Source)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	options := backup.RestoreOptions{Overwrite: c.overwrite, Source: room, Target: room}
-	if contents.RoomCount == 1 {
-		options.Source = contents.LastRoom
+	defer file.close()
+	if sourceRoom == "" && file.contents.RoomCount == 1 {
+		options.Source = file.contents.LastRoom
 	}
 	if options.Source.Type() != room.Type() {
 		return fmt.Errorf("%s has room %q, whose type is not %q", args[1], options.Source, room.Type())
@@ -98,7 +112,7 @@ func runImport(c *backupCommand, application app.Application, args []string) err
 	case report.ExistingCount+report.PreviouslyRestoredCount > 0:
 		return fmt.Errorf("room %q exists; pass --overwrite to replace it", room)
 	case report.RestoredCount == 0:
-		return fmt.Errorf("%s does not have room %q", args[1], room)
+		return fmt.Errorf("%s does not have room %q", args[1], options.Source)
 	default:
 		return c.printSummary(report, "Imported %s as %s.", options.Source, room)
 	}

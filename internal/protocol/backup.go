@@ -47,16 +47,25 @@ type ExportRequest struct {
 	Content    ExportContent
 	// MaxRooms bounds the number of summaries.
 	MaxRooms uint32
+	// Since, unless it is nil, limits ExportChanges and ExportIncrement to the rooms that changed after it.
+	Since *LogPosition
+}
+
+// ContainsRoom reports whether room is in [Start, End).
+func (m *ExportRequest) ContainsRoom(room RoomID) bool {
+	return room >= m.Start && (m.End == "" || room < m.End)
 }
 
 // ExportContent says what an export reads of each room.
 type ExportContent uint8
 
-// Except with ExportValues, a reply has Summaries instead of Parts, and omits the rooms without keys.
+// With ExportIDs and ExportSizes, a reply has Summaries instead of Parts, and omits the rooms without keys.
 const (
-	ExportValues ExportContent = iota
-	ExportIDs                  // reads the first keys of each room, and reports no size
-	ExportSizes                // reports the largest rooms, in the last reply
+	ExportValues    ExportContent = iota
+	ExportIDs                     // reads the first keys of each room, and reports no size
+	ExportSizes                   // reports the largest rooms, in the last reply
+	ExportChanges                 // fills ChangeReply.Rooms
+	ExportIncrement               // fills ChangeReply.Parts
 )
 
 // RoomSummary is a room with the number and the size of its stored keys and values.
@@ -88,6 +97,9 @@ func (m *ExportRequest) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.Content)
 		wire.Uint(c, &m.MaxRooms)
 	}
+	if c.HasMore() {
+		wire.Optional(c, &m.Since)
+	}
 }
 
 // ExportReply answers an ExportRequest. Rooms are in the order of their IDs.
@@ -99,6 +111,8 @@ type ExportReply struct {
 	// RestoringRooms are omitted from Parts, because their keys may be incomplete.
 	RestoringRooms []RoomID
 	Summaries      []RoomSummary
+	// Changes is nil unless the request was for changes, and the store's release has an index of them.
+	Changes *ChangeReply
 }
 
 func (*ExportReply) Type() MessageType { return TypeExportReply }
@@ -110,6 +124,9 @@ func (m *ExportReply) VisitFields(c *wire.Codec) {
 	wire.ListFunc(c, &m.RestoringRooms, wire.String)
 	if c.HasMore() {
 		wire.List(c, &m.Summaries)
+	}
+	if c.HasMore() {
+		wire.Optional(c, &m.Changes)
 	}
 }
 

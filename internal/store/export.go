@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -11,6 +12,9 @@ import (
 
 // maxExports bounds the snapshots that backups retain, and their share of the disk.
 const maxExports = 4
+
+// changeRetention is how long a cursor of the change feed or of a continuous backup stays usable.
+const changeRetention = 7 * 24 * time.Hour
 
 var errOverlappingExport = errors.New("store: an ExportRequest arrived before the previous one was answered")
 
@@ -56,7 +60,7 @@ func (h *adminHandler) openExport(l *link.Link, request *protocol.ExportRequest)
 			err = fmt.Errorf("the limit of %d concurrent exports is reached", maxExports)
 		}
 		if err == nil {
-			h.export, err = h.rooms.OpenExport(request)
+			h.export, err = h.takeSnapshot(request)
 		}
 		if err != nil {
 			h.finishRead(l, nil, err)
@@ -65,6 +69,13 @@ func (h *adminHandler) openExport(l *link.Link, request *protocol.ExportRequest)
 		h.exportCount++
 		h.readExport(l)
 	})
+}
+
+func (h *adminHandler) takeSnapshot(request *protocol.ExportRequest) (*roomstate.Export, error) {
+	if request.Content == protocol.ExportChanges || request.Content == protocol.ExportIncrement {
+		return h.rooms.OpenChangeExport(request, h.replicas.GetLogPosition(request.Shard))
+	}
+	return h.rooms.OpenExport(request)
 }
 
 func (h *adminHandler) readExport(l *link.Link) {

@@ -149,6 +149,8 @@ func (s *Store) openReplicas() (err error) {
 		Logger:           s.config.Logger,
 		CacheBytes:       s.config.CacheBytes,
 		SavePrunedFormat: s.directory.savePrunedFormat,
+		GetAppliedIndex:  replication.Position.GetAppliedIndex,
+		ChangeRetention:  changeRetention,
 		OnDamage:         func(shard protocol.ShardID, cause error) { s.replicas.ReportCorruption(shard, cause) },
 		IsOnlyCopy:       s.hasOnlyCopy,
 		OnUnrepairable:   func() { s.metrics.unrepairableDamage.Set(1) },
@@ -210,12 +212,12 @@ type stateMachine struct {
 	store *Store
 }
 
-func (m stateMachine) Apply(shard protocol.ShardID, data []byte, proposal replication.Proposal) {
+func (m stateMachine) Apply(shard protocol.ShardID, index uint64, data []byte, proposal replication.Proposal) {
 	if round, isLocal := proposal.(*round); isLocal {
-		m.Machine.Apply(shard, data, round.answerNext)
+		m.Machine.Apply(shard, index, data, round.answerNext)
 		round.finishWithStatus(protocol.StatusNotLeader) // requests remain only if the shard is damaged
 	} else {
-		m.Machine.Apply(shard, data, nil)
+		m.Machine.Apply(shard, index, data, nil)
 	}
 	m.store.checkMemory()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -43,10 +44,12 @@ func TestNodesExportEveryMetricOfTheDashboardAndAlerts(t *testing.T) {
 	require.NoError(t, client.Close(websocket.StatusNormalClosure, ""))
 	dialRoom(t, gatewayURL, "spreadsheet/demo", nil).requireClose(websocket.StatusPolicyViolation, "unknown room type")
 	require.NoError(t, cluster.KillNode("host-0"))
+	backupNode := devcluster.Node{MonitoringAddress: fmt.Sprint("127.0.0.1:", reservePorts(t))}
+	cluster.startAdmin("backup", "--continuous", t.TempDir(), "--monitoring-listen", backupNode.MonitoringAddress)
 
 	waitUntil(t, func() (err error) {
 		var exported strings.Builder
-		for _, node := range manifest.Nodes {
+		for _, node := range append(manifest.Nodes, backupNode) {
 			page, _ := getMonitoringPage(node, "/metrics")
 			exported.WriteString(strings.ReplaceAll(page, "{", " "))
 		}

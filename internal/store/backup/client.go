@@ -1,4 +1,5 @@
-// Package backup copies rooms between a live cluster and a file.
+// Package backup copies rooms between a live cluster and a file, or the directory of a continuous
+// backup (continuous.go). It also reports which rooms have changed (changes.go).
 //
 // A backup reads one snapshot per shard from the shard's leader, and involves no host.
 // A restore owns each room as a host would: it takes a new epoch, commits the keys and
@@ -45,7 +46,8 @@ type Config struct {
 type Client struct {
 	config Config
 	status atomic.Pointer[admin.Status]
-	// nextTransferTime is when MaxRate allows the next part.
+	// nextTransferTime, which rateMutex guards, is when MaxRate allows the next part.
+	rateMutex        sync.Mutex
 	nextTransferTime time.Time
 	stopPolling      context.CancelFunc
 	polling          sync.WaitGroup
@@ -161,12 +163,18 @@ func (c *Client) retryStep(ctx context.Context, step func(context.Context) error
 
 // limitRate waits until MaxRate allows part.
 func (c *Client) limitRate(ctx context.Context, part *protocol.RoomPart) error {
+	return c.limitBytes(ctx, measurePart(part))
+}
+
+func (c *Client) limitBytes(ctx context.Context, size int) error {
 	if c.config.MaxRate == 0 {
 		return context.Cause(ctx)
 	}
+	c.rateMutex.Lock()
 	now := time.Now()
 	delay := max(c.nextTransferTime.Sub(now), -maxBurst)
-	c.nextTransferTime = now.Add(delay + time.Duration(measurePart(part))*time.Second/time.Duration(c.config.MaxRate))
+	c.nextTransferTime = now.Add(delay + time.Duration(size)*time.Second/time.Duration(c.config.MaxRate))
+	c.rateMutex.Unlock()
 	return waitFor(ctx, delay)
 }
 

@@ -88,7 +88,7 @@ func (n *Node) replaceBySoleVoter(shard protocol.ShardID, generation uint64) {
 		g.processReady()
 		for _, entry := range g.log.getSuffix(g.applied.Index) {
 			if !isConfigurationEntry(entry) && len(entry.Data) > 0 {
-				n.machine.Apply(shard, entry.Data, nil)
+				n.machine.Apply(shard, entry.GetIndex(), entry.Data, nil)
 			}
 			if g.phase != phaseInstalling {
 				return // the state is unreadable

@@ -50,7 +50,7 @@ func (m *testMachine) check(condition bool, shard protocol.ShardID, violation st
 	}
 }
 
-func (m *testMachine) Apply(shard protocol.ShardID, data []byte, proposal Proposal) {
+func (m *testMachine) Apply(shard protocol.ShardID, _ uint64, data []byte, proposal Proposal) {
 	value, index, history := binary.LittleEndian.Uint64(data), len(m.values[shard]), m.cluster.history
 	if index == len(history[shard]) {
 		history[shard] = append(history[shard], value)

@@ -75,7 +75,7 @@ func (g *group) applyEntries(message *raftpb.Message) {
 		if isConfigurationEntry(entry) {
 			g.applyConfiguration(entry)
 		} else if len(entry.Data) > 0 {
-			g.env.machine.Apply(g.shard, entry.Data, g.takeProposal(entry))
+			g.env.machine.Apply(g.shard, entry.GetIndex(), entry.Data, g.takeProposal(entry))
 		}
 		if g.raft == nil {
 			return // the state machine reported corruption

@@ -18,6 +18,15 @@ type Position struct {
 	Encoded []byte
 }
 
+// GetAppliedIndex returns the index of the last entry that p covers. It is zero if p is malformed, which [Open] reports.
+func (p Position) GetAppliedIndex() uint64 {
+	var decoded position
+	if wire.Decode(p.Encoded, &decoded) != nil {
+		return 0
+	}
+	return decoded.applied.Index
+}
+
 // position is the content of a [Position]. A replica exists from the moment that its
 // first position is durable, and writes log records only after that.
 type position struct {

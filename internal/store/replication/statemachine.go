@@ -14,12 +14,12 @@ import (
 // The node has at most one of those three in progress at a time. After a restart
 // it replays the log from the positions in [Config.Positions].
 type StateMachine interface {
-	// Apply applies a committed entry, deterministically. data is immutable and
+	// Apply applies the committed entry at index, deterministically. data is immutable and
 	// may be retained. proposal is the value that was passed to [Node.Propose], or
 	// nil if the entry was proposed elsewhere or its proposal has already failed.
 	// If the shard's stored state turns out to be unreadable, Apply calls
 	// [Node.ReportCorruption].
-	Apply(shard protocol.ShardID, data []byte, proposal Proposal)
+	Apply(shard protocol.ShardID, index uint64, data []byte, proposal Proposal)
 
 	// OnLeadershipChange reports that this node leads shard and has applied every
 	// entry of earlier terms, or that it has stopped leading. In the second case the

@@ -30,6 +30,12 @@ func (n *Node) GetTerm(shard protocol.ShardID) uint64 {
 	return 0
 }
 
+// GetLogPosition returns the position of the applied state of shard, of which this node must have a replica.
+func (n *Node) GetLogPosition(shard protocol.ShardID) protocol.LogPosition {
+	g := n.groups[shard]
+	return protocol.LogPosition{Generation: g.configuration.Version >> generationShift, Index: g.applied.Index}
+}
+
 func (g *group) getLeaderNode() protocol.NodeID {
 	if p := g.routes[g.election.leaderID]; p != nil {
 		return p.id

@@ -15,15 +15,15 @@ const (
 	dirtyRoomBytes = 2 << 10
 )
 
-// Apply applies an entry from [BeginEntry], and retains data. Unless report is nil, it
+// Apply applies the entry at index, from [BeginEntry], and retains data. Unless report is nil, it
 // receives the result of each command in order, which is valid only during the call.
-func (m *Machine) Apply(id protocol.ShardID, data []byte, report func(protocol.Result)) {
-	if err := m.applyEntry(m.getShard(id), data, report); err != nil {
+func (m *Machine) Apply(id protocol.ShardID, index uint64, data []byte, report func(protocol.Result)) {
+	if err := m.applyEntry(m.getShard(id), index, data, report); err != nil {
 		m.markDamaged(id, fmt.Errorf("apply a log entry: %w", err))
 	}
 }
 
-func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)) error {
+func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(protocol.Result)) error {
 	if s.isDamaged {
 		return errDamaged
 	}
@@ -32,6 +32,7 @@ func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)
 		return err
 	}
 	m.addDirtyBytes(s, len(data))
+	entrySize := len(data)
 	prefetchBytes(data, prefetchedEntryBytes)
 	for command := &m.command; len(data) > 0; {
 		var encoded []byte
@@ -51,12 +52,15 @@ func (m *Machine) applyEntry(s *shard, data []byte, report func(protocol.Result)
 		}
 		status, hasEffect := r.header.CheckCommand(command)
 		if hasEffect {
+			previous := getHeaderContent(&r.header)
 			m.applyCommand(r, command, encoded)
+			m.recordChange(r, index, command, encoded, previous)
 		}
 		if report != nil {
 			report(r.buildResult(command.Operation, status))
 		}
 	}
+	m.countRetainedEntry(s, index, entrySize)
 	return nil
 }
 

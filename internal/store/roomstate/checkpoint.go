@@ -23,13 +23,17 @@ type shardChanges struct {
 	indexWrites writeLog
 	rooms       []roomChanges
 	dirtyBytes  int
+
+	coverage         changeCoverage
+	storedStartIndex uint64
 }
 
 type roomChanges struct {
-	room        *room
-	record      record
-	commits     []encodedCommit
-	changeCount int
+	room              *room
+	record            record
+	commits           []encodedCommit
+	changeCount       int
+	storedChangeIndex uint64
 }
 
 // Checkpoint implements [replication.StateMachine].
@@ -82,6 +86,7 @@ func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urge
 
 func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 	s := m.getShard(position.Shard)
+	s.coverage.advanceTo(m.config.GetAppliedIndex(position), m.config.Loop.WallTime(), m.config.ChangeRetention)
 	changes := &shardChanges{
 		shard:       s,
 		position:    position.Encoded,
@@ -90,10 +95,13 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 		indexWrites: s.indexWrites,
 		rooms:       make([]roomChanges, len(s.dirtyRooms)),
 		dirtyBytes:  s.dirtyBytes,
+
+		coverage:         s.coverage,
+		storedStartIndex: s.storedStartIndex,
 	}
 	for index, r := range s.dirtyRooms {
 		r.isRecordShared = true
-		changes.rooms[index] = roomChanges{r, r.record, r.log.commits, r.changeCount}
+		changes.rooms[index] = roomChanges{r, r.record, r.log.commits, r.changeCount, r.storedChangeIndex}
 	}
 	return changes
 }
@@ -105,6 +113,7 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 		table.setKey(encodeSectionKey(id, sectionTombstone), wire.Append(nil, c.tombstone))
 	}
 	newOverlay(newIndexSpace(id), c.indexWrites, protocol.KeyRange{}).writeTo(table)
+	c.writeChangeIndex(table)
 	table.setKey(encodeSectionKey(id, sectionOwners), c.owners)
 	slices.SortFunc(c.rooms, func(a, b roomChanges) int { return cmp.Compare(a.room.id, b.room.id) })
 	var buffer []byte
@@ -150,6 +159,7 @@ func (m *Machine) releaseShards(db *database, changes []*shardChanges, done func
 func (m *Machine) releaseChanges(c *shardChanges) {
 	s := c.shard
 	s.indexWrites.dropPrefix(len(c.indexWrites))
+	s.storedStartIndex = c.coverage.startIndex
 	m.addDirtyBytes(s, -c.dirtyBytes)
 	for _, stored := range c.rooms {
 		r := stored.room
@@ -157,6 +167,7 @@ func (m *Machine) releaseChanges(c *shardChanges) {
 		for index := range r.outbox { // a segment would otherwise retain its whole log entry
 			r.outbox[index].Data = bytes.Clone(r.outbox[index].Data)
 		}
+		r.storedChangeIndex = stored.record.changeIndex
 		r.changeCount -= stored.changeCount
 		if r.changeCount == 0 {
 			m.addToCache(r)

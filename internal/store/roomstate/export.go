@@ -39,19 +39,27 @@ type Export struct {
 	listedCount uint32
 	sizes       sizeScan
 	largest     []protocol.RoomSummary
+	// changes is nil unless the export is from OpenChangeExport.
+	changes *changeScan
 }
 
 type exportedRoom struct {
 	id     protocol.RoomID
 	record []byte
-	// decodeWrites is nil unless the room is dirty.
+	// decodeWrites is nil unless the room is dirty, and lastCommit unless it has such writes.
 	decodeWrites func() writeLog
+	lastCommit   encodedCommit
 }
 
 func (r exportedRoom) compareID(id protocol.RoomID) int { return cmp.Compare(r.id, id) }
 
 // OpenExport takes a snapshot of the rooms that request selects. It performs no I/O.
 func (m *Machine) OpenExport(request *protocol.ExportRequest) (*Export, error) {
+	return m.openExport(request, func(*room) bool { return true })
+}
+
+// openExport reads the dirty rooms that isSelected refuses from Pebble.
+func (m *Machine) openExport(request *protocol.ExportRequest, isSelected func(*room) bool) (*Export, error) {
 	s := m.getShard(request.Shard)
 	if s.isDamaged {
 		return nil, errDamaged
@@ -64,8 +72,12 @@ func (m *Machine) OpenExport(request *protocol.ExportRequest) (*Export, error) {
 	e := &Export{machine: m, db: m.db, shard: s.id, records: m.db.openIterator(bounds), values: m.db.openIterator(span{})}
 	e.request, e.sizes = *request, sizeScan{iterator: e.values, start: request.Start, end: request.End}
 	for _, r := range s.dirtyRooms {
-		if r.id >= request.Start && (request.End == "" || r.id < request.End) {
-			e.dirtyRooms = append(e.dirtyRooms, exportedRoom{r.id, m.codec.Append(nil, &record{header: r.header}), r.log.takeSnapshot()})
+		if request.ContainsRoom(r.id) && isSelected(r) {
+			room := exportedRoom{id: r.id, record: m.codec.Append(nil, &record{header: r.header}), decodeWrites: r.log.takeSnapshot()}
+			if count := len(r.log.commits); count > 0 {
+				room.lastCommit = r.log.commits[count-1]
+			}
+			e.dirtyRooms = append(e.dirtyRooms, room)
 		}
 	}
 	return e, nil
@@ -81,6 +93,9 @@ func (e *Export) Read(done func(*protocol.ExportReply, error)) {
 func (e *Export) Close() {
 	e.db.closeIterator(e.records)
 	e.db.closeIterator(e.values)
+	if e.changes != nil {
+		e.db.closeIterator(e.changes.index)
+	}
 }
 
 func (e *Export) startReading() {
@@ -98,8 +113,15 @@ func (e *Export) fillReply(reply *protocol.ExportReply) error {
 	if !e.hasStarted {
 		e.startReading()
 	}
+	if e.changes != nil {
+		return e.fillChangeReply(reply)
+	}
 	if e.request.Content == protocol.ExportSizes {
 		return e.rankRooms(reply)
+	}
+	maxPageBytes := exportBytes
+	if e.request.Content == protocol.ExportIDs {
+		maxPageBytes = 1
 	}
 	for size := 0; size < exportBytes && !reply.IsLast; size += partOverheadBytes {
 		if !e.part.Page.More {
@@ -121,7 +143,7 @@ func (e *Export) fillReply(reply *protocol.ExportReply) error {
 			}
 			e.beginRoom(room, &stored.header)
 		}
-		pageBytes, err := e.readPage()
+		pageBytes, err := e.readPage(maxPageBytes)
 		if err != nil {
 			return err
 		}
@@ -169,7 +191,7 @@ func (e *Export) measureDirtyRooms() error {
 		summary := protocol.RoomSummary{Room: room.id}
 		e.beginRoom(room, &protocol.RoomHeader{})
 		for hasMore := true; hasMore; hasMore = e.part.Page.More {
-			pageBytes, err := e.readPage()
+			pageBytes, err := e.readPage(exportBytes)
 			if err != nil {
 				return err
 			}
@@ -214,16 +236,12 @@ func (e *Export) beginRoom(room exportedRoom, header *protocol.RoomHeader) {
 }
 
 // readPage sets part.Page to the keys from nextKey, and advances past them.
-func (e *Export) readPage() (size int, err error) {
+func (e *Export) readPage(maxBytes int) (size int, err error) {
 	space := newValueSpace(e.shard, e.part.Room)
 	bounds := space.encodeSpan(e.nextKey, nil)
 	e.values.SetBounds(bounds.start, bounds.end)
 	for len(e.recent.points) > 0 && bytes.Compare(e.recent.points[0].key, bounds.start) < 0 {
 		e.recent.points = e.recent.points[1:]
-	}
-	maxBytes := exportBytes
-	if e.request.Content == protocol.ExportIDs {
-		maxBytes = 1
 	}
 	builder := pageBuilder{space: space, remainingBytes: maxBytes}
 	err = builder.mergeKeys(e.values, e.recent, false)

@@ -2,6 +2,7 @@ package roomstate_test
 
 import (
 	"log/slog"
+	"strconv"
 	"testing"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	directory  = "rooms"
-	cacheBytes = 2 << 10
+	directory       = "rooms"
+	cacheBytes      = 2 << 10
+	changeRetention = 7 * time.Second
 )
 
 // fixture drives a machine synchronously.
@@ -30,6 +32,7 @@ type fixture struct {
 	isOnlyCopy        bool
 	unrepairableCount int
 	damagedShards     []protocol.ShardID
+	appliedIndex      uint64
 }
 
 func openFixture(t testing.TB, fileSystem vfs.FS, seed uint64) *fixture {
@@ -39,6 +42,7 @@ func openFixture(t testing.TB, fileSystem vfs.FS, seed uint64) *fixture {
 		Loop: f.world.NewProcess("store"), FS: fileSystem, Directory: directory, Logger: slog.New(slog.DiscardHandler), CacheBytes: cacheBytes,
 		OnDamage:   func(shard protocol.ShardID, _ error) { f.damagedShards = append(f.damagedShards, shard) },
 		IsOnlyCopy: func() bool { return f.isOnlyCopy }, OnUnrepairable: func() { f.unrepairableCount++ },
+		GetAppliedIndex: decodeAppliedIndex, ChangeRetention: changeRetention,
 		SavePrunedFormat: func() error {
 			f.hasPrunedFormat = true
 			return nil
@@ -47,6 +51,12 @@ func openFixture(t testing.TB, fileSystem vfs.FS, seed uint64) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(f.machine.Close)
 	return f
+}
+
+// decodeAppliedIndex returns zero unless position is from encodePosition.
+func decodeAppliedIndex(position replication.Position) uint64 {
+	index, _ := strconv.ParseUint(string(position.Encoded), 10, 64)
+	return index
 }
 
 // runOperation runs the loop until the operation that start begins has completed.
@@ -75,7 +85,8 @@ func copyResult(result protocol.Result) (copied protocol.Result) {
 }
 
 func (f *fixture) applyCommands(shard protocol.ShardID, commands ...protocol.Command) (results []protocol.Result) {
-	f.machine.Apply(shard, encodeEntry(commands...), func(result protocol.Result) { results = append(results, copyResult(result)) })
+	f.appliedIndex++
+	f.machine.Apply(shard, f.appliedIndex, encodeEntry(commands...), func(result protocol.Result) { results = append(results, copyResult(result)) })
 	return results
 }
 

@@ -17,6 +17,8 @@ const FormatVersion = 1
 const (
 	sectionTombstone = 'f' // none; the value is a protocol.Tombstone. It sorts first, so it starts a snapshot.
 	sectionIndex     = 'i' // an index key; the value is empty
+	sectionChanges   = 'l' // a zero byte, the log index of a room's latest change (8 bytes) and the room ID; the value is empty
+	sectionCoverage  = 'm' // none; the value is changeCoverage
 	sectionOwners    = 'o' // none; the value is ownerCounts
 	sectionRecords   = 'r' // the room ID; the value is a record
 	sectionValues    = 'v' // the room ID with its length, a zero byte and the room's key
@@ -31,6 +33,9 @@ const (
 
 	indexPrefixSize = 9
 )
+
+// changePrefixSize is the size of the log index in a key of the change index.
+const changePrefixSize = 8
 
 func encodeShardPrefix(shard protocol.ShardID) []byte {
 	return binary.BigEndian.AppendUint32(nil, uint32(shard))
@@ -78,11 +83,16 @@ func (s keySpace) encodeSpan(start, end []byte) span {
 type record struct {
 	header protocol.RoomHeader
 	outbox []protocol.OutboxSegment
+	// changeIndex is the log index of the room's latest change, or zero if that is unknown.
+	changeIndex uint64
 }
 
 func (r *record) VisitFields(c *wire.Codec) {
 	r.header.VisitFields(c)
 	wire.List(c, &r.outbox)
+	if c.HasMore() {
+		wire.Uint(c, &r.changeIndex)
+	}
 }
 
 // commandLengthSize is the size of the little-endian length before each command of an entry.

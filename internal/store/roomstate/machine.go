@@ -50,6 +50,10 @@ type Config struct {
 	OnUnrepairable func()
 	// SavePrunedFormat runs off the loop, before a tombstone is stored. See [PrunedFormatVersion].
 	SavePrunedFormat func() error
+	// GetAppliedIndex returns the log index of position.
+	GetAppliedIndex func(position replication.Position) uint64
+	// ChangeRetention is how long the change index keeps a change, at least.
+	ChangeRetention time.Duration
 }
 
 // Machine implements the storage methods of [replication.StateMachine]. It must be used only on its loop.
@@ -62,6 +66,8 @@ type Machine struct {
 	// cache lists the unchanged rooms that are in memory, least recently used first.
 	cache      list.List
 	cacheBytes int
+	// historyBytes is the size of the log entries that the shards' histories retain.
+	historyBytes int
 
 	healthTimer, scrubTimer env.Timer
 	scrubPassCount          int
@@ -92,6 +98,12 @@ type shard struct {
 	// alarmLowerBound is at most the earliest time in the alarm index.
 	alarmLowerBound uint64
 	isDamaged       bool
+
+	coverage changeCoverage
+	// storedStartIndex is the coverage's startIndex in Pebble. Entries up to it have been deleted.
+	storedStartIndex uint64
+	// history is nil unless a continuous backup reads this replica.
+	history *changeHistory
 }
 
 // Open opens the database and returns the position of each stored shard. It reads no
@@ -167,6 +179,11 @@ func (m *Machine) loadShards() ([]replication.Position, error) {
 		if tombstone.Revision != 0 {
 			m.getShard(id).tombstone = &tombstone
 		}
+		var coverage changeCoverage
+		if err := m.db.readValue(encodeSectionKey(id, sectionCoverage), &coverage); err != nil {
+			return nil, err
+		}
+		m.getShard(id).adoptCoverage(coverage, m.config.GetAppliedIndex(positions[len(positions)-1]))
 		isValid = iterator.SeekLT(encodeShardPrefix(id))
 	}
 	slices.Reverse(positions)
@@ -189,6 +206,7 @@ func (m *Machine) evictShard(id protocol.ShardID) {
 		m.removeFromCache(r)
 	}
 	m.dirtyBytes -= s.dirtyBytes
+	m.dropHistory(s)
 	delete(m.shards, id)
 }
 
@@ -210,6 +228,7 @@ func (m *Machine) runJob(db *database, work func() error, done func(error)) {
 
 func (m *Machine) checkHealth() {
 	m.updateCompactionPacing()
+	m.dropUnusedHistories()
 	if cause := m.db.corruption.Swap(nil); cause != nil {
 		m.handleCorruption(*cause)
 	} else if err := m.db.backgroundError.Swap(nil); err != nil {

@@ -98,7 +98,7 @@ func TestInvalidChunkLeavesTheDatabaseIntact(t *testing.T) {
 
 func TestEntryOfAnUnknownVersionStopsItsShard(t *testing.T) {
 	f := openFixture(t, vfs.NewMem(), 1)
-	f.machine.Apply(1, []byte{roomstate.FormatVersion + 1}, nil)
+	f.machine.Apply(1, 1, []byte{roomstate.FormatVersion + 1}, nil)
 	require.Empty(t, f.applyCommands(1, protocol.Command{Operation: protocol.OpInspect}))
 	require.Equal(t, []protocol.ShardID{1, 1}, f.damagedShards, "no entry is skipped silently")
 }
@@ -232,7 +232,7 @@ func BenchmarkCommit(b *testing.B) {
 	var checkpointNanoseconds float64
 	startCPU := readCPUNanoseconds(b)
 	for _, entry := range entries {
-		if f.machine.Apply(1, entry, nil); f.machine.GetDirtyBytes() >= 32<<20 {
+		if f.machine.Apply(1, 1, entry, nil); f.machine.GetDirtyBytes() >= 32<<20 {
 			startTime := b.Elapsed()
 			require.NoError(b, f.writeCheckpoint(1))
 			checkpointNanoseconds += float64(b.Elapsed() - startTime)

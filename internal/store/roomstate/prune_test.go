@@ -72,8 +72,8 @@ func TestPruningExaminesEachReleasedRoomOnceAfterAWholeGeneration(t *testing.T) 
 	requirePass(3, "t/empty")
 	requirePass(2, "t/revisited")
 	requirePass(0)
+	require.NotRegexp(t, "earlier|empty|revisited", string(f.readSnapshotAfterRetention()[0]))
 	require.EqualValues(t, 3, f.visitRoom("t/revisited"))
-	require.NotRegexp(t, "earlier|empty|revisited", string(f.readSnapshot(1)[0]))
 }
 
 func TestPrunedRoomKeepsItsEpochFencedOnAReplicaFromASnapshot(t *testing.T) {
@@ -94,7 +94,7 @@ func TestPrunedRoomKeepsItsEpochFencedOnAReplicaFromASnapshot(t *testing.T) {
 	require.Empty(t, source.readLastExportReply(&protocol.ExportRequest{Shard: 1}).Parts)
 
 	require.NoError(t, source.writeCheckpoint(1))
-	chunks := source.readSnapshot(1)
+	chunks := source.readSnapshotAfterRetention()
 	require.EqualValues(t, roomstate.PrunedFormatVersion, chunks[0][0])
 	require.NotContains(t, string(chunks[0]), room)
 	target := openFixture(t, vfs.NewMem(), 2)

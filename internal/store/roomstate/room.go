@@ -19,6 +19,8 @@ type room struct {
 	log   commitLog
 	// changeCount is the number of applied commands that no checkpoint has stored.
 	changeCount int
+	// storedChangeIndex is the changeIndex of the last checkpoint.
+	storedChangeIndex uint64
 	// isRecordShared says that a checkpoint may be reading the slices of record.
 	isRecordShared bool
 	cacheElement   *list.Element
@@ -73,6 +75,7 @@ func (m *Machine) getRoom(s *shard, id protocol.RoomID) (*room, error) {
 		}
 		return nil, err
 	}
+	r.storedChangeIndex = r.changeIndex
 	s.rooms[id] = r
 	r.refreshHeader()
 	m.addToCache(r)

@@ -89,6 +89,7 @@ type snapshotWriter struct {
 	table     tableWriter
 	owners    ownerCounts
 	tombstone *protocol.Tombstone
+	coverage  changeCoverage
 }
 
 func (w *snapshotWriter) Write(chunk []byte, done func(error)) {
@@ -111,13 +112,18 @@ func (w *snapshotWriter) stageChunk(chunk []byte) error {
 		return err
 	}
 	prefix, ownersKey := encodeShardPrefix(w.shard), encodeSectionKey(w.shard, sectionOwners)
-	tombstoneKey := encodeSectionKey(w.shard, sectionTombstone)
+	tombstoneKey, coverageKey := encodeSectionKey(w.shard, sectionTombstone), encodeSectionKey(w.shard, sectionCoverage)
 	for _, entry := range page.Entries {
 		if !bytes.HasPrefix(entry.Key, prefix) {
 			return fmt.Errorf("key %q belongs to another shard", entry.Key)
 		}
 		if bytes.Equal(entry.Key, ownersKey) {
 			if err := wire.Decode(entry.Value, &w.owners); err != nil {
+				return err
+			}
+		}
+		if bytes.Equal(entry.Key, coverageKey) {
+			if err := wire.Decode(entry.Value, &w.coverage); err != nil {
 				return err
 			}
 		}
@@ -144,6 +150,7 @@ func (w *snapshotWriter) Commit(position replication.Position, done func(error))
 			w.machine.evictShard(w.shard)
 			s := w.machine.getShard(w.shard)
 			s.owners, s.tombstone = w.owners, w.tombstone
+			s.adoptCoverage(w.coverage, w.machine.config.GetAppliedIndex(position))
 		}
 		done(err)
 	})

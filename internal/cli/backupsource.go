@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup"
+)
+
+// backupSource is a verified file, or a verified state of a continuous backup, positioned at its start.
+type backupSource struct {
+	io.Reader
+	contents backup.Contents
+	// coverage is nil for a file.
+	coverage *backup.Coverage
+	close    func()
+}
+
+// parseRestoreTime accepts RFC 3339, and a duration before now, such as "10m", "-10m" or "10m ago".
+func parseRestoreTime(text string, now time.Time) (time.Time, error) {
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		age, err := parseDuration(strings.TrimPrefix(strings.TrimSuffix(text, "ago"), "-"))
+		if err != nil {
+			return time.Time{}, errors.New(`expected a time such as 2027-01-09T14:30:00Z, or an age such as "10m ago"`)
+		}
+		at = now.Add(-age)
+	}
+	if at.After(now) || at.Unix() <= 0 {
+		return time.Time{}, errors.New("expected a time between 1970 and now")
+	}
+	return at.Round(0), nil
+}
+
+// openBackupSource reads all that it selects before it returns. For a directory, room, unless it
+// is empty, selects one room, and at, unless it is zero, selects an earlier state than the latest.
+func openBackupSource(ctx context.Context, path string, room protocol.RoomID, at time.Time) (source backupSource, err error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return source, err
+	case info.IsDir():
+		source, err = openVerifiedDirectory(ctx, path, room, at)
+	case at.IsZero():
+		source, err = openVerifiedFile(ctx, path)
+	default:
+		return source, newUsageError("--at needs the directory of a continuous backup, and %s is a file", path)
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return source, err
+}
+
+func openVerifiedFile(ctx context.Context, path string) (backupSource, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return backupSource{}, err
+	}
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	contents, err := backup.VerifyFile(file)
+	if err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		file.Close()
+		return backupSource{}, err
+	}
+	return backupSource{Reader: file, contents: contents, close: func() { file.Close() }}, nil
+}
+
+func openVerifiedDirectory(ctx context.Context, path string, room protocol.RoomID, at time.Time) (source backupSource, err error) {
+	archive, err := backup.OpenArchive(path)
+	if err != nil {
+		return source, err
+	}
+	coverage, err := archive.GetCoverage(room)
+	if err == nil && !at.IsZero() {
+		err = coverage.CheckTime(at)
+	}
+	if err == nil {
+		rooms := archive.ReadRooms(ctx, room, at)
+		source.contents, err = backup.VerifyFile(rooms)
+		rooms.Close()
+	}
+	if err != nil {
+		archive.Close()
+		return source, err
+	}
+	// After an interrupt, a restore still reads the rest of the room that it has started.
+	rooms := archive.ReadRooms(context.WithoutCancel(ctx), room, at)
+	source.Reader, source.coverage = rooms, &coverage
+	source.close = func() {
+		rooms.Close()
+		archive.Close()
+	}
+	return source, nil
+}

@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// backupDirectory is a continuous backup that is open for writing.
+type backupDirectory struct {
+	path string
+	lock io.Closer
+
+	mutex sync.Mutex
+	// manifest is ahead of the stored one until the next saveManifest.
+	manifest *manifest
+	// replacedSegments are deleted once the stored manifest no longer lists them.
+	replacedSegments []segmentInfo
+	// mergingSegments has the numbers of the inputs of the merges in progress.
+	mergingSegments map[uint64]bool
+}
+
+// openBackupDirectory creates a backup in path, or continues the one that is there.
+func openBackupDirectory(path, cluster string, shardCount int) (*backupDirectory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := vfs.Default.List(path)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(names, manifestName) && slices.ContainsFunc(names, func(name string) bool {
+		return name != lockName && name != temporaryManifestName && name != "lost+found"
+	}) {
+		return nil, errors.New("the directory is neither empty nor a continuous backup")
+	}
+	d := &backupDirectory{path: path, mergingSegments: map[uint64]bool{}}
+	if d.lock, err = vfs.Default.Lock(filepath.Join(path, lockName)); err != nil {
+		return nil, fmt.Errorf("cannot lock the directory, to which another backup may be writing: %w", err)
+	}
+	if err := d.loadManifest(cluster, shardCount); err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	return d, nil
+}
+
+func (d *backupDirectory) loadManifest(cluster string, shardCount int) (err error) {
+	d.manifest, err = readManifest(d.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		d.manifest = &manifest{Cluster: cluster, StartTime: getWallTime(), Shards: make([]shardProgress, shardCount)}
+		return errors.Join(d.manifest.writeTo(d.path), syncDirectory(filepath.Dir(filepath.Clean(d.path))))
+	case err != nil:
+		return err
+	case d.manifest.Cluster != cluster || len(d.manifest.Shards) != shardCount:
+		return fmt.Errorf("the directory has a backup of cluster %s, and this is cluster %s; use a new directory", d.manifest.Cluster, cluster)
+	}
+	segments, err := openSegments(d.path, d.manifest.Segments)
+	if err != nil {
+		return fmt.Errorf("the backup is damaged; use a new directory: %w", err)
+	}
+	segments.closeFiles()
+	return d.deleteUnlistedSegments()
+}
+
+func (d *backupDirectory) deleteUnlistedSegments() error {
+	names, err := vfs.Default.List(d.path)
+	for _, name := range names {
+		if strings.HasSuffix(name, segmentSuffix) && !slices.ContainsFunc(d.manifest.Segments, func(s segmentInfo) bool { return s.getName() == name }) {
+			err = errors.Join(err, os.Remove(filepath.Join(d.path, name)))
+		}
+	}
+	return err
+}
+
+// getWallTime omits the monotonic reading, so that times compare the same before and after they are stored.
+func getWallTime() time.Time { return time.Now().UTC().Round(0) }
+
+func (d *backupDirectory) newSegmentWriter() *segmentWriter {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.manifest.LastSegmentNumber++
+	return &segmentWriter{directory: d.path, info: segmentInfo{Number: d.manifest.LastSegmentNumber}}
+}
+
+func (d *backupDirectory) copyManifest() *manifest {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.manifest.clone()
+}
+
+// addSegment lists the finished segment, unless it is empty. update changes the manifest atomically with that.
+func (d *backupDirectory) addSegment(segment *segmentWriter, update func(*manifest)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !segment.isEmpty() {
+		d.manifest.Segments = append(d.manifest.Segments, segment.info)
+	}
+	update(d.manifest)
+}
+
+// saveManifest returns the manifest that it has made durable. Calls must not be concurrent.
+func (d *backupDirectory) saveManifest() (*manifest, error) {
+	d.mutex.Lock()
+	saved, replaced := d.manifest.clone(), d.replacedSegments
+	d.mutex.Unlock()
+	if err := saved.writeTo(d.path); err != nil {
+		return nil, err
+	}
+	for _, segment := range replaced {
+		_ = os.Remove(filepath.Join(d.path, segment.getName())) // the next start deletes unlisted segments
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.replacedSegments = d.replacedSegments[len(replaced):]
+	return saved, nil
+}

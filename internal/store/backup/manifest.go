@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// A continuous backup is a directory of immutable segments (segment.go), and a manifest that lists them.
+// The manifest is a line with its version and the XXH64 of the rest, and then JSON. It is replaced
+// atomically, so a reader needs no lock, and a crash leaves at most some files that it does not list.
+const (
+	manifestName          = "MANIFEST"
+	temporaryManifestName = "MANIFEST.tmp"
+	lockName              = "LOCK"
+	manifestHeaderFormat  = "roomd-continuous-backup %d %x"
+	manifestVersion       = 1
+
+	// maxStateAge is how much older than the requested time a restored state may be.
+	maxStateAge = 10 * time.Second
+)
+
+type manifest struct {
+	Cluster string `json:"cluster"`
+	// StartTime is the earliest time whose states have not expired.
+	StartTime time.Time `json:"start_time"`
+	// Shards has one element per data shard.
+	Shards            []shardProgress `json:"shards"`
+	Segments          []segmentInfo   `json:"segments"`
+	LastSegmentNumber uint64          `json:"last_segment_number"`
+}
+
+// shardProgress describes the snapshots of a shard that the segments hold.
+type shardProgress struct {
+	// Position is that of the last snapshot, and nil before the first.
+	Position *protocol.LogPosition `json:"position"`
+	// The last snapshot was taken between RequestTime and VersionTime. Its versions have the later
+	// time, so a restore never yields a newer state than it was asked for.
+	RequestTime time.Time `json:"request_time"`
+	VersionTime time.Time `json:"version_time"`
+	// BaseTimes are those of the snapshots that have every room. A room that one of them lacks did not exist then.
+	BaseTimes []time.Time `json:"base_times"`
+	Gaps      []Gap       `json:"gaps,omitempty"`
+}
+
+// Gap is a period in which a shard may have changed, and its latest state in the backup is older than maxStateAge.
+type Gap struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+// addSnapshot keeps the elements of the lists unchanged, since copies of p share them.
+func (p *shardProgress) addSnapshot(position protocol.LogPosition, requestTime, versionTime time.Time, isBase, hasChanges bool) {
+	if gapStart := p.RequestTime.Add(maxStateAge); p.Position != nil && (hasChanges || isBase) && versionTime.After(gapStart) {
+		p.Gaps = append(slices.Clip(p.Gaps), Gap{gapStart, versionTime})
+	}
+	if isBase {
+		p.BaseTimes = append(slices.Clip(p.BaseTimes), versionTime)
+	}
+	p.Position, p.RequestTime, p.VersionTime = &position, requestTime, versionTime
+}
+
+// hasBaseBetween reports whether a base has a time in (start, end).
+func (p *shardProgress) hasBaseBetween(start, end time.Time) bool {
+	return slices.ContainsFunc(p.BaseTimes, func(base time.Time) bool { return base.After(start) && base.Before(end) })
+}
+
+// forgetBefore drops what only a restore to a time before startTime would need.
+func (p *shardProgress) forgetBefore(startTime time.Time) {
+	for len(p.BaseTimes) > 1 && !p.BaseTimes[1].After(startTime) {
+		p.BaseTimes = p.BaseTimes[1:]
+	}
+	for len(p.Gaps) > 0 && !p.Gaps[0].End.After(startTime) {
+		p.Gaps = p.Gaps[1:]
+	}
+}
+
+func (m *manifest) getShardProgress(room protocol.RoomID) *shardProgress {
+	return &m.Shards[room.Shard(len(m.Shards))-1]
+}
+
+func (m *manifest) clone() *manifest {
+	copied := *m
+	copied.Shards, copied.Segments = slices.Clone(m.Shards), slices.Clone(m.Segments)
+	return &copied
+}
+
+func readManifest(directory string) (*manifest, error) {
+	data, err := os.ReadFile(filepath.Join(directory, manifestName))
+	if err != nil {
+		return nil, fmt.Errorf("the directory is not a continuous backup: %w", err)
+	}
+	header, body, _ := bytes.Cut(data, []byte("\n"))
+	var version int
+	var checksum uint64
+	_, err = fmt.Sscanf(string(header), manifestHeaderFormat, &version, &checksum)
+	if err == nil && version != manifestVersion {
+		return nil, fmt.Errorf("the backup has format version %d, and this build reads version %d", version, manifestVersion)
+	}
+	m := new(manifest)
+	if err != nil || checksum != xxhash.Sum64(body) || json.Unmarshal(body, m) != nil || len(m.Shards) == 0 {
+		return nil, fmt.Errorf("the backup's %s is corrupt", manifestName)
+	}
+	return m, nil
+}
+
+// writeTo durably replaces the manifest of directory. Its segments must have been synced.
+func (m *manifest) writeTo(directory string) error {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, temporaryManifestName)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, manifestHeaderFormat+"\n%s", manifestVersion, xxhash.Sum64(body), body)
+	// The names of new segments must be durable before a manifest that lists them.
+	if err := cmp.Or(err, file.Sync(), file.Close(), syncDirectory(directory)); err != nil {
+		return err
+	}
+	if err := os.Rename(path, filepath.Join(directory, manifestName)); err != nil {
+		return err
+	}
+	return syncDirectory(directory)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
