@@ -108,7 +108,10 @@ func (r *room) resolveOwner(header *protocol.RoomHeader, attachEpoch protocol.Ep
 	}
 	h := r.host
 	// A gateway that left the owner may have seen its removal before this host.
-	neededView := header.OwnerView
+	var neededView protocol.ViewVersion
+	if header.Owner != 0 {
+		neededView = header.OwnerView
+	}
 	for _, waiting := range r.waitingAttaches {
 		if waiting.attach.PreviousOwner == header.Owner {
 			neededView = max(neededView, waiting.attach.View)

@@ -43,7 +43,10 @@ func (r *room) skipLostEpochs(header *protocol.RoomHeader, lostEpoch protocol.Ep
 			r.dropFenced()
 			return
 		}
-		r.submitCommand(protocol.Command{Operation: protocol.OpRestore, NextEpoch: lostEpoch + 1}, func(protocol.Result) { r.restartActivation() })
+		r.submitCommand(protocol.Command{Operation: protocol.OpRestore, NextEpoch: lostEpoch + 1}, func(protocol.Result) {
+			r.restartActivation()
+			r.host.activateInBackground(r.id, 0) // The close events need an owner, even if no attach waits any longer.
+		})
 	})
 }
 

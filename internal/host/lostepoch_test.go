@@ -130,3 +130,33 @@ func TestStreamThatHasSeenLostOutputOfTheCurrentEpochIsClosed(t *testing.T) {
 	editor.send("add")
 	viewer.waitForFinalDetach(protocol.DetachOutputLost)
 }
+
+func TestRevokedStreamsEndWithoutAWaitingAttach(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	revertRoom := c.snapshotStoredRoom()
+	c.advanceEpoch(h, 3, s)
+	revertRoom()
+	requestCount := c.interceptOperation(protocol.OpRestore, storetest.HoldReply)
+	h.roomsByID[testRoom].dropFenced()
+	c.waitUntil("the store has raised the epoch", func() bool { return *requestCount > 0 })
+	s.gateway.process.Kill()
+	c.controller.RemoveMember(s.gateway.id)
+	c.RunFor(10 * time.Millisecond)
+	c.store.Resume()
+	c.RunFor(time.Second)
+	require.Equal(t, "1", c.getStoredValue(testRoom, "closes"))
+}
+
+func TestUnownedRoomNeedsNoViewAfterItsEpochWasRaised(t *testing.T) {
+	c := newCluster(t)
+	draining := c.addHost(Config{})
+	c.getHeader().ApplyCommand(&protocol.Command{Operation: protocol.OpRestore, NextEpoch: 10})
+	c.controller.SetMemberState(draining.config.ID, protocol.MemberDraining)
+	c.RunFor(10 * time.Millisecond)
+	s := c.addGateway().newStream(testRoom)
+	s.isManual = true
+	s.attachTo(draining)
+	require.Less(t, c.measureDuration(func() { s.waitForDetach(protocol.DetachRefused) }), viewWaitTimeout/2)
+}
