@@ -66,7 +66,7 @@ func (g *gatewayLink) OnDrained(*link.Link) {
 		g.blockedStreams = slicesx.DropPrefix(g.blockedStreams, 1)
 		if s.link == g {
 			s.isBlocked = false
-			s.flushOutputs()
+			s.flushOutputsNow() // If it waited in the bulkFlushQueue, the next streams could congest the link again after every drain.
 		}
 	}
 }
