@@ -200,6 +200,7 @@ func (h *Host) handleTick() {
 	h.checkHungCode(h.executors.CountAbandonedTurns())
 	h.executors.CheckTimeouts(tickInterval)
 	h.work.ExpireStalledWork()
+	h.mover.checkStopDelays()
 	h.hibernateIdleRooms()
 	h.enforceCacheLimit()
 	h.updateDrain()

@@ -17,8 +17,8 @@ const (
 // stopDelay keeps a planned move from closing the senders of queued inputs. An input has [protocol.StallTimeout], but
 // only [protocol.HandoffDeadline] once a handoff overlaps it, and both count from its acceptance by the gateway.
 //
-// The delay only chooses when the room stops, so ending it at any moment is safe. It needs no timer, because a
-// room with a queued input reaches another turn boundary.
+// The delay only chooses when the room stops, so ending it at any moment is safe. It is checked at each
+// turn boundary, and on each tick, because hung handlers of other rooms can keep a wake from starting.
 //
 // For example, an edit has waited 1.5 s for its room's wake when the target admits the move. The source first runs
 // that wake and the edit. Meanwhile the move keeps its admission, so a drain slows down to the rate of the source's wakes.
@@ -53,5 +53,14 @@ func (m *outgoingMove) shouldDelayStop() bool {
 		return m.stopDelay.wake.continueWait(protocol.StallTimeout, now)
 	default:
 		return now.Sub(input.arrivalTime) > maxMovedInputAge && m.stopDelay.backlog.continueWait(maxBacklogDelay, now)
+	}
+}
+
+// checkStopDelays lets the moves continue that have waited for a wake until their timeout, or whose host has become degraded.
+func (m *mover) checkStopDelays() {
+	for _, r := range m.leaving.CopyItems() {
+		if r.outgoing != nil && r.outgoing.stopDelay.wake.hasStarted {
+			r.runTurns()
+		}
 	}
 }

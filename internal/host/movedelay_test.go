@@ -73,3 +73,48 @@ func TestLastingBacklogDelaysAMoveOnlyBriefly(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Less(t, c.measureDuration(func() { require.NoError(t, c.startMove(source, target).wait()) }), 3*maxBacklogDelay)
 }
+
+func TestMoveStopsWaitingForAWakeWhenItsHostBecomesDegraded(t *testing.T) {
+	c := newCluster(t)
+	source, target := c.addHost(Config{}), c.addHost(Config{})
+	s := c.addGateway().join(testRoom, source)
+	c.RunFor(30 * time.Second)
+	source.blockWakes()
+	s.send("add")
+	c.startMove(source, target)
+	c.RunFor(time.Second)
+	c.controller.SetMemberState(source.config.ID, protocol.MemberDegraded)
+	require.Less(t, c.measureDuration(s.waitForCommit), 2*tickInterval)
+}
+
+// startHungWakes wakes the rooms of streams, whose constructors hang on h. Each then holds a slot for the turn timeout.
+func (c *testCluster) startHungWakes(h *testHost, streams []*testStream) {
+	h.application.onConstruction = h.process.hang
+	for _, s := range streams {
+		s.send("add")
+	}
+	c.RunFor(10 * time.Millisecond)
+}
+
+func TestHungWakesOfTheSourceDelayADrainOnlyForTheStallTimeout(t *testing.T) {
+	c := newCluster(t)
+	source := c.addHost(Config{})
+	c.addHost(Config{})
+	streams := c.addGateway().joinRooms(7*workqueue.SlotCount, source)
+	c.RunFor(30 * time.Second)
+	c.startHungWakes(source, streams)
+	shutdown := c.startShutdown(source)
+	c.RunFor(protocol.StallTimeout + source.config.TurnTimeout + time.Second)
+	require.Zero(t, len(source.roomsByID))
+	require.NoError(t, shutdown.wait())
+}
+
+func TestHungWakesOfTheTargetDoNotFailADrain(t *testing.T) {
+	c := newCluster(t)
+	source, target, g := c.addHost(Config{}), c.addHost(Config{}), c.addGateway()
+	g.join(testRoom, source)
+	streams := g.joinRooms(7*workqueue.SlotCount, target)
+	c.RunFor(30 * time.Second)
+	c.startHungWakes(target, streams)
+	require.NoError(t, c.startShutdown(source).wait())
+}

@@ -6,6 +6,7 @@ package workqueue
 import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow/admission"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
@@ -28,6 +29,8 @@ type Work struct {
 	start  func()
 	// mayBeStalled reports whether started work waits for another process. Work without it never expires.
 	mayBeStalled func() bool
+	// promotionTimer is nil unless the work is the move of a hibernated room.
+	promotionTimer env.Timer
 }
 
 // GetPriority returns the priority with which the work was added.
@@ -114,11 +117,19 @@ func (q *Queue) AddPage(eventPriority admission.Priority, byteCount int, start f
 // loop or constructor lowers the rate of all sources. It holds no slot, because it mostly waits for its source.
 //
 // A hibernated room waits behind the earlier wakes, because a frame that follows its move needs a wake within the handoff deadline.
+// That wait ends after [protocol.StallTimeout], when the frames of those wakes have timed out. Hung handlers could otherwise fail the source's drain.
 func (q *Queue) AddIncomingMove(hasInstances bool, start func()) *Work {
 	if hasInstances {
 		return q.addWork(&Work{start: start}, admission.Join, 0, &q.movesWithInstances, &q.moves)
 	}
-	return q.addWork(&Work{start: start}, admission.Wake, 0, &q.moves)
+	work := &Work{start: start}
+	work.promotionTimer = q.loop.AfterFunc(protocol.StallTimeout, func() {
+		if state := work.ticket.GetState(); state == admission.Waiting || state == admission.Parked {
+			q.tickets.Release(&work.ticket)
+			q.addWork(work, admission.Control, 0, &q.moves)
+		}
+	})
+	return q.addWork(work, admission.Wake, 0, &q.moves)
 }
 
 // CountAdmittedMoves returns the number of incoming moves that have started and not finished.
@@ -141,6 +152,9 @@ func (q *Queue) addWork(work *Work, priority admission.Priority, slotCount int, 
 func (q *Queue) FinishWork(work *Work) {
 	if work == nil {
 		return
+	}
+	if work.promotionTimer != nil {
+		work.promotionTimer.Stop()
 	}
 	if work.holdsSlot() {
 		q.stalls.recordCompletion(work.ticket.GetAdmissionTime())

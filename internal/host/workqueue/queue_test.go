@@ -179,6 +179,18 @@ func TestMovesOfHibernatedRoomsWaitOnlyForEarlierWakes(t *testing.T) {
 	require.Equal(t, moves[MaxIncomingMoves+1:], f.takeStarted())
 }
 
+func TestMovesWithInstancesWaitForLaterWakes(t *testing.T) {
+	f := newFixture(4)
+	running := f.addWakes(SlotCount, admission.Wake)
+	f.takeStarted()
+	move, later := f.addMoves(1, true), f.addWakes(1, admission.Wake)
+	require.Empty(t, f.takeStarted())
+	f.FinishWork(running[0])
+	require.Equal(t, later, f.takeStarted())
+	f.FinishWork(running[1])
+	require.Equal(t, move, f.takeStarted())
+}
+
 func TestBacklogObservesItsRateAndCount(t *testing.T) {
 	const maxStartedCount = 3000
 	f, rate := newFixture(4), 2000.0
