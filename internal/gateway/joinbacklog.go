@@ -22,20 +22,26 @@ type joinBacklog struct {
 	// admissionCount is that of the current period, and admissionsPerSecond is the rate of the last.
 	admissionCount      int
 	admissionsPerSecond float64
+	// initialCount requests waited for a permit when the current period began, and previousInitialCount when the last did.
+	initialCount, previousInitialCount int
 }
 
 func (b *joinBacklog) recordAdmission() { b.admissionCount++ }
 
 // updateRate must be called periodically.
-func (b *joinBacklog) updateRate(now env.Instant) {
+func (b *joinBacklog) updateRate(waitingCount int, now env.Instant) {
 	if elapsed := now.Sub(b.periodStart); elapsed >= joinRatePeriod {
-		*b = joinBacklog{periodStart: now, admissionsPerSecond: float64(b.admissionCount) / elapsed.Seconds()}
+		*b = joinBacklog{
+			periodStart: now, admissionsPerSecond: float64(b.admissionCount) / elapsed.Seconds(),
+			initialCount: waitingCount, previousInitialCount: b.initialCount,
+		}
 	}
 }
 
-// getTimeout returns how long a join may wait while waitingCount requests for a permit do.
+// getTimeout returns how long a join may wait while waitingCount requests for a permit do. It counts only the backlog
+// that preceded the rate's period. A stalled host or shard lowers that rate, but its requests are parked until it answers again.
 func (b *joinBacklog) getTimeout(waitingCount int) time.Duration {
-	if float64(waitingCount) > b.admissionsPerSecond*maxDrainTime.Seconds() {
+	if float64(min(waitingCount, b.previousInitialCount)) > b.admissionsPerSecond*maxDrainTime.Seconds() {
 		return joinTimeout / 2
 	}
 	return joinTimeout

@@ -338,6 +338,23 @@ func TestOnlyJoinsBeyondTheGatewaysRateAreRefusedEarly(t *testing.T) {
 	}
 }
 
+// The admission rate during a stall says nothing about the rate after it.
+func TestJoinsOutlastAStallOfTheirHost(t *testing.T) {
+	const roomCount, joinCost = 1000, 2 * time.Millisecond
+	for stall := joinTimeout/2 + time.Second; stall < joinTimeout*3/4; stall += 730 * time.Millisecond {
+		c := startCluster(t, Config{})
+		backlog := new(deque.Deque[*attachment])
+		c.host.isHolding, c.host.onAttach = true, backlog.PushBack
+		clients := c.dialRooms("", roomCount)
+		c.RunFor(stall)
+		c.answerAttachesSlowly(joinCost).CopyInSlice(slices.Collect(backlog.Iter()))
+		c.RunFor(joinTimeout - stall)
+		assert.Zero(t, slicesx.Count(clients, func(client *client) bool { return client.err != nil }), stall)
+		// The few joins that had a permit during the stall have exceeded the stall timeout.
+		assert.Greater(t, slicesx.Count(clients, func(client *client) bool { return client.isOpen }), roomCount*98/100, stall)
+	}
+}
+
 func TestJoinsThatTimeOutCostTheHostNothing(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.host.isHolding = true

@@ -149,7 +149,7 @@ func (h *hostLink) getNextPermitLimit() int {
 
 // expirePermits must be called periodically.
 func (i *permitIssuer) expirePermits(now env.Instant) {
-	i.backlog.updateRate(now)
+	i.backlog.updateRate(i.queue.CountWaitingAt(admission.Join), now)
 	isOverdue := func(ticket *admission.Ticket[*permit]) bool { return ticket.Work.isOverdue(now) }
 	for _, ticket := range i.queue.ExpireTickets(isOverdue) {
 		i.recordLatency(ticket.Work)
