@@ -560,3 +560,32 @@ and changes neither its end, the probes nor a path's downtime. A frame therefore
 
 By reading only, one indirect effect can be more lenient. `checkPause` resets `backlogStall` according to the oldest due frame. If that is now a request that is no longer excused,
 a stall of the recorder during that request's wait can also be deducted from a later `long-lag` wait. A history without input delays has always been treated that way. It is unchanged.
+
+## Review of lost epochs, delayed moves, bulk output and early refusals
+
+This covers fdd5089, 8f584f1, 8baa3a4 and dc9cc64. A model that had not written them reviewed them; its verdicts are model-labelled. It ran no cluster.
+It found no lost write, and no way to skip epochs unless the store has lost state. **It found six faults of liveness, and a weakened test.**
+Each fault has a test that failed first, and all times are virtual. The same model wrote the fixes, which no other model has reviewed.
+
+| Commit | Finding | Fix |
+|---|---|---|
+| 8baa3a4 | **On a saturated link, a stream that lacked over 256 outputs starved.** It got none of 512 in 3 s, and all without the bulk queue. After each drain it went to the bulk queue, while the other rooms congested the link again. | A stream that has waited for its link skips the bulk queue. That link's threshold of 1 MiB bounds the work. |
+| 8f584f1 | **Hung constructors on the target failed a drain.** With 224 of them, one hibernated room was not admitted within the shutdown timeout of 25 s. | Such a move ranks first after 10 s |
+| 8f584f1 | **The source checked its 10 s timeout and its degraded state only at the room's turn boundaries,** which a wake that cannot start never reaches. With 224 hung constructors, a drain took 35.7 s, against 5.1 s before that commit. | Each tick checks too. The drain takes 10.2 s. |
+| dc9cc64 | **When a host answered again after a stall of 11 to 15 s, the gateway refused 840 to 875 of 1,000 waiting joins,** although it could serve all in 2 s. It divided the unparked requests by the rate of the stall. | Only a backlog that preceded the rate's period counts. None is refused. |
+| fdd5089 | If the attach's gateway ended during the skip, nobody acquired the room again, so the revoked streams' close handlers did not run | The host always activates the room again |
+| fdd5089 | A host that inspected the unowned room waited at least 200 ms for the view that marks a restore, which never exists | An unowned room needs no view |
+
+`TestMovesOfHibernatedRoomsWaitOnlyForEarlierWakes` was less strict than the test that it replaced: it no longer required that a move with instances waits for wakes.
+The package's other tests passed with such moves at the priority Control. `TestMovesWithInstancesWaitForLaterWakes` now fails for that change.
+
+With temporary probes in `skipLostEpochs` and `hasLostHistory`, neither triggered in seeds 91,000 to 91,149 of `TestSeeds`, or in the seeds that had found bugs.
+Transfers, retried acquisitions, hints, pruning, restores, their undo, full disks and the code of aa4d36d were checked by reading only.
+
+By reading, and unchanged:
+
+- If the host crashes after it has raised the epoch, and no gateway attaches again, the room stays unowned and its close handlers wait for its next use. Meanwhile a store of an earlier release omits it from a backup
+  as being restored, and `restore` of an earlier release replaces it even without `--overwrite`.
+- A forced recovery makes the store reuse epochs, and a commit names no owner. A delayed commit of a lost owner could therefore take the sequence number of the commit that revokes the streams.
+- A room that wakes during its move was admitted as hibernated, so its construction does not count against the target's limit for moves with instances.
+- Presence can overtake outputs that wait in the bulk queue, as it can overtake uncommitted ones.
