@@ -51,17 +51,23 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (isUnhandled bool, err error) {
 	var blocked blockedCloses
 	var migrations []*migration // to commit instead of handling event
-	for {
-		err := r.runTransaction(event, effects, func() error {
+	runTransaction := func(body func() error) error {
+		return r.runTransaction(event, effects, func() error {
 			r.turn.blockedCloses = blocked
-			if migrations != nil {
-				return r.migrateObjects(migrations)
-			}
-			if err := r.dispatchEvent(event); err != nil {
-				return err
-			}
-			return r.runCloseHandlers()
+			return body()
 		})
+	}
+	for {
+		if migrations != nil {
+			err = r.commitMigrations(migrations, runTransaction)
+		} else {
+			err = runTransaction(func() error {
+				if err := r.dispatchEvent(event); err != nil {
+					return err
+				}
+				return r.runCloseHandlers()
+			})
+		}
 		if err == nil {
 			return migrations != nil, nil
 		}

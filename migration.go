@@ -90,7 +90,7 @@ func (r *room) runForMigration(m *migration, call func() error) error {
 // recordMigrationFailure replaces the turn's failure. No object is loaded after a failure, so an earlier one comes from
 // a function that m caused to run: New, OnClose or another Migrate. It is therefore a failure of m too.
 func (t *turn) recordMigrationFailure(m *migration, cause error) error {
-	if _, isOverflow := errors.AsType[*migrationSizeError](t.failure); isOverflow {
+	if isMigrationOverflow(t.failure) {
 		return t.failure // A close handler has loaded another object, and neither is at fault.
 	}
 	failure := &migrationError{*m, t.joinFailure(cause)}
@@ -195,18 +195,37 @@ func (t *turn) checkCommitSize() error {
 	return &migrationSizeError{t.migrations}
 }
 
-// migrateObjects is the body of a transaction that only repeats the migrations of one that was rolled back.
-// A Migrate can fail only here, because it sees the state before the event, in which the event's sockets are still open.
-// Its failure then blocks the same close events as it would have blocked in that transaction.
-func (r *room) migrateObjects(migrations []*migration) error {
+// commitMigrations repeats the migrations of a transaction that was rolled back, without its event, and stores the
+// close events that they cause. A single migration cannot be split any further. If it does not fit together with
+// those stored events, their handlers run instead, and if it does not fit with those either, it has failed.
+func (r *room) commitMigrations(migrations []*migration, runTransaction func(body func() error) error) error {
+	err := runTransaction(func() error {
+		r.migrateObjects(migrations)
+		r.deferCloseHandlers()
+		r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
+		return nil
+	})
+	if len(migrations) > 1 || !isMigrationOverflow(err) {
+		return err
+	}
+	err = runTransaction(func() error {
+		r.migrateObjects(migrations)
+		return r.runCloseHandlers()
+	})
+	if isMigrationOverflow(err) {
+		return &migrationError{*migrations[0], err}
+	}
+	return err
+}
+
+// migrateObjects shows each Migrate the state before the event, in which the event's sockets are still open. One can therefore
+// fail here although it succeeded in the event's transaction. It then blocks the same close events as it would have blocked there.
+func (r *room) migrateObjects(migrations []*migration) {
 	for _, m := range migrations {
 		r.turn.closingPrefix = m.closingPrefix
 		// An earlier migration may have deleted the object. A failed one has failed the turn.
 		_, _ = r.loadObject(m.prefix)
 	}
-	r.deferCloseHandlers()
-	r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
-	return nil
 }
 
 // assignSchema gives record the current schema, which a host needs once the turn has committed.
@@ -223,8 +242,12 @@ func isRootMigrationFailure(cause error) bool {
 
 func isCausedByMigration(failure error) bool {
 	_, isMigration := errors.AsType[*migrationError](failure)
-	_, isMigrationSize := errors.AsType[*migrationSizeError](failure)
-	return isMigration || isMigrationSize
+	return isMigration || isMigrationOverflow(failure)
+}
+
+func isMigrationOverflow(failure error) bool {
+	_, isOverflow := errors.AsType[*migrationSizeError](failure)
+	return isOverflow
 }
 
 // isBlockedByMigration reports whether a migration, and not the handler, may have made

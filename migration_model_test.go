@@ -273,7 +273,14 @@ func (m *migrationModel) deleteSubtree(root string, hasTimedOut bool) {
 			return false
 		}
 		isBlocked := hasTimedOut || failureCount >= maxBlockedObjects || isTypeMissing(path) || slices.ContainsFunc(m.app.failedCalls, func(call modelCall) bool {
-			return call.path == path || call.function == "Migrate" && strings.HasPrefix(path, call.path)
+			switch call.function {
+			case "Migrate":
+				return strings.HasPrefix(path, call.path)
+			case "New", "OnClose", migrationClose:
+				return call.path == path
+			default:
+				return false // The handler that called Delete is not needed for the closes of its own object.
+			}
 		})
 		require.True(m.t, isBlocked || !strings.HasPrefix(event, "close"), "Delete of %s discarded %s of %s", root, event, path)
 		return true

@@ -1,0 +1,80 @@
+package roomd_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mabrook-studio/roomd"
+)
+
+// The attachments of crowdedSocketCount sockets are half of MaxTurnSize.
+const crowdedSocketCount = roomd.MaxTurnSize / 2 / roomd.MaxAttachmentSize
+
+// deployClosingMigration deploys a child Migrate that writes 9 MiB and closes its sockets.
+// For the child "crowded", that exceeds MaxTurnSize if those closes are stored.
+func (f *fixture) deployClosingMigration() {
+	f.runTurn(func(root roomd.Object) {
+		ensurePath(root, "crowded")
+		ensurePath(root, "healthy")
+	})
+	f.onOpen = func(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
+		return socket.SetAttachment(make([]byte, roomd.MaxAttachmentSize))
+	}
+	for range crowdedSocketCount {
+		f.connectAs("ann", "crowded")
+	}
+	f.connectAs("bob", "healthy")
+	roomType := f.newType()
+	roomType.Schema = 1
+	roomType.ChildTypes[0].Migrate = func(child roomd.Object, _ uint32) error {
+		err := putValues(child, roomd.MaxTurnSize*9/16)
+		for _, socket := range must(collectValues(child.ListSockets(""))) {
+			err = cmp.Or(err, socket.Close(roomd.CloseTryAgainLater, "reload"))
+		}
+		return err
+	}
+	f.Deploy(roomType)
+}
+
+func TestAlarmRunsIfItsMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
+	f := newFixture(t)
+	f.runTurn(func(root roomd.Object) { f.NoError(ensurePath(root, "crowded").SetAlarm(root.Now().Add(time.Second))) })
+	f.deployClosingMigration()
+	f.onAlarm = func(child roomd.Object) error { return putValues(child, roomd.MaxTurnSize*9/16) }
+	f.AdvanceClock(5 * time.Minute)
+	f.Empty(f.TakeFailures())
+	f.runTurn(func(root roomd.Object) { f.Zero(must(must(root.GetChild("crowded")).GetAlarm())) })
+}
+
+func TestDeleteSucceedsIfAMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
+	for name, test := range map[string]struct {
+		writesAttachment   bool
+		expectedCloseCount int
+	}{
+		"OnClose fits with Migrate":         {false, crowdedSocketCount},
+		"OnClose does not fit with Migrate": {true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			observer := f.connectAs("cat", "")
+			f.deployClosingMigration()
+			f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+				if test.writesAttachment {
+					if err := object.Storage().Put(socket.ID(), must(socket.GetAttachment())); err != nil {
+						return err
+					}
+				}
+				return getRoot(object).Broadcast(roomd.Text(socket.Subject()))
+			}
+			f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+				f.takeEvents() // The earlier attempts were rolled back.
+				return roomd.Response{}, root.Delete()
+			}
+			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+			f.Subset(f.takeEvents(), []string{"/ close cat 1000", "/healthy close bob 1000"})
+			f.Len(slices.DeleteFunc(observer.ReceiveText(), func(subject string) bool { return subject != "ann" }), test.expectedCloseCount)
+		})
+	}
+}
