@@ -78,3 +78,15 @@ when it was repeated in order to commit first, with those sockets still open. No
 Each repeated migration now remembers the close event that needed it. Its failure blocks that object's closes, and the event runs again.
 Two options were reasoned, not built. Blocking only the migrated object's own closes misses an ancestor's `OnClose` that calls `GetChild`.
 Counting those conversions in the first attempt would discard the `OnClose` calls of a `Delete` that fits in one turn.
+
+## A migration that does not fit with its stored closes
+
+**Problem.** A migration that commits ahead of its event stores the closes that it causes. If it exceeded `MaxTurnSize` only together with them, the event failed
+in every attempt, although no function had exceeded its limit. A `Migrate` that wrote 9 MiB and closed 512 sockets with attachments of 16 KiB was enough.
+
+| Question | Chosen | Rejected (reasoned, not built) |
+|---|---|---|
+| How does such a migration commit? | In a second transaction, which runs those `OnClose` calls instead of storing them. | Failing it at once: `Delete` would discard the calls of a child that a small turn can migrate. Always running the calls: large ones would no longer fit. |
+| What if the calls do not fit either? | The migration has failed, so it blocks the closes that needed it and `Delete` succeeds. | Storing some closes and running the others: the size of a call is unknown before it has run. |
+
+The allocations per turn in `BenchmarkTurn` are unchanged.

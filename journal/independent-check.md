@@ -589,3 +589,25 @@ By reading, and unchanged:
 - A forced recovery makes the store reuse epochs, and a commit names no owner. A delayed commit of a lost owner could therefore take the sequence number of the commit that revokes the streams.
 - A room that wakes during its move was admitted as hibernated, so its construction does not count against the target's limit for moves with instances.
 - Presence can overtake outputs that wait in the bulk queue, as it can overtake uncommitted ones.
+
+## Review of failed migrations at 7240184
+
+A model that had not written this code reviewed it; its verdicts are model-labelled. It ran no cluster.
+It found no lost write, half-committed migration, wrongly raised schema, lost or duplicated event, or unmigrated data. **It found one fault, which made an event fail without end and two statements false.**
+Its tests are in `migration_ahead_test.go`, and failed first. The same model wrote the [fix](failed-migrations.md#a-migration-that-does-not-fit-with-its-stored-closes), which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **A migration that committed ahead of its event failed that event if it did not fit together with the closes that it stored.** An alarm was tried once per minute and never ran, and an ancestor's `Delete` answered 500. The manual says that the event runs again, and that the ancestor can still call `Delete`. An earlier review noted this limit by reading, but the manual did not state it. | Fixed. The `OnClose` calls run in that turn. If they do not fit either, the migration has failed, which the manual now says. |
+
+By reading, the retry loop of 7240184 ends: each attempt blocks another object or halves the migrations. Its change to `callAndTrackMissingType` keeps only events that the manual says are kept.
+
+**The oracle of `TestMigrationInvariants` accepted more than the manual permits.** The idea of `loadingCalls` is sound, because an `OnClose` that loaded a child needs it.
+But the oracle excused the closes of every object with a function among the causing calls, including the `OnRequest`, `OnFrame` or `OnAlarm` that had only called `Delete`.
+That rule is older than 7240184, which extended it to repeated migrations. The oracle now counts only `OnClose`, `New` and `Migrate`. No seed, limit or generated operation changed.
+With it, the received code passes seeds 0 to 1,199 and 70,700 to 71,099. The fixed code passes 70,000 to 71,499 and 90,000 to 94,499.
+
+Two weaknesses of that test remain.
+
+- By reading, it still excuses the closes of an object whose `OnClose`, `New` or `Migrate` only called the `Delete` that met the failure. It also counts eight failures, where the manual counts eight objects.
+- A mutation that blocks the root's closes together with any other object's was detected by neither oracle before a timeout of 100 s. The stricter rule has therefore not been shown to detect more. `TestDeleteSucceedsWhileAChildCannotBeMigrated` does detect that mutation.
