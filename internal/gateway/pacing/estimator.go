@@ -12,6 +12,9 @@ import (
 const (
 	// probeSize connections must all be late for a probe to be late.
 	probeSize = 8
+	// minProbeInterval bounds the cost of probes, each of which makes a system call and ends a batch of writes.
+	// On loopback, the first write is already acknowledged, so no round trip separates two probes.
+	minProbeInterval = time.Millisecond
 	// Each conclusive probe changes the estimate by a factor of 1 + 1/stepDivisor.
 	stepDivisor = 16
 	// minDelay is the kernel's default timer slack, below which a deadline is imprecise.
@@ -44,12 +47,13 @@ type DelayEstimator struct {
 	// LinkQueueDelay is a recent queueing delay towards other nodes, which includes this machine's queues.
 	LinkQueueDelay time.Duration
 
-	loop      env.Loop
-	timer     env.Timer
-	delay     time.Duration
-	probe     []probedWrite
-	isProbing bool
-	decay     *decay // nil unless the last late probe was inconclusive
+	loop          env.Loop
+	timer         env.Timer
+	delay         time.Duration
+	probe         []probedWrite
+	isProbing     bool
+	nextProbeTime env.Instant // the earliest start of the next probe
+	decay         *decay      // nil unless the last late probe was inconclusive
 }
 
 // decay lowers the estimate during a series of inconclusive probes. Like a window of TCP CUBIC, it stays
@@ -103,8 +107,13 @@ func (e *DelayEstimator) getStandingCeiling() time.Duration {
 	return e.LinkQueueDelay / linkDelayDivisor
 }
 
-// StartProbe begins a probe with the next write, unless one is in progress.
-func (e *DelayEstimator) StartProbe() { e.isProbing = true }
+// StartProbe begins a probe with the next write, unless one is in progress or began within minProbeInterval.
+func (e *DelayEstimator) StartProbe() {
+	if now := e.loop.Now(); !e.isProbing && now >= e.nextProbeTime {
+		e.isProbing = true
+		e.nextProbeTime = now.Add(minProbeInterval)
+	}
+}
 
 // RecordWrite must directly follow a write to conn.
 func (e *DelayEstimator) RecordWrite(conn env.Conn) {
@@ -172,10 +181,20 @@ func (e *DelayEstimator) finishPromptProbe() {
 	e.finishProbe(e.delay - e.delay/(stepDivisor+1))
 }
 
-// showsShortQueue reports whether one nearby client, or every client, of a late probe was only slightly late.
+// showsShortQueue reports whether the acknowledgments of a late probe followed too closely for jitter or
+// delayed acknowledgments. If all clients are nearby, they share a data center's network, and one slightly late
+// write suffices. Beside distant clients, a nearby one is just an Internet client in the same city, with jitter of its own.
 func (e *DelayEstimator) showsShortQueue() bool {
-	return slices.ContainsFunc(e.probe, func(w probedWrite) bool { return w.state == writeSlightlyLate && w.isNearby() }) ||
-		!slices.ContainsFunc(e.probe, func(w probedWrite) bool { return w.state == writeUnacknowledged })
+	var nearbyCount, slightlyLateCount int
+	for _, write := range e.probe {
+		if write.isNearby() {
+			nearbyCount++
+		}
+		if write.state == writeSlightlyLate {
+			slightlyLateCount++
+		}
+	}
+	return slightlyLateCount == probeSize || nearbyCount == probeSize && slightlyLateCount > 0
 }
 
 func (e *DelayEstimator) finishLateProbe() {

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -42,11 +43,12 @@ type testSocket struct {
 	world                   *simenv.World
 	room                    *testRoom
 	conn                    env.Conn
+	oneWayDelay             time.Duration // subtracted from each latency
 	writtenCount, readCount int
 }
 
 func (s *testSocket) OnData(data []byte) {
-	s.room.latencies = append(s.room.latencies, s.world.Now().Sub(s.room.broadcastTimes[s.readCount]))
+	s.room.latencies = append(s.room.latencies, s.world.Now().Sub(s.room.broadcastTimes[s.readCount])-s.oneWayDelay)
 	s.readCount += len(data)
 }
 
@@ -228,4 +230,73 @@ func TestInternetClientsAreNotMistakenForCongestion(t *testing.T) {
 			assert.Less(t, room.takeP99()-test.oneWayDelay, 25*time.Millisecond, "%v, edit interval %v", test, editInterval)
 		}
 	}
+}
+
+// clientGroup is a number of clients with the same route and TCP implementation.
+type clientGroup struct {
+	socketCount                   int
+	oneWayDelay, jitter, ackDelay time.Duration
+}
+
+func TestMixedInternetClientsAreNotMistakenForCongestion(t *testing.T) {
+	const ms = time.Millisecond
+	for name, groups := range map[string][]clientGroup{
+		"a tenth in the same city":          {{30, 2 * ms, 2 * ms, 0}, {150, 15 * ms, 10 * ms, 40 * ms}, {120, 40 * ms, 10 * ms, 200 * ms}},
+		"a third in the same city":          {{100, 2 * ms, 4 * ms, 0}, {200, 15 * ms, 10 * ms, 100 * ms}},
+		"half without delayed ACKs":         {{150, 15 * ms, 5 * ms, 0}, {150, 40 * ms, 10 * ms, 100 * ms}},
+		"a tenth in the same data center":   {{30, ms / 10, ms / 2, 0}, {270, 15 * ms, 10 * ms, 100 * ms}},
+		"three continents with delayed ACK": {{100, 10 * ms, 2 * ms, 40 * ms}, {100, 45 * ms, 5 * ms, 100 * ms}, {100, 120 * ms, 10 * ms, 200 * ms}},
+	} {
+		for _, editInterval := range []time.Duration{20 * ms, 300 * ms} {
+			f := newFixture(t, simenv.NewWorld(1))
+			f.estimator.LinkQueueDelay = ms
+			room := f.startRoom("clients", 0, editInterval)
+			for index, group := range groups {
+				machine := fmt.Sprint("clients-", index)
+				f.Network.SetLatency("gateway", machine, simenv.Latency{Min: group.oneWayDelay, Max: group.oneWayDelay + group.jitter})
+				f.Network.SetLatency(machine, "gateway", simenv.Latency{Min: group.oneWayDelay})
+				f.addSockets(room, machine, group.socketCount)
+				for _, s := range room.sockets[len(room.sockets)-group.socketCount:] {
+					s.oneWayDelay = group.oneWayDelay
+				}
+			}
+			f.Rand().Shuffle(len(room.sockets), reflect.Swapper(room.sockets))
+			f.RunFor(time.Second)
+			for index, group := range groups {
+				f.Network.SetLatency(fmt.Sprint("clients-", index), "gateway", simenv.Latency{Min: group.oneWayDelay + group.ackDelay})
+			}
+			f.RunFor(5 * time.Second)
+			room.takeP99()
+			f.RunFor(10 * time.Second)
+			assert.Less(t, room.takeP99(), 25*ms, "%s, edit interval %v", name, editInterval)
+		}
+	}
+}
+
+// loopbackConn counts the reads of its status. Like Linux on loopback, it has each write acknowledged at once.
+type loopbackConn struct {
+	env.Conn
+	statusReadCount *int
+}
+
+func (loopbackConn) Write([]byte) {}
+
+func (c loopbackConn) GetTCPStatus() env.TCPStatus {
+	*c.statusReadCount++
+	return env.TCPStatus{WrittenBytes: 1, AckedBytes: 1}
+}
+
+func TestStandingQueueDoesNotCauseAProbePerRoom(t *testing.T) {
+	f := newFixture(t, simenv.NewWorld(1))
+	f.estimator.LinkQueueDelay = 50 * time.Millisecond
+	var statusReadCount int
+	for range 500 {
+		room := f.startRoom("clients", 0, 10*time.Millisecond)
+		room.sockets = []*testSocket{{conn: loopbackConn{statusReadCount: &statusReadCount}}}
+		f.RunFor(20 * time.Microsecond)
+	}
+	statusReadCount = 0
+	f.RunFor(time.Second) // 50,000 writes
+	assert.InDelta(t, 900, statusReadCount, 101)
+	assert.Equal(t, minDelay, f.estimator.GetDelay())
 }
