@@ -60,9 +60,13 @@ func NewEndpoint(loop env.Loop, identity protocol.Identity, getTLSConfig func() 
 	e.router = newRouter(loop, identity.Node, e)
 	e.ticker = env.Repeat(loop, tickInterval, func() {
 		for _, l := range e.listLinks() {
+			releaseTLSBuffers(l.conn)
 			l.tickKeepalive()
 		}
 		for _, r := range listValues[*relayedLink](&e.relayedLinks) {
+			for _, conn := range r.conns {
+				releaseTLSBuffers(conn)
+			}
 			r.checkIdleTimeout()
 		}
 		e.reportOverdueLinks()
@@ -206,5 +210,13 @@ func (e *Endpoint) secureConn(transport env.Conn, startTLS tlsStarter, handler e
 		return transport, handler
 	}
 	secured := startTLS(e.loop, transport, e.getTLSConfig(), handler)
+	secured.RetainBuffers()
 	return secured, secured.TransportHandler()
+}
+
+// releaseTLSBuffers runs at each tick, so an idle link has no large buffer and a busy one rarely allocates one.
+func releaseTLSBuffers(conn env.Conn) {
+	if secured, ok := conn.(*tlsconn.Conn); ok {
+		secured.ReleaseBuffers()
+	}
 }

@@ -37,12 +37,13 @@ type Conn struct {
 	session   *tls.Conn
 	transport transport
 
-	earlyOutput   []byte // plaintext written during the handshake
-	isEstablished bool
-	isReadPaused  bool
-	isClosed      bool
-	isDecrypting  bool
-	pendingMove   func() // a MoveTo that waits for decryptRecords to return
+	earlyOutput    []byte // plaintext written during the handshake
+	isEstablished  bool
+	isReadPaused   bool
+	isClosed       bool
+	isDecrypting   bool
+	retainsBuffers bool   // see RetainBuffers
+	pendingMove    func() // a MoveTo that waits for decryptRecords to return
 }
 
 // Server starts the server side of TLS on raw. The caller must make
@@ -118,7 +119,9 @@ func (c *Conn) decryptRecords() {
 	}
 	c.isDecrypting = false
 	c.transport.copyInput()
-	dropEmptyBuffers(c.session)
+	if !c.retainsBuffers {
+		dropEmptyBuffers(c.session)
+	}
 	if len(c.transport.output) > maxRecordSize { // the replies wait for the next Write
 		err = errTooManyKeyUpdates
 	}
@@ -128,6 +131,17 @@ func (c *Conn) decryptRecords() {
 		move()
 	} else if err != nil && !errors.Is(err, errWouldBlock) {
 		c.closeWithError(err)
+	}
+}
+
+// RetainBuffers keeps the input buffers from one read to the next, which saves a busy connection
+// their allocation. The caller must then call [Conn.ReleaseBuffers] periodically.
+func (c *Conn) RetainBuffers() { c.retainsBuffers = true }
+
+// ReleaseBuffers frees the large input buffers that are empty.
+func (c *Conn) ReleaseBuffers() {
+	if c.isEstablished { // Until then, the session belongs to the handshake's goroutine.
+		dropEmptyBuffers(c.session)
 	}
 }
 

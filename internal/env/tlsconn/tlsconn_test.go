@@ -176,3 +176,23 @@ func TestLargeRecordLeavesNoBuffer(t *testing.T) {
 	require.Less(t, (measureLiveHeap()-initialBytes)/len(peers), maxRetainedBufferSize)
 	runtime.KeepAlive(peers)
 }
+
+func TestRetainedBuffersLastUntilTheirRelease(t *testing.T) {
+	peers := make([]*testPeer, 32)
+	for index := range peers {
+		peers[index] = connectPeer(t)
+		peers[index].server.RetainBuffers()
+	}
+	initialBytes := measureLiveHeap()
+	for _, p := range peers {
+		p.appendRecord(applicationRecord, make([]byte, maxRecordSize))
+		p.deliverRecords(1448)
+		p.received = nil
+	}
+	require.Greater(t, (measureLiveHeap()-initialBytes)/len(peers), maxRecordSize)
+	for _, p := range peers {
+		p.server.ReleaseBuffers()
+	}
+	require.Less(t, (measureLiveHeap()-initialBytes)/len(peers), maxRetainedBufferSize)
+	runtime.KeepAlive(peers)
+}
