@@ -77,7 +77,7 @@ func Start() (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create an event loop: %w", err)
 	}
-	addSpareProcessors()
+	addRunningLoop()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	l := &Loop{
@@ -160,6 +160,7 @@ func (l *Loop) runIterations() {
 	l.helper.stopLoop()
 	l.workers.stopWatchdog()
 	l.closeDescriptors()
+	removeRunningLoop()
 	close(l.stopped)
 }
 
