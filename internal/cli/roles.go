@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -24,12 +25,21 @@ import (
 // to every host, so more loops make smaller batches.
 const coresPerGatewayLoop = 4
 
+// defaultReadPeriod adds about 2 ms to the median latency. journal/wake-ups.md compares other values.
+const defaultReadPeriod = 3 * time.Millisecond
+
+// maxReadPeriod keeps --read-period far below every timeout.
+const maxReadPeriod = 50 * time.Millisecond
+
 func newGatewayCommand() *cobra.Command {
 	config := gateway.DefaultConfig()
 	c := newNodeCommand(protocol.RoleGateway, "Run a gateway, which holds the clients' sockets", &config.Config)
 	var access clientAccessSettings
 	access.addFlags(c.Command)
 	c.start = func(loops []env.Loop) (node.Node, error) {
+		if c.readPeriod < 0 || c.readPeriod > maxReadPeriod {
+			return nil, newUsageError("--read-period is %v; expected 0 to %v", c.readPeriod, maxReadPeriod)
+		}
 		if err := access.completeConfig(c.Context(), c.settings.watcher, &config); err != nil {
 			return nil, err
 		}
@@ -40,6 +50,7 @@ func newGatewayCommand() *cobra.Command {
 	flags := c.Flags()
 	flags.Var(newCountValue(&c.loopCount), "loops", "number of event loops, each of which uses up to one core")
 	flags.BoolVar(&c.batchesSends, "io-uring", true, "batch socket writes through io_uring, where Linux permits it")
+	flags.DurationVar(&c.readPeriod, "read-period", defaultReadPeriod, "time between two reads of a busy loop's WebSockets, which saves CPU time on all roles; 0 reads at once")
 	flags.Var(newSizeValue(&config.MaxFrameSize), "max-frame-size", "largest message or HTTP body from a client, unless its room type sets MaxMessageSize")
 	flags.Var(newCountValue(&config.MaxFrameRate), "max-frame-rate", "frames per second above which a socket is read more slowly")
 	flags.Var(newCountValue(&config.MaxSockets), "max-sockets", "most client connections (default 90% of the descriptor limit)")
@@ -132,6 +143,7 @@ func newStoreCommand() *cobra.Command {
 		"free space below which writes other than deletes are refused (default "+formatSize(store.DefaultDiskReserveBytes)+", or a quarter of a small disk)")
 	flags.Var(newCountValue(&config.ActivationRate), "activation-rate", "most rooms per second that alarms and lost hosts activate")
 	flags.Var(newDurationValue(&config.PruneInterval), "prune-interval", "least time for which a room that stores nothing is kept, with its closed sessions")
+	flags.DurationVar(&config.CommitPeriod, "commit-period", 0, "time for which commits may wait to share a log entry and a sync; at most 10ms")
 	return c.Command
 }
 

@@ -100,6 +100,7 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	st.sockets.addSocket(s)
 	st.extendRound()
 	st.openSocketCount++
+	env.AllowReadBatching(conn)
 	conn.SetHandler(s)
 	conn.SetReadPaused(false)
 	s.appendOpenEvent(request, w.loop.Now())

@@ -52,9 +52,14 @@ func (p *proposer) scheduleRound(l *leader) {
 }
 
 func (p *proposer) deferFlush() {
-	if !p.isFlushDeferred && p.scheduled.Len() > 0 && p.lastFlush-p.lastFinishedFlush < maxFlushesInFlight {
-		p.isFlushDeferred = true
-		env.DeferBatch(p.store.loop, maxBatchDelay, p.proposeRounds)
+	if p.isFlushDeferred || p.scheduled.Len() == 0 || p.lastFlush-p.lastFinishedFlush >= maxFlushesInFlight {
+		return
+	}
+	p.isFlushDeferred = true
+	if loop, period := p.store.loop, p.store.config.CommitPeriod; period > 0 {
+		loop.AfterFunc(env.GetTimeToNextInstant(loop, period), p.proposeRounds)
+	} else {
+		env.DeferBatch(loop, maxBatchDelay, p.proposeRounds)
 	}
 }
 

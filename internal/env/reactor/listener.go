@@ -54,7 +54,7 @@ func (s *listener) Addr() string { return s.address }
 func (s *listener) Close() {
 	if !s.isClosed {
 		s.isClosed = true
-		s.loop.unregisterDescriptor(s.fd)
+		s.loop.unregisterDescriptor(s.loop.poller, s.fd)
 		_ = unix.Close(s.fd)
 	}
 }

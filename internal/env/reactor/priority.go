@@ -19,11 +19,7 @@ func (c *conn) SetPriority(priority env.Priority) {
 // a link only once per pass over all ready clients. After a full batch, every link therefore counts as ready.
 func (l *Loop) queueEvents(events []readiness) {
 	for _, event := range events {
-		class := classDefault
-		if c, isConn := l.pollables[event.fd].(*conn); isConn {
-			class = c.class
-		}
-		l.ready.addEvent(event, class)
+		l.ready.addEvent(event, l.getClass(event.fd))
 	}
 	l.hasBacklog = len(events) >= maxEventsPerWait-1 // one may have been the wake-up
 	if l.hasBacklog {
@@ -31,4 +27,11 @@ func (l *Loop) queueEvents(events []readiness) {
 			l.ready.addEvent(readiness{c.fd, readyConditions{isReadable: true, isWritable: true}}, c.class)
 		}
 	}
+}
+
+func (l *Loop) getClass(fd int) readyClass {
+	if c, isConn := l.pollables[fd].(*conn); isConn {
+		return c.class
+	}
+	return classDefault
 }

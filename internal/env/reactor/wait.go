@@ -51,6 +51,7 @@ func (l *Loop) waitForWork() (posted []func()) {
 	}
 	l.iterationStart = l.Now()
 	l.queueEvents(events)
+	l.readBatcher.queueDueReads()
 
 	l.mutex.Lock()
 	l.isWaiting = false
@@ -89,11 +90,12 @@ func (l *Loop) sleepIfIdle(pause time.Duration) {
 
 // getTimeout returns the time until the loop has work other than I/O. The caller holds l.mutex.
 func (l *Loop) getTimeout() time.Duration {
+	limit := l.readBatcher.getTimeToNextRead(time.Minute)
 	switch {
 	case len(l.posted) > 0 || len(l.deferred) > 0 || len(l.workers.submitted) > 0 || !l.ready.isEmpty():
 		return 0
 	case len(l.timers) > 0:
-		return min(max(l.timers[0].deadline.Sub(l.Now()), 0), time.Minute)
+		return min(max(l.timers[0].deadline.Sub(l.Now()), 0), limit)
 	}
-	return time.Minute
+	return limit
 }
