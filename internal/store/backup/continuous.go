@@ -174,10 +174,12 @@ func (r *recorder) recordSnapshot(ctx context.Context, reader *changeReader, sin
 	}
 	segment, requestTime := r.directory.newSegmentWriter(), getWallTime()
 	var versionTime time.Time
+	var restoringRooms []protocol.RoomID
 	position, err := reader.readSnapshot(ctx, protocol.ExportRequest{Content: protocol.ExportIncrement, Since: since}, func(reply *protocol.ExportReply) error {
 		if versionTime.IsZero() { // a shard's versions stay in order even if the clock steps back
 			versionTime = slices.MaxFunc([]time.Time{getWallTime(), progress.VersionTime.Add(time.Nanosecond)}, time.Time.Compare)
 		}
+		restoringRooms = append(restoringRooms, reply.RestoringRooms...)
 		size := 0
 		for _, part := range listVersionParts(reply, isBase) {
 			if err := segment.writePart(versionTime, &part); err != nil {
@@ -196,9 +198,12 @@ func (r *recorder) recordSnapshot(ctx context.Context, reader *changeReader, sin
 	}
 	r.directory.addSegment(segment, func(m *manifest) {
 		stored := &m.Shards[reader.shard-1]
-		stored.addSnapshot(position, requestTime, versionTime, isBase, !segment.isEmpty())
+		stored.addSnapshot(position, requestTime, versionTime, isBase, !segment.isEmpty() || len(restoringRooms) > 0)
 		*progress = *stored
 	})
+	if isBase && len(restoringRooms) > 0 {
+		r.options.OnFailure(fmt.Errorf("the base of shard %d omits these rooms until their restore has finished or is aborted: %q", reader.shard, restoringRooms))
+	}
 	return nil
 }
 
