@@ -611,3 +611,30 @@ Two weaknesses of that test remain.
 
 - By reading, it still excuses the closes of an object whose `OnClose`, `New` or `Migrate` only called the `Delete` that met the failure. It also counts eight failures, where the manual counts eight objects.
 - A mutation that blocks the root's closes together with any other object's was detected by neither oracle before a timeout of 100 s. The stricter rule has therefore not been shown to detect more. `TestDeleteSucceedsWhileAChildCannotBeMigrated` does detect that mutation.
+
+## Review of the change index and continuous backups at a0af5c7
+
+A model that had not written this code reviewed it; its verdicts are model-labelled. It found no harm to clusters that do not use the feature, no change that the feed misses,
+no restored state that is newer than its time, uncommitted or partial, and no deletion of needed data. **It found two faults, both with rooms whose restore has not finished.**
+Their tests are in `internal/store/backup/continuous_test.go`, and failed first. The same model wrote the fixes, which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **A pause of the backup was no gap if the shard's only changed rooms were being restored when it resumed.** The increment omits such rooms, so it was empty. `--at` then accepted a time in the pause, and returned a state of any age. | Fixed. An omitted room counts as a change. |
+| **A base omitted such rooms without a message**, where a backup to a file names them. | The backup now names them. `check-backup` and `restore` still do not, because the manifest does not list them. |
+
+A room whose restore is interrupted also keeps its version of the last snapshot, without the edits between that and the start of the restore. It gets them when the restore is aborted. The manual now says what the backup has meanwhile.
+
+One run each with aa4d36d and 36ae850 used 3 stores, 4 shards and up to 150 rooms. The other nodes stayed on the earlier release. Each store was killed to change its release.
+
+| Step | Result in both runs |
+|---|---|
+| Upgrade one store at a time, with load after the first, and one store from an empty directory | The backups before and after the other two upgrades have the same numbers of rooms and bytes. Both releases read them. |
+| Roll all stores back, two from an empty directory | The same |
+| Add load, and upgrade again, one store from an empty directory | The same. A cursor from before the rollback is reported as expired. |
+| Restore the earlier release's backup file | All 30 rooms are restored. |
+| Stop a leader with SIGSTOP for 20 s, under load and a continuous backup | No gap. The directory has the same numbers of rooms and bytes as a later backup to a file. |
+
+The runs compared counts, not values. Forced recovery, pruning, expiry and `erase` were only read.
+
+By reading, expiry trusts the clock of the backup's machine. A step forward by more than the retention expires every state but the latest.
