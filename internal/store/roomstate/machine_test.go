@@ -231,8 +231,8 @@ func BenchmarkCommit(b *testing.B) {
 	b.ResetTimer()
 	var checkpointNanoseconds float64
 	startCPU := readCPUNanoseconds(b)
-	for _, entry := range entries {
-		if f.machine.Apply(1, 1, entry, nil); f.machine.GetDirtyBytes() >= 32<<20 {
+	for index, entry := range entries {
+		if f.machine.Apply(1, f.appliedIndex+uint64(index)+1, entry, nil); f.machine.GetDirtyBytes() >= 32<<20 {
 			startTime := b.Elapsed()
 			require.NoError(b, f.writeCheckpoint(1))
 			checkpointNanoseconds += float64(b.Elapsed() - startTime)
