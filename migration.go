@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -197,14 +198,18 @@ func (t *turn) checkCommitSize() error {
 
 // commitMigrations repeats the migrations of a transaction that was rolled back, without its event, and stores the
 // close events that they cause. A single migration cannot be split any further. If it does not fit together with
-// those stored events, their handlers run instead, and if it does not fit with those either, it has failed.
+// those stored events, their handlers run instead. If it does not fit with those either, the migrations that the
+// handlers need commit first. If none of them can, it has failed.
 func (r *room) commitMigrations(migrations []*migration, runTransaction func(body func() error) error) error {
-	err := runTransaction(func() error {
-		r.migrateObjects(migrations)
-		r.deferCloseHandlers()
-		r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
-		return nil
-	})
+	commitWithStoredCloses := func(migrations []*migration) error {
+		return runTransaction(func() error {
+			r.migrateObjects(migrations)
+			r.deferCloseHandlers()
+			r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
+			return nil
+		})
+	}
+	err := commitWithStoredCloses(migrations)
 	if len(migrations) > 1 || !isMigrationOverflow(err) {
 		return err
 	}
@@ -212,10 +217,18 @@ func (r *room) commitMigrations(migrations []*migration, runTransaction func(bod
 		r.migrateObjects(migrations)
 		return r.runCloseHandlers()
 	})
-	if isMigrationOverflow(err) {
-		return &migrationError{*migrations[0], err}
+	overflow, isOverflow := errors.AsType[*migrationSizeError](err)
+	if !isOverflow {
+		return err
 	}
-	return err
+	// A descendant cannot be migrated before its ancestor.
+	isInSubtree := func(m *migration) bool { return strings.HasPrefix(m.prefix, migrations[0].prefix) }
+	for others := slices.DeleteFunc(slices.Clone(overflow.migrations), isInSubtree); len(others) > 0; others = others[:len(others)/2] {
+		if err := commitWithStoredCloses(others); !isCausedByMigration(err) {
+			return err
+		}
+	}
+	return &migrationError{*migrations[0], err}
 }
 
 // migrateObjects shows each Migrate the state before the event, in which the event's sockets are still open. One can therefore

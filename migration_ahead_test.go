@@ -78,3 +78,60 @@ func TestDeleteSucceedsIfAMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
 		})
 	}
 }
+
+// loadSiblingInOnClose makes each OnClose of "crowded" need the migration of "healthy". The calls themselves only broadcast.
+func (f *fixture) loadSiblingInOnClose() {
+	f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+		if object.Name() == "crowded" {
+			if _, err := getRoot(object).GetChild("healthy"); err != nil {
+				return err
+			}
+		}
+		return getRoot(object).Broadcast(roomd.Text(socket.Subject()))
+	}
+}
+
+func TestAlarmRunsIfTheClosesOfItsMigrationNeedAnotherLargeMigration(t *testing.T) {
+	f := newFixture(t)
+	observer := f.connectAs("cat", "")
+	f.runTurn(func(root roomd.Object) { f.NoError(ensurePath(root, "crowded").SetAlarm(root.Now().Add(time.Second))) })
+	f.deployClosingMigration()
+	f.loadSiblingInOnClose()
+	f.onAlarm = func(child roomd.Object) error { return getRoot(child).Broadcast(roomd.Text("alarm")) }
+	f.AdvanceClock(5 * time.Minute)
+	f.Empty(f.TakeFailures())
+	f.ElementsMatch(append(slices.Repeat([]string{"ann"}, crowdedSocketCount), "bob", "alarm"), observer.ReceiveText())
+}
+
+func TestDeleteRunsClosesThatNeedAnotherLargeMigration(t *testing.T) {
+	f := newFixture(t)
+	f.deployClosingMigration()
+	f.loadSiblingInOnClose()
+	loadSibling := f.onClose
+	f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+		return cmp.Or(loadSibling(object, socket), getRoot(object).Storage().Put(socket.ID(), []byte("closed")))
+	}
+	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, must(root.GetChild("crowded")).Delete()
+	}
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.runTurn(func(root roomd.Object) { f.Len(listKeys(root, roomd.Range{}), crowdedSocketCount+1) })
+}
+
+// A descendant cannot be migrated before its ancestor, so its migration counts for the calls that need it.
+func TestMigrationFailsIfItsClosesNeedALargeMigrationOfADescendant(t *testing.T) {
+	f := newFixture(t)
+	f.runTurn(func(root roomd.Object) { ensurePath(root, "crowded", "nested") })
+	f.deployClosingMigration()
+	f.onClose = func(object roomd.Object, _ roomd.Socket) error {
+		if object.Name() != "crowded" {
+			return nil
+		}
+		return getError(object.GetChild("nested"))
+	}
+	f.ErrorContains(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }), `migrate object "crowded"`)
+	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, root.Delete()
+	}
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+}

@@ -90,3 +90,12 @@ in every attempt, although no function had exceeded its limit. A `Migrate` that 
 | What if the calls do not fit either? | The migration has failed, so it blocks the closes that needed it and `Delete` succeeds. | Storing some closes and running the others: the size of a call is unknown before it has run. |
 
 The allocations per turn in `BenchmarkTurn` are unchanged.
+
+## Close handlers that need another migration
+
+**Problem.** When those `OnClose` calls ran in the migration's turn, the migrations that they needed counted against it. If one call loaded a sibling whose `Migrate`
+wrote 9 MiB, the first migration failed in every attempt, although the calls themselves were small and the sibling could have committed first.
+
+The migrations that the calls need now commit first, halved until they fit, and the event runs again. Each such turn commits at least one migration, so the repetition ends.
+A descendant cannot be migrated before its ancestor, so its migration still counts, which the manual now says. So does one whose own stored closes do not fit.
+Running that one's calls too was reasoned, not built: they can need the first migration, so it would take a search over the orders of migrations.

@@ -638,3 +638,20 @@ One run each with aa4d36d and 36ae850 used 3 stores, 4 shards and up to 150 room
 The runs compared counts, not values. Forced recovery, pruning, expiry and `erase` were only read.
 
 By reading, expiry trusts the clock of the backup's machine. A step forward by more than the retention expires every state but the latest.
+
+## Review of failed migrations at 771ffc0
+
+A model that had not written this code reviewed it; its verdicts are model-labelled. It ran no cluster.
+It found no lost write, half-committed migration, wrongly raised schema, duplicated event or unmigrated data. **It found one fault, which made an event fail without end, and one limit that the manual omitted.**
+Both need a `Migrate` that exceeds `MaxTurnSize` together with the sockets that it closes, and a second large migration. Their tests are in `migration_ahead_test.go`.
+The same model wrote the [fix](failed-migrations.md#close-handlers-that-need-another-migration), which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **A migration failed if its `OnClose` calls fitted in its turn, but loaded a sibling whose migration did not.** An alarm was tried once per minute and never ran, and a request that loaded the object to delete it answered 500. The manual says that some migrations commit first, and that the migration fails only if the calls do not fit. | Fixed. Two tests failed first. |
+| The same happens if the calls load a descendant, which cannot be migrated first. | Unchanged, and now in the manual. Its test also passes at 771ffc0, and shows that an ancestor's `Delete` succeeds. |
+
+By reading, every failure of the second transaction of 771ffc0 is attributed to a migration, apart from full storage and a failed load, so it consumes no close, alarm or task result.
+
+**`TestMigrationInvariants` does not check that transaction or this fix.** The fixed code passes seeds 120,000 to 121,499. By their coverage profile, those seeds try to commit migrations ahead
+of an event 431 times, and never reach the second transaction. Only the tests in `migration_ahead_test.go` were written for it.
