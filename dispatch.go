@@ -200,6 +200,7 @@ func (r *room) reportFailure(err error, effects *app.Effects) {
 	if _, isDeliberate := findCloseStatus(err); !isDeliberate && r.loadError == nil {
 		r.newLogger().Error("turn failed and was rolled back", "error", app.TurnError{Cause: err})
 		effects.Failure = fmt.Sprint(err) // recovers if the Error method panics
+		effects.FailureCount++
 	}
 }
 

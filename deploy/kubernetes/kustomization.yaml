@@ -9,7 +9,11 @@ images:
   - {name: roomd-store, newName: registry.example.com/roomd, newTag: v1}
   - {name: roomd-host, newName: registry.example.com/roomd, newTag: v1}
   - {name: roomd-gateway, newName: registry.example.com/roomd, newTag: v1}
-resources: [controller.yaml, store.yaml, store-rbac.yaml, host.yaml, gateway.yaml]
+  # To try a build on some rooms first, set this tag and the count below; see docs/rollouts.md.
+  - {name: roomd-host-canary, newName: registry.example.com/roomd, newTag: v1}
+replicas:
+  - {name: host-canary, count: 0}
+resources: [controller.yaml, store.yaml, store-rbac.yaml, host.yaml, host-canary.yaml, gateway.yaml]
 configMapGenerator:
   - {name: roomd, files: [roomd.yaml]}
 patches:

@@ -114,3 +114,17 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The continuous backup has stopped, or lacks more than 10 s of edits."}
+
+      - alert: RoomdTurnsFailing
+        # As in the status, one or two rooms are no evidence against a build.
+        expr: >-
+          max by (build) (roomd_controller_build_rooms{state="failing"}) >= 3
+          and max by (build) (roomd_controller_build_rooms{state="failing"}) >= 0.01 * max by (build) (roomd_controller_build_rooms{state="busy"})
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Turns fail in {{ $value }} rooms of build {{ $labels.build }}."}
+
+      - alert: RoomdRolloutAborted
+        expr: max(roomd_controller_rollout_hosts{state="aborted"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A rollout was aborted, and {{ $value }} hosts still run its build."}

@@ -50,3 +50,26 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: backup}
             exp_annotations: {summary: "The continuous backup has stopped, or lacks more than 10 s of edits."}
+
+  - name: a build fails if several rooms and at least 1% of its rooms do
+    interval: 1m
+    input_series:
+      - {series: 'roomd_controller_build_rooms{build="bad", state="failing"}', values: 12x3}
+      - {series: 'roomd_controller_build_rooms{build="bad", state="busy"}', values: 40x3}
+      - {series: 'roomd_controller_build_rooms{build="small", state="failing"}', values: 1x3}
+      - {series: 'roomd_controller_build_rooms{build="small", state="busy"}', values: 1x3}
+      - {series: 'roomd_controller_build_rooms{build="large", state="failing"}', values: 12x3}
+      - {series: 'roomd_controller_build_rooms{build="large", state="busy"}', values: 4000x3}
+      - {series: 'roomd_controller_rollout_hosts{state="aborted"}', values: 0 2 2 0}
+    alert_rule_test:
+      - alertname: RoomdTurnsFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, build: bad}
+            exp_annotations: {summary: Turns fail in 12 rooms of build bad.}
+      - alertname: RoomdRolloutAborted
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A rollout was aborted, and 2 hosts still run its build."}
+      - {alertname: RoomdRolloutAborted, eval_time: 3m}

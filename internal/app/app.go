@@ -184,6 +184,8 @@ type Effects struct {
 	Repeat bool
 	// Failure is the error of the last turn that was rolled back, or empty.
 	Failure string
+	// FailureCount is the number of those turns.
+	FailureCount int
 }
 
 // Task is blocking work. Its context is canceled when the activation ends, and

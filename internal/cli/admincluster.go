@@ -47,15 +47,20 @@ func writeStatus(w io.Writer, status admin.Status, showsAllShards bool) {
 	if status.Cluster != "" {
 		fmt.Fprintf(w, "Cluster %s, view %d, according to %s.\n", status.Cluster, status.View, status.Controller)
 	}
-	for _, problem := range status.Problems {
+	problems := status.ListAllProblems()
+	for _, problem := range problems {
 		fmt.Fprintln(w, "Problem:", formatCell(problem))
 	}
-	if len(status.Problems) == 0 {
+	if len(problems) == 0 {
 		fmt.Fprintln(w, "No problems.")
 	}
 	for _, note := range status.Notes {
 		fmt.Fprintln(w, "Note:", formatCell(note))
 	}
+	if status.Rollout != nil && status.Rollout.State == admin.RolloutRunning {
+		writeRow(w, status.Rollout)
+	}
+	writeBuilds(w, status.Builds)
 	for _, table := range nodeTables {
 		table.writeRows(w, status.Nodes)
 	}

@@ -127,7 +127,7 @@ func newRootCommand(name string, application app.Application, extraCommands []*c
 		newCredentialsCommand(), newTokenCommand(), newKubernetesZoneCommand(), newInitCommand(), newStatusCommand(),
 		newDrainCommand(), newUndrainCommand(), newMoveCommand(application), newInspectCommand(application),
 		newIsolateCommand(application), newReleaseCommand(application), newDecommissionCommand(), newCheckStopCommand(), newForceRecoverCommand(),
-		newRebalanceCommand())
+		newRebalanceCommand(), newRolloutCommand())
 	addGroup("Rooms", newRoomCommands(application)...)
 	addGroup("Backups", newBackupCommands(application)...)
 	root.AddCommand(newVersionCommand())

@@ -93,6 +93,7 @@ func newHostCommand(application app.Application) *cobra.Command {
 	flags.Var(newCountValue(&config.MaxRooms), "max-rooms", "most rooms, including hibernated ones")
 	flags.Var(newSizeValue(&config.MaxOutboxBytes), "max-outbox-bytes", "output that one room retains for gateways that are behind")
 	flags.Var(newCountValue(&config.MoveRate), "move-rate", "most moves per second")
+	flags.BoolVar(&config.IsCanary, "canary", false, "take only the rooms that \"rollout start\" assigns to this build, until \"rollout finish\"")
 	addMoveTraceFlag(c.Command, &config)
 	flags.BoolVar(&config.ColdHandoff, "cold-handoff", false, "reload moved rooms from the store, for comparison in benchmarks")
 	return c.Command

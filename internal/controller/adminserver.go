@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/controller/witness"
@@ -87,6 +88,14 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		dispatchEdit(call, admin.Isolate, request.Body, (*draft).isolateRoom)
 	case admin.Release.Name:
 		dispatchEdit(call, admin.Release, request.Body, (*draft).releaseRoom)
+	case admin.StartRollout.Name:
+		dispatchRolloutEdit(call, admin.StartRollout, request.Body, (*draft).startRollout)
+	case admin.AbortRollout.Name:
+		dispatchRolloutEdit(call, admin.AbortRollout, request.Body, func(d *draft, _ struct{}, wallTime time.Time) error {
+			return d.abortRollout("an operator requested it", wallTime)
+		})
+	case admin.FinishRollout.Name:
+		dispatchRolloutEdit(call, admin.FinishRollout, request.Body, func(d *draft, _ struct{}, wallTime time.Time) error { return d.finishRollout(wallTime) })
 	case admin.Decommission.Name:
 		dispatchEdit(call, admin.Decommission, request.Body, func(d *draft, request admin.NodeRequest) (admin.DecommissionProgress, error) {
 			return d.decommissionStore(request, call.election.term.decommissioned)

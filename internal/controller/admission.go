@@ -59,9 +59,12 @@ func (d *draft) admitPeers(removals *removalLog) {
 			p.notice = fmt.Sprintf("the cluster stores data in format %d, and %s %q reads only format %d; upgrade it", d.Format, p.Role, p.ID, p.readableFormat)
 			continue
 		}
-		p.notice = ""
+		if p.notice = d.checkRolloutAdmission(p); p.notice != "" {
+			continue
+		}
 		listing := p.Member
 		listing.JoinedView = d.Version
+		listing.IsCanary = d.isAdmittedAsCanary(p)
 		if predecessor := d.cluster.findMember(p.ID); predecessor != nil {
 			if p.Role == protocol.RoleStore && d.hasState(predecessor, protocol.MemberDraining) {
 				listing.State = protocol.MemberDraining
@@ -71,6 +74,9 @@ func (d *draft) admitPeers(removals *removalLog) {
 			d.removeMember(predecessor)
 		}
 		d.changed[p], admitted[p.ID] = &listing, true
+		if p.Role == protocol.RoleHost && !listing.IsCanary {
+			d.promoteCanaries(p.Build) // a plain rolling restart has put the build into service
+		}
 		d.config.Logger.Info("admitting a node", "node_id", p.ID, "incarnation", p.Incarnation, "view", d.Version)
 	}
 }

@@ -53,6 +53,7 @@ type testNode struct {
 	*simenv.Process
 	agent        *membership.Agent
 	host         protocol.HostReport
+	turns        protocol.TurnHealth
 	gateway      protocol.GatewayReport
 	onOrder      func(*protocol.Order) ([]byte, error)
 	removalCount int
@@ -157,7 +158,7 @@ func (c *testCluster) startNode(role protocol.Role, id protocol.NodeID, options 
 	}
 	switch role {
 	case protocol.RoleHost:
-		config.BuildReport = func() protocol.Report { return protocol.Report{Host: &n.host} }
+		config.BuildReport = func() protocol.Report { return protocol.Report{Host: &n.host, Turns: &n.turns} }
 	case protocol.RoleGateway:
 		config.BuildReport = func() protocol.Report { return protocol.Report{Gateway: &n.gateway} }
 	default:

@@ -35,10 +35,14 @@ func (d *draft) startDrain(p *peer) {
 }
 
 // findExclusiveRoomType returns a room type of host that no other serving host runs, or nil.
+// Canary hosts do not count as other hosts, because an abort would leave their rooms without one.
 func (d *draft) findExclusiveRoomType(host *peer) *protocol.RoomType {
+	if host.isCanary() && host.host.RoomCount == 0 {
+		return nil
+	}
 	for _, needed := range host.RoomTypes {
 		if !slices.ContainsFunc(d.cluster.peers.members[protocol.RoleHost], func(other *peer) bool {
-			return other != host && other.isServing() && d.hasState(other, protocol.MemberActive) && other.canRun(needed)
+			return other != host && !other.isCanary() && other.isServing() && d.hasState(other, protocol.MemberActive) && other.canRun(needed)
 		}) {
 			return &needed
 		}

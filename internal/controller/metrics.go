@@ -19,12 +19,14 @@ type metrics struct {
 	active, viewVersion, problems           prometheus.Gauge
 	takeovers, shedOrders, placementChanges prometheus.Counter
 	evictions                               *prometheus.CounterVec
+	builds                                  buildMetrics
 	lastUpdate                              env.Instant
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	m := &metrics{
+		builds: newBuildMetrics(factory),
 		active: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "roomd_controller_active", Help: "1 if this controller is the active one, else 0.",
 		}),
@@ -35,7 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "roomd_controller_problems", Help: "Problems that the status lists.",
 		}),
 		nodes: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: "roomd_controller_nodes", Help: "Nodes by role and state.",
+			Name: "roomd_controller_nodes", Help: "Nodes by role and state, without canary hosts.",
 		}, []string{"role", "state"}),
 		shards: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "roomd_controller_shards", Help: "Shards by state.",
@@ -79,11 +81,12 @@ func (m *metrics) setGauges(status admin.Status) {
 	} else {
 		m.active.Set(0)
 	}
+	m.builds.setGauges(status)
 	m.viewVersion.Set(float64(status.View))
 	m.problems.Set(float64(len(status.Problems)))
 	for _, role := range []protocol.Role{protocol.RoleController, protocol.RoleGateway, protocol.RoleHost, protocol.RoleStore} {
 		for _, state := range admin.NodeStates {
-			count := slicesx.Count(status.Nodes, func(node admin.NodeStatus) bool { return node.Role == role && node.State == state })
+			count := slicesx.Count(status.Nodes, func(node admin.NodeStatus) bool { return node.Role == role && node.State == state && !node.IsCanary })
 			m.nodes.WithLabelValues(string(role), string(state)).Set(float64(count))
 		}
 	}

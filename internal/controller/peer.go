@@ -35,6 +35,7 @@ type peer struct {
 	unrunnableRooms    []protocol.RoomSchema
 	outputKiBPerSecond uint32
 	reloadError        string
+	turnHealth         protocol.TurnHealth
 	laggingPeers       []protocol.Incarnation
 	links              protocol.LinkHealth
 	cpuPermille        uint32
@@ -64,6 +65,9 @@ func (p *peer) isAlive() bool {
 func (p *peer) hasState(state protocol.MemberState) bool {
 	return p.listing != nil && p.listing.State == state
 }
+
+// isCanary reports whether the view lists p as a canary host. Member.IsCanary is only what p has asked for.
+func (p *peer) isCanary() bool { return p.listing != nil && p.listing.IsCanary }
 
 // wasEvicted reports whether p was removed from the view without having asked for that.
 func (p *peer) wasEvicted() bool {

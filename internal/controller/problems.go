@@ -121,9 +121,12 @@ func (c *clusterState) listLinkProblems() (problems []finding) {
 // listServiceProblems describes what clients cannot do for lack of a suitable node.
 func listServiceProblems(peers []*peer) (problems []string) {
 	serving := slicesx.Filter(peers, (*peer).isServing)
-	hosts := slicesx.Filter(serving, func(p *peer) bool { return p.Role == protocol.RoleHost })
+	hosts := slicesx.Filter(serving, func(p *peer) bool { return p.Role == protocol.RoleHost && !p.isCanary() })
 	if !slices.ContainsFunc(serving, func(p *peer) bool { return p.Role == protocol.RoleGateway }) {
 		problems = append(problems, "no gateway is active, so no client can connect")
+	}
+	if len(hosts) == 0 && slices.ContainsFunc(serving, (*peer).isCanary) {
+		return append(problems, "only canary hosts are active, so no room outside their cohort can start")
 	}
 	if len(hosts) == 0 {
 		return append(problems, "no host is active, so no room can start")

@@ -48,6 +48,9 @@ func (call *adminCall) serveMove(request admin.MoveRequest) {
 		if err == nil && !target.isServing() {
 			err = fmt.Errorf("target host %q is draining, is degraded or does not heartbeat", target.ID)
 		}
+		if err == nil {
+			err = call.cluster.checkMoveTarget(request.Room, target)
+		}
 		if err != nil {
 			call.sendReply(nil, err)
 			return

@@ -158,6 +158,9 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.reloadError = report.ReloadError
 	s.peer.outputKiBPerSecond = report.OutputKiBPerSecond
+	if report.Turns != nil {
+		s.peer.turnHealth = *report.Turns
+	}
 	switch {
 	case report.Host != nil:
 		s.peer.host, s.peer.cpuPermille = *report.Host, report.Host.CPUPermille

@@ -17,8 +17,9 @@ func (d *draft) planShedding(shedder *loadbalance.Shedder, now env.Instant) {
 	var hosts []loadbalance.Host
 	for _, p := range c.peers.members[protocol.RoleHost] {
 		condition := c.health.GetCondition(p.ID)
+		isIdleCanary := p.isCanary() && !c.view.Rollout.HasState(p.Build, protocol.RolloutRunning)
 		hosts = append(hosts, loadbalance.Host{
-			Incarnation: p.Incarnation, Report: p.host, IsServing: p.isServing(),
+			Incarnation: p.Incarnation, Report: p.host, IsServing: p.isServing() && !isIdleCanary, IsCanary: p.isCanary(),
 			IsCongested: c.health.Latest.CongestedHosts[p.ID], IsReturning: condition.IsReturning, WorkShare: condition.WorkShare,
 		})
 		if p.hasState(protocol.MemberDraining) && p.host.RoomCount > 0 {

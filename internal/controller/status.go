@@ -50,6 +50,7 @@ func (c *clusterState) describeCluster(status *admin.Status) {
 		status.Cluster, status.Shards = formatCluster(c.view.Cluster), c.describeShards()
 		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards))
 		describeIsolation(status, c.view.IsolatedRooms)
+		c.describeBuilds(status)
 	}
 }
 
@@ -132,6 +133,7 @@ func describePeer(p *peer) admin.NodeStatus {
 	status.View, status.Notice = p.heartbeat.View, p.notice
 	if p.listing != nil {
 		status.Weight, status.JoinedView = p.listing.Weight, p.listing.JoinedView
+		status.IsCanary = p.listing.IsCanary
 	}
 	if status.State == admin.NodeDown {
 		return status // its last report is obsolete

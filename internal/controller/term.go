@@ -22,6 +22,7 @@ type term struct {
 
 	removals      removalLog
 	formatUpgrade formatUpgrade
+	rolloutGuard  rolloutGuard
 	shedder       loadbalance.Shedder
 	// decommissioned lists the stores that this term has removed.
 	decommissioned []protocol.NodeID
@@ -58,6 +59,7 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 	d.updateDegradedMembers(protocol.RoleHost)
 	hasDegradedStore := d.updateDegradedMembers(protocol.RoleStore)
 	d.admitDrains()
+	t.rolloutGuard.checkRollout(d, now, wallTime)
 	edits := t.edits
 	t.edits = nil
 	d.applyEdits(edits)

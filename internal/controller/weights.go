@@ -30,6 +30,9 @@ func (d *draft) updateWeights() {
 		if p.Role != protocol.RoleHost || p.listing == nil && d.getListing(p) == nil {
 			continue
 		}
+		if cmp.Or(d.getListing(p), p.listing).IsCanary {
+			continue // it keeps the lowest weight, and shares no rooms with the regular hosts
+		}
 		totalRoomCount += float64(p.host.RoomCount)
 		if d.hasState(p, protocol.MemberActive) {
 			active = append(active, p)

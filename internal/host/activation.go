@@ -59,7 +59,7 @@ func (r *room) startActivation(previousOwner protocol.Incarnation) {
 		switch {
 		case h.agent.Self() == nil:
 			r.dropFromHost(protocol.Detach{Reason: protocol.DetachRefused})
-		case h.checkCapacity() != nil || h.agent.HasUnrunnableRoom(r.id.Type()):
+		case r.checkAdmission() != nil || h.agent.HasUnrunnableRoom(r.id.Type()):
 			// Refusing at once could strand the room: if the store names this
 			// host as its owner, every other host redirects here. Acquiring at once
 			// would take an epoch for each attempt on a room that the host cannot run.
@@ -126,7 +126,7 @@ func (r *room) resolveOwner(header *protocol.RoomHeader, attachEpoch protocol.Ep
 		switch {
 		case header.Owner == h.agent.Incarnation():
 			r.acquireOwnership(0)
-		case isAvailable && h.checkCapacity() == nil && r.checkMetadata(&header.Metadata) == nil:
+		case isAvailable && r.checkAdmission() == nil && r.checkMetadata(&header.Metadata) == nil:
 			r.acquireOwnership(header.Owner)
 		case owner != nil:
 			h.ownerHints.recordOwner(r.id, header, h.loop.Now())

@@ -45,6 +45,8 @@ type Config struct {
 
 	// MoveRate is the most moves per second that a drain or shedding starts.
 	MoveRate int
+	// IsCanary makes the host take only the rooms that a rollout assigns to its build, until that rollout has finished.
+	IsCanary bool
 	// ColdHandoff makes the target of a move reload state from the store instead of
 	// receiving the cache. It saves traffic between hosts, and is off because the
 	// first edit after a move then waits for the loads. Use it only for comparison;

@@ -122,10 +122,10 @@ func (h *Host) checkHungCode(abandonedTurnCount int) {
 	}
 }
 
-// hasActivePeer reports whether another host takes rooms.
+// hasActivePeer reports whether another host takes any room.
 func (h *Host) hasActivePeer() bool {
 	view := h.agent.View()
 	return view != nil && slices.ContainsFunc(view.ListMembers(protocol.RoleHost), func(host *protocol.Member) bool {
-		return host.State == protocol.MemberActive && host.Incarnation != h.agent.Incarnation()
+		return host.State == protocol.MemberActive && !host.IsCanary && host.Incarnation != h.agent.Incarnation()
 	})
 }

@@ -106,10 +106,15 @@ func listInDrainOrder(rooms []*room, shardCount int, random *rand.Rand) []*room 
 	return slices.Concat(groups...)
 }
 
-// moveOrRelease moves the room of a draining host, or releases it if nothing needs it to have an owner.
+// mustLeave reports whether the room serves on a host that is draining or has the wrong build.
+func (r *room) mustLeave() bool {
+	return r.phase == phaseServing && (r.host.mover.isDraining || r.belongsToOtherBuild())
+}
+
+// moveOrRelease moves a room that must leave, or releases it if nothing needs it to have an owner.
 func (r *room) moveOrRelease() {
 	m := &r.host.mover
-	if !m.isDraining || r.phase != phaseServing {
+	if !r.mustLeave() {
 		return
 	}
 	member := r.chooseDrainTarget()
@@ -140,6 +145,9 @@ func (r *room) chooseDrainTarget() *protocol.Member {
 		}
 	}
 	member := r.chooseTarget()
+	if member != nil && !member.IsCanary && !m.isDraining && !r.host.agent.Self().IsCanary {
+		return nil // No canary host accepts the room now, and another regular host is no better than this one.
+	}
 	if member != nil && !slices.Contains(m.drainTargets, member.Incarnation) {
 		m.drainTargets = append(m.drainTargets, member.Incarnation)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/blobstore"
 	"github.com/mabrook-studio/roomd/internal/host/executor"
 	"github.com/mabrook-studio/roomd/internal/host/outbox"
+	"github.com/mabrook-studio/roomd/internal/host/turnmeter"
 	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -44,6 +45,7 @@ type Host struct {
 	isClosed    bool
 
 	roomErrors     errorHistory
+	turnMeter      turnmeter.Meter
 	roomsByID      map[protocol.RoomID]*room
 	bulkFlushes    bulkFlushQueue
 	ownerHints     ownerHints
@@ -125,6 +127,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	h.agent = membership.StartAgent(h.endpoint, membership.Config{
 		Config:      h.config.Config,
 		RoomTypes:   roomTypes,
+		IsCanary:    config.IsCanary,
 		BuildReport: h.buildReport,
 		OnView:      h.applyView,
 		OnRemoved:   func(protocol.Incarnation) { h.dropRooms() },
@@ -189,6 +192,7 @@ func (h *Host) applyView(view *membership.View) {
 	h.checkGateways(view)
 	h.mover.applyView(view)
 	h.updateDrain()
+	h.applyRollout(view)
 }
 
 func (h *Host) handleTick() {
@@ -210,6 +214,7 @@ func (h *Host) handleTick() {
 	}
 	if h.tickCount%ticksPerSecond == 0 {
 		h.blobs.ExpireBlobs()
+		h.turnMeter.StartPeriod()
 		h.measureUsage()
 		h.updateGauges()
 	}

@@ -11,7 +11,7 @@ type metrics struct {
 	turns, duplicateEvents, loads      prometheus.Counter
 	turnTimeouts, turnSeconds          prometheus.Counter
 	acquiredRooms, releasedRooms       prometheus.Counter
-	throttlings                        prometheus.Counter
+	throttlings, failedTurns           prometheus.Counter
 	fencedRooms, lostOutputStreams     prometheus.Counter
 	hibernations, cacheEvictions       prometheus.Counter
 	refusedBlobs, copiedBytes          prometheus.Counter
@@ -45,6 +45,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		waitingWork:    newGauge("waiting_work", "Wakes, pages and moves that wait for a slot or a core."),
 
 		turns:             newCounter("turns_total", "Events that rooms have handled."),
+		failedTurns:       newCounter("failed_turns_total", "Turns that were rolled back after an error, a panic or a timeout."),
 		duplicateEvents:   newCounter("duplicate_events_total", "Replayed events that were dropped."),
 		loads:             newCounter("loads_total", "Pages read from the store."),
 		turnSeconds:       newCounter("turn_seconds_total", "Time that turns have computed. Its rate is the cores that the application uses."),

@@ -35,6 +35,7 @@ type mover struct {
 	leaving         slicesx.OrderedSet[*room]
 	leavingWork     map[*room]*workqueue.Work // of the leaving rooms that came from requests
 	targets         map[protocol.Incarnation]*target
+	rollout         rolloutPlacement // of the latest view
 	drainTargets    []protocol.Incarnation
 	copies          *copyQueue
 	lastMoveNumber  uint64
@@ -113,9 +114,9 @@ func (r *room) moveToHost(incarnation protocol.Incarnation, done func(error)) {
 	}
 }
 
-// drainRoom requests the move of r, if the host is draining.
+// drainRoom requests the move of r, if it must leave.
 func (m *mover) drainRoom(r *room) {
-	if m.isDraining && r.phase == phaseServing {
+	if r.mustLeave() {
 		m.requests.AddItem(moveRequest{room: r})
 	}
 }

@@ -15,7 +15,8 @@ func (h *Host) measureUsage() {
 func (h *Host) buildReport() protocol.Report {
 	statistics := h.executors.TakeStatistics()
 	h.metrics.turnSeconds.Add(statistics.ComputeTime.Seconds())
-	return protocol.Report{WorkDelay: statistics.GetMeanWait(), LaggingPeers: h.store.ListLaggingStores(), Host: &protocol.HostReport{
+	turns := h.turnMeter.GetHealth()
+	return protocol.Report{Turns: &turns, WorkDelay: statistics.GetMeanWait(), LaggingPeers: h.store.ListLaggingStores(), Host: &protocol.HostReport{
 		RoomCount:       uint64(len(h.rooms.Items)),
 		ActiveRoomCount: uint64(len(h.awakeRooms.Items)),
 		CPUPermille:     h.usage.CPUPermille,

@@ -13,6 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/pageload"
 	"github.com/mabrook-studio/roomd/internal/host/pipeline"
 	"github.com/mabrook-studio/roomd/internal/host/presence"
+	"github.com/mabrook-studio/roomd/internal/host/turnmeter"
 	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -64,6 +65,7 @@ type activity struct {
 	lastUsed     env.Instant
 	lastEviction env.Instant
 	work         workMeter
+	turnTimes    turnmeter.Room
 	lockstep     lockstepDetector
 
 	queue        eventQueue

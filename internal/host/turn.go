@@ -69,6 +69,11 @@ func (r *room) FinishBatch(duration time.Duration) {
 	a := r.activity
 	a.executor = nil
 	r.recordWakeBatch(duration)
+	if a.instance != nil {
+		if turnTime, isTimed := a.instance.GetLastTurnDuration(); isTimed {
+			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)
+		}
+	}
 	if a.construction != nil {
 		a.construction.computeTime += duration
 	}
@@ -82,6 +87,8 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	h, a := r.host, r.activity
 	if effects.Failure != "" {
 		h.recordError(r.id, effects.Failure)
+		h.turnMeter.AddFailures(r.id, effects.FailureCount)
+		h.metrics.failedTurns.Add(float64(effects.FailureCount))
 	}
 	events := a.queue.events[:eventCount]
 	if eventCount == 1 && events[0].Kind.IsConstruction() && len(effects.Writes)+len(effects.Outputs) == 0 {
@@ -111,6 +118,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	}
 	a.work.addWork(h.tickCount, estimateWork(effects, eventCount, len(r.streams)))
 	h.metrics.turns.Add(float64(eventCount))
+	h.turnMeter.AddTurns(eventCount)
 
 	for index := range effects.Outputs {
 		if output := &effects.Outputs[index]; output.Blob != nil {

@@ -17,9 +17,11 @@ const (
 	FormatTombstones Format = 2
 	// FormatRevocations adds the revocations of a Yjs document, which every host must enforce.
 	FormatRevocations Format = 3
+	// FormatRollouts adds [View.Rollout] and [Member.IsCanary], which every node that places rooms must observe.
+	FormatRollouts Format = 4
 
 	// LatestFormat is the newest format that this build reads.
-	LatestFormat = FormatRevocations
+	LatestFormat = FormatRollouts
 )
 
 // VisitTrailingField visits f at the end of a top-level value. It stays zero if the encoder omitted it.

@@ -54,6 +54,7 @@ func (v *View) VisitTrailingFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.List(c, &v.Evictions)
 	}
+	visitRollout(c, &v.Rollout, v.Members)
 }
 
 func (d *ViewDelta) applyIsolation(base []IsolatedRoom) []IsolatedRoom {

@@ -49,6 +49,9 @@ func (m *Registration) VisitFields(c *wire.Codec) {
 	m.Member.VisitFields(c)
 	visitTypeSettings(c, m.Member)
 	m.LatestFormat.VisitTrailingField(c)
+	if c.HasMore() {
+		wire.Bool(c, &m.Member.IsCanary)
+	}
 }
 
 // Intent is what a node asks to become of its membership.

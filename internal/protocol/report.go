@@ -32,6 +32,8 @@ type Report struct {
 	OutputKiBPerSecond uint32
 	// ReloadError says why the node does not use the content of its certificate or key files.
 	ReloadError string
+	// Turns is set by a host.
+	Turns *TurnHealth
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -59,6 +61,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.String(c, &m.ReloadError)
+	}
+	if c.HasMore() {
+		wire.Optional(c, &m.Turns)
 	}
 }
 

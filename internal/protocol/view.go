@@ -21,6 +21,8 @@ type View struct {
 	Format Format
 	// Evictions is sorted by ID.
 	Evictions []Eviction
+	// Rollout is nil until the first rollout starts.
+	Rollout *Rollout
 }
 
 // DataShardCount returns the number of shards that rooms hash to.
@@ -67,6 +69,8 @@ type Member struct {
 	Weight uint32
 	// RoomTypes lists what a host can run.
 	RoomTypes []RoomType
+	// IsCanary says that a host takes only the rooms that [View.Rollout] assigns to its build. It is encoded by visitRollout.
+	IsCanary bool
 }
 
 func (m *Member) VisitFields(c *wire.Codec) {

@@ -24,6 +24,8 @@ type ViewDelta struct {
 	// ClearedEvictions are removed from [View.Evictions], and then Evictions are added.
 	ClearedEvictions []NodeID
 	Evictions        []Eviction
+	// Rollout replaces [View.Rollout], unless it is nil.
+	Rollout *Rollout
 }
 
 func (*ViewDelta) Type() MessageType { return TypeViewDelta }
@@ -44,12 +46,13 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 		wire.ListFunc(c, &d.ClearedEvictions, wire.String)
 		wire.List(c, &d.Evictions)
 	}
+	visitRollout(c, &d.Rollout, d.Members)
 }
 
-// IsEmpty reports whether d changes no member, shard or isolated room. Obsolete eviction records are no
+// IsEmpty reports whether d changes no member, shard, isolated room or rollout. Obsolete eviction records are no
 // reason for a view: ClearedEvictions waits for another change, and Evictions implies one.
 func (d *ViewDelta) IsEmpty() bool {
-	return len(d.Removed)+len(d.Members)+len(d.Shards)+len(d.ReleasedRooms)+len(d.IsolatedRooms) == 0
+	return len(d.Removed)+len(d.Members)+len(d.Shards)+len(d.ReleasedRooms)+len(d.IsolatedRooms) == 0 && d.Rollout == nil
 }
 
 // ApplyTo returns the successor of base, with its members sorted by ID.
@@ -81,7 +84,7 @@ func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
 		shards[change.Shard] = change.Placement
 	}
 	return &View{
-		Cluster: d.Cluster, Version: d.Version, Format: d.Format,
+		Cluster: d.Cluster, Version: d.Version, Format: d.Format, Rollout: cmp.Or(d.Rollout, base.Rollout),
 		Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms), Evictions: d.applyEvictions(base.Evictions),
 	}, nil
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -23,11 +24,20 @@ type Status struct {
 	Shards []ShardStatus `json:"shards"`
 	// IsolatedRooms is sorted by room.
 	IsolatedRooms []IsolatedRoom `json:"isolated_rooms,omitempty"`
+	// Builds has the builds of the hosts, sorted by ID. Rollout is the latest rollout, or nil.
+	Builds  []BuildStatus `json:"builds,omitempty"`
+	Rollout *Rollout      `json:"rollout,omitempty"`
 	// Problems describes whatever needs attention. It is empty in a healthy cluster.
 	Problems []string `json:"problems,omitempty"`
+	// ApplicationProblems describes the builds whose turns fail. It is separate from Problems, because a script
+	// that waits for a healthy cluster between restarts must be able to deploy the correction.
+	ApplicationProblems []string `json:"application_problems,omitempty"`
 	// Notes describes the aftereffects of problems, which end by themselves.
 	Notes []string `json:"notes,omitempty"`
 }
+
+// ListAllProblems returns the problems of the cluster, and then those of the application.
+func (s Status) ListAllProblems() []string { return slices.Concat(s.Problems, s.ApplicationProblems) }
 
 // NodeState summarizes the condition of a node.
 type NodeState string
@@ -56,6 +66,8 @@ type NodeStatus struct {
 	Zone        string          `json:"zone,omitempty"`
 	Machine     string          `json:"machine,omitempty"`
 	Build       string          `json:"build,omitempty"`
+	// IsCanary says that a host takes only the cohort of its build's rollout.
+	IsCanary bool `json:"canary,omitempty"`
 	// View is the newest view that the node has.
 	View protocol.ViewVersion `json:"view"`
 	// JoinedView is the first view that listed the incarnation.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 const (
@@ -30,6 +31,8 @@ type Host struct {
 	// IsServing says that the host may shed and receive rooms.
 	IsServing   bool
 	IsCongested bool
+	// IsCanary says that the host exchanges rooms only with other canary hosts.
+	IsCanary bool
 	// IsReturning says that the host lost its rooms to a fault, and gets rooms even in an idle cluster.
 	IsReturning bool
 	// WorkShare is the share of the mean load up to which the host receives rooms, at most 1.
@@ -71,7 +74,9 @@ func (s *Shedder) FinishOrder(now env.Instant) {
 func (s *Shedder) PlanOrders(hosts []Host, now env.Instant) (orders []Order) {
 	serving := s.sampleLoads(hosts)
 	if s.pendingOrderCount == 0 && now >= s.suspensionEnd {
-		orders = planRound(serving)
+		for _, isCanary := range []bool{false, true} {
+			orders = append(orders, planRound(slicesx.Filter(serving, func(host *hostState) bool { return host.IsCanary == isCanary }))...)
+		}
 	}
 	if len(orders) == 0 {
 		s.imbalanceStart = 0

@@ -35,6 +35,8 @@ type Config struct {
 	node.Config
 	// RoomTypes lists what a host can run.
 	RoomTypes []protocol.RoomType
+	// IsCanary asks for [protocol.Member.IsCanary].
+	IsCanary bool
 	// InitialView is the view that a store has persisted, or nil. It is not passed to OnView.
 	InitialView *protocol.View
 
@@ -143,12 +145,20 @@ func (a *Agent) CheckReady() error {
 	if a.notice != "" {
 		return errors.New(a.notice)
 	}
+	if a.isAwaitingRolloutFormat() {
+		return fmt.Errorf("a canary host needs stored format %d, and the cluster has format %d; upgrade all other nodes first", protocol.FormatRollouts, a.view.Format)
+	}
 	for _, controller := range a.controllers {
 		if controller.lastError != nil {
 			return fmt.Errorf("waiting for admission: controller %s: %w", controller.address, controller.lastError)
 		}
 	}
 	return errors.New("waiting for admission by the active controller")
+}
+
+// isAwaitingRolloutFormat reports whether the node is a canary that must not ask for admission, because an older node would treat it as a regular host.
+func (a *Agent) isAwaitingRolloutFormat() bool {
+	return a.config.IsCanary && a.view != nil && a.view.Format < protocol.FormatRollouts
 }
 
 // ControllerState is what an agent knows of the controller at one of its addresses.
@@ -346,6 +356,6 @@ func (a *Agent) describeSelf() protocol.Member {
 	return protocol.Member{
 		ID: identity.Node, Role: identity.Role, Incarnation: identity.Incarnation,
 		Address: a.config.AdvertiseAddress, Zone: a.config.Zone, Machine: a.config.Machine,
-		Build: a.config.Build, RoomTypes: a.config.RoomTypes, State: a.inheritedState,
+		Build: a.config.Build, RoomTypes: a.config.RoomTypes, State: a.inheritedState, IsCanary: a.config.IsCanary,
 	}
 }

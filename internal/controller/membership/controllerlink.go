@@ -166,6 +166,7 @@ func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 	case ack.View < a.getVersion() || !ack.IsActive:
 	case a.Self() != nil:
 		a.lastConfirmed = max(a.lastConfirmed, a.lastActiveAck)
+	case a.isAwaitingRolloutFormat():
 	case a.unlistedThrough == 0 && a.intent == protocol.IntentServe && a.endpoint.Identity().Role != protocol.RoleController:
 		a.unlistedThrough = ack.View
 		c.sendHeartbeat()

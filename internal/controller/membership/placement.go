@@ -24,14 +24,33 @@ type candidate struct {
 
 // PlaceRoom chooses a host for room by weighted rendezvous hashing, among the
 // active hosts that run its type with at least minSchema and are not excluded.
-// It returns nil if there is none.
+// It returns nil if there is none. A room in the cohort of a running rollout gets a regular host
+// only if no canary host qualifies, and any other room never gets a canary host.
 func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...protocol.Incarnation) *protocol.Member {
 	return v.placeRoom(room, minSchema, excludeHosts(excluded), true)
 }
 
 // PlaceRoomAmong is like PlaceRoom, but chooses among the hosts for which isEligible is true.
+// It does not fall back to a regular host if the room has a canary host that is not eligible.
 func (v *View) PlaceRoomAmong(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool) *protocol.Member {
-	return v.placeRoom(room, minSchema, isEligible, true)
+	hosts := v.byRoomType
+	if v.HasCanaryFor(room) {
+		hosts = v.canariesByRoomType
+	}
+	return chooseHost(hosts[room.Type()], room, minSchema, isEligible, true)
+}
+
+// MayRun reports whether host may acquire room, as far as rollouts are concerned.
+func (v *View) MayRun(host *protocol.Member, room protocol.RoomID) bool {
+	return !host.IsCanary || v.Rollout.Assigns(room, host.Build)
+}
+
+// HasActiveCanary reports whether a rollout is running, and its build has an active host.
+func (v *View) HasActiveCanary() bool { return len(v.canariesByRoomType) > 0 }
+
+// HasCanaryFor reports whether room is in the cohort of a running rollout, and an active canary host runs its type.
+func (v *View) HasCanaryFor(room protocol.RoomID) bool {
+	return v.HasActiveCanary() && len(v.canariesByRoomType[room.Type()]) > 0 && v.Rollout.Cohort.Contains(room)
 }
 
 func excludeHosts(excluded []protocol.Incarnation) (isEligible func(protocol.Incarnation) bool) {
@@ -45,10 +64,19 @@ func (v *View) PlaceRoomEvenly(room protocol.RoomID, excluded ...protocol.Incarn
 }
 
 func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
+	if v.HasCanaryFor(room) {
+		if host := chooseHost(v.canariesByRoomType[room.Type()], room, minSchema, isEligible, isWeighted); host != nil {
+			return host
+		}
+	}
+	return chooseHost(v.byRoomType[room.Type()], room, minSchema, isEligible, isWeighted)
+}
+
+func chooseHost(classes []weightClass, room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
 	roomHash := room.Hash()
 	var best *protocol.Member
 	var bestScore float64
-	for _, class := range v.byRoomType[room.Type()] {
+	for _, class := range classes {
 		var winner *protocol.Member
 		var highestHash uint64
 		for _, host := range class.candidates {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // View is a [protocol.View] with indexes. It is immutable, so loops may share it.
@@ -14,8 +15,9 @@ type View struct {
 	byID          map[protocol.NodeID]*protocol.Member
 	byIncarnation map[protocol.Incarnation]*protocol.Member
 	byRole        map[protocol.Role][]*protocol.Member
-	byRoomType    map[string][]weightClass
-	typeSettings  map[string]protocol.TypeSettings
+	// byRoomType has the active regular hosts, and canariesByRoomType the active canary hosts of the running rollout.
+	byRoomType, canariesByRoomType map[string][]weightClass
+	typeSettings                   map[string]protocol.TypeSettings
 }
 
 // NewView indexes view, which must not be modified afterwards.
@@ -32,8 +34,12 @@ func NewView(view *protocol.View) *View {
 		v.byIncarnation[member.Incarnation] = member
 		v.byRole[member.Role] = append(v.byRole[member.Role], member)
 	}
-	v.byRoomType = indexHosts(v.byRole[protocol.RoleHost])
-	v.typeSettings = indexTypeSettings(v.byRole[protocol.RoleHost])
+	regularHosts := slicesx.Filter(v.byRole[protocol.RoleHost], func(host *protocol.Member) bool { return !host.IsCanary })
+	v.byRoomType = indexHosts(regularHosts)
+	v.canariesByRoomType = indexHosts(slicesx.Filter(v.byRole[protocol.RoleHost], func(host *protocol.Member) bool {
+		return host.IsCanary && view.Rollout.HasState(host.Build, protocol.RolloutRunning)
+	}))
+	v.typeSettings = indexTypeSettings(regularHosts)
 	return v
 }
 
@@ -49,7 +55,7 @@ func indexTypeSettings(hosts []*protocol.Member) map[string]protocol.TypeSetting
 	return byName
 }
 
-// GetTypeSettings returns the settings of roomType on the host that joined last, or the zero value.
+// GetTypeSettings returns the settings of roomType on the regular host that joined last, or the zero value.
 func (v *View) GetTypeSettings(roomType string) protocol.TypeSettings {
 	return v.typeSettings[roomType]
 }

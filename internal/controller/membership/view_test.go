@@ -93,3 +93,30 @@ func BenchmarkApplyDeltaTo1000Members(b *testing.B) {
 		NewView(view)
 	}
 }
+
+func TestCanaryHostsGetOnlyTheCohortOfTheirRunningRollout(t *testing.T) {
+	hosts := buildHosts(5)
+	for index, build := range []string{"new", "new", "other"} {
+		hosts[index].Build, hosts[index].IsCanary, hosts[index].JoinedView = build, true, 9
+		hosts[index].RoomTypes[0].Settings = (&protocol.TypeSettings{MaxMessageSize: 1}).Encode()
+	}
+	cohort := protocol.Cohort{BasisPoints: 3000}
+	running := NewView(&protocol.View{Members: hosts, Rollout: &protocol.Rollout{Build: "new", Cohort: cohort}})
+	aborted := NewView(&protocol.View{Members: hosts, Rollout: &protocol.Rollout{Build: "new", Cohort: cohort, State: protocol.RolloutAborted}})
+	unstarted := NewView(&protocol.View{Members: hosts})
+	require.Zero(t, running.GetTypeSettings("board").MaxMessageSize)
+	for index := range 1000 {
+		room := formatRoomID(index)
+		require.False(t, unstarted.PlaceRoom(room, 0).IsCanary)
+		require.Equal(t, unstarted.PlaceRoom(room, 0), aborted.PlaceRoom(room, 0))
+		require.Equal(t, unstarted.PlaceRoom(room, 0), running.PlaceRoom(room, 0, 1, 2), "without its canary hosts, the cohort gets regular hosts")
+		if cohort.Contains(room) {
+			require.Equal(t, "new", running.PlaceRoomEvenly(room).Build)
+			require.Equal(t, "new", running.PlaceRoom(room, 0, 1).Build)
+			require.Nil(t, running.PlaceRoomAmong(room, 0, func(host protocol.Incarnation) bool { return host > 2 }))
+		} else {
+			require.Equal(t, unstarted.PlaceRoom(room, 0), running.PlaceRoom(room, 0))
+			require.Nil(t, running.PlaceRoom(room, 0, 4, 5))
+		}
+	}
+}

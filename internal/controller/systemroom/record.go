@@ -16,6 +16,7 @@ const (
 	shardKeyPrefix    = "shard/"
 	roomKeyPrefix     = "isolated/"
 	evictionKeyPrefix = "removed/"
+	rolloutKey        = "rollout"
 
 	recordFormat = 1
 )
@@ -63,6 +64,9 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	for _, eviction := range delta.Evictions {
 		putValue([]byte(evictionKeyPrefix+eviction.Member.ID), &eviction)
 	}
+	if delta.Rollout != nil {
+		putValue([]byte(rolloutKey), delta.Rollout)
+	}
 	return writes
 }
 
@@ -70,7 +74,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 func encodeView(view *protocol.View) []protocol.Write {
 	delta := protocol.ViewDelta{
 		Cluster: view.Cluster, Version: view.Version, Format: view.Format,
-		Members: view.Members, IsolatedRooms: view.IsolatedRooms, Evictions: view.Evictions,
+		Members: view.Members, IsolatedRooms: view.IsolatedRooms, Evictions: view.Evictions, Rollout: view.Rollout,
 	}
 	for shard, placement := range view.Shards {
 		delta.Shards = append(delta.Shards, protocol.ShardChange{Shard: protocol.ShardID(shard), Placement: placement})
@@ -104,6 +108,9 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 		case strings.HasPrefix(key, evictionKeyPrefix):
 			view.Evictions = append(view.Evictions, protocol.Eviction{})
 			err = wire.Decode(entry.Value, &view.Evictions[len(view.Evictions)-1])
+		case key == rolloutKey:
+			view.Rollout = new(protocol.Rollout)
+			err = wire.Decode(entry.Value, view.Rollout)
 		case strings.HasPrefix(key, shardKeyPrefix):
 			view.Shards = append(view.Shards, protocol.ShardPlacement{})
 			err = wire.Decode(entry.Value, &view.Shards[len(view.Shards)-1])

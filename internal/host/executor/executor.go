@@ -214,7 +214,8 @@ func (e *Executor) finishComputing() {
 	default:
 		e.deliverEffects()
 		duration := e.duration
-		if !e.mayConstruct() {
+		e.instance.isLastBatchTimed = !e.mayConstruct()
+		if e.instance.isLastBatchTimed {
 			e.instance.previousTurnDuration = e.instance.turnDuration
 			e.instance.turnDuration = duration / time.Duration(max(e.turnCount, 1))
 		}

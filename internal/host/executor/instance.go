@@ -27,7 +27,9 @@ type Instance struct {
 	hasRun   bool
 	// turnDuration is the mean of the last batch that constructed nothing, and previousTurnDuration of the one before.
 	turnDuration, previousTurnDuration time.Duration
-	virtualTime                        time.Duration
+	// isLastBatchTimed says that turnDuration is that of the last batch.
+	isLastBatchTimed bool
+	virtualTime      time.Duration
 }
 
 // NewInstance sets the callbacks of config, and returns a new room of application.
@@ -51,6 +53,11 @@ func (i *Instance) sampleCPU() app.CPUSample {
 // which the kernel or the collector suspended a worker, so one long batch is no evidence.
 func (i *Instance) GetTurnDuration() time.Duration {
 	return min(i.turnDuration, i.previousTurnDuration)
+}
+
+// GetLastTurnDuration returns the mean of the last batch. isTimed is false if that batch may have run a constructor.
+func (i *Instance) GetLastTurnDuration() (duration time.Duration, isTimed bool) {
+	return i.turnDuration, i.isLastBatchTimed
 }
 
 // HasBriefTurns reports whether the room's turns gain from sharing a worker and a commit.

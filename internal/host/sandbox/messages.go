@@ -48,5 +48,6 @@ type TurnReply struct {
 	AlarmTime      int64
 	AlarmChanged   bool
 	Failure        string
+	FailureCount   int
 	Repeat         bool
 }

@@ -94,6 +94,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.Repeat = reply.Repeat
 	if reply.Failure != "" {
 		effects.Failure = reply.Failure
+		effects.FailureCount += reply.FailureCount
 	}
 	if reply.AlarmChanged {
 		effects.AlarmTime, effects.AlarmChanged = reply.AlarmTime, true

@@ -58,6 +58,8 @@ func TestMain(m *testing.M) {
 		lab.Main(echoType, limitsType, foreignType, cursorType, largeEchoType)
 	case faultyBinaryName:
 		lab.Main(whiteboard.Type, faultyType)
+	case panickingBinaryName:
+		lab.Main(newPanickingType())
 	case greeterBinaryName:
 		runGreeterMain()
 	case unmigratableBinaryName:

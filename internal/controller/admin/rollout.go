@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+var (
+	// StartRollout gives a cohort to the canary hosts of a build, or replaces the cohort of the running rollout.
+	StartRollout = Method[StartRolloutRequest, Rollout]{Name: "rollout-start"}
+	// AbortRollout returns the cohort to the regular hosts.
+	AbortRollout = Method[struct{}, Rollout]{Name: "rollout-abort"}
+	// FinishRollout makes the canary hosts of the running rollout regular hosts.
+	FinishRollout = Method[struct{}, Rollout]{Name: "rollout-finish"}
+)
+
+// StartRolloutRequest is the request of [StartRollout].
+type StartRolloutRequest struct {
+	// Build is empty for the build of the running rollout, or else for the only build that has canary hosts.
+	Build    string   `json:"build,omitempty"`
+	Percent  float64  `json:"percent"`
+	Prefixes []string `json:"prefixes,omitempty"`
+	// IsRetry allows a build whose rollout was aborted. Without it, a script that raises the share cannot undo an automatic abort.
+	IsRetry bool `json:"retry,omitempty"`
+	// DisablesAutomaticAbort suits a cohort whose rooms differ from the others under any build.
+	DisablesAutomaticAbort bool `json:"no_auto_abort,omitempty"`
+}
+
+// RolloutState is the stage of a rollout.
+type RolloutState string
+
+// The rollout states.
+const (
+	RolloutRunning  RolloutState = "running"
+	RolloutAborted  RolloutState = "aborted"
+	RolloutFinished RolloutState = "finished"
+)
+
+// RolloutStates lists every [RolloutState], in the order of [protocol.RolloutState].
+var RolloutStates = []RolloutState{RolloutRunning, RolloutAborted, RolloutFinished}
+
+// Rollout describes the cluster's latest rollout.
+type Rollout struct {
+	Build    string       `json:"build"`
+	State    RolloutState `json:"state"`
+	Percent  float64      `json:"percent"`
+	Prefixes []string     `json:"prefixes,omitempty"`
+	// Time is when the state or the cohort last changed.
+	Time                   time.Time `json:"time"`
+	DisablesAutomaticAbort bool      `json:"no_auto_abort,omitempty"`
+	AbortReason            string    `json:"abort_reason,omitempty"`
+}
+
+// String returns one sentence for an operator.
+func (r Rollout) String() string {
+	since := r.Time.Format(time.RFC3339)
+	switch r.State {
+	case RolloutAborted:
+		return fmt.Sprintf("The rollout of build %s was aborted at %s: %s.", r.Build, since, r.AbortReason)
+	case RolloutFinished:
+		return fmt.Sprintf("The rollout of build %s finished at %s.", r.Build, since)
+	}
+	var parts []string
+	if r.Percent > 0 {
+		parts = append(parts, fmt.Sprintf("%v%% of the rooms", r.Percent))
+	}
+	if len(r.Prefixes) > 0 {
+		parts = append(parts, fmt.Sprintf("the rooms with the prefixes %q", r.Prefixes))
+	}
+	text := fmt.Sprintf("Build %s runs %s since %s", r.Build, strings.Join(parts, " and "), since)
+	if r.DisablesAutomaticAbort {
+		return text + ", without an automatic abort."
+	}
+	return text + "."
+}
+
+// BuildStatus describes the hosts of one build that heartbeat.
+type BuildStatus struct {
+	Build     string `json:"build"`
+	IsCanary  bool   `json:"canary"`
+	HostCount int    `json:"host_count"`
+	RoomCount uint64 `json:"room_count"`
+
+	// The other fields cover the last 10 seconds. BusyRoomCount counts the rooms that ran a turn, and FailingRoomCount those in which one failed.
+	TurnCount        uint64 `json:"turn_count"`
+	FailedTurnCount  uint64 `json:"failed_turn_count"`
+	BusyRoomCount    uint64 `json:"busy_room_count"`
+	FailingRoomCount uint64 `json:"failing_room_count"`
+	// Half of the busy rooms have a mean turn time below MedianTurnTime, and 99% below P99TurnTime.
+	MedianTurnTime time.Duration `json:"median_turn_time_ns"`
+	P99TurnTime    time.Duration `json:"p99_turn_time_ns"`
+}

@@ -1,0 +1,64 @@
+package host
+
+import (
+	"errors"
+
+	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var errOutsideCohort = errors.New("the host is a canary, and no running rollout assigns the room to its build")
+
+// rolloutPlacement is the part of a view that decides which rooms a host must hand to another build.
+type rolloutPlacement struct {
+	rolloutTime     int64
+	state           protocol.RolloutState
+	isCanary        bool
+	hasActiveCanary bool
+}
+
+// checkAdmission returns the reason why the host does not take the room, or nil.
+func (r *room) checkAdmission() error {
+	if err := r.host.checkCapacity(); err != nil {
+		return err
+	}
+	if !r.host.agent.View().MayRun(r.host.agent.Self(), r.id) {
+		return errOutsideCohort
+	}
+	return nil
+}
+
+// belongsToOtherBuild reports whether the rollout assigns the room to another build, which has an active host.
+func (r *room) belongsToOtherBuild() bool {
+	view, self := r.host.agent.View(), r.host.agent.Self()
+	switch {
+	case self == nil || view.Rollout == nil:
+		return false
+	case self.IsCanary:
+		return !view.MayRun(self, r.id)
+	}
+	return view.HasCanaryFor(r.id)
+}
+
+// applyRollout requests the moves that view calls for. Rooms that arrive later are checked when they start to serve.
+func (h *Host) applyRollout(view *membership.View) {
+	self := h.agent.Self()
+	if self == nil || view.Rollout == nil {
+		return
+	}
+	placement := rolloutPlacement{view.Rollout.Time, view.Rollout.State, self.IsCanary, view.HasActiveCanary()}
+	if placement == h.mover.rollout {
+		return
+	}
+	h.mover.rollout = placement
+	if h.mover.isDraining {
+		return // every room is already requested
+	}
+	h.mover.drainTargets = nil
+	if !self.IsCanary { // A canary's rooms leave at the full rate, because they may be failing.
+		h.mover.plannedDrainEnd = h.loop.Now().Add(plannedDrainDuration)
+	}
+	for _, r := range listInDrainOrder(h.rooms.Items, max(view.DataShardCount(), 1), h.loop.Rand()) {
+		h.mover.drainRoom(r)
+	}
+}
