@@ -29,6 +29,8 @@ The list behind the 54 was not kept, so the two may divide mechanisms differentl
 | Paths | 8 | races, connect tests, shared relays, return to the direct path, replacement of stalled connections, busy-path exemption, link timeout, **dialing in advance** | handshake timeout extension |
 | Machines | 10 | exit probe, lateness, contact guard, slow-host timeout, majority rule, overload hysteresis, degradation hold and ramp, **removal budget**, **lag reports**, **surge and backlog detection** | pacing of widespread evictions |
 
+The gateways' [read period](wake-ups.md) and the stores' optional commit period came after this count.
+
 Eight entries went and 17 came. Twelve of those replace nothing. The [queue for bulk output](zone-heal.md#two-faults-that-the-final-read-showed) came after that count, and makes 73.
 
 **Why 63.** The attempt markers, `/proc/stat`, the join window, `incident` and the eviction budgets are gone. But parallel turns, relaying,
