@@ -74,3 +74,41 @@ shrinking, 200 blocked downloads hold 13 MB under a limit of 2 MiB.
 Found by reading, and fixed: a five-byte link header reserved 64 MiB; replies to TLS key updates accumulated until the
 next write; responses to HTTP requests that were already admitted ignored the output limit; a header could have thousands
 of fields. Found by a simulated ping flood: pongs reached 14 times the socket's limit before the flush checked it.
+
+## A deploy with TLS
+
+All runs of this section and the next had four cores of a busy machine, and stores on tmpfs. This one is `deploy` with 1,000 rooms on three server cores.
+Hosts are replaced about twice per second, so their starts weigh more than in the full workload.
+
+In a profile at 1,400 moves/s, TLS took 5.3 of the servers' 49 s of CPU time: 2.2 s in handshakes, 1.7 s in reads and 1.4 s in writes. Collections took 1.0 s more than in plaintext.
+
+- **Input buffers.** 0.5 s of the reads grew buffers that the previous read had dropped. A link now keeps them until its next tick. Client sockets still drop them at once.
+- **Handshakes within a pause.** A gateway predials a new host only at its next sweep, and a host dials a store at its first command. A third of the gateways' links were
+  dialed with an attach waiting, and a new host's first commands waited too. With TLS, such a link took 3.5 to 4.8 ms at p50, against 0.7 ms without. Of the slowest 1% of pauses, 37% overlapped
+  the first kind of handshake and 57% the second, against 9% and 14% of all pauses.
+
+The variants alternated, at 600 edits/s and about 800 moves/s. Each value is the p99 of the edits that met a move in one run, in ms.
+
+| Variant | p99 |
+|---|---|
+| Plaintext | 21, 20, 19 |
+| TLS | 25, 25, 44 |
+| **TLS, and links keep their buffers** | 26, 21, 21 |
+| That, and gateways predial at each view and hosts at their first | 34, 44, 23 |
+
+Runs differ more than variants, so these figures prove no gain. **Predialing was not adopted.** In a traced run, no attach and no command on a data link waited for a handshake any more,
+but the p99 did not fall. It should be measured again on idle cores. It also changes the simulator's schedule, and `TestReadOfAllRoomsEvictsNobody` then failed with its default seed.
+That test failed for 4 of 21 seeds both with and without the change. In the traced failure, both hosts of the weakest machine were evicted for a heartbeat age of 550 ms. That remains.
+
+## A mass reconnect with TLS
+
+This is `reconnect-all` with 8,795 sockets, two server cores and two generator cores. All four gateways are down for 1 s. The generator resumes no TLS session, so every handshake is a full one.
+The variants alternated. No promise was violated, and only the gateways' exits closed sockets.
+
+| Time until a client has its snapshot (s) | Plaintext | TLS |
+|---|---|---|
+| p50 | 2.9, 2.7, 3.2 | 5.0, 4.6, 4.1 |
+| p90 | 4.1, 3.8, 4.2 | 6.9, 6.2, 5.5 |
+| p99.9 | 8.1, 8.8, 8.5 | 8.0, 7.4, 6.9 |
+
+TLS delays most clients by 1 to 3 s, and not the last ones. The shorter tail was not explained.

@@ -63,3 +63,24 @@ by 100 ms, from 875 and 707 to 12 and 12 ms.
 
 The estimate still starts at its target, so a loop's first five seconds of large broadcasts have rounds of up to 105 ms. While the links show a
 standing queue of 5 ms, late acknowledgments count whatever their cause.
+
+### Mixed clients
+
+Those tests gave all clients the same route. **With a tenth of them in the gateway's city, the problem was back:** one slightly late client within 5 ms made
+a probe conclusive, and most probes have one. That rule now applies only if all eight clients are nearby, as behind a proxy. These are p99s in ms for a room of 300 sockets.
+
+| Clients | Before | After |
+|---|---|---|
+| Simulated, a tenth or a third in the same city; includes up to 10 ms of jitter | 87 to 113 | 17 |
+| Simulated, a tenth in the same data center | 64 to 85 | 17 |
+| Real processes and a TUN device: 30 to 40 ms with acknowledgments delayed by 100 ms, and a tenth at 3 to 6 ms | 94, 100, 70 | 13, 26 |
+| The same without nearby clients, with and without delayed acknowledgments; one run each | | 12, 17 |
+
+The real runs cover a whole edit, from the sender to each receiver, after 6 s of warmup. Servers and clients shared four cores of a busy machine.
+A room whose clients are all within 5 ms and have jitter still gets the target round.
+
+### The cost of probes
+
+Under a standing queue, a probe started after every room. On loopback it ends at its first write, so nothing limited its rate. A loop now starts at most one per millisecond.
+In an overload on one server core, `GetTCPStatus` fell from 9.4% to 2.8% of the gateways' samples, in one run each. **The saving is smaller than that difference:** `getsockopt` itself
+fell from 0.6% to 0.3%. The function also flushes the loop's batch of writes, which would be sent anyway, in fewer system calls. Goodput was not compared.

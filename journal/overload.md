@@ -59,4 +59,4 @@ with a p99 of 930 ms in that second. Savings are therefore 2 KiB per room, and n
 | A room with a backlog never bypasses the window | 229 and 244 ms, but it may then send nothing to a stalled host, which `TestEveryRoomReachesAnOverloadedHost` forbids |
 
 **What remains.** A link's round trip is 40 to 150 ms at its smallest window, and a gateway's iteration takes up to 80 ms, because ten processes share two cores.
-System calls are 59% of a gateway's profile. The delay estimator's reads of `TCP_INFO` are 9%, because a standing queue starts a probe after every room.
+System calls are 59% of a gateway's profile. The delay estimator's reads of `TCP_INFO` were 9%, because a standing queue started a probe after every room. [Their rate is now bounded](host-pacing.md#the-cost-of-probes).
