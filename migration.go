@@ -200,16 +200,8 @@ func (t *turn) checkCommitSize() error {
 // close events that they cause. A single migration cannot be split any further. If it does not fit together with
 // those stored events, their handlers run instead. If it does not fit with those either, the migrations that the
 // handlers need commit first. If none of them can, it has failed.
-func (r *room) commitMigrations(migrations []*migration, runTransaction func(body func() error) error) error {
-	commitWithStoredCloses := func(migrations []*migration) error {
-		return runTransaction(func() error {
-			r.migrateObjects(migrations)
-			r.deferCloseHandlers()
-			r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
-			return nil
-		})
-	}
-	err := commitWithStoredCloses(migrations)
+func (r *room) commitMigrations(migrations []*migration, runTransaction transactionRunner) error {
+	err := r.commitWithStoredCloses(migrations, runTransaction)
 	if len(migrations) > 1 || !isMigrationOverflow(err) {
 		return err
 	}
@@ -223,12 +215,44 @@ func (r *room) commitMigrations(migrations []*migration, runTransaction func(bod
 	}
 	// A descendant cannot be migrated before its ancestor.
 	isInSubtree := func(m *migration) bool { return strings.HasPrefix(m.prefix, migrations[0].prefix) }
-	for others := slices.DeleteFunc(slices.Clone(overflow.migrations), isInSubtree); len(others) > 0; others = others[:len(others)/2] {
-		if err := commitWithStoredCloses(others); !isCausedByMigration(err) {
+	if others := slices.DeleteFunc(slices.Clone(overflow.migrations), isInSubtree); len(others) > 0 {
+		if err := r.commitAnyMigrations(others, runTransaction); !isCausedByMigration(err) {
 			return err
 		}
 	}
 	return &migrationError{*migrations[0], err}
+}
+
+// transactionRunner runs body as a transaction of the current event.
+type transactionRunner func(body func() error) error
+
+func (r *room) commitWithStoredCloses(migrations []*migration, runTransaction transactionRunner) error {
+	return runTransaction(func() error {
+		r.migrateObjects(migrations)
+		r.deferCloseHandlers()
+		r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
+		return nil
+	})
+}
+
+// commitAnyMigrations bisects migrations, which must not be empty, until one part commits with its stored close events.
+// It returns a migration's failure only if none of them can commit alone.
+func (r *room) commitAnyMigrations(migrations []*migration, runTransaction transactionRunner) error {
+	err := r.commitWithStoredCloses(migrations, runTransaction)
+	if !isCausedByMigration(err) {
+		return err
+	}
+	if middle := len(migrations) / 2; middle > 0 {
+		if err := r.commitAnyMigrations(migrations[:middle], runTransaction); !isCausedByMigration(err) {
+			return err
+		}
+		return r.commitAnyMigrations(migrations[middle:], runTransaction)
+	}
+	// An ancestor that was migrated within another Migrate is not in migrations. It can commit before its descendant.
+	if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.migrations) > 1 {
+		return r.commitWithStoredCloses(overflow.migrations[:1], runTransaction)
+	}
+	return err
 }
 
 // migrateObjects shows each Migrate the state before the event, in which the event's sockets are still open. One can therefore

@@ -14,7 +14,12 @@ const crowdedSocketCount = roomd.MaxTurnSize / 2 / roomd.MaxAttachmentSize
 
 // deployClosingMigration deploys a child Migrate that writes 9 MiB and closes its sockets.
 // For the child "crowded", that exceeds MaxTurnSize if those closes are stored.
-func (f *fixture) deployClosingMigration() {
+func (f *fixture) deployClosingMigration() { f.deployClosingMigrationWith(putLargeMigration) }
+
+func putLargeMigration(child roomd.Object) error { return putValues(child, roomd.MaxTurnSize*9/16) }
+
+// deployClosingMigrationWith deploys a child Migrate that calls convert and closes its sockets.
+func (f *fixture) deployClosingMigrationWith(convert func(child roomd.Object) error) {
 	f.runTurn(func(root roomd.Object) {
 		ensurePath(root, "crowded")
 		ensurePath(root, "healthy")
@@ -29,7 +34,7 @@ func (f *fixture) deployClosingMigration() {
 	roomType := f.newType()
 	roomType.Schema = 1
 	roomType.ChildTypes[0].Migrate = func(child roomd.Object, _ uint32) error {
-		err := putValues(child, roomd.MaxTurnSize*9/16)
+		err := convert(child)
 		for _, socket := range must(collectValues(child.ListSockets(""))) {
 			err = cmp.Or(err, socket.Close(roomd.CloseTryAgainLater, "reload"))
 		}
@@ -134,4 +139,54 @@ func TestMigrationFailsIfItsClosesNeedALargeMigrationOfADescendant(t *testing.T)
 		return roomd.Response{}, root.Delete()
 	}
 	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+}
+
+func TestAlarmRunsIfOnlySomeMigrationsOfItsClosesCanCommitFirst(t *testing.T) {
+	loadPath := func(object roomd.Object, names ...string) (err error) {
+		object = getRoot(object)
+		for index := 0; index < len(names) && err == nil; index++ {
+			object, err = object.GetChild(names[index])
+		}
+		return err
+	}
+	for name, test := range map[string]struct {
+		// The Migrate of smallChild only loads loadedChild. Every other one writes 9 MiB.
+		smallChild, loadedChild string
+		// closePaths has the objects that each OnClose of "crowded" loads.
+		closePaths [][]string
+	}{
+		"an earlier migration needs the first one":         {"reader", "crowded", [][]string{{"reader"}, {"healthy"}}},
+		"a migration does not fit with that of its parent": {"crowded", "healthy", [][]string{{"healthy", "nested"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			observer := f.connectAs("cat", "")
+			f.runTurn(func(root roomd.Object) {
+				ensurePath(root, "reader")
+				ensurePath(root, "healthy", "nested")
+				f.NoError(ensurePath(root, "crowded").SetAlarm(root.Now().Add(time.Second)))
+			})
+			f.deployClosingMigrationWith(func(child roomd.Object) error {
+				if child.Name() == test.smallChild {
+					return loadPath(child, test.loadedChild)
+				}
+				return putLargeMigration(child)
+			})
+			f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+				for _, path := range test.closePaths {
+					if object.Name() != "crowded" {
+						break
+					}
+					if err := loadPath(object, path...); err != nil {
+						return err
+					}
+				}
+				return getRoot(object).Broadcast(roomd.Text(socket.Subject()))
+			}
+			f.onAlarm = func(child roomd.Object) error { return getRoot(child).Broadcast(roomd.Text("alarm")) }
+			f.AdvanceClock(5 * time.Minute)
+			f.Empty(f.TakeFailures())
+			f.ElementsMatch(append(slices.Repeat([]string{"ann"}, crowdedSocketCount), "bob", "alarm"), observer.ReceiveText())
+		})
+	}
 }

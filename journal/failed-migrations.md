@@ -99,3 +99,13 @@ wrote 9 MiB, the first migration failed in every attempt, although the calls the
 The migrations that the calls need now commit first, halved until they fit, and the event runs again. Each such turn commits at least one migration, so the repetition ends.
 A descendant cannot be migrated before its ancestor, so its migration still counts, which the manual now says. So does one whose own stored closes do not fit.
 Running that one's calls too was reasoned, not built: they can need the first migration, so it would take a search over the orders of migrations.
+
+## Which of those migrations can commit first
+
+**Problem.** Halving tried only prefixes of the list. If its first migration could not commit first, for example because it loads the object whose calls need it, no later one was tried.
+And a migration was tried only together with its ancestor's, if that had run within another `Migrate` and was therefore not in the list.
+
+The list is now bisected, so both halves are tried. If a single migration does not fit with those of its ancestors, the outermost ancestor's commits first.
+Every case that committed before makes the same attempts as before. The price is up to two attempts per migration if none can commit first, instead of a logarithmic number.
+With 64 siblings that each load a migration of 9 MiB, that failure took 1.5 s instead of 0.28 s, in one run. A few hundred would therefore reach the turn timeout, which also fails the migration.
+A limit on the attempts was reasoned, not built: the manual would need another exception.

@@ -655,3 +655,19 @@ By reading, every failure of the second transaction of 771ffc0 is attributed to 
 
 **`TestMigrationInvariants` does not check that transaction or this fix.** The fixed code passes seeds 120,000 to 121,499. By their coverage profile, those seeds try to commit migrations ahead
 of an event 431 times, and never reach the second transaction. Only the tests in `migration_ahead_test.go` were written for it.
+
+## Review of failed migrations at 085aaf2
+
+A model that had not written this code reviewed it; its verdicts are model-labelled. It ran no cluster.
+It found no lost write, half-committed migration, wrongly raised schema, duplicated event or unmigrated data. **It found one fault with two cases, which made an event fail without end and a statement false.**
+The manual says that the migrations which a migration's `OnClose` calls need do not count if they can commit first. In both cases one could, but was never tried, so an alarm was tried once per minute and never ran.
+Both need a migration that exceeds `MaxTurnSize` with its stored closes, and a second large migration. They are the cases of `TestAlarmRunsIfOnlySomeMigrationsOfItsClosesCanCommitFirst`, and failed first.
+The same model wrote the [fix](failed-migrations.md#which-of-those-migrations-can-commit-first), which no other model has reviewed.
+
+| Finding | Outcome |
+|---|---|
+| **A migration that could not commit first kept every later one from being tried.** The calls loaded a sibling whose small `Migrate` loads their own object, and then a sibling with a migration of 9 MiB. | Fixed |
+| **A migration was tried only together with that of its parent,** if the first `Migrate` had loaded that parent. Each wrote 9 MiB. | Fixed |
+
+By reading, the repetition ends: each such turn commits at least one migration, and each other attempt blocks another object or halves a list. The failure of an attempt at those
+other migrations is never returned unless storage is full or a load failed, so it blocks no further closes and consumes no event.
