@@ -72,7 +72,7 @@ test("providers run for each attempt, and one that throws or hangs is retried", 
   const client = await openFakeSocket(t, { url: (index) => `${ROOM_URL}?attempt=${index}`, token: () => tokens.shift()() });
   assert.equal(client.events.error[0].error.message, "offline");
   await client.advanceTime(100);
-  await client.advanceTime(15_300);
+  await client.advanceTime(25_300);
   assert.deepEqual(client.transports.map((transport) => transport.url), [`${ROOM_URL}?attempt=2&token=a%26b`]);
 });
 
