@@ -58,7 +58,7 @@ A batch keeps its size on the later hops, so [one wait is enough](batching.md#wh
 | Stores propose every 3.3 ms | 0.22 | 0.14 | 0.26 | 0.65 | 3.4 |
 | No probes of CPU pressure | 0.23 | 0.15 | 0.29 | 0.70 | 1.4 |
 
-The gateway gains most, because cursors wait too, and because a socket that is not watched wakes nobody. The default is 3 ms, to stay near the 2 ms that the median may rise.
+The gateway gains most, because cursors wait too, and because a socket that is not watched wakes nobody. The first default was 3 ms, to stay near the 2 ms that the median may rise.
 At 250 edits/s a loop has about one read per period and gains nothing, so it delays only from two. Near saturation the period does no harm: with `small-rooms` at
 16,000 edits/s, the servers used 2.42 cores with it and 2.50 without, at a p99 of 36 and 38 ms.
 
@@ -106,3 +106,21 @@ They save 5% of the stores' time in the longer comparison, at the same latency, 
 
 This shows no clear gain, but the last row varies by more than the effect. Reservations halved that p99 for a host with eight cores
 on Linux 6.18, so they stay until `bench/handlers.sh` on a quiet machine says otherwise.
+
+## On a quiet machine
+
+Each value is one run on 32 otherwise idle cores, alternating with the other build.
+
+| | aa4d36d | 085aaf2, with a read period of 3 ms |
+|---|---|---|
+| µs per edit at 250 edits/s | 3,548, 3,587, 3,766 | 3,075, 3,002, 2,958 |
+| The same at 2,000 edits/s | 1,433, 1,429, 1,400 | 1,075, 960, 982 |
+| p50 at 2,000 edits/s (ms) | 2.9, 2.8, 2.4 | 3.7, 3.4, 3.5 |
+
+| `bench/moves.sh deploy`, edits that met a move | 68dc7b1, before the read period | eac81ce, with it |
+|---|---|---|
+| p50 (ms) | 3.0, 4.4, 3.1 | 5.3, 5.4, 5.2 |
+| p99 (ms) | 7.8, 17.9, 8.8 | 13.3, 11.5, 11.0 |
+
+The hypervisor disturbed the runs with 17.9 and 13.3 ms. **The read period is therefore off by default.** That p99 is the figure that matters most, and the period
+raised it by a third. It would also have improved the ratio to the usual p99, but only by making the usual one worse.

@@ -25,9 +25,6 @@ import (
 // to every host, so more loops make smaller batches.
 const coresPerGatewayLoop = 4
 
-// defaultReadPeriod adds about 2 ms to the median latency. journal/wake-ups.md compares other values.
-const defaultReadPeriod = 3 * time.Millisecond
-
 // maxReadPeriod keeps --read-period far below every timeout.
 const maxReadPeriod = 50 * time.Millisecond
 
@@ -50,7 +47,9 @@ func newGatewayCommand() *cobra.Command {
 	flags := c.Flags()
 	flags.Var(newCountValue(&c.loopCount), "loops", "number of event loops, each of which uses up to one core")
 	flags.BoolVar(&c.batchesSends, "io-uring", true, "batch socket writes through io_uring, where Linux permits it")
-	flags.DurationVar(&c.readPeriod, "read-period", defaultReadPeriod, "time between two reads of a busy loop's WebSockets, which saves CPU time on all roles; 0 reads at once")
+	// A read period of 3 ms saves the servers about a fifth of their CPU time at 2,000 edits/s. It is off because it raises a deploy's
+	// p99 from 8 to 11 ms. Turn it on where cores matter more than those milliseconds. See journal/wake-ups.md.
+	flags.DurationVar(&c.readPeriod, "read-period", 0, "time between two reads of a busy loop's WebSockets, which saves CPU time on all roles; 0 reads at once")
 	flags.Var(newSizeValue(&config.MaxFrameSize), "max-frame-size", "largest message or HTTP body from a client, unless its room type sets MaxMessageSize")
 	flags.Var(newCountValue(&config.MaxFrameRate), "max-frame-rate", "frames per second above which a socket is read more slowly")
 	flags.Var(newCountValue(&config.MaxSockets), "max-sockets", "most client connections (default 90% of the descriptor limit)")

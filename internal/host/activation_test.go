@@ -83,7 +83,7 @@ func TestOlderCodeNeverRunsNewerRoom(t *testing.T) {
 	epoch := c.getHeader().Epoch
 	c.RunFor(time.Second)
 	require.Equal(t, epoch, c.getHeader().Epoch, "further attempts take no epoch")
-	require.Zero(t, old.application.turnCount)
+	require.Zero(t, int(old.application.turnCount.Load()))
 	c.addHost(Config{Application: &testApplication{schema: 2}})
 	s.requireCounts(1)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -24,7 +25,9 @@ type testApplication struct {
 	process *testProcess
 	schema  uint32
 	// turnCount and instanceCount count calls of RunTurn and NewRoom.
-	turnCount, instanceCount int
+	// Turns that have hung all resume when the test ends, so turnCount is atomic.
+	turnCount     atomic.Int64
+	instanceCount int
 	// constructionKinds lists the kinds of the events that constructed an instance.
 	constructionKinds []app.EventKind
 	onConstruction    func()
@@ -76,7 +79,7 @@ func (r *counterRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	if event.Kind.IsConstruction() {
 		return nil
 	}
-	r.application.turnCount++
+	r.application.turnCount.Add(1)
 	r.effects, effects.Repeat = effects, false
 	socket := protocol.SocketKey{Gateway: event.Gateway, ID: event.Input.Socket}
 	if event.Failure == nil && event.Kind != app.EventStreamEnd {

@@ -44,7 +44,7 @@ func TestWarmMoveReadsNothingAndPausesIndependentlyOfSize(t *testing.T) {
 		usualLatency := measureWorstEdit(func() bool { return editCount == 50 })
 
 		move := c.startMove(source, target)
-		require.Less(t, measureWorstEdit(func() bool { return target.application.turnCount > 0 }), 2*usualLatency)
+		require.Less(t, measureWorstEdit(func() bool { return int(target.application.turnCount.Load()) > 0 }), 2*usualLatency)
 		require.NoError(t, move.wait())
 		require.Zero(t, *loadCount)
 		require.Equal(t, []protocol.DetachReason{protocol.DetachRedirect}, s.detaches)

@@ -39,7 +39,7 @@ func TestMoveWaitsForTheFramesThatWaitedForAWake(t *testing.T) {
 	unblockWakes()
 	require.NoError(t, move.wait())
 	s.requireCounts(3)
-	require.Zero(t, target.application.turnCount)
+	require.Zero(t, int(target.application.turnCount.Load()))
 }
 
 func TestMoveDoesNotWaitForTheWakeOfAClose(t *testing.T) {

@@ -98,7 +98,7 @@ func TestDelayedAttachDoesNotRepeatAnAnsweredQuery(t *testing.T) {
 	f.RunFor(100 * time.Millisecond)
 	f.reader.attachTo(f.owner)
 	f.requireReplies("1a")
-	require.Zero(t, f.owner.application.turnCount)
+	require.Zero(t, int(f.owner.application.turnCount.Load()))
 }
 
 func TestCrashBetweenRepeatedQueriesLosesNoReply(t *testing.T) {

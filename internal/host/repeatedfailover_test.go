@@ -88,7 +88,7 @@ func TestEvictionsDuringSlowCommitsFailNoEvent(t *testing.T) {
 				s.send("add")
 				s.attachTo(h)
 			}
-			c.waitUntil("a turn has started", func() bool { return h.application.turnCount > 0 })
+			c.waitUntil("a turn has started", func() bool { return int(h.application.turnCount.Load()) > 0 })
 			// With even seeds, every turn is still waiting for its load.
 			c.RunFor(time.Millisecond + time.Duration(c.Rand().Int64N(int64(c.store.Latency)*int64(1+3*(seed%2)))))
 		}
@@ -117,7 +117,7 @@ func TestEvictionsWhileNoWriteCommitsFailNoEvent(t *testing.T) {
 			h = c.addHost(Config{})
 			s.attachTo(h)
 			c.waitUntil("the turn has returned", func() bool {
-				return h.application.turnCount > 0 && h.roomsByID[testRoom].activity.queue.Len() == 0
+				return int(h.application.turnCount.Load()) > 0 && h.roomsByID[testRoom].activity.queue.Len() == 0
 			})
 			c.RunFor(time.Millisecond) // the link flushes
 		}

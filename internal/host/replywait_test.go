@@ -90,7 +90,7 @@ func TestAcknowledgedReplyIsNeitherLoggedNorRepeated(t *testing.T) {
 	f.RunFor(100 * time.Millisecond)
 	f.attachReaderWithCurrentEpoch()
 	f.requireReplies("2" + largeArgument)
-	require.Zero(t, f.owner.application.turnCount)
+	require.Zero(t, int(f.owner.application.turnCount.Load()))
 }
 
 func TestOnlyTheQueriesAfterABatchsLastEditRunAgain(t *testing.T) {

@@ -37,7 +37,7 @@ func TestStalledRoomIsBoundedAndDelaysNoOther(t *testing.T) {
 	flooded.send(slices.Repeat([]string{"add 100000"}, 100)...)
 	c.RunFor(100 * time.Millisecond)
 	require.Less(t, c.measureDuration(func() { other.commit("add") }), 5*time.Millisecond)
-	require.Less(t, h.application.turnCount, 30)
+	require.Less(t, int(h.application.turnCount.Load()), 30)
 	c.store.Resume()
 	flooded.requireCounts(100)
 }
