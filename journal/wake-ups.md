@@ -124,3 +124,5 @@ Each value is one run on 32 otherwise idle cores, alternating with the other bui
 
 The hypervisor disturbed the runs with 17.9 and 13.3 ms. **The read period is therefore off by default.** That p99 is the figure that matters most, and the period
 raised it by a third. It would also have improved the ratio to the usual p99, but only by making the usual one worse.
+
+Without it, at 261c0d3, an edit cost 2,785, 2,964 and 2,774 µs at 250 edits/s, against 3,855, 3,615 and 3,810 for aa4d36d. At 2,000 edits/s it cost 1,290, 1,316 and 1,326, against 1,400, 1,423 and 1,357.
