@@ -255,3 +255,16 @@ In each run roomd degraded one further machine, from which the hypervisor withhe
 | Cores of gateways, hosts and stores together | 33 | 40 | 49 | 54 | 64 |
 | **Edits/s on 27 machines** | 5,400 | 10,800 | 27,000 | 54,000 | 108,000 |
 | p50, p99 (floor) | 9, 20 (18) | 12, 28 (23) | 23, 51 (37) | 41, 291 (214) | 500, 3,375 (1,802) |
+
+## The full overload, before 65349f0
+
+`bench/run.sh overload` on four server cores. These are two runs, each on half of the machine. Goodput is twice what one of the two generators reports.
+
+| Measurement | Result |
+|---|---|
+| Goodput | 100,000-110,000 edits/s |
+| Latency of the steady rooms, which lose no delivery | p50 0.52-0.57 s, [**p99 2.5-3.2 s**](flow-control.md#backlogs) |
+| Sockets closed with 1013 | 4,882-5,024 |
+| [Limits on pauses](../docs/guarantees.md#time-limits) | Held |
+
+When other tenants took a quarter of the machine, goodput fell to about 30,000 edits/s, and 5-8% of the steady rooms' deliveries were missing at the end.
