@@ -18,6 +18,9 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		}
 		return nil
 	}
+	if event.Kind == app.EventTaskResult && !r.acceptTaskOutcome(event) {
+		return nil
+	}
 	r.hasCommittedOutput = false
 	isUnhandled, err := false, event.Failure
 	if err == nil {
@@ -30,9 +33,6 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	}
 	if err != nil && r.loadError == nil {
 		r.handleFailure(event, effects, err)
-	}
-	if event.Kind == app.EventTaskResult {
-		r.markTaskFinished(event.TaskResult.(TaskResult).ID)
 	}
 	// A stream's sockets close one per turn, until a turn finds none.
 	effects.Repeat = event.Kind == app.EventStreamEnd && r.hasCommittedOutput
@@ -95,7 +95,7 @@ func (r *room) dispatchEvent(event *app.Event) error {
 	case event.Kind == app.EventDeparture:
 		return r.handleDeparture(event)
 	case event.Kind == app.EventTaskResult:
-		return r.callAndTrackMissingType(func() error { return r.deliverTaskResult(event.TaskResult.(TaskResult)) })
+		return r.callAndTrackMissingType(func() error { return r.deliverTaskResult(event.TaskResult.(taskOutcome).TaskResult) })
 	case isInput(event, protocol.EventFrame):
 		return r.handleFrame(event)
 	case isInput(event, protocol.EventOpen):
@@ -152,7 +152,7 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 		r.consumeDueTimer(event, cause)
 	case event.Kind == app.EventConstruct, event.Kind == app.EventDeparture:
 	case event.Kind == app.EventTaskResult:
-		r.consumeTaskResult(event, cause, event.TaskResult.(TaskResult).ID)
+		r.consumeTaskResult(event, cause, event.TaskResult.(taskOutcome).ID)
 	case isInput(event, protocol.EventFrame):
 		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
 			socket.closeWithOutput(newFailureOutput(event, cause))

@@ -153,7 +153,7 @@ type taskRecord struct {
 	objectID uint64
 	name     string
 	input    string
-	// retryTime, in Unix milliseconds, postpones the report of a task after a failed migration.
+	// retryTime, in Unix milliseconds, postpones the report of a task after a failed migration. It also orders the reports.
 	retryTime int64
 }
 

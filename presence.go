@@ -103,10 +103,11 @@ func (s Socket) RelayPresence(relay PresenceRelay) error {
 }
 
 // clearPresence names the socket's object if the host is to follow the close with an [app.EventDeparture].
+// All roots have one prefix, so the name begins with the room's lastID. A root with a higher ID is a successor.
 func (s *socketState) clearPresence() {
 	output := protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.address.SocketKey}
 	if s.room.definition.hasDepartures {
-		output.Payload = []byte(s.record.objectPrefix)
+		output.Payload = []byte(encodeUint64(s.room.record.lastID) + s.record.objectPrefix)
 	}
 	s.room.turn.emitOutput(output)
 }
@@ -114,11 +115,12 @@ func (s *socketState) clearPresence() {
 // handleDeparture does not load the object. The event is not stored, so a failed migration would lose it.
 func (r *room) handleDeparture(event *app.Event) error {
 	var record objectRecord
-	if !r.readRecord(event.Object+objectRecordInfix, &record) {
+	lastID, prefix := decodeUint64(event.Object), event.Object[8:]
+	if !r.readRecord(prefix+objectRecordInfix, &record) || record.id > lastID {
 		return nil // The object was deleted, which closed the recipients too.
 	}
 	definition := r.definition.Type
-	if event.Object != rootPrefix {
+	if prefix != rootPrefix {
 		definition = r.definition.childTypes[record.typeName]
 	}
 	if definition == nil || definition.Departure == nil {

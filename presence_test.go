@@ -1,12 +1,16 @@
 package roomd_test
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 )
 
@@ -48,4 +52,23 @@ func TestRelayedPresenceIsScopedAndFollowedByDeparture(t *testing.T) {
 		require.Empty(t, append(otherTag.Receive(), otherChild.Receive()...))
 		require.Empty(t, peer.ListPresence())
 	})
+}
+
+func TestDepartureFromADeletedRoomDoesNotReachItsSuccessor(t *testing.T) {
+	handler := newRecorder()
+	definition := handler.newType()
+	definition.Departure = func(last roomd.Frame) (roomd.Frame, error) { return last, nil }
+	handler.onFrame = func(root roomd.Object, _ roomd.Socket) error { return root.Delete() }
+	host := apptest.NewHost(must(app.New(definition)), "root/test", slog.New(slog.DiscardHandler))
+	// Each departure waits in the host's queue behind the open of the next socket.
+	closeAndDepart := func(closingEvent app.Event) []protocol.Output {
+		outputs := host.RunTurn(closingEvent).Outputs
+		departure, isNeeded := app.NewDeparture(&outputs[len(outputs)-1], &protocol.PresenceValue{Payload: []byte("cursor")})
+		require.True(t, isNeeded)
+		host.RunTurn(newOpenEvent(closingEvent.Input.Socket+1, protocol.Request{}))
+		return host.RunTurn(departure).Outputs
+	}
+	host.RunTurn(newOpenEvent(1, protocol.Request{}))
+	require.Len(t, closeAndDepart(newCloseEvent(1)), 1)
+	require.Empty(t, closeAndDepart(newFrameEvent(2, "delete")))
 }

@@ -171,12 +171,8 @@ func (r *room) handleFrame(event *app.Event) error {
 		if socket.record.sessionKey != "" && !event.Input.IsVolatile {
 			r.countSessionFrame(socket.record.sessionKey)
 		}
-		// The capacity is clipped because the payload may share a buffer with later events.
-		frame := Frame{Data: slices.Clip(event.Input.Payload), Binary: event.Input.Binary}
-		if event.Input.IsLarge() {
-			frame.Data = event.Input.CopyPayload()
-		}
-		return handler.OnFrame(object, socket.newHandle(), frame)
+		// The handler may modify the payload, and the event may run again.
+		return handler.OnFrame(object, socket.newHandle(), Frame{Data: event.Input.CopyPayload(), Binary: event.Input.Binary})
 	})
 }
 

@@ -16,6 +16,9 @@ import (
 // It gives a later owner a turn in which to report them, even if no client acts.
 const taskCheckInterval = 2 * time.Second
 
+// nextReportTime is the retry time of the interrupted task that is reported next. It is below that of any other task.
+const nextReportTime = -1
+
 // taskIDsPerEpoch keeps task IDs below 2^53, which JavaScript represents exactly, for 2^25 epochs.
 const taskIDsPerEpoch = 1 << 28
 
@@ -46,6 +49,13 @@ type TaskResult struct {
 	// Output and Err are what the function returned, or Err is [ErrTaskInterrupted].
 	Output []byte
 	Err    error
+}
+
+// taskOutcome is the result of an [app.Task].
+type taskOutcome struct {
+	TaskResult
+	// room is the value that started the task.
+	room *room
 }
 
 type startedTask struct {
@@ -83,7 +93,7 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 	}
 	r.turn.tasks = append(r.turn.tasks, startedTask{task.ID, func(ctx context.Context) any {
 		output, err := runTask(ctx, function, task)
-		return TaskResult{ID: task.ID, Output: output, Err: err}
+		return taskOutcome{TaskResult{ID: task.ID, Output: output, Err: err}, r}
 	}})
 	return task.ID, r.turn.checkSize()
 }
@@ -118,6 +128,19 @@ func (r *room) markTaskFinished(id uint64) {
 	r.runningTasks = slices.DeleteFunc(r.runningTasks, func(running uint64) bool { return running == id })
 }
 
+// acceptTaskOutcome reports whether the turn of event, a task's result, must run. That turn may restart the task.
+//
+// The task of a discarded value was canceled, and checkTasks reports it as interrupted. Its ID may
+// already be that of a retry. The result that timed out, and so discarded that value, is still consumed.
+func (r *room) acceptTaskOutcome(event *app.Event) bool {
+	outcome := event.TaskResult.(taskOutcome)
+	if outcome.room != r && event.Failure == nil && len(event.FailedMigrations) == 0 {
+		return false
+	}
+	r.markTaskFinished(outcome.ID)
+	return true
+}
+
 // deliverTaskResult deletes the task's record, which limits a task to one result.
 func (r *room) deliverTaskResult(result TaskResult) error {
 	var task taskRecord
@@ -126,6 +149,7 @@ func (r *room) deliverTaskResult(result TaskResult) error {
 	}
 	r.deleteKey(getTaskKey(result.ID))
 	result.Name, result.Input = task.name, []byte(task.input)
+	result.Output = bytes.Clone(result.Output) // The handler may modify it, and the event may run again.
 	return r.callObject(task.objectPrefix, func(handler Handler, object Object) error {
 		if object.state.record.id != task.objectID {
 			return nil
@@ -151,9 +175,10 @@ func (r *room) consumeTaskResult(event *app.Event, cause error, id uint64) {
 	r.writeRecord(getTaskKey(id), &task)
 }
 
-func (r *room) isTaskPostponed(id uint64) bool {
+func (r *room) getTaskRetryTime(id uint64) int64 {
 	var task taskRecord
-	return r.readRecord(getTaskKey(id), &task) && task.retryTime > r.turn.getUnixMilli()
+	r.readRecord(getTaskKey(id), &task)
+	return task.retryTime
 }
 
 func (r *room) scheduleTaskCheck(delay time.Duration) {
@@ -172,12 +197,24 @@ func (r *room) correctTaskCheck() {
 
 // checkTasks handles the task timer. It finds a stored task that is not running
 // here, and schedules the next check if there is any stored task.
+//
+// If the report times out or ends the process, its event runs again on a new room value, on which no
+// task is running, and must find the same task. So only the first task in a stored order is ever
+// reported. Any other is first moved to the front of that order, by a turn that runs no application code.
 func (r *room) checkTasks() (interruptedID uint64, found bool) {
 	ids := r.listStoredTasks()
+	retryTimes := make(map[uint64]int64, len(ids))
 	for _, id := range ids {
-		if !slices.Contains(r.runningTasks, id) && !r.isTaskPostponed(id) {
+		retryTimes[id] = r.getTaskRetryTime(id)
+	}
+	slices.SortStableFunc(ids, func(a, b uint64) int { return cmp.Compare(retryTimes[a], retryTimes[b]) })
+	for index, id := range ids {
+		if !slices.Contains(r.runningTasks, id) && retryTimes[id] <= r.turn.getUnixMilli() {
 			r.scheduleTaskCheck(0)
-			return id, true
+			if index > 0 {
+				r.prioritizeTaskReport(id)
+			}
+			return id, index == 0
 		}
 	}
 	r.record.taskCheckTime = 0
@@ -185,4 +222,11 @@ func (r *room) checkTasks() (interruptedID uint64, found bool) {
 		r.scheduleTaskCheck(taskCheckInterval)
 	}
 	return 0, false
+}
+
+func (r *room) prioritizeTaskReport(id uint64) {
+	var task taskRecord
+	r.readRecord(getTaskKey(id), &task)
+	task.retryTime = nextReportTime
+	r.writeRecord(getTaskKey(id), &task)
 }

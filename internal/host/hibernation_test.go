@@ -151,3 +151,18 @@ func BenchmarkHibernatedRoom(b *testing.B) {
 		})
 	}
 }
+
+func TestCacheLimitKeepsAnInstanceWhoseTaskWaitsForItsCommit(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{MaxCacheBytes: 1})
+	s := c.addGateway().join(testRoom, h)
+	s.commit("grow 1")
+	c.store.Stall()
+	s.send("task")
+	c.RunFor(2 * tickInterval)
+	require.Greater(t, h.cacheBytes, h.config.MaxCacheBytes, "the instance that started the task was discarded")
+	c.store.Resume()
+	s.requireCounts(1)
+	c.RunFor(2 * tickInterval)
+	require.Zero(t, h.cacheBytes)
+}

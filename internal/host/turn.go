@@ -105,6 +105,9 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	for index := range events {
 		event := &events[index]
 		arrivalTime = min(arrivalTime, event.arrivalTime)
+		if event.Kind == app.EventTaskResult {
+			a.taskCount--
+		}
 		if s := event.stream; s != nil {
 			s.recordTurn(&event.Event)
 			// A gateway that lacks a close would acknowledge a session's discarded frame.
@@ -138,6 +141,8 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	r.recordQueries(events, effects)
 	a.queue.removeEvents(eventCount)
 	r.applyPresence(effects)
+	// A task needs its instance from the turn that starts it until the turn that takes its result.
+	a.taskCount += len(effects.Tasks)
 	for _, task := range effects.Tasks {
 		r.requestCommit()
 		a.pipeline.AddCallback(func() { r.startTask(task) })
@@ -193,12 +198,10 @@ func (r *room) startTask(task app.Task) {
 	if a.taskContext == nil {
 		a.taskContext, a.cancelTasks = context.WithCancel(context.Background())
 	}
-	a.taskCount++
 	ctx := a.taskContext
 	var result any
 	r.host.loop.Go(func() { result = task(ctx) }, func() {
 		if r.phase == phaseServing {
-			a.taskCount--
 			r.queueEvent(nil, app.Event{Kind: app.EventTaskResult, TaskResult: result})
 			r.runTurns()
 		}

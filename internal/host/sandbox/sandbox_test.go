@@ -85,7 +85,7 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 		return socket.SetPresence(frame)
 	case "snapshot":
 		return socket.SendParts(snapshot, roomd.BinaryPart([]byte("end")), snapshot)
-	case "task", "task-exit", "task-wait":
+	case "task", "task-exit", "task-wait", "task-restart", "task-result-exit":
 		_, err = room.StartTask("task", frame.Data)
 	case "exit":
 		os.Exit(3)
@@ -103,6 +103,13 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 }
 
 func (handler) OnTaskResult(room roomd.Object, result roomd.TaskResult) error {
+	switch string(result.Input) {
+	case "task-result-exit":
+		os.Exit(3)
+	case "task-restart":
+		_, err := room.StartTask(result.Name, result.Input)
+		return err
+	}
 	return room.Broadcast(roomd.Text(fmt.Sprint(result.Err, errors.Is(result.Err, errSentinel))))
 }
 
@@ -170,6 +177,21 @@ func (r testRoom) requireInterruptedTask(t *testing.T, task app.Task) {
 	require.Empty(t, r.finishTask(task).Outputs)
 	r.Now = time.UnixMilli(r.AlarmTime)
 	require.Contains(t, string(r.RunTurn(app.Event{Kind: app.EventAlarm}).Outputs[0].Payload), roomd.ErrTaskInterrupted.Error())
+}
+
+func TestCrashingTaskResultFailsBesideARestartedTask(t *testing.T) {
+	room := newFixture(t, 1, "test/a").openRoom("test/a")
+	room.sendFrame("task-restart")
+	room.finishTask(room.sendFrame("task-result-exit").Tasks[0])
+	failureCount, restartCount := 0, 0
+	for range 20 {
+		room.Now = time.UnixMilli(room.AlarmTime)
+		effects := room.RunTurn(app.Event{Kind: app.EventAlarm})
+		failureCount += effects.FailureCount
+		restartCount += len(effects.Tasks)
+	}
+	require.Equal(t, 1, failureCount)
+	require.Equal(t, 2, restartCount)
 }
 
 func TestIsolatedRoomHasTheEffectsOfALocalOne(t *testing.T) {
