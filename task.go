@@ -102,8 +102,8 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 func (s *objectState) chooseTaskID(name string, input []byte) uint64 {
 	failed := s.failedTask
 	if failed == nil || failed.Name != name || !bytes.Equal(failed.Input, input) {
-		// A pruned or restored room has lost its lastID, but its epoch has grown.
-		s.room.record.lastID = max(s.room.record.lastID, uint64(s.room.config.Epoch-1)*taskIDsPerEpoch)
+		// A pruned, restored or force-recovered room has lost its lastID, but its epoch has grown.
+		s.room.record.lastID = max(s.room.record.lastID, (s.room.config.Epoch.Compact()-1)*taskIDsPerEpoch)
 		return s.room.allocateID()
 	}
 	s.failedTask = nil

@@ -48,7 +48,8 @@ func loadMarker(object roomd.Object, store *docstore.Store) (marker, error) {
 	}
 	reader := lib0.Reader{Data: bytes.TrimPrefix(value, []byte(revocationGuard))}
 	m.Client = reader.ReadUint()
-	epochGap := object.Epoch() - reader.ReadUint()
+	// A forced recovery raises the bits above these. The clients' copies must survive it, because only they have the lost edits.
+	epochGap := uint32(object.Epoch() - reader.ReadUint())
 	stored := m
 	if len(reader.Data) > 0 {
 		stored.Length = reader.ReadUint()

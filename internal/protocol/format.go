@@ -19,9 +19,11 @@ const (
 	FormatRevocations Format = 3
 	// FormatRollouts adds [View.Rollout] and [Member.IsCanary], which every node that places rooms must observe.
 	FormatRollouts Format = 4
+	// FormatEpochPrefixes lets a forced recovery raise [Epoch.GetPrefix], which no host may take for a restore.
+	FormatEpochPrefixes Format = 5
 
 	// LatestFormat is the newest format that this build reads.
-	LatestFormat = FormatRollouts
+	LatestFormat = FormatEpochPrefixes
 )
 
 // VisitTrailingField visits f at the end of a top-level value. It stays zero if the encoder omitted it.

@@ -127,7 +127,7 @@ func (r *restorer) countRoom(room *roomWriter, part *protocol.RoomPart) {
 	switch {
 	case !room.isSkipped:
 		report.RestoredCount++
-	case room.header.Epoch >= part.Epoch+protocol.RestoreEpochGap:
+	case room.header.Epoch.GetCounter() >= part.Epoch.GetCounter()+protocol.RestoreEpochGap:
 		report.PreviouslyRestoredCount++
 	default:
 		report.ExistingCount++

@@ -68,7 +68,7 @@ func (w *roomWriter) submitAsOwner(ctx context.Context, command protocol.Command
 func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch) error {
 	for w.header = new(protocol.RoomHeader); !w.isSkipped; w.isSkipped = !w.options.Overwrite && w.header.Exists() && !w.header.IsRestoring() {
 		previous := w.header
-		command := protocol.Command{Operation: protocol.OpRestore, Owner: w.owner, NextEpoch: max(previous.Epoch, savedEpoch) + w.epochIncrement}
+		command := protocol.Command{Operation: protocol.OpRestore, Owner: w.owner, NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
 		result, err := w.submitAsOwner(ctx, command)
 		if err != nil {
 			return err

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// singleHeaderStore exports savedPart, and applies all commands to header.
+type singleHeaderStore struct {
+	savedPart protocol.RoomPart
+	header    protocol.RoomHeader
+}
+
+func (s *singleHeaderStore) OnMessage(l *link.Link, message protocol.Message) {
+	request, isCommand := message.(*protocol.StoreRequest)
+	if !isCommand {
+		l.Send(&protocol.ExportReply{Parts: []protocol.RoomPart{s.savedPart}, IsLast: true})
+		return
+	}
+	status, hasEffect := s.header.CheckCommand(&request.Command)
+	if hasEffect {
+		s.header.ApplyCommand(&request.Command)
+	}
+	l.Send(&protocol.StoreReply{ID: request.ID, Result: protocol.Result{Status: status, Header: &s.header}})
+}
+
+func (*singleHeaderStore) OnClose(*link.Link, error) {}
+
+func TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch(t *testing.T) {
+	const savedEpoch = 500
+	store := &singleHeaderStore{savedPart: *newPart("board/a", 0, false), header: protocol.RoomHeader{Epoch: protocol.NewEpoch(1, 3)}}
+	store.savedPart.Epoch = savedEpoch
+	client := connectToMock(t, func(loop env.Loop) (string, error) {
+		server := link.NewEndpoint(loop, protocol.Identity{Node: "store", Role: protocol.RoleStore}, nil, slog.New(slog.DiscardHandler))
+		listener, err := server.Listen("127.0.0.1:0", func(*link.Link) link.Handler { return store })
+		if err != nil {
+			return "", err
+		}
+		return listener.Addr(), nil
+	})
+	var file bytes.Buffer
+	_, err := client.WriteBackup(t.Context(), &file)
+	require.NoError(t, err)
+
+	report, err := client.RestoreRooms(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, 1, report.ExistingCount, "the recovery must not count as an earlier restore")
+
+	_, err = client.RestoreRooms(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	var epoch protocol.Epoch
+	client.runOnLoop(func() { epoch = store.header.Epoch })
+	require.Equal(t, protocol.NewEpoch(1, savedEpoch+protocol.RestoreEpochGap), epoch)
+}
