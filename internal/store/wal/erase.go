@@ -1,12 +1,15 @@
 package wal
 
 // BeginErasure makes later batches go to new files, since a recycled file keeps the rest of its old contents.
+// It first waits for the records appended so far, which must not reach those files.
 func (l *Log) BeginErasure(done func()) {
-	l.runErasureStep(func(w *segmentWriter) error {
-		w.erasureCount++
-		w.closeFile()
-		return nil
-	}, func(error) { done() })
+	l.AfterSync(func() {
+		l.runErasureStep(func(w *segmentWriter) error {
+			w.erasureCount++
+			w.closeFile()
+			return nil
+		}, func(error) { done() })
+	})
 }
 
 // EndErasure deletes the released files, and then allows recycling again.
