@@ -154,11 +154,14 @@ func isListedHost(node admin.NodeStatus) bool {
 func (c *Client) retryStep(ctx context.Context, step func(context.Context) error) error {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	for {
-		if err := step(ctx); err == nil || waitFor(ctx, retryInterval) != nil {
-			return err
+	err := step(ctx)
+	for err != nil && waitFor(ctx, retryInterval) == nil {
+		// An attempt that the timeout interrupted does not say why the earlier ones failed.
+		if retryError := step(ctx); retryError == nil || ctx.Err() == nil {
+			err = retryError
 		}
 	}
+	return err
 }
 
 // limitRate waits until MaxRate allows part.
