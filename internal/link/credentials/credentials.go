@@ -146,7 +146,7 @@ func parseDirectory(files []filewatch.File) (*tls.Config, error) {
 		return nil, err
 	}
 	// Peers would refuse such a certificate too, with a less useful error.
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: serverName, Roots: authorities}); err != nil {
+	if err := verifyChain(certificate, authorities); err != nil {
 		return nil, fmt.Errorf("verify %s against %s: %w", certificateFile.Path, AuthorityFile, err)
 	}
 	return &tls.Config{
@@ -158,6 +158,26 @@ func parseDirectory(files []filewatch.File) (*tls.Config, error) {
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled: true,
 	}, nil
+}
+
+// verifyChain makes the checks of both ends of a handshake.
+func verifyChain(certificate tls.Certificate, authorities *x509.CertPool) error {
+	options := x509.VerifyOptions{DNSName: serverName, Roots: authorities, Intermediates: x509.NewCertPool()}
+	for _, der := range certificate.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	// One call accepts any of its KeyUsages.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := certificate.Leaf.Verify(options); err != nil {
+			return fmt.Errorf("for %v: %w", usage, err)
+		}
+	}
+	return nil
 }
 
 func parseKeyPair(certificateFile, keyFile filewatch.File) (tls.Certificate, error) {

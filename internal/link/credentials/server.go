@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"time"
@@ -23,10 +24,14 @@ func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, lo
 		Read: func() ([]filewatch.File, error) { return filewatch.ReadFiles(certificatePath, keyPath) },
 		Parse: func(files []filewatch.File) (*tls.Certificate, error) {
 			certificate, err := parseKeyPair(files[0], files[1])
-			if err == nil {
-				logger.Info("loaded a TLS certificate", "path", certificatePath, "not_after", certificate.Leaf.NotAfter)
+			if err != nil {
+				return nil, err
 			}
-			return &certificate, err
+			if leaf, now := certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+				return nil, fmt.Errorf("%s is valid only from %s to %s", certificatePath, leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+			}
+			logger.Info("loaded a TLS certificate", "path", certificatePath, "not_after", certificate.Leaf.NotAfter)
+			return &certificate, nil
 		},
 	})
 	if err != nil {

@@ -1,0 +1,80 @@
+package credentials
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/filewatch"
+)
+
+// createChain writes credentials whose leaf has usages, and is signed by an intermediate authority.
+func createChain(t *testing.T, directory string, notAfter time.Time, usages ...x509.ExtKeyUsage) {
+	var parent *x509.Certificate
+	var key ed25519.PrivateKey
+	var chain [][]byte
+	for _, name := range []string{"root", "intermediate", serverName} {
+		parentKey := key
+		key = generateKey()
+		template := &x509.Certificate{
+			Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotBefore: time.Now().Add(-time.Hour), NotAfter: notAfter,
+			BasicConstraintsValid: true, IsCA: name != serverName, ExtKeyUsage: usages,
+		}
+		if parent == nil {
+			parent, parentKey = template, key
+		}
+		der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+		require.NoError(t, err)
+		parent, chain = template, append(chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	require.NoError(t, err)
+	for name, content := range map[string][]byte{
+		AuthorityFile: chain[0], CertificateFile: slices.Concat(chain[2], chain[1]), KeyFile: pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	}
+}
+
+func TestCredentialsOfAnIntermediateAuthorityConnect(t *testing.T) {
+	directory := t.TempDir()
+	createChain(t, directory, time.Now().Add(time.Hour), x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	config := loadConfig(t, directory)
+	require.NoError(t, runHandshake(t, config, config))
+}
+
+func TestCredentialsNeedBothUsages(t *testing.T) {
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		directory := t.TempDir()
+		createChain(t, directory, time.Now().Add(time.Hour), usage)
+		_, err := Load(directory)
+		require.ErrorContains(t, err, "incompatible key usage")
+	}
+}
+
+func TestExpiredServerCertificateIsNotReloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+		createChain(t, directory, time.Now().Add(time.Hour))
+		watcher := filewatch.NewWatcher(t.Context(), logger)
+		config, err := WatchServer(watcher, filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile), logger)
+		require.NoError(t, err)
+		createChain(t, directory, time.Now().Add(-time.Minute))
+		time.Sleep(2 * time.Second)
+		require.ErrorContains(t, watcher.GetError(), "is valid only from")
+		certificate, err := config.GetCertificate(nil)
+		require.NoError(t, err)
+		require.True(t, certificate.Leaf.NotAfter.After(time.Now()))
+	})
+}
