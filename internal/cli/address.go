@@ -32,6 +32,15 @@ func normalizeAddress(flagName, address string) (string, error) {
 	return net.JoinHostPort(host, portText), nil
 }
 
+// normalizeMonitoringAddress binds a port without a host to loopback.
+func normalizeMonitoringAddress(address string) (string, error) {
+	address, err := normalizeAddress("monitoring-listen", address)
+	if strings.HasPrefix(address, ":") {
+		address = "127.0.0.1" + address
+	}
+	return address, err
+}
+
 // normalizeControllers validates addresses and removes spaces and duplicates.
 func normalizeControllers(addresses []string) ([]string, error) {
 	if len(addresses) == 0 {

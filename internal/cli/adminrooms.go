@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"mvdan.cc/sh/v3/syntax"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
@@ -70,6 +71,15 @@ func callStores[Result any](c *adminCommand, call func(*backup.Client) (Result, 
 	return call(client)
 }
 
+// formatListHint quotes next for a shell, because a client chose that ID and the operator pastes it.
+func formatListHint(next protocol.RoomID) string {
+	argument, err := syntax.Quote(string(next), syntax.LangBash)
+	if err != nil { // No argument can have a zero byte.
+		return "More rooms follow; pass a higher --limit."
+	}
+	return "More rooms follow; continue with --after " + argument
+}
+
 func runList(c *listCommand, after protocol.RoomID) error {
 	page, err := callStores(c.adminCommand, func(client *backup.Client) (backup.RoomList, error) {
 		return client.ListRooms(c.Context(), protocol.RoomID(c.prefix), after, c.limit)
@@ -78,7 +88,7 @@ func runList(c *listCommand, after protocol.RoomID) error {
 		return err
 	}
 	if page.Next != "" && !c.isJSON {
-		defer c.printProgress("More rooms follow; continue with --after %q.", page.Next)
+		defer c.printProgress("%s", formatListHint(page.Next))
 	}
 	return c.printResult(page, func(w io.Writer) {
 		for _, room := range page.Rooms {

@@ -94,9 +94,11 @@ func (s *clientAccessSettings) resolveOrigins(listenAddress string) error {
 		}
 		origins.Patterns = append(origins.Patterns, pattern)
 	}
+	requiresToken := s.policy.FindKey != nil && !s.policy.AllowsAnonymous
+	origins.ChecksHost = !requiresToken && isLoopback(listenAddress) && len(s.proxies) == 0
 	switch {
 	case len(s.origins) > 0:
-	case s.policy.FindKey != nil && !s.policy.AllowsAnonymous:
+	case requiresToken:
 		// A browser does not add a token by itself, so a foreign page has none.
 		origins.Patterns = []string{auth.AnyOrigin}
 	default:

@@ -62,7 +62,7 @@ func (b *continuousBackup) runBackup(path string) error {
 	}
 	b.progress.EndTime = time.Now()
 	if b.monitoringAddress != "" {
-		address, err := normalizeAddress("monitoring-listen", b.monitoringAddress)
+		address, err := normalizeMonitoringAddress(b.monitoringAddress)
 		if err != nil {
 			return err
 		}

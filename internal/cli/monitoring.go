@@ -17,6 +17,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/statuspage"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/node"
+	"github.com/mabrook-studio/roomd/internal/gateway/auth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -48,7 +49,7 @@ func newMonitoringHandler(registry *prometheus.Registry, loop env.Loop, checkRea
 // reveal stacks, and a trace or a goroutine dump slows the node.
 func requireLoopbackPeer(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		if !isLoopback(request.RemoteAddr) {
+		if !isLoopback(request.RemoteAddr) || auth.IsPublicName(request.Host) {
 			http.Error(w, "profiles are served only over loopback; use an SSH tunnel or kubectl port-forward", http.StatusForbidden)
 			return
 		}
@@ -102,7 +103,21 @@ func newStatusPageHandler(loop env.Loop, source statusSource) http.Handler {
 	})
 }
 
+// refusePublicNames keeps a loopback listener from the pages of a site that has pointed its name at it.
+func refusePublicNames(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		if auth.IsPublicName(request.Host) {
+			http.Error(w, fmt.Sprintf("Host is %q; expected localhost or an IP address", request.Host), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, request)
+	}
+}
+
 func startMonitoringServer(listener net.Listener, handler http.Handler) {
+	if isLoopback(listener.Addr().String()) {
+		handler = refusePublicNames(handler)
+	}
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: monitoringReadTimeout, IdleTimeout: monitoringIdleTimeout}
 	go func() { _ = server.Serve(listener) }()
 }

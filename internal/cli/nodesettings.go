@@ -84,11 +84,9 @@ func (s *nodeSettings) resolveAddresses() (err error) {
 		return newUsageError("other nodes cannot dial %q; set --advertise to this node's address", config.AdvertiseAddress)
 	}
 	if s.monitoringAddress != "" {
-		if s.monitoringAddress, err = normalizeAddress("monitoring-listen", s.monitoringAddress); err != nil {
+		if s.monitoringAddress, err = normalizeMonitoringAddress(s.monitoringAddress); err != nil {
 			return err
 		}
-		host, port, _ := net.SplitHostPort(s.monitoringAddress)
-		s.monitoringAddress = net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
 	}
 	config.Controllers, err = normalizeControllers(config.Controllers)
 	return err

@@ -18,8 +18,9 @@ func TestRemotePeersGetMetricsButNoProfiles(t *testing.T) {
 		return response.Code
 	}
 	assert.Equal(t, http.StatusOK, getStatus("192.0.2.1:1", "/metrics"))
-	assert.Equal(t, http.StatusOK, getStatus("127.0.0.1:1", "/debug/pprof/heap"))
+	assert.Equal(t, http.StatusOK, getStatus("127.0.0.1:1", "http://localhost/debug/pprof/heap"))
+	assert.Equal(t, http.StatusForbidden, getStatus("127.0.0.1:1", "http://other.test/debug/pprof/heap"))
 	for _, name := range []string{"", "heap", "profile", "symbol", "trace"} {
-		assert.Equal(t, http.StatusForbidden, getStatus("192.0.2.1:1", "/debug/pprof/"+name), name)
+		assert.Equal(t, http.StatusForbidden, getStatus("192.0.2.1:1", "http://localhost/debug/pprof/"+name), name)
 	}
 }

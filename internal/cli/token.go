@@ -64,6 +64,7 @@ func (s *tokenSettings) issueToken() (string, error) {
 	if s.audience != "" {
 		s.claims.Audience = jwt.ClaimStrings{s.audience}
 	}
-	s.claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(s.lifetime))
+	now := time.Now()
+	s.claims.IssuedAt, s.claims.ExpiresAt = jwt.NewNumericDate(now), jwt.NewNumericDate(now.Add(s.lifetime))
 	return auth.IssueToken(s.claims, secret)
 }

@@ -52,6 +52,7 @@ func WatchPublicKeys(watcher *filewatch.Watcher, paths []string) (jwt.Keyfunc, e
 }
 
 func watchKeys[Key any](watcher *filewatch.Watcher, name string, paths []string, parseKey func(path string, content []byte) (Key, error)) (jwt.Keyfunc, error) {
+	var loaded jwt.VerificationKeySet
 	getKeys, err := filewatch.Watch(watcher, filewatch.Source[jwt.VerificationKeySet]{
 		Name: name,
 		Read: func() ([]filewatch.File, error) { return filewatch.ReadFilesAndDirectories(paths...) },
@@ -61,8 +62,12 @@ func watchKeys[Key any](watcher *filewatch.Watcher, name string, paths []string,
 				if err != nil {
 					return set, err
 				}
+				if isTruncatedSecret(key, loaded) {
+					return set, fmt.Errorf("%s is a truncated copy of a secret that is in use", file.Path)
+				}
 				set.Keys = append(set.Keys, key)
 			}
+			loaded = set
 			return set, nil
 		},
 	})
@@ -70,6 +75,18 @@ func watchKeys[Key any](watcher *filewatch.Watcher, name string, paths []string,
 		return nil, err
 	}
 	return func(*jwt.Token) (any, error) { return getKeys(), nil }, nil
+}
+
+// isTruncatedSecret reports whether key is a new secret with which one of loaded starts. A secret has no end marker.
+func isTruncatedSecret(key any, loaded jwt.VerificationKeySet) (isTruncated bool) {
+	secret, isSecret := key.([]byte)
+	for _, loadedKey := range loaded.Keys {
+		if !isSecret || bytes.Equal(loadedKey.([]byte), secret) {
+			return false
+		}
+		isTruncated = isTruncated || bytes.HasPrefix(loadedKey.([]byte), secret)
+	}
+	return isTruncated
 }
 
 func parsePublicKey(path string, content []byte) (any, error) {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -173,5 +175,51 @@ func TestPublicKeysOfADirectoryRotate(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		assert.ErrorIs(t, policy.checkToken(signWithKeyID("old")), jwt.ErrTokenSignatureInvalid)
 		assert.NoError(t, policy.checkToken(signWithKeyID("new")))
+	})
+}
+
+func TestEachFetchOfAKeySetOpensAConnection(t *testing.T) {
+	var connectionCount atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"keys":[]}`) }))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	for range 3 {
+		must(fetchKeySetEntries(t.Context(), server.URL))
+	}
+	assert.EqualValues(t, 3, connectionCount.Load())
+}
+
+func TestKeySetIsNotRedirectedToPlaintext(t *testing.T) {
+	target, _ := startKeyServer(t)
+	for _, newServer := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
+		server := newServer(http.RedirectHandler(target, http.StatusFound))
+		t.Cleanup(server.Close)
+		client := newKeySetClient()
+		client.Transport = server.Client().Transport
+		response, err := client.Get(server.URL)
+		if server.TLS != nil {
+			assert.ErrorContains(t, err, "expected https://")
+		} else if assert.NoError(t, err) {
+			response.Body.Close()
+		}
+	}
+	loopback, remote := httptest.NewRequest(http.MethodGet, target, nil), httptest.NewRequest(http.MethodGet, "http://keys.invalid/", nil)
+	assert.ErrorContains(t, checkKeySetRedirect(remote, []*http.Request{loopback}), "expected https://")
+}
+
+func TestTruncatedSecretIsNotReloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		secret, watcher := bytes.Repeat(testSecret, 2), newWatcher(t)
+		paths := writeFiles(t, secret)
+		policy := Policy{FindKey: must(WatchSecrets(watcher, paths))}
+		assert.NoError(t, os.WriteFile(paths[0], secret[:40], 0o600))
+		time.Sleep(2 * time.Second)
+		assert.ErrorContains(t, watcher.GetError(), "truncated")
+		assert.NoError(t, policy.checkToken(must(newToken(jwt.SigningMethodHS256, nil).SignedString(secret))))
 	})
 }

@@ -26,6 +26,7 @@ const (
 	// jwksMissInterval bounds the fetches that tokens with unknown keys can cause.
 	jwksMissInterval = 5 * time.Second
 	maxKeySetSize    = 1 << 20
+	maxRedirectCount = 10
 )
 
 // keySet is a cached JSON Web Key Set. The cache outlasts any outage of its server.
@@ -41,10 +42,32 @@ type keySet struct {
 // FetchKeySet fetches the JSON Web Key Set at address, and refreshes it until ctx ends.
 func FetchKeySet(ctx context.Context, address string, logger *slog.Logger) (jwt.Keyfunc, error) {
 	parsed, err := url.Parse(address)
-	if err != nil || parsed.Scheme != "https" && !isLoopbackHost(parsed.Hostname()) {
+	if err != nil || !isSecureURL(parsed) {
 		return nil, fmt.Errorf("invalid URL %q: expected https://, or http:// on loopback", address)
 	}
 	return startKeySet(ctx, func() ([]json.RawMessage, error) { return fetchKeySetEntries(ctx, address) }, logger)
+}
+
+func isSecureURL(address *url.URL) bool {
+	return address.Scheme == "https" || isLoopbackHost(address.Hostname())
+}
+
+// newKeySetClient returns a client that reuses no connection, since one that has gone silent would fail every later fetch.
+func newKeySetClient() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, TLSHandshakeTimeout: jwksTimeout},
+		CheckRedirect: checkKeySetRedirect,
+	}
+}
+
+func checkKeySetRedirect(request *http.Request, previous []*http.Request) error {
+	if len(previous) >= maxRedirectCount {
+		return fmt.Errorf("stopped after %d redirects", maxRedirectCount)
+	}
+	if !isSecureURL(request.URL) || request.URL.Scheme != "https" && previous[len(previous)-1].URL.Scheme == "https" {
+		return errors.New("refused a redirect to plaintext; expected https://")
+	}
+	return nil
 }
 
 func startKeySet(ctx context.Context, fetchEntries func() ([]json.RawMessage, error), logger *slog.Logger) (jwt.Keyfunc, error) {
@@ -72,7 +95,7 @@ func fetchKeySetEntries(ctx context.Context, address string) ([]json.RawMessage,
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := newKeySetClient().Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package auth
 import (
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"path"
 	"regexp"
@@ -28,6 +29,9 @@ type Origins struct {
 	// AllowsSameHost admits pages whose host is the request's. It must be false on a
 	// loopback listener, because any site can point its own name at 127.0.0.1.
 	AllowsSameHost bool
+	// ChecksHost applies the set to the site that Host names, if a request may be a page's read of its own site.
+	// A browser sends no Origin with that, so any site could otherwise read from a loopback listener.
+	ChecksHost bool
 }
 
 // ParseOriginPattern validates a pattern, and returns it as a browser would spell it.
@@ -37,6 +41,24 @@ func ParseOriginPattern(text string) (string, error) {
 		return "", fmt.Errorf(`invalid origin %q: expected a form such as https://example.com, https://*.example.com, http://localhost:* or *`, text)
 	}
 	return defaultPortSyntax.ReplaceAllString(pattern, "$1$2"), nil
+}
+
+func (o Origins) checkRequest(request *http.Request) error {
+	origin, host := request.Header.Get("Origin"), request.Host
+	if origin != "" && !o.isAllowed(origin, host) {
+		return fmt.Errorf("origin %.60q is not in --allowed-origins", origin)
+	}
+	isRead := (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.Header.Get("Upgrade") == ""
+	if origin == "" && o.ChecksHost && isRead && IsPublicName(host) && !o.isAllowed("http://"+host, host) && !o.isAllowed("https://"+host, host) {
+		return fmt.Errorf("host %.60q is not that of an entry of --allowed-origins", host)
+	}
+	return nil
+}
+
+// IsPublicName reports whether the value of a Host header has a name that a foreign site can own, and point at any address.
+func IsPublicName(host string) bool {
+	name := strings.ToLower((&url.URL{Host: host}).Hostname())
+	return strings.Contains(name, ".") && !strings.HasSuffix(name, ".localhost") && net.ParseIP(name) == nil
 }
 
 func (o Origins) isAllowed(origin, requestHost string) bool {

@@ -43,8 +43,8 @@ type Policy struct {
 // Authorize checks a request for room, and replaces the token in forwarded with its
 // claims. It can block while it fetches a key. An error's text is meant for the client.
 func (p *Policy) Authorize(room protocol.RoomID, request *http.Request, forwarded *protocol.Request) error {
-	if origin := request.Header.Get("Origin"); origin != "" && !p.Origins.isAllowed(origin, request.Host) {
-		return fmt.Errorf("origin %.60q is not in --allowed-origins", origin)
+	if err := p.Origins.checkRequest(request); err != nil {
+		return err
 	}
 	if p.FindKey == nil {
 		return nil

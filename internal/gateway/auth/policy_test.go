@@ -192,3 +192,12 @@ func TestRefusalNamesClaimWithinCloseReason(t *testing.T) {
 		}
 	}
 }
+
+func TestTimesBeyondInt64KeepTheirSign(t *testing.T) {
+	policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), writeFiles(t, testSecret)))}
+	for _, seconds := range []float64{1 << 63, 1e19, 1e300} {
+		assert.ErrorIs(t, policy.checkToken(signToken(jwt.MapClaims{"nbf": seconds})), jwt.ErrTokenNotValidYet)
+		assert.ErrorIs(t, policy.checkToken(signToken(jwt.MapClaims{"exp": -seconds})), jwt.ErrTokenExpired)
+		assert.NoError(t, policy.checkToken(signToken(jwt.MapClaims{"nbf": -seconds, "exp": seconds})))
+	}
+}

@@ -20,6 +20,8 @@ const (
 	MaxSubjectSize = 256
 	// maxClockSkew applies to the claims "exp" and "nbf".
 	maxClockSkew = 30 * time.Second
+	// maxClaimSeconds is the magnitude to which those claims are clamped.
+	maxClaimSeconds = 1e15
 )
 
 // Claims are the claims that a gateway interprets.
@@ -68,7 +70,7 @@ func (c *receivedClaims) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	for name, field := range map[string]any{
-		"iss": &c.Issuer, "sub": &c.Subject, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore,
+		"iss": &c.Issuer, "sub": &c.Subject, "aud": &c.Audience, "exp": &timeClaim{&c.ExpiresAt}, "nbf": &timeClaim{&c.NotBefore},
 		"rooms": &c.Rooms, "room_prefixes": &c.RoomPrefixes,
 	} {
 		if value, isPresent := values[name]; isPresent {
@@ -78,6 +80,19 @@ func (c *receivedClaims) UnmarshalJSON(data []byte) error {
 		}
 	}
 	return nil
+}
+
+// timeClaim decodes a time into date. [jwt.NumericDate] itself would overflow beyond the range of int64.
+type timeClaim struct{ date **jwt.NumericDate }
+
+func (c *timeClaim) UnmarshalJSON(data []byte) error {
+	var number json.Number
+	if err := json.Unmarshal(data, &number); err != nil || number == "" {
+		return err
+	}
+	seconds, err := number.Float64()
+	*c.date = jwt.NewNumericDate(time.Unix(int64(max(-maxClaimSeconds, min(seconds, maxClaimSeconds))), 0))
+	return err
 }
 
 func (p *Policy) verifyToken(token string) (*receivedClaims, error) {

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+	"unicode"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestAnonymousLoopbackGatewayRefusesAForeignHost(t *testing.T) {
+	authorize := func(settings clientAccessSettings, listenAddress, host string) error {
+		require.NoError(t, settings.resolveOrigins(listenAddress))
+		return settings.policy.Authorize("board/a", httptest.NewRequest(http.MethodGet, "http://"+host+"/", nil), new(protocol.Request))
+	}
+	listed := clientAccessSettings{origins: []string{"https://rooms.example.com"}}
+	for _, settings := range []clientAccessSettings{{}, listed} {
+		require.ErrorContains(t, authorize(settings, "127.0.0.1:8080", "other.test:8080"), "--allowed-origins")
+		require.NoError(t, authorize(settings, "0.0.0.0:8080", "other.test:8080"))
+		for _, host := range []string{"localhost:8080", "127.0.0.1:8080", "[::1]:8080", "app.localhost", "gateway"} {
+			require.NoError(t, authorize(settings, "127.0.0.1:8080", host))
+		}
+	}
+	require.NoError(t, authorize(listed, "127.0.0.1:8080", "rooms.example.com"))
+}
+
+func TestLoopbackMonitoringServerRefusesAForeignHost(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	startMonitoringServer(listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for host, expected := range map[string]int{"localhost": http.StatusOK, "other.test": http.StatusForbidden} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+listener.Addr().String(), nil)
+		require.NoError(t, err)
+		request.Host = host
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode, host)
+	}
+}
+
+func TestMonitoringPortWithoutAHostIsOnLoopback(t *testing.T) {
+	address, err := normalizeMonitoringAddress(":9100")
+	require.NoError(t, err)
+	require.Equal(t, "127.0.0.1:9100", address)
+}
+
+func TestShellReadsTheListHintAsTheRoomID(t *testing.T) {
+	for _, room := range []protocol.RoomID{"yjs/a", "yjs/a$(echo b)", "yjs/`echo b` $HOME", `yjs/it's "a" \`, "yjs/\u009b\u202e\x1b"} {
+		hint := formatListHint(room)
+		require.False(t, strings.ContainsFunc(hint, func(r rune) bool { return !unicode.IsPrint(r) }), hint)
+		_, argument, _ := strings.Cut(hint, "--after ")
+		output, err := exec.CommandContext(t.Context(), "bash", "-c", "printf %s "+argument).Output()
+		require.NoError(t, err)
+		require.Equal(t, string(room), string(output))
+	}
+}
+
+func TestIssuedTokenHasItsIssueTime(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(path, []byte(strings.Repeat("s", 32)), 0o600))
+	settings := tokenSettings{secretPaths: []string{path}, lifetime: time.Hour}
+	settings.claims.Rooms = []string{"yjs/a"}
+	token, err := settings.issueToken()
+	require.NoError(t, err)
+	var claims jwt.RegisteredClaims
+	_, _, err = jwt.NewParser().ParseUnverified(token, &claims)
+	require.NoError(t, err)
+	require.Equal(t, jwt.NewNumericDate(claims.ExpiresAt.Add(-time.Hour)), claims.IssuedAt)
+}
