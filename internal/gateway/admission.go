@@ -43,7 +43,7 @@ func (c *httpConn) admitRequest(authorizationError error) {
 	case authorizationError != nil:
 		c.refuseUnauthorized(authorizationError)
 	case w.isDraining:
-		c.refuseRequest(closeDraining)
+		c.refuseRequest(refuseDraining)
 	case w.view == nil:
 		c.refuseRequest(closeNotMember)
 	case int(w.gateway.connectionCount.Load()) > w.config.MaxSockets:

@@ -23,6 +23,8 @@ const (
 var (
 	closeDraining         = closure{protocol.CloseGatewayDraining, "draining", errDraining.Error()}
 	closeRebalancing      = closure{protocol.CloseGatewayDraining, "rebalancing", "gateway is rebalancing"}
+	closeDrainTimeout     = closure{protocol.CloseTryAgainLater, "drain_timeout", "overload: messages did not commit before the gateway's shutdown"}
+	closeInputUnconfirmed = closure{protocol.CloseTryAgainLater, causeRoom, "the room closed the socket: its last messages may not have committed"}
 	closeNotMember        = closure{protocol.CloseTryAgainLater, "not_member", "gateway has not joined the cluster"}
 	closeGatewayRemoved   = closure{protocol.CloseTryAgainLater, "gateway_removed", "gateway was removed from the cluster"}
 	closeGatewaySuspended = closure{protocol.CloseTryAgainLater, "gateway_suspended", "gateway was suspended: its process did not run"}
@@ -37,6 +39,7 @@ var (
 	closeMessageTimeout   = closure{protocol.CloseTryAgainLater, "peer_timeout", "timeout while receiving a message"}
 	closeUnknownType      = closure{protocol.ClosePolicyViolation, "unknown_type", "unknown room type"}
 
+	refuseDraining       = closure{protocol.CloseTryAgainLater, closeDraining.cause, closeDraining.reason}
 	refuseGatewayFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the gateway is at its socket limit"}
 	refuseRoomFull       = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the room is at its socket limit"}
 	refuseSubjectFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the token's subject is at its socket limit"}

@@ -117,7 +117,7 @@ func (d *download) becomeStreaming() {
 func (d *download) handleLoss() {
 	d.cancelRead()
 	if d.state == downloadStreaming {
-		d.socket.abortOutput(d.socket.explainLostPayload())
+		d.socket.abortOutput(closePayloadLost)
 		return
 	}
 	d.state = downloadLost
@@ -217,7 +217,7 @@ func (d *download) checkProgress(now env.Instant) {
 	case s.conn.Buffered() > 0:
 		d.pauseStart = now // The client is not reading.
 	case isOverdue && isHostRemoved:
-		s.flushClose(s.explainLostPayload())
+		s.flushClose(closePayloadLost)
 	case isOverdue && d.overlapsHandoff:
 		s.flushClose(w.suspension.attributeTimeout(closeHandoffTimeout, d.pauseStart))
 	}

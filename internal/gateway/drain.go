@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -31,11 +32,14 @@ func (w *worker) startDrain(done func()) {
 	timer = env.Repeat(w.loop, tickInterval, func() {
 		count := min(closesPerTick, len(remaining))
 		for _, s := range remaining[:count] {
-			s.beginClose(closeDraining)
+			s.beginDrain(closeDraining)
 		}
 		remaining = remaining[count:]
 
 		now := w.loop.Now()
+		if now >= commitDeadline {
+			w.expireRemainingClients()
+		}
 		if len(w.streamsByID) > 0 && now < commitDeadline {
 			lastBusy = now
 		} else if w.sockets.Len() == 0 || now.Sub(lastBusy) >= drainFlushTimeout {
@@ -43,4 +47,35 @@ func (w *worker) startDrain(done func()) {
 			w.loop.AfterFunc(drainLinger, done)
 		}
 	})
+}
+
+// expireRemainingClients reports an unknown outcome to the clients whose input has not committed by the end of a drain.
+func (w *worker) expireRemainingClients() {
+	for _, id := range slices.Sorted(maps.Keys(w.streamsByID)) {
+		if st := w.streamsByID[id]; st.hasClients() {
+			st.expireClients(closeDrainTimeout)
+		}
+	}
+}
+
+// beginDrain closes the socket with closeStatus, whose code 1012 confirms every message that the gateway has read.
+// The socket is therefore not read any more, and its close event follows the last message of its backlog.
+func (s *socket) beginDrain(closeStatus closure) {
+	if s.state == socketOpen {
+		s.pendingClose = &closeStatus
+		s.continueDrain()
+	}
+}
+
+// continueDrain appends the close event of a draining socket if it has no backlog.
+func (s *socket) continueDrain() {
+	if s.isDraining() && s.backlog == nil {
+		s.beginClose(*s.pendingClose)
+	}
+}
+
+// isDraining holds from beginDrain until the socket's Close frame is queued.
+func (s *socket) isDraining() bool {
+	pending := s.pendingClose
+	return pending != nil && pending.code == protocol.CloseGatewayDraining && pending.cause != causeClient && !s.hasQueuedClose()
 }

@@ -91,7 +91,7 @@ func (st *stream) popJoin() *httpConn {
 
 func (c *httpConn) openSocket(st *stream) {
 	if c.worker.isDraining {
-		c.refuseRequest(closeDraining)
+		c.refuseRequest(refuseDraining)
 	}
 	if c.state == httpClosed {
 		return

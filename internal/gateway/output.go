@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
@@ -138,21 +137,5 @@ func (s *socket) applyOutput(output *protocol.Output) {
 		s.relay = s.stream.worker.relays.decodeRelay(output.Payload)
 	case protocol.OutputClose:
 		s.applyClose(output)
-	}
-}
-
-func (s *socket) applyClose(output *protocol.Output) {
-	closeStatus := closure{output.Code, causeRoom, string(output.Payload)}
-	if !websocket.IsValidCloseCode(closeStatus.code) {
-		closeStatus = closeStreamEnded
-	}
-	// The frame that failed is still retained, because its output precedes its watermark.
-	if number := s.findFrameNumber(output.EventSeq); number != 0 {
-		closeStatus.reason = fmt.Sprintf("frame %d: %s", number, closeStatus.reason)
-	}
-	s.acknowledgeFrames(output.FrameCount)
-	s.queueClose(closeStatus)
-	if s.hasUnansweredRepetition() { // The room has counted that query, and now discards it.
-		s.abortOutput(s.explainLostPayload())
 	}
 }

@@ -35,6 +35,7 @@ func (s *socket) GetReadLimit() int {
 	}
 	s.isResumed = false
 	switch {
+	case s.isDraining():
 	case s.state != socketOpen:
 		return maxReadSize
 	case s.reservation == nil && !hasBudget:
@@ -145,6 +146,9 @@ func (st *stream) resumeSockets(now env.Instant) {
 	freeBytes, expectedBytes := st.getFreeInputBytes(), 2*st.input.getReadSize(maxReadSize, st.sockets.Len())
 	admitsIdleSockets := st.admitsIdleSockets()
 	st.pausedSockets = slices.DeleteFunc(st.pausedSockets, func(s *socket) bool {
+		if s.isDraining() {
+			return false
+		}
 		if s.state == socketOpen {
 			st.isContended = freeBytes <= 0
 			hasBudget := !st.isContended || s.inputBytes == 0 && admitsIdleSockets

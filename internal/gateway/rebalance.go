@@ -42,12 +42,12 @@ func (w *worker) closeSocketsThrough(lastSocket protocol.SocketID, maxCount int)
 		if len(selected) >= maxCount {
 			break
 		}
-		if s.id <= lastSocket && s.state == socketOpen {
+		if s.id <= lastSocket && s.state == socketOpen && !s.isDraining() {
 			selected = append(selected, s)
 		}
 	}
 	for _, s := range selected {
-		s.beginClose(closeRebalancing)
+		s.beginDrain(closeRebalancing)
 	}
 	return len(selected)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
 // The log omits what a read-only open sends to its socket. If a crash loses that, the gateway closes
@@ -137,7 +136,7 @@ func (s *socket) finalizeOpen() {
 func (s *socket) repeatOpen(request *protocol.Request) {
 	st, w := s.stream, s.stream.worker
 	if s.hasSentPlainFrame() || s.state != socketOpen {
-		s.abortOutput(s.explainLostPayload())
+		s.abortOutput(closePayloadLost)
 		return
 	}
 	if s.isSubscribed() {
@@ -147,15 +146,4 @@ func (s *socket) repeatOpen(request *protocol.Request) {
 	delete(w.socketsByID, s.id)
 	s.id += protocol.ReopenIncrement
 	s.appendOpenEvent(request, s.replyTime) // The client has waited since its upgrade.
-}
-
-// explainLostPayload returns the reason for closing a socket that lacks a payload. A repeated query whose
-// handler has failed has no reply, and that failure is the reason. Any other queued close would hide the loss.
-func (s *socket) explainLostPayload() closure {
-	if last := s.lastUnicast; last != nil && last.opcode == websocket.OpClose {
-		if code, reason := websocket.DecodeClose(last.payload); code == protocol.CloseHandlerFailed {
-			return closure{code, causeRoom, reason}
-		}
-	}
-	return closePayloadLost
 }

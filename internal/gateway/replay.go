@@ -13,6 +13,7 @@ type replayBuffer []handledFrame
 type handledFrame struct {
 	protocol.Event
 	seq, frameNumber uint64
+	isReplayed       bool // a later attempt has sent it again, so it may run again with another result
 }
 
 // applyProgress drops the frames that message commits, and adds those that it reports as
@@ -23,7 +24,7 @@ func (b replayBuffer) applyProgress(message *protocol.Outputs, events []retained
 	}
 	for seq := max(lastSeq, message.Watermark) + 1; seq <= min(message.HandledSeq, lastSeq+uint64(len(events))); seq++ {
 		event := &events[seq-lastSeq-1]
-		b = append(b, handledFrame{event.Event, seq, event.frameNumber})
+		b = append(b, handledFrame{Event: event.Event, seq: seq, frameNumber: event.frameNumber})
 	}
 	if len(b) == 0 {
 		return nil // an idle stream holds no buffer
@@ -33,6 +34,16 @@ func (b replayBuffer) applyProgress(message *protocol.Outputs, events []retained
 
 func (b replayBuffer) hasFrameOf(socket protocol.SocketID) bool {
 	return slices.ContainsFunc(b, func(frame handledFrame) bool { return frame.Socket == socket })
+}
+
+func (b replayBuffer) hasReplayedFrameOf(socket protocol.SocketID) bool {
+	return slices.ContainsFunc(b, func(frame handledFrame) bool { return frame.Socket == socket && frame.isReplayed })
+}
+
+func (b replayBuffer) markReplayed() {
+	for index := range b {
+		b[index].isReplayed = true
+	}
 }
 
 // buildMessage requires at least one frame.

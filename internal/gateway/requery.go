@@ -76,8 +76,15 @@ func (s *socket) hasUnansweredEvent() bool {
 	return slices.ContainsFunc(s.stream.events, func(event retainedEvent) bool { return event.socket == s })
 }
 
+// hasUnansweredRepetition reports whether the stream retains a repeated query for which the socket has no reply queued.
 func (s *socket) hasUnansweredRepetition() bool {
-	return slices.ContainsFunc(s.stream.events, func(event retainedEvent) bool { return event.socket == s && event.isRepeated })
+	st := s.stream
+	for index := range st.events {
+		if event := &st.events[index]; event.socket == s && event.isRepeated && !s.hasQueuedReply(st.watermark+uint64(index)+1) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *download) forgetQueries() {

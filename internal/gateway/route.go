@@ -103,7 +103,8 @@ func (st *stream) attemptAttach(now env.Instant) {
 		st.requestPermit(host)
 	case host != nil:
 		st.sendAttach(host, now)
-	case !st.wasEverAttached() && st.worker.isUnknownType(st.room.Type()):
+	case st.attempt == 0 && !st.wasEverAttached() && st.worker.isUnknownType(st.room.Type()):
+		// A refusal tells clients that nothing has run. Events follow an Attach at once, so any attempt may have committed some.
 		st.closeClientsAndRemove(closeUnknownType)
 	default:
 		st.failureCount = max(st.failureCount, immediateRetryCount) + 1
@@ -184,6 +185,7 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 	})
 	if len(st.handledFrames) > 0 {
 		host.link.Send(st.handledFrames.buildMessage(st.id))
+		st.handledFrames.markReplayed()
 	}
 }
 
@@ -278,7 +280,11 @@ func (st *stream) endHandoffIfReplayed(now env.Instant) {
 func (st *stream) handleDetach(message *protocol.Detach) {
 	// Without an epoch, the sender does not claim to have owned the room.
 	isStale := message.Epoch != 0 && message.Epoch < st.epoch
-	switch reason := message.Reason; {
+	reason := message.Reason
+	if reason == protocol.DetachUnknownType && st.attempt > 1 {
+		reason = protocol.DetachRefused // The host of an earlier attempt may have committed events.
+	}
+	switch {
 	case reason == protocol.DetachRefused || isStale && reason != protocol.DetachRetry:
 		st.owner, st.refusingHosts = 0, append(st.refusingHosts, st.host.incarnation)
 	case reason == protocol.DetachRedirect:

@@ -68,7 +68,7 @@ type socket struct {
 	lastActive                            env.Instant
 
 	download     *download // nil unless a blob is queued
-	pendingClose *closure  // set in socketCommitting
+	pendingClose *closure  // set in socketCommitting, and in socketOpen once a drain has begun
 	ringIndexes  [ringCount]int32
 }
 
@@ -142,8 +142,13 @@ func (s *socket) stopInput() {
 	s.discardBacklog()
 }
 
+// hasUncommittedInput reports whether the socket has a backlog, or a frame that no watermark covers.
+func (s *socket) hasUncommittedInput() bool {
+	return s.inputBytes > 0 || s.stream.handledFrames.hasFrameOf(s.id)
+}
+
 func (s *socket) finishCloseIfCommitted() {
-	if s.state == socketCommitting && s.inputBytes == 0 && !s.stream.handledFrames.hasFrameOf(s.id) {
+	if s.state == socketCommitting && !s.hasUncommittedInput() {
 		s.queueClose(*s.pendingClose)
 	}
 }

@@ -73,7 +73,15 @@ func (failingQueryHandler) OnFrame(object roomd.Object, sender roomd.Socket, fra
 	return sender.Send(frame)
 }
 
-func TestRepeatedQueryThatFailsClosesAsAFailedHandler(t *testing.T) {
+func decodeFirstWelcome(t *testing.T, messages []string) *subprotocol.Welcome {
+	require.NotEmpty(t, messages)
+	message, err := subprotocol.Decode([]byte(messages[0]), false)
+	require.NoError(t, err)
+	require.Equal(t, subprotocol.KindWelcome, message.Kind)
+	return message.Welcome
+}
+
+func TestRepeatedQueryThatFailsIsNamedOnlyIfNoSessionHasCountedIt(t *testing.T) {
 	t.Parallel()
 	roomType := &roomd.Type{Name: "query", New: func(roomd.Object) (roomd.Handler, error) { return failingQueryHandler{}, nil }}
 	for _, subprotocolName := range []string{"", subprotocol.Name} {
@@ -91,9 +99,17 @@ func TestRepeatedQueryThatFailsClosesAsAFailedHandler(t *testing.T) {
 			require.Equal(t, 1, r.measureLog(50*time.Millisecond).commandCount)
 			owner.Kill()
 			r.world.RunFor(protocol.HandoffDeadline)
-			require.Equal(t, protocol.CloseHandlerFailed, client.closeCode, client.closeReason)
-			require.Contains(t, client.closeReason, "frame 1:")
+			if subprotocolName == "" {
+				require.Equal(t, protocol.CloseHandlerFailed, client.closeCode, client.closeReason)
+				require.Contains(t, client.closeReason, "frame 1:")
+				return
+			}
+			require.Equal(t, protocol.CloseTryAgainLater, client.closeCode, client.closeReason)
+			require.Contains(t, client.closeReason, "lost output")
 			require.NotContains(t, client.messages, "a1", "the query has no reply")
+			resumed := r.dialTarget("/rooms/query/a?roomd_session="+decodeFirstWelcome(t, client.messages).Session, subprotocolName)
+			r.world.RunFor(time.Second)
+			require.EqualValues(t, 1, decodeFirstWelcome(t, resumed.messages).Committed, "the first run has counted the query")
 		})
 	}
 }

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"fmt"
+	"regexp"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
+)
+
+// Three kinds of Close frame tell a client what the store has:
+//
+//   - The echo of its own Close frame says that all its messages have committed.
+//   - Code 1012 says that of all messages that the gateway has read.
+//   - Code 1011 with "frame N:" says it of the messages below N, and that a session has not counted N.
+//
+// The gateway's own closes of the first two kinds wait in finishCloseIfCommitted. A room can close a socket with
+// any status, and then discards the socket's remaining frames. The invariant is that such a close reaches the
+// client as one of the three kinds only if the gateway knows it to be true. Otherwise the code is 1013, an unknown outcome.
+
+// frameNumberPrefix matches every reason from which a client could parse a frame number.
+var frameNumberPrefix = regexp.MustCompile(`^frame\W+\d+:`)
+
+// applyClose follows the room's close of the socket. Its output precedes its watermark, so the frames
+// that the room has rolled back or discarded are still retained, possibly with some that have committed.
+func (s *socket) applyClose(output *protocol.Output) {
+	failedNumber := s.findFrameNumber(output.EventSeq)
+	// A query counts in its first run. If its repetition fails or is discarded, it stays counted and has no reply.
+	isFailedFrameCounted := failedNumber != 0 && failedNumber <= output.FrameCount
+	if isFailedFrameCounted || s.hasUnansweredRepetition() {
+		s.queueClose(closePayloadLost)
+		return
+	}
+	s.acknowledgeFrames(output.FrameCount)
+	closeStatus := describeRoomClose(output, failedNumber)
+	if s.hasUncommittedInput() && (closeStatus.code == protocol.CloseGatewayDraining || closeStatus.code == s.takeClientCloseCode()) {
+		closeStatus = closeInputUnconfirmed
+	}
+	s.queueClose(closeStatus)
+}
+
+// describeRoomClose returns the status of an OutputClose. failedNumber is the frame whose handler failed, or zero.
+func describeRoomClose(output *protocol.Output, failedNumber uint64) closure {
+	closeStatus := closure{output.Code, causeRoom, string(output.Payload)}
+	switch {
+	case !websocket.IsValidCloseCode(output.Code):
+		return closeStreamEnded
+	case failedNumber != 0:
+		closeStatus.reason = fmt.Sprintf("frame %d: %s", failedNumber, closeStatus.reason)
+	case output.Code == protocol.CloseHandlerFailed && frameNumberPrefix.Match(output.Payload):
+		closeStatus.reason = "room: " + closeStatus.reason
+	}
+	return closeStatus
+}
+
+// takeClientCloseCode returns the code of the client's Close frame, or zero if the gateway has read none.
+// It discards the backlog, because decoding modifies that.
+func (s *socket) takeClientCloseCode() protocol.CloseCode {
+	if s.pendingClose != nil && s.pendingClose.cause == causeClient {
+		return s.pendingClose.code
+	}
+	if s.backlog == nil {
+		return 0
+	}
+	defer s.discardBacklog()
+	for _, chunk := range s.backlog.chunks {
+		for data := chunk.data; len(data) > 0; {
+			message, rest, err := s.decoder.Decode(data)
+			if err != nil {
+				return 0
+			}
+			if message.Opcode == websocket.OpClose {
+				code, _ := websocket.DecodeClose(message.Payload)
+				return code
+			}
+			data = rest
+		}
+	}
+	return 0
+}
