@@ -104,6 +104,13 @@ func TestRoomCloseConfirmsNoDiscardedFrame(t *testing.T) {
 	}
 }
 
+func TestEchoRepeatsTheReasonOfTheClient(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	alice.Close(protocol.CloseNormal, "client done")
+	c.expectClose(alice, protocol.CloseNormal, "client done")
+}
+
 func TestEchoConfirmsNoHandledFrameThatFailsInItsReplay(t *testing.T) {
 	c := startCluster(t, Config{})
 	alice := c.openSocket(testRoom)
