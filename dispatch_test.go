@@ -2,6 +2,8 @@ package roomd_test
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"testing"
 
@@ -55,4 +57,13 @@ func TestHandlerCannotModifyItsEvent(t *testing.T) {
 	host.RunTurn(app.Event{Kind: app.EventTaskResult, TaskResult: host.Tasks[0](t.Context())})
 	require.Equal(t, []string{"frame", "frame", "body", "body", "output"}, handler.received)
 	require.Equal(t, "output", string(taskOutput))
+}
+
+func TestNilPointerAsAnErrorFailsOnlyItsTurn(t *testing.T) {
+	var nilError *fs.PathError
+	for _, err := range []error{nilError, errors.Join(&roomd.CloseError{Code: 4000}, nilError)} {
+		f := newFixture(t)
+		f.ErrorContains(f.tryTurn(func(roomd.Object) error { return err }), "nil pointer dereference")
+		f.runTurn(func(roomd.Object) {})
+	}
 }

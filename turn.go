@@ -133,7 +133,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.timersChanged = event.Kind == app.EventAlarm
 
 	r.activeTurn.Store(r.turn.number)
-	err := r.turn.joinFailure(r.runProtected(body))
+	err := replaceFaultyError(r.runProtected(body))
+	r.turn.failure = replaceFaultyError(r.turn.failure)
+	err = r.turn.joinFailure(err)
 	r.activeTurn.Store(0)
 
 	if err = cmp.Or(r.loadError, err); err == nil {
@@ -182,6 +184,18 @@ func recoverPanic(err *error) {
 	if value := recover(); value != nil {
 		*err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 	}
+}
+
+// replaceFaultyError returns err, or the panic of one of its methods, as when it is a nil pointer.
+// Those are application code, which the runtime calls whenever it inspects the error of a turn.
+func replaceFaultyError(err error) (result error) {
+	if err == nil {
+		return nil
+	}
+	defer recoverPanic(&result)
+	// No error matches these targets, so each call visits the whole tree.
+	_, _ = errors.Is(err, new(CloseError)), errors.As(err, new(interface{ isUnimplemented() }))
+	return err
 }
 
 func (r *room) rollbackTurn(cause error) {
