@@ -79,8 +79,8 @@ func (o Object) GetSocket(id string) (Socket, error) {
 	if err := o.checkHandle(); err != nil {
 		return Socket{}, err
 	}
-	var address socketAddress
-	if _, err := fmt.Sscanf(id, socketIDFormat, &address.Gateway, &address.stream, &address.ID); err != nil {
+	address, err := parseSocketID(id)
+	if err != nil {
 		return Socket{}, ErrNotFound
 	}
 	socket := o.state.findVisibleSocket(address)

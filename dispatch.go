@@ -9,6 +9,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+var handlerFailedStatus = CloseStatus{Code: CloseHandlerFailed, Reason: "handler failed"}
+
 func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	r.discards.setInTurn(true)
 	defer r.discards.setInTurn(false)
@@ -27,6 +29,9 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		isUnhandled, err = r.dispatchInTransaction(event, effects)
 	} else {
 		r.discardDecodedState()
+	}
+	if err != nil && r.refuseDeferredFrame(event, effects, err) {
+		isUnhandled, err = true, nil
 	}
 	if errors.Is(err, errStorageFull) {
 		err = r.handleFullStorage(event, effects)
@@ -58,6 +63,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 		})
 	}
 	for {
+		isUnhandled = migrations != nil
 		if migrations != nil {
 			err = r.commitMigrations(migrations, runTransaction)
 		} else {
@@ -65,11 +71,12 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 				if err := r.dispatchEvent(event); err != nil {
 					return err
 				}
+				isUnhandled = r.turn.isFrameContinued
 				return r.runCloseHandlers()
 			})
 		}
 		if err == nil {
-			return migrations != nil, nil
+			return isUnhandled, nil
 		}
 		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && failure.closingPrefix != "" {
 			r.reportFailure(err, effects)
@@ -177,7 +184,7 @@ func newFailureOutput(event *app.Event, cause error) protocol.Output {
 	if status, found := findCloseStatus(cause); found {
 		return status.toOutput(sender)
 	}
-	output := CloseStatus{Code: CloseHandlerFailed, Reason: "handler failed"}.toOutput(sender)
+	output := handlerFailedStatus.toOutput(sender)
 	if event.Input.Kind == protocol.EventFrame {
 		output.EventSeq = event.Seq
 	}

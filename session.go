@@ -72,6 +72,13 @@ func (r *room) countSessionFrame(key string) {
 	r.turn.lazyWriteCount++
 }
 
+// uncountSessionFrame reverses countSessionFrame, for a frame that needs another turn.
+func (r *room) uncountSessionFrame(key string) {
+	session, _ := r.readSession(key)
+	session.frameCount--
+	r.writeRecord(key, session)
+}
+
 // detachSession starts the timeout of a session whose socket has closed.
 func (r *room) detachSession(key string) {
 	session, found := r.readSession(key)

@@ -45,6 +45,17 @@ func (s *sessionTest) resumeSession(socket protocol.SocketID, subject, session s
 	return fmt.Sprint(outputs[len(outputs)-1].Resumed, outputs[len(outputs)-1].FrameCount)
 }
 
+func TestSessionCountsAContinuedFrameOnlyInItsLastTurn(t *testing.T) {
+	for expected, lastResult := range map[string]error{"true 3": app.ErrContinueFrame, "true 4": nil} {
+		test := newSessionTest(t)
+		for _, result := range []error{app.ErrContinueFrame, lastResult} {
+			test.onFrame = func(roomd.Object, roomd.Socket) error { return result }
+			require.Equal(t, result != nil, test.runEvent(newFrameEvent(1, "")).Repeat)
+		}
+		require.Equal(t, expected, test.resumeSession(2, "alice", "secret"))
+	}
+}
+
 func TestResumeClosesThePreviousSocketAndMakesItsCountFinal(t *testing.T) {
 	test := newSessionTest(t)
 	test.onOpen = func(roomd.Object, roomd.Socket, *roomd.Request) error {

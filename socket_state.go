@@ -1,6 +1,7 @@
 package roomd
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,6 +36,11 @@ func parseSocketKey(key string) (address socketAddress) {
 	address.stream = protocol.StreamID(decodeUint64(fields[8:]))
 	address.ID = protocol.SocketID(decodeUint64(fields[16:]))
 	return address
+}
+
+func parseSocketID(id string) (address socketAddress, err error) {
+	_, err = fmt.Sscanf(id, socketIDFormat, &address.Gateway, &address.stream, &address.ID)
+	return address, err
 }
 
 // socketState is a loaded socket. A socket is open exactly while its record exists,
@@ -168,11 +174,20 @@ func (r *room) handleFrame(event *app.Event) error {
 			return nil // New or Migrate closed it.
 		}
 		r.turn.sender = socket
-		if socket.record.sessionKey != "" && !event.Input.IsVolatile {
+		isCounted := socket.record.sessionKey != "" && !event.Input.IsVolatile
+		if isCounted {
 			r.countSessionFrame(socket.record.sessionKey)
 		}
 		// The handler may modify the payload, and the event may run again.
-		return handler.OnFrame(object, socket.newHandle(), Frame{Data: event.Input.CopyPayload(), Binary: event.Input.Binary})
+		err := handler.OnFrame(object, socket.newHandle(), Frame{Data: event.Input.CopyPayload(), Binary: event.Input.Binary})
+		if !errors.Is(err, app.ErrContinueFrame) {
+			return err
+		}
+		r.turn.isFrameContinued = true
+		if isCounted {
+			r.uncountSessionFrame(socket.record.sessionKey)
+		}
+		return nil
 	})
 }
 

@@ -33,6 +33,8 @@ type turn struct {
 	// sender is the socket whose open or frame is being handled, and eventSeq that event's number.
 	sender   *socketState
 	eventSeq uint64
+	// isFrameContinued says that OnFrame has returned [app.ErrContinueFrame].
+	isFrameContinued bool
 	// isSpeculative says that the turn may neither load nor write.
 	isSpeculative bool
 

@@ -122,6 +122,7 @@ func (c *Client) Close(code int, reason string) {
 	if c.IsOpen() {
 		c.closeStatus = roomd.CloseStatus{Code: cmp.Or(code, roomd.CloseNoStatus), Reason: reason}
 		delete(c.room.gateway.clients, c.id)
+		c.room.gateway.closingClient = c
 		c.room.runInput(protocol.Event{
 			Kind: protocol.EventClose, Socket: c.id, Code: protocol.CloseCode(c.closeStatus.Code), Payload: []byte(reason),
 		})

@@ -2,6 +2,7 @@ package roomtest
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -22,6 +23,8 @@ type gateway struct {
 	lastSocketID protocol.SocketID
 	clients      map[protocol.SocketID]*Client // the open ones
 	lastResponse roomd.Response
+	// closingClient has sent the last Close frame. The room can answer it with another status.
+	closingClient *Client
 }
 
 func newGateway(incarnation protocol.Incarnation) gateway {
@@ -54,6 +57,7 @@ func (g *gateway) deliverOutput(output *protocol.Output) {
 		client.relay = new(protocol.Relay)
 		_ = wire.Decode(output.Payload, client.relay) // this build has encoded it
 	case protocol.OutputClose:
+		client = cmp.Or(client, g.closingClient)
 		client.closeStatus = roomd.CloseStatus{Code: int(output.Code), Reason: string(output.Payload)}
 		delete(g.clients, client.id)
 	case protocol.OutputResponse, protocol.OutputBlobResponse:

@@ -2,6 +2,7 @@ package yjs
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
@@ -18,6 +19,15 @@ const (
 	phaseSynced       // it has also answered the server's state vector
 )
 
+// requirement is the message without which a socket's earlyUpdates are refused.
+type requirement uint8
+
+const (
+	requiresNothing   requirement = iota
+	requiresSyncStep1             // they may be from a stale copy
+	requiresSyncStep2             // one was too large to hold, and that message repeats it
+)
+
 // client is a socket with its decoded attachment.
 type client struct {
 	roomd.Socket
@@ -30,6 +40,11 @@ type client struct {
 	awareness []byte
 	// hasSentToken says that a further message.Token is a renewal.
 	hasSentToken bool
+	requirement  requirement
+	// isAhead says that the socket's first state vector had operations that the document lacked, and that its
+	// SyncStep2 has yet to bring them. withheldCount is the number of acknowledgments that wait for that.
+	isAhead       bool
+	withheldCount uint64
 }
 
 func loadClient(socket roomd.Socket) (client, error) {
@@ -37,12 +52,17 @@ func loadClient(socket roomd.Socket) (client, error) {
 	reader := lib0.Reader{Data: attachment, Err: err}
 	c := client{
 		socket, Access(reader.ReadUint8()), phase(reader.ReadUint8()), framing(reader.ReadUint8()),
-		message.Prefix(reader.ReadBytes()), reader.ReadBytes(), false,
+		message.Prefix(reader.ReadBytes()), reader.ReadBytes(), false, requiresNothing, false, 0,
 	}
 	if len(reader.Data) > 0 {
 		c.hasSentToken = reader.ReadUint8() != 0
 	} else {
 		c.hasSentToken = c.phase != phaseOpen // The first version of attachments lacks the field.
+	}
+	if len(reader.Data) > 0 {
+		c.requirement = requirement(reader.ReadUint8())
+		c.isAhead = reader.ReadUint8() != 0
+		c.withheldCount = reader.ReadUint()
 	}
 	return c, reader.Err
 }
@@ -63,17 +83,21 @@ func visitClients(object roomd.Object, tag string, visit func(client) error) err
 
 func (c client) saveAttachment() error {
 	attachment := lib0.AppendBytes([]byte{byte(c.access), byte(c.phase), byte(c.framing)}, string(c.prefix))
-	var tokenFlag byte
-	if c.hasSentToken {
-		tokenFlag = 1
+	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.isAhead))
+	return c.SetAttachment(lib0.AppendUints(attachment, c.withheldCount))
+}
+
+func encodeFlag(isSet bool) byte {
+	if isSet {
+		return 1
 	}
-	return c.SetAttachment(append(lib0.AppendBytes(attachment, c.awareness), tokenFlag))
+	return 0
 }
 
 // addTag keeps the socket's other tags, which the application may have set.
 func (c client) addTag(tag string) error {
 	tags, err := c.GetTags()
-	if err != nil {
+	if err != nil || slices.Contains(tags, tag) {
 		return err
 	}
 	return c.SetTags(append(tags, tag)...)
@@ -107,6 +131,29 @@ func (c client) sendStatus(status message.Type) error {
 		return nil
 	}
 	return c.Send(roomd.Binary(c.prefix.EncodeType(status)))
+}
+
+// acknowledgeUpdate answers a stored update. Hocuspocus counts all edits from before its state vector as one
+// unsynced change, and yet sends those that it has queued one by one. The first acknowledgment would confirm them all.
+func (c client) acknowledgeUpdate() error {
+	if c.isAhead {
+		c.withheldCount++
+		return c.saveAttachment()
+	}
+	if err := c.sendAcknowledgments(c.withheldCount + 1); err != nil || c.withheldCount == 0 {
+		return err
+	}
+	c.withheldCount = 0
+	return c.saveAttachment()
+}
+
+func (c client) sendAcknowledgments(count uint64) error {
+	for range count {
+		if err := c.sendStatus(message.UpdateStored); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // requestMissing asks the client for what content lacks.

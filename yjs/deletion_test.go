@@ -203,13 +203,17 @@ func TestCollectedCopyDoesNotReplaceHistory(t *testing.T) {
 	assert.True(t, strings.Contains(w.readStorage(), "second"))
 }
 
-func TestUploadDoesNotReplaceOperationsThatBecameVisibleFirst(t *testing.T) {
-	w := newWorkspace(t, yjs.Options{KeepDeleted: true}, 0)
-	w.syncProvider().sendUpdate(encodeInsertion(1, 0, strings.Repeat("a", uploadLength)))
-	w.postUpdate(encodeInsertion(1, 1, "visible"))
-	w.AdvanceClock(time.Second)
-	assert.True(t, strings.Contains(w.readStorage(), "visible"))
-	assert.Equal(t, uploadLength, w.syncProvider().getClock(1))
+func TestCopyThatMissedTheFirstEditCannotReviveDeletedDocument(t *testing.T) {
+	for _, isEditStored := range []bool{true, false} {
+		w := newWorkspace(t, yjs.Options{}, 0)
+		author := w.syncProvider()
+		if isEditStored {
+			author.sendUpdate(encodeInsertion(1, 0, "old")) // It reads no reply.
+		}
+		w.SendRequest(roomd.Request{Method: http.MethodDelete})
+		assert.Equal(t, yjs.CloseStale, w.syncProvider(author.content, decodeUpdate(t, encodeInsertion(1, 0, "old"))).CloseStatus().Code)
+		assert.Equal(t, emptyUpdate, string(fetchCopy(w.Room)))
+	}
 }
 
 func TestNoCopyRevivesDeletedDocument(t *testing.T) {

@@ -26,7 +26,7 @@ type document struct {
 	marker  marker
 	sender  *sender
 	// upload is nil unless this instance is storing an update over several turns.
-	upload *update.Update
+	upload *upload
 	// cacheSize is the size of the store's cache that was last reported to the runtime.
 	cacheSize int
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
@@ -182,7 +182,7 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 	return errors.Join(d.reportMemorySize(object), d.scheduleStep(object))
 }
 
-// publishChanges sends changes to every client but author. The first changes create the marker.
+// publishChanges sends changes to every client but author. It creates the marker if no handshake has.
 func (d *document) publishChanges(object roomd.Object, author roomd.Socket, changes update.Update) error {
 	if err := d.ensureMarker(object); err != nil {
 		return err
@@ -222,18 +222,16 @@ func (d *document) scheduleStep(object roomd.Object) error {
 	return object.SetCleanupAlarm(stepTime)
 }
 
-// OnAlarm ends the wait of early updates, or else runs one step of the upload, of compaction or of a sweep.
-func (d *document) OnAlarm(object roomd.Object, _ roomd.Alarm) (err error) {
+// OnAlarm ends the wait of early updates, or else aborts an interrupted upload, or runs one step of compaction or of a sweep.
+func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	var hasExpired bool
 	if !d.earlyDueTime.IsZero() && !d.earlyDueTime.After(object.Now()) {
-		hasExpired, err = d.expireEarlyUpdates(object)
+		hasExpired, err = d.expireEarlyUpdates(object, alarm)
 	}
 	switch {
 	case hasExpired || err != nil:
-	case d.upload != nil:
-		err = d.continueUpload(object)
-	case d.store.IsUploading():
-		err = d.restartUpload(object)
+	case d.store.IsUploading(): // No alarm runs between the turns of one frame.
+		err = d.abortUpload(object)
 	case d.store.IsCompactionDue():
 		err = d.store.Compact(object.Storage())
 	default:

@@ -1,13 +1,16 @@
 package yjs
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
-	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -16,8 +19,18 @@ const (
 	earlyKeyPrefix = "e"
 	// stateVectorTimeout is how long earlyUpdates wait. A provider sends its state vector directly after them, or after its token.
 	stateVectorTimeout = time.Second
+	// requiredVectorTimeout follows stateVectorTimeout for updates that are refused without the vector. It allows for a busy page.
+	requiredVectorTimeout = 10 * time.Second
 	// maxEarlySize leaves space for the headers of one storage value.
 	maxEarlySize = roomd.MaxValueSize / 2
+)
+
+var (
+	errHandshakeRequired = &roomd.CloseError{
+		Code:   roomd.CloseTryAgainLater,
+		Reason: "yjs: the updates were not stored; send a state vector (SyncStep1) before them",
+	}
+	errAlarmFailed = errors.New("yjs: the previous attempt to store the updates that preceded a state vector failed or timed out")
 )
 
 // earlyUpdates holds the updates that a socket has sent before its first state vector.
@@ -26,6 +39,9 @@ const (
 // edit first: y-websocket from a listener of "status", and Hocuspocus while it awaits its token. Other clients only
 // write, and send no vector at all. The updates therefore join the document when the vector arrives, when the
 // socket closes, or at dueTime, whichever is first. They are stored meanwhile, so a crash loses none.
+//
+// Two rules apply wherever the wait ends. Without the vector, the updates must pass isVectorRequired. And they are
+// stored within runEarlyUpdates, so a failure rolls the turn back, discards them, and closes only their socket.
 type earlyUpdates struct {
 	// dueTime is zero while the socket has yet to send its token.
 	dueTime      time.Time
@@ -67,7 +83,10 @@ func (d *document) saveEarlyUpdates(object roomd.Object, c client, early earlyUp
 		d.noteEarlyDueTime(early.dueTime)
 	}
 	value := append(lib0.AppendUints(nil, dueTime, early.messageCount), early.changes.Marshal()...)
-	return errors.Join(object.Storage().Put(earlyKeyPrefix+c.ID(), value), c.saveAttachment(), d.scheduleStep(object))
+	if err := object.Storage().Put(earlyKeyPrefix+c.ID(), value); err != nil {
+		return err
+	}
+	return errors.Join(c.addTag(protocol.DeferredFrameTag), c.saveAttachment(), d.scheduleStep(object))
 }
 
 func (d *document) noteEarlyDueTime(dueTime time.Time) {
@@ -85,38 +104,54 @@ func (d *document) receiveEarlyUpdate(object roomd.Object, c client, changes upd
 	next := earlyUpdates{early.dueTime, early.messageCount + 1, update.Merge(early.changes, changes)}
 	switch {
 	case next.changes.EstimateSize() <= maxEarlySize:
-		return errors.Join(checkSpace(object, changes, changes.EstimateSize()), d.saveEarlyUpdates(object, c, next))
+		if err := d.admitChanges(object, changes); err != nil {
+			return err
+		}
+		return d.saveEarlyUpdates(object, c, next)
 	case c.awaitsToken():
 		// The provider's handshake follows its token, and repeats the changes, which get no acknowledgment.
+		c.requirement = requiresSyncStep2
 		return d.saveEarlyUpdates(object, c, early)
-	default:
-		return d.endEarlyWait(object, c, next)
 	}
+	if err := runEarlyUpdates(c, func() error {
+		if isRequired, err := d.isVectorRequired(object, c, next.changes); isRequired || err != nil {
+			return cmp.Or[error](err, errHandshakeRequired)
+		}
+		return d.endEarlyWait(object, c, early)
+	}); err != nil {
+		return err
+	}
+	return app.ErrContinueFrame // The next turn handles changes like those of any client that has joined.
+}
+
+// runEarlyUpdates gives a failure of store the effect of a failed frame of c, in a turn of any kind.
+func runEarlyUpdates(c client, store func() error) error {
+	return app.RunDeferredFrame(c.ID(), earlyKeyPrefix+c.ID(), func() error { return assignCloseCode(store()) })
+}
+
+// isVectorRequired reports whether anything suggests that changes are from a stale copy. A restore leaves the backup's
+// marker in the content. A deletion leaves nothing, but an edit of the deleted content depends on operations that are gone.
+func (d *document) isVectorRequired(object roomd.Object, c client, changes update.Update) (bool, error) {
+	if c.requirement == requiresSyncStep2 || c.awaitsToken() {
+		return true, nil
+	}
+	content, err := d.readContent(object)
+	hasOtherMarker := slices.ContainsFunc(content.Runs, func(run update.Run) bool { return run.End() >= minMarkerLength })
+	return hasOtherMarker || !content.HasDependenciesOf(changes), err
 }
 
 // endEarlyWait treats c as a current client without its state vector, and stores and acknowledges early.
 func (d *document) endEarlyWait(object roomd.Object, c client, early earlyUpdates) error {
-	if err := d.admitChanges(object, early.changes); err != nil {
+	if err := errors.Join(d.joinClient(object, c), c.sendAcknowledgments(early.messageCount)); err != nil {
 		return err
 	}
-	if err := d.joinClient(object, c); err != nil {
-		return err
-	}
-	if err := d.storeChanges(object, c, early.changes); err != nil {
-		return err
-	}
-	for range early.messageCount - 1 {
-		if err := c.sendStatus(message.UpdateStored); err != nil {
-			return err
-		}
-	}
-	return nil
+	return d.admitAndAppend(object, c.Socket, early.changes)
 }
 
 // startEarlyTimeout follows the first token of c.
 func (d *document) startEarlyTimeout(object roomd.Object, c client) error {
 	early, err := takeEarlyUpdates(object, c.ID())
-	if err != nil || early.messageCount == 0 {
+	if err != nil || early.messageCount == 0 && c.requirement == requiresNothing {
 		return err
 	}
 	return d.saveEarlyUpdates(object, c, early)
@@ -129,23 +164,30 @@ func (d *document) appendEarlyUpdates(object roomd.Object, c client) error {
 	if err != nil || early.changes.IsEmpty() {
 		return err
 	}
-	return d.admitAndAppend(object, c.Socket, early.changes)
+	return runEarlyUpdates(c, func() error { return d.admitAndAppend(object, c.Socket, early.changes) })
 }
 
-// closeEarlyUpdates follows the close of c before any state vector. The updates of a refused client are discarded.
+// closeEarlyUpdates follows a close of c during its handshake. A refusal replaces the echo of the client's close code.
 func (d *document) closeEarlyUpdates(object roomd.Object, c client, status roomd.CloseStatus) error {
 	early, err := takeEarlyUpdates(object, c.ID())
 	isRefused := status.Code == CloseStale || status.Code == CloseForbidden
-	if err != nil || isRefused || early.dueTime.IsZero() || early.changes.IsEmpty() {
+	// The handler runs again after errHandshakeRequired, whose code confirms nothing.
+	lacksUpdate := c.requirement == requiresSyncStep2 && status.Code != errHandshakeRequired.Code
+	if err != nil || isRefused || early.changes.IsEmpty() && !lacksUpdate {
 		return err
 	}
-	if err := d.admitAndAppend(object, c.Socket, early.changes); !errors.Is(err, roomd.ErrLimitExceeded) {
-		return err
-	}
-	return nil
+	return runEarlyUpdates(c, func() error {
+		if isRequired, err := d.isVectorRequired(object, c, early.changes); isRequired || err != nil {
+			return cmp.Or[error](err, errHandshakeRequired)
+		}
+		return d.admitAndAppend(object, roomd.Socket{}, early.changes)
+	})
 }
 
 func (d *document) admitAndAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
+	if changes.IsEmpty() {
+		return nil
+	}
 	if err := d.admitChanges(object, changes); err != nil {
 		return err
 	}
@@ -153,7 +195,7 @@ func (d *document) admitAndAppend(object roomd.Object, author roomd.Socket, chan
 }
 
 // expireEarlyUpdates ends the wait of one socket whose timeout has passed, and finds when the next is due.
-func (d *document) expireEarlyUpdates(object roomd.Object) (hasExpired bool, err error) {
+func (d *document) expireEarlyUpdates(object roomd.Object, alarm roomd.Alarm) (hasExpired bool, err error) {
 	d.earlyDueTime = time.Time{}
 	for entry, err := range object.Storage().List(roomd.Range{Prefix: earlyKeyPrefix}) {
 		early, decodeError := decodeEarlyUpdates(entry.Value)
@@ -169,7 +211,7 @@ func (d *document) expireEarlyUpdates(object roomd.Object) (hasExpired bool, err
 			if deleteError := object.Storage().Delete(entry.Key); deleteError != nil || err != nil {
 				return true, deleteError // A restore keeps the key, and not its socket.
 			}
-			return true, d.expireClient(object, socket, early)
+			return true, d.expireClient(object, socket, early, alarm)
 		}
 		if !early.dueTime.IsZero() {
 			d.noteEarlyDueTime(early.dueTime)
@@ -178,13 +220,25 @@ func (d *document) expireEarlyUpdates(object roomd.Object) (hasExpired bool, err
 	return false, nil
 }
 
-func (d *document) expireClient(object roomd.Object, socket roomd.Socket, early earlyUpdates) error {
+func (d *document) expireClient(object roomd.Object, socket roomd.Socket, early earlyUpdates, alarm roomd.Alarm) error {
 	c, err := loadClient(socket)
 	if err != nil || c.phase != phaseOpen { // A host of the previous release has handled its handshake.
 		return err
 	}
-	if err = d.endEarlyWait(object, c, early); errors.Is(err, roomd.ErrLimitExceeded) {
-		return c.Close(CloseTooLarge, err.Error())
-	}
-	return err
+	return runEarlyUpdates(c, func() error {
+		if alarm.RetryCount > 0 { // A turn that times out returns no error that could name its socket.
+			return errAlarmFailed
+		}
+		switch isRequired, err := d.isVectorRequired(object, c, early.changes); {
+		case err != nil:
+			return err
+		case !isRequired:
+			return d.endEarlyWait(object, c, early)
+		case c.requirement != requiresNothing:
+			return errHandshakeRequired
+		}
+		c.requirement = requiresSyncStep1
+		early.dueTime = object.Now().Add(requiredVectorTimeout)
+		return d.saveEarlyUpdates(object, c, early)
+	})
 }

@@ -1,6 +1,9 @@
 package yjs_test
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
@@ -80,6 +84,140 @@ func TestEarlyUpdateOfStaleClientChangesNothing(t *testing.T) {
 		stale.sendMessage(message.SyncStep1, staleVector)
 		assert.Equal(t, yjs.CloseStale, stale.CloseStatus().Code)
 		assert.Empty(t, w.readStorage())
+	}
+}
+
+// waitEndings has the ways in which early updates stop waiting without a state vector.
+var waitEndings = map[string]func(*roomtest.Room, *provider){
+	"close":   func(_ *roomtest.Room, p *provider) { p.Close(roomd.CloseNormal, "") },
+	"timeout": func(room *roomtest.Room, _ *provider) { room.AdvanceClock(12 * time.Second) },
+	"size": func(_ *roomtest.Room, p *provider) {
+		p.sendMessage(message.Update, encodeBinaryValue(9, roomd.MaxValueSize))
+	},
+}
+
+func TestFailedEarlyUpdateChangesNothingAndClosesOnlyItsAuthor(t *testing.T) {
+	endings := maps.Clone(waitEndings)
+	endings["state vector"] = func(_ *roomtest.Room, p *provider) { p.sendMessage(message.SyncStep1, []byte{0}) }
+	for expectedCode, fail := range map[int]func() error{
+		yjs.CloseTooLarge:        func() error { return roomd.ErrLimitExceeded },
+		4001:                     func() error { return roomd.Refuse(4001, "refused") },
+		roomd.CloseHandlerFailed: func() error { panic("refused") },
+	} {
+		for name, endWait := range endings {
+			t.Run(fmt.Sprint(name, expectedCode), func(t *testing.T) {
+				failureCount := 0
+				room := roomtest.New(t, yjs.NewType(yjs.Options{OnUpdate: func(_ roomd.Object, _ roomd.Socket, data []byte) error {
+					if !bytes.Contains(data, []byte("refused")) {
+						return nil
+					}
+					failureCount++
+					return fail()
+				}}))
+				reader := syncProvider(t, room.Connect(), yWebsocket)
+				author, other := connectSilently(t, room, yWebsocket), connectSilently(t, room, yWebsocket)
+				author.sendUpdate(encodeInsertion(1, 0, "refused"))
+				other.sendUpdate(encodeInsertion(2, 0, "valid"))
+				endWait(room, author)
+				room.AdvanceClock(1100 * time.Millisecond)
+				assert.Equal(t, expectedCode, author.CloseStatus().Code)
+				assert.Equal(t, 1, failureCount)
+				assert.True(t, other.IsOpen())
+				assert.Zero(t, reader.getClock(1))
+				assert.Equal(t, encodeInsertion(2, 0, "valid"), fetchDocument(room))
+			})
+		}
+	}
+}
+
+func TestOnUpdateGetsNoClosedAuthor(t *testing.T) {
+	var authors []roomd.Socket
+	room := roomtest.New(t, yjs.NewType(yjs.Options{OnUpdate: func(_ roomd.Object, author roomd.Socket, _ []byte) error {
+		authors = append(authors, author)
+		return nil
+	}}))
+	writer := connectSilently(t, room, yWebsocket)
+	writer.sendUpdate(encodeInsertion(1, 0, "a"))
+	writer.Close(roomd.CloseNormal, "")
+	assert.True(t, len(authors) == 1 && authors[0] == roomd.Socket{})
+}
+
+func TestStaleEditWithoutStateVectorChangesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit       []byte
+		isRestored bool
+	}{
+		"insertion in deleted text":  {edit: []byte("\x01\x01\x02\x00\x84\x01\x02\x01!\x00")},
+		"later clock":                {edit: encodeMapEntry(1, 3, "value")},
+		"deletion":                   {edit: encodeDeletion(1, 0, 3)},
+		"deletion of restored text":  {edit: encodeDeletion(1, 0, 3), isRestored: true},
+		"entry in restored document": {edit: encodeMapEntry(2, 0, "value"), isRestored: true},
+	} {
+		for ending, endWait := range waitEndings {
+			t.Run(name+"/"+ending, func(t *testing.T) {
+				roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+					room.SendRequest(roomd.Request{Method: http.MethodPost, Body: encodeInsertion(1, 0, "old")})
+					backup := fetchCopy(room)
+					room.SendRequest(roomd.Request{Method: http.MethodDelete})
+					if test.isRestored {
+						room.SendRequest(roomd.Request{Method: http.MethodPost, Body: backup})
+					}
+					expected := fetchCopy(room)
+					stale := connectSilently(t, room, yWebsocket)
+					stale.sendUpdate(test.edit)
+					endWait(room, stale)
+					assert.Equal(t, roomd.CloseTryAgainLater, stale.CloseStatus().Code)
+					assert.True(t, bytes.Equal(expected, fetchCopy(room)))
+					assert.Empty(t, room.TakeFailures())
+				})
+			})
+		}
+	}
+}
+
+// A deleted document is like one that never existed, and this edit is like the first one of a client that only writes.
+func TestIndependentStaleEditWithoutStateVectorChangesNothing(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the deleted document has content") {
+		return
+	}
+	room := roomtest.New(t, documentType)
+	syncProvider(t, room.Connect(), yWebsocket).sendUpdate(encodeInsertion(1, 0, "old"))
+	room.SendRequest(roomd.Request{Method: http.MethodDelete})
+	stale := connectSilently(t, room, yWebsocket)
+	stale.sendUpdate(encodeMapEntry(2, 0, "value"))
+	stale.Close(roomd.CloseNormal, "")
+	assert.Equal(t, emptyUpdate, string(fetchDocument(room)), "the deleted document has content")
+}
+
+func TestEditAfterOfflineEditsWaitsForALateStateVector(t *testing.T) {
+	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+		author := connectSilently(t, room, yWebsocket)
+		author.content = decodeUpdate(t, encodeInsertion(1, 0, "offline"))
+		author.sendUpdate(encodeInsertion(1, 7, "!"))
+		room.AdvanceClock(5 * time.Second)
+		author.sendMessage(message.SyncStep1, author.content.ComputeStateVector().Encode())
+		author.handleMessages()
+		room.AdvanceClock(time.Minute)
+		assert.True(t, author.IsOpen())
+		assert.Equal(t, 8, syncProvider(t, room.Connect(), yWebsocket).getClock(1))
+	})
+}
+
+func TestCloseDoesNotConfirmAnUpdateThatWasTooLargeToHold(t *testing.T) {
+	for stepCount, expectedCode := range []int{roomd.CloseTryAgainLater, roomd.CloseTryAgainLater, roomd.CloseTryAgainLater, roomd.CloseNormal} {
+		room := roomtest.New(t, documentType)
+		author := connectSilently(t, room, hocuspocus)
+		author.sendUpdate(encodeBinaryValue(1, roomd.MaxValueSize))
+		for _, runStep := range []func(){
+			func() { author.sendMessage(message.Token, nil) },
+			func() { author.sendMessage(message.SyncStep1, []byte{0}) },
+			func() { author.handleMessages() },
+		}[:stepCount] {
+			runStep()
+		}
+		author.Close(roomd.CloseNormal, "")
+		assert.Equal(t, expectedCode, author.CloseStatus().Code, "after %d steps of the handshake", stepCount)
+		assert.Equal(t, expectedCode == roomd.CloseNormal, len(fetchCopy(room)) > roomd.MaxValueSize)
 	}
 }
 

@@ -58,6 +58,11 @@ func (d *document) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd
 	if err == nil {
 		err = d.handleMessage(object, c, frame.Data)
 	}
+	return assignCloseCode(err)
+}
+
+// assignCloseCode converts the errors that have a close code of this package.
+func assignCloseCode(err error) error {
 	switch {
 	case errors.Is(err, ErrMalformed):
 		return roomd.Refuse(CloseMalformed, err.Error())
@@ -70,7 +75,7 @@ func (d *document) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd
 // OnClose implements [roomd.Handler].
 func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status roomd.CloseStatus) error {
 	c, err := loadClient(socket)
-	if err == nil && c.phase == phaseOpen {
+	if err == nil && (c.phase == phaseOpen || c.requirement == requiresSyncStep2) {
 		err = d.closeEarlyUpdates(object, c, status)
 	}
 	if err != nil {
@@ -94,6 +99,9 @@ func detectFraming(object roomd.Object, data []byte) (framing, message.Prefix, e
 }
 
 func (d *document) handleMessage(object roomd.Object, c client, data []byte) error {
+	if d.upload != nil && d.upload.authorID == c.ID() {
+		return d.continueUpload(object, c)
+	}
 	messageType, payload, err := c.prefix.Decode(data)
 	switch {
 	case err != nil:
@@ -140,6 +148,12 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 			return c.denyAccess(CloseStale, errStale)
 		}
 	}
+	// An editor gets the marker before its first edit, which it may make offline, or whose reply it may miss.
+	if c.access == ReadWrite {
+		if err := d.ensureMarker(object); err != nil {
+			return err
+		}
+	}
 	if c.phase == phaseOpen {
 		if err := d.appendEarlyUpdates(object, c); err != nil {
 			return err
@@ -154,6 +168,7 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if err != nil || c.phase != phaseOpen {
 		return err
 	}
+	c.isAhead = c.isHocuspocus() && vector.IsAheadOf(content.ComputeStateVector())
 	return d.joinClient(object, c)
 }
 
@@ -174,7 +189,10 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		return c.denyAccess(CloseStale, errStale)
 	}
 	if messageType == message.SyncStep2 && c.phase != phaseOpen {
-		if err := c.setPhase(phaseSynced); err != nil {
+		c.phase = phaseSynced
+		c.requirement = requiresNothing
+		c.isAhead = false
+		if err := c.saveAttachment(); err != nil {
 			return err
 		}
 	}
@@ -189,16 +207,11 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if c.phase == phaseOpen && !changes.IsEmpty() {
 		return d.receiveEarlyUpdate(object, c, changes)
 	}
+	if changes.EstimateSize() > MaxApplySize {
+		return d.beginUpload(object, c, changes)
+	}
 	if err := d.admitChanges(object, changes); err != nil {
 		return err
 	}
-	return d.storeChanges(object, c, changes)
-}
-
-// storeChanges stores and acknowledges admitted changes, in this turn unless they need an upload.
-func (d *document) storeChanges(object roomd.Object, c client, changes update.Update) error {
-	if changes.EstimateSize() > MaxApplySize {
-		return d.beginUpload(object, c.Socket, changes)
-	}
-	return errors.Join(d.appendChanges(object, c.Socket, changes), c.sendStatus(message.UpdateStored))
+	return errors.Join(d.appendChanges(object, c.Socket, changes), c.acknowledgeUpdate())
 }

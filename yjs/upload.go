@@ -4,79 +4,59 @@ import (
 	"errors"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/yjs/internal/message"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// An upload stores an update that exceeds MaxApplySize, over several turns. Only the last one
-// publishes and acknowledges it, because editors repair, and thereby damage, incomplete content.
-
-// authorKey holds the ID of the socket that sent the upload.
-const authorKey = "a"
-
-func (d *document) beginUpload(object roomd.Object, author roomd.Socket, changes update.Update) error {
-	if d.store.IsUploading() {
-		return roomd.Refuse(roomd.CloseTryAgainLater, "yjs: another large update is being stored")
-	}
-	d.upload = &changes
-	storage := object.Storage()
-	return errors.Join(storage.Put(authorKey, []byte(author.ID())), d.store.BeginUpload(storage, changes), d.scheduleStep(object))
+// upload is an update above MaxApplySize, whose frame takes several turns. Only the last one publishes
+// and acknowledges it, because editors repair, and thereby damage, incomplete content.
+//
+// The frame is unhandled until then, so nothing can confirm it, and its gateway sends it to the next owner after a
+// crash. If a turn fails, the author closes as after any frame, and the alarm deletes what earlier turns wrote.
+type upload struct {
+	authorID string
+	changes  update.Update
 }
 
-func (d *document) continueUpload(object roomd.Object) error {
-	err := d.store.ContinueUpload(object.Storage(), func(size int) error { return checkSpace(object, *d.upload, size) })
-	if errors.Is(err, roomd.ErrLimitExceeded) {
-		return d.abortUpload(object, func(author client) error { return author.Close(CloseTooLarge, err.Error()) })
-	}
-	if err != nil || d.store.IsUploading() {
+// beginUpload handles the first turn that the frame with changes has on this instance.
+func (d *document) beginUpload(object roomd.Object, author client, changes update.Update) error {
+	if err := d.store.AdmitRanges(object.Storage(), changes); err != nil {
 		return err
 	}
-	changes := *d.upload
-	var authorSocket roomd.Socket
-	err = d.endUpload(object, func(author client) error {
-		authorSocket = author.Socket
-		return author.sendStatus(message.UpdateStored)
-	})
+	unwrittenSize, err := d.store.BeginUpload(object.Storage(), changes)
 	if err != nil {
 		return err
 	}
-	return d.finishAppend(object, authorSocket, changes)
-}
-
-// restartUpload asks the author to resend an update that was lost with the previous instance.
-func (d *document) restartUpload(object roomd.Object) error {
-	return d.abortUpload(object, func(author client) error {
-		content, err := d.readCopy(object)
-		if err != nil {
+	if unwrittenSize > 0 {
+		if err := checkSpace(object, changes, unwrittenSize); err != nil {
 			return err
 		}
-		return author.requestMissing(content)
-	})
-}
-
-func (d *document) abortUpload(object roomd.Object, notifyAuthor func(client) error) error {
-	if err := d.store.AbortUpload(object.Storage()); err != nil {
+	}
+	d.upload = &upload{authorID: author.ID(), changes: changes}
+	if err := d.scheduleStep(object); err != nil {
 		return err
 	}
-	return d.endUpload(object, notifyAuthor)
+	return d.continueUpload(object, author)
 }
 
-// endUpload calls notifyAuthor if the author is still connected.
-func (d *document) endUpload(object roomd.Object, notifyAuthor func(client) error) error {
+// continueUpload stores nothing in the last turn, which leaves that turn's size limit to OnUpdate.
+func (d *document) continueUpload(object roomd.Object, author client) error {
+	if !d.store.IsUploadWritten() {
+		if err := d.store.ContinueUpload(object.Storage()); err != nil {
+			return err
+		}
+		return app.ErrContinueFrame
+	}
+	changes := d.upload.changes
 	d.upload = nil
-	socketID, err := object.Storage().Get(authorKey)
-	if err := errors.Join(err, object.Storage().Delete(authorKey)); err != nil {
+	if err := d.store.FinishUpload(object.Storage()); err != nil {
 		return err
 	}
-	socket, err := object.GetSocket(string(socketID))
-	if errors.Is(err, roomd.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	author, err := loadClient(socket)
-	if err != nil {
-		return err
-	}
-	return notifyAuthor(author)
+	return errors.Join(d.finishAppend(object, author.Socket, changes), author.acknowledgeUpdate())
+}
+
+// abortUpload follows a failed turn of an upload, or the loss of its instance.
+func (d *document) abortUpload(object roomd.Object) error {
+	d.upload = nil
+	return d.store.AbortUpload(object.Storage())
 }

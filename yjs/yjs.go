@@ -112,7 +112,11 @@ func ApplyUpdate(object roomd.Object, data []byte) error {
 	if err != nil || changes.IsEmpty() {
 		return err
 	}
-	return d.appendWithoutCompaction(object, roomd.Socket{}, changes)
+	if err = d.appendWithoutCompaction(object, roomd.Socket{}, changes); errors.Is(err, ErrMalformed) {
+		// The update is already written, so the caller must not take this for an error that it may ignore.
+		return errors.New("yjs: OnUpdate failed: " + err.Error())
+	}
+	return err
 }
 
 // SendStateless sends payload to the onStateless callback of socket, if that is a Hocuspocus client that has joined its document.

@@ -219,44 +219,6 @@ func TestValueLimit(t *testing.T) {
 	assert.Empty(t, room.TakeFailures())
 }
 
-const uploadLength = yjs.MaxApplySize + 1
-
-func beginUpload(t *testing.T, room *roomtest.Room) *provider {
-	author := syncProvider(t, room.Connect(), hocuspocus)
-	author.sendUpdate(encodeInsertion(1, 0, strings.Repeat("a", uploadLength)))
-	return author
-}
-
-func TestUploadIsAtomicAndSurvivesCrash(t *testing.T) {
-	room := roomtest.New(t, documentType)
-	author := beginUpload(t, room)
-	assert.Equal(t, roomd.CloseTryAgainLater, beginUpload(t, room).CloseStatus().Code)
-	room.AdvanceClock(3 * time.Millisecond) // three steps
-	room.Crash()
-	observer := syncProvider(t, room.Connect(), yWebsocket, decodeUpdate(t, encodeInsertion(2, 0, "concurrent")))
-	room.AdvanceClock(time.Second)
-	assert.Empty(t, author.handleMessages(), "the author resends, and has no acknowledgment yet")
-	assert.Zero(t, observer.getClock(1))
-
-	room.AdvanceClock(time.Second)
-	assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages())
-	assert.Equal(t, uploadLength, observer.getClock(1))
-	room.Crash()
-	joiner := syncProvider(t, room.Connect(), yWebsocket)
-	assert.Equal(t, []int{uploadLength, 10}, []int{joiner.getClock(1), joiner.getClock(2)})
-	assert.Empty(t, room.TakeFailures())
-}
-
-func TestUploadBeyondStorageLimitStoresNothing(t *testing.T) {
-	smallType := yjs.NewType(yjs.Options{})
-	smallType.MaxStorageSize = 3 << 20
-	room := roomtest.New(t, smallType)
-	author := beginUpload(t, room)
-	room.AdvanceClock(time.Second)
-	assert.Equal(t, yjs.CloseTooLarge, author.CloseStatus().Code)
-	assert.Equal(t, emptyUpdate, string(fetchDocument(room)))
-}
-
 // FuzzFrame checks that no frame fails a turn or makes the document unreadable.
 func FuzzFrame(f *testing.F) {
 	f.Add(yWebsocket.Encode(message.Update, encodeInsertion(1, 0, "text")))

@@ -147,6 +147,10 @@ func (r *counterRoom) runCommand(socket protocol.SocketKey, event *app.Event) {
 		r.application.process.Kill()
 	case "crash-in":
 		r.put(command, argument)
+	case "repeat": // This takes number turns of number milliseconds.
+		r.put("repetitions", r.values["repetitions"]+"x")
+		effects.Repeat = len(r.values["repetitions"]) < number
+		fallthrough
 	case "compute":
 		r.application.process.UseCPU(time.Duration(number) * time.Millisecond)
 		r.broadcastCount(0)

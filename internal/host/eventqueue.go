@@ -16,6 +16,8 @@ type queuedEvent struct {
 	app.Event
 	stream      *stream // nil for alarms and task results
 	arrivalTime env.Instant
+	// isRepeated says that the event has had a turn, and needs another.
+	isRepeated bool
 }
 
 // getPriority ranks the wake and the loads of event.

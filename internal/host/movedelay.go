@@ -23,7 +23,7 @@ const (
 // For example, an edit has waited 1.5 s for its room's wake when the target admits the move. The source first runs
 // that wake and the edit. Meanwhile the move keeps its admission, so a drain slows down to the rate of the source's wakes.
 type stopDelay struct {
-	wake, backlog boundedWait
+	wake, repetition, backlog boundedWait
 }
 
 // boundedWait is a wait whose timeout counts from its first check.
@@ -51,6 +51,8 @@ func (m *outgoingMove) shouldDelayStop() bool {
 		return false
 	case a.instance == nil: // A recent input counts too, because its wake would take the target's capacity for the handoff deadline.
 		return m.stopDelay.wake.continueWait(protocol.StallTimeout, now)
+	case input.isRepeated: // The target would have to receive the input again, and finish its turns within the handoff deadline.
+		return m.stopDelay.repetition.continueWait(protocol.StallTimeout, now)
 	default:
 		return now.Sub(input.arrivalTime) > maxMovedInputAge && m.stopDelay.backlog.continueWait(maxBacklogDelay, now)
 	}

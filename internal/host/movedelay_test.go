@@ -42,6 +42,16 @@ func TestMoveWaitsForTheFramesThatWaitedForAWake(t *testing.T) {
 	require.Zero(t, int(target.application.turnCount.Load()))
 }
 
+func TestMoveWaitsForTheLastTurnOfAFrame(t *testing.T) {
+	c := newCluster(t)
+	source, target := c.addHost(Config{}), c.addHost(Config{})
+	c.addGateway().join(testRoom, source).send("repeat 50")
+	c.RunFor(100 * time.Millisecond)
+	require.NoError(t, c.startMove(source, target).wait())
+	c.RunFor(time.Second)
+	require.Zero(t, int(target.application.turnCount.Load()))
+}
+
 func TestMoveDoesNotWaitForTheWakeOfAClose(t *testing.T) {
 	c := newCluster(t)
 	source, target := c.addHost(Config{}), c.addHost(Config{})

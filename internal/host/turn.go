@@ -97,6 +97,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	}
 	if effects.Repeat {
 		a.queue.events[eventCount].Failure = nil // it applies to one turn of a repeated event
+		a.queue.events[eventCount].isRepeated = true
 	}
 	// Turns without a durable effect need no commit. If they also count a session's presence, a late one suffices.
 	isLazy := len(effects.Writes) == effects.LazyWriteCount && len(effects.Outputs)+len(effects.Tasks) == 0 && !effects.AlarmChanged &&

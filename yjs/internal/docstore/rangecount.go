@@ -47,7 +47,6 @@ func (s *Store) AdmitRanges(storage roomd.Storage, u update.Update) error {
 	if err != nil {
 		return err
 	}
-	content = update.Merge(content, s.upload.changes)
 	counts := update.Merge(content, u).CountRanges()
 	if growsBeyond(content.CountRanges(), counts, update.MaxDocumentRangeCount) {
 		return fmt.Errorf("%w: %d clients and %d deleted ranges, maximum is %d each",

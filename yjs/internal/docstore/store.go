@@ -22,6 +22,8 @@ const (
 	logPrefix   = "l" // followed by the position after the record
 	// hiddenKey holds the bounds of the log keys of an update that is not completely written.
 	hiddenKey = "h"
+	// digestKey holds the SHA-256 of that update. Earlier releases store its author's socket ID there.
+	digestKey = "a"
 )
 
 const (
@@ -34,6 +36,8 @@ const (
 	// Compaction is due at compactionPosition: after about 200 keystrokes.
 	recordOverhead     = 256
 	compactionPosition = 64 << 10
+	// logRecordSize is the size at which an update continues in another record.
+	logRecordSize = 2 * blockSize
 	// maxTailSize bounds a log record that is rewritten to include further updates.
 	maxTailSize = 160
 )
@@ -84,7 +88,7 @@ func (s *Store) allocateRecords(u update.Update) (records []record) {
 	if s.canLeaveDeletedContent(u) {
 		s.makeCompactionDue()
 	}
-	for _, part := range u.Split(2 * blockSize) {
+	for _, part := range u.Split(logRecordSize) {
 		s.position += uint64(part.EstimateSize() + recordOverhead)
 		records = append(records, record{key: formatKey(logPrefix, s.position), update: part})
 	}

@@ -1,17 +1,17 @@
 package docstore
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-const (
-	// uploadStepSize is about what each turn of an upload writes.
-	uploadStepSize = 1 << 20
-	// uploadPositionGap precedes the log keys of an upload. Updates that arrive during the upload
-	// become visible first, so they take their keys from that gap.
-	uploadPositionGap = 1 << 40
-)
+// uploadStepSize is the size at which a turn of an upload takes no further record.
+const uploadStepSize = 4 << 20
 
 // upload is an update that is being written. The zero value means that there is none.
 type upload struct {
@@ -26,35 +26,73 @@ func (u *upload) isHidden(key string) bool { return key >= u.hidden.Start && key
 // IsUploading reports whether an upload has begun, and has neither completed nor been aborted.
 func (s *Store) IsUploading() bool { return s.upload.hidden.End != "" }
 
-// BeginUpload starts to store an update above MaxAppendSize, of which Read sees nothing until it
-// is complete. Only one upload can be in progress.
-func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) error {
-	appendPosition := s.position
-	s.position += uploadPositionGap
-	records := s.allocateRecords(u)
-	hidden := roomd.Range{Start: records[0].key, End: formatKey(logPrefix, s.position+1)}
-	s.position = appendPosition
+// BeginUpload starts to store an update above MaxAppendSize, of which Read sees nothing until FinishUpload.
+// It resumes an interrupted upload of the same update, and aborts that of any other.
+func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) (unwrittenSize int, err error) {
+	digest := computeDigest(u)
+	lastWrittenKey, err := s.findResumptionKey(storage, digest)
+	switch {
+	case err != nil:
+	case lastWrittenKey != "":
+		s.position = parseKey(s.upload.hidden.Start, 0) - 1 // allocateRecords repeats its keys.
+	case s.IsUploading():
+		err = s.AbortUpload(storage)
+	}
+	if err != nil {
+		return 0, err
+	}
+	s.tail = record{}
+	s.makeCompactionDue()
+	hidden := roomd.Range{Start: formatKey(logPrefix, s.position+1)}
+	records := slices.DeleteFunc(s.allocateRecords(u), func(r record) bool { return r.key <= lastWrittenKey })
+	s.position++
+	hidden.End = formatKey(logPrefix, s.position)
 	s.upload = upload{hidden: hidden, changes: u, unwritten: records}
-	return storage.Put(hiddenKey, []byte(hidden.Start+hidden.End))
+	for _, r := range records {
+		unwrittenSize += r.update.EstimateSize()
+	}
+	return unwrittenSize, errors.Join(storage.Put(hiddenKey, []byte(hidden.Start+hidden.End)), storage.Put(digestKey, digest))
 }
 
-// ContinueUpload writes one turn's share of an upload that this Store began. It stops with the
-// error of checkSpace, which it calls with the size of each record.
-func (s *Store) ContinueUpload(storage roomd.Storage, checkSpace func(size int) error) error {
-	for turnSize := 0; len(s.upload.unwritten) > 0; s.upload.unwritten = s.upload.unwritten[1:] {
-		if turnSize >= uploadStepSize {
-			return nil
-		}
+// computeDigest covers the content of u, and its division into records.
+func computeDigest(u update.Update) []byte {
+	hash := sha256.New()
+	for _, part := range u.Split(logRecordSize) {
+		hash.Write(part.Marshal())
+	}
+	return hash.Sum(nil)
+}
+
+// findResumptionKey returns the last key of an interrupted upload with digest, or "". An upload cannot resume
+// once another update follows it in the log, because its copy of an operation would replace the visible one.
+func (s *Store) findResumptionKey(storage roomd.Storage, digest []byte) (string, error) {
+	if !s.IsUploading() || s.position != parseKey(s.upload.hidden.End, 0) {
+		return "", nil
+	}
+	if storedDigest, err := storage.Get(digestKey); !bytes.Equal(storedDigest, digest) {
+		return "", err
+	}
+	return findRecordKey(storage, roomd.Range{Start: s.upload.hidden.Start, End: s.upload.hidden.End, Reverse: true})
+}
+
+// IsUploadWritten reports whether ContinueUpload has nothing left to write.
+func (s *Store) IsUploadWritten() bool { return len(s.upload.unwritten) == 0 }
+
+// ContinueUpload writes one turn's share of an upload that this Store began.
+func (s *Store) ContinueUpload(storage roomd.Storage) error {
+	for turnSize := 0; turnSize < uploadStepSize && !s.IsUploadWritten(); s.upload.unwritten = s.upload.unwritten[1:] {
 		next := s.upload.unwritten[0]
-		if err := checkSpace(next.update.EstimateSize()); err != nil {
-			return err
-		}
 		size, err := putRecord(storage, next.key, next.update)
 		if err != nil {
 			return err
 		}
 		turnSize += size
 	}
+	return nil
+}
+
+// FinishUpload makes a completely written upload visible.
+func (s *Store) FinishUpload(storage roomd.Storage) error {
 	s.cache.addChanges(s.upload.changes)
 	return s.endUpload(storage)
 }
@@ -68,7 +106,6 @@ func (s *Store) AbortUpload(storage roomd.Storage) error {
 }
 
 func (s *Store) endUpload(storage roomd.Storage) error {
-	s.position = max(s.position, parseKey(s.upload.hidden.End, 0))
 	s.upload = upload{}
-	return storage.Delete(hiddenKey)
+	return errors.Join(storage.Delete(hiddenKey), storage.Delete(digestKey))
 }

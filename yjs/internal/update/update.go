@@ -85,6 +85,32 @@ func (u Update) ComputeStateVector() StateVector {
 	return vector
 }
 
+// IsAheadOf reports whether v has an operation that other lacks.
+func (v StateVector) IsAheadOf(other StateVector) bool {
+	for client, clock := range v {
+		if clock > other[client] {
+			return true
+		}
+	}
+	return false
+}
+
+// HasDependenciesOf reports whether u and changes together have every operation that changes follows, refers to or deletes.
+func (u Update) HasDependenciesOf(changes Update) bool {
+	operations := mergeRanges(append(listOperationRanges(u.Runs), listOperationRanges(changes.Runs)...))
+	for _, run := range changes.Runs {
+		if !containsRange(operations, Range{ID{Client: run.Client}, run.End()}) {
+			return false
+		}
+	}
+	for r := range changes.listReferences {
+		if !containsRange(operations, Range{r.target, 1}) {
+			return false
+		}
+	}
+	return len(subtractRanges(changes.Deletions, operations)) == 0
+}
+
 // Diff returns what a document with the given state vector may lack, which includes all deletions.
 func (u Update) Diff(vector StateVector) Update {
 	missing := Update{Deletions: u.Deletions}
