@@ -15,6 +15,9 @@ import (
 func newInitCommand() *cobra.Command {
 	request := admin.InitRequest{StoreCount: 3, ShardCount: admin.DefaultShardCount}
 	c := newAdminCommand("init", "Create a cluster from running controllers and empty stores", func(c *adminCommand, _ []string) error {
+		if err := request.Validate(); err != nil {
+			return usageError{err}
+		}
 		c.client.OnWait = func(reason string) { c.printProgress("%s", reason) }
 		result, err := callMethod(c, admin.Init, request)
 		if err != nil {

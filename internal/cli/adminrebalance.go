@@ -60,6 +60,9 @@ func newRebalanceCommand() *cobra.Command {
 }
 
 func (r *rebalance) runSteps() error {
+	if r.rate == 0 {
+		return newUsageError("--close-rate is 0; expected at least 1")
+	}
 	gateways, err := r.listGateways()
 	if err != nil {
 		return err

@@ -32,6 +32,9 @@ func newRolloutStartCommand() *cobra.Command {
 		if !c.Flag("percent").Changed && len(request.Prefixes) == 0 {
 			return newUsageError("--percent or --prefix is required")
 		}
+		if err := request.Validate(); err != nil {
+			return usageError{err}
+		}
 		rollout, err := callMethod(c, admin.StartRollout, request)
 		if err != nil {
 			return err

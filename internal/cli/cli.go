@@ -67,6 +67,9 @@ func Run(application app.Application, args []string, stdout, stderr io.Writer, e
 	hasValidSettings := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
 		err := applySettings(command)
+		if err == nil {
+			err = command.ValidateFlagGroups() // Cobra would check them only after this hook.
+		}
 		hasValidSettings = err == nil
 		return err
 	}

@@ -24,7 +24,7 @@ type configEntry struct {
 
 // applyConfigFile sets the flags of command that have no value yet. A top-level
 // key applies to every command that has the flag. A mapping under a command's
-// name applies to that command alone, and takes precedence.
+// name applies to that command and its subcommands, and takes precedence.
 func applyConfigFile(command *cobra.Command, path string) error {
 	entries, err := readConfigFile(path)
 	if err != nil {
@@ -42,10 +42,11 @@ func applyConfigFile(command *cobra.Command, path string) error {
 		if err != nil {
 			return err
 		}
-		if err := checkKeys(section, commands[index]); err != nil {
+		sectionCommands := slices.Concat(commands[index:index+1], commands[index].Commands())
+		if err := checkKeys(section, sectionCommands...); err != nil {
 			return err
 		}
-		if commands[index] == command {
+		if slices.Contains(sectionCommands, command) {
 			specific = section
 		}
 	}

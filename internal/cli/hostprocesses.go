@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -178,12 +177,7 @@ func runInit() error {
 }
 
 func newChildCommand(name string) *exec.Cmd {
-	command := &exec.Cmd{
-		Path: "/proc/self/exe", // this build, even after a deploy has replaced the file
-		Args: originalArgs, Env: append(os.Environ(), childVariable+"="+name), Stdout: os.Stdout, Stderr: os.Stderr,
-	}
-	if runtime.GOOS != "linux" {
-		command.Path, command.Err = os.Executable()
-	}
+	command := &exec.Cmd{Args: originalArgs, Env: append(os.Environ(), childVariable+"="+name), Stdout: os.Stdout, Stderr: os.Stderr}
+	command.Path, command.Err = getExecutablePath()
 	return command
 }

@@ -19,9 +19,17 @@ func getVersion() string {
 	return "(devel)"
 }
 
+// getExecutablePath returns a path that, on Linux, names this build even after a deploy has replaced its file.
+func getExecutablePath() (string, error) {
+	if runtime.GOOS == "linux" {
+		return "/proc/self/exe", nil
+	}
+	return os.Executable()
+}
+
 // computeBuildID hashes the executable, because two builds can have the same version.
 func computeBuildID() (string, error) {
-	path, err := os.Executable()
+	path, err := getExecutablePath()
 	if err != nil {
 		return "", err
 	}

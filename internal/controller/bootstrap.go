@@ -25,11 +25,9 @@ import (
 
 func (call *adminCall) serveInit(request admin.InitRequest) {
 	request.ShardCount = cmp.Or(request.ShardCount, admin.DefaultShardCount)
-	switch {
-	case request.StoreCount < 1:
-		call.sendReply(nil, fmt.Errorf("the store count is %d, and must be at least 1", request.StoreCount))
-	case request.ShardCount < 1 || request.ShardCount > admin.MaxShardCount:
-		call.sendReply(nil, fmt.Errorf("the shard count is %d, and must be from 1 to %d", request.ShardCount, admin.MaxShardCount))
+	switch err := request.Validate(); {
+	case err != nil:
+		call.sendReply(nil, err)
 	case call.cluster.getVersion() > 1:
 		call.sendReply(admin.InitResult{
 			Cluster: formatCluster(call.cluster.view.Cluster), AlreadyInitialized: uint32(call.cluster.view.Cluster>>32) != call.id,

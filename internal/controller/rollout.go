@@ -126,8 +126,8 @@ func (d *draft) selectRolloutBuild(requested string) (string, error) {
 
 func parseCohort(request admin.StartRolloutRequest, roomTypes []protocol.RoomType) (protocol.Cohort, error) {
 	cohort := protocol.Cohort{Prefixes: request.Prefixes}
-	if isOmitted := request.Percent == 0 && len(request.Prefixes) > 0; !isOmitted && (request.Percent < 0.01 || request.Percent > 100) {
-		return cohort, fmt.Errorf("--percent is %v; expected 0.01 to 100, or a --prefix", request.Percent)
+	if err := request.Validate(); err != nil {
+		return cohort, err
 	}
 	cohort.BasisPoints = uint32(math.Round(request.Percent * protocol.MaxBasisPoints / 100))
 	if len(request.Prefixes) > maxCohortPrefixes {

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -56,6 +57,17 @@ type InitRequest struct {
 	StoreCount int `json:"store_count"`
 	// ShardCount is the number of data shards, which never changes. Zero means the default.
 	ShardCount int `json:"shard_count"`
+}
+
+// Validate accepts a ShardCount of zero, which means the default.
+func (r InitRequest) Validate() error {
+	switch {
+	case r.StoreCount < 1:
+		return fmt.Errorf("the store count is %d, and must be at least 1", r.StoreCount)
+	case r.ShardCount < 0 || r.ShardCount > MaxShardCount:
+		return fmt.Errorf("the shard count is %d, and must be from 1 to %d", r.ShardCount, MaxShardCount)
+	}
+	return nil
 }
 
 // InitResult is the result of [Init].

@@ -27,6 +27,14 @@ type StartRolloutRequest struct {
 	DisablesAutomaticAbort bool `json:"no_auto_abort,omitempty"`
 }
 
+// Validate makes the checks that need no state of the cluster.
+func (r StartRolloutRequest) Validate() error {
+	if isOmitted := r.Percent == 0 && len(r.Prefixes) > 0; isOmitted || r.Percent >= 0.01 && r.Percent <= 100 {
+		return nil
+	}
+	return fmt.Errorf("--percent is %v; expected 0.01 to 100, or a --prefix", r.Percent)
+}
+
 // RolloutState is the stage of a rollout.
 type RolloutState string
 
