@@ -17,4 +17,5 @@ whenever it connects reconnect forever.
 
 **Cost.** One more tag on such a socket, and one commit before its Close frame is answered. A gateway of 697cb97 still echoes at once.
 
-**Tests.** `TestFailedEarlyUpdateChangesNothingAndClosesOnlyItsAuthor`, `TestOnUpdateGetsNoClosedAuthor`, `TestCloseDoesNotConfirmAnUpdateThatWasTooLargeToHold`.
+**Tests.** `TestFailedEarlyUpdateChangesNothingAndClosesOnlyItsAuthor`, `TestOnUpdateGetsNoClosedAuthor`, `TestCloseDoesNotConfirmAnUpdateThatWasTooLargeToHold`,
+`TestEchoWaitsForTheOutcomeOfADeferredFrame`.

@@ -132,6 +132,7 @@ func (s *socket) applyOutput(output *protocol.Output) {
 			s.stream.resumeSockets(s.stream.worker.loop.Now())
 		}
 	case protocol.OutputSetTags:
+		s.hasDeferredFrame = s.hasDeferredFrame || slices.Contains(output.Tags, protocol.DeferredFrameTag)
 		s.queueUnicast(&unicast{tags: new(output.Tags)})
 	case protocol.OutputSetRelay:
 		s.relay = s.stream.worker.relays.decodeRelay(output.Payload)

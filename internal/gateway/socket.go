@@ -52,6 +52,7 @@ type socket struct {
 	isPaused, isResumed bool
 	isListedAsUploading bool // in worker.uploadingSockets
 	isPinged            bool
+	hasDeferredFrame    bool // it has had protocol.DeferredFrameTag, and its close event has not committed
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
 	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
 	hasUnreadInput, isUnreadInputDeferred bool
@@ -142,9 +143,9 @@ func (s *socket) stopInput() {
 	s.discardBacklog()
 }
 
-// hasUncommittedInput reports whether the socket has a backlog, or a frame that no watermark covers.
+// hasUncommittedInput reports whether the socket has a backlog, a frame that no watermark covers, or one that its room has deferred.
 func (s *socket) hasUncommittedInput() bool {
-	return s.inputBytes > 0 || s.stream.handledFrames.hasFrameOf(s.id)
+	return s.inputBytes > 0 || s.hasDeferredFrame || s.stream.handledFrames.hasFrameOf(s.id)
 }
 
 func (s *socket) finishCloseIfCommitted() {

@@ -144,6 +144,9 @@ func (st *stream) advanceWatermark(watermark uint64) {
 			st.completePermit()
 			event.socket.releasePermitIfServed()
 		}
+		if event.Kind == protocol.EventClose && event.Socket == event.socket.id {
+			event.socket.hasDeferredFrame = false
+		}
 		if index < st.sentCount {
 			st.host.window.RecordAnswer(event.batch, now)
 		}

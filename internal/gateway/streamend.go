@@ -13,7 +13,7 @@ import (
 // markIfFinal reports whether the event that was just sent is the last under the stream's ID.
 func (st *stream) markIfFinal() bool {
 	last, seq := &st.events[st.sentCount-1], st.getNextSeq()-1
-	if last.Kind == protocol.EventClose && st.handledFrames.hasReplayedFrameOf(last.Socket) {
+	if last.Kind == protocol.EventClose && (last.socket.hasDeferredFrame || st.handledFrames.hasReplayedFrameOf(last.Socket)) {
 		// The room may fail or discard that frame now. An ending stream gets no output, so its end would confirm the frame.
 		return false
 	}
