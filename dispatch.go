@@ -30,7 +30,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	} else {
 		r.discardDecodedState()
 	}
-	if err != nil && r.refuseDeferredFrame(event, effects, err) {
+	if err != nil && (r.refuseDeferredFrame(event, effects, err) || r.consumePreviousClose(event, effects, err)) {
 		isUnhandled, err = true, nil
 	}
 	if errors.Is(err, errStorageFull) {
@@ -78,7 +78,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 		if err == nil {
 			return isUnhandled, nil
 		}
-		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && failure.closingPrefix != "" {
+		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && failure.closingPrefix != "" && !isPreviousCloseFailure(err) {
 			r.reportFailure(err, effects)
 			blocked = append(blocked, failure.closingPrefix)
 			migrations = nil // Without those close events, event may need other migrations.
@@ -166,6 +166,9 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 		}
 	case isInput(event, protocol.EventOpen), isInput(event, protocol.EventRequest):
 		r.turn.emitOutput(newFailureOutput(event, cause))
+		if event.Failure != nil {
+			r.deferPreviousClose(event)
+		}
 	default:
 		r.handleDisconnect(event)
 	}

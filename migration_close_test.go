@@ -140,7 +140,7 @@ func TestBlockedCloseHandlerBlocksTheOthersOfItsObject(t *testing.T) {
 	require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents(), "only the attempt that was rolled back")
 }
 
-func TestPostponedCloseCanFollowTheOpenThatResumesItsSession(t *testing.T) {
+func TestPostponedClosePrecedesTheOpenThatResumesItsSession(t *testing.T) {
 	host, handler := newHost()
 	handler.onOpen = func(root roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
 		handler.recordEvent(root, "open")
@@ -152,7 +152,16 @@ func TestPostponedCloseCanFollowTheOpenThatResumesItsSession(t *testing.T) {
 	deploySchema(host, handler, 1, nil, nil)
 	host.RunTurn(newOpenEvent(2, protocol.Request{Subject: "ann", Session: "session", Resume: true}))
 	runTimers(t, host, 2*time.Minute)
-	require.Equal(t, []string{"/ open", "/ open", "/ close ann 1000"}, handler.takeEvents())
+	require.Equal(t, []string{"/ open", "/ close ann 1000", "/ open"}, handler.takeEvents())
+}
+
+func TestResumeIsRefusedWhileAMigrationBlocksThePreviousClose(t *testing.T) {
+	host, handler := newHostWithUnmigratedChild(t, failMigration)
+	handler.onClose = func(root roomd.Object, _ roomd.Socket) error { return loadChild(root) }
+	host.RunTurn(newOpenEvent(2, protocol.Request{Session: "session"}))
+	outputs := host.RunTurn(newOpenEvent(3, protocol.Request{Session: "session", Resume: true})).Outputs
+	require.Len(t, outputs, 1)
+	require.Equal(t, protocol.CloseHandlerFailed, outputs[0].Code)
 }
 
 func TestDeleteSucceedsWithLargeAttachmentsOfAChildThatCannotBeMigrated(t *testing.T) {

@@ -50,12 +50,8 @@ func (r *room) readSession(key string) (session *sessionRecord, found bool) {
 // attachSession resumes or begins a session on the socket at address. It closes the
 // session's previous socket, so that frameCount is final.
 func (r *room) attachSession(key string, address socketAddress) (frameCount uint64, isResumed bool) {
+	r.closePreviousSocket(key)
 	session, isResumed := r.readSession(key)
-	if session.socketKey != "" {
-		previous := r.findSocket(parseSocketKey(session.socketKey))
-		previous.closeWithStatus(CloseStatus{Code: CloseTryAgainLater, Reason: "session resumed on another socket"})
-		session, _ = r.readSession(key)
-	}
 	if isResumed {
 		r.deleteTimer(timer{session.expiryTime, timerSessionExpiry, key})
 	}

@@ -156,3 +156,27 @@ func TestSessionCountsAFrameOnlyIfItCommits(t *testing.T) {
 	require.EqualValues(t, 4, test.runEvent(newFrameEvent(2, "")).Outputs[0].FrameCount)
 	require.Equal(t, "true 4", test.resumeSession(3, "alice", "secret"), "the deletion must not be resent")
 }
+
+func TestFailedCloseHandlerOfThePreviousSocketDoesNotFailTheResume(t *testing.T) {
+	for _, fail := range []func() error{func() error { return errInjected }, func() error { panic(errInjected) }} {
+		test := newSessionTest(t)
+		test.onClose = func(roomd.Object, roomd.Socket) error { return fail() }
+		effects := test.runEvent(newOpenEvent(2, protocol.Request{Subject: "alice", Session: "secret", Resume: true}))
+		require.True(t, effects.Repeat)
+		require.Contains(t, effects.Failure, errInjected.Error())
+		require.Equal(t, []any{protocol.SocketID(1), protocol.CloseTryAgainLater}, []any{effects.Outputs[0].Socket.ID, effects.Outputs[0].Code})
+		require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
+		require.Equal(t, []string{"/ close alice 1013"}, test.takeEvents())
+	}
+}
+
+func TestTimeoutOfAResumeGivesThePreviousCloseItsOwnTurn(t *testing.T) {
+	test := newSessionTest(t)
+	event := newOpenEvent(2, protocol.Request{Subject: "alice", Session: "secret", Resume: true})
+	event.Failure = errInjected
+	require.False(t, test.runEvent(event).Repeat)
+	test.runEvent(app.Event{Kind: app.EventAlarm})
+	require.Equal(t, []string{"/ close alice 1013"}, test.takeEvents())
+	require.Equal(t, "true 3", test.resumeSession(3, "alice", "secret"))
+	require.Empty(t, test.takeEvents())
+}

@@ -106,8 +106,7 @@ func (r *room) handleOpen(event *app.Event) error {
 		if len(r.turn.pendingCloses) == 0 {
 			r.turn.senderEffectSize = r.turn.size
 		}
-		// The application sees the session's previous socket close before this one opens.
-		if err := r.runCloseHandlers(); err != nil {
+		if err := r.runPreviousCloseHandlers(); err != nil {
 			return err
 		}
 	}
