@@ -24,7 +24,7 @@ const taskIDsPerEpoch = 1 << 28
 
 // TaskFunc does blocking work, such as an HTTP call, on its own goroutine while the
 // room handles other events. ctx is canceled when the host loses the room. A panic
-// is reported as the task's error.
+// or a [runtime.Goexit] is reported as the task's error.
 type TaskFunc func(ctx context.Context, task Task) (output []byte, err error)
 
 // Task describes one run of a [TaskFunc].
@@ -111,8 +111,12 @@ func (s *objectState) chooseTaskID(name string, input []byte) uint64 {
 }
 
 func runTask(ctx context.Context, function TaskFunc, task Task) (output []byte, err error) {
-	defer recoverPanic(&err)
-	return function(ctx, task)
+	err = app.ErrGoexit // unless function returns or panics
+	app.RunOnNewGoroutine(func() {
+		defer recoverPanic(&err)
+		output, err = function(ctx, task)
+	})
+	return output, err
 }
 
 func getTaskKey(id uint64) string { return taskPrefix + encodeUint64(id) }

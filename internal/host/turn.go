@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -186,8 +187,12 @@ func (h *Host) storeBlob(payload *protocol.Blob) *protocol.Blob {
 // had no effect yet, so they run again, on a new instance.
 func (r *room) FailTurn(index int, cause error, migratedType string) {
 	h, a := r.host, r.activity
-	h.logger.Error("a turn timed out; abandoning its goroutine", "room", r.id, "turn_timeout", h.config.TurnTimeout)
-	h.metrics.turnTimeouts.Inc()
+	if errors.Is(cause, app.ErrGoexit) {
+		h.logger.Error("a turn ended its goroutine; discarding its instance", "room", r.id, "error", cause)
+	} else {
+		h.logger.Error("a turn timed out; abandoning its goroutine", "room", r.id, "turn_timeout", h.config.TurnTimeout)
+		h.metrics.turnTimeouts.Inc()
+	}
 	a.queue.events[index].RecordInterruption(cause, migratedType)
 	a.executor = nil
 	r.discardInstance()

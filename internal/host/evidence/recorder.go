@@ -60,8 +60,8 @@ type recordedRoom struct {
 func (r *recordedRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	r.effects = effects
 	r.enterTurn()
+	defer r.leaveTurn() // A turn can end by runtime.Goexit.
 	err := r.Room.RunTurn(event, effects)
-	r.leaveTurn()
 	r.effects = nil
 	for index := r.firstTaskIndex; index < len(effects.Tasks); index++ {
 		task := effects.Tasks[index]

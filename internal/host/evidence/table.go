@@ -134,6 +134,5 @@ func (t *Table) allocateSlot(room protocol.RoomID) (s *slot) {
 func (t *Table) freeSlot(s *slot) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s.isInTurn = false // a turn can end by runtime.Goexit
 	t.freeSlots = append(t.freeSlots, s)
 }

@@ -2,12 +2,21 @@ package executor
 
 import (
 	"iter"
+	"runtime"
 	"sync"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
+// maxThreadLockDepth is the number of unmatched calls of [runtime.LockOSThread] that are reversed after a turn.
+// Go does not expose that count. A turn that exceeds it crashes the process.
+const maxThreadLockDepth = 8
+
 // coroutine runs one batch at a time.
+//
+// Application code runs on its goroutine, and can do two things that [iter.Pull] does not tolerate. A switch from
+// a goroutine that is locked to its thread is a fatal error, and a [runtime.Goexit] is passed on to the worker.
 type coroutine struct {
 	executor *Executor
 	yield    func(struct{}) bool
@@ -19,8 +28,35 @@ type coroutine struct {
 
 func (c *coroutine) runBatches(yield func(struct{}) bool) {
 	c.yield = yield
+	hasReturned := false
+	defer func() {
+		if value := recover(); value != nil {
+			panic(value)
+		}
+		if !hasReturned {
+			// A Goexit cannot be recovered, so it is suspended here until stopIfSuspended.
+			c.executor.exitError = app.NewGoexitError()
+			releaseThread()
+			yield(struct{}{})
+		}
+	}()
 	for c.executor.runBatch(); yield(struct{}{}); {
 		c.executor.runBatch()
+	}
+	hasReturned = true
+}
+
+// suspendTurn yields from within application code, and reports false if the coroutine was stopped.
+// Another goroutine makes the switch, so the caller may be locked to its thread.
+func (c *coroutine) suspendTurn() (isResumed bool) {
+	app.RunOnNewGoroutine(func() { isResumed = c.yield(struct{}{}) })
+	return isResumed
+}
+
+// releaseThread reverses the thread locks that a turn has left, as one that panics can.
+func releaseThread() {
+	for range maxThreadLockDepth {
+		runtime.UnlockOSThread()
 	}
 }
 
@@ -79,7 +115,7 @@ func (p *coroutinePool) stopIfSuspended(c *coroutine) {
 	if !c.mutex.TryLock() {
 		return
 	}
-	c.stop()
+	app.RunOnNewGoroutine(c.stop) // It passes on a turn's Goexit.
 	c.mutex.Unlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -5,6 +5,7 @@
 package executor
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,7 @@ type Owner interface {
 	RequestLoad(keys protocol.KeyRange)
 	// FinishBatch ends a batch that computed for duration. Some events may not have been consumed.
 	FinishBatch(duration time.Duration)
-	// FailTurn ends a batch whose turn has timed out. index counts from the first event that was not consumed.
+	// FailTurn ends a batch whose turn has timed out, or failed with [app.ErrGoexit]. index counts from the first event that was not consumed.
 	// cause and migratedType are for [app.Event.RecordInterruption]. cause is nil if that event must run again without a failure.
 	FailTurn(index int, cause error, migratedType string)
 }
@@ -77,6 +78,8 @@ type batch struct {
 	loadRange protocol.KeyRange
 	page      protocol.Page
 	loadError error
+	// exitError is set if the turn of events[consumedCount] called [runtime.Goexit], which leaves instance unusable.
+	exitError error
 }
 
 // AddEvent must precede [Executor.Start].
@@ -100,6 +103,7 @@ func (e *Executor) Start(options BatchOptions) {
 		e.repeatLimit = e.instance.GetBatchLimit()
 	}
 	e.job.IsResumed = false
+	e.observedTurn = 0
 	e.submitJob()
 }
 
@@ -129,7 +133,7 @@ func (e *Executor) Cancel() {
 func (b *batch) mayConstruct() bool { return !b.instance.hasRun || b.events[0].Kind.IsConstruction() }
 
 func (e *Executor) submitJob() {
-	e.isComputing, e.observedTurn = true, 0
+	e.isComputing = true
 	switch {
 	case e.pool.config.IsIsolated(e.instance.RoomID):
 		e.job.Lane = scheduler.LaneWaiting
@@ -149,10 +153,15 @@ func (e *Executor) resumeCoroutine() {
 	if e.coroutine == nil {
 		e.coroutine = e.pool.coroutines.takeCoroutine(e)
 	}
-	if e.coroutine.resumeBatch(); !e.isLoading {
+	switch e.coroutine.resumeBatch(); {
+	case e.isLoading:
+		return
+	case e.exitError != nil:
+		e.pool.coroutines.stopIfSuspended(e.coroutine)
+	default:
 		e.pool.coroutines.returnCoroutine(e.coroutine)
-		e.coroutine = nil
 	}
+	e.coroutine = nil
 }
 
 func (e *Executor) runBatch() {
@@ -163,7 +172,9 @@ func (e *Executor) runBatch() {
 			e.migratedType.Store(nil)
 		}
 		e.currentTurn.Store(int32(e.consumedCount) + 1)
-		if err := e.instance.RunTurn(event, &e.effects); err != nil {
+		err := e.instance.RunTurn(event, &e.effects)
+		releaseThread()
+		if err != nil {
 			return // only a canceled batch has errors
 		}
 		e.hasEffects, event.Failure = true, nil
@@ -189,7 +200,7 @@ func (e *Executor) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 		e.isLoading, e.loadRange = true, keys
 		// The turn timeout must not count the wait for a worker after the page has arrived.
 		defer e.currentTurn.Store(e.currentTurn.Swap(0))
-		if !e.coroutine.yield(struct{}{}) {
+		if !e.coroutine.suspendTurn() {
 			e.page, e.loadError = protocol.Page{}, errCanceled
 		}
 	}
@@ -211,6 +222,11 @@ func (e *Executor) finishComputing() {
 	case e.isLoading:
 		e.deliverEffects()
 		owner.RequestLoad(e.loadRange)
+	case e.exitError != nil:
+		e.deliverEffects()
+		cause, migratedType := e.exitError, e.getMigratedType()
+		e.pool.returnExecutor(e)
+		owner.FailTurn(0, cause, migratedType)
 	default:
 		e.deliverEffects()
 		duration := e.duration
@@ -226,6 +242,8 @@ func (e *Executor) finishComputing() {
 		owner.FinishBatch(duration)
 	}
 }
+
+func (e *Executor) getMigratedType() string { return *cmp.Or(e.migratedType.Load(), new("")) }
 
 func (e *Executor) deliverEffects() {
 	if e.hasEffects {

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -50,12 +51,15 @@ func (f *fixture) FailTurn(_ int, cause error, migratedType string) {
 	f.failures, f.migratedTypes = append(f.failures, cause), append(f.migratedTypes, migratedType)
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithTimeout(t, 0) }
+
+func newFixtureWithTimeout(t *testing.T, turnTimeout time.Duration) *fixture {
 	f := &fixture{world: simenv.NewWorld(1)}
 	f.process = f.world.NewProcess("host")
 	f.process.ComputeLatency = simenv.Latency{}
 	f.pool = executor.NewPool(f.process, executor.Config{
-		IsIsolated: func(protocol.RoomID) bool { return f.isIsolated }, OnTimeout: func(app.Fault) { f.isIsolated = true },
+		TurnTimeout: turnTimeout,
+		IsIsolated:  func(protocol.RoomID) bool { return f.isIsolated }, OnTimeout: func(app.Fault) { f.isIsolated = true },
 	})
 	f.instance = executor.NewInstance(f, app.RoomConfig{})
 	t.Cleanup(f.pool.Close)
@@ -164,4 +168,67 @@ func TestTimeoutNamesOnlyAMigrationOfItsOwnTurn(t *testing.T) {
 		f.runBatch(2)
 		require.Equal(t, []string{expectedType}, f.migratedTypes)
 	}
+}
+
+func TestTurnTimeoutSpansLoadsButOmitsTheirWaits(t *testing.T) {
+	f := newFixtureWithTimeout(t, 5*time.Second)
+	f.runTurn = func() error {
+		for {
+			f.pool.CheckTimeouts(time.Second)
+			if _, err := f.load(protocol.KeyRange{}); err != nil {
+				return err
+			}
+		}
+	}
+	e := f.runBatch(1)
+	for range 5 {
+		for range 10 {
+			f.pool.CheckTimeouts(time.Second)
+		}
+		require.Empty(t, f.failures)
+		e.ResumeLoad(protocol.Page{})
+		f.world.RunFor(time.Second)
+	}
+	require.Len(t, f.failures, 1)
+	require.ErrorContains(t, f.failures[0], "turn timeout")
+
+	f.runBatch(1)
+	require.Len(t, f.failures, 1, "the executor's next batch must have a new clock")
+}
+
+func TestGoexitFailsOnlyItsTurn(t *testing.T) {
+	f := newFixture(t)
+	turnCount := 0
+	f.runTurn = func() error {
+		if turnCount++; turnCount == 2 {
+			f.onChildMigration("child")
+			runtime.LockOSThread()
+			runtime.Goexit()
+		}
+		return nil
+	}
+	f.runBatch(3)
+	require.Equal(t, 1, f.consumedCount)
+	require.Len(t, f.failures, 1)
+	require.ErrorContains(t, f.failures[0], "runtime.Goexit")
+	require.ErrorContains(t, f.failures[0], t.Name())
+	require.Equal(t, []string{"child"}, f.migratedTypes)
+	require.False(t, f.isIsolated)
+
+	f.runBatch(2)
+	require.Equal(t, 3, f.consumedCount)
+	require.Zero(t, f.pool.CountBatches())
+}
+
+func TestTurnMayLoadAndReturnOnALockedThread(t *testing.T) {
+	f := newFixture(t)
+	f.runTurn = func() error {
+		runtime.LockOSThread()
+		_, err := f.load(protocol.KeyRange{})
+		return err
+	}
+	f.runBatch(1).ResumeLoad(protocol.Page{})
+	f.world.RunFor(time.Second)
+	require.Equal(t, 1, f.finishedCount)
+	require.True(t, f.runBatch(1).IsLoading()) // Close unwinds this turn.
 }

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -17,7 +16,7 @@ const maxIdleCount = 1024
 
 // Config configures a [Pool]. Its functions run on the loop.
 type Config struct {
-	// TurnTimeout is how long a turn may compute or block without finishing or loading. See turnClock.
+	// TurnTimeout is how long a turn may compute or block, apart from its waits for loads. See turnClock.
 	TurnTimeout time.Duration
 	// IsIsolated reports whether a room's turns run in another process.
 	IsIsolated func(protocol.RoomID) bool
@@ -145,7 +144,7 @@ func (p *Pool) abandonTurn(e *Executor, index int) {
 		if e.isRepeating.Load() {
 			cause = nil // It would fail the event's first turn. The room is now isolated, so each turn gets its own batch.
 		}
-		owner.FailTurn(index-e.collectedCount, cause, *cmp.Or(e.migratedType.Load(), new("")))
+		owner.FailTurn(index-e.collectedCount, cause, e.getMigratedType())
 	}
 }
 

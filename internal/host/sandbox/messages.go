@@ -36,6 +36,8 @@ type TaskRequest struct {
 type TurnReply struct {
 	LoadRange    *protocol.KeyRange
 	MigratedType string
+	// HasExited says that the turn called [runtime.Goexit].
+	HasExited bool
 
 	Writes         []protocol.Write
 	LazyWriteCount int

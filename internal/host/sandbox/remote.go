@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -69,6 +70,9 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 		}
 	}
 	if err == nil {
+		if reply.HasExited {
+			runtime.Goexit() // The executor handles it like that of a turn in the host.
+		}
 		i.appendEffects(effects, &reply)
 	}
 	return err

@@ -42,6 +42,8 @@ var (
 			switch string(task.Input) {
 			case "task-exit":
 				os.Exit(3)
+			case "task-goexit":
+				runtime.Goexit()
 			case "task-wait":
 				<-ctx.Done()
 			}
@@ -85,7 +87,7 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 		return socket.SetPresence(frame)
 	case "snapshot":
 		return socket.SendParts(snapshot, roomd.BinaryPart([]byte("end")), snapshot)
-	case "task", "task-exit", "task-wait", "task-restart", "task-result-exit":
+	case "task", "task-goexit", "task-exit", "task-wait", "task-restart", "task-result-exit":
 		_, err = room.StartTask("task", frame.Data)
 	case "exit":
 		os.Exit(3)
@@ -266,6 +268,14 @@ func TestTaskThatEndsTheSharedProcessIsConfirmedInItsOwn(t *testing.T) {
 	require.Empty(t, f.listFaults())
 	faulty.requireInterruptedTask(t, faulty.sendFrame("task-exit").Tasks[0])
 	require.Equal(t, []string{"test/faulty: exit status 3"}, f.listFaults())
+}
+
+func TestGoexitIsTheErrorOfItsTask(t *testing.T) {
+	f := newFixture(t, 1, "test/isolated")
+	for _, room := range []testRoom{f.openRoom("test/local"), f.openRoom("test/isolated")} {
+		require.Contains(t, string(room.finishTask(room.sendFrame("task-goexit").Tasks[0]).Outputs[0].Payload), "runtime.Goexit")
+	}
+	require.Empty(t, f.listFaults())
 }
 
 func TestKilledProcessFailsNoEvent(t *testing.T) {

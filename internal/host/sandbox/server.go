@@ -115,7 +115,7 @@ func (s *server) Close(id uint64, _ *struct{}) error {
 
 func (s *server) RunTurn(request *TurnRequest, reply *TurnReply) error {
 	return s.useInstance(request.Instance, func(instance *servedInstance) {
-		go instance.runTurn(request)
+		go instance.runTurn(request, s.logger)
 		*reply = <-instance.replies
 	})
 }
@@ -134,7 +134,17 @@ func (s *server) RunTask(request *TaskRequest, _ *struct{}) error {
 	})
 }
 
-func (i *servedInstance) runTurn(request *TurnRequest) {
+func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
+	reply := TurnReply{HasExited: true} // unless RunTurn returns
+	defer func() {
+		if value := recover(); value != nil {
+			panic(value)
+		}
+		if reply.HasExited {
+			logger.Error("a turn ended its goroutine", "error", app.NewGoexitError())
+		}
+		i.replies <- reply
+	}()
 	if request.EvictsIdle {
 		i.EvictIdle()
 	}
@@ -143,7 +153,7 @@ func (i *servedInstance) runTurn(request *TurnRequest) {
 	}
 	var effects app.Effects
 	_ = i.RunTurn(&request.Event, &effects) // a load fails only after Close
-	reply := TurnReply{
+	reply = TurnReply{
 		Writes: effects.Writes, LazyWriteCount: effects.LazyWriteCount, QueryCount: effects.QueryCount,
 		Outputs: effects.Outputs, Blobs: i.blobs.extractParts(effects.Outputs),
 		Presence: effects.Presence, AlarmTime: effects.AlarmTime, AlarmChanged: effects.AlarmChanged, Repeat: effects.Repeat,
@@ -154,7 +164,6 @@ func (i *servedInstance) runTurn(request *TurnRequest) {
 		i.tasks.Store(i.lastTaskID, task)
 		reply.TaskIDs = append(reply.TaskIDs, i.lastTaskID)
 	}
-	i.replies <- reply
 }
 
 func (i *servedInstance) loadPage(keys protocol.KeyRange) (protocol.Page, error) {

@@ -53,7 +53,8 @@ var faults = map[string]func(){
 		}
 		runtime.KeepAlive(blocks)
 	},
-	"block": func() { select {} },
+	"block":  func() { select {} },
+	"goexit": runtime.Goexit,
 }
 
 func triggerFault(name string) {
