@@ -60,6 +60,7 @@ func (c *Controller) reconcileView(t *term) {
 		return
 	}
 	d := newDraft(c.cluster, &c.config)
+	d.Version = max(d.Version, t.GetMinVersion())
 	t.planView(d, c.loop.Now(), c.loop.WallTime())
 	for _, order := range d.shedOrders {
 		c.metrics.shedOrders.Inc()
@@ -70,11 +71,13 @@ func (c *Controller) reconcileView(t *term) {
 			}
 		})
 	}
-	if d.IsEmpty() && d.Format == c.cluster.view.Format && t.GetStoredVersion() == c.cluster.view.Version {
+	if d.IsEmpty() && d.Format == c.cluster.view.Format && t.GetStoredVersion()+1 == d.Version {
 		finishEdits(d.edits, nil)
 		return
 	}
-	view, err := d.ApplyTo(c.cluster.view.View)
+	base := *c.cluster.view.View
+	base.Version = d.Version - 1 // If versions are skipped, the nodes cannot apply the delta, and ask for a snapshot.
+	view, err := d.ApplyTo(&base)
 	if err != nil {
 		panic(err) // the draft was built on that view
 	}

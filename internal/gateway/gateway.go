@@ -82,6 +82,9 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 		OnOrder:     g.executeOrder,
 		OnView:      func(view *membership.View) { g.postToWorkers(func(w *worker) { w.setView(view) }) },
 		OnRemoved:   func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.changeIncarnation(next) }) },
+		OnForcedRecoveries: func(added protocol.ForcedRecoveries) {
+			g.postToWorkers(func(w *worker) { w.closeFencedShards(added) })
+		},
 	})
 	return g, nil
 }

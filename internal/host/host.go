@@ -132,6 +132,8 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		OnView:      h.applyView,
 		OnRemoved:   func(protocol.Incarnation) { h.dropRooms() },
 		OnOrder:     h.executeOrder,
+
+		OnForcedRecoveries: h.dropFencedShards,
 	})
 	h.ticker = env.Repeat(loop, tickInterval, h.handleTick)
 	return h, nil

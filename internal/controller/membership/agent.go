@@ -57,6 +57,8 @@ type Config struct {
 	OnFaultyStores func(stores []protocol.NodeID)
 	// OnAttestation gives a store the answer of the controller at address to its [protocol.DiskHistory].
 	OnAttestation func(address string, attestation *protocol.Attestation)
+	// OnForcedRecoveries delivers each completed forced recovery once, including those that preceded the process.
+	OnForcedRecoveries func(added protocol.ForcedRecoveries)
 }
 
 // Agent maintains a node's membership. It must be used only on its endpoint's loop.
@@ -77,6 +79,7 @@ type Agent struct {
 	output        outputMeter
 
 	view            *View
+	recoveries      protocol.ForcedRecoveries
 	unlistedThrough protocol.ViewVersion
 	intent          protocol.Intent
 	// inheritedState is the state in which the previous incarnation was removed.
@@ -326,6 +329,14 @@ func (a *Agent) acceptView(view *protocol.View) {
 	}
 	if a.config.OnView != nil && len(a.controllers) > 0 {
 		a.config.OnView(a.view)
+	}
+}
+
+func (a *Agent) acceptRecoveries(recoveries protocol.ForcedRecoveries) {
+	var added protocol.ForcedRecoveries
+	a.recoveries, added = a.recoveries.Merge(recoveries)
+	if len(added) > 0 && a.config.OnForcedRecoveries != nil {
+		a.config.OnForcedRecoveries(added)
 	}
 }
 

@@ -44,6 +44,9 @@ func (c *controllerLink) maintainLink() bool {
 	c.lastReport, c.skippableTicks, c.isViewRequested = nil, 0, false
 	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
 	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf(), LatestFormat: protocol.LatestFormat})
+	if len(c.agent.recoveries) > 0 {
+		c.link.Send(&protocol.RecoveryList{Recoveries: c.agent.recoveries})
+	}
 	return true
 }
 
@@ -132,6 +135,8 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 		if a.config.OnAttestation != nil {
 			a.config.OnAttestation(c.address, message)
 		}
+	case *protocol.RecoveryList:
+		a.acceptRecoveries(message.Recoveries)
 	case *protocol.Order:
 		c.handleOrder(l, message)
 	default:

@@ -96,6 +96,12 @@ func (o *Ownership) GetEpoch() protocol.Epoch { return o.epoch }
 // cluster and after a forced recovery.
 func (o *Ownership) GetStoredVersion() protocol.ViewVersion { return o.storedVersion }
 
+// GetMinVersion returns the lowest version that the next view may have. A forced recovery of the system shard raises it
+// past every version that may have been lost. Rooms of other shards still refer to those, and only a newer view can remove their owners.
+func (o *Ownership) GetMinVersion() protocol.ViewVersion {
+	return protocol.ViewVersion(protocol.NewEpoch(o.epoch.GetPrefix(), 0))
+}
+
 // GetConfirmationAge returns the time since the epoch was last known to be current.
 func (o *Ownership) GetConfirmationAge() time.Duration {
 	return o.client.Loop.Now().Sub(o.lastConfirmed)

@@ -100,6 +100,13 @@ func (c *Controller) SendOrder(id protocol.NodeID, order protocol.Order, done fu
 	c.links[id].Send(&order)
 }
 
+// PublishRecoveries tells every node of recoveries.
+func (c *Controller) PublishRecoveries(recoveries ...protocol.ForcedRecovery) {
+	for _, id := range slices.Sorted(maps.Keys(c.links)) {
+		c.links[id].Send(&protocol.RecoveryList{Recoveries: recoveries})
+	}
+}
+
 // OnClose implements link.Handler.
 func (c *Controller) OnClose(*link.Link, error) {}
 

@@ -1,0 +1,109 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
+
+// TypeRecoveryList is a message on the control link between a node and a controller.
+const TypeRecoveryList MessageType = 155
+
+func init() { registerMessage[RecoveryList]() }
+
+// ForcedRecovery records that one replica of Shard has durably become its only voter. That starts a new history
+// of the shard. Unlike [Generations], which also count attempts, the record exists only after the fact.
+type ForcedRecovery struct {
+	Shard ShardID
+	// Generation identifies the history, and is above that of every history that the store knew of.
+	Generation uint64
+	// Number is above that of every recovery of Shard that the store knew of. It is zero
+	// for a recovery by release 697cb97 or an earlier one, which applied no [ShardFence].
+	Number uint32
+}
+
+func (r *ForcedRecovery) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	wire.Uint(c, &r.Generation)
+	wire.Uint(c, &r.Number)
+}
+
+func compareRecoveries(a, b ForcedRecovery) int {
+	return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Generation, b.Generation))
+}
+
+// ForcedRecoveries is an immutable set, sorted by shard and generation.
+type ForcedRecoveries []ForcedRecovery
+
+// VisitRecoveries visits recoveries at the end of a top-level value. They stay empty if the encoder omitted them.
+func VisitRecoveries(c *wire.Codec, recoveries *ForcedRecoveries) {
+	if c.HasMore() {
+		wire.List(c, (*[]ForcedRecovery)(recoveries))
+	}
+}
+
+// Merge returns the union of r and other, and the elements that r lacked.
+func (r ForcedRecoveries) Merge(other ForcedRecoveries) (union, added ForcedRecoveries) {
+	for _, recovery := range other {
+		if !r.Contains(recovery.Shard, recovery.Generation) {
+			added = append(added, recovery)
+		}
+	}
+	if len(added) == 0 {
+		return r, nil
+	}
+	union = slices.Concat(r, added)
+	slices.SortFunc(union, compareRecoveries)
+	return union, added
+}
+
+// Contains reports whether r has the recovery that started generation of shard.
+func (r ForcedRecoveries) Contains(shard ShardID, generation uint64) bool {
+	_, isFound := slices.BinarySearchFunc(r, ForcedRecovery{Shard: shard, Generation: generation}, compareRecoveries)
+	return isFound
+}
+
+// SelectShard returns the recoveries of shard.
+func (r ForcedRecoveries) SelectShard(shard ShardID) ForcedRecoveries {
+	start, _ := slices.BinarySearchFunc(r, ForcedRecovery{Shard: shard}, compareRecoveries)
+	end := start
+	for end < len(r) && r[end].Shard == shard {
+		end++
+	}
+	return r[start:end:end]
+}
+
+// GetLatest returns the recovery of shard with the highest generation, or the zero value.
+func (r ForcedRecoveries) GetLatest(shard ShardID) ForcedRecovery {
+	if selected := r.SelectShard(shard); len(selected) > 0 {
+		return selected[len(selected)-1]
+	}
+	return ForcedRecovery{}
+}
+
+// HasFenced reports whether a recovery in r has fenced the rooms of shard.
+func (r ForcedRecoveries) HasFenced(shard ShardID) bool {
+	return slices.ContainsFunc(r.SelectShard(shard), func(recovery ForcedRecovery) bool { return recovery.Number != 0 })
+}
+
+// AreHistoriesOrdered reports whether two replicas of shard have the same history, or one that was forced in the knowledge of the other.
+// The arguments list each replica's own recovery and those that its store knew of then. Otherwise the higher generation
+// shows only that a clock was ahead, which justifies no deletion. Earlier releases kept no list, so their generation has to decide.
+func AreHistoriesOrdered(shard ShardID, first, second ForcedRecoveries) bool {
+	if first.GetLatest(shard).Generation > second.GetLatest(shard).Generation {
+		first, second = second, first
+	}
+	lowerGeneration := first.GetLatest(shard).Generation
+	return lowerGeneration == 0 || second.GetLatest(shard).Number == 0 || second.Contains(shard, lowerGeneration)
+}
+
+// RecoveryList has all forced recoveries that its sender knows of. A controller sends it to every node whenever it
+// grows. A node sends it after its [Registration], because a controller has no disk. An empty list is not sent.
+type RecoveryList struct {
+	Recoveries ForcedRecoveries
+}
+
+func (*RecoveryList) Type() MessageType { return TypeRecoveryList }
+
+func (m *RecoveryList) VisitFields(c *wire.Codec) { VisitRecoveries(c, &m.Recoveries) }
