@@ -32,6 +32,8 @@ type testApplication struct {
 	constructionKinds []app.EventKind
 	onConstruction    func()
 	taskContexts      []context.Context
+	// hasNoTimers makes an alarm only reset its time, as in a room of the runtime that has stored no timer.
+	hasNoTimers bool
 }
 
 func (a *testApplication) RoomTypes() []protocol.RoomType {
@@ -90,7 +92,9 @@ func (r *counterRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	switch {
 	case event.Kind == app.EventAlarm:
 		effects.AlarmTime, effects.AlarmChanged = 0, true
-		r.broadcastCount(0)
+		if !r.application.hasNoTimers {
+			r.broadcastCount(0)
+		}
 	case event.Kind == app.EventTaskResult:
 		r.broadcastCount(0)
 	case event.Kind == app.EventStreamEnd:

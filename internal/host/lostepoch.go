@@ -4,8 +4,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// A forced recovery of a shard can lose epochs that gateways have seen. Such a gateway refuses every owner with a
-// lower epoch, because its clients must see no epoch decrease. The host that acquires the room repairs that.
+// A [protocol.ShardFence] normally takes a room past every epoch that a forced recovery has lost. It cannot pass a lost
+// restore below [protocol.FormatEpochPrefixes], and stores of earlier releases apply none. A gateway that has seen such an epoch refuses
+// every owner with a lower one, because its clients must see no epoch decrease. The host that acquires the room repairs that.
 //
 // The invariant is that only committed epochs reach a gateway. An acquisition therefore takes a higher epoch than any
 // attach named before its submission, unless the store has lost state. A later attach proves nothing, because the
@@ -13,6 +14,9 @@ import (
 //
 // For example, a recovery returns a restored room from epoch 1,000,005 to 5. A host acquires epoch 6 for an attach
 // with 1,000,005. It revokes the stored streams, releases the room under 1,000,006, and acquires 1,000,007.
+
+// earliestAlarmTime is due on every clock.
+const earliestAlarmTime = 1
 
 // getHighestAttachEpoch returns the highest epoch that a waiting attach has named, or zero.
 func (r *room) getHighestAttachEpoch() (epoch protocol.Epoch) {
@@ -25,11 +29,13 @@ func (r *room) getHighestAttachEpoch() (epoch protocol.Epoch) {
 // skipLostEpochs takes the room, which the host has acquired with header and does not serve, past lostEpoch.
 //
 // Any stored stream may have seen lost state, so all of them end, as after a restore. That commits first, because
-// the raised epoch removes the evidence. A host that crashes after either command leaves a room that any other can take.
+// the raised epoch removes the evidence. The room then has no owner whose removal would activate it. The commit therefore also
+// makes its alarm due, in case this host crashes. The next owner's turn for that alarm restores the actual time.
 func (r *room) skipLostEpochs(header *protocol.RoomHeader, lostEpoch protocol.Epoch) {
 	r.host.logger.Warn("a gateway has seen an epoch that the store has lost; closing the room's sockets",
 		"room", r.id, "acquired_epoch", header.Epoch, "lost_epoch", lostEpoch)
-	var batch protocol.Batch
+	batch := protocol.Batch{Metadata: new(header.Metadata)}
+	batch.Metadata.AlarmTime = earliestAlarmTime
 	for _, state := range header.Streams {
 		if !state.Ended {
 			state.TrimmedSeq = protocol.RevokedSeq

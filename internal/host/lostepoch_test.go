@@ -42,6 +42,7 @@ func TestStreamsEndAboveTheEpochThatTheStoreHasLost(t *testing.T) {
 		t.Run(fmt.Sprint(skippedEpochCount), func(t *testing.T) {
 			c := newCluster(t)
 			h := c.addHost(Config{})
+			h.application.hasNoTimers = true
 			first, late := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
 			revertRoom := c.snapshotStoredRoom()
 			c.advanceEpoch(h, skippedEpochCount, first, late)
@@ -159,4 +160,22 @@ func TestUnownedRoomNeedsNoViewAfterItsEpochWasRaised(t *testing.T) {
 	s.isManual = true
 	s.attachTo(draining)
 	require.Less(t, c.measureDuration(func() { s.waitForDetach(protocol.DetachRefused) }), viewWaitTimeout/2)
+}
+
+// The store activates an unowned room only for a due alarm.
+func TestRoomHasADueAlarmWhileItIsUnownedAfterSkippingLostEpochs(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	revertRoom := c.snapshotStoredRoom()
+	c.advanceEpoch(h, 3, s)
+	revertRoom()
+	requestCount := c.interceptOperation(protocol.OpRestore, storetest.HoldReply)
+	h.roomsByID[testRoom].dropFenced()
+	c.waitUntil("the store has raised the epoch", func() bool { return *requestCount > 0 })
+	require.Zero(t, c.getHeader().Owner)
+	require.EqualValues(t, 1, c.getHeader().Metadata.AlarmTime)
+
+	c.store.Resume()
+	c.waitUntil("the alarm is reset", func() bool { return c.getHeader().Metadata.AlarmTime == 0 })
 }
