@@ -132,6 +132,7 @@ func newStoreCommand() *cobra.Command {
 		if c.faults != nil {
 			config.FS = c.faults.WrapFS(vfs.Default)
 		}
+		config.StateDirectory = store.FindStateDirectory()
 		return store.Start(loops[0], config)
 	}
 	flags := c.Flags()

@@ -120,7 +120,7 @@ func (s *session) sendAttestation() {
 	attestation, last := c.witness.Attest(p.ID, p.diskHistory), &s.lastAttestation
 	attestation.IsListIncomplete = c.cluster.omitsController(p)
 	hasChanged := attestation.LineageToken != last.LineageToken || attestation.IsListIncomplete != last.IsListIncomplete ||
-		!slices.Equal(attestation.Generations, last.Generations)
+		!slices.Equal(attestation.Generations, last.Generations) || !last.Commits.HasAllShards(attestation.Commits)
 	if hasChanged && len(p.diskHistory.Sessions) > 0 {
 		*last = attestation
 		s.link.Send(last)

@@ -38,6 +38,18 @@ type DiskHistory struct {
 	Generations Generations
 	// WitnessCount is the length of the store's list of controllers.
 	WitnessCount uint32
+	// Commits are what the store's replicas know to be committed.
+	Commits CommitPositions
+	// RecoveringShards are those whose replicas need [Attestation.Commits].
+	RecoveringShards []ShardID
+}
+
+// visitTrailingFields visits the fields that are at the end of a [Report].
+func (h *DiskHistory) visitTrailingFields(c *wire.Codec) {
+	if c.HasMore() {
+		h.Commits.VisitFields(c)
+		wire.ListFunc(c, &h.RecoveringShards, wire.Uint)
+	}
 }
 
 func (h *DiskHistory) VisitFields(c *wire.Codec) {
@@ -55,6 +67,9 @@ type Attestation struct {
 	Generations Generations
 	// IsListIncomplete says that the cluster has more controllers than [DiskHistory.WitnessCount].
 	IsListIncomplete bool
+	// Commits are the highest that any store has reported for [DiskHistory.RecoveringShards], where
+	// those exceed the receiver's own. A commit that merely rises causes no further attestation.
+	Commits CommitPositions
 }
 
 func (*Attestation) Type() MessageType { return TypeAttestation }
@@ -64,4 +79,7 @@ func (m *Attestation) VisitFields(c *wire.Codec) {
 	wire.Fixed64(c, &m.LineageToken)
 	m.Generations.VisitFields(c)
 	wire.Bool(c, &m.IsListIncomplete)
+	if c.HasMore() {
+		m.Commits.VisitFields(c)
+	}
 }

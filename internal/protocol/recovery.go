@@ -50,6 +50,10 @@ type ReplicaReport struct {
 	IsUnverified bool
 	// Session and LineageToken are those of [PeerHeartbeat], after the sender has seen the query.
 	Session, LineageToken uint64
+	// LostLog is a longer log that the replica knows it once had, or zero.
+	LostLog LogExtent
+	// IsDiverged says that the replica is damaged because it has learned of two histories of its generation.
+	IsDiverged bool
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -75,6 +79,22 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 		wire.ListFunc(c, new([]NodeID), wire.String)
 		wire.ListFunc(c, new([]uint64), wire.Fixed64)
 	}
+	if c.HasMore() {
+		m.LostLog.VisitFields(c)
+		wire.Bool(c, &m.IsDiverged)
+	}
+}
+
+// LogExtent describes the end of a log.
+type LogExtent struct {
+	End EntryID
+	// DataIndex is an index after which the log has only empty entries, with which leaders begin their terms.
+	DataIndex uint64
+}
+
+func (e *LogExtent) VisitFields(c *wire.Codec) {
+	e.End.VisitFields(c)
+	wire.Uint(c, &e.DataIndex)
 }
 
 // LogMark identifies a batch of a store's write-ahead log, and with it the log up to that batch.

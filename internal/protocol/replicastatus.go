@@ -12,6 +12,7 @@ const (
 	ReplicaLearner                        // it receives the log and does not vote
 	ReplicaFollower
 	ReplicaLeader
+	ReplicaDiverged // the shard has two histories, and waits for a forced recovery
 )
 
 // ReplicaStatus describes one store's replica of a shard.

@@ -65,6 +65,7 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Optional(c, &m.Turns)
 	}
+	m.DiskHistory.visitTrailingFields(c)
 }
 
 // RoomSchema is a room with the lowest [RoomType.Schema] that can run it.

@@ -32,6 +32,8 @@ type Config struct {
 	DataDir string
 	// Memory outlives the process. Nil means the operating system's shared memory.
 	Memory continuity.Memory
+	// StateDirectory, in FS, has the evidence that must outlive a reboot and must not be restored with DataDir. It may be empty.
+	StateDirectory string
 
 	// CacheBytes bounds the cache of room headers, and separately the cache of stored blocks.
 	CacheBytes int

@@ -130,19 +130,30 @@ func (d *dataDirectory) initialize() error {
 }
 
 func (d *dataDirectory) readIdentity(name string) (stored identity, err error) {
-	file, err := d.config.FS.Open(d.getPath(name))
+	err = readChecksummedFile(d.config.FS, d.getPath(name), &stored)
+	return stored, err
+}
+
+// readChecksummedFile decodes a file whose content is from encodeWithChecksum.
+func readChecksummedFile(fileSystem vfs.FS, path string, value wire.Value) error {
+	file, err := fileSystem.Open(path)
 	if err != nil {
-		return stored, err
+		return err
 	}
 	data, err := io.ReadAll(file)
 	if err = errors.Join(err, file.Close()); err != nil {
-		return stored, err
+		return err
 	}
 	if len(data) < checksumSize || binary.LittleEndian.Uint64(data) != xxhash.Sum64(data[checksumSize:]) {
-		return stored, wire.ErrMalformed
+		return wire.ErrMalformed
 	}
-	err = wire.Decode(data[checksumSize:], &stored)
-	return stored, err
+	return wire.Decode(data[checksumSize:], value)
+}
+
+func encodeWithChecksum(value wire.Value) string {
+	data := wire.Append(make([]byte, checksumSize), value)
+	binary.LittleEndian.PutUint64(data, xxhash.Sum64(data[checksumSize:]))
+	return string(data)
 }
 
 func (d *dataDirectory) saveView(view *protocol.View) error {
@@ -162,10 +173,9 @@ func (d *dataDirectory) savePrunedFormat() error {
 
 // saveIdentity replaces the identity files atomically and durably. It blocks.
 func (d *dataDirectory) saveIdentity(next identity) error {
-	data := wire.Append(make([]byte, checksumSize), &next)
-	binary.LittleEndian.PutUint64(data, xxhash.Sum64(data[checksumSize:]))
+	content := encodeWithChecksum(&next)
 	for _, name := range identityFiles {
-		if err := replaceFile(d.config.FS, d.getPath(name), string(data)); err != nil {
+		if err := replaceFile(d.config.FS, d.getPath(name), content); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,7 @@ type Store struct {
 
 	cluster   clusterState
 	resources resourceState
+	growth    growthRecord
 	// leaders has the shards that this store leads.
 	leaders   map[protocol.ShardID]*leader
 	proposer  proposer
@@ -53,7 +54,7 @@ type Store struct {
 }
 
 // Start opens the data directory and starts to serve. A store that has been part of
-// a cluster finds its peers and serves without a controller.
+// a cluster finds its peers and serves without a controller, except in shards that have no other voter.
 func Start(loop env.Loop, config Config) (*Store, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -127,6 +128,9 @@ func (s *Store) openResources() (err error) {
 	if s.config.Memory == nil && s.cluster.view != nil {
 		s.config.Memory = s.openSharedMemory(s.cluster.view.Cluster)
 	}
+	if err := s.loadGrowthRecord(); err != nil {
+		return err
+	}
 	return s.openReplicas()
 }
 
@@ -167,6 +171,8 @@ func (s *Store) openReplicas() (err error) {
 		Directory:        s.directory.getPath(logDirectory),
 		Memory:           s.config.Memory,
 		Witnesses:        s.config.Controllers,
+		OnGrowth:         s.recordGrowth,
+		KnownCommits:     s.growth.commits,
 		StateMachine:     stateMachine{s.rooms, s},
 		Positions:        positions,
 		Logger:           s.config.Logger,

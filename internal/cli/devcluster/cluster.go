@@ -159,6 +159,7 @@ func (c *Cluster) stopMembers() {
 	defer cancel()
 	endProcesses(ctx, gateways, syscall.SIGTERM)
 	endProcesses(context.Background(), all, syscall.SIGKILL)
+	c.discardStoreEvidence()
 	// Closing alone would leave the lock to a child between its fork and its exec.
 	_ = syscall.Flock(int(c.lockFile.Fd()), syscall.LOCK_UN)
 	c.lockFile.Close()

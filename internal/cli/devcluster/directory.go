@@ -10,6 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store"
 )
 
 func lockDataDirectory(directory string) (*os.File, error) {
@@ -36,10 +37,20 @@ func (c *Cluster) prepareDataDirectory() error {
 		return fmt.Errorf("--stores is %d, which omits the data in %s; raise --stores, or delete that directory if %s is decommissioned",
 			c.config.StoreCount, omitted.DataDirectory, omitted.ID)
 	}
+	c.discardStoreEvidence() // A launcher that was killed leaves it.
 	if c.config.IsBinaryTemporary {
 		return c.copyBinary()
 	}
 	return nil
+}
+
+// discardStoreEvidence keeps the data directory self-contained, so that a copy of it starts like the original.
+func (c *Cluster) discardStoreEvidence() {
+	for _, m := range c.members {
+		if m.Role == protocol.RoleStore {
+			store.DiscardMachineEvidence(m.DataDirectory)
+		}
+	}
 }
 
 func (c *Cluster) copyBinary() error {

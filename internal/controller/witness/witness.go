@@ -1,5 +1,5 @@
-// Package witness remembers, in a controller, the events that supersede a store's disk: a process
-// of another lineage, and a forced recovery. The peers of a restarted store may have missed them too.
+// Package witness remembers, in a controller, the events that supersede a store's disk: a process of
+// another lineage, a forced recovery, and later commits. The peers of a restarted store may have missed them too.
 //
 // journal/restart-evidence.md has the safety argument.
 package witness
@@ -17,6 +17,7 @@ type Witness struct {
 	random      *rand.Rand
 	tokens      map[protocol.NodeID]issuedToken
 	generations protocol.Generations
+	commits     protocol.CommitPositions
 }
 
 type issuedToken struct {
@@ -40,7 +41,14 @@ func (w *Witness) Attest(store protocol.NodeID, history protocol.DiskHistory) pr
 		w.tokens[store] = issuedToken{history.Sessions, w.random.Uint64() | 1}
 	}
 	w.generations.Merge(history.Generations)
-	return protocol.Attestation{LineageToken: w.tokens[store].token, Generations: slices.Clone(w.generations)}
+	w.commits.Merge(history.Commits)
+	attestation := protocol.Attestation{LineageToken: w.tokens[store].token, Generations: slices.Clone(w.generations)}
+	for _, shard := range history.RecoveringShards {
+		if commit := w.commits.Get(shard); history.Commits.Get(shard).IsBehind(commit) {
+			attestation.Commits.Raise(shard, commit)
+		}
+	}
+	return attestation
 }
 
 // isAncestor reports whether the last session of ancestor is among sessions.

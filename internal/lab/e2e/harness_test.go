@@ -87,6 +87,12 @@ func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(parallelTestCount)); err != nil {
 		log.Fatal(err)
 	}
+	stateDirectory, err := os.MkdirTemp("", "roomd-state-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(stateDirectory)
+	os.Setenv("XDG_STATE_HOME", stateDirectory)
 	m.Run()
 }
 

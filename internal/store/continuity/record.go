@@ -40,6 +40,10 @@ type record struct {
 	// sessions are those of the latest processes that have used the memory, in order.
 	sessions []uint64
 	evidence []shardEvidence // sorted by shard
+
+	// logEnds is at logEndsOffset in the memory, after the other fields. It outlasts the lineage.
+	logEnds       logEndTable
+	logEndsOffset int
 }
 
 // shardEvidence has the tokens that the store held at a time when its replica was verified.
@@ -127,6 +131,7 @@ func loadRecord(memory Memory, logger *slog.Logger) (*record, error) {
 		return nil, errNoRecord
 	}
 	r.mark.Sequence = binary.LittleEndian.Uint64(data)
+	r.logEnds = data[min(alignToSlot(headerSize+len(wire.Append(nil, r))), len(data)):]
 	return r, nil
 }
 
@@ -134,20 +139,21 @@ func (r *record) saveToMemory() {
 	data := wire.Append(make([]byte, headerSize), r)
 	binary.LittleEndian.PutUint64(data, r.mark.Sequence)
 	binary.LittleEndian.PutUint64(data[checksumOffset:], xxhash.Sum64(data[headerSize:]))
-	r.writePrefix(data)
+	r.logEndsOffset = alignToSlot(len(data))
+	r.writeAt(slices.Concat(data, make([]byte, r.logEndsOffset-len(data)), r.logEnds), 0)
 }
 
 func (r *record) saveSequence(sequence uint64) {
 	r.mark.Sequence = sequence
-	r.writePrefix(binary.LittleEndian.AppendUint64(nil, sequence))
+	r.writeAt(binary.LittleEndian.AppendUint64(nil, sequence), 0)
 }
 
-// writePrefix erases the memory if it cannot update it, because an outdated record would vouch for an old disk.
-func (r *record) writePrefix(data []byte) {
+// writeAt erases the memory if it cannot update it, because an outdated record would vouch for an old disk.
+func (r *record) writeAt(data []byte, offset int) {
 	if r.memory == nil {
 		return
 	}
-	if _, err := r.memory.WriteAt(data, 0); err != nil {
+	if _, err := r.memory.WriteAt(data, int64(offset)); err != nil {
 		if err := r.memory.Truncate(0); err != nil {
 			panic(fmt.Sprintf("continuity: cannot update or erase the shared memory: %v", err))
 		}

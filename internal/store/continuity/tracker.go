@@ -11,6 +11,8 @@
 //   - A token from each controller's process, because the peers may have missed a forced
 //     recovery. A controller that has run ever since would know of that.
 //
+// It also holds the evidence that a disk is old: the end of each replica's synced log, and the commits that are known elsewhere.
+//
 // journal/restart-model.md has the safety argument.
 package continuity
 
@@ -18,6 +20,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/gammazero/deque"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
@@ -43,6 +47,9 @@ type Tracker struct {
 	attestations map[string]protocol.Attestation
 	// generations are the highest in any attestation, also of a controller that has restarted since.
 	generations protocol.Generations
+	// knownCommits are the highest that a source other than the disk has stated.
+	knownCommits   protocol.CommitPositions
+	pendingLogEnds deque.Deque[pendingLogEnd]
 }
 
 // peer is what only this process knows of another store.
@@ -60,8 +67,12 @@ func Open(memory Memory, diskMark protocol.LogMark, session uint64, witnesses []
 		witnesses: witnesses, attestations: map[string]protocol.Attestation{},
 	}
 	t.record, t.startError = loadRecord(memory, logger)
-	if t.startError == nil && !diskMark.Includes(t.record.mark) && !safeguard.IsRemoved(LogMarkCheck) {
-		t.startError = errOtherDisk
+	var logEnds logEndTable
+	if t.startError == nil && !safeguard.IsRemoved(LogMarkCheck) {
+		logEnds = t.record.logEnds
+		if !diskMark.Includes(t.record.mark) {
+			t.startError = errOtherDisk
+		}
 	}
 	if t.startError != nil {
 		t.record = &record{memory: memory, logger: logger, mark: protocol.LogMark{Lineage: t.drawToken()}}
@@ -70,6 +81,7 @@ func Open(memory Memory, diskMark protocol.LogMark, session uint64, witnesses []
 		// the disk could reach the mark of an earlier copy that has since written other batches.
 		t.record.mark.Sequence = diskMark.Sequence
 	}
+	t.record.logEnds = logEnds
 	sessions := t.record.sessions
 	t.record.sessions = append(sessions[max(len(sessions)+1-maxSessionCount, 0):], session)
 	t.record.saveToMemory()
@@ -95,7 +107,10 @@ func (t *Tracker) GetHistory() protocol.DiskHistory {
 }
 
 // RecordSync must be called when batch number sequence is durable, before any message depends on it.
-func (t *Tracker) RecordSync(sequence uint64) { t.record.saveSequence(sequence) }
+func (t *Tracker) RecordSync(sequence uint64) {
+	t.record.saveSequence(sequence)
+	t.saveLogEnds(sequence)
+}
 
 // Replica is a replica whose durable log has everything that it ever acknowledged.
 type Replica struct {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
@@ -12,7 +13,25 @@ import (
 func (t *Tracker) OnAttestation(address string, attestation *protocol.Attestation) {
 	t.attestations[address] = *attestation
 	t.generations.Merge(attestation.Generations)
+	// Attested commits would hide the removal of these safeguards from the tests that must notice it.
+	if !safeguard.IsRemoved(safeguard.Fsync) && !safeguard.IsRemoved(safeguard.LineageCheck) && !safeguard.IsRemoved(LogMarkCheck) {
+		t.AddKnownCommits(attestation.Commits)
+	}
 }
+
+// AddKnownCommits takes commits that were recorded outside the disk.
+func (t *Tracker) AddKnownCommits(commits protocol.CommitPositions) { t.knownCommits.Merge(commits) }
+
+// GetKnownCommit returns the highest commit of shard from a controller or from [Tracker.AddKnownCommits].
+func (t *Tracker) GetKnownCommit(shard protocol.ShardID) protocol.LogPosition {
+	return t.knownCommits.Get(shard)
+}
+
+// HaveAllWitnessesAnswered reports whether every controller has answered this process.
+func (t *Tracker) HaveAllWitnessesAnswered() bool { return len(t.attestations) >= len(t.witnesses) }
+
+// HasAnyWitnessAnswered reports whether a controller has answered this process.
+func (t *Tracker) HasAnyWitnessAnswered() bool { return len(t.attestations) > 0 }
 
 // HasUnlistedWitness reports whether a controller knows of more controllers than this store.
 func (t *Tracker) HasUnlistedWitness() bool {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -51,6 +52,11 @@ type testStore struct {
 	checkChunk func() error
 	// initialDiskLatency, unless it is zero, applies to each new process from its first write.
 	initialDiskLatency time.Duration
+	// savedView, unless it is nil, is the view with which each new process starts, as if from an old disk.
+	savedView *protocol.View
+	// growthRecord is [Config.KnownCommits]. It is not part of the disk.
+	growthRecord          protocol.CommitPositions
+	isCutOffFromWitnesses bool
 
 	process *simenv.Process
 	machine *testMachine
@@ -256,6 +262,8 @@ func (s *testStore) start() {
 		Directory:        logDirectory,
 		Memory:           s.memory,
 		Witnesses:        witnessAddresses,
+		OnGrowth:         func(shard protocol.ShardID, commit protocol.LogPosition) { s.growthRecord.Raise(shard, commit) },
+		KnownCommits:     s.growthRecord,
 		StateMachine:     s.machine,
 		SegmentSize:      4 << 10,
 		CheckpointBytes:  c.checkpointBytes,
@@ -269,7 +277,7 @@ func (s *testStore) start() {
 	require.NoError(c.t, err)
 	_, err = config.Endpoint.Listen(s.getAddress(), s.node.AcceptLink)
 	require.NoError(c.t, err)
-	s.node.SetView(c.view)
+	s.node.SetView(cmp.Or(s.savedView, c.view))
 	s.startReporting()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/continuity"
 )
 
@@ -25,8 +26,12 @@ type Config struct {
 	// Memory lets the next process prove that the log is complete. It may be nil.
 	Memory continuity.Memory
 	// Witnesses are the addresses of all controllers. Their answers go to [Node.OnAttestation].
-	// Until the first one, only a sole voter starts from disk.
+	// Until the first one, no sole voter starts from disk.
 	Witnesses []string
+	// OnGrowth, unless it is nil, receives a commit of each shard that has grown from a sole voter on this
+	// node. The caller stores those apart from the disk, and passes them to the next process as KnownCommits.
+	OnGrowth     func(protocol.ShardID, protocol.LogPosition)
+	KnownCommits protocol.CommitPositions
 
 	StateMachine StateMachine
 	// Positions lists the durable position of each shard in StateMachine. If the

@@ -42,6 +42,18 @@ func (l *entryLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.en
 
 func (l *entryLog) getEnd() protocol.EntryID { return l.getID(l.getLastIndex()) }
 
+// skipEmptyEntries returns the highest index up to index whose entry is not known to be empty.
+func (l *entryLog) skipEmptyEntries(index uint64) uint64 {
+	for index > l.base.Index && len(l.entries[index-l.base.Index-1].Data) == 0 {
+		index--
+	}
+	return index
+}
+
+func (l *entryLog) getExtent() protocol.LogExtent {
+	return protocol.LogExtent{End: l.getEnd(), DataIndex: l.skipEmptyEntries(l.getLastIndex())}
+}
+
 // getID returns the ID of the entry at index. Its term is zero if it is not known.
 func (l *entryLog) getID(index uint64) protocol.EntryID {
 	switch {

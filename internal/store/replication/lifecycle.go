@@ -78,7 +78,7 @@ func (g *group) isSafeToDrop() bool {
 	isSuccessor := slices.ContainsFunc(r.newest.Replicas, func(member protocol.Replica) bool {
 		return member.Node == g.env.id && isVoter(member)
 	})
-	return isIdle && !isSuccessor && r.newest.hasRemoved(g.id) &&
+	return isIdle && !isSuccessor && !g.mustKeepData(r.newest) && r.newest.hasRemoved(g.id) &&
 		r.newest.hasQuorum(func(member protocol.Replica) bool {
 			report := r.getReport(member)
 			return report != nil && !report.IsDamaged && report.IsDurable && configuration{report.Configuration}.hasRemoved(g.id)

@@ -46,6 +46,7 @@ func (n *Node) loadGroups() (err error) {
 		n.logger.Error("the log has corrupt records", "directory", n.config.Directory, "gap_count", l.gapCount)
 	}
 	n.continuity = continuity.Open(n.config.Memory, diskMark, n.session, n.config.Witnesses, n.loop.Rand(), n.logger)
+	n.continuity.AddKnownCommits(n.config.KnownCommits)
 	n.appendStartupRecord()
 	n.disk.wal.AfterSync(func() { n.isLineageDurable = true })
 	for _, g := range n.sortedGroups {
@@ -68,9 +69,10 @@ type loader struct {
 type replay struct {
 	*group
 	hasRecords bool
-	// lastKind and gapCount are as of the replica's last record.
-	lastKind recordKind
-	gapCount int
+	// lastKind, hasDiverged and gapCount are as of the replica's last record.
+	lastKind    recordKind
+	hasDiverged bool
+	gapCount    int
 	// isDisconnected says that the last record does not continue the loaded entries.
 	isDisconnected bool
 	// isSuperseded says that the recorded log conflicts with the applied position. The
@@ -98,6 +100,8 @@ func (l *loader) OnRecord(data []byte) error {
 	if decoded.replica >= r.id {
 		r.id, r.hardState, r.lastKind, r.gapCount = decoded.replica, decoded.hardState, decoded.kind, l.gapCount
 		r.hasRecords = true
+		r.hasDiverged = decoded.isDiverged
+		r.recovery.lostLog = decoded.lostLog
 		if r.id == r.durable.id {
 			r.loadEntries(decoded.previous, decoded.entries)
 		}
@@ -137,6 +141,7 @@ func (l *loader) finishReplay(r *replay) {
 	// A gap after the last record may hide later ones. That is a rollback, which
 	// recovery makes safe, unless there is no other voter to ask.
 	isUnverifiable := r.gapCount < l.gapCount && r.configuration.isSoleVoter(r.id)
+	isNewLoss := r.lastKind != recordDropped && r.detectLostEntries()
 	switch {
 	case r.lastKind == recordDropped && r.durable.id == 0:
 		l.node.removeGroup(r.group)
@@ -144,6 +149,8 @@ func (l *loader) finishReplay(r *replay) {
 		l.node.dropGroup(r.group)
 	case r.id != r.durable.id || r.id == 0:
 		r.markDamaged(errStateLost)
+	case r.hasDiverged:
+		r.markDamaged(errDiverged)
 	case r.lastKind == recordDamaged:
 		r.markDamaged(errDamagedEarlier)
 	case r.isDisconnected || r.commit > r.log.getLastIndex() || isUnverifiable || !l.hasRecords:
@@ -151,5 +158,8 @@ func (l *loader) finishReplay(r *replay) {
 	default:
 		r.recovery.isFromDisk = true
 		r.startRecovery()
+		if isNewLoss { // A reboot must not hide it.
+			r.persistState(func() {})
+		}
 	}
 }

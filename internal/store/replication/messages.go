@@ -92,6 +92,10 @@ func (n *Node) onRaftMessage(p *peer, message *protocol.RaftMessage) {
 	if message.From == 0 || message.From == g.id || message.Term == 0 {
 		return
 	}
+	if g.isForeignSender(p, message.From) {
+		g.sendQuery(p) // The answer shows whether the shard has two histories.
+		return
+	}
 	g.routes[message.From], g.recovery.lastSender = p, p.id
 	kind := raftpb.MessageType(message.Kind)
 	if kind != raftpb.MsgApp && kind != raftpb.MsgAppResp {

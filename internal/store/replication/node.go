@@ -112,6 +112,8 @@ func (n *Node) onTick() {
 			g.tickElection()
 		}
 		g.tickQueries()
+		n.announceDivergence(g)
+		n.reportGrowth(g)
 	}
 	n.recordVerifiedReplicas()
 	n.tickSnapshots()

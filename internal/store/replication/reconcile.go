@@ -12,7 +12,7 @@ func (g *group) reconcilePlacement() {
 	}
 	planner := changePlanner{
 		current: g.configuration, stores: g.getPlacement().Stores,
-		isLost: g.isLost, isCaughtUp: g.isCurrent, getSession: g.env.getPeerSession,
+		isLost: g.isLost, isCaughtUp: g.isCurrent, getSession: g.getLearnerSession,
 	}
 	next, hasChange := planner.planChange()
 	// An outgoing leader first transfers its leadership, which avoids an election timeout.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+	"github.com/mabrook-studio/roomd/internal/store/continuity"
 )
 
 // formatVersion is the first byte of every position and log record.
@@ -72,6 +73,10 @@ type record struct {
 	entries  []protocol.LogEntry
 	// lineage is set in a startup record, unless release 0.2.0 or an earlier one wrote it.
 	lineage uint64
+	// lostLog and isDiverged are as in [protocol.ReplicaReport]. They are omitted if isShort is set.
+	lostLog    protocol.LogExtent
+	isDiverged bool
+	isShort    bool
 }
 
 func (r *record) VisitFields(c *wire.Codec) {
@@ -86,6 +91,10 @@ func (r *record) VisitFields(c *wire.Codec) {
 	wire.List(c, &r.entries)
 	if r.kind == recordStartup && c.HasMore() {
 		wire.Fixed64(c, &r.lineage)
+	}
+	if r.kind != recordStartup && !r.isShort && c.HasMore() {
+		r.lostLog.VisitFields(c)
+		wire.Bool(c, &r.isDiverged)
 	}
 }
 
@@ -106,13 +115,20 @@ func (g *group) appendRecord(after uint64) int {
 	r := record{
 		shard: g.shard, replica: g.id, hardState: g.hardState,
 		previous: g.log.getID(after), entries: g.env.encoder.encodeEntries(g.log.getSuffix(after)),
+		lostLog: g.getLostLog(), isDiverged: g.isDiverged(),
 	}
+	r.isShort = r.lostLog == protocol.LogExtent{} && !r.isDiverged
 	switch g.phase {
 	case phaseDamaged:
 		r.kind = recordDamaged
 	case phaseDropping:
 		r.kind = recordDropped
 	}
+	end := continuity.LogEnd{Shard: g.shard, Replica: g.id, Extent: g.log.getExtent()}
+	if end.Extent.End.IsBehind(r.lostLog.End) { // The next process may start from another old copy.
+		end.Extent = r.lostLog
+	}
+	g.env.continuity.RecordAppend(g.env.disk.wal.GetNextSequence(), end)
 	return g.env.disk.wal.Append(&r)
 }
 

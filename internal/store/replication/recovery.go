@@ -27,7 +27,11 @@ func (g *group) advanceRecovery() {
 	term, logEnd, commit := r.summarizeReports(g.term, g.log.getEnd())
 	verdict := r.evaluateProof(g.env.continuity)
 	r.hasProof = verdict == proofComplete || r.hasProof && verdict != proofSuperseded
-	if logEnd.Index < commit || r.isUnconfirmedSoleVoter(g.getPlacement().Stores) {
+	knownCommit := g.env.continuity.GetKnownCommit(g.shard)
+	if logEnd.Index < commit || r.evaluateLoss(g.findBestLog(), knownCommit) != lossNotEvident {
+		return
+	}
+	if g.isAwaitingWitnesses() || g.explainSoleVoterWait() != "" {
 		return
 	}
 	switch r.chooseStep(g.env.now) {
@@ -51,6 +55,12 @@ func (g *group) advanceRecovery() {
 		// Another copy of the disk invalidated tokens only under the configurations that it knew. The
 		// remaining ones could form a quorum of one that this replica reaches before it has caught up.
 		g.env.continuity.DiscardEvidence(g.shard)
+	}
+	if r.isFromDisk && knownCommit == r.initial.toLogPosition(knownCommit.Index) {
+		r.minLastIndex = knownCommit.Index
+	}
+	if r.isRestartedSoleVoter() {
+		term = max(term, g.chooseSoleVoterTerm())
 	}
 	r.isComplete, r.votedTerm = true, term
 	g.raiseTerm(term)

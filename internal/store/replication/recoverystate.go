@@ -29,6 +29,10 @@ type recoveryState struct {
 	reports map[protocol.NodeID]*protocol.ReplicaReport
 	// lastSender sent the last Raft message. It may be in no configuration known here.
 	lastSender protocol.NodeID
+	// lostLog is a longer log that the replica is known to have had, or zero.
+	lostLog protocol.LogExtent
+	// reportedVersion is that of the last configuration that [Node.reportGrowth] has examined.
+	reportedVersion uint64
 
 	// fenceTerm is nonzero once the recovery has stopped waiting for all voters.
 	fenceTerm uint64
@@ -37,6 +41,8 @@ type recoveryState struct {
 	// The replica votes only in terms above votedTerm, and for logs that are not behind minLogEnd.
 	votedTerm uint64
 	minLogEnd protocol.EntryID
+	// minLastIndex is a commit that is known from elsewhere. It also limits the votes of a replica whose proof is from restored memory.
+	minLastIndex uint64
 	// hasProof says that the replica had forgotten nothing when it started.
 	hasProof bool
 	// isDurablyVerified says that the log on disk has everything that the replica ever
@@ -74,10 +80,14 @@ func (r *recoveryState) chooseStep(now tick) recoveryStep {
 	return stepWait
 }
 
-// isUnconfirmedSoleVoter reports whether the replica has no other voter to ask, and one of the
-// placement's stores that has not answered may know of voters that were added later.
+func (r *recoveryState) isRestartedSoleVoter() bool {
+	return r.isFromDisk && r.newest.isSoleVoter(r.self.ID)
+}
+
+// isUnconfirmedSoleVoter reports whether the replica has no other voter to ask, and one of
+// stores that has not answered may know of voters that were added later.
 func (r *recoveryState) isUnconfirmedSoleVoter(stores []protocol.NodeID) bool {
-	return r.isFromDisk && r.newest.isSoleVoter(r.self.ID) && (len(stores) == 0 || len(r.filterUnanswered(stores)) > 0)
+	return r.isRestartedSoleVoter() && len(r.filterUnanswered(stores)) > 0
 }
 
 func (r *recoveryState) observeConfiguration(c configuration) {
@@ -115,10 +125,15 @@ func (r *recoveryState) filterUnanswered(stores []protocol.NodeID) []protocol.No
 // summarizeReports returns the maxima over this replica and the voters' reports. A
 // damaged replica or its successor cannot lead, so its log does not count, but no
 // recovery completes while it alone has entries that it knows to be committed.
+// For a sole voter, the commits of its learners count too.
 func (r *recoveryState) summarizeReports(ownTerm uint64, ownLogEnd protocol.EntryID) (term uint64, logEnd protocol.EntryID, commit uint64) {
 	term, logEnd = ownTerm, ownLogEnd
 	for _, member := range r.newest.Replicas {
-		if report := r.getReport(member); report != nil && isVoter(member) {
+		switch report := r.getReport(member); {
+		case report == nil:
+		case isLearner(member) && r.isRestartedSoleVoter():
+			commit = max(commit, report.Commit.Index)
+		case isVoter(member):
 			term, commit = max(term, report.Term), max(commit, report.Commit.Index)
 			if isReportedIntact(member, report) && logEnd.IsBehind(report.LogEnd) {
 				logEnd = report.LogEnd
@@ -141,7 +156,9 @@ func (r *recoveryState) intersectsEveryQuorum() bool {
 	})
 }
 
-func (r *recoveryState) mayVoteForLog(end protocol.EntryID) bool { return !end.IsBehind(r.minLogEnd) }
+func (r *recoveryState) mayVoteForLog(end protocol.EntryID) bool {
+	return !end.IsBehind(r.minLogEnd) && end.Index >= r.minLastIndex
+}
 
 // explainWait says what the recovery lacks.
 func (r *recoveryState) explainWait() string {
@@ -154,5 +171,5 @@ func (r *recoveryState) explainWait() string {
 	case r.isComplete:
 		return fmt.Sprintf("no leader has index %d of term %d, which a peer reported", r.minLogEnd.Index, r.minLogEnd.Term)
 	}
-	return "only a damaged replica has the last committed entries"
+	return "only a damaged replica or a learner has the last committed entries"
 }

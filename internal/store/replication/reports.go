@@ -7,7 +7,7 @@ import (
 )
 
 // tickQueries makes a replica without a leader ask its peers for their state. That is
-// how it recovers, and how it learns of configurations that it has missed.
+// how it recovers, and how it learns of configurations that it has missed. A sole voter always asks.
 func (g *group) tickQueries() {
 	now := g.env.now
 	switch g.phase {
@@ -17,7 +17,7 @@ func (g *group) tickQueries() {
 			g.sendQueries()
 		}
 	case phaseRunning, phaseDamaged:
-		if now%peerTimeout == 0 && (!g.election.hasLeader() || g.recovery.newest.hasRemoved(g.id)) {
+		if now%peerTimeout == 0 && (!g.election.hasLeader() || g.recovery.newest.hasRemoved(g.id)) || now%resendInterval == 0 && g.isRunningAlone() {
 			g.sendQueries()
 		}
 	}
@@ -26,12 +26,19 @@ func (g *group) tickQueries() {
 func (g *group) sendQueries() {
 	r := &g.recovery
 	stores := slices.Concat(r.newest.listNodes(isVoter), g.getPlacement().Stores, []protocol.NodeID{r.lastSender})
+	if r.newest.isSoleVoter(g.id) {
+		stores = append(stores, g.listKnownStores()...)
+	}
 	slices.Sort(stores)
 	for _, store := range slices.Compact(stores) {
 		if p := g.env.peers.findPeer(store); p != nil {
-			p.sendMessage(&protocol.ReplicaQuery{Shard: g.shard, Nonce: g.env.session, FenceTerm: r.fenceTerm, Lineage: g.env.continuity.GetLineage()})
+			g.sendQuery(p)
 		}
 	}
+}
+
+func (g *group) sendQuery(p *peer) {
+	p.sendMessage(&protocol.ReplicaQuery{Shard: g.shard, Nonce: g.env.session, FenceTerm: g.recovery.fenceTerm, Lineage: g.env.continuity.GetLineage()})
 }
 
 // onQuery answers also for a replica that is recovering, or else a shard could never
@@ -74,15 +81,22 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		Configuration: committed.ShardConfiguration,
 		IsDurable:     committed.Version <= g.syncedVersion,
 		IsUnverified:  g.phase != phaseRunning || !g.isLogVerified(),
+		LostLog:       g.getLostLog(),
+		IsDiverged:    g.isDiverged(),
 	}
 }
 
 // getCommittedConfiguration includes a change that is committed and not applied yet.
 func (g *group) getCommittedConfiguration() configuration {
-	for _, entry := range slices.Backward(g.log.getRange(g.applied.Index, min(g.commit, g.log.getLastIndex()))) {
+	return g.getConfigurationAt(min(g.commit, g.log.getLastIndex()))
+}
+
+// getConfigurationAt returns the configuration as of index, which must be from the applied index to the last one.
+func (g *group) getConfigurationAt(index uint64) configuration {
+	for _, entry := range slices.Backward(g.log.getRange(g.applied.Index, index)) {
 		if isConfigurationEntry(entry) {
-			_, committed := decodeChange(entry)
-			return committed
+			_, next := decodeChange(entry)
+			return next
 		}
 	}
 	return g.configuration
@@ -93,12 +107,13 @@ func (n *Node) onReport(p *peer, report *protocol.ReplicaReport) {
 	if g == nil {
 		return
 	}
+	g.processReady()
+	g.detectDivergence(report)
 	g.observeReport(p, report)
 	if report.Query.Nonce != n.session {
 		return
 	}
 	g.recovery.reports[p.id] = report
-	g.processReady()
 	if g.isSafeToDrop() && !n.isReceiving(g.shard) {
 		n.dropGroup(g)
 		return

@@ -13,6 +13,12 @@ func (n *Node) GetDiskHistory() protocol.DiskHistory {
 	history := n.continuity.GetHistory()
 	for _, g := range n.sortedGroups {
 		history.Generations.Raise(g.shard, g.getGeneration())
+		if g.phase == phaseRunning || g.phase == phaseRecovering {
+			history.Commits.Raise(g.shard, g.configuration.toLogPosition(g.log.skipEmptyEntries(min(g.commit, g.log.getLastIndex()))))
+		}
+		if g.phase == phaseRecovering {
+			history.RecoveringShards = append(history.RecoveringShards, g.shard)
+		}
 	}
 	for shard, generation := range n.requestedGenerations {
 		history.Generations.Raise(shard, generation)

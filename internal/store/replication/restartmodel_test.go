@@ -2,12 +2,14 @@ package replication
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
-// The model has one shard on the stores a, b and c. Its history has four entries: the three changes of
-// configuration that replace c with d, and a write. Each configuration therefore commits one entry.
+// The model has one shard and four stores. Its log has the changes of configuration of one
+// [modelHistory], and then a write. Each configuration therefore commits one entry.
 //
 //   - Each step involves any subset of the stores, which covers every partition and every stopped process.
 //   - A store restarts on either of two machines, with a copy of its disk from any earlier time.
@@ -15,22 +17,48 @@ import (
 //
 // The model has no terms, uncommitted entries or damaged replicas, and the answers to one round of
 // queries arrive together. It reduces a token to whether it is valid; evidence_test.go checks that reduction.
+const modelStoreCount = 4
+
+// modelHistory selects the changes of membership.
+type modelHistory uint8
+
 const (
-	modelStoreCount = 4
-	modelEntryCount = 4
+	replacementHistory    modelHistory = iota // d replaces c beside a and b
+	growthHistory                             // b and c join the sole voter a together
+	stepwiseGrowthHistory                     // b joins a, and then c
+	removalHistory                            // d leaves a, b and c
 )
 
 var (
 	modelStoreIDs       = [modelStoreCount]protocol.NodeID{"a", "b", "c", "d"}
-	modelConfigurations = buildModelConfigurations()
+	modelConfigurations = [...][]configuration{
+		replacementHistory:    buildModelConfigurations("abc", "abd"),
+		growthHistory:         buildModelConfigurations("a", "abc"),
+		stepwiseGrowthHistory: buildModelConfigurations("a", "ab", "abc"),
+		removalHistory:        buildModelConfigurations("abcd", "abc"),
+	}
 )
 
-// buildModelConfigurations gives the store with index i the replica ID i+1.
-func buildModelConfigurations() []configuration {
-	initial := newConfiguration(3, []protocol.Replica{{ID: 1, Node: "a", IsVoter: true}, {ID: 2, Node: "b", IsVoter: true}, {ID: 3, Node: "c", IsVoter: true}})
-	withLearner := initial.addLearner("d", 1)
-	joint := withLearner.enterJoint(cloneWithout(withLearner.Replicas, initial.getReplica(3)))
-	return []configuration{initial, withLearner, joint, joint.leaveJoint()}
+// buildModelConfigurations returns the configurations that lead through the sets of voters, which have one letter per store.
+func buildModelConfigurations(initialVoters string, laterVoters ...string) []configuration {
+	var replicas []protocol.Replica
+	for index, letter := range initialVoters {
+		replicas = append(replicas, protocol.Replica{ID: protocol.ReplicaID(index + 1), Node: protocol.NodeID(letter), IsVoter: true})
+	}
+	c := newConfiguration(uint64(len(replicas)), replicas)
+	configurations := []configuration{c}
+	for _, voters := range laterVoters {
+		for _, letter := range voters {
+			if store := protocol.NodeID(letter); !slices.Contains(c.listNodes(isVoter), store) {
+				c = c.addLearner(store, 1)
+				configurations = append(configurations, c)
+			}
+		}
+		joint := c.enterJoint(slicesx.Filter(c.Replicas, func(r protocol.Replica) bool { return strings.Contains(voters, string(r.Node)) }))
+		c = joint.leaveJoint()
+		configurations = append(configurations, joint, c)
+	}
+	return configurations
 }
 
 // storeSet has one bit for each store.
@@ -39,7 +67,7 @@ type storeSet uint8
 const allModelStores storeSet = 1<<modelStoreCount - 1
 
 func (s storeSet) hasStore(index int) bool            { return s&(1<<index) != 0 }
-func (s storeSet) hasReplica(r protocol.Replica) bool { return s.hasStore(int(r.ID - 1)) }
+func (s storeSet) hasReplica(r protocol.Replica) bool { return s.hasStore(int(r.Node[0] - 'a')) }
 
 // modelStore is a store's process, disk and memories. Its log is a prefix of the history.
 type modelStore struct {
@@ -78,7 +106,10 @@ func (s modelStore) mayVoteFor(candidate modelStore) bool {
 // modelState is comparable. Its transitions have value receivers, and return the next state.
 type modelState struct {
 	variant modelVariant
-	stores  [modelStoreCount]modelStore
+	history modelHistory
+	// growthIndex is the growth record of a, which no restart changes.
+	growthIndex uint8
+	stores      [modelStoreCount]modelStore
 	// lastIndex is that of the last committed entry.
 	lastIndex                     uint8
 	restartCount, maxRestartCount uint8
@@ -87,7 +118,12 @@ type modelState struct {
 }
 
 func newModelState(variant modelVariant, maxRestartCount uint8) modelState {
-	m := modelState{variant: variant, maxRestartCount: maxRestartCount, isSymmetric: true}
+	return newModelStateWithHistory(replacementHistory, variant, maxRestartCount)
+}
+
+func newModelStateWithHistory(history modelHistory, variant modelVariant, maxRestartCount uint8) modelState {
+	m := modelState{variant: variant, history: history, maxRestartCount: maxRestartCount}
+	m.isSymmetric = !m.hasSoleVoterAt(0)
 	for _, replica := range m.getConfiguration(0).Replicas {
 		m.stores[replica.ID-1].hasReplica = true
 	}
@@ -95,7 +131,25 @@ func newModelState(variant modelVariant, maxRestartCount uint8) modelState {
 }
 
 func (m modelState) getConfiguration(commitIndex uint8) configuration {
-	return modelConfigurations[min(int(commitIndex), len(modelConfigurations)-1)]
+	return modelConfigurations[m.history][min(commitIndex, m.getEntryCount()-1)]
+}
+
+func (m modelState) getEntryCount() uint8 { return uint8(len(modelConfigurations[m.history])) }
+
+func (m modelState) hasSoleVoterAt(commitIndex uint8) bool {
+	return m.getConfiguration(commitIndex).isSoleVoter(1)
+}
+
+// getReplicaID returns zero if the history puts no replica on the store.
+func (m modelState) getReplicaID(index int) protocol.ReplicaID {
+	for _, c := range modelConfigurations[m.history] {
+		for _, replica := range c.Replicas {
+			if storeSet(1 << index).hasReplica(replica) {
+				return replica.ID
+			}
+		}
+	}
+	return 0
 }
 
 func (m modelState) selectStores(matches func(modelStore) bool) (selected storeSet) {
@@ -110,14 +164,17 @@ func (m modelState) selectStores(matches func(modelStore) bool) (selected storeS
 // normalizeState clears the fields that no longer matter, and lets each verified replica record every token that
 // it can get without invalidating another. That hides no execution, because a process need not use its tokens.
 func (m modelState) normalizeState() modelState {
+	if m.variant != withoutGrowthRecord && m.hasSoleVoterAt(0) {
+		m.growthIndex = max(m.growthIndex, min(m.stores[0].commitIndex, m.getEntryCount()-1))
+	}
 	for index := range m.stores {
 		s := &m.stores[index]
 		if s.isVerified() {
 			s.tokens |= allModelStores &^ s.otherTokens &^ (1 << index)
 			s.minLastIndex = 0
 		}
-		if s.lastIndex == modelEntryCount {
-			s.commitIndex = modelEntryCount // the write changes no configuration
+		if s.lastIndex == m.getEntryCount() {
+			s.commitIndex = m.getEntryCount() // the write changes no configuration
 		}
 		if m.restartCount == m.maxRestartCount { // no further process reads a memory
 			s.otherTokens = 0
@@ -207,8 +264,17 @@ func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed bool) 
 		}
 		step = r.chooseStep(peerTimeout)
 	}
+	var knownCommit protocol.LogPosition
+	if index == 0 {
+		knownCommit.Index = uint64(m.growthIndex)
+	}
+	_, logEnd, commit := r.summarizeReports(0, s.getLogEnd())
+	// The view on a disk names at least the members of its configuration.
+	if logEnd.Index < commit || r.evaluateLoss(bestLog{logEnd, commit}, knownCommit) != lossNotEvident ||
+		r.isRestartedSoleVoter() && r.isUnconfirmedSoleVoter(r.initial.listNodes(isLearner)) {
+		step = stepWait
+	}
 	if step == stepStartWithReports {
-		_, logEnd, _ := r.summarizeReports(0, s.getLogEnd())
 		s.minLastIndex = uint8(logEnd.Index)
 		if m.variant != withRetainedTokens {
 			s.tokens = 0
@@ -220,7 +286,8 @@ func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed bool) 
 
 func (m modelState) collectReports(index int, peers storeSet) recoveryState {
 	r := newRecoveryState()
-	r.self = protocol.Replica{ID: protocol.ReplicaID(index + 1), Node: modelStoreIDs[index]}
+	r.self = protocol.Replica{ID: m.getReplicaID(index), Node: modelStoreIDs[index]}
+	r.isFromDisk = true
 	r.initial = m.getConfiguration(m.stores[index].commitIndex)
 	r.observeConfiguration(r.initial)
 	for peerIndex, peer := range m.stores {
@@ -229,7 +296,8 @@ func (m modelState) collectReports(index int, peers storeSet) recoveryState {
 		}
 		report := &protocol.ReplicaReport{}
 		if peer.hasReplica {
-			report.Replica = protocol.ReplicaID(peerIndex + 1)
+			report.Replica = m.getReplicaID(peerIndex)
+			report.Commit.Index = uint64(peer.commitIndex)
 			report.LogEnd = peer.getLogEnd()
 			report.IsUnverified = !peer.isVerified() && m.variant != withUnverifiedPeers
 			r.observeConfiguration(m.getConfiguration(peer.commitIndex))

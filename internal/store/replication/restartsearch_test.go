@@ -25,13 +25,29 @@ const (
 	withUnverifiedPeers
 	// withRetainedTokens lets a replica that starts without proof keep its tokens.
 	withRetainedTokens
+	withoutGrowthRecord
 )
 
 func TestNoExecutionOfTheRestartModelForgetsAnAcknowledgment(t *testing.T) {
 	t.Parallel()
-	counterexample, stateCount := searchModel(withProductionRules, uint8(*modelRestartCount))
-	t.Logf("searched %d states", stateCount)
-	require.Empty(t, counterexample, counterexample)
+	for name, history := range map[string]modelHistory{
+		"replacement": replacementHistory, "growth": growthHistory, "stepwise growth": stepwiseGrowthHistory, "removal": removalHistory,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			counterexample, stateCount := searchModel(newModelStateWithHistory(history, withProductionRules, uint8(*modelRestartCount)))
+			t.Logf("searched %d states", stateCount)
+			require.Empty(t, counterexample, counterexample)
+		})
+	}
+}
+
+func TestSearchFindsTheOldSoleVoterWithoutTheGrowthRecord(t *testing.T) {
+	for _, history := range []modelHistory{growthHistory, stepwiseGrowthHistory} {
+		counterexample, stateCount := searchModel(newModelStateWithHistory(history, withoutGrowthRecord, 1))
+		t.Logf("found after %d states:\n%s", stateCount, counterexample)
+		require.NotEmpty(t, counterexample)
+	}
 }
 
 func TestSearchFindsTheFaultOfEachUnsafeVariant(t *testing.T) {
@@ -50,7 +66,7 @@ func TestSearchFindsTheFaultOfEachUnsafeVariant(t *testing.T) {
 			if uint(test.restartCount) > *modelRestartCount {
 				t.Skipf("needs -model-restarts %d", test.restartCount)
 			}
-			counterexample, stateCount := searchModel(test.variant, test.restartCount)
+			counterexample, stateCount := searchModel(newModelState(test.variant, test.restartCount))
 			t.Logf("found after %d states:\n%s", stateCount, counterexample)
 			require.NotEmpty(t, counterexample)
 		})
@@ -58,8 +74,8 @@ func TestSearchFindsTheFaultOfEachUnsafeVariant(t *testing.T) {
 }
 
 // searchModel visits every reachable state in breadth-first order. It returns a shortest execution that violates an invariant, if there is one.
-func searchModel(variant modelVariant, maxRestartCount uint8) (counterexample string, stateCount int) {
-	states := []modelState{newModelState(variant, maxRestartCount)}
+func searchModel(initial modelState) (counterexample string, stateCount int) {
+	states := []modelState{initial}
 	predecessorIndexes := map[modelState]int32{states[0]: 0}
 	for index := int32(0); int(index) < len(states); index++ {
 		if violation := states[index].findViolation(); violation != "" {
@@ -128,7 +144,7 @@ func (m modelState) visitSuccessors(visit func(modelState)) {
 func (m modelState) visitCommits(visit func(modelState)) {
 	current := m.selectStores(func(s modelStore) bool { return s.isRunning() && s.lastIndex == m.lastIndex })
 	for quorum := range allModelStores + 1 {
-		if m.lastIndex < modelEntryCount && quorum&^current == 0 && m.getConfiguration(m.lastIndex).hasQuorum(quorum.hasReplica) {
+		if m.lastIndex < m.getEntryCount() && quorum&^current == 0 && m.getConfiguration(m.lastIndex).hasQuorum(quorum.hasReplica) {
 			visit(m.commitEntry(quorum))
 		}
 	}
@@ -153,7 +169,8 @@ func (m modelState) visitReplication(index int, visit func(modelState)) {
 
 // hasAdded reports whether the history up to commitIndex has added the replica of a store.
 func (m modelState) hasAdded(index int, commitIndex uint8) bool {
-	return m.getConfiguration(commitIndex).Version > uint64(index)
+	id := m.getReplicaID(index)
+	return id != 0 && id <= m.getConfiguration(commitIndex).Version
 }
 
 func (m modelState) visitRestarts(index int, visit func(modelState)) {
@@ -167,8 +184,8 @@ func (m modelState) visitRestarts(index int, visit func(modelState)) {
 	}
 }
 
-// visitRecoveries omits the one loss that docs/replication.md admits: a replica without
-// proof is misled by the answer of a second old disk. A proof must be right with any number of old disks.
+// visitRecoveries omits the two losses that docs/replication.md admits: a replica without proof is misled by the answer of a
+// second old disk, or the only voter that has ever committed an entry is old. A proof must be right with any number of old disks.
 func (m modelState) visitRecoveries(index int, visit func(modelState)) {
 	oldDisks := m.selectStores(modelStore.hasOldDisk)
 	for peers := range allModelStores + 1 {
@@ -181,7 +198,8 @@ func (m modelState) visitRecoveries(index int, visit func(modelState)) {
 			next, step = m.recoverReplica(index, peers, false)
 		}
 		s := next.stores[index]
-		isMisled := peers&oldDisks != 0 && s.minLastIndex < s.acknowledgedIndex
+		isOnlyVoter := index == 0 && m.hasSoleVoterAt(max(m.lastIndex, 1)-1)
+		isMisled := (peers&oldDisks != 0 || isOnlyVoter) && s.minLastIndex < s.acknowledgedIndex
 		if step == stepStartWithReports && !isMisled {
 			visit(next)
 		}

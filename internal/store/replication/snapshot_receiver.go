@@ -39,7 +39,7 @@ func (r *snapshotReceiver) evaluateOffer() offerVerdict {
 	n, g, offered := r.node, r.node.groups[r.shard], r.position
 	recipient := offered.configuration.getReplica(offered.id)
 	switch {
-	case recipient.Node != n.id:
+	case recipient.Node != n.id, g != nil && g.mustKeepData(offered.configuration):
 		return offerPremature
 	case g == nil || g.id < offered.id:
 		if recipient.Session != n.session || offered.id <= n.lastCreated[r.shard] {
@@ -94,6 +94,9 @@ func (r *snapshotReceiver) onOffer(offer *protocol.SnapshotOffer) {
 	n := r.node
 	r.shard = offer.Shard
 	r.position = position{id: offer.To, applied: offer.Applied, configuration: configuration{offer.Configuration}}
+	if g := n.groups[r.shard]; g != nil && g.isOtherHistory(committedPrefix{r.position.applied, r.position.configuration}) {
+		g.markDamaged(errDiverged)
+	}
 	if n.isReceiving(r.shard) || len(n.receivers) >= maxSnapshotCount || n.disk.areAppendsPaused || n.disk.spaceLevel >= SpaceLow {
 		r.finishTransfer()
 	} else if r.checkOffer() {

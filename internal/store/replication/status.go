@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -98,6 +99,8 @@ func (g *group) getStatus() protocol.ReplicaStatus {
 
 func (g *group) getState() protocol.ReplicaState {
 	switch {
+	case g.isDiverged():
+		return protocol.ReplicaDiverged
 	case g.damage != nil:
 		return protocol.ReplicaDamaged
 	case g.phase == phaseCreating || g.phase == phaseRecovering:
@@ -113,6 +116,9 @@ func (g *group) getState() protocol.ReplicaState {
 func (g *group) getWaitReason() string {
 	r := &g.recovery
 	switch {
+	case g.isDiverged():
+		return fmt.Sprintf("%v; this replica has the one with voters %v, up to index %d; choose one with force-recover --from",
+			g.damage, g.getCommittedConfiguration().listNodes(isVoter), g.log.getLastIndex())
 	case g.damage != nil:
 		return fmt.Sprintf("the replica waits for a leader to replace it, because %v", g.damage)
 	case g.env.disk.wal.Err() != nil:
@@ -136,11 +142,9 @@ func (g *group) getWaitReason() string {
 }
 
 func (g *group) explainRecovery() string {
-	cause := g.recovery.explainWait()
-	if stores := g.getPlacement().Stores; len(stores) == 0 {
+	cause := cmp.Or(g.explainSoleVoterWait(), g.explainLoss(), g.recovery.explainWait())
+	if len(g.getPlacement().Stores) == 0 {
 		cause = "the store has no view"
-	} else if g.recovery.isUnconfirmedSoleVoter(stores) {
-		cause = fmt.Sprintf("no answer from %v", g.recovery.filterUnanswered(stores))
 	}
 	return fmt.Sprintf("the replica has restarted and cannot verify that its disk is current (%s): %s", g.recovery.explainMissingProof(g.env.continuity), cause)
 }

@@ -30,7 +30,7 @@ type testWitness struct {
 func (s *testStore) startReporting() {
 	env.Repeat(s.process, membership.HeartbeatInterval, func() {
 		for _, w := range s.cluster.witnesses {
-			if !w.isUnresponsive && w.unreachableStore != s {
+			if !w.isUnresponsive && w.unreachableStore != s && !s.isCutOffFromWitnesses {
 				attestation := w.Attest(s.id, s.node.GetDiskHistory())
 				attestation.IsListIncomplete = w.knowsUnlistedWitness
 				s.node.OnAttestation(w.address, &attestation)

@@ -1,0 +1,83 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// An old disk of a sole voter that has served leaves two histories of one generation, and each can have acknowledged writes that
+// the other lacks. Every replica that learns of this stops, and keeps its data until a forced recovery has chosen a history.
+
+var errDiverged = errors.New("the shard has two histories, because an old disk has served alone")
+
+// committedPrefix is a committed entry, with the configuration as of that entry.
+type committedPrefix struct {
+	end           protocol.EntryID
+	configuration configuration
+}
+
+func (c configuration) hasSameGeneration(other configuration) bool {
+	return c.Version>>generationShift == other.Version>>generationShift
+}
+
+// conflictsWith reports whether p and other are of one generation, and no log can have both. In one
+// log, the term and the configuration's version never fall as the index rises, and an ID belongs to one store.
+func (p committedPrefix) conflictsWith(other committedPrefix) bool {
+	if !p.configuration.hasSameGeneration(other.configuration) || p.end.Term == 0 || other.end.Term == 0 {
+		return false
+	}
+	isMisordered := func(first, second committedPrefix) bool {
+		return first.end.Index <= second.end.Index && (first.end.Term > second.end.Term || first.configuration.Version > second.configuration.Version)
+	}
+	return isMisordered(p, other) || isMisordered(other, p) || slices.ContainsFunc(p.configuration.Replicas, func(member protocol.Replica) bool {
+		counterpart := other.configuration.getReplica(member.ID)
+		return counterpart.ID != 0 && (counterpart.Node != member.Node || counterpart.Session != member.Session)
+	})
+}
+
+func (g *group) isDiverged() bool { return errors.Is(g.damage, errDiverged) }
+
+// isOtherHistory reports whether prefix, which is from another store, contradicts what this replica has committed or may commit alone.
+func (g *group) isOtherHistory(prefix committedPrefix) bool {
+	if g.phase != phaseRunning && g.phase != phaseRecovering || !g.configuration.hasSameGeneration(prefix.configuration) {
+		return false
+	}
+	// Only a sole voter itself can have committed the next configuration. This test does not depend on the clock.
+	if g.isRunningAlone() && prefix.configuration.Version > g.getConfigurationAt(g.log.getLastIndex()).Version {
+		return true
+	}
+	return prefix.conflictsWith(committedPrefix{g.log.getID(g.commit), g.getCommittedConfiguration()})
+}
+
+// detectDivergence stops the replica if report shows a second history. The log of a damaged replica shows nothing.
+func (g *group) detectDivergence(report *protocol.ReplicaReport) {
+	prefix := committedPrefix{report.Commit, configuration{report.Configuration}}
+	if report.IsDiverged && g.configuration.hasSameGeneration(prefix.configuration) || !report.IsDamaged && g.isOtherHistory(prefix) {
+		g.markDamaged(errDiverged)
+	}
+}
+
+// isForeignSender reports whether no replica of this history can have id and be on the store of p.
+func (g *group) isForeignSender(p *peer, id protocol.ReplicaID) bool {
+	if member := g.configuration.getReplica(id); member.ID != 0 {
+		return member.Node != p.id
+	}
+	return g.isRunningAlone()
+}
+
+// mustKeepData reports whether the replica has diverged, and replacement is not from a later forced recovery.
+func (g *group) mustKeepData(replacement configuration) bool {
+	return g.isDiverged() && replacement.Version>>generationShift <= g.configuration.Version>>generationShift
+}
+
+// announceDivergence tells every store about a diverged replica, because replicas that have a leader send no queries.
+func (n *Node) announceDivergence(g *group) {
+	if g.isDiverged() && n.now%resendInterval == 0 {
+		report := n.buildReport(protocol.ReplicaQuery{Shard: g.shard})
+		for _, p := range n.peers.ordered {
+			p.sendMessage(report)
+		}
+	}
+}

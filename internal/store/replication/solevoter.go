@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// A sole voter has no other voter to ask, and its disk may predate the addition of voters on stores that it has
+// never heard of. It therefore asks every process that could know of those. If none of them runs, only
+// [Config.KnownCommits] tells its disk from a current one. Without that it serves, and divergence.go applies later.
+
+// listKnownStores returns the stores of the view and of the placement, and any other that sends heartbeats.
+func (g *group) listKnownStores() []protocol.NodeID {
+	stores := slices.Clone(g.getPlacement().Stores)
+	for _, p := range g.env.peers.ordered {
+		if (p.isInView || p.isAlive(g.env.now)) && !slices.Contains(stores, p.id) {
+			stores = append(stores, p.id)
+		}
+	}
+	return stores
+}
+
+// explainSoleVoterWait says what a restarted sole voter lacks. It returns "" if the replica is none, or lacks nothing.
+func (g *group) explainSoleVoterWait() string {
+	r := &g.recovery
+	switch {
+	case !r.isRestartedSoleVoter():
+		return ""
+	case len(g.getPlacement().Stores) == 0:
+		return "the store has no view"
+	case r.isUnconfirmedSoleVoter(g.listKnownStores()):
+		return fmt.Sprintf("no answer from %v", r.filterUnanswered(g.listKnownStores()))
+	case !g.env.continuity.HasAnyWitnessAnswered():
+		return "no answer from a controller, which may know of replicas that were added later"
+	case g.env.now-r.startedAt < peerTimeout:
+		return "stores that were added later may still connect"
+	}
+	return ""
+}
+
+// chooseSoleVoterTerm returns a term above every one that another copy of the disk has used, unless the clock has stepped back.
+// Two histories that begin with this disk then never have different entries with the same term and index.
+func (g *group) chooseSoleVoterTerm() uint64 {
+	return uint64(max(g.env.loop.WallTime().UnixMilli(), 0))
+}
+
+// isRunningAlone reports whether the replica commits without any other, and has not begun to add a voter.
+func (g *group) isRunningAlone() bool {
+	return g.configuration.isSoleVoter(g.id) && g.damage == nil && g.recovery.isComplete && g.isLogVerified() &&
+		g.getConfigurationAt(g.log.getLastIndex()).isSoleVoter(g.id)
+}
+
+// getLearnerSession returns the session of store if the leader may add a learner on it, or else zero. A sole
+// voter first needs the store's report, because another history may have a replica with the learner's ID there.
+func (g *group) getLearnerSession(store protocol.NodeID) uint64 {
+	if g.isRunningAlone() && g.recovery.isUnresponsive(store) {
+		return 0
+	}
+	return g.env.getPeerSession(store)
+}
+
+// reportGrowth calls [Config.OnGrowth] once for each configuration in which all other members were added after g.
+func (n *Node) reportGrowth(g *group) {
+	c := g.configuration
+	if n.config.OnGrowth == nil || g.phase != phaseRunning || g.recovery.reportedVersion == c.Version {
+		return
+	}
+	g.recovery.reportedVersion = c.Version
+	isInitial := func(member protocol.Replica) bool { return member.Session == 0 }
+	if len(c.Replicas) > 1 && c.Replicas[0].ID == g.id && !slices.ContainsFunc(c.Replicas[1:], isInitial) {
+		n.config.OnGrowth(g.shard, c.toLogPosition(g.applied.Index))
+	}
+}
