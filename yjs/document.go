@@ -132,17 +132,17 @@ func (d *document) decodeSyncMessage(object roomd.Object, messageType message.Ty
 
 // admitChanges fails with [roomd.ErrLimitExceeded] if the document cannot take changes. It writes nothing.
 func (d *document) admitChanges(object roomd.Object, changes update.Update) error {
-	if err := checkSpace(object, changes, changes.EstimateSize()); err != nil {
+	if err := d.checkSpace(object, changes, changes.EstimateSize()); err != nil {
 		return err
 	}
 	return d.store.AdmitRanges(object.Storage(), changes)
 }
 
 // checkSpace fails unless the room can store size more bytes of changes.
-func checkSpace(object roomd.Object, changes update.Update, size int) error {
+func (d *document) checkSpace(object roomd.Object, changes update.Update, size int) error {
 	switch {
 	case len(changes.Runs) == 0:
-		return nil
+		return d.store.AdmitDeletion(object, changes)
 	case len(changes.Deletions) > 0:
 		return object.CheckRoomSpace(size, replacementReserve)
 	default:
@@ -155,7 +155,7 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 	if changes.IsEmpty() {
 		return nil
 	}
-	if err := d.store.AppendAndCompact(object.Storage(), changes); err != nil {
+	if err := d.store.AppendAndCompact(object, changes); err != nil {
 		return err
 	}
 	return d.finishAppend(object, author, changes)
@@ -176,6 +176,9 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 	}
 	if d.options.OnUpdate != nil {
 		if err := d.options.OnUpdate(object, author, changes.Encode()); err != nil {
+			return err
+		}
+		if err := d.marker.checkStoredClient(object); err != nil {
 			return err
 		}
 	}
@@ -233,9 +236,9 @@ func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	case d.store.IsUploading(): // No alarm runs between the turns of one frame.
 		err = d.abortUpload(object)
 	case d.store.IsCompactionDue():
-		err = d.store.Compact(object.Storage())
+		err = d.store.Compact(object)
 	default:
-		err = d.store.Sweep(object.Storage(), object.Now())
+		err = d.store.Sweep(object, object.Now())
 	}
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package yjs
 import (
 	"cmp"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// maxEarlySize leaves space for the headers of one storage value.
 	maxEarlySize = roomd.MaxValueSize / 2
 )
+
+// earlyKeyPattern matches earlyKeyPrefix and a socket ID.
+var earlyKeyPattern = regexp.MustCompile("^" + earlyKeyPrefix + "[0-9a-f]+(-[0-9a-f]+){2}$")
 
 var (
 	errHandshakeRequired = &roomd.CloseError{
@@ -198,6 +202,9 @@ func (d *document) admitAndAppend(object roomd.Object, author roomd.Socket, chan
 func (d *document) expireEarlyUpdates(object roomd.Object, alarm roomd.Alarm) (hasExpired bool, err error) {
 	d.earlyDueTime = time.Time{}
 	for entry, err := range object.Storage().List(roomd.Range{Prefix: earlyKeyPrefix}) {
+		if err == nil && !earlyKeyPattern.MatchString(entry.Key) {
+			continue // The key is the application's.
+		}
 		early, decodeError := decodeEarlyUpdates(entry.Value)
 		if err := errors.Join(err, decodeError); err != nil {
 			return false, err

@@ -2,6 +2,8 @@ package yjs
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -95,6 +97,16 @@ func (m *marker) saveClient(object roomd.Object) error {
 		value = []byte(revocationGuard)
 	}
 	return object.Storage().Put(markerKey, lib0.AppendUints(value, m.Client, object.Epoch(), m.Length))
+}
+
+// checkStoredClient fails if the application has overwritten markerKey, which would make every copy stale.
+func (m *marker) checkStoredClient(object roomd.Object) error {
+	value, err := object.Storage().Get(markerKey)
+	reader := lib0.Reader{Data: bytes.TrimPrefix(value, []byte(revocationGuard))}
+	if errors.Is(err, roomd.ErrStaleHandle) || reader.ReadUint() == m.Client {
+		return nil
+	}
+	return errors.Join(err, fmt.Errorf("yjs: OnUpdate changed the storage key %q, which is reserved", markerKey))
 }
 
 func (m *marker) addTo(u update.Update) update.Update {

@@ -50,7 +50,8 @@ func (d *document) servePost(object roomd.Object, body []byte) (roomd.Response, 
 	case errors.Is(err, ErrMalformed):
 		return newTextResponse(http.StatusBadRequest, err.Error()), nil
 	case errors.Is(err, roomd.ErrLimitExceeded):
-		return newTextResponse(http.StatusRequestEntityTooLarge, err.Error()), nil
+		// The log may hold a deletion whose alarm an earlier release has discarded.
+		return newTextResponse(http.StatusRequestEntityTooLarge, err.Error()), d.scheduleStep(object)
 	case err != nil:
 		return roomd.Response{}, err
 	default:

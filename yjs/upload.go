@@ -28,7 +28,7 @@ func (d *document) beginUpload(object roomd.Object, author client, changes updat
 		return err
 	}
 	if unwrittenSize > 0 {
-		if err := checkSpace(object, changes, unwrittenSize); err != nil {
+		if err := d.checkSpace(object, changes, unwrittenSize); err != nil {
 			return err
 		}
 	}

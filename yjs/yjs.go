@@ -55,6 +55,9 @@ type Options struct {
 	// OnUpdate runs in the turn that stores an update, so its writes commit with that. An error fails the turn. update is in the
 	// format of Y.applyUpdate, and may repeat content that the document has. author is zero unless a socket sent it and is still open.
 	// A call of [ApplyUpdate] on the same document runs OnUpdate again.
+	//
+	// The application shares the document's storage. These keys are reserved: "a", "c", "h" and "m"; "e" followed
+	// by a socket ID; "x" followed by a subject; and those that start with "b" or "l" and end with a byte below 8.
 	OnUpdate func(document roomd.Object, author roomd.Socket, update []byte) error
 
 	// KeepDeleted retains deleted content, which Y.snapshot needs. It corresponds to gc: false.

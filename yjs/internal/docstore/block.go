@@ -22,14 +22,14 @@ func formatBlockKey(id update.ID) string { return formatKey(blockPrefix, id.Clie
 // findBlock returns the block that covers id, and the first ID that it does not cover.
 func findBlock(storage roomd.Storage, id update.ID) (block record, limit update.ID, err error) {
 	afterID := formatBlockKey(id) + "\xff"
-	key, err := findRecordKey(storage, roomd.Range{Prefix: blockPrefix, End: afterID, Reverse: true})
+	key, err := findRecordKey(storage, roomd.Range{Prefix: blockKeyPrefix, End: afterID, Reverse: true})
 	if err != nil {
 		return block, limit, err
 	}
 	if block, err = getRecord(storage, cmp.Or(key, formatBlockKey(update.ID{}))); err != nil {
 		return block, limit, err
 	}
-	nextKey, err := findRecordKey(storage, roomd.Range{Prefix: blockPrefix, Start: afterID})
+	nextKey, err := findRecordKey(storage, roomd.Range{Prefix: blockKeyPrefix, Start: afterID})
 	if nextKey == "" {
 		return block, update.MaxID, err
 	}
@@ -75,7 +75,7 @@ func replaceBlock(storage roomd.Storage, block record, content update.Update, sh
 
 // findPreviousBlock returns an empty record for the first block.
 func findPreviousBlock(storage roomd.Storage, block record) (record, error) {
-	key, err := findRecordKey(storage, roomd.Range{Prefix: blockPrefix, End: block.key, Reverse: true})
+	key, err := findRecordKey(storage, roomd.Range{Prefix: blockKeyPrefix, End: block.key, Reverse: true})
 	if key == "" {
 		return record{}, err
 	}

@@ -35,7 +35,7 @@ func hasCleanMark(storage roomd.Storage, content update.Update) (bool, error) {
 func (s *Store) SaveCleanMark(storage roomd.Storage) error {
 	_, needsSweep := s.GetSweepTime()
 	isCacheCurrent := s.cache.isLoaded && len(s.cache.unmerged) == 0
-	if needsSweep || s.IsCompactionDue() || s.IsUploading() || !s.sweep.isConflictFree || !isCacheCurrent {
+	if needsSweep || s.IsCompactionDue() || s.IsUploading() || !s.sweep.isConflictFree || s.sweep.hasSkippedBlock || !isCacheCurrent {
 		return nil
 	}
 	return storage.Put(cleanMarkKey, computeCleanMark(s.cache.content.Update))

@@ -25,11 +25,16 @@ func (s *Store) canLeaveDeletedContent(u update.Update) bool {
 	return !s.keepDeleted && (len(u.Deletions) > 0 || len(u.Runs) > 0 && u.Runs[0].Clock == 0)
 }
 
+func (s *Store) canCompactAtOnce(u update.Update) bool {
+	isBusy := s.IsUploading() || s.IsCompactionDue()
+	return !isBusy && s.canLeaveDeletedContent(u) && u.EstimateSize() <= maxBatchSize
+}
+
 // AppendAndCompact is like Append, but removes the content that a small update deletes in the same
 // turn, as far as one step of compaction can. That step may write a value of MaxRunSize.
-func (s *Store) AppendAndCompact(storage roomd.Storage, u update.Update) error {
-	isBusy := s.IsUploading() || s.IsCompactionDue()
-	if isBusy || !s.canLeaveDeletedContent(u) || u.EstimateSize() > maxBatchSize {
+func (s *Store) AppendAndCompact(object roomd.Object, u update.Update) error {
+	storage := object.Storage()
+	if !s.canCompactAtOnce(u) {
 		return s.Append(storage, u)
 	}
 	s.cache.addChanges(u)
@@ -43,7 +48,7 @@ func (s *Store) AppendAndCompact(storage roomd.Storage, u update.Update) error {
 	s.makeCompactionDue()
 	batch.changes = update.Merge(batch.changes, u)
 	batch.lastKey = formatKey(logPrefix, s.position)
-	return s.mergeBatch(storage, batch)
+	return s.mergeBatch(object, batch)
 }
 
 // deleteFromTail stores the deletion of content in the last log record, as after a typing error. It rewrites no block.
@@ -53,12 +58,12 @@ func (s *Store) deleteFromTail(storage roomd.Storage, u update.Update) error {
 }
 
 // Compact runs one step of compaction, whose cost is bounded. It must not run during an upload.
-func (s *Store) Compact(storage roomd.Storage) error {
-	batch, err := s.takeLogBatch(storage, maxBatchSize)
+func (s *Store) Compact(object roomd.Object) error {
+	batch, err := s.takeLogBatch(object.Storage(), maxBatchSize)
 	if err != nil {
 		return err
 	}
-	return s.mergeBatch(storage, batch)
+	return s.mergeBatch(object, batch)
 }
 
 // logBatch is the union of the oldest log records.
@@ -73,7 +78,7 @@ func (s *Store) takeLogBatch(storage roomd.Storage, maxSize int) (batch logBatch
 	s.tail = record{}
 	var updates []update.Update
 	size := 0
-	for r, err := range listRecords(storage, roomd.Range{Prefix: logPrefix}) {
+	for r, err := range listRecords(storage, s.getLogRange()) {
 		if err == nil {
 			err = deleteRecord(storage, r)
 		}
@@ -93,13 +98,13 @@ func (s *Store) takeLogBatch(storage roomd.Storage, maxSize int) (batch logBatch
 }
 
 // mergeBatch moves batch into the blocks. What exceeds maxStepCost returns to the start of the log.
-func (s *Store) mergeBatch(storage roomd.Storage, batch logBatch) error {
+func (s *Store) mergeBatch(object roomd.Object, batch logBatch) error {
 	for stepCost := 0; !batch.changes.IsEmpty(); {
 		if stepCost >= maxStepCost {
-			_, err := putRecord(storage, batch.lastKey, batch.changes)
+			_, err := putRecord(object.Storage(), batch.lastKey, batch.changes)
 			return err
 		}
-		cost, err := s.mergeIntoBlock(storage, &batch.changes)
+		cost, err := s.mergeIntoBlock(object, &batch.changes)
 		if err != nil {
 			return err
 		}
@@ -113,7 +118,8 @@ func (s *Store) mergeBatch(storage roomd.Storage, batch logBatch) error {
 
 // mergeIntoBlock moves the start of changes into the block that covers it, and returns the bytes
 // that it read and wrote.
-func (s *Store) mergeIntoBlock(storage roomd.Storage, changes *update.Update) (cost int, err error) {
+func (s *Store) mergeIntoBlock(object roomd.Object, changes *update.Update) (cost int, err error) {
+	storage := object.Storage()
 	block, limit, err := findBlock(storage, changes.FirstID())
 	if err != nil {
 		return 0, err
@@ -123,6 +129,13 @@ func (s *Store) mergeIntoBlock(storage roomd.Storage, changes *update.Update) (c
 	if !s.keepDeleted && content.HasDeletedType() {
 		s.requestSweep()
 	}
+	compacted := content.Compact(s.keepDeleted)
+	// The log records of both parts of the batch are already deleted.
+	if hasSpace, err := canGrow(object, compacted.EstimateSize()-content.EstimateSize(), blockChanges.EstimateSize()+changes.EstimateSize()); err != nil {
+		return 0, err
+	} else if !hasSpace {
+		return s.retainContent(storage, block, content)
+	}
 	shouldBisect := !s.keepDeleted && len(blockChanges.Deletions) > 0
-	return replaceBlock(storage, block, content.Compact(s.keepDeleted), shouldBisect)
+	return replaceBlock(storage, block, compacted, shouldBisect)
 }

@@ -51,6 +51,9 @@ func (s *Store) GetCacheSize() int { return s.cache.loadedSize }
 // Read returns the whole document. Unless keepDeleted is set, the result has no deleted content,
 // even if storage still has some. Read then makes a sweep due.
 func (s *Store) Read(storage roomd.Storage) (update.Update, error) {
+	if s.sweep.hasSkippedBlock {
+		s.requestSweep() // Another object may have freed space.
+	}
 	if s.cache.isLoaded {
 		s.mergeCachedChanges()
 		return s.cache.content.Update, nil
@@ -113,8 +116,8 @@ func (s *Store) mergeCachedChanges() {
 // readRecords returns the union of the blocks and the visible log.
 func (s *Store) readRecords(storage roomd.Storage) (update.Update, error) {
 	var updates []update.Update
-	for _, prefix := range []string{blockPrefix, logPrefix} {
-		for r, err := range listRecords(storage, roomd.Range{Prefix: prefix}) {
+	for _, keys := range []roomd.Range{{Prefix: blockKeyPrefix}, s.getLogRange()} {
+		for r, err := range listRecords(storage, keys) {
 			if err != nil {
 				return update.Update{}, err
 			}

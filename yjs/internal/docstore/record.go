@@ -9,6 +9,13 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
+const (
+	blockKeySize = len(blockPrefix) + 16
+	logKeySize   = len(logPrefix) + 8
+	// maxChunkCount bounds the chunks of a record, which one turn writes.
+	maxChunkCount = roomd.MaxTurnSize / roomd.MaxValueSize
+)
+
 // record is a stored update. It may exceed [roomd.MaxValueSize], so it is stored in chunks, whose
 // keys end with one more byte: the number of chunks that precede it.
 type record struct {
@@ -20,8 +27,12 @@ type record struct {
 
 func formatChunkKey(key string, index int) string { return key + string(rune(index)) }
 
+// isRecordKey tells the key of a chunk from those of the application, which shares the storage. No text ends with
+// a chunk's index. The position in a log key can be any, because earlier releases took it from an application's key.
 func isRecordKey(key string) bool {
-	return strings.HasPrefix(key, blockPrefix) || strings.HasPrefix(key, logPrefix)
+	isBlock := len(key) == blockKeySize+1 && strings.HasPrefix(key, blockKeyPrefix)
+	isLog := len(key) == logKeySize+1 && strings.HasPrefix(key, logPrefix)
+	return (isBlock || isLog) && key[len(key)-1] < maxChunkCount
 }
 
 func trimChunkIndex(chunkKey string) string { return chunkKey[:len(chunkKey)-1] }
@@ -51,7 +62,7 @@ func listRecords(storage roomd.Storage, keys roomd.Range) iter.Seq2[record, erro
 	return decodeRecords(storage.List(keys))
 }
 
-// decodeRecords joins the chunks in entries, which are in ascending order.
+// decodeRecords joins the chunks in entries, which are in ascending order. It skips other keys.
 func decodeRecords(entries iter.Seq2[roomd.Entry, error]) iter.Seq2[record, error] {
 	return func(yield func(record, error) bool) {
 		var key string
@@ -69,6 +80,9 @@ func decodeRecords(entries iter.Seq2[roomd.Entry, error]) iter.Seq2[record, erro
 				yield(record{}, err)
 				return
 			}
+			if !isRecordKey(entry.Key) {
+				continue
+			}
 			if len(chunks) > 0 && trimChunkIndex(entry.Key) != key {
 				if !yieldRecord() {
 					return
@@ -85,12 +99,13 @@ func decodeRecords(entries iter.Seq2[roomd.Entry, error]) iter.Seq2[record, erro
 
 // findRecordKey returns the key of the first record in keys, or "".
 func findRecordKey(storage roomd.Storage, keys roomd.Range) (string, error) {
-	keys.Limit = 1
 	for entry, err := range storage.List(keys) {
 		if err != nil {
 			return "", err
 		}
-		return trimChunkIndex(entry.Key), nil
+		if isRecordKey(entry.Key) {
+			return trimChunkIndex(entry.Key), nil
+		}
 	}
 	return "", nil
 }

@@ -20,6 +20,8 @@ import (
 const (
 	blockPrefix = "b" // followed by the first ID that the block covers
 	logPrefix   = "l" // followed by the position after the record
+	// blockKeyPrefix starts every block's key, because a client ID has at most 53 bits.
+	blockKeyPrefix = blockPrefix + "\x00"
 	// hiddenKey holds the bounds of the log keys of an update that is not completely written.
 	hiddenKey = "h"
 	// digestKey holds the SHA-256 of that update. Earlier releases store its author's socket ID there.
@@ -72,7 +74,7 @@ func Open(storage roomd.Storage, keepDeleted bool) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if bounds != nil {
+	if len(bounds) == 2*logKeySize && bounds[0] == logPrefix[0] && bounds[logKeySize] == logPrefix[0] {
 		s.upload.hidden = roomd.Range{Start: string(bounds[:len(bounds)/2]), End: string(bounds[len(bounds)/2:])}
 		s.position = parseKey(s.upload.hidden.End, 0)
 	}
@@ -81,6 +83,11 @@ func Open(storage roomd.Storage, keepDeleted bool) (*Store, error) {
 		s.position = max(s.position, parseKey(lastKey, 0))
 	}
 	return &s, err
+}
+
+// getLogRange ends at the last record, so that a scan does not load the application's keys with logPrefix.
+func (s *Store) getLogRange() roomd.Range {
+	return roomd.Range{Prefix: logPrefix, End: formatKey(logPrefix, s.position+1)}
 }
 
 // allocateRecords assigns log keys to the parts of u.

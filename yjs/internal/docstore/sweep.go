@@ -26,6 +26,7 @@ const (
 // deleted. An append reads nothing, so it cannot tell. Each therefore schedules a check, which looks up the
 // changes in the cache, and which is a sweep if the cache cannot answer. The invariant, on which erase
 // relies: while there is no upload, and neither compaction nor Sweep has work, storage has no garbage.
+// The exception is a block without space to grow, which makes erase fail through HasGarbage.
 //
 // None of this state is stored. Garbage stays garbage, so an interrupted sweep can start again.
 type sweep struct {
@@ -38,6 +39,9 @@ type sweep struct {
 	garbage        update.Garbage
 	// remaining has one deletion for each range of garbage whose block has yet to be rewritten.
 	remaining update.Update
+	// hasSkippedBlock says that a block retains garbage for lack of space. Each check and each Read
+	// then starts a sweep, and so does the end of this one if hasShrunkBlock is set.
+	hasSkippedBlock, hasShrunkBlock bool
 }
 
 func (s *Store) requestSweep() { s.sweep.isRequested = !s.keepDeleted }
@@ -72,29 +76,29 @@ func (s *Store) GetSweepTime() (dueTime time.Time, hasWork bool) {
 }
 
 // Sweep runs one step, if one is due. It must not run during an upload, or while compaction is due.
-func (s *Store) Sweep(storage roomd.Storage, now time.Time) error {
+func (s *Store) Sweep(object roomd.Object, now time.Time) error {
 	switch dueTime, hasWork := s.GetSweepTime(); {
 	case !hasWork || now.Before(dueTime):
 		return nil
 	case !s.sweep.remaining.IsEmpty():
-		return s.sweepBlocks(storage)
-	case s.sweep.isRequested || !s.cache.isLoaded || !s.sweep.isConflictFree:
-		return s.beginSweep(storage, now)
+		return s.sweepBlocks(object)
+	case s.sweep.isRequested || !s.cache.isLoaded || !s.sweep.isConflictFree || s.sweep.hasSkippedBlock:
+		return s.beginSweep(object, now)
 	default:
-		return s.checkChanges(storage)
+		return s.checkChanges(object)
 	}
 }
 
 // checkChanges requests a sweep if a cached change has orphans.
-func (s *Store) checkChanges(storage roomd.Storage) error {
+func (s *Store) checkChanges(object roomd.Object) error {
 	s.sweep.checkTime = time.Time{}
 	s.mergeCachedChanges()
-	return s.compactDeletedLog(storage)
+	return s.compactDeletedLog(object)
 }
 
 // compactDeletedLog starts compaction if hasDeletedLog.
-func (s *Store) compactDeletedLog(storage roomd.Storage) error {
-	if hasDeleted, err := s.hasDeletedLog(storage); err != nil {
+func (s *Store) compactDeletedLog(object roomd.Object) error {
+	if hasDeleted, err := s.hasDeletedLog(object.Storage()); err != nil {
 		return err
 	} else if hasDeleted {
 		s.makeCompactionDue()
@@ -102,13 +106,13 @@ func (s *Store) compactDeletedLog(storage roomd.Storage) error {
 	if !s.IsCompactionDue() {
 		return nil
 	}
-	return s.Compact(storage)
+	return s.Compact(object)
 }
 
 // hasDeletedLog reports whether the log has an operation that the cached document has deleted.
 // That finds content which arrived after its deletion, even if an older copy hides it from readers.
 func (s *Store) hasDeletedLog(storage roomd.Storage) (bool, error) {
-	for r, err := range listRecords(storage, roomd.Range{Prefix: logPrefix}) {
+	for r, err := range listRecords(storage, s.getLogRange()) {
 		if err != nil || s.cache.content.HasDeletedOperation(r.update) {
 			return true, err
 		}
@@ -116,7 +120,8 @@ func (s *Store) hasDeletedLog(storage roomd.Storage) (bool, error) {
 	return false, nil
 }
 
-func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
+func (s *Store) beginSweep(object roomd.Object, now time.Time) error {
+	storage := object.Storage()
 	content, err := s.readRecords(storage)
 	if err != nil {
 		return err
@@ -145,7 +150,7 @@ func (s *Store) beginSweep(storage roomd.Storage, now time.Time) error {
 		garbage:        garbage,
 		remaining:      update.Update{Deletions: garbage.ListRanges()},
 	}
-	return s.compactDeletedLog(storage) // The garbage in the log must reach the blocks before they are rewritten.
+	return s.compactDeletedLog(object) // The garbage in the log must reach the blocks before they are rewritten.
 }
 
 // HasGarbage reports whether the keys and values of a document, in ascending order, have any garbage.
@@ -153,7 +158,7 @@ func HasGarbage(entries []roomd.Entry) (bool, error) {
 	var updates []update.Update
 	for r, err := range decodeRecords(func(yield func(roomd.Entry, error) bool) {
 		for _, entry := range entries {
-			if isRecordKey(entry.Key) && !yield(entry, nil) {
+			if !yield(entry, nil) {
 				return
 			}
 		}
@@ -170,22 +175,37 @@ func HasGarbage(entries []roomd.Entry) (bool, error) {
 	return len(losers) > 0 || hasDeletedCopy || !content.FindGarbage().IsEmpty(), nil
 }
 
-func (s *Store) sweepBlocks(storage roomd.Storage) error {
+func (s *Store) sweepBlocks(object roomd.Object) error {
 	for stepCost := 0; !s.sweep.remaining.IsEmpty(); {
 		if stepCost >= maxStepCost {
 			return nil
 		}
-		block, limit, err := findBlock(storage, s.sweep.remaining.FirstID())
+		block, limit, err := findBlock(object.Storage(), s.sweep.remaining.FirstID())
 		if err != nil {
 			return err
 		}
 		s.sweep.remaining.CutBefore(limit)
-		cost, err := replaceBlock(storage, block, block.update.RemoveGarbage(s.sweep.garbage).Compact(false), false)
+		cost, err := s.sweepBlock(object, block)
 		if err != nil {
 			return err
 		}
 		stepCost += cost
 	}
 	s.sweep.garbage = update.Garbage{}
+	if s.sweep.hasSkippedBlock && s.sweep.hasShrunkBlock {
+		s.requestSweep()
+	}
 	return nil
+}
+
+// sweepBlock removes the garbage of block if the result fits, and returns the bytes that it read and wrote.
+func (s *Store) sweepBlock(object roomd.Object, block record) (cost int, err error) {
+	content := block.update.RemoveGarbage(s.sweep.garbage).Compact(false)
+	growth := len(content.Marshal()) - block.size
+	if hasSpace, err := canGrow(object, growth, 0); !hasSpace {
+		s.sweep.hasSkippedBlock = true
+		return block.size, err
+	}
+	s.sweep.hasShrunkBlock = s.sweep.hasShrunkBlock || growth < 0
+	return replaceBlock(object.Storage(), block, content, false)
 }

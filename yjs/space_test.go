@@ -1,0 +1,84 @@
+package yjs_test
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs"
+)
+
+const (
+	fullStorageSize = 1 << 20
+	// The text of a full document has pairCount times "-K". Deleting each "-" needs more space than is left.
+	pairCount   = 6000
+	imageClient = 2
+)
+
+func newFullWorkspace(t *testing.T) *workspace {
+	w := newWorkspace(t, yjs.Options{}, fullStorageSize)
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeInsertion(1, 0, strings.Repeat("-K", pairCount))))
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(imageClient, 40_000)))
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(imageClient+1, 960_000)))
+	w.AdvanceClock(time.Minute)
+	return w
+}
+
+func requireRecoveryAfterImageDeletion(t *testing.T, w *workspace) {
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeDeletion(imageClient+1, 0, 1)))
+	w.AdvanceClock(time.Minute)
+	assert.False(t, w.hasDeletedData())
+	assert.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(7, 500_000)))
+	w.Crash()
+	assert.GreaterOrEqual(t, bytes.Count(fetchCopy(w.Room), []byte("\x01K")), pairCount)
+}
+
+func TestScatteredDeletionDoesNotKeepADocumentFull(t *testing.T) {
+	for _, shouldCrash := range []bool{false, true} {
+		w := newFullWorkspace(t)
+		require.Equal(t, http.StatusNoContent, w.postUpdate(encodeSeparateDeletions(1, pairCount)))
+		w.AdvanceClock(time.Minute)
+		if shouldCrash {
+			w.Crash()
+		}
+		assert.True(t, w.hasDeletedData(), "erase must fail while the letters are stored")
+		assert.False(t, bytes.Contains(fetchCopy(w.Room), []byte("-K-K")))
+		requireRecoveryAfterImageDeletion(t, w)
+	}
+}
+
+func TestDocumentThatAnEarlierReleaseLeftFullRecovers(t *testing.T) {
+	w := newFullWorkspace(t)
+	w.runTurn(func(document roomd.Object) {
+		const logKey = "l\x00\x00\x00\x00\x00\x02\x00\x00\x00"
+		require.NoError(t, document.Storage().Put(logKey, decodeUpdate(t, encodeSeparateDeletions(1, pairCount)).Marshal()))
+		size, err := document.MeasureRoomSize()
+		require.NoError(t, err)
+		require.NoError(t, document.Storage().Put("padding", make([]byte, fullStorageSize-size-20)))
+	})
+	w.Crash()
+	assert.Equal(t, http.StatusRequestEntityTooLarge, w.postUpdate(encodeInsertion(7, 0, "a")))
+	w.AdvanceClock(time.Minute)
+	requireRecoveryAfterImageDeletion(t, w)
+}
+
+func TestDeletionsThatFreeNothingLeaveSpaceForOneThatDoes(t *testing.T) {
+	w := newFullWorkspace(t)
+	client := uint64(10)
+	for count := uint64(1 << 12); count > 0; count /= 8 {
+		status := http.StatusNoContent
+		for ; status == http.StatusNoContent; client++ {
+			status = w.postUpdate(encodeSeparateDeletions(client, count))
+			w.AdvanceClock(time.Second)
+		}
+		require.Equal(t, http.StatusRequestEntityTooLarge, status)
+	}
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeDeletion(imageClient+1, 0, 1)))
+	assert.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(7, 500_000)))
+}
