@@ -1,9 +1,6 @@
 package roomd
 
-import (
-	"log/slog"
-	"sync"
-)
+import "sync"
 
 // Discarder is a [Handler] that holds something which garbage collection does not release, such
 // as a share of a metric or memory from cgo.
@@ -18,7 +15,7 @@ type Discarder interface {
 // discardTracker calls each OnDiscard of a room once no turn can use its instance.
 // It is safe for concurrent use, because a host closes a room without waiting for its turn.
 type discardTracker struct {
-	newLogger func() *slog.Logger
+	room *room // of which it reads only config
 
 	mutex              sync.Mutex
 	live               map[*objectState]Discarder
@@ -67,11 +64,11 @@ func (t *discardTracker) applyChange(change func()) {
 		t.markAllDiscarded()
 	}
 	for _, instance := range t.discarded {
-		go func() {
+		t.room.config.RunInBackground(func() {
 			if err := callOnDiscard(instance); err != nil {
-				t.newLogger().Error("OnDiscard failed", "error", err)
+				t.room.newLogger().Error("OnDiscard failed", "error", err)
 			}
-		}()
+		})
 	}
 	t.discarded = nil
 }

@@ -58,7 +58,7 @@ func newRoom(definition *rootType, config app.RoomConfig) *room {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	r := &room{definition: definition, config: config}
 	r.cache = keycache.New(r.loadPage, maxCacheSize, config.IsEmpty)
-	r.discards.newLogger = r.newLogger
+	r.discards.room = r
 	return r
 }
 

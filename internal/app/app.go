@@ -41,7 +41,18 @@ type RoomConfig struct {
 	// OnChildMigration, unless it is nil, is called by a turn before it runs the Migrate
 	// function of a child's type, and when it finds a child whose type is missing. See [Event.RecordInterruption].
 	OnChildMigration func(typeName string)
-	Logger           *slog.Logger
+	// StartGoroutine, unless it is nil, replaces the go statement for application code that is neither a turn nor a task.
+	StartGoroutine func(work func())
+	Logger         *slog.Logger
+}
+
+// RunInBackground calls work on a new goroutine.
+func (c *RoomConfig) RunInBackground(work func()) {
+	if c.StartGoroutine == nil {
+		go work()
+	} else {
+		c.StartGoroutine(work)
+	}
 }
 
 // Room is the in-memory state of a room: object instances and cached keys. All of

@@ -26,7 +26,11 @@ type configEntry struct {
 // key applies to every command that has the flag. A mapping under a command's
 // name applies to that command and its subcommands, and takes precedence.
 func applyConfigFile(command *cobra.Command, path string) error {
-	entries, err := readConfigFile(path)
+	content, err := readConfigFile(command, path)
+	if err != nil {
+		return fmt.Errorf("--%s: %w", configFlag, err)
+	}
+	entries, err := parseConfigFile(path, content)
 	if err != nil {
 		return err
 	}
@@ -65,13 +69,20 @@ func applyConfigFile(command *cobra.Command, path string) error {
 	return nil
 }
 
-func readConfigFile(path string) ([]configEntry, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("--%s: %w", configFlag, err)
+// readConfigFile gives a host's child process the content with which that host started, whatever the file holds now.
+func readConfigFile(command *cobra.Command, path string) (string, error) {
+	if content, isInherited, err := takeInheritedConfig(); isInherited {
+		return content, err
 	}
-	defer file.Close()
-	decoder := yaml.NewDecoder(file)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	return string(content), command.Flags().SetAnnotation(configFlag, contentAnnotation, []string{string(content)})
+}
+
+func parseConfigFile(path, content string) ([]configEntry, error) {
+	decoder := yaml.NewDecoder(strings.NewReader(content))
 	var document, next yaml.Node
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, nil

@@ -36,15 +36,22 @@ const (
 	defaultMaxIsolatedMemoryBytes = 2 << 30
 	// minMemoryMargin is more than a host can grow between two measurements of its monitor.
 	minMemoryMargin = 256 << 20
+	// minSlowMainDuration is a start-up time that, added to a failover, could take sockets to the handoff deadline.
+	minSlowMainDuration = 500 * time.Millisecond
 )
 
 // originalArgs is os.Args before the application's main function can change it.
 var originalArgs = slices.Clone(os.Args)
 
+// initTime precedes the initialization of the application's packages.
+var initTime = time.Now()
+
 // hostProcesses adds a monitor and the processes of isolated rooms to the host command.
 type hostProcesses struct {
 	command *nodeCommand
 	config  *host.Config
+	// mainDuration is how long the application took to call roomd.Main, which each child process repeats.
+	mainDuration time.Duration
 
 	taskComputeTimeout                     time.Duration
 	maxIsolatedProcesses                   int
@@ -54,7 +61,7 @@ type hostProcesses struct {
 
 func addHostProcesses(command *nodeCommand, config *host.Config) *hostProcesses {
 	p := &hostProcesses{
-		command: command, config: config, stopMonitor: func() {},
+		command: command, config: config, mainDuration: time.Since(initTime), stopMonitor: func() {},
 		taskComputeTimeout: defaultTaskComputeTimeout, maxIsolatedProcesses: defaultMaxIsolatedProcesses,
 	}
 	flags := command.Flags()
@@ -125,7 +132,8 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 	reportFault := func(fault app.Fault) { loop.Post(func() { started.ReportFault(fault) }) }
 	recorder := evidence.NewRecorder(config.Application, table)
 	application := sandbox.NewApplication(recorder, sandbox.Config{
-		NewCommand:   func() *exec.Cmd { return newChildCommand(sandboxName) },
+		NewCommand:   func() *exec.Cmd { return p.newConfiguredCommand(sandboxName) },
+		HasSlowStart: p.mainDuration >= minSlowMainDuration,
 		MaxProcesses: p.maxIsolatedProcesses, ReportFault: reportFault, Logger: config.Logger,
 		GetMemoryLimit: func() int {
 			return min(p.maxIsolatedMemoryBytes, max(p.maxMemoryBytes-evidence.MeasureMemory(os.Getpid()), 0))
@@ -135,7 +143,7 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 	if started, err = host.Start(loop, config); err != nil {
 		return nil, err
 	}
-	p.stopMonitor = monitor.Start(table, func() *exec.Cmd { return newChildCommand(monitorName) }, config.Logger)
+	p.stopMonitor = monitor.Start(table, func() *exec.Cmd { return p.newConfiguredCommand(monitorName) }, config.Logger)
 	go recorder.WatchTasks(p.taskComputeTimeout, reportFault)
 	return started, nil
 }
@@ -174,6 +182,13 @@ func runInit() error {
 		os.Exit(status.ExitStatus())
 	}
 	return err
+}
+
+// newConfiguredCommand returns a child with the settings of this host.
+func (p *hostProcesses) newConfiguredCommand(name string) *exec.Cmd {
+	command := newChildCommand(name)
+	command.Env = append(command.Env, listConfigVariables(p.command.Command)...)
+	return command
 }
 
 func newChildCommand(name string) *exec.Cmd {

@@ -33,6 +33,12 @@ type Crash struct {
 	Cause string
 }
 
+// quitCause is that of a report which an operator has requested.
+const quitCause = "SIGQUIT"
+
+// IsUnattributed reports whether code has crashed the process on a goroutine without a room's label.
+func (c Crash) IsUnattributed() bool { return c.Room == "" && c.Cause != "" && c.Cause != quitCause }
+
 var (
 	roomLabelPattern = regexp.MustCompile(`"` + roomLabel + `": ("(?:[^"\\]|\\.)*")`)
 	callPattern      = regexp.MustCompile(`^(\S+)\([^(]*\)$`)
@@ -44,8 +50,7 @@ var (
 func ReadCrash(report io.Reader) (crash Crash) {
 	hasGoroutine := false
 	for reader := bufio.NewReader(report); ; {
-		data, _, err := reader.ReadLine() // a long line arrives in parts
-		line := string(data)
+		line, err := readLineStart(reader)
 		switch call := callPattern.FindStringSubmatch(line); {
 		case err != nil || hasGoroutine && line == "":
 			return crash
@@ -54,8 +59,8 @@ func ReadCrash(report io.Reader) (crash Crash) {
 				crash.Cause += fmt.Sprintf(" in %.100s", call[1][strings.LastIndex(call[1], "/")+1:])
 				return crash
 			}
-		case strings.HasPrefix(line, "SIGQUIT"):
-			return Crash{Cause: "SIGQUIT"} // the first goroutine is whichever the signal interrupted
+		case strings.HasPrefix(line, quitCause):
+			return Crash{Cause: quitCause} // the first goroutine is whichever the signal interrupted
 		case strings.HasPrefix(line, "runtime.newstack("):
 			crash.Cause = "stack overflow"
 		case strings.HasPrefix(line, "panic: "), strings.HasPrefix(line, "fatal error: "), strings.HasPrefix(line, "SIG"):
@@ -68,4 +73,15 @@ func ReadCrash(report io.Reader) (crash Crash) {
 			}
 		}
 	}
+}
+
+// readLineStart discards what does not fit reader's buffer. The runtime indents every further line of a panic's
+// value, which can be a client's text, so only the start of a line is certain to be the runtime's own.
+func readLineStart(reader *bufio.Reader) (string, error) {
+	data, isPrefix, err := reader.ReadLine()
+	line := string(data)
+	for isPrefix && err == nil {
+		_, isPrefix, err = reader.ReadLine()
+	}
+	return line, err
 }

@@ -29,7 +29,7 @@ func NewRecorder(application app.Application, table *Table) *Recorder {
 // NewRoom implements [app.Application].
 func (r *Recorder) NewRoom(config app.RoomConfig) app.Room {
 	room := &recordedRoom{
-		id: config.ID, slot: r.table.allocateSlot(config.ID), tasks: &r.tasks, load: config.Load,
+		id: config.ID, table: r.table, slot: r.table.allocateSlot(config.ID), tasks: &r.tasks, load: config.Load,
 		labels: pprof.WithLabels(context.Background(), pprof.Labels(roomLabel, string(config.ID))),
 	}
 	if room.slot == nil {
@@ -39,12 +39,15 @@ func (r *Recorder) NewRoom(config app.RoomConfig) app.Room {
 		runtime.AddCleanup(room, r.table.freeSlot, room.slot)
 	}
 	config.Load = room.loadPage
+	outer := app.RoomConfig{StartGoroutine: config.StartGoroutine}
+	config.StartGoroutine = func(work func()) { outer.RunInBackground(func() { room.runRecorded(work) }) }
 	room.Room = r.Application.NewRoom(config)
 	return room
 }
 
 type recordedRoom struct {
 	app.Room
+	table  *Table
 	slot   *slot
 	labels context.Context
 	// effects is the argument of the running turn, which appends its tasks at firstTaskIndex.
@@ -78,12 +81,14 @@ func (r *recordedRoom) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 }
 
 func (r *recordedRoom) enterTurn() {
-	r.slot.isInTurn, r.firstTaskIndex = true, len(r.effects.Tasks)
+	r.firstTaskIndex = len(r.effects.Tasks)
+	r.slot.isInTurn.Store(true)
 	pprof.SetGoroutineLabels(r.labels)
 }
 
 func (r *recordedRoom) leaveTurn() {
-	r.slot.isInTurn = false
+	r.table.recordRun(r.slot)
+	r.slot.isInTurn.Store(false)
 	pprof.SetGoroutineLabels(context.Background())
 }
 
@@ -92,18 +97,20 @@ func (r *recordedRoom) Close() {
 	if r.slot.taskCount.Load() > 0 {
 		r.tasks.cancelTasks(r)
 	}
-	r.runLabeled(r.Room.Close)
+	r.Room.Close()
 }
 
-func (r *recordedRoom) EvictIdle() { r.runLabeled(r.Room.EvictIdle) }
-
-func (r *recordedRoom) ImportWrites(writes []protocol.Write) {
-	r.runLabeled(func() { r.Room.ImportWrites(writes) })
-}
-
-// runLabeled is for a method that can discard instances, whose OnDiscard goroutines inherit the label.
-func (r *recordedRoom) runLabeled(method func()) {
+// runRecorded marks the calling goroutine, which is new, as the room's, and lists the room as running meanwhile.
+func (r *recordedRoom) runRecorded(work func()) {
 	pprof.SetGoroutineLabels(r.labels)
-	defer pprof.SetGoroutineLabels(context.Background())
-	method()
+	r.enterBackground()
+	defer r.leaveBackground()
+	work()
+}
+
+func (r *recordedRoom) enterBackground() { r.slot.taskCount.Add(1) }
+
+func (r *recordedRoom) leaveBackground() {
+	r.table.recordRun(r.slot)
+	r.slot.taskCount.Add(-1)
 }

@@ -66,6 +66,21 @@ func TestTableListsRunningCodeButNotLoads(t *testing.T) {
 	requireRunning(nil, nil)
 }
 
+func TestTableListsBackgroundWorkAndTheRoomsThatRanLast(t *testing.T) {
+	var lastConfig app.RoomConfig
+	recorder := newTestRecorder(t, func(config app.RoomConfig, _ *app.Effects) { lastConfig = config })
+	rooms := []app.Room{recorder.NewRoom(app.RoomConfig{ID: "a/unused"})}
+	for _, id := range []protocol.RoomID{"a/1", "a/2", "a/3", "a/2"} {
+		rooms = append(rooms, recorder.NewRoom(app.RoomConfig{ID: id, StartGoroutine: app.RunOnNewGoroutine}))
+		require.NoError(t, rooms[len(rooms)-1].RunTurn(nil, new(app.Effects)))
+	}
+	require.Equal(t, []protocol.RoomID{"a/2", "a/3", "a/1"}, recorder.table.ListRecentRooms())
+	var inTask []protocol.RoomID
+	lastConfig.RunInBackground(func() { _, inTask = recorder.table.ListRunningRooms() })
+	require.Equal(t, []protocol.RoomID{"a/2"}, inTask)
+	runtime.KeepAlive(rooms)
+}
+
 func TestSlotOfADroppedInstanceIsReused(t *testing.T) {
 	recorder := newTestRecorder(t, nil)
 	require.Eventually(t, func() bool {

@@ -3,10 +3,13 @@
 package evidence
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -21,17 +24,22 @@ const maxSlotCount = 1 << 20
 
 // slot describes one instance of a room.
 type slot struct {
+	// runNumber orders the slots by when their code last stopped running. It is zero until then.
+	runNumber atomic.Uint64
+	// taskCount includes the running calls of OnDiscard.
 	taskCount atomic.Int32
-	// isInTurn needs no atomic store, because turns do not overlap and only another process reads it.
-	isInTurn bool
-	idSize   uint16
-	id       [protocol.MaxRoomIDSize]byte
+	isInTurn  atomic.Bool
+	idSize    uint16
+	id        [protocol.MaxRoomIDSize]byte
 }
+
+func (s *slot) getRoom() protocol.RoomID { return protocol.RoomID(s.id[:s.idSize]) }
 
 type sharedMemory struct {
 	writerPID                   int
 	incarnation, heartbeatCount atomic.Uint64
 	stackBytes, goroutineCount  atomic.Int64
+	lastRunNumber               atomic.Uint64
 	slotCount                   atomic.Uint32
 	slots                       [maxSlotCount]slot
 }
@@ -106,27 +114,41 @@ func (t *Table) GetHeartbeat() Heartbeat {
 func (t *Table) ListRunningRooms() (inTurn, inTask []protocol.RoomID) {
 	for index := range t.shared.slotCount.Load() {
 		switch s := &t.shared.slots[index]; {
-		case s.isInTurn:
-			inTurn = append(inTurn, protocol.RoomID(s.id[:s.idSize]))
+		case s.isInTurn.Load():
+			inTurn = append(inTurn, s.getRoom())
 		case s.taskCount.Load() > 0:
-			inTask = append(inTask, protocol.RoomID(s.id[:s.idSize]))
+			inTask = append(inTask, s.getRoom())
 		}
 	}
 	return inTurn, inTask
 }
 
+// ListRecentRooms returns the rooms whose code has run, the latest first.
+func (t *Table) ListRecentRooms() []protocol.RoomID {
+	runNumbers := map[protocol.RoomID]uint64{}
+	for index := range t.shared.slotCount.Load() {
+		if s := &t.shared.slots[index]; s.runNumber.Load() > runNumbers[s.getRoom()] {
+			runNumbers[s.getRoom()] = s.runNumber.Load()
+		}
+	}
+	return slices.SortedFunc(maps.Keys(runNumbers), func(a, b protocol.RoomID) int { return cmp.Compare(runNumbers[b], runNumbers[a]) })
+}
+
+func (t *Table) recordRun(s *slot) { s.runNumber.Store(t.shared.lastRunNumber.Add(1)) }
+
 // allocateSlot returns nil if the table is full.
 func (t *Table) allocateSlot(room protocol.RoomID) (s *slot) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch freeCount := len(t.freeSlots); {
-	case freeCount > 0:
-		s, t.freeSlots = t.freeSlots[freeCount-1], t.freeSlots[:freeCount-1]
+	switch {
+	case len(t.freeSlots) > 0: // The oldest is taken, because ListRecentRooms still reads the others.
+		s, t.freeSlots = t.freeSlots[0], t.freeSlots[1:]
 	case t.shared.slotCount.Load() < maxSlotCount:
 		s = &t.shared.slots[t.shared.slotCount.Add(1)-1]
 	default:
 		return nil
 	}
+	s.runNumber.Store(0)
 	s.idSize = uint16(copy(s.id[:], room))
 	return s
 }

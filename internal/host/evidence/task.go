@@ -38,7 +38,7 @@ func (t *taskRegistry) runTask(ctx context.Context, room *recordedRoom, task app
 	t.startCount++
 	label := strconv.Itoa(t.startCount)
 	t.byLabel[label] = &runningTask{room: room, cancel: cancel}
-	room.slot.taskCount.Add(1)
+	room.enterBackground()
 	t.mutex.Unlock()
 	if room.isClosed.Load() { // while the task waited for its commit
 		cancel()
@@ -46,7 +46,7 @@ func (t *taskRegistry) runTask(ctx context.Context, room *recordedRoom, task app
 	defer func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		room.slot.taskCount.Add(-1)
+		room.leaveBackground()
 		delete(t.byLabel, label)
 	}()
 	pprof.Do(ctx, pprof.Labels(roomLabel, string(room.id), taskLabel, label), func(ctx context.Context) { result = task(ctx) })

@@ -18,6 +18,9 @@ const (
 	minGrowthBytes = 1 << 20
 	// maxGrowthSuspects is the number of rooms that are suspected for that growth alone.
 	maxGrowthSuspects = 4
+	// maxRecentSuspects is the number of rooms that are suspected for having run last before an unattributed crash.
+	// It covers a timer of 50 ms on a host where 5,000 different rooms run per second.
+	maxRecentSuspects = 256
 )
 
 // analyzer derives the rooms to isolate from observations of a host.
@@ -25,6 +28,7 @@ type analyzer struct {
 	host             protocol.NodeID
 	maxMemoryBytes   int
 	listRunningRooms func() (inTurn, inTask []protocol.RoomID)
+	listRecentRooms  func() []protocol.RoomID
 
 	runaway runawayDetector
 	// growthByRoom has the rises of peakBytes that were seen during each room's turns, since
@@ -65,6 +69,9 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 		return a.listSuspects("exited or was killed")
 	}
 	rooms := a.listSuspects("crashed: " + crash.Cause)
+	if crash.IsUnattributed() {
+		return a.addRecentSuspects(rooms, crash)
+	}
 	if crash.Room == "" {
 		return rooms
 	}
@@ -73,6 +80,19 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 		rooms = nil
 	}
 	return append(rooms, protocol.IsolatedRoom{Room: crash.Room, IsConfirmed: true, Cause: crash.Cause})
+}
+
+// addRecentSuspects is the default for a crash on a goroutine without a label, such as that of a timer or a
+// finalizer. Its room may be idle by then, and would end every further host unless it is among the suspects.
+func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom, crash evidence.Crash) []protocol.IsolatedRoom {
+	recent := a.listRecentRooms()
+	cause := fmt.Sprintf("it was among the last to run before host %s crashed: %s", a.host, crash.Cause)
+	for _, room := range recent[:min(len(recent), maxRecentSuspects, protocol.MaxIsolatedRooms-len(suspects))] {
+		if !slices.ContainsFunc(suspects, func(suspect protocol.IsolatedRoom) bool { return suspect.Room == room }) {
+			suspects = append(suspects, protocol.IsolatedRoom{Room: room, Cause: cause})
+		}
+	}
+	return suspects
 }
 
 func (a *analyzer) listSuspects(failure string) (suspects []protocol.IsolatedRoom) {

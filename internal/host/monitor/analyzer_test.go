@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func indexRooms(rooms []protocol.IsolatedRoom) isConfirmedByRoom {
 func newAnalyzer(roomInTurn *protocol.RoomID) *analyzer {
 	return &analyzer{maxMemoryBytes: memoryLimit, listRunningRooms: func() (inTurn, inTask []protocol.RoomID) {
 		return []protocol.RoomID{*roomInTurn}, []protocol.RoomID{"a/task"}
-	}}
+	}, listRecentRooms: func() []protocol.RoomID { return nil }}
 }
 
 func TestExitConfirmsOnlyTheRoomThatTheCrashReportNames(t *testing.T) {
@@ -37,6 +38,20 @@ func TestExitConfirmsOnlyTheRoomThatTheCrashReportNames(t *testing.T) {
 		{Cause: "panic", Room: "a/idle"}: {"a/idle": true, "a/turn": false, "a/task": false},
 	} {
 		require.Equal(t, expected, indexRooms(a.analyzeExit(crash)), crash)
+	}
+}
+
+func TestOnlyAnUnattributedCrashSuspectsTheRoomsThatRanLast(t *testing.T) {
+	a, recent := newAnalyzer(new(protocol.RoomID("a/turn"))), []protocol.RoomID{"a/turn"}
+	for index := range 2 * maxRecentSuspects {
+		recent = append(recent, protocol.RoomID(fmt.Sprint("a/", index)))
+	}
+	a.listRecentRooms = func() []protocol.RoomID { return recent }
+	suspects := a.analyzeExit(evidence.Crash{Cause: "panic"})
+	require.Len(t, suspects, maxRecentSuspects+1)
+	require.Subset(t, indexRooms(suspects), isConfirmedByRoom{"a/turn": false, "a/task": false, "a/0": false})
+	for _, crash := range []evidence.Crash{{}, {Cause: "SIGQUIT"}, {Cause: "panic", Room: "a/idle"}} {
+		require.NotContains(t, indexRooms(a.analyzeExit(crash)), protocol.RoomID("a/0"), crash)
 	}
 }
 

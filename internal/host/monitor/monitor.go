@@ -46,7 +46,10 @@ func Run(config node.Config, maxMemoryBytes int) error {
 		loop.Post(func() { reporter.SetEvidence(message) })
 	}
 
-	observeHost(host, table, &analyzer{host: config.ID, maxMemoryBytes: maxMemoryBytes, listRunningRooms: table.ListRunningRooms}, report, config.Logger)
+	observeHost(host, table, &analyzer{
+		host: config.ID, maxMemoryBytes: maxMemoryBytes,
+		listRunningRooms: table.ListRunningRooms, listRecentRooms: table.ListRecentRooms,
+	}, report, config.Logger)
 	loop.Post(func() { reporter.Close() })
 	time.Sleep(finalSendTimeout)
 	return nil

@@ -21,6 +21,9 @@ type Config struct {
 	NewCommand func() *exec.Cmd
 	// MaxProcesses bounds the processes that have one room. Further rooms share one more.
 	MaxProcesses int
+	// HasSlowStart says that sockets cannot wait for a new process. The shared
+	// one is then always running, and suspects use it until they may have ended it.
+	HasSlowStart bool
 	// GetMemoryLimit returns the resident bytes of all processes above which the largest is killed.
 	GetMemoryLimit func() int
 	// ReportFault is called, on any goroutine, when a room has ended a process. It must not block.
@@ -38,7 +41,11 @@ type Application struct {
 
 // NewApplication returns an application that runs the other rooms with local.
 func NewApplication(local app.Application, config Config) *Application {
-	return &Application{Application: local, pool: &pool{config: config}}
+	p := &pool{config: config}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.prestartSharedProcess()
+	return &Application{Application: local, pool: p}
 }
 
 // SetIsolatedRooms isolates the keys of isConfirmed, and no other room, from each room's next turn.

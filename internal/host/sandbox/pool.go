@@ -12,6 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // processUse orders processes by what replacing one would interrupt.
@@ -22,6 +23,9 @@ const (
 	useTasks
 	useTurn
 )
+
+// maxRecentInstances is the number of idle rooms that leave the shared process after an end that names no room.
+const maxRecentInstances = 4
 
 // pool bounds the number and the memory of the child processes.
 type pool struct {
@@ -35,13 +39,17 @@ type pool struct {
 
 // addInstance gives room a process of its own if there is capacity, and else the shared one.
 // It makes capacity by ending the least recently used process that runs no turn and whose owner satisfies mayReplace.
-func (p *pool) addInstance(room protocol.RoomID, mayReplace func(owner protocol.RoomID) bool) (_ *remoteInstance, err error) {
+// prefersShared chooses the shared one regardless.
+func (p *pool) addInstance(room protocol.RoomID, prefersShared bool, mayReplace func(owner protocol.RoomID) bool) (_ *remoteInstance, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var chosen *process
 	var replaceable []*process
 	dedicatedCount := 0
 	for _, candidate := range p.processes {
+		if candidate.isClosing {
+			continue
+		}
 		if candidate.owner == "" {
 			chosen = candidate
 			continue
@@ -51,7 +59,7 @@ func (p *pool) addInstance(room protocol.RoomID, mayReplace func(owner protocol.
 			replaceable = append(replaceable, candidate)
 		}
 	}
-	if dedicatedCount < p.config.MaxProcesses || p.endLeastUsed(replaceable) {
+	if !prefersShared && (dedicatedCount < p.config.MaxProcesses || p.endLeastUsed(replaceable)) {
 		chosen, err = p.addProcess(room)
 	} else if chosen == nil {
 		chosen, err = p.addProcess("")
@@ -99,24 +107,57 @@ func (p *pool) addProcess(owner protocol.RoomID) (*process, error) {
 
 // endProcess needs the mutex.
 func (p *pool) endProcess(ended *process, crash evidence.Crash) {
+	wasRunning := !ended.hasEnded()
 	ended.endProcess(crash)
 	p.processes = slices.DeleteFunc(p.processes, func(other *process) bool { return other == ended })
+	if wasRunning && ended.owner == "" && ended.hasStarted.Load() {
+		p.prestartSharedProcess()
+	}
 }
 
-func (p *pool) recordUse(used *process, use processUse) {
+// prestartSharedProcess needs the mutex.
+func (p *pool) prestartSharedProcess() {
+	if p.config.HasSlowStart {
+		_, _ = p.addProcess("") // The first room that needs it tries again, and logs the error.
+	}
+}
+
+func (p *pool) recordUse(instance *remoteInstance, use processUse) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastNumber++
+	used := instance.process
 	used.use, used.lastUseNumber = use, p.lastNumber
+	if !used.hasEnded() {
+		others := slices.DeleteFunc(used.recentInstances, func(id uint64) bool { return id == instance.id })
+		used.recentInstances = slices.Insert(others[:min(len(others), maxRecentInstances-1)], 0, instance.id)
+	}
 }
 
-func (p *pool) removeInstance(used *process, mustEnd bool) {
+// hasRunRecently reports whether instance was among the last that ran a turn in its process.
+func (p *pool) hasRunRecently(instance *remoteInstance) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Contains(instance.process.recentInstances, instance.id)
+}
+
+// removeInstance reports whether used has become unneeded. The caller must then call closeProcess.
+func (p *pool) removeInstance(used *process, mustEnd bool) (isClosing bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	used.instanceCount--
-	if mustEnd || used.instanceCount == 0 {
+	used.isClosing = used.instanceCount == 0 && (used.owner != "" || !p.config.HasSlowStart)
+	closingCount := slicesx.Count(p.processes, func(other *process) bool { return other.isClosing })
+	if mustEnd || used.isClosing && closingCount > p.config.MaxProcesses {
 		p.endProcess(used, evidence.Crash{})
 	}
+	return used.isClosing
+}
+
+func (p *pool) closeProcess(closed *process) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.endProcess(closed, evidence.Crash{})
 }
 
 // failProcess ends a process through the fault of a room, unless the pool has already ended it.

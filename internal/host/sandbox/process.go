@@ -27,6 +27,10 @@ const (
 	serviceName = "sandbox"
 	// crashReportTimeout ends a process that is printing a crash report. Walking an overflowed stack takes seconds.
 	crashReportTimeout = 100 * time.Millisecond
+	// startTimeout bounds the application's main function in a child process.
+	startTimeout = 5 * time.Minute
+	// discardTimeout is how long a process without instances may run calls of OnDiscard.
+	discardTimeout = time.Second
 )
 
 var errProcessEnded = errors.New("the process has ended")
@@ -58,6 +62,10 @@ type process struct {
 	instanceCount int
 	use           processUse
 	lastUseNumber uint64
+	// recentInstances has the IDs of the instances that ran the last turns, the latest first.
+	recentInstances []uint64
+	// isClosing says that the process has no instances and gets none. It only finishes calls of OnDiscard.
+	isClosing bool
 }
 
 // startProcess starts command, and calls onExit on another goroutine once it has exited.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -32,6 +34,11 @@ type remoteResult struct {
 }
 
 func (i *remoteInstance) openInstance(config app.RoomConfig) error {
+	if !i.process.hasStarted.Load() {
+		defer time.AfterFunc(startTimeout, func() {
+			i.pool.failProcess(i.process, evidence.Crash{Cause: fmt.Sprint("it did not reach roomd.Main within ", startTimeout)})
+		}).Stop()
+	}
 	if err := i.process.callMethod("Open", &OpenRequest{Instance: i.id, Room: config.ID, Epoch: config.Epoch}, nil); err != nil {
 		return fmt.Errorf("%w: %s", err, i.process.waitForEnd().Cause)
 	}
@@ -48,12 +55,12 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 	}
 	i.needsEviction = false
 	i.migratedType = ""
-	i.pool.recordUse(i.process, useTurn)
+	i.pool.recordUse(i, useTurn)
 	defer func() {
 		if i.taskCount > 0 {
-			i.pool.recordUse(i.process, useTasks)
+			i.pool.recordUse(i, useTasks)
 		} else {
-			i.pool.recordUse(i.process, useNone)
+			i.pool.recordUse(i, useNone)
 		}
 	}()
 
@@ -115,6 +122,14 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 
 // closeInstance does not block. Only killing the process ends a running turn.
 func (i *remoteInstance) closeInstance() {
-	i.pool.removeInstance(i.process, i.isComputing.Load())
-	go func() { _ = i.process.callMethod("Close", i.id, nil) }()
+	isClosing := i.pool.removeInstance(i.process, i.isComputing.Load())
+	go func() {
+		if isClosing {
+			timer := time.AfterFunc(discardTimeout, func() { i.pool.closeProcess(i.process) })
+			defer timer.Reset(0)
+		}
+		if i.process.callMethod("Close", i.id, nil) != nil {
+			i.process.waitForEnd() // An exit in OnDiscard must be reported before the process counts as closed.
+		}
+	}()
 }

@@ -2,16 +2,21 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// startRetryDelay is the time between attempts to start a process. The turn timeout ends them.
-const startRetryDelay = 500 * time.Millisecond
+const (
+	// startRetryDelay is the time between attempts to start a process. An event fails if one fails after startRetryDuration.
+	startRetryDelay    = 500 * time.Millisecond
+	startRetryDuration = 5 * time.Second
+)
 
 var errClosed = errors.New("the host has closed the room's instance")
 
@@ -28,6 +33,8 @@ type room struct {
 	// needsOwnProcess says that the room may have ended a process, by a crash or a timeout.
 	needsOwnProcess bool
 	config          app.RoomConfig
+	// isOpening says that a turn waits for an instance in a child process.
+	isOpening atomic.Bool
 
 	// mutex guards what Close and SampleCPU use during a turn: isClosed, and assignments to remote and Room.
 	mutex    sync.Mutex
@@ -77,8 +84,11 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 		isNew := r.remote == nil
 		if isNew {
 			r.needsOwnProcess = r.needsOwnProcess || len(event.FailedMigrations) > 0
-			if err := r.openRemote(); err != nil {
+			if err := r.openRemote(); errors.Is(err, errClosed) {
 				return err
+			} else if err != nil {
+				event.Failure = fmt.Errorf("cannot start a process for the isolated room: %w", err)
+				break
 			}
 		}
 		remote := r.remote
@@ -91,7 +101,7 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 		switch {
 		case crash.Cause == "":
 		case remote.process.owner == "":
-			r.needsOwnProcess = crash.Room == r.config.ID || crash.Room == "" && wasRunning
+			r.needsOwnProcess = crash.Room == r.config.ID || crash.Room == "" && (wasRunning || remote.pool.hasRunRecently(remote))
 		case isNew && isRetry:
 			event.RecordInterruption(errors.New("the room's process ended: "+crash.Cause), remote.migratedType)
 		default:
@@ -110,9 +120,11 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 	return r.Room.RunTurn(event, effects)
 }
 
-// openRemote sets r.remote. It fails only if the room is closed.
+// openRemote sets r.remote. It fails only if the room is closed, or if processes keep failing to start.
 func (r *room) openRemote() error {
-	for {
+	r.isOpening.Store(true)
+	defer r.isOpening.Store(false)
+	for startTime := time.Now(); ; {
 		err := r.assignProcess()
 		if err == nil {
 			err = r.remote.openInstance(r.config)
@@ -125,6 +137,9 @@ func (r *room) openRemote() error {
 		r.closeRemote()
 		if isStartFailure {
 			r.application.pool.config.Logger.Error("cannot start a process for an isolated room", "room", r.config.ID, "error", err)
+			if time.Since(startTime) >= startRetryDuration {
+				return err
+			}
 			time.Sleep(startRetryDelay)
 		}
 	}
@@ -136,7 +151,9 @@ func (r *room) assignProcess() (err error) {
 	if r.isClosed {
 		return errClosed
 	}
-	r.remote, err = r.application.pool.addInstance(r.config.ID, r.mayReplace)
+	isConfirmed := (*r.isolation)[r.config.ID]
+	prefersShared := r.application.pool.config.HasSlowStart && !isConfirmed && !r.needsOwnProcess
+	r.remote, err = r.application.pool.addInstance(r.config.ID, prefersShared, r.mayReplace)
 	return err
 }
 
@@ -179,6 +196,10 @@ func (r *room) SampleCPU() app.CPUSample {
 	r.mutex.Lock()
 	remote := r.remote
 	r.mutex.Unlock()
+	if r.isOpening.Load() && (remote == nil || !remote.process.hasStarted.Load()) {
+		// The application's main function is not the room's code, so the turn waits as it does in a paused process.
+		return app.CPUSample{RunnableCount: 1}
+	}
 	if remote == nil {
 		return r.application.sampler.SampleProcess(os.Getpid())
 	}

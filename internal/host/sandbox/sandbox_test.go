@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -37,7 +38,12 @@ var (
 	errSentinel   = errors.New("sentinel")
 	snapshot      = roomd.BinaryPart(make([]byte, 1<<20))
 	application   = must(app.New(&roomd.Type{
-		Name: "test", New: func(roomd.Object) (roomd.Handler, error) { return handler{}, nil },
+		Name: "test", New: func(room roomd.Object) (roomd.Handler, error) {
+			if room.RoomID() == "discard-exit" {
+				return exitingDiscarder{}, nil
+			}
+			return handler{}, nil
+		},
 		Tasks: map[string]roomd.TaskFunc{"task": func(ctx context.Context, task roomd.Task) ([]byte, error) {
 			switch string(task.Input) {
 			case "task-exit":
@@ -91,6 +97,8 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 		_, err = room.StartTask("task", frame.Data)
 	case "exit":
 		os.Exit(3)
+	case "timer":
+		time.AfterFunc(100*time.Millisecond, func() { panic("in a timer") })
 	case "overflow":
 		return errors.Join(h.OnFrame(room, socket, frame))
 	case "fatal":
@@ -115,6 +123,10 @@ func (handler) OnTaskResult(room roomd.Object, result roomd.TaskResult) error {
 	return room.Broadcast(roomd.Text(fmt.Sprint(result.Err, errors.Is(result.Err, errSentinel))))
 }
 
+type exitingDiscarder struct{ handler }
+
+func (exitingDiscarder) OnDiscard() { os.Exit(3) }
+
 type fixture struct {
 	*sandbox.Application
 	t           testing.TB
@@ -122,12 +134,18 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, maxProcesses int, suspects ...protocol.RoomID) *fixture {
+	return newCustomFixture(t, func(config *sandbox.Config) { config.MaxProcesses = maxProcesses }, suspects...)
+}
+
+func newCustomFixture(t testing.TB, editConfig func(*sandbox.Config), suspects ...protocol.RoomID) *fixture {
 	f := &fixture{t: t}
-	f.Application = sandbox.NewApplication(evidence.NewRecorder(application, must(evidence.NewTable())), sandbox.Config{
+	config := sandbox.Config{
 		NewCommand:   func() *exec.Cmd { return exec.Command(must(os.Executable()), childArgument) },
-		MaxProcesses: maxProcesses, GetMemoryLimit: func() int { return memoryLimit }, Logger: discardLogger,
+		MaxProcesses: 2, GetMemoryLimit: func() int { return memoryLimit }, Logger: discardLogger,
 		ReportFault: func(fault app.Fault) { f.causeByRoom.Store(fault.Room, fault.Cause) },
-	})
+	}
+	editConfig(&config)
+	f.Application = sandbox.NewApplication(evidence.NewRecorder(application, must(evidence.NewTable())), config)
 	f.setSuspects(suspects...)
 	return f
 }
@@ -275,6 +293,57 @@ func TestGoexitIsTheErrorOfItsTask(t *testing.T) {
 	for _, room := range []testRoom{f.openRoom("test/local"), f.openRoom("test/isolated")} {
 		require.Contains(t, string(room.finishTask(room.sendFrame("task-goexit").Tasks[0]).Outputs[0].Payload), "runtime.Goexit")
 	}
+	require.Empty(t, f.listFaults())
+}
+
+func TestLastOnDiscardOfAProcessRunsAndCanConfirmItsRoom(t *testing.T) {
+	f := newFixture(t, 1, "test/discard-exit")
+	require.Eventually(t, func() bool {
+		f.openRoom("test/discard-exit").Room.Close()
+		return len(f.listFaults()) > 0
+	}, 20*time.Second, 100*time.Millisecond)
+	require.Equal(t, []string{"test/discard-exit: exit status 3"}, f.listFaults())
+}
+
+func TestTimerThatEndsTheSharedProcessIsConfirmedInItsOwn(t *testing.T) {
+	f := newFixture(t, 1, "test/first", "test/faulty")
+	f.openRoom("test/first")
+	faulty := f.openRoom("test/faulty")
+	for range 2 {
+		pid := faulty.getPID()
+		faulty.RunTurn(newFrameEvent(2, "timer"))
+		require.Eventually(t, func() bool { return syscall.Kill(pid, 0) != nil }, time.Minute, 50*time.Millisecond)
+	}
+	require.Eventually(t, func() bool { return len(f.listFaults()) > 0 }, 20*time.Second, time.Millisecond)
+	require.Contains(t, f.listFaults()[0], "test/faulty: panic: in a timer")
+}
+
+func TestSuspectsOfAnApplicationWithASlowStartWaitForNoProcess(t *testing.T) {
+	var startCount atomic.Int32
+	f := newCustomFixture(t, func(config *sandbox.Config) {
+		newCommand := config.NewCommand
+		config.HasSlowStart = true
+		config.NewCommand = func() *exec.Cmd {
+			startCount.Add(1)
+			return newCommand()
+		}
+	}, "test/healthy", "test/faulty")
+	require.EqualValues(t, 1, startCount.Load())
+	f.openRoom("test/healthy").Room.Close()
+	healthy, faulty := f.openRoom("test/healthy"), f.openRoom("test/faulty")
+	require.EqualValues(t, 1, startCount.Load())
+
+	require.Equal(t, protocol.CloseHandlerFailed, faulty.RunTurn(newFrameEvent(2, "exit")).Outputs[0].Code)
+	require.Equal(t, []string{"test/faulty: exit status 3"}, f.listFaults())
+	require.Equal(t, "x", healthy.requestText("append"))
+}
+
+func TestProcessThatCannotStartFailsTheEventButConfirmsNoRoom(t *testing.T) {
+	t.Parallel()
+	f := newCustomFixture(t, func(config *sandbox.Config) { config.NewCommand = func() *exec.Cmd { return exec.Command("false") } })
+	room := f.openRoom("test/room")
+	f.setSuspects("test/room")
+	require.Contains(t, room.sendFrame("append").Failure, "cannot start a process")
 	require.Empty(t, f.listFaults())
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -83,6 +84,7 @@ type servedInstance struct {
 	pages   chan protocol.Page
 	blobs   blobEncoder
 
+	discardCount   atomic.Int32 // the running calls of OnDiscard
 	lastTaskID     uint64
 	tasks, results sync.Map // by task ID
 }
@@ -100,16 +102,21 @@ func (s *server) Open(request *OpenRequest, _ *struct{}) error {
 	instance.context, instance.cancel = context.WithCancel(context.Background())
 	instance.Room = s.application.NewRoom(app.RoomConfig{
 		ID: request.Room, Epoch: request.Epoch, Load: instance.loadPage, OnChildMigration: instance.reportMigration, Logger: s.logger,
+		StartGoroutine: instance.startDiscard,
 	})
 	s.instances.Store(request.Instance, instance)
 	return nil
 }
 
+// Close returns once the instance's calls of OnDiscard have, or after discardTimeout.
 func (s *server) Close(id uint64, _ *struct{}) error {
 	return s.useInstance(id, func(instance *servedInstance) {
 		s.instances.Delete(id)
 		instance.cancel()
 		instance.Close()
+		for start := time.Now(); instance.discardCount.Load() > 0 && time.Since(start) < discardTimeout; {
+			time.Sleep(discardTimeout / 200)
+		}
 	})
 }
 
@@ -164,6 +171,14 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		i.tasks.Store(i.lastTaskID, task)
 		reply.TaskIDs = append(reply.TaskIDs, i.lastTaskID)
 	}
+}
+
+func (i *servedInstance) startDiscard(work func()) {
+	i.discardCount.Add(1)
+	go func() {
+		work() // A Goexit here only delays Close.
+		i.discardCount.Add(-1)
+	}()
 }
 
 func (i *servedInstance) loadPage(keys protocol.KeyRange) (protocol.Page, error) {

@@ -1,10 +1,17 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func TestGoexitFailsOnlyItsEvent(t *testing.T) {
@@ -30,4 +37,54 @@ func TestGoexitFailsOnlyItsEvent(t *testing.T) {
 	requireFailures()
 	require.Zero(t, cluster.countHostRestarts())
 	require.Zero(t, cluster.countHostLogs(timeoutLogMessage))
+}
+
+func TestFaultOutsideTurnsAndTasksEndsOneHost(t *testing.T) {
+	t.Parallel()
+	t.Run("timer", func(t *testing.T) {
+		t.Parallel()
+		checkFaultyRoom(t, "handler", "timer", "panic: in a timer")
+	})
+	t.Run("OnDiscard", func(t *testing.T) {
+		t.Parallel()
+		checkFaultyRoom(t, "discard", "exit", "exit status 3")
+	})
+}
+
+// A host whose command line has slowMainFlag needs slowMainDuration to reach roomd.Main, and so do its child processes.
+const (
+	slowMainFlag     = "--turn-timeout=1001ms"
+	slowMainDuration = 3 * time.Second
+)
+
+func init() {
+	if slices.Contains(os.Args, slowMainFlag) {
+		time.Sleep(slowMainDuration)
+	}
+}
+
+func TestSlowMainDoesNotTimeOutAnIsolatedRoom(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithIsolatedRoom(t, slowMainFlag)
+	dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/room", nil).requireEcho()
+	require.Zero(t, cluster.countHostLogs(timeoutLogMessage))
+}
+
+func TestIsolatedRoomIgnoresLaterEditsOfTheConfigFile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "roomd.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("host: {idle-timeout: 1m}"), 0o600))
+	cluster := startClusterWithIsolatedRoom(t, "--config "+path)
+	require.NoError(t, os.WriteFile(path, []byte("gateway: {unknown-key: 1}"), 0o600))
+	dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/room", nil).requireEcho()
+}
+
+// startClusterWithIsolatedRoom isolates "faulty/room", which has no process yet.
+func startClusterWithIsolatedRoom(t *testing.T, hostFlags string) *testCluster {
+	cluster := startCluster(t, func(config *devcluster.Config) {
+		config.Binary, config.HostCount = linkBinary(t, faultyBinaryName), 1
+	}, withFlags(flagsByRole{protocol.RoleHost: hostFlags}))
+	cluster.runAdmin("isolate", "faulty/room").requireSuccess()
+	cluster.waitForView()
+	return cluster
 }

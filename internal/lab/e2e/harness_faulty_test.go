@@ -23,12 +23,15 @@ const (
 )
 
 // faultyType echoes frames. The frame "LOCATION FAULT" triggers one of faults in a handler, an alarm or
-// a task, and the room "new-FAULT" triggers it in its constructor.
+// a task, and the room "new-FAULT" triggers it in its constructor, and "discard-FAULT" in OnDiscard.
 var faultyType = &roomd.Type{
 	Name: "faulty",
 	New: func(room roomd.Object) (roomd.Handler, error) {
 		if fault, found := strings.CutPrefix(room.RoomID(), "new-"); found {
 			triggerFault(fault)
+		}
+		if fault, found := strings.CutPrefix(room.RoomID(), "discard-"); found {
+			return faultyDiscarder{fault: fault}, nil
 		}
 		return faultyHandler{}, nil
 	},
@@ -55,11 +58,12 @@ var faults = map[string]func(){
 	},
 	"block":  func() { select {} },
 	"goexit": runtime.Goexit,
+	"timer":  func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
 }
 
 func triggerFault(name string) {
 	slog.Info(faultLogMessage, "fault", name)
-	if name == "overflow" || name == "panic" { // The harness fails a test whose logs have a crash report.
+	if name == "overflow" || name == "panic" || name == "timer" { // The harness fails a test whose logs have a crash report.
 		null, _ := unix.Open(os.DevNull, unix.O_WRONLY, 0)
 		_ = unix.Dup2(null, unix.Stderr)
 	}
@@ -85,6 +89,24 @@ func (faultyHandler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd
 		_, err = room.StartTask("fault", []byte(fault))
 	}
 	return errors.Join(err, socket.Send(frame))
+}
+
+type faultyDiscarder struct {
+	faultyHandler
+	fault string
+}
+
+// OnFrame discards the instance after the frame "discard FAULT".
+func (d faultyDiscarder) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
+	if strings.HasPrefix(string(frame.Data), "discard ") {
+		return errors.New("discarding the instance")
+	}
+	return d.faultyHandler.OnFrame(room, socket, frame)
+}
+
+func (d faultyDiscarder) OnDiscard() {
+	time.Sleep(50 * time.Millisecond) // until no turn is running
+	triggerFault(d.fault)
 }
 
 func (faultyHandler) OnAlarm(room roomd.Object, _ roomd.Alarm) error {
