@@ -49,6 +49,11 @@ type ExportRequest struct {
 	MaxRooms uint32
 	// Since, unless it is nil, limits ExportChanges and ExportIncrement to the rooms that changed after it.
 	Since *LogPosition
+	// Reader identifies a continuous backup, for which the store retains recent commits under a lease.
+	Reader uint64
+	// RenewedLeases, unless it is empty, asks any replica to retain the commits after these positions, instead of an export.
+	// Earlier releases ignore it, so the request should select no room.
+	RenewedLeases []ShardPosition
 }
 
 // ContainsRoom reports whether room is in [Start, End).
@@ -100,6 +105,13 @@ func (m *ExportRequest) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Optional(c, &m.Since)
 	}
+	if c.HasMore() {
+		if m.Since != nil {
+			m.Since.Origin.VisitFields(c)
+		}
+		wire.Uint(c, &m.Reader)
+		wire.List(c, &m.RenewedLeases)
+	}
 }
 
 // ExportReply answers an ExportRequest. Rooms are in the order of their IDs.
@@ -127,6 +139,9 @@ func (m *ExportReply) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Optional(c, &m.Changes)
+	}
+	if m.Changes != nil && c.HasMore() {
+		m.Changes.Position.Origin.VisitFields(c)
 	}
 }
 

@@ -8,10 +8,37 @@ type LogPosition struct {
 	Generation uint64 `json:"generation"`
 	// Index is that of the last entry of the prefix.
 	Index uint64 `json:"index"`
+	// Origin tells this prefix from another of the same length. It is zero if the store does not know it.
+	// VisitFields omits it, and the enclosing value encodes it as a trailing field.
+	Origin EntryOrigin `json:"origin,omitzero"`
 }
 
 func (p *LogPosition) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &p.Generation)
+	wire.Uint(c, &p.Index)
+}
+
+// EntryOrigin identifies the last entry with commands in a prefix of a log, by who proposed it.
+type EntryOrigin struct {
+	// ID is a pseudorandom number that a store chooses whenever it starts to lead a shard.
+	ID uint32 `json:"id"`
+	// EntryCount is the number of entries with commands since then.
+	EntryCount uint64 `json:"entry_count"`
+}
+
+func (l *EntryOrigin) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &l.ID)
+	wire.Uint(c, &l.EntryCount)
+}
+
+// ShardPosition is a log index of a shard.
+type ShardPosition struct {
+	Shard ShardID
+	Index uint64
+}
+
+func (p *ShardPosition) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &p.Shard)
 	wire.Uint(c, &p.Index)
 }
 

@@ -42,6 +42,11 @@ func (h *adminHandler) serveExport(l *link.Link, request *protocol.ExportRequest
 		l.Fail(errOverlappingExport)
 	case h.export != nil:
 		h.readExport(l)
+	case len(request.RenewedLeases) > 0:
+		for _, position := range request.RenewedLeases {
+			h.rooms.RenewHistoryLease(request.Reader, position, h.leaders[position.Shard] != nil)
+		}
+		l.Send(&protocol.ExportReply{IsLast: true})
 	default:
 		h.openExport(l, request)
 	}

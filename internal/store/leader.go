@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math/rand/v2"
+
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
@@ -43,6 +45,8 @@ type leader struct {
 	// roundCount is the number of proposed entries that have not been applied.
 	roundCount  int
 	isScheduled bool
+	// hasProposedMark says that an entry with the mark of this leadership is in the log.
+	hasProposedMark bool
 
 	alarmScan, ownerScan indexScan
 	prefersAlarms        bool
@@ -63,6 +67,12 @@ func newLeader(store *Store, shard protocol.ShardID) *leader {
 		store: store, shard: shard, pipelines: map[protocol.RoomID]*roomPipeline{},
 		alarmScan: newIndexScan(), ownerScan: newIndexScan(), lastSweepTime: store.loop.Now(),
 	}
+}
+
+// computeLeadershipID returns a nonzero number that depends on the process and the term.
+func (l *leader) computeLeadershipID() uint32 {
+	s := l.store
+	return max(1, uint32(rand.NewPCG(uint64(s.endpoint.Identity().Incarnation), s.replicas.GetTerm(l.shard)).Uint64()))
 }
 
 func (l *leader) hasUnanswered(room protocol.RoomID) bool {

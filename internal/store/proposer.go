@@ -92,12 +92,18 @@ func (p *proposer) finishFlush(flush uint64) {
 }
 
 func (p *proposer) proposeRound(l *leader) {
-	next, entry := l.dequeueRound(roomstate.BeginEntry(p.entry))
+	entry := roomstate.BeginEntry(p.entry)
+	if !l.hasProposedMark {
+		entry = roomstate.AppendLeadershipMark(entry, &p.codec, l.computeLeadershipID())
+	}
+	next, entry := l.dequeueRound(entry)
 	next.flush, p.entry = p.lastFlush, entry
 	p.store.metrics.roundCommands.Observe(float64(len(next.requests)))
 	if err := p.store.replicas.Propose(l.shard, entry, next); err != nil {
 		next.Fail(err)
+		return
 	}
+	l.hasProposedMark = true
 }
 
 // round is the unanswered requests of one log entry, in the order of its commands.

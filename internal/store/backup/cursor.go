@@ -26,6 +26,11 @@ type Cursor struct {
 func (c *Cursor) VisitFields(codec *wire.Codec) {
 	wire.String(codec, &c.cluster)
 	wire.List(codec, &c.positions)
+	if codec.HasMore() {
+		for index := range c.positions {
+			c.positions[index].Origin.VisitFields(codec)
+		}
+	}
 }
 
 // String includes a checksum, because a damaged position could skip changes.

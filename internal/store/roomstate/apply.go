@@ -43,6 +43,10 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		if err := m.codec.Decode(encoded, command); err != nil {
 			return err
 		}
+		if id, isMark := parseLeadershipMark(command); isMark {
+			s.coverage.lineage.beginLeadership(id, index)
+			continue
+		}
 		if command.Operation == protocol.OpSweep {
 			s.applySweep(command) // its empty Room does not exist, and is unaffected
 		}
@@ -60,6 +64,8 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 			report(r.buildResult(command.Operation, status))
 		}
 	}
+	s.appliedIndex = index
+	s.coverage.lineage.countEntry()
 	m.countRetainedEntry(s, index, entrySize)
 	return nil
 }

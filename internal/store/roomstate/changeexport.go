@@ -36,8 +36,8 @@ type changeScan struct {
 // OpenChangeExport is like OpenExport, for ExportChanges and ExportIncrement. position is that of the applied state.
 func (m *Machine) OpenChangeExport(request *protocol.ExportRequest, position protocol.LogPosition) (*Export, error) {
 	s, since := m.getShard(request.Shard), request.Since
-	scan := &changeScan{position: position}
-	scan.isExpired = since != nil && (since.Generation != position.Generation || since.Index < s.coverage.startIndex || since.Index > position.Index)
+	position.Origin = s.coverage.lineage.current.EntryOrigin
+	scan := &changeScan{position: position, isExpired: since != nil && !s.coverage.hasChangesBetween(since, position)}
 	// A dirty room that has not changed since the last checkpoint has the same content in Pebble.
 	e, err := m.openExport(request, func(r *room) bool { return since == nil || r.changeIndex > since.Index })
 	if err != nil {
@@ -51,7 +51,7 @@ func (m *Machine) OpenChangeExport(request *protocol.ExportRequest, position pro
 		scan.index = m.db.openIterator(newChangeSpace(s.id).encodeSpan(encodeChangeKey(since.Index+1, ""), nil))
 	}
 	if request.Content == protocol.ExportIncrement {
-		scan.history, scan.hasHistory = m.readHistory(s, since, position.Index)
+		scan.history, scan.hasHistory = m.readHistory(s, request, position.Index)
 	}
 	return e, nil
 }

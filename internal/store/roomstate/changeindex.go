@@ -26,7 +26,8 @@ const marksPerRetention = 7
 type changeCoverage struct {
 	startIndex, endIndex uint64
 	// marks, oldest first, are the future values of startIndex.
-	marks []changeMark
+	marks   []changeMark
+	lineage lineage
 }
 
 // changeMark says that the shard had applied index at unixMilli.
@@ -42,14 +43,24 @@ func (v *changeCoverage) VisitFields(c *wire.Codec) {
 		wire.Int(c, &mark.unixMilli)
 		wire.Uint(c, &mark.index)
 	})
+	if c.HasMore() {
+		v.lineage.VisitFields(c)
+	}
 }
 
 // adoptCoverage takes the coverage from a state that was stored at appliedIndex.
 func (s *shard) adoptCoverage(stored changeCoverage, appliedIndex uint64) {
 	s.coverage, s.storedStartIndex = stored, stored.startIndex
+	s.appliedIndex = appliedIndex
 	if stored.endIndex != appliedIndex {
 		s.coverage = changeCoverage{startIndex: appliedIndex, endIndex: appliedIndex}
 	}
+}
+
+// hasChangesBetween reports whether the index has every change between since and position, which is that of the applied state.
+func (v *changeCoverage) hasChangesBetween(since *protocol.LogPosition, position protocol.LogPosition) bool {
+	isPrefix := since.Generation == position.Generation && since.Index <= position.Index && !v.lineage.hasDivergedFrom(since)
+	return isPrefix && since.Index >= v.startIndex
 }
 
 // advanceTo prepares the coverage for a checkpoint at appliedIndex. A position that was read within retention stays covered.
@@ -60,6 +71,7 @@ func (v *changeCoverage) advanceTo(appliedIndex uint64, now time.Time, retention
 		v.startIndex = v.marks[0].index
 		v.marks = v.marks[1:]
 	}
+	v.lineage.forgetBefore(v.startIndex)
 	if count := len(v.marks); count == 0 || getAge(v.marks[count-1]) >= retention/marksPerRetention {
 		v.marks = append(slices.Clip(v.marks), changeMark{now.UnixMilli(), appliedIndex}) // a checkpoint may be reading marks
 	}

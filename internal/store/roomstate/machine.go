@@ -102,7 +102,9 @@ type shard struct {
 	coverage changeCoverage
 	// storedStartIndex is the coverage's startIndex in Pebble. Entries up to it have been deleted.
 	storedStartIndex uint64
-	// history is nil unless a continuous backup reads this replica.
+	// appliedIndex is that of the last applied entry with commands, or of the stored state.
+	appliedIndex uint64
+	// history is nil unless it has a lease.
 	history *changeHistory
 }
 
@@ -184,6 +186,7 @@ func (m *Machine) loadShards() ([]replication.Position, error) {
 			return nil, err
 		}
 		m.getShard(id).adoptCoverage(coverage, m.config.GetAppliedIndex(positions[len(positions)-1]))
+		m.beginInitialHistory(m.getShard(id))
 		isValid = iterator.SeekLT(encodeShardPrefix(id))
 	}
 	slices.Reverse(positions)

@@ -151,6 +151,7 @@ func (w *snapshotWriter) Commit(position replication.Position, done func(error))
 			s := w.machine.getShard(w.shard)
 			s.owners, s.tombstone = w.owners, w.tombstone
 			s.adoptCoverage(w.coverage, w.machine.config.GetAppliedIndex(position))
+			w.machine.beginInitialHistory(s)
 		}
 		done(err)
 	})
