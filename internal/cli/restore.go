@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -142,8 +143,16 @@ func (c *backupCommand) abortRestore(file io.Reader, options backup.RestoreOptio
 		return fmt.Errorf("stopped after %s: %w; repeat the command", formatRoomCount(report.ReleasedCount), err)
 	}
 	err = c.printSummary(report, "Made %s available again.", formatRoomCount(report.ReleasedCount))
-	if len(report.IncompleteRooms) > 0 {
-		return fmt.Errorf("these rooms had no previous content, and stay unavailable until you restore or delete them: %q", report.IncompleteRooms)
+	return errors.Join(err,
+		newRoomListError(report.IncompleteRooms, "had no previous content, and stay unavailable until you restore or delete them"),
+		newRoomListError(report.ReplacedRooms, "had already been replaced, and do not have their previous content"),
+		newRoomListError(report.UnverifiedRooms, "may be partial, because an earlier release began their restore, and stay unavailable until you restore or delete them"))
+}
+
+// newRoomListError returns nil if rooms is empty.
+func newRoomListError(rooms []protocol.RoomID, predicate string) error {
+	if len(rooms) == 0 {
+		return nil
 	}
-	return err
+	return fmt.Errorf("these rooms %s: %q", predicate, rooms)
 }

@@ -10,6 +10,26 @@ type HostState struct {
 	// PrunedView is the newest view under which the state of a removed gateway was
 	// deleted. Under an older view, a delayed copy of that gateway's stream would look new.
 	PrunedView ViewVersion
+	// LastRestore is zero unless a restore or a deletion has replaced the room. Hosts only preserve it.
+	LastRestore RestoreRecord
+}
+
+// RestoreRecord is committed with the last part of a restored room. It tells a later command what this one has done.
+type RestoreRecord struct {
+	// Writer owned the room under Epoch.
+	Writer Incarnation
+	Epoch  Epoch
+	// Digest is a hash of the keys, values, alarm time and schema that it wrote.
+	Digest uint64
+	// ReplacedOwner is the owner that it had to tell of Epoch, or zero.
+	ReplacedOwner Incarnation
+}
+
+func (r *RestoreRecord) VisitFields(c *wire.Codec) {
+	wire.Fixed64(c, &r.Writer)
+	wire.Uint(c, &r.Epoch)
+	wire.Fixed64(c, &r.Digest)
+	wire.Fixed64(c, &r.ReplacedOwner)
 }
 
 func (s *HostState) VisitFields(c *wire.Codec) {
@@ -18,7 +38,11 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 		c.Fail()
 	}
 	wire.Uint(c, &s.PrunedView)
-	wire.Uint(c, new(uint32)) // the length of an unused list, whose elements are skipped as trailing fields
+	var unusedCount uint32 // the length of an unused list, whose elements are skipped as trailing fields
+	wire.Uint(c, &unusedCount)
+	if unusedCount == 0 && c.HasMoreIf(s.LastRestore != RestoreRecord{}) {
+		s.LastRestore.VisitFields(c)
+	}
 }
 
 // DecodeHostState returns the zero value if m has no HostState.

@@ -70,6 +70,9 @@ func (c *Codec) Decode(data []byte, value Value) error {
 // HasMore reports whether further fields are present. It is true while encoding.
 func (c *Codec) HasMore() bool { return !c.decoding || len(c.buffer) > 0 }
 
+// HasMoreIf is like HasMore, for a last field that is encoded only if isSet.
+func (c *Codec) HasMoreIf(isSet bool) bool { return c.HasMore() && (c.decoding || isSet) }
+
 // Fail marks the input as malformed. It panics while encoding, where an invalid
 // value is a programming error.
 func (c *Codec) Fail() {

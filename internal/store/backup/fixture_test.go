@@ -20,7 +20,7 @@ func connectToMock(t *testing.T, startStore func(env.Loop) (address string, err 
 	loop, err := reactor.Start()
 	require.NoError(t, err)
 	t.Cleanup(func() { loop.Stop() })
-	client := &Client{config: Config{Admin: &admin.Client{Loop: loop}, Timeout: time.Minute, OnProgress: func(int) {}}}
+	client := &Client{config: Config{Admin: &admin.Client{Loop: loop}, Timeout: time.Minute, OnProgress: func(int) {}}, hostLinks: map[string]*requestLink{}}
 	var address string
 	client.runOnLoop(func() {
 		client.endpoint = link.NewEndpoint(loop, protocol.Identity{Node: "admin", Role: protocol.RoleAdmin}, nil, slog.New(slog.DiscardHandler))

@@ -67,16 +67,32 @@ func sendRequest[Reply protocol.Message](ctx context.Context, c *Client, l *requ
 
 // submitCommand waits for the final result of command. The stores give live edits precedence over it.
 func (c *Client) submitCommand(ctx context.Context, command protocol.Command) (protocol.Result, error) {
+	results, err := c.submitCommands(ctx, command)
+	if err != nil {
+		return protocol.Result{}, err
+	}
+	return results[0], nil
+}
+
+// submitCommands is like submitCommand, and pipelines several writes to one room.
+func (c *Client) submitCommands(ctx context.Context, commands ...protocol.Command) (results []protocol.Result, _ error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	results := make(chan protocol.Result, 1)
-	c.config.Admin.Loop.Post(func() { c.stores.SubmitBackground(command, func(result protocol.Result) { results <- result }) })
-	select {
-	case result := <-results:
-		return result, nil
-	case <-ctx.Done():
-		return protocol.Result{}, fmt.Errorf("shard %d accepts no write: %w", c.getShard(command.Room), context.Cause(ctx))
+	received := make(chan protocol.Result, len(commands))
+	c.config.Admin.Loop.Post(func() {
+		for _, command := range commands {
+			c.stores.SubmitBackground(command, func(result protocol.Result) { received <- result })
+		}
+	})
+	for _, command := range commands {
+		select {
+		case result := <-received:
+			results = append(results, result)
+		case <-ctx.Done():
+			return nil, fmt.Errorf("shard %d accepts no write: %w", c.getShard(command.Room), context.Cause(ctx))
+		}
 	}
+	return results, nil
 }
 
 func (c *Client) getShard(room protocol.RoomID) protocol.ShardID {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,16 +28,19 @@ type RestoreOptions struct {
 	Overwrite bool
 	// Source, unless it is empty, selects one room of the file, which is restored as Target.
 	Source, Target protocol.RoomID
+	// ExcludedRooms, which is sorted, are treated as if the file did not have them.
+	ExcludedRooms []protocol.RoomID
 }
 
 func (o RestoreOptions) isSelected(room protocol.RoomID) bool {
-	return o.Source == "" || room == o.Source
+	_, isExcluded := slices.BinarySearch(o.ExcludedRooms, room)
+	return !isExcluded && (o.Source == "" || room == o.Source)
 }
 
 // RestoreReport is the outcome of a restore. Each room is in one of the counts.
 type RestoreReport struct {
 	RestoredCount int `json:"restored_count"`
-	// PreviouslyRestoredCount counts the unchanged rooms that an earlier restore wrote after the file was made.
+	// PreviouslyRestoredCount counts the unchanged rooms whose last restore wrote the same content as the file has.
 	PreviouslyRestoredCount int `json:"previously_restored_count"`
 	// ExistingCount counts the other unchanged rooms, and ExistingRooms lists the first of them.
 	ExistingCount int               `json:"existing_count"`
@@ -48,8 +52,8 @@ type restorer struct {
 	*Client
 	options        RestoreOptions
 	epochIncrement protocol.Epoch
-	// owner identifies the run in the headers of its rooms.
-	owner         protocol.Incarnation
+	// runID identifies the run in the headers of its rooms; see encodeOwner.
+	runID         uint32
 	bufferedBytes *semaphore.Weighted
 
 	mutex  sync.Mutex
@@ -58,7 +62,7 @@ type restorer struct {
 
 func (c *Client) newRestorer(options RestoreOptions, epochIncrement protocol.Epoch) *restorer {
 	r := &restorer{Client: c, options: options, epochIncrement: epochIncrement, bufferedBytes: semaphore.NewWeighted(maxBufferedBytes)}
-	c.runOnLoop(func() { r.owner = protocol.NewIncarnation(c.config.Admin.Loop.Rand()) })
+	c.runOnLoop(func() { r.runID = c.config.Admin.Loop.Rand().Uint32() })
 	return r
 }
 
@@ -110,7 +114,7 @@ func (r *restorer) restoreRoom(ctx context.Context, id protocol.RoomID, parts <-
 			err = room.writePart(ctx, part)
 		}
 		if err == nil && !part.Page.More {
-			r.countRoom(&room, part)
+			r.countRoom(&room)
 		}
 		r.bufferedBytes.Release(getBufferShare(part))
 	}
@@ -120,14 +124,14 @@ func (r *restorer) restoreRoom(ctx context.Context, id protocol.RoomID, parts <-
 	return nil
 }
 
-func (r *restorer) countRoom(room *roomWriter, part *protocol.RoomPart) {
+func (r *restorer) countRoom(room *roomWriter) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := &r.report
 	switch {
 	case !room.isSkipped:
 		report.RestoredCount++
-	case room.header.Epoch.GetCounter() >= part.Epoch.GetCounter()+protocol.RestoreEpochGap:
+	case decodeLastRestore(room.header).Digest == room.digest.Sum64():
 		report.PreviouslyRestoredCount++
 	default:
 		report.ExistingCount++

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 var errSuperseded = errors.New("another restore or deletion has taken over")
@@ -20,8 +23,11 @@ type roomWriter struct {
 	// header is the stored header, and nil before the first part.
 	header    *protocol.RoomHeader
 	isSkipped bool
-	// fenceResult receives the result of fenceOwner.
-	fenceResult chan error
+	// replacedOwner is zero unless the room had an owner other than a restore. fenceResult receives the result of its fenceOwner.
+	replacedOwner protocol.Incarnation
+	fenceResult   chan error
+	// digest covers the parts so far, also if the room is skipped.
+	digest xxhash.Digest
 }
 
 func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) error {
@@ -30,18 +36,63 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 			return err
 		}
 	}
-	if w.isSkipped {
+	w.hashPart(part)
+	switch {
+	case w.isSkipped:
 		return nil
-	}
-	if part.Index == 0 && part.Page.More {
+	case !part.Page.More:
+		return w.writeLastPart(ctx, part)
+	case part.Index == 0:
 		if err := w.ensureUndoCopy(ctx); err != nil {
 			return err
 		}
 	}
-	if err := w.commitBatch(ctx, buildBatch(w.header, part)); err != nil || part.Page.More {
+	return w.commitBatch(ctx, buildBatch(w.header, part))
+}
+
+// hashPart adds what a restore writes of part to the digest, which does not depend on where parts end.
+func (w *roomWriter) hashPart(part *protocol.RoomPart) {
+	if part.Index == 0 {
+		w.digest.Reset()
+	}
+	var codec wire.Codec
+	var encoded []byte
+	for index := range part.Page.Entries {
+		if entry := &part.Page.Entries[index]; !isSessionKey(entry.Key) {
+			encoded = codec.Append(encoded[:0], entry)
+			_, _ = w.digest.Write(encoded)
+		}
+	}
+	if !part.Page.More {
+		_, _ = w.digest.Write(codec.Append(encoded[:0], &protocol.RoomMetadata{AlarmTime: part.AlarmTime, Schema: part.Schema}))
+	}
+}
+
+// writeLastPart sends the release without waiting for the commit, because between
+// the two the room is still unavailable, and no longer has its previous content.
+func (w *roomWriter) writeLastPart(ctx context.Context, part *protocol.RoomPart) error {
+	state, err := w.header.Metadata.DecodeHostState()
+	if err != nil {
+		return fmt.Errorf("the room's host state is not in format %d", protocol.HostStateFormat)
+	}
+	state.LastRestore = protocol.RestoreRecord{Writer: w.header.Owner, Epoch: w.header.Epoch, Digest: w.digest.Sum64(), ReplacedOwner: w.replacedOwner}
+	commit := protocol.Command{Operation: protocol.OpCommit, Batch: buildBatch(w.header, part)}
+	commit.Batch.Metadata.HostState = wire.Append(nil, &state)
+	w.header.ApplyBatch(&commit.Batch)
+	results, err := w.submitCommands(ctx, w.addCondition(commit), w.addCondition(w.buildRelease()))
+	if err != nil {
 		return err
 	}
-	return w.releaseRoom(ctx)
+	if results[0].Status != protocol.StatusOK { // The release also fences a resent copy of a commit that was applied.
+		result, err := w.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: w.id})
+		if err != nil {
+			return err
+		}
+		if decodeLastRestore(result.Header) != state.LastRestore {
+			return errSuperseded
+		}
+	}
+	return <-w.fenceResult
 }
 
 func (w *roomWriter) commitBatch(ctx context.Context, batch protocol.Batch) error {
@@ -60,78 +111,55 @@ func (w *roomWriter) executeAsOwner(ctx context.Context, command protocol.Comman
 }
 
 func (w *roomWriter) submitAsOwner(ctx context.Context, command protocol.Command) (protocol.Result, error) {
+	return w.submitCommand(ctx, w.addCondition(command))
+}
+
+// addCondition makes command conditional on the epoch and the last commit of w.header.
+func (w *roomWriter) addCondition(command protocol.Command) protocol.Command {
 	command.Room, command.Epoch, command.CommitSeq = w.id, w.header.Epoch, w.header.CommitSeq
-	return w.submitCommand(ctx, command)
+	return command
 }
 
 // acquireRoom first assumes that the room does not exist. A refusal returns the actual header.
 func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch) error {
 	for w.header = new(protocol.RoomHeader); !w.isSkipped; w.isSkipped = !w.options.Overwrite && w.header.Exists() && !w.header.IsRestoring() {
+		state, err := w.readContentState(ctx)
+		if err != nil {
+			return err
+		}
 		previous := w.header
-		command := protocol.Command{Operation: protocol.OpRestore, Owner: w.owner, NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
+		command := protocol.Command{Operation: protocol.OpRestore, Owner: encodeOwner(w.runID, state), NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
 		result, err := w.submitAsOwner(ctx, command)
 		if err != nil {
 			return err
 		}
 		w.header = result.Header
 		if result.Status == protocol.StatusOK {
+			if !previous.IsRestoring() {
+				w.replacedOwner = previous.Owner
+			}
 			// The room is unavailable until its release, which must therefore not wait for an unresponsive owner.
 			w.fenceResult = make(chan error, 1)
-			go func() {
-				w.fenceResult <- w.retryStep(ctx, func(ctx context.Context) error { return w.fenceOwner(ctx, previous, command.NextEpoch) })
-			}()
+			go func() { w.fenceResult <- w.fenceOwner(ctx, w.replacedOwner, previous.OwnerView, command.NextEpoch) }()
 			return nil
 		}
-	}
-	return nil
-}
-
-// fenceOwner makes the host that owned the room drop it. Otherwise sockets that only
-// listen would stay attached there. An interrupted restore may have omitted this step,
-// and its header no longer names the host, so then every host is told.
-func (w *roomWriter) fenceOwner(ctx context.Context, previous *protocol.RoomHeader, epoch protocol.Epoch) error {
-	if previous.Owner == 0 {
-		return nil
-	}
-	status, owner := w.status.Load(), previous.Owner.String()
-	if !previous.IsRestoring() && status.View < previous.OwnerView {
-		return fmt.Errorf("no controller reports view %d, which lists its owner", previous.OwnerView)
-	}
-	for _, node := range status.Nodes {
-		if !isListedHost(node) || node.Incarnation != owner && !previous.IsRestoring() {
-			continue
-		}
-		fence := &protocol.Fence{Room: w.id, Epoch: epoch}
-		if _, err := sendRequest[*protocol.Fence](ctx, w.Client, w.getHostLink(node.Address), fence); err != nil {
-			return fmt.Errorf("notify host %s: %w", node.ID, err)
+		if err := w.fenceEarlierOwners(ctx); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (c *Client) getHostLink(address string) (l *requestLink) {
-	c.runOnLoop(func() {
-		l = c.hostLinks[address]
-		if l == nil || l.err != nil {
-			l = c.dialLink(address, protocol.ClassControl)
-			c.hostLinks[address] = l
-		}
-	})
-	return l
-}
-
-// releaseRoom lets hosts acquire the room. If close events are pending, it leaves an
-// owner that every view omits, so that the shard's leader activates the room.
-func (w *roomWriter) releaseRoom(ctx context.Context) error {
-	command := protocol.Command{Operation: protocol.OpRelease}
+// buildRelease returns the command that lets hosts acquire the room. If close events are pending,
+// it leaves an owner that every view omits, so that the shard's leader activates the room.
+func (w *roomWriter) buildRelease() protocol.Command {
 	if slices.ContainsFunc(w.header.Streams, func(stream protocol.StreamState) bool { return !stream.Ended }) {
-		command = protocol.Command{Operation: protocol.OpTransfer, Owner: w.owner}
+		return protocol.Command{Operation: protocol.OpTransfer, Owner: w.header.Owner}
 	}
-	if _, err := w.submitAsOwner(ctx, command); err != nil { // a resent copy is fenced if a host already has the room
-		return err
-	}
-	return <-w.fenceResult
+	return protocol.Command{Operation: protocol.OpRelease}
 }
+
+func isSessionKey(key []byte) bool { return bytes.HasPrefix(key, []byte(app.SessionKeyPrefix)) }
 
 // buildBatch omits sessions: their clients have been told of frames that the room no longer has.
 func buildBatch(header *protocol.RoomHeader, part *protocol.RoomPart) protocol.Batch {
@@ -140,7 +168,7 @@ func buildBatch(header *protocol.RoomHeader, part *protocol.RoomPart) protocol.B
 		batch.Writes = append(batch.Writes, contentDeletion)
 	}
 	for _, entry := range part.Page.Entries {
-		if !bytes.HasPrefix(entry.Key, []byte(app.SessionKeyPrefix)) {
+		if !isSessionKey(entry.Key) {
 			batch.Writes = append(batch.Writes, protocol.Write{Kind: protocol.WritePut, Key: entry.Key, Value: entry.Value})
 		}
 	}

@@ -34,10 +34,14 @@ type AbortReport struct {
 	ReleasedCount int `json:"released_count"`
 	// IncompleteRooms had no keys before the restore. They stay unavailable, because a later restore would skip them if they were released empty.
 	IncompleteRooms []protocol.RoomID `json:"incomplete_rooms,omitempty"`
+	// ReplacedRooms are available again, but with the restored content, because their last part had been committed.
+	ReplacedRooms []protocol.RoomID `json:"replaced_rooms,omitempty"`
+	// UnverifiedRooms stay unavailable, because an earlier release began their restore and may have left them partial.
+	UnverifiedRooms []protocol.RoomID `json:"unverified_rooms,omitempty"`
 }
 
 // AbortRestore makes the rooms of input available again that an interrupted [Client.RestoreRooms] has left
-// unavailable. Each has its previous content, unless its last part had been committed.
+// unavailable. Each has its previous content, unless the report names it.
 func (c *Client) AbortRestore(ctx context.Context, input io.Reader, options RestoreOptions) (report AbortReport, err error) {
 	r := c.newRestorer(RestoreOptions{}, 1)
 	rooms, ctx := errgroup.WithContext(ctx)
@@ -56,35 +60,56 @@ func (c *Client) AbortRestore(ctx context.Context, input io.Reader, options Rest
 	})
 	err = cmp.Or(rooms.Wait(), readError)
 	slices.Sort(report.IncompleteRooms)
+	slices.Sort(report.ReplacedRooms)
+	slices.Sort(report.UnverifiedRooms)
 	return report, err
 }
 
 func (w *roomWriter) abortRestore(ctx context.Context, report *AbortReport) error {
 	result, err := w.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: w.id})
-	if err != nil || !result.Header.IsRestoring() {
+	if err != nil {
 		return err
+	}
+	if w.header = result.Header; !w.header.IsRestoring() {
+		return w.fenceEarlierOwners(ctx)
 	}
 	if err := w.acquireRoom(ctx, 0); err != nil || w.isSkipped {
 		return err
 	}
-	if err := w.revertToUndoCopy(ctx); err != nil {
-		return err
-	}
-	hasContent, err := w.hasKeyInRange(ctx, "", undoMarkerKey)
-	if err == nil && hasContent {
-		err = w.releaseRoom(ctx)
-	}
-	if err != nil {
-		return err
+	state, isReleased := decodeContentState(w.header), false
+	if state != contentUnknown {
+		if isReleased, err = w.revertAndRelease(ctx, state); err != nil {
+			return err
+		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if hasContent {
+	if isReleased {
 		report.ReleasedCount++
-	} else {
+	}
+	switch {
+	case state == contentUnknown:
+		report.UnverifiedRooms = append(report.UnverifiedRooms, w.id)
+	case state == contentReplaced:
+		report.ReplacedRooms = append(report.ReplacedRooms, w.id)
+	case !isReleased:
 		report.IncompleteRooms = append(report.IncompleteRooms, w.id)
 	}
 	return nil
+}
+
+// revertAndRelease does not release a room that had no previous content.
+func (w *roomWriter) revertAndRelease(ctx context.Context, state contentState) (isReleased bool, _ error) {
+	if err := w.revertToUndoCopy(ctx); err != nil {
+		return false, err
+	}
+	if state == contentPrevious {
+		if hasContent, err := w.hasKeyInRange(ctx, "", undoMarkerKey); !hasContent {
+			return false, err
+		}
+	}
+	_, err := w.submitAsOwner(ctx, w.buildRelease()) // a resent copy is fenced if a host already has the room
+	return err == nil, err
 }
 
 // ensureUndoCopy keeps a complete copy of an interrupted restore, and overwrites a partial one with the same keys.
