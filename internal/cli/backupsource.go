@@ -19,7 +19,17 @@ type backupSource struct {
 	contents backup.Contents
 	// coverage is nil for a file.
 	coverage *backup.Coverage
-	close    func()
+	// omittedRooms lack a recent state. With --at, they are also excludedRooms, since an older state was not asked for.
+	omittedRooms, excludedRooms []protocol.RoomID
+	close                       func()
+}
+
+// checkOmittedRooms fails if the source lacks a recent state of any room.
+func (s *backupSource) checkOmittedRooms() error {
+	if len(s.excludedRooms) > 0 {
+		return newRoomListError(s.excludedRooms, "were not restored, because an unfinished restore kept them out of the backup at that time; see check-backup")
+	}
+	return newRoomListError(s.omittedRooms, "are missing from the backup or may lack their last edits in it, because their restore had not finished")
 }
 
 // parseRestoreTime accepts RFC 3339, and a duration before now, such as "10m", "-10m" or "10m ago".
@@ -95,7 +105,11 @@ func openVerifiedDirectory(ctx context.Context, path string, room protocol.RoomI
 	}
 	// After an interrupt, a restore still reads the rest of the room that it has started.
 	rooms := archive.ReadRooms(context.WithoutCancel(ctx), room, at)
-	source.Reader, source.coverage = rooms, &coverage
+	source.Reader, source.coverage = rooms, new(coverage.ConvertToWallTimes())
+	source.omittedRooms = coverage.ListOmittedRooms(at)
+	if !at.IsZero() {
+		source.excludedRooms = source.omittedRooms
+	}
 	source.close = func() {
 		rooms.Close()
 		archive.Close()

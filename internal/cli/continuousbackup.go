@@ -60,7 +60,11 @@ func (b *continuousBackup) runBackup(path string) error {
 	if b.retention <= 0 {
 		return newUsageError("invalid --retention %s: expected a positive duration", b.retention)
 	}
-	b.progress.EndTime = time.Now()
+	progress, err := backup.ReadProgress(path)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	b.progress = progress
 	if b.monitoringAddress != "" {
 		address, err := normalizeMonitoringAddress(b.monitoringAddress)
 		if err != nil {
@@ -114,7 +118,11 @@ func (b *continuousBackup) reportProgress(progress backup.Progress) {
 		b.printProgress("Copied %d of %d shards, in %s.", progress.CopiedShardCount, progress.ShardCount, size)
 	} else if time.Since(b.reportTime) >= continuousReportInterval {
 		b.reportTime = time.Now()
-		b.printProgress("The backup is complete up to %s, in %s.", progress.EndTime.Format(time.RFC3339), size)
+		if len(progress.OmittedRooms) > 0 {
+			b.printProgress("The backup omits these rooms until their restore has finished or is aborted: %q.", progress.OmittedRooms)
+		} else {
+			b.printProgress("The backup is complete up to %s, in %s.", progress.EndTime.UTC().Format(time.RFC3339), size)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ func newCheckBackupCommand() *cobra.Command {
 			backup.Contents
 			*backup.Coverage
 		}{source.contents, source.coverage}
-		return output.printResult(result, func(w io.Writer) {
+		err = output.printResult(result, func(w io.Writer) {
 			writeRow(w, fmt.Sprintf("%s is intact, and has %s.", args[0], describeContents(source.contents)))
 			if source.coverage == nil {
 				return
@@ -36,9 +36,24 @@ func newCheckBackupCommand() *cobra.Command {
 			for _, gap := range result.Gaps {
 				writeRow(w, fmt.Sprintf("It has a gap from %s to %s.", backup.FormatTime(gap.Start), backup.FormatTime(gap.End)))
 			}
+			for _, omission := range result.Omissions {
+				writeRow(w, describeOmission(omission))
+			}
 		})
+		return errors.Join(err, source.checkOmittedRooms())
 	}
 	return command
+}
+
+func describeOmission(omission backup.Omission) string {
+	start, end := "its start", "its end"
+	if !omission.Start.IsZero() {
+		start = backup.FormatTime(omission.Start)
+	}
+	if !omission.End.IsZero() {
+		end = backup.FormatTime(omission.End)
+	}
+	return fmt.Sprintf("It omits room %q from %s to %s.", omission.Room, start, end)
 }
 
 // openSource is like openBackupSource, for the time of --at.
@@ -62,7 +77,7 @@ func runRestore(c *backupCommand, args []string) error {
 	if c.abort {
 		return c.abortRestore(file, backup.RestoreOptions{})
 	}
-	report, err := c.restoreRooms(file, backup.RestoreOptions{Overwrite: c.overwrite})
+	report, err := c.restoreRooms(file, backup.RestoreOptions{Overwrite: c.overwrite, ExcludedRooms: file.excludedRooms})
 	if err != nil {
 		return err
 	}
@@ -72,10 +87,10 @@ func runRestore(c *backupCommand, args []string) error {
 	}
 	err = c.printSummary(report, "%s", summary)
 	if report.ExistingCount > 0 {
-		return fmt.Errorf("skipped %s that the cluster already has, including %q; pass --overwrite to replace them",
+		err = fmt.Errorf("skipped %s that the cluster already has, including %q; pass --overwrite to replace them",
 			formatRoomCount(report.ExistingCount), report.ExistingRooms[0])
 	}
-	return err
+	return errors.Join(err, file.checkOmittedRooms())
 }
 
 func runImport(c *backupCommand, application app.Application, sourceText string, args []string) error {
@@ -107,15 +122,16 @@ func runImport(c *backupCommand, application app.Application, sourceText string,
 	if c.abort {
 		return c.abortRestore(file, options)
 	}
+	options.ExcludedRooms = file.excludedRooms
 	switch report, err := c.restoreRooms(file, options); {
 	case err != nil:
 		return err
 	case report.ExistingCount+report.PreviouslyRestoredCount > 0:
 		return fmt.Errorf("room %q exists; pass --overwrite to replace it", room)
 	case report.RestoredCount == 0:
-		return fmt.Errorf("%s does not have room %q", args[1], options.Source)
+		return cmp.Or(file.checkOmittedRooms(), fmt.Errorf("%s does not have room %q", args[1], options.Source))
 	default:
-		return c.printSummary(report, "Imported %s as %s.", options.Source, room)
+		return errors.Join(c.printSummary(report, "Imported %s as %s.", options.Source, room), file.checkOmittedRooms())
 	}
 }
 

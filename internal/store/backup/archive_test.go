@@ -31,10 +31,11 @@ type archiveModel struct {
 }
 
 func newArchiveModel(t *testing.T, seed uint64) *archiveModel {
-	directory, err := openBackupDirectory(t.TempDir(), "cluster", 1)
+	directory, err := openBackupDirectory(t.TempDir(), "cluster", 1, readLocalClocks)
 	require.NoError(t, err)
-	t.Cleanup(func() { directory.lock.Close() })
-	return &archiveModel{T: t, random: rand.New(rand.NewPCG(seed, 1)), directory: directory, now: directory.manifest.StartTime, states: map[time.Time]clusterState{}}
+	m := &archiveModel{T: t, random: rand.New(rand.NewPCG(seed, 1)), directory: directory, now: directory.manifest.StartTime, states: map[time.Time]clusterState{}}
+	t.Cleanup(func() { m.directory.lock.Close() })
+	return m
 }
 
 func (m *archiveModel) drawDelta(values map[string]string) (writes []protocol.Write) {
@@ -219,7 +220,7 @@ func TestDamageOfABackupDirectoryIsDetected(t *testing.T) {
 }
 
 func TestCursorDetectsDamage(t *testing.T) {
-	cursor := &Cursor{cluster: "abc", positions: []protocol.LogPosition{{Index: 5}, {Generation: 1, Index: 7}}}
+	cursor := &Cursor{cluster: "abc", positions: []protocol.LogPosition{{Index: 5}, {Generation: 1, Index: 7, Origin: protocol.EntryOrigin{ID: 9, EntryCount: 2}}}}
 	text := cursor.String()
 	parsed, err := ParseCursor(text)
 	require.NoError(t, err)
@@ -228,4 +229,10 @@ func TestCursorDetectsDamage(t *testing.T) {
 		_, err := ParseCursor(damaged)
 		require.Error(t, err, damaged)
 	}
+}
+
+func TestCursorWithoutOriginsParses(t *testing.T) {
+	cursor, err := ParseCursor("AQNhYmMBAAXt-wHg")
+	require.NoError(t, err)
+	require.Equal(t, &Cursor{cluster: "abc", positions: []protocol.LogPosition{{Index: 5}}}, cursor)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,7 @@ func (r *changeReader) readSnapshot(ctx context.Context, request protocol.Export
 		cancel()
 		switch {
 		case err != nil:
+			err = cmp.Or(r.client.checkCluster(), err)
 		case reply.Changes == nil:
 			err = fmt.Errorf("store %s runs a release that has no index of changes; upgrade all stores", r.leader)
 		case reply.Changes.IsExpired:

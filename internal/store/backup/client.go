@@ -12,6 +12,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strconv"
 	"sync"
@@ -46,6 +47,10 @@ type Config struct {
 type Client struct {
 	config Config
 	status atomic.Pointer[admin.Status]
+	// statusReading is from the arrival of status.
+	statusReading atomic.Pointer[clockReading]
+	// reportedCluster is the last cluster that a controller has named. status keeps the one to which the client connected.
+	reportedCluster atomic.Pointer[string]
 	// nextTransferTime, which rateMutex guards, is when MaxRate allows the next part.
 	rateMutex        sync.Mutex
 	nextTransferTime time.Time
@@ -118,13 +123,30 @@ func (c *Client) fetchStatus(ctx context.Context) (*admin.Status, error) {
 // pollStatus ignores failures, because the last status may still be accurate.
 func (c *Client) pollStatus(ctx context.Context) {
 	for waitFor(ctx, statusInterval) == nil {
-		if status, err := c.fetchStatus(ctx); err == nil && status.Cluster == c.status.Load().Cluster && hasDataShards(status) {
+		if status, err := c.fetchStatus(ctx); err == nil && hasDataShards(status) {
 			c.adoptStatus(status)
 		}
 	}
 }
 
+// errReplacedCluster is wrapped by the error of a read that no retry can complete.
+var errReplacedCluster = fmt.Errorf("the cluster was replaced, so %w", ErrExpiredCursor)
+
+func (c *Client) checkCluster() error {
+	if connected, reported := c.status.Load().Cluster, *c.reportedCluster.Load(); reported != connected {
+		return fmt.Errorf("%w: the controllers had cluster %s, and now have cluster %s", errReplacedCluster, connected, reported)
+	}
+	return nil
+}
+
 func (c *Client) adoptStatus(status *admin.Status) {
+	c.reportedCluster.Store(&status.Cluster)
+	if connected := c.status.Load(); connected != nil && connected.Cluster != status.Cluster {
+		return
+	}
+	reading := readLocalClocks()
+	reading.clusterTime = status.Time
+	c.statusReading.Store(&reading)
 	view, hostAddresses := &protocol.View{}, map[string]bool{}
 	for _, node := range status.Nodes {
 		if isListedHost(node) {

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -21,7 +23,8 @@ const (
 	// snapshotRetryInterval follows a failed snapshot, and mergeRetryInterval a failed merge.
 	snapshotRetryInterval = statusInterval
 	mergeRetryInterval    = time.Minute
-	// maxStoreExports leaves half of a store's exports to other commands. Only one of them reads a base, so increments continue.
+	// maxStoreExports leaves half of a store's exports to other commands. Only one of them is a bulk export, so the others continue.
+	// A bulk export is a base, or an increment that needs several replies for rooms that it has whole.
 	maxStoreExports = 2
 )
 
@@ -35,15 +38,7 @@ type ContinuousOptions struct {
 	OnFailure func(error)
 }
 
-// Progress is the durable state of a continuous backup.
-type Progress struct {
-	// CopiedShardCount of the ShardCount shards have a base.
-	CopiedShardCount, ShardCount int
-	// EndTime is the time up to which the backup has every acknowledged commit. Until all shards have a base, it is that of the backup's start.
-	EndTime time.Time
-	// ByteCount is the size of the segments.
-	ByteCount int64
-}
+var errNeedsBulkSlot = errors.New("the increment is a bulk export, and its store already serves one")
 
 // recorder is one run of [Client.WriteContinuously], with a goroutine per shard and per kind of merge.
 type recorder struct {
@@ -52,80 +47,94 @@ type recorder struct {
 	directory *backupDirectory
 	// storeSlots has a *storeSlots for each store's ID.
 	storeSlots sync.Map
+	// expiredShards has the IDs of the shards whose position in the manifest is being replaced by a base.
+	expiredShards sync.Map
+	// savedManifest is the last one that became durable.
+	savedManifest atomic.Pointer[manifest]
 }
 
 type storeSlots struct {
-	exports, bases *semaphore.Weighted
+	exports, bulkExports *semaphore.Weighted
 }
 
 // WriteContinuously keeps a backup of every room in the directory at path, until ctx ends. For each shard it stores a base,
 // which has all rooms, and then the changes since its previous snapshot. It continues a backup that the directory already has.
+// It retries every failure, except that it stops if a segment is damaged or the cluster is replaced.
 func (c *Client) WriteContinuously(ctx context.Context, path string, options ContinuousOptions) error {
 	readers := c.newChangeReaders()
-	directory, err := openBackupDirectory(path, c.status.Load().Cluster, len(readers))
+	directory, err := openBackupDirectory(path, c.status.Load().Cluster, len(readers), c.readClocks)
 	if err != nil {
 		return err
 	}
 	defer directory.lock.Close()
-	r := &recorder{Client: c, options: options, directory: directory}
-	var workers sync.WaitGroup
+	r := c.newRecorder(directory, options)
+	workers, ctx := errgroup.WithContext(ctx)
 	for index, reader := range readers {
-		workers.Go(func() { r.recordShard(ctx, reader, snapshotInterval*time.Duration(index)/time.Duration(len(readers))) })
+		delay := snapshotInterval * time.Duration(index) / time.Duration(len(readers))
+		workers.Go(func() error { return r.recordShard(ctx, reader, delay) })
 	}
 	for class := range sizeClassCount {
-		workers.Go(func() { r.runMerges(ctx, func() *mergePlan { return directory.planMerge(class) }) })
+		workers.Go(func() error { return r.runMerges(ctx, func() *mergePlan { return directory.planMerge(class) }) })
 	}
-	workers.Go(func() {
-		r.runMerges(ctx, func() *mergePlan { return directory.planExpiry(getWallTime(), options.Retention) })
+	workers.Go(func() error {
+		return r.runMerges(ctx, func() *mergePlan { return directory.planExpiry(directory.readTimeline(), options.Retention) })
 	})
+	workers.Go(func() error { return directory.runScrubs(ctx) })
+	workers.Go(func() error { return r.runSaves(ctx) })
+	r.renewLeases(ctx)
+	return cmp.Or(workers.Wait(), r.saveProgress())
+}
+
+func (c *Client) newRecorder(directory *backupDirectory, options ContinuousOptions) *recorder {
+	r := &recorder{Client: c, options: options, directory: directory}
+	r.savedManifest.Store(directory.copyManifest())
+	return r
+}
+
+func (r *recorder) runSaves(ctx context.Context) error {
 	for ctx.Err() == nil {
+		if err := r.directory.checkSegmentSizes(); err != nil {
+			return err
+		}
 		if err := r.saveProgress(); err != nil {
-			options.OnFailure(err)
+			r.options.OnFailure(err)
 		}
 		_ = waitFor(ctx, saveInterval)
 	}
-	workers.Wait()
-	return r.saveProgress()
+	return nil
 }
 
 func (r *recorder) saveProgress() error {
+	r.directory.readTimeline() // Readers need a step of the clock even while no snapshot succeeds.
 	saved, err := r.directory.saveManifest()
 	if err != nil {
 		return fmt.Errorf("save the manifest: %w", err)
 	}
-	progress := Progress{ShardCount: len(saved.Shards), EndTime: saved.Shards[0].RequestTime}
-	for _, shard := range saved.Shards {
-		if shard.Position != nil {
-			progress.CopiedShardCount++
-		}
-		if shard.RequestTime.Before(progress.EndTime) {
-			progress.EndTime = shard.RequestTime
-		}
+	r.savedManifest.Store(saved)
+	if saved.DamagedSegment == 0 {
+		r.options.OnSave(saved.getProgress(r.directory.readTimeline()))
 	}
-	if progress.CopiedShardCount < progress.ShardCount {
-		progress.EndTime = saved.StartTime
-	}
-	for _, segment := range saved.Segments {
-		progress.ByteCount += segment.Size
-	}
-	r.options.OnSave(progress)
 	return nil
 }
 
-func (r *recorder) runMerges(ctx context.Context, planMerge func() *mergePlan) {
+func (r *recorder) runMerges(ctx context.Context, planMerge func() *mergePlan) error {
 	for delay := saveInterval; waitFor(ctx, delay) == nil; {
 		delay = saveInterval
 		if plan := planMerge(); plan != nil {
 			if err := r.directory.mergeSegments(ctx, plan); err != nil && ctx.Err() == nil {
+				if damage := r.directory.verifySegments(ctx, plan.inputs); damage != nil {
+					return damage
+				}
 				r.options.OnFailure(fmt.Errorf("merge segments: %w", err))
 				delay = mergeRetryInterval
 			}
 		}
 	}
+	return nil
 }
 
 // recordShard starts after delay, which spreads the shards' snapshots over the interval.
-func (r *recorder) recordShard(ctx context.Context, reader *changeReader, delay time.Duration) {
+func (r *recorder) recordShard(ctx context.Context, reader *changeReader, delay time.Duration) error {
 	defer reader.closeSource()
 	progress := r.directory.copyManifest().Shards[reader.shard-1]
 	for since := progress.Position; waitFor(ctx, delay) == nil; {
@@ -133,8 +142,12 @@ func (r *recorder) recordShard(ctx context.Context, reader *changeReader, delay 
 		err := r.recordSnapshot(ctx, reader, since, &progress)
 		switch {
 		case err == nil:
+			r.expiredShards.Delete(reader.shard)
 			since, delay = progress.Position, snapshotInterval-time.Since(startTime)
+		case errors.Is(err, errReplacedCluster):
+			return fmt.Errorf("%w; use a new directory", err)
 		case errors.Is(err, ErrExpiredCursor):
+			r.expiredShards.Store(reader.shard, nil)
 			r.options.OnFailure(fmt.Errorf("shard %d no longer knows its changes since the last snapshot, so all its rooms are copied again", reader.shard))
 			since, delay = nil, 0
 		case ctx.Err() == nil:
@@ -142,69 +155,113 @@ func (r *recorder) recordShard(ctx context.Context, reader *changeReader, delay 
 			delay = snapshotRetryInterval
 		}
 	}
+	return nil
+}
+
+// heldSlots is the share of its store's slots that one export has.
+type heldSlots struct {
+	store  *storeSlots
+	isBulk bool
 }
 
 // acquireSlots waits until store has capacity for another export.
-func (r *recorder) acquireSlots(ctx context.Context, store protocol.NodeID, isBase bool) (release func(), err error) {
+func (r *recorder) acquireSlots(ctx context.Context, store protocol.NodeID, isBulk bool) (*heldSlots, error) {
 	stored, _ := r.storeSlots.LoadOrStore(store, &storeSlots{semaphore.NewWeighted(maxStoreExports), semaphore.NewWeighted(1)})
 	slots := stored.(*storeSlots)
-	var baseCount int64
-	if isBase {
-		baseCount = 1
-		if err := slots.bases.Acquire(ctx, baseCount); err != nil {
+	var bulkCount int64
+	if isBulk {
+		bulkCount = 1
+		if err := slots.bulkExports.Acquire(ctx, bulkCount); err != nil {
 			return nil, err
 		}
 	}
 	if err := slots.exports.Acquire(ctx, 1); err != nil {
-		slots.bases.Release(baseCount)
+		slots.bulkExports.Release(bulkCount)
 		return nil, err
 	}
-	return func() {
-		slots.exports.Release(1)
-		slots.bases.Release(baseCount)
-	}, nil
+	return &heldSlots{store: slots, isBulk: isBulk}, nil
+}
+
+// admitReply fails if reply makes the export a bulk one, and that slot is taken.
+func (h *heldSlots) admitReply(reply *protocol.ExportReply) error {
+	if h.isBulk || reply.IsLast || !slices.ContainsFunc(reply.Changes.Parts, func(part protocol.IncrementPart) bool { return len(part.Page.Entries) > 0 }) {
+		return nil
+	}
+	if h.isBulk = h.store.bulkExports.TryAcquire(1); !h.isBulk {
+		return errNeedsBulkSlot
+	}
+	return nil
+}
+
+func (h *heldSlots) releaseSlots() {
+	h.store.exports.Release(1)
+	if h.isBulk {
+		h.store.bulkExports.Release(1)
+	}
 }
 
 // recordSnapshot stores the changes after since, or a base if that is nil. It stores and advances progress either wholly or not at all.
 func (r *recorder) recordSnapshot(ctx context.Context, reader *changeReader, since *protocol.LogPosition, progress *shardProgress) error {
+	err := r.attemptSnapshot(ctx, reader, since, progress, since == nil)
+	if errors.Is(err, errNeedsBulkSlot) {
+		err = r.attemptSnapshot(ctx, reader, since, progress, true)
+	}
+	return err
+}
+
+func (r *recorder) attemptSnapshot(ctx context.Context, reader *changeReader, since *protocol.LogPosition, progress *shardProgress, isBulk bool) error {
 	isBase := since == nil
-	release, err := r.acquireSlots(ctx, reader.getLeader(), isBase)
+	slots, err := r.acquireSlots(ctx, reader.getLeader(), isBulk)
 	if err != nil {
 		return err
 	}
-	segment, requestTime := r.directory.newSegmentWriter(), getWallTime()
+	segment, requestTime := r.directory.newSegmentWriter(), r.directory.readTimeline()
+	rooms := progress.newSnapshotRooms(isBase)
 	var versionTime time.Time
-	var restoringRooms []protocol.RoomID
-	position, err := reader.readSnapshot(ctx, protocol.ExportRequest{Content: protocol.ExportIncrement, Since: since}, func(reply *protocol.ExportReply) error {
+	var replySize int
+	request := protocol.ExportRequest{Content: protocol.ExportIncrement, Since: since, Reader: r.savedManifest.Load().Reader}
+	position, err := reader.readSnapshot(ctx, request, func(reply *protocol.ExportReply) (err error) {
+		if err := slots.admitReply(reply); err != nil {
+			return err
+		}
 		if versionTime.IsZero() { // a shard's versions stay in order even if the clock steps back
-			versionTime = slices.MaxFunc([]time.Time{getWallTime(), progress.VersionTime.Add(time.Nanosecond)}, time.Time.Compare)
+			versionTime = slices.MaxFunc([]time.Time{r.directory.readTimeline(), progress.VersionTime.Add(time.Nanosecond)}, time.Time.Compare)
 		}
-		restoringRooms = append(restoringRooms, reply.RestoringRooms...)
-		size := 0
-		for _, part := range listVersionParts(reply, isBase) {
-			if err := segment.writePart(versionTime, &part); err != nil {
-				return err
-			}
-			size += measurePart(&part.RoomPart)
-			for _, write := range part.Writes {
-				size += len(write.Key) + len(write.Value)
-			}
+		rooms.addReply(reply)
+		if replySize, err = writeVersions(segment, versionTime, listVersionParts(reply, isBase)); err != nil || reply.IsLast {
+			return err
 		}
-		return r.limitBytes(ctx, size)
+		return r.limitBytes(ctx, replySize)
 	})
-	release()
+	slots.releaseSlots()
 	if err := segment.finishFile(err); err != nil {
 		return err
 	}
 	r.directory.addSegment(segment, func(m *manifest) {
 		stored := &m.Shards[reader.shard-1]
-		stored.addSnapshot(position, requestTime, versionTime, isBase, !segment.isEmpty() || len(restoringRooms) > 0)
+		stored.updateOmissions(rooms, versionTime)
+		stored.addSnapshot(position, requestTime, versionTime, isBase, !segment.isEmpty() || len(rooms.restoringRooms) > 0)
 		*progress = *stored
 	})
-	if isBase && len(restoringRooms) > 0 {
-		r.options.OnFailure(fmt.Errorf("the base of shard %d omits these rooms until their restore has finished or is aborted: %q", reader.shard, restoringRooms))
+	if isBase && len(rooms.restoringRooms) > 0 {
+		r.options.OnFailure(fmt.Errorf("the base of shard %d omits these rooms until their restore has finished or is aborted: %q", reader.shard, rooms.restoringRooms))
 	}
+	_ = r.limitBytes(ctx, replySize) // This wait holds no slot, because it includes the shares of the bulk exports.
 	return nil
+}
+
+// writeVersions returns the size of the keys and values of parts.
+func writeVersions(segment *segmentWriter, versionTime time.Time, parts []protocol.IncrementPart) (size int, _ error) {
+	for _, part := range parts {
+		if err := segment.writePart(versionTime, &part); err != nil {
+			return 0, err
+		}
+		size += measurePart(&part.RoomPart)
+		for _, write := range part.Writes {
+			size += len(write.Key) + len(write.Value)
+		}
+	}
+	return size, nil
 }
 
 // listVersionParts adds to a base the rooms whose restore has not finished, so that they keep their previous versions.

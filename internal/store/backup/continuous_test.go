@@ -23,7 +23,7 @@ func newMockRecorder(t *testing.T, m *archiveModel, replies ...*protocol.ExportR
 		}
 		return listener.Addr(), nil
 	})
-	return &recorder{Client: client, directory: m.directory}, client.newChangeReaders()[0]
+	return client.newRecorder(m.directory, ContinuousOptions{}), client.newChangeReaders()[0]
 }
 
 func newRestoringReply(room protocol.RoomID) *protocol.ExportReply {

@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,8 +19,9 @@ import (
 
 // backupDirectory is a continuous backup that is open for writing.
 type backupDirectory struct {
-	path string
-	lock io.Closer
+	path       string
+	lock       io.Closer
+	readClocks func() clockReading
 
 	mutex sync.Mutex
 	// manifest is ahead of the stored one until the next saveManifest.
@@ -27,10 +30,12 @@ type backupDirectory struct {
 	replacedSegments []segmentInfo
 	// mergingSegments has the numbers of the inputs of the merges in progress.
 	mergingSegments map[uint64]bool
+	// lastMonotonic is from the same clockReading as the manifest's LastTime.
+	lastMonotonic time.Duration
 }
 
 // openBackupDirectory creates a backup in path, or continues the one that is there.
-func openBackupDirectory(path, cluster string, shardCount int) (*backupDirectory, error) {
+func openBackupDirectory(path, cluster string, shardCount int, readClocks func() clockReading) (*backupDirectory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -43,7 +48,7 @@ func openBackupDirectory(path, cluster string, shardCount int) (*backupDirectory
 	}) {
 		return nil, errors.New("the directory is neither empty nor a continuous backup")
 	}
-	d := &backupDirectory{path: path, mergingSegments: map[uint64]bool{}}
+	d := &backupDirectory{path: path, readClocks: readClocks, mergingSegments: map[uint64]bool{}}
 	if d.lock, err = vfs.Default.Lock(filepath.Join(path, lockName)); err != nil {
 		return nil, fmt.Errorf("cannot lock the directory, to which another backup may be writing: %w", err)
 	}
@@ -54,21 +59,24 @@ func openBackupDirectory(path, cluster string, shardCount int) (*backupDirectory
 }
 
 func (d *backupDirectory) loadManifest(cluster string, shardCount int) (err error) {
+	now := d.readClocks()
+	d.lastMonotonic = now.monotonic
 	d.manifest, err = readManifest(d.path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		d.manifest = &manifest{Cluster: cluster, StartTime: getWallTime(), Shards: make([]shardProgress, shardCount)}
+		d.manifest = &manifest{Cluster: cluster, StartTime: now.wallTime, Shards: make([]shardProgress, shardCount), Reader: rand.Uint64()}
+		d.manifest.resumeTimeline(now)
 		return errors.Join(d.manifest.writeTo(d.path), syncDirectory(filepath.Dir(filepath.Clean(d.path))))
 	case err != nil:
 		return err
 	case d.manifest.Cluster != cluster || len(d.manifest.Shards) != shardCount:
 		return fmt.Errorf("the directory has a backup of cluster %s, and this is cluster %s; use a new directory", d.manifest.Cluster, cluster)
 	}
-	segments, err := openSegments(d.path, d.manifest.Segments)
-	if err != nil {
-		return fmt.Errorf("the backup is damaged; use a new directory: %w", err)
+	d.manifest.Reader = cmp.Or(d.manifest.Reader, rand.Uint64())
+	d.manifest.resumeTimeline(now)
+	if err := cmp.Or(d.checkSegmentSizes(), d.recheckDamagedSegment()); err != nil {
+		return err
 	}
-	segments.closeFiles()
 	return d.deleteUnlistedSegments()
 }
 
@@ -81,9 +89,6 @@ func (d *backupDirectory) deleteUnlistedSegments() error {
 	}
 	return err
 }
-
-// getWallTime omits the monotonic reading, so that times compare the same before and after they are stored.
-func getWallTime() time.Time { return time.Now().UTC().Round(0) }
 
 func (d *backupDirectory) newSegmentWriter() *segmentWriter {
 	d.mutex.Lock()

@@ -25,6 +25,8 @@ const (
 	lockName              = "LOCK"
 	manifestHeaderFormat  = "roomd-continuous-backup %d %x"
 	manifestVersion       = 1
+	// steppedManifestVersion is that of a manifest with clock steps, in which an earlier release would find the wrong times.
+	steppedManifestVersion = 2
 
 	// maxStateAge is how much older than the requested time a restored state may be.
 	maxStateAge = 10 * time.Second
@@ -38,6 +40,11 @@ type manifest struct {
 	Shards            []shardProgress `json:"shards"`
 	Segments          []segmentInfo   `json:"segments"`
 	LastSegmentNumber uint64          `json:"last_segment_number"`
+	// DamagedSegment is the number of a segment that has failed a check, or zero. The backup starts again only once it passes.
+	DamagedSegment uint64 `json:"damaged_segment,omitempty"`
+	// Reader is the [protocol.ExportRequest.Reader] of the backup.
+	Reader uint64 `json:"reader,omitempty"`
+	timeline
 }
 
 // shardProgress describes the snapshots of a shard that the segments hold.
@@ -51,6 +58,7 @@ type shardProgress struct {
 	// BaseTimes are those of the snapshots that have every room. A room that one of them lacks did not exist then.
 	BaseTimes []time.Time `json:"base_times"`
 	Gaps      []Gap       `json:"gaps,omitempty"`
+	Omissions []Omission  `json:"omissions,omitempty"`
 }
 
 // Gap is a period in which a shard may have changed, and its latest state in the backup is older than maxStateAge.
@@ -83,6 +91,11 @@ func (p *shardProgress) forgetBefore(startTime time.Time) {
 	for len(p.Gaps) > 0 && !p.Gaps[0].End.After(startTime) {
 		p.Gaps = p.Gaps[1:]
 	}
+	p.Omissions = slices.DeleteFunc(slices.Clone(p.Omissions), func(o Omission) bool { return !o.End.IsZero() && !o.End.After(startTime) })
+}
+
+func (m *manifest) findLastVersionTime() time.Time {
+	return slices.MaxFunc(m.Shards, func(a, b shardProgress) int { return a.VersionTime.Compare(b.VersionTime) }).VersionTime
 }
 
 func (m *manifest) getShardProgress(room protocol.RoomID) *shardProgress {
@@ -104,8 +117,8 @@ func readManifest(directory string) (*manifest, error) {
 	var version int
 	var checksum uint64
 	_, err = fmt.Sscanf(string(header), manifestHeaderFormat, &version, &checksum)
-	if err == nil && version != manifestVersion {
-		return nil, fmt.Errorf("the backup has format version %d, and this build reads version %d", version, manifestVersion)
+	if err == nil && version != manifestVersion && version != steppedManifestVersion {
+		return nil, fmt.Errorf("the backup has format version %d, and this build reads up to version %d", version, steppedManifestVersion)
 	}
 	m := new(manifest)
 	if err != nil || checksum != xxhash.Sum64(body) || json.Unmarshal(body, m) != nil || len(m.Shards) == 0 {
@@ -125,7 +138,11 @@ func (m *manifest) writeTo(directory string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, manifestHeaderFormat+"\n%s", manifestVersion, xxhash.Sum64(body), body)
+	version := manifestVersion
+	if len(m.Steps) > 0 {
+		version = steppedManifestVersion
+	}
+	_, err = fmt.Fprintf(file, manifestHeaderFormat+"\n%s", version, xxhash.Sum64(body), body)
 	// The names of new segments must be durable before a manifest that lists them.
 	if err := cmp.Or(err, file.Sync(), file.Close(), syncDirectory(directory)); err != nil {
 		return err

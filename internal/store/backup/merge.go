@@ -106,6 +106,7 @@ func (d *backupDirectory) mergeSegments(ctx context.Context, plan *mergePlan) er
 		d.replacedSegments = append(d.replacedSegments, plan.inputs...)
 		if !plan.startTime.IsZero() {
 			m.StartTime = plan.startTime
+			m.Steps = m.Steps.forgetBefore(plan.startTime)
 			for index := range m.Shards {
 				m.Shards[index].forgetBefore(plan.startTime)
 			}

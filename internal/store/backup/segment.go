@@ -38,6 +38,14 @@ type segmentInfo struct {
 
 func (s segmentInfo) getName() string { return fmt.Sprintf("%010d%s", s.Number, segmentSuffix) }
 
+// checkSize takes the results of a Stat of the segment's file.
+func (s segmentInfo) checkSize(info os.FileInfo, err error) error {
+	if err == nil && info.Size() != s.Size {
+		return fmt.Errorf("%s is truncated or corrupt: it does not have %d bytes", s.getName(), s.Size)
+	}
+	return err
+}
+
 // encodeRoomPrefix preserves the order of IDs, and makes none the prefix of another.
 func encodeRoomPrefix(room protocol.RoomID) []byte {
 	return append(bytes.ReplaceAll([]byte(room), []byte{0}, []byte{0, 0xff}), 0, 0)
@@ -102,9 +110,9 @@ func openSegments(directory string, segments []segmentInfo) (set segmentSet, err
 			return nil, err
 		}
 		set = append(set, file)
-		if info, err := file.Stat(); err != nil || info.Size() != segment.Size {
+		if err := segment.checkSize(file.Stat()); err != nil {
 			set.closeFiles()
-			return nil, cmp.Or(err, fmt.Errorf("%s is truncated or corrupt: it does not have %d bytes", segment.getName(), segment.Size))
+			return nil, err
 		}
 	}
 	return set, nil

@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// A restore needs every segment, so a backup that finds a damaged one stops instead of adding to it.
+// It checks the sizes before each save, and the content in scrubs and after a failed merge.
+const (
+	// The pause after a scrub is scrubPauseFactor times as long as the scrub, within these bounds.
+	scrubPauseFactor = 100
+	minScrubPause    = 10 * time.Second
+	maxScrubPause    = 6 * time.Hour
+)
+
+var errDamagedBackup = errors.New("the backup is damaged; use a new directory")
+
+// checkSegmentSizes fails if a listed segment is missing or truncated.
+func (d *backupDirectory) checkSegmentSizes() error {
+	for _, segment := range d.copyManifest().Segments {
+		if err := d.recordDamage(segment, segment.checkSize(os.Stat(filepath.Join(d.path, segment.getName())))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runScrubs verifies all segments again and again, until one is damaged or ctx ends.
+func (d *backupDirectory) runScrubs(ctx context.Context) error {
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		if err := d.verifySegments(ctx, d.copyManifest().Segments); err != nil {
+			return err
+		}
+		_ = waitFor(ctx, min(max(scrubPauseFactor*time.Since(startTime), minScrubPause), maxScrubPause))
+	}
+	return nil
+}
+
+// verifySegments reads each of segments whole, and fails only if one is damaged.
+func (d *backupDirectory) verifySegments(ctx context.Context, segments []segmentInfo) error {
+	for _, segment := range segments {
+		files, err := openSegments(d.path, []segmentInfo{segment})
+		if err == nil {
+			err = files.readVersions(ctx, "", func(time.Time, *protocol.IncrementPart) error { return nil })
+			files.closeFiles()
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if err := d.recordDamage(segment, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recheckDamagedSegment keeps a restarted backup from looking healthy until its scrub reaches the segment. It runs before any worker.
+func (d *backupDirectory) recheckDamagedSegment() error {
+	damaged := slices.DeleteFunc(slices.Clone(d.manifest.Segments), func(s segmentInfo) bool { return s.Number != d.manifest.DamagedSegment })
+	d.manifest.DamagedSegment = 0
+	return d.verifySegments(context.Background(), damaged)
+}
+
+// recordDamage takes the result of a check of segment. It returns nil if that
+// failed only because the process lacks a resource, or a merge has replaced the segment.
+func (d *backupDirectory) recordDamage(segment segmentInfo, cause error) error {
+	if cause == nil || errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE) || errors.Is(cause, syscall.ENOMEM) {
+		return nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !slices.ContainsFunc(d.manifest.Segments, func(listed segmentInfo) bool { return listed.Number == segment.Number }) {
+		return nil
+	}
+	d.manifest.DamagedSegment = segment.Number
+	return fmt.Errorf("%w: read %s: %w", errDamagedBackup, segment.getName(), cause)
+}
