@@ -78,8 +78,35 @@ func (r *room) replaceAlarm(prefix string, record *objectRecord, alarmTime int64
 	r.writeRecord(prefix+objectRecordInfix, record)
 }
 
+// deleteOrphanedAlarms deletes the timers of all deleted objects once the room has no child, since they
+// would keep an empty room from being reported as deleted, and from being pruned. Consecutive timers share one write.
+func (r *room) deleteOrphanedAlarms() {
+	for range r.scanPrefix(rootPrefix + childNameInfix) {
+		return
+	}
+	var root objectRecord
+	r.readRecord(rootPrefix+objectRecordInfix, &root)
+	type keyRange struct{ first, last string }
+	var orphanedRanges []keyRange
+	wasOrphaned := false
+	for key := range r.scanPrefix(timerPrefix) {
+		stored := parseTimerKey(key)
+		isOrphaned := stored.kind == timerAlarm && stored != timer{root.alarmTime, timerAlarm, rootPrefix}
+		if isOrphaned && wasOrphaned {
+			orphanedRanges[len(orphanedRanges)-1].last = key
+		} else if isOrphaned {
+			orphanedRanges = append(orphanedRanges, keyRange{first: key, last: key})
+		}
+		wasOrphaned = isOrphaned
+	}
+	for _, orphaned := range orphanedRanges {
+		r.deleteKeyRange(orphaned.first, orphaned.last+"\x00")
+		r.turn.timersChanged = true
+	}
+}
+
 // runAlarm ignores a timer that disagrees with its object's record. Deleting an
-// object leaves such timers, because finding them would need a scan of its subtree.
+// child can leave such timers, because finding them would need a scan of its subtree.
 func (r *room) runAlarm(due timer) error {
 	return r.callObject(due.subject, func(handler Handler, object Object) error {
 		record := &object.state.record

@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func TestAlarmsRunOnceInTimeOrderWithoutSockets(t *testing.T) {
@@ -58,4 +62,38 @@ func TestFailingAlarmIsRetriedWithBackoffAndThenDiscarded(t *testing.T) {
 			f.Empty(listKeys(ensurePath(root, "a"), roomd.Range{}))
 		})
 	})
+}
+
+func TestAlarmsOfDeletedObjectsDoNotKeepARoomFromBeingEmpty(t *testing.T) {
+	for name, deleteAll := range map[string]func(roomd.Object) error{
+		"root":       roomd.Object.Delete,
+		"last child": func(root roomd.Object) error { return errors.Join(ensurePath(root, "c").Delete(), root.DeleteAlarm()) },
+	} {
+		host, handler := newHost()
+		socketID := protocol.SocketID(0)
+		runTurn := func(body func(roomd.Object) error) {
+			handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+				require.NoError(t, body(root))
+				return roomd.Response{}, nil
+			}
+			socketID++
+			event := newOpenEvent(socketID, protocol.Request{})
+			event.Input.Kind = protocol.EventRequest
+			host.RunTurn(event)
+			host.ReloadRoom()
+		}
+		dueTime := host.Now.Add(time.Hour)
+		runTurn(func(root roomd.Object) error {
+			return errors.Join(root.SetAlarm(dueTime), ensurePath(root, "a").SetAlarm(dueTime.Add(time.Minute)), ensurePath(root, "a", "b").SetAlarm(dueTime.Add(-time.Minute)))
+		})
+		runTurn(func(root roomd.Object) error { return ensurePath(root, "a").Delete() })
+		require.Equal(t, dueTime.UnixMilli(), host.AlarmTime, "the root keeps its alarm")
+
+		runTurn(func(root roomd.Object) error { return ensurePath(root, "c").SetAlarm(dueTime) })
+		runTurn(deleteAll)
+		require.Zero(t, host.AlarmTime, name)
+		for _, key := range host.Store.Keys.Keys() {
+			require.True(t, app.IsVisitKey([]byte(key)), "%s: key %q", name, key)
+		}
+	}
 }

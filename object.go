@@ -128,6 +128,7 @@ func (o Object) Delete() error {
 		r.turn.timersChanged = true // findNextTurnTime depends on the root
 	}
 	r.deleteKeyRange(object.prefix, getPrefixEnd(object.prefix))
+	r.deleteOrphanedAlarms()
 	return nil
 }
 
