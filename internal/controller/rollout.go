@@ -58,14 +58,18 @@ func (d *draft) checkRolloutAdmission(p *peer) string {
 // isAdmittedAsCanary decides [protocol.Member.IsCanary] for a joining node. A host keeps its
 // flag after its rollout has finished, so the flag does not apply to a build that is in service.
 func (d *draft) isAdmittedAsCanary(p *peer) bool {
-	if !p.IsCanary {
-		return false
+	return p.IsCanary && len(filterByBuild(d.listHosts(false), p.Build)) == 0
+}
+
+// promoteFinishedCanaries puts the build of a finished rollout in service whenever no regular host would remain.
+func (d *draft) promoteFinishedCanaries() {
+	rollout := d.getRollout()
+	if rollout == nil || rollout.State != protocol.RolloutFinished {
+		return
 	}
-	regularHosts := d.listHosts(false)
-	if len(regularHosts) == 0 {
-		return !d.getRollout().HasState(p.Build, protocol.RolloutFinished)
+	if !slices.ContainsFunc(d.listHosts(false), func(p *peer) bool { return d.isStaying(p) && p.heartbeat.Intent != protocol.IntentDrain }) {
+		d.promoteCanaries(rollout.Build)
 	}
-	return len(filterByBuild(regularHosts, p.Build)) == 0
 }
 
 func (d *draft) startRollout(request admin.StartRolloutRequest, wallTime time.Time) error {
@@ -202,8 +206,8 @@ func (d *draft) finishRollout(wallTime time.Time) error {
 		finished := *rollout
 		finished.State = protocol.RolloutFinished
 		d.setRollout(finished, wallTime)
-		d.promoteCanaries(rollout.Build)
 	}
+	d.promoteCanaries(d.getRollout().Build)
 	return nil
 }
 

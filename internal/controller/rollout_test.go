@@ -198,3 +198,21 @@ func TestCanaryReplacesNoRegularHost(t *testing.T) {
 	c.waitUntilRemoved(2*time.Second, "canary")
 	require.Contains(t, mustCall(c, admin.GetStatus, struct{}{}).Problems, "no canary host of build new is active, so the regular hosts run its cohort")
 }
+
+func TestRejoinedCanaryOfAFinishedBuildIsPromotedWhenItIsNeeded(t *testing.T) {
+	for name, trigger := range map[string]func(*testCluster){
+		"the last regular host fails": func(c *testCluster) { c.nodes["host-0"].Kill() },
+		"the last regular host stops": func(c *testCluster) { c.nodes["host-0"].agent.RequestDrain() },
+		"finish is repeated":          func(c *testCluster) { mustCall(c, admin.FinishRollout, struct{}{}) },
+	} {
+		c := startCluster(t, 1, 1)
+		c.startBuild("canary-0", "new", true)
+		mustCall(c, admin.StartRollout, tenPercent)
+		mustCall(c, admin.FinishRollout, struct{}{})
+		c.nodes["canary-0"].Kill()
+		c.waitUntilRemoved(10*time.Second, "canary-0")
+		c.startBuild("canary-1", "new", true)
+		trigger(c)
+		c.waitUntil(10*time.Second, "the canary is regular after "+name, func() bool { return !c.view.FindByID("canary-1").IsCanary })
+	}
+}

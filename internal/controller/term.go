@@ -58,6 +58,7 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 	d.updateDegradedMembers(protocol.RoleGateway)
 	d.updateDegradedMembers(protocol.RoleHost)
 	hasDegradedStore := d.updateDegradedMembers(protocol.RoleStore)
+	d.promoteFinishedCanaries()
 	d.admitDrains()
 	t.rolloutGuard.checkRollout(d, now, wallTime)
 	edits := t.edits
