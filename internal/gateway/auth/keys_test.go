@@ -223,3 +223,18 @@ func TestTruncatedSecretIsNotReloaded(t *testing.T) {
 		assert.NoError(t, policy.checkToken(must(newToken(jwt.SigningMethodHS256, nil).SignedString(secret))))
 	})
 }
+
+func TestSignatureIsRefusedOnlyByAKeySetThatIsNewerThanItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entries := []json.RawMessage{encodeKey("old")}
+		policy := Policy{FindKey: must(startKeySet(t.Context(), func() ([]json.RawMessage, error) { return entries, nil }, discardLogger))}
+		token := newToken(jwt.SigningMethodEdDSA, nil)
+		token.Header["kid"] = "old"
+		signed := must(token.SignedString(deriveKey("new")))
+		assert.ErrorIs(t, policy.checkToken(signed), jwt.ErrTokenSignatureInvalid)
+		entries = []json.RawMessage{bytes.Replace(encodeKey("new"), []byte(`"new"`), []byte(`"old"`), 1)}
+		assert.ErrorIs(t, policy.checkToken(signed), ErrUnavailable)
+		time.Sleep(jwksMissInterval)
+		assert.NoError(t, policy.checkToken(signed))
+	})
+}

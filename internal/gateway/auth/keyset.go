@@ -138,48 +138,55 @@ func (s *keySet) loadKeys() error {
 	return nil
 }
 
-func (s *keySet) refreshKeys() {
+// refreshKeys reports whether this call fetched the set.
+func (s *keySet) refreshKeys() bool {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
 	if time.Since(s.refreshedAt) < jwksMissInterval {
-		return
+		return false
 	}
-	if err := s.loadKeys(); err != nil {
+	err := s.loadKeys()
+	if err != nil {
 		s.logger.Warn("failed to refresh the key set", "cached_key_count", len(*s.keys.Load()), "error", err)
 	}
 	s.refreshedAt = time.Now()
+	return err == nil
 }
 
 // findKey never refuses an unknown key permanently. The issuer may be about to publish it,
-// and a refused client would stop reconnecting.
+// and a refused client would stop reconnecting. The issuer may also have replaced the key
+// of a known "kid", so only a set that was fetched for this token can refuse its signature.
 func (s *keySet) findKey(token *jwt.Token) (any, error) {
 	if _, isSymmetric := token.Method.(*jwt.SigningMethodHMAC); isSymmetric || token.Method == jwt.SigningMethodNone {
 		return nil, fmt.Errorf("%s is not a public-key algorithm", token.Method.Alg())
 	}
-	candidates := s.listCandidates(token)
-	if len(candidates) == 0 {
-		s.refreshKeys()
-		candidates = s.listCandidates(token)
+	key, _ := s.findSigningKey(token)
+	if key != nil {
+		return key, nil
 	}
-	if len(candidates) == 0 {
-		return nil, ErrUnavailable
+	isFetched := s.refreshKeys()
+	switch key, hasKeyID := s.findSigningKey(token); {
+	case key != nil:
+		return key, nil
+	case hasKeyID && isFetched:
+		return nil, jwt.ErrTokenSignatureInvalid
 	}
-	return jwt.VerificationKeySet{Keys: candidates}, nil
+	return nil, ErrUnavailable
 }
 
-// listCandidates returns the cached keys with the token's "kid". Without a "kid", only
-// the signature can tell whether the token's key is cached.
-func (s *keySet) listCandidates(token *jwt.Token) (candidates []jwt.VerificationKey) {
+// findSigningKey returns the cached key that signed token, or nil. hasKeyID says that a cached key has the token's "kid".
+func (s *keySet) findSigningKey(token *jwt.Token) (signingKey any, hasKeyID bool) {
 	keyID, _ := token.Header[jwkset.HeaderKID].(string)
 	signedText := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
 	for _, key := range *s.keys.Load() {
 		metadata := key.Marshal()
-		if !slices.Contains([]string{"", token.Method.Alg()}, metadata.ALG.String()) {
+		if !slices.Contains([]string{"", token.Method.Alg()}, metadata.ALG.String()) || keyID != "" && keyID != metadata.KID {
 			continue
 		}
-		if keyID != "" && keyID == metadata.KID || keyID == "" && token.Method.Verify(signedText, token.Signature, key.Key()) == nil {
-			candidates = append(candidates, key.Key())
+		hasKeyID = keyID != ""
+		if token.Method.Verify(signedText, token.Signature, key.Key()) == nil {
+			return key.Key(), hasKeyID
 		}
 	}
-	return candidates
+	return nil, hasKeyID
 }
