@@ -472,7 +472,8 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   async #openTransport(connection) {
     const url = await this.#buildUrl();
     if (connection !== this.#connection) return;
-    const transport = connection.transport = new this.#settings.WebSocket(url, this.#protocols);
+    const parameters = [url, this.#protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }];
+    const transport = connection.transport = Reflect.construct(this.#settings.WebSocket, parameters);
     transport.binaryType = "arraybuffer";
     transport.onmessage = ({ data }) => {
       this.#runHandler(connection, () => this.#handleMessage(decodeMessage(data)));

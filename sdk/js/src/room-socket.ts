@@ -170,7 +170,9 @@ export class RoomSocket extends RoomEventTarget {
   async #openTransport(connection: Connection): Promise<void> {
     const url = await this.#buildUrl();
     if (connection !== this.#connection) return;
-    const transport = (connection.transport = new this.#settings.WebSocket(url, this.#protocols) as WebSocket);
+    // The third argument removes the package ws's limits on a message, which are below a room's. A browser ignores it.
+    const parameters = [url, this.#protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }];
+    const transport = (connection.transport = Reflect.construct(this.#settings.WebSocket, parameters) as WebSocket);
     transport.binaryType = "arraybuffer";
     transport.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
       this.#runHandler(connection, () => this.#handleMessage(protocol.decodeMessage(data)));
