@@ -41,8 +41,15 @@ func (o Object) setAlarm(dueTime time.Time, isCleanup bool) error {
 			record.cleanupStartTime = max(1, r.turn.getUnixMilli())
 		}
 	}
-	r.replaceAlarm(o.state.prefix, record, max(1, dueTime.Add(time.Millisecond-1).UnixMilli()), 0)
+	r.replaceAlarm(o.state.prefix, record, toAlarmTime(dueTime), 0)
 	return nil
+}
+
+// toAlarmTime rounds dueTime up to Unix milliseconds above zero. It clamps a time that would overflow them.
+func toAlarmTime(dueTime time.Time) int64 {
+	const maxSeconds = 1 << 52
+	clamped := time.Unix(max(-1, min(dueTime.Unix(), maxSeconds)), int64(dueTime.Nanosecond()))
+	return max(1, clamped.Add(time.Millisecond-1).UnixMilli())
 }
 
 // GetAlarm returns when the object's alarm is due, or the zero time if it has none.

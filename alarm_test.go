@@ -97,3 +97,14 @@ func TestAlarmsOfDeletedObjectsDoNotKeepARoomFromBeingEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestAlarmBeyondTheRangeOfMillisecondsKeepsItsSign(t *testing.T) {
+	f := newFixture(t)
+	for _, seconds := range []int64{1 << 62, 1<<63 - 1} {
+		f.runTurn(func(root roomd.Object) { f.NoError(root.SetAlarm(time.Unix(seconds, 0))) })
+		f.AdvanceClock(time.Hour)
+		f.requireEvents()
+	}
+	f.runTurn(func(root roomd.Object) { f.NoError(root.SetAlarm(time.Unix(-1e16, 0))) })
+	f.requireEvents("/ alarm 0")
+}
