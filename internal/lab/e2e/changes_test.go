@@ -104,6 +104,7 @@ func TestChangesContinueOnANewReplicaAndExpireAfterAForcedRecovery(t *testing.T)
 	}
 	require.Zero(t, follower.endWithSignal(syscall.SIGINT))
 
+	require.NoError(t, cluster.PauseNode("store-2")) // It could otherwise elect a leader between the two kills, which status shows only later.
 	require.NoError(t, cluster.KillNode("store-1"))
 	require.NoError(t, cluster.KillNode("store-2"))
 	cluster.waitForStatus(func(status clusterStatus) bool { return status.Shards[0].Leader == "" && status.Shards[1].Leader == "" })
