@@ -54,6 +54,9 @@ under which a copy of A then runs, and confirms the original. `TestUnverifiedPee
 ahead of its mark, and a crash loop added one per start. That disk then passed for an earlier copy which had since acknowledged other batches with the same numbers.
 Now a disk is at most one batch ahead, and a process starts Raft only after it has marked its second.
 
+**Other changes of membership.** The model also has a sole voter that gains two voters at once, one that gains them in turn, and the removal of a fourth voter.
+None has a violation with two restarts. Without the [growth record](old-disk-of-grown-cluster-serves-alone.md), the first two lose an entry after one restart, in 1,120 and 239 states.
+
 **What failed.** The first model let the write take any position in the history and kept tokens that no process would read. It needed 15.5 million states to reach the fault
 of the notices. It also reported a false fault, because it let a longer log of another lineage match a memory.
 
