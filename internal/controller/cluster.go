@@ -31,6 +31,8 @@ type clusterState struct {
 	uptime    time.Duration
 	// listedControllerCount is the length of this controller's list, and controllerCount also covers the others that heartbeat.
 	listedControllerCount, controllerCount int
+	// recoveries are the completed forced recoveries that any node has stated.
+	recoveries protocol.ForcedRecoveries
 }
 
 func (c *clusterState) getVersion() protocol.ViewVersion {

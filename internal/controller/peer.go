@@ -32,6 +32,7 @@ type peer struct {
 	gateway            protocol.GatewayReport
 	store              protocol.StoreReport
 	diskHistory        protocol.DiskHistory
+	histories          protocol.ForcedRecoveries
 	unrunnableRooms    []protocol.RoomSchema
 	outputKiBPerSecond uint32
 	reloadError        string
@@ -44,6 +45,8 @@ type peer struct {
 	isUnready          bool
 	// notice says why the peer's admission or drain is not granted.
 	notice string
+	// unmergedRecoveries wait for a heartbeat that names the controller's cluster.
+	unmergedRecoveries protocol.ForcedRecoveries
 
 	diagnosis.Liveness
 	exit exitProbe

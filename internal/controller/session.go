@@ -22,11 +22,12 @@ type session struct {
 	link       *link.Link
 	peer       *peer // nil until the registration
 
-	isViewRequested  bool
-	directoryVersion uint64
-	lastAttestation  protocol.Attestation
-	lastOrderID      uint64
-	orderCallbacks   map[uint64]func(body []byte, err error)
+	isViewRequested   bool
+	directoryVersion  uint64
+	lastAttestation   protocol.Attestation
+	sentRecoveryCount int
+	lastOrderID       uint64
+	orderCallbacks    map[uint64]func(body []byte, err error)
 }
 
 func (s *session) OnMessage(l *link.Link, message protocol.Message) {
@@ -40,11 +41,16 @@ func (s *session) OnMessage(l *link.Link, message protocol.Message) {
 		s.peer.heartbeat = *message
 		s.peer.RecordHeartbeat(message.ExtraDelay)
 		s.peer.exit.resetProbe()
+		s.shareRecoveries()
+		c.cluster.sendRecoveries(s.peer)
 		l.Send(s.buildAck())
 		s.sendAttestation()
 	case *protocol.Report:
 		s.recordReport(message)
+		s.recordRecoveries(message.Histories)
 		s.sendAttestation()
+	case *protocol.RecoveryList:
+		s.recordRecoveries(message.Recoveries)
 	case *protocol.ViewRequest:
 		if c.cluster.getVersion() > 1 {
 			l.Send(&protocol.ViewSnapshot{View: *c.cluster.view.View})
@@ -155,6 +161,7 @@ func (c *clusterState) describeForeign(p *peer) string {
 func (s *session) recordReport(report *protocol.Report) {
 	s.peer.links, s.peer.workDelay, s.peer.unrunnableRooms = report.Links, report.WorkDelay, report.UnrunnableRooms
 	s.peer.isUnready, s.peer.diskHistory, s.peer.hasRecentLoss = report.IsUnready, report.DiskHistory, report.HasRecentLoss
+	s.peer.histories = report.Histories
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.reloadError = report.ReloadError
 	s.peer.outputKiBPerSecond = report.OutputKiBPerSecond

@@ -48,7 +48,7 @@ func (c *clusterState) describeCluster(status *admin.Status) {
 	slices.SortStableFunc(status.Nodes, func(a, b admin.NodeStatus) int { return cmp.Compare(a.ID, b.ID) })
 	if c.view != nil {
 		status.Cluster, status.Shards = formatCluster(c.view.Cluster), c.describeShards()
-		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards))
+		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards), c.listHistoryProblems())
 		describeIsolation(status, c.view.IsolatedRooms)
 		c.describeBuilds(status)
 	}

@@ -5,6 +5,7 @@ import "github.com/mabrook-studio/roomd/internal/protocol"
 // dropFencedShards drops the rooms of the shards in recoveries. The store refuses their commands in any case,
 // but a room that only reads sends none, and would keep answering from state that has been lost.
 func (h *Host) dropFencedShards(recoveries protocol.ForcedRecoveries) {
+	h.store.AddForcedRecoveries(recoveries)
 	if h.agent.View() == nil {
 		return
 	}

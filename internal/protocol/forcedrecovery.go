@@ -7,7 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// TypeRecoveryList is a message on the control link between a node and a controller.
+// TypeRecoveryList is a message between a node and a controller, or from a client to a store.
 const TypeRecoveryList MessageType = 155
 
 func init() { registerMessage[RecoveryList]() }
@@ -98,8 +98,8 @@ func AreHistoriesOrdered(shard ShardID, first, second ForcedRecoveries) bool {
 	return lowerGeneration == 0 || second.GetLatest(shard).Number == 0 || second.Contains(shard, lowerGeneration)
 }
 
-// RecoveryList has all forced recoveries that its sender knows of. A controller sends it to every node whenever it
-// grows. A node sends it after its [Registration], because a controller has no disk. An empty list is not sent.
+// RecoveryList has forced recoveries that its sender knows of. A controller sends all to every node whenever it learns
+// of one. A node sends them after its [Registration], because a controller has no disk. An empty list is not sent.
 type RecoveryList struct {
 	Recoveries ForcedRecoveries
 }

@@ -54,6 +54,8 @@ type ReplicaReport struct {
 	LostLog LogExtent
 	// IsDiverged says that the replica is damaged because it has learned of two histories of its generation.
 	IsDiverged bool
+	// History is the replica's argument of [AreHistoriesOrdered].
+	History ForcedRecoveries
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -83,6 +85,7 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 		m.LostLog.VisitFields(c)
 		wire.Bool(c, &m.IsDiverged)
 	}
+	VisitRecoveries(c, &m.History)
 }
 
 // LogExtent describes the end of a log.

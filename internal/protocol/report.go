@@ -34,6 +34,8 @@ type Report struct {
 	ReloadError string
 	// Turns is set by a host.
 	Turns *TurnHealth
+	// Histories has the [ReplicaReport.History] of each replica of a store.
+	Histories ForcedRecoveries
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -66,6 +68,7 @@ func (m *Report) VisitFields(c *wire.Codec) {
 		wire.Optional(c, &m.Turns)
 	}
 	m.DiskHistory.visitTrailingFields(c)
+	VisitRecoveries(c, &m.Histories)
 }
 
 // RoomSchema is a room with the lowest [RoomType.Schema] that can run it.

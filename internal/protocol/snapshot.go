@@ -9,6 +9,8 @@ type SnapshotOffer struct {
 	To            ReplicaID
 	Applied       EntryID
 	Configuration ShardConfiguration
+	// History is like [ReplicaReport.History].
+	History ForcedRecoveries
 }
 
 func (*SnapshotOffer) Type() MessageType { return TypeSnapshotOffer }
@@ -18,6 +20,7 @@ func (m *SnapshotOffer) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.To)
 	m.Applied.VisitFields(c)
 	m.Configuration.VisitFields(c)
+	VisitRecoveries(c, &m.History)
 }
 
 // SnapshotChunk is the next part of a shard's state.

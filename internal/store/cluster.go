@@ -31,8 +31,9 @@ func (s *Store) joinCluster() {
 		OnOrder: func(order *protocol.Order, reply func([]byte, error)) {
 			s.executeOrder(order, func(err error) { reply(nil, err) })
 		},
-		OnAttestation:  s.replicas.OnAttestation,
-		OnFaultyStores: s.replicas.SetFaultyStores,
+		OnAttestation:      s.replicas.OnAttestation,
+		OnForcedRecoveries: s.replicas.AddForcedRecoveries,
+		OnFaultyStores:     s.replicas.SetFaultyStores,
 		OnStoreDirectory: func(stores []protocol.Member) {
 			s.cluster.storeDirectory = stores
 			s.updateReplicaView()
@@ -124,7 +125,10 @@ func (s *Store) executeOrder(order *protocol.Order, done func(error)) {
 	case order.Kind == protocol.OrderBootstrap && order.View != nil:
 		s.bootstrapCluster(order.View, done)
 	case order.Kind == protocol.OrderForceRecover:
-		s.replicas.RequestForcedRecovery(order.Shard, order.StoppedControllers, done)
+		s.replicas.RequestForcedRecovery(order.Shard, order.StoppedControllers, func(err error) {
+			s.agent.ReportNow() // The controllers must have passed the recovery on before the command returns.
+			s.loop.Defer(func() { done(err) })
+		})
 		s.agent.ReportNow()
 	default:
 		done(fmt.Errorf("store %q cannot execute an order of kind %d", s.config.ID, order.Kind))
@@ -156,6 +160,7 @@ func (s *Store) buildReport() protocol.Report {
 		IsDiskFull:    s.isDiskFull(),
 		Replicas:      s.replicas.GetStatus(),
 	}}
+	report.Histories = s.replicas.ListHistories()
 	if s.config.MeasureCPU != nil {
 		report.StoreCPUPermille = s.config.MeasureCPU()
 	}

@@ -51,6 +51,10 @@ func (h clientHandler) OnMessage(l *link.Link, message protocol.Message) {
 		h.handleRequest(l, message)
 	case *protocol.LeaderQuery:
 		h.reportLeaders(l, message)
+	case *protocol.RecoveryList:
+		if h.isOwnCluster(l) {
+			h.replicas.AddForcedRecoveries(message.Recoveries)
+		}
 	}
 }
 

@@ -72,8 +72,12 @@ func (n *Node) runCheckpoint(finish func()) {
 	var encoded []Position
 	positions := map[*group]position{}
 	for _, g := range n.sortedGroups {
-		if g.phase == phaseCreating || g.phase == phaseRunning && g.applied != g.durable.applied {
-			positions[g], encoded = g.position, append(encoded, g.encode(g.shard))
+		if g.phase == phaseCreating || (g.phase == phaseRunning || g.phase == phaseRecovering) && g.applied != g.durable.applied {
+			stored := g.encode(g.shard)
+			if g.phase == phaseCreating {
+				stored.Fence = g.initialFence
+			}
+			positions[g], encoded = g.position, append(encoded, stored)
 		}
 	}
 	releaseLog := n.rewriteLogTails()

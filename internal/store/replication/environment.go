@@ -27,6 +27,8 @@ type environment struct {
 	isClosed      bool
 	// isLineageDurable says that the log has a startup record of this process.
 	isLineageDurable bool
+	// knownRecoveries are the completed forced recoveries that a controller or a peer has stated.
+	knownRecoveries protocol.ForcedRecoveries
 
 	peers      peerTable
 	disk       disk

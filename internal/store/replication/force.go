@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -11,14 +12,28 @@ import (
 // a forced recovery raises. That takes it past every version and ID of the lost replicas.
 const generationShift = 24
 
+const (
+	// generationPeriod is the time in which the wall clock raises the next generation by one.
+	generationPeriod = 10 * time.Millisecond
+	// maxClockGeneration, which is in the year 2144, keeps a wrong clock from exhausting the generations.
+	maxClockGeneration = 1 << (63 - generationShift)
+	// generationJitter separates two recoveries that did not know of each other. It is less time than one command takes.
+	generationJitter = 256
+)
+
 // RequestForcedRecovery makes this node's replica the only voter of shard, with whatever data it has. It can lose acknowledged
-// writes, so only an operator may ask for it. The other replicas delete their data once they hear of the new configuration.
+// writes, so only an operator may ask for it. done runs once the new replica and its [protocol.ShardFence] are durable.
+// exclusion.go says what becomes of the other replicas.
 //
 // Every witness must first record the new generation of shard from [Node.GetDiskHistory].
 // One that had not could let an excluded replica restart and serve beside another.
 // stoppedWitnesses are exempt on the operator's word, because a controller that restarts confirms no earlier evidence.
 func (n *Node) RequestForcedRecovery(shard protocol.ShardID, stoppedWitnesses []string, done func(error)) {
-	if err := n.checkForcible(shard); err != nil {
+	err := n.checkForcible(shard)
+	if n.requestedGenerations[shard] != 0 {
+		err = fmt.Errorf("replication: a forced recovery of shard %d is already in progress", shard)
+	}
+	if err != nil {
 		n.deferCallback(func() { done(err) })
 		return
 	}
@@ -30,28 +45,29 @@ func (n *Node) RequestForcedRecovery(shard protocol.ShardID, stoppedWitnesses []
 		})
 	}
 	n.waitUntil(handoverTimeout, func() bool { return n.isClosed || len(listMissing()) == 0 }, func() {
-		delete(n.requestedGenerations, shard)
 		switch missing := listMissing(); {
 		case n.isClosed:
 		case len(missing) > 0:
+			delete(n.requestedGenerations, shard)
 			done(fmt.Errorf("the controllers at %v have not recorded the recovery of shard %d, so they could let its other stores serve again; "+
 				"start or reconnect them, or make sure that they are stopped and list them in --stopped-controllers", missing, shard))
 		default:
-			done(n.forceRecovery(shard, generation))
+			n.forceRecovery(shard, generation, done)
 		}
 	})
 }
 
-func (n *Node) forceRecovery(shard protocol.ShardID, generation uint64) error {
-	if err := n.checkForcible(shard); err != nil {
-		return err
-	}
+func (n *Node) forceRecovery(shard protocol.ShardID, generation uint64, done func(error)) {
 	n.logger.Warn("forcing the recovery of a shard", "shard", shard)
 	n.operations.enqueueOperation(func(finish func()) {
-		n.replaceBySoleVoter(shard, generation)
+		delete(n.requestedGenerations, shard)
+		if err := n.replaceBySoleVoter(shard, generation); err != nil {
+			done(err)
+		} else {
+			n.requestCheckpoint(done)
+		}
 		finish()
 	})
-	return nil
 }
 
 func (n *Node) checkForcible(shard protocol.ShardID) error {
@@ -67,22 +83,40 @@ func (n *Node) checkForcible(shard protocol.ShardID) error {
 	return n.disk.checkWritable()
 }
 
+// chooseNextGeneration exceeds every generation of shard that the store knows of. If every process that knew of a later one
+// has stopped, only the clock can exceed that. A wrong clock then stops the shard, but deletes nothing.
 func (n *Node) chooseNextGeneration(shard protocol.ShardID) uint64 {
-	// The view's version stands in for a configuration that was lost with the disk. It can be the same
-	// as in an earlier forced recovery that this store has missed, of which the controllers know.
-	generation := max(uint64(n.view.Version), n.continuity.GetAttestedGeneration(shard))
+	clockGeneration := min(max(n.loop.WallTime().UnixMilli()/generationPeriod.Milliseconds(), 0), maxClockGeneration)
+	generation := max(uint64(clockGeneration), n.continuity.GetAttestedGeneration(shard), n.knownRecoveries.GetLatest(shard).Generation)
 	if g := n.groups[shard]; g != nil {
-		generation = max(generation, g.getGeneration())
+		generation = max(generation, g.getGeneration()+1) // which the controller attests before it sends the order
 	}
-	return generation + 1
+	return generation + 1 + n.session>>1%generationJitter
 }
 
-func (n *Node) replaceBySoleVoter(shard protocol.ShardID, generation uint64) {
+// planHistory returns the history that a forced recovery of shard begins, and its fence.
+func (n *Node) planHistory(shard protocol.ShardID, generation uint64) (protocol.ForcedRecoveries, protocol.ShardFence) {
+	var previous protocol.ForcedRecoveries
+	if g := n.groups[shard]; g != nil {
+		previous = g.getHistory()
+	}
+	known, _ := previous.Merge(n.knownRecoveries.SelectShard(shard))
+	recovery := protocol.ForcedRecovery{Shard: shard, Generation: generation, Number: 1}
+	for _, earlier := range known {
+		recovery.Number = max(recovery.Number, earlier.Number+1)
+	}
+	history, _ := known.Merge(protocol.ForcedRecoveries{recovery})
+	return history, protocol.NewShardFence(recovery, previous.GetLatest(shard), n.view.Format)
+}
+
+func (n *Node) replaceBySoleVoter(shard protocol.ShardID, generation uint64) error {
+	if err := n.checkForcible(shard); err != nil {
+		return err
+	}
 	var last protocol.EntryID
 	if g := n.groups[shard]; g != nil {
-		if g.phase == phaseDropping || g.isAppliedStateLost || g.getGeneration() >= generation {
-			n.logger.Error("cannot force the recovery of a replica that was just removed, forced or found corrupt", "shard", shard)
-			return
+		if g.phase == phaseDropping || max(g.getGeneration(), n.knownRecoveries.GetLatest(shard).Generation) >= generation {
+			return fmt.Errorf("replication: the replica of shard %d has just been removed, or excluded by another forced recovery", shard)
 		}
 		g.stopRaft(phaseInstalling)
 		g.processReady()
@@ -91,18 +125,22 @@ func (n *Node) replaceBySoleVoter(shard protocol.ShardID, generation uint64) {
 				n.machine.Apply(shard, entry.GetIndex(), entry.Data, nil)
 			}
 			if g.phase != phaseInstalling {
-				return // the state is unreadable
+				return fmt.Errorf("replication: cannot force shard %d: %w", shard, g.damage)
 			}
 			g.applied = getEntryID(entry)
 		}
 		last = protocol.EntryID{Term: g.term, Index: g.applied.Index}
 	}
 	id := generation << generationShift
+	history, fence := n.planHistory(shard, generation)
 	n.createGroup(shard, position{
 		id:            id,
 		applied:       protocol.EntryID{Term: last.Term + 1, Index: last.Index + 1},
 		configuration: newConfiguration(id, []protocol.Replica{{ID: id, Node: n.id, IsVoter: true}}),
+		history:       history,
 	})
+	n.groups[shard].initialFence = &fence
+	return nil
 }
 
 // getGeneration returns the highest generation of the shard that the replica has heard of.

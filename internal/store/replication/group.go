@@ -52,6 +52,13 @@ type group struct {
 	recovery recoveryState
 	// leader is nil unless the replica led when its last Ready was processed.
 	leader *leaderState
+
+	// initialFence is nil unless a forced recovery in this process has created the replica.
+	initialFence *protocol.ShardFence
+	// checkedGeneration is that of the latest attempted forced recovery that preceded the replica's creation or its peers' reports.
+	checkedGeneration uint64
+	// excludingHistory is that of the peer with the highest generation above the replica's own.
+	excludingHistory protocol.ForcedRecoveries
 }
 
 // raftLogger discards the library's log, which narrates every election. Its panics remain.
@@ -83,8 +90,12 @@ func (g *group) setConfiguration(c configuration) {
 	}
 }
 
-// startRaft starts a new Raft follower from the group's state.
+// startRaft starts a new Raft follower from the group's state, unless a forced recovery has excluded the replica.
 func (g *group) startRaft() {
+	if g.isExcluded() {
+		g.stopRaft(phaseRecovering)
+		return
+	}
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID:      g.id,
 		Storage: raftStorage{g},

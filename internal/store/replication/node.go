@@ -29,7 +29,7 @@ type Node struct {
 	sortedGroups []*group
 	// lastCreated is the highest replica ID that this session has created in each shard.
 	lastCreated map[protocol.ShardID]protocol.ReplicaID
-	// requestedGenerations are those of the forced recoveries that wait for the witnesses.
+	// requestedGenerations are those of the forced recoveries that have not replaced their replica yet.
 	requestedGenerations map[protocol.ShardID]uint64
 
 	checkpointRequests checkpointRequests
@@ -105,6 +105,7 @@ func (n *Node) Close() {
 func (n *Node) onTick() {
 	n.now++
 	n.monitorDisk()
+	n.stopExcludedReplicas()
 	for _, g := range n.sortedGroups {
 		if g.leader != nil && g.raft != nil {
 			g.tickLeader()

@@ -17,6 +17,8 @@ type Position struct {
 	Shard protocol.ShardID
 	// Encoded is opaque. It holds the applied index and term and the Raft configuration.
 	Encoded []byte
+	// Fence, unless it is nil, must be applied to the shard by the checkpoint that stores the position, atomically.
+	Fence *protocol.ShardFence
 }
 
 // GetAppliedIndex returns the index of the last entry that p covers. It is zero if p is malformed, which [Open] reports.
@@ -34,6 +36,8 @@ type position struct {
 	id            protocol.ReplicaID
 	applied       protocol.EntryID
 	configuration configuration
+	// history is [protocol.ReplicaReport.History], unless an earlier release wrote the position.
+	history protocol.ForcedRecoveries
 }
 
 func (p *position) VisitFields(c *wire.Codec) {
@@ -41,6 +45,7 @@ func (p *position) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &p.id)
 	p.applied.VisitFields(c)
 	p.configuration.VisitFields(c)
+	protocol.VisitRecoveries(c, &p.history)
 }
 
 func (p *position) encode(shard protocol.ShardID) Position {

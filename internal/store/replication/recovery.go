@@ -24,6 +24,10 @@ func (g *group) advanceRecovery() {
 	if r.isComplete && g.isLogVerified() || !r.isComplete && g.phase != phaseRecovering {
 		return
 	}
+	g.discardReportsBeforeAttempt()
+	if g.explainExclusion() != "" {
+		return
+	}
 	term, logEnd, commit := r.summarizeReports(g.term, g.log.getEnd())
 	verdict := r.evaluateProof(g.env.continuity)
 	r.hasProof = verdict == proofComplete || r.hasProof && verdict != proofSuperseded

@@ -50,6 +50,7 @@ func (n *Node) onQuery(p *peer, query protocol.ReplicaQuery) {
 	}
 	switch {
 	case !n.isLineageDurable: // the memory of another machine could still match this disk, and would miss the query
+	case n.requestedGenerations[query.Shard] != 0: // an answer would tell the sender that the forced recovery has failed
 	case g == nil || query.FenceTerm == 0 || g.phase == phaseDamaged:
 		p.sendMessage(n.answerQuery(p, query))
 	case (g.phase == phaseRunning || g.phase == phaseRecovering) && n.disk.isLogAvailable():
@@ -81,6 +82,7 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		Configuration: committed.ShardConfiguration,
 		IsDurable:     committed.Version <= g.syncedVersion,
 		IsUnverified:  g.phase != phaseRunning || !g.isLogVerified(),
+		History:       g.getHistory(),
 		LostLog:       g.getLostLog(),
 		IsDiverged:    g.isDiverged(),
 	}
@@ -126,6 +128,7 @@ func (n *Node) onReport(p *peer, report *protocol.ReplicaReport) {
 func (g *group) observeReport(p *peer, report *protocol.ReplicaReport) {
 	r := &g.recovery
 	r.observeConfiguration(configuration{report.Configuration})
+	g.observeHistory(report.Replica, report.History)
 	if f := g.getFollower(report.Missing); f != nil && f.peer == p {
 		// A learner is missing until its first snapshot. Its store refuses that if it is lost.
 		if isLearner(g.configuration.getReplica(f.id)) && report.Replica < f.id {

@@ -32,6 +32,7 @@ func (n *Node) OnAttestation(address string, attestation *protocol.Attestation) 
 		n.logger.Error("--controllers omits a controller; restart the store with all", "reported_by", address)
 	}
 	n.continuity.OnAttestation(address, attestation)
+	n.stopExcludedReplicas()
 }
 
 // recordVerifiedReplicas keeps the evidence current with which the next process can recover.

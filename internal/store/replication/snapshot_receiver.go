@@ -93,7 +93,10 @@ func (r *snapshotReceiver) OnClose(*link.Link, error) { r.finishTransfer() }
 func (r *snapshotReceiver) onOffer(offer *protocol.SnapshotOffer) {
 	n := r.node
 	r.shard = offer.Shard
-	r.position = position{id: offer.To, applied: offer.Applied, configuration: configuration{offer.Configuration}}
+	r.position = position{id: offer.To, applied: offer.Applied, configuration: configuration{offer.Configuration}, history: offer.History}
+	if g := n.groups[r.shard]; g != nil {
+		g.observeHistory(offer.To, offer.History)
+	}
 	if g := n.groups[r.shard]; g != nil && g.isOtherHistory(committedPrefix{r.position.applied, r.position.configuration}) {
 		g.markDamaged(errDiverged)
 	}
@@ -160,6 +163,7 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 			g.setDurablePosition(r.position)
 		} else {
 			g = n.addGroup(r.shard, r.position)
+			g.checkedGeneration = n.continuity.GetAttestedGeneration(r.shard)
 		}
 		g.startRaft()
 		n.disk.countLogBytes(g.appendRecord(g.applied.Index))

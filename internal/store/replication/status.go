@@ -127,6 +127,8 @@ func (g *group) getWaitReason() string {
 		return fmt.Sprintf("the state cannot be written: %v", g.env.disk.checkpoints.err)
 	case !g.env.disk.isLogAvailable():
 		return "the disk is stalled"
+	case g.explainExclusion() != "":
+		return g.explainExclusion()
 	case r.newest.hasRemoved(g.id):
 		return "the replica was removed, and keeps its data until a quorum confirms that"
 	case g.phase == phaseRecovering && !r.isComplete:

@@ -25,6 +25,8 @@ type testWitness struct {
 	unreachableStore *testStore
 	// knowsUnlistedWitness simulates a controller that the stores do not list.
 	knowsUnlistedWitness bool
+	// recoveries are those that each process of the controller has learned.
+	recoveries map[*witness.Witness]protocol.ForcedRecoveries
 }
 
 func (s *testStore) startReporting() {
@@ -34,14 +36,25 @@ func (s *testStore) startReporting() {
 				attestation := w.Attest(s.id, s.node.GetDiskHistory())
 				attestation.IsListIncomplete = w.knowsUnlistedWitness
 				s.node.OnAttestation(w.address, &attestation)
+				w.exchangeRecoveries(s.node)
 			}
 		}
 	})
 }
 
+func (w *testWitness) exchangeRecoveries(n *Node) {
+	known, _ := w.recoveries[w.Witness].Merge(n.ListHistories())
+	w.recoveries = map[*witness.Witness]protocol.ForcedRecoveries{w.Witness: known}
+	n.AddForcedRecoveries(known)
+}
+
 // ForceRecover is like [Node.RequestForcedRecovery], but does not wait for the witnesses.
 func (n *Node) ForceRecover(shard protocol.ShardID) error {
-	return n.forceRecovery(shard, n.chooseNextGeneration(shard))
+	if err := n.checkForcible(shard); err != nil {
+		return err
+	}
+	n.forceRecovery(shard, n.chooseNextGeneration(shard), func(error) {})
+	return nil
 }
 
 // witnessFaults are the states in which restarted stores can find the first witness.
@@ -260,7 +273,10 @@ func TestStoreThatRunsThroughForcedRecoveryDoesNotConfirmTheOther(t *testing.T) 
 	for stopName, stop := range map[string]func(*testStore){"crash": (*testStore).kill, "clean stop": (*testStore).stopCleanly} {
 		for faultName, injectFault := range witnessFaults {
 			t.Run(stopName+", "+faultName, func(t *testing.T) {
-				cluster, a, _, c := startTripleWithTokens(t)
+				cluster, a, b, c := startTripleWithTokens(t)
+				for _, w := range cluster.witnesses {
+					w.unreachableStore = b // otherwise b would stop, and confirm nothing
+				}
 				cluster.isolate(a)
 				cluster.world.RunFor(time.Second)
 				stop(c)

@@ -26,6 +26,10 @@ type shardChanges struct {
 
 	coverage         changeCoverage
 	storedStartIndex uint64
+
+	// fence is [replication.Position.Fence]. The checkpoint then counts fencedOwners, which replace owners.
+	fence        *protocol.ShardFence
+	fencedOwners ownerCounts
 }
 
 type roomChanges struct {
@@ -73,7 +77,11 @@ func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urge
 		if changes[0].tombstone != nil {
 			table.err = cmp.Or(table.err, m.config.SavePrunedFormat())
 		}
-		changes[0].writeTo(table)
+		if changes[0].fence != nil {
+			changes[0].writeFencedShard(table)
+		} else {
+			changes[0].writeTo(table)
+		}
 		return nil
 	}, func(error) { // the last job reports any error
 		var pause time.Duration
@@ -99,6 +107,10 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 		coverage:         s.coverage,
 		storedStartIndex: s.storedStartIndex,
 	}
+	if position.Fence != nil {
+		changes.fence = position.Fence
+		changes.tombstone = position.Fence.FenceTombstone(s.tombstone)
+	}
 	for index, r := range s.dirtyRooms {
 		r.isRecordShared = true
 		changes.rooms[index] = roomChanges{r, r.record, r.log.commits, r.changeCount, r.storedChangeIndex}
@@ -109,9 +121,7 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 // writeTo writes the sections in key order. It runs off the loop, so it reads only the IDs of the shard and its rooms.
 func (c *shardChanges) writeTo(table *tableWriter) {
 	id := c.shard.id
-	if c.tombstone != nil {
-		table.setKey(encodeSectionKey(id, sectionTombstone), wire.Append(nil, c.tombstone))
-	}
+	c.writeTombstone(table)
 	newOverlay(newIndexSpace(id), c.indexWrites, protocol.KeyRange{}).writeTo(table)
 	c.writeChangeIndex(table)
 	table.setKey(encodeSectionKey(id, sectionOwners), c.owners)
@@ -137,6 +147,12 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 	}
 	table.setKey(encodeSectionKey(id, sectionPosition), c.position)
 	table.splitIfLarge()
+}
+
+func (c *shardChanges) writeTombstone(table *tableWriter) {
+	if c.tombstone != nil {
+		table.setKey(encodeSectionKey(c.shard.id, sectionTombstone), wire.Append(nil, c.tombstone))
+	}
 }
 
 // releaseShards releases one shard per iteration of the loop, so that commits do not wait for all of them.
@@ -174,4 +190,7 @@ func (m *Machine) releaseChanges(c *shardChanges) {
 		}
 	}
 	s.dirtyRooms = slices.DeleteFunc(s.dirtyRooms, func(r *room) bool { return r.changeCount == 0 })
+	if c.fence != nil {
+		m.adoptFence(c)
+	}
 }

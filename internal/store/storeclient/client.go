@@ -43,6 +43,7 @@ type Client struct {
 	startTime env.Instant
 
 	view        *protocol.View
+	recoveries  protocol.ForcedRecoveries
 	addresses   map[protocol.NodeID]string
 	connections map[connectionKey]*connection
 	replyWaits  map[protocol.NodeID]*replyWait
@@ -102,6 +103,17 @@ func (c *Client) SetView(view *protocol.View) {
 	c.unrouted = nil
 	for _, request := range unrouted {
 		c.routeRequest(request)
+	}
+}
+
+// AddForcedRecoveries makes every store learn of recoveries before the client's next command.
+// A replica that they exclude then answers none, even if it reaches no controller.
+func (c *Client) AddForcedRecoveries(recoveries protocol.ForcedRecoveries) {
+	var added protocol.ForcedRecoveries
+	if c.recoveries, added = c.recoveries.Merge(recoveries); len(added) > 0 {
+		for _, conn := range c.listConnections() {
+			conn.link.Send(&protocol.RecoveryList{Recoveries: added})
+		}
 	}
 }
 

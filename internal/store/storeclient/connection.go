@@ -59,6 +59,9 @@ func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) 
 		if class == protocol.ClassData {
 			conn.link.RelaxKeepalives() // leader queries test the link while commands wait
 		}
+		if len(c.recoveries) > 0 {
+			conn.link.Send(&protocol.RecoveryList{Recoveries: c.recoveries})
+		}
 		c.connections[key] = conn
 	}
 	return conn

@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// A forced recovery excludes every other replica of its shard. Whatever those acknowledge afterwards would be lost as well.
+//
+//   - A replica that learns of a completed recovery with a higher generation never runs again.
+//   - A voter that learns of an attempt stops, and recovers as after a restart. It runs again if all voters answer and none was forced.
+//   - A replica deletes its data only for a recovery that knew of its history; see [protocol.AreHistoriesOrdered].
+
+// AddForcedRecoveries takes completed recoveries of any shards, and stops the replicas that they exclude.
+func (n *Node) AddForcedRecoveries(recoveries protocol.ForcedRecoveries) {
+	n.knownRecoveries, _ = n.knownRecoveries.Merge(recoveries)
+	n.stopExcludedReplicas()
+}
+
+// ListHistories returns, for each replica, the forced recovery that began its history and the earlier ones that this knew of.
+func (n *Node) ListHistories() (recoveries protocol.ForcedRecoveries) {
+	for _, g := range n.sortedGroups {
+		if g.phase != phaseCreating {
+			recoveries = append(recoveries, g.getHistory()...)
+		}
+	}
+	return recoveries
+}
+
+// getOwnGeneration returns the generation of the replica's history. Unlike its position, its ID survives the loss of its state.
+func (g *group) getOwnGeneration() uint64 { return g.id >> generationShift }
+
+func (g *group) getHistory() protocol.ForcedRecoveries {
+	return completeHistory(g.shard, g.id, g.history)
+}
+
+// completeHistory supplies the recovery of replica id if history lacks it, as in a position that an earlier release has written.
+func completeHistory(shard protocol.ShardID, id protocol.ReplicaID, history protocol.ForcedRecoveries) protocol.ForcedRecoveries {
+	if generation := id >> generationShift; generation != 0 {
+		history, _ = history.Merge(protocol.ForcedRecoveries{{Shard: shard, Generation: generation}})
+	}
+	return history
+}
+
+// observeHistory takes the history of another replica.
+func (g *group) observeHistory(id protocol.ReplicaID, history protocol.ForcedRecoveries) {
+	history = completeHistory(g.shard, id, history)
+	if history.GetLatest(g.shard).Generation > max(g.getOwnGeneration(), g.excludingHistory.GetLatest(g.shard).Generation) {
+		g.excludingHistory = history
+	}
+	g.env.knownRecoveries, _ = g.env.knownRecoveries.Merge(history)
+	g.stopIfExcluded()
+}
+
+func (g *group) isExcluded() bool {
+	return g.env.knownRecoveries.GetLatest(g.shard).Generation > g.getOwnGeneration()
+}
+
+// isExcludedWithoutOrder reports whether the recovery that excludes the replica may have preceded the replica's own.
+func (g *group) isExcludedWithoutOrder() bool {
+	return !protocol.AreHistoriesOrdered(g.shard, g.getHistory(), g.excludingHistory)
+}
+
+func (n *Node) stopExcludedReplicas() {
+	for _, g := range n.sortedGroups {
+		g.stopIfExcluded()
+	}
+}
+
+func (g *group) stopIfExcluded() {
+	attemptedGeneration := g.env.continuity.GetAttestedGeneration(g.shard)
+	switch {
+	case g.phase != phaseRunning:
+	case g.isExcluded():
+		g.env.logger.Warn("stopping a replica that a forced recovery has excluded", "shard", g.shard)
+		g.stopRaft(phaseRecovering)
+	case attemptedGeneration <= max(g.getOwnGeneration(), g.checkedGeneration):
+	case isLearner(g.configuration.getReplica(g.id)):
+		g.checkedGeneration = attemptedGeneration // The voters check.
+	default:
+		g.env.logger.Warn("stopping a replica until its peers show that a forced recovery has failed", "shard", g.shard)
+		g.env.continuity.DiscardEvidence(g.shard)
+		g.stopRaft(phaseRecovering)
+		g.recovery.resetProgress()
+		g.startRecovery()
+	}
+}
+
+// resetProgress discards the outcome of the previous recovery.
+func (r *recoveryState) resetProgress() {
+	r.fenceTerm = 0
+	r.isComplete = false
+	r.hasProof = false
+	r.isDurablyVerified = false
+	r.isAwaitingSync = false
+}
+
+// discardReportsBeforeAttempt makes a recovering replica ask again, because a voter that has answered may since have been forced.
+func (g *group) discardReportsBeforeAttempt() {
+	if attemptedGeneration := g.env.continuity.GetAttestedGeneration(g.shard); attemptedGeneration > g.checkedGeneration && !g.recovery.isComplete {
+		g.checkedGeneration = attemptedGeneration
+		if attemptedGeneration > g.getOwnGeneration() {
+			clear(g.recovery.reports)
+		}
+	}
+}
+
+// listUnorderedStores returns the stores that report a history which cannot be ordered with the replica's.
+// It returns none if another replica serves this history already, because waiting would then protect nothing.
+func (g *group) listUnorderedStores() (stores []protocol.NodeID) {
+	for _, store := range slices.Sorted(maps.Keys(g.recovery.reports)) {
+		switch report := g.recovery.reports[store]; {
+		case report.Replica>>generationShift == g.getOwnGeneration() && !report.IsUnverified:
+			return nil
+		case !protocol.AreHistoriesOrdered(g.shard, g.getHistory(), completeHistory(g.shard, report.Replica, report.History)):
+			stores = append(stores, store)
+		}
+	}
+	return stores
+}
+
+// explainExclusion says why a forced recovery keeps the replica from starting, or returns "".
+func (g *group) explainExclusion() string {
+	const remedy = "empty the stores with the unwanted history, or choose one with force-recover --from"
+	switch {
+	case g.isExcludedWithoutOrder():
+		return "the replica has stopped and keeps its data, because another forced recovery did not know of its own; " + remedy
+	case g.isExcluded():
+		const reason = "a later forced recovery has excluded the replica"
+		if silent := g.recovery.filterUnanswered(g.getPlacement().Stores); len(silent) > 0 {
+			return fmt.Sprintf("%s: no answer from %v", reason, silent)
+		}
+		return reason
+	case g.phase == phaseRecovering && len(g.listUnorderedStores()) > 0:
+		return fmt.Sprintf("the replicas on %v are from a forced recovery that may be later than that of this one; %s", g.listUnorderedStores(), remedy)
+	}
+	return ""
+}

@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The chosen store may have executed the order and never reported it.
+func TestRunningReplicasWaitForTheOutcomeOfAnAttemptedRecovery(t *testing.T) {
+	cluster, a, b, _ := startTripleWithTokens(t)
+	history := a.node.GetDiskHistory()
+	a.kill()
+	cluster.commitValues(0, 1)
+	cluster.witnesses[0].RecordForcedRecovery(0, history)
+	cluster.world.RunFor(time.Second)
+	cluster.requireUnavailable(0)
+	require.Contains(t, b.getStatus(0).WaitReason, "a later forced recovery")
+
+	a.start()
+	cluster.waitUntilSettled()
+
+	// The failed attempt blocks no later failover or repair.
+	a.kill()
+	cluster.commitValues(0, 1)
+	a.restartWithDisk(newTestDisk())
+	cluster.waitUntilSettled()
+}
+
+// The voters all answer each other, so only the record of the completed recovery can stop them.
+func TestRecoveryFromARemovedReplicaStopsAllVoters(t *testing.T) {
+	cluster := startCluster(t, 4, 1, 3)
+	removed := cluster.stores[0]
+	cluster.isolate(removed)
+	cluster.changePlacement(0, cluster.stores[1:]...)
+	cluster.publishView()
+	cluster.world.RunFor(10 * time.Second)
+	require.NotContains(t, cluster.findLeader(0).getStatus(0).Voters, removed.id)
+
+	require.NoError(t, removed.node.ForceRecover(0))
+	cluster.world.RunFor(time.Second)
+	removed.kill()
+	cluster.requireUnavailable(0)
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}

@@ -1,0 +1,155 @@
+package roomstate
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
+
+// fenceWriter applies a [protocol.ShardFence] within the checkpoint that stores the position of a forced recovery.
+// A crash therefore leaves either the old replica or a completely fenced one. The result consists of ordinary
+// records, which the other replicas receive in a snapshot, so it needs no new format. Nothing is applied to the shard meanwhile.
+type fenceWriter struct {
+	*shardChanges
+	fence protocol.ShardFence
+	table *tableWriter
+	// iterator reads the shard's previous checkpoint.
+	iterator *pebble.Iterator
+}
+
+// writeFencedShard is like [shardChanges.writeTo], but also rewrites the rooms that have not changed.
+func (c *shardChanges) writeFencedShard(table *tableWriter) {
+	id := c.shard.id
+	iterator, err := table.db.pebble.NewIter(&pebble.IterOptions{LowerBound: encodeShardPrefix(id), UpperBound: encodeShardPrefix(id + 1)})
+	if err != nil {
+		table.err = cmp.Or(table.err, err)
+		return
+	}
+	w := fenceWriter{shardChanges: c, fence: *c.fence, table: table, iterator: iterator}
+	slices.SortFunc(c.rooms, func(a, b roomChanges) int { return cmp.Compare(a.room.id, b.room.id) })
+	c.writeTombstone(table)
+	w.writeIndexes()
+	c.writeChangeIndex(table)
+	table.setKey(encodeSectionKey(id, sectionOwners), wire.Append(nil, &c.fencedOwners))
+	w.visitFencedRecords(func(room protocol.RoomID, fenced *record) {
+		if fenced.header.Exists() {
+			table.setKey(encodeRecordKey(id, room), wire.Append(nil, fenced))
+		} else {
+			table.deleteKey(encodeRecordKey(id, room))
+		}
+		table.splitIfLarge()
+	})
+	w.writeValuesWithoutSessions()
+	table.setKey(encodeSectionKey(id, sectionPosition), c.position)
+	w.recordError(iterator.Close())
+}
+
+func (w *fenceWriter) recordError(err error) { w.table.err = cmp.Or(w.table.err, err) }
+
+// writeIndexes moves the entries of the owner index to [protocol.FencedOwner]. A restore's rooms are listed last, because no other owner is lower.
+func (w *fenceWriter) writeIndexes() {
+	space := newIndexSpace(w.shard.id)
+	deletion := protocol.Write{Kind: protocol.WriteDeleteRange, Key: []byte{indexOwner}, Value: []byte{indexOwner + 1}}
+	newOverlay(space, append(slices.Clip(w.indexWrites), deletion), protocol.KeyRange{}).writeTo(w.table)
+	var restoreKeys [][]byte
+	w.visitFencedRecords(func(room protocol.RoomID, fenced *record) {
+		owner := fenced.header.Owner
+		w.fencedOwners.addRooms(owner, 1)
+		if key := space.encodeKey(encodeIndexKey(indexOwner, uint64(owner), room)); owner == protocol.FencedOwner {
+			w.table.setKey(key, nil)
+		} else if owner != 0 {
+			restoreKeys = append(restoreKeys, key)
+		}
+	})
+	slices.SortFunc(restoreKeys, bytes.Compare)
+	for _, key := range restoreKeys {
+		w.table.setKey(key, nil)
+	}
+}
+
+// visitFencedRecords visits the stored and the changed rooms in the order of their IDs. The record is valid only during the call.
+func (w *fenceWriter) visitFencedRecords(visit func(protocol.RoomID, *record)) {
+	fenceRecord := func(room protocol.RoomID, current record) {
+		if current.header.Exists() {
+			current.header = w.fence.FenceHeader(current.header)
+		}
+		visit(room, &current)
+	}
+	changed, prefix := w.rooms, encodeRecordKey(w.shard.id, "")
+	for isValid := w.iterator.SeekGE(prefix); isValid && bytes.HasPrefix(w.iterator.Key(), prefix); isValid = w.iterator.Next() {
+		room := protocol.RoomID(w.iterator.Key()[len(prefix):])
+		for ; len(changed) > 0 && changed[0].room.id < room; changed = changed[1:] {
+			fenceRecord(changed[0].room.id, changed[0].record)
+		}
+		if len(changed) > 0 && changed[0].room.id == room {
+			continue
+		}
+		var stored record
+		data, err := w.iterator.ValueAndErr()
+		if w.recordError(cmp.Or(err, wire.Decode(data, &stored))); w.table.err != nil {
+			return
+		}
+		fenceRecord(room, stored)
+	}
+	w.recordError(w.iterator.Error())
+	for _, r := range changed {
+		fenceRecord(r.room.id, r.record)
+	}
+}
+
+// writeValuesWithoutSessions writes the changed values and deletes all sessions,
+// as a restore does. Their clients may have been told of frames that the room no longer has.
+func (w *fenceWriter) writeValuesWithoutSessions() {
+	commits := make(map[protocol.RoomID][]encodedCommit, len(w.rooms))
+	rooms := w.listRoomsWithSessions()
+	for _, r := range w.rooms {
+		commits[r.room.id] = r.commits
+		rooms = append(rooms, r.room.id)
+	}
+	slices.SortFunc(rooms, func(a, b protocol.RoomID) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
+	deletion := protocol.Write{Kind: protocol.WriteDeleteRange, Key: []byte(app.SessionKeyPrefix), Value: []byte{app.SessionKeyPrefix[0] + 1}}
+	var effect overlay
+	for _, room := range slices.Compact(rooms) {
+		effect.rebuild(newValueSpace(w.shard.id, room), append(appendWrites(nil, commits[room]), deletion), protocol.KeyRange{})
+		effect.writeTo(w.table)
+	}
+}
+
+func (w *fenceWriter) listRoomsWithSessions() (rooms []protocol.RoomID) {
+	const lengthSize = 4 // of the room ID; see newValueSpace
+	section := encodeSectionKey(w.shard.id, sectionValues)
+	seekPrefix := func(key, prefix []byte) bool {
+		isValid := w.iterator.SeekGE(key)
+		w.recordError(w.iterator.Error())
+		return isValid && bytes.HasPrefix(w.iterator.Key(), prefix)
+	}
+	for next := section; seekPrefix(next, section); {
+		suffix := w.iterator.Key()[len(section):]
+		room := protocol.RoomID(suffix[lengthSize:][:binary.BigEndian.Uint32(suffix)])
+		space := newValueSpace(w.shard.id, room)
+		if sessions := space.encodeKey([]byte(app.SessionKeyPrefix)); seekPrefix(sessions, sessions) {
+			rooms = append(rooms, room)
+		}
+		next = space.encodeSpan(nil, nil).end
+	}
+	return rooms
+}
+
+// adoptFence discards the rooms in memory, which predate the fence that c has stored. None of them is dirty.
+func (m *Machine) adoptFence(c *shardChanges) {
+	s := c.shard
+	for _, r := range s.rooms {
+		m.removeFromCache(r)
+	}
+	clear(s.rooms)
+	m.dropHistory(s)
+	s.owners = c.fencedOwners
+	s.tombstone = c.tombstone
+}

@@ -1,0 +1,102 @@
+package roomstate_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/replication"
+	"github.com/mabrook-studio/roomd/internal/store/roomstate"
+)
+
+const restoreOwner protocol.Incarnation = 9
+
+// createRoomsToFence creates an owned, a released and a restoring room in shard 1, whose IDs end with suffix.
+func (f *fixture) createRoomsToFence(suffix protocol.RoomID) {
+	writes := []protocol.Write{{Key: []byte(app.SessionKeyPrefix + "1")}, {Key: []byte("key"), Value: []byte("value")}}
+	f.createRoom(1, "t/owned"+suffix, writes...)
+	f.createRoom(1, "t/released"+suffix, writes...)
+	batch := protocol.Batch{Streams: []protocol.StreamState{{Gateway: 5, ID: 1}}, Metadata: &protocol.RoomMetadata{AlarmTime: 7}}
+	f.applyCommands(1,
+		protocol.Command{Room: "t/owned" + suffix, Epoch: 1, CommitSeq: 2, Batch: batch},
+		protocol.Command{Operation: protocol.OpRelease, Room: "t/released" + suffix, Epoch: 1, CommitSeq: 1},
+		protocol.Command{Operation: protocol.OpRestore, Room: "t/restoring" + suffix, Owner: restoreOwner, NextEpoch: 1})
+}
+
+func (f *fixture) listRoomsOfOwner(owner protocol.Incarnation) (rooms []protocol.RoomID) {
+	require.NoError(f, f.runOperation(func(done func(error)) {
+		isOwner := func(other protocol.Incarnation) bool { return other == owner }
+		if !f.machine.ScanOwners(1, isOwner, roomstate.IndexEntry{}, 100, func(entries []roomstate.IndexEntry, err error) {
+			for _, entry := range entries {
+				rooms = append(rooms, entry.Room)
+			}
+			done(err)
+		}) {
+			done(nil)
+		}
+	}))
+	return rooms
+}
+
+func (f *fixture) requireFencedRooms(epochGap protocol.Epoch) {
+	getHeader := func(shard protocol.ShardID, room protocol.RoomID) *protocol.RoomHeader {
+		header, err := f.machine.GetHeader(shard, room)
+		require.NoError(f, err)
+		return header
+	}
+	for _, suffix := range []protocol.RoomID{"-dirty", "-stored"} {
+		for _, room := range []protocol.RoomID{"t/owned" + suffix, "t/released" + suffix} {
+			require.Equal(f, 1+epochGap, getHeader(1, room).Epoch)
+			entries, err := f.loadRoom(1, room)
+			require.NoError(f, err)
+			require.Equal(f, []protocol.Entry{{Key: []byte("key"), Value: []byte("value")}}, entries)
+		}
+		require.EqualValues(f, uint64(protocol.RevokedSeq), getHeader(1, "t/owned"+suffix).Streams[0].TrimmedSeq)
+		require.Zero(f, getHeader(1, "t/released"+suffix).Owner)
+		require.True(f, getHeader(1, "t/restoring"+suffix).IsRestoring())
+		require.Equal(f, 1+epochGap, getHeader(1, "t/restoring"+suffix).Epoch)
+	}
+	require.Equal(f, epochGap, getHeader(1, "t/absent").Epoch)
+	require.False(f, getHeader(1, "t/absent").Exists())
+	require.Zero(f, getHeader(2, "t/absent").Epoch)
+	require.Empty(f, f.listRoomsOfOwner(1))
+	require.Equal(f, []protocol.RoomID{"t/owned-dirty", "t/owned-stored"}, f.listRoomsOfOwner(protocol.FencedOwner))
+	require.Equal(f, []protocol.RoomID{"t/restoring-dirty", "t/restoring-stored"}, f.listRoomsOfOwner(restoreOwner))
+	require.NoError(f, f.runOperation(func(done func(error)) {
+		f.machine.ScanAlarms(1, 7, roomstate.IndexEntry{}, 100, func(entries []roomstate.IndexEntry, err error) {
+			require.Len(f, entries, 2)
+			done(err)
+		})
+	}))
+}
+
+func TestCheckpointFencesStoredChangedAndAbsentRooms(t *testing.T) {
+	for format, epochGap := range map[protocol.Format]protocol.Epoch{
+		protocol.FormatRollouts:      protocol.RecoveryEpochGap,
+		protocol.FormatEpochPrefixes: protocol.NewEpoch(1, 0),
+	} {
+		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
+			fileSystem := vfs.NewCrashableMem()
+			f := openFixture(t, fileSystem, 1)
+			f.createRoomsToFence("-stored")
+			require.NoError(t, f.writeCheckpoint(1))
+			f.createRoomsToFence("-dirty")
+			f.applyCommands(1, protocol.Command{Room: "t/owned-stored", Epoch: 1, CommitSeq: 3})
+
+			fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, format)
+			position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
+			require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+			f.requireFencedRooms(epochGap)
+			require.True(t, f.hasPrunedFormat)
+
+			openFixture(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), 1).requireFencedRooms(epochGap)
+			follower := openFixture(t, vfs.NewMem(), 1)
+			follower.restoreSnapshot(position, f.readSnapshot(1))
+			follower.requireFencedRooms(epochGap)
+		})
+	}
+}
