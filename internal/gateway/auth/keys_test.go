@@ -238,3 +238,12 @@ func TestSignatureIsRefusedOnlyByAKeySetThatIsNewerThanItsRequest(t *testing.T) 
 		assert.NoError(t, policy.checkToken(signed))
 	})
 }
+
+func TestKeyVerifiesOnlyIfItsOperationsAllowThat(t *testing.T) {
+	for operation, isAllowed := range map[string]bool{"verify": true, "sign": true, "encrypt": false} {
+		entry := bytes.Replace(encodeKey("new"), []byte("{"), fmt.Appendf(nil, `{"key_ops":[%q],`, operation), 1)
+		fetchEntries := func() ([]json.RawMessage, error) { return []json.RawMessage{encodeKey("old"), entry}, nil }
+		policy := Policy{FindKey: must(startKeySet(t.Context(), fetchEntries, discardLogger))}
+		assert.Equal(t, isAllowed, policy.checkToken(signWithKeyID("new")) == nil, operation)
+	}
+}

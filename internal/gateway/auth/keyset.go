@@ -127,7 +127,7 @@ func (s *keySet) loadKeys() error {
 		key, err := jwkset.NewJWKFromRawJSON(entry, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
 		if err != nil {
 			s.logger.Warn("skipped an unusable key of the key set", "index", index, "error", err)
-		} else if key.Marshal().USE != jwkset.UseEnc && isSignatureKey(key.Key()) {
+		} else if allowsSignatures(key.Marshal()) && isSignatureKey(key.Key()) {
 			keys = append(keys, key)
 		}
 	}
@@ -136,6 +136,12 @@ func (s *keySet) loadKeys() error {
 		return errors.New("the key set has no RSA, ECDSA or Ed25519 public key for signatures")
 	}
 	return nil
+}
+
+func allowsSignatures(metadata jwkset.JWKMarshal) bool {
+	operations := metadata.KEYOPS
+	return metadata.USE != jwkset.UseEnc &&
+		(len(operations) == 0 || slices.Contains(operations, jwkset.KeyOpsVerify) || slices.Contains(operations, jwkset.KeyOpsSign))
 }
 
 // refreshKeys reports whether this call fetched the set.
