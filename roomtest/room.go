@@ -161,9 +161,6 @@ func (r *Room) recordFailure(_ []string, attribute slog.Attr) slog.Attr {
 }
 
 func (r *Room) runTurn(event app.Event) *app.Effects {
-	if r.beforeTurn != nil && len(r.host.Tasks) == 0 {
-		r.beforeTurn(r)
-	}
 	effects := r.host.RunTurn(event)
 	r.gateway.deliverEffects(effects)
 	for _, value := range effects.Presence {
@@ -182,8 +179,13 @@ func (r *Room) runTurn(event app.Event) *app.Effects {
 
 // runEvent runs turns until event is consumed.
 func (r *Room) runEvent(event app.Event) {
-	for repeat := true; repeat; {
-		repeat = r.runTurn(event).Repeat
+	for repeat, canDiscard := true, true; repeat; {
+		if canDiscard && r.beforeTurn != nil && len(r.host.Tasks) == 0 {
+			r.beforeTurn(r)
+		}
+		effects := r.runTurn(event)
+		repeat = effects.Repeat
+		canDiscard = len(effects.Writes) > 0 // An event whose progress is only in memory would never end.
 	}
 }
 

@@ -1,13 +1,13 @@
 package yjs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
-	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -27,6 +27,8 @@ type document struct {
 	sender  *sender
 	// upload is nil unless this instance is storing an update over several turns.
 	upload *upload
+	// decoding is zero unless a frame waits for the decoding of its update.
+	decoding decoding
 	// cacheSize is the size of the store's cache that was last reported to the runtime.
 	cacheSize int
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
@@ -72,9 +74,9 @@ func checkDecodedUpdate(changes update.Update, err error) (update.Update, error)
 	return changes, nil
 }
 
-// readContent returns the document without its marker.
+// readContent returns the document without its marker. It may have deleted content.
 func (d *document) readContent(object roomd.Object) (update.Update, error) {
-	content, err := d.store.Read(object.Storage())
+	content, err := d.store.ReadWithGarbage(object.Storage())
 	if err != nil {
 		return content, err
 	}
@@ -82,9 +84,10 @@ func (d *document) readContent(object roomd.Object) (update.Update, error) {
 }
 
 // readCopy returns the document with its marker. Every copy that leaves the room must come from here.
-func (d *document) readCopy(object roomd.Object) (update.Update, error) {
-	content, err := d.readContent(object)
-	return d.marker.addTo(content), err
+// The turn may commit after [docstore.ErrNotReady].
+func (d *document) readCopy(object roomd.Object, timeout time.Duration) (update.Update, error) {
+	content, err := d.store.Read(object.Storage(), timeout)
+	return d.marker.addTo(content), cmp.Or(d.reportMemorySize(object), d.scheduleStep(object), err)
 }
 
 // reportMemorySize counts the store's cache, and the sender's copy of it, which it drops together with that cache.
@@ -116,18 +119,6 @@ func (d *document) prepareImport(object roomd.Object, data []byte) (update.Updat
 		changes = changes.Subtract(content)
 	}
 	return changes, d.admitChanges(object, changes)
-}
-
-// decodeSyncMessage returns the update in a SyncStep2 or an Update message.
-func (d *document) decodeSyncMessage(object roomd.Object, messageType message.Type, payload []byte) (update.Update, error) {
-	if messageType != message.SyncStep2 || len(payload) > MaxMessageSize {
-		return decodeUpdate(payload, MaxMessageSize)
-	}
-	content, err := d.readContent(object)
-	if err != nil {
-		return content, err
-	}
-	return checkDecodedUpdate(update.DecodeMissing(payload, content))
 }
 
 // admitChanges fails with [roomd.ErrLimitExceeded] if the document cannot take changes. It writes nothing.

@@ -73,7 +73,7 @@ func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store,
 		return err
 	}
 	// A backup from another address can contain a copy of this document, with an earlier marker.
-	content, err := store.Read(object.Storage())
+	content, err := store.ReadWithGarbage(object.Storage())
 	if err != nil {
 		return err
 	}

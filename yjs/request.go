@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 )
 
 // OnRequest implements [roomd.Handler].
@@ -35,7 +36,12 @@ func ServeRequest(object roomd.Object, request *roomd.Request) (roomd.Response, 
 	}
 	switch request.Method {
 	case http.MethodGet:
-		content, err := d.readCopy(object)
+		content, err := d.readCopy(object, jobTimeout)
+		if errors.Is(err, docstore.ErrNotReady) {
+			response := newTextResponse(http.StatusServiceUnavailable, err.Error())
+			response.Header.Set("Retry-After", "1")
+			return response, nil
+		}
 		return roomd.Response{Header: http.Header{"Content-Type": {"application/octet-stream"}}, Parts: d.sender.encodeParts(content)}, err
 	case http.MethodPost:
 		return d.servePost(object, request.Body)

@@ -1,12 +1,15 @@
 package yjs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/url"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -14,6 +17,9 @@ import (
 
 // maxSessionIDSize is well above the 11 characters that Hocuspocus draws.
 const maxSessionIDSize = 64
+
+// maxViewerUpdateSize bounds the operations of a viewer that are decoded, which can only show that its copy is stale.
+const maxViewerUpdateSize = 1 << 20
 
 var errStale = errors.New("yjs: the document was deleted or restored; discard the local copy")
 
@@ -159,8 +165,10 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 			return err
 		}
 	}
-	content, err := d.readCopy(object)
-	if err != nil {
+	content, err := d.readCopy(object, jobTimeout)
+	if errors.Is(err, docstore.ErrNotReady) {
+		return app.ErrContinueFrame
+	} else if err != nil {
 		return err
 	}
 	missing := d.sender.encodeParts(content.Diff(vector))
@@ -181,7 +189,10 @@ func (d *document) joinClient(object roomd.Object, c client) error {
 }
 
 func (d *document) receiveUpdate(object roomd.Object, c client, messageType message.Type, payload []byte) error {
-	changes, err := d.decodeSyncMessage(object, messageType, payload)
+	if hasOperations := !bytes.HasPrefix(payload, []byte{0}); c.access != ReadWrite && hasOperations && len(payload) > maxViewerUpdateSize {
+		return c.sendStatus(message.UpdateRejected)
+	}
+	changes, err := d.decodeSyncMessage(object, c, messageType, payload)
 	if err != nil {
 		return err
 	}

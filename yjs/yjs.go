@@ -13,6 +13,7 @@ package yjs
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
@@ -91,13 +92,17 @@ func NewChildType(options Options) *roomd.Type {
 	return documentType
 }
 
+// readUpdateTimeout exceeds jobTimeout, because a caller that fails its turn discards the work so far.
+const readUpdateTimeout = 3500 * time.Millisecond
+
 // ReadUpdate returns the whole document of object, in the format of Y.encodeStateAsUpdate.
+// If omitting the deleted content of millions of items would exceed the turn timeout, it fails, and can be called again later.
 func ReadUpdate(object roomd.Object) ([]byte, error) {
 	d, err := roomd.GetInstance[*document](object)
 	if err != nil {
 		return nil, err
 	}
-	content, err := d.readCopy(object)
+	content, err := d.readCopy(object, readUpdateTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func hasCleanMark(storage roomd.Storage, content update.Update) (bool, error) {
 // SaveCleanMark follows a step of compaction or of a sweep. It writes the mark if that step was the last.
 func (s *Store) SaveCleanMark(storage roomd.Storage) error {
 	_, needsSweep := s.GetSweepTime()
-	isCacheCurrent := s.cache.isLoaded && len(s.cache.unmerged) == 0
+	isCacheCurrent := s.cache.isLoaded && len(s.cache.unmerged) == 0 && s.cache.merge == nil
 	if needsSweep || s.IsCompactionDue() || s.IsUploading() || !s.sweep.isConflictFree || s.sweep.hasSkippedBlock || !isCacheCurrent {
 		return nil
 	}

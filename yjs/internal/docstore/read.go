@@ -1,7 +1,11 @@
 package docstore
 
 import (
+	"errors"
+	"time"
+
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/background"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -17,11 +21,21 @@ const (
 type contentCache struct {
 	isLoaded bool
 	content  update.Document
-	// unmerged holds the updates that content lacks.
+	// merge, unless nil, computes the next value of content.
+	merge *background.Job[mergeResult]
+	// unmerged holds the updates that content and merge lack.
 	unmerged []update.Update
 	// loadedSize is the size of the content when it was loaded, and changeSize that of all later updates.
 	loadedSize, changeSize int
 }
+
+type mergeResult struct {
+	content    update.Document
+	needsSweep bool
+}
+
+// ErrNotReady says that Read has timed out. The Store remains valid, and continues the work for a later call.
+var ErrNotReady = errors.New("yjs: the document is still being loaded; try again")
 
 func newContentCache(content update.Update) contentCache {
 	return contentCache{isLoaded: true, content: update.Document{Update: content}, loadedSize: content.EstimateSize()}
@@ -38,79 +52,113 @@ func (c *contentCache) addChanges(u update.Update) {
 	}
 }
 
-// takeChanges removes and returns the union of the unmerged updates.
-func (c *contentCache) takeChanges() update.Update {
-	changes := update.Merge(c.unmerged...).Compact(true)
+// startMerge moves the unmerged updates to a job.
+func (c *contentCache) startMerge(keepDeleted bool) {
+	content, unmerged := c.content, c.unmerged
 	c.unmerged = nil
-	return changes
+	c.merge = background.Start(c.loadedSize, func() mergeResult {
+		changes := update.Merge(unmerged...).Compact(true)
+		if keepDeleted {
+			return mergeResult{content: update.Document{Update: update.Merge(content.Update, changes)}}
+		}
+		// Compaction removes garbage.Deleted, which is in the block of its deletion.
+		next, garbage := content.AddChanges(changes)
+		return mergeResult{content: next, needsSweep: len(garbage.Orphaned) > 0}
+	})
 }
 
-// GetCacheSize returns about the bytes that Read has cached. It changes only when the cache is loaded or dropped.
-func (s *Store) GetCacheSize() int { return s.cache.loadedSize }
+// GetCacheSize returns about the bytes that Read has cached and that a search holds. An update alone does not change it.
+func (s *Store) GetCacheSize() int { return s.cache.loadedSize + s.sweep.searchSize }
 
-// Read returns the whole document. Unless keepDeleted is set, the result has no deleted content,
-// even if storage still has some. Read then makes a sweep due.
-func (s *Store) Read(storage roomd.Storage) (update.Update, error) {
+// Read returns the whole document, or ErrNotReady after computing for timeout. Unless keepDeleted is
+// set, the result has no deleted content, even if storage still has some. Read then makes a sweep due.
+func (s *Store) Read(storage roomd.Storage, timeout time.Duration) (update.Update, error) {
 	if s.sweep.hasSkippedBlock {
 		s.requestSweep() // Another object may have freed space.
 	}
+	if err := s.ensureCache(storage); err != nil {
+		return update.Update{}, err
+	}
+	if isCurrent := s.mergeCachedChanges(timeout); !isCurrent {
+		return update.Update{}, ErrNotReady
+	}
+	return s.cache.content.Update, nil
+}
+
+// ReadWithGarbage is like Read, for a result that does not leave the room. It may have deleted content, and is always ready.
+func (s *Store) ReadWithGarbage(storage roomd.Storage) (update.Update, error) {
+	const timeout = 250 * time.Millisecond // Reading a large document again takes about as long.
+	content, err := s.Read(storage, timeout)
+	if errors.Is(err, ErrNotReady) {
+		return s.readRecords(storage)
+	}
+	return content, err
+}
+
+// ensureCache loads the cache, and starts to remove the garbage from it.
+func (s *Store) ensureCache(storage roomd.Storage) error {
 	if s.cache.isLoaded {
-		s.mergeCachedChanges()
-		return s.cache.content.Update, nil
+		return nil
 	}
 	content, err := s.readRecords(storage)
 	if err != nil {
-		return content, err
+		return err
 	}
 	isClean, err := hasCleanMark(storage, content)
 	if err != nil {
-		return content, err
+		return err
 	}
-	if isClean && !s.keepDeleted {
-		s.cache = newContentCache(content)
+	s.cache = newContentCache(content)
+	switch {
+	case s.keepDeleted:
+		return nil
+	case isClean:
 		s.sweep.isConflictFree = true
-	} else if garbage := s.loadCache(content); !garbage.IsEmpty() {
-		s.requestSweep()
+	default:
+		s.cache.merge = background.Start(s.cache.loadedSize, func() mergeResult {
+			next, garbage := update.NewDocument(content)
+			return mergeResult{content: next, needsSweep: !garbage.IsEmpty()}
+		})
 	}
-	if _, isScheduled := s.GetSweepTime(); !isScheduled && !s.keepDeleted {
-		err = s.findUnscheduledGarbage(storage)
+	if _, isScheduled := s.GetSweepTime(); isScheduled {
+		return nil
 	}
-	return s.cache.content.Update, err
+	return s.findUnscheduledGarbage(storage)
 }
 
 // findUnscheduledGarbage requests a sweep if the cached document has conflict losers, or its log a deleted
 // operation. Without a pending check, only a release that had no sweeps can have left those.
 func (s *Store) findUnscheduledGarbage(storage roomd.Storage) (err error) {
-	if s.sweep.isRequested, err = s.hasDeletedLog(storage); err != nil || s.sweep.isConflictFree {
+	if s.sweep.isRequested, err = s.hasDeletedLog(storage, s.cache.content); err != nil || s.sweep.isConflictFree {
 		return err
 	}
+	if s.cache.loadedSize > background.MaxInlineSize {
+		s.requestSweep()
+		return nil
+	}
+	s.mergeCachedChanges(0) // The job of a small document is already done.
 	losers, isUndecided := s.cache.content.FindConflictLosers()
 	s.sweep.isRequested = s.sweep.isRequested || len(losers) > 0
 	s.sweep.isConflictFree = len(losers) == 0 && !isUndecided
 	return nil
 }
 
-// loadCache caches content, which is the whole document, and returns the garbage that it omitted.
-func (s *Store) loadCache(content update.Update) (garbage update.Garbage) {
-	s.cache = newContentCache(content)
-	if !s.keepDeleted {
-		s.cache.content, garbage = update.NewDocument(content)
-	}
-	return garbage
-}
-
-func (s *Store) mergeCachedChanges() {
-	switch c := &s.cache; {
-	case len(c.unmerged) == 0:
-	case s.keepDeleted:
-		c.content.Update = update.Merge(c.content.Update, c.takeChanges())
-	default:
-		var garbage update.Garbage
-		// Compaction removes garbage.Deleted, which is in the block of its deletion.
-		if c.content, garbage = c.content.AddChanges(c.takeChanges()); len(garbage.Orphaned) > 0 {
+// mergeCachedChanges reports whether the cache has become current within timeout.
+func (s *Store) mergeCachedChanges(timeout time.Duration) (isCurrent bool) {
+	startTime := time.Now()
+	for c := &s.cache; c.merge != nil || len(c.unmerged) > 0; c.merge = nil {
+		if c.merge == nil {
+			c.startMerge(s.keepDeleted)
+		}
+		result, isDone := c.merge.Wait(timeout - time.Since(startTime))
+		if !isDone {
+			return false
+		}
+		if c.content = result.content; result.needsSweep {
 			s.requestSweep()
 		}
 	}
+	return true
 }
 
 // readRecords returns the union of the blocks and the visible log.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/background"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -29,11 +30,11 @@ func (s *Store) AdmitDeletion(object roomd.Object, u update.Update) error {
 	if refusal == nil || s.keepDeleted {
 		return refusal
 	}
-	content, err := s.Read(object.Storage())
+	content, err := s.ReadWithGarbage(object.Storage())
 	if err != nil {
 		return err
 	}
-	if content.RemoveGarbage(update.Garbage{Deleted: u.Deletions}).EstimateSize()+size > content.EstimateSize() {
+	if !content.CanFreeSize(u.Deletions, size, background.MaxInlineSize) {
 		return refusal
 	}
 	if s.canCompactAtOnce(u) {

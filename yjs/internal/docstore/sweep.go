@@ -5,18 +5,15 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/background"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 // sweepIntervalPerByte spaces the sweeps of a document by one second per MB, because each reads all of it.
 const sweepIntervalPerByte = time.Microsecond
 
-const (
-	// checkDelay lets one check cover many changes, of which few leave garbage.
-	checkDelay = 5 * time.Second
-	// maxLoserCount bounds the deletions that one step appends.
-	maxLoserCount = 1 << 16
-)
+// checkDelay lets one check cover many changes, of which few leave garbage.
+const checkDelay = 5 * time.Second
 
 // sweep removes the garbage that compaction cannot recognize within one block: the items of deleted
 // shared types, with their map keys, and the values that lost to a concurrent one. Its first step
@@ -36,7 +33,13 @@ type sweep struct {
 	checkTime time.Time
 	// isConflictFree says that a search left no conflict undecided, and that no map entry has arrived since.
 	isConflictFree bool
-	garbage        update.Garbage
+	// search, unless nil, is the first step, for a document of searchSize bytes. pollTime is when to ask for its result.
+	search     *background.Job[searchResult]
+	searchSize int
+	pollTime   time.Time
+	// needsSlot says that the sweep has been postponed because searchSlots was full.
+	needsSlot bool
+	garbage   update.Garbage
 	// remaining has one deletion for each range of garbage whose block has yet to be rewritten.
 	remaining update.Update
 	// hasSkippedBlock says that a block retains garbage for lack of space. Each check and each Read
@@ -66,6 +69,9 @@ func (s *Store) ScheduleCheck(u update.Update, now time.Time) {
 
 // GetSweepTime reports whether Sweep has work, and from when. That time may be in the past.
 func (s *Store) GetSweepTime() (dueTime time.Time, hasWork bool) {
+	if s.sweep.search != nil {
+		return s.sweep.pollTime, true
+	}
 	if !s.sweep.remaining.IsEmpty() {
 		return time.Time{}, true
 	}
@@ -80,25 +86,30 @@ func (s *Store) Sweep(object roomd.Object, now time.Time) error {
 	switch dueTime, hasWork := s.GetSweepTime(); {
 	case !hasWork || now.Before(dueTime):
 		return nil
+	case s.sweep.search != nil:
+		return s.finishSearch(object, now)
 	case !s.sweep.remaining.IsEmpty():
 		return s.sweepBlocks(object)
 	case s.sweep.isRequested || !s.cache.isLoaded || !s.sweep.isConflictFree || s.sweep.hasSkippedBlock:
 		return s.beginSweep(object, now)
 	default:
-		return s.checkChanges(object)
+		return s.checkChanges(object, now)
 	}
 }
 
 // checkChanges requests a sweep if a cached change has orphans.
-func (s *Store) checkChanges(object roomd.Object) error {
+func (s *Store) checkChanges(object roomd.Object, now time.Time) error {
+	if isCurrent := s.mergeCachedChanges(searchPollTimeout); !isCurrent {
+		s.sweep.checkTime = now.Add(searchPollInterval)
+		return nil
+	}
 	s.sweep.checkTime = time.Time{}
-	s.mergeCachedChanges()
-	return s.compactDeletedLog(object)
+	return s.compactDeletedLog(object, s.cache.content)
 }
 
 // compactDeletedLog starts compaction if hasDeletedLog.
-func (s *Store) compactDeletedLog(object roomd.Object) error {
-	if hasDeleted, err := s.hasDeletedLog(object.Storage()); err != nil {
+func (s *Store) compactDeletedLog(object roomd.Object, content update.Document) error {
+	if hasDeleted, err := s.hasDeletedLog(object.Storage(), content); err != nil {
 		return err
 	} else if hasDeleted {
 		s.makeCompactionDue()
@@ -109,48 +120,15 @@ func (s *Store) compactDeletedLog(object roomd.Object) error {
 	return s.Compact(object)
 }
 
-// hasDeletedLog reports whether the log has an operation that the cached document has deleted.
+// hasDeletedLog reports whether the log has an operation that content has deleted.
 // That finds content which arrived after its deletion, even if an older copy hides it from readers.
-func (s *Store) hasDeletedLog(storage roomd.Storage) (bool, error) {
+func (s *Store) hasDeletedLog(storage roomd.Storage, content update.Document) (bool, error) {
 	for r, err := range listRecords(storage, s.getLogRange()) {
-		if err != nil || s.cache.content.HasDeletedOperation(r.update) {
+		if err != nil || content.HasDeletedOperation(r.update) {
 			return true, err
 		}
 	}
 	return false, nil
-}
-
-func (s *Store) beginSweep(object roomd.Object, now time.Time) error {
-	storage := object.Storage()
-	content, err := s.readRecords(storage)
-	if err != nil {
-		return err
-	}
-	var loserRanges []update.Range
-	var isUndecided bool
-	if !s.sweep.isConflictFree {
-		loserRanges, isUndecided = content.FindConflictLosers()
-	}
-	hasMoreLosers := len(loserRanges) > maxLoserCount
-	losers := update.Update{Deletions: loserRanges[:min(len(loserRanges), maxLoserCount)]}
-	if !losers.IsEmpty() {
-		// Every client has these ranges already, so refusing them at the limit would protect none.
-		s.ranges.bounds.Deletions += len(losers.Deletions)
-		if err := s.Append(storage, losers); err != nil {
-			return err
-		}
-	}
-	garbage := s.loadCache(update.Merge(content, losers))
-	// An orphan loses its references, so clients may then integrate a winner that waited behind it.
-	canDecideConflict := isUndecided && len(garbage.Orphaned) > 0
-	s.sweep = sweep{
-		isRequested:    hasMoreLosers || canDecideConflict,
-		nextStartTime:  now.Add(time.Duration(content.EstimateSize()) * sweepIntervalPerByte),
-		isConflictFree: !isUndecided && !hasMoreLosers,
-		garbage:        garbage,
-		remaining:      update.Update{Deletions: garbage.ListRanges()},
-	}
-	return s.compactDeletedLog(object) // The garbage in the log must reach the blocks before they are rewritten.
 }
 
 // HasGarbage reports whether the keys and values of a document, in ascending order, have any garbage.

@@ -3,6 +3,7 @@ package update
 import (
 	"bytes"
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"sort"
 )
@@ -68,18 +69,7 @@ func (u Update) CanHaveMapEntry() bool {
 // An entry counts only if a client can integrate it. If the document lacks an operation that a
 // possible winner needs, isUndecided is set, and any later update can produce further losers.
 func (u Update) FindConflictLosers() (losers []Range, isUndecided bool) {
-	var forest entryForest
-	for it := range u.listHeaders {
-		switch entry := (mapEntry{it.Range, it.parent, it.origin}); {
-		case !it.canBeMapEntry():
-		case it.flags&hasOrigin == 0:
-			entry.origin, _ = it.getParentID() // This nearly sorts the roots in advance.
-			forest.roots = append(forest.roots, entry)
-		default:
-			forest.successors = append(forest.successors, entry)
-		}
-	}
-	forest = entryForest{sortEntries(forest.roots), sortEntries(forest.successors)}
+	forest := u.buildEntryForest()
 	possibleLosers := subtractRanges(forest.listReplacedValues(), u.Deletions)
 	if len(possibleLosers) == 0 {
 		return nil, false
@@ -94,6 +84,41 @@ func (u Update) FindConflictLosers() (losers []Range, isUndecided bool) {
 // entryForest has one tree for each key of each map. Both lists come from sortEntries.
 // A successor that no root leads to is no map entry, or has lost its map.
 type entryForest struct{ roots, successors []mapEntry }
+
+// buildEntryForest omits nearly all keys that were set only once, because an entry takes several times its encoded size.
+func (u Update) buildEntryForest() (forest entryForest) {
+	var itemCount uint64
+	for _, run := range u.Runs {
+		itemCount += run.itemCount
+	}
+	seed := maphash.MakeSeed()
+	// contested has the hashes of the positions with several roots, and of the origins of successors.
+	positions, contested := newHashFilter(itemCount), newHashFilter(itemCount)
+	for it := range u.listHeaders {
+		switch {
+		case !it.canBeMapEntry():
+		case it.flags&hasOrigin != 0:
+			contested.addHash(maphash.Comparable(seed, it.origin))
+			forest.successors = append(forest.successors, mapEntry{it.Range, it.parent, it.origin})
+		default:
+			position := maphash.Bytes(seed, it.parent)
+			if positions.mayContainHash(position) {
+				contested.addHash(position)
+			}
+			positions.addHash(position)
+		}
+	}
+	for it := range u.listHeaders {
+		if isRoot := it.canBeMapEntry() && it.flags&hasOrigin == 0; !isRoot {
+			continue
+		}
+		if it.Length > 1 || contested.mayContainHash(maphash.Bytes(seed, it.parent)) || contested.mayContainHash(maphash.Comparable(seed, it.ID)) {
+			parentID, _ := it.getParentID() // This nearly sorts the roots in advance.
+			forest.roots = append(forest.roots, mapEntry{it.Range, it.parent, parentID})
+		}
+	}
+	return entryForest{sortEntries(forest.roots), sortEntries(forest.successors)}
+}
 
 // listReplacedValues returns the operations of all trees, except the current value of each.
 func (f entryForest) listReplacedValues() []Range {

@@ -2,6 +2,7 @@ package update
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -57,7 +58,14 @@ func decodeExcept(data []byte, knownDeletions []Range) (Update, error) {
 	if err := reader.Finish(); err != nil {
 		return Update{}, err
 	}
-	return Update{mergeRuns(u.Runs), mergeRanges(u.Deletions)}, nil
+	slices.SortFunc(u.Runs, func(a, b Run) int { return a.compare(b.ID) })
+	for index := 1; index < len(u.Runs); index++ {
+		// Yjs writes one section per client, and reads only the last of several.
+		if run := u.Runs[index]; run.compare(u.Runs[index-1].endID()) < 0 {
+			return Update{}, fmt.Errorf("clock %d of client %d occurs twice", run.Clock, run.Client)
+		}
+	}
+	return Update{u.Runs, mergeRanges(u.Deletions)}, nil
 }
 
 // readDeletions omits each deletion that knownDeletions contains in full.

@@ -42,3 +42,23 @@ func (r *Run) canReferTo(targets *idFilter) bool {
 	}
 	return r.references.intersectsFilter(targets)
 }
+
+// hashFilter is a Bloom filter of hashes, each of which sets two bits of one word.
+type hashFilter []uint64
+
+// newHashFilter uses 16 bits for each of count hashes, which gives about 2% of false positives.
+func newHashFilter(count uint64) hashFilter { return make(hashFilter, count/4+1) }
+
+func (f hashFilter) locateHash(hash uint64) (word *uint64, mask uint64) {
+	return &f[(hash>>12)%uint64(len(f))], 1<<(hash%64) | 1<<(hash>>6%64)
+}
+
+func (f hashFilter) addHash(hash uint64) {
+	word, mask := f.locateHash(hash)
+	*word |= mask
+}
+
+func (f hashFilter) mayContainHash(hash uint64) bool {
+	word, mask := f.locateHash(hash)
+	return *word&mask == mask
+}

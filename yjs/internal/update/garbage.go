@@ -95,7 +95,9 @@ func (u Update) findDependents(orphans []Range) (dependents []Range) {
 		return nil
 	}
 	orphans = mergeRanges(orphans)
+	referenceCount := 0
 	for r := range u.listReferences {
+		referenceCount++
 		if containsRange(orphans, Range{r.target, 1}) {
 			dependents = appendRange(dependents, r.source)
 		}
@@ -104,7 +106,8 @@ func (u Update) findDependents(orphans []Range) (dependents []Range) {
 		return nil // This is the usual case, which needs no index.
 	}
 
-	references := slices.SortedFunc(u.listReferences, func(a, b reference) int { return a.target.compare(b.target) })
+	references := slices.AppendSeq(make([]reference, 0, referenceCount), u.listReferences)
+	slices.SortFunc(references, func(a, b reference) int { return a.target.compare(b.target) })
 	isVisited := make([]bool, len(references))
 	for next := 0; next < len(dependents); next++ {
 		dependent := dependents[next]
@@ -166,6 +169,21 @@ func (u Update) RemoveGarbage(garbage Garbage) Update {
 		return Update{runs, u.Deletions}
 	}
 	return Update{runs, mergeRanges(slices.Concat(u.Deletions, orphaned))}
+}
+
+// CanFreeSize reports whether the runs that shrink without deletions lose size bytes. It gives up after parsing maxParsedSize bytes.
+func (u Update) CanFreeSize(deletions []Range, size, maxParsedSize int) bool {
+	for _, run := range u.Runs {
+		if size <= 0 || maxParsedSize <= 0 {
+			break
+		}
+		if overlapsRange(deletions, run.Range) {
+			part := Update{Runs: []Run{run}}
+			size -= max(part.EstimateSize()-part.RemoveGarbage(Garbage{Deleted: deletions}).EstimateSize(), 0)
+			maxParsedSize -= run.Size()
+		}
+	}
+	return size <= 0
 }
 
 func (b *runBuilder) addRunWithout(run Run, garbage Garbage) {

@@ -56,6 +56,8 @@ type item struct {
 	content []byte
 	// needsConversion is set if the content is valid, but the storage format does not permit it.
 	needsConversion bool
+	// ownsContent is set if cutPrefix has copied the content, and may therefore modify it.
+	ownsContent bool
 }
 
 // readItem reads and validates the item that starts at id.
@@ -235,12 +237,18 @@ func (it *item) cutPrefix(length uint64) item {
 		return head
 	}
 	measuredLength, size := it.measurePrefix(length, len(it.content))
-	head.content, it.content = it.content[:size:size], it.content[size:]
 	if measuredLength > length {
-		// Yjs replaces both halves of a split surrogate pair.
+		// Yjs replaces both halves of a split surrogate pair. The rest is copied only once, however many pairs are split.
 		replacement := []byte(string(utf8.RuneError))
-		head.content = slices.Concat(head.content[:size-utf8.UTFMax], replacement)
-		it.content = slices.Concat(replacement, it.content)
+		head.content = slices.Concat(it.content[:size-utf8.UTFMax], replacement)
+		it.content = it.content[size-len(replacement):]
+		if !it.ownsContent {
+			it.content = slices.Clone(it.content)
+			it.ownsContent = true
+		}
+		copy(it.content, replacement)
+	} else {
+		head.content, it.content = it.content[:size:size], it.content[size:]
 	}
 	it.flags |= hasOrigin
 	it.origin, it.parent = ID{it.Client, it.Clock - 1}, nil
