@@ -79,6 +79,10 @@ func (c *clusterState) chooseRecoverySource(request admin.ForceRecoverRequest) (
 	if description := describeUnorderedHistories(request.Shard, candidates); description != "" {
 		return nil, fmt.Errorf("%s; choose one with --from", description)
 	}
+	isDiverged := func(p *peer) bool { return p.findReplica(request.Shard).State == protocol.ReplicaDiverged }
+	if request.Store == "" && slices.ContainsFunc(candidates, isDiverged) {
+		return nil, fmt.Errorf("shard %d has two histories, because an old disk has served alone; choose one with --from", request.Shard)
+	}
 	// Terms and indexes are comparable only within a generation.
 	return slices.MaxFunc(candidates, func(a, b *peer) int {
 		first, second := a.findReplica(request.Shard), b.findReplica(request.Shard)
