@@ -156,7 +156,7 @@ func (c *Cache) clearLog() {
 }
 
 func (c *Cache) applyWrite(kind protocol.WriteKind, key, value string) (previous previousState) {
-	if page := c.scanPage; page.contains(key) || kind == protocol.WriteDeleteRange && page.overlaps(key, value) {
+	if page := c.scanPage; page.isAffectedBy(kind, key, value) {
 		c.scanPage = nil
 		c.mergePage(page)
 	}

@@ -2,6 +2,7 @@ package keycache_test
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"strings"
 	"testing"
@@ -91,4 +92,28 @@ func TestLongScanDoesNotEvictHotKeys(t *testing.T) {
 	store.LoadCount = 0
 	cache.Get(formatKey(0))
 	require.Zero(t, store.LoadCount)
+}
+
+func TestDeletedKeysDoNotMultiplyTheLoadsOfAScan(t *testing.T) {
+	const entryCount = 20_000
+	for _, scan := range []func(*keycache.Cache, string, string) iter.Seq2[string, string]{(*keycache.Cache).Ascend, (*keycache.Cache).Descend} {
+		store := newFilledStore(entryCount)
+		cache := keycache.New(store.Load, unlimitedSize, false)
+		for index := 0; index < entryCount; index += 2 {
+			cache.Delete(formatKey(index))
+		}
+		require.Len(t, maps.Collect(scan(cache, "", keycache.EndKey)), entryCount/2)
+		require.Less(t, store.LoadCount, 10)
+	}
+}
+
+func TestPageOfAFullCacheRestoresNoKeyOfAnUncommittedRangeDeletion(t *testing.T) {
+	const entryCount, deletedCount = 100_000, 20_000
+	cache := keycache.New(newFilledStore(entryCount).Load, 1<<20, false)
+	cache.DeleteRange(formatKey(1), formatKey(1+deletedCount))
+	count := 0
+	for range cache.Descend("", keycache.EndKey) {
+		count++
+	}
+	require.Equal(t, entryCount-deletedCount, count)
 }

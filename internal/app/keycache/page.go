@@ -43,6 +43,10 @@ func (p *loadedPage) overlaps(start, end string) bool {
 
 func (p *loadedPage) contains(key string) bool { return p != nil && p.start <= key && key < p.end }
 
+func (p *loadedPage) isAffectedBy(kind protocol.WriteKind, key, value string) bool {
+	return p.contains(key) || kind == protocol.WriteDeleteRange && p.overlaps(key, value)
+}
+
 func (p *loadedPage) getSize() int {
 	if p == nil {
 		return 0

@@ -7,7 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// A load reads past the requested keys, up to the next complete range, so the
+// A load reads past the requested keys, so the
 // first read of a small room loads all of it. Each further page of a scan doubles.
 const (
 	minPageSize = 64 << 10
@@ -115,28 +115,22 @@ func (c *Cache) Descend(start, end string) iter.Seq2[string, string] {
 
 // loadForward loads a page from start, which is in no complete range.
 func (c *Cache) loadForward(start string, pageSize int) *loadedPage {
-	end, _, found := findAtOrAfter(&c.complete.ends, start)
-	if !found {
-		end = EndKey
-	}
-	return c.loadPage(start, end, false, pageSize)
+	return c.loadPage(start, c.complete.skipBackward(EndKey), false, pageSize)
 }
 
 // loadBackward loads a page of the keys below end, where no complete range ends.
 func (c *Cache) loadBackward(end string, pageSize int) *loadedPage {
-	_, start, _ := findBefore(&c.complete.ends, end)
-	return c.loadPage(start, end, true, pageSize)
+	return c.loadPage(c.complete.skipForward(""), end, true, pageSize)
 }
 
-// loadPage reads from a gap between complete ranges. A deletion makes its keys
-// complete, so the page cannot restore a key that an uncommitted write deleted.
+// loadPage reads across complete ranges, because each deleted key can be one, and a load per gap would have no bound.
 func (c *Cache) loadPage(start, end string, isReverse bool, pageSize int) *loadedPage {
 	keys := protocol.KeyRange{Start: []byte(start), End: []byte(end), Reverse: isReverse, MaxBytes: uint32(pageSize)}
 	page := newLoadedPage(c.load(keys), start, end, isReverse)
 	c.version++
 	// Evicting first guarantees that the caller finds the page.
 	c.evictExcess()
-	isWritten := func(write loggedWrite) bool { return page.contains(write.key) }
+	isWritten := func(write loggedWrite) bool { return page.isAffectedBy(write.kind, write.key, write.value) }
 	if pageSize == MaxPageSize && c.Size() >= c.maxSize-c.maxSize/4 && !slices.ContainsFunc(c.log, isWritten) {
 		c.scanPage = page
 	} else {
@@ -145,8 +139,12 @@ func (c *Cache) loadPage(start, end string, isReverse bool, pageSize int) *loade
 	return page
 }
 
+// mergePage skips complete ranges. A deletion makes its keys complete, so the page cannot restore a key that an uncommitted write deleted.
 func (c *Cache) mergePage(page *loadedPage) {
 	for _, entry := range page.entries {
+		if c.complete.contains(viewString(entry.Key)) {
+			continue
+		}
 		key, value := copyEntry(entry.Key, entry.Value)
 		if cached := c.setEntry(key, value); cached.hasValue { // rare, so it is cheaper to revert than to look first
 			c.setEntry(copyEntry(entry.Key, ViewBytes(cached.value)))
