@@ -25,7 +25,7 @@ const (
 type connection struct {
 	socket    *Socket
 	transport *websocket.Conn
-	liveness  livenessMonitor
+	liveness  *livenessMonitor
 }
 
 // runConnection makes one attempt, and serves the resulting connection until it ends.
@@ -109,7 +109,7 @@ func (s *Socket) dialGateway(ctx context.Context, attemptIndex int) (*connection
 		return nil, fmt.Errorf("connect to %s: %w", roomURL.Host, omitURL(err))
 	}
 	transport.SetReadLimit(maxReceiveSize)
-	return &connection{socket: s, transport: transport}, nil
+	return &connection{socket: s, transport: transport, liveness: &s.liveness}, nil
 }
 
 func (c *connection) readMessage() (message subprotocol.Message, isBinary bool, err error) {
@@ -119,7 +119,7 @@ func (c *connection) readMessage() (message subprotocol.Message, isBinary bool, 
 	if err != nil {
 		return message, false, err
 	}
-	data, err := io.ReadAll(io.TeeReader(reader, &c.liveness))
+	data, err := io.ReadAll(io.TeeReader(reader, c.liveness))
 	if err != nil {
 		return message, false, err
 	}
@@ -155,7 +155,7 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 		if hasExpired {
 			s.buffer.endSession(ErrSessionExpired)
 		}
-		if err := s.buffer.acknowledgeMessages(welcome.Committed); err != nil {
+		if err := c.acknowledgeMessages(welcome.Committed); err != nil {
 			return err
 		}
 		s.buffer.requeueInFlight()
@@ -177,6 +177,15 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 	return nil
 }
 
+// acknowledgeMessages must be called with the socket's mutex.
+func (c *connection) acknowledgeMessages(number uint64) error {
+	err := c.socket.buffer.acknowledgeMessages(number)
+	if c.socket.buffer.totalCost == 0 {
+		c.liveness.resetTimeout()
+	}
+	return err
+}
+
 func (c *connection) readMessages() error {
 	s := c.socket
 	for {
@@ -187,9 +196,11 @@ func (c *connection) readMessages() error {
 		case message.Kind == subprotocol.KindData && s.options.OnMessage != nil:
 			s.options.OnMessage(s, Message{Data: message.Payload, Binary: isBinary})
 		case message.Kind == subprotocol.KindAck:
-			if err := s.updateBuffer(func() error { return s.buffer.acknowledgeMessages(message.Number) }); err != nil {
+			if err := s.updateBuffer(func() error { return c.acknowledgeMessages(message.Number) }); err != nil {
 				return err
 			}
+		case message.Kind == subprotocol.KindPong:
+			c.liveness.resetTimeout()
 		case message.Kind == subprotocol.KindEpoch && message.Number > s.Epoch():
 			if s.epoch.Store(message.Number); s.options.OnEpoch != nil {
 				s.options.OnEpoch(message.Number)

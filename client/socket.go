@@ -33,6 +33,8 @@ func Text(text string) Message { return Message{Data: []byte(text)} }
 // Socket is a session with one room, across any number of connections. Its methods
 // are safe for concurrent use.
 type Socket struct {
+	liveness livenessMonitor
+
 	options Options
 	cancel  context.CancelFunc
 	// opened is closed at the first welcome, and done when runConnections returns.

@@ -1,0 +1,14 @@
+# The Go client never finished a large send on a slow uplink
+
+**Found by.** An independent tester of guards and limits, a model, on real processes.
+
+**Symptom.** A message of 1 MB at 25 kB/s hit the liveness timeout every 30 s, and started again each time.
+
+**Cause.** A transfer that makes progress must be able to finish. The ping waits behind the message, and the gateway sends nothing meanwhile.
+
+**Fix.** Each timeout doubles the next while messages are pending, as the TypeScript client's does. Counting written bytes cannot replace that:
+kernels and proxies accept the whole message at once.
+
+**Cost.** Such a send takes up to three times its transfer time, and a dead connection is then noticed later.
+
+**Test.** `TestEachLivenessTimeoutDoublesTheNextUntilAllMessagesArrive`.
