@@ -36,8 +36,12 @@ type download struct {
 	open    *protocol.Request
 	queries *repeatableQueries
 
-	blobCount int       // in the socket's queue
-	read      *blobRead // in progress, or nil
+	transferProgress
+	blobCount int    // in the socket's queue
+	blobBytes uint64 // of those blobs
+	// hasExcessBlobs says that further blobs have exceeded the socket's output limit since its connection last drained.
+	hasExcessBlobs bool
+	read           *blobRead // in progress, or nil
 
 	// pauseStart is when the client began to wait for the next chunk.
 	pauseStart env.Instant
@@ -51,6 +55,11 @@ type download struct {
 func (d *download) isReading() bool            { return d != nil && d.read != nil }
 func (d *download) hasRepeatableOpen() bool    { return d != nil && d.open != nil }
 func (d *download) hasRepeatableQueries() bool { return d != nil && d.queries != nil }
+
+// isPausingInput reports whether the socket must not be read. A client that does not read cannot request further blobs.
+func (d *download) isPausingInput() bool {
+	return d.hasRepeatableQueries() || d != nil && d.hasExcessBlobs
+}
 
 // hasWaitedBefore reports whether the client's wait for the next chunk began before instant.
 func (d *download) hasWaitedBefore(instant env.Instant) bool {
@@ -66,7 +75,7 @@ func (d *download) isWithheld(u *unicast) bool {
 func (s *socket) ensureDownload() *download {
 	if s.download == nil {
 		w := s.stream.worker
-		s.download = &download{socket: s, pauseStart: w.loop.Now()}
+		s.download = &download{socket: s, pauseStart: w.loop.Now(), transferProgress: newTransferProgress(w.loop.Now())}
 		if host := s.stream.host; host != nil {
 			s.download.pauseStart = host.getConfirmedTime() // The room may have moved since then.
 		}
@@ -80,6 +89,8 @@ func (s *socket) recordBlob(u *unicast) {
 	isFirst := s.download == nil
 	d := s.ensureDownload()
 	d.blobCount++
+	d.blobBytes += u.blob.Size
+	d.hasExcessBlobs = d.blobCount > 1 && d.blobBytes > uint64(s.stream.worker.config.SocketOutputLimit)
 	d.inheritWait()
 	if isFirst {
 		d.prefetchIfQuery(u.querySeq)
@@ -87,10 +98,20 @@ func (s *socket) recordBlob(u *unicast) {
 }
 
 // recordBlobEnd follows the removal of a blob from the socket's queue.
-func (d *download) recordBlobEnd() {
+func (d *download) recordBlobEnd(blob *protocol.Blob) {
 	d.blobCount--
+	d.blobBytes -= blob.Size
 	if d.blobCount == 0 {
 		d.endDownload()
+	}
+}
+
+// recordProgress notes that the socket's connection has drained.
+func (d *download) recordProgress(now env.Instant) {
+	d.progressTime = now
+	if d.hasExcessBlobs {
+		d.hasExcessBlobs = false
+		d.socket.resumeInput()
 	}
 }
 
@@ -191,6 +212,7 @@ func (w *worker) checkDownloads(now env.Instant) {
 	hasEnded := func(d *download) bool { return d.socket.download != d }
 	for _, d := range w.downloads {
 		if !hasEnded(d) {
+			d.renewBlobs(now)
 			d.checkProgress(now)
 		}
 	}
@@ -207,7 +229,12 @@ func (d *download) checkProgress(now env.Instant) {
 	limit := w.closeSlack.getHandoffLimit()
 	isHostRemoved := d.isReading() && w.isBlobHostRemoved(d.read.blob)
 	isOverdue := d.isReading() && now.Add(sweepInterval) >= d.pauseStart.Add(limit)
+	if s.conn.Buffered() == 0 {
+		d.progressTime = now
+	}
 	switch {
+	case now.Sub(d.progressTime) >= w.config.PeerTimeout:
+		s.abortOutput(closeSlowReader)
 	case d.hasRepeatableQueries() && !hasTimeToRepeat(d.queries.acceptTime, limit, now):
 		d.becomeStreaming()
 	case d.state != downloadStreaming:

@@ -14,6 +14,8 @@ const (
 	minClosesPerTick = 20
 	// drainFlushTimeout is how long clients get to read their Close frames once all input has committed.
 	drainFlushTimeout = 2 * time.Second
+	// drainStallTimeout is how long a drain waits for a transfer that makes no progress.
+	drainStallTimeout = 25 * time.Second
 	// drainLinger lets clients finish the closing handshake. Exiting with unread input
 	// resets a connection, which can destroy a Close frame that the client has not read.
 	drainLinger = 100 * time.Millisecond
@@ -21,12 +23,15 @@ const (
 
 // startDrain closes the sockets at a steady rate, so that their reconnects do not
 // arrive at the other gateways all at once, and calls done when none is left.
+// It waits for the transfers that make progress, on sockets and over HTTP.
 func (w *worker) startDrain(done func()) {
 	w.isDraining = true
 	remaining := slices.Clone(w.sockets.sockets)
 	closesPerTick := max(minClosesPerTick, 1+len(remaining)/max(1, int(w.config.DrainDuration/tickInterval)))
 	commitDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.StallTimeout)
+	transferDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.MaxShutdownTransferTime)
 	lastBusy := w.loop.Now()
+	var lingerEnd env.Instant
 
 	var timer env.Timer
 	timer = env.Repeat(w.loop, tickInterval, func() {
@@ -37,16 +42,57 @@ func (w *worker) startDrain(done func()) {
 		remaining = remaining[count:]
 
 		now := w.loop.Now()
+		// A transfer whose last progress precedes stallTime does not delay the shutdown.
+		stallTime := now.Add(-drainStallTimeout)
+		if now >= transferDeadline {
+			stallTime = now
+		}
+		if w.refuseStalledUploads(stallTime); len(w.uploadingRequests.Items) > 0 {
+			commitDeadline = max(commitDeadline, now.Add(protocol.StallTimeout))
+		}
 		if now >= commitDeadline {
 			w.expireRemainingClients()
 		}
-		if len(w.streamsByID) > 0 && now < commitDeadline {
+		switch {
+		case len(w.streamsByID)+len(w.uploadingRequests.Items) > 0 && now < commitDeadline:
 			lastBusy = now
-		} else if w.sockets.Len() == 0 || now.Sub(lastBusy) >= drainFlushTimeout {
+		case w.hasOutputProgressAfter(stallTime):
+			lingerEnd = now.Add(drainFlushTimeout) // The kernel will still have the end of that output.
+		case w.sockets.Len() == 0 || now.Sub(lastBusy) >= drainFlushTimeout:
+			w.abortRemainingOutput()
 			timer.Stop()
-			w.loop.AfterFunc(drainLinger, done)
+			w.loop.AfterFunc(max(drainLinger, lingerEnd.Sub(now)), done)
 		}
 	})
+}
+
+// refuseStalledUploads answers the requests whose body has not grown after stallTime. No room has seen them.
+func (w *worker) refuseStalledUploads(stallTime env.Instant) {
+	for _, c := range w.uploadingRequests.CopyItems() {
+		if c.bodyReadTime <= stallTime {
+			c.refuseRequest(refuseDraining)
+		}
+	}
+}
+
+// hasOutputProgressAfter reports whether a client that still has output has been active after instant.
+func (w *worker) hasOutputProgressAfter(instant env.Instant) bool {
+	return slices.ContainsFunc(w.sockets.sockets, func(s *socket) bool { return s.lastActive > instant }) ||
+		slices.ContainsFunc(w.responses.conns.Items, func(c *httpConn) bool { return c.progressTime > instant })
+}
+
+// abortRemainingOutput tells the clients that are left at the end of a drain that their output is incomplete.
+func (w *worker) abortRemainingOutput() {
+	for _, s := range slices.Clone(w.sockets.sockets) {
+		s.abortOutput(closePayloadLost)
+		s.flushOutput()
+		if s.state != socketClosed {
+			s.releaseConn()
+		}
+	}
+	for _, c := range w.responses.conns.CopyItems() {
+		c.resetConnection(closeDraining.cause)
+	}
 }
 
 // expireRemainingClients reports an unknown outcome to the clients whose input has not committed by the end of a drain.

@@ -62,13 +62,14 @@ type exchange struct {
 	queuedAt        env.Instant           // in stream.waitingJoins
 	body            httpwire.BodyDecoder
 	bodyStartTime   env.Instant
+	bodyReadTime    env.Instant    // of its latest bytes
 	blob            *protocol.Blob // the body of a large response
 	blobOffset      uint64
 	stream          *stream // set while it is in stream.requests
 	id              protocol.SocketID
 	// What it holds of the worker's reassembly and output budgets.
 	reservation *reservation // or nil
-	outputBytes int
+	responseOutput
 	// isKeptAlive says that the connection outlasts the response, and counts in Gateway.keepAliveCount.
 	isKeptAlive bool
 }
@@ -250,6 +251,8 @@ func (c *httpConn) readBody() {
 	} else if c.body.IsComplete() {
 		c.submitRequest()
 	} else {
+		c.bodyReadTime = c.worker.loop.Now()
+		c.worker.uploadingRequests.Add(c)
 		c.awaitBody()
 	}
 }
@@ -275,7 +278,7 @@ func (c *httpConn) submitRequest() {
 		return
 	}
 	st := w.openStream(c.room)
-	if st.getFreeInputBytes() <= 0 || w.output.getFreeBytes() <= 0 || len(st.requests) >= maxRoomRequests {
+	if st.getFreeInputBytes() <= 0 || len(st.requests) >= maxRoomRequests {
 		c.refuseRequest(refuseBuffersFull)
 		return
 	}
@@ -305,7 +308,7 @@ func (c *httpConn) releaseExchange() {
 	}
 	c.reservation.releaseBytes()
 	c.setEarlyInputBytes(0)
-	c.worker.output.addBytes(-c.outputBytes)
+	c.releaseTransfer()
 	if st := c.stream; st != nil {
 		index := slices.Index(st.requests, c)
 		st.requests = slices.Delete(st.requests, index, index+1)

@@ -58,25 +58,20 @@ func (c *httpConn) sendResponse(status int, header http.Header, body []byte, blo
 
 func (c *httpConn) writeOutput(data []byte) {
 	c.conn.Write(data)
-	c.worker.output.addBytes(-c.outputBytes)
-	c.state, c.outputBytes = httpWriting, c.conn.Buffered()
-	c.worker.output.addBytes(c.outputBytes)
-	switch {
-	case c.outputBytes == 0:
+	c.state = httpWriting
+	c.recordWrite()
+	if c.outputBytes == 0 {
 		c.timer.Reset(0) // the next request must not reenter the stream that is delivering output
-	case c.worker.output.getFreeBytes()+c.outputBytes <= 0: // the budget ran out after the request was admitted
-		c.resetConnection(closeSlowReader.cause)
-	default:
-		c.timer.Reset(c.worker.config.PeerTimeout)
+		return
 	}
+	c.timer.Stop() // checkResponses limits the time without progress.
+	c.worker.resetExcessResponses()
 }
 
 func (c *httpConn) handleTimeout() {
 	switch {
-	case c.state == httpWriting && c.outputBytes == 0:
-		c.OnDrained()
 	case c.state == httpWriting:
-		c.resetConnection(closeSlowReader.cause)
+		c.OnDrained()
 	case c.state == httpReadingToken:
 		c.abandonTokenSearch()
 	case c.state == httpReadingBody:

@@ -61,7 +61,7 @@ func (st *stream) recordOutputTime(output *protocol.Output, now env.Instant) {
 	case output.Kind == protocol.OutputBroadcast && len(output.Tags) == 0 && !st.handoff.isAwaitingAnswer:
 		st.broadcasts.recordBroadcast(st.getLocalID(output.Socket), now)
 	case output.Kind == protocol.OutputSend:
-		if s := st.findSocket(output.Socket); s != nil {
+		if s := st.findSocket(output.Socket); s != nil && !s.download.hasRepeatableOpen() {
 			s.replyTime = now
 		}
 	}

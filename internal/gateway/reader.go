@@ -83,7 +83,7 @@ func (s *socket) tryAdmitRead(now env.Instant) bool {
 		return false // pings would queue more output before the flush finds the slow readers
 	case s.reservation != nil:
 		return s.tryContinueMessage()
-	case s.inputBytes >= st.worker.config.SocketInputLimit || s.download.hasRepeatableQueries():
+	case s.inputBytes >= st.worker.config.SocketInputLimit || s.download.isPausingInput():
 		return false
 	case s.backlog != nil:
 		return st.input.reassembly.checkFreeBytes(st.worker.loop.Now()) // it can end in a partial message

@@ -14,6 +14,9 @@ import (
 // need not send that message. Any later output for the first ID therefore closes the client with 1013 instead.
 // The exception is a broadcast after an open that the application has declared a snapshot, since the second one covers it.
 
+// maxOpenRepetitions bounds the repetitions of one socket's open, because a host at its memory limit can discard every snapshot.
+const maxOpenRepetitions = 3
+
 // provisionalOpen is a committed open whose outputs have not reached the client.
 // It may have been repeated already, and then its socket has a new ID.
 type provisionalOpen struct {
@@ -135,7 +138,7 @@ func (s *socket) finalizeOpen() {
 // repeatOpen opens the socket again with request if its client cannot notice that, and otherwise closes it.
 func (s *socket) repeatOpen(request *protocol.Request) {
 	st, w := s.stream, s.stream.worker
-	if s.hasSentPlainFrame() || s.state != socketOpen {
+	if s.hasSentPlainFrame() || s.state != socketOpen || s.id/protocol.ReopenIncrement >= maxOpenRepetitions {
 		s.abortOutput(closePayloadLost)
 		return
 	}

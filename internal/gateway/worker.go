@@ -15,6 +15,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 const (
@@ -50,6 +51,9 @@ type worker struct {
 	input, reassembly, largeMessages, output budget
 	// uploadingSockets have had a reservation since the last sweep.
 	uploadingSockets []*socket
+	// uploadingRequests have an incomplete body.
+	uploadingRequests slicesx.OrderedSet[*httpConn]
+	responses         pendingResponses
 	// backlogBytes is the part of output that is in the buffers of blocked sockets.
 	backlogBytes     int
 	cachedChunkBytes int // of all blobLinks
@@ -90,6 +94,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		sockets:       socketRing{kind: workerRing},
 		hosts:         map[protocol.Incarnation]*hostLink{},
 		blobLinks:     map[protocol.Incarnation]*blobLink{},
+		responses:     pendingResponses{bytesByRoom: map[protocol.RoomID]int{}},
 		permits:       newPermitIssuer(loop),
 		input:         budget{limit: max(1, g.config.InputLimit/workerCount)},
 		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
@@ -179,6 +184,8 @@ func (w *worker) sweepSockets() {
 	w.checkBusyStreams(now)
 	w.permits.expirePermits(now)
 	w.checkDownloads(now)
+	w.checkResponses(now)
+	w.flushSlowReaders()
 	w.sweepBlobLinks()
 	w.delayEstimator.LinkQueueDelay = w.findMedianQueueDelay()
 	w.publishStatistics()

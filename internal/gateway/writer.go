@@ -120,7 +120,7 @@ func (s *socket) releaseUnicast(u *unicast) {
 	s.addUnicastBytes(-len(u.payload) - queuedOverhead)
 	if u.blob != nil {
 		s.stream.worker.releaseBlob(u.blob)
-		s.download.recordBlobEnd()
+		s.download.recordBlobEnd(u.blob)
 	}
 	if u.prefetch != nil {
 		s.stream.worker.output.addBytes(-u.prefetch.reservedBytes)
@@ -160,6 +160,7 @@ func (s *socket) flushOutput() pacing.Visit {
 	s.writeOutput(&visit)
 	s.setBacklogBytes(s.conn.Buffered())
 	s.releasePermitIfServed()
+	w.resetExcessResponses()
 	switch {
 	case s.state == socketFlushing && s.firstUnicast == nil && s.conn.Buffered() == 0:
 		s.releaseConn()
@@ -175,6 +176,9 @@ func (s *socket) writeOutput(visit *pacing.Visit) {
 	w := s.stream.worker
 	if s.download != nil {
 		s.download.advanceDownload()
+	}
+	if s.download != nil && s.conn.Buffered() == 0 {
+		s.download.recordProgress(w.loop.Now())
 	}
 	for hasMore := true; hasMore && s.conn.Buffered() == 0; {
 		w.writeBuffer = w.writeBuffer[:0]
@@ -209,6 +213,18 @@ func (s *socket) isSlowReader() bool {
 	return queuedBytes > w.config.SocketOutputLimit ||
 		st.output.used > st.output.limit && queuedBytes > st.output.limit/st.sockets.Len() ||
 		w.output.used > w.output.limit && queuedBytes > w.output.limit/w.sockets.Len()
+}
+
+// flushSlowReaders has the sockets closed that hold a full worker's memory, even if their own rooms are silent.
+func (w *worker) flushSlowReaders() {
+	if w.output.getFreeBytes() >= 0 {
+		return
+	}
+	for _, s := range w.sockets.sockets {
+		if s.conn.Buffered() > 0 && s.isSlowReader() {
+			s.markDirty()
+		}
+	}
 }
 
 // fillWriteBuffer merges the log and the socket's unicasts, and reports whether it stopped at a full buffer.

@@ -34,6 +34,8 @@ type testApplication struct {
 	taskContexts      []context.Context
 	// hasNoTimers makes an alarm only reset its time, as in a room of the runtime that has stored no timer.
 	hasNoTimers bool
+	// loadedBytes are held by the running turns of the command "load-pages".
+	loadedBytes, maxLoadedBytes int
 }
 
 func (a *testApplication) RoomTypes() []protocol.RoomType {
@@ -130,6 +132,8 @@ func (r *counterRoom) runCommand(socket protocol.SocketKey, event *app.Event) {
 		if page, err := r.config.Load(protocol.KeyRange{Start: []byte(argument), MaxBytes: keycache.MaxPageSize}); err == nil {
 			effects.Outputs = append(effects.Outputs, protocol.Output{Socket: socket, Payload: page.Entries[0].Value[:1]})
 		}
+	case "load-pages":
+		r.loadPages(number)
 	case "grow":
 		for index := range number {
 			r.put(fmt.Sprint("filler", index), strings.Repeat("x", cachecopy.ChunkBytes))

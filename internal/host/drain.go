@@ -17,8 +17,6 @@ const (
 	plannedDrainDuration = 2500 * time.Millisecond
 	// maxDrainTargets bounds the hosts that share one drain. Each costs two links, with their TLS handshakes and keepalives.
 	maxDrainTargets = 16
-	// blobGracePeriod is how long a host without rooms waits for its blobs to be read.
-	blobGracePeriod = 5 * time.Second
 	// shutdownLogTicks is the period of the message about a shutdown that makes no progress.
 	shutdownLogTicks = 5 * ticksPerSecond
 )
@@ -34,7 +32,7 @@ type shutdown struct {
 	isLeaving    bool
 }
 
-// Shutdown implements [node.Node]. It moves every room to another host, leaves the
+// Shutdown implements [node.Node]. It moves every room to another host, lets downloads finish, leaves the
 // cluster and closes the host. If no room has moved for Config.ShutdownTimeout, it
 // gives up with an error. The remaining rooms then lose nothing that was
 // acknowledged, and continue when a host takes them over.
@@ -167,6 +165,8 @@ func (h *Host) tickShutdown() {
 	if roomCount := len(h.rooms.Items); roomCount > 0 && s.stalledTicks%shutdownLogTicks == ticksPerSecond {
 		h.logger.Warn("shutdown is waiting to move rooms", "room_count", roomCount,
 			"reason", h.explainStall(), "shutdown_timeout", h.config.ShutdownTimeout)
+	} else if roomCount == 0 && !s.isLeaving && s.stalledTicks%shutdownLogTicks == ticksPerSecond {
+		h.logger.Info("shutdown is waiting for downloads", "blob_bytes", h.blobs.GetSize())
 	}
 }
 
@@ -191,13 +191,19 @@ func (h *Host) advanceShutdown() {
 	isInUse := func(r *room) bool { return !r.isReleasable() }
 	switch {
 	case roomCount == 0 || !h.hasActivePeer() && !slices.ContainsFunc(h.rooms.Items, isInUse):
-		if h.blobs.IsEmpty() || stalledFor >= blobGracePeriod {
+		if !h.isServingDownloads(stalledFor) {
 			h.leaveCluster(nil)
 		}
 	case stalledFor >= h.config.ShutdownTimeout:
 		h.leaveCluster(fmt.Errorf("host: %d rooms did not move within the shutdown timeout of %v: %s",
 			roomCount, h.config.ShutdownTimeout, h.explainStall()))
 	}
+}
+
+// isServingDownloads reports whether a host that has had no rooms for idleDuration must stay for its blobs.
+func (h *Host) isServingDownloads(idleDuration time.Duration) bool {
+	stallDuration := min(idleDuration, h.loop.Now().Sub(h.blobs.GetLastReadTime()))
+	return !h.blobs.IsEmpty() && stallDuration < h.config.ShutdownTimeout && idleDuration < protocol.MaxShutdownTransferTime
 }
 
 func (h *Host) leaveCluster(err error) {

@@ -64,6 +64,7 @@ type Host struct {
 
 	executors   *executor.Pool
 	work        *workqueue.Queue
+	loadBudget  loadBudget
 	commits     commitQueue
 	turnDelayer *turnDelayer
 	blobs       *blobstore.Store
@@ -105,6 +106,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	}
 	h.maintenance = newMaintenanceBacklog(h.work)
 	h.mover = newMover(h)
+	h.loadBudget.job = env.NewBatchJob(loop, h.admitWaitingLoads)
 	h.commits.flushCallback = h.flushCommits
 	h.blobs = blobstore.New(loop.Now, config.MaxBlobBytes)
 	h.executors = executor.NewPool(loop, executor.Config{TurnTimeout: config.TurnTimeout, IsIsolated: h.containment.isIsolated, OnTimeout: h.ReportFault})
@@ -206,6 +208,7 @@ func (h *Host) handleTick() {
 	h.checkHungCode(h.executors.CountAbandonedTurns())
 	h.executors.CheckTimeouts(tickInterval)
 	h.work.ExpireStalledWork()
+	h.loadBudget.scheduleAdmission()
 	h.mover.checkStopDelays()
 	h.hibernateIdleRooms()
 	h.enforceCacheLimit()

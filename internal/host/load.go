@@ -19,9 +19,19 @@ func (r *room) RequestLoad(keys protocol.KeyRange) {
 	r.advancePipeline()
 }
 
-// submitLoad reads a page. That of a long scan first waits in the host's work queue, in place of the room's wake.
+// submitLoad reads a page, once the host has the memory for it.
 func (r *room) submitLoad(load *pageload.Load) {
+	if r.hasLoadBudget() {
+		r.startLoad(load)
+	} else {
+		r.awaitLoadBudget(load)
+	}
+}
+
+// startLoad reads a page. That of a long scan first waits in the host's work queue, in place of the room's wake.
+func (r *room) startLoad(load *pageload.Load) {
 	a := r.activity
+	r.reservePage(load)
 	if !a.loads.IsLongScan(load) {
 		r.readPage(load, nil)
 		return
@@ -54,6 +64,7 @@ func (r *room) finishLoad(load *pageload.Load) {
 	case load.Result.Status != protocol.StatusOK:
 		r.dropFenced()
 	default:
+		r.chargePage(&load.Result.Page)
 		if prefetch := r.activity.loads.FinishLoad(load); prefetch != nil {
 			r.submitLoad(prefetch)
 		}

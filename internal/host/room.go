@@ -79,8 +79,9 @@ type activity struct {
 	presence  presence.Uncommitted
 	lazyTimer env.Timer
 	// credit follows the time from the arrival of an event to its commit.
-	credit flow.Credit
-	loads  pageload.Planner
+	credit     flow.Credit
+	loads      pageload.Planner
+	batchLoads batchLoads
 
 	taskCount   int
 	taskContext context.Context

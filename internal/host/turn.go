@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/host/blobstore"
 	"github.com/mabrook-studio/roomd/internal/host/executor"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -35,6 +36,7 @@ func (r *room) discardInstance() {
 	}
 	r.activity.instance = nil
 	r.activity.loads.DiscardPrefetch()
+	r.releaseLoadBudget()
 	r.finishWake()
 	r.updateCacheBytes()
 }
@@ -69,6 +71,7 @@ func (r *room) startBatch() {
 func (r *room) FinishBatch(duration time.Duration) {
 	a := r.activity
 	a.executor = nil
+	r.releaseLoadBudget()
 	r.recordWakeBatch(duration)
 	if a.instance != nil {
 		if turnTime, isTimed := a.instance.GetLastTurnDuration(); isTimed {
@@ -127,7 +130,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 
 	for index := range effects.Outputs {
 		if output := &effects.Outputs[index]; output.Blob != nil {
-			output.Blob = h.storeBlob(output.Blob)
+			output.Blob = h.storeBlob(blobstore.Recipient{Room: r.id, Socket: output.Socket}, output.Blob)
 		}
 	}
 	a.loads.InvalidatePrefetch(effects.Writes)
@@ -175,11 +178,9 @@ func isCloseBatch(events []queuedEvent, outputs []protocol.Output) bool {
 }
 
 // storeBlob returns the marker of payload.
-func (h *Host) storeBlob(payload *protocol.Blob) *protocol.Blob {
-	id, isStored := h.blobs.AddBlob(payload)
-	if !isStored {
-		h.metrics.refusedBlobs.Inc()
-	}
+func (h *Host) storeBlob(recipient blobstore.Recipient, payload *protocol.Blob) *protocol.Blob {
+	id, evictedCount := h.blobs.AddBlob(recipient, payload)
+	h.metrics.refusedBlobs.Add(float64(evictedCount))
 	return &protocol.Blob{Host: h.agent.Incarnation(), Address: h.config.AdvertiseAddress, ID: id, Size: payload.Size}
 }
 

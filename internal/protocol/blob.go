@@ -1,6 +1,17 @@
 package protocol
 
-import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
+
+// BlobRenewalInterval is the period in which a gateway renews the blobs that a client still waits for; see [BlobRead].
+const BlobRenewalInterval = 3 * time.Second
+
+// MaxShutdownTransferTime bounds how long a host or gateway that shuts down
+// waits for transfers that make progress, so that one client cannot prevent a deploy.
+const MaxShutdownTransferTime = 10 * time.Minute
 
 // Blob stands for a payload above [MaxInlineSendSize]. Only this marker is
 // committed. The bytes stay in the memory of the host that produced them, also
@@ -25,6 +36,9 @@ func (b *Blob) VisitFields(c *wire.Codec) {
 }
 
 // BlobRead asks a host for one chunk of a blob. Reads are answered in order.
+//
+// A read renews all blobs that the host has for the same socket. To renew them without needing a chunk, a
+// gateway reads one byte if the client is receiving earlier output, and zero bytes if the client is stalled.
 type BlobRead struct {
 	Blob, Offset, Length uint64
 	// CacheGeneration, unless it is zero, allows a shorter chunk and [BlobData.Slot]. A

@@ -33,7 +33,7 @@ func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.BlobRead:
 		reply := protocol.BlobData{Blob: message.Blob, Offset: message.Offset}
 		if source := b.store.blobs[message.Blob]; source != nil && message.Offset < source.size {
-			source.lastRead = b.store.getTime()
+			b.store.recordRead(source, message.Length)
 			reply.Data, reply.Slot = b.readChunk(source, message)
 		}
 		l.Send(&reply)

@@ -21,8 +21,8 @@ func TestSharedPartsCrossALinkOncePerCacheGeneration(t *testing.T) {
 			_, _ = random.Read(part)
 			payload.Parts, payload.Size = append(payload.Parts, part), payload.Size+uint64(size)
 		}
-		first, _ = store.AddBlob(&payload)
-		second, _ = store.AddBlob(&payload)
+		first, _ = store.AddBlob(Recipient{}, &payload)
+		second, _ = store.AddBlob(Recipient{}, &payload)
 		return first, second, bytes.Join(payload.Parts, nil)
 	}
 	readBlob := func(id, generation uint64, expected []byte) (sentBytes int) {
