@@ -56,6 +56,7 @@ type fanout struct {
 	log          broadcastLog
 	laggingCount int32 // sockets with isLagging
 	sessionCount int32
+	clientDigest protocol.ClientDigest
 	presence     *presenceTable
 
 	// A round visits every socket. remainingVisits is reset by each broadcast.

@@ -1,8 +1,25 @@
 package gateway
 
+import (
+	"hash/crc32"
+	"net/netip"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
 // A socket lags once its queued output exceeds 1/lagDivisor of Config.SocketOutputLimit. The
 // rest of the limit is for the output of the events that all gateways have already sent.
 const lagDivisor = 8
+
+// hashClient identifies the client of request by its subject and its address, since either can be shared by many users.
+func hashClient(request *protocol.Request) uint32 {
+	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // An invalid one counts as the zero address.
+	address := remote.Addr().As16()
+	if !remote.Addr().Unmap().Is4() {
+		clear(address[8:]) // One machine can use all addresses of a /64 network.
+	}
+	return max(1, crc32.ChecksumIEEE(append(address[:], request.Subject...)))
+}
 
 // updateLag must follow each flush of the socket, after which only a blocked one has queued output.
 func (s *socket) updateLag() {
@@ -11,8 +28,10 @@ func (s *socket) updateLag() {
 		s.isLagging = isLagging
 		if isLagging {
 			st.laggingCount++
+			st.clientDigest.AddLaggingSockets(s.clientHash, 1)
 		} else {
 			st.laggingCount--
+			st.clientDigest.AddLaggingSockets(s.clientHash, -1)
 		}
 		st.hasLagChanged = true
 		st.queueSend()

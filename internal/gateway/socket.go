@@ -56,6 +56,7 @@ type socket struct {
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
 	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
 	hasUnreadInput, isUnreadInputDeferred bool
+	clientHash                            uint32
 	unsentFrameCount                      int32
 	unreadAcceptTime                      env.Instant
 	relay                                 *protocol.Relay // or nil
@@ -99,6 +100,8 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	}
 	w.sockets.addSocket(s)
 	st.sockets.addSocket(s)
+	s.clientHash = hashClient(request)
+	st.clientDigest.AddSockets(s.clientHash, 1)
 	st.extendRound()
 	st.openSocketCount++
 	env.AllowReadBatching(conn)
@@ -193,6 +196,7 @@ func (s *socket) releaseConn() {
 	s.setBacklogBytes(0)
 	s.updateLag()
 	st.sockets.removeSocket(s)
+	st.clientDigest.AddSockets(s.clientHash, -1)
 	st.extendRound()
 	st.worker.sockets.removeSocket(s)
 	st.worker.gateway.connectionCount.Add(-1)

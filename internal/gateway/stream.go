@@ -210,7 +210,7 @@ func (st *stream) sendEvents() {
 	message := &st.worker.eventsMessage
 	*message = protocol.Events{
 		Stream: st.id, OutputAck: st.acks.outputSeq, PresenceAck: st.acks.presenceVersion, HasOneSocket: st.openSocketCount == 1,
-		SocketCount: uint32(st.sockets.Len()), LaggingSocketCount: uint32(st.laggingCount),
+		SocketCount: uint32(st.sockets.Len()), LaggingSocketCount: uint32(st.laggingCount), Clients: st.clientDigest,
 		FirstSeq: st.getNextSeq(), Events: message.Events[:0],
 	}
 	message.Events = st.appendBatch(message.Events)

@@ -17,6 +17,7 @@ const (
 func (s *stream) recordReaderLag(message *protocol.Events) {
 	r := s.room
 	s.socketCount, s.laggingCount = message.SocketCount, message.LaggingSocketCount
+	s.clientDigest = message.Clients
 	if s.laggingCount == 0 && !r.isThrottled {
 		return
 	}

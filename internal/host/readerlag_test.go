@@ -24,3 +24,27 @@ func TestEveryGatewayIsThrottledWhileMostSocketsLag(t *testing.T) {
 		c.RunFor(10 * time.Millisecond)
 	}
 }
+
+func TestLaggingSocketsOfOneClientThrottleNoOtherClient(t *testing.T) {
+	const senderHash, firstHash, secondHash = 0xfffffff1, 0xf0000001, 0xf0000003
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	sender, first, second := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
+	c.RunFor(time.Second)
+	reportSockets := func(s *testStream, clientHash uint32, socketCount, laggingCount int) {
+		report := &protocol.Events{Stream: s.attach.Stream, SocketCount: uint32(socketCount), LaggingSocketCount: uint32(laggingCount)}
+		report.Clients.AddSockets(clientHash, socketCount)
+		report.Clients.AddLaggingSockets(clientHash, laggingCount)
+		s.link.Send(report)
+		c.RunFor(10 * time.Millisecond)
+	}
+	reportSockets(sender, senderHash, 1, 0)
+	for _, step := range []struct {
+		firstHash, secondHash uint32
+		isThrottled           bool
+	}{{firstHash, firstHash, false}, {firstHash, secondHash, true}, {secondHash, secondHash, false}, {senderHash, senderHash, true}} {
+		reportSockets(first, step.firstHash, 50, 50)
+		reportSockets(second, step.secondHash, 50, 50)
+		require.Equal(t, step.isThrottled, h.roomsByID[testRoom].isThrottled, "%+v", step)
+	}
+}

@@ -28,6 +28,7 @@ type stream struct {
 	repeatedSeq               uint64   // the last query that was queued again
 	presenceAck               uint64
 	socketCount, laggingCount uint32 // as the gateway last reported
+	clientDigest              protocol.ClientDigest
 	// handoffOverlapEnd is zero unless the stream came from another owner. Frames that arrive before it may have the handoff deadline.
 	handoffOverlapEnd env.Instant
 

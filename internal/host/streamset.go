@@ -62,12 +62,15 @@ func (set streamSet) hasAcknowledgedPresence(value *protocol.PresenceValue) bool
 }
 
 // hasLaggingMajority reports whether most sockets of the attached streams lag, and at least minLaggingSockets.
+// The sockets of one client are no majority over other clients, however many it has opened.
 func (set streamSet) hasLaggingMajority() bool {
 	var socketCount, laggingCount uint32
+	var clients protocol.ClientDigest
 	for _, s := range set {
 		if s.isAttached() {
 			socketCount, laggingCount = socketCount+s.socketCount, laggingCount+s.laggingCount
+			clients.AddDigest(s.clientDigest)
 		}
 	}
-	return laggingCount >= minLaggingSockets && 2*laggingCount > socketCount
+	return laggingCount >= minLaggingSockets && 2*laggingCount > socketCount && !clients.HasSoleLaggingClient(socketCount, laggingCount)
 }

@@ -205,6 +205,8 @@ type Events struct {
 	Presence []PresenceValue
 	// IsFinal says that Events closes the stream's last socket. The host then ends the stream, as for [Attach.End].
 	IsFinal bool
+	// Clients describes the sockets that SocketCount and LaggingSocketCount count.
+	Clients ClientDigest
 }
 
 func (*Events) Type() MessageType { return TypeEvents }
@@ -227,6 +229,9 @@ func (m *Events) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Bool(c, &m.IsFinal)
+	}
+	if c.HasMore() {
+		m.Clients.VisitFields(c)
 	}
 }
 
