@@ -6,6 +6,9 @@ import "time"
 type CPUSampler interface {
 	// SampleCPU may overlap a turn. Calls for the rooms of one application must not overlap each other.
 	SampleCPU() CPUSample
+	// IsTurnBlocked reports whether the running turn, which began at least turnAge ago, was recently seen to
+	// need no CPU. It does not block: a call requests the observation that later calls return.
+	IsTurnBlocked(turnAge time.Duration) bool
 }
 
 // CPUSample describes a process at one moment. The zero value says that nothing in it needs a CPU.

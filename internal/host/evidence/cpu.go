@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"os"
-	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -35,10 +34,7 @@ func (s *CPUSampler) SampleProcess(pid int) app.CPUSample {
 // sampleOwnProcess needs two counts. Only Go knows the goroutines that wait for a thread, and
 // only the kernel knows whether one in a system call or in C code is blocked or waits for a CPU.
 func sampleOwnProcess() app.CPUSample {
-	counts := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(counts)
-	goroutineCount := int(counts[0].Value.Uint64() + counts[1].Value.Uint64())
-	otherCount := max(goroutineCount, sampleThreads(os.Getpid()).RunnableCount) - 1
+	otherCount := max(countRunnableGoroutines(), sampleThreads(os.Getpid()).RunnableCount-1)
 	return app.CPUSample{CPUTime: measureCPUTime(), RunnableCount: max(otherCount, 0), IsOwnProcess: true}
 }
 

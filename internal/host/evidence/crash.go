@@ -40,7 +40,7 @@ const quitCause = "SIGQUIT"
 func (c Crash) IsUnattributed() bool { return c.Room == "" && c.Cause != "" && c.Cause != quitCause }
 
 var (
-	roomLabelPattern = regexp.MustCompile(`"` + roomLabel + `": ("(?:[^"\\]|\\.)*")`)
+	roomLabelPattern = regexp.MustCompile(`"` + roomLabel + `": ?("(?:[^"\\]|\\.)*")`)
 	callPattern      = regexp.MustCompile(`^(\S+)\([^(]*\)$`)
 	runtimePattern   = regexp.MustCompile(`^(runtime[./]|internal/|panic$)`)
 )
@@ -67,12 +67,19 @@ func ReadCrash(report io.Reader) (crash Crash) {
 			crash.Cause = cmp.Or(crash.Cause, fmt.Sprintf("%.100s", line))
 		case strings.HasPrefix(line, "goroutine ") && !strings.HasPrefix(line, "goroutine 0 "):
 			hasGoroutine, crash.Cause = true, cmp.Or(crash.Cause, "fatal error")
-			if label := roomLabelPattern.FindStringSubmatch(line); label != nil {
-				room, _ := strconv.Unquote(label[1])
-				crash.Room = protocol.RoomID(room)
-			}
+			crash.Room = findRoomLabel(line)
 		}
 	}
+}
+
+// findRoomLabel takes the labels of a goroutine in a crash report or a profile.
+func findRoomLabel(text string) protocol.RoomID {
+	label := roomLabelPattern.FindStringSubmatch(text)
+	if label == nil {
+		return ""
+	}
+	room, _ := strconv.Unquote(label[1])
+	return protocol.RoomID(room)
 }
 
 // readLineStart discards what does not fit reader's buffer. The runtime indents every further line of a panic's

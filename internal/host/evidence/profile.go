@@ -6,36 +6,86 @@ import (
 	"runtime/pprof"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
+
+// profileDelayPerGoroutine spaces out the profiles of a process with many goroutines, because their cost grows with that number.
+const profileDelayPerGoroutine = 200 * time.Microsecond
 
 var (
-	// taskStackPattern matches the program counters and the task label of a goroutine profile's entry.
-	taskStackPattern = regexp.MustCompile(`(?m)^\d+ @ (.*)\n# labels: .*"` + taskLabel + `":"(\d+)"`)
-	// blockingFunctionPattern matches the innermost function of a goroutine that uses no CPU time in Go.
-	blockingFunctionPattern = regexp.MustCompile(`^runtime\.(gopark|cgocall|coroswitch)|syscall\.`)
+	// groupPattern matches the count, the program counters and the labels of a goroutine profile's entry.
+	groupPattern     = regexp.MustCompile(`(?m)^(\d+) @ (.*)\n(?:# labels: (.*))?`)
+	taskLabelPattern = regexp.MustCompile(`"` + taskLabel + `":"(\d+)"`)
+	// These match the innermost function of a goroutine in the state of the same name.
+	parkedPattern   = regexp.MustCompile(`^runtime\.(gopark|coroswitch)`)
+	externalPattern = regexp.MustCompile(`^runtime\.(cgocall|notetsleepg|sigNoteSleep)|syscall\.`)
 )
 
-// findComputingTasks returns the labels of the tasks that have a running or runnable goroutine.
-func findComputingTasks() map[string]bool {
-	var profile strings.Builder
-	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // a Builder does not fail
-	labels := map[string]bool{}
-	for _, match := range taskStackPattern.FindAllStringSubmatch(profile.String(), -1) {
-		if isStackComputing(strings.Fields(match[1])) {
-			labels[match[2]] = true
-		}
-	}
-	return labels
+// goroutineState is what a goroutine's stack says about its need for a CPU.
+type goroutineState uint8
+
+const (
+	// stateComputing is running or preempted in Go code.
+	stateComputing goroutineState = iota
+	// stateParked is blocked in Go, or has been woken and has not run since.
+	stateParked
+	// stateExternal is in a system call or in C code, where it may block or compute.
+	stateExternal
+)
+
+// goroutineGroup describes the goroutines that have the same stack and labels.
+type goroutineGroup struct {
+	count int
+	state goroutineState
+	// room and task are the values of roomLabel and taskLabel, or empty.
+	room protocol.RoomID
+	task string
 }
 
-func isStackComputing(programCounters []string) bool {
-	for index, text := range programCounters {
-		returnAddress, _ := strconv.ParseUint(text, 0, 64)
-		function := runtime.FuncForPC(uintptr(returnAddress) - 1).Name()
-		// An allocation that waits for the collector counts as computing.
-		if index == 0 && !blockingFunctionPattern.MatchString(function) || strings.HasPrefix(function, "runtime.mallocgc") {
-			return true
+// computeProfileInterval returns the least time between two calls of listGoroutines for one purpose.
+func computeProfileInterval(minInterval time.Duration) time.Duration {
+	return max(minInterval, time.Duration(runtime.NumGoroutine())*profileDelayPerGoroutine)
+}
+
+// listGoroutines takes a goroutine profile, which briefly stops the world.
+func listGoroutines() (groups []goroutineGroup) {
+	var profile strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // a Builder does not fail
+	for _, match := range groupPattern.FindAllStringSubmatch(profile.String(), -1) {
+		group := goroutineGroup{state: classifyStack(strings.Fields(match[2])), room: findRoomLabel(match[3])}
+		group.count, _ = strconv.Atoi(match[1])
+		if label := taskLabelPattern.FindStringSubmatch(match[3]); label != nil {
+			group.task = label[1]
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// countComputing omits the goroutine that listed groups.
+func countComputing(groups []goroutineGroup) (count int) {
+	for _, group := range groups {
+		if group.state == stateComputing {
+			count += group.count
 		}
 	}
-	return false
+	return max(count-1, 0)
+}
+
+func classifyStack(programCounters []string) (state goroutineState) {
+	for index, text := range programCounters {
+		returnAddress, _ := strconv.ParseUint(text, 0, 64)
+		switch function := runtime.FuncForPC(uintptr(returnAddress) - 1).Name(); {
+		case strings.HasPrefix(function, "runtime.mallocgc"): // An allocation that waits for the collector counts as computing.
+			return stateComputing
+		case index > 0:
+		case parkedPattern.MatchString(function):
+			state = stateParked
+		case externalPattern.MatchString(function):
+			state = stateExternal
+		}
+	}
+	return state
 }

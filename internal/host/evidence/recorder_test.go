@@ -12,6 +12,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // fakeRoom is also its own application.
@@ -119,14 +120,16 @@ func TestOnlyTasksThatComputeExceedTheTimeout(t *testing.T) {
 		go effects.Tasks[0](context.Background())
 	}
 	started.Wait()
-	require.Eventually(t, func() bool { return len(findComputingTasks()) == 1 }, time.Minute, time.Millisecond)
+	isComputingTask := func(group goroutineGroup) bool { return group.task != "" && group.state == stateComputing }
+	require.Eventually(t, func() bool { return slicesx.Count(listGoroutines(), isComputingTask) == 1 }, time.Minute, time.Millisecond)
 
 	var needsRestart []bool
-	for range 5 {
-		recorder.tasks.checkTasks(2*taskSampleInterval, func(fault app.Fault) {
-			require.EqualValues(t, `a/"loop"`, fault.Room)
-			needsRestart = append(needsRestart, fault.NeedsRestart)
-		})
+	watch := computeWatch{tasks: &recorder.tasks, timeout: 2 * time.Second, report: func(fault app.Fault) {
+		require.EqualValues(t, `a/"loop"`, fault.Room)
+		needsRestart = append(needsRestart, fault.NeedsRestart)
+	}}
+	for _, expected := range [][]bool{nil, nil, {false}, {false}, {false, true}} {
+		watch.addSample(computeSample{interval: time.Second, cpuTime: time.Minute, groups: listGoroutines()})
+		require.Equal(t, expected, needsRestart)
 	}
-	require.Equal(t, []bool{false, false, true}, needsRestart)
 }

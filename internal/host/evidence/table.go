@@ -134,6 +134,39 @@ func (t *Table) ListRecentRooms() []protocol.RoomID {
 	return slices.SortedFunc(maps.Keys(runNumbers), func(a, b protocol.RoomID) int { return cmp.Compare(runNumbers[b], runNumbers[a]) })
 }
 
+// findTurnsDuring returns the rooms that were in a turn at any time during observe, or whose other code ended meanwhile.
+// Only the writer may call it.
+func (t *Table) findTurnsDuring(observe func()) map[protocol.RoomID]bool {
+	earlierRunNumber := t.shared.lastRunNumber.Load()
+	observe()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	rooms := map[protocol.RoomID]bool{}
+	for index := range t.shared.slotCount.Load() {
+		if s := &t.shared.slots[index]; s.isInTurn.Load() || s.runNumber.Load() > earlierRunNumber {
+			rooms[s.getRoom()] = true
+		}
+	}
+	return rooms
+}
+
+// Turn identifies a running turn, until it ends or loads.
+type Turn struct {
+	Room protocol.RoomID
+	// Number differs between the turns of an instance.
+	Number uint64
+}
+
+// ListTurns returns the running turns.
+func (t *Table) ListTurns() (turns []Turn) {
+	for index := range t.shared.slotCount.Load() {
+		if s := &t.shared.slots[index]; s.isInTurn.Load() {
+			turns = append(turns, Turn{Room: s.getRoom(), Number: s.runNumber.Load()})
+		}
+	}
+	return turns
+}
+
 func (t *Table) recordRun(s *slot) { s.runNumber.Store(t.shared.lastRunNumber.Add(1)) }
 
 // allocateSlot returns nil if the table is full.

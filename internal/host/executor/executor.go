@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/scheduler"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -39,12 +40,13 @@ type Executor struct {
 	pool *Pool
 
 	// Used only on the loop.
-	owner        Owner // nil once the batch is canceled
-	job          scheduler.Job
-	isComputing  bool
-	isAbandoned  bool
-	observedTurn int32
-	clock        turnClock // of observedTurn
+	owner         Owner // nil once the batch is canceled
+	job           scheduler.Job
+	isComputing   bool
+	isAbandoned   bool
+	observedTurn  int32
+	clock         turnClock // of observedTurn
+	loadStartTime env.Instant
 
 	// Used by a worker while isComputing is set, and by the loop otherwise.
 	batch
@@ -110,8 +112,29 @@ func (e *Executor) Start(options BatchOptions) {
 // IsLoading reports whether the batch waits for [Executor.ResumeLoad].
 func (e *Executor) IsLoading() bool { return !e.isComputing && e.isLoading }
 
-// ResumeLoad continues the suspended turn.
+// ResumeLoad continues the suspended turn, or fails it if it has timed out.
 func (e *Executor) ResumeLoad(page protocol.Page) {
+	// CheckTimeouts rarely finds a turn computing that spends most of its time in loads.
+	e.observeTurn(int32(e.consumedCount) + 1)
+	if isReload := e.clock.addLoad(page, e.pool.loop.Now().Sub(e.loadStartTime)); isReload {
+		e.Interrupt() // The further turns of a repeated event would share this clock.
+		if e.clock.chargedTime >= e.pool.config.TurnTimeout {
+			e.pool.abandonTurn(e, e.consumedCount)
+			return
+		}
+	}
+	e.resumeTurn(page)
+}
+
+// observeTurn starts a new clock unless turn, a value of currentTurn, already has one.
+func (e *Executor) observeTurn(turn int32) (isNew bool) {
+	if isNew = turn != e.observedTurn; isNew {
+		e.observedTurn, e.clock = turn, turnClock{}
+	}
+	return isNew
+}
+
+func (e *Executor) resumeTurn(page protocol.Page) {
 	e.isLoading, e.page, e.job.IsResumed = false, page, true
 	e.submitJob()
 }
@@ -125,7 +148,7 @@ func (e *Executor) Cancel() {
 	e.Interrupt()
 	if !e.isComputing {
 		e.loadError = errCanceled
-		e.ResumeLoad(protocol.Page{})
+		e.resumeTurn(protocol.Page{})
 	}
 }
 
@@ -221,6 +244,7 @@ func (e *Executor) finishComputing() {
 		e.pool.returnExecutor(e)
 	case e.isLoading:
 		e.deliverEffects()
+		e.loadStartTime = e.pool.loop.Now()
 		owner.RequestLoad(e.loadRange)
 	case e.exitError != nil:
 		e.deliverEffects()

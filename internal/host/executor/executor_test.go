@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -27,6 +28,8 @@ type fixture struct {
 	consumedCount, finishedCount int
 	repeatCount                  int // of the next event
 	isIsolated                   bool
+	cpuSample                    app.CPUSample
+	isBlocked                    bool
 	failures                     []error
 	onChildMigration             func(string)
 	migratedTypes                []string
@@ -46,6 +49,9 @@ func (f *fixture) RunTurn(_ *app.Event, effects *app.Effects) error {
 func (f *fixture) ApplyEffects(_ *app.Effects, eventCount int) { f.consumedCount += eventCount }
 func (f *fixture) FinishBatch(time.Duration)                   { f.finishedCount++ }
 func (*fixture) RequestLoad(protocol.KeyRange)                 {}
+
+func (f *fixture) SampleCPU() app.CPUSample         { return f.cpuSample }
+func (f *fixture) IsTurnBlocked(time.Duration) bool { return f.isBlocked }
 
 func (f *fixture) FailTurn(_ int, cause error, migratedType string) {
 	f.failures, f.migratedTypes = append(f.failures, cause), append(f.migratedTypes, migratedType)
@@ -231,4 +237,43 @@ func TestTurnMayLoadAndReturnOnALockedThread(t *testing.T) {
 	f.world.RunFor(time.Second)
 	require.Equal(t, 1, f.finishedCount)
 	require.True(t, f.runBatch(1).IsLoading()) // Close unwinds this turn.
+}
+
+func TestOnlyReloadsCountTowardsTheTurnTimeout(t *testing.T) {
+	f := newFixtureWithTimeout(t, time.Second)
+	f.runTurn = func() (err error) {
+		for err == nil {
+			_, err = f.load(protocol.KeyRange{})
+		}
+		return err
+	}
+	e := f.runBatch(1)
+	loadPages := func(pageCount int) {
+		for index := range pageCount {
+			require.Empty(t, f.failures)
+			e.ResumeLoad(protocol.Page{Entries: []protocol.Entry{{Key: []byte(strconv.Itoa(index))}}})
+			f.world.RunFor(time.Minute) // The store is slow.
+		}
+	}
+	loadPages(1000)
+	loadPages(200)
+	require.Len(t, f.failures, 1)
+	require.ErrorContains(t, f.failures[0], "turn timeout")
+	require.True(t, f.isIsolated)
+	require.Zero(t, f.pool.CountAbandonedTurns())
+}
+
+func TestBlockedTurnTimesOutWhileOtherWorkWaitsForACPU(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
+		f := newFixtureWithTimeout(t, 5*time.Second)
+		f.cpuSample, f.isBlocked = app.CPUSample{RunnableCount: 8}, isBlocked
+		f.runTurn = func() error {
+			for range 55 {
+				f.pool.CheckTimeouts(100 * time.Millisecond)
+			}
+			return nil
+		}
+		f.runBatch(1)
+		require.Equal(t, isBlocked, len(f.failures) > 0)
+	}
 }

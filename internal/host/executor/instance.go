@@ -49,6 +49,11 @@ func (i *Instance) sampleCPU() app.CPUSample {
 	return app.CPUSample{}
 }
 
+func (i *Instance) isTurnBlocked(turnAge time.Duration) bool {
+	sampler, canSample := i.Room.(app.CPUSampler)
+	return canSample && sampler.IsTurnBlocked(turnAge)
+}
+
 // GetTurnDuration estimates the cost of a turn. Durations include the time for
 // which the kernel or the collector suspended a worker, so one long batch is no evidence.
 func (i *Instance) GetTurnDuration() time.Duration {

@@ -16,7 +16,7 @@ const maxIdleCount = 1024
 
 // Config configures a [Pool]. Its functions run on the loop.
 type Config struct {
-	// TurnTimeout is how long a turn may compute or block, apart from its waits for loads. See turnClock.
+	// TurnTimeout is how long a turn may compute or block. See turnClock.
 	TurnTimeout time.Duration
 	// IsIsolated reports whether a room's turns run in another process.
 	IsIsolated func(protocol.RoomID) bool
@@ -107,13 +107,19 @@ func (p *Pool) CheckTimeouts(interval time.Duration) {
 	loopLoad := p.measureLoopLoad()
 	for _, e := range p.all.Items {
 		turn := e.currentTurn.Load()
-		if !e.isComputing || e.isAbandoned || turn == 0 {
+		if !e.isComputing || turn == 0 {
+			continue
+		}
+		if e.isAbandoned {
+			p.loop.AbandonJob(&e.job) // A turn that timed out in a load has a new job, and may have recovered from its cancellation.
 			continue
 		}
 		e.Interrupt() // a batch of slow turns must not hold back their output
-		if turn != e.observedTurn {
-			e.observedTurn, e.clock = turn, turnClock{}
-		} else {
+		switch isNew := e.observeTurn(turn); {
+		case isNew:
+		case e.clock.needsInspection() && e.instance.isTurnBlocked(e.clock.observedTime):
+			e.clock.addBlockedInterval(interval, e.instance.sampleCPU())
+		default:
 			e.clock.addInterval(interval, e.instance.sampleCPU(), loopLoad)
 		}
 		switch {

@@ -4,6 +4,14 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// minInspectionLag is the uncharged time from which a turn's goroutines are inspected, which briefly stops the process.
+	minInspectionLag = 200 * time.Millisecond
+	// maxReloadCharge is about the wait for a full page from a healthy store.
+	maxReloadCharge = 5 * time.Millisecond
 )
 
 // turnClock measures how much of a turn's duration is due to its room. The turn timeout applies to that.
@@ -13,12 +21,19 @@ import (
 // that needed a CPU. If nothing did, the turn is blocked and is charged the whole interval. No interval costs more
 // than its nominal length, so a pause of the host, which delays the next check, costs at most that.
 //
+// That estimate undercharges a turn that is blocked while other work of its process waits for a CPU. Once it
+// lags, the turn's own goroutines are therefore inspected, and an interval in which they are blocked counts in full.
+//
+// The wait for a load is due to the store, unless the turn has loaded the same page before.
+//
 // For example, a turn needs one second and its host gets a tenth of a core. After ten seconds it finishes, and has
 // been charged one. A turn that loops on that host times out after at least 50 s, and one that deadlocks after about 5 s.
 type turnClock struct {
 	// observedTime is the sum of the intervals, and chargedTime the part that counts.
 	observedTime, chargedTime time.Duration
 	previous                  app.CPUSample
+	// loadedPages has the first key of each page that the turn has loaded.
+	loadedPages map[string]bool
 }
 
 // addInterval takes the sample at the end of interval, during which the host's loop needed loopLoad CPUs.
@@ -38,4 +53,31 @@ func (c *turnClock) addInterval(interval time.Duration, sample app.CPUSample, lo
 	}
 	c.observedTime += interval
 	c.previous = sample
+}
+
+// needsInspection reports whether the next interval is a candidate for addBlockedInterval.
+func (c *turnClock) needsInspection() bool { return c.observedTime-c.chargedTime >= minInspectionLag }
+
+// addBlockedInterval replaces addInterval if the turn is known to need no CPU, whatever else in its process does.
+func (c *turnClock) addBlockedInterval(interval time.Duration, sample app.CPUSample) {
+	c.chargedTime += interval
+	c.observedTime += interval
+	c.previous = sample
+}
+
+// addLoad reports whether the turn has loaded page before. A slow store adds at most maxReloadCharge to each such load.
+func (c *turnClock) addLoad(page protocol.Page, wait time.Duration) (isReload bool) {
+	var firstKey string
+	if len(page.Entries) > 0 {
+		firstKey = string(page.Entries[0].Key)
+	}
+	if c.loadedPages[firstKey] {
+		c.chargedTime += min(wait, maxReloadCharge)
+		return true
+	}
+	if c.loadedPages == nil {
+		c.loadedPages = map[string]bool{}
+	}
+	c.loadedPages[firstKey] = len(page.Entries) > 0 // Empty pages cannot be told apart.
+	return false
 }

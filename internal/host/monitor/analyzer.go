@@ -29,6 +29,7 @@ type analyzer struct {
 	maxMemoryBytes   int
 	listRunningRooms func() (inTurn, inTask []protocol.RoomID)
 	listRecentRooms  func() []protocol.RoomID
+	listTurns        func() []evidence.Turn
 
 	runaway runawayDetector
 	// growthByRoom has the rises of peakBytes that were seen during each room's turns, since
@@ -39,7 +40,7 @@ type analyzer struct {
 
 // addSample returns the rooms to isolate if the host were removed now.
 func (a *analyzer) addSample(now time.Time, heartbeat evidence.Heartbeat, memoryBytes int) []protocol.IsolatedRoom {
-	symptom := a.runaway.addSample(now, heartbeat, memoryBytes)
+	symptom := a.runaway.addSample(now, heartbeat, memoryBytes, a.listTurns)
 	a.attributeGrowth(memoryBytes)
 	switch {
 	case memoryBytes > a.maxMemoryBytes:

@@ -26,7 +26,7 @@ func indexRooms(rooms []protocol.IsolatedRoom) isConfirmedByRoom {
 func newAnalyzer(roomInTurn *protocol.RoomID) *analyzer {
 	return &analyzer{maxMemoryBytes: memoryLimit, listRunningRooms: func() (inTurn, inTask []protocol.RoomID) {
 		return []protocol.RoomID{*roomInTurn}, []protocol.RoomID{"a/task"}
-	}, listRecentRooms: func() []protocol.RoomID { return nil }}
+	}, listRecentRooms: func() []protocol.RoomID { return nil }, listTurns: func() []evidence.Turn { return []evidence.Turn{{Room: *roomInTurn}} }}
 }
 
 func TestExitConfirmsOnlyTheRoomThatTheCrashReportNames(t *testing.T) {
@@ -68,6 +68,38 @@ func TestSuspectsOfAStallAreWithdrawnWhenItEnds(t *testing.T) {
 	require.Empty(t, a.addSample(start, evidence.Heartbeat{Count: 1}, 0))
 	require.Len(t, a.addSample(start.Add(stallTimeout), evidence.Heartbeat{Count: 1}, minStallGrowthBytes), 2)
 	require.Empty(t, a.addSample(start.Add(2*stallTimeout), evidence.Heartbeat{Count: 2}, minStallGrowthBytes))
+}
+
+func TestSlowCopyMakesSuspectsOnlyIfOneTurnKeepsGrowingInAStall(t *testing.T) {
+	const sampleInterval, stallIndex = 50 * time.Millisecond, 10
+	for name, test := range map[string]struct{ isPaused, hasShortTurns, isTurnOld, expectsSuspects bool }{
+		"slow copy":                      {expectsSuspects: true},
+		"pause after a large allocation": {isPaused: true},
+		"starved takeover":               {hasShortTurns: true},
+		"long turn of a starved host":    {isTurnOld: true},
+	} {
+		a, start := newAnalyzer(new(protocol.RoomID("a/turn"))), time.Now()
+		var suspects []protocol.IsolatedRoom
+		memoryBytes := minGrowthBytes
+		if test.isTurnOld {
+			a.addSample(start.Add(-10*time.Second), evidence.Heartbeat{Host: 1}, memoryBytes)
+		}
+		for index := range stallIndex + int(stallTimeout/sampleInterval) + 1 {
+			if test.hasShortTurns {
+				a.listTurns = func() []evidence.Turn { return []evidence.Turn{{Room: "a/turn", Number: uint64(index)}} }
+			}
+			if !test.isPaused || index <= stallIndex+2 { // A pause can begin just before a heartbeat is due.
+				memoryBytes += 5 << 20
+			}
+			suspects = a.addSample(start.Add(time.Duration(index)*sampleInterval), evidence.Heartbeat{Count: uint64(min(index, stallIndex))}, memoryBytes)
+		}
+		require.Equal(t, test.expectsSuspects, len(suspects) > 0, name)
+
+		end, heartbeat := start.Add(time.Second), evidence.Heartbeat{Count: stallIndex + 1}
+		require.Equal(t, suspects, a.addSample(end, heartbeat, memoryBytes), "%s: after the stall", name)
+		a.listTurns = func() []evidence.Turn { return nil }
+		require.Empty(t, a.addSample(end, heartbeat, memoryBytes), "%s: after the turn", name)
+	}
 }
 
 func TestDeepRecursionMakesSuspectsUntilTheHostHasSurvivedIt(t *testing.T) {

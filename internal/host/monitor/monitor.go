@@ -48,7 +48,7 @@ func Run(config node.Config, maxMemoryBytes int) error {
 
 	observeHost(host, table, &analyzer{
 		host: config.ID, maxMemoryBytes: maxMemoryBytes,
-		listRunningRooms: table.ListRunningRooms, listRecentRooms: table.ListRecentRooms,
+		listRunningRooms: table.ListRunningRooms, listRecentRooms: table.ListRecentRooms, listTurns: table.ListTurns,
 	}, report, config.Logger)
 	loop.Post(func() { reporter.Close() })
 	time.Sleep(finalSendTimeout)

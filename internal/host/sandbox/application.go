@@ -37,6 +37,7 @@ type Application struct {
 	pool      *pool
 	isolation atomic.Pointer[map[protocol.RoomID]bool]
 	sampler   evidence.CPUSampler // of the host's process
+	inspector evidence.Inspector  // likewise
 }
 
 // NewApplication returns an application that runs the other rooms with local.

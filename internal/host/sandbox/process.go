@@ -57,6 +57,7 @@ type process struct {
 	// turnCount counts the turns that the process is running, and that wait for no page.
 	turnCount atomic.Int32
 	sampler   evidence.CPUSampler
+	inspector evidence.Inspector
 
 	// Guarded by the pool's mutex.
 	instanceCount int
@@ -129,6 +130,12 @@ func (p *process) sampleCPU() app.CPUSample {
 		sample.RunnableCount = max(sample.RunnableCount, int(p.turnCount.Load()))
 	}
 	return sample
+}
+
+func (p *process) inspectRooms() (inspection evidence.Inspection) {
+	// A failure leaves the inspection inconclusive, and the turn's own call reports it.
+	_ = p.client.Call(serviceName+".Inspect", 0, &inspection)
+	return inspection
 }
 
 func (p *process) hasEnded() bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -191,19 +192,37 @@ func (r *room) Close() {
 	r.Room.Close()
 }
 
+// findTurnProcess returns the child process that runs the room's turn, or nil. isStarting says that the turn still waits for one.
+func (r *room) findTurnProcess() (_ *process, isStarting bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.remote == nil || !r.remote.process.hasStarted.Load() {
+		return nil, r.isOpening.Load()
+	}
+	return r.remote.process, false
+}
+
 // SampleCPU implements [app.CPUSampler].
 func (r *room) SampleCPU() app.CPUSample {
-	r.mutex.Lock()
-	remote := r.remote
-	r.mutex.Unlock()
-	if r.isOpening.Load() && (remote == nil || !remote.process.hasStarted.Load()) {
+	switch child, isStarting := r.findTurnProcess(); {
+	case isStarting:
 		// The application's main function is not the room's code, so the turn waits as it does in a paused process.
 		return app.CPUSample{RunnableCount: 1}
+	case child != nil:
+		return child.sampleCPU()
 	}
-	if remote == nil {
-		return r.application.sampler.SampleProcess(os.Getpid())
+	return r.application.sampler.SampleProcess(os.Getpid())
+}
+
+// IsTurnBlocked implements [app.CPUSampler].
+func (r *room) IsTurnBlocked(turnAge time.Duration) bool {
+	switch child, isStarting := r.findTurnProcess(); {
+	case isStarting:
+		return false
+	case child != nil:
+		return child.inspector.IsTurnBlocked(r.config.ID, turnAge, child.inspectRooms)
 	}
-	return remote.process.sampleCPU()
+	return r.application.inspector.IsTurnBlocked(r.config.ID, turnAge, evidence.InspectRooms)
 }
 
 func (r *room) ImportCache(chunk []byte) error {

@@ -25,6 +25,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
 	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/host/sandbox"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -364,6 +365,31 @@ func TestCloseEndsAHungTurnButNoOtherRoom(t *testing.T) {
 	}
 	require.Equal(t, "x", neighbor.requestText("append"))
 	require.Empty(t, f.listFaults())
+}
+
+func TestSleepingTurnIsSeenAsBlockedInEitherProcess(t *testing.T) {
+	f := newFixture(t, 1, "test/isolated")
+	for _, room := range []testRoom{f.openRoom("test/local"), f.openRoom("test/isolated")} {
+		go func() { _ = room.Room.RunTurn(new(newFrameEvent(1, "hang")), new(app.Effects)) }()
+		require.Eventually(t, func() bool { return room.Room.(app.CPUSampler).IsTurnBlocked(time.Hour) }, time.Minute, 10*time.Millisecond)
+	}
+}
+
+func TestSleepingTurnIsSeenAsBlockedWhileAllProcessorsAreBusy(t *testing.T) {
+	if knownissue.ExpectFailure(t, "Condition never satisfied") {
+		return
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for range 2 {
+		go func() {
+			for t.Context().Err() == nil {
+				continue
+			}
+		}()
+	}
+	room := newFixture(t, 1).openRoom("test/busy")
+	go func() { _ = room.Room.RunTurn(new(newFrameEvent(1, "hang")), new(app.Effects)) }()
+	require.Eventually(t, func() bool { return room.Room.(app.CPUSampler).IsTurnBlocked(time.Hour) }, 2*time.Second, 10*time.Millisecond)
 }
 
 func BenchmarkTurn(b *testing.B) {

@@ -134,6 +134,11 @@ func (s *server) ResumeTurn(request *ResumeRequest, reply *TurnReply) error {
 	})
 }
 
+func (*server) Inspect(_ int, reply *evidence.Inspection) error {
+	*reply = evidence.InspectRooms()
+	return nil
+}
+
 func (s *server) RunTask(request *TaskRequest, _ *struct{}) error {
 	return s.useInstance(request.Instance, func(instance *servedInstance) {
 		task, _ := instance.tasks.LoadAndDelete(request.TaskID)

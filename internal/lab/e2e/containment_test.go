@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -49,6 +51,22 @@ func TestFaultOutsideTurnsAndTasksEndsOneHost(t *testing.T) {
 		t.Parallel()
 		checkFaultyRoom(t, "discard", "exit", "exit status 3")
 	})
+}
+
+func TestExitOnAnotherGoroutineIsolatesItsRoom(t *testing.T) {
+	t.Setenv(mainVariable, "") // The marker's child process must run tests.
+	if knownissue.ExpectFailure(t, "the room is not isolated") {
+		return
+	}
+	cluster := startFaultyCluster(t, waitTimeout)
+	dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/room", nil).sendText("alarm late-exit")
+	waitUntil(t, func() error {
+		if cluster.countHostRestarts() == 0 {
+			return errors.New("no host has restarted")
+		}
+		return nil
+	})
+	require.NotEmpty(t, cluster.findIsolatedRoom("faulty/room").Cause, "the room is not isolated")
 }
 
 // A host whose command line has slowMainFlag needs slowMainDuration to reach roomd.Main, and so do its child processes.

@@ -56,9 +56,10 @@ var faults = map[string]func(){
 		}
 		runtime.KeepAlive(blocks)
 	},
-	"block":  func() { select {} },
-	"goexit": runtime.Goexit,
-	"timer":  func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
+	"block":     func() { select {} },
+	"goexit":    runtime.Goexit,
+	"late-exit": func() { time.AfterFunc(200*time.Millisecond, func() { os.Exit(3) }) },
+	"timer":     func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
 }
 
 func triggerFault(name string) {
