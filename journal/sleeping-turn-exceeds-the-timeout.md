@@ -1,0 +1,16 @@
+# A sleeping turn exceeded the timeout on shared cores (partly open)
+
+**Found by.** A review.
+
+**Symptom.** A turn that slept for 6 s could commit despite the limit of 5 s.
+
+**Cause.** A turn counted as blocked only if nothing in its process needed a CPU. Blocking must count whatever other threads do.
+
+**Fix.** Once that estimate lags by 200 ms, a goroutine profile decides. Beside eight busy threads on four CPUs, the turn fails after 5.0 to 5.6 s. **Open:** if
+the process itself keeps all of Go's processors busy, the turn still commits. Trusting the profile there timed out a healthy turn with 600 sleeps of 1 ms,
+because Go then runs timers late, and still missed the long sleep. A turn that blocks in a system call also keeps the old estimate.
+
+**Cost.** Up to one profile per 150 ms while such a turn runs.
+
+**Test.** `TestBlockedTurnTimesOutWhileOtherWorkWaitsForACPU`, `TestSleepingTurnIsSeenAsBlockedInEitherProcess`.
+`TestSleepingTurnIsSeenAsBlockedWhileAllProcessorsAreBusy` is expected to fail.
