@@ -58,6 +58,7 @@ func TestExitOnAnotherGoroutineIsolatesItsRoom(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the room is not isolated") {
 		return
 	}
+	t.Setenv(mainVariable, "1")
 	cluster := startFaultyCluster(t, waitTimeout)
 	dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/room", nil).sendText("alarm late-exit")
 	waitUntil(t, func() error {
