@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -132,6 +133,9 @@ func (s *socketState) publishTags() {
 	scopedTags := s.listScopedTags()
 	for _, scopedTag := range scopedTags {
 		s.room.putKey(scopedTag+s.address.toKey(), "")
+	}
+	if slices.Contains(s.record.tags, protocol.DeferredFrameTag) {
+		scopedTags = append(scopedTags, protocol.DeferredFrameTag) // The gateway interprets this tag, and knows no scopes.
 	}
 	s.room.turn.emitOutput(protocol.Output{Kind: protocol.OutputSetTags, Socket: s.address.SocketKey, Tags: scopedTags})
 }

@@ -20,6 +20,8 @@ One turn of 65 MiB was not built: it exceeds the message size of links and the s
 
 **Cost.** The room's other events wait for the whole upload. One that takes over 10 s, or over 2 s after a host's crash, closes the waiting
 sockets with 1013. The stored format is unchanged, and 697cb97 discards an interrupted upload as before.
+On four shared CPUs, 60 MiB reached a second editor in 2.3 to 3.0 s, and three runs with a SIGTERM closed no socket. In one run with a SIGKILL,
+both editors got 1013, and the update arrived after their reconnection.
 
 **Tests.** `TestUploadIsStoredOnceItsFrameIsHandled`, `TestUploadIsAtomicAndSurvivesCrash`, `TestQueuedEditOfHocuspocusDoesNotConfirmTheNext`,
 `TestMoveWaitsForTheLastTurnOfAFrame`, `TestSessionCountsAContinuedFrameOnlyInItsLastTurn`.

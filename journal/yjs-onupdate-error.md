@@ -18,4 +18,5 @@ whenever it connects reconnect forever.
 **Cost.** One more tag on such a socket, and one commit before its Close frame is answered. A gateway of 697cb97 still echoes at once.
 
 **Tests.** `TestFailedEarlyUpdateChangesNothingAndClosesOnlyItsAuthor`, `TestOnUpdateGetsNoClosedAuthor`, `TestCloseDoesNotConfirmAnUpdateThatWasTooLargeToHold`,
-`TestEchoWaitsForTheOutcomeOfADeferredFrame`.
+`TestEchoWaitsForTheOutcomeOfADeferredFrame`, and "a Close frame is echoed only if" in `yjs/test/cluster.test.js`.
+The gateway at first got the tag only with an object's prefix, and so never matched it. Only a run on real processes showed that.

@@ -348,6 +348,22 @@ test("an edit that precedes the handshake of y-websocket is stored, unless the c
   assert.deepEqual(Y.decodeUpdate(new Uint8Array(await (await fetch(getHttpUrl("early"))).arrayBuffer())).structs, []);
 });
 
+test("a Close frame is echoed only if the update that waits for a state vector is stored", async () => {
+  const doc = new Y.Doc();
+  const updates = [];
+  doc.on("update", (update) => updates.push(update));
+  for (const text of "ab") doc.getText().insert(0, text);
+  for (const [update, expectedCode, expectedText] of [[updates[1], 1013, ""], [updates[0], 1000, "a"]]) {
+    const socket = new WebSocket(cluster.listRoomUrls("yjs/deferred")[1]);
+    await once(socket, "open");
+    socket.send(Uint8Array.of(0, 2, update.length, ...update));
+    await fetchText("deferred"); // lets the frame commit before the Close frame arrives
+    socket.close(1000);
+    const [code] = await once(socket, "close");
+    assert.deepEqual([code, await fetchText("deferred")], [expectedCode, expectedText]);
+  }
+});
+
 test("a page can read the refusal of an expired query token", async () => {
   const url = `${getHttpUrl("page")}?token=${signToken({ exp: 1000 })}`;
   const headers = { Origin: "http://localhost", "Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "content-type" };
