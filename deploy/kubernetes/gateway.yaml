@@ -10,7 +10,8 @@ spec:
   template:
     metadata: {labels: {role: gateway}}
     spec:
-      terminationGracePeriodSeconds: 60
+      # A shutdown waits up to 600 s for transfers that make progress.
+      terminationGracePeriodSeconds: 660
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1

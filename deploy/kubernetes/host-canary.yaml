@@ -8,7 +8,8 @@ spec:
   template:
     metadata: {labels: {role: host-canary}}
     spec:
-      terminationGracePeriodSeconds: 300
+      # A shutdown waits up to 600 s for transfers that make progress.
+      terminationGracePeriodSeconds: 900
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1

@@ -9,7 +9,8 @@ spec:
   template:
     metadata: {labels: {role: host}}
     spec:
-      terminationGracePeriodSeconds: 300
+      # A shutdown waits up to 600 s for transfers that make progress.
+      terminationGracePeriodSeconds: 900
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
