@@ -126,20 +126,32 @@ func (e *Endpoint) Listen(address string, accept func(*Link) Handler) (env.Liste
 // Dial opens a link, on which messages can be sent at once. Unless expected is
 // zero, a listener with another incarnation refuses the link and handles none of them.
 func (e *Endpoint) Dial(address string, expected protocol.Incarnation, class protocol.LinkClass, handler Handler) *Link {
+	return e.dialPeer(address, expectedPeer{incarnation: expected}, class, handler)
+}
+
+// DialNode is like Dial for any incarnation of node. If another node has taken
+// address, the link fails with [ErrRefused] and delivers no message to handler.
+func (e *Endpoint) DialNode(address string, node protocol.NodeID, class protocol.LinkClass, handler Handler) *Link {
+	return e.dialPeer(address, expectedPeer{node: node}, class, handler)
+}
+
+func (e *Endpoint) dialPeer(address string, expected expectedPeer, class protocol.LinkClass, handler Handler) *Link {
 	l := e.dialPath(address, e.router.getPath(address), expected, class, handler)
 	// The next tick may be too late, because a move can need two new links in a row.
 	l.watchConnect(l.getTolerance(), func() { e.router.reportOverdue(address, 0) })
 	return l
 }
 
-func (e *Endpoint) dialPath(address, path string, expected protocol.Incarnation, class protocol.LinkClass, handler Handler) *Link {
+func (e *Endpoint) dialPath(address, path string, expected expectedPeer, class protocol.LinkClass, handler Handler) *Link {
 	l := e.newLink(class)
 	l.address, l.isRelayed = address, path != directPath
+	l.expectedNode = expected.node
 	l.setHandler(handler)
 	conn := e.loop.Dial(cmp.Or(path, address), nil)
 	conn.SetHandler(l.setConn(conn, tlsconn.Client))
 	hello := l.newHello()
-	hello.Expected = expected
+	hello.Expected = expected.incarnation
+	hello.ExpectedNode = expected.node
 	if l.isRelayed {
 		hello.Destination = address
 	}

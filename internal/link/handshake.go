@@ -11,6 +11,12 @@ import (
 // ErrRefused is wrapped by the error of a link whose handshake one end rejected.
 var ErrRefused = errors.New("link: refused")
 
+// expectedPeer is the process that a dialer intends to reach. A zero field matches any.
+type expectedPeer struct {
+	node        protocol.NodeID
+	incarnation protocol.Incarnation
+}
+
 func (l *Link) newHello() *protocol.Hello {
 	return &protocol.Hello{
 		MinVersion: protocol.MinVersion,
@@ -36,6 +42,8 @@ func (l *Link) completeHandshake(message protocol.Message) (relayRequest *protoc
 		l.refuseHandshake(err)
 	case l.isRelayed && hello.Relay == "":
 		l.refuseHandshake(fmt.Errorf("node %q does not support relaying", hello.Sender.Node))
+	case l.expectedNode != "" && hello.Sender.Node != l.expectedNode:
+		l.refuseHandshake(fmt.Errorf("the node at %s is %q, not %q", l.address, hello.Sender.Node, l.expectedNode))
 	case l.accept != nil && hello.Destination != "":
 		return hello
 	default:
@@ -93,6 +101,8 @@ func checkHello(hello *protocol.Hello, self protocol.Identity) error {
 	case peer.Cluster != 0 && self.Cluster != 0 && peer.Cluster != self.Cluster:
 		return fmt.Errorf("node %q belongs to cluster %016x, and node %q to cluster %016x",
 			peer.Node, peer.Cluster, self.Node, self.Cluster)
+	case hello.Destination == "" && hello.ExpectedNode != "" && hello.ExpectedNode != self.Node:
+		return fmt.Errorf("this node is %q, not %q", self.Node, hello.ExpectedNode)
 	case hello.Destination == "" && hello.Expected != 0 && hello.Expected != self.Incarnation:
 		return fmt.Errorf("node %q has incarnation %v, not %v", self.Node, self.Incarnation, hello.Expected)
 	}

@@ -71,6 +71,8 @@ type Link struct {
 
 	address   string // of the peer, on the dialing side
 	isRelayed bool
+	// expectedNode is the node of [Endpoint.DialNode], or empty.
+	expectedNode protocol.NodeID
 
 	class   protocol.LinkClass
 	peer    protocol.Identity

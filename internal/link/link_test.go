@@ -72,6 +72,7 @@ func TestMessagesArriveInOrderThroughCongestion(t *testing.T) {
 func TestRefusedLinkDeliversNothingAndNamesCause(t *testing.T) {
 	for expectedError, dial := range map[string]func(*peer) *link.Link{
 		"has incarnation": func(p *peer) *link.Link { return p.Dial(hostAddress, 9, protocol.ClassData, p) },
+		`not "other"`:     func(p *peer) *link.Link { return p.DialNode(hostAddress, "other", protocol.ClassData, p) },
 		"does not accept": func(p *peer) *link.Link { return p.Dial(hostAddress, 0, protocol.ClassControl, p) },
 		"belongs to cluster": func(p *peer) *link.Link {
 			p.SetCluster(2)

@@ -20,7 +20,7 @@ func (e *Endpoint) testPath(address, path string, class protocol.LinkClass, repo
 	if path == directPath && class == protocol.ClassConnectTest {
 		return e.testConnect(address, report)
 	}
-	l := e.dialPath(address, path, 0, class, testHandler(report))
+	l := e.dialPath(address, path, expectedPeer{}, class, testHandler(report))
 	l.watchConnect(e.getConnectTimeout(), func() { report(false) })
 	timer := e.loop.AfterFunc(l.getTolerance(), func() { report(false) })
 	return func() {

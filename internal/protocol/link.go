@@ -50,6 +50,9 @@ type Hello struct {
 	Destination string
 	// Relay is the node that forwarded the dialer's Hello. The answer repeats it.
 	Relay NodeID
+	// ExpectedNode is the node that the dialer intends to reach, or empty for any. Builds
+	// without the field ignore it, so the dialer also checks the answer.
+	ExpectedNode NodeID
 }
 
 func (*Hello) Type() MessageType { return TypeHello }
@@ -66,6 +69,9 @@ func (m *Hello) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.String(c, &m.Destination)
 		wire.String(c, &m.Relay)
+	}
+	if c.HasMore() {
+		wire.String(c, &m.ExpectedNode)
 	}
 }
 

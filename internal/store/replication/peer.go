@@ -79,8 +79,8 @@ func (p *peer) needsDial(now tick) bool {
 
 func (p *peer) dialLink(endpoint *link.Endpoint, handler link.Handler, now tick) {
 	p.dialedAt = now
-	p.control = endpoint.Dial(p.address, 0, protocol.ClassControl, handler)
-	p.data = endpoint.Dial(p.address, 0, protocol.ClassData, handler)
+	p.control = endpoint.DialNode(p.address, p.id, protocol.ClassControl, handler)
+	p.data = endpoint.DialNode(p.address, p.id, protocol.ClassData, handler)
 }
 
 func (p *peer) closeLink() {

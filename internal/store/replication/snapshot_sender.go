@@ -80,7 +80,7 @@ func (s *snapshotSender) sendOffer(endpoint *link.Endpoint) {
 		return
 	}
 	s.applied, s.reader = g.durable.applied, g.env.machine.OpenSnapshot(g.shard)
-	s.link = endpoint.Dial(s.follower.peer.address, 0, protocol.ClassBulk, s)
+	s.link = endpoint.DialNode(s.follower.peer.address, s.follower.peer.id, protocol.ClassBulk, s)
 	s.link.Send(&protocol.SnapshotOffer{
 		Shard: g.shard, To: s.follower.id, Applied: s.applied, Configuration: g.durable.configuration.ShardConfiguration, History: g.history,
 	})

@@ -99,6 +99,11 @@ func (c *Client) SetView(view *protocol.View) {
 			c.addresses[member.ID] = member.Address
 		}
 	}
+	for _, conn := range c.listConnections() {
+		if address := c.addresses[conn.store]; address != "" && address != conn.address {
+			conn.link.Fail(errAddressChanged)
+		}
+	}
 	unrouted := c.unrouted
 	c.unrouted = nil
 	for _, request := range unrouted {

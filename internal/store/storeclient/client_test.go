@@ -341,3 +341,21 @@ func TestStoreLagsOnlyWhileItsLinkDelaysACommand(t *testing.T) {
 	submitCommits()
 	assert.Empty(t, f.client.ListLaggingStores(), "the link is fast")
 }
+
+func TestStoreIsReachedAfterAnotherTookItsAddress(t *testing.T) {
+	f := newFixture(t, 1)
+	f.processes[0].Kill()
+	other, err := storetest.Start(f.world.NewProcess("store-0"), "store-3", "store-0:1")
+	require.NoError(t, err)
+	other.Term, other.Leader = 0, "store-0"
+	f.submitCommit()
+	f.world.RunFor(time.Second)
+
+	moved, err := storetest.Start(f.world.NewProcess("moved"), "store-0", "moved:1")
+	require.NoError(t, err)
+	moved.Rooms = f.stores[0].Rooms
+	f.view.Members[0].Address = "moved:1"
+	f.client.SetView(f.view)
+	f.waitForCommits(300 * time.Millisecond)
+	require.Zero(t, other.QueryCount)
+}

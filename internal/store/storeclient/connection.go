@@ -2,6 +2,7 @@ package storeclient
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	laggingQueueDelay = 2 * flow.TargetDelay
 )
 
+var errAddressChanged = errors.New("the view lists the store at another address")
+
 type connectionKey struct {
 	store protocol.NodeID
 	class protocol.LinkClass
@@ -29,8 +32,9 @@ type connectionKey struct {
 // connection is the client's end of one link to a store.
 type connection struct {
 	connectionKey
-	client *Client
-	link   *link.Link
+	client  *Client
+	address string
+	link    *link.Link
 	// unsentIDs are the attempts that wait for the congested link to drain.
 	unsentIDs deque.Deque[uint64]
 	query     protocol.LeaderQuery
@@ -53,9 +57,9 @@ func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) 
 	conn := c.connections[key]
 	if conn == nil {
 		c.replyWaits[store] = cmp.Or(c.replyWaits[store], new(replyWait))
-		conn = &connection{connectionKey: key, client: c, replyWait: c.replyWaits[store]}
+		conn = &connection{connectionKey: key, client: c, address: c.addresses[store], replyWait: c.replyWaits[store]}
 		// Any incarnation is accepted, because a store can restart while no controller publishes views.
-		conn.link = c.endpoint.Dial(c.addresses[store], 0, class, conn)
+		conn.link = c.endpoint.DialNode(conn.address, store, class, conn)
 		if class == protocol.ClassData {
 			conn.link.RelaxKeepalives() // leader queries test the link while commands wait
 		}
