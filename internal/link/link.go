@@ -281,6 +281,10 @@ func (l connHandler) OnClose(err error) {
 		err = fmt.Errorf("%w before the handshake; check that both ends or neither use TLS", err)
 	}
 	l.Fail(err)
+	// A firewall or a router can fail a connect at once, so that the link never becomes overdue.
+	if l.accept == nil && !l.IsEstablished() && !isTestClass(l.class) {
+		l.endpoint.router.reportOverdue(l.address, 0)
+	}
 }
 
 func (l connHandler) OnData(data []byte) {

@@ -76,6 +76,7 @@ func TestLinkTakesARelayAndReturnsAfterTheFault(t *testing.T) {
 		maxPause    time.Duration
 	}{
 		"cut":          {func(c *relayCluster) { c.setCut(true) }, 900 * time.Millisecond},
+		"rejection":    {func(c *relayCluster) { c.Network.RejectConnections("gateway", "host") }, 200 * time.Millisecond},
 		"incoming cut": {func(c *relayCluster) { c.Network.SetBlocked("host", "gateway", true) }, 900 * time.Millisecond},
 		"outgoing cut": {func(c *relayCluster) { c.Network.SetBlocked("gateway", "host", true) }, 1300 * time.Millisecond},
 	} {

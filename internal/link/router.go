@@ -104,7 +104,7 @@ func (r *router) getPath(address string) string {
 	return directPath
 }
 
-// reportOverdue says that a link to address is late, or that its relay has failed. lastSuccess is
+// reportOverdue says that a link to address is late, or that its connect or its relay has failed. lastSuccess is
 // when the link last worked, or zero. Races for an earlier fault do not delay the one for a new fault.
 func (r *router) reportOverdue(address string, lastSuccess env.Instant) {
 	if !r.directory.mayBeReachable(address) {

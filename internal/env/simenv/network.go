@@ -30,6 +30,7 @@ type Network struct {
 	listeners    map[string]*listener
 	conns        list.List // the open *conn
 	blocked      map[route]bool
+	rejected     map[route]bool
 	latencies    map[route]Latency
 	lossShares   map[route]float64
 	queues       map[route]*transmitQueue // by routes with only one end
@@ -52,6 +53,7 @@ func newNetwork(world *World) *Network {
 		world:        world,
 		listeners:    map[string]*listener{},
 		blocked:      map[route]bool{},
+		rejected:     map[route]bool{},
 		latencies:    map[route]Latency{},
 		lossShares:   map[route]float64{},
 		queues:       map[route]*transmitQueue{},
@@ -68,14 +70,23 @@ func (n *Network) SetBlocked(from, to string, isBlocked bool) {
 	}
 }
 
+// RejectConnections resets the connections between machines a and b, and refuses new ones
+// until Heal, like a firewall that answers with TCP resets.
+func (n *Network) RejectConnections(a, b string) {
+	n.rejected[route{a, b}] = true
+	n.rejected[route{b, a}] = true
+	n.ResetConnections(func(dialer, listener *Process) bool { return n.rejected[route{dialer.machine, listener.machine}] })
+}
+
 // SetLatency overrides the delay from machine from to machine to.
 func (n *Network) SetLatency(from, to string, latency Latency) {
 	n.latencies[route{from, to}] = latency
 }
 
-// Heal removes every block, loss and latency override.
+// Heal removes every block, rejection, loss and latency override.
 func (n *Network) Heal() {
 	clear(n.blocked)
+	clear(n.rejected)
 	clear(n.latencies)
 	clear(n.lossShares)
 	n.retryBlocked()
@@ -194,7 +205,7 @@ func (n *Network) connect(dialer *conn, address string) {
 	case dialer.process.isDead || dialer.isClosed() && dialer.outputSize == 0:
 	case n.blocked[dialer.route] || n.blocked[reverse]:
 		n.onHeal = append(n.onHeal, func() { n.connect(dialer, address) })
-	case l == nil:
+	case l == nil || n.rejected[dialer.route]:
 		dialer.process.Post(func() { dialer.fail(fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)) })
 	default:
 		accepted := n.newConn(l.process, reverse)
