@@ -29,6 +29,10 @@ var identityFiles = []string{"IDENTITY", "IDENTITY.copy"}
 // checksumSize is the size of the XXH64 checksum that starts an identity file.
 const checksumSize = 8
 
+// clusterFormatVersion is the format version of a directory whose cluster has [protocol.FormatEpochPrefixes] or later.
+// Builds that know no [protocol.Format] check only this number. It includes [roomstate.PrunedFormatVersion].
+const clusterFormatVersion = 3
+
 // identity says whose data a directory holds. Every format keeps formatVersion first.
 type identity struct {
 	formatVersion uint32
@@ -48,7 +52,7 @@ func (i *identity) VisitFields(c *wire.Codec) {
 }
 
 func (i *identity) isReadable() bool {
-	return i.formatVersion == roomstate.FormatVersion || i.formatVersion == roomstate.PrunedFormatVersion
+	return i.formatVersion >= roomstate.FormatVersion && i.formatVersion <= clusterFormatVersion
 }
 
 // dataDirectory is a locked data directory.
@@ -103,7 +107,7 @@ func (d *dataDirectory) loadView() (*protocol.View, error) {
 	d.saved = copies[0]
 	switch stored := d.saved; {
 	case !stored.isReadable():
-		return nil, fmt.Errorf("it has format version %d, and this build reads version %d", stored.formatVersion, roomstate.PrunedFormatVersion)
+		return nil, fmt.Errorf("it has format version %d, and this build reads version %d", stored.formatVersion, clusterFormatVersion)
 	case stored.view != nil && stored.view.Format > protocol.LatestFormat:
 		return nil, fmt.Errorf("its cluster stores data in format %d, and this build reads only format %d", stored.view.Format, protocol.LatestFormat)
 	case stored.node != d.config.ID:
@@ -159,13 +163,17 @@ func encodeWithChecksum(value wire.Value) string {
 func (d *dataDirectory) saveView(view *protocol.View) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.saveIdentity(identity{d.saved.formatVersion, d.config.ID, view})
+	next := identity{d.saved.formatVersion, d.config.ID, view}
+	if view != nil && view.Format >= protocol.FormatEpochPrefixes {
+		next.formatVersion = clusterFormatVersion
+	}
+	return d.saveIdentity(next)
 }
 
 func (d *dataDirectory) savePrunedFormat() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.saved.formatVersion == roomstate.PrunedFormatVersion {
+	if d.saved.formatVersion >= roomstate.PrunedFormatVersion {
 		return nil
 	}
 	return d.saveIdentity(identity{roomstate.PrunedFormatVersion, d.config.ID, d.saved.view})

@@ -65,3 +65,30 @@ func TestStoreRemembersThatInitializationFinished(t *testing.T) {
 	c.startNode(n)
 	require.EqualValues(t, 2, n.GetViewVersion())
 }
+
+// readFormatVersion returns the byte after the checksum of n's identity file.
+func readFormatVersion(t *testing.T, n *storeNode) int {
+	file, err := n.disk.Open(dataDir + "/IDENTITY")
+	require.NoError(t, err)
+	var version [1]byte
+	_, err = file.ReadAt(version[:], 8)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	return int(version[0])
+}
+
+// Releases up to aa4d36d skip the cluster's format, and open every directory of version 1 or 2.
+func TestDirectoryVersionRisesWithTheClusterFormat(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	n := c.nodes[0]
+	c.controller.ApplyDelta(protocol.ViewDelta{Format: protocol.FormatRollouts})
+	c.world.RunFor(time.Second)
+	require.Equal(t, 1, readFormatVersion(t, n))
+
+	c.controller.ApplyDelta(protocol.ViewDelta{Format: protocol.FormatEpochPrefixes})
+	c.world.RunFor(time.Second)
+	c.powerOff(n)
+	require.Equal(t, 3, readFormatVersion(t, n))
+	c.startNode(n)
+	c.waitUntilReady()
+}

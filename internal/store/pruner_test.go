@@ -9,6 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
+	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
 
 func TestPruningWaitsForEveryMemberToUpgradeAndSurvivesALeaderChange(t *testing.T) {
@@ -46,6 +47,9 @@ func TestPruningWaitsForEveryMemberToUpgradeAndSurvivesALeaderChange(t *testing.
 	require.InDelta(t, roomCount/2, countRooms(), roomCount/2-1, "the pass was interrupted")
 	c.world.RunFor(2 * interval)
 	require.Zero(t, countRooms())
+	for _, n := range c.nodes[1:] {
+		require.Equal(t, roomstate.PrunedFormatVersion, readFormatVersion(t, n))
+	}
 	require.EqualValues(t, 2, c.execute(acquires[0]).Header.Epoch)
 }
 

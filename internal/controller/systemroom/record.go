@@ -18,8 +18,18 @@ const (
 	evictionKeyPrefix = "removed/"
 	rolloutKey        = "rollout"
 
-	recordFormat = 1
+	// The two record formats have the same encoding. Builds that know no [protocol.Format] check only this number, so it
+	// rises with the cluster's format. It cannot rise earlier than format 5, because builds with format 4 refuse it too.
+	initialRecordFormat = 1
+	recordFormat        = 2
 )
+
+func chooseRecordFormat(clusterFormat protocol.Format) uint32 {
+	if clusterFormat < protocol.FormatEpochPrefixes {
+		return initialRecordFormat
+	}
+	return recordFormat
+}
 
 type viewHeader struct {
 	format  uint32
@@ -42,7 +52,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	putValue := func(key []byte, value wire.Value) {
 		writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: key, Value: wire.Append(nil, value)})
 	}
-	putValue([]byte(headerKey), &viewHeader{recordFormat, delta.Cluster, delta.Version, delta.Format})
+	putValue([]byte(headerKey), &viewHeader{chooseRecordFormat(delta.Format), delta.Cluster, delta.Version, delta.Format})
 	for _, id := range delta.Removed {
 		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(protocol.MemberKeyPrefix + id)})
 	}
@@ -90,8 +100,8 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 		case key == headerKey:
 			var header viewHeader
 			err = wire.Decode(entry.Value, &header)
-			if header.format != recordFormat {
-				return fmt.Errorf("the system room has format %d, and this build supports only format %d", header.format, recordFormat)
+			if header.format < initialRecordFormat || header.format > recordFormat {
+				return fmt.Errorf("the system room has format %d, and this build supports formats up to %d", header.format, recordFormat)
 			}
 			if header.clusterFormat > protocol.LatestFormat {
 				return fmt.Errorf("the cluster stores data in format %d, and this build reads only format %d", header.clusterFormat, protocol.LatestFormat)

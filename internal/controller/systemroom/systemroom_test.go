@@ -78,5 +78,19 @@ func TestUnneededAttemptKeepsTheOwner(t *testing.T) {
 
 func TestUnknownRecordFormatIsRefused(t *testing.T) {
 	entry := protocol.Entry{Key: []byte(headerKey), Value: wire.Append(nil, &viewHeader{format: recordFormat + 1})}
-	require.ErrorContains(t, DecodeEntries([]protocol.Entry{entry}, new(protocol.View)), "format 2")
+	require.ErrorContains(t, DecodeEntries([]protocol.Entry{entry}, new(protocol.View)), "format 3")
+}
+
+// Releases up to aa4d36d skip the cluster's format, and accept every record of version 1.
+func TestRecordVersionRisesWithTheClusterFormat(t *testing.T) {
+	for format, expectedVersion := range map[protocol.Format]uint32{protocol.FormatRollouts: 1, protocol.FormatEpochPrefixes: 2} {
+		write := encodeDelta(&protocol.ViewDelta{Format: format})[0]
+		var header viewHeader
+		require.NoError(t, wire.Decode(write.Value, &header))
+		require.Equal(t, expectedVersion, header.format)
+
+		var view protocol.View
+		require.NoError(t, DecodeEntries([]protocol.Entry{{Key: write.Key, Value: write.Value}}, &view))
+		require.Equal(t, format, view.Format)
+	}
 }

@@ -54,7 +54,7 @@ func TestStoresPruneEmptyRoomsAndReuseNoEpoch(t *testing.T) {
 		require.NoError(t, cluster.KillNode(store.ID))
 		identity, err := os.ReadFile(filepath.Join(cluster.dataDirectory, store.ID, "IDENTITY"))
 		require.NoError(t, err)
-		require.EqualValues(t, roomstate.PrunedFormatVersion, identity[8], "the byte after the checksum")
+		require.Greater(t, int(identity[8]), roomstate.PrunedFormatVersion, "the byte after the checksum")
 		require.NoError(t, cluster.StartNode(newContext(t), store.ID, ""))
 	}
 	cluster.waitUntilHealthy()
