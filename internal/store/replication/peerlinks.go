@@ -27,6 +27,9 @@ func (n *Node) updatePeers() {
 		p.isInView = false
 	}
 	for _, member := range n.view.Members {
+		if member.ID == n.id {
+			n.hasUnlistedAddress = n.config.AdvertiseAddress != "" && member.Address != n.config.AdvertiseAddress
+		}
 		if member.ID != n.id && member.Role == protocol.RoleStore {
 			p := n.peers.findOrAdd(member.ID)
 			p.isInView = true
