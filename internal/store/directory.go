@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -160,9 +161,18 @@ func encodeWithChecksum(value wire.Value) string {
 	return string(data)
 }
 
+func (d *dataDirectory) isListedIn(view *protocol.View) bool {
+	return view != nil && slices.ContainsFunc(view.Members, func(member protocol.Member) bool { return member.ID == d.config.ID })
+}
+
+// saveView does not replace a view that lists the store by one that has removed it, because a
+// later process learns of its decommissioning from that difference. View 1 is always replaced.
 func (d *dataDirectory) saveView(view *protocol.View) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.isListedIn(d.saved.view) && d.saved.view.Version > 1 && !d.isListedIn(view) {
+		return nil
+	}
 	next := identity{d.saved.formatVersion, d.config.ID, view}
 	if view != nil && view.Format >= protocol.FormatEpochPrefixes {
 		next.formatVersion = clusterFormatVersion

@@ -309,6 +309,7 @@ func (a *Agent) acceptView(view *protocol.View) {
 	previous := a.Self()
 	wasMember := previous != nil
 	mayHaveBeenMember := wasMember || a.unlistedThrough != 0 && view.Version > a.unlistedThrough+1
+	wasListedStore := a.isListedStore()
 	a.setView(view)
 
 	switch self := a.Self(); {
@@ -319,6 +320,10 @@ func (a *Agent) acceptView(view *protocol.View) {
 		if !wasMember {
 			a.unlistedThrough, a.notice, a.lastConfirmed = 0, "", a.lastActiveAck
 		}
+	case wasListedStore && !a.isListedStore():
+		// Only decommissioning removes a store's ID. The store may have missed every view that listed it as draining.
+		a.inheritedState = protocol.MemberDraining
+		a.changeIncarnation()
 	case mayHaveBeenMember:
 		if wasMember {
 			a.inheritedState = previous.State
@@ -330,6 +335,12 @@ func (a *Agent) acceptView(view *protocol.View) {
 	if a.config.OnView != nil && len(a.controllers) > 0 {
 		a.config.OnView(a.view)
 	}
+}
+
+// isListedStore reports whether the node is a store whose ID is in the newest view, with any incarnation.
+func (a *Agent) isListedStore() bool {
+	identity := a.endpoint.Identity()
+	return identity.Role == protocol.RoleStore && a.view != nil && a.view.FindByID(identity.Node) != nil
 }
 
 func (a *Agent) acceptRecoveries(recoveries protocol.ForcedRecoveries) {
