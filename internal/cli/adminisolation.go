@@ -13,7 +13,7 @@ import (
 
 func newIsolateCommand(application app.Application) *cobra.Command {
 	return newAdminCommand("isolate ROOM", "Run the room TYPE/ID in a child process of its host", func(c *adminCommand, args []string) error {
-		room, err := parseRoom(application, args[0])
+		room, err := parseAddressableRoom(application, args[0])
 		if err != nil {
 			return err
 		}

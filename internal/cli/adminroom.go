@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"net/url"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -25,10 +27,29 @@ func parseRoom(application app.Application, argument string) (protocol.RoomID, e
 	return room, nil
 }
 
+// checkAddressable fails unless a client's URL can name room. An import of an earlier release may have stored
+// a room with such an ID, so the commands that fail for a missing room, such as export and delete, do not call it.
+func checkAddressable(room protocol.RoomID) error {
+	target := url.URL{RawPath: "/rooms/" + url.PathEscape(room.Type()) + "/" + url.PathEscape(room.Name())}
+	if _, err := httpwire.ParseTarget(&target, false); err != nil {
+		return newUsageError("invalid ROOM %q: expected TYPE/ID, without a child's path: %s", room, err.Message)
+	}
+	return nil
+}
+
+// parseAddressableRoom is parseRoom for a command that also succeeds for a missing room.
+func parseAddressableRoom(application app.Application, argument string) (protocol.RoomID, error) {
+	room, err := parseRoom(application, argument)
+	if err != nil {
+		return "", err
+	}
+	return room, checkAddressable(room)
+}
+
 func newMoveCommand(application app.Application) *cobra.Command {
 	var target string
 	c := newAdminCommand("move ROOM", "Move the room TYPE/ID to another host", func(c *adminCommand, args []string) error {
-		room, err := parseRoom(application, args[0])
+		room, err := parseAddressableRoom(application, args[0])
 		if err != nil {
 			return err
 		}

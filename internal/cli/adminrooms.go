@@ -170,6 +170,9 @@ func newEraseCommand(application app.Application) *cobra.Command {
 			return err
 		}
 		stores, err := callStores(c, func(client *backup.Client) ([]protocol.NodeID, error) {
+			if err := checkErasable(c.Context(), client, room); err != nil {
+				return nil, err
+			}
 			if inspector, isInspector := application.(app.Inspector); isInspector {
 				if err := awaitCleanups(c, client, inspector, room); err != nil {
 					return nil, err

@@ -18,6 +18,18 @@ const (
 	cleanupTimeout = time.Minute
 )
 
+// checkErasable refuses an ID that no client can name, which would pass for a pruned room, unless an import has stored that room.
+func checkErasable(ctx context.Context, client *backup.Client, room protocol.RoomID) error {
+	addressError := checkAddressable(room)
+	if addressError == nil {
+		return nil
+	}
+	if exists, err := client.HasRoom(ctx, room); exists || err != nil {
+		return err
+	}
+	return addressError
+}
+
 // awaitCleanups returns once the room's current cleanups have ended. It ignores those that start later.
 func awaitCleanups(c *adminCommand, client *backup.Client, inspector app.Inspector, room protocol.RoomID) error {
 	pending, err := listCleanups(c.Context(), client, inspector, room)

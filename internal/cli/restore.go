@@ -101,6 +101,9 @@ func runImport(c *backupCommand, application app.Application, sourceText string,
 	if err := backup.ValidateRoomID(room); err != nil {
 		return usageError{err}
 	}
+	if err := checkAddressable(room); err != nil && !c.abort {
+		return err
+	}
 	var sourceRoom protocol.RoomID
 	if sourceText != "" {
 		if sourceRoom, err = parseRoom(application, sourceText); err != nil {

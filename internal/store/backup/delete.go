@@ -17,11 +17,11 @@ type Deletion struct {
 // DeleteRoom restores room from an empty backup, which runs no application code. That fences its
 // owner, deletes its keys, outputs and alarm, and ends its streams, whose IDs stay in the header.
 func (c *Client) DeleteRoom(ctx context.Context, room protocol.RoomID) (Deletion, error) {
-	result, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: room})
+	exists, err := c.HasRoom(ctx, room)
 	if err != nil {
 		return Deletion{}, err
 	}
-	if !result.Header.Exists() {
+	if !exists {
 		return Deletion{}, newMissingRoomError(room)
 	}
 	writer := roomWriter{restorer: c.newRestorer(RestoreOptions{Overwrite: true}, 1), id: room}
@@ -29,4 +29,10 @@ func (c *Client) DeleteRoom(ctx context.Context, room protocol.RoomID) (Deletion
 		return Deletion{}, fmt.Errorf("room %q may be unavailable until the command is repeated: %w", room, err)
 	}
 	return Deletion{room, writer.header.Epoch}, nil
+}
+
+// HasRoom reports whether the stores have a record of room, as they do of a deleted one until it is pruned.
+func (c *Client) HasRoom(ctx context.Context, room protocol.RoomID) (bool, error) {
+	result, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: room})
+	return err == nil && result.Header.Exists(), err
 }
