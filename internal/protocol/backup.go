@@ -38,6 +38,11 @@ const (
 // IsRestoring reports whether a restore owns the room, whose keys may be incomplete.
 func (h *RoomHeader) IsRestoring() bool { return h.OwnerView == restoreView && h.Owner != 0 }
 
+// NewRestoreTransfer returns the command that hands a restoring room to owner, and keeps it restoring.
+func NewRestoreTransfer(owner Incarnation) Command {
+	return Command{Operation: OpTransfer, Owner: owner, View: restoreView}
+}
+
 // ExportRequest asks the leader of Shard for the next parts of the rooms in [Start, End).
 // An empty End means no upper bound. The first request on a link takes a linearizable
 // snapshot, which the later ones continue to read. One request is outstanding at a time.
@@ -67,7 +72,7 @@ type ExportContent uint8
 // With ExportIDs and ExportSizes, a reply has Summaries instead of Parts, and omits the rooms without keys.
 const (
 	ExportValues    ExportContent = iota
-	ExportIDs                     // reads the first keys of each room, and reports no size
+	ExportIDs                     // also omits the rooms that have deleted themselves, and reports no size
 	ExportSizes                   // reports the largest rooms, in the last reply
 	ExportChanges                 // fills ChangeReply.Rooms
 	ExportIncrement               // fills ChangeReply.Parts
@@ -207,8 +212,15 @@ func (m *EraseRequest) VisitFields(c *wire.Codec) {
 // EraseReply answers an EraseRequest. After an Error, the request may be repeated.
 type EraseReply struct {
 	Error string
+	// CopyCount is the number of copies of the shard that the store's process had received when the erasure began.
+	CopyCount uint64
 }
 
 func (*EraseReply) Type() MessageType { return TypeEraseReply }
 
-func (m *EraseReply) VisitFields(c *wire.Codec) { wire.String(c, &m.Error) }
+func (m *EraseReply) VisitFields(c *wire.Codec) {
+	wire.String(c, &m.Error)
+	if c.HasMoreIf(m.CopyCount != 0) {
+		wire.Uint(c, &m.CopyCount)
+	}
+}

@@ -1,14 +1,19 @@
 package store
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/roomstate"
+	"github.com/mabrook-studio/roomd/internal/store/wal"
 )
 
 // eraseRoom checkpoints the room's last commit, and then rewrites the files that precede it.
 func (s *Store) eraseRoom(l *link.Link, request *protocol.EraseRequest) {
+	reply := protocol.EraseReply{CopyCount: s.rooms.GetCopyCount(request.Shard)}
 	sendReply := func(err error) {
-		var reply protocol.EraseReply
 		if err != nil {
 			reply.Error = err.Error()
 		}
@@ -22,7 +27,36 @@ func (s *Store) eraseRoom(l *link.Link, request *protocol.EraseRequest) {
 		if err != nil {
 			sendReply(err)
 		} else {
-			s.rooms.EraseRoom(request.Shard, request.Room, sendReply)
+			s.rooms.EraseRoom(request.Shard, request.Room, func(err error) {
+				if err != nil {
+					sendReply(err)
+				} else {
+					s.loop.Go(func() { err = s.directory.checkQuarantine() }, func() { sendReply(err) })
+				}
+			})
 		}
 	})
+}
+
+// checkQuarantine fails if the store has renamed files as damaged. It can neither rewrite
+// those nor delete them, because they may be the last copy of other rooms.
+func (d *dataDirectory) checkQuarantine() error {
+	fileSystem := d.config.FS
+	var paths []string
+	for _, directory := range []string{d.config.DataDir, d.getPath(logDirectory)} {
+		names, err := fileSystem.List(directory)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if roomstate.IsQuarantineName(name) || wal.IsQuarantineName(name) {
+				paths = append(paths, fileSystem.PathJoin(directory, name))
+			}
+		}
+	}
+	if len(paths) > 0 {
+		slices.Sort(paths)
+		return fmt.Errorf("it cannot rewrite the damaged files %q; delete them once they are no longer needed", paths)
+	}
+	return nil
 }

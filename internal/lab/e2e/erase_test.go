@@ -76,3 +76,28 @@ func TestEraseRemovesAnOverwrittenValueFromTheStoredOutbox(t *testing.T) {
 	require.Empty(t, cluster.findFilesWith([]byte(secret[4:20])))
 	editor.putEntry("key", "the socket is still open")
 }
+
+func TestEraseAndImportRefuseAnIDThatNoClientCanName(t *testing.T) {
+	t.Parallel()
+	cluster, path := startTreeCluster(t), filepath.Join(t.TempDir(), "a.room")
+	cluster.putSecret("a", "key")
+	cluster.runAdmin("export", "tree/a", path).requireSuccess()
+	for _, room := range []string{"tree/a/child", "tree/\xff\xfe", "tree/..", "tree/a\n"} {
+		cluster.runAdmin("import", room, path).requireFailure("invalid ROOM")
+		cluster.runAdmin("isolate", room).requireFailure("invalid ROOM")
+		cluster.runAdmin("erase", room).requireFailure("invalid ROOM")
+	}
+}
+
+func TestEraseFailsWhileAStoreKeepsDamagedFiles(t *testing.T) {
+	t.Parallel()
+	cluster := startTreeCluster(t)
+	cluster.putSecret("a", "key")
+	for _, name := range []string{"room-state.corrupt-1", "raft-log/1.damaged"} {
+		path := filepath.Join(cluster.dataDirectory, "store-1", name)
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		cluster.runAdmin("erase", "tree/a", "--timeout=5s").requireFailure(name)
+		require.NoError(t, os.Remove(path))
+	}
+	cluster.runAdmin("erase", "tree/a").requireSuccess()
+}

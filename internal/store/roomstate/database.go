@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -190,11 +191,16 @@ func isEnvironmentError(err error) bool {
 	return errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist) && !isCorruption(err)
 }
 
+const quarantineInfix = ".corrupt-"
+
+// IsQuarantineName reports whether name is one that [QuarantineDirectory] gives.
+func IsQuarantineName(name string) bool { return strings.Contains(name, quarantineInfix) }
+
 // QuarantineDirectory renames directory to an unused name, which it returns. The
 // files are kept because no other store may have a copy.
 func QuarantineDirectory(fileSystem vfs.FS, directory string) (string, error) {
 	for number := 1; ; number++ {
-		target := fmt.Sprintf("%s.corrupt-%d", directory, number)
+		target := fmt.Sprintf("%s%s%d", directory, quarantineInfix, number)
 		if _, err := fileSystem.Stat(target); err != nil {
 			return target, fileSystem.Rename(directory, target)
 		}

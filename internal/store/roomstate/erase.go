@@ -20,11 +20,31 @@ var (
 	errReplicaBehind = errors.New("its replica has not yet applied the room's last commit")
 	errOutputStored  = errors.New("the room still stores earlier frames for a gateway that has not acknowledged them")
 	errTablesInUse   = errors.New("old tables are still in use, by a backup or a copy of a shard")
+	errReceivingCopy = errors.New("it is still receiving a copy of the room's shard")
 )
 
+// copyCounts counts the received snapshots of one shard. An aborted one is finished too.
+type copyCounts struct{ startedCount, finishedCount uint64 }
+
+func (m *Machine) getCopyCounts(id protocol.ShardID) *copyCounts {
+	if m.incomingCopies == nil {
+		m.incomingCopies = map[protocol.ShardID]*copyCounts{}
+	}
+	if m.incomingCopies[id] == nil {
+		m.incomingCopies[id] = new(copyCounts)
+	}
+	return m.incomingCopies[id]
+}
+
+// GetCopyCount returns [protocol.EraseReply.CopyCount].
+func (m *Machine) GetCopyCount(id protocol.ShardID) uint64 { return m.getCopyCounts(id).startedCount }
+
 // CheckApplied fails if this store has a replica in which the room is older than request says,
-// or still has an output up to request.OutputSeq.
+// or still has an output up to request.OutputSeq. It also fails while a snapshot arrives, of which either may be true.
 func (m *Machine) CheckApplied(request *protocol.EraseRequest) error {
+	if counts := m.getCopyCounts(request.Shard); counts.finishedCount < counts.startedCount {
+		return errReceivingCopy
+	}
 	if m.shards[request.Shard] == nil {
 		return nil
 	}

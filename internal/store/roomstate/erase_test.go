@@ -61,3 +61,14 @@ func TestErasureReachesTheKeysOfADroppedShard(t *testing.T) {
 		require.Equal(t, values[shard][:], entries[0].Value)
 	}
 }
+
+func TestErasureWaitsForAnIncomingSnapshot(t *testing.T) {
+	f, request := openFixture(t, vfs.NewMem(), 1), &protocol.EraseRequest{Shard: 2, Room: "t/a", Epoch: 2, CommitSeq: 2}
+	require.NoError(t, f.machine.CheckApplied(request))
+	writer := f.machine.BeginRestore(request.Shard)
+	require.ErrorContains(t, f.machine.CheckApplied(request), "receiving a copy")
+
+	writer.Abort()
+	require.True(t, f.world.RunUntil(time.Minute, func() bool { return f.machine.CheckApplied(request) == nil }))
+	require.EqualValues(t, 1, f.machine.GetCopyCount(request.Shard))
+}

@@ -61,6 +61,8 @@ type Machine struct {
 	config Config
 	db     *database
 	shards map[protocol.ShardID]*shard
+	// incomingCopies has an entry for each shard of which the machine has begun to receive a snapshot.
+	incomingCopies map[protocol.ShardID]*copyCounts
 	// dirtyBytes estimates the memory that the next checkpoint will free.
 	dirtyBytes int
 	// cache lists the unchanged rooms that are in memory, least recently used first.

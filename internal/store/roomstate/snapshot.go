@@ -28,6 +28,7 @@ func (m *Machine) OpenSnapshot(id protocol.ShardID) replication.SnapshotReader {
 func (m *Machine) BeginRestore(id protocol.ShardID) replication.SnapshotWriter {
 	w := &snapshotWriter{machine: m, shard: id, table: tableWriter{db: m.db}}
 	m.db.openTables[&w.table] = struct{}{}
+	m.getCopyCounts(id).startedCount++
 	return w
 }
 
@@ -145,7 +146,7 @@ func (w *snapshotWriter) Commit(position replication.Position, done func(error))
 		w.table.setKey(encodeSectionKey(w.shard, sectionPosition), position.Encoded)
 		return w.table.replaceShard(w.shard)
 	}, func(err error) {
-		delete(w.table.db.openTables, &w.table)
+		w.releaseTable()
 		if err == nil {
 			w.machine.evictShard(w.shard)
 			s := w.machine.getShard(w.shard)
@@ -161,5 +162,10 @@ func (w *snapshotWriter) Abort() {
 	w.machine.runJob(w.table.db, func() error {
 		w.table.discardTables()
 		return nil
-	}, func(error) { delete(w.table.db.openTables, &w.table) })
+	}, func(error) { w.releaseTable() })
+}
+
+func (w *snapshotWriter) releaseTable() {
+	delete(w.table.db.openTables, &w.table)
+	w.machine.getCopyCounts(w.shard).finishedCount++
 }
