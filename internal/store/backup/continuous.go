@@ -121,6 +121,9 @@ func (r *recorder) runMerges(ctx context.Context, planMerge func() *mergePlan) e
 	for delay := saveInterval; waitFor(ctx, delay) == nil; {
 		delay = saveInterval
 		if plan := planMerge(); plan != nil {
+			if len(plan.inputs) >= maxMergeInputs { // More segments may be waiting.
+				delay = 0
+			}
 			if err := r.directory.mergeSegments(ctx, plan); err != nil && ctx.Err() == nil {
 				if damage := r.directory.verifySegments(ctx, plan.inputs); damage != nil {
 					return damage
@@ -213,6 +216,10 @@ func (r *recorder) attemptSnapshot(ctx context.Context, reader *changeReader, si
 	isBase := since == nil
 	slots, err := r.acquireSlots(ctx, reader.getLeader(), isBulk)
 	if err != nil {
+		return err
+	}
+	if err := r.directory.awaitMergeBacklog(ctx); err != nil {
+		slots.releaseSlots()
 		return err
 	}
 	segment, requestTime := r.directory.newSegmentWriter(), r.directory.readTimeline()

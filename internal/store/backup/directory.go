@@ -81,9 +81,13 @@ func (d *backupDirectory) loadManifest(cluster string, shardCount int) (err erro
 }
 
 func (d *backupDirectory) deleteUnlistedSegments() error {
+	isListed := map[string]bool{}
+	for _, segment := range d.manifest.Segments {
+		isListed[segment.getName()] = true
+	}
 	names, err := vfs.Default.List(d.path)
 	for _, name := range names {
-		if strings.HasSuffix(name, segmentSuffix) && !slices.ContainsFunc(d.manifest.Segments, func(s segmentInfo) bool { return s.getName() == name }) {
+		if strings.HasSuffix(name, segmentSuffix) && !isListed[name] {
 			err = errors.Join(err, os.Remove(filepath.Join(d.path, name)))
 		}
 	}

@@ -13,6 +13,9 @@ const (
 	smallSegmentSize = 64 << 10
 	sizeClassCount   = 4
 	maxMergeInputs   = 256
+	// maxMergeBacklog is the number of mergeable segments at which snapshots wait. A reader needs all segments at once,
+	// so merges that cannot keep up must raise the lag, and not the number of segments.
+	maxMergeBacklog = 2048
 	// expiriesPerRetention is how often per retention period the oldest versions are replaced by their result.
 	expiriesPerRetention = 4
 )
@@ -31,6 +34,27 @@ func getSizeClass(size int64) (class int) {
 		class++
 	}
 	return class
+}
+
+// awaitMergeBacklog waits until fewer than maxMergeBacklog segments await a merge.
+func (d *backupDirectory) awaitMergeBacklog(ctx context.Context) error {
+	for d.countMergeableSegments() >= maxMergeBacklog {
+		if err := waitFor(ctx, retryInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *backupDirectory) countMergeableSegments() (count int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, segment := range d.manifest.Segments {
+		if getSizeClass(segment.Size) < sizeClassCount {
+			count++
+		}
+	}
+	return count
 }
 
 // planMerge reserves the segments of a size class, if it has enough.

@@ -104,7 +104,7 @@ type segmentSet []vfs.File
 
 func openSegments(directory string, segments []segmentInfo) (set segmentSet, err error) {
 	for _, segment := range segments {
-		file, err := vfs.Default.Open(filepath.Join(directory, segment.getName()))
+		file, err := openSegment(directory, segment)
 		if err != nil {
 			set.closeFiles()
 			return nil, err
@@ -116,6 +116,19 @@ func openSegments(directory string, segments []segmentInfo) (set segmentSet, err
 		}
 	}
 	return set, nil
+}
+
+// openSegment reads a small segment into memory, because a backup can have more of those than a process has file descriptors.
+func openSegment(directory string, segment segmentInfo) (vfs.File, error) {
+	path := filepath.Join(directory, segment.getName())
+	if segment.Size >= smallSegmentSize {
+		return vfs.Default.Open(path)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return vfs.NewMemFile(data), nil
 }
 
 func (s segmentSet) closeFiles() {
