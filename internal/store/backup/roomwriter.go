@@ -83,12 +83,13 @@ func (w *roomWriter) writeLastPart(ctx context.Context, part *protocol.RoomPart)
 	if err != nil {
 		return err
 	}
-	if results[0].Status != protocol.StatusOK { // The release also fences a resent copy of a commit that was applied.
+	// A resent copy of a command that was applied is fenced too: the commit by the release, and the release by a host.
+	if results[0].Status != protocol.StatusOK || results[1].Status != protocol.StatusOK {
 		result, err := w.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: w.id})
 		if err != nil {
 			return err
 		}
-		if decodeLastRestore(result.Header) != state.LastRestore {
+		if decodeLastRestore(result.Header) != state.LastRestore || result.Header.IsRestoring() {
 			return errSuperseded
 		}
 	}
@@ -129,7 +130,7 @@ func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch)
 		}
 		previous := w.header
 		command := protocol.Command{Operation: protocol.OpRestore, Owner: encodeOwner(w.runID, state), NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
-		result, err := w.submitAsOwner(ctx, command)
+		result, err := w.submitAcquisition(ctx, command)
 		if err != nil {
 			return err
 		}
@@ -148,6 +149,24 @@ func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch)
 		}
 	}
 	return nil
+}
+
+// submitAcquisition submits the OpRestore command. That checks only the epoch, which a release does not change, so it would also
+// replace a room whose restore has finished since w.header was read. Without Overwrite, a transfer precedes it, which is fenced then.
+func (w *roomWriter) submitAcquisition(ctx context.Context, command protocol.Command) (protocol.Result, error) {
+	command = w.addCondition(command)
+	if w.header.IsRestoring() && !w.options.Overwrite {
+		result, err := w.submitAsOwner(ctx, protocol.NewRestoreTransfer(command.Owner))
+		if err != nil {
+			return result, err
+		}
+		if result.Status != protocol.StatusOK {
+			current, err := w.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: w.id})
+			return protocol.Result{Status: result.Status, Header: current.Header}, err
+		}
+		command.Epoch++
+	}
+	return w.submitCommand(ctx, command)
 }
 
 // buildRelease returns the command that lets hosts acquire the room. If close events are pending,
