@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -26,6 +27,9 @@ const (
 var (
 	contentDeletion  = protocol.Write{Kind: protocol.WriteDeleteRange, Value: []byte(undoMarkerKey)}
 	undoCopyDeletion = protocol.Write{Kind: protocol.WriteDeleteRange, Key: []byte(undoMarkerKey)}
+	// reserveRequest lets a store that is low on space accept a commit from its budget for migrations.
+	// Like a migration, an abort must finish before the room can be read.
+	reserveRequest = protocol.Write{Kind: protocol.WriteDelete, Key: []byte(app.MigrationMarkerKey)}
 )
 
 // AbortReport is the outcome of [Client.AbortRestore].
@@ -133,15 +137,15 @@ func (w *roomWriter) revertToUndoCopy(ctx context.Context) error {
 		if err := w.commitWrites(ctx, contentDeletion); err != nil {
 			return err
 		}
-		if err := w.copyKeys(ctx, protocol.KeyRange{Start: []byte(undoKeyPrefix)}, ""); err != nil {
+		if err := w.copyKeys(ctx, protocol.KeyRange{Start: []byte(undoKeyPrefix)}, "", reserveRequest); err != nil {
 			return err
 		}
 	}
 	return w.commitWrites(ctx, undoCopyDeletion)
 }
 
-// copyKeys copies the keys of source, and replaces their prefix source.Start with targetPrefix.
-func (w *roomWriter) copyKeys(ctx context.Context, source protocol.KeyRange, targetPrefix string) error {
+// copyKeys copies the keys of source, and replaces their prefix source.Start with targetPrefix. Each commit also has extraWrites.
+func (w *roomWriter) copyKeys(ctx context.Context, source protocol.KeyRange, targetPrefix string, extraWrites ...protocol.Write) error {
 	prefixSize := len(source.Start)
 	source.MaxBytes = undoPageBytes
 	for {
@@ -154,7 +158,7 @@ func (w *roomWriter) copyKeys(ctx context.Context, source protocol.KeyRange, tar
 		for index, entry := range entries {
 			writes[index] = protocol.Write{Kind: protocol.WritePut, Key: append([]byte(targetPrefix), entry.Key[prefixSize:]...), Value: entry.Value}
 		}
-		if err := w.commitWrites(ctx, writes...); err != nil || !result.Page.More {
+		if err := w.commitWrites(ctx, slices.Concat(writes, extraWrites)...); err != nil || !result.Page.More {
 			return err
 		}
 		source.Start = slices.Concat(entries[len(entries)-1].Key, []byte{0})

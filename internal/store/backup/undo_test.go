@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient/storetest"
@@ -122,4 +123,22 @@ func TestAbortLeavesARoomWithoutPreviousContentToTheNextRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, RestoreReport{RestoredCount: 1}, report)
 	require.Equal(t, map[string][]byte{"key": []byte("value")}, store.copyRoom().Values)
+}
+
+func TestAbortReturnsThePreviousContentOnLowDisks(t *testing.T) {
+	store, file := startInterruptibleStore(t), encodeFile(t, newPart(restoredRoom, 0, false))
+	store.setRoomOfEarlierRestore(map[string][]byte{"key": []byte("partial"), undoMarkerKey: nil, undoKeyPrefix + "key": []byte("previous")})
+	refusedCount := 0
+	store.client.runOnLoop(func() {
+		store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+			if writes := request.Command.Batch.Writes; app.NeedsSpace(writes) && !app.HasMigrationMarker(writes) {
+				refusedCount++
+			}
+			return storetest.Execute
+		}
+	})
+	_, err := store.client.AbortRestore(t.Context(), bytes.NewReader(file), RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, map[string][]byte{"key": []byte("previous")}, store.copyRoom().Values)
+	require.Zero(t, refusedCount, "a store that is low on space refuses such commits")
 }
