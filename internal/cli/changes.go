@@ -55,11 +55,12 @@ func runChanges(c *adminCommand, since string, follow bool) (err error) {
 	}
 	defer client.Close()
 	if since == currentCursor {
-		if options.Since, err = client.GetCursor(c.Context()); err != nil {
-			return err
-		}
+		options.Since, err = client.GetCursor(c.Context(), options)
 	}
-	switch err := client.ReadChanges(c.Context(), options); {
+	if err == nil {
+		err = client.ReadChanges(c.Context(), options)
+	}
+	switch {
 	case errors.Is(err, backup.ErrExpiredCursor):
 		_ = errors.Join(encoder.Encode(map[string]bool{"expired": true}), output.Flush()) // the exit status says it too
 		return fmt.Errorf("%w; discard what you have derived from the rooms, and start again without --since", err)

@@ -34,6 +34,11 @@ type ChangeOptions struct {
 	OnFailure func(error)
 }
 
+// isRetried reports whether err is a failure after which Follow continues.
+func (o ChangeOptions) isRetried(ctx context.Context, err error) bool {
+	return err != nil && o.Follow && !errors.Is(err, ErrExpiredCursor) && ctx.Err() == nil
+}
+
 // changeReader reads the changes of one shard, over one link for as long as the shard keeps its leader.
 type changeReader struct {
 	shardReader
@@ -106,23 +111,28 @@ func (r *changeReader) listChanges(ctx context.Context, request protocol.ExportR
 	return rooms, position, err
 }
 
-// retryListChanges repeats listChanges until the shard has been unavailable for Config.Timeout.
-func (r *changeReader) retryListChanges(ctx context.Context, request protocol.ExportRequest) (rooms []protocol.RoomChange, position protocol.LogPosition, err error) {
-	_ = r.client.retryStep(ctx, func(context.Context) error { // a long list may outlast the timeout, which applies to each reply
-		rooms, position, err = r.listChanges(ctx, request)
-		if errors.Is(err, ErrExpiredCursor) {
-			return nil
+// retryListChanges repeats listChanges until the shard has been unavailable for Config.Timeout, or with options.Follow until ctx ends.
+func (r *changeReader) retryListChanges(ctx context.Context, request protocol.ExportRequest, options ChangeOptions) (rooms []protocol.RoomChange, position protocol.LogPosition, err error) {
+	for {
+		_ = r.client.retryStep(ctx, func(context.Context) error { // a long list may outlast the timeout, which applies to each reply
+			rooms, position, err = r.listChanges(ctx, request)
+			if errors.Is(err, ErrExpiredCursor) {
+				return nil
+			}
+			return err
+		})
+		if !options.isRetried(ctx, err) {
+			return rooms, position, err
 		}
-		return err
-	})
-	return rooms, position, err
+		options.OnFailure(err)
+	}
 }
 
-// GetCursor returns a cursor that follows every commit that was acknowledged before the call.
-func (c *Client) GetCursor(ctx context.Context) (*Cursor, error) {
+// GetCursor returns a cursor that follows every commit that was acknowledged before the call. It retries as options say.
+func (c *Client) GetCursor(ctx context.Context, options ChangeOptions) (*Cursor, error) {
 	cursor := &Cursor{cluster: c.status.Load().Cluster}
 	for _, reader := range c.newChangeReaders() {
-		_, position, err := reader.retryListChanges(ctx, protocol.ExportRequest{Start: getPrefixEnd("")}) // selects no room
+		_, position, err := reader.retryListChanges(ctx, protocol.ExportRequest{Start: getPrefixEnd("")}, options) // selects no room
 		reader.closeSource()
 		if err != nil {
 			return nil, err
@@ -142,7 +152,7 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (err er
 		}
 	}()
 	if options.Since == nil {
-		if options.Since, err = c.reportAllRooms(ctx, readers, options.OnChanges); err != nil {
+		if options.Since, err = c.reportAllRooms(ctx, readers, options); err != nil {
 			return err
 		}
 	}
@@ -170,17 +180,17 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (err er
 }
 
 // reportAllRooms returns a cursor from before the list, so that no change during it is missed.
-func (c *Client) reportAllRooms(ctx context.Context, readers []*changeReader, report func([]protocol.RoomChange) error) (*Cursor, error) {
-	cursor, err := c.GetCursor(ctx)
+func (c *Client) reportAllRooms(ctx context.Context, readers []*changeReader, options ChangeOptions) (*Cursor, error) {
+	cursor, err := c.GetCursor(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	for _, reader := range readers {
-		rooms, _, err := reader.retryListChanges(ctx, protocol.ExportRequest{})
+		rooms, _, err := reader.retryListChanges(ctx, protocol.ExportRequest{}, options)
 		if err != nil {
 			return nil, err
 		}
-		if err := report(slices.DeleteFunc(rooms, func(room protocol.RoomChange) bool { return room.IsDeleted })); err != nil {
+		if err := options.OnChanges(slices.DeleteFunc(rooms, func(room protocol.RoomChange) bool { return room.IsDeleted })); err != nil {
 			return nil, err
 		}
 	}
@@ -189,16 +199,20 @@ func (c *Client) reportAllRooms(ctx context.Context, readers []*changeReader, re
 
 // reportChanges advances position past the changes that it reports. With Follow, an unavailable shard does not delay the others.
 func (r *changeReader) reportChanges(ctx context.Context, position *protocol.LogPosition, options ChangeOptions) error {
-	list := r.retryListChanges
+	request := protocol.ExportRequest{Since: new(*position)}
+	var rooms []protocol.RoomChange
+	var next protocol.LogPosition
+	var err error
 	if options.Follow {
-		list = r.listChanges
+		rooms, next, err = r.listChanges(ctx, request)
+	} else {
+		rooms, next, err = r.retryListChanges(ctx, request, options)
 	}
-	rooms, next, err := list(ctx, protocol.ExportRequest{Since: new(*position)})
 	switch {
 	case err == nil:
 		*position = next
 		return options.OnChanges(rooms)
-	case options.Follow && !errors.Is(err, ErrExpiredCursor) && ctx.Err() == nil:
+	case options.isRetried(ctx, err):
 		r.reportFailure(err, options.OnFailure)
 		return nil
 	default:

@@ -5,16 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
+
+// leaderCheckInterval is how often a reader that awaits a reply checks that its source still leads
+// the shard. A former leader that answers within it continues its snapshot.
+const leaderCheckInterval = time.Second
 
 // shardReader reads an export from whichever store leads its shard.
 type shardReader struct {
 	client *Client
 	// source has the current snapshot, or is nil.
 	source *requestLink
+	// sourceStore is the peer of source.
+	sourceStore protocol.NodeID
 }
 
 func (c *Client) newRoomRequest(room protocol.RoomID) protocol.ExportRequest {
@@ -57,8 +64,12 @@ func (r *shardReader) fetchReply(ctx context.Context, request *protocol.ExportRe
 		if index < 0 {
 			return nil, errors.New("it has no leader")
 		}
+		r.sourceStore = status.Nodes[index].ID
 		c.runOnLoop(func() { r.source = c.dialLink(status.Nodes[index].Address, protocol.ClassBulk) })
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go c.cancelOnLeaderChange(ctx, request.Shard, r.sourceStore, cancel)
 	reply, err := sendRequest[*protocol.ExportReply](ctx, c, r.source, request)
 	switch {
 	case err != nil:
@@ -71,6 +82,15 @@ func (r *shardReader) fetchReply(ctx context.Context, request *protocol.ExportRe
 	}
 	r.closeSource()
 	return nil, err
+}
+
+// cancelOnLeaderChange ends the wait for a paused store, whose link stays open until its keepalive timeout.
+func (c *Client) cancelOnLeaderChange(ctx context.Context, shard protocol.ShardID, store protocol.NodeID, cancel context.CancelCauseFunc) {
+	for waitFor(ctx, leaderCheckInterval) == nil {
+		if leader := c.status.Load().Shards[shard].Leader; leader != store && leader != "" {
+			cancel(fmt.Errorf("store %s does not answer, and store %s now leads the shard", store, leader))
+		}
+	}
 }
 
 func (r *shardReader) closeSource() {
