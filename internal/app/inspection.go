@@ -53,10 +53,13 @@ type ErasureCheck struct {
 	HasDeletedData func(keys []StoredKey) (bool, error)
 }
 
+// RootRecordKey exists from the creation of a room's root until its deletion.
+const RootRecordKey = "oa"
+
 // IsVisitKey reports whether a room can have key merely because clients have opened it and left:
 // whether it is the record of the room, of the root or of a session, or the timer of a session's expiry.
 func IsVisitKey(key []byte) bool {
 	const timerKindIndex, sessionExpiryKind = 9, 2
-	return string(key) == "a" || string(key) == "oa" || bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
+	return string(key) == "a" || string(key) == RootRecordKey || bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
 		len(key) > timerKindIndex && key[0] == 'b' && key[timerKindIndex] == sessionExpiryKind
 }

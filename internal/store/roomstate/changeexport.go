@@ -126,7 +126,7 @@ func (e *Export) fillChangeReply(reply *protocol.ExportReply) error {
 				continue
 			}
 			if e.request.Content == protocol.ExportChanges {
-				hasContent, err := e.checkContent(room)
+				hasContent, err := e.checkContent(room, app.IsVisitKey)
 				if err != nil {
 					return err
 				}
@@ -144,13 +144,13 @@ func (e *Export) fillChangeReply(reply *protocol.ExportReply) error {
 	return nil
 }
 
-// checkContent reports whether room has a key that a visit alone does not leave.
-func (e *Export) checkContent(room exportedRoom) (hasContent bool, err error) {
+// checkContent reports whether room has a key for which isIgnored is false.
+func (e *Export) checkContent(room exportedRoom, isIgnored func(key []byte) bool) (hasContent bool, err error) {
 	// For a busy room, the last write usually answers that, without a sort of all its recent writes.
 	if room.lastCommit != nil {
 		writes := appendWrites(nil, []encodedCommit{room.lastCommit})
 		for _, point := range newOverlay(nil, writes, protocol.KeyRange{}).points {
-			if point.write.Kind == protocol.WritePut && !app.IsVisitKey(point.write.Key) {
+			if point.write.Kind == protocol.WritePut && !isIgnored(point.write.Key) {
 				return true, nil
 			}
 		}
@@ -160,7 +160,7 @@ func (e *Export) checkContent(room exportedRoom) (hasContent bool, err error) {
 		if _, err := e.readPage(probeBytes); err != nil {
 			return false, err
 		}
-		hasContent = slices.ContainsFunc(e.part.Page.Entries, func(entry protocol.Entry) bool { return !app.IsVisitKey(entry.Key) })
+		hasContent = slices.ContainsFunc(e.part.Page.Entries, func(entry protocol.Entry) bool { return !isIgnored(entry.Key) })
 	}
 	e.part = protocol.RoomPart{}
 	return hasContent, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
@@ -119,10 +120,6 @@ func (e *Export) fillReply(reply *protocol.ExportReply) error {
 	if e.request.Content == protocol.ExportSizes {
 		return e.rankRooms(reply)
 	}
-	maxPageBytes := exportBytes
-	if e.request.Content == protocol.ExportIDs {
-		maxPageBytes = 1
-	}
 	for size := 0; size < exportBytes && !reply.IsLast; size += partOverheadBytes {
 		if !e.part.Page.More {
 			room, isFound, err := e.takeNextRoom()
@@ -141,27 +138,34 @@ func (e *Export) fillReply(reply *protocol.ExportReply) error {
 			if !stored.header.Exists() {
 				continue // it was pruned after the last checkpoint
 			}
+			if e.request.Content == protocol.ExportIDs {
+				if err := e.listRoom(room, reply); err != nil {
+					return err
+				}
+				continue
+			}
 			e.beginRoom(room, &stored.header)
 		}
-		pageBytes, err := e.readPage(maxPageBytes)
+		pageBytes, err := e.readPage(exportBytes)
 		if err != nil {
 			return err
 		}
-		e.addPart(reply)
+		reply.Parts = append(reply.Parts, e.part)
+		e.part.Index++
 		size += pageBytes
 	}
 	return nil
 }
 
-func (e *Export) addPart(reply *protocol.ExportReply) {
-	if e.request.Content == protocol.ExportValues {
-		reply.Parts = append(reply.Parts, e.part)
-		e.part.Index++
-	} else if len(e.part.Page.Entries) > 0 {
-		e.part.Page.More = false
+// listRoom omits a room that has only the records that outlive its deletion.
+func (e *Export) listRoom(room exportedRoom, reply *protocol.ExportReply) error {
+	hasContent, err := e.checkContent(room, func(key []byte) bool { return app.IsVisitKey(key) && string(key) != app.RootRecordKey })
+	if hasContent {
 		e.listedCount++
-		reply.Summaries, reply.IsLast = append(reply.Summaries, protocol.RoomSummary{Room: e.part.Room}), e.listedCount == e.request.MaxRooms
+		reply.Summaries = append(reply.Summaries, protocol.RoomSummary{Room: room.id})
+		reply.IsLast = e.listedCount == e.request.MaxRooms
 	}
+	return err
 }
 
 // rankRooms takes one step through the stored rooms, and after the last one, measures the dirty rooms.
