@@ -5,8 +5,10 @@ PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 RELEASE_PACKAGES := ./cmd/roomd ./deploy/fleet
 CLIENT_BUNDLE := internal/cli/devpage/client.js
 CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/lab/e2e
+# The tests that package longtest marks run only with this variable.
+export ROOMD_LONG_TESTS := 1
 
-.PHONY: build release dev test race race-packages race-clusters safeguards-sim safeguards-e2e test-scale test-kubernetes
+.PHONY: build release dev test race race-packages race-clusters safeguards-sim safeguards-e2e test-scale test-upgrade test-kubernetes
 .PHONY: lint format check-peers build-js bundle lint-js test-alerts test-js test-browser screenshot check clean
 
 build:
@@ -30,7 +32,7 @@ dev:
 	go run ./cmd/roomd dev
 
 test:
-	go test ./...
+	go test -timeout 1h ./...
 
 # Under the race detector, the simulator exceeds the default timeout on a few cores, and
 # leaves clusters of real processes too little CPU to meet the handoff deadline. They run apart.
@@ -49,6 +51,11 @@ safeguards-sim safeguards-e2e: safeguards-%:
 # Too slow for the default run and for the race detector.
 test-scale:
 	go test ./internal/lab/e2e -run OverdueAlarms -overdue-alarm-count 10000
+
+# The releases are built from the Git history, so a shallow clone cannot run this. aa4d36d is the last without a change index.
+test-upgrade: bin/releases/697cb97/roomd bin/releases/aa4d36d/roomd
+	go test ./internal/lab/e2e -run TestUpgrade -previous-binary $(CURDIR)/bin/releases/697cb97/roomd
+	go test ./internal/lab/e2e -run 'TestUpgrade|AcrossARollback' -previous-binary $(CURDIR)/bin/releases/aa4d36d/roomd
 
 # Skipped unless etcd and the Kubernetes programs are on the PATH, or where .ci/run installs them.
 test-kubernetes:
@@ -91,13 +98,16 @@ screenshot: build-js
 	SCREENSHOT=docs/whiteboard.png npm run test:browser
 
 # Everything that CI runs.
-check: test race safeguards-sim safeguards-e2e test-scale test-kubernetes lint check-peers lint-js test-alerts test-js test-browser
+check: test race safeguards-sim safeguards-e2e test-scale test-upgrade test-kubernetes lint check-peers lint-js test-alerts test-js test-browser
 
 clean:
 	rm -rf node_modules sdk/js/dist bin dist
 
 bin/tools/%/golangci-lint:
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+
+bin/releases/%/roomd:
+	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive $* | tar -x -C "$$source" && go build -C "$$source" -o $(CURDIR)/$@ ./cmd/roomd
 
 node_modules/.package-lock.json: package-lock.json
 	npm ci --ignore-scripts

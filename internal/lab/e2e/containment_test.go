@@ -13,6 +13,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -42,6 +43,7 @@ func TestGoexitFailsOnlyItsEvent(t *testing.T) {
 }
 
 func TestFaultOutsideTurnsAndTasksEndsOneHost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	t.Run("timer", func(t *testing.T) {
 		t.Parallel()

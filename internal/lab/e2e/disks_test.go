@@ -15,6 +15,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/env/faultfile"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -171,6 +172,7 @@ func TestStoreWithUnreadableTablesIsRepairedUnderLoad(t *testing.T) {
 }
 
 func TestLeaderWithAStalledDiskStepsDown(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t, enableDiskFaults)
 	load := startLoad(t, cluster.GetManifest())

@@ -18,6 +18,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -38,6 +39,7 @@ func startFaultyCluster(t *testing.T, timeout time.Duration) *testCluster {
 }
 
 func TestFaultyRoomHarmsOnlyItself(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	locations := []string{"handler", "alarm", "new", "task"}
 	for faultIndex, fault := range []struct{ name, causePattern string }{

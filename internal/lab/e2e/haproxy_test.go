@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -59,6 +60,7 @@ func (c *edgeCluster) joinAndGetGateway(target string) string {
 }
 
 func TestHAProxyKeepsSmallRoomsTogetherAndSpreadsALargeOne(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startHAProxy(t)
 	roomCounts := map[string]int{}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/faultfile"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 )
 
 // waitForHostLogs waits until the hosts have logged message at least expectedCount times.
@@ -41,6 +42,7 @@ func (c *testCluster) freeDisks() {
 }
 
 func TestTimeoutInAChildMigrationKeepsTheCloseAndTheAlarmOfItsParent(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startMigratingCluster(t, time.Second)
 	cluster.sendTreeRequest(http.MethodPut, "room/log?key=key", "value")

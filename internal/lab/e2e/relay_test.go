@@ -9,6 +9,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -42,6 +43,7 @@ func (c *whiteboardClient) requireTexts(expected ...string) {
 }
 
 func TestRelayedPresenceNeedsNoTurnAndSurvivesFailures(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const room = "cursor/a"
 	cluster := startCluster(t, withFlags(flagsByRole{protocol.RoleHost: "--idle-timeout 200ms"}),

@@ -16,6 +16,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -51,6 +52,7 @@ func (c *testCluster) findComputingProcess() int {
 
 // The process runs for 10 ms after each stop, as under a CPU quota, for three times the turn timeout.
 func TestStarvedOrPausedProcessIsNoEvidenceAgainstARoom(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		isIsolated   bool
@@ -84,6 +86,7 @@ func TestStarvedOrPausedProcessIsNoEvidenceAgainstARoom(t *testing.T) {
 }
 
 func TestTurnThatComputesOrBlocksTooLongTimesOut(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, frame := range []string{"compute 600000", "block"} {
 		t.Run(frame, func(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 )
 
 // TestMain trades memory for fewer garbage collections, up to a limit that grows with the number of
@@ -25,6 +27,7 @@ const maxSmallNodeCount = 10
 // skipLargeScenario skips t under the race detector or with -short. A world runs on one goroutine, and
 // the smaller scenarios also start the others that it uses: Pebble's and the rooms' coroutines.
 func skipLargeScenario(t testing.TB) {
+	longtest.SkipUnlessEnabled(t)
 	if isRaceEnabled || testing.Short() {
 		t.Skip("a large scenario runs neither with -race nor with -short")
 	}

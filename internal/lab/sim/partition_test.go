@@ -14,6 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -61,6 +62,7 @@ func selectMachineAndRole(name string, role protocol.Role) func(*cluster) routeS
 }
 
 func TestPartialPartitionClosesNoSocketAndEvictsNoHost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, selectRoutes := range partialPartitions {
 		t.Run(name, func(t *testing.T) {

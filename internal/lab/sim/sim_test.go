@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/lab/sim"
 )
 
@@ -52,6 +53,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestRoomsServeDuringLastingFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var faultCount atomic.Int64
 	count := (*sim.SeedCount + 3) / 4
@@ -89,6 +91,7 @@ func TestLastingFaultSeedsThatFoundBugs(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	forEachSeed(*sim.FirstSeed, *sim.SeedCount/5, func(seed uint64) {
 		assert.Equal(t, sim.Run(t.Context(), seed, nil).Digest, sim.Run(t.Context(), seed, nil).Digest, "seed %d", seed)

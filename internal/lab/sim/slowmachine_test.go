@@ -11,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -185,6 +186,7 @@ func applyToEachNode(inject func(*machine)) machineFault {
 }
 
 func TestSlowMachineClosesNoSocket(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	faults := map[string]machineFault{
 		"40 ms delay":   applyToEachNode(delayOutput),

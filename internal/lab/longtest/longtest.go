@@ -1,0 +1,18 @@
+// Package longtest marks the tests that "go test ./..." omits, so that each package finishes within
+// Go's timeout of 10 minutes on two CPUs. The Makefile and CI run them all.
+package longtest
+
+import (
+	"os"
+	"testing"
+)
+
+const variable = "ROOMD_LONG_TESTS"
+
+// SkipUnlessEnabled skips t unless the environment variable ROOMD_LONG_TESTS is set.
+func SkipUnlessEnabled(t testing.TB) {
+	t.Helper()
+	if os.Getenv(variable) == "" {
+		t.Skipf("a long test runs only if %s is set, as in \"make test\"", variable)
+	}
+}
