@@ -7,7 +7,7 @@ import "github.com/mabrook-studio/roomd/internal/env"
 // Input is accepted on arrival, unless it meets backpressure. It is then deferred, until the backpressure ends or
 // a host is sent it. The invariant is that acceptance is final: its time never changes, and no sent event is deferred.
 //
-// Suppose that a flood gives a room 30 s of input. A frame that arrives behind it would be overdue before any host
+// Suppose that a flood gives a room 30 s of input. A further frame of its senders would be overdue before any host
 // had seen it. It is deferred instead, and expires only if the room stops answering this gateway.
 type acceptance struct {
 	isDeferred bool
@@ -36,15 +36,29 @@ func (a acceptance) getTimeOr(fallback env.Instant) env.Instant {
 
 // decideAcceptance returns the acceptance of the socket's next input. While a room has over half of its input
 // limit waiting, further input meets backpressure, whether it waits in the kernel or in a backlog.
+// That defers only the input of a socket that is ahead of its room, so the first outstanding frame of any other keeps its deadlines.
 func (s *socket) decideAcceptance(now env.Instant) acceptance {
 	switch st := s.stream; {
 	case s.hasUnreadInput:
 		return acceptance{isDeferred: s.isUnreadInputDeferred, time: s.unreadAcceptTime}
-	case st.input.hasBackpressure(st.isContended):
+	case s.isAheadOfRoom() && st.input.hasBackpressure(st.isContended):
 		st.hasDeferredInput = true
 		return deferredAcceptance
 	}
 	return newAcceptance(now)
+}
+
+// isAheadOfRoom reports whether the socket's next input follows an uncommitted frame of its own, or continues a deferred message.
+func (s *socket) isAheadOfRoom() bool {
+	return s.inputBytes > 0 || s.isUnreadInputDeferred && s.decoder.Buffered() > 0
+}
+
+// isFirstFrameUnread reports whether the socket has accepted input that no event represents, and that waits only for other sockets' input.
+func (s *socket) isFirstFrameUnread() bool {
+	if s.state != socketOpen || s.isDraining() || s.isOpenPending() || s.download.hasRepeatableQueries() {
+		return false
+	}
+	return s.stream.isContended && s.hasUnreadInput && !s.isUnreadInputDeferred && s.inputBytes == 0
 }
 
 // recordUnreadInput decides the acceptance of the input that a pause leaves in the kernel.

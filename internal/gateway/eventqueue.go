@@ -8,16 +8,25 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// reservedEventCount events may exceed a stream's event limit to deliver the frame of a socket that has used none of it.
+const reservedEventCount = 2 * maxUnsentFrames
+
 // retainedEvent is an event that no watermark covers yet.
 type retainedEvent struct {
 	protocol.Event
 	socket *socket // nil for an HTTP request
 	// frameNumber is the position of a frame among those of its socket or session, from 1. A volatile frame has none.
-	frameNumber uint64
-	acceptance  acceptance
-	batch       flow.Batch // of this attempt, in the last event of a batch
-	wasSent     bool       // in any attempt, which fixes its number
-	isRepeated  bool       // a query whose first reply was lost
+	frameNumber  uint64
+	acceptance   acceptance
+	batch        flow.Batch // of this attempt, in the last event of a batch
+	wasSent      bool       // in any attempt, which fixes its number
+	isFirstFrame bool       // its socket had no other uncommitted input
+	isRepeated   bool       // a query whose first reply was lost
+}
+
+// isRemovable reports whether the room need never see the event.
+func (e *retainedEvent) isRemovable() bool {
+	return !e.wasSent && (e.Kind == protocol.EventFrame || e.Kind == protocol.EventRequest)
 }
 
 // eventQueue numbers a stream's events, and retains them until the owner has handled them.
@@ -27,6 +36,7 @@ type eventQueue struct {
 	watermark            uint64 // the last event that has committed or is in stream.handledFrames
 	sentCount, sentBytes int
 	lastProgress         env.Instant // when the watermark advanced, or events became non-empty
+	eventLimit           flow.EventLimit
 }
 
 func (q *eventQueue) pushEvent(event retainedEvent, now env.Instant) {
@@ -47,8 +57,21 @@ func (q *eventQueue) findEvent(seq uint64) *retainedEvent {
 }
 
 // hasEventInWindow reports whether an event is unsent, and fewer than windowBytes are in flight.
+// eventLimit does not apply to an event that an earlier attempt has sent.
 func (q *eventQueue) hasEventInWindow(windowBytes int) bool {
-	return q.sentCount < min(len(q.events), protocol.StreamWindowEvents) && q.sentBytes < windowBytes
+	if q.sentCount >= min(len(q.events), protocol.StreamWindowEvents) || q.sentBytes >= windowBytes {
+		return false
+	}
+	limit := q.eventLimit.GetLimit()
+	if q.sentCount < limit || q.events[q.sentCount].wasSent {
+		return true
+	}
+	for index := q.sentCount; index < min(limit+reservedEventCount, len(q.events)); index++ {
+		if q.events[index].isFirstFrame {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *eventQueue) takeNextEvent() *protocol.Event {
@@ -76,10 +99,10 @@ func (q *eventQueue) removeFirstEvents(count int) (releasedBytes int) {
 	return releasedBytes
 }
 
-// removeUnsentFrames drops the frames of senders that no host has seen, and passes each to onRemoved.
-func (q *eventQueue) removeUnsentFrames(senders map[*socket]bool, onRemoved func(*retainedEvent)) {
+// removeUnsentFrames drops the frames and requests of senders that no host has seen, and passes each to onRemoved.
+func (q *eventQueue) removeUnsentFrames(senders map[protocol.SocketID]bool, onRemoved func(*retainedEvent)) {
 	q.events = slices.DeleteFunc(q.events, func(event retainedEvent) bool {
-		isRemoved := !event.wasSent && event.Kind == protocol.EventFrame && senders[event.socket]
+		isRemoved := event.isRemovable() && senders[event.Socket]
 		if isRemoved {
 			onRemoved(new(event))
 		}

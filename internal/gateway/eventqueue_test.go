@@ -20,7 +20,7 @@ func TestEventKeepsItsNumberOnceAnyHostHasSeenIt(t *testing.T) {
 	assert.Equal(t, 2*size, queue.restartSending())
 
 	var removed []uint64
-	queue.removeUnsentFrames(map[*socket]bool{sender: true}, func(event *retainedEvent) { removed = append(removed, event.frameNumber) })
+	queue.removeUnsentFrames(map[protocol.SocketID]bool{sender.id: true}, func(event *retainedEvent) { removed = append(removed, event.frameNumber) })
 	assert.Equal(t, []uint64{3, 4}, removed)
 	queue.takeNextEvent()
 	assert.False(t, queue.hasEventInWindow(size))

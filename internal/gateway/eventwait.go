@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -58,7 +59,7 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 		return wait
 	}
 	// Delivery has not paused while the socket receives output, even if its frames wait in a long queue.
-	outputTime := max(s.replyTime, st.broadcasts.getLastTime(s.id))
+	outputTime := max(s.replyTime, st.broadcasts.getLastTime(s.id), st.taggedBroadcasts.getLastTime(s))
 	wait.pauseStart = max(wait.acceptTime, outputTime)
 	switch {
 	case st.handoff.overlapsHandoff(wait.acceptTime, outputTime):
@@ -93,4 +94,30 @@ func (c *broadcastClock) getLastTime(socket protocol.SocketID) env.Instant {
 		return c.excludedTime
 	}
 	return c.lastTime
+}
+
+// tagClocks has a broadcastClock for each tag of recent broadcasts.
+type tagClocks map[string]broadcastClock
+
+func (c *tagClocks) recordBroadcast(tags []string, excluded protocol.SocketID, now env.Instant) {
+	if *c == nil {
+		*c = tagClocks{}
+	}
+	for _, tag := range tags {
+		clock := (*c)[tag]
+		clock.recordBroadcast(excluded, now)
+		(*c)[tag] = clock
+	}
+}
+
+func (c *tagClocks) getLastTime(s *socket) (lastTime env.Instant) {
+	for _, tag := range s.tags {
+		clock := (*c)[tag]
+		lastTime = max(lastTime, clock.getLastTime(s.id))
+	}
+	return lastTime
+}
+
+func (c *tagClocks) removeBefore(instant env.Instant) {
+	maps.DeleteFunc(*c, func(_ string, clock broadcastClock) bool { return clock.lastTime < instant })
 }

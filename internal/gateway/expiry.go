@@ -5,6 +5,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // expiryScan saves a stream from visiting all its events at every tick.
@@ -53,37 +54,58 @@ func (st *stream) expireEvents(now env.Instant) {
 	w := st.worker
 	hasNewCause := st.expiry.hasNewCause
 	st.expiry.beginScan(now)
-	isExpired := map[*socket]bool{}
+	isExpired := map[protocol.SocketID]bool{}
 	for _, event := range st.events {
 		if !event.canExpire() {
 			continue
 		}
-		wait := st.classifyWait(&event)
-		if now < wait.getDeadline(w.closeSlack.getHandoffLimit()) {
-			st.expiry.recordPendingWait(wait)
+		reason, isOverdue := st.checkWait(st.classifyWait(&event), hasNewCause, now)
+		if !isOverdue {
 			continue
 		}
-		reason := closeHandoffTimeout
-		if wait.cause == waitForOwner || wait.beganAsStall || hasNewCause {
-			reason = closeStalled // With hasNewCause, the deadline had passed when the handoff began.
-		}
-		reason = w.suspension.attributeTimeout(reason, wait.acceptTime)
+		isExpired[event.Socket] = true
 		if s := event.socket; s != nil {
-			isExpired[s] = true
 			s.expireSocket(reason)
 		} else if request := st.findRequest(protocol.SocketKey{Gateway: w.incarnation, ID: event.Socket}); request != nil {
 			request.failRequest(reason)
 		}
 	}
+	st.expireUnreadFrames(hasNewCause, now)
+	st.expireWaitingRequests(now)
 	if len(isExpired) > 0 {
-		st.removeUnsentFrames(isExpired, func(event *retainedEvent) { st.accountEvent(event, -1) })
+		st.removeUnsentFrames(isExpired, st.discountEvent)
+		st.admitRequests()
 	}
+	st.taggedBroadcasts.removeBefore(now.Add(-protocol.StallTimeout))
+}
+
+// expireUnreadFrames closes the sockets whose only outstanding input is overdue in the kernel.
+func (st *stream) expireUnreadFrames(hasNewCause bool, now env.Instant) {
+	for _, s := range slicesx.Filter(st.pausedSockets, (*socket).isFirstFrameUnread) {
+		wait := st.classifyWait(&retainedEvent{socket: s, acceptance: newAcceptance(s.unreadAcceptTime)})
+		if reason, isOverdue := st.checkWait(wait, hasNewCause, now); isOverdue {
+			s.expireSocket(reason)
+		}
+	}
+}
+
+// checkWait returns why wait is overdue, or else records it in the current scan.
+func (st *stream) checkWait(wait eventWait, hasNewCause bool, now env.Instant) (reason closure, isOverdue bool) {
+	if now < wait.getDeadline(st.worker.closeSlack.getHandoffLimit()) {
+		st.expiry.recordPendingWait(wait)
+		return closure{}, false
+	}
+	reason = closeHandoffTimeout
+	if wait.cause == waitForOwner || wait.beganAsStall || hasNewCause {
+		reason = closeStalled // With hasNewCause, the deadline had passed when the handoff began.
+	}
+	return st.worker.suspension.attributeTimeout(reason, wait.acceptTime), true
 }
 
 // canExpire reports whether the event has a client to close, or is a frame that can still be dropped.
 func (e *retainedEvent) canExpire() bool {
 	hasClient := e.socket == nil || !e.socket.hasQueuedClose()
-	return hasClient || e.Kind == protocol.EventFrame && !e.wasSent
+	return hasClient || e.isRemovable()
 }
 
 // expireSocket closes the sender of an overdue event, unless its Close frame is already queued.

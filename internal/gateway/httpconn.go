@@ -65,7 +65,8 @@ type exchange struct {
 	bodyReadTime    env.Instant    // of its latest bytes
 	blob            *protocol.Blob // the body of a large response
 	blobOffset      uint64
-	stream          *stream // set while it is in stream.requests
+	stream          *stream        // set while it is in stream.requests
+	waitingEvent    *retainedEvent // set until the request enters the event queue of stream
 	id              protocol.SocketID
 	// What it holds of the worker's reassembly and output budgets.
 	reservation *reservation // or nil
@@ -196,6 +197,9 @@ func (c *httpConn) upgradeBeforeAdmission(state httpState) {
 // routeRequest continues on the worker of the request's room.
 func (c *httpConn) routeRequest() {
 	c.state, c.scannedSize = httpWaiting, 0
+	if !c.isUpgrade {
+		c.pauseUntilResponse()
+	}
 	if isTokenPreflight(c.request) { // it needs no token, so the connection still counts as a handshake
 		c.answerPreflight()
 		return
@@ -214,6 +218,10 @@ func (c *httpConn) routeRequest() {
 		return c
 	})
 }
+
+// pauseUntilResponse stops reading while the request needs no input. The client may have closed its
+// sending direction and still wait for the response, but reading the end of input would close the connection.
+func (c *httpConn) pauseUntilResponse() { c.conn.SetReadPaused(true) }
 
 func (c *httpConn) beginBody() {
 	w, maxSize := c.worker, c.worker.getMaxMessageSize(c.room)
@@ -278,16 +286,17 @@ func (c *httpConn) submitRequest() {
 		return
 	}
 	st := w.openStream(c.room)
-	if st.getFreeInputBytes() <= 0 || len(st.requests) >= maxRoomRequests {
+	isInputFull := st.input.requests.used > 0 && st.input.requests.getFreeBytes() <= 0
+	if isInputFull || len(st.requests) >= maxRoomRequests {
 		c.refuseRequest(refuseBuffersFull)
 		return
 	}
 	c.releaseExchange()
 	c.timer.Stop() // the stream's deadlines apply
 	c.state, c.stream, c.id = httpWaiting, st, protocol.SocketID(w.gateway.lastID.Add(1))
-	st.requests = append(st.requests, c)
+	c.pauseUntilResponse()
 	body := c.body.GetBody()
-	st.appendEvent(retainedEvent{Event: protocol.Event{Kind: protocol.EventRequest, Socket: c.id, Request: c.forwarded, Payload: body.Payload, Tail: body.Tail}})
+	st.addRequest(c, &retainedEvent{Event: protocol.Event{Kind: protocol.EventRequest, Socket: c.id, Request: c.forwarded, Payload: body.Payload, Tail: body.Tail}})
 	c.body, c.input = httpwire.BodyDecoder{}, append([]byte(nil), c.input...)
 }
 
@@ -310,6 +319,9 @@ func (c *httpConn) releaseExchange() {
 	c.setEarlyInputBytes(0)
 	c.releaseTransfer()
 	if st := c.stream; st != nil {
+		if c.waitingEvent != nil {
+			st.takeWaitingEvent(c)
+		}
 		index := slices.Index(st.requests, c)
 		st.requests = slices.Delete(st.requests, index, index+1)
 		st.markUsed()

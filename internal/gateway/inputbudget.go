@@ -6,6 +6,8 @@ import "github.com/mabrook-studio/roomd/internal/protocol"
 type inputBudget struct {
 	events budget
 	frames budget // the part of events that sockets have sent; its limit is this gateway's share
+	// requests is apart from events, so that neither HTTP clients nor sockets can use up the others' limit.
+	requests budget
 	// A partial message counts in reassembly, or if it is large, in largeMessages until it has committed.
 	reassembly, largeMessages budget
 }
@@ -14,6 +16,7 @@ type inputBudget struct {
 func (b *inputBudget) setLimits(config *Config, input, reassembly, largeMessages *budget) {
 	b.events = budget{limit: config.RoomInputLimit, parent: input}
 	b.frames = budget{limit: config.RoomInputLimit, parent: &b.events}
+	b.requests = budget{limit: config.RoomInputLimit, parent: input}
 	b.reassembly = budget{limit: config.RoomReassemblyLimit, parent: reassembly}
 	b.largeMessages = budget{limit: config.RoomReassemblyLimit, parent: largeMessages}
 }
@@ -25,9 +28,12 @@ func (b *inputBudget) setStreamCount(streamCount int) {
 
 // addEvent counts event, or with sign -1, stops counting it.
 func (b *inputBudget) addEvent(event *protocol.Event, sign, maxFrameSize int) {
-	if event.Kind == protocol.EventFrame {
+	switch event.Kind {
+	case protocol.EventFrame:
 		b.frames.addBytes(sign * event.Size())
-	} else {
+	case protocol.EventRequest:
+		b.requests.addBytes(sign * event.Size())
+	default:
 		b.events.addBytes(sign * event.Size())
 	}
 	if payloadSize := event.GetPayloadSize(); payloadSize > maxFrameSize {

@@ -12,7 +12,8 @@ import (
 )
 
 // Joins rank below edits. A stream is first in, first out, so an upgrade waits
-// outside it for a permit, and until few enough open events are ahead of the next edit.
+// outside it for a permit, and until few enough open events are ahead of the next edit. Their number follows
+// the stream's event limit, because an open runs even if its socket has timed out, whereas a refused upgrade costs the room nothing.
 const (
 	maxPendingOpens = 32
 	// joinTimeout covers the recovery from a zone's outage, because a refusal and its retry cost about as many packets as a join.
@@ -61,7 +62,7 @@ func takeToken(limiter *rate.Limiter, loop env.Loop) bool {
 
 func (st *stream) admitJoins(now env.Instant) {
 	for st.waitingJoins.Len() > 0 {
-		switch hasCapacity := st.pendingOpenCount < maxPendingOpens; {
+		switch hasCapacity := st.pendingOpenCount < min(maxPendingOpens, st.eventLimit.GetLimit()); {
 		case hasCapacity && st.hasPermit():
 			st.popJoin().openSocket(st)
 		case now.Sub(st.waitingJoins.Front().queuedAt) >= st.worker.permits.getJoinTimeout():

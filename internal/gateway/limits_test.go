@@ -17,6 +17,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -169,7 +170,7 @@ func TestEditOvertakesWaitingJoins(t *testing.T) {
 	alice.sendText("edit")
 	c.RunFor(settleTime)
 	a := c.host.getLastAttachment()
-	assert.Equal(t, "edit", a.describeEvents()[1+maxPendingOpens])
+	assert.Equal(t, "edit", a.describeEvents()[1+flow.InitialEventLimit])
 
 	c.host.isHolding = false
 	a.commitEvents()

@@ -40,7 +40,11 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	if st.acks.isUrgent() {
 		st.queueSend()
 	}
-	st.creditBalance.SetInterval(time.Duration(message.EventIntervalMilliseconds) * time.Millisecond)
+	creditInterval := time.Duration(message.EventIntervalMilliseconds) * time.Millisecond
+	st.creditBalance.SetInterval(creditInterval)
+	if watermark > st.watermark {
+		st.eventLimit.RecordAnswer(int(min(watermark-st.watermark, uint64(st.sentCount))), st.sentCount, creditInterval)
+	}
 	st.input.setStreamCount(int(message.StreamCount))
 	st.holdsPresence = message.StreamCount == 1
 	if !st.holdsPresence && st.presence.hasUnsent() {
@@ -60,6 +64,8 @@ func (st *stream) recordOutputTime(output *protocol.Output, now env.Instant) {
 	switch {
 	case output.Kind == protocol.OutputBroadcast && len(output.Tags) == 0 && !st.handoff.isAwaitingAnswer:
 		st.broadcasts.recordBroadcast(st.getLocalID(output.Socket), now)
+	case output.Kind == protocol.OutputBroadcast && len(st.events) > 0 && !st.handoff.isAwaitingAnswer:
+		st.taggedBroadcasts.recordBroadcast(output.Tags, st.getLocalID(output.Socket), now)
 	case output.Kind == protocol.OutputSend:
 		if s := st.findSocket(output.Socket); s != nil && !s.download.hasRepeatableOpen() {
 			s.replyTime = now

@@ -174,6 +174,14 @@ func (s *socket) OnData(data []byte) {
 	}
 	s.lastActive, s.isPinged = s.stream.worker.loop.Now(), false
 	accepted := s.decideAcceptance(s.lastActive)
+	if s.inputBytes == 0 { // The input behind the socket's first frame has an acceptance of its own.
+		data = s.decodeInput(data, accepted, func(s *socket) bool { return s.inputBytes == 0 })
+		if s.inputBytes > 0 && !accepted.isDeferred {
+			s.hasUnreadInput = false
+			accepted = s.decideAcceptance(s.lastActive)
+		}
+	}
+	s.isUnreadInputDeferred = accepted.isDeferred // for the rest of a partial message
 	if s.backlog == nil {
 		data = s.decodeInput(data, accepted, (*socket).needsFrame)
 	}
@@ -238,7 +246,7 @@ func (s *socket) tryAutoResponse(payload []byte) bool {
 
 func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
 	event.Kind, event.Socket = protocol.EventFrame, s.id
-	retained := retainedEvent{Event: event, socket: s, acceptance: accepted}
+	retained := retainedEvent{Event: event, socket: s, acceptance: accepted, isFirstFrame: s.inputBytes == 0}
 	if !event.IsVolatile {
 		s.frameCount++
 		retained.frameNumber = s.frameCount

@@ -72,6 +72,7 @@ func (s *socket) acknowledgeFrames(number uint64) {
 	if s.session == nil || s.hasQueuedClose() || !s.isSubscribed() || number == 0 {
 		return
 	}
+	s.replyTime = s.stream.worker.loop.Now()
 	if last := s.lastUnicast; last != nil && last.ackNumber != 0 && last.logIndex == s.stream.log.getEndIndex() {
 		last.ackNumber = number
 	} else {

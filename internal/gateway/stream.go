@@ -32,16 +32,18 @@ type stream struct {
 	fanout
 	route
 	eventQueue
+	requestQueue
 	room protocol.RoomID
 	id   protocol.StreamID
 
-	finalSeq      uint64 // the event behind which the host ends the stream, or zero
-	handledFrames replayBuffer
-	handoff       handoffTracker
-	expiry        expiryScan
-	broadcasts    broadcastClock
-	windowShare   flow.Share[*stream]
-	creditBalance flow.CreditBalance
+	finalSeq         uint64 // the event behind which the host ends the stream, or zero
+	handledFrames    replayBuffer
+	handoff          handoffTracker
+	expiry           expiryScan
+	broadcasts       broadcastClock
+	taggedBroadcasts tagClocks // nil while no event waits
+	windowShare      flow.Share[*stream]
+	creditBalance    flow.CreditBalance
 
 	acks             ackTracker
 	autoResponses    []protocol.AutoResponse
@@ -52,8 +54,7 @@ type stream struct {
 	isContended      bool // sockets wait in pausedSockets for the input budget
 	hasDeferredInput bool // some input may have a deferred acceptance
 
-	openSocketCount  int         // sockets that can still get output
-	requests         []*httpConn // waiting for a response
+	openSocketCount  int // sockets that can still get output
 	waitingJoins     *deque.Deque[*httpConn]
 	pendingOpenCount int             // open events in events
 	permit           *permit         // or nil
@@ -128,6 +129,14 @@ func (st *stream) accountEvent(event *retainedEvent, sign int) {
 	}
 }
 
+// discountEvent stops counting an event that leaves the event queue.
+func (st *stream) discountEvent(event *retainedEvent) {
+	st.accountEvent(event, -1)
+	if event.Kind == protocol.EventRequest && !event.wasSent {
+		st.unsentRequestCount--
+	}
+}
+
 // advanceWatermark releases the events up to watermark, whose outputs are already queued.
 func (st *stream) advanceWatermark(watermark uint64) {
 	if watermark <= st.watermark {
@@ -161,6 +170,7 @@ func (st *stream) advanceWatermark(watermark uint64) {
 	st.watermark, st.lastProgress = watermark, now
 	st.admitJoins(st.lastProgress)
 	if len(st.events) == 0 {
+		st.taggedBroadcasts = nil
 		st.resumeSockets(st.lastProgress)
 	} else if st.canSendEvent() {
 		st.queueSend()
@@ -171,7 +181,7 @@ func (st *stream) advanceWatermark(watermark uint64) {
 func (st *stream) releaseEvents(count int) {
 	for index := range count {
 		event := &st.events[index]
-		st.accountEvent(event, -1)
+		st.discountEvent(event)
 		if event.socket != nil {
 			event.socket.finishCloseIfCommitted()
 		}
@@ -216,6 +226,7 @@ func (st *stream) sendEvents() {
 	message.Events = st.appendBatch(message.Events)
 	message.Presence = st.takeRelayedPresence() // after appendBatch, which can decode values that overwrite these
 	message.IsFinal = len(message.Events) > 0 && st.markIfFinal()
+	message.FillsWindow = len(message.Events) > 0 && st.sentCount >= st.eventLimit.GetLimit()
 	if len(message.Events) > 0 || st.acks.isUrgent() || st.hasLagChanged || len(message.Presence) > 0 && !st.holdsPresence {
 		st.host.link.Send(message)
 	} else if len(message.Presence) > 0 || st.acks.isScheduled() {
@@ -236,7 +247,7 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 		return events
 	}
 	h, now, byteCount, needsInput := st.host, st.worker.loop.Now(), 0, false
-	demand := flow.Demand{PendingBytes: st.input.events.used - st.sentBytes, ClientCount: st.openSocketCount, HasBatchInFlight: st.sentCount > 0}
+	demand := flow.Demand{PendingBytes: st.input.events.used + st.input.requests.used - st.sentBytes, ClientCount: st.openSocketCount, HasBatchInFlight: st.sentCount > 0}
 	maxBytes := h.window.RequestBatch(st, &st.windowShare, demand, now)
 	for maxBytes > 0 && st.canSendEvent() && h.hasCredit() && (byteCount < maxBytes || st.events[st.sentCount].wasSent) {
 		if st.events[st.sentCount].IsLarge() {
@@ -259,13 +270,18 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 	return events
 }
 
-// markNextEventSent fixes the number of the next event to send, and admits the next frame of its socket.
+// markNextEventSent fixes the number of the next event to send, and admits the next request, or the next frame of its socket.
 // It reports whether that socket has no backlog left, but unread input.
 func (st *stream) markNextEventSent(now env.Instant) (needsInput bool) {
 	event := &st.events[st.sentCount]
 	isNewFrame := !event.wasSent && event.Kind == protocol.EventFrame
+	isNewRequest := !event.wasSent && event.Kind == protocol.EventRequest
 	event.wasSent = true
 	event.acceptance.acceptIfDeferred(now)
+	if isNewRequest {
+		st.unsentRequestCount--
+		st.admitRequests()
+	}
 	if !isNewFrame {
 		return false
 	}

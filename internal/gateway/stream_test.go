@@ -312,7 +312,11 @@ func TestStreamWindowBoundsEventsInFlight(t *testing.T) {
 	alice.sendText(expected[1:]...)
 	c.RunFor(time.Second)
 	a := c.host.getLastAttachment()
-	assert.Len(t, a.events, 1+protocol.StreamWindowEvents)
+	for _, expectedCount := range []int{8, 32, 128, protocol.StreamWindowEvents, protocol.StreamWindowEvents} {
+		assert.Len(t, a.events[a.committedCount:], expectedCount)
+		a.commitEvents()
+		c.RunFor(time.Second)
+	}
 	c.host.isHolding = false
 	a.commitEvents()
 	c.RunFor(time.Second)

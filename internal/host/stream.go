@@ -226,6 +226,9 @@ func (s *stream) queueInputs(message *protocol.Events) {
 		s.progress.RecordReceipt(seq)
 		s.queueInput(seq, input)
 	}
+	if message.FillsWindow {
+		s.progress.RecordFullWindow()
+	}
 	if isFinal {
 		s.endStream()
 	}

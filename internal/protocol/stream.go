@@ -207,6 +207,8 @@ type Events struct {
 	IsFinal bool
 	// Clients describes the sockets that SocketCount and LaggingSocketCount count.
 	Clients ClientDigest
+	// FillsWindow says that the gateway holds further events back until one is answered, so the host must not postpone their commit.
+	FillsWindow bool
 }
 
 func (*Events) Type() MessageType { return TypeEvents }
@@ -232,6 +234,9 @@ func (m *Events) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		m.Clients.VisitFields(c)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.FillsWindow)
 	}
 }
 

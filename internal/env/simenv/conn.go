@@ -106,6 +106,9 @@ func (c *conn) Close() {
 	}
 }
 
+// CloseWrite ends only the sending direction, as [net.TCPConn.CloseWrite] does.
+func (c *conn) CloseWrite() { c.send(segment{err: io.EOF}) }
+
 func (c *conn) Abort() {
 	if !c.isClosed() {
 		c.discardOutput(c.network.WindowSize)
@@ -185,6 +188,8 @@ func (c *conn) deliver() {
 	case c.output[0].isUnsent:
 		c.queueUnsentSegments()
 		c.deliver()
+	case receiver.isClosed() && c.isReadPaused && c.Buffered() > 0:
+		c.reset() // As in the reactor, a pending write reports the failure although reading is paused.
 	case receiver.isClosed():
 		hasData := c.outputSize > 0
 		if c.discardOutput(0); hasData && !c.isClosed() {

@@ -25,6 +25,8 @@ type Progress struct {
 
 	isDirty     bool
 	isReplaying bool
+	// isWindowFull says that the gateway sends nothing after receivedSeq until it has an answer.
+	isWindowFull bool
 }
 
 // NewProgress starts from a state that is committed, or that has no event.
@@ -59,7 +61,13 @@ func (p *Progress) CanReceive(firstSeq uint64, eventCount int) bool {
 func (p *Progress) HasReceived(seq uint64) bool { return seq <= p.receivedSeq }
 
 // RecordReceipt notes that the event with seq is queued.
-func (p *Progress) RecordReceipt(seq uint64) { p.receivedSeq = max(p.receivedSeq, seq) }
+func (p *Progress) RecordReceipt(seq uint64) {
+	p.receivedSeq = max(p.receivedSeq, seq)
+	p.isWindowFull = false
+}
+
+// RecordFullWindow notes that the last received event had [protocol.Events.FillsWindow].
+func (p *Progress) RecordFullWindow() { p.isWindowFull = true }
 
 // RecordTurn notes that event has run.
 func (p *Progress) RecordTurn(event *app.Event) {
@@ -80,6 +88,9 @@ func (p *Progress) RecordTrim(outputSeq uint64) {
 
 // CanPostponeCommit reports whether the gateway can retain event, which has just run, until a later commit.
 func (p *Progress) CanPostponeCommit(event *app.Event) bool {
+	if p.isWindowFull && event.Seq == p.receivedSeq {
+		return false
+	}
 	return event.Kind == app.EventInput && event.Input.Kind == protocol.EventFrame && !p.isReplaying &&
 		p.unsubmittedCount < protocol.MaxHandledEvents && p.unsubmittedBytes < protocol.MaxHandledBytes
 }
