@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/controller/diagnosis"
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -105,13 +106,22 @@ func (c *clusterState) listAbsentNodes(peers []*peer, wallTime time.Time) []prot
 	})
 }
 
+// isDown reports whether the status lists the member p as down. The fault that degraded a node
+// also delays its heartbeats, so while it is connected, it has the timeout after which the view marks a store as down.
+func (p *peer) isDown() bool {
+	if p.hasState(protocol.MemberDegraded) && p.session != nil && p.HasHeartbeat {
+		return p.HeartbeatAge > diagnosis.ReconnectTimeout
+	}
+	return !p.isAlive() || p.hasState(protocol.MemberDown)
+}
+
 func (p *peer) getState() admin.NodeState {
 	switch {
 	case p.Role == protocol.RoleController:
 		return admin.NodeStandby
 	case p.listing == nil:
 		return admin.NodeJoining
-	case !p.isAlive() || p.hasState(protocol.MemberDown):
+	case p.isDown():
 		return admin.NodeDown
 	case p.hasState(protocol.MemberDraining):
 		return admin.NodeDraining
