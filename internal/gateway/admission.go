@@ -40,6 +40,7 @@ func (c *httpConn) admitRequest(authorizationError error) {
 		c.beginTokenSearch(authorizationError)
 	case errors.Is(authorizationError, auth.ErrUnavailable):
 		c.refuseRequest(refuseKeyUnavailable)
+	case errors.Is(authorizationError, auth.ErrNoToken) && c.canSendToken() && c.refuseIfUnsearchable():
 	case authorizationError != nil:
 		c.refuseUnauthorized(authorizationError)
 	case w.isDraining:

@@ -45,5 +45,6 @@ var (
 	refuseSubjectFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the token's subject is at its socket limit"}
 	refuseJoins          = closure{protocol.CloseTryAgainLater, causeOverload, "overload: too many joins"}
 	refuseKeyUnavailable = closure{protocol.CloseTryAgainLater, "key_unavailable", "the token's key is not in the key set, or cannot be fetched now"}
+	refuseEarlyInput     = closure{protocol.CloseTryAgainLater, "not_authorized", "no token among the first messages"}
 	refuseBuffersFull    = closure{protocol.CloseTryAgainLater, causeOverload, "overload: the buffers for this room are full"}
 )

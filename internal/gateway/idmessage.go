@@ -12,10 +12,16 @@ import (
 )
 
 // awaitIDMessage upgrades a socket whose path is only /rooms/TYPE, if that type accepts the ID in a message.
-func (c *httpConn) awaitIDMessage() (isAccepted bool) {
+func (c *httpConn) awaitIDMessage() (isHandled bool) {
 	typeName, hasPrefix := strings.CutPrefix(strings.TrimSuffix(c.request.URL.Path, "/"), "/rooms/")
 	c.room = protocol.RoomID(typeName + "/")
-	if !hasPrefix || c.room.Name() != "" || c.forwarded.Session != "" || !c.worker.getTypeSettings(c.room).AcceptsIDMessage {
+	if !hasPrefix || c.room.Name() != "" || c.forwarded.Session != "" {
+		return false
+	}
+	if c.refuseIfUnsearchable() {
+		return true
+	}
+	if !c.worker.getTypeSettings(c.room).AcceptsIDMessage {
 		return false
 	}
 	c.applyTypeSettings()
@@ -30,7 +36,10 @@ func (c *httpConn) readIDMessage() {
 		message, rest, err = c.decoder.Decode(rest)
 	}
 	c.scannedSize = len(c.input)
-	if err == nil && message.Opcode == websocket.OpNone && c.tryHoldEarlyInput() {
+	if message.Opcode == websocket.OpNone {
+		if err != nil || !c.tryHoldEarlyInput() {
+			c.refuseRequest(refuseEarlyInput)
+		}
 		return
 	}
 	address, _ := cutSizedString(message.Payload)

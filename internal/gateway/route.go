@@ -161,9 +161,9 @@ func (w *worker) findHostOfType(name string, excluded []protocol.Incarnation) *p
 	return nil
 }
 
-// isUnknownType is false in a cluster without hosts, because clients do not retry an unknown type.
+// isUnknownType is false in a cluster without hosts and during typeRetention, because clients do not retry an unknown type.
 func (w *worker) isUnknownType(name string) bool {
-	return len(w.view.ListMembers(protocol.RoleHost)) > 0 && w.findHostOfType(name, nil) == nil
+	return len(w.view.ListMembers(protocol.RoleHost)) > 0 && w.findHostOfType(name, nil) == nil && w.loop.Now() >= w.typeExpiryTimes[name]
 }
 
 // sendAttach starts an attempt. The retained events follow without waiting for the answer.

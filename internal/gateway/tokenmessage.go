@@ -44,8 +44,19 @@ type tokenSearch struct {
 func (c *httpConn) needsTokenSearch(authorizationError error) bool {
 	isAnonymous := authorizationError == nil && len(c.forwarded.Claims) == 0
 	isRefused := authorizationError != nil && !errors.Is(authorizationError, auth.ErrUnavailable)
-	canSendToken := c.isUpgrade && c.forwarded.Session == "" // a session may send no data before its welcome
-	return (isAnonymous || isRefused) && canSendToken && c.settings.AcceptsTokenMessage && c.tokenSearch == nil && !c.worker.isDraining
+	return (isAnonymous || isRefused) && c.canSendToken() && c.settings.AcceptsTokenMessage && c.tokenSearch == nil && !c.worker.isDraining
+}
+
+// canSendToken is false for a session, which may send no data before its welcome.
+func (c *httpConn) canSendToken() bool { return c.isUpgrade && c.forwarded.Session == "" }
+
+// refuseIfUnsearchable reports whether it has told a socket, whose token or ID may be in a message, to try again.
+func (c *httpConn) refuseIfUnsearchable() bool {
+	refusal, isFound := c.worker.findMessageRefusal(c.room.Type())
+	if isFound {
+		c.refuseRequest(refusal)
+	}
+	return isFound
 }
 
 func (c *httpConn) beginTokenSearch(requestError error) {
@@ -66,7 +77,7 @@ func (c *httpConn) searchForToken() {
 			c.endTokenSearch("")
 			return
 		}
-		if isFinal || err != nil && c.tokenSearch.hocuspocusPrefix == nil || message.Opcode == websocket.OpClose {
+		if isFinal || message.Opcode == websocket.OpClose {
 			c.endTokenSearch(token)
 			return
 		}
@@ -137,12 +148,13 @@ func (c *httpConn) findToken(message websocket.Message) (token string, isFinal b
 	return token, token != "" || c.tokenSearch.requestError == nil
 }
 
-// abandonTokenSearch ends a search at its limit of size or time. A provider whose token is late tries again.
+// abandonTokenSearch ends a search at its limit of size or time. A provider whose token is late tries again,
+// and a client without a complete message may be one.
 func (c *httpConn) abandonTokenSearch() {
-	if c.tokenSearch.hocuspocusPrefix == nil {
-		c.endTokenSearch("")
+	if s := c.tokenSearch; s.hocuspocusPrefix != nil || !s.hasMessage && errors.Is(s.requestError, auth.ErrNoToken) {
+		c.refuseRequest(refuseEarlyInput)
 	} else {
-		c.refuseRequest(closure{protocol.CloseTryAgainLater, "not_authorized", "no token among the first messages"})
+		c.endTokenSearch("")
 	}
 }
 

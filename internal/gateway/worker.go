@@ -80,6 +80,9 @@ type worker struct {
 
 	counters   trafficCounters
 	statistics atomic.Pointer[workerStatistics]
+
+	// typeExpiryTimes has the time until which each room type of an earlier view stays known.
+	typeExpiryTimes map[string]env.Instant
 }
 
 func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
@@ -127,6 +130,7 @@ func (w *worker) setView(view *membership.View) {
 	if self == nil {
 		return
 	}
+	w.retainRoomTypes()
 	w.view = view
 	machineLoopCount := countMachineGateways(view, self) * len(w.gateway.workers)
 	w.permits.shareMachine(machineLoopCount)
@@ -165,6 +169,7 @@ func (w *worker) changeIncarnation(next protocol.Incarnation) {
 	for _, id := range slices.Sorted(maps.Keys(w.streamsByID)) {
 		w.streamsByID[id].closeClientsAndRemove(closeGatewayRemoved)
 	}
+	w.retainRoomTypes()
 	w.view, w.incarnation = nil, next
 	clear(w.hosts)
 	w.undialedHosts = nil
