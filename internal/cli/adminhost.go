@@ -13,8 +13,10 @@ func newDrainCommand() *cobra.Command {
 
 func runDrain(c *adminCommand, args []string) error {
 	var progress admin.DrainProgress
+	request := admin.DrainRequest{Host: protocol.NodeID(args[0])}
 	err := pollUntilComplete(func() (_ bool, err error) {
-		progress, err = callMethod(c, admin.Drain, admin.DrainRequest{Host: protocol.NodeID(args[0]), Incarnation: progress.Incarnation})
+		progress, err = callMethod(c, admin.Drain, request)
+		request = progress.BuildNextRequest()
 		switch {
 		case err != nil || progress.IsComplete:
 		case progress.WaitReason != "":

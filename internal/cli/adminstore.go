@@ -14,8 +14,10 @@ import (
 func newDecommissionCommand() *cobra.Command {
 	return newAdminCommand("decommission STORE", "Move every replica off a store, so that it can be removed", func(c *adminCommand, args []string) error {
 		var progress admin.DecommissionProgress
+		request := admin.NodeRequest{Node: protocol.NodeID(args[0])}
 		err := pollUntilComplete(func() (_ bool, err error) {
-			progress, err = callMethod(c, admin.Decommission, admin.NodeRequest{Node: protocol.NodeID(args[0])})
+			progress, err = callMethod(c, admin.Decommission, request)
+			request.HasStarted = true
 			if err == nil && !progress.IsComplete {
 				c.printProgress("Replicas left on %s: %d", progress.Store, progress.ReplicaCount)
 			}
@@ -29,7 +31,7 @@ func newDecommissionCommand() *cobra.Command {
 }
 
 func newCheckStopCommand() *cobra.Command {
-	return newAdminCommand("check-stop STORE", "Succeed only if every shard keeps a quorum without a store", func(c *adminCommand, args []string) error {
+	return newAdminCommand("check-stop STORE", "Succeed only if every shard keeps a writable quorum without a store", func(c *adminCommand, args []string) error {
 		check, err := callMethod(c, admin.CheckStop, admin.NodeRequest{Node: protocol.NodeID(args[0])})
 		if err != nil {
 			return err

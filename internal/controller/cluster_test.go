@@ -62,6 +62,7 @@ type testNode struct {
 	disk             *protocol.View
 	bootstrapCount   int
 	storeCPUPermille uint32
+	editReport       func(*protocol.Report)
 }
 
 // newTestCluster starts controllers and nothing else.
@@ -164,7 +165,11 @@ func (c *testCluster) startNode(role protocol.Role, id protocol.NodeID, options 
 	default:
 		config.BuildReport = func() protocol.Report {
 			history := protocol.DiskHistory{Sessions: []uint64{1}, WitnessCount: uint32(len(config.Controllers))}
-			return protocol.Report{Store: c.buildStoreReport(id, n), DiskHistory: history, StoreCPUPermille: n.storeCPUPermille}
+			report := protocol.Report{Store: c.buildStoreReport(id, n), DiskHistory: history, StoreCPUPermille: n.storeCPUPermille}
+			if n.editReport != nil {
+				n.editReport(&report)
+			}
+			return report
 		}
 		n.onOrder = func(order *protocol.Order) ([]byte, error) { return nil, c.executeStoreOrder(id, order) }
 		var err error

@@ -82,13 +82,14 @@ type Controller struct {
 	config   Config
 	endpoint *link.Endpoint
 	// agent shows the other controllers that this one is alive, and receives their views.
-	agent    *membership.Agent
-	store    *storeclient.Client
-	witness  *witness.Witness
-	metrics  *metrics
-	ticker   env.Timer
-	lastTick env.Instant
-	isClosed bool
+	agent     *membership.Agent
+	store     *storeclient.Client
+	witness   *witness.Witness
+	metrics   *metrics
+	ticker    env.Timer
+	lastTick  env.Instant
+	isClosed  bool
+	stopState node.StopState
 
 	cluster    *clusterState
 	election   election
@@ -130,7 +131,7 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 	}
 
 	agentConfig := membership.Config{Config: config.Config, OnView: c.learnView}
-	agentConfig.BuildReport = func() protocol.Report { return protocol.Report{IsUnready: c.CheckReady() != nil} }
+	agentConfig.BuildReport = c.buildReport
 	agentConfig.Controllers = slices.DeleteFunc(slices.Clone(config.Controllers), func(address string) bool {
 		return address == config.AdvertiseAddress
 	})

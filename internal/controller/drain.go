@@ -77,14 +77,17 @@ func (d *draft) checkDrainLimit() string {
 func (d *draft) drainHost(request admin.DrainRequest) (admin.DrainProgress, error) {
 	progress := admin.DrainProgress{Host: request.Host, Incarnation: request.Incarnation}
 	host, err := d.cluster.findMemberWithRole(request.Host, protocol.RoleHost)
-	hasLeft := err != nil || d.getListing(host) == nil
+	isPoll := request.Incarnation != ""
+	wasEvicted := slices.ContainsFunc(d.cluster.view.Evictions, func(e protocol.Eviction) bool { return e.Member.ID == request.Host })
 	switch {
-	case request.Incarnation != "" && (hasLeft || host.Incarnation.String() != request.Incarnation):
+	case err != nil && isPoll && wasEvicted: // If it was only paused or cut off, it rejoins as draining.
+		return progress, newRetryableError("host %q failed during its drain, and takes rooms again if it restarts", request.Host)
+	case err != nil && isPoll: // It has shut down.
 		progress.IsComplete = true
 		return progress, nil
 	case err != nil:
 		return progress, err
-	case hasLeft:
+	case d.getListing(host) == nil:
 		return progress, newRetryableError("host %q is being removed", host.ID)
 	}
 	progress.Incarnation, progress.RoomCount = host.Incarnation.String(), host.host.RoomCount
@@ -93,12 +96,20 @@ func (d *draft) drainHost(request admin.DrainRequest) (admin.DrainProgress, erro
 		progress.IsComplete = progress.RoomCount == 0 && host.drainingFor > membership.ReportInterval+tickInterval
 		return progress, nil
 	}
+	switch {
+	case isPoll && request.Incarnation != progress.Incarnation:
+		return progress, fmt.Errorf("host %q restarted or rejoined during its drain, and takes rooms again; repeat the command", host.ID)
+	case request.HasStarted || request.View != 0 && request.View < host.undrainView:
+		return progress, fmt.Errorf("the drain of host %q was canceled by undrain", host.ID)
+	}
 	if reason := d.checkDrainTarget(host); reason != "" {
 		return progress, errors.New(reason)
 	}
 	progress.WaitReason = d.checkDrainLimit()
 	if progress.WaitReason == "" {
 		d.startDrain(host)
+	} else {
+		progress.View = d.cluster.view.Version
 	}
 	return progress, nil
 }
@@ -111,6 +122,10 @@ func (d *draft) cancelDrain(request admin.NodeRequest) (_ struct{}, err error) {
 		err = fmt.Errorf("%s %q is shutting down, so its drain cannot be canceled", p.Role, p.ID)
 	case d.hasState(p, protocol.MemberDraining):
 		d.editListing(p).State = protocol.MemberActive
+		p.undrainView = d.Version
+	case d.getListing(p) != nil:
+		d.editListing(p) // The new view orders this request after any drain that waits to start.
+		p.undrainView = d.Version
 	}
 	return struct{}{}, err
 }

@@ -49,7 +49,7 @@ func TestDrainReportsProgressAndCanBeCanceled(t *testing.T) {
 	host.Kill()
 	c.startNode(protocol.RoleHost, "host-0")
 	c.waitUntilAllJoined(time.Second)
-	assert.True(t, mustCall(c, admin.Drain, poll).IsComplete)
+	requireCallError(c, admin.Drain, poll, "restarted or rejoined during its drain")
 	c.RunFor(time.Second)
 	assert.Equal(t, protocol.MemberActive, c.view.FindByID("host-0").State, "polling must not drain the next process")
 }
@@ -62,6 +62,40 @@ func TestEvictionDoesNotCancelADrain(t *testing.T) {
 	c.nodes["host-0"].Resume()
 	c.waitUntilAllJoined(time.Second)
 	assert.Equal(t, protocol.MemberDraining, c.view.FindByID("host-0").State)
+}
+
+func TestDrainOfAnEvictedHostCompletesOnlyIfItRejoins(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	poll := mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-0"}).BuildNextRequest()
+	c.nodes["host-0"].Pause()
+	c.waitUntilRemoved(time.Second, "host-0")
+	requireCallError(c, admin.Drain, poll, "failed during its drain")
+	c.nodes["host-0"].Resume()
+	c.RunFor(3 * time.Second)
+	assert.True(t, mustCall(c, admin.Drain, poll).IsComplete)
+}
+
+func TestUndrainEndsTheCommandsThatWait(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	c.startNode(protocol.RoleStore, "store-3")
+	c.nodes["host-0"].host.RoomCount = 10
+	c.RunFor(5 * time.Second)
+	started := mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-0"})
+	queued := mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-1"})
+	require.NotEmpty(t, queued.WaitReason)
+	mustCall(c, admin.Decommission, admin.NodeRequest{Node: "store-3"})
+
+	ids := []protocol.NodeID{"host-1", "host-0", "store-3"}
+	for _, id := range ids {
+		mustCall(c, admin.Undrain, admin.NodeRequest{Node: id})
+	}
+	requireCallError(c, admin.Drain, started.BuildNextRequest(), "canceled by undrain")
+	requireCallError(c, admin.Drain, queued.BuildNextRequest(), "canceled by undrain")
+	requireCallError(c, admin.Decommission, admin.NodeRequest{Node: "store-3", HasStarted: true}, "canceled by undrain")
+	c.RunFor(time.Second)
+	for _, id := range ids {
+		assert.Equal(t, protocol.MemberActive, c.view.FindByID(id).State, id)
+	}
 }
 
 func TestLastHostIsNotDrained(t *testing.T) {

@@ -31,6 +31,7 @@ type peer struct {
 	host               protocol.HostReport
 	gateway            protocol.GatewayReport
 	store              protocol.StoreReport
+	controller         *protocol.ControllerReport
 	diskHistory        protocol.DiskHistory
 	histories          protocol.ForcedRecoveries
 	unrunnableRooms    []protocol.RoomSchema
@@ -52,6 +53,8 @@ type peer struct {
 	exit exitProbe
 	// drainingFor is how long the peer has been alive and draining.
 	drainingFor time.Duration
+	// undrainView is the view of the last undrain that this controller has applied to the peer.
+	undrainView protocol.ViewVersion
 }
 
 func (p *peer) probeIfDisconnected(loop env.Loop) {

@@ -31,13 +31,46 @@ func (c *Controller) CheckReady() error {
 	return nil
 }
 
-// RequestStop implements [node.StopGuard]. It refuses while this is the only ready one of several controllers.
+// RequestStop implements [node.StopGuard]. A ready one of several controllers waits until another
+// promises to stay, or until all stores have announced their stop. It keeps waiting if it
+// becomes unready meanwhile, because the stores that have fallen silent need it when they return.
 func (c *Controller) RequestStop() error {
-	canTakeOver := func(p *peer) bool {
-		return p.Role == protocol.RoleController && p.ID != c.config.ID && p.isAlive() && !p.isUnready
+	isUnneeded := len(c.config.Controllers) <= 1 || c.stopState == node.StopNotRequested && c.CheckReady() != nil
+	if isUnneeded || slices.ContainsFunc(c.cluster.peers.all, c.isStopAllowedBy) || c.cluster.areAllStoresStopping() {
+		c.stopState = node.StopGranted
 	}
-	if len(c.config.Controllers) > 1 && c.CheckReady() == nil && !slices.ContainsFunc(c.cluster.peers.all, canTakeOver) {
+	c.stopState = max(c.stopState, node.StopRequested)
+	c.agent.ReportNow()
+	if c.stopState != node.StopGranted {
 		return errors.New("no other controller is ready to take over")
 	}
 	return nil
+}
+
+func (c *Controller) isStopAllowedBy(p *peer) bool {
+	switch {
+	case p.Role != protocol.RoleController || p.ID == c.config.ID || !p.isAlive() || c.cluster.isForeign(p):
+		return false
+	case p.controller == nil: // An earlier release states only its readiness.
+		return !p.isUnready
+	}
+	return slices.Contains(p.controller.AllowedStops, c.agent.Incarnation())
+}
+
+func (c *Controller) buildReport() protocol.Report {
+	isReady := c.CheckReady() == nil
+	report := &protocol.ControllerReport{IsStopping: c.stopState != node.StopNotRequested}
+	for _, p := range c.cluster.peers.all {
+		if isReady && p.controller != nil && p.controller.IsStopping && c.stopState.CanStayFor(c.config.ID, p.ID) {
+			report.AllowedStops = append(report.AllowedStops, p.Incarnation)
+		}
+	}
+	return protocol.Report{IsUnready: !isReady || report.IsStopping, Controller: report}
+}
+
+// areAllStoresStopping reports whether every store with replicas has announced its stop. An announcement outlasts its process.
+func (c *clusterState) areAllStoresStopping() bool {
+	return !slices.ContainsFunc(c.peers.members[protocol.RoleStore], func(p *peer) bool {
+		return p.heartbeat.Intent != protocol.IntentLeave && c.view.HasReplicasOn(p.ID)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 func TestLastReadyControllerWaitsUntilMembersReachAnother(t *testing.T) {
@@ -17,7 +18,7 @@ func TestLastReadyControllerWaitsUntilMembersReachAnother(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		active := c.controllers[0]
 		require.True(t, active.IsActive())
-		require.NoError(t, active.RequestStop())
+		c.waitUntil(time.Second, "a standby may stop", func() bool { return c.controllers[1].RequestStop() == nil })
 
 		c.controllers[1].Kill()
 		c.controllers[2].Kill()
@@ -34,4 +35,36 @@ func TestLastReadyControllerWaitsUntilMembersReachAnother(t *testing.T) {
 		c.waitUntil(10*time.Second, "the stop is granted", func() bool { return active.RequestStop() == nil })
 		require.NoError(t, c.controllers[1].CheckReady())
 	}
+}
+
+// requestControllerStops repeats the requests of all running controllers for 5 s, and ends each one whose request is granted.
+func (c *testCluster) requestControllerStops() (runningCount int) {
+	isRunning := func(controller *testController) bool { return !controller.IsDead() }
+	for range 20 {
+		for _, controller := range slicesx.Filter(c.controllers, isRunning) {
+			if controller.RequestStop() == nil {
+				controller.Kill()
+			}
+		}
+		c.RunFor(250 * time.Millisecond)
+	}
+	return slicesx.Count(c.controllers, isRunning)
+}
+
+func TestOneControllerStaysUntilAllStoresHaveAnnouncedTheirStop(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startCluster(t, seed, 1)
+		require.Equal(t, 1, c.requestControllerStops())
+
+		for _, id := range listIDs(protocol.RoleStore, 2) {
+			c.nodes[id].agent.Leave(func() {})
+		}
+		c.nodes["store-2"].Pause()
+		require.Equal(t, 1, c.requestControllerStops(), "store-2 is only silent")
+
+		c.nodes["store-2"].Resume()
+		c.RunFor(time.Second)
+		c.nodes["store-2"].agent.Leave(func() {})
+		require.Zero(t, c.requestControllerStops())
+	})
 }

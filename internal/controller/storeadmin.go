@@ -29,6 +29,9 @@ func (d *draft) decommissionStore(request admin.NodeRequest, decommissioned []pr
 	if d.hasState(store, protocol.MemberDraining) {
 		return progress, nil
 	}
+	if request.HasStarted {
+		return progress, fmt.Errorf("the decommissioning of store %q was canceled by undrain", store.ID)
+	}
 	remainingCount := slicesx.Count(d.cluster.peers.members[protocol.RoleStore], func(p *peer) bool { return p != store && d.isStaying(p) })
 	if remainingCount < shardlayout.DataReplicaCount && !progress.IsComplete {
 		return progress, fmt.Errorf("decommissioning store %q would leave %d running stores for %d replicas; add a store first",
@@ -38,7 +41,7 @@ func (d *draft) decommissionStore(request admin.NodeRequest, decommissioned []pr
 	return progress, nil
 }
 
-// checkStop says whether every shard would keep a quorum without a store.
+// checkStop says whether every shard would keep a writable quorum without a store.
 func (c *clusterState) checkStop(id protocol.NodeID) (admin.StopCheck, error) {
 	store, err := c.findMemberWithRole(id, protocol.RoleStore)
 	if err != nil {
@@ -47,7 +50,7 @@ func (c *clusterState) checkStop(id protocol.NodeID) (admin.StopCheck, error) {
 	check := admin.StopCheck{Store: store.ID}
 	for _, shard := range c.describeShards() {
 		remainingCount := slicesx.Count(shard.Voters, func(id protocol.NodeID) bool {
-			return id != store.ID && !slices.Contains(shard.Lagging, id) && c.directory.isStoreAlive(id)
+			return id != store.ID && !slices.Contains(shard.Lagging, id) && c.isWritableVoter(id, shard.Shard)
 		})
 		if shard.State == admin.ShardUnavailable && (slices.Contains(shard.Stores, store.ID) || store.findReplica(shard.Shard) != nil) {
 			check.Reasons = append(check.Reasons, fmt.Sprintf("shard %d has no leader", shard.Shard))
@@ -57,5 +60,25 @@ func (c *clusterState) checkStop(id protocol.NodeID) (admin.StopCheck, error) {
 		}
 	}
 	check.IsSafe = len(check.Reasons) == 0
+	for _, p := range c.directory.stores {
+		switch {
+		case check.IsSafe || p.ID == store.ID:
+		case p.store.IsDiskFull:
+			check.Reasons = append(check.Reasons, fmt.Sprintf("store %q does not count, because its disk is full", p.ID))
+		case p.isUnready:
+			check.Reasons = append(check.Reasons, fmt.Sprintf("store %q does not count, because it is not ready, behind or stopping", p.ID))
+		}
+	}
 	return check, nil
+}
+
+// isWritableVoter consults the running process of store id, because the leader's report may describe an earlier one.
+// Stores of earlier releases never report that they are unready, so their space and their replica are checked too.
+func (c *clusterState) isWritableVoter(id protocol.NodeID, shard protocol.ShardID) bool {
+	p := c.directory.findStore(id)
+	if p == nil || !p.isAlive() || p.isUnready || p.store.IsDiskFull {
+		return false
+	}
+	replica := p.findReplica(shard)
+	return replica != nil && replica.WaitReason == "" && (replica.State == protocol.ReplicaFollower || replica.State == protocol.ReplicaLeader)
 }

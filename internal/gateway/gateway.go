@@ -15,6 +15,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -37,6 +38,7 @@ type Gateway struct {
 	listener         env.Listener
 	endpoint         *link.Endpoint // of the agent
 	agent            *membership.Agent
+	contact          *contactMonitor
 	excessLimiter    *rate.Limiter
 	handshakeLimiter *rate.Limiter
 	isDraining       bool
@@ -86,6 +88,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 			g.postToWorkers(func(w *worker) { w.closeFencedShards(added) })
 		},
 	})
+	g.contact = startContactMonitor(g.agent, g.endpoint)
 	return g, nil
 }
 
@@ -97,7 +100,7 @@ func (g *Gateway) CheckReady() error {
 	if g.isDraining {
 		return errDraining
 	}
-	return g.agent.CheckReady()
+	return cmp.Or(g.agent.CheckReady(), g.contact.checkContact())
 }
 
 // Shutdown refuses new clients, closes the sockets gradually with 1012, each
@@ -123,6 +126,7 @@ func (g *Gateway) Shutdown(done func(error)) {
 // Close stops the listener, links and timers with no handover. Client connections end with the loops.
 func (g *Gateway) Close() {
 	g.listener.Close()
+	g.contact.ticker.Stop()
 	g.agent.Close()
 	g.endpoint.Close()
 	g.postToWorkers((*worker).stopEndpointAndTimers)

@@ -18,7 +18,7 @@ type Report struct {
 	// WorkDelay is how long the turns of a host's light rooms have recently waited for a core,
 	// or how long a store's log syncs have taken.
 	WorkDelay time.Duration
-	// IsUnready says that a controller could not take over.
+	// IsUnready says that a controller could not take over, or that no other store may stop in reliance on a store.
 	IsUnready bool
 	// DiskHistory is set by a store.
 	DiskHistory DiskHistory
@@ -36,6 +36,8 @@ type Report struct {
 	Turns *TurnHealth
 	// Histories has the [ReplicaReport.History] of each replica of a store.
 	Histories ForcedRecoveries
+	// Controller is set by a controller, except by one of an earlier release.
+	Controller *ControllerReport
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -69,6 +71,22 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	m.DiskHistory.visitTrailingFields(c)
 	VisitRecoveries(c, &m.Histories)
+	if c.HasMore() {
+		wire.Optional(c, &m.Controller)
+	}
+}
+
+// ControllerReport lets controllers agree on which of them may stop.
+type ControllerReport struct {
+	// IsStopping says that the sender stops as soon as another controller allows it.
+	IsStopping bool
+	// AllowedStops lists the stopping controllers that may count on the sender to take over.
+	AllowedStops []Incarnation
+}
+
+func (r *ControllerReport) VisitFields(c *wire.Codec) {
+	wire.Bool(c, &r.IsStopping)
+	wire.ListFunc(c, &r.AllowedStops, wire.Fixed64)
 }
 
 // RoomSchema is a room with the lowest [RoomType.Schema] that can run it.

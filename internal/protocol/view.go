@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
 
 // ViewVersion numbers the views of a cluster from 1.
 type ViewVersion uint64
@@ -27,6 +31,11 @@ type View struct {
 
 // DataShardCount returns the number of shards that rooms hash to.
 func (v *View) DataShardCount() int { return len(v.Shards) - 1 }
+
+// HasReplicasOn reports whether any shard is placed on store.
+func (v *View) HasReplicasOn(store NodeID) bool {
+	return slices.ContainsFunc(v.Shards, func(placement ShardPlacement) bool { return slices.Contains(placement.Stores, store) })
+}
 
 func (v *View) VisitFields(c *wire.Codec) {
 	wire.Fixed64(c, &v.Cluster)

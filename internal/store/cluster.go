@@ -160,6 +160,7 @@ func (s *Store) buildReport() protocol.Report {
 		IsDiskFull:    s.isDiskFull(),
 		Replicas:      s.replicas.GetStatus(),
 	}}
+	report.IsUnready = !s.replicas.CanKeepQuorum()
 	report.Histories = s.replicas.ListHistories()
 	if s.config.MeasureCPU != nil {
 		report.StoreCPUPermille = s.config.MeasureCPU()

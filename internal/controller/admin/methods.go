@@ -37,7 +37,7 @@ var (
 	// Decommission starts to move every replica off a store. Repeat it to follow the
 	// progress. The store leaves the view once it has no replica and has stopped.
 	Decommission = Method[NodeRequest, DecommissionProgress]{Name: "decommission"}
-	// CheckStop reports whether every shard would keep a quorum without a store.
+	// CheckStop reports whether every shard would keep a writable quorum without a store.
 	CheckStop = Method[NodeRequest, StopCheck]{Name: "check-stop", AllowsStandby: true}
 	// ForceRecover restarts a shard that has lost its quorum from one replica. It
 	// can lose acknowledged writes, so it first watches the shard for 3 seconds, and
@@ -82,6 +82,8 @@ type InitResult struct {
 // NodeRequest names the node that a method applies to.
 type NodeRequest struct {
 	Node protocol.NodeID `json:"node"`
+	// HasStarted makes [Decommission] only report its progress, and fail if it was canceled.
+	HasStarted bool `json:"started,omitempty"`
 }
 
 // DrainRequest is the request of [Drain].
@@ -90,6 +92,10 @@ type DrainRequest struct {
 	// Incarnation is empty at first, and then that of the previous result, so that
 	// polling does not drain a process that has replaced the original one.
 	Incarnation string `json:"incarnation,omitempty"`
+	// HasStarted says that an earlier result showed the drain in progress. The request then never starts one.
+	HasStarted bool `json:"started,omitempty"`
+	// View is that of the previous result. A later [Undrain] cancels the drain even before it has started.
+	View protocol.ViewVersion `json:"view,omitempty"`
 }
 
 // DrainProgress is the result of [Drain].
@@ -101,6 +107,13 @@ type DrainProgress struct {
 	IsComplete bool   `json:"complete"`
 	// WaitReason is the reason that the drain has not started. It starts only if the request is repeated.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// View is the version of the view in which the drain still waited, or zero.
+	View protocol.ViewVersion `json:"view,omitempty"`
+}
+
+// BuildNextRequest returns the request that continues the drain that p describes.
+func (p DrainProgress) BuildNextRequest() DrainRequest {
+	return DrainRequest{Host: p.Host, Incarnation: p.Incarnation, HasStarted: p.WaitReason == "", View: p.View}
 }
 
 // CloseSocketsRequest is the request of [CloseSockets].
@@ -177,7 +190,7 @@ type DecommissionProgress struct {
 type StopCheck struct {
 	Store  protocol.NodeID `json:"store"`
 	IsSafe bool            `json:"safe"`
-	// Reasons has an entry for each shard that needs the store.
+	// Reasons has an entry for each shard that needs the store, and then for each running store that cannot replace it.
 	Reasons []string `json:"reasons,omitempty"`
 }
 

@@ -15,3 +15,11 @@ func (a *Agent) GetUnanimousTime() (earliest env.Instant) {
 	}
 	return earliest
 }
+
+// GetLastAnswerTime returns when the last heartbeat that any controller has answered was sent, or zero.
+func (a *Agent) GetLastAnswerTime() (latest env.Instant) {
+	for _, controller := range a.controllers {
+		latest = max(latest, controller.lastAcknowledged)
+	}
+	return latest
+}

@@ -50,6 +50,8 @@ type group struct {
 
 	election electionTimer
 	recovery recoveryState
+	// commitLag compares the commit index with the one in the leader's heartbeats.
+	commitLag lagMeter
 	// leader is nil unless the replica led when its last Ready was processed.
 	leader *leaderState
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -14,6 +15,7 @@ const idleHeartbeatInterval tick = 5
 func (n *Node) sendHeartbeats() {
 	for _, g := range n.sortedGroups {
 		if g.leader != nil {
+			g.commitLag.observeProgress(n.now, g.commit, g.commit)
 			for _, f := range g.leader.followers {
 				f.peer.addLeadership(g, f.id)
 			}
@@ -45,7 +47,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 		Leaderships:  p.leaderships,
 		IsLowOnSpace: n.disk.spaceLevel >= SpaceLow,
 		IsOutOfSpace: n.disk.spaceLevel == SpaceExhausted,
-		IsStopping:   n.stopState != stopNotRequested,
+		IsStopping:   n.stopState != node.StopNotRequested,
 		DeniesStop:   !n.allowsStop(p),
 	}
 	n.continuity.FillHeartbeat(p.id, heartbeat)
@@ -68,6 +70,7 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 			f.confirmedAt, f.commit = n.now, leadership.Commit
 		} else if leadership.Follower == g.id {
 			g.election.leaderContactAt = n.now
+			g.commitLag.observeProgress(n.now, g.commit, leadership.Commit)
 		}
 	}
 }

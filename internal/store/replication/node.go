@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -41,7 +42,7 @@ type Node struct {
 	// receivedMessage is reused for decoding.
 	receivedMessage protocol.RaftMessage
 
-	stopState stopState
+	stopState node.StopState
 }
 
 // Open reads the log. The node contacts its peers once it has been given a view.

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/node"
 )
 
 const shutdownPollInterval = 10 * time.Millisecond
 
-// HandOverLeaderships transfers every leadership and stops seeking new ones. It
+// HandOverLeaderships announces that the node stops, transfers every leadership and stops seeking new ones. It
 // calls done when the node leads no shard that another can lead, or after a timeout.
 func (n *Node) HandOverLeaderships(done func()) {
 	n.isHandingOver = true
+	n.advanceStopState(node.StopGranted)
 	n.waitUntil(handoverTimeout, func() bool { return n.isClosed || !slices.ContainsFunc(n.sortedGroups, (*group).hasTransferTarget) }, func() {
 		if !n.isClosed {
 			done()

@@ -4,43 +4,59 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// stopState is a node's progress through [Node.RequestStop].
-type stopState uint8
+// maxVoterLag is how far a voter may trail its leader and still count. It is the leader's
+// own limit, plus the age that the last heartbeat of a live leader may have.
+const maxVoterLag = 2 * peerTimeout
 
-const (
-	stopNotRequested stopState = iota
-	stopRequested
-	stopGranted
-)
-
-// RequestStop returns nil if every shard keeps a quorum without this node, which must
+// RequestStop returns nil if every shard keeps a writable quorum without this node, which must
 // then stop. Otherwise the node continues to serve, and the caller repeats the call.
 //
 // Heartbeats carry the request, and each peer's answer: whether this node may count on
-// it as a voter. If every connected store is stopping too, the whole cluster is shutting
-// down, and the request is granted.
+// it as a voter. The request is also granted if the whole cluster is shutting down.
 func (n *Node) RequestStop() error {
-	n.stopState = max(n.stopState, stopRequested)
-	isStaying := func(p *peer) bool { return p.heartbeatLink != nil && !p.isStopping }
-	if n.stopState == stopRequested && slices.ContainsFunc(n.peers.ordered, isStaying) {
+	n.advanceStopState(node.StopRequested)
+	if n.stopState == node.StopRequested && !n.areAllPeersStopping() {
 		for _, g := range n.sortedGroups {
 			if err := g.checkQuorumWithoutSelf(); err != nil {
 				return err
 			}
 		}
 	}
-	n.stopState = stopGranted
+	n.advanceStopState(node.StopGranted)
 	return nil
+}
+
+// advanceStopState announces a new state at once, because the process may exit before its next heartbeats.
+func (n *Node) advanceStopState(state node.StopState) {
+	if state <= n.stopState {
+		return
+	}
+	n.stopState = state
+	for _, p := range n.peers.ordered {
+		if p.control != nil {
+			n.sendHeartbeat(p)
+		}
+	}
+}
+
+// areAllPeersStopping reports whether every store that runs or has replicas has announced its stop.
+// An announcement outlasts its process. A store that fell silent without one may return, and then needs this node.
+func (n *Node) areAllPeersStopping() bool {
+	return !slices.ContainsFunc(n.peers.ordered, func(p *peer) bool {
+		return !p.isStopping && (p.heartbeatLink != nil || n.view.HasReplicasOn(p.id))
+	})
 }
 
 func (g *group) checkQuorumWithoutSelf() error {
 	isOther := func(r protocol.Replica) bool { return r.ID != g.id }
 	hasAgreed := func(r protocol.Replica) bool {
 		p := g.env.peers.findPeer(r.Node)
-		return p != nil && p.isAlive(g.env.now) && !p.deniesStop
+		// Earlier releases agree regardless of their space.
+		return p != nil && p.isAlive(g.env.now) && !p.deniesStop && p.spaceLevel <= g.env.disk.spaceLevel
 	}
 	c := g.configuration
 	canVote := g.phase == phaseRunning && g.damage == nil && g.isLogVerified()
@@ -49,12 +65,28 @@ func (g *group) checkQuorumWithoutSelf() error {
 		return nil
 	}
 	missing := c.listNodes(func(r protocol.Replica) bool { return isVoter(r) && isOther(r) && !hasAgreed(r) })
-	return fmt.Errorf("shard %d would lose its quorum: stores %v have not confirmed that they are ready and keep running", g.shard, missing)
+	return fmt.Errorf("shard %d would lose its quorum: stores %v have not confirmed that they can write and keep running", g.shard, missing)
 }
 
-// allowsStop reports whether p may count on this node as a voter. Of two stores that
-// request a stop, the lower ID goes first, so they never count on each other.
+// allowsStop reports whether p may count on this node as a voter. A disk that is no fuller than
+// that of p accepts whatever p accepts, so stores that are all short of space can still restart in turn.
 func (n *Node) allowsStop(p *peer) bool {
-	isStaying := n.stopState == stopNotRequested || n.stopState == stopRequested && p.id < n.id
-	return p.isStopping && isStaying && n.CheckReady() == nil
+	return p.isStopping && n.stopState.CanStayFor(n.id, p.id) && n.isWritableVoter(p.spaceLevel)
+}
+
+// CanKeepQuorum reports whether an operator who stops another store can count on this node.
+func (n *Node) CanKeepQuorum() bool {
+	return n.stopState == node.StopNotRequested && n.isWritableVoter(SpaceSufficient)
+}
+
+// isWritableVoter reports whether this node votes in all its shards, and would acknowledge their next entries
+// with its disk at maxLevel or below. Every decision that another store may stop rests on it.
+func (n *Node) isWritableVoter(maxLevel SpaceLevel) bool {
+	isLaggingVoter := func(g *group) bool {
+		// An exhausted disk accepts no entries, so only its vote has to be replaced.
+		isCaughtUp := g.leader != nil || maxLevel == SpaceExhausted || g.commitLag.getLag(n.now) <= maxVoterLag
+		return isVoter(g.configuration.getReplica(g.id)) && (!isCaughtUp || !g.isLogVerified())
+	}
+	hasView := len(n.view.Shards) > 0
+	return hasView && n.disk.spaceLevel <= maxLevel && n.CheckReady() == nil && !slices.ContainsFunc(n.sortedGroups, isLaggingVoter)
 }

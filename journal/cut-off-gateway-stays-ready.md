@@ -1,0 +1,26 @@
+# A gateway that was cut off stayed ready
+
+**Found by** an independent tester, a model, in the area of upgrades.
+
+## How it showed
+
+45 s after a gateway lost all other nodes, its `/readyz` answered 200 and every request got 504, so a load balancer kept using it.
+
+## Cause
+
+Readiness depended only on the last view that the gateway had received, which never changes in a partition.
+
+## Fix
+
+A gateway is unready after 8 s without an answer from any controller or host. After 2 s of silence it dials random hosts until one completes a
+handshake, so the loss of the controllers alone changes nothing.
+
+The workers' links were rejected as evidence: an idle one is silent for 10 s, and is not redialed.
+
+## Cost
+
+While no controller answers, each gateway makes one handshake per 2 s, or four attempts per second if those fail.
+
+## Test
+
+`TestGatewayIsUnreadyOnlyWithoutBothControllersAndHosts`.

@@ -1,0 +1,25 @@
+# A waiting command undid `undrain`
+
+**Found by** an independent tester, a model, in the area of upgrades.
+
+## How it showed
+
+`undrain` exited 0 while `drain` or `decommission` waited in another terminal. The node was emptied nevertheless.
+
+## Cause
+
+The commands polled with the request that starts the operation. A poll must not start what was canceled.
+
+## Fix
+
+A poll says that the operation has started, and fails if the node is not draining. A drain that still waits for its turn sends the view of its last
+result, and fails if an `undrain` followed that view.
+
+## Cost
+
+The requests have new optional fields, and `undrain` always commits a view. The cancellation of a drain that had not started is kept in the
+controller's memory, so a takeover before the next poll, 250 ms later, forgets it.
+
+## Test
+
+`TestUndrainEndsTheCommandsThatWait`.
