@@ -38,6 +38,8 @@ type testCluster struct {
 	// rooms and shards are the replicated state, which the fake stores share.
 	rooms  map[protocol.RoomID]*storetest.Room
 	shards []protocol.ShardPlacement
+	// rejectingStore accepts no replica, so a placement that lists it never takes effect.
+	rejectingStore protocol.NodeID
 
 	view         *membership.View // the newest that any node has received
 	encodedViews map[protocol.ViewVersion]string
@@ -259,7 +261,15 @@ func (c *testCluster) checkView(view *membership.View) {
 		}
 	}
 	c.view = view
-	c.AfterFunc(replicaCopyTime, func() { c.shards = slices.Clone(view.Shards) })
+	c.AfterFunc(replicaCopyTime, func() {
+		previous := c.shards
+		c.shards = slices.Clone(view.Shards)
+		for index, placement := range view.Shards {
+			if slices.Contains(placement.Stores, c.rejectingStore) {
+				c.shards[index] = previous[index]
+			}
+		}
+	})
 }
 
 func (c *testCluster) waitUntil(timeout time.Duration, description string, condition func() bool) time.Duration {

@@ -42,6 +42,7 @@ type peer struct {
 	links              protocol.LinkHealth
 	cpuPermille        uint32
 	workDelay          time.Duration
+	lacksReplicaSpace  bool
 	hasRecentLoss      bool
 	isUnready          bool
 	// notice says why the peer's admission or drain is not granted.

@@ -58,6 +58,8 @@ func (c *clusterState) listNodeProblems(p *peer) []finding {
 		return newProblem("%s %q does not heartbeat", p.Role, p.ID)
 	case p.store.IsDiskFull:
 		return newProblem("store %q refuses writes because its disk is full", p.ID)
+	case p.lacksReplicaSpace:
+		return newProblem("store %q gets no further replicas, because the last one did not fit on its disk", p.ID)
 	case c.omitsController(p):
 		return []finding{{kind: "omission", text: c.describeOmission(p), machine: p.Machine}}
 	case len(p.host.UnreachableStores) > 0:

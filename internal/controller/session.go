@@ -162,6 +162,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.links, s.peer.workDelay, s.peer.unrunnableRooms = report.Links, report.WorkDelay, report.UnrunnableRooms
 	s.peer.isUnready, s.peer.diskHistory, s.peer.hasRecentLoss = report.IsUnready, report.DiskHistory, report.HasRecentLoss
 	s.peer.histories = report.Histories
+	s.peer.lacksReplicaSpace = report.LacksReplicaSpace
 	s.peer.controller = report.Controller
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.reloadError = report.ReloadError

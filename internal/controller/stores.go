@@ -37,10 +37,10 @@ func (d *draft) updateStoreStates() {
 // balance. The shards' leaders carry them out, and their reports pace the next ones.
 func (d *draft) placeShards() {
 	shards, l := d.cluster.describeShards(), d.buildLayout()
-	// A move that waits for an unavailable store copies nothing, and must not block repairs.
+	// A move that waits for an unavailable or full store copies nothing, and must not block repairs.
 	isCopying := func(shard admin.ShardStatus) bool {
 		return shard.State == admin.ShardMoving && !slices.ContainsFunc(shard.Stores, func(id protocol.NodeID) bool {
-			return !slices.Contains(shard.Voters, id) && !d.cluster.directory.isStoreAlive(id)
+			return !slices.Contains(shard.Voters, id) && (!d.cluster.directory.isStoreAlive(id) || d.cluster.directory.findStore(id).isFull())
 		})
 	}
 	moveBudget := max(minConcurrentMoves, len(d.cluster.peers.members[protocol.RoleStore])/2) - slicesx.Count(shards, isCopying)
@@ -57,7 +57,9 @@ func (d *draft) placeShards() {
 	}
 	applyStep(l.ReplaceDegradedLeader, &unlimitedBudget, admin.ShardHealthy, admin.ShardDegraded, admin.ShardMoving, admin.ShardUnavailable)
 	applyStep(l.RepairShard, &moveBudget, admin.ShardDegraded, admin.ShardMoving)
+	applyStep(func(id protocol.ShardID) bool { return l.AbandonMove(id, shards[id].Voters) }, &moveBudget, admin.ShardMoving)
 	applyStep(l.RepairShard, &moveBudget, admin.ShardHealthy)
+	applyStep(func(id protocol.ShardID) bool { return l.MoveFullReplica(id, shards[id].Lagging[0]) }, &moveBudget, admin.ShardDegraded)
 	applyStep(l.BalanceReplicas, &moveBudget, admin.ShardHealthy)
 	applyStep(l.BalanceLeader, &leaderBudget, admin.ShardHealthy)
 }
@@ -81,8 +83,10 @@ func (d *draft) buildLayout() *shardlayout.Layout {
 		switch {
 		case d.hasState(p, protocol.MemberDraining) || d.getListing(p) != nil && d.cluster.isTimedOut(p, d.config.StoreReplaceDelay):
 			store.Condition = shardlayout.Retired
-		case !p.isAlive() || !d.isStaying(p) || p.heartbeat.Intent != protocol.IntentServe || p.store.IsDiskFull:
+		case !p.isAlive() || !d.isStaying(p) || p.heartbeat.Intent != protocol.IntentServe:
 			store.Condition = shardlayout.Unavailable
+		case p.isFull():
+			store.Condition = shardlayout.Full
 		}
 		stores = append(stores, store)
 	}
@@ -96,6 +100,9 @@ func countDependentShards(shards []admin.ShardStatus, store *peer) int {
 			shard.State == admin.ShardUnavailable && (!store.isAlive() || store.findReplica(shard.Shard) != nil)
 	})
 }
+
+// isFull reports whether the store has no space for another replica.
+func (p *peer) isFull() bool { return p.store.IsDiskFull || p.lacksReplicaSpace }
 
 // findReplica returns the store's report on its replica of shard, or nil.
 func (p *peer) findReplica(shard protocol.ShardID) *protocol.ReplicaStatus {

@@ -38,6 +38,8 @@ type Report struct {
 	Histories ForcedRecoveries
 	// Controller is set by a controller, except by one of an earlier release.
 	Controller *ControllerReport
+	// LacksReplicaSpace says that a new replica recently filled a store's disk before it was complete.
+	LacksReplicaSpace bool
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -73,6 +75,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	VisitRecoveries(c, &m.Histories)
 	if c.HasMore() {
 		wire.Optional(c, &m.Controller)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.LacksReplicaSpace)
 	}
 }
 

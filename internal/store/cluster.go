@@ -161,6 +161,7 @@ func (s *Store) buildReport() protocol.Report {
 		Replicas:      s.replicas.GetStatus(),
 	}}
 	report.IsUnready = !s.replicas.CanKeepQuorum()
+	report.LacksReplicaSpace = s.replicas.LacksReplicaSpace()
 	report.Histories = s.replicas.ListHistories()
 	if s.config.MeasureCPU != nil {
 		report.StoreCPUPermille = s.config.MeasureCPU()

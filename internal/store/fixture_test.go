@@ -211,7 +211,7 @@ func (n *storeNode) readMetric(name string) int {
 	families, _ := n.registry.Gather()
 	for _, family := range families {
 		if family.GetName() == name {
-			return int(family.Metric[0].GetGauge().GetValue()) + int(family.Metric[0].GetHistogram().GetSampleCount())
+			return int(family.Metric[0].GetGauge().GetValue()+family.Metric[0].GetCounter().GetValue()) + int(family.Metric[0].GetHistogram().GetSampleCount())
 		}
 	}
 	panic("no metric is named " + name)

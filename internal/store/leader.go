@@ -90,6 +90,14 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 	if pipeline != nil && pipeline.queuedCount > 0 {
 		class = pipeline.class
 	}
+	// Applying a command reads its room's header, and a failure there ends the replica. A sole voter would then lose
+	// all the rooms of the shard, also at each replay of its log, so such a command must not be logged.
+	if pipeline == nil {
+		if _, err := s.readHeader(r.shard, r.room); err != nil {
+			s.sendResult(r, s.reportReadError(r, err))
+			return
+		}
+	}
 	queue, storeBytes, share := &l.queues[class], &s.proposer.queuedBytes[class], roundShareBytes[class]
 	switch currentSpace, lastingSpace := s.replicas.GetSpaceLevels(l.shard); {
 	case s.isRefusedForSpace(lastingSpace, command):

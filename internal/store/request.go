@@ -115,12 +115,20 @@ func (s *Store) inspectRoom(r request) {
 
 // checkLocally evaluates the condition of command against the applied state, and returns it with the header.
 func (s *Store) checkLocally(r request, command *protocol.Command) protocol.Result {
-	header, err := s.rooms.GetHeader(r.shard, r.room)
+	header, err := s.readHeader(r.shard, r.room)
 	if err != nil {
 		return s.reportReadError(r, err)
 	}
 	status, _ := header.CheckCommand(command)
 	return protocol.Result{Status: status, Header: header}
+}
+
+func (s *Store) readHeader(shard protocol.ShardID, room protocol.RoomID) (*protocol.RoomHeader, error) {
+	header, err := s.rooms.GetHeader(shard, room)
+	if err != nil {
+		s.roomFS.RecordError(err)
+	}
+	return header, err
 }
 
 func (s *Store) reportReadError(r request, err error) protocol.Result {

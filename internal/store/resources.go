@@ -56,10 +56,14 @@ func classifySpace(freeBytes, reserve, compactionBytes uint64) replication.Space
 	switch {
 	case freeBytes < reserve/2:
 		return replication.SpaceExhausted
-	case freeBytes < max(reserve, reserve/2+compactionBytes):
+	case freeBytes < computeLowThreshold(reserve, compactionBytes):
 		return replication.SpaceLow
 	}
 	return replication.SpaceSufficient
+}
+
+func computeLowThreshold(reserve, compactionBytes uint64) uint64 {
+	return max(reserve, reserve/2+compactionBytes)
 }
 
 func (s *Store) setDiskUsage(usage vfs.DiskUsage, compactionBytes uint64) {
@@ -68,6 +72,10 @@ func (s *Store) setDiskUsage(usage vfs.DiskUsage, compactionBytes uint64) {
 	s.metrics.diskFreeBytes.Set(float64(usage.AvailBytes))
 	reserve := s.getReserveBytes()
 	level := classifySpace(usage.AvailBytes, reserve, compactionBytes)
+	countBytesAbove := func(threshold uint64) uint64 { return usage.AvailBytes - min(threshold, usage.AvailBytes) }
+	s.replicas.SetSpaceMargins(replication.SpaceMargins{
+		BytesUntilLow: countBytesAbove(computeLowThreshold(reserve, compactionBytes)), BytesUntilExhausted: countBytesAbove(reserve / 2),
+	})
 	if r.migrationBytes > 0 && level == replication.SpaceSufficient && !s.leadsFullShard() {
 		r.migrationBytes = 0
 	}

@@ -29,6 +29,7 @@ type Store struct {
 
 	directory *dataDirectory
 	rooms     *roomstate.Machine
+	roomFS    *roomstate.CorruptBlockFS
 	endpoint  *link.Endpoint
 	replicas  *replication.Node
 	agent     *membership.Agent
@@ -146,9 +147,10 @@ func (s *Store) openSharedMemory(cluster protocol.ClusterID) continuity.Memory {
 
 func (s *Store) openReplicas() (err error) {
 	var positions []replication.Position
+	s.roomFS = &roomstate.CorruptBlockFS{FS: s.config.FS}
 	s.rooms, positions, err = roomstate.Open(roomstate.Config{
 		Loop:             s.loop,
-		FS:               s.config.FS,
+		FS:               s.roomFS,
 		Directory:        s.directory.getPath(roomsDirectory),
 		Logger:           s.config.Logger,
 		CacheBytes:       s.config.CacheBytes,

@@ -26,6 +26,7 @@ type Condition uint8
 // The conditions.
 const (
 	Available   Condition = iota // takes replicas
+	Full                         // gives replicas to the stores that have fewer, and takes none
 	Unavailable                  // keeps its replicas and takes no more
 	Retired                      // loses its replicas
 )
@@ -33,6 +34,7 @@ const (
 // Layout is a placement of all shards, which its methods improve one shard at a time.
 type Layout struct {
 	stores []*Store
+	byID   map[protocol.NodeID]*Store
 	shards []shardState
 }
 
@@ -57,6 +59,8 @@ func (s *Store) isRetired() bool { return s.Condition == Retired }
 
 func (s *Store) isAvailable() bool { return s.Condition == Available }
 
+func (s *Store) isFull() bool { return s.Condition == Full }
+
 // getLeaderRank is 0 if the store may gain a leadership, 1 if it is at its limit, and 2 if it is degraded.
 func (s *Store) getLeaderRank() int {
 	switch {
@@ -78,7 +82,7 @@ func New(stores []*Store, placements []protocol.ShardPlacement) *Layout {
 			store.leaderLimit = int(store.LeaderShare * float64(len(placements)) / float64(len(stores)))
 		}
 	}
-	l := &Layout{stores: stores, shards: make([]shardState, len(placements))}
+	l := &Layout{stores: stores, byID: byID, shards: make([]shardState, len(placements))}
 	for index, placement := range placements {
 		shard := &l.shards[index]
 		for _, id := range placement.Stores {
@@ -217,16 +221,48 @@ func (l *Layout) RepairShard(id protocol.ShardID) (isChanged bool) {
 	return isChanged
 }
 
+// AbandonMove takes a shard away from a full store that has not become one of its voters, and reports whether
+// it did. The replica stays on the voter that it was leaving, or goes to another store if that voter is retired.
+func (l *Layout) AbandonMove(id protocol.ShardID, voters []protocol.NodeID) bool {
+	shard := &l.shards[id]
+	index := slices.IndexFunc(shard.stores, func(s *Store) bool { return s.isFull() && !slices.Contains(voters, s.ID) })
+	if index < 0 {
+		return false
+	}
+	full := shard.stores[index]
+	target := l.findBestTarget(id, shard.listOtherStores(full))
+	for _, voter := range voters {
+		if source := l.byID[voter]; source != nil && !source.isRetired() && !slices.Contains(shard.stores, source) {
+			target = source
+		}
+	}
+	if target != nil {
+		shard.addReplica(target)
+		shard.removeReplica(full)
+	}
+	return target != nil
+}
+
 // BalanceReplicas moves at most one replica of a shard, to separate failure
 // domains or else to even out replica counts, and reports whether it did.
 func (l *Layout) BalanceReplicas(id protocol.ShardID) bool {
+	return l.moveBestReplica(id, l.shards[id].stores)
+}
+
+// MoveFullReplica is like [Layout.BalanceReplicas], but moves only the replica on source, and only if that store is full.
+// It suits a shard in which that replica lags, because the other replicas keep the quorum.
+func (l *Layout) MoveFullReplica(id protocol.ShardID, source protocol.NodeID) bool {
+	return l.moveBestReplica(id, slicesx.Filter(l.shards[id].stores, func(s *Store) bool { return s.ID == source && s.isFull() }))
+}
+
+func (l *Layout) moveBestReplica(id protocol.ShardID, sources []*Store) bool {
 	shard := &l.shards[id]
-	if slicesx.Count(shard.stores, (*Store).isAvailable) < len(shard.stores) {
+	if slices.ContainsFunc(shard.stores, func(s *Store) bool { return s.Condition >= Unavailable }) {
 		return false
 	}
 	var bestSource, bestTarget *Store
 	bestOverlapGain, bestCountGain := 0, 1
-	for _, source := range shard.stores {
+	for _, source := range sources {
 		staying := shard.listOtherStores(source)
 		target := l.findBestTarget(id, staying)
 		if target == nil {

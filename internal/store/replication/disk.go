@@ -16,6 +16,8 @@ type disk struct {
 	onCheckpointDue func()
 
 	spaceLevel       SpaceLevel
+	margins          SpaceMargins
+	shortage         replicaShortage
 	areAppendsPaused bool
 }
 

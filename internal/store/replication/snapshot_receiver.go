@@ -19,6 +19,10 @@ type snapshotReceiver struct {
 	// writer is nil before the offer is accepted and after the transfer ends.
 	writer    SnapshotWriter
 	isWriting bool
+	// writeError is the result of the last write.
+	writeError error
+	// The transfer ends if receivedBytes exceeds maxBytes.
+	receivedBytes, maxBytes uint64
 }
 
 // offerVerdict is what a node can do with a snapshot at one moment.
@@ -100,7 +104,8 @@ func (r *snapshotReceiver) onOffer(offer *protocol.SnapshotOffer) {
 	if g := n.groups[r.shard]; g != nil && g.isOtherHistory(committedPrefix{r.position.applied, r.position.configuration}) {
 		g.markDamaged(errDiverged)
 	}
-	if n.isReceiving(r.shard) || len(n.receivers) >= maxSnapshotCount || n.disk.areAppendsPaused || n.disk.spaceLevel >= SpaceLow {
+	r.maxBytes = n.computeSnapshotLimit(r.shard)
+	if n.isReceiving(r.shard) || len(n.receivers) >= maxSnapshotCount || n.disk.areAppendsPaused || r.maxBytes == 0 {
 		r.finishTransfer()
 	} else if r.checkOffer() {
 		n.receivers = append(n.receivers, r)
@@ -115,8 +120,15 @@ func (r *snapshotReceiver) requestChunk() {
 
 func (r *snapshotReceiver) onChunk(chunk *protocol.SnapshotChunk) {
 	n := r.node
+	r.receivedBytes += uint64(len(chunk.Data))
+	if r.receivedBytes > r.maxBytes {
+		n.logger.Warn("a snapshot would exhaust the disk; add space", "shard", r.shard, "max_bytes", r.maxBytes)
+		r.finishTransfer()
+		return
+	}
 	r.isWriting = true
 	r.writer.Write(chunk.Data, n.guardCallback(func(err error) {
+		r.writeError = err
 		if err == nil && chunk.IsLast {
 			n.operations.enqueueOperation(r.installSnapshot)
 			return
@@ -184,6 +196,7 @@ func (r *snapshotReceiver) finishTransfer() {
 		return
 	}
 	if r.writer != nil {
+		r.recordShortage()
 		r.writer.Abort()
 		r.writer = nil
 	}

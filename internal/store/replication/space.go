@@ -8,8 +8,8 @@ type SpaceLevel uint8
 const (
 	// SpaceSufficient restricts nothing.
 	SpaceSufficient SpaceLevel = iota
-	// SpaceLow makes a node hand over its leaderships and refuse snapshots. It still
-	// accepts entries, because those may free space.
+	// SpaceLow makes a node hand over its leaderships and refuse new replicas. It still
+	// accepts entries and small snapshots, because those may free space.
 	SpaceLow
 	// SpaceExhausted also makes it refuse entries.
 	SpaceExhausted

@@ -1,0 +1,35 @@
+# One corrupt header ended a shard with one replica
+
+**Found by** an independent tester, a model, in the area of storage.
+
+## How it showed
+
+A bit flipped in a block of room headers on the only store. After one join of such a room, all 600 rooms of the shard were unavailable, also after a
+restart and `force-recover`.
+
+## Cause
+
+The leader logged the acquisition although it could not read the header. Applying the entry then damaged the replica, and so did every replay. A
+leader must not log a command that it cannot apply.
+
+## Fix
+
+`leader.enqueueRequest` reads the header before it queues any command, and answers `Busy` if that fails.
+
+The test of that fix took 219 s. At each checksum mismatch, Pebble searches the block for a flipped bit, on the store's loop, so retries starved the
+intact rooms. Remembering the failed rooms was not enough, because the activator reads every room of the block. `CorruptBlockFS` remembers the block
+and its checksums instead, and fails later reads of the same content at once. The test now takes 2 s.
+
+**Still open:** if the header becomes unreadable after a command of its room was logged, and the store restarts before its next checkpoint, the replay
+ends the shard. Skipping the command would lose a confirmed write if the block became readable again, unless the stored format recorded that the room
+is lost.
+
+## Cost
+
+One more lookup in memory per command of a room that has no other in progress. The first read of a corrupt block still stalls the store for up to a
+second.
+
+## Test
+
+`TestCorruptHeaderOfASoleVoterFailsOnlyItsRooms` and `TestPebbleAnalyzesACorruptBlockOnlyOnce`. `TestSoleVoterReplaysACommitOfARoomWithACorruptHeader`
+shows the open case, as an expected failure.
