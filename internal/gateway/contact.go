@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
@@ -24,8 +25,8 @@ var errIsolated = fmt.Errorf("the gateway has reached neither a controller nor a
 // contactMonitor detects that a gateway is cut off from the whole cluster.
 //
 // Rooms keep working without controllers, so their silence alone must not take every gateway out of
-// the load balancer. The workers' links cannot tell the two cases apart, because idle ones are neither
-// checked often nor redialed. While no controller answers, the monitor therefore dials random hosts.
+// the load balancer. The workers' links alone cannot tell the two cases apart, because idle ones are neither
+// checked often nor redialed. While nothing answers, the monitor therefore dials random hosts.
 type contactMonitor struct {
 	agent    *membership.Agent
 	endpoint *link.Endpoint
@@ -33,12 +34,20 @@ type contactMonitor struct {
 	// probes are the links that wait for their handshake. They carry no message.
 	probes         []*link.Link
 	hostAnswerTime env.Instant
+	// hasHostMessage is set by the workers. A gateway with traffic needs no probes, which would burden a saturated network.
+	hasHostMessage atomic.Bool
 }
 
-func startContactMonitor(agent *membership.Agent, endpoint *link.Endpoint) *contactMonitor {
-	m := &contactMonitor{agent: agent, endpoint: endpoint}
+func (m *contactMonitor) startProbing(agent *membership.Agent, endpoint *link.Endpoint) {
+	m.agent, m.endpoint = agent, endpoint
 	m.ticker = env.Repeat(endpoint.Loop(), hostProbeInterval, m.probeHosts)
-	return m
+}
+
+// recordHostMessage may be called on any loop. It rarely writes, so the loops do not contend for the flag.
+func (m *contactMonitor) recordHostMessage() {
+	if !m.hasHostMessage.Load() {
+		m.hasHostMessage.Store(true)
+	}
 }
 
 func (m *contactMonitor) getSilence() time.Duration {
@@ -53,7 +62,7 @@ func (m *contactMonitor) checkContact() error {
 }
 
 func (m *contactMonitor) probeHosts() {
-	if slices.ContainsFunc(m.probes, (*link.Link).IsEstablished) {
+	if m.hasHostMessage.Swap(false) || slices.ContainsFunc(m.probes, (*link.Link).IsEstablished) {
 		m.hostAnswerTime = m.endpoint.Loop().Now()
 	}
 	if m.getSilence() < hostProbeDelay || m.agent.View() == nil {

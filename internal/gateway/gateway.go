@@ -38,7 +38,7 @@ type Gateway struct {
 	listener         env.Listener
 	endpoint         *link.Endpoint // of the agent
 	agent            *membership.Agent
-	contact          *contactMonitor
+	contact          contactMonitor
 	excessLimiter    *rate.Limiter
 	handshakeLimiter *rate.Limiter
 	isDraining       bool
@@ -88,7 +88,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 			g.postToWorkers(func(w *worker) { w.closeFencedShards(added) })
 		},
 	})
-	g.contact = startContactMonitor(g.agent, g.endpoint)
+	g.contact.startProbing(g.agent, g.endpoint)
 	return g, nil
 }
 

@@ -211,6 +211,7 @@ func (h *hostLink) GetScratchMessage(messageType protocol.MessageType) protocol.
 
 // OnMessage implements link.Handler.
 func (h *hostLink) OnMessage(_ *link.Link, message protocol.Message) {
+	h.worker.gateway.contact.recordHostMessage()
 	switch message := message.(type) {
 	case *protocol.Outputs:
 		if st := h.admitMessage(message.StreamHeader); st != nil {
