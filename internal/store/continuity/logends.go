@@ -67,6 +67,15 @@ func (t *logEndTable) writeSlot(end LogEnd) (offset int) {
 	return offset
 }
 
+// mergeSlots copies each slot of other whose log ends later than that in t.
+func (t *logEndTable) mergeSlots(other logEndTable) {
+	for shard := range protocol.ShardID(len(other) / slotSize) {
+		if end := other.readSlot(shard); t.readSlot(shard).Extent.End.IsBehind(end.Extent.End) {
+			t.writeSlot(end)
+		}
+	}
+}
+
 // RecordAppend must be called for each record of a replica that is appended to batch number sequence.
 func (t *Tracker) RecordAppend(sequence uint64, end LogEnd) {
 	t.pendingLogEnds.PushBack(pendingLogEnd{end, sequence})

@@ -92,8 +92,11 @@ func Open(memory Memory, diskMark protocol.LogMark, session uint64, witnesses []
 	return t
 }
 
-// SetMemory overwrites memory with the record of a tracker that was opened without one.
+// SetMemory writes the record of a tracker that was opened without a memory. It keeps the log ends in memory, as [Open] does.
 func (t *Tracker) SetMemory(memory Memory) {
+	if previous, err := loadRecord(memory, t.record.logger); err == nil {
+		t.record.logEnds.mergeSlots(previous.logEnds)
+	}
 	t.record.memory = memory
 	t.record.saveToMemory()
 }

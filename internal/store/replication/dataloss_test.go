@@ -198,3 +198,21 @@ func TestTwoOldDisksAfterAPowerLossOfAllMachinesLoseNoWrite(t *testing.T) {
 	r.cycleAllPower()
 	r.requireNoStaleLeader()
 }
+
+func TestStartOnEmptyDisksKeepsTheEvidenceThatLaterOnesAreOld(t *testing.T) {
+	r := prepareRollback(t)
+	for _, s := range []*testStore{r.a, r.b} {
+		// A store without a view opens its memory only once it has learned the cluster's ID.
+		memory := s.memory
+		s.restartWithDisk(newTestDisk())
+		s.node.SetMemory(memory)
+		s.memory = memory
+	}
+	r.world.RunFor(time.Second)
+	r.a.kill()
+	r.b.kill()
+	r.a.disk, r.b.disk = r.imageA, r.imageB
+	r.restartWitnesses()
+	r.healAll()
+	r.requireWaitAcrossRestarts("a disk is old", r.a, r.b)
+}
