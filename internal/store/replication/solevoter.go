@@ -11,11 +11,15 @@ import (
 // never heard of. It therefore asks every process that could know of those. If none of them runs, only
 // [Config.KnownCommits] tells its disk from a current one. Without that it serves, and divergence.go applies later.
 
-// listKnownStores returns the stores of the view and of the placement, and any other that sends heartbeats.
+// listKnownStores returns the stores of the placement, those that send heartbeats, and those of the view that could take a replica.
+// Any other store of the view may never return. It can have a replica only if it has joined again, like a store that was added later.
 func (g *group) listKnownStores() []protocol.NodeID {
 	stores := slices.Clone(g.getPlacement().Stores)
 	for _, p := range g.env.peers.ordered {
-		if (p.isInView || p.isAlive(g.env.now)) && !slices.Contains(stores, p.id) {
+		canTakeReplica := p.isInView && slices.ContainsFunc(g.env.view.Members, func(member protocol.Member) bool {
+			return member.ID == p.id && member.State != protocol.MemberDown && member.State != protocol.MemberDraining
+		})
+		if (canTakeReplica || p.isAlive(g.env.now)) && !slices.Contains(stores, p.id) {
 			stores = append(stores, p.id)
 		}
 	}

@@ -211,3 +211,26 @@ func TestImageOfTheWholeMachineFromBeforeTheGrowthDoesNotServe(t *testing.T) {
 	c.startImage()
 	c.requireNoStaleLeader()
 }
+
+func TestSoleVoterWaitsForADepartedStoreOnlyIfThatIsInThePlacement(t *testing.T) {
+	for _, state := range []protocol.MemberState{protocol.MemberDown, protocol.MemberDraining} {
+		cluster := startCluster(t, 4, 1, 3)
+		a, b, c := cluster.stores[0], cluster.stores[1], cluster.stores[2]
+		cluster.changePlacement(0, a, b, c)
+		cluster.view.Members = slices.Clone(cluster.view.Members)
+		for index := 1; index < len(cluster.stores); index++ {
+			cluster.stores[index].kill()
+			cluster.view.Members[index].State = state
+		}
+		cluster.publishView()
+		require.NoError(t, a.node.ForceRecover(0))
+		cluster.commitValues(0, 1)
+
+		a.restart()
+		b.restartWithDisk(newTestDisk())
+		cluster.requireUnavailable(0)
+		require.Contains(t, a.getStatus(0).WaitReason, "no answer from [store-2]")
+		c.restartWithDisk(newTestDisk())
+		cluster.waitUntilSettled()
+	}
+}
