@@ -270,13 +270,17 @@ func TestPeerWhoseCopyAnsweredAQueryDoesNotOverruleAWitness(t *testing.T) {
 }
 
 func TestStoreThatRunsThroughForcedRecoveryDoesNotConfirmTheOther(t *testing.T) {
+	t.Run("it reaches the witnesses", func(t *testing.T) { testRestartBesideExcludedStore(t, true) })
+	t.Run("it reaches no witness", func(t *testing.T) { testRestartBesideExcludedStore(t, false) })
+}
+
+// If reachesWitnesses is true, b learns of the recovery and stops its replica. Otherwise that keeps running.
+func testRestartBesideExcludedStore(t *testing.T, reachesWitnesses bool) {
 	for stopName, stop := range map[string]func(*testStore){"crash": (*testStore).kill, "clean stop": (*testStore).stopCleanly} {
 		for faultName, injectFault := range witnessFaults {
 			t.Run(stopName+", "+faultName, func(t *testing.T) {
 				cluster, a, b, c := startTripleWithTokens(t)
-				for _, w := range cluster.witnesses {
-					w.unreachableStore = b // otherwise b would stop, and confirm nothing
-				}
+				b.isCutOffFromWitnesses = !reachesWitnesses
 				cluster.isolate(a)
 				cluster.world.RunFor(time.Second)
 				stop(c)
@@ -288,7 +292,12 @@ func TestStoreThatRunsThroughForcedRecoveryDoesNotConfirmTheOther(t *testing.T) 
 				injectFault(cluster)
 				c.start()
 				cluster.requireUnavailable(0)
-				require.Contains(t, c.getStatus(0).WaitReason, "forced recovery")
+				require.Equal(t, reachesWitnesses, b.getStatus(0).State == protocol.ReplicaRecovering)
+				expectedReason := "forced recovery"
+				if reachesWitnesses && faultName != "answering" {
+					expectedReason = "too few peers have kept running"
+				}
+				require.Contains(t, c.getStatus(0).WaitReason, expectedReason)
 				cluster.setWitnessesUnresponsive(false)
 				cluster.healAll()
 				cluster.waitUntilSettled()
