@@ -19,7 +19,7 @@ type ForcedRecovery struct {
 	// Generation identifies the history, and is above that of every history that the store knew of.
 	Generation uint64
 	// Number is above that of every recovery of Shard that the store knew of. It is zero
-	// for a recovery by release 697cb97 or an earlier one, which applied no [ShardFence].
+	// for a recovery by release 697cb97 or an earlier one, which applied no [ShardFence], and if only Generation is known.
 	Number uint32
 }
 
@@ -43,10 +43,11 @@ func VisitRecoveries(c *wire.Codec, recoveries *ForcedRecoveries) {
 	}
 }
 
-// Merge returns the union of r and other, and the elements that r lacked.
+// Merge returns the union of r and other, and the elements that r lacked. Of two elements for one
+// recovery it keeps the higher Number, because a replica that has lost its position knows only the generation.
 func (r ForcedRecoveries) Merge(other ForcedRecoveries) (union, added ForcedRecoveries) {
 	for _, recovery := range other {
-		if !r.Contains(recovery.Shard, recovery.Generation) {
+		if index, isFound := slices.BinarySearchFunc(r, recovery, compareRecoveries); !isFound || r[index].Number < recovery.Number {
 			added = append(added, recovery)
 		}
 	}
@@ -54,8 +55,8 @@ func (r ForcedRecoveries) Merge(other ForcedRecoveries) (union, added ForcedReco
 		return r, nil
 	}
 	union = slices.Concat(r, added)
-	slices.SortFunc(union, compareRecoveries)
-	return union, added
+	slices.SortFunc(union, func(a, b ForcedRecovery) int { return cmp.Or(compareRecoveries(a, b), cmp.Compare(b.Number, a.Number)) })
+	return slices.CompactFunc(union, func(a, b ForcedRecovery) bool { return compareRecoveries(a, b) == 0 }), added
 }
 
 // Contains reports whether r has the recovery that started generation of shard.

@@ -45,3 +45,20 @@ func TestRecoveryFromARemovedReplicaStopsAllVoters(t *testing.T) {
 	cluster.healAll()
 	cluster.waitUntilSettled()
 }
+
+// The number of a recovery becomes the prefix of the shard's epochs.
+func TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatAWitnessKnows(t *testing.T) {
+	cluster := startCluster(t, 1, 1, 1)
+	s := cluster.stores[0]
+	require.NoError(t, s.node.ForceRecover(0))
+	cluster.world.RunFor(time.Second)
+	s.kill()
+	clear(s.disk.shards)
+	s.start()
+	cluster.world.RunFor(time.Second)
+	require.ErrorIs(t, s.node.groups[0].damage, errStateLost)
+
+	require.NoError(t, s.node.ForceRecover(0))
+	cluster.world.RunFor(time.Second)
+	require.EqualValues(t, 2, s.node.ListHistories().GetLatest(0).Number)
+}
