@@ -18,6 +18,7 @@ The gateway counted a queued blob as 64 bytes, so it kept reading requests.
 
 The store charges each byte to a room, and to a socket unless several share it. At the limit it evicts from a room that holds over half, then from stalled readers, then from the largest room.
 Among equals the newest loses, so that transfers finish in an overload. Lists of parts count.
+A batch of turns ends at 16 MiB of blobs, because the store sees them only afterwards.
 
 The gateway stops reading a socket whose further blobs exceed its output limit, until that socket reads. It closes the socket after `--peer-timeout` without progress.
 
@@ -25,7 +26,7 @@ Two options were rejected without being built. A fixed share per socket would re
 
 ## Cost
 
-A full store scans its sockets for each new blob. A large transfer can be evicted for smaller ones. No format or message changed.
+A full store scans its sockets for each new blob. A large transfer can be evicted for smaller ones. Joins with very large snapshots run in smaller batches. No format or message changed.
 
 ## Tests
 

@@ -20,6 +20,9 @@ import (
 // maxBatchBytes ends a batch once its effects reach this size.
 const maxBatchBytes = 256 << 10
 
+// maxBatchBlobBytes does the same for its blobs, which the host can count against its limit only after the batch.
+const maxBatchBlobBytes = 16 << 20
+
 var errCanceled = errors.New("the host no longer owns the room")
 
 // Owner receives the results of a batch, on the loop.
@@ -75,6 +78,7 @@ type batch struct {
 	hasEffects                    bool
 	// size covers the first measuredWrites writes and measuredOutputs outputs of effects.
 	size, measuredWrites, measuredOutputs int
+	blobBytes                             uint64 // of those outputs
 
 	isLoading bool
 	loadRange protocol.KeyRange
@@ -211,7 +215,13 @@ func (e *Executor) runBatch() {
 		turnOutputs := e.effects.Outputs[e.measuredOutputs:]
 		e.size += app.MeasureWrites(e.effects.Writes[e.measuredWrites:]) + app.MeasureOutputs(turnOutputs)
 		e.measuredWrites, e.measuredOutputs = len(e.effects.Writes), len(e.effects.Outputs)
-		if e.size >= maxBatchBytes || e.isInterrupted.Load() || e.endsAtLargeReply && protocol.FindLastLargeReply(turnOutputs) != nil {
+		for index := range turnOutputs {
+			if blob := turnOutputs[index].Blob; blob != nil {
+				e.blobBytes += blob.Size
+			}
+		}
+		isFull := e.size >= maxBatchBytes || e.blobBytes >= maxBatchBlobBytes
+		if isFull || e.isInterrupted.Load() || e.endsAtLargeReply && protocol.FindLastLargeReply(turnOutputs) != nil {
 			return
 		}
 	}
@@ -285,4 +295,5 @@ func (b *batch) resetEffects() {
 		b.effects = app.Effects{} // an idle executor does not keep large buffers
 	}
 	b.hasEffects, b.size, b.measuredWrites, b.measuredOutputs = false, 0, 0, 0
+	b.blobBytes = 0
 }

@@ -24,6 +24,7 @@ type fixture struct {
 	instance *executor.Instance
 	load     func(protocol.KeyRange) (protocol.Page, error)
 	runTurn  func() error
+	outputs  []protocol.Output // of each turn
 
 	consumedCount, finishedCount int
 	repeatCount                  int // of the next event
@@ -42,6 +43,7 @@ func (f *fixture) NewRoom(config app.RoomConfig) app.Room {
 
 func (f *fixture) RunTurn(_ *app.Event, effects *app.Effects) error {
 	err := f.runTurn()
+	effects.Outputs = append(effects.Outputs, f.outputs...)
 	effects.Repeat, f.repeatCount = f.repeatCount > 0, max(f.repeatCount-1, 0)
 	return err
 }
@@ -275,5 +277,15 @@ func TestBlockedTurnTimesOutWhileOtherWorkWaitsForACPU(t *testing.T) {
 		}
 		f.runBatch(1)
 		require.Equal(t, isBlocked, len(f.failures) > 0)
+	}
+}
+
+func TestBatchEndsOnceItsBlobsAreLarge(t *testing.T) {
+	f := newFixture(t)
+	f.runTurn = func() error { return nil }
+	f.outputs = []protocol.Output{{Blob: &protocol.Blob{Size: 10 << 20}}}
+	for _, expectedCount := range []int{2, 4} {
+		f.runBatch(executor.MaxBatchEvents)
+		require.Equal(t, expectedCount, f.consumedCount)
 	}
 }
