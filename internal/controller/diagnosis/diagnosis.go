@@ -27,6 +27,8 @@ const (
 	maxBusyPermille = 800
 	// minLostCount keeps the stray losses of a node with little traffic from counting as a high rate.
 	minLostCount = 3
+	// From heavyLossPermille on, retransmissions stall some links of a node at any moment, even if the median link has no delay.
+	heavyLossPermille = 100
 	// minIndependentFaults machines, or a tenth of a large fleet, can fail without a common cause.
 	minIndependentFaults = 6
 )
@@ -64,6 +66,11 @@ type Node struct {
 
 func (n *Node) getTotalDelay() time.Duration { return n.Links.Typical.Delay + n.WorkDelay }
 
+// isStoreWithHeavyLoss is limited to stores, because their work is cheap to move and every handoff waits for them.
+func (n *Node) isStoreWithHeavyLoss() bool {
+	return n.Role == protocol.RoleStore && n.Links.Typical.LossPermille >= heavyLossPermille
+}
+
 // Diagnosis is the interpretation of one set of reports. A reason completes "NODE is degraded, because".
 type Diagnosis struct {
 	// SlowNodes has the reason for each node that is much slower than the others.
@@ -90,7 +97,7 @@ type Diagnosis struct {
 	gatewayLag  lagReports
 	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.
 	tentativeStalls map[protocol.NodeID]bool
-	// saturatedNodes is true for those of SlowNodes whose links or turns have a standing queue.
+	// saturatedNodes is true for those of SlowNodes whose links or turns have a standing queue, and for stores with heavy loss.
 	saturatedNodes map[protocol.NodeID]bool
 	// silentHosts has the hosts from which half of the gateways receive nothing.
 	silentHosts   map[protocol.NodeID]bool
@@ -217,7 +224,7 @@ func (d *Diagnosis) findSlowNodes(nodes []*Node, typical protocol.LinkQuality) {
 		case node.CPUPermille >= busyPermille: // Its work would take the delay with it.
 		case linkFault != "":
 			d.SlowNodes[node.ID] = linkFault
-			d.saturatedNodes[node.ID] = node.hasQueue(flow.TargetDelay)
+			d.saturatedNodes[node.ID] = node.hasQueue(flow.TargetDelay) || node.isStoreWithHeavyLoss()
 		case !peerhealth.IsOutlier(node.WorkDelay, typicalWorkDelay, workDelayTolerance):
 		case node.Role == protocol.RoleStore:
 			d.SlowNodes[node.ID] = fmt.Sprintf("its log syncs take %d ms", node.WorkDelay.Milliseconds())
