@@ -45,14 +45,15 @@ type client struct {
 	// SyncStep2 has yet to bring them. withheldCount is the number of acknowledgments that wait for that.
 	isAhead       bool
 	withheldCount uint64
+	resync        resyncState
 }
 
 func loadClient(socket roomd.Socket) (client, error) {
 	attachment, err := socket.GetAttachment()
 	reader := lib0.Reader{Data: attachment, Err: err}
 	c := client{
-		socket, Access(reader.ReadUint8()), phase(reader.ReadUint8()), framing(reader.ReadUint8()),
-		message.Prefix(reader.ReadBytes()), reader.ReadBytes(), false, requiresNothing, false, 0,
+		Socket: socket, access: Access(reader.ReadUint8()), phase: phase(reader.ReadUint8()), framing: framing(reader.ReadUint8()),
+		prefix: message.Prefix(reader.ReadBytes()), awareness: reader.ReadBytes(),
 	}
 	if len(reader.Data) > 0 {
 		c.hasSentToken = reader.ReadUint8() != 0
@@ -63,6 +64,9 @@ func loadClient(socket roomd.Socket) (client, error) {
 		c.requirement = requirement(reader.ReadUint8())
 		c.isAhead = reader.ReadUint8() != 0
 		c.withheldCount = reader.ReadUint()
+	}
+	if len(reader.Data) > 0 {
+		c.resync = resyncState(reader.ReadUint8())
 	}
 	return c, reader.Err
 }
@@ -84,7 +88,7 @@ func visitClients(object roomd.Object, tag string, visit func(client) error) err
 func (c client) saveAttachment() error {
 	attachment := lib0.AppendBytes([]byte{byte(c.access), byte(c.phase), byte(c.framing)}, string(c.prefix))
 	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.isAhead))
-	return c.SetAttachment(lib0.AppendUints(attachment, c.withheldCount))
+	return c.SetAttachment(lib0.AppendUints(attachment, c.withheldCount, uint64(c.resync)))
 }
 
 func encodeFlag(isSet bool) byte {
@@ -156,9 +160,9 @@ func (c client) sendAcknowledgments(count uint64) error {
 	return nil
 }
 
-// requestMissing asks the client for what content lacks.
-func (c client) requestMissing(content update.Update) error {
-	return c.sendMessage(message.SyncStep1, content.ComputeStateVector().Encode())
+// requestMissing asks the client for what a document with vector lacks.
+func (c client) requestMissing(vector update.StateVector) error {
+	return c.sendMessage(message.SyncStep1, vector.Encode())
 }
 
 // denyAccess closes the socket that sent the current event.

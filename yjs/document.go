@@ -31,6 +31,9 @@ type document struct {
 	decoding decoding
 	// cacheSize is the size of the store's cache that was last reported to the runtime.
 	cacheSize int
+	// vector, unless nil, is a lower bound on the document's state vector, and vectorSize its last reported size.
+	vector     update.StateVector
+	vectorSize int
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
 	earlyDueTime time.Time
 }
@@ -90,14 +93,17 @@ func (d *document) readCopy(object roomd.Object, timeout time.Duration) (update.
 	return d.marker.addTo(content), cmp.Or(d.reportMemorySize(object), d.scheduleStep(object), err)
 }
 
-// reportMemorySize counts the store's cache, and the sender's copy of it, which it drops together with that cache.
+// reportMemorySize counts the state vector, the store's cache, and the sender's copy of it, which it drops together with that cache.
 func (d *document) reportMemorySize(object roomd.Object) error {
-	if d.cacheSize == d.store.GetCacheSize() {
+	vectorSize := vectorEntrySize * len(d.vector)
+	if d.cacheSize != d.store.GetCacheSize() {
+		d.cacheSize = d.store.GetCacheSize()
+		d.sender.clearCache()
+	} else if d.vectorSize == vectorSize {
 		return nil
 	}
-	d.cacheSize = d.store.GetCacheSize()
-	d.sender.clearCache()
-	return object.SetMemorySize(2 * d.cacheSize)
+	d.vectorSize = vectorSize
+	return object.SetMemorySize(2*d.cacheSize + d.vectorSize)
 }
 
 // prepareImport returns what to store of an update that is not from a socket. It accepts content of an
@@ -162,6 +168,9 @@ func (d *document) appendWithoutCompaction(object roomd.Object, author roomd.Soc
 
 func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
 	d.store.ScheduleCheck(changes, object.Now())
+	if d.vector != nil {
+		d.vector.AddOperations(changes)
+	}
 	if err := d.publishChanges(object, author, changes); err != nil {
 		return err
 	}

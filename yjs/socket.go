@@ -172,11 +172,12 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 		return err
 	}
 	missing := d.sender.encodeParts(content.Diff(vector))
-	err = errors.Join(c.requestMissing(content), c.sendParts(message.SyncStep2, missing))
+	d.vector = content.ComputeStateVector()
+	err = errors.Join(d.reportMemorySize(object), c.requestMissing(d.vector), c.sendParts(message.SyncStep2, missing))
 	if err != nil || c.phase != phaseOpen {
 		return err
 	}
-	c.isAhead = c.isHocuspocus() && vector.IsAheadOf(content.ComputeStateVector())
+	c.isAhead = c.isHocuspocus() && vector.IsAheadOf(d.vector)
 	return d.joinClient(object, c)
 }
 
@@ -203,6 +204,9 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		c.phase = phaseSynced
 		c.requirement = requiresNothing
 		c.isAhead = false
+		if c.resync == resyncRequested {
+			c.resync = resyncAnswered
+		}
 		if err := c.saveAttachment(); err != nil {
 			return err
 		}
@@ -224,5 +228,8 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if err := d.admitChanges(object, changes); err != nil {
 		return err
 	}
-	return errors.Join(d.appendChanges(object, c.Socket, changes), c.acknowledgeUpdate())
+	if err := d.appendChanges(object, c.Socket, changes); err != nil {
+		return err
+	}
+	return d.finishUpdate(object, c, changes)
 }

@@ -1,8 +1,6 @@
 package yjs
 
 import (
-	"errors"
-
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -52,7 +50,10 @@ func (d *document) continueUpload(object roomd.Object, author client) error {
 	if err := d.store.FinishUpload(object.Storage()); err != nil {
 		return err
 	}
-	return errors.Join(d.finishAppend(object, author.Socket, changes), author.acknowledgeUpdate())
+	if err := d.finishAppend(object, author.Socket, changes); err != nil {
+		return err
+	}
+	return d.finishUpdate(object, author, changes)
 }
 
 // abortUpload follows a failed turn of an upload, or the loss of its instance.

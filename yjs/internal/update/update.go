@@ -95,6 +95,26 @@ func (v StateVector) IsAheadOf(other StateVector) bool {
 	return false
 }
 
+// AddOperations advances v by the operations of changes that follow it without a gap.
+func (v StateVector) AddOperations(changes Update) {
+	for _, run := range changes.Runs {
+		if clock := v[run.Client]; run.Clock <= clock && clock < run.End() {
+			v[run.Client] = run.End()
+		}
+	}
+}
+
+// CoversUpdate reports whether v has every operation that changes adds, refers to or deletes.
+func (v StateVector) CoversUpdate(changes Update) bool {
+	for r := range changes.listReferences {
+		if r.target.Clock >= v[r.target.Client] {
+			return false
+		}
+	}
+	isMissing := func(operations Range) bool { return operations.End() > v[operations.Client] }
+	return !slices.ContainsFunc(listOperationRanges(changes.Runs), isMissing) && !slices.ContainsFunc(changes.Deletions, isMissing)
+}
+
 // HasDependenciesOf reports whether u and changes together have every operation that changes follows, refers to or deletes.
 func (u Update) HasDependenciesOf(changes Update) bool {
 	operations := mergeRanges(append(listOperationRanges(u.Runs), listOperationRanges(changes.Runs)...))
