@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,9 +22,13 @@ func (n *Node) AddForcedRecoveries(recoveries protocol.ForcedRecoveries) {
 }
 
 // ListHistories returns, for each replica, the forced recovery that began its history and the earlier ones that this knew of.
+// The controller ranks the sources of a forced recovery by this, so it describes the stored state, which can be older than the replica's ID, or missing.
 func (n *Node) ListHistories() (recoveries protocol.ForcedRecoveries) {
 	for _, g := range n.sortedGroups {
-		if g.phase != phaseCreating {
+		switch {
+		case errors.Is(g.damage, errStateLost):
+			recoveries = append(recoveries, completeHistory(g.shard, g.durable.id, g.history)...)
+		case g.phase != phaseCreating:
 			recoveries = append(recoveries, g.getHistory()...)
 		}
 	}

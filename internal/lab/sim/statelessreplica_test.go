@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// restartWithoutState keeps the store's log, which has the IDs of its replicas.
+func (s recoveryScenario) restartWithoutState(name string) {
+	s.killNodes(name)
+	require.NoError(s.t, s.cluster.findMachine(name).disk.files.RemoveAll(stateDirectory))
+	s.startNodes(name)
+}
+
+func TestForcedRecoveryPrefersAnExcludedReplicaToOneWithoutState(t *testing.T) {
+	s := startRecoveryScenario(t)
+	s.writeKey("kept")
+	s.killNodes("store-0", "store-1")
+	s.forceAllShards("store-2")
+	lostEpoch := s.writeKey("lost").Epoch
+
+	s.restartWithoutState("store-2")
+	s.startNodes("store-0")
+	s.forceAllShards("store-0")
+	s.startNodes("store-1")
+	require.True(t, s.world.RunUntil(time.Minute, s.cluster.isHealthy), s.cluster.describeProblems())
+	require.Contains(t, s.readStoredKeys(), "kept")
+	require.Greater(t, s.joinBoard().Epoch.GetPrefix(), lostEpoch.GetPrefix())
+}
+
+// The new controllers hear from the store before any node that knows the number of the first recovery.
+func TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow(t *testing.T) {
+	s := startRecoveryScenario(t)
+	s.killNodes("store-0", "store-1")
+	s.forceAllShards("store-2")
+	lostEpoch := s.writeKey("lost").Epoch
+
+	s.killNodes(s.listNodes(protocol.RoleController, protocol.RoleGateway)...)
+	heal := s.partitionMachines(s.listNodes(protocol.RoleHost)...)
+	s.restartWithoutState("store-2")
+	s.startNodes(s.listNodes(protocol.RoleController, protocol.RoleGateway)...)
+	heal()
+	s.world.RunFor(10 * time.Second)
+	s.forceAllShards("store-2")
+	require.Greater(t, s.joinBoard().Epoch.GetPrefix(), lostEpoch.GetPrefix())
+}
