@@ -93,6 +93,7 @@ func hasRevocation(object roomd.Object) (bool, error) {
 
 // RevokeSubject closes the sockets that subject has on the document of object. Since providers reconnect,
 // the document then refuses the subject's tokens, except those whose claim "iat" is in a later second.
+// If the sockets are too many for one turn, the next turns close the rest, whose frames are refused meanwhile.
 func RevokeSubject(object roomd.Object, subject string) error {
 	if subject == "" || len(subject) > roomd.MaxTagSize {
 		return errInvalidSubject
@@ -110,12 +111,7 @@ func RevokeSubject(object roomd.Object, subject string) error {
 	if err := errors.Join(d.ensureMarker(object), d.marker.saveClient(object)); err != nil { // adds revocationGuard
 		return err
 	}
-	return visitClients(object, "", func(c client) error {
-		if c.Subject() != subject {
-			return nil
-		}
-		return c.closeWithDenial(CloseForbidden, errRevoked)
-	})
+	return d.closeRevokedSockets(object, subject)
 }
 
 // serveRevocation answers a POST whose query has the parameter "revoke".

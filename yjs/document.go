@@ -36,6 +36,8 @@ type document struct {
 	vectorSize int
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
 	earlyDueTime time.Time
+	// pendingRevocations has the revoked subjects whose sockets are not all closed yet.
+	pendingRevocations map[string]bool
 }
 
 func newDocument(object roomd.Object, options Options) (d *document, err error) {
@@ -44,6 +46,9 @@ func newDocument(object roomd.Object, options Options) (d *document, err error) 
 		return nil, err
 	}
 	if d.marker, err = loadMarker(object, d.store); err != nil {
+		return nil, err
+	}
+	if d.pendingRevocations, err = loadPendingRevocations(object); err != nil {
 		return nil, err
 	}
 	alarmTime, err := object.GetAlarm()
@@ -204,7 +209,7 @@ func (d *document) ensureMarker(object roomd.Object) error {
 	return d.sender.broadcastUpdate(object, roomd.Socket{}, d.marker.addTo(update.Update{}))
 }
 
-// scheduleStep sets the alarm if an upload, compaction, a sweep or early updates need another turn.
+// scheduleStep sets the alarm if a revocation, an upload, compaction, a sweep or early updates need another turn.
 func (d *document) scheduleStep(object roomd.Object) error {
 	stepTime := object.Now().Add(time.Millisecond)
 	dueTime, hasWork := d.store.GetSweepTime()
@@ -212,7 +217,7 @@ func (d *document) scheduleStep(object roomd.Object) error {
 		dueTime, hasWork = d.earlyDueTime, true
 	}
 	switch {
-	case d.store.IsUploading() || d.store.IsCompactionDue():
+	case len(d.pendingRevocations) > 0 || d.store.IsUploading() || d.store.IsCompactionDue():
 	case !hasWork:
 		return nil
 	case dueTime.After(stepTime):
@@ -225,14 +230,18 @@ func (d *document) scheduleStep(object roomd.Object) error {
 	return object.SetCleanupAlarm(stepTime)
 }
 
-// OnAlarm ends the wait of early updates, or else aborts an interrupted upload, or runs one step of compaction or of a sweep.
+// OnAlarm continues a revocation, or else ends the wait of early updates,
+// or aborts an interrupted upload, or runs one step of compaction or of a sweep.
 func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	var hasExpired bool
-	if !d.earlyDueTime.IsZero() && !d.earlyDueTime.After(object.Now()) {
+	isRevoking := len(d.pendingRevocations) > 0
+	if !isRevoking && !d.earlyDueTime.IsZero() && !d.earlyDueTime.After(object.Now()) {
 		hasExpired, err = d.expireEarlyUpdates(object, alarm)
 	}
 	switch {
 	case hasExpired || err != nil:
+	case isRevoking:
+		err = d.continueRevocation(object)
 	case d.store.IsUploading(): // No alarm runs between the turns of one frame.
 		err = d.abortUpload(object)
 	case d.store.IsCompactionDue():

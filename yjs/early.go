@@ -181,6 +181,9 @@ func (d *document) closeEarlyUpdates(object roomd.Object, c client, status roomd
 		return err
 	}
 	return runEarlyUpdates(c, func() error {
+		if d.pendingRevocations[c.Subject()] {
+			return &roomd.CloseError{Code: CloseForbidden, Reason: errRevoked.Error()}
+		}
 		if isRequired, err := d.isVectorRequired(object, c, early.changes); isRequired || err != nil {
 			return cmp.Or[error](err, errHandshakeRequired)
 		}

@@ -14,6 +14,8 @@ const (
 	maxBroadcastSize = 256 << 10
 	// minSharedSize is the size from which sockets share one copy of a segment.
 	minSharedSize = 1 << 10
+	// sendOverhead is about what a message adds to a turn, beyond its prefix and payload.
+	sendOverhead = 48
 )
 
 // framing says what precedes each message of a socket.

@@ -36,6 +36,9 @@ func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roo
 	if access == NoAccess {
 		return c.refuseOpen(request, reason)
 	}
+	if d.pendingRevocations[c.Subject()] {
+		return errRevocationPending
+	}
 	return errors.Join(c.setPhase(phaseOpen), c.tagWithSubject())
 }
 
@@ -105,6 +108,9 @@ func detectFraming(object roomd.Object, data []byte) (framing, message.Prefix, e
 }
 
 func (d *document) handleMessage(object roomd.Object, c client, data []byte) error {
+	if d.pendingRevocations[c.Subject()] {
+		return c.denyAccess(CloseForbidden, errRevoked)
+	}
 	if d.upload != nil && d.upload.authorID == c.ID() {
 		return d.continueUpload(object, c)
 	}
