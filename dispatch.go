@@ -165,6 +165,7 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 			socket.closeWithOutput(newFailureOutput(event, cause))
 		}
 	case isInput(event, protocol.EventOpen), isInput(event, protocol.EventRequest):
+		r.sendRefusalFrame(event, cause)
 		r.turn.emitOutput(newFailureOutput(event, cause))
 		if event.Failure != nil {
 			r.deferPreviousClose(event)
@@ -172,6 +173,18 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 	default:
 		r.handleDisconnect(event)
 	}
+}
+
+// sendRefusalFrame sends the frame of an [app.RefusalWithFrameError]. A gateway delivers frames
+// only to an accepted socket. A session gets none, because it would take the accept for a new session.
+func (r *room) sendRefusalFrame(event *app.Event, cause error) {
+	refusal, hasFrame := errors.AsType[*app.RefusalWithFrameError](cause)
+	if !hasFrame || !isInput(event, protocol.EventOpen) || event.Input.Request.Session != "" {
+		return
+	}
+	sender := getSenderAddress(event).SocketKey
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputAccept, Socket: sender})
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputSend, Socket: sender, Binary: true, Payload: refusal.Frame})
 }
 
 // newFailureOutput tells the sender of an open, a frame or a request that it failed.

@@ -112,3 +112,15 @@ func TestPreviousReleaseCannotReadMarkerOfDocumentWithRevocation(t *testing.T) {
 	w.Crash()
 	assert.Equal(t, original, fetchCopy(w.Room))
 }
+
+func TestRefusedHocuspocusClientCreatesNoDocument(t *testing.T) {
+	room := roomtest.New(t, projectType)
+	refused := room.ConnectWith(roomd.Request{
+		Path: "test", Claims: []byte(`{"role":"suspended"}`), Header: http.Header{protocol.MessageAddressHeader: {"test"}},
+	})
+	frames := refused.Receive()
+	require.Len(t, frames, 1)
+	assert.Contains(t, string(frames[0].Data), "access denied")
+	assert.Equal(t, yjs.CloseForbidden, refused.CloseStatus().Code)
+	assert.Equal(t, http.StatusNotFound, room.SendRequest(roomd.Request{Path: "test"}).Status)
+}

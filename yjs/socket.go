@@ -34,7 +34,7 @@ func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roo
 	}
 	c := client{Socket: socket, access: min(access, ReadWrite)}
 	if access == NoAccess {
-		return c.refuseOpen(request, reason)
+		return refuseOpen(request, reason)
 	}
 	if d.pendingRevocations[c.Subject()] {
 		return errRevocationPending
@@ -42,15 +42,16 @@ func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roo
 	return errors.Join(c.setPhase(phaseOpen), c.tagWithSubject())
 }
 
-// refuseOpen also sends a denial if the gateway has recognized a Hocuspocus provider in the socket's first messages.
-func (c client) refuseOpen(request *roomd.Request, reason error) error {
+// refuseOpen rolls the turn back, with what the ancestors' OnChildOpen did.
+// It also sends a denial if the gateway has recognized a Hocuspocus provider in the socket's first messages.
+func refuseOpen(request *roomd.Request, reason error) error {
+	refusal := roomd.Refuse(CloseForbidden, reason.Error())
 	address, err := url.PathUnescape(request.Header.Get(protocol.MessageAddressHeader))
 	if address == "" || err != nil {
-		return c.denyAccess(CloseForbidden, reason)
+		return refusal
 	}
-	c.framing = framingHocuspocus
-	c.prefix = message.Prefix(lib0.AppendBytes(nil, address))
-	return errors.Join(c.saveAttachment(), c.denyAccess(CloseForbidden, reason))
+	prefix := message.Prefix(lib0.AppendBytes(nil, address))
+	return &app.RefusalWithFrameError{Frame: prefix.Encode(message.PermissionDenied, []byte(reason.Error())), Cause: refusal}
 }
 
 // OnChildOpen implements [roomd.Handler].
