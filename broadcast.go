@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -109,11 +110,11 @@ func getScopedTag(objectPrefix, tag string) string {
 	return objectPrefix + tagInfix + string(binary.AppendUvarint(nil, uint64(len(tag)))) + tag
 }
 
-// listScopedTags returns the socket's tags within its object and each ancestor. The
+// listScopedTags returns tags within the socket's object and each ancestor. The
 // root's empty tag would match every socket, so it is implicit and costs nothing.
-func (s *socketState) listScopedTags() (scopedTags []string) {
+func (s *socketState) listScopedTags(tags []string) (scopedTags []string) {
 	for prefix := s.record.objectPrefix; ; {
-		for _, tag := range s.record.tags {
+		for _, tag := range tags {
 			scopedTags = append(scopedTags, getScopedTag(prefix, tag))
 		}
 		var object objectRecord
@@ -130,9 +131,12 @@ func (s *socketState) publishTags() {
 	if s.isClosed {
 		return
 	}
-	scopedTags := s.listScopedTags()
+	scopedTags := s.listScopedTags(s.record.tags)
 	for _, scopedTag := range scopedTags {
 		s.room.putKey(scopedTag+s.address.toKey(), "")
+	}
+	if slices.Contains(s.record.tags, app.SubjectLookupTag) {
+		scopedTags = s.listScopedTags(slices.DeleteFunc(slices.Clone(s.record.tags), func(tag string) bool { return tag == s.record.subject }))
 	}
 	if slices.Contains(s.record.tags, protocol.DeferredFrameTag) {
 		scopedTags = append(scopedTags, protocol.DeferredFrameTag) // The gateway interprets this tag, and knows no scopes.
@@ -141,7 +145,7 @@ func (s *socketState) publishTags() {
 }
 
 func (s *socketState) unindexTags() {
-	for _, scopedTag := range s.listScopedTags() {
+	for _, scopedTag := range s.listScopedTags(s.record.tags) {
 		s.room.deleteKey(scopedTag + s.address.toKey())
 	}
 }

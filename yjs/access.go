@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
@@ -138,5 +139,9 @@ func (c client) tagWithSubject() error {
 	if c.Subject() == "" || strings.HasPrefix(c.Subject(), reservedTagPrefix) {
 		return nil
 	}
-	return c.addTag(c.Subject())
+	tags, err := c.GetTags()
+	if err != nil {
+		return err
+	}
+	return c.SetTags(append(tags, c.Subject(), app.SubjectLookupTag)...)
 }

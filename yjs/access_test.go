@@ -124,3 +124,19 @@ func TestRefusedHocuspocusClientCreatesNoDocument(t *testing.T) {
 	assert.Equal(t, yjs.CloseForbidden, refused.CloseStatus().Code)
 	assert.Equal(t, http.StatusNotFound, room.SendRequest(roomd.Request{Path: "test"}).Status)
 }
+
+// tagBroadcaster broadcasts to the tag that is the path of a request.
+type tagBroadcaster struct{ project }
+
+func (tagBroadcaster) OnRequest(room roomd.Object, request *roomd.Request) (roomd.Response, error) {
+	return roomd.Response{}, room.BroadcastTo(roomd.Recipients{Tags: []string{request.Path}}, roomd.Text("confidential"))
+}
+
+func TestSubjectDoesNotMatchTheTagOfABroadcast(t *testing.T) {
+	broadcasterType := *projectType
+	broadcasterType.New = func(roomd.Object) (roomd.Handler, error) { return tagBroadcaster{}, nil }
+	room := roomtest.New(t, &broadcasterType)
+	viewer := syncProvider(t, room.ConnectWith(roomd.Request{Path: "a", Subject: "staff"}), yWebsocket)
+	room.SendRequest(roomd.Request{Path: "staff"})
+	assert.Empty(t, viewer.Receive())
+}
