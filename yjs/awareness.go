@@ -56,7 +56,7 @@ func (d *document) receiveAwareness(object roomd.Object, c client, payload []byt
 		return wrapMalformed(err)
 	}
 	for _, entry := range entries {
-		if isOwn, err := claimClientID(object, c, entry); err != nil {
+		if isOwn, err := d.claimClientID(object, c, entry); err != nil {
 			return err
 		} else if isOwn {
 			return d.publishAwareness(object, c, entry)
@@ -120,12 +120,16 @@ func encodeDeparture(last roomd.Frame) (roomd.Frame, error) {
 
 // claimClientID reports whether entry has the socket's client ID, which its first entry determines.
 // During the handshake a client sends only its own state, and its previous socket may still be
-// open. Later, an ID that another socket has is a repetition. No socket gets the ID of another subject.
-func claimClientID(object roomd.Object, c client, entry message.AwarenessEntry) (bool, error) {
+// open. Later, an ID that another socket has, or another subject just had, is a repetition.
+// No socket gets the ID of another subject.
+func (d *document) claimClientID(object roomd.Object, c client, entry message.AwarenessEntry) (bool, error) {
 	clientTag := clientTagPrefix + strconv.FormatUint(entry.Client, 10)
 	tags, err := c.GetTags()
 	if err != nil || slices.ContainsFunc(tags, isClientTag) || string(entry.State) == message.DepartedState {
 		return slices.Contains(tags, clientTag), err
+	}
+	if c.phase == phaseSynced && d.departures.isOfOtherSubject(clientTag, c.Subject(), object.Now()) {
+		return false, nil
 	}
 	for holder, err := range object.ListSockets(clientTag) {
 		if err != nil || c.phase == phaseSynced || holder.Subject() != c.Subject() {

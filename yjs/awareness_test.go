@@ -53,3 +53,18 @@ func TestAwarenessCanPrecedeTheFirstSync(t *testing.T) {
 		}
 	}
 }
+
+func TestLateRepetitionDoesNotTakeTheClientIDOfAClosedSocket(t *testing.T) {
+	room := roomtest.New(t, documentType)
+	publishState := func(state string) *provider {
+		ada := connectProvider(t, room.ConnectWith(roomd.Request{Subject: "ada"}), yWebsocket)
+		ada.sendMessage(message.Awareness, encodeAwarenessState(state))
+		return ada
+	}
+	observer := syncProvider(t, room.ConnectWith(roomd.Request{Subject: "observer"}), yWebsocket)
+	publishState("1").Close(roomd.CloseAbnormal, "")
+	observer.sendMessage(message.Awareness, encodeAwarenessState("1"))
+	publishState("2")
+	expected := roomd.Binary(yWebsocket.Encode(message.Awareness, encodeAwarenessState("2")))
+	assert.Equal(t, []roomd.Frame{expected}, syncProvider(t, room.Connect(), yWebsocket).ListPresence())
+}

@@ -38,6 +38,7 @@ type document struct {
 	earlyDueTime time.Time
 	// pendingRevocations has the revoked subjects whose sockets are not all closed yet.
 	pendingRevocations map[string]bool
+	departures         departures
 }
 
 func newDocument(object roomd.Object, options Options) (d *document, err error) {

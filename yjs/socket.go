@@ -84,6 +84,9 @@ func assignCloseCode(err error) error {
 
 // OnClose implements [roomd.Handler].
 func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status roomd.CloseStatus) error {
+	if err := d.departures.recordClose(socket, object.Now()); err != nil {
+		return err
+	}
 	c, err := loadClient(socket)
 	if err == nil && (c.phase == phaseOpen || c.requirement == requiresSyncStep2) {
 		err = d.closeEarlyUpdates(object, c, status)
