@@ -76,8 +76,11 @@ func checkDecodedUpdate(changes update.Update, err error) (update.Update, error)
 		return changes, wrapMalformed(err)
 	}
 	for _, run := range changes.Runs {
-		if run.Size() > MaxValueSize {
-			return changes, fmt.Errorf("%w: a value has about %d bytes, and the limit is %d", roomd.ErrLimitExceeded, run.Size(), MaxValueSize)
+		if run.Size() <= MaxValueSize {
+			continue
+		}
+		if size := run.MeasureLargestValue(); size > MaxValueSize {
+			return changes, fmt.Errorf("%w: a value has about %d bytes, and the limit is %d", roomd.ErrLimitExceeded, size, MaxValueSize)
 		}
 	}
 	return changes, nil

@@ -30,6 +30,7 @@ const (
 
 const (
 	// MaxRunSize lets one turn rewrite two runs, beside the rest of a compaction step.
+	// It bounds the largest value of a run. The other operations add at most 48 KiB.
 	MaxRunSize = 6 << 20
 	// MaxAppendSize bounds what one turn appends, which leaves space for its broadcasts.
 	MaxAppendSize = 8 << 20

@@ -63,6 +63,19 @@ func NewPlaceholderRun(id ID, rootName string) Run {
 // Size returns the encoded size in bytes.
 func (r Run) Size() int { return len(r.data) }
 
+// MeasureLargestValue returns the size of the largest indivisible content, with its key. Unlike
+// Size, it does not depend on the operations that share the run.
+func (r Run) MeasureLargestValue() (size int) {
+	for it := range r.listItems {
+		for (it.kind == kindAny || it.kind == kindJSON) && it.Length > 1 {
+			element := it.cutPrefix(1)
+			size = max(size, len(element.parent)+len(element.content))
+		}
+		size = max(size, len(it.parent)+len(it.content))
+	}
+	return size
+}
+
 func (r Run) listItems(yield func(item) bool) {
 	reader := lib0.Reader{Data: r.data, IsTrusted: true}
 	for id := r.ID; len(reader.Data) > 0; {

@@ -1,0 +1,34 @@
+package yjs_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
+)
+
+func TestValueLimitIgnoresPrecedingOperations(t *testing.T) {
+	w := newWorkspace(t, yjs.Options{}, 0)
+	text := strings.Repeat("a", 16_000)
+	client := uint64(0)
+	for valueSize, expectedStatus := range map[int]int{yjs.MaxValueSize - 16: http.StatusNoContent, yjs.MaxValueSize + 1: http.StatusRequestEntityTooLarge} {
+		for _, test := range []struct {
+			itemCount             uint64
+			textStart, valueStart string
+		}{
+			{2, "\x04\x01\x01t", "\x03\x01\x01a"}, // a text and a binary item
+			{1, "\x08\x01\x01a\x02\x77", "\x74"},  // two elements of one item
+		} {
+			client++
+			data := lib0.AppendBytes(append(lib0.AppendUints(nil, 1, test.itemCount, client, 0), test.textStart...), text)
+			data = lib0.AppendBytes(append(data, test.valueStart...), make([]byte, valueSize))
+			assert.Equal(t, expectedStatus, w.postUpdate(append(data, 0)), "valueSize %d, itemCount %d", valueSize, test.itemCount)
+		}
+	}
+	w.AdvanceClock(time.Second)
+}
