@@ -33,6 +33,17 @@ type clusterState struct {
 	listedControllerCount, controllerCount int
 	// recoveries are the completed forced recoveries that any node has stated.
 	recoveries protocol.ForcedRecoveries
+	// isClusterConfirmed says that the cluster of view is final. See clusterchoice.go.
+	isClusterConfirmed bool
+}
+
+func newClusterState(config *Config) *clusterState {
+	c := &clusterState{
+		self: config.ID, listedControllerCount: len(config.Controllers), peers: newPeerTable(),
+		observer: diagnosis.Observer{HostTimeout: config.HostTimeout, GatewayTimeout: config.GatewayTimeout},
+	}
+	c.countControllers()
+	return c
 }
 
 func (c *clusterState) getVersion() protocol.ViewVersion {
@@ -69,6 +80,9 @@ func (c *clusterState) findMemberWithRole(id protocol.NodeID, role protocol.Role
 // findNewerViewSource returns the peer with the newest view above c.view, or nil. Only a store
 // may determine the cluster, because another node may be left over from a deleted one.
 func (c *clusterState) findNewerViewSource() (source *peer) {
+	if store := c.findStoreOfLargerCluster(); store != nil {
+		return store
+	}
 	version := c.getVersion()
 	for _, p := range c.peers.all {
 		if p.heartbeat.View > version && p.isAlive() && !c.isForeign(p) && (c.view != nil || p.Role == protocol.RoleStore) {

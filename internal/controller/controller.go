@@ -81,6 +81,8 @@ type Controller struct {
 	loop     env.Loop
 	config   Config
 	endpoint *link.Endpoint
+	// agentConfig lists only the other controllers.
+	agentConfig node.Config
 	// agent shows the other controllers that this one is alive, and receives their views.
 	agent     *membership.Agent
 	store     *storeclient.Client
@@ -111,17 +113,12 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 		endpoint: link.NewEndpoint(loop, identity, config.LinkTLS, config.Logger),
 		witness:  witness.New(loop.Rand()),
 		lastTick: loop.Now(),
-
-		cluster: &clusterState{
-			self: config.ID, listedControllerCount: len(config.Controllers), peers: newPeerTable(),
-			observer: diagnosis.Observer{HostTimeout: config.HostTimeout, GatewayTimeout: config.GatewayTimeout},
-		},
+		cluster:  newClusterState(&config),
 	}
 	if _, err := c.endpoint.Listen(config.ListenAddress, c.acceptLink); err != nil {
 		c.endpoint.Close()
 		return nil, err
 	}
-	c.cluster.countControllers()
 	c.store = storeclient.New(c.endpoint)
 	c.metrics = newMetrics(config.Metrics)
 	c.systemRoom = systemroom.Client{Loop: loop, Store: c.store, Owner: identity.Incarnation}
@@ -130,11 +127,12 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 		store: c.store, witness: c.witness, getStatus: c.GetStatus,
 	}
 
-	agentConfig := membership.Config{Config: config.Config, OnView: c.learnView}
+	agentConfig := membership.Config{Config: config.Config, OnView: c.learnControllerView}
 	agentConfig.BuildReport = c.buildReport
 	agentConfig.Controllers = slices.DeleteFunc(slices.Clone(config.Controllers), func(address string) bool {
 		return address == config.AdvertiseAddress
 	})
+	c.agentConfig = agentConfig.Config
 	c.agent = membership.StartAgent(c.endpoint, agentConfig)
 	c.ticker = env.Repeat(loop, tickInterval, c.onTick)
 	return c, nil
@@ -181,11 +179,12 @@ func (c *Controller) onTick() {
 	if c.cluster.updateDirectory() && c.cluster.view != nil {
 		c.store.SetView(c.cluster.buildStoreRoutes())
 	}
+	c.confirmClusterIfDue()
 	for _, store := range c.cluster.directory.stores {
 		store.session.sendDirectory(&c.cluster.directory)
 	}
 	for _, p := range c.cluster.peers.all {
-		p.probeIfDisconnected(c.loop)
+		p.probeIfDisconnected(c.endpoint)
 	}
 	if source := c.cluster.findNewerViewSource(); source != nil && !source.session.isViewRequested {
 		source.session.isViewRequested = true
@@ -214,7 +213,9 @@ func (c *Controller) learnView(view *membership.View) {
 
 func (c *Controller) setView(view *membership.View) {
 	c.cluster.view = view
-	c.endpoint.SetCluster(view.Cluster)
+	if c.cluster.isClusterConfirmed {
+		c.endpoint.SetView(view.View, &c.agentConfig)
+	}
 	c.cluster.peers.setView(view, c.loop.Now())
 	c.store.SetView(c.cluster.buildStoreRoutes())
 }

@@ -59,7 +59,7 @@ func (c *clusterState) getRank() int {
 // intersect, so no standby qualifies while another controller answers most members
 // and most voters of the system shard. Two controllers therefore never alternate in a partial partition.
 func (c *clusterState) isTakeoverNeeded() bool {
-	if !c.hasSystemMajority((*peer).isAlive) || c.view.Version == 1 && !c.isBootstrapComplete() {
+	if !c.isClusterConfirmed || !c.hasSystemMajority((*peer).isAlive) || c.view.Version == 1 && !c.isBootstrapComplete() {
 		return false
 	}
 	needsController := func(p *peer) bool { return p.isAlive() && p.heartbeat.NeedsController }

@@ -149,7 +149,7 @@ func (s *session) shareRecoveries() {
 
 // sendRecoveries sends the known forced recoveries to p, unless it has them.
 func (c *clusterState) sendRecoveries(p *peer) {
-	if s := p.session; s != nil && s.sentRecoveryCount < len(c.recoveries) && p.HasHeartbeat && !c.isForeign(p) {
+	if s := p.session; s != nil && s.sentRecoveryCount < len(c.recoveries) && p.HasHeartbeat && c.mayInform(p) {
 		s.sentRecoveryCount = len(c.recoveries)
 		s.link.Send(&protocol.RecoveryList{Recoveries: c.recoveries})
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/diagnosis"
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -58,10 +59,10 @@ type peer struct {
 	undrainView protocol.ViewVersion
 }
 
-func (p *peer) probeIfDisconnected(loop env.Loop) {
+func (p *peer) probeIfDisconnected(endpoint *link.Endpoint) {
 	isDue := p.Role == protocol.RoleHost && p.HasHeartbeat || p.HeartbeatAge >= diagnosis.SuspicionTimeout
 	if p.session == nil && p.listing != nil && isDue {
-		p.exit.dialIfDue(loop, p.Address)
+		p.exit.dialIfDue(endpoint, p.Address)
 	}
 }
 

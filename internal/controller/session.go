@@ -57,7 +57,7 @@ func (s *session) OnMessage(l *link.Link, message protocol.Message) {
 		}
 	case *protocol.ViewSnapshot:
 		s.isViewRequested = false
-		c.learnView(membership.NewView(&message.View))
+		c.learnNodeView(membership.NewView(&message.View))
 	case *protocol.OrderReply:
 		var err error
 		if message.Error != "" {
@@ -74,7 +74,7 @@ func (s *session) OnClose(_ *link.Link, err error) {
 		return
 	}
 	s.peer.session = nil
-	s.peer.probeIfDisconnected(s.controller.loop)
+	s.peer.probeIfDisconnected(s.controller.endpoint)
 	for _, id := range slices.Sorted(maps.Keys(s.orderCallbacks)) {
 		s.finishOrder(id, nil, newRetryableError("lost the link to %s %q: %v", s.peer.Role, s.peer.ID, err))
 	}
@@ -104,7 +104,7 @@ func (s *session) buildAck() *protocol.HeartbeatAck {
 	switch {
 	case c.cluster.isForeign(s.peer):
 		ack.Notice = c.cluster.describeForeign(s.peer)
-	case c.cluster.getVersion() <= 1:
+	case c.cluster.getVersion() <= 1 || !c.cluster.mayInform(s.peer):
 		ack.Notice = c.election.describeStandby(c.cluster)
 	case c.IsActive():
 		ack.View, ack.Notice = c.cluster.view.Version, cmp.Or(s.peer.notice, c.cluster.describeFault(s.peer))
