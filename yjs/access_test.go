@@ -18,6 +18,7 @@ import (
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
 
 func TestUnknownRoleHasNoAccess(t *testing.T) {
@@ -139,4 +140,11 @@ func TestSubjectDoesNotMatchTheTagOfABroadcast(t *testing.T) {
 	viewer := syncProvider(t, room.ConnectWith(roomd.Request{Path: "a", Subject: "staff"}), yWebsocket)
 	room.SendRequest(roomd.Request{Path: "staff"})
 	assert.Empty(t, viewer.Receive())
+}
+
+func TestUnverifiedTokenIsNotConfirmed(t *testing.T) {
+	socket := roomtest.New(t, documentType).ConnectWith(roomd.Request{Header: http.Header{protocol.TokenTimeoutHeader: {"1"}}})
+	socket.Send(roomd.Binary(hocuspocus.Encode(message.Token, []byte("forged"))))
+	require.Empty(t, socket.Receive())
+	assert.Equal(t, roomd.CloseTryAgainLater, socket.CloseStatus().Code)
 }

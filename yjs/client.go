@@ -40,7 +40,9 @@ type client struct {
 	awareness []byte
 	// hasSentToken says that a further message.Token is a renewal.
 	hasSentToken bool
-	requirement  requirement
+	// isTokenLate says that the gateway has not verified even the first message.Token.
+	isTokenLate bool
+	requirement requirement
 	// isAhead says that the socket's first state vector had operations that the document lacked, and that its
 	// SyncStep2 has yet to bring them. withheldCount is the number of acknowledgments that wait for that.
 	isAhead       bool
@@ -68,6 +70,7 @@ func loadClient(socket roomd.Socket) (client, error) {
 	if len(reader.Data) > 0 {
 		c.resync = resyncState(reader.ReadUint8())
 	}
+	c.isTokenLate = len(reader.Data) > 0 && reader.ReadUint8() != 0
 	return c, reader.Err
 }
 
@@ -88,7 +91,7 @@ func visitClients(object roomd.Object, tag string, visit func(client) error) err
 func (c client) saveAttachment() error {
 	attachment := lib0.AppendBytes([]byte{byte(c.access), byte(c.phase), byte(c.framing)}, string(c.prefix))
 	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.isAhead))
-	return c.SetAttachment(lib0.AppendUints(attachment, c.withheldCount, uint64(c.resync)))
+	return c.SetAttachment(lib0.AppendUints(attachment, c.withheldCount, uint64(c.resync), uint64(encodeFlag(c.isTokenLate))))
 }
 
 func encodeFlag(isSet bool) byte {

@@ -32,7 +32,7 @@ func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roo
 	if err != nil {
 		return err
 	}
-	c := client{Socket: socket, access: min(access, ReadWrite)}
+	c := client{Socket: socket, access: min(access, ReadWrite), isTokenLate: request.Header.Get(protocol.TokenTimeoutHeader) != ""}
 	if access == NoAccess {
 		return refuseOpen(request, reason)
 	}
@@ -141,7 +141,7 @@ func (d *document) handleMessage(object roomd.Object, c client, data []byte) err
 // receiveToken confirms the access that the socket was opened with. Only a gateway can verify a token, and
 // only before a socket opens, so a client that renews its token is made to reconnect with it.
 func (d *document) receiveToken(object roomd.Object, c client, token []byte) error {
-	if c.hasSentToken && len(token) > 0 {
+	if (c.hasSentToken || c.isTokenLate) && len(token) > 0 {
 		return c.Close(roomd.CloseTryAgainLater, "yjs: reconnect to present the new token")
 	}
 	c.hasSentToken = true

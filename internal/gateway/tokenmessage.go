@@ -154,6 +154,7 @@ func (c *httpConn) abandonTokenSearch() {
 	if s := c.tokenSearch; s.hocuspocusPrefix != nil || !s.hasMessage && errors.Is(s.requestError, auth.ErrNoToken) {
 		c.refuseRequest(refuseEarlyInput)
 	} else {
+		c.forwarded.Header = append(c.forwarded.Header, protocol.HeaderField{Name: protocol.TokenTimeoutHeader, Value: "1"})
 		c.endTokenSearch("")
 	}
 }
