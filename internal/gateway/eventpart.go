@@ -50,7 +50,7 @@ func (h *hostLink) sendEventPart() (hasMore bool) {
 	part.Event.Payload = transfer.parts[part.Index]
 	transfer.sentCount++
 	if transfer.sentCount == len(transfer.parts) {
-		st.host.addSentBytes(st.takeNextEvent().Size())
+		st.host.addSentBytes(st, st.takeNextEvent().Size())
 		st.queueSend()
 	}
 	h.link.Send(part)

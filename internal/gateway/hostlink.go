@@ -30,7 +30,8 @@ type hostLink struct {
 	sendQueue deque.Deque[*stream]
 	sendJob   *env.BatchJob
 	window    flow.Window[*stream]
-	sentBytes int // of all events in flight
+	linkBudget
+	blockedStreams deque.Deque[*stream] // wait for linkBudget
 
 	transfers   []eventTransfer
 	transferJob *env.BatchJob
@@ -109,6 +110,7 @@ func (h *hostLink) addStream(st *stream) {
 		h.confirmation.recordFirstStream(h.worker.loop.Now())
 	}
 	st.host, st.hostIndex = h, len(h.streams)
+	st.shard = st.room.Shard(max(h.worker.view.DataShardCount(), 1))
 	h.streams = append(h.streams, st)
 }
 
@@ -120,36 +122,34 @@ func (h *hostLink) removeStream(st *stream) {
 	h.streams, st.host = h.streams[:lastIndex], nil
 }
 
-func (h *hostLink) hasCredit() bool { return h.sentBytes < protocol.LinkWindowBytes }
-
-// getStreamWindowBytes gives a stream a share of the link's memory limit, so that slow rooms leave some for others.
-func (h *hostLink) getStreamWindowBytes() int {
-	const shareDivisor = 8
-	return max(1, protocol.StreamWindowBytes-h.sentBytes/shareDivisor)
-}
-
-func (h *hostLink) addSentBytes(size int) {
+func (h *hostLink) addSentBytes(st *stream, size int) {
 	if !h.hasCredit() || h.window.HasWaitingSenders() {
 		h.sendJob.Schedule()
 	}
-	h.sentBytes += size
+	h.addBytes(st.shard, size)
 }
 
 func (h *hostLink) sendQueuedEvents() (hasMore bool) {
-	for h.sendQueue.Len() > 0 && h.hasCredit() {
+	for h.blockedStreams.Len() > 0 && h.hasCredit() {
+		if st := h.blockedStreams.PopFront(); st.host == h {
+			st.isListedAsBlocked = false
+			st.sendEvents()
+		}
+	}
+	for h.sendQueue.Len() > 0 {
 		if st := h.sendQueue.PopFront(); st.host == h {
 			st.isSendQueued = false
 			st.sendEvents()
 		}
 	}
-	for now := h.worker.loop.Now(); h.hasCredit(); {
+	for now := h.worker.loop.Now(); ; {
 		st, isGranted := h.window.GrantBatch(now)
 		if !isGranted {
 			break
 		}
 		st.sendEvents()
 	}
-	return h.sendQueue.Len() > 0 && h.hasCredit()
+	return h.sendQueue.Len() > 0
 }
 
 // closeLink closes the link and detaches its streams.
@@ -165,6 +165,7 @@ func (h *hostLink) closeLink() {
 	}
 	h.link, h.confirmation = nil, confirmationTracker{}
 	h.sendQueue.Clear()
+	h.blockedStreams.Clear()
 	h.transfers = nil
 }
 

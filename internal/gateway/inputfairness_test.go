@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -110,6 +111,32 @@ func TestUploadsAtTheirLimitDoNotPauseSockets(t *testing.T) {
 	c.RunFor(settleTime)
 	assert.Contains(t, excess.received, "503")
 	assert.True(t, slices.Contains(c.host.getLastAttachment().describeEvents(), "edit"))
+}
+
+func TestLargeFramesOfABlockedShardDelayNoOtherRoom(t *testing.T) {
+	const frameSize = 1 << 20
+	c := startCluster(t, Config{})
+	clientsByShard, attachments := map[protocol.ShardID][]*client{}, map[*client]*attachment{}
+	for index := range 200 {
+		if room := protocol.RoomID(fmt.Sprint("board/", index)); c.gateway.selectWorker(room) == c.gateway.workers[0] {
+			client, shard := c.openSocket(string(room)), room.Shard(testShardCount)
+			clientsByShard[shard] = append(clientsByShard[shard], client)
+			attachments[client] = c.host.getLastAttachment()
+		}
+	}
+	shards := slices.Sorted(maps.Keys(clientsByShard))
+	blocked, healthy := clientsByShard[shards[0]], clientsByShard[shards[1]]
+	require.Greater(t, len(blocked), protocol.LinkWindowBytes/frameSize)
+	c.host.isHolding = true
+	for _, client := range blocked[1:] {
+		client.Conn().Write(encodeFrames(frameSize, 1))
+	}
+	c.RunFor(4 * time.Second)
+	healthy[0].Conn().Write(encodeFrames(frameSize, 1))
+	blocked[0].sendText("edit")
+	c.RunFor(time.Second)
+	assert.Len(t, attachments[healthy[0]].events, 2, "a large frame in another shard")
+	assert.Len(t, attachments[blocked[0]].events, 2, "a small frame in the same shard")
 }
 
 func TestOnlyFrameOfASocketKeepsItsDeadlinesUnderBackpressure(t *testing.T) {

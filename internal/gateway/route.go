@@ -242,8 +242,9 @@ func (st *stream) scheduleRetry(now env.Instant) {
 
 func (st *stream) leaveHost() {
 	if st.host != nil {
-		st.host.addSentBytes(-st.restartSending())
+		st.host.addSentBytes(st, -st.restartSending())
 		st.isSendQueued = false
+		st.isListedAsBlocked = false
 		st.host.window.RemoveShare(&st.windowShare)
 		st.host.removeStream(st)
 	}

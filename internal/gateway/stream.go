@@ -61,6 +61,9 @@ type stream struct {
 	shardPeer        *admission.Peer // nil before its first permit
 	lastUsed         env.Instant
 
+	shard protocol.ShardID // valid while host is set
+
+	isListedAsBlocked               bool // in host.blockedStreams
 	isTicking, isBusy, isSendQueued bool
 	holdsPresence                   bool // relayed values can wait for the stream's next message
 	hasLagChanged                   bool // the host does not have laggingCount
@@ -187,7 +190,7 @@ func (st *stream) releaseEvents(count int) {
 		}
 	}
 	if releasedBytes := st.removeFirstEvents(count); releasedBytes > 0 {
-		st.host.addSentBytes(-releasedBytes)
+		st.host.addSentBytes(st, -releasedBytes)
 	}
 }
 
@@ -195,7 +198,7 @@ func (st *stream) releaseEvents(count int) {
 // write it, which would otherwise close sockets that do read. The event that ends a pause needs no credit.
 func (st *stream) canSendEvent() bool {
 	return st.host != nil && st.hasEventInWindow(st.host.getStreamWindowBytes()) && !st.hasSentFinalEvent() &&
-		!st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.handoff.isAwaitingAnswer && st.sentCount == 0)
+		!st.isBlockedByLink() && !st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.handoff.isAwaitingAnswer && st.sentCount == 0)
 }
 
 func (st *stream) scheduleAck(delay time.Duration) {
@@ -235,6 +238,11 @@ func (st *stream) sendEvents() {
 	st.acks.recordEventsSent()
 	st.hasLagChanged = false
 	clear(message.Events)
+	if !st.isListedAsBlocked && st.isBlockedByLink() {
+		st.isListedAsBlocked = true
+		st.host.blockedStreams.PushBack(st)
+		st.startTicking() // Its shard can release bytes while the link stays full.
+	}
 	if st.presence.hasUnsent() {
 		st.scheduleAck(presenceAckDelay) // the next attempt
 	}
@@ -249,7 +257,7 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 	h, now, byteCount, needsInput := st.host, st.worker.loop.Now(), 0, false
 	demand := flow.Demand{PendingBytes: st.input.events.used + st.input.requests.used - st.sentBytes, ClientCount: st.openSocketCount, HasBatchInFlight: st.sentCount > 0}
 	maxBytes := h.window.RequestBatch(st, &st.windowShare, demand, now)
-	for maxBytes > 0 && st.canSendEvent() && h.hasCredit() && (byteCount < maxBytes || st.events[st.sentCount].wasSent) {
+	for maxBytes > 0 && st.canSendEvent() && (byteCount < maxBytes || st.events[st.sentCount].wasSent) {
 		if st.events[st.sentCount].IsLarge() {
 			h.startTransfer(st)
 			break
@@ -258,7 +266,7 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 		event := st.takeNextEvent()
 		events = append(events, *event)
 		byteCount += event.Size()
-		h.addSentBytes(event.Size())
+		h.addSentBytes(st, event.Size())
 		st.creditBalance.RecordEvent(now)
 	}
 	if byteCount > 0 {
