@@ -19,6 +19,7 @@ var (
 
 // loadGroups rebuilds the groups from the state machine's positions and the log.
 func (n *Node) loadGroups() (err error) {
+	n.listGroups = func() []*group { return n.sortedGroups }
 	l := &loader{node: n, replays: map[protocol.ShardID]*replay{}}
 	for _, stored := range n.config.Positions {
 		var p position

@@ -35,6 +35,7 @@ func (g *group) advanceRecovery() {
 	if logEnd.Index < commit || r.evaluateLoss(g.findBestLog(), knownCommit) != lossNotEvident {
 		return
 	}
+	g.detectOldDisk()
 	if g.isAwaitingWitnesses() || g.explainSoleVoterWait() != "" {
 		return
 	}

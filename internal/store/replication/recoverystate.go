@@ -31,6 +31,8 @@ type recoveryState struct {
 	lastSender protocol.NodeID
 	// lostLog is a longer log that the replica is known to have had, or zero.
 	lostLog protocol.LogExtent
+	// isOnOldDisk is the result of [group.detectOldDisk]. It stays set after the forced recovery of another shard.
+	isOnOldDisk bool
 	// reportedVersion is that of the last configuration that [Node.reportGrowth] has examined.
 	reportedVersion uint64
 

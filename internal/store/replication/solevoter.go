@@ -40,8 +40,23 @@ func (g *group) explainSoleVoterWait() string {
 		return "no answer from a controller, which may know of replicas that were added later"
 	case g.env.now-r.startedAt < peerTimeout:
 		return "stores that were added later may still connect"
+	case r.isOnOldDisk && g.explainLoss() == "":
+		return "a disk is old: another shard's only replica on this store lacks committed entries"
 	}
 	return ""
+}
+
+// detectOldDisk marks a restarted sole voter if any sole voter on its disk lacks committed entries. If
+// it served from that disk, the newer disk would lack its writes, and neither disk would have every shard.
+func (g *group) detectOldDisk() {
+	lacksEntries := func(other *group) bool {
+		r := &other.recovery
+		return other.phase == phaseRecovering && !r.isComplete && r.isRestartedSoleVoter() &&
+			r.evaluateLoss(other.findBestLog(), g.env.continuity.GetKnownCommit(other.shard)) != lossNotEvident
+	}
+	if r := &g.recovery; r.isRestartedSoleVoter() && !r.isComplete && !r.isOnOldDisk {
+		r.isOnOldDisk = slices.ContainsFunc(g.env.listGroups(), lacksEntries)
+	}
 }
 
 // chooseSoleVoterTerm returns a term above every one that another copy of the disk has used, unless the clock has stepped back.

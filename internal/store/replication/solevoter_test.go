@@ -234,3 +234,29 @@ func TestSoleVoterWaitsForADepartedStoreOnlyIfThatIsInThePlacement(t *testing.T)
 		cluster.waitUntilSettled()
 	}
 }
+
+func TestUnchangedShardDoesNotServeAloneFromADiskThatIsKnownToBeOld(t *testing.T) {
+	for _, hasNewerDisk := range []bool{true, false} {
+		cluster := startCluster(t, 1, 2, 1)
+		s := cluster.stores[0]
+		cluster.world.RunFor(time.Second)
+		image := s.disk.clone()
+		cluster.commitValues(1, 1)
+		s.kill()
+		newerDisk := s.disk
+		s.disk = image
+		s.start()
+		cluster.requireWaitAcrossRestarts("a disk is old", s)
+
+		if hasNewerDisk {
+			s.kill()
+			s.disk = newerDisk
+			s.start()
+		} else {
+			cluster.history[1] = cluster.history[1][:len(cluster.history[1])-1]
+			require.NoError(t, s.node.ForceRecover(0))
+			require.NoError(t, s.node.ForceRecover(1))
+		}
+		cluster.waitUntilSettled()
+	}
+}
