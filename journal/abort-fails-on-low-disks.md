@@ -13,3 +13,4 @@
 **Cost.** An abort on low disks leaves less budget for migrations.
 
 **Tests.** `TestAbortReturnsThePreviousContentOnLowDisks`.
+`TestAbortOfALargeRoomFitsTheBudgetOfLowDisks` shows the open case as an expected failure.

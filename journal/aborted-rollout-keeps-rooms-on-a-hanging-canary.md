@@ -10,4 +10,4 @@
 
 **Suggested fix.** Let `Executor.Interrupt` withdraw a batch that has not started, and leave queued input to the next owner after an abort.
 
-**Test.** None yet.
+**Test.** `TestAbortEmptiesACanaryWhoseHandlersHang` is an expected failure. It models the occupied workers by delaying each batch.

@@ -10,4 +10,4 @@
 
 **Suggested fix.** Cancel and postpone the moves that wait for an overdue shard, or limit the concurrent moves per shard.
 
-**Test.** None yet.
+**Test.** `TestDrainMovesTheRoomsOfHealthyShardsWhileOthersAreBlocked` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Suggested fix.** Require that the earlier edits of an inferred edit's socket fit into earlier versions.
 
-**Test.** None yet.
+**Test.** `TestSnapshotMustContainAPrefixOfAClosedSocketsEdits` is an expected failure.

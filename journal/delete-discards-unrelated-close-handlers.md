@@ -10,4 +10,4 @@
 
 **Suggested fix.** Record them by socket. Where a close cannot run, fail `Delete` with the migration's error, so that nothing is discarded.
 
-**Test.** None yet.
+**Test.** `TestDeleteRunsCloseHandlersThatNeedNoFailedMigration` is an expected failure.

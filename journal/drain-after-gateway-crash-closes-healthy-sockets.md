@@ -10,4 +10,4 @@
 
 **Suggested fix.** Count retained output in the admission of moves, and transfer it paced, before the room stops, like the cache.
 
-**Test.** None yet.
+**Test.** `TestDrainPacesTheOutputThatIsRetainedForACrashedGateway` is an expected failure. It shows the missing pacing, but not the eviction, because encoding takes no simulated time.

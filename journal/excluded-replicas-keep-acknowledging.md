@@ -15,3 +15,4 @@ A voter that learns of an attempt therefore stops only until all voters have ans
 **Limit.** Replicas and hosts that are together cut off from every process that knows of the recovery cannot tell that from a failure of the controllers. They still acknowledge writes.
 
 **Tests.** `TestExcludedReplicasStopWhenTheyReachAController`, `TestExcludedReplicasServeNoHostThatKnowsOfTheRecovery`, `TestRunningReplicasWaitForTheOutcomeOfAnAttemptedRecovery`, `TestRecoveryFromARemovedReplicaStopsAllVoters`.
+`TestExcludedReplicasThatAreCutOffAcknowledgeNoWrite` shows the open case as an expected failure.

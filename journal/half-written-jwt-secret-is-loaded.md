@@ -13,3 +13,4 @@ reload does not close links that a removed authority had admitted.
 **Cost.** A secret cannot be replaced by its own prefix without a restart.
 
 **Test.** `TestTruncatedSecretIsNotReloaded`.
+`TestHalfWrittenNewSecretIsNotLoaded` shows the open case as an expected failure.

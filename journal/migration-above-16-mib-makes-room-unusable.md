@@ -10,4 +10,4 @@
 
 **Suggested fix.** Write a large migration in several commits to a staging area, and switch to it with the last one.
 
-**Test.** None yet.
+**Test.** `TestMigrateCanRewriteARoomAboveTheTurnSize` is an expected failure. So is `TestMigrationSucceedsIfItsClosesNeedALargeMigrationOfADescendant`, in which two smaller migrations exceed the limit together.

@@ -10,4 +10,4 @@
 
 **Suggested fix.** Compute the departure in the close's turn, and send it with that turn's output, which a replay reproduces.
 
-**Test.** None yet.
+**Test.** `TestDepartureSurvivesAChangeOfOwnerAfterItsClose` is an expected failure.

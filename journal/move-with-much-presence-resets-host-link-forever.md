@@ -10,4 +10,4 @@
 
 **Suggested fix.** Bound the presence in an `Attach`, and send the remainder in chunks, as the other presence paths do.
 
-**Test.** None yet.
+**Test.** `TestMoveWithPresenceAboveTheLinkMessageLimitClosesNoSocket` is an expected failure.

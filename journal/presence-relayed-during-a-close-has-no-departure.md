@@ -10,4 +10,4 @@
 
 **Suggested fix.** Let the host remember a closed socket's relay until its gateway acknowledges the close, and answer a late value with a departure.
 
-**Test.** None yet.
+**Test.** `TestValueThatIsRelayedDuringItsSocketsCloseGetsADeparture` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Suggested fix.** Announce the child types of each root type in a trailing field, and compare them like the roots.
 
-**Test.** None yet.
+**Test.** `TestStartRefusesABuildThatAddsAChildType` is an expected failure.

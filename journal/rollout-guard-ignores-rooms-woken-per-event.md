@@ -10,4 +10,4 @@
 
 **Suggested fix.** Count active rooms separately from turn times, and time a first batch without its construction.
 
-**Test.** None yet.
+**Test.** `TestTurnHealthCountsRoomsThatWakeForEachEvent` is an expected failure.

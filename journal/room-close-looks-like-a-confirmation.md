@@ -31,3 +31,4 @@ When both sides close with the same code at once, the client can get 1013 althou
 ## Tests
 
 `TestRoomCloseConfirmsNoDiscardedFrame`, `TestApplicationReasonIsNotTakenForAFrameNumber`, `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay` and `TestEchoRepeatsTheReasonOfTheClient` in `internal/gateway`.
+`TestRoomCloseThatCrossesTheClientsCloseDiffersFromTheEcho` shows the open case as an expected failure.

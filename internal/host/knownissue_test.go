@@ -1,0 +1,114 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/controller/buildhealth"
+	"github.com/mabrook-studio/roomd/internal/controller/membership/membershiptest"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/storeclient/storetest"
+)
+
+func TestDrainMovesTheRoomsOfHealthyShardsWhileOthersAreBlocked(t *testing.T) {
+	if knownissue.ExpectFailure(t, `rooms of the healthy shard that have not moved`) {
+		return
+	}
+	// The drain's order of shards is random, so each shard is the blocked one in one run.
+	const shardCount = 2
+	for blockedShard := protocol.ShardID(1); blockedShard <= shardCount; blockedShard++ {
+		c := &testCluster{World: simenv.NewWorld(1), t: t}
+		var err error
+		c.store, err = storetest.Start(c.NewProcess("store"), "store", "store:1")
+		require.NoError(t, err)
+		view := &protocol.View{Cluster: 1, Version: 1, Shards: slices.Repeat([]protocol.ShardPlacement{{PreferredLeader: "store"}}, 1+shardCount)}
+		c.store.AddToView(view)
+		c.controller = membershiptest.Start(c.NewProcess("controller"), "controller:1", view)
+		source, _ := c.addHost(Config{MoveRate: 1e6}), c.addHost(Config{})
+		c.addGateway().joinRooms(3*maxLeavingRooms, source)
+		c.RunFor(30 * time.Second)
+		c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+			if request.Command.Room.Shard(shardCount) == blockedShard {
+				return storetest.HoldRequest
+			}
+			return storetest.Execute
+		}
+		c.controller.SetMemberState(source.config.ID, protocol.MemberDraining)
+		c.RunFor(15 * time.Second)
+		remainingCount := 0
+		for id := range source.roomsByID {
+			if id.Shard(shardCount) != blockedShard {
+				remainingCount++
+			}
+		}
+		require.Zero(t, remainingCount, "rooms of the healthy shard that have not moved")
+	}
+}
+
+func TestTurnHealthCountsRoomsThatWakeForEachEvent(t *testing.T) {
+	if knownissue.ExpectFailure(t, `rooms that are reported to have run a turn`) {
+		return
+	}
+	c := newRolloutCluster(t)
+	h := c.addHost(Config{})
+	streams := c.addGateway().joinRooms(20, h)
+	c.RunFor(30 * time.Second)
+	for _, s := range streams {
+		s.commit("add")
+	}
+	c.RunFor(2 * time.Second)
+	var summary buildhealth.Summary
+	summary.AddHost(*c.controller.Reports[h.config.ID].Turns)
+	require.EqualValues(t, len(streams), summary.TurnCount)
+	require.EqualValues(t, len(streams), summary.RoomCount, "rooms that are reported to have run a turn")
+}
+
+func TestAbortEmptiesACanaryWhoseHandlersHang(t *testing.T) {
+	if knownissue.ExpectFailure(t, `rooms on the canary after two turn timeouts`) {
+		return
+	}
+	c := newRolloutCluster(t)
+	_, canary := c.addHost(Config{}), c.addHost(Config{IsCanary: true})
+	c.setRollout(protocol.RolloutRunning, protocol.MaxBasisPoints)
+	streams := c.addGateway().joinRooms(20, canary)
+	// A batch waits this long for a worker if six turns hang on each worker before it.
+	canary.process.computeDelay = 6 * canary.config.TurnTimeout
+	for _, s := range streams {
+		s.send("add")
+	}
+	c.RunFor(10 * time.Millisecond)
+	c.setRollout(protocol.RolloutAborted, protocol.MaxBasisPoints)
+	c.RunFor(2 * canary.config.TurnTimeout)
+	require.Zero(t, len(canary.roomsByID), "rooms on the canary after two turn timeouts")
+}
+
+func TestDrainPacesTheOutputThatIsRetainedForACrashedGateway(t *testing.T) {
+	if knownissue.ExpectFailure(t, `largest backlog of the data link`) {
+		return
+	}
+	c := newCluster(t)
+	source, target, crashedGateway := c.addHost(Config{}), c.addHost(Config{}), c.addGateway()
+	const roomCount = 20
+	streams := c.addGateway().joinRooms(roomCount, source)
+	crashedGateway.joinRooms(roomCount, source)
+	crashedGateway.process.Kill()
+	for _, s := range streams {
+		s.commit(slices.Repeat([]string{"add 100000"}, 20)...)
+	}
+	// The output of one room takes 0.2 s, and that of all rooms 4 s.
+	c.Network.SetRouteBandwidth(source.process.Machine(), target.process.Machine(), simenv.Bandwidth{BytesPerSecond: 10e6})
+	c.controller.SetMemberState(source.config.ID, protocol.MemberDraining)
+	maxBacklog := 0
+	c.waitUntil("the host is empty", func() bool {
+		if destination := source.mover.targets[target.agent.Incarnation()]; destination != nil && destination.links[protocol.ClassData] != nil {
+			maxBacklog = max(maxBacklog, destination.links[protocol.ClassData].Backlog())
+		}
+		return len(source.roomsByID) == 0
+	})
+	require.Less(t, maxBacklog, 8<<20, "largest backlog of the data link")
+}

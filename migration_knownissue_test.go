@@ -1,0 +1,113 @@
+package roomd_test
+
+import (
+	"bytes"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestDeleteRunsCloseHandlersThatNeedNoFailedMigration(t *testing.T) {
+	if knownissue.ExpectFailure(t, `does not contain "reader"`) {
+		return
+	}
+	f := newFixture(t)
+	f.runTurn(func(root roomd.Object) { must(ensurePath(root, "team").EnsureChild("leaf", "notes")) })
+	f.connectAs("author", "team")
+	f.connectAs("reader", "team")
+	f.onClose = func(team roomd.Object, socket roomd.Socket) error {
+		if socket.Subject() == "author" {
+			return getError(team.GetChild("notes"))
+		}
+		return getRoot(team).Storage().Put(socket.Subject(), nil)
+	}
+	for _, migrate := range []migrateFunc{failMigration, nil} {
+		roomType := f.newType()
+		roomType.Schema, roomType.ChildTypes[1].Migrate = 1, migrate
+		f.Deploy(roomType)
+		// Delete may fail under the faulty build. If it succeeds there, the corrected build finds no child.
+		_ = f.tryTurn(func(root roomd.Object) error {
+			team, err := root.GetChild("team")
+			if err != nil {
+				return err
+			}
+			return team.Delete()
+		})
+	}
+	f.AdvanceClock(2 * time.Minute)
+	var closedSubjects []string
+	f.runTurn(func(root roomd.Object) { closedSubjects = listKeys(root, roomd.Range{}) })
+	f.Contains(closedSubjects, "reader")
+}
+
+func TestMigrateCanRewriteARoomAboveTheTurnSize(t *testing.T) {
+	if knownissue.ExpectFailure(t, `turn size is \d+, maximum is 16777216`) {
+		return
+	}
+	f := newFixture(t)
+	value := make([]byte, 64<<10)
+	for index := range roomd.MaxTurnSize * 5 / 4 / len(value) {
+		f.runTurn(func(root roomd.Object) { f.NoError(root.Storage().Put(strconv.Itoa(index), value)) })
+	}
+	roomType := f.newType()
+	roomType.Schema = 1
+	roomType.Migrate = func(root roomd.Object, _ uint32) error {
+		convertedValue := bytes.Repeat([]byte{1}, len(value))
+		for _, key := range listKeys(root, roomd.Range{}) {
+			if err := root.Storage().Put(key, convertedValue); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	f.Deploy(roomType)
+	f.NoError(f.tryTurn(func(roomd.Object) error { return nil }))
+}
+
+// Each of the two migrations fits into a turn by itself.
+func TestMigrationSucceedsIfItsClosesNeedALargeMigrationOfADescendant(t *testing.T) {
+	if knownissue.ExpectFailure(t, `migrate object "crowded"`) {
+		return
+	}
+	f := newFixture(t)
+	f.runTurn(func(root roomd.Object) { ensurePath(root, "crowded", "nested") })
+	f.deployClosingMigration()
+	f.onClose = func(object roomd.Object, _ roomd.Socket) error {
+		if object.Name() != "crowded" {
+			return nil
+		}
+		return getError(object.GetChild("nested"))
+	}
+	f.NoError(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }))
+}
+
+func TestRetriesOfAFailedMigrationAreLinearInClosedSockets(t *testing.T) {
+	if knownissue.ExpectFailure(t, `sockets that Migrate visited`) {
+		return
+	}
+	countVisits := func(socketCount int) (visitCount int) {
+		host, handler := newHost()
+		handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
+		for index := range protocol.SocketID(socketCount) {
+			host.RunTurn(newOpenEvent(index+1, protocol.Request{Path: "child"}))
+		}
+		deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+			visitCount += len(listSubjects(child, ""))
+			return errInjected
+		})
+		for index := range protocol.SocketID(socketCount) {
+			host.RunTurn(newCloseEvent(index + 1))
+			host.Now = host.Now.Add(time.Millisecond)
+		}
+		visitCount = 0
+		runTimers(t, host, 90*time.Second)
+		return visitCount
+	}
+	require.LessOrEqual(t, countVisits(32), 8*countVisits(8), "sockets that Migrate visited, for 4 times as many closed sockets")
+}
