@@ -14,7 +14,7 @@ Queues must be bounded by time, but a gateway could send 256 events before the h
 
 ## Fix
 
-`flow.EventLimit` starts a stream at 8 events in flight. It grows with answers while the host reports no queue, falls to one at the lowest credit, and never exceeds four times what the stream has just used.
+`flow.EventLimit` starts a stream at 8 events in flight. It grows with answers while the host reports no queue, [falls back to 8](event-limit-collapse-closes-editors.md) at the lowest credit, and never exceeds four times what the stream has just used.
 Four more events may leave to deliver the frame of a socket that had nothing outstanding. The rest waits in the gateway, which serves sockets in turn.
 
 Two designs were rejected without a trial. Reordering at the host cannot help sockets of the same gateway, because a watermark covers a stream's events in order.

@@ -14,7 +14,7 @@ All requests entered the stream's queue at once, ahead of any later frame, and e
 
 ## Fix
 
-A stream's requests take their turns as one socket does: two are unsent events, and the others wait in `requestQueue`. A request that expires before any host has seen it is dropped.
+A stream's requests take turns with its sockets: two, [or half of the round](busy-sockets-starve-http-requests.md), are unsent events, and the others wait in `requestQueue`. A request that expires before any host has seen it is dropped.
 Dropping alone would not have sufficed, because an edit behind the burst would have expired with it.
 
 ## Cost

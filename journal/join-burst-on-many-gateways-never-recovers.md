@@ -14,7 +14,7 @@ Each gateway admitted 32 opens, whatever they cost and however many gateways did
 
 ## Fix
 
-A gateway admits no more opens than its stream's [event limit](burst-of-one-socket-closes-other-editors.md), which falls to one while the room has a standing queue. The other upgrades wait unanswered, and a refusal costs the room nothing.
+A gateway admits no more opens than its stream's [event limit](burst-of-one-socket-closes-other-editors.md), which falls to 8 while the room has a standing queue, [or than its other queued events](busy-room-admits-one-join-per-round.md). The other upgrades wait unanswered, and a refusal costs the room nothing.
 
 ## Cost
 

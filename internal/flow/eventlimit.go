@@ -13,7 +13,8 @@ const (
 // is unknown until it has run. A [Credit] cannot bound that work: it follows a queue, and never falls below one event per period.
 //
 // The limit therefore starts small, and grows only with answers that arrive while the receiver has no standing queue. It falls
-// to one event while the lowest credit is too high. It also falls while it is unused, because cheap events say nothing about later ones.
+// to its initial value while the lowest credit is too high, and no further, or the receiver would be idle during each commit.
+// It also falls while it is unused, because cheap events say nothing about later ones.
 //
 // For example, a burst of 300 cheap events leaves as batches of 8, 32, 128 and 132. If each takes 40 ms, about 16
 // are in flight when the credit arrives. The others wait at the sender, where other clients' events can overtake them.
@@ -33,7 +34,7 @@ func (l *EventLimit) RecordAnswer(answeredCount, inFlightCount int, creditInterv
 	case creditInterval == 0:
 		limit = max(limit+answeredCount, eventLimitGrowth*answeredCount)
 	case creditInterval >= TargetDelay:
-		limit = max(limit-answeredCount, 1)
+		limit = max(limit-answeredCount, InitialEventLimit)
 	}
 	limit = min(limit, max(eventLimitGrowth*inFlightCount, InitialEventLimit))
 	l.offset = int32(limit - InitialEventLimit)

@@ -206,3 +206,33 @@ func TestHalfClosedClientGetsItsResponse(t *testing.T) {
 	assert.Contains(t, request.received, "200 OK")
 	assert.True(t, request.isClosed)
 }
+
+// startBusyRoom queues a round of 40 frames, from 20 sockets.
+func startBusyRoom(t *testing.T) *cluster {
+	c := startCluster(t, Config{})
+	editors := c.openSockets(testRoom, 20)
+	for range 10 { // An unused event limit returns to its initial value.
+		editors[0].sendText("edit")
+		c.RunFor(settleTime)
+	}
+	c.host.isHolding = true
+	for _, editor := range editors {
+		editor.Conn().Write(encodeFrames(16, 50))
+	}
+	c.RunFor(time.Second)
+	return c
+}
+
+func TestRequestsGetHalfOfARoundOfBusySockets(t *testing.T) {
+	c := startBusyRoom(t)
+	for range 100 {
+		c.postBody("request")
+	}
+	c.RunFor(time.Second)
+	assert.EqualValues(t, 40, c.getStream(testRoom).unsentRequestCount)
+}
+
+func TestBusySocketsDoNotReduceTheJoinsOfARound(t *testing.T) {
+	joining := startBusyRoom(t).openSockets(testRoom, 100)
+	assert.Equal(t, maxPendingOpens, slicesx.Count(joining, func(client *client) bool { return client.isOpen }))
+}

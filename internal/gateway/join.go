@@ -61,8 +61,10 @@ func takeToken(limiter *rate.Limiter, loop env.Loop) bool {
 }
 
 func (st *stream) admitJoins(now env.Instant) {
+	// An open waits behind the other events, so a busy room needs as many opens to keep admitting joins.
+	openLimit := min(maxPendingOpens, max(st.eventLimit.GetLimit(), len(st.events)-st.pendingOpenCount))
 	for st.waitingJoins.Len() > 0 {
-		switch hasCapacity := st.pendingOpenCount < min(maxPendingOpens, st.eventLimit.GetLimit()); {
+		switch hasCapacity := st.pendingOpenCount < openLimit; {
 		case hasCapacity && st.hasPermit():
 			st.popJoin().openSocket(st)
 		case now.Sub(st.waitingJoins.Front().queuedAt) >= st.worker.permits.getJoinTimeout():

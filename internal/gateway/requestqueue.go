@@ -2,8 +2,8 @@ package gateway
 
 import "github.com/mabrook-studio/roomd/internal/env"
 
-// requestQueue makes the HTTP requests of a stream take their turns as one socket does. At most maxUnsentFrames of them are
-// unsent events. The others wait outside the event queue, so that frames overtake them, and one that expires never runs.
+// requestQueue makes the HTTP requests of a stream take turns with its sockets. Beyond maxUnsentFrames, they are at most half
+// of the unsent events. The others wait outside the event queue, so that frames overtake them, and one that expires never runs.
 //
 // The invariant is that the last waitingRequestCount of requests, and no others, have a waitingEvent.
 type requestQueue struct {
@@ -37,7 +37,8 @@ func (st *stream) takeWaitingEvent(c *httpConn) retainedEvent {
 
 // admitRequests must follow each decrease of unsentRequestCount that leaves requests waiting.
 func (st *stream) admitRequests() {
-	for st.waitingRequestCount > 0 && st.unsentRequestCount < maxUnsentFrames {
+	unsentOtherCount := int32(len(st.events)-st.sentCount) - st.unsentRequestCount
+	for st.waitingRequestCount > 0 && st.unsentRequestCount < max(maxUnsentFrames, unsentOtherCount) {
 		st.unsentRequestCount++
 		st.appendWaitingEvent(st.takeWaitingEvent(st.getFirstWaitingRequest()))
 	}
