@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -129,7 +130,11 @@ func (c *Conn) decryptRecords() {
 		// crypto/tls repeats a permanent error, so the target loop will see it.
 		c.pendingMove = nil
 		move()
-	} else if err != nil && !errors.Is(err, errWouldBlock) {
+		return
+	}
+	// As without TLS, a paused reader learns of the end of its input only when it resumes.
+	isEndDeferred := c.isReadPaused && errors.Is(err, io.EOF)
+	if err != nil && !errors.Is(err, errWouldBlock) && !isEndDeferred {
 		c.closeWithError(err)
 	}
 }

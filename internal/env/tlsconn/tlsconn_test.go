@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -195,4 +196,27 @@ func TestRetainedBuffersLastUntilTheirRelease(t *testing.T) {
 	}
 	require.Less(t, (measureLiveHeap()-initialBytes)/len(peers), maxRetainedBufferSize)
 	runtime.KeepAlive(peers)
+}
+
+// closingPeer is a testPeer whose connection can close.
+type closingPeer struct {
+	*testPeer
+	closeError error
+}
+
+func (*closingPeer) Write([]byte)        {}
+func (*closingPeer) Close()              {}
+func (*closingPeer) Abort()              {}
+func (p *closingPeer) OnClose(err error) { p.closeError = err }
+
+func TestEndOfInputWaitsWhileReadingIsPaused(t *testing.T) {
+	p := &closingPeer{testPeer: connectPeer(t)}
+	p.server.raw, p.server.handler = p, p
+	p.appendRecord(applicationRecord, []byte("request"))
+	p.appendRecord(alertRecord, []byte{1, 0}) // warning: close_notify
+	p.server.TransportHandler().OnData(p.records)
+	require.NoError(t, p.closeError)
+	p.server.SetReadPaused(false)
+	p.server.decryptRecords()
+	require.ErrorIs(t, p.closeError, io.EOF)
 }
