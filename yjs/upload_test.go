@@ -151,3 +151,36 @@ func TestRefusedUploadClosesItsAuthorAndStoresNothing(t *testing.T) {
 		assert.Less(t, len(w.readStorage()), 100)
 	}
 }
+
+func TestInterruptedUploadOfEarlierReleaseClosesItsAuthor(t *testing.T) {
+	for _, nextEvent := range []string{"alarm", "upload of the author", "upload of another client"} {
+		t.Run(nextEvent, func(t *testing.T) {
+			var authorID string
+			w := newWorkspace(t, yjs.Options{OnUpdate: func(_ roomd.Object, socket roomd.Socket, _ []byte) error {
+				authorID = socket.ID()
+				return nil
+			}}, 0)
+			author, other := w.syncProvider(), w.syncProvider()
+			author.sendUpdate(encodeInsertion(2, 0, "small"))
+			w.runTurn(func(document roomd.Object) {
+				const hiddenRange = "l\x00\x00\x01\x00\x00\x00\x00\x00" + "l\x00\x00\x02\x00\x00\x00\x00\x00"
+				require.NoError(t, document.Storage().Put("h", []byte(hiddenRange)))
+				require.NoError(t, document.Storage().Put("a", []byte(authorID)))
+				require.NoError(t, document.SetCleanupAlarm(document.Now().Add(time.Millisecond)))
+			})
+			w.Crash()
+			switch nextEvent {
+			case "upload of the author":
+				author.sendMessage(message.Update, encodeUpload("a"))
+			case "upload of another client":
+				other.sendMessage(message.Update, encodeUpload("a"))
+				assert.Equal(t, uploadLength, w.syncProvider().getClock(1))
+			}
+			w.AdvanceClock(time.Second)
+			require.NotZero(t, author.CloseStatus())
+			assert.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code)
+			assert.Zero(t, other.CloseStatus())
+			assert.Empty(t, w.TakeFailures())
+		})
+	}
+}
