@@ -14,7 +14,7 @@ A planned move waits for the last turn, because the target would have only the h
 and so is the 1013 for a second upload.
 
 Hocuspocus also counts all edits from before its state vector as one, and then sends the queued ones singly, so the first acknowledgment
-confirmed the rest. If that vector is ahead of the document, acknowledgments now wait for the `SyncStep2`.
+confirmed the rest. Delaying acknowledgments until the `SyncStep2` was [not enough](hocuspocus-queued-edits-confirm-unsent-edits.md).
 
 One turn of 65 MiB was not built: it exceeds the message size of links and the stores' limit on uncommitted bytes.
 

@@ -1,6 +1,7 @@
 package yjs
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -43,11 +44,15 @@ type client struct {
 	// isTokenLate says that the gateway has not verified even the first message.Token.
 	isTokenLate bool
 	requirement requirement
-	// isAhead says that the socket's first state vector had operations that the document lacked, and that its
-	// SyncStep2 has yet to bring them. withheldCount is the number of acknowledgments that wait for that.
-	isAhead       bool
-	withheldCount uint64
-	resync        resyncState
+	// awaitsSyncStep2 says that a Hocuspocus editor has sent its first state vector, and not yet answered the document's.
+	awaitsSyncStep2 bool
+	// aheadVector has the entries of that first vector that exceeded the document's, up to maxAheadEntries.
+	aheadVector update.StateVector
+	// ambiguousCount is the number of updates with countingUnknown.
+	ambiguousCount uint64
+	resync         resyncState
+	// counting describes the update of the current frame. It is not stored.
+	counting counting
 }
 
 func loadClient(socket roomd.Socket) (client, error) {
@@ -64,14 +69,17 @@ func loadClient(socket roomd.Socket) (client, error) {
 	}
 	if len(reader.Data) > 0 {
 		c.requirement = requirement(reader.ReadUint8())
-		c.isAhead = reader.ReadUint8() != 0
-		c.withheldCount = reader.ReadUint()
+		c.awaitsSyncStep2 = reader.ReadUint8() != 0
+		c.ambiguousCount = reader.ReadUint()
 	}
 	if len(reader.Data) > 0 {
 		c.resync = resyncState(reader.ReadUint8())
 	}
 	c.isTokenLate = len(reader.Data) > 0 && reader.ReadUint8() != 0
-	return c, reader.Err
+	if len(reader.Data) > 0 {
+		c.aheadVector, err = update.DecodeStateVector(reader.ReadBytes())
+	}
+	return c, cmp.Or(reader.Err, err)
 }
 
 // visitClients calls visit for each socket with tag, until one call fails.
@@ -90,8 +98,12 @@ func visitClients(object roomd.Object, tag string, visit func(client) error) err
 
 func (c client) saveAttachment() error {
 	attachment := lib0.AppendBytes([]byte{byte(c.access), byte(c.phase), byte(c.framing)}, string(c.prefix))
-	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.isAhead))
-	return c.SetAttachment(lib0.AppendUints(attachment, c.withheldCount, uint64(c.resync), uint64(encodeFlag(c.isTokenLate))))
+	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.awaitsSyncStep2))
+	attachment = lib0.AppendUints(attachment, c.ambiguousCount, uint64(c.resync), uint64(encodeFlag(c.isTokenLate)))
+	if c.awaitsSyncStep2 {
+		attachment = lib0.AppendBytes(attachment, c.aheadVector.Encode())
+	}
+	return c.SetAttachment(attachment)
 }
 
 func encodeFlag(isSet bool) byte {
@@ -138,20 +150,6 @@ func (c client) sendStatus(status message.Type) error {
 		return nil
 	}
 	return c.Send(roomd.Binary(c.prefix.EncodeType(status)))
-}
-
-// acknowledgeUpdate answers a stored update. Hocuspocus counts all edits from before its state vector as one
-// unsynced change, and yet sends those that it has queued one by one. The first acknowledgment would confirm them all.
-func (c client) acknowledgeUpdate() error {
-	if c.isAhead {
-		c.withheldCount++
-		return c.saveAttachment()
-	}
-	if err := c.sendAcknowledgments(c.withheldCount + 1); err != nil || c.withheldCount == 0 {
-		return err
-	}
-	c.withheldCount = 0
-	return c.saveAttachment()
 }
 
 func (c client) sendAcknowledgments(count uint64) error {

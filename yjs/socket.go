@@ -187,7 +187,10 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if err != nil || c.phase != phaseOpen {
 		return err
 	}
-	c.isAhead = c.isHocuspocus() && vector.IsAheadOf(d.vector)
+	if c.isHocuspocus() && c.access == ReadWrite {
+		c.awaitsSyncStep2 = true
+		c.aheadVector = selectAheadEntries(vector, d.vector)
+	}
 	return d.joinClient(object, c)
 }
 
@@ -213,7 +216,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if messageType == message.SyncStep2 && c.phase != phaseOpen {
 		c.phase = phaseSynced
 		c.requirement = requiresNothing
-		c.isAhead = false
+		c.awaitsSyncStep2 = false
 		if c.resync == resyncRequested {
 			c.resync = resyncAnswered
 		}
@@ -232,6 +235,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if c.phase == phaseOpen && !changes.IsEmpty() {
 		return d.receiveEarlyUpdate(object, c, changes)
 	}
+	c.counting = c.classifyUpdate(changes, d.vector)
 	if changes.EstimateSize() > MaxApplySize {
 		return d.beginUpload(object, c, changes)
 	}

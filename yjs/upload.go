@@ -16,6 +16,7 @@ import (
 type upload struct {
 	authorID string
 	changes  update.Update
+	counting counting
 }
 
 // beginUpload handles the first turn that the frame with changes has on this instance.
@@ -36,7 +37,7 @@ func (d *document) beginUpload(object roomd.Object, author client, changes updat
 			return err
 		}
 	}
-	d.upload = &upload{authorID: author.ID(), changes: changes}
+	d.upload = &upload{authorID: author.ID(), changes: changes, counting: author.counting}
 	if err := d.scheduleStep(object); err != nil {
 		return err
 	}
@@ -52,6 +53,7 @@ func (d *document) continueUpload(object roomd.Object, author client) error {
 		return app.ErrContinueFrame
 	}
 	changes := d.upload.changes
+	author.counting = d.upload.counting
 	d.upload = nil
 	if err := d.store.FinishUpload(object.Storage()); err != nil {
 		return err

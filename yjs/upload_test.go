@@ -50,19 +50,6 @@ func TestUploadIsStoredOnceItsFrameIsHandled(t *testing.T) {
 	}
 }
 
-func TestQueuedEditOfHocuspocusDoesNotConfirmTheNext(t *testing.T) {
-	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
-		author := connectProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "ab")))
-		author.Receive()
-		author.sendMessage(message.Update, encodeInsertion(1, 0, "a"))
-		assert.Empty(t, author.handleMessages())
-		author.sendMessage(message.SyncStep2, author.content.Encode())
-		assert.Equal(t, []message.Type{message.UpdateStored, message.UpdateStored}, author.handleMessages())
-		author.sendUpdate(encodeInsertion(1, 2, "c"))
-		assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages())
-	})
-}
-
 // uploadHost runs single turns, so that a test can interrupt the frame of an upload.
 type uploadHost struct{ *apptest.Host }
 

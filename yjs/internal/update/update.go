@@ -85,16 +85,6 @@ func (u Update) ComputeStateVector() StateVector {
 	return vector
 }
 
-// IsAheadOf reports whether v has an operation that other lacks.
-func (v StateVector) IsAheadOf(other StateVector) bool {
-	for client, clock := range v {
-		if clock > other[client] {
-			return true
-		}
-	}
-	return false
-}
-
 // AddOperations advances v by the operations of changes that follow it without a gap.
 func (v StateVector) AddOperations(changes Update) {
 	for _, run := range changes.Runs {
