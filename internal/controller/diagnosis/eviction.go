@@ -19,6 +19,9 @@ const (
 	// tentativeStallDelay is the further time for which a tentative stall must last. It takes
 	// two reports of each witness. A relay or a retransmission ends most stalls by then.
 	tentativeStallDelay = membership.ReportInterval + TickInterval
+	// maxSurgeSilence is the heartbeat age that a surge explains. Its first burst fills the windows of all
+	// links before flow control has measured any delay. A later takeover would risk the handoff deadline.
+	maxSurgeSilence = 900 * time.Millisecond
 )
 
 // The reasons for an eviction. The last two are those in [Diagnosis.CutOffHosts].
@@ -73,7 +76,7 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 		return false
 	case observer.IsBeingRerouted && host.HeartbeatAge <= 2*observer.HostTimeout:
 		return false
-	case t.mayBeOverloaded() && !t.hasStopped(host.ID):
+	case t.mayBeOverloaded() && !t.hasStopped(host):
 		timeout = max(timeout, WidespreadFaultTimeout)
 	case !isCorroborated && (host.Links.LostCount > 0 || host.HasRecentLoss || t.isSuspected(host.ID)):
 		timeout = max(timeout, SlowHostTimeout)
@@ -82,15 +85,27 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 }
 
 // hasStopped tells a host that has failed from an overloaded one, which usually still delivers bytes.
-func (t *Tracker) hasStopped(host protocol.NodeID) bool {
-	return t.Latest.silentHosts[host] && t.budget.allowsEvictionDuringOverload()
+func (t *Tracker) hasStopped(host *Node) bool {
+	return t.Latest.silentHosts[host.ID] && !t.isSilenceExplainedBySurge(host) && t.budget.allowsEvictionDuringOverload()
+}
+
+// isSilenceExplainedBySurge reports whether all output of host may be waiting in its network interface's queue.
+// After a late heartbeat has arrived, the gateways get tentativeStallDelay to report that they hear the host too.
+func (t *Tracker) isSilenceExplainedBySurge(host *Node) bool {
+	switch {
+	case t.remainingSurgeTime == 0:
+		return false
+	case host.hasLateHeartbeat():
+		return host.HeartbeatAge <= maxSurgeSilence
+	}
+	return host.cutOffDuration < min(host.expectedLateness, tentativeStallDelay)
 }
 
 // mayEvictAsStalled needs no budget for a degraded host, which has been charged already and whose rooms
 // must move anyway. During a surge, the other hosts get tentativeStallDelay to report that they have queues too.
 func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	requiredDuration := timeout - DefaultHostTimeout
-	if t.Latest.tentativeStalls[host.ID] || t.backlog.isPossible() && !host.IsDegraded && !t.hasStopped(host.ID) {
+	if t.Latest.tentativeStalls[host.ID] || t.backlog.isPossible() && !host.IsDegraded && !t.hasStopped(host) {
 		requiredDuration = max(requiredDuration, 0) + tentativeStallDelay
 	}
 	switch {
@@ -98,7 +113,7 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 		return false
 	case host.IsDegraded:
 		return host.HasRooms
-	case t.backlog.hosts[host.ID] && !t.hasStopped(host.ID):
+	case t.backlog.hosts[host.ID] && !t.hasStopped(host):
 		return false
 	}
 	return t.budget.allowsStallEviction(host.Machine) && t.Latest.canReplaceStalledHosts()

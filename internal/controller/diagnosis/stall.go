@@ -18,6 +18,9 @@ const (
 	minSaturationDelay = flow.TargetDelay / 2
 )
 
+// reasonStoreStall describes a stalled store until its own report shows the cause.
+const reasonStoreStall = "hosts wait for it much longer than for other stores"
+
 func (n *Node) hasLateHeartbeat() bool { return n.IsUnresponsive || n.HeartbeatAge >= lateHeartbeatAge }
 
 // findImpairedNodes finds the nodes with any sign of a fault of their own, however brief.
@@ -114,7 +117,7 @@ func (d *Diagnosis) findStalledStores(live liveNodes) {
 	}
 	recordStall := func(store protocol.NodeID) {
 		d.StalledNodes[store] = true
-		d.SlowNodes[store] = "hosts wait for it much longer than for other stores"
+		d.SlowNodes[store] = reasonStoreStall
 	}
 	for _, host := range live.byRole[protocol.RoleHost] {
 		for _, store := range slices.Concat(host.Unreachable, host.Lagging) {

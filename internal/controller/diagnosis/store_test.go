@@ -66,3 +66,16 @@ func TestReturnOfADownStoreIsNoRelapse(t *testing.T) {
 	}
 	assert.Empty(t, f.degraded)
 }
+
+func TestCauseOfAStoreStallReplacesItsSymptom(t *testing.T) {
+	f := trackedFleet{fleet: newFleet(3)}
+	setOutput(f.hosts, 0)
+	reportLag(f.hosts, f.stores[:1])
+	f.trackStores(time.Second)
+	assert.Equal(t, reasonStoreStall, f.GetCondition("store-0").Reason)
+	setDelay(f.stores[:1], faultDelay)
+	f.trackStores(TickInterval)
+	setDelay(f.stores[:1], 0)
+	f.trackStores(TickInterval)
+	assert.Contains(t, f.GetCondition("store-0").Reason, "delays its links")
+}

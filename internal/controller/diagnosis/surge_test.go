@@ -46,3 +46,23 @@ func TestStallIsToleratedOnlyDuringASurgeThatDelaysManyMachines(t *testing.T) {
 		assert.Equal(t, ReasonStall, f.FindEvictionReason(&f.hosts[0], observer), "%s, once that output is usual", name)
 	}
 }
+
+func TestSurgeExplainsOnlyABriefSilence(t *testing.T) {
+	const usualRate = 1000
+	f, observer := trackedFleet{fleet: newFleet(12)}, &Observer{HostTimeout: DefaultHostTimeout}
+	setOutput(f.hosts, usualRate)
+	f.runFor(time.Minute)
+	setOutput(f.hosts, 4*usualRate)
+	setDelay(f.hosts[:5], faultDelay)
+	host := &f.hosts[0]
+	host.HasHeartbeat = true
+	host.IsUnresponsive = true
+	for index := range f.gateways {
+		f.gateways[index].Unreachable = []protocol.NodeID{host.ID}
+	}
+	for host.HeartbeatAge = SuspicionTimeout; host.HeartbeatAge <= maxSurgeSilence; host.HeartbeatAge += TickInterval {
+		f.Observe(f.nodes, TickInterval)
+		assert.Empty(t, f.FindEvictionReason(host, observer), host.HeartbeatAge)
+	}
+	assert.Equal(t, ReasonHeartbeatTimeout, f.FindEvictionReason(host, observer))
+}

@@ -71,6 +71,7 @@ type Tracker struct {
 	budget                removalBudget
 	surges                surgeDetector
 	hasSurge              bool
+	remainingSurgeTime    time.Duration // runs from the last tick with hasSurge
 	zoneOutages           zoneOutages
 	// histories has the nodes with a recent fault, whether or not they are still members.
 	histories map[protocol.NodeID]*history
@@ -106,6 +107,10 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		t.remainingRecoveryTime = overloadRecoveryTime
 	}
 	t.hasSurge = t.surges.recordDiagnosis(&t.Latest, elapsed)
+	t.remainingSurgeTime = max(t.remainingSurgeTime-elapsed, 0)
+	if t.hasSurge {
+		t.remainingSurgeTime = maxSurgeSilence + tentativeStallDelay
+	}
 	t.zoneOutages.recordNodes(nodes, elapsed)
 	t.backlog.recordDiagnosis(&t.Latest, t.hasSurge || isOverloadLasting, elapsed)
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
@@ -185,7 +190,8 @@ func (h *history) recordReport(reason string, confirmationDelay, elapsed time.Du
 		h.remainingHoldTime += badReportWeight * elapsed
 	}
 	h.remainingHoldTime = min(h.remainingHoldTime, h.getHoldLimit())
-	if !h.fault.isSet { // The reason of a confirmed fault stays, because nodes log each change.
+	// The reason of a confirmed fault stays, because nodes log each change. Only a symptom is replaced by its cause.
+	if !h.fault.isSet || h.reason == reasonStoreStall {
 		h.reason = cmp.Or(reason, h.reason)
 	}
 	h.fault.recordInput(reason != "", elapsed, confirmationDelay, slowConfirmationDelay)

@@ -13,9 +13,13 @@ import (
 // After its load, the generator reads all rooms. That saturates every host machine for four seconds, and the weakest one first.
 func TestReadOfAllRoomsEvictsNobody(t *testing.T) {
 	t.Parallel()
-	c := startCountedCluster(t, shape{
+	runWithSeeds(t, []uint64{6, 10, 20}, checkReadOfAllRooms)
+}
+
+func checkReadOfAllRooms(t *testing.T, seed uint64) {
+	c := startSeededCluster(t, shape{
 		storeCount: 3, shardCount: 6, hostCount: 12, hostMachineCount: 6, gatewayCount: 18, zoneCount: 3, idleTimeout: 4 * time.Second, hasNoDiskFaults: true,
-	})
+	}, seed)
 	network := c.world.Network
 	network.Tap = nil
 	generator := c.startLoad("", `{duration: 16s, classes: [

@@ -113,7 +113,11 @@ classes:
 // Each room of a drain has only the handoff deadline for its transfer, although the store's heartbeats keep it the leader.
 func TestSaturatedStoreLosesItsLeadershipsDuringADeploy(t *testing.T) {
 	t.Parallel()
-	c := loadedCluster{countedCluster: startCountedCluster(t, shape{storeCount: 6, shardCount: 12, hostCount: 24, gatewayCount: 3, hasNoDiskFaults: true})}
+	runWithSeeds(t, []uint64{7, 11}, checkSaturatedStoreDuringDeploy)
+}
+
+func checkSaturatedStoreDuringDeploy(t *testing.T, seed uint64) {
+	c := loadedCluster{countedCluster: startSeededCluster(t, shape{storeCount: 6, shardCount: 12, hostCount: 24, gatewayCount: 3, hasNoDiskFaults: true}, seed)}
 	c.world.Network.Tap = nil
 	c.generator = c.startFleetLoad(t, 8*time.Second)
 	c.world.RunFor(time.Second)

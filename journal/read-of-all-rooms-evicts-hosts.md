@@ -1,0 +1,17 @@
+# A read of all rooms evicted live hosts
+
+**Found by** runs on a fleet, and then by `TestReadOfAllRoomsEvictsNobody`, which failed in 2 of 20 seeds.
+
+**Symptom.** Both hosts of the weakest machine were evicted at a heartbeat age of 550 ms. One seed also closed a socket.
+
+**Cause.** The first burst of replies fills the queue of the machine's network interface. In all 20 seeds, its heartbeat age reached 500 to 700 ms.
+The controller had recognized the surge, but exempted a host as stopped if half of the gateways heard nothing from it.
+Silence is evidence of a stop only if it is longer than the load explains.
+
+**Fix.** Until 1.15 s after the last sign of a surge, a host counts as stopped only above a heartbeat age of 900 ms.
+Once its late heartbeat has arrived, the gateways get 250 ms to withdraw their reports. Smaller initial windows were not tried.
+
+**Cost.** A host that freezes or loses power in that time is evicted after 0.95 s instead of 0.55 s. An exit is detected as fast as before.
+A machine whose queue is longer than 900 ms is still evicted. The fleet's case was not run again.
+
+**Tests.** `TestSurgeExplainsOnlyABriefSilence`, and seeds 6, 10 and 20 of `TestReadOfAllRoomsEvictsNobody`.
