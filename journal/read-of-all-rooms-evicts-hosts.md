@@ -8,10 +8,11 @@
 The controller had recognized the surge, but exempted a host as stopped if half of the gateways heard nothing from it.
 Silence is evidence of a stop only if it is longer than the load explains.
 
-**Fix.** Until 1.15 s after the last sign of a surge, a host counts as stopped only above a heartbeat age of 900 ms.
-Once its late heartbeat has arrived, the gateways get 250 ms to withdraw their reports. Smaller initial windows were not tried.
+**Fix.** Until 1.15 s after most hosts last had twice their usual output, a host counts as stopped only above a heartbeat age of 900 ms.
+Once its late heartbeat has arrived, the gateways get 250 ms to withdraw their reports. Requiring a whole surge, with delays on many machines,
+still failed with seed 2, where those were reported too late. Smaller initial windows were not tried.
 
 **Cost.** A host that freezes or loses power in that time is evicted after 0.95 s instead of 0.55 s. An exit is detected as fast as before.
 A machine whose queue is longer than 900 ms is still evicted. The fleet's case was not run again.
 
-**Tests.** `TestSurgeExplainsOnlyABriefSilence`, and seeds 6, 10 and 20 of `TestReadOfAllRoomsEvictsNobody`.
+**Tests.** `TestSurgeExplainsOnlyABriefSilence`, and seeds 2, 6, 10 and 20 of `TestReadOfAllRoomsEvictsNobody`.

@@ -76,6 +76,8 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 		return false
 	case observer.IsBeingRerouted && host.HeartbeatAge <= 2*observer.HostTimeout:
 		return false
+	case t.isSilenceExplainedBySurge(host):
+		return false
 	case t.mayBeOverloaded() && !t.hasStopped(host):
 		timeout = max(timeout, WidespreadFaultTimeout)
 	case !isCorroborated && (host.Links.LostCount > 0 || host.HasRecentLoss || t.isSuspected(host.ID)):
@@ -93,7 +95,7 @@ func (t *Tracker) hasStopped(host *Node) bool {
 // After a late heartbeat has arrived, the gateways get tentativeStallDelay to report that they hear the host too.
 func (t *Tracker) isSilenceExplainedBySurge(host *Node) bool {
 	switch {
-	case t.remainingSurgeTime == 0:
+	case t.surges.remainingBurstTime == 0:
 		return false
 	case host.hasLateHeartbeat():
 		return host.HeartbeatAge <= maxSurgeSilence
@@ -105,7 +107,8 @@ func (t *Tracker) isSilenceExplainedBySurge(host *Node) bool {
 // must move anyway. During a surge, the other hosts get tentativeStallDelay to report that they have queues too.
 func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	requiredDuration := timeout - DefaultHostTimeout
-	if t.Latest.tentativeStalls[host.ID] || t.backlog.isPossible() && !host.IsDegraded && !t.hasStopped(host) {
+	mayHaveBacklog := t.backlog.isPossible() || t.isSilenceExplainedBySurge(host)
+	if t.Latest.tentativeStalls[host.ID] || mayHaveBacklog && !host.IsDegraded && !t.hasStopped(host) {
 		requiredDuration = max(requiredDuration, 0) + tentativeStallDelay
 	}
 	switch {

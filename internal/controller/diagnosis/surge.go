@@ -21,6 +21,8 @@ const (
 // one that has lost bandwidth. But by then most hosts report four times their usual output, and short delays.
 type surgeDetector struct {
 	usualKiBPerSecond float64
+	// remainingBurstTime runs from the last diagnosis with unusual output, whether or not it had delays. Those are reported a window later.
+	remainingBurstTime time.Duration
 }
 
 // recordDiagnosis accounts for d having been current for elapsed, and reports whether the hosts have a surge.
@@ -37,5 +39,10 @@ func (s *surgeDetector) recordDiagnosis(d *Diagnosis, elapsed time.Duration) (ha
 	}
 	rate := peerhealth.FindMedian(rates)
 	s.usualKiBPerSecond += (float64(rate) - s.usualKiBPerSecond) * min(float64(elapsed)/float64(usualOutputHorizon), 1)
-	return peerhealth.IsOutlier(rate, uint32(s.usualKiBPerSecond), outputTolerance) && d.hasCommonCause(delayedHosts)
+	if !peerhealth.IsOutlier(rate, uint32(s.usualKiBPerSecond), outputTolerance) {
+		s.remainingBurstTime = max(s.remainingBurstTime-elapsed, 0)
+		return false
+	}
+	s.remainingBurstTime = maxSurgeSilence + tentativeStallDelay
+	return d.hasCommonCause(delayedHosts)
 }

@@ -71,7 +71,6 @@ type Tracker struct {
 	budget                removalBudget
 	surges                surgeDetector
 	hasSurge              bool
-	remainingSurgeTime    time.Duration // runs from the last tick with hasSurge
 	zoneOutages           zoneOutages
 	// histories has the nodes with a recent fault, whether or not they are still members.
 	histories map[protocol.NodeID]*history
@@ -107,10 +106,6 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		t.remainingRecoveryTime = overloadRecoveryTime
 	}
 	t.hasSurge = t.surges.recordDiagnosis(&t.Latest, elapsed)
-	t.remainingSurgeTime = max(t.remainingSurgeTime-elapsed, 0)
-	if t.hasSurge {
-		t.remainingSurgeTime = maxSurgeSilence + tentativeStallDelay
-	}
 	t.zoneOutages.recordNodes(nodes, elapsed)
 	t.backlog.recordDiagnosis(&t.Latest, t.hasSurge || isOverloadLasting, elapsed)
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))

@@ -13,7 +13,7 @@ import (
 // After its load, the generator reads all rooms. That saturates every host machine for four seconds, and the weakest one first.
 func TestReadOfAllRoomsEvictsNobody(t *testing.T) {
 	t.Parallel()
-	runWithSeeds(t, []uint64{6, 10, 20}, checkReadOfAllRooms)
+	runWithSeeds(t, []uint64{2, 6, 10, 20}, checkReadOfAllRooms)
 }
 
 func checkReadOfAllRooms(t *testing.T, seed uint64) {
