@@ -57,6 +57,7 @@ func New(t testing.TB, roomType *roomd.Type) *Room {
 
 // Run runs test four times, as subtests with a new room each: once undisturbed, and
 // once each with [Room.Hibernate], [Room.Move] and [Room.Crash] before every turn.
+// Where one event takes several turns, that skips those that follow a turn without writes.
 // A room is left undisturbed while it has a pending task. The epoch differs between
 // the runs; nothing else that a client observes should.
 func Run(t *testing.T, roomType *roomd.Type, test func(t *testing.T, room *Room)) {
