@@ -42,7 +42,8 @@ func inspectGroups(groups []goroutineGroup, runnableCount int) Inspection {
 	for _, group := range groups {
 		if group.room != "" && group.task == "" {
 			areOthersBlocked, hasOthers := isBlocked[group.room]
-			isBlocked[group.room] = group.state == stateParked && (areOthersBlocked || !hasOthers)
+			mayWaitForCPU := group.isSynchronizing && runnableCount > 0 // The goroutine that it waits for may be starved.
+			isBlocked[group.room] = group.state == stateParked && !mayWaitForCPU && (areOthersBlocked || !hasOthers)
 		}
 	}
 	return Inspection{IsConclusive: true, IsBlocked: isBlocked}

@@ -1,7 +1,12 @@
 package evidence
 
 import (
+	"context"
+	"runtime/pprof"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,4 +24,21 @@ func TestRoomIsBlockedOnlyIfNoneOfItsGoroutinesCanNeedACPU(t *testing.T) {
 	}
 	require.Equal(t, map[protocol.RoomID]bool{"a/sleeping": true, "a/parallel": false, "a/syscall": false}, inspectGroups(groups, 5).IsBlocked)
 	require.False(t, inspectGroups(groups, 6).IsConclusive)
+}
+
+func TestWaitForAnotherGoroutineIsBlockingOnlyIfNoneNeedsACPU(t *testing.T) {
+	var mutex sync.Mutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	go pprof.Do(t.Context(), pprof.Labels(roomLabel, "a/waiting"), func(context.Context) {
+		mutex.Lock()
+		defer mutex.Unlock()
+	})
+	var waiting []goroutineGroup
+	require.Eventually(t, func() bool {
+		waiting = slices.DeleteFunc(listGoroutines(), func(group goroutineGroup) bool { return group.room != "a/waiting" || group.state != stateParked })
+		return len(waiting) > 0
+	}, time.Minute, time.Millisecond)
+	require.True(t, inspectGroups([]goroutineGroup{{count: 1}, waiting[0]}, 0).IsBlocked["a/waiting"])
+	require.False(t, inspectGroups([]goroutineGroup{{count: 2}, waiting[0]}, 1).IsBlocked["a/waiting"])
 }

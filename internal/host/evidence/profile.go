@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ var (
 	// These match the innermost function of a goroutine in the state of the same name.
 	parkedPattern   = regexp.MustCompile(`^runtime\.(gopark|coroswitch)`)
 	externalPattern = regexp.MustCompile(`^runtime\.(cgocall|notetsleepg|sigNoteSleep)|syscall\.`)
+	// synchronizationPattern matches a function in which a goroutine can wait for another.
+	synchronizationPattern = regexp.MustCompile(`^(internal/)?sync\.|^runtime\.(chanrecv|chansend|selectgo)`)
 )
 
 // goroutineState is what a goroutine's stack says about its need for a CPU.
@@ -39,6 +42,8 @@ const (
 type goroutineGroup struct {
 	count int
 	state goroutineState
+	// isSynchronizing says that the goroutines are within an operation on a lock or a channel.
+	isSynchronizing bool
 	// room and task are the values of roomLabel and taskLabel, or empty.
 	room protocol.RoomID
 	task string
@@ -54,7 +59,9 @@ func listGoroutines() (groups []goroutineGroup) {
 	var profile strings.Builder
 	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // a Builder does not fail
 	for _, match := range groupPattern.FindAllStringSubmatch(profile.String(), -1) {
-		group := goroutineGroup{state: classifyStack(strings.Fields(match[2])), room: findRoomLabel(match[3])}
+		stack := strings.Fields(match[2])
+		group := goroutineGroup{state: classifyStack(stack), room: findRoomLabel(match[3])}
+		group.isSynchronizing = slices.ContainsFunc(stack, func(text string) bool { return synchronizationPattern.MatchString(getFunctionName(text)) })
 		group.count, _ = strconv.Atoi(match[1])
 		if label := taskLabelPattern.FindStringSubmatch(match[3]); label != nil {
 			group.task = label[1]
@@ -74,10 +81,14 @@ func countComputing(groups []goroutineGroup) (count int) {
 	return max(count-1, 0)
 }
 
+func getFunctionName(programCounter string) string {
+	returnAddress, _ := strconv.ParseUint(programCounter, 0, 64)
+	return runtime.FuncForPC(uintptr(returnAddress) - 1).Name()
+}
+
 func classifyStack(programCounters []string) (state goroutineState) {
 	for index, text := range programCounters {
-		returnAddress, _ := strconv.ParseUint(text, 0, 64)
-		switch function := runtime.FuncForPC(uintptr(returnAddress) - 1).Name(); {
+		switch function := getFunctionName(text); {
 		case strings.HasPrefix(function, "runtime.mallocgc"): // An allocation that waits for the collector counts as computing.
 			return stateComputing
 		case index > 0:

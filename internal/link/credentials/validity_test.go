@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // createChain writes credentials whose leaf has usages, and is signed by an intermediate authority.
@@ -77,4 +78,14 @@ func TestExpiredServerCertificateIsNotReloaded(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, certificate.Leaf.NotAfter.After(time.Now()))
 	})
+}
+
+func TestServerCertificateNeedsServerAuthentication(t *testing.T) {
+	if knownissue.ExpectFailure(t, "a client certificate was loaded") {
+		return
+	}
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	createChain(t, directory, time.Now().Add(time.Hour), x509.ExtKeyUsageClientAuth)
+	_, err := WatchServer(filewatch.NewWatcher(t.Context(), logger), filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile), logger)
+	require.Error(t, err, "a client certificate was loaded")
 }
