@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
@@ -23,6 +24,9 @@ type inputBacklog struct {
 	// lastReadSize counts the bytes since beginLargeRead, if hasLargeRead is set.
 	lastReadSize int
 	hasLargeRead bool
+	// pings finds the pings of the backlog, whose answers must not wait for the room. It is nil if the backlog began within a frame.
+	pings             *websocket.PingScanner
+	answeredPingCount int // of those that have not been decoded
 }
 
 type inputChunk struct {
@@ -76,10 +80,28 @@ func (s *socket) accountBacklog(sign int) {
 func (s *socket) appendBacklog(data []byte, accepted acceptance) {
 	if s.backlog == nil {
 		s.backlog = new(inputBacklog)
+		if s.decoder.IsBetweenFrames() {
+			s.backlog.pings = new(websocket.PingScanner)
+		}
 	}
 	s.accountBacklog(-1)
 	s.backlog.appendBytes(data, accepted, s.lastActive)
 	s.accountBacklog(+1)
+	if b := s.backlog; b.pings != nil {
+		b.pings.ScanData(data, func(payload []byte) {
+			b.answeredPingCount++
+			s.queuePong(payload)
+		})
+	}
+}
+
+// handlePing answers a decoded ping, unless appendBacklog has.
+func (s *socket) handlePing(payload []byte) {
+	if s.backlog != nil && s.backlog.answeredPingCount > 0 {
+		s.backlog.answeredPingCount--
+	} else {
+		s.queuePong(payload)
+	}
 }
 
 func (s *socket) needsFrame() bool { return s.unsentFrameCount < maxUnsentFrames }

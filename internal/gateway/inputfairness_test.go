@@ -15,6 +15,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
@@ -235,4 +236,22 @@ func TestRequestsGetHalfOfARoundOfBusySockets(t *testing.T) {
 func TestBusySocketsDoNotReduceTheJoinsOfARound(t *testing.T) {
 	joining := startBusyRoom(t).openSockets(testRoom, 100)
 	assert.Equal(t, maxPendingOpens, slicesx.Count(joining, func(client *client) bool { return client.isOpen }))
+}
+
+func TestPingBehindUncommittedFramesIsAnsweredAtOnceAndOnlyOnce(t *testing.T) {
+	c := startCluster(t, Config{})
+	r := new(rawClient)
+	r.Conn = c.clientProcess.Dial(gatewayAddress, r)
+	c.conns = append(c.conns, r.Conn)
+	r.Write(fmt.Appendf(nil, "GET /rooms/%s HTTP/1.1\r\nHost: h\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n", testRoom))
+	c.RunFor(time.Second)
+	c.host.isHolding = true
+	r.Write(websocket.AppendMaskedFrame(encodeFrames(16, 20), websocket.OpPing, true, 1, []byte("payload")))
+	c.RunFor(time.Second)
+	assert.Contains(t, r.received, "payload")
+	c.host.runSlowTurns(time.Millisecond)
+	c.RunFor(time.Second)
+	assert.Equal(t, 21, c.host.getLastAttachment().committedCount)
+	assert.Equal(t, 1, strings.Count(r.received, "payload"))
 }

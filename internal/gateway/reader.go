@@ -226,7 +226,7 @@ func (s *socket) handleMessage(message websocket.Message, accepted acceptance) {
 			s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: message.Tail, Binary: isBinary}, accepted)
 		}
 	case websocket.OpPing:
-		s.queuePong(message.Payload)
+		s.handlePing(message.Payload)
 	case websocket.OpClose:
 		code, reason := websocket.DecodeClose(message.Payload)
 		s.beginClose(closure{code, causeClient, reason})
