@@ -1,0 +1,9 @@
+# Do the fixes after 697cb97 slow a deploy?
+
+Not measurably. `bench/moves.sh deploy` ran alternately on an otherwise idle machine, with the `studio` load of 4,000 edits/s and no TLS.
+Each build used its own servers and generator. No run closed a socket or violated a promise. Later commits have not been measured.
+
+| Build | Moves/s | p99 of edits that met a move (ms) | p99 in unmoved rooms (ms) | Server cores |
+|---|---|---|---|---|
+| 697cb97 | 2,204, 2,229, 2,196 | 7.55, 6.72, 7.04 | 4.93, 4.42, 4.99 | 6.93, 6.54, 6.64 |
+| acc2885 | 2,210, 2,205, 2,213 | 6.78, 6.78, 6.66 | 5.38, 4.54, 4.93 | 6.69, 6.54, 6.58 |
