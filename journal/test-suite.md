@@ -55,3 +55,10 @@ Half of the 67 are in the host's `pacing.go` and `presence.go`. With all skips i
 
 Before the mass wakes were skipped, a run with `GOMAXPROCS=32` on four cores was stopped after 11 minutes, with 2,460 s of CPU time, a peak of 14.8 GB
 and nine tests unfinished. Four of them were mass wakes. The final selection has not been timed as a whole.
+
+## Two CPUs
+
+Package `longtest` keeps the longest tests out of `go test ./...`; `make test` and CI run them. In one run each on two CPUs of a busy machine, the
+simulator's tests fell from 850 s to 268 s. **The end-to-end tests still do not pass there.** Before, they took 515 s, and two cases of
+`TestFaultyRoomHarmsOnlyItself` failed. Afterwards they reached the timeout of 600 s, and `TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased` and
+`TestStoreWithAnOldDiskCatchesUpUnderLoad` failed. None of that is diagnosed. All pass on 16 CPUs.
