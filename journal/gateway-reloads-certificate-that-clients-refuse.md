@@ -1,12 +1,15 @@
-# A gateway reloads some certificates that clients refuse
+# A gateway reloaded some certificates that clients refuse
 
 **Found by.** An independent tester of [the fix for expired certificates](expired-gateway-certificate-replaces-valid-one.md), a model, on real
 processes.
 
-**Symptom.** A chain with an expired intermediate, or a leaf only for client authentication, replaces a valid one, and `status` has no problem.
+**Symptom.** A chain with an expired intermediate, or a leaf only for client authentication, replaced a valid one, and `status` had no problem.
 
-**Cause.** `WatchServer` checks only the leaf's validity period.
+**Cause.** `WatchServer` checked only the leaf's validity period.
 
-**Fix.** Open, and not attempted yet. An expired intermediate is harmless if clients have another path, so it should not stop a start.
+**Fix.** It also checks the leaf's extended key usage, and that one of the leaf's issuers in the file is valid. Certificates further up are not
+checked: public authorities have shipped expired cross-signatures that clients skip, and the gateway does not know which roots its clients trust.
 
-**Test.** `TestServerCertificateNeedsServerAuthentication`, an expected failure.
+**Cost.** A gateway does not start with such a file either.
+
+**Test.** `TestServerCertificateNeedsServerAuthentication` and `TestServerCertificateNeedsAValidIssuer`.

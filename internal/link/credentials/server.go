@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
@@ -27,8 +28,8 @@ func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, lo
 			if err != nil {
 				return nil, err
 			}
-			if leaf, now := certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
-				return nil, fmt.Errorf("%s is valid only from %s to %s", certificatePath, leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+			if err := checkServerChain(certificate); err != nil {
+				return nil, fmt.Errorf("%s: %w", certificatePath, err)
 			}
 			logger.Info("loaded a TLS certificate", "path", certificatePath, "not_after", certificate.Leaf.NotAfter)
 			return &certificate, nil
@@ -41,6 +42,38 @@ func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, lo
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
 	}, nil
+}
+
+// checkServerChain refuses a chain that clients refuse whichever authorities they trust. It ignores the
+// certificates above the leaf's issuer, because clients skip an expired cross-signature of a root that they trust.
+func checkServerChain(certificate tls.Certificate) error {
+	leaf := certificate.Leaf
+	if err := checkValidityPeriod(leaf); err != nil {
+		return err
+	}
+	allowsServers := func(usage x509.ExtKeyUsage) bool {
+		return usage == x509.ExtKeyUsageServerAuth || usage == x509.ExtKeyUsageAny
+	}
+	if len(leaf.ExtKeyUsage)+len(leaf.UnknownExtKeyUsage) > 0 && !slices.ContainsFunc(leaf.ExtKeyUsage, allowsServers) {
+		return fmt.Errorf("the extended key usage of certificate %q lacks serverAuth", leaf.Subject)
+	}
+	var issuerErr error
+	for _, der := range certificate.Certificate[1:] {
+		if issuer, err := x509.ParseCertificate(der); err == nil && leaf.CheckSignatureFrom(issuer) == nil {
+			if issuerErr = checkValidityPeriod(issuer); issuerErr == nil {
+				break
+			}
+		}
+	}
+	return issuerErr
+}
+
+func checkValidityPeriod(certificate *x509.Certificate) error {
+	if now := time.Now(); now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
+		return fmt.Errorf("certificate %q is valid only from %s to %s",
+			certificate.Subject, certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // CreateLoopbackServer writes a self-signed certificate for 127.0.0.1, for benchmarks

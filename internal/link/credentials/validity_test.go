@@ -17,11 +17,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // createChain writes credentials whose leaf has usages, and is signed by an intermediate authority.
 func createChain(t *testing.T, directory string, notAfter time.Time, usages ...x509.ExtKeyUsage) {
+	createChainWithExpirations(t, directory, map[string]time.Time{"root": notAfter, "intermediate": notAfter, serverName: notAfter}, usages...)
+}
+
+func createChainWithExpirations(t *testing.T, directory string, notAfter map[string]time.Time, usages ...x509.ExtKeyUsage) {
 	var parent *x509.Certificate
 	var key ed25519.PrivateKey
 	var chain [][]byte
@@ -29,7 +32,7 @@ func createChain(t *testing.T, directory string, notAfter time.Time, usages ...x
 		parentKey := key
 		key = generateKey()
 		template := &x509.Certificate{
-			Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotBefore: time.Now().Add(-time.Hour), NotAfter: notAfter,
+			Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotBefore: time.Now().Add(-time.Hour), NotAfter: notAfter[name],
 			BasicConstraintsValid: true, IsCA: name != serverName, ExtKeyUsage: usages,
 		}
 		if parent == nil {
@@ -81,11 +84,28 @@ func TestExpiredServerCertificateIsNotReloaded(t *testing.T) {
 }
 
 func TestServerCertificateNeedsServerAuthentication(t *testing.T) {
-	if knownissue.ExpectFailure(t, "a client certificate was loaded") {
-		return
-	}
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	createChain(t, directory, time.Now().Add(time.Hour), x509.ExtKeyUsageClientAuth)
 	_, err := WatchServer(filewatch.NewWatcher(t.Context(), logger), filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile), logger)
 	require.Error(t, err, "a client certificate was loaded")
+}
+
+func TestServerCertificateNeedsAValidIssuer(t *testing.T) {
+	for expiredName, isAccepted := range map[string]bool{"intermediate": false, "root": true} {
+		directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+		future := time.Now().Add(time.Hour)
+		notAfter := map[string]time.Time{"root": future, "intermediate": future, serverName: future}
+		notAfter[expiredName] = time.Now().Add(-time.Minute)
+		createChainWithExpirations(t, directory, notAfter)
+		files, err := filewatch.ReadFiles(filepath.Join(directory, CertificateFile), filepath.Join(directory, AuthorityFile))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(files[0].Path, slices.Concat(files[0].Content, files[1].Content), 0o600))
+
+		_, err = WatchServer(filewatch.NewWatcher(t.Context(), logger), files[0].Path, filepath.Join(directory, KeyFile), logger)
+		if isAccepted {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, `"CN=intermediate" is valid only from`)
+		}
+	}
 }
