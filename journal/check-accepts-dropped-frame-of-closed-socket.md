@@ -1,13 +1,17 @@
-# `check` accepts a dropped frame of a closed socket
+# `check` accepted a dropped frame of a closed socket
 
 **Found by.** An independent tester, a model, which tested upgrades.
 
-**How it shows.** In a handwritten history, a socket sends two edits and closes without a reply. A later snapshot has only the second edit, or has both in reverse order. `check` reports that P2 held. The fault is the checker's: no cluster is known to have produced such a history.
+**Symptom.** In a scripted history, a socket sends two edits and closes without a reply. A later snapshot has only the second edit, or has both in
+reverse order. `check` reported that P2 held. The fault was the checker's: no cluster is known to have produced such a history.
 
-**Cause.** `inferEdit` in `internal/lab/history/state.go` explains a snapshot with any unanswered edit, and `checkSendOrder` covers only edits that some socket received. The unchecked rule: a closed socket's applied edits are a prefix of those that it sent.
+**Cause.** `inferEdit` explained a snapshot with any unanswered edit, and `checkSendOrder` covered only edits that some socket received. The rule is
+that a socket's applied edits are a prefix of those that it sent.
 
-**Still open.** A fix was not attempted yet.
+**Fix.** An edit that a snapshot shows implies the earlier edits of its socket, in the count that also serves `checkSendOrder`. A put that a snapshot
+cannot contain ends its socket's prefix. The unobserved versions must lie between these two bounds. An implied put that another socket may have
+overwritten is still accepted, as it must be.
 
-**Suggested fix.** Require that the earlier edits of an inferred edit's socket fit into earlier versions.
+**Cost.** One pass over the edits with an unknown outcome, for the first snapshot of an object after an unobserved version.
 
-**Test.** `TestSnapshotMustContainAPrefixOfAClosedSocketsEdits` is an expected failure.
+**Test.** `TestSnapshotMustContainAPrefixOfAClosedSocketsEdits` and `TestEveryPrefixOfAClosedSocketsEditsIsAccepted`.

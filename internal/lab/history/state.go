@@ -11,9 +11,10 @@ type state struct {
 	objects map[string]*object
 	// unobservedCount counts the versions that no socket saw, and lastUnobserved is the latest.
 	unobservedCount, lastUnobserved uint64
-	// Each of these edits must be one of the unobserved versions: skipped edits
-	// precede an applied edit of their socket, and inferred edits show in a snapshot.
-	skippedEditCount, inferredEditCount uint64
+	// impliedEditCount counts the edits that must be unobserved versions, because a
+	// snapshot shows them, or because they precede an applied edit of their socket.
+	// inferredEditCount counts only the former.
+	impliedEditCount, inferredEditCount uint64
 	// These are the turns with the highest epoch before the snapshots of the settled
 	// version, and including them. Snapshots of one version have no known order.
 	turnBeforeSnapshots, latestTurn Record
@@ -87,6 +88,10 @@ func (r *Room) checkSnapshot(snapshot *Record) {
 	}
 	r.checkTurnEpoch(&r.state.turnBeforeSnapshots, snapshot)
 	target := r.state.getObject(snapshot.Object)
+	var firstUnapplied map[*socket]uint64
+	if r.state.lastUnobserved > target.snapshotVersion {
+		firstUnapplied = r.findFirstUnappliedEdits(snapshot, target)
+	}
 	for _, key := range target.findDifferences(snapshot.Entries) {
 		actual, expected := snapshot.Entries[key], target.entries[key]
 		if _, isAppended := target.unkeyed[actual]; isAppended && expected.value == 0 {
@@ -102,6 +107,9 @@ func (r *Room) checkSnapshot(snapshot *Record) {
 	if len(target.unkeyed) > 0 {
 		r.reportViolation(Durability, "snapshot-content",
 			fmt.Sprintf("object %q lacks the append of version %d", snapshot.Object, slices.Min(slices.Collect(maps.Values(target.unkeyed)))), snapshot)
+	}
+	if firstUnapplied != nil {
+		r.checkAppliedPrefixes(snapshot, firstUnapplied)
 	}
 	target.snapshotVersion = snapshot.Version
 }
@@ -132,6 +140,7 @@ func (r *Room) inferEdit(path, key string, value Digest) bool {
 	for _, change := range candidates {
 		if edit := r.unversioned[change]; edit != nil && !edit.isInSnapshot && edit.floor < r.state.lastUnobserved {
 			edit.isInSnapshot = true
+			r.implyEdits(edit.sender, edit.number)
 			r.state.inferredEditCount++
 			return r.state.inferredEditCount <= r.state.unobservedCount
 		}

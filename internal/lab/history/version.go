@@ -110,12 +110,11 @@ func (r *Room) settleVersions() {
 // that it sent. This covers edits whose acks were lost with the socket.
 func (r *Room) checkSendOrder(entry *version) {
 	edit, sender := entry.edit, entry.edit.sender
-	if edit.number > sender.settledEditCount {
-		r.state.skippedEditCount += edit.number - sender.settledEditCount - 1
-	}
-	if edit.number <= sender.settledEditCount || r.state.skippedEditCount > r.state.unobservedCount {
+	expectedNumber := sender.settledEditCount + 1
+	r.implyEdits(sender, edit.number-1)
+	if edit.number < expectedNumber || r.state.impliedEditCount > r.state.unobservedCount {
 		r.reportViolation(Delivery, "edit-order",
-			fmt.Sprintf("the room applied edit number %d of socket %d, expected number %d", edit.number, sender.number, sender.settledEditCount+1),
+			fmt.Sprintf("the room applied edit number %d of socket %d, expected number %d", edit.number, sender.number, expectedNumber),
 			&edit.sent, &entry.first)
 	}
 	sender.settledEditCount = edit.number
