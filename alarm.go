@@ -8,6 +8,9 @@ import (
 // firstAlarmRetryDelay doubles with each further retry.
 const firstAlarmRetryDelay = 2 * time.Second
 
+// maxSweptTimers bounds the timers that one call of deleteOrphanedAlarms reads.
+const maxSweptTimers = 10_000
+
 // Alarm describes a call of [Handler.OnAlarm].
 type Alarm struct {
 	// RetryCount is the number of earlier attempts at this occurrence that failed.
@@ -87,7 +90,8 @@ func (r *room) replaceAlarm(prefix string, record *objectRecord, alarmTime int64
 
 // deleteOrphanedAlarms deletes the timers of all deleted objects once the room has no child, since they
 // would keep an empty room from being reported as deleted, and from being pruned. Consecutive timers share one write.
-func (r *room) deleteOrphanedAlarms() {
+// It starts at startKey, and leaves those beyond maxSweptTimers to a timerAlarmSweep.
+func (r *room) deleteOrphanedAlarms(startKey string) {
 	for range r.scanPrefix(rootPrefix + childNameInfix) {
 		return
 	}
@@ -96,7 +100,12 @@ func (r *room) deleteOrphanedAlarms() {
 	type keyRange struct{ first, last string }
 	var orphanedRanges []keyRange
 	wasOrphaned := false
-	for key := range r.scanPrefix(timerPrefix) {
+	timerCount := 0
+	for key := range r.cache.Ascend(startKey, getPrefixEnd(timerPrefix)) {
+		if timerCount++; timerCount > maxSweptTimers {
+			r.addTimer(timer{r.turn.getUnixMilli(), timerAlarmSweep, key})
+			break
+		}
 		stored := parseTimerKey(key)
 		isOrphaned := stored.kind == timerAlarm && stored != timer{root.alarmTime, timerAlarm, rootPrefix}
 		if isOrphaned && wasOrphaned {
@@ -112,7 +121,7 @@ func (r *room) deleteOrphanedAlarms() {
 	}
 }
 
-// runAlarm ignores a timer that disagrees with its object's record. Deleting an
+// runAlarm ignores a timer that disagrees with its object's record. Deleting a
 // child can leave such timers, because finding them would need a scan of its subtree.
 func (r *room) runAlarm(due timer) error {
 	return r.callObject(due.subject, func(handler Handler, object Object) error {

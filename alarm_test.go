@@ -2,6 +2,8 @@ package roomd_test
 
 import (
 	"errors"
+	"log/slog"
+	"strconv"
 	"testing"
 	"time"
 
@@ -107,4 +109,32 @@ func TestAlarmBeyondTheRangeOfMillisecondsKeepsItsSign(t *testing.T) {
 	}
 	f.runTurn(func(root roomd.Object) { f.NoError(root.SetAlarm(time.Unix(-1e16, 0))) })
 	f.requireEvents("/ alarm 0")
+}
+
+func TestDeleteReadsABoundedNumberOfTimers(t *testing.T) {
+	const alarmCount = 40_000
+	host, handler := newHost()
+	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
+		for index := range alarmCount {
+			must(0, ensurePath(root, "parent", strconv.Itoa(index)).SetAlarm(host.Now.Add(time.Hour)))
+		}
+		return root.SetAlarm(host.Now.Add(2 * time.Hour))
+	}))
+	loadedKeyCount := 0
+	host.Room = host.Application.NewRoom(app.RoomConfig{
+		ID: "root/test", Epoch: host.Epoch, Logger: slog.New(slog.DiscardHandler),
+		Load: func(keys protocol.KeyRange) (protocol.Page, error) {
+			page := host.Store.Load(keys)
+			loadedKeyCount += len(page.Entries)
+			return page, nil
+		},
+	})
+	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error { return ensurePath(root, "parent").Delete() }))
+	require.Less(t, loadedKeyCount, alarmCount*3/4)
+
+	host.CrashRoom()
+	runTimers(t, host, time.Second)
+	require.Len(t, host.Store.Keys.Keys(), 3, "the records of the room and the root, and the root's timer")
+	runTimers(t, host, 3*time.Hour)
+	require.Equal(t, []string{"/ alarm 0"}, handler.takeEvents())
 }

@@ -146,7 +146,9 @@ func (s *socketState) publishTags() {
 
 func (s *socketState) unindexTags() {
 	for _, scopedTag := range s.listScopedTags(s.record.tags) {
-		s.room.deleteKey(scopedTag + s.address.toKey())
+		if s.unindexedPrefix == "" || !strings.HasPrefix(scopedTag, s.unindexedPrefix) {
+			s.room.deleteKey(scopedTag + s.address.toKey())
+		}
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -149,4 +151,46 @@ func TestIdleChildrenAreEvictedIndividually(t *testing.T) {
 	useChild("a", "busy")
 	useChild("a", "idle")
 	require.Equal(t, map[string]int{"": 1, "a/busy": 1, "a/idle": 2}, handler.constructionCount)
+}
+
+// newHostWithTaggedSockets connects socketCount sockets with the most and largest tags to the child "a/b".
+func newHostWithTaggedSockets(socketCount protocol.SocketID) (*apptest.Host, *recorder) {
+	host, handler := newHost()
+	handler.onChildOpen = func(object roomd.Object, name string) error { return getError(object.EnsureChild("node", name)) }
+	var tags []string
+	for index := range roomd.MaxTagCount {
+		tags = append(tags, fmt.Sprintf("%0*d", roomd.MaxTagSize, index))
+	}
+	handler.onOpen = func(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error { return socket.SetTags(tags...) }
+	for index := range socketCount {
+		host.RunTurn(newOpenEvent(2000+index, protocol.Request{Path: "a/b"}))
+	}
+	return host, handler
+}
+
+func TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize(t *testing.T) {
+	const socketCount = 2000
+	for _, path := range [][]string{nil, {"a"}} {
+		host, handler := newHostWithTaggedSockets(socketCount)
+		handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
+			for _, lister := range []roomd.Object{object, must(object.GetParent()), getRoot(object)} {
+				require.Empty(t, listSubjects(lister, must(socket.GetTags())[0]))
+			}
+			return nil
+		}
+		require.NoError(t, runRequest(host, handler, func(root roomd.Object) error { return ensurePath(root, path...).Delete() }))
+		require.Len(t, handler.takeEvents(), socketCount)
+		require.LessOrEqual(t, host.Store.Keys.Len(), 2, "the records of the room and the root")
+	}
+}
+
+func TestDeleteSucceedsWithManyTagsInItsAncestors(t *testing.T) {
+	if knownissue.ExpectFailure(t, `turn size is \d+, maximum is 16777216`) {
+		return
+	}
+	host, handler := newHostWithTaggedSockets(2000)
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, ensurePath(root, "a", "b").Delete()
+	}
+	require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -99,17 +101,15 @@ func (o Object) Abort() error {
 // It first closes their sockets with code 1000 and runs the pending
 // [Handler.OnClose] calls, except those of an object for which one of them needs a child that cannot be migrated.
 // Within Migrate or [Type.New], it runs only the calls for the objects that it deletes.
-// The cost does not depend on the amount of stored data. An object that is later
-// created under the same name shares nothing with this one.
+// The cost grows with the number of sockets, whose closes count against [MaxTurnSize], but not with the
+// amount of stored data. An object that is later created under the same name shares nothing with this one.
 func (o Object) Delete() error {
 	if err := o.checkHandle(); err != nil {
 		return err
 	}
 	object, r := o.state, o.state.room
 	r.requeueCloseHandlers(object.prefix)
-	for socket := range object.scanSockets("") {
-		socket.closeWithStatus(CloseStatus{Code: CloseNormal, Reason: "object deleted"})
-	}
+	object.closeSocketsBeforeDelete()
 	if err := r.callOrFailTurn(object.runCloseHandlersBeforeDelete, func(cause error) error {
 		return fmt.Errorf("roomd: close the sockets of object %q: %w", object.path, cause)
 	}); err != nil {
@@ -128,8 +128,30 @@ func (o Object) Delete() error {
 		r.turn.timersChanged = true // findNextTurnTime depends on the root
 	}
 	r.deleteKeyRange(object.prefix, getPrefixEnd(object.prefix))
-	r.deleteOrphanedAlarms()
+	r.deleteOrphanedAlarms(timerPrefix)
 	return nil
+}
+
+// closeSocketsBeforeDelete closes the sockets of the subtree. Each tag has an index entry in the socket's object and in
+// each ancestor, so a large turn deletes the indexes within the subtree as ranges. A small one deletes
+// single keys, because each of those lets OnClose put more on full storage.
+func (o *objectState) closeSocketsBeforeDelete() {
+	const minLargeTurnSize = MaxTurnSize / 16
+	r := o.room
+	isIndexDeleted := map[string]bool{} // by object prefix
+	for _, socket := range slices.Collect(o.scanSockets("")) {
+		if r.turn.size >= minLargeTurnSize && len(socket.record.tags) > 0 {
+			for prefix := socket.record.objectPrefix; strings.HasPrefix(prefix, o.prefix) && !isIndexDeleted[prefix]; {
+				r.deleteKeyRange(prefix+tagInfix, getPrefixEnd(prefix+tagInfix))
+				isIndexDeleted[prefix] = true
+				var record objectRecord
+				r.readRecord(prefix+objectRecordInfix, &record)
+				prefix = record.parentPrefix
+			}
+			socket.unindexedPrefix = o.prefix
+		}
+		socket.closeWithStatus(CloseStatus{Code: CloseNormal, Reason: "object deleted"})
+	}
 }
 
 // GetInstance returns the instance of object, which must have type T, and

@@ -21,6 +21,7 @@ const (
 	timerSessionExpiry           // the subject is a session's key
 	timerTaskCheck               // no subject
 	timerClose                   // the subject is a socket's key, and the value a closeRecord
+	timerAlarmSweep              // the subject is the key at which deleteOrphanedAlarms continues
 )
 
 // timer is stored work that needs a turn without any input. Timers sort by time,
@@ -91,6 +92,8 @@ func (r *room) runDueTimer() error {
 		}
 	case timerClose:
 		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
+	case timerAlarmSweep:
+		r.deleteOrphanedAlarms(due.subject)
 	}
 	return nil
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A `Delete` that leaves the room without children removes every alarm's timer except that of a surviving root. Until then the room has content anyway, so other deletions still scan no timers.
 
-**Cost.** That deletion reads the room's timers. Rooms that an earlier release deleted keep theirs until they fall due, or until `roomd delete`.
+**Cost.** That deletion reads the room's timers, [in several turns](delete-reads-all-timers.md) if there are many. Rooms that an earlier release deleted keep theirs until they fall due, or until `roomd delete`.
 
 **Tests.** `TestAlarmsOfDeletedObjectsDoNotKeepARoomFromBeingEmpty`.
