@@ -1,10 +1,21 @@
-# The whiteboard page can lose or double text
+# The whiteboard page lost or doubled text
 
-An independent tester, a model, found these in Chromium. They are open: no fix has been attempted, and they have no browser tests yet.
+**Found by.** An independent tester, a model, in Chromium.
 
-| Symptom | Probable cause |
-|---|---|
-| Undo and redo during remote edits double text, restore nothing, empty the chat box, or move the focus there, so that a note's text is sent as a chat message. | All inputs share the browser's undo history, and `showText` assigns their values. |
-| After a reconnect, text that another user deleted returns. | The page resends an insertion that had committed. |
-| A double click on a checklist item's delete button deletes two items. | The next item moves under the pointer. |
-| A note is cut off after five lines, without a sign. | Its size is fixed. |
+| Symptom | Cause | Fix |
+|---|---|---|
+| Undo and redo doubled text, restored nothing after a remote edit, emptied the chat box, or moved the focus there, so that a note's text was sent as a message. | All inputs shared the browser's history, whose offsets became invalid whenever the page assigned a value. | The browser's history never runs. Each input has its own (`history.js`), which refers to characters by ID. |
+| After a reconnect, text that another user had deleted returned. | Without its acknowledgment, the page could not tell an insertion that was refused from one that was saved and then deleted. | Each edit stores the range of IDs that its page has saved, in the entry's `savedIdRanges`. |
+| A new entry that another user had deleted returned in the same way. | The same, but a deleted entry can hold no record. | The page keeps the entry as unsaved, says why, and sends it again only on Retry or on a further edit. |
+| A double click on a checklist item's delete button deleted two items. | The next item moved under the pointer. | Only the first click of a series counts. |
+| A note was cut off after five lines, without a sign. | Its height was fixed. | A box grows to 20 lines, and the end of a longer text fades out. |
+
+A restored character gets a new ID. With its old one, a committed text that preceded its deletion would have confirmed the restoration.
+`savedIdRanges` is part of `expected`, because an insertion and its deletion leave `text` and `textIds` as they were.
+
+**Cost.** An entry has about 36 more bytes for each of the last 64 pages that edited its text. If 64 others edit it during an outage, the page
+saves its unconfirmed insertion again. The browser's Redo menu item stays disabled, since its own stack is empty; the shortcuts work.
+Deleting several items without moving the pointer needs a pause between the clicks.
+
+**Test.** The last twelve tests of `examples/whiteboard/editing.test.js`. Eleven failed before the fix. The other checks that an insertion
+whose refusal was lost is still saved.

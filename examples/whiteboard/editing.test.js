@@ -328,3 +328,152 @@ test("typing in a note that someone deletes triggers no shortcut", async (t) => 
   await local.keyboard.type("milk");
   assert.equal(await local.locator("header button:disabled").count(), 0);
 });
+
+const CHAT_INPUT = "#chat input";
+const UNDO = "ControlOrMeta+z";
+const REDO = "ControlOrMeta+Shift+z";
+
+async function pressRepeatedly(page, shortcut, count) {
+  for (let index = 0; index < count; index++) await page.keyboard.press(shortcut);
+}
+
+for (const selector of [NOTE, ITEM]) {
+  test(`undo and redo in ${selector} affect only this page's typing, once`, async (t) => {
+    const { local, remote, waitForText } = await openBoard(t, "");
+    await typeText(local, selector, [0], "Hi ");
+    await waitForText(selector, "Hi ");
+    await typeText(remote, selector, [3], "OK");
+    await waitForText(selector, "Hi OK");
+    for (let cycle = 0; cycle < 2; cycle++) {
+      await pressRepeatedly(local, UNDO, 3);
+      await waitForText(selector, "OK");
+      await pressRepeatedly(local, REDO, 3);
+      await waitForText(selector, "Hi OK");
+    }
+  });
+}
+
+test("undo restores a replaced text after a remote edit", async (t) => {
+  const { local, remote, waitForText } = await openBoard(t, "plan 😀");
+  await typeText(local, NOTE, [0, 7], "x");
+  await waitForText(NOTE, "x");
+  await typeText(remote, NOTE, [1], "!");
+  await waitForText(NOTE, "x!");
+  await local.keyboard.press(UNDO);
+  await waitForText(NOTE, "plan 😀!");
+});
+
+test("undo reverts consecutive steps around remote text, and does not restore what another page deleted", async (t) => {
+  const { local, remote, waitForText } = await openBoard(t, "[]");
+  await typeText(local, NOTE, [1], "abcdef");
+  await pressRepeatedly(local, "Backspace", 2);
+  await waitForText(NOTE, "[abcd]");
+  await typeText(remote, NOTE, [2, 3], "X");
+  await waitForText(NOTE, "[aXcd]");
+  for (const [shortcut, expected] of [[UNDO, "[aXcdef]"], [UNDO, "[X]"], [REDO, "[aXcdef]"], ["Control+y", "[aXcd]"]]) {
+    await local.keyboard.press(shortcut);
+    await waitForText(NOTE, expected);
+  }
+});
+
+test("undo and redo in the chat box do not repeat a sent message", async (t) => {
+  const { local } = await openBoard(t, "");
+  await typeText(local, CHAT_INPUT, [0], "sent\nnext");
+  await pressRepeatedly(local, UNDO, 10);
+  assert.equal(await local.inputValue(CHAT_INPUT), "");
+  await pressRepeatedly(local, REDO, 10);
+  assert.equal(await local.inputValue(CHAT_INPUT), "next");
+});
+
+test("undo in a note does not move the focus to the chat box", async (t) => {
+  const { local, listChatTexts, waitForText } = await openBoard(t, "");
+  await typeText(local, NOTE, [0], "note");
+  await typeText(local, CHAT_INPUT, [0], "hello\n");
+  await selectRange(local, NOTE, 4);
+  await local.keyboard.press(UNDO);
+  await local.keyboard.type("private\n");
+  assert.equal(await local.inputValue(NOTE), "private\n");
+  await waitForText(NOTE, "private\n");
+  await waitUntilEqual(listChatTexts, ["hello"]);
+});
+
+test("undo after a stroke keeps the unsent text of each form", async (t) => {
+  const { local } = await openBoard(t, "");
+  for (const selector of [CHAT_INPUT, "#document form input"]) {
+    await typeText(local, selector, [0], "unsent");
+    await dragPointer(local, [[500, 300], [550, 350]]);
+    await local.keyboard.press(UNDO);
+    assert.equal(await local.inputValue(selector), "unsent");
+  }
+});
+
+test("a reconnect does not restore deleted text whose acknowledgment was lost", async (t) => {
+  const { local, remote, proxy, readEntry, startOutage, waitForText } = await openBoard(t, "keep");
+  proxy.discardOutput();
+  await selectRange(local, NOTE, 4);
+  await local.keyboard.insertText(" deleted");
+  await waitForText(NOTE, "keep deleted");
+  await selectRange(remote, NOTE, 4, 12);
+  await remote.keyboard.press("Backspace");
+  await waitForText(NOTE, "keep", [remote]);
+  await startOutage();
+  await local.keyboard.type("!");
+  proxy.endOutage();
+  await local.getByText("Saved", { exact: true }).waitFor();
+  assert.equal((await readEntry(NOTE)).text, "keep!");
+  await waitForText(NOTE, "keep!");
+});
+
+test("typing is saved if a disconnect loses the report of its conflict", async (t) => {
+  const { local, remote, proxy, startOutage, waitForText } = await openBoard(t, "");
+  await typeText(local, NOTE, [0], "a");
+  await waitForText(NOTE, "a");
+  await local.getByText("Saved", { exact: true }).waitFor();
+  const output = proxy.discardOutput();
+  await typeText(remote, NOTE, [0], "b");
+  await waitForText(NOTE, "ba", [remote]);
+  await local.keyboard.type("c");
+  await waitUntil(() => output.join("").includes('"type":"error"'));
+  await startOutage();
+  proxy.endOutage();
+  await waitForText(NOTE, "bac");
+});
+
+test("a reconnect restores a deleted entry whose acknowledgment was lost only on request", async (t) => {
+  const { local, remote, proxy, startOutage } = await openBoard(t, "");
+  proxy.discardOutput();
+  await submitText(local, "#document", "new");
+  await waitUntilEqual(() => remote.locator(ITEM).count(), 2);
+  const key = await remote.locator('.item:not([data-key="k"])').getAttribute("data-key");
+  await remote.locator(`[data-key="${key}"] button`).click();
+  await remote.getByText("Saved", { exact: true }).waitFor();
+  await startOutage();
+  proxy.endOutage();
+  await local.getByText(/^Saved$|someone may have deleted/).waitFor();
+  assert.equal(await local.textContent("#save-status"), "1 unsaved");
+  assert.equal(await remote.locator(ITEM).count(), 1);
+  await local.getByText("Retry", { exact: true }).click();
+  await remote.locator(`[data-key="${key}"]`).waitFor();
+});
+
+test("a double click on a delete button deletes one item", async (t) => {
+  const { local, sendCommand } = await openBoard(t, "first");
+  await sendCommand({ op: "put", object: "checklist", key: "l", value: { isDone: false, text: "second" } });
+  await waitUntilEqual(() => local.locator(ITEM).count(), 2);
+  await local.getByLabel("Delete").first().dblclick();
+  assert.deepEqual(await local.locator(ITEM).evaluateAll((inputs) => inputs.map(({ value }) => value)), ["second"]);
+});
+
+test("a note grows to show its text, and marks the overflow of a very long one", async (t) => {
+  const { remote, sendCommand, waitForText } = await openBoard(t, "");
+  const measureNote = async (text) => {
+    await sendCommand({ op: "merge", key: "k", value: { width: 160, height: 110, text } });
+    await waitForText(NOTE, text);
+    return remote.locator(NOTE).evaluate((input) => input.scrollHeight - input.clientHeight);
+  };
+  const hasOverflowMark = () => remote.locator(NOTE).evaluate((input) => globalThis.getComputedStyle(input).maskImage !== "none");
+  assert.equal(await measureNote("some words ".repeat(10)), 0);
+  assert.equal(await hasOverflowMark(), false);
+  assert.ok((await measureNote("some words ".repeat(100))) > 0);
+  await waitUntil(hasOverflowMark);
+});

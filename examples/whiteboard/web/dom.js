@@ -1,5 +1,5 @@
 import { TextEditor } from "./editor.js";
-import { checkTextLength } from "./text.js";
+import { TextDraft, checkTextLength } from "./text.js";
 
 export const findElement = (selector) => document.querySelector(selector);
 
@@ -13,11 +13,16 @@ export function showNotice(text) {
 
 export function handleSubmit(form, onText) {
   const [input] = form.elements;
-  input.addEventListener("input", () => input.setCustomValidity(checkTextLength(input.value)));
+  const editor = new TextEditor(input, (edit) => {
+    edit(new TextDraft()); // Nothing is saved before the form is submitted.
+    input.setCustomValidity(checkTextLength(input.value));
+  });
+  editor.resetHistory();
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     onText(input.value);
     form.reset();
+    editor.resetHistory();
   });
 }
 
@@ -40,7 +45,7 @@ export function bindEntries(replica, container, { isValid, getTemplate, updateEl
       const element = insertInKeyOrder(container, cloneTemplate(template), key);
       elements.set(key, element);
       const input = element.querySelector(".editor");
-      if (input) editors.set(element, new TextEditor(input, replica, key));
+      if (input) editors.set(element, new TextEditor(input, (edit) => replica.editText(key, edit), () => replica.onChange(key)));
     }
     updateElement(elements.get(key), value);
     editors.get(elements.get(key))?.showText(value);

@@ -1,4 +1,4 @@
-import { checkTextLength } from "./text.js";
+import { buildSavedIdRanges, checkTextLength } from "./text.js";
 
 /**
  * This page's unsaved changes to one entry. It holds only what the user changed, so a command built from it
@@ -26,10 +26,11 @@ export class Draft {
     if (this.isDeleted) return { op: "delete" };
     if (Object.keys(this.fields).length > 0) return { op: "merge", value: { ...this.fields } };
     if (!this.text?.hasChanges(committed)) return undefined;
-    const value = this.text.mergeText(committed);
+    const value = { ...this.text.mergeText(committed), savedIdRanges: buildSavedIdRanges(committed) };
     const lengthError = checkTextLength(value.text);
     if (lengthError) throw new RangeError(lengthError);
-    return { op: "merge", value, expected: { text: committed.text, textIds: committed.textIds ?? null } };
+    const { text, textIds = null, savedIdRanges = null } = committed;
+    return { op: "merge", value, expected: { text, textIds, savedIdRanges } };
   }
 
   /** Removes the changes that `command` saved, except fields that have changed again. */

@@ -1,32 +1,72 @@
+import { TextHistory } from "./history.js";
 import { decodeCharacters, joinCharacters } from "./text.js";
 
-/** Binds an `input` or a `textarea` to the text of the entry `key` of `replica`. */
+const editorsByInput = new WeakMap();
+
+/** Returns the `inputType` of an undo or redo shortcut, or undefined. A layout without Latin letters uses `code`. */
+function parseHistoryShortcut({ key, code, ctrlKey, metaKey, altKey, shiftKey }) {
+  if (altKey || !(ctrlKey || metaKey)) return undefined;
+  const letter = /^[ -~]$/.test(key) ? key.toUpperCase() : code.replace("Key", "");
+  if (letter === "Z") return shiftKey ? "historyRedo" : "historyUndo";
+  return letter === "Y" && ctrlKey ? "historyRedo" : undefined;
+}
+
+/** The browser would revert the page's last edit, in any input, so only the focused editor's own history is used. */
+function redirectHistoryEvent(event, inputType) {
+  if (!inputType?.startsWith("history")) return;
+  event.preventDefault();
+  editorsByInput.get(document.activeElement)?.revertStep(inputType === "historyRedo");
+}
+
+// A shortcut causes no `beforeinput` while the browser's own stack is empty, and a menu item causes no `keydown`.
+document.addEventListener("keydown", (event) => redirectHistoryEvent(event, parseHistoryShortcut(event)));
+document.addEventListener("beforeinput", (event) => redirectHistoryEvent(event, event.inputType));
+
+/** Records the edits of an `input` or a `textarea`, and undoes and redoes them. */
 export class TextEditor {
   #input;
-  #replica;
-  #key;
+  #editText;
+  #history = new TextHistory();
   /** The characters that `#input` shows. During an IME composition they lack other pages' edits. */
   #characters = [];
   #isComposing = false;
   /** The index of the selection that the current input event replaces, or Infinity. */
   #replacedIndex = Infinity;
 
-  constructor(input, replica, key) {
+  /** `editText` calls its argument with the text's TextDraft. `onCompositionEnd` can show the edits that waited. */
+  constructor(input, editText, onCompositionEnd) {
     this.#input = input;
-    this.#replica = replica;
-    this.#key = key;
-    input.addEventListener("beforeinput", (event) => {
-      // A page has one undo history, so Ctrl+Z anywhere else would revert this text.
-      if (event.inputType.startsWith("history") && input !== document.activeElement) event.preventDefault();
+    this.#editText = editText;
+    editorsByInput.set(input, this);
+    input.addEventListener("beforeinput", () => {
       const [start, end] = this.#getSelection();
       this.#replacedIndex = start < end ? start : Infinity;
     });
-    input.addEventListener("input", () => this.#recordInput());
+    input.addEventListener("input", ({ inputType }) => this.#recordInput(inputType));
     input.addEventListener("compositionstart", () => (this.#isComposing = true));
     input.addEventListener("compositionend", () => {
       this.#isComposing = false;
-      replica.onChange(key);
+      onCompositionEnd?.();
     });
+  }
+
+  /** Undoes this page's last step in the text, or redoes one if `isRedo`. */
+  revertStep(isRedo) {
+    if (this.#isComposing) return;
+    this.#editText((draft) => {
+      const reverted = this.#history.revertStep(isRedo, this.#characters, draft);
+      if (!reverted) return;
+      this.#characters = reverted.characters;
+      this.#input.value = joinCharacters(reverted.characters);
+      const caretOffset = joinCharacters(reverted.characters.slice(0, reverted.caretIndex)).length;
+      this.#input.setSelectionRange(caretOffset, caretOffset);
+    });
+  }
+
+  /** Takes the input's current value as the text, with an empty history. */
+  resetHistory() {
+    this.#history = new TextHistory();
+    this.#characters = decodeCharacters({ text: this.#input.value });
   }
 
   /** Shows the text of `entry` and keeps the selection. Any assignment would cancel a composition, so it waits for one. */
@@ -59,7 +99,7 @@ export class TextEditor {
   }
 
   /** An input event replaces one range. The new caret marks its end, which repeated characters would leave ambiguous. */
-  #recordInput() {
+  #recordInput(inputType) {
     const previous = this.#characters;
     const codePoints = [...this.#input.value];
     const isUnchanged = (index) => previous.at(index).codePoint === codePoints.at(index);
@@ -69,8 +109,11 @@ export class TextEditor {
     const [previousEnd, end] = [previous.length - suffixLength, codePoints.length - suffixLength];
     let start = 0;
     while (start < Math.min(previousEnd, end, this.#replacedIndex) && isUnchanged(start)) start++;
-    this.#replica.editText(this.#key, (draft) => {
-      this.#characters = draft.replaceRange(previous, start, previousEnd, codePoints.slice(start, end));
+    const inserted = codePoints.slice(start, end);
+    this.#editText((draft) => {
+      this.#characters = draft.replaceRange(previous, start, previousEnd, inserted);
+      const edit = { characters: previous, start, end: previousEnd, codePoints: inserted, result: this.#characters };
+      this.#history.recordInput(edit, inputType, this.#replacedIndex < Infinity && !this.#isComposing);
     });
   }
 }

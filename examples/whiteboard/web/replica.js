@@ -4,6 +4,8 @@ import { TextDraft } from "./text.js";
 /** How long changes are coalesced before they are sent. */
 const SEND_INTERVAL_MS = 30;
 
+const UNCONFIRMED_CREATION_ERROR = "The connection was lost while a new entry was being saved, and someone may have deleted it since.";
+
 /** Returns a unique key that sorts by creation time. */
 const generateKey = () => `${Date.now().toString(36)}-${crypto.randomUUID().slice(0, 8)}`;
 
@@ -190,6 +192,9 @@ export class Replica {
     await this.#room.sendCommand({ ...command, object: this.#object, key }, onReply).catch((cause) => (error = cause));
     await this.#pendingSnapshot?.promise;
     if (error && error.code !== "session-expired" && this.#committed.get(key) === previous) throw error;
+    // Without a reply, an absent new entry was either refused or deleted by another page, so only the user may repeat it.
+    const draft = this.#drafts.get(key);
+    if (command.op === "put" && !hasReply && draft.creation && !draft.isDeleted) throw new Error(UNCONFIRMED_CREATION_ERROR);
     if (error || hasReply) return !error;
 
     // A reconnect lost the reply, which may have been a refusal.

@@ -31,8 +31,9 @@ export function showDocument(items) {
   list.addEventListener("input", ({ target }) => {
     if (target.type === "checkbox") items.mergeFields(findEntryKey(target), { isDone: target.checked });
   });
-  list.addEventListener("click", ({ target }) => {
-    if (target.matches("button")) items.deleteEntry(findEntryKey(target));
+  list.addEventListener("click", ({ target, detail: clickCount }) => {
+    // The second click of a double click would hit the next item, which has moved under the pointer.
+    if (target.matches("button") && clickCount <= 1) items.deleteEntry(findEntryKey(target));
   });
   handleSubmit(findElement("#document form"), (text) => items.createEntry({ isDone: false, text }));
 }

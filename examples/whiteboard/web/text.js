@@ -1,12 +1,19 @@
 // Concurrent editing of an entry's `text`. Each code point has an ID, which the entry's `textIds` lists as
 // [firstId, count] runs. A page merges its own insertions and deletions into the latest committed text by ID, and
 // the room stores the result only if that text is still the latest. A character is `{ id, codePoint }`.
+//
+// The text alone does not show whether an insertion was never saved, or was saved and then deleted by another page.
+// Each edit therefore also stores its page's [FIRST_ID, nextId] in the entry's `savedIdRanges`.
 
 /** Each edit carries the text twice. At this length, in UTF-16 units, it fits the gateway's default frame size. */
 const MAX_TEXT_LENGTH = 50_000;
 
+/** The length of `savedIdRanges`. A page whose range was dropped from it saves its unconfirmed insertions again. */
+const MAX_SAVED_RANGE_COUNT = 64;
+
 /** IDs are consecutive from a random start, so that typing extends a run and two pages do not collide. */
-let nextId = Math.floor(Math.random() * 2 ** 52);
+const FIRST_ID = Math.floor(Math.random() * 2 ** 52);
+let nextId = FIRST_ID;
 
 /** Returns why `text` cannot be saved, or "". */
 export function checkTextLength({ length }) {
@@ -33,14 +40,24 @@ export function decodeCharacters({ text, textIds }) {
   return characters;
 }
 
-function encodeCharacters(characters) {
+/** Returns the IDs of `characters` as [firstId, count] runs. */
+export function encodeIds(characters) {
   const textIds = [];
   for (const { id } of characters) {
     const run = textIds.at(-1);
     if (run && id === run[0] + run[1]) run[1]++;
     else textIds.push([id, 1]);
   }
-  return { text: joinCharacters(characters), textIds };
+  return textIds;
+}
+
+const listSavedIdRanges = ({ savedIdRanges }) => (Array.isArray(savedIdRanges) ? savedIdRanges : []);
+const isOwnRange = (range) => range?.[0] === FIRST_ID;
+
+/** Returns the `savedIdRanges` for an edit of `entry` that contains all of this page's insertions so far. */
+export function buildSavedIdRanges(entry) {
+  const otherRanges = listSavedIdRanges(entry).filter((range) => !isOwnRange(range));
+  return [...otherRanges, [FIRST_ID, nextId]].slice(-MAX_SAVED_RANGE_COUNT);
 }
 
 /** This page's uncommitted insertions and deletions in one text. */
@@ -67,9 +84,13 @@ export class TextDraft {
     return this.#insertedIds.size > 0 ? joinCharacters(this.#characters) : undefined;
   }
 
-  /** Ends the insertions that the committed `entry` contains, so that another page can delete them. */
+  /** Ends the insertions that the committed `entry` contains or once contained, so that another page can delete them. */
   confirmInsertions(entry) {
     for (const { id } of decodeCharacters(entry)) this.#insertedIds.delete(id);
+    const savedEndId = listSavedIdRanges(entry).find(isOwnRange)?.[1];
+    for (const id of this.#insertedIds) {
+      if (id < savedEndId) this.#insertedIds.delete(id);
+    }
   }
 
   hasChanges(entry) {
@@ -95,6 +116,6 @@ export class TextDraft {
       if (!this.#deletedIds.has(character.id)) merged.push(character);
       insertionsByPredecessor.get(character.id)?.forEach((inserted) => merged.push(inserted));
     }
-    return encodeCharacters(merged);
+    return { text: joinCharacters(merged), textIds: encodeIds(merged) };
   }
 }
