@@ -1,19 +1,8 @@
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
-import { context } from "esbuild";
 import { launchChromium } from "../../sdk/js/test/browser/chromium.js";
 import { Cluster, waitUntil } from "../../sdk/js/test/cluster.js";
-
-async function servePage(t) {
-  const outdir = join(import.meta.dirname, "web");
-  const bundler = await context({ entryPoints: [join(import.meta.dirname, "editor.ts")], bundle: true, format: "esm", outdir, write: false });
-  t.after(() => bundler.dispose());
-  const { port } = await bundler.serve({ host: "127.0.0.1", port: 0, servedir: outdir });
-  return `http://127.0.0.1:${port}/`;
-}
-
-const readText = (page) => page.locator(".tiptap").evaluate(({ editor }) => editor.getText({ blockSeparator: "\n" }));
+import { readText, servePage } from "./page-harness.js";
 
 test("two editors type through a move and a host crash, on one socket each", async (t) => {
   const cluster = new Cluster();
@@ -74,7 +63,7 @@ test("offline edits keep a notice in view, and a reload asks for confirmation", 
   await page.goto(await servePage(t));
   await page.locator(".tiptap").click();
   await page.keyboard.type("a\n".repeat(40));
-  assert.match(await page.textContent("#status"), /Offline.*paragraph's type/);
+  assert.match(await page.textContent("#status"), /Offline.*Keep this page open/);
   assert.ok((await page.locator("#status").boundingBox()).y >= 0);
   const dismissal = page.waitForEvent("dialog").then((dialog) => dialog.dismiss());
   await page.evaluate(() => void setTimeout(() => globalThis.location.reload()));

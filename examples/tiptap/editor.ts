@@ -4,50 +4,118 @@ import CollaborationCaret from "@tiptap/extension-collaboration-caret";
 import StarterKit from "@tiptap/starter-kit";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
+import { watchDroppedText } from "./dropped-text.js";
+import { SaveTracker } from "./save-tracker.js";
 
 const COLORS = ["#b91c1c", "#b45309", "#15803d", "#1d4ed8", "#7e22ce"];
-const OFFLINE_NOTICE =
-  "Offline: keep this page open to save your edits. Text is lost if someone changes its paragraph's type meanwhile.";
+/** How long a handshake or a confirmation may take before the status reports it. */
+const RESPONSE_TIMEOUT_MS = 3000;
+/** The close code for a copy from before a deletion or a restore. */
+const CLOSE_STALE = 4410;
 
 const parameters = new URLSearchParams(location.search);
 const gatewayUrl = parameters.get("gateway") ?? "ws://127.0.0.1:8080";
 const documentName = parameters.get("document") ?? "notes";
 
-const doc = new Y.Doc();
-const provider = new WebsocketProvider(`${gatewayUrl}/rooms/yjs`, encodeURIComponent(documentName), doc, {
-  disableBc: true, // Tabs of one browser would otherwise also sync directly.
-});
-const user = { name: parameters.get("user") ?? "Guest", color: COLORS[doc.clientID % COLORS.length] };
+const OFFLINE_NOTICE = `Offline: no connection to ${gatewayUrl}. Keep this page open to save your edits.`;
+const UNSAVED_NOTICE = "Not saved yet: the server does not answer. Keep this page open to save your edits.";
+const DROPPED_NOTICE = "This paragraph was joined, changed or deleted while it was being edited, so the document lacks some of its text:";
+const REPLACED_NOTICE = "The document was deleted or restored, and this page shows its new state.";
 
-const editor = new Editor({
-  element: document.querySelector("main"),
-  extensions: [
-    StarterKit.configure({ undoRedo: false }), // Collaboration has its own history.
-    Collaboration.configure({ document: doc }),
-    CollaborationCaret.configure({ provider, user }),
-  ],
-});
+/** The tracker of the document that is open. */
+let tracker: SaveTracker | undefined;
 
 function showStatus(text: string) {
-  document.querySelector("#status")!.textContent = text;
+  const status = document.querySelector("#status")!;
+  if (status.textContent !== text) status.textContent = text;
 }
 
-document.querySelector("h1")!.textContent = documentName;
-provider.on("sync", (isSynced) => {
-  showStatus(isSynced ? "Connected" : OFFLINE_NOTICE);
+/** Shows `message` until it is dismissed, with `unsavedText` for the user to copy. */
+function showNotice(message: string, unsavedText?: string) {
+  const notice = document.querySelector("template")!.content.firstElementChild!.cloneNode(true) as HTMLElement;
+  notice.querySelector("p")!.textContent = message;
+  if (unsavedText) notice.appendChild(document.createElement("blockquote")).textContent = unsavedText;
+  notice.querySelector("button")!.addEventListener("click", () => notice.remove());
+  document.querySelector("#notices")!.prepend(notice);
+}
+
+/** Keeps the status up to date until `provider` closes permanently, and returns the tracker of its edits. */
+function trackStatus(provider: WebsocketProvider) {
+  let isOverdue = false;
+  let responseTimer: number | undefined;
+
+  function renderStatus() {
+    if (!provider.shouldConnect) return;
+    if (provider.synced) showStatus(isOverdue ? UNSAVED_NOTICE : "Connected");
+    else showStatus(isOverdue || provider.wsUnsuccessfulReconnects > 0 || saveTracker.hasUnsavedEdits ? OFFLINE_NOTICE : "Connecting");
+  }
+
+  /** Runs the response timer while an answer is outstanding. `hasResponse` restarts it. */
+  function updateStatus(hasResponse: boolean) {
+    if (hasResponse) {
+      clearTimeout(responseTimer);
+      responseTimer = undefined;
+      isOverdue = false;
+    }
+    if (!provider.synced || saveTracker.hasUnsavedEdits) {
+      responseTimer ??= window.setTimeout(() => {
+        isOverdue = true;
+        renderStatus();
+      }, RESPONSE_TIMEOUT_MS);
+    }
+    renderStatus();
+  }
+
+  const saveTracker = new SaveTracker(provider, (event) => updateStatus(event === "confirmation"));
+  provider.on("sync", updateStatus);
+  provider.on("status", () => updateStatus(false));
+  return saveTracker;
+}
+
+function openDocument() {
+  const doc = new Y.Doc();
+  const provider = new WebsocketProvider(`${gatewayUrl}/rooms/yjs`, encodeURIComponent(documentName), doc, {
+    connect: false, // The listeners below must see the first connection.
+    disableBc: true, // Tabs of one browser would otherwise also sync directly.
+  });
+  tracker = trackStatus(provider);
+  watchDroppedText(provider, tracker, (text) => showNotice(DROPPED_NOTICE, text));
+  provider.connect();
+
+  const user = { name: parameters.get("user") ?? "Guest", color: COLORS[doc.clientID % COLORS.length] };
+  const editor = new Editor({
+    element: document.querySelector("main"),
+    extensions: [
+      StarterKit.configure({ undoRedo: false }), // Collaboration has its own history.
+      Collaboration.configure({ document: doc }),
+      CollaborationCaret.configure({ provider, user }),
+    ],
+  });
+
+  provider.on("closed", ({ code, reason }) => {
+    if (code !== CLOSE_STALE) {
+      editor.setEditable(false);
+      showStatus(`Closed: ${reason}`);
+      return;
+    }
+    const unsavedText = tracker?.hasUnsavedEdits ? editor.getText({ blockSeparator: "\n" }) : "";
+    showNotice(unsavedText ? `${REPLACED_NOTICE} Your copy had unsaved edits:` : REPLACED_NOTICE, unsavedText);
+    editor.destroy();
+    provider.destroy();
+    doc.destroy();
+    openDocument();
+  });
+}
+
+window.addEventListener("beforeunload", (event) => {
+  if (tracker?.hasUnsavedEdits || document.querySelector("#notices blockquote")) event.preventDefault();
 });
 
-// y-websocket has no acknowledgments, so after a disconnect any edit of this page may be unsaved.
-let hasEdited = false;
-doc.on("update", (_update, origin) => {
-  if (origin === provider) return;
-  hasEdited = true;
-  if (!provider.synced && editor.isEditable) showStatus(OFFLINE_NOTICE);
-});
-window.addEventListener("beforeunload", (event) => {
-  if (hasEdited && (!provider.synced || provider.ws?.bufferedAmount)) event.preventDefault();
-});
-provider.on("closed", ({ reason }) => {
-  editor.setEditable(false);
-  showStatus(`Closed: ${reason}`);
-});
+document.querySelector("h1")!.textContent = documentName;
+try {
+  // The gateway refuses this name with an HTTP status, which a browser does not reveal to the page.
+  if (documentName.includes("/")) throw new Error("The name of a document must not contain a slash.");
+  openDocument();
+} catch (error) {
+  showStatus(`Cannot open the document. ${(error as Error).message}`);
+}
