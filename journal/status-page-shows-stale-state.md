@@ -1,8 +1,12 @@
-# The status page can show stale state as live
+# The status page showed stale state as live
 
-An independent tester, a model, found these in Chromium. They are open: no fix has been attempted, and they have no browser tests yet.
+**Found by.** An independent tester, a model, in Chromium.
 
-| Symptom | Probable cause |
-|---|---|
-| After its controller stops, all nodes stay green, and the warning can be off screen. | The style rule that dims a stale page no longer matches. |
-| A stopped store shows 0 B used and free. | A missing report is printed as zeros. |
+| Symptom | Cause | Fix |
+|---|---|---|
+| After its controller stopped, all nodes stayed green, and the warning could be off screen. | The rule that dims the page required the warning and the content to be adjacent, and an element had been added between them. | The rule is independent of their order and also removes the colors. The warning is sticky. |
+| A stopped store showed 0 B used and free. Other roles, and `roomd status`, had zeros too. | The controller omits the figures of a node that is down or removed, and they were printed as zeros. | `NodeStatus.HasReport` decides. The page shows "no report", and the command shows dashes. |
+
+**Cost.** A script that parses the table of `roomd status` gets `-` for such a node. `--json` is unchanged.
+
+**Test.** The second test of `sdk/js/test/browser/statuspage.test.js`, and `TestStatusShowsNoFiguresForNodeWithoutReport`.

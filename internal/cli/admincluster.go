@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -96,7 +97,11 @@ func (t nodeTable) writeRows(w io.Writer, nodes []admin.NodeStatus) {
 	writeRow(w, append([]any{strings.ToUpper(string(t.role)), "STATE", "ADDRESS", "ZONE", "BUILD"}, t.headings...)...)
 	for _, node := range nodes {
 		if node.Role == t.role {
-			writeRow(w, append([]any{node.ID, node.State, node.Address, node.Zone, node.Build}, t.getCells(node)...)...)
+			figures := t.getCells(node)
+			if !node.HasReport() {
+				figures = slices.Repeat([]any{""}, len(figures))
+			}
+			writeRow(w, append([]any{node.ID, node.State, node.Address, node.Zone, node.Build}, figures...)...)
 		}
 	}
 }

@@ -104,6 +104,9 @@ type NodeStatus struct {
 	DiskFreeBytes uint64 `json:"disk_free_bytes,omitempty"`
 }
 
+// HasReport reports whether the node's figures are known. If not, they are zero and must not be shown.
+func (n NodeStatus) HasReport() bool { return n.State != NodeDown && n.State != NodeRemoved }
+
 // ShardState summarizes the condition of a shard.
 type ShardState string
 

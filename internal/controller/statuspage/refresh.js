@@ -27,6 +27,7 @@ async function refreshPage() {
   } catch {
     document.title = "(stale) roomd status";
     warning.hidden = false;
+    document.querySelector("#paused").hidden = true;
   }
 }
 

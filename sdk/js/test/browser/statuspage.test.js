@@ -34,3 +34,39 @@ test("the status page fits 390 px, and recovers after its controller restarts", 
   process.kill(host.pid, "SIGSTOP");
   await page.locator("div.problem").first().waitFor().finally(() => process.kill(host.pid, "SIGCONT"));
 });
+
+test("a stopped node has no figures, and a stale page is marked at any scroll position", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stopNodes());
+  await cluster.startNodes();
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ viewport: { width: 390, height: 400 } });
+  const [controller] = cluster.listNodes("controller");
+  await page.goto(`http://${controller.monitoring_address}/`);
+  await page.getByText("No problems.").waitFor();
+
+  async function runWhileStopped({ pid }, runChecks) {
+    process.kill(pid, "SIGSTOP");
+    await runChecks().finally(() => process.kill(pid, "SIGCONT"));
+  }
+
+  const [store] = cluster.listNodes("store");
+  await context.test("stopped store", () =>
+    runWhileStopped(store, async () => {
+      const figures = page.locator(".nodes tr:has(.down)", { hasText: store.id }).locator("td:nth-child(n+6)");
+      await figures.first().waitFor({ state: "attached" });
+      assert.match((await figures.allTextContents()).join(""), /^\D+$/);
+    }),
+  );
+
+  await context.test("stopped controller", () =>
+    runWhileStopped(controller, async () => {
+      await page.getByRole("alert").waitFor();
+      await page.locator("html").evaluate((root) => root.scrollTo(0, root.scrollHeight));
+      assert.ok((await page.locator("h1").boundingBox()).y < 0, "the page has not scrolled");
+      assert.ok((await page.getByRole("alert").boundingBox()).y >= 0, "the warning is above the viewport");
+      assert.match(await page.locator("#status").evaluate((status) => globalThis.getComputedStyle(status).filter), /grayscale/);
+    }),
+  );
+});
