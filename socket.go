@@ -92,7 +92,10 @@ func viewParts(parts []Part) [][]byte {
 // SendParts is like [Socket.Send] for the concatenation of parts, which is a binary
 // frame if any part is binary. The parts of a large frame are neither copied nor
 // read, so thousands of sockets can share one encoding of a snapshot.
-func (s Socket) SendParts(parts ...Part) error {
+func (s Socket) SendParts(parts ...Part) error { return s.sendParts(parts, protocol.MaxInlineSendSize) }
+
+// sendParts sends a frame above maxInlineSize as a blob.
+func (s Socket) sendParts(parts []Part, maxInlineSize int) error {
 	size, isBinary, segments := 0, false, viewParts(parts)
 	for _, part := range parts {
 		size, isBinary = size+part.Len(), isBinary || part.isBinary
@@ -100,7 +103,7 @@ func (s Socket) SendParts(parts ...Part) error {
 	if err := cmp.Or(s.checkOpen(), checkLimit("frame size", size, MaxSendSize)); err != nil {
 		return err
 	}
-	if size > protocol.MaxInlineSendSize {
+	if size > maxInlineSize {
 		return s.emitSend(protocol.Output{Binary: isBinary, Blob: &protocol.Blob{Size: uint64(size), Parts: segments}})
 	}
 	return s.emitSend(protocol.Output{Binary: isBinary, Payload: bytes.Join(segments, nil)})

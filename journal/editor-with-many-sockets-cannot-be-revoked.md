@@ -10,7 +10,9 @@ The rule: whether a revocation commits must not depend on what its subject holds
 **Fix.** The turn closes a batch of bounded estimated size. If sockets remain, it stores a key, and the alarm continues, also after a crash.
 While that key exists, the subject's frames and held updates are refused. Merging the departures would have left the number of closes unbounded.
 
-**Cost.** Sockets beyond the first batch receive updates until theirs. A new socket of the subject gets 1013 meanwhile. Keys that start with `yjs:` are reserved,
+Sockets beyond the first batch still received updates at first. While the key exists, the document now sends each message to every other socket separately, instead of broadcasting it.
+
+**Cost.** Those separate frames. Relayed awareness reaches a socket until its batch. A new socket of the subject gets 1013 meanwhile. Keys that start with `yjs:` are reserved,
 and a wake lists them. A host of 697cb97 does not continue the batches; repeat the revocation after a rollback.
 
-**Tests.** `TestRevocationClosesMoreSocketsThanOneTurnCan`.
+**Tests.** `TestRevocationClosesMoreSocketsThanOneTurnCan`, `TestRevokedSocketsGetNoUpdateBeforeTheirBatch`.

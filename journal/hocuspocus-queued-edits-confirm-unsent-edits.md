@@ -13,7 +13,13 @@ stores the `SyncStep2` and closes with 1013, and the next handshake resets the c
 
 **Cost.** A further reconnection after each handshake with such an update, and about 128 bytes of attachment at most. No stored format changes.
 
-**Limits,** by the provider's source and untested: `forceSync` also resets the count while edits are in flight, and a batch that
-starts with a deletion before the reset and ends with an insertion after it looks counted.
+**Batches.** With `flushDelay`, the provider counts a batch at its first edit, so a batch that spans the reset is uncounted too, and can follow the `SyncStep2`.
+The room therefore also classifies the first update after a `SyncStep2` with changes. A batch that began with an insertion is below the first vector. One that began with a deletion
+repeats a stored deletion, or precedes the `SyncStep2` and looks like any `Y.Map.set`. It gets no acknowledgment, and its socket closes with 1013 after 1 s without an update.
+Closing at once would have kept a client that edits continuously from staying connected. Until that close, the count can be too high by one.
 
-**Tests.** `TestQueuedEditOfHocuspocusDoesNotConfirmTheNext`, `TestQueuedDeletionOfHocuspocusIsConfirmedByTheNextHandshake`.
+**Still open, and not in a server's power.** A provider sends updates A and B, and calls `forceSync`, which sets its count to 1. The room has received only A, exactly as from a provider that
+sent nothing else, so it must acknowledge A. The count is then 0 while B is in flight. The provider also does not count edits that join a batch after its reset, until it sends that batch.
+
+**Tests.** `TestQueuedEditOfHocuspocusDoesNotConfirmTheNext`, `TestQueuedDeletionOfHocuspocusIsConfirmedByTheNextHandshake`, `TestBatchThatSpansTheHandshakeIsNotAcknowledged`.
+`TestForceSyncDoesNotConfirmAnUpdateInFlight` is an expected failure.

@@ -8,7 +8,9 @@ instead of 20 ms. Nothing is lost.
 
 **Cause.** `requestDependencies` has no state vector on a new instance, and computes one in the turn for which the handoff deadline waits.
 
-**Fix.** Open, and not attempted yet. The check could run in a later turn, or use a stored vector. The fix that caused this stays, because the earlier
-bug lost edits.
+**Fix.** An instance without a vector looks up the last operation of each client on which the edit depends, in that operation's block and in the log, and remembers the result.
+It reads the whole document only if one is missing, or for more than 32 clients. A stored vector would have added a write to every keystroke, and a check in a later turn would only have delayed the next keystroke.
 
-**Test.** `TestFirstEditAfterACrashDoesNotLoadTheDocument`, an expected failure.
+**Cost.** The lookup does not see a gap before an operation that exists. The author of that operation was asked for the gap when it was stored.
+
+**Test.** `TestFirstEditAfterACrashDoesNotLoadTheDocument`.

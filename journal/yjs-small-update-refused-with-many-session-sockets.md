@@ -6,8 +6,8 @@
 
 **Cause.** Each gets its own frame, and frames up to 128 KiB count against the turn's size.
 
-**Fix.** Open, and not yet attempted. Proposal: Send frames beyond a budget as blobs.
+**Fix.** Once a turn has 4 MiB, a document's further frames for single sockets are blobs, which share one copy of the update and do not count.
 
-**Cost.** None so far.
+**Cost.** A host crash before a gateway has read such a blob closes its socket with 1013, as for any large frame.
 
-**Tests.** `TestUpdateReachesManySessionSockets` is an expected failure.
+**Test.** `TestUpdateReachesManySessionSockets`.

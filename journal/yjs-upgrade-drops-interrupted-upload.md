@@ -10,6 +10,9 @@ the frame, so that request was removed, also for uploads that 697cb97 began. A h
 **Fix.** Before the alarm or another upload discards an interrupted upload that has a socket ID instead of a digest, that socket closes with 1013.
 A state vector would avoid the reconnection, but a client that only writes ignores it.
 
-**Cost.** One reconnection of that author. No format or protocol changes. As in 697cb97, an author that closes before that alarm still gets its code echoed.
+**Cost.** One reconnection of that author. No format or protocol changes.
 
-**Test.** `TestInterruptedUploadOfEarlierReleaseClosesItsAuthor`.
+**Still open.** An author that closes before that alarm gets its code echoed. The host of 697cb97 has told the gateway that the frame is committed, so the gateway echoes at once, without asking any host.
+The echo can precede the old host's stop, when no upgraded code has seen the socket. Refusing in the next owner's close handler would therefore change nothing that a client sees.
+
+**Tests.** `TestInterruptedUploadOfEarlierReleaseClosesItsAuthor`. `TestCloseDoesNotConfirmAnInterruptedUploadOfAnEarlierRelease` is an expected failure.

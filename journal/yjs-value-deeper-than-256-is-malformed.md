@@ -6,8 +6,8 @@
 
 **Cause.** Values deeper than 256 are stored as JSON, for earlier releases.
 
-**Fix.** Open, and not yet attempted. Proposal: Store them unchanged once the stored format excludes those releases.
+**Fix.** A deep value that JSON cannot represent is stored unchanged, from stored format 5 on. Until then it gets 1013 or 503, so its author repeats it after the upgrade.
 
-**Cost.** None so far.
+**Cost.** 697cb97 cannot read such a value from a backup. Below format 5, each update is parsed once more.
 
-**Tests.** `TestDeepValueThatIsNotJSONIsAccepted` is an expected failure.
+**Tests.** `TestDeepValueThatIsNotJSONIsAccepted`, `TestDeepValueThatIsNotJSONWaitsForTheEndOfAnUpgrade`.

@@ -17,13 +17,41 @@ const maxAheadEntries = 8
 // The provider resets that number to 1, for its SyncStep2, when it sends its state vector. It adds 1 for each later
 // edit, and subtracts 1 for each acknowledgment. It also sends the edits that it queued before the reset, between the
 // vector and the SyncStep2. An acknowledgment of one of those would confirm another update, which may be in flight.
+// With flushDelay, it counts a batch of edits at the first, so one more update can be uncounted, even after the SyncStep2.
 type counting uint8
 
 const (
 	countingIncluded counting = iota
 	countingExcluded
 	countingUnknown
+	countingUnknownBatch // it may be a batch that began with a deletion before the reset: see recount.go
+	countingSyncStep2    // it is included, and is no batch
 )
+
+// classifyMessage determines whether the provider of c counts the message with changes, which are not stored yet.
+func (d *document) classifyMessage(object roomd.Object, c client, messageType message.Type, changes update.Update) (counting, error) {
+	if messageType == message.SyncStep2 {
+		return countingSyncStep2, nil
+	}
+	if !c.awaitsBatch {
+		return c.classifyUpdate(changes, d.vector), nil
+	}
+	if slices.ContainsFunc(changes.Runs, func(run update.Run) bool { return run.Clock < c.aheadVector[run.Client] }) {
+		return countingExcluded, nil
+	}
+	if len(c.aheadVector) < maxAheadEntries {
+		changes.Runs = nil // They follow the reset.
+	}
+	if changes.IsEmpty() {
+		return countingIncluded, nil
+	}
+	// The SyncStep2 had all edits from before the reset, so a batch that began then repeats a stored one.
+	stored, err := d.store.ReadAround(object.Storage(), changes.ListBoundaries())
+	if stored.OverlapsUpdate(changes) {
+		return countingUnknownBatch, err
+	}
+	return countingIncluded, err
+}
 
 // selectAheadEntries returns up to maxAheadEntries entries of clientVector that exceed those of documentVector.
 func selectAheadEntries(clientVector, documentVector update.StateVector) update.StateVector {
@@ -57,20 +85,29 @@ func (c client) classifyUpdate(changes update.Update, documentVector update.Stat
 			result = countingUnknown
 		}
 	}
+	if len(changes.Deletions) > 0 {
+		return countingUnknownBatch
+	}
 	return result
 }
 
 // acknowledgeUpdate answers a stored update. After an update with countingUnknown, the provider's number
 // is unknown too, so the stored SyncStep2 closes the socket, and the next handshake resets the number.
 func (c client) acknowledgeUpdate() error {
+	if c.awaitsBatch && c.counting != countingSyncStep2 {
+		c.awaitsBatch = false
+		if err := ignoreClosedSocket(c.saveAttachment()); err != nil {
+			return err
+		}
+	}
 	switch {
-	case c.counting == countingExcluded:
+	case c.counting == countingExcluded, c.counting == countingUnknownBatch:
 		return nil
 	case c.counting == countingUnknown:
 		c.ambiguousCount++
 		return ignoreClosedSocket(c.saveAttachment())
 	case c.ambiguousCount > 0 && !c.awaitsSyncStep2:
-		return ignoreClosedSocket(c.Close(roomd.CloseTryAgainLater, "yjs: reconnect to reset the count of unsynced changes"))
+		return ignoreClosedSocket(c.Close(roomd.CloseTryAgainLater, recountReason))
 	}
 	return c.sendStatus(message.UpdateStored)
 }

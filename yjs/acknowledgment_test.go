@@ -2,12 +2,15 @@ package yjs_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 func TestQueuedEditOfHocuspocusDoesNotConfirmTheNext(t *testing.T) {
@@ -43,4 +46,60 @@ func TestQueuedDeletionOfHocuspocusIsConfirmedByTheNextHandshake(t *testing.T) {
 		assert.Zero(t, author.CloseStatus())
 		assert.Empty(t, room.TakeFailures())
 	})
+}
+
+// With flushDelay, a provider counts a batch at its first edit, and the reset of its handshake discards that count.
+func TestBatchThatSpansTheHandshakeIsNotAcknowledged(t *testing.T) {
+	for name, test := range map[string]struct {
+		beforeReset                []byte
+		followsSyncStep2, isClosed bool
+	}{
+		"deletion":                  {beforeReset: encodeDeletion(1, 0, 1), isClosed: true},
+		"deletion after SyncStep2":  {beforeReset: encodeDeletion(1, 0, 1), followsSyncStep2: true, isClosed: true},
+		"insertion after SyncStep2": {beforeReset: encodeInsertion(2, 0, "x"), followsSyncStep2: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+				content := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc"))).content
+				author := connectProvider(t, room.Connect(), hocuspocus, content, decodeUpdate(t, test.beforeReset))
+				var statuses []message.Type
+				if test.followsSyncStep2 {
+					statuses = author.handleMessages()
+				}
+				author.sendUpdate(update.Merge(decodeUpdate(t, test.beforeReset), decodeUpdate(t, encodeInsertion(3, 0, "d"))).Encode())
+				assert.Len(t, append(statuses, author.handleMessages()...), 1, "expected only the acknowledgment of the SyncStep2")
+				for clock := range uint64(3) {
+					room.AdvanceClock(600 * time.Millisecond)
+					author.sendUpdate(encodeInsertion(3, 1+clock, "e"))
+					assert.Len(t, author.handleMessages(), 1, "a client that keeps editing must stay connected")
+				}
+				room.AdvanceClock(2 * time.Second)
+				assert.Equal(t, test.isClosed, author.CloseStatus().Code == roomd.CloseTryAgainLater)
+				assert.Empty(t, room.TakeFailures())
+			})
+		})
+	}
+}
+
+func TestNewDeletionAfterAHandshakeWithOfflineEditsIsAcknowledged(t *testing.T) {
+	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+		author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")), decodeUpdate(t, encodeDeletion(1, 2, 1)))
+		author.sendUpdate(encodeDeletion(1, 1, 1))
+		assert.Len(t, author.handleMessages(), 1)
+		room.AdvanceClock(time.Minute)
+		assert.True(t, author.IsOpen())
+	})
+}
+
+// journal/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
+func TestForceSyncDoesNotConfirmAnUpdateInFlight(t *testing.T) {
+	const failure = "the provider's count is zero while an update is in flight"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	author := syncProvider(t, roomtest.New(t, documentType).Connect(), hocuspocus)
+	author.sendUpdate(encodeInsertion(1, 0, "a"))
+	// The provider has sent a second update and called forceSync, and neither message has arrived.
+	const countAfterReset = 1
+	assert.Positive(t, countAfterReset-len(author.handleMessages()), failure)
 }

@@ -46,6 +46,8 @@ type client struct {
 	requirement requirement
 	// awaitsSyncStep2 says that a Hocuspocus editor has sent its first state vector, and not yet answered the document's.
 	awaitsSyncStep2 bool
+	// awaitsBatch says that the editor has answered with changes, and that its next update may have begun before that first vector.
+	awaitsBatch bool
 	// aheadVector has the entries of that first vector that exceeded the document's, up to maxAheadEntries.
 	aheadVector update.StateVector
 	// ambiguousCount is the number of updates with countingUnknown.
@@ -78,6 +80,7 @@ func loadClient(socket roomd.Socket) (client, error) {
 	c.isTokenLate = len(reader.Data) > 0 && reader.ReadUint8() != 0
 	if len(reader.Data) > 0 {
 		c.aheadVector, err = update.DecodeStateVector(reader.ReadBytes())
+		c.awaitsBatch = !c.awaitsSyncStep2
 	}
 	return c, cmp.Or(reader.Err, err)
 }
@@ -100,7 +103,7 @@ func (c client) saveAttachment() error {
 	attachment := lib0.AppendBytes([]byte{byte(c.access), byte(c.phase), byte(c.framing)}, string(c.prefix))
 	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.awaitsSyncStep2))
 	attachment = lib0.AppendUints(attachment, c.ambiguousCount, uint64(c.resync), uint64(encodeFlag(c.isTokenLate)))
-	if c.awaitsSyncStep2 {
+	if c.awaitsSyncStep2 || c.awaitsBatch {
 		attachment = lib0.AppendBytes(attachment, c.aheadVector.Encode())
 	}
 	return c.SetAttachment(attachment)
@@ -136,12 +139,16 @@ func (c client) sendMessage(messageType message.Type, payload []byte) error {
 }
 
 func (c client) sendParts(messageType message.Type, payload []roomd.Part) error {
+	return c.SendParts(c.addHeader(messageType, payload)...)
+}
+
+func (c client) addHeader(messageType message.Type, payload []roomd.Part) []roomd.Part {
 	size := 0
 	for _, part := range payload {
 		size += part.Len()
 	}
 	header := roomd.BinaryPart(c.prefix.EncodeHeader(messageType, size))
-	return c.SendParts(append([]roomd.Part{header}, payload...)...)
+	return append([]roomd.Part{header}, payload...)
 }
 
 // sendStatus answers an update. y-websocket has no such message.

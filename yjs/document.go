@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -34,6 +35,10 @@ type document struct {
 	// vector, unless nil, is a lower bound on the document's state vector, and vectorSize its last reported size.
 	vector     update.StateVector
 	vectorSize int
+	// verifiedClocks has, for some clients, a clock whose preceding operation is stored. It is used while vector is nil.
+	verifiedClocks update.StateVector
+	// recountTimes has the time at which each socket closes for a recount, by its ID.
+	recountTimes map[string]time.Time
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
 	earlyDueTime time.Time
 	// pendingRevocations has the revoked subjects whose sockets are not all closed yet.
@@ -52,13 +57,16 @@ func newDocument(object roomd.Object, options Options) (d *document, err error) 
 	if d.pendingRevocations, err = loadPendingRevocations(object); err != nil {
 		return nil, err
 	}
+	if d.recountTimes, err = loadRecountTimes(object); err != nil {
+		return nil, err
+	}
 	alarmTime, err := object.GetAlarm()
 	if err != nil {
 		return nil, err
 	}
 	d.store.ResumeSweep(alarmTime) // The alarm is all that the previous instance stored of a check or a sweep.
 	d.earlyDueTime = alarmTime
-	d.sender, err = newSender(object)
+	d.sender, err = newSender(object, d.pendingRevocations)
 	return d, err
 }
 
@@ -136,8 +144,21 @@ func (d *document) prepareImport(object roomd.Object, data []byte) (update.Updat
 	return changes, d.admitChanges(object, changes)
 }
 
-// admitChanges fails with [roomd.ErrLimitExceeded] if the document cannot take changes. It writes nothing.
+var errValueNeedsUpgrade = errors.New("yjs: a non-JSON value that is nested more than 256 deep needs stored format 5; finish the upgrade")
+
+// checkStoredFormat fails with errValueNeedsUpgrade if a host may still run that could not read changes.
+func checkStoredFormat(object roomd.Object, changes update.Update) error {
+	if format, err := object.StoredFormat(); err != nil || format >= int(protocol.FormatEpochPrefixes) || changes.IsPortable() {
+		return err
+	}
+	return errValueNeedsUpgrade
+}
+
+// admitChanges fails with [roomd.ErrLimitExceeded] or errValueNeedsUpgrade if the document cannot take changes. It writes nothing.
 func (d *document) admitChanges(object roomd.Object, changes update.Update) error {
+	if err := checkStoredFormat(object, changes); err != nil {
+		return err
+	}
 	if err := d.checkSpace(object, changes, changes.EstimateSize()); err != nil {
 		return err
 	}
@@ -213,12 +234,15 @@ func (d *document) ensureMarker(object roomd.Object) error {
 	return d.sender.broadcastUpdate(object, roomd.Socket{}, d.marker.addTo(update.Update{}))
 }
 
-// scheduleStep sets the alarm if a revocation, an upload, compaction, a sweep or early updates need another turn.
+// scheduleStep sets the alarm if a revocation, an upload, compaction, a sweep, early updates or a recount need another turn.
 func (d *document) scheduleStep(object roomd.Object) error {
 	stepTime := object.Now().Add(time.Millisecond)
 	dueTime, hasWork := d.store.GetSweepTime()
-	if !d.earlyDueTime.IsZero() && (!hasWork || d.earlyDueTime.Before(dueTime)) {
-		dueTime, hasWork = d.earlyDueTime, true
+	_, recountTime := d.findNextRecount()
+	for _, otherTime := range []time.Time{d.earlyDueTime, recountTime} {
+		if !otherTime.IsZero() && (!hasWork || otherTime.Before(dueTime)) {
+			dueTime, hasWork = otherTime, true
+		}
 	}
 	switch {
 	case len(d.pendingRevocations) > 0 || d.store.IsUploading() || d.store.IsCompactionDue():
@@ -234,7 +258,7 @@ func (d *document) scheduleStep(object roomd.Object) error {
 	return object.SetCleanupAlarm(stepTime)
 }
 
-// OnAlarm continues a revocation, or else ends the wait of early updates,
+// OnAlarm continues a revocation, or else ends the wait of early updates, or closes a socket for a recount,
 // or aborts an interrupted upload, or runs one step of compaction or of a sweep.
 func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	var hasExpired bool
@@ -242,10 +266,12 @@ func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	if !isRevoking && !d.earlyDueTime.IsZero() && !d.earlyDueTime.After(object.Now()) {
 		hasExpired, err = d.expireEarlyUpdates(object, alarm)
 	}
-	switch {
+	switch socketID, recountTime := d.findNextRecount(); {
 	case hasExpired || err != nil:
 	case isRevoking:
 		err = d.continueRevocation(object)
+	case socketID != "" && !recountTime.After(object.Now()):
+		err = d.closeForRecount(object, socketID)
 	case d.store.IsUploading(): // No alarm runs between the turns of one frame.
 		err = d.abortUpload(object)
 	case d.store.IsCompactionDue():

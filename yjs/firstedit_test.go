@@ -5,19 +5,16 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func TestFirstEditAfterACrashDoesNotLoadTheDocument(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the edit loaded the document") {
-		return
-	}
 	const documentSize, emptyStep1, emptyStep2 = 4 << 20, "\x00\x00\x01\x00", "\x00\x01\x02\x00\x00"
 	application, err := app.New(documentType)
 	require.NoError(t, err)
@@ -35,7 +32,18 @@ func TestFirstEditAfterACrashDoesNotLoadTheDocument(t *testing.T) {
 	sendMessage(emptyStep1)
 	sendMessage(emptyStep2)
 	host.CrashRoom()
-	edit := encodeInsertion(2, 0, "x")
-	sendMessage(string(append([]byte{0, 2, byte(len(edit))}, edit...)))
-	require.Less(t, host.Room.MemorySize(), documentSize, "the edit loaded the document")
+	checkEdit := func(edit []byte) {
+		sendMessage(string(append([]byte{0, 2, byte(len(edit))}, edit...)))
+		require.Less(t, host.Room.MemorySize(), documentSize, "the edit loaded the document")
+	}
+	checkEdit(encodeInsertion(2, 0, "x"))
+
+	for host.AlarmTime != 0 { // Compaction moves the log into blocks.
+		host.Now = time.UnixMilli(host.AlarmTime)
+		host.RunTurn(app.Event{Kind: app.EventAlarm})
+	}
+	for _, edit := range [][]byte{encodeInsertion(1, documentSize, "x"), encodeDeletion(1, documentSize/2, 1)} {
+		host.CrashRoom()
+		checkEdit(edit)
+	}
 }

@@ -9,21 +9,23 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 )
 
 func TestUpdateReachesManySessionSockets(t *testing.T) {
 	const failure = "A small Yjs update is refused"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	room := roomtest.New(t, documentType)
+	var readers []*provider
 	for index := range 200 {
-		connectProvider(t, room.Connect(), formatSessionPrefix("test", index))
+		readers = append(readers, connectProvider(t, room.Connect(), formatSessionPrefix("test", index)))
 	}
 	author := syncProvider(t, room.Connect(), yWebsocket)
 	author.sendUpdate(encodeBinaryValue(1, 100_000))
 	require.True(t, author.IsOpen(), failure)
+	for _, reader := range readers {
+		require.Equal(t, 1, reader.getClock(1))
+	}
 }
 
 func TestCopyFromChildOfAnotherRootTypeIsAccepted(t *testing.T) {
@@ -40,12 +42,21 @@ func TestCopyFromChildOfAnotherRootTypeIsAccepted(t *testing.T) {
 	require.True(t, author.IsOpen(), failure)
 }
 
+// deepUpdate has an undefined inside 300 arrays.
+var deepUpdate = "\x01\x01\x01\x00\x08\x01\x01a\x01" + strings.Repeat("\x75\x01", 300) + "\x7f\x00"
+
 func TestDeepValueThatIsNotJSONIsAccepted(t *testing.T) {
-	const failure = "A deep Yjs value is refused"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	body := "\x01\x01\x01\x00\x08\x01\x01a\x01" + strings.Repeat("\x75\x01", 300) + "\x7f\x00"
-	response := roomtest.New(t, documentType).SendRequest(roomd.Request{Method: http.MethodPost, Body: []byte(body)})
-	require.Equal(t, http.StatusNoContent, response.Status, failure)
+	room := roomtest.New(t, documentType)
+	require.Equal(t, http.StatusNoContent, room.SendRequest(roomd.Request{Method: http.MethodPost, Body: []byte(deepUpdate)}).Status)
+	room.Crash()
+	require.Equal(t, deepUpdate, string(fetchDocument(room)))
+}
+
+func TestDeepValueThatIsNotJSONWaitsForTheEndOfAnUpgrade(t *testing.T) {
+	host := newDocumentHost(t, documentType, "")
+	host.Format = protocol.FormatRollouts
+	require.EqualValues(t, http.StatusServiceUnavailable, host.sendRequest(http.MethodPost, []byte(deepUpdate)).Status)
+	_, closeCode := host.syncCopy(decodeUpdate(t, []byte(deepUpdate)))
+	require.Equal(t, roomd.CloseTryAgainLater, closeCode)
+	require.Equal(t, emptyUpdate, string(removeMarkers(host.fetchCopy().Encode())))
 }

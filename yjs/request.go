@@ -55,6 +55,8 @@ func (d *document) servePost(object roomd.Object, body []byte) (roomd.Response, 
 	switch changes, err := d.prepareImport(object, body); {
 	case errors.Is(err, ErrMalformed):
 		return newTextResponse(http.StatusBadRequest, err.Error()), nil
+	case errors.Is(err, errValueNeedsUpgrade):
+		return newTextResponse(http.StatusServiceUnavailable, err.Error()), nil
 	case errors.Is(err, roomd.ErrLimitExceeded):
 		// The log may hold a deletion whose alarm an earlier release has discarded.
 		return newTextResponse(http.StatusRequestEntityTooLarge, err.Error()), d.scheduleStep(object)

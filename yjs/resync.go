@@ -2,13 +2,24 @@ package yjs
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 // vectorEntrySize is about the memory that one client takes in an [update.StateVector].
 const vectorEntrySize = 32
+
+// maxVerifiedClocks bounds the verifiedClocks of a document.
+const maxVerifiedClocks = 1 << 10
+
+var errDependenciesMissing = &roomd.CloseError{
+	Code:   roomd.CloseTryAgainLater,
+	Reason: "yjs: an update depends on operations that the document lacks; reconnect to send them",
+}
 
 // resyncState is the progress of a state vector that the document has sent after a socket's handshake.
 //
@@ -30,6 +41,11 @@ func (d *document) requestDependencies(object roomd.Object, author roomd.Socket,
 	if err != nil || c.phase != phaseSynced || c.resync != resyncIdle || d.vector.CoversUpdate(changes) {
 		return err
 	}
+	if d.vector == nil {
+		if isComplete, err := d.lookUpDependencies(object, changes); isComplete || err != nil {
+			return err
+		}
+	}
 	content, err := d.readContent(object)
 	if err != nil {
 		return err
@@ -38,7 +54,42 @@ func (d *document) requestDependencies(object roomd.Object, author roomd.Socket,
 		return nil
 	}
 	c.resync = resyncRequested
-	return errors.Join(c.saveAttachment(), c.requestMissing(d.vector))
+	return errors.Join(c.saveAttachment(), c.addTag(protocol.DeferredFrameTag), c.requestMissing(d.vector))
+}
+
+// lookUpDependencies reports whether storage has the last operation of each client on which changes depend.
+// It spares the first edits after a move or a crash the reading of the whole document.
+func (d *document) lookUpDependencies(object roomd.Object, changes update.Update) (bool, error) {
+	if d.verifiedClocks == nil || len(d.verifiedClocks) > maxVerifiedClocks {
+		d.verifiedClocks = update.StateVector{}
+	}
+	var ids []update.ID
+	required := changes.ComputeRequiredVector()
+	for _, clientID := range slices.Sorted(maps.Keys(required)) {
+		if required[clientID] > d.verifiedClocks[clientID] {
+			ids = append(ids, update.ID{Client: clientID, Clock: required[clientID] - 1})
+		}
+	}
+	if len(ids) > 0 {
+		if stored, err := d.store.ReadAround(object.Storage(), ids); err != nil || !stored.HasOperations(ids) {
+			return false, err
+		}
+	}
+	for _, id := range ids {
+		d.verifiedClocks[id.Client] = id.Clock + 1
+	}
+	d.verifiedClocks.AddOperations(changes)
+	return true, nil
+}
+
+// refuseUnansweredClose follows a close of c before its answer to the state vector.
+// The edit that lacks its dependencies may stay invisible, so the client must not get the echo of its close code.
+func refuseUnansweredClose(c client, status roomd.CloseStatus) error {
+	switch status.Code {
+	case errDependenciesMissing.Code, roomd.CloseAbnormal, CloseStale, CloseForbidden: // These confirm nothing.
+		return nil
+	}
+	return runEarlyUpdates(c, func() error { return errDependenciesMissing })
 }
 
 // finishUpdate follows the storing of the changes in a frame of author.
@@ -47,6 +98,9 @@ func (d *document) finishUpdate(object roomd.Object, author client, changes upda
 		// Hocuspocus does not count this answer as a change, so an acknowledgment would confirm a later one.
 		author.resync = resyncIdle
 		return ignoreClosedSocket(author.saveAttachment())
+	}
+	if err := ignoreClosedSocket(d.scheduleRecount(object, author)); err != nil {
+		return err
 	}
 	if err := author.acknowledgeUpdate(); err != nil {
 		return err

@@ -43,3 +43,19 @@ func TestDocumentRequestsMissingDependenciesOfAnEdit(t *testing.T) {
 		assert.Equal(t, []roomd.Frame{roomd.Binary(hocuspocus.EncodeType(message.UpdateStored))}, author.Receive())
 	})
 }
+
+func TestCloseDoesNotConfirmAnEditWithMissingDependencies(t *testing.T) {
+	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+		for _, expectedCode := range []int{roomd.CloseTryAgainLater, roomd.CloseNormal} {
+			author := syncProvider(t, room.Connect(), yWebsocket)
+			author.content = update.Merge(author.content, decodeUpdate(t, encodeInsertion(1, 0, "tab")))
+			author.sendUpdate([]byte(dependentEdit))
+			if expectedCode == roomd.CloseNormal {
+				author.handleMessages()
+			}
+			author.Close(roomd.CloseNormal, "")
+			assert.Equal(t, expectedCode, author.CloseStatus().Code)
+		}
+		assert.Empty(t, room.TakeFailures())
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,4 +53,23 @@ func TestRevocationClosesMoreSocketsThanOneTurnCan(t *testing.T) {
 	}
 	assert.NotContains(t, string(room.SendRequest(roomd.Request{Path: name}).Body), "revoked")
 	assert.True(t, connect("eve", `{"iat":9000000000}`).IsOpen())
+}
+
+func TestRevokedSocketsGetNoUpdateBeforeTheirBatch(t *testing.T) {
+	room := roomtest.New(t, documentType)
+	var revoked []*provider
+	for range 1100 {
+		revoked = append(revoked, syncProvider(t, room.ConnectWith(roomd.Request{Subject: "eve"}), yWebsocket))
+	}
+	author, reader := syncProvider(t, room.Connect(), yWebsocket), syncProvider(t, room.Connect(), yWebsocket)
+	request := roomd.Request{Method: http.MethodPost, Query: url.Values{"revoke": {"eve"}}, Claims: []byte(`{"role":"admin"}`)}
+	require.Equal(t, http.StatusNoContent, room.SendRequest(request).Status)
+	require.True(t, slices.ContainsFunc(revoked, (*provider).IsOpen))
+	author.sendUpdate(encodeInsertion(1, 0, "a"))
+	room.Crash()
+	author.sendUpdate(encodeInsertion(1, 1, "b"))
+	assert.Equal(t, 2, reader.getClock(1))
+	for _, p := range revoked {
+		require.Zero(t, p.getClock(1))
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -38,12 +39,14 @@ type sender struct {
 	isUsed [framingCount]bool
 	// parts holds copies of the segments of the largest payload, by their first byte's address.
 	parts map[*byte]roomd.Part
+	// revokedSubjects is the document's pendingRevocations. Their sockets get no message, although they are still open.
+	revokedSubjects map[string]bool
 }
 
 func getDocumentName(object roomd.Object) string { return cmp.Or(object.Name(), object.RoomID()) }
 
-func newSender(object roomd.Object) (*sender, error) {
-	s := &sender{}
+func newSender(object roomd.Object, revokedSubjects map[string]bool) (*sender, error) {
+	s := &sender{revokedSubjects: revokedSubjects}
 	s.prefixes[framingHocuspocus] = message.Prefix(lib0.AppendBytes(nil, getDocumentName(object)))
 	return s, s.findUsedFramings(object)
 }
@@ -100,13 +103,13 @@ func (s *sender) broadcastMessage(object roomd.Object, first framing, except roo
 	for f := first; f < framingCount && err == nil; f++ {
 		switch {
 		case !s.isUsed[f]:
-		case f == framingSession || len(payload) > maxBroadcastSize:
+		case f == framingSession || len(payload) > maxBroadcastSize || len(s.revokedSubjects) > 0:
 			parts := []roomd.Part{roomd.BinaryPart(payload)}
 			err = visitClients(object, framingTags[f], func(c client) error {
-				if c.Socket == except {
+				if c.Socket == except || s.revokedSubjects[c.Subject()] {
 					return nil
 				}
-				return c.sendParts(messageType, parts)
+				return app.Internals.SendSharedParts(c.Socket, c.addHeader(messageType, parts))
 			})
 		default:
 			recipients := roomd.Recipients{Tags: framingTags[f : f+1], Except: except}

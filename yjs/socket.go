@@ -76,6 +76,8 @@ func assignCloseCode(err error) error {
 	switch {
 	case errors.Is(err, ErrMalformed):
 		return roomd.Refuse(CloseMalformed, err.Error())
+	case errors.Is(err, errValueNeedsUpgrade):
+		return &roomd.CloseError{Code: roomd.CloseTryAgainLater, Reason: err.Error()}
 	case errors.Is(err, roomd.ErrLimitExceeded):
 		return &roomd.CloseError{Code: CloseTooLarge, Reason: err.Error()}
 	}
@@ -90,6 +92,8 @@ func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status room
 	c, err := loadClient(socket)
 	if err == nil && (c.phase == phaseOpen || c.requirement == requiresSyncStep2) {
 		err = d.closeEarlyUpdates(object, c, status)
+	} else if err == nil && c.resync == resyncRequested {
+		err = refuseUnansweredClose(c, status)
 	}
 	if err != nil {
 		return err
@@ -216,6 +220,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if messageType == message.SyncStep2 && c.phase != phaseOpen {
 		c.phase = phaseSynced
 		c.requirement = requiresNothing
+		c.awaitsBatch = c.awaitsBatch || c.awaitsSyncStep2 && (len(c.aheadVector) > 0 || len(changes.Deletions) > 0)
 		c.awaitsSyncStep2 = false
 		if c.resync == resyncRequested {
 			c.resync = resyncAnswered
@@ -235,7 +240,9 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if c.phase == phaseOpen && !changes.IsEmpty() {
 		return d.receiveEarlyUpdate(object, c, changes)
 	}
-	c.counting = c.classifyUpdate(changes, d.vector)
+	if c.counting, err = d.classifyMessage(object, c, messageType, changes); err != nil {
+		return err
+	}
 	if changes.EstimateSize() > MaxApplySize {
 		return d.beginUpload(object, c, changes)
 	}

@@ -47,7 +47,8 @@ func TestScatteredDeletionDoesNotKeepADocumentFull(t *testing.T) {
 		if shouldCrash {
 			w.Crash()
 		}
-		assert.True(t, w.hasDeletedData(), "erase must fail while the letters are stored")
+		assert.False(t, strings.Contains(w.readStorage(), "-K-K"), "the letters are stored")
+		assert.False(t, w.hasDeletedData(), "erase fails")
 		assert.False(t, bytes.Contains(fetchCopy(w.Room), []byte("-K-K")))
 		requireRecoveryAfterImageDeletion(t, w)
 	}

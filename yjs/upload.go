@@ -21,6 +21,9 @@ type upload struct {
 
 // beginUpload handles the first turn that the frame with changes has on this instance.
 func (d *document) beginUpload(object roomd.Object, author client, changes update.Update) error {
+	if err := checkStoredFormat(object, changes); err != nil {
+		return err
+	}
 	if err := d.store.AdmitRanges(object.Storage(), changes); err != nil {
 		return err
 	}

@@ -163,8 +163,13 @@ func (s *Store) mergeCachedChanges(timeout time.Duration) (isCurrent bool) {
 
 // readRecords returns the union of the blocks and the visible log.
 func (s *Store) readRecords(storage roomd.Storage) (update.Update, error) {
+	return s.readRanges(storage, roomd.Range{Prefix: blockKeyPrefix}, s.getLogRange())
+}
+
+// readRanges returns the union of the visible records in keyRanges.
+func (s *Store) readRanges(storage roomd.Storage, keyRanges ...roomd.Range) (update.Update, error) {
 	var updates []update.Update
-	for _, keys := range []roomd.Range{{Prefix: blockKeyPrefix}, s.getLogRange()} {
+	for _, keys := range keyRanges {
 		for r, err := range listRecords(storage, keys) {
 			if err != nil {
 				return update.Update{}, err

@@ -10,8 +10,8 @@ import (
 
 // Removing one letter from an item divides it in three, so a scattered deletion can grow a block twentyfold.
 // The log must be able to drain nevertheless, because the deletion that frees space may be its last record.
-// A block without space to grow therefore takes only the deleted ranges, and retains their content.
-// Read omits that content, and a sweep removes it once the room has space.
+// A block without space to grow therefore takes the deleted ranges, and only overwrites their content with a constant.
+// Read omits that constant, and a sweep removes it once the room has space.
 
 const (
 	// growthReserve is the fraction of the room's storage that a growing block leaves free, for later deletions.
@@ -58,6 +58,13 @@ func canGrow(object roomd.Object, growth, pendingSize int) (bool, error) {
 // retainContent is like replaceBlock, for a block that cannot grow. It avoids a split, whose keys would need space.
 func (s *Store) retainContent(storage roomd.Storage, block record, content update.Update) (cost int, err error) {
 	s.requestSweep()
+	if !s.keepDeleted {
+		content, _ = content.RedactGarbage(update.Garbage{Deleted: content.Deletions})
+	}
+	return rewriteBlock(storage, block, content)
+}
+
+func rewriteBlock(storage roomd.Storage, block record, content update.Update) (cost int, err error) {
 	if content.EstimateSize() > maxStepCost {
 		return replaceBlock(storage, block, content, false)
 	}

@@ -23,7 +23,7 @@ const checkDelay = 5 * time.Second
 // deleted. An append reads nothing, so it cannot tell. Each therefore schedules a check, which looks up the
 // changes in the cache, and which is a sweep if the cache cannot answer. The invariant, on which erase
 // relies: while there is no upload, and neither compaction nor Sweep has work, storage has no garbage.
-// The exception is a block without space to grow, which makes erase fail through HasGarbage.
+// The exception is a block without space to grow, whose garbage is redacted instead.
 //
 // None of this state is stored. Garbage stays garbage, so an interrupted sweep can start again.
 type sweep struct {
@@ -131,7 +131,7 @@ func (s *Store) hasDeletedLog(storage roomd.Storage, content update.Document) (b
 	return false, nil
 }
 
-// HasGarbage reports whether the keys and values of a document, in ascending order, have any garbage.
+// HasGarbage reports whether the keys and values of a document, in ascending order, have any garbage that is not redacted.
 func HasGarbage(entries []roomd.Entry) (bool, error) {
 	var updates []update.Update
 	for r, err := range decodeRecords(func(yield func(roomd.Entry, error) bool) {
@@ -149,8 +149,8 @@ func HasGarbage(entries []roomd.Entry) (bool, error) {
 	content := update.Merge(updates...)
 	losers, _ := content.FindConflictLosers()
 	// Merge retains only the first copy of an operation, so later ones are checked apart.
-	hasDeletedCopy := slices.ContainsFunc(updates, func(u update.Update) bool { return u.HasContentOf(content.Deletions) })
-	return len(losers) > 0 || hasDeletedCopy || !content.FindGarbage().IsEmpty(), nil
+	hasDeletedCopy := slices.ContainsFunc(updates, func(u update.Update) bool { return u.HasUnredactedContent(content.Deletions) })
+	return len(losers) > 0 || hasDeletedCopy || len(content.FindGarbage().Orphaned) > 0, nil
 }
 
 func (s *Store) sweepBlocks(object roomd.Object) error {
@@ -182,7 +182,11 @@ func (s *Store) sweepBlock(object roomd.Object, block record) (cost int, err err
 	growth := len(content.Marshal()) - block.size
 	if hasSpace, err := canGrow(object, growth, 0); !hasSpace {
 		s.sweep.hasSkippedBlock = true
-		return block.size, err
+		redacted, isChanged := block.update.RedactGarbage(s.sweep.garbage)
+		if !isChanged || err != nil {
+			return block.size, err
+		}
+		return rewriteBlock(object.Storage(), block, redacted)
 	}
 	s.sweep.hasShrunkBlock = s.sweep.hasShrunkBlock || growth < 0
 	return replaceBlock(object.Storage(), block, content, false)

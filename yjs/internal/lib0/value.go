@@ -32,6 +32,9 @@ const (
 // EmptyObject is {} in the "any" encoding.
 const EmptyObject = string(rune(tagObject)) + "\x00"
 
+// Null is null in the "any" encoding.
+const Null = string(rune(tagNull))
+
 // ValueInfo describes a value in the "any" encoding.
 type ValueInfo struct {
 	tag byte

@@ -1,57 +1,57 @@
 package update
 
-import (
-	"errors"
-	"fmt"
+import "github.com/mabrook-studio/roomd/yjs/internal/lib0"
 
-	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
-)
-
-// addConvertedItem adds an item with values that Yjs reads, but that version 1 of the storage format
-// does not permit. Each gets a permitted encoding from which Yjs reads the same value.
-func (b *runBuilder) addConvertedItem(it item) (err error) {
-	for it.Length > 0 && err == nil {
+// addConvertedItem adds an item with values that Yjs reads, but that version 1 of the storage format does not permit.
+// Each gets a permitted encoding from which Yjs reads the same value, if there is one: see [Update.IsPortable].
+func (b *runBuilder) addConvertedItem(it item) {
+	for it.Length > 0 {
 		element := it.cutPrefix(1)
 		if element.kind == kindSubdocument {
-			err = element.convertOptions()
+			element.convertOptions()
 		} else {
-			err = element.convertValue()
+			element.convertValue()
 		}
 		b.addItem(element)
 	}
-	return err
+}
+
+// IsPortable reports whether every release can read u from storage. Releases up to 697cb97
+// cannot if u has a value that is nested more than 256 deep and is not JSON.
+func (u Update) IsPortable() bool {
+	for _, run := range u.Runs {
+		for it := range run.listItems {
+			if it.needsConversion {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // convertValue converts one element of kindAny.
-func (it *item) convertValue() error {
+func (it *item) convertValue() {
 	reader := lib0.Reader{Data: it.content, IsTrusted: true}
-	switch value := reader.SkipAny(); {
-	case value.IsDeep:
-		text, err := lib0.ConvertToJSON(it.content)
-		if err != nil {
-			return fmt.Errorf("a value that is nested more than 256 deep must be JSON: %w", err)
+	value := reader.SkipAny()
+	if value.IsDeep {
+		if text, err := lib0.ConvertToJSON(it.content); err == nil {
+			it.kind = kindJSON
+			it.content = lib0.AppendBytes(nil, text)
+			return
 		}
-		it.kind = kindJSON
-		it.content = lib0.AppendBytes(nil, text)
-	case !value.IsPortable():
+	}
+	if !value.IsPortable() {
 		it.content = lib0.ConvertLongIntegers(it.content)
 	}
-	return nil
 }
 
 // convertOptions converts an item of kindSubdocument.
-func (it *item) convertOptions() error {
+func (it *item) convertOptions() {
 	reader := lib0.Reader{Data: it.content, IsTrusted: true}
 	content := lib0.AppendBytes(nil, reader.ReadString())
-	encodedOptions := reader.Data
-	switch options := reader.SkipAny(); {
-	case !options.IsObject(): // Yjs finds no option in it.
-		content = append(content, lib0.EmptyObject...)
-	case options.IsDeep:
-		return errors.New("options of a subdocument are nested more than 256 deep")
-	default:
-		content = append(content, lib0.ConvertLongIntegers(encodedOptions)...)
+	if encodedOptions := reader.Data; reader.SkipAny().IsObject() {
+		it.content = append(content, lib0.ConvertLongIntegers(encodedOptions)...)
+	} else { // Yjs finds no option in it.
+		it.content = append(content, lib0.EmptyObject...)
 	}
-	it.content = content
-	return nil
 }

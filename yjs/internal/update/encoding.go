@@ -45,9 +45,7 @@ func decodeExcept(data []byte, knownDeletions []Range) (Update, error) {
 				return Update{}, reader.Err
 			}
 			if it.needsConversion {
-				if err := builder.addConvertedItem(it); err != nil {
-					return Update{}, err
-				}
+				builder.addConvertedItem(it)
 			} else if it.kind != kindSkip {
 				builder.addItem(it)
 			}

@@ -122,16 +122,6 @@ func (u Update) findDependents(orphans []Range) (dependents []Range) {
 	return dependents
 }
 
-// HasContentOf reports whether the update has the content of any operation of ranges.
-func (u Update) HasContentOf(ranges []Range) bool {
-	for it := range u.listHeaders {
-		if it.kind != kindDeleted && it.kind != kindCollected && overlapsRange(ranges, it.Range) {
-			return true
-		}
-	}
-	return false
-}
-
 // HasDeletedType reports whether the update contains a shared type together with its deletion.
 func (u Update) HasDeletedType() bool {
 	for _, run := range u.Runs {
