@@ -157,7 +157,9 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 	switch {
 	case event.Kind == app.EventAlarm:
 		r.consumeDueTimer(event, cause)
-	case event.Kind == app.EventConstruct, event.Kind == app.EventDeparture:
+	case event.Kind == app.EventConstruct:
+	case event.Kind == app.EventDeparture:
+		r.emitDeparture(event, Frame{})
 	case event.Kind == app.EventTaskResult:
 		r.consumeTaskResult(event, cause, event.TaskResult.(taskOutcome).ID)
 	case isInput(event, protocol.EventFrame):

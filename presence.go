@@ -112,29 +112,44 @@ func (s *socketState) clearPresence() {
 	s.room.turn.emitOutput(output)
 }
 
-// handleDeparture does not load the object. The event is not stored, so a failed migration would lose it.
+// handleDeparture does not load the object, so a failed migration does not delay it.
 func (r *room) handleDeparture(event *app.Event) error {
 	var record objectRecord
 	lastID, prefix := decodeUint64(event.Object), event.Object[8:]
 	if !r.readRecord(prefix+objectRecordInfix, &record) || record.id > lastID {
-		return nil // The object was deleted, which closed the recipients too.
+		r.emitDeparture(event, Frame{}) // The object was deleted, which closed the recipients too.
+		return nil
 	}
 	definition := r.definition.Type
 	if prefix != rootPrefix {
 		definition = r.definition.childTypes[record.typeName]
 	}
-	if definition == nil || definition.Departure == nil {
-		return nil
+	if definition == nil {
+		return nil // Gateways request the departure again from each later owner.
 	}
-	last := event.Presence
-	frame, err := definition.Departure(Frame{Data: copyBytes(last.Payload), Binary: last.Binary})
-	if err = cmp.Or(err, frame.validate("departure size", MaxPresenceSize)); err != nil || len(frame.Data) == 0 {
+	var frame Frame
+	var err error
+	if last := event.Presence; definition.Departure != nil {
+		frame, err = definition.Departure(Frame{Data: copyBytes(last.Payload), Binary: last.Binary})
+	}
+	if err = cmp.Or(err, frame.validate("departure size", MaxPresenceSize)); err != nil {
 		return err
+	}
+	r.emitDeparture(event, frame)
+	return nil
+}
+
+// emitDeparture tells the gateways that event has run, and broadcasts frame unless it is empty.
+func (r *room) emitDeparture(event *app.Event, frame Frame) {
+	last := event.Presence
+	notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: last.Version, HasFrame: len(frame.Data) > 0, IsRequested: event.IsRequested}
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: last.Source, Payload: notice.EncodePayload()})
+	if !notice.HasFrame {
+		return
 	}
 	output := protocol.Output{Kind: protocol.OutputBroadcast, Socket: last.Source, Binary: frame.Binary, Payload: copyBytes(frame.Data)}
 	if last.Scope != "" {
 		output.Tags = []string{last.Scope}
 	}
 	r.turn.emitOutput(output)
-	return nil
 }

@@ -66,7 +66,9 @@ func TestDepartureFromADeletedRoomDoesNotReachItsSuccessor(t *testing.T) {
 		departure, isNeeded := app.NewDeparture(&outputs[len(outputs)-1], &protocol.PresenceValue{Payload: []byte("cursor")})
 		require.True(t, isNeeded)
 		host.RunTurn(newOpenEvent(closingEvent.Input.Socket+1, protocol.Request{}))
-		return host.RunTurn(departure).Outputs
+		outputs = host.RunTurn(departure).Outputs
+		require.Equal(t, protocol.DepartureDone, outputs[0].DecodeDepartureNotice().Stage)
+		return outputs[1:]
 	}
 	host.RunTurn(newOpenEvent(1, protocol.Request{}))
 	require.Len(t, closeAndDepart(newCloseEvent(1)), 1)

@@ -38,7 +38,7 @@ type Type struct {
 
 	// Departure derives, from the last presence of a socket that has closed, the frame that the recipients of
 	// that presence get next. An empty frame is not sent. It runs in a turn after the one that closed the socket,
-	// even if [Handler.OnClose] is postponed. A crash of the host or a move at that moment can skip it. It may be nil.
+	// even if [Handler.OnClose] is postponed. It can run more than once for a socket, but each recipient gets one frame. It may be nil.
 	Departure func(last Frame) (Frame, error)
 
 	// OpenSendsSnapshot declares that the frames which [Handler.OnOpen] sends to its socket make all earlier

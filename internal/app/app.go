@@ -113,7 +113,8 @@ const (
 	// still serves. It never loads and has no effects. If the construction would, the room is
 	// left without instances.
 	EventConstructSpeculatively
-	// EventDeparture announces that a socket of Object has closed, whose last value was Presence.
+	// EventDeparture announces that a socket of Object has closed, whose last value was Presence. Its outputs begin
+	// with a [protocol.DepartureDone] notice. It has none if this build lacks the object's type, so gateways ask the next owner.
 	EventDeparture
 )
 
@@ -134,6 +135,8 @@ type Event struct {
 	TaskResult any
 	Object     string
 	Presence   *protocol.PresenceValue
+	// IsRequested is [protocol.DepartureNotice.IsRequested], for an EventDeparture.
+	IsRequested bool
 	// Failure makes the turn consume the event as if its handler had returned this
 	// error, without running application code. The host sets it for an event that
 	// timed out or that crashed the process of an isolated room.
@@ -165,7 +168,8 @@ func (e *Event) RecordInterruption(cause error, migratedType string) {
 
 // NewDeparture returns the event that must follow an OutputClearPresence, if any, for a socket with the value last.
 func NewDeparture(output *protocol.Output, last *protocol.PresenceValue) (event Event, isNeeded bool) {
-	return Event{Kind: EventDeparture, Object: string(output.Payload), Presence: last}, len(output.Payload) > 0
+	isNeeded = len(output.Payload) > 0 && output.DecodeDepartureNotice().Stage == protocol.DepartureNone
+	return Event{Kind: EventDeparture, Object: string(output.Payload), Presence: last}, isNeeded
 }
 
 // Effects accumulates the results of turns. The byte slices in it are immutable.

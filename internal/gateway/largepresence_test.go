@@ -10,16 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 // The race detector would make this single-threaded simulation take minutes.
 func TestMoveWithPresenceAboveTheLinkMessageLimitClosesNoSocket(t *testing.T) {
-	if knownissue.ExpectFailure(t, `attaches that reached the new host`) {
-		return
-	}
 	const socketCount, batchSize = 17_000, 500
 	// The wrapper omits the automatic leak check, which after a failure would encode the attach hundreds of times.
 	c := startCluster(struct{ testing.TB }{t}, Config{})

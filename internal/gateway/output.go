@@ -22,9 +22,19 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	}
 	// No client waits for the output of a close event, so that does not end a handoff for it.
 	isAwaited := !slices.ContainsFunc(message.Outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClearPresence })
+	discardedSeq := uint64(0) // of a departure that the stream's sockets must not get
 	for index := range message.Outputs {
 		if output := &message.Outputs[index]; output.Seq > st.acks.outputSeq || isUnfenced {
 			st.acks.recordOutput(output)
+			if output.Seq == discardedSeq {
+				continue
+			}
+			if notice := output.DecodeDepartureNotice(); notice.Stage == protocol.DepartureDone {
+				if st.applyDepartureNotice(output.Socket, notice) {
+					discardedSeq = output.Seq + 1
+				}
+				continue
+			}
 			if output.IsRepeatable() && st.findSocket(output.Socket) != nil {
 				st.findSocket(output.Socket).prepareRepeatableAccept(message.Outputs[index:])
 			}
@@ -81,7 +91,7 @@ func (st *stream) applyOutput(output *protocol.Output) {
 	case protocol.OutputPresence:
 		st.setPresence(protocol.PresenceValue{Source: output.Socket, Version: output.EventSeq, Scope: output.Scope, Binary: output.Binary, Payload: output.Payload})
 	case protocol.OutputClearPresence:
-		st.clearPresence(output.Socket)
+		st.clearPresence(output)
 		// Every close has this output. The socket may still wait for the watermark.
 		if s := st.findSocket(output.Socket); s != nil && s.state == socketCommitting {
 			s.queueUnicast(&unicast{leavesRoom: true})

@@ -12,6 +12,9 @@ import (
 // They say which scopes it is in, and can come in a later message than its accept.
 const awaitingTags = math.MaxUint64
 
+// maxAttachPresenceBytes keeps an Attach far below [protocol.MaxMessageSize], and from delaying the events that follow it.
+const maxAttachPresenceBytes = 256 << 10
+
 func (st *stream) setPresence(value protocol.PresenceValue) {
 	if st.isRelayedHere(&value) {
 		return
@@ -50,23 +53,38 @@ func (st *stream) ensurePresenceTable() *presenceTable {
 	return st.presence
 }
 
-func (st *stream) clearPresence(source protocol.SocketKey) {
-	if st.presence != nil {
-		st.presence.removeValue(source)
-	}
+// isOwnPresence reports whether only this gateway can restore value after the owner's crash.
+func (st *stream) isOwnPresence(value *protocol.PresenceValue) bool {
+	return st.findSocket(value.Source) != nil || st.isRelayedHere(value)
 }
 
-// listOwnPresence returns the values that only this gateway can restore after the owner's crash.
-func (st *stream) listOwnPresence() (values []protocol.PresenceValue) {
+// takeAttachPresence returns the stream's own values up to maxAttachPresenceBytes, and marks the others as unsent.
+func (st *stream) takeAttachPresence() (values []protocol.PresenceValue) {
 	if st.presence == nil {
 		return nil
 	}
+	byteCount := 0
 	for entry := range st.presence.scanAfter(0) {
-		if st.findSocket(entry.Source) != nil || st.isRelayedHere(&entry.PresenceValue) {
-			values = append(values, entry.PresenceValue)
+		if !st.isOwnPresence(&entry.PresenceValue) {
+			continue
 		}
+		if byteCount += len(entry.Payload) + len(entry.Scope) + queuedOverhead; byteCount > maxAttachPresenceBytes {
+			st.presence.markUnsentFrom(entry.serial)
+			break
+		}
+		values = append(values, entry.PresenceValue)
 	}
 	return values
+}
+
+// resendPresence follows Attached. It sends what the Attach omitted, and requests all pending departures.
+func (st *stream) resendPresence() {
+	if st.presence != nil {
+		st.presence.departures.markAllUnsent()
+	}
+	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
+		st.queueSend()
+	}
 }
 
 // appendPresence appends the values that the socket has not seen, and reports whether it stopped at a full buffer.

@@ -16,8 +16,11 @@ type presenceTable struct {
 	entries    list.List // of *presenceEntry, by ascending serial
 	bySource   map[protocol.SocketKey]*list.Element
 	lastSerial uint64
-	// firstUnsentSerial, unless zero, is at most the serial of any relayed value that the host lacks.
+	// firstUnsentSerial, unless zero, is at most the serial of any own value that the host lacks.
 	firstUnsentSerial uint64
+	// lastOmittedSerial says that up to it, the host also lacks the unsent values that are not relayed.
+	lastOmittedSerial uint64
+	departures        pendingDepartures
 	// needsRound says that a value was set after the start of the last round.
 	needsRound    bool
 	lastRoundTime env.Instant
@@ -51,11 +54,15 @@ func (t *presenceTable) setValue(value protocol.PresenceValue) (isNew bool) {
 	return true
 }
 
-func (t *presenceTable) removeValue(source protocol.SocketKey) {
-	if element := t.bySource[source]; element != nil {
-		t.entries.Remove(element)
-		delete(t.bySource, source)
+// takeValue removes the value of source, and returns it or nil.
+func (t *presenceTable) takeValue(source protocol.SocketKey) *protocol.PresenceValue {
+	element := t.bySource[source]
+	if element == nil {
+		return nil
 	}
+	t.entries.Remove(element)
+	delete(t.bySource, source)
+	return &getPresenceEntry(element).PresenceValue
 }
 
 // scanAfter iterates over the entries above serial, in time proportional to their number.
@@ -75,6 +82,17 @@ func (t *presenceTable) markLastUnsent() {
 	t.firstUnsentSerial = cmp.Or(t.firstUnsentSerial, t.lastSerial)
 }
 
+// markUnsentFrom follows an Attach that has the stream's own values below serial.
+func (t *presenceTable) markUnsentFrom(serial uint64) {
+	t.firstUnsentSerial = serial
+	t.lastOmittedSerial = t.lastSerial
+}
+
+// hasUnsentDepartures accepts a nil table.
+func (t *presenceTable) hasUnsentDepartures() bool {
+	return t != nil && len(t.departures.unsentSources) > 0
+}
+
 // isRoundPending accepts a nil table.
 func (t *presenceTable) isRoundPending() bool { return t != nil && t.needsRound }
 
@@ -82,13 +100,13 @@ func (t *presenceTable) isRoundPending() bool { return t != nil && t.needsRound 
 func (t *presenceTable) hasUnsent() bool { return t != nil && t.firstUnsentSerial != 0 }
 
 // takeUnsent returns up to maxCount of the unsent values that pass isSelected. They alias the table.
-func (t *presenceTable) takeUnsent(isSelected func(*protocol.PresenceValue) bool, maxCount int) (values []protocol.PresenceValue) {
+func (t *presenceTable) takeUnsent(isSelected func(*presenceEntry) bool, maxCount int) (values []protocol.PresenceValue) {
 	for entry := range t.scanAfter(t.firstUnsentSerial - 1) {
 		if len(values) == maxCount {
 			t.firstUnsentSerial = entry.serial
 			return values
 		}
-		if isSelected(&entry.PresenceValue) {
+		if isSelected(entry) {
 			values = append(values, entry.PresenceValue)
 		}
 	}

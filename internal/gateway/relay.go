@@ -5,7 +5,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// maxRelayedValues bounds the presence values of one Events message.
+// maxRelayedValues bounds the presence values, and the departure requests, of one Events message.
 const maxRelayedValues = 64
 
 // tryRelayFrame reports whether the socket's relay has consumed the frame.
@@ -67,15 +67,25 @@ func (st *stream) isRelayedHere(value *protocol.PresenceValue) bool {
 	return value.IsRelayed() && st.getLocalID(value.Source) != 0
 }
 
-// takeRelayedPresence returns values that the host lacks. They take no credit, so they wait in the table,
-// where newer ones replace them, while the link is congested.
-func (st *stream) takeRelayedPresence() []protocol.PresenceValue {
-	if !st.presence.hasUnsent() || st.state != streamAttached || st.host.link.IsCongested() {
-		return nil
+// isMissingOnHost takes an entry at or after firstUnsentSerial.
+func (st *stream) isMissingOnHost(entry *presenceEntry) bool {
+	if entry.serial <= st.presence.lastOmittedSerial {
+		return st.isOwnPresence(&entry.PresenceValue)
 	}
-	values := st.presence.takeUnsent(st.isRelayedHere, maxRelayedValues)
+	return st.isRelayedHere(&entry.PresenceValue)
+}
+
+// takeRelayedPresence adds to message the values and departure requests that the host lacks. They take no credit,
+// so they wait in the table, where newer values replace them, while the link is congested.
+func (st *stream) takeRelayedPresence(message *protocol.Events) {
+	if st.presence == nil || st.state != streamAttached || st.host.link.IsCongested() {
+		return
+	}
 	if st.presence.hasUnsent() {
+		message.Presence = st.presence.takeUnsent(st.isMissingOnHost, maxRelayedValues)
+	}
+	message.Departures = st.presence.departures.takeUnsent(maxRelayedValues)
+	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
 		st.queueSend()
 	}
-	return values
 }

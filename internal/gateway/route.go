@@ -181,7 +181,7 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 	st.queueSend() // The send job must be scheduled before the link's flush, or the events need a second packet.
 	host.link.Send(&protocol.Attach{
 		Room: st.room, Stream: st.id, Attempt: st.attempt, Epoch: st.epoch, View: st.worker.view.Version,
-		PreviousOwner: st.previousOwner, OutputAck: st.acks.outputSeq, End: st.isEnding, Presence: st.listOwnPresence(),
+		PreviousOwner: st.previousOwner, OutputAck: st.acks.outputSeq, End: st.isEnding, Presence: st.takeAttachPresence(),
 	})
 	if len(st.handledFrames) > 0 {
 		host.link.Send(st.handledFrames.buildMessage(st.id))
@@ -260,6 +260,7 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 	st.owner = st.host.incarnation
 	st.previousOwner = st.owner
 	st.autoResponses = message.AutoResponses
+	st.resendPresence()
 	st.resumeSockets(now)
 }
 

@@ -227,10 +227,10 @@ func (st *stream) sendEvents() {
 		FirstSeq: st.getNextSeq(), Events: message.Events[:0],
 	}
 	message.Events = st.appendBatch(message.Events)
-	message.Presence = st.takeRelayedPresence() // after appendBatch, which can decode values that overwrite these
+	st.takeRelayedPresence(message) // after appendBatch, which can decode values that overwrite these
 	message.IsFinal = len(message.Events) > 0 && st.markIfFinal()
 	message.FillsWindow = len(message.Events) > 0 && st.sentCount >= st.eventLimit.GetLimit()
-	if len(message.Events) > 0 || st.acks.isUrgent() || st.hasLagChanged || len(message.Presence) > 0 && !st.holdsPresence {
+	if len(message.Events)+len(message.Departures) > 0 || st.acks.isUrgent() || st.hasLagChanged || len(message.Presence) > 0 && !st.holdsPresence {
 		st.host.link.Send(message)
 	} else if len(message.Presence) > 0 || st.acks.isScheduled() {
 		st.host.link.SendLazily(message)
@@ -243,7 +243,7 @@ func (st *stream) sendEvents() {
 		st.host.blockedStreams.PushBack(st)
 		st.startTicking() // Its shard can release bytes while the link stays full.
 	}
-	if st.presence.hasUnsent() {
+	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
 		st.scheduleAck(presenceAckDelay) // the next attempt
 	}
 }

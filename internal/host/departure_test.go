@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -24,11 +23,15 @@ type departureRoom struct{ app.Room }
 
 func (r departureRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	if event.Kind == app.EventDeparture {
-		effects.Outputs = append(effects.Outputs, protocol.Output{Kind: protocol.OutputBroadcast, Payload: fmt.Appendf(nil, "left %s", event.Presence.Payload)})
+		notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: event.Presence.Version, HasFrame: true}
+		effects.Outputs = append(effects.Outputs,
+			protocol.Output{Kind: protocol.OutputClearPresence, Socket: event.Presence.Source, Payload: notice.EncodePayload()},
+			protocol.Output{Kind: protocol.OutputBroadcast, Payload: fmt.Appendf(nil, "left %s", event.Presence.Payload)})
 		return nil
 	}
+	firstIndex := len(effects.Outputs)
 	err := r.Room.RunTurn(event, effects)
-	for index := range effects.Outputs {
+	for index := firstIndex; index < len(effects.Outputs); index++ {
 		if output := &effects.Outputs[index]; output.Kind == protocol.OutputClearPresence {
 			output.Payload = []byte("root") // This names the object that has a departure.
 		}
@@ -42,6 +45,29 @@ func (c *testCluster) addDepartureHost() *testHost {
 	return h
 }
 
+// applyDepartureNotice is the gateway's part of [protocol.DepartureNotice], except that it discards no broadcast.
+func (s *testStream) applyDepartureNotice(output *protocol.Output) {
+	value, hasValue := s.presence[output.Socket]
+	switch notice := output.DecodeDepartureNotice(); {
+	case notice.Stage == protocol.DepartureDue && hasValue:
+		request := protocol.DepartureRequest{Object: notice.Object, Value: value}
+		s.departures = append(s.departures, request)
+		if notice.Epoch != s.attach.Epoch || notice.Version < value.Version {
+			s.requestDepartures(request)
+		}
+	case notice.Stage == protocol.DepartureDone:
+		s.departures = slices.DeleteFunc(s.departures, func(request protocol.DepartureRequest) bool {
+			return request.Value.Source == output.Socket && request.Value.Version <= notice.Version
+		})
+	}
+}
+
+func (s *testStream) requestDepartures(requests ...protocol.DepartureRequest) {
+	if len(requests) > 0 {
+		s.link.Send(&protocol.Events{Stream: s.attach.Stream, FirstSeq: s.sentSeq + 1, OutputAck: s.attach.OutputAck, Departures: requests})
+	}
+}
+
 func (s *testStream) listBroadcastPayloads() (payloads []string) {
 	for _, output := range s.listOutputs(protocol.OutputBroadcast) {
 		payloads = append(payloads, string(output.Payload))
@@ -52,9 +78,6 @@ func (s *testStream) listBroadcastPayloads() (payloads []string) {
 func TestDepartureSurvivesAChangeOfOwnerAfterItsClose(t *testing.T) {
 	for _, change := range []string{"none", "crash", "move"} {
 		t.Run(change, func(t *testing.T) {
-			if change != "none" && knownissue.ExpectFailure(t, `does not contain "left 1"`) {
-				return
-			}
 			c := newCluster(t)
 			owner, nextOwner := c.addDepartureHost(), c.addDepartureHost()
 			sender, viewer := c.addGateway().join(testRoom, owner), c.addGateway().join(testRoom, owner)
@@ -72,7 +95,8 @@ func TestDepartureSurvivesAChangeOfOwnerAfterItsClose(t *testing.T) {
 			}
 			viewer.commit("add")
 			c.RunFor(5 * time.Second)
-			require.Contains(t, viewer.listBroadcastPayloads(), "left 1")
+			departures := slices.DeleteFunc(viewer.listBroadcastPayloads(), func(payload string) bool { return payload != "left 1" })
+			require.Len(t, departures, 1)
 		})
 	}
 }
@@ -80,9 +104,6 @@ func TestDepartureSurvivesAChangeOfOwnerAfterItsClose(t *testing.T) {
 func TestValueThatIsRelayedDuringItsSocketsCloseGetsADeparture(t *testing.T) {
 	for _, isBeforeClose := range []bool{true, false} {
 		t.Run(fmt.Sprint("isBeforeClose=", isBeforeClose), func(t *testing.T) {
-			if !isBeforeClose && knownissue.ExpectFailure(t, `does not contain "left 1"`) {
-				return
-			}
 			c := newCluster(t)
 			owner, g := c.addDepartureHost(), c.addGateway()
 			s := g.join(testRoom, owner)
@@ -91,6 +112,7 @@ func TestValueThatIsRelayedDuringItsSocketsCloseGetsADeparture(t *testing.T) {
 			// The gateway has already delivered such a value to socket 2.
 			relayValue := func() {
 				value := protocol.PresenceValue{Source: protocol.SocketKey{Gateway: g.incarnation, ID: 1}, Version: protocol.MinRelayedVersion, Payload: []byte("1")}
+				s.presence[value.Source] = value
 				s.link.Send(&protocol.Events{Stream: s.attach.Stream, FirstSeq: s.sentSeq + 1, OutputAck: s.attach.OutputAck, Presence: []protocol.PresenceValue{value}})
 			}
 			if isBeforeClose {

@@ -52,6 +52,8 @@ type testStream struct {
 	outputs     []protocol.Output
 	detaches    []protocol.DetachReason
 	presence    map[protocol.SocketKey]protocol.PresenceValue
+	// departures has the requests that await their departure.
+	departures []protocol.DepartureRequest
 }
 
 func (c *testCluster) addGateway() *testGateway {
@@ -122,7 +124,10 @@ func (g *testGateway) OnMessage(_ *link.Link, message protocol.Message) {
 	case *protocol.BlobData:
 		g.blobData = append(g.blobData, message)
 	case *protocol.Attached:
-		deliver(message.StreamHeader, func(s *testStream) { s.isAttached, s.attach.PreviousOwner = true, s.link.Peer().Incarnation })
+		deliver(message.StreamHeader, func(s *testStream) {
+			s.isAttached, s.attach.PreviousOwner = true, s.link.Peer().Incarnation
+			s.requestDepartures(s.departures...)
+		})
 	case *protocol.Detach:
 		deliver(message.StreamHeader, func(s *testStream) { s.handleDetach(message) })
 	case *protocol.Outputs:
@@ -179,6 +184,7 @@ func (s *testStream) handleOutputs(message *protocol.Outputs) {
 		case protocol.OutputPresence:
 			s.storePresence(protocol.PresenceValue{Source: output.Socket, Version: output.EventSeq, Payload: output.Payload})
 		case protocol.OutputClearPresence:
+			s.applyDepartureNotice(&output)
 			delete(s.presence, output.Socket)
 		}
 	}

@@ -60,6 +60,7 @@ func (s *stream) flushOutputsNow() {
 		}
 		hasWritten = s.sendOutputs() || hasWritten
 	}
+	s.sendUnsentPresence()
 	if s.needsPresence && !s.blockIfCongested() {
 		s.sendAllPresence()
 	}

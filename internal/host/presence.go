@@ -1,6 +1,7 @@
 package host
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -10,8 +11,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
-// applyPresence records the values that turns set, and sends them without waiting for the commit.
-func (r *room) applyPresence(effects *app.Effects) {
+const valuesPerMessage = targetMessageBytes / protocol.MaxPresenceSize
+
+// recordPresence records the values that turns set or cleared. It modifies effects.Outputs, so it precedes their logging.
+func (r *room) recordPresence(effects *app.Effects) {
 	a := r.activity
 	for _, value := range effects.Presence {
 		if !a.presence.SetValue(&r.presence, value) && r.presence.FindValue(value.Source).IsRelayed() {
@@ -23,12 +26,14 @@ func (r *room) applyPresence(effects *app.Effects) {
 		case protocol.OutputAccept:
 			a.presence.RecordOpen(output.Socket)
 		case protocol.OutputClearPresence:
-			lastValue := r.presence.TakeValue(output.Socket)
-			if event, isNeeded := app.NewDeparture(output, lastValue); isNeeded && lastValue != nil {
-				r.queueEvent(nil, event)
-			}
+			r.clearPresence(output)
 		}
 	}
+}
+
+// applyPresence sends the values that turns set, without waiting for the commit.
+func (r *room) applyPresence(effects *app.Effects) {
+	a := r.activity
 	sendable, hasWithheld := a.presence.SelectSendable(&r.presence, effects.Presence)
 	if hasWithheld {
 		r.requestCommit() // the value follows the open as an OutputPresence
@@ -67,20 +72,32 @@ func (s *stream) acceptPresence(values []protocol.PresenceValue, outputAck uint6
 	}
 	r := s.room
 	isCleared := make(map[protocol.SocketKey]bool)
-	findClears := func(outputs []protocol.Output) {
-		for index := range outputs {
-			if outputs[index].Kind == protocol.OutputClearPresence {
-				isCleared[outputs[index].Socket] = true
-			}
-		}
-	}
-	for outputs := range r.outbox.IterateSegments(outputAck) {
-		findClears(outputs)
-	}
-	if r.activity != nil {
-		findClears(r.activity.pipeline.GetPendingOutputs())
+	for output := range r.iterateClears(outputAck) {
+		isCleared[output.Socket] = true
 	}
 	r.broadcastPresence(r.presence.MergeValues(values, isCleared))
+}
+
+// iterateClears yields each OutputClearPresence of the commits, submitted or not, that have an output above outputAck.
+func (r *room) iterateClears(outputAck uint64) iter.Seq[*protocol.Output] {
+	return func(yield func(*protocol.Output) bool) {
+		yieldClears := func(outputs []protocol.Output) bool {
+			for index := range outputs {
+				if outputs[index].Kind == protocol.OutputClearPresence && !yield(&outputs[index]) {
+					return false
+				}
+			}
+			return true
+		}
+		for outputs := range r.outbox.IterateSegments(outputAck) {
+			if !yieldClears(outputs) {
+				return
+			}
+		}
+		if r.activity != nil {
+			yieldClears(r.activity.pipeline.GetPendingOutputs())
+		}
+	}
 }
 
 // broadcastPresence sends values to every stream. A congested stream instead gets
@@ -122,10 +139,14 @@ func (s *stream) holdPresence(values []protocol.PresenceValue) {
 
 func (s *stream) hasHeldPresence() bool { return s.pacer != nil && len(s.pacer.heldPresence.Items) > 0 }
 
-// sendHeldPresence sends the current value of each held socket. One that has closed meanwhile has none.
 func (s *stream) sendHeldPresence() {
 	sources := s.pacer.heldPresence.Items
 	s.pacer.heldPresence = slicesx.OrderedSet[protocol.SocketKey]{}
+	s.sendCurrentPresence(sources)
+}
+
+// sendCurrentPresence sends the current value of each of sources. One that has closed meanwhile has none.
+func (s *stream) sendCurrentPresence(sources []protocol.SocketKey) {
 	values := make([]protocol.PresenceValue, 0, len(sources))
 	for _, source := range sources {
 		if value := s.room.presence.FindValue(source); value != nil {
@@ -145,11 +166,37 @@ func (s *stream) sendAllPresence() {
 	if a := s.room.activity; a != nil {
 		uncommitted = &a.presence
 	}
-	s.sendPresenceInChunks(s.room.presence.ListValues(uncommitted))
+	s.unsentPresence = nil
+	for values := range slices.Chunk(s.room.presence.ListValues(uncommitted), valuesPerMessage) {
+		if s.blockIfCongested() {
+			values = s.postponePresence(values)
+		}
+		s.sendPresenceInChunks(values)
+	}
+}
+
+// postponePresence adds values to unsentPresence. It returns those that the gateway acknowledges, whose order must be kept.
+func (s *stream) postponePresence(values []protocol.PresenceValue) (remaining []protocol.PresenceValue) {
+	for _, value := range values {
+		if s.acknowledgesPresence(value) {
+			remaining = append(remaining, value)
+		} else if s.lacksPresence(value) {
+			s.unsentPresence = append(s.unsentPresence, value.Source)
+		}
+	}
+	return remaining
+}
+
+// sendUnsentPresence continues sendAllPresence until the link is congested again.
+func (s *stream) sendUnsentPresence() {
+	for len(s.unsentPresence) > 0 && !s.blockIfCongested() {
+		count := min(len(s.unsentPresence), valuesPerMessage)
+		s.sendCurrentPresence(s.unsentPresence[:count])
+		s.unsentPresence = slicesx.DropPrefix(s.unsentPresence, count)
+	}
 }
 
 func (s *stream) sendPresenceInChunks(values []protocol.PresenceValue) {
-	const valuesPerMessage = targetMessageBytes / protocol.MaxPresenceSize
 	for chunk := range slices.Chunk(values, valuesPerMessage) {
 		s.sendPresence(chunk)
 	}

@@ -24,8 +24,9 @@ type stream struct {
 	cursor   outbox.Cursor
 	pacer    *outputPacer // nil until the first round of this attachment
 
-	eventParts                [][]byte // of a large event
-	repeatedSeq               uint64   // the last query that was queued again
+	eventParts                [][]byte             // of a large event
+	unsentPresence            []protocol.SocketKey // the values that sendAllPresence has postponed
+	repeatedSeq               uint64               // the last query that was queued again
 	presenceAck               uint64
 	socketCount, laggingCount uint32 // as the gateway last reported
 	clientDigest              protocol.ClientDigest
@@ -202,6 +203,10 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 	s.acceptPresence(message.Presence, message.OutputAck)
 	if len(message.Events) > 0 {
 		s.queueInputs(message)
+	}
+	if len(message.Departures) > 0 && r.phase == phaseServing {
+		r.queueRequestedDepartures(message.Departures, message.OutputAck)
+		r.runTurns()
 	}
 }
 

@@ -138,6 +138,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	if r.outgoing != nil {
 		r.outgoing.cache.RecordWrites(effects.Writes)
 	}
+	r.recordPresence(effects)
 	a.pipeline.AddOutputs(&r.header, effects.Outputs...)
 	r.outbox.RecordCloses(effects.Outputs)
 	if len(effects.Outputs) > 0 && !isCloseBatch(events, effects.Outputs) {

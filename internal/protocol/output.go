@@ -35,7 +35,7 @@ const (
 	// because a crash could then lose the only copy.
 	OutputPresence
 	// OutputClearPresence discards the presence value of Socket, delivered or not.
-	// Its Payload concerns only the host: see app.NewDeparture.
+	// Its Payload may be a [DepartureNotice].
 	OutputClearPresence
 	// OutputSetRelay replaces the [Relay] of Socket with the one encoded in Payload.
 	OutputSetRelay

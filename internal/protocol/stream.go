@@ -68,7 +68,7 @@ type Attach struct {
 	// of its sockets that is still open, and to answer DetachEnded once that has
 	// committed. The gateway has no sockets on the stream and sends no more events.
 	End bool
-	// Presence holds the latest values of the stream's own sockets.
+	// Presence holds the latest values of the stream's own sockets. If they are large, the rest follows in [Events.Presence].
 	Presence []PresenceValue
 }
 
@@ -201,7 +201,7 @@ type Events struct {
 	HasOneSocket bool
 	// LaggingSocketCount of the stream's SocketCount sockets are far behind the room's output.
 	SocketCount, LaggingSocketCount uint32
-	// Presence holds the values that the gateway has set by a [Relay]. They precede Events.
+	// Presence holds the values that the gateway has set by a [Relay], or omitted from its Attach. They precede Events.
 	Presence []PresenceValue
 	// IsFinal says that Events closes the stream's last socket. The host then ends the stream, as for [Attach.End].
 	IsFinal bool
@@ -209,6 +209,8 @@ type Events struct {
 	Clients ClientDigest
 	// FillsWindow says that the gateway holds further events back until one is answered, so the host must not postpone their commit.
 	FillsWindow bool
+	// Departures lists the departures that the gateway awaits and the owner may not have queued.
+	Departures []DepartureRequest
 }
 
 func (*Events) Type() MessageType { return TypeEvents }
@@ -237,6 +239,9 @@ func (m *Events) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Bool(c, &m.FillsWindow)
+	}
+	if c.HasMore() {
+		wire.List(c, &m.Departures)
 	}
 }
 

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// cursorHandler relays the frames that start with "cursor", and closes the sender of any other frame.
+type cursorHandler struct{ roomd.BaseHandler }
+
+func (cursorHandler) OnChildOpen(object roomd.Object, name string, _ *roomd.Request) error {
+	_, err := object.EnsureChild("page", name)
+	return err
+}
+
+func (cursorHandler) OnOpen(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
+	return socket.RelayPresence(roomd.PresenceRelay{Match: roomd.FramePattern{"cursor"}})
+}
+
+func (cursorHandler) OnFrame(_ roomd.Object, socket roomd.Socket, _ roomd.Frame) error {
+	return socket.Close(4000, "")
+}
+
+func newCursorType(name string, childTypes ...*roomd.Type) *roomd.Type {
+	return &roomd.Type{
+		Name: name, ChildTypes: childTypes,
+		New:       func(roomd.Object) (roomd.Handler, error) { return cursorHandler{}, nil },
+		Departure: func(last roomd.Frame) (roomd.Frame, error) { return roomd.Text("left " + string(last.Data)), nil },
+	}
+}
+
+// cursorRoom has a sender and a viewer on gateway-0, and a viewer on gateway-1.
+type cursorRoom struct {
+	countedRoom
+	owner                             *simenv.Process
+	sender, localViewer, remoteViewer *recordingClient
+}
+
+func startCursorRoom(t *testing.T, target string) cursorRoom {
+	r := cursorRoom{countedRoom: startCountedRoom(t)}
+	r.owner = r.startCustomHost(t, "first", newCursorType("cursors", newCursorType("page")))
+	r.world.RunFor(time.Second)
+	r.sender, r.localViewer = r.dialTarget(target, ""), r.dialTarget(target, "")
+	r.gatewayIndex = 1
+	r.remoteViewer = r.dialTarget(target, "")
+	r.world.RunFor(time.Second)
+	return r
+}
+
+func (r *cursorRoom) replaceOwner(t *testing.T, name string, roomType *roomd.Type) {
+	next := r.startCustomHost(t, name, roomType)
+	r.world.RunFor(time.Second)
+	r.owner.Kill()
+	r.owner = next
+	r.world.RunFor(3 * time.Second)
+}
+
+func TestDepartureFollowsTheLastCursorThatIsRelayedDuringAClose(t *testing.T) {
+	for _, hasEarlierCursor := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasEarlierCursor=", hasEarlierCursor), func(t *testing.T) {
+			r := startCursorRoom(t, "/rooms/cursors/a")
+			if hasEarlierCursor {
+				r.sender.Send([]byte("cursor 1"), false)
+				r.world.RunFor(time.Second)
+			}
+			r.delayStoreRequests("first", 50*time.Millisecond)
+			r.sender.Send([]byte("close"), false)
+			r.world.RunFor(25 * time.Millisecond)
+			r.sender.Send([]byte("cursor 2"), false)
+			r.world.RunFor(time.Second)
+			if hasEarlierCursor {
+				require.Equal(t, []string{"cursor 1", "cursor 2", "left cursor 2"}, r.localViewer.messages)
+				require.Equal(t, []string{"cursor 1", "left cursor 1"}, r.remoteViewer.messages)
+			} else {
+				require.Equal(t, []string{"cursor 2", "left cursor 2"}, r.localViewer.messages)
+				require.Empty(t, r.remoteViewer.messages)
+			}
+		})
+	}
+}
+
+func TestDepartureFollowsTheCrashOfBothGatewayAndHost(t *testing.T) {
+	r := startCursorRoom(t, "/rooms/cursors/a")
+	r.sender.Send([]byte("cursor 1"), false)
+	r.world.RunFor(time.Second)
+	r.cluster.findMachine("gateway-0").killProcess()
+	r.replaceOwner(t, "second", newCursorType("cursors"))
+	r.world.RunFor(40 * time.Second)
+	require.Equal(t, []string{"cursor 1", "left cursor 1"}, r.remoteViewer.messages)
+}
+
+func TestDepartureWaitsForAnOwnerWithTheTypeOfItsObject(t *testing.T) {
+	r := startCursorRoom(t, "/rooms/cursors/a/page")
+	r.sender.Send([]byte("cursor 1"), false)
+	r.replaceOwner(t, "second", newCursorType("cursors"))
+	r.sender.Close(protocol.CloseNormal, "")
+	r.replaceOwner(t, "third", newCursorType("cursors", newCursorType("page")))
+	r.replaceOwner(t, "fourth", newCursorType("cursors", newCursorType("page")))
+	require.Equal(t, []string{"cursor 1", "left cursor 1"}, r.localViewer.messages)
+	require.Equal(t, []string{"cursor 1", "left cursor 1"}, r.remoteViewer.messages)
+}
