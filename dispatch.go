@@ -11,6 +11,8 @@ import (
 
 var handlerFailedStatus = CloseStatus{Code: CloseHandlerFailed, Reason: "handler failed"}
 
+var unreadableRoomStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "unreadable room: the host cannot decode its stored state"}
+
 func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	r.discards.setInTurn(true)
 	defer r.discards.setInTurn(false)
@@ -147,6 +149,9 @@ func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error
 	// This build cannot read the stored state, so it must not modify it either.
 	if event.Kind == app.EventAlarm {
 		postponeTimers(event, effects, unreadableRoomRetryDelay)
+	} else if isInput(event, protocol.EventFrame) {
+		// The socket's record remains, so an owner that can read it may run its later frames. Code 1011 would deny that.
+		effects.Outputs = append(effects.Outputs, unreadableRoomStatus.toOutput(getSenderAddress(event).SocketKey))
 	} else if event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose {
 		effects.Outputs = append(effects.Outputs, newFailureOutput(event, cause))
 	}

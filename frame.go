@@ -40,7 +40,7 @@ const (
 	CloseNormal          = 1000
 	CloseGoingAway       = 1001
 	CloseNoStatus        = 1005 // only received: the Close frame had no code
-	CloseAbnormal        = 1006 // only received: the connection or its gateway failed
+	CloseAbnormal        = 1006 // only received: the connection or its gateway failed, or its session resumed
 	ClosePolicyViolation = 1008 // clients do not reconnect
 	CloseHandlerFailed   = 1011 // clients reconnect, without the frame that failed
 	CloseTryAgainLater   = 1013 // clients reconnect

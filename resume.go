@@ -10,6 +10,8 @@ import (
 // a turn. If OnClose fails, the close is consumed alone, as any other would be, and the open runs again.
 // If it needs a migration that fails, the open fails too, because postponing the close would reverse their order.
 
+var resumedStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "session resumed on another socket"}
+
 // previousCloseError is the failure of the close handlers that precede a resuming open.
 type previousCloseError struct{ error }
 
@@ -34,7 +36,9 @@ func (r *room) closePreviousSocket(sessionKey string) {
 	}
 	if session.socketKey != "" {
 		previous := r.findSocket(parseSocketKey(session.socketKey))
-		previous.closeWithStatus(CloseStatus{Code: CloseTryAgainLater, Reason: "session resumed on another socket"})
+		// A client resumes because it has lost its connection. OnClose gets that code even if the loss has not been reported yet.
+		previous.emitClose(resumedStatus.toOutput(previous.address.SocketKey))
+		previous.removeRecord(CloseStatus{Code: CloseAbnormal, Reason: resumedStatus.Reason})
 	}
 }
 

@@ -59,7 +59,7 @@ func TestSessionCountsAContinuedFrameOnlyInItsLastTurn(t *testing.T) {
 func TestResumeClosesThePreviousSocketAndMakesItsCountFinal(t *testing.T) {
 	test := newSessionTest(t)
 	test.onOpen = func(roomd.Object, roomd.Socket, *roomd.Request) error {
-		require.Equal(t, []string{"/ close alice 1013"}, test.takeEvents(), "the close precedes the open")
+		require.Equal(t, []string{"/ close alice 1006"}, test.takeEvents(), "the close precedes the open")
 		return nil
 	}
 	require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
@@ -68,6 +68,14 @@ func TestResumeClosesThePreviousSocketAndMakesItsCountFinal(t *testing.T) {
 	test.runEvent(newFrameEvent(2, ""))
 	require.Equal(t, "true 4", test.resumeSession(3, "alice", "secret"))
 	require.Zero(t, test.AlarmTime, "an attached session does not expire")
+}
+
+func TestResumeClosesThePreviousClientWithARetryableCode(t *testing.T) {
+	request := protocol.Request{Subject: "alice", Session: "secret", Resume: true}
+	output := newSessionTest(t).runEvent(newOpenEvent(2, request)).Outputs[0]
+	require.Equal(t, protocol.OutputClose, output.Kind)
+	require.Equal(t, protocol.CloseTryAgainLater, output.Code)
+	require.EqualValues(t, 3, output.FrameCount)
 }
 
 func TestAnotherSubjectCannotResumeASession(t *testing.T) {

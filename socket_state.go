@@ -213,12 +213,17 @@ func (s *socketState) closeWithStatus(status CloseStatus) {
 
 // closeWithOutput closes the socket from the room's side.
 func (s *socketState) closeWithOutput(output protocol.Output) {
+	s.emitClose(output)
+	s.removeRecord(CloseStatus{Code: int(output.Code), Reason: string(output.Payload)})
+}
+
+// emitClose adds the session's frame count to output, and emits it.
+func (s *socketState) emitClose(output protocol.Output) {
 	if s.record.sessionKey != "" {
 		session, _ := s.room.readSession(s.record.sessionKey)
 		output.FrameCount = session.frameCount
 	}
 	s.room.turn.emitOutput(output)
-	s.removeRecord(CloseStatus{Code: int(output.Code), Reason: string(output.Payload)})
 }
 
 // removeRecord deletes the socket's stored state and queues its close event.

@@ -137,6 +137,19 @@ func TestRoomWithANewerLayoutIsNotModified(t *testing.T) {
 	require.Empty(t, handler.constructionCount)
 }
 
+func TestFrameOfAnUnreadableRoomHasAnUnknownOutcome(t *testing.T) {
+	host, _ := newHost()
+	host.RunTurn(newOpenEvent(1, protocol.Request{}))
+	host.Store.Keys.Set("a", "\x02")
+	host.CrashRoom()
+	frame := newFrameEvent(1, "first")
+	frame.Seq = 2
+	effects := host.RunTurn(frame)
+	require.Empty(t, effects.Writes, "the socket's record remains, so another owner can run its later frames")
+	require.Equal(t, protocol.CloseTryAgainLater, effects.Outputs[0].Code)
+	require.Zero(t, effects.Outputs[0].EventSeq)
+}
+
 func TestHandlesFromAnEndedTurnRefuseEveryCall(t *testing.T) {
 	runInAllModes(t, func(f *fixture) {
 		var object roomd.Object

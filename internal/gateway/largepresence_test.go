@@ -44,5 +44,34 @@ func TestMoveWithPresenceAboveTheLinkMessageLimitClosesNoSocket(t *testing.T) {
 	require.NotZero(t, len(nextHost.attachments), "attaches that reached the new host")
 	c.RunFor(5 * time.Second)
 	require.False(t, slices.ContainsFunc(clients, (*client).isClosed), "the move closed a socket")
+	require.Len(t, nextHost.getLastAttachment().collectPresenceSources(), socketCount)
 	c.checkNothingLeaks()
+}
+
+func TestMoveOffersThePresenceOfHandlersThatExceedsAnAttach(t *testing.T) {
+	const socketCount = 200
+	c := startCluster(t, Config{})
+	c.openSockets(testRoom, socketCount)
+	a := c.host.getLastAttachment()
+	for index := range socketCount {
+		value := protocol.PresenceValue{Source: a.getSocket(index), Version: 1, Scope: "viewers", Payload: make([]byte, 4000)}
+		a.link.Send(&protocol.Presence{StreamHeader: a.getHeader(), Values: []protocol.PresenceValue{value}})
+	}
+	nextHost := c.addHost()
+	a.sendRedirect(nextHost)
+	c.RunFor(time.Second)
+	require.Less(t, len(nextHost.getLastAttachment().Presence), socketCount)
+	require.Len(t, nextHost.getLastAttachment().collectPresenceSources(), socketCount)
+}
+
+func (a *attachment) collectPresenceSources() map[protocol.SocketKey]bool {
+	values := slices.Clone(a.Presence)
+	for _, message := range a.messages {
+		values = append(values, message.Presence...)
+	}
+	sources := map[protocol.SocketKey]bool{}
+	for _, value := range values {
+		sources[value.Source] = true
+	}
+	return sources
 }

@@ -221,3 +221,59 @@ func TestTypeIsNotUnknownToAClientWhoseEventAHostMayHaveRun(t *testing.T) {
 		})
 	}
 }
+
+func TestRoomCloseBehindOutputConfirmsNoLaterFrame(t *testing.T) {
+	for name, test := range map[string]struct {
+		frameCount               int
+		clientCode, expectedCode protocol.CloseCode
+	}{
+		"equal to the echo":       {1, 1000, 1013},
+		"different from the echo": {1, 4000, 1000},
+		"no discarded frame":      {0, 1000, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			alice := c.openSocket(testRoom)
+			a := c.host.getLastAttachment()
+			alice.Conn().SetReadPaused(true)
+			a.sendOutputs(newSend(a.getSocket(0), string(make([]byte, 1<<20))), protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
+			c.RunFor(5 * time.Second)
+			alice.Conn().Write(encodeFrames(4, test.frameCount))
+			alice.Close(test.clientCode, "")
+			c.RunFor(settleTime)
+			alice.Conn().SetReadPaused(false)
+			c.expectClose(alice, test.expectedCode, "")
+		})
+	}
+}
+
+func TestRoomCloseWaitsForTheInputThatBackpressureHasLeftUnread(t *testing.T) {
+	for name, test := range map[string]struct {
+		isClosing, isReading bool
+		expectedCode         protocol.CloseCode
+	}{
+		"client has closed":       {true, true, 1013},
+		"client answers the ping": {false, true, 1000},
+		"client answers no ping":  {false, false, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			alice := c.openSocket(testRoom)
+			a := c.host.getLastAttachment()
+			c.host.isHolding = true
+			alice.Conn().Write(encodeFrames(10_000, 200))
+			if test.isClosing {
+				alice.Close(1000, "")
+			}
+			c.RunFor(settleTime)
+			alice.Conn().SetReadPaused(!test.isReading)
+			a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
+			c.RunFor(500 * time.Millisecond)
+			require.Equal(t, test.isReading, alice.isClosed())
+			c.RunFor(time.Second)
+			require.Zero(t, c.gateway.connectionCount.Load())
+			alice.Conn().SetReadPaused(false)
+			c.expectClose(alice, test.expectedCode, "")
+		})
+	}
+}

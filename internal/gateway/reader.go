@@ -170,6 +170,7 @@ func (st *stream) resumeSockets(now env.Instant) {
 // OnData implements env.ConnHandler.
 func (s *socket) OnData(data []byte) {
 	if s.state != socketOpen {
+		s.scanDiscardedInput(data)
 		return
 	}
 	s.lastActive, s.isPinged = s.stream.worker.loop.Now(), false

@@ -17,6 +17,7 @@ import (
 // The gateway's own closes of the first two kinds wait in finishCloseIfCommitted. A room can close a socket with
 // any status, and then discards the socket's remaining frames. The invariant is that such a close reaches the
 // client as one of the three kinds only if the gateway knows it to be true. Otherwise the code is 1013, an unknown outcome.
+// A [closeWatch] keeps that invariant while the Close frame is queued.
 
 // frameNumberPrefix matches every reason from which a client could parse a frame number.
 var frameNumberPrefix = regexp.MustCompile(`^frame\W+\d+:`)
@@ -33,10 +34,15 @@ func (s *socket) applyClose(output *protocol.Output) {
 	}
 	s.acknowledgeFrames(output.FrameCount)
 	closeStatus := describeRoomClose(output, failedNumber)
-	if s.hasUncommittedInput() && (closeStatus.code == protocol.CloseGatewayDraining || closeStatus.code == s.takeClientCloseCode()) {
-		closeStatus = closeInputUnconfirmed
+	isLikeEcho := s.pendingClose != nil && s.pendingClose.cause == causeClient && s.pendingClose.code == closeStatus.code
+	switch {
+	case s.hasUncommittedInput() && (closeStatus.code == protocol.CloseGatewayDraining || isLikeEcho):
+		s.queueClose(closeInputUnconfirmed)
+	case s.state == socketOpen && closeStatus.code != protocol.CloseTryAgainLater:
+		s.queueRoomClose(closeStatus)
+	default:
+		s.queueClose(closeStatus)
 	}
-	s.queueClose(closeStatus)
 }
 
 // describeRoomClose returns the status of an OutputClose. failedNumber is the frame whose handler failed, or zero.
@@ -51,30 +57,4 @@ func describeRoomClose(output *protocol.Output, failedNumber uint64) closure {
 		closeStatus.reason = "room: " + closeStatus.reason
 	}
 	return closeStatus
-}
-
-// takeClientCloseCode returns the code of the client's Close frame, or zero if the gateway has read none.
-// It discards the backlog, because decoding modifies that.
-func (s *socket) takeClientCloseCode() protocol.CloseCode {
-	if s.pendingClose != nil && s.pendingClose.cause == causeClient {
-		return s.pendingClose.code
-	}
-	if s.backlog == nil {
-		return 0
-	}
-	defer s.discardBacklog()
-	for _, chunk := range s.backlog.chunks {
-		for data := chunk.data; len(data) > 0; {
-			message, rest, err := s.decoder.Decode(data)
-			if err != nil {
-				return 0
-			}
-			if message.Opcode == websocket.OpClose {
-				code, _ := websocket.DecodeClose(message.Payload)
-				return code
-			}
-			data = rest
-		}
-	}
-	return 0
 }

@@ -47,6 +47,10 @@ func (m *outgoingMove) stopIfWritable() {
 	if m.shouldDelayStop() {
 		return
 	}
+	if m.stopDelay.awaitsOutboxTransfer = !m.canSendOutbox(); m.stopDelay.awaitsOutboxTransfer {
+		m.hasCheckedForStop = false // The evidence can become old during this wait.
+		return
+	}
 	if m.hasCheckedForStop || r.hasCommitInFlight() || r.host.store.WasRecentlyWritable(r.id, maxWriteEvidenceAge) {
 		m.objects = r.listInstances()
 		m.transferOwnership()

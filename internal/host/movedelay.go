@@ -24,6 +24,8 @@ const (
 // that wake and the edit. Meanwhile the move keeps its admission, so a drain slows down to the rate of the source's wakes.
 type stopDelay struct {
 	wake, repetition, backlog boundedWait
+	// awaitsOutboxTransfer says that the last result of canSendOutbox was false.
+	awaitsOutboxTransfer bool
 }
 
 // boundedWait is a wait whose timeout counts from its first check.
@@ -58,10 +60,10 @@ func (m *outgoingMove) shouldDelayStop() bool {
 	}
 }
 
-// checkStopDelays lets the moves continue that have waited for a wake until their timeout, or whose host has become degraded.
+// checkStopDelays lets the moves continue that have waited for a wake until their timeout, whose host has become degraded, or whose outbox can now be sent.
 func (m *mover) checkStopDelays() {
 	for _, r := range m.leaving.CopyItems() {
-		if r.outgoing != nil && r.outgoing.stopDelay.wake.hasStarted {
+		if r.outgoing != nil && (r.outgoing.stopDelay.wake.hasStarted || r.outgoing.stopDelay.awaitsOutboxTransfer) {
 			r.runTurns()
 		}
 	}

@@ -130,6 +130,9 @@ func (m *mover) retryPostponedRooms() {
 
 func (m *mover) removeLeavingRoom(r *room) {
 	m.leaving.Remove(r)
+	if r.getPacedOutboxBytes() > 0 {
+		r.host.loop.Defer(m.checkStopDelays)
+	}
 	r.host.work.FinishWork(m.leavingWork[r])
 	delete(m.leavingWork, r)
 }

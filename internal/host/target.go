@@ -66,12 +66,17 @@ func (t *target) getLink(class protocol.LinkClass) *link.Link {
 	return t.links[class]
 }
 
-func (t *target) isCongested() bool {
-	l := t.links[protocol.ClassBulk]
+func (t *target) isCongested() bool { return t.isLinkCongested(protocol.ClassBulk) }
+
+func (t *target) isLinkCongested(class protocol.LinkClass) bool {
+	l := t.links[class]
 	return l != nil && l.IsCongested()
 }
 
-func (t *target) OnDrained(*link.Link) {
+func (t *target) OnDrained(l *link.Link) {
+	if l.Class() == protocol.ClassData {
+		t.host.mover.checkStopDelays()
+	}
 	for _, move := range t.blockedCopies {
 		t.host.mover.copies.addCopy(move)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -22,9 +21,6 @@ func (r *closeCodeRecorder) OnClose(_ roomd.Object, _ roomd.Socket, status roomd
 }
 
 func TestLostConnectionKeepsItsCloseCodeIfItsSessionResumesFirst(t *testing.T) {
-	if knownissue.ExpectFailure(t, `actual +: \[\]int\{1013\}`) {
-		return
-	}
 	r, recorder := startCountedRoom(t), new(closeCodeRecorder)
 	r.startCustomHost(t, "custom", &roomd.Type{Name: "closes", New: func(roomd.Object) (roomd.Handler, error) { return recorder, nil }})
 	r.world.RunFor(time.Second)
