@@ -174,7 +174,7 @@ func TestFailedCloseHandlerOfThePreviousSocketDoesNotFailTheResume(t *testing.T)
 		require.Contains(t, effects.Failure, errInjected.Error())
 		require.Equal(t, []any{protocol.SocketID(1), protocol.CloseTryAgainLater}, []any{effects.Outputs[0].Socket.ID, effects.Outputs[0].Code})
 		require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
-		require.Equal(t, []string{"/ close alice 1013"}, test.takeEvents())
+		require.Equal(t, []string{"/ close alice 1006"}, test.takeEvents())
 	}
 }
 
@@ -184,7 +184,7 @@ func TestTimeoutOfAResumeGivesThePreviousCloseItsOwnTurn(t *testing.T) {
 	event.Failure = errInjected
 	require.False(t, test.runEvent(event).Repeat)
 	test.runEvent(app.Event{Kind: app.EventAlarm})
-	require.Equal(t, []string{"/ close alice 1013"}, test.takeEvents())
+	require.Equal(t, []string{"/ close alice 1006"}, test.takeEvents())
 	require.Equal(t, "true 3", test.resumeSession(3, "alice", "secret"))
 	require.Empty(t, test.takeEvents())
 }

@@ -4,10 +4,11 @@
 
 **How it shows.** One gateway holds 17,000 sockets of a room, each with 4,000 bytes of relayed presence, and the room moves. All of them close with 1013, as do sockets of other rooms. The gateway then resets its link to the new host twice per second, even after the clients have left, and no `OnClose` runs.
 
-**Cause.** `sendAttach` in `internal/gateway/route.go` puts all presence into one `Attach`, which exceeds the link's message limit and fails the shared link. The attach that would end the stream repeats those values. The broken rule: a move closes no socket of a room within the limits.
+**Cause.** `sendAttach` in `internal/gateway/route.go` put all presence into one `Attach`, which exceeded the link's message limit and failed the shared link. The attach that would end the stream repeated those values. The broken rule: a move closes no socket of a room within the limits.
 
-**Still open.** A fix was not attempted yet.
+**Fix.** An `Attach` carries 256 KiB of presence. The rest follows like relayed values, as fast as the link takes it.
+The host had the same mistake: it sent a new stream all values at once, and a link fails at a backlog of 256 MiB. It now continues when the link has drained.
 
-**Suggested fix.** Bound the presence in an `Attach`, and send the remainder in chunks, as the other presence paths do.
+**Cost.** After a move, the remaining values reach a new gateway's sockets later.
 
-**Test.** `TestMoveWithPresenceAboveTheLinkMessageLimitClosesNoSocket` is an expected failure.
+**Tests.** `TestMoveWithPresenceAboveTheLinkMessageLimitClosesNoSocket` and `TestMoveOffersThePresenceOfHandlersThatExceedsAnAttach` in `internal/gateway`, and `TestNewStreamGetsLargePresenceAtTheRateOfItsLink` in `internal/host`.

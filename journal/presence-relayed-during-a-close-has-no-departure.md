@@ -6,8 +6,8 @@
 
 **Cause.** The host reads the socket's last value at the end of the closing turn, and ignores later ones. `tryRelayFrame` in `internal/gateway/relay.go` publishes locally until the close arrives. The broken rule: a departure follows the close of each socket that has presence.
 
-**Still open.** A fix was not attempted yet.
+**Fix.** The close's output names the version from which the host derives its departure. A gateway with a newer value discards that departure, and [requests its own](move-or-crash-skips-departure.md).
 
-**Suggested fix.** Let the host remember a closed socket's relay until its gateway acknowledges the close, and answer a late value with a departure.
+**Cost.** One more turn and commit for such a close.
 
-**Test.** `TestValueThatIsRelayedDuringItsSocketsCloseGetsADeparture` is an expected failure.
+**Tests.** `TestValueThatIsRelayedDuringItsSocketsCloseGetsADeparture` in `internal/host`, and `TestDepartureFollowsTheLastCursorThatIsRelayedDuringAClose` in the simulator.

@@ -20,15 +20,40 @@ Some statuses tell a client what the store has. The gateway passed on a room's s
 `internal/gateway/roomclose.go` replaces a room's 1012, or a code equal to the client's, with 1013 if any input is uncommitted. It also looks for the client's Close frame in the undecoded backlog.
 An application's `frame N:` gets a prefix. A close that follows a replayed frame of its socket no longer ends the stream.
 
-One case cannot be decided by the code: the room's Close frame may leave before the gateway has read the client's. WebSocket has no field that marks an answer.
-Replacing every room's 1000 with 1013 was rejected, because clients would then reconnect to an object that was deleted.
-The echo has always repeated the client's reason, so the protocol page now says to compare that too.
+That left every Close frame of a client that arrived after the room's close had been queued, which behind a slow reader's output can be seconds,
+and one that backpressure had left unread. `internal/gateway/closewatch.go` now scans the discarded input until the room's Close frame is written, and replaces its code then.
+If reading was paused, the frame also waits for the answer to a ping, for at most 1 s.
+
+## What cannot be fixed
+
+The two Close frames can still cross in the network, or in a buffer between the two programs. No gateway can exclude that and keep three documented rules:
+
+1. `Socket.Close(code, reason)` and `Delete` close a client with that code.
+2. Messages that have not run by then are discarded, and `OnClose` is the socket's last event.
+3. A client that gets the code of its own Close frame may conclude that its messages have committed.
+
+By rule 1, the gateway writes Close(C) at some time T to a client that sends no Close frame. Take a second run, identical until T, in which the client sends a message and Close(C)
+just before that frame reaches it. Both arrive after T, so the gateway has written the same bytes. By RFC 6455, section 7.1.5, the client's close code is that of the first Close frame that it receives,
+so it is C whatever follows, even a reset. By rule 2 the message is discarded, against rule 3. A ping only moves T, because the client can close after its pong.
+
+Each way out breaks a program that follows the manual:
+
+| Change | Breaks |
+|---|---|
+| A room's close always becomes 1013 | Rule 1. Clients reconnect to an object that was deleted, or that expelled them. |
+| Rooms and clients get disjoint codes | Rule 1 or 3. Both may use 1000 and 3000 to 4999, which are all that a browser can send. |
+| Messages run after the close | Rule 2, and the client has its code before they commit. |
+| A marker in the reason, or in an earlier frame | Nothing, but a client that follows rule 3 does not look at it. |
+
+A client avoids the case with a code that its room never uses, or with `roomd.v1`.
 
 ## Cost
 
 When both sides close with the same code at once, the client can get 1013 although its last message has committed. After a replay, a last socket's close can need one more commit.
+A room's close of a socket with unread input takes one more round trip, or 1 s if the client answers no ping.
 
 ## Tests
 
-`TestRoomCloseConfirmsNoDiscardedFrame`, `TestApplicationReasonIsNotTakenForAFrameNumber`, `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay` and `TestEchoRepeatsTheReasonOfTheClient` in `internal/gateway`.
-`TestRoomCloseThatCrossesTheClientsCloseDiffersFromTheEcho` shows the open case as an expected failure.
+`TestRoomCloseConfirmsNoDiscardedFrame`, `TestRoomCloseBehindOutputConfirmsNoLaterFrame`, `TestRoomCloseWaitsForTheInputThatBackpressureHasLeftUnread`,
+`TestApplicationReasonIsNotTakenForAFrameNumber`, `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay` and `TestEchoRepeatsTheReasonOfTheClient` in `internal/gateway`.
+`TestRoomCloseThatCrossesTheClientsCloseDiffersFromTheEcho` shows the remaining case as an expected failure.
