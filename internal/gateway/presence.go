@@ -63,12 +63,15 @@ func (st *stream) takeAttachPresence() (values []protocol.PresenceValue) {
 	if st.presence == nil {
 		return nil
 	}
-	byteCount := 0
+	byteCount, maxBytes := 0, maxAttachPresenceBytes
+	if st.host.ignoresRelayedPresence() {
+		maxBytes = maxOldHostPresenceBytes
+	}
 	for entry := range st.presence.scanAfter(0) {
 		if !st.isOwnPresence(&entry.PresenceValue) {
 			continue
 		}
-		if byteCount += len(entry.Payload) + len(entry.Scope) + queuedOverhead; byteCount > maxAttachPresenceBytes {
+		if byteCount += len(entry.Payload) + len(entry.Scope) + queuedOverhead; byteCount > maxBytes {
 			st.presence.markUnsentFrom(entry.serial)
 			break
 		}

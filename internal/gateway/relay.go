@@ -81,11 +81,12 @@ func (st *stream) takeRelayedPresence(message *protocol.Events) {
 	if st.presence == nil || st.state != streamAttached || st.host.link.IsCongested() {
 		return
 	}
-	if st.presence.hasUnsent() {
+	acceptsValues := !st.host.ignoresRelayedPresence() // Otherwise they stay unsent until reattachForPresence.
+	if acceptsValues && st.presence.hasUnsent() {
 		message.Presence = st.presence.takeUnsent(st.isMissingOnHost, maxRelayedValues)
 	}
 	message.Departures = st.presence.departures.takeUnsent(maxRelayedValues)
-	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
+	if acceptsValues && st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
 		st.queueSend()
 	}
 }

@@ -82,6 +82,7 @@ func (st *stream) handleTick(now env.Instant) {
 	if st.state != streamForgotten && !st.isEnding && len(st.events) == 0 && !st.hasClients() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining) {
 		st.beginEnd()
 	}
+	st.reattachForPresence(now)
 	st.retryAttach(now)
 	if st.presence.isRoundPending() {
 		st.requestPresenceRound()
