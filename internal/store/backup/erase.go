@@ -56,7 +56,7 @@ func (c *Client) runErasureRound(ctx context.Context, request *protocol.EraseReq
 					return err
 				}
 				// A compaction may outlast Config.Timeout. The link's keepalives detect a store that has stopped.
-				receipts[index], err = c.requestErasure(ctx, node.Address, request)
+				receipts[index], err = c.requestErasure(ctx, node, request)
 				return err
 			}); err != nil {
 				failures[index] = fmt.Errorf("store %s may still have the data: %w", node.ID, err)
@@ -71,9 +71,9 @@ func (c *Client) runErasureRound(ctx context.Context, request *protocol.EraseReq
 	return receiptsByStore, errors.Join(failures...)
 }
 
-func (c *Client) requestErasure(ctx context.Context, address string, request *protocol.EraseRequest) (receipt erasureReceipt, _ error) {
+func (c *Client) requestErasure(ctx context.Context, store admin.NodeStatus, request *protocol.EraseRequest) (receipt erasureReceipt, _ error) {
 	var l *requestLink
-	c.runOnLoop(func() { l = c.dialLink(address, protocol.ClassBulk) })
+	c.runOnLoop(func() { l = c.dialLink(store, protocol.ClassBulk) })
 	defer c.runOnLoop(l.link.Close)
 	reply, err := sendRequest[*protocol.EraseReply](ctx, c, l, request)
 	if err != nil {
@@ -94,7 +94,7 @@ func (c *Client) requestOutboxTrim(ctx context.Context, request *protocol.EraseR
 	}
 	for _, node := range c.status.Load().Nodes {
 		if isListedHost(node) && node.Incarnation == result.Header.Owner.String() {
-			if _, err := sendRequest[*protocol.EraseReply](ctx, c, c.getHostLink(node.Address), request); err != nil {
+			if _, err := sendRequest[*protocol.EraseReply](ctx, c, c.getHostLink(node), request); err != nil {
 				return fmt.Errorf("notify host %s: %w", node.ID, err)
 			}
 		}

@@ -23,8 +23,12 @@ func (f replyFunc) OnMessage(l *link.Link, request protocol.Message) {
 func (replyFunc) OnClose(*link.Link, error) {}
 
 func connectToReplyFunc(t *testing.T, store replyFunc) *Client {
+	return connectToNamedReplyFunc(t, "store", store)
+}
+
+func connectToNamedReplyFunc(t *testing.T, id protocol.NodeID, store replyFunc) *Client {
 	return connectToMock(t, func(loop env.Loop) (string, error) {
-		server := link.NewEndpoint(loop, protocol.Identity{Node: "store", Role: protocol.RoleStore}, nil, slog.New(slog.DiscardHandler))
+		server := link.NewEndpoint(loop, protocol.Identity{Node: id, Role: protocol.RoleStore}, nil, slog.New(slog.DiscardHandler))
 		listener, err := server.Listen("127.0.0.1:0", func(*link.Link) link.Handler { return store })
 		if err != nil {
 			return "", err

@@ -43,19 +43,22 @@ func (w *roomWriter) fenceHosts(ctx context.Context, epoch protocol.Epoch, isSel
 			continue
 		}
 		fence := &protocol.Fence{Room: w.id, Epoch: epoch}
-		if _, err := sendRequest[*protocol.Fence](ctx, w.Client, w.getHostLink(node.Address), fence); err != nil {
+		if _, err := sendRequest[*protocol.Fence](ctx, w.Client, w.getHostLink(node), fence); err != nil {
 			return fmt.Errorf("notify host %s: %w", node.ID, err)
 		}
 	}
 	return nil
 }
 
-func (c *Client) getHostLink(address string) (l *requestLink) {
+func (c *Client) getHostLink(host admin.NodeStatus) (l *requestLink) {
 	c.runOnLoop(func() {
-		l = c.hostLinks[address]
-		if l == nil || l.err != nil {
-			l = c.dialLink(address, protocol.ClassControl)
-			c.hostLinks[address] = l
+		l = c.hostLinks[host.Address]
+		if l != nil && l.node != host.ID {
+			l.link.Fail(fmt.Errorf("host %s has taken its address", host.ID))
+		}
+		if l == nil || l.err != nil || l.node != host.ID {
+			l = c.dialLink(host, protocol.ClassControl)
+			c.hostLinks[host.Address] = l
 		}
 	})
 	return l

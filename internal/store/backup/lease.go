@@ -17,15 +17,15 @@ const leaseRenewalInterval = time.Second
 func (r *recorder) renewLeases(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	var renewedAddresses sync.Map
+	var renewedStores sync.Map
 	for ctx.Err() == nil {
 		for _, node := range r.status.Load().Nodes {
 			if node.Role != protocol.RoleStore {
 				continue
 			}
-			if _, hasWorker := renewedAddresses.LoadOrStore(node.Address, nil); !hasWorker {
+			if _, hasWorker := renewedStores.LoadOrStore(node.ID, nil); !hasWorker {
 				workers.Go(func() {
-					defer renewedAddresses.Delete(node.Address)
+					defer renewedStores.Delete(node.ID)
 					r.renewStoreLeases(ctx, node)
 				})
 			}
@@ -41,7 +41,7 @@ func (r *recorder) renewStoreLeases(ctx context.Context, store admin.NodeStatus)
 		return
 	}
 	var l *requestLink
-	r.runOnLoop(func() { l = r.dialLink(store.Address, protocol.ClassBulk) })
+	r.runOnLoop(func() { l = r.dialLink(store, protocol.ClassBulk) })
 	defer r.runOnLoop(l.link.Close)
 	for ; request != nil; request = r.buildRenewal(store.ID) {
 		if _, err := sendRequest[*protocol.ExportReply](ctx, r.Client, l, request); err != nil || waitFor(ctx, leaseRenewalInterval) != nil {

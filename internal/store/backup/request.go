@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -13,6 +14,7 @@ import (
 // requestLink is a link whose peer answers each message, in order.
 type requestLink struct {
 	link    *link.Link
+	node    protocol.NodeID
 	waiters deque.Deque[chan<- response]
 	err     error
 }
@@ -22,10 +24,10 @@ type response struct {
 	err     error
 }
 
-// dialLink must run on the loop.
-func (c *Client) dialLink(address string, class protocol.LinkClass) *requestLink {
-	l := &requestLink{}
-	l.link = c.endpoint.Dial(address, 0, class, l)
+// dialLink must run on the loop. The link fails if another node has taken the address of node.
+func (c *Client) dialLink(node admin.NodeStatus, class protocol.LinkClass) *requestLink {
+	l := &requestLink{node: node.ID}
+	l.link = c.endpoint.DialNode(node.Address, node.ID, class, l)
 	return l
 }
 

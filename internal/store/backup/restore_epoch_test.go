@@ -59,3 +59,15 @@ func TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch(t *testing.T) {
 	client.runOnLoop(func() { epoch = store.header.Epoch })
 	require.Equal(t, protocol.NewEpoch(1, savedEpoch+protocol.RestoreEpochGap), epoch)
 }
+
+// A later forced recovery of the target's shard knows nothing of the recoveries of the source's shard.
+func TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch(t *testing.T) {
+	part := newPart("board/source", 0, false)
+	part.Epoch = protocol.NewEpoch(3, 500)
+	store := startInterruptibleStore(t)
+	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), RestoreOptions{Source: part.Room, Target: restoredRoom})
+	require.NoError(t, err)
+	epoch := store.copyRoom().Header.Epoch
+	require.Zero(t, epoch.GetPrefix())
+	require.GreaterOrEqual(t, epoch.Compact(), part.Epoch.Compact()+protocol.RestoreEpochGap, "task IDs rise, and Yjs sees a restore")
+}

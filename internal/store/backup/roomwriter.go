@@ -32,7 +32,7 @@ type roomWriter struct {
 
 func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) error {
 	if w.header == nil {
-		if err := w.acquireRoom(ctx, part.Epoch); err != nil {
+		if err := w.acquireRoom(ctx, w.getSavedEpoch(part)); err != nil {
 			return err
 		}
 	}
@@ -48,6 +48,15 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 		}
 	}
 	return w.commitBatch(ctx, buildBatch(w.header, part))
+}
+
+// getSavedEpoch returns the epoch of part that the room must exceed. Another room's prefix counts the recoveries of another
+// shard. A forced recovery of this room's shard that lost the import would stay below it, so it is added to the counter instead.
+func (w *roomWriter) getSavedEpoch(part *protocol.RoomPart) protocol.Epoch {
+	if part.Room != w.id {
+		return protocol.Epoch(part.Epoch.Compact())
+	}
+	return part.Epoch
 }
 
 // hashPart adds what a restore writes of part to the digest, which does not depend on where parts end.

@@ -65,7 +65,7 @@ func (r *shardReader) fetchReply(ctx context.Context, request *protocol.ExportRe
 			return nil, errors.New("it has no leader")
 		}
 		r.sourceStore = status.Nodes[index].ID
-		c.runOnLoop(func() { r.source = c.dialLink(status.Nodes[index].Address, protocol.ClassBulk) })
+		c.runOnLoop(func() { r.source = c.dialLink(status.Nodes[index], protocol.ClassBulk) })
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

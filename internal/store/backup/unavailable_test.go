@@ -15,16 +15,17 @@ import (
 )
 
 func TestReaderLeavesASilentStoreForTheNewLeader(t *testing.T) {
+	successor := connectToNamedReplyFunc(t, "successor", func(protocol.Message) protocol.Message {
+		return &protocol.ExportReply{IsLast: true, Summaries: []protocol.RoomSummary{{Room: "board/a"}}}
+	})
+	successorAddress := successor.status.Load().Nodes[0].Address
 	var client atomic.Pointer[Client]
 	client.Store(connectToReplyFunc(t, func(message protocol.Message) protocol.Message {
 		if _, isExport := message.(*protocol.ExportRequest); !isExport {
 			return nil
 		}
 		status := *client.Load().status.Load()
-		if status.Shards[1].Leader == "successor" {
-			return &protocol.ExportReply{IsLast: true, Summaries: []protocol.RoomSummary{{Room: "board/a"}}}
-		}
-		status.Nodes = append(slices.Clip(status.Nodes), admin.NodeStatus{ID: "successor", Role: protocol.RoleStore, Address: status.Nodes[0].Address})
+		status.Nodes = append(slices.Clip(status.Nodes), admin.NodeStatus{ID: "successor", Role: protocol.RoleStore, Address: successorAddress})
 		status.Shards = slices.Clone(status.Shards)
 		status.Shards[1].Leader = "successor"
 		client.Load().status.Store(&status)
