@@ -169,8 +169,9 @@ func newEraseCommand(application app.Application) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		stores, err := callStores(c, func(client *backup.Client) ([]protocol.NodeID, error) {
-			if err := checkErasable(c.Context(), client, room); err != nil {
+		var exists bool
+		stores, err := callStores(c, func(client *backup.Client) (_ []protocol.NodeID, err error) {
+			if exists, err = checkErasable(c.Context(), client, room); err != nil {
 				return nil, err
 			}
 			if inspector, isInspector := application.(app.Inspector); isInspector {
@@ -182,6 +183,9 @@ func newEraseCommand(application app.Application) *cobra.Command {
 		})
 		if err != nil {
 			return err
+		}
+		if !exists {
+			return c.printSummary(stores, "No room %s exists, so check the ID. If it was pruned, its data has been erased from %s.", room, joinNodeIDs(stores))
 		}
 		return c.printSummary(stores, "Erased the deleted data of %s from %s.", room, joinNodeIDs(stores))
 	}).Command

@@ -19,15 +19,11 @@ const (
 )
 
 // checkErasable refuses an ID that no client can name, which would pass for a pruned room, unless an import has stored that room.
-func checkErasable(ctx context.Context, client *backup.Client, room protocol.RoomID) error {
-	addressError := checkAddressable(room)
-	if addressError == nil {
-		return nil
+func checkErasable(ctx context.Context, client *backup.Client, room protocol.RoomID) (exists bool, err error) {
+	if exists, err = client.HasRoom(ctx, room); exists || err != nil {
+		return exists, err
 	}
-	if exists, err := client.HasRoom(ctx, room); exists || err != nil {
-		return err
-	}
-	return addressError
+	return false, checkAddressable(room)
 }
 
 // awaitCleanups returns once the room's current cleanups have ended. It ignores those that start later.

@@ -89,6 +89,15 @@ func TestEraseAndImportRefuseAnIDThatNoClientCanName(t *testing.T) {
 	}
 }
 
+// The stores cannot tell a mistyped ID from that of a pruned room, whose data their files can still have.
+func TestEraseOfAMissingRoomDoesNotReportThatItsDataWasErased(t *testing.T) {
+	t.Parallel()
+	cluster := startTreeCluster(t)
+	cluster.putSecret("a", "key")
+	require.Contains(t, cluster.runAdmin("erase", "tree/a").requireSuccess(), "Erased the deleted data of tree/a")
+	require.Contains(t, cluster.runAdmin("erase", "tree/mistyped").requireSuccess(), "No room tree/mistyped exists")
+}
+
 func TestEraseFailsWhileAStoreKeepsDamagedFiles(t *testing.T) {
 	t.Parallel()
 	cluster := startTreeCluster(t)
