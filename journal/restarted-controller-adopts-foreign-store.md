@@ -12,8 +12,21 @@ The choice becomes final when running nodes have had 350 ms to connect and a maj
 controller supplies a view. Until then the controller does not take over, and gives no view to a node without a cluster. Waiting for a quorum
 before any choice was rejected, because `status` and `force-recover` need a view without one.
 
-A foreign cluster with a quorum of its own is still adopted if it is the only one that runs. Nothing distinguishes it from the right one then.
+A second review, also by a model, led to four more ways in which another cluster's state arrived. Each was reproduced in virtual time.
 
-**Cost.** If all controllers restart, none takes over in its first 350 ms.
+| Way | Fix |
+|---|---|
+| A foreign store had a quorum of its own, and of the right cluster only hosts and gateways ran | The choice is not final while another cluster has more live nodes of any role |
+| A controller of another cluster had a listed address, or had chosen wrongly | Its view is accepted only after 350 ms, and under the same condition |
+| A controller without a view listed a foreign store under the ID of a real one, and stores dialed that address | A store gets no directory that has a store of another cluster |
+| A node without a cluster got one controller's forced recoveries, and could then join another's cluster, whose replicas they would stop | Only nodes that have the cluster's view get them, which is still before their admission |
 
-**Test.** `TestRestartedControllersIgnoreTheClusterOfAForeignStore`.
+The removal of decommissioned stores was read too, and uses no report of a foreign node.
+
+A foreign cluster with a quorum of its own is still adopted if it has the most running nodes. Nothing distinguishes it from the right one then.
+A node without a disk joins the cluster of the first listed controller that answers with a view.
+
+**Cost.** A restarted controller is not ready, and does not take over, in its first 350 ms. If all restart while the leftover nodes of a deleted cluster outnumber
+those of the current one, none takes over until the leftovers stop.
+
+**Tests.** `TestRestartedControllersIgnoreTheClusterOfAForeignStore`, and `foreigncluster_test.go` in `internal/controller`.

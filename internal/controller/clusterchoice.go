@@ -16,14 +16,31 @@ import (
 
 var errClusterChanged = errors.New("the controller now follows another cluster")
 
-// findLargestCluster returns the cluster with the most live nodes, among that of the view and those with a live store.
-func (c *clusterState) findLargestCluster() protocol.ClusterID {
+// countLiveNodes returns the number of live nodes of each cluster.
+func (c *clusterState) countLiveNodes() map[protocol.ClusterID]int {
 	nodeCounts := map[protocol.ClusterID]int{}
 	for _, p := range c.peers.all {
 		if p.isAlive() && p.heartbeat.Cluster != 0 {
 			nodeCounts[p.heartbeat.Cluster]++
 		}
 	}
+	return nodeCounts
+}
+
+// findLargerCluster returns a cluster that has more live nodes than cluster, even if none is a store, or zero.
+func (c *clusterState) findLargerCluster(cluster protocol.ClusterID) protocol.ClusterID {
+	nodeCounts := c.countLiveNodes()
+	for _, p := range c.peers.all {
+		if nodeCounts[p.heartbeat.Cluster] > nodeCounts[cluster] {
+			return p.heartbeat.Cluster
+		}
+	}
+	return 0
+}
+
+// findLargestCluster returns the cluster with the most live nodes, among that of the view and those with a live store.
+func (c *clusterState) findLargestCluster() protocol.ClusterID {
+	nodeCounts := c.countLiveNodes()
 	largest := c.view.Cluster
 	for _, p := range c.peers.all {
 		if p.Role == protocol.RoleStore && p.isAlive() && nodeCounts[p.heartbeat.Cluster] > nodeCounts[largest] {
@@ -52,14 +69,28 @@ func (c *clusterState) findStoreOfLargerCluster() *peer {
 	return nil
 }
 
-// mayInform reports whether p may be given the cluster's views and forced recoveries.
+// mayFollowController reports whether another controller's choice of cluster may become final here. That controller
+// may have chosen while it reached only a foreign store, or belong to another cluster and have taken a listed address.
+func (c *clusterState) mayFollowController(cluster protocol.ClusterID) bool {
+	if c.isClusterConfirmed {
+		return cluster == c.view.Cluster
+	}
+	return c.uptime >= diagnosis.SuspicionTimeout && c.findLargerCluster(cluster) == 0
+}
+
+// isOwnNode reports whether p has joined the cluster of the view. A node without a cluster may still join another.
+func (c *clusterState) isOwnNode(p *peer) bool {
+	return c.view != nil && p.heartbeat.Cluster == c.view.Cluster
+}
+
+// mayInform reports whether p may be given the cluster's views.
 func (c *clusterState) mayInform(p *peer) bool {
 	return !c.isForeign(p) && (c.isClusterConfirmed || p.heartbeat.Cluster != 0)
 }
 
 // confirmClusterIfDue makes the choice final once the largest cluster could elect a controller.
 func (c *Controller) confirmClusterIfDue() {
-	if c.cluster.isClusterChoiceDue() && c.cluster.findStoreOfLargerCluster() == nil && c.cluster.hasSystemMajority((*peer).isAlive) {
+	if c.cluster.isClusterChoiceDue() && c.cluster.findLargerCluster(c.cluster.view.Cluster) == 0 && c.cluster.hasSystemMajority((*peer).isAlive) {
 		c.confirmCluster()
 	}
 }

@@ -129,6 +129,7 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 
 	agentConfig := membership.Config{Config: config.Config, OnView: c.learnControllerView}
 	agentConfig.BuildReport = c.buildReport
+	agentConfig.MayJoinCluster = c.cluster.mayFollowController
 	agentConfig.Controllers = slices.DeleteFunc(slices.Clone(config.Controllers), func(address string) bool {
 		return address == config.AdvertiseAddress
 	})
@@ -204,7 +205,7 @@ func (c *Controller) onTick() {
 
 // learnView adopts a view that another controller created, if it is newer.
 func (c *Controller) learnView(view *membership.View) {
-	if view.Version <= c.cluster.getVersion() || c.cluster.view != nil && view.Cluster != c.cluster.view.Cluster {
+	if view.Version <= c.cluster.getVersion() || c.cluster.view != nil && (view.Cluster != c.cluster.view.Cluster || view.IsTruncated(c.cluster.view.Format)) {
 		return
 	}
 	c.endTerm(c.election.term, "another controller has published a view")

@@ -29,6 +29,11 @@ func (d *storeDirectory) isStoreAlive(id protocol.NodeID) bool {
 	return store != nil && store.isAlive()
 }
 
+// hasForeignStore reports whether d has a store of another cluster than cluster. Zero matches every cluster.
+func (d *storeDirectory) hasForeignStore(cluster protocol.ClusterID) bool {
+	return cluster != 0 && slices.ContainsFunc(d.stores, func(p *peer) bool { return p.heartbeat.Cluster != 0 && p.heartbeat.Cluster != cluster })
+}
+
 // updateDirectory recomputes the directory, and reports whether it has changed.
 func (c *clusterState) updateDirectory() bool {
 	next := storeDirectory{version: c.directory.version + 1}

@@ -86,6 +86,9 @@ func (e *election) describeStandby(c *clusterState) string {
 		return "no store of an initialized cluster has connected (a new cluster needs the init command)"
 	case c.view.Version == 1:
 		return "the cluster's initialization is incomplete (repeat the init command if it failed)"
+	case !c.isClusterConfirmed && c.findLargerCluster(c.view.Cluster) != 0:
+		return fmt.Sprintf("most nodes belong to cluster %s, and the connected stores to cluster %s; start the stores of the former, or stop its nodes",
+			formatCluster(c.findLargerCluster(c.view.Cluster)), formatCluster(c.view.Cluster))
 	case e.lastError != nil:
 		return e.lastError.Error()
 	case e.term != nil || e.isInProgress || !c.hasSystemMajority((*peer).isAlive):

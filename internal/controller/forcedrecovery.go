@@ -83,12 +83,37 @@ func (c *clusterState) chooseRecoverySource(request admin.ForceRecoverRequest) (
 	if request.Store == "" && slices.ContainsFunc(candidates, isDiverged) {
 		return nil, fmt.Errorf("shard %d has two histories, because an old disk has served alone; choose one with --from", request.Shard)
 	}
+	hasState := func(p *peer) bool {
+		replica := p.findReplica(request.Shard)
+		return replica.State != protocol.ReplicaDamaged || replica.LastIndex > 0
+	}
+	if request.Store == "" && !slices.ContainsFunc(candidates, hasState) {
+		return nil, fmt.Errorf("every running replica of shard %d has lost its state; start a store that has the shard, or restart it empty with --from %s",
+			request.Shard, candidates[0].ID)
+	}
+	return chooseLatestReplica(request.Shard, candidates)
+}
+
+// chooseLatestReplica fails if the latest replica of shard is damaged and another is intact. Each then has data
+// that the other lacks, and the recovery deletes the one that it does not choose.
+func chooseLatestReplica(shard protocol.ShardID, stores []*peer) (*peer, error) {
 	// Terms and indexes are comparable only within a generation.
-	return slices.MaxFunc(candidates, func(a, b *peer) int {
-		first, second := a.findReplica(request.Shard), b.findReplica(request.Shard)
-		return cmp.Or(cmp.Compare(a.getGeneration(request.Shard), b.getGeneration(request.Shard)),
+	compareProgress := func(a, b *peer) int {
+		first, second := a.findReplica(shard), b.findReplica(shard)
+		return cmp.Or(cmp.Compare(a.getGeneration(shard), b.getGeneration(shard)),
 			cmp.Compare(first.LastTerm, second.LastTerm), cmp.Compare(first.LastIndex, second.LastIndex))
-	}), nil
+	}
+	latest := slices.MaxFunc(stores, compareProgress)
+	intact := slicesx.Filter(stores, func(p *peer) bool { return !p.hasCorruptState && p.findReplica(shard).State != protocol.ReplicaDamaged })
+	if len(intact) == 0 {
+		return latest, nil
+	}
+	latestIntact := slices.MaxFunc(intact, compareProgress)
+	if compareProgress(latestIntact, latest) < 0 {
+		return nil, fmt.Errorf("store %q has the latest replica of shard %d but damaged data, and store %q has an earlier, intact one; choose one with --from",
+			latest.ID, shard, latestIntact.ID)
+	}
+	return latestIntact, nil
 }
 
 // getGeneration returns the generation of the store's replica of shard. An earlier release reports only the highest that it has heard of.
@@ -133,13 +158,13 @@ func (s *session) recordRecoveries(recoveries protocol.ForcedRecoveries) {
 // shareRecoveries adopts the forced recoveries that the session's node knows of, and passes them on at once.
 func (s *session) shareRecoveries() {
 	c, p := s.controller.cluster, s.peer
-	if c.view == nil || p.heartbeat.Cluster != c.view.Cluster {
+	if !c.isOwnNode(p) {
 		return
 	}
-	previousCount := len(c.recoveries)
-	c.recoveries, _ = c.recoveries.Merge(p.unmergedRecoveries)
+	var added protocol.ForcedRecoveries
+	c.recoveries, added = c.recoveries.Merge(p.unmergedRecoveries)
 	p.unmergedRecoveries = nil
-	if len(c.recoveries) > previousCount {
+	if len(added) > 0 {
 		s.controller.store.AddForcedRecoveries(c.recoveries)
 		for _, receiver := range c.peers.all {
 			c.sendRecoveries(receiver)
@@ -149,8 +174,8 @@ func (s *session) shareRecoveries() {
 
 // sendRecoveries sends the known forced recoveries to p, unless it has them.
 func (c *clusterState) sendRecoveries(p *peer) {
-	if s := p.session; s != nil && s.sentRecoveryCount < len(c.recoveries) && p.HasHeartbeat && c.mayInform(p) {
-		s.sentRecoveryCount = len(c.recoveries)
+	if s := p.session; s != nil && c.isOwnNode(p) && !slices.Equal(s.sentRecoveries, c.recoveries) {
+		s.sentRecoveries = c.recoveries
 		s.link.Send(&protocol.RecoveryList{Recoveries: c.recoveries})
 	}
 }

@@ -44,6 +44,7 @@ type peer struct {
 	cpuPermille        uint32
 	workDelay          time.Duration
 	lacksReplicaSpace  bool
+	hasCorruptState    bool
 	hasRecentLoss      bool
 	isUnready          bool
 	// notice says why the peer's admission or drain is not granted.

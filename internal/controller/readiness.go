@@ -20,7 +20,7 @@ func (c *Controller) CheckReady() error {
 		return errors.New("the controller has stopped")
 	case c.IsActive():
 		return nil
-	case c.cluster.getVersion() <= 1 || !c.cluster.hasSystemMajority((*peer).isAlive):
+	case c.cluster.getVersion() <= 1 || !c.cluster.isClusterConfirmed || !c.cluster.hasSystemMajority((*peer).isAlive):
 		return errors.New(c.election.describeStandby(c.cluster))
 	}
 	for _, p := range c.cluster.peers.all {

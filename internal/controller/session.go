@@ -22,12 +22,12 @@ type session struct {
 	link       *link.Link
 	peer       *peer // nil until the registration
 
-	isViewRequested   bool
-	directoryVersion  uint64
-	lastAttestation   protocol.Attestation
-	sentRecoveryCount int
-	lastOrderID       uint64
-	orderCallbacks    map[uint64]func(body []byte, err error)
+	isViewRequested  bool
+	directoryVersion uint64
+	lastAttestation  protocol.Attestation
+	sentRecoveries   protocol.ForcedRecoveries
+	lastOrderID      uint64
+	orderCallbacks   map[uint64]func(body []byte, err error)
 }
 
 func (s *session) OnMessage(l *link.Link, message protocol.Message) {
@@ -133,9 +133,10 @@ func (s *session) sendAttestation() {
 	}
 }
 
-// sendDirectory sends directory, unless the store has it.
+// sendDirectory sends directory, unless the store has it. Until the controller has a view, directory can
+// have a store of another cluster, whose address would replace that of the receiver's peer with the same ID.
 func (s *session) sendDirectory(directory *storeDirectory) {
-	if s.directoryVersion == directory.version {
+	if s.directoryVersion == directory.version || directory.hasForeignStore(s.peer.heartbeat.Cluster) {
 		return
 	}
 	message := protocol.StoreDirectory{FaultyStores: directory.faultyStores}
@@ -163,6 +164,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.isUnready, s.peer.diskHistory, s.peer.hasRecentLoss = report.IsUnready, report.DiskHistory, report.HasRecentLoss
 	s.peer.histories = report.Histories
 	s.peer.lacksReplicaSpace = report.LacksReplicaSpace
+	s.peer.hasCorruptState = report.HasCorruptState
 	s.peer.controller = report.Controller
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.reloadError = report.ReloadError

@@ -33,6 +33,13 @@ func (f *Format) VisitTrailingField(c *wire.Codec) {
 	}
 }
 
+// IsTruncated reports whether v, a view of a cluster that has reached clusterFormat, has passed through a build that
+// knows no [Format]. Such a build drops the format, the rollout and the other trailing fields, and keeps the version.
+// It cannot commit a view from [FormatEpochPrefixes] on, but a standby controller still offers its copy.
+func (v *View) IsTruncated(clusterFormat Format) bool {
+	return v.Format == 0 && v.Version > 1 && clusterFormat >= FormatEpochPrefixes
+}
+
 // GetReadableFormat returns the newest format that the sender of m reads. Builds that
 // state none had one format for each version of the link protocol.
 func (m *Registration) GetReadableFormat(protocolVersion uint32) Format {

@@ -40,6 +40,8 @@ type Report struct {
 	Controller *ControllerReport
 	// LacksReplicaSpace says that a new replica recently filled a store's disk before it was complete.
 	LacksReplicaSpace bool
+	// HasCorruptState says that a store keeps using a database with corrupt blocks, because it is the only copy of a shard.
+	HasCorruptState bool
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -78,6 +80,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Bool(c, &m.LacksReplicaSpace)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.HasCorruptState)
 	}
 }
 

@@ -102,6 +102,7 @@ func TestCorruptHeaderOfASoleVoterFailsOnlyItsRooms(t *testing.T) {
 	require.False(t, isAcquired())
 	c.executeAll(newCommit(rooms[999], 1, 1))
 	c.requireCommits(rooms[999], 1)
+	require.True(t, c.controller.Reports["store-0"].HasCorruptState)
 }
 
 func TestSoleVoterReplaysACommitOfARoomWithACorruptHeader(t *testing.T) {

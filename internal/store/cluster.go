@@ -162,6 +162,7 @@ func (s *Store) buildReport() protocol.Report {
 	}}
 	report.IsUnready = !s.replicas.CanKeepQuorum()
 	report.LacksReplicaSpace = s.replicas.LacksReplicaSpace()
+	report.HasCorruptState = s.rooms.IsUnrepairable()
 	report.Histories = s.replicas.ListHistories()
 	if s.config.MeasureCPU != nil {
 		report.StoreCPUPermille = s.config.MeasureCPU()

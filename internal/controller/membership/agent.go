@@ -42,6 +42,8 @@ type Config struct {
 
 	// BuildReport returns the node's condition, which the agent may modify until the next call.
 	BuildReport func() protocol.Report
+	// MayJoinCluster is asked before the first view, which determines the node's cluster for good. A refused view is requested again.
+	MayJoinCluster func(protocol.ClusterID) bool
 	// OnView delivers views in increasing order, possibly with gaps. The first
 	// ones do not list this node.
 	OnView func(*View)
@@ -298,6 +300,14 @@ func (a *Agent) updateReport() {
 		report.Store.Compact()
 	}
 	a.report, a.encodedReport = report, wire.Append(nil, &report)
+}
+
+// isTrusted reports whether a snapshot may become the node's view, if it is newer.
+func (a *Agent) isTrusted(view *protocol.View) bool {
+	if a.view != nil {
+		return !view.IsTruncated(a.view.Format)
+	}
+	return a.config.MayJoinCluster == nil || a.config.MayJoinCluster(view.Cluster)
 }
 
 // acceptView installs view if it is a newer view of the node's cluster.

@@ -118,8 +118,10 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 		}
 	case *protocol.ViewSnapshot:
 		c.isViewRequested = false
-		a.acceptView(&message.View)
-		c.sendHeartbeat()
+		if a.isTrusted(&message.View) { // Otherwise the answer to a heartbeat would repeat the request at once.
+			a.acceptView(&message.View)
+			c.sendHeartbeat()
+		}
 	case *protocol.ViewDelta:
 		c.handleDelta(message)
 	case *protocol.ViewRequest:
@@ -182,7 +184,7 @@ func (c *controllerLink) handleDelta(delta *protocol.ViewDelta) {
 	a := c.agent
 	switch {
 	case delta.Version <= a.getVersion():
-	case a.view == nil || delta.Version > a.view.Version+1:
+	case a.view == nil || delta.Version > a.view.Version+1 || a.view.IsTruncated(delta.Format):
 		c.requestView()
 	default:
 		if view, err := delta.ApplyTo(a.view.View); err != nil {

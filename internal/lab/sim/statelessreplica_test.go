@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -32,6 +33,19 @@ func TestForcedRecoveryPrefersAnExcludedReplicaToOneWithoutState(t *testing.T) {
 	require.Greater(t, s.joinBoard().Epoch.GetPrefix(), lostEpoch.GetPrefix())
 }
 
+func TestForcedRecoveryDoesNotChooseAReplicaWithoutStateWhileTheIntactOneIsDown(t *testing.T) {
+	s := startRecoveryScenario(t)
+	s.writeKey("kept")
+	s.killNodes("store-0", "store-2")
+	s.restartWithoutState("store-1")
+	_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1})
+	require.ErrorContains(t, err, "has lost its state")
+
+	s.startNodes("store-2")
+	s.forceAllShards("store-2")
+	require.Contains(t, s.readStoredKeys(), "kept")
+}
+
 // The new controllers hear from the store before any node that knows the number of the first recovery.
 func TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow(t *testing.T) {
 	s := startRecoveryScenario(t)
@@ -45,6 +59,10 @@ func TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow(t *test
 	s.startNodes(s.listNodes(protocol.RoleController, protocol.RoleGateway)...)
 	heal()
 	s.world.RunFor(10 * time.Second)
-	s.forceAllShards("store-2")
+	for _, shard := range []protocol.ShardID{protocol.SystemShard, 1} {
+		_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: shard, Store: "store-2"})
+		require.NoError(t, err)
+	}
+	s.world.RunFor(2 * time.Second)
 	require.Greater(t, s.joinBoard().Epoch.GetPrefix(), lostEpoch.GetPrefix())
 }

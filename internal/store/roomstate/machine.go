@@ -253,6 +253,9 @@ func (m *Machine) handleCorruption(cause error) {
 	}
 }
 
+// IsUnrepairable reports whether the database has been kept despite corruption.
+func (m *Machine) IsUnrepairable() bool { return m.isUnrepairable }
+
 // replaceDatabase gives up every shard and continues with an empty database. Repairing
 // less would not work: a table spans many shards, and its compaction would fail forever.
 func (m *Machine) replaceDatabase(cause error) {
