@@ -185,7 +185,8 @@ func (m modelState) visitRestarts(index int, visit func(modelState)) {
 }
 
 // visitRecoveries omits the two losses that docs/replication.md admits: a replica without proof is misled by the answer of a
-// second old disk, or the only voter that has ever committed an entry is old. A proof must be right with any number of old disks.
+// second old disk, or the only voter that has ever committed an entry is old, and neither its growth record nor a peer that
+// answers knows of a later commit. A proof must be right with any number of old disks.
 func (m modelState) visitRecoveries(index int, visit func(modelState)) {
 	oldDisks := m.selectStores(modelStore.hasOldDisk)
 	for peers := range allModelStores + 1 {
@@ -199,7 +200,9 @@ func (m modelState) visitRecoveries(index int, visit func(modelState)) {
 		}
 		s := next.stores[index]
 		isOnlyVoter := index == 0 && m.hasSoleVoterAt(max(m.lastIndex, 1)-1)
-		isMisled := (peers&oldDisks != 0 || isOnlyVoter) && s.minLastIndex < s.acknowledgedIndex
+		informedPeers := peers & m.selectStores(func(peer modelStore) bool { return peer.commitIndex > s.lastIndex })
+		lacksEvidence := informedPeers == 0 && m.growthIndex <= s.lastIndex
+		isMisled := (peers&oldDisks != 0 || isOnlyVoter && lacksEvidence) && s.minLastIndex < s.acknowledgedIndex
 		if step == stepStartWithReports && !isMisled {
 			visit(next)
 		}
