@@ -45,7 +45,7 @@ type roomRecord struct {
 	lastID uint64
 	// sizeBound is an upper bound of the storage size: see storageMeter.
 	sizeBound int64
-	// taskCheckTime is the time of the one timer of kind timerTaskCheck, or zero.
+	// taskCheckTime is the time of the periodic timer of kind timerTaskCheck, or zero.
 	taskCheckTime uint64
 	// latestCloseTime is an upper bound of the times of the postponed timers of kind timerClose, or zero.
 	latestCloseTime int64

@@ -293,3 +293,23 @@ func TestDeleteSucceedsIfAMigrationFailsOnlyAheadOfItsEvent(t *testing.T) {
 	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
 	f.requireEvents("/healthy close bob 1000")
 }
+
+func TestPostponedTaskResultCausesNoTurnsBetweenItsRetries(t *testing.T) {
+	host, handler := newHostWithUnmigratedChild(t, failMigration)
+	startTask := func(root roomd.Object) error { return getError(root.StartTask("echo", nil)) }
+	require.NoError(t, runRequest(host, handler, startTask))
+	handler.onTaskResult = func(root roomd.Object, _ roomd.TaskResult) error { return loadChild(root) }
+	host.CrashRoom()
+	require.LessOrEqual(t, runTimers(t, host, 10*time.Minute+10*time.Second), 2*11, "each retry has a report and a check")
+
+	// A new task must not wait for the retry of the postponed one.
+	handler.onTaskResult = func(roomd.Object, roomd.TaskResult) error { return nil }
+	require.NoError(t, runRequest(host, handler, startTask))
+	host.CrashRoom()
+	handler.takeEvents()
+	runTimers(t, host, 5*time.Second)
+	require.Len(t, handler.takeEvents(), 1)
+	runTimers(t, host, time.Minute)
+	require.Len(t, handler.takeEvents(), 1)
+	require.Zero(t, host.AlarmTime)
+}

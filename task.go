@@ -222,8 +222,11 @@ func (r *room) checkTasks() (interruptedID uint64, found bool) {
 		}
 	}
 	r.record.taskCheckTime = 0
-	if len(ids) > 0 {
+	if slices.ContainsFunc(ids, func(id uint64) bool { return slices.Contains(r.runningTasks, id) }) {
 		r.scheduleTaskCheck(taskCheckInterval)
+	} else if len(ids) > 0 {
+		// All reports are postponed. This timer is not that of taskCheckTime, so StartTask schedules an earlier one.
+		r.addTimer(timer{time: retryTimes[ids[0]], kind: timerTaskCheck})
 	}
 	return 0, false
 }
