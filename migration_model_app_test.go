@@ -28,6 +28,8 @@ const (
 	migrationCloseCode = 4001
 	// migrationClose is the modelCall.function of an OnClose for such a socket, in the turn that closed it.
 	migrationClose = "OnClose after Migrate"
+	// socketClose is the function of a modelCall whose path is the ID of the socket of a running OnClose.
+	socketClose = "close of socket"
 	// bulkSubject marks the sockets with a large attachment. They are numerous, so they cause no random operations.
 	bulkSubject = "bulk"
 )
@@ -48,6 +50,8 @@ type modelApp struct {
 	targetPaths []string
 	// isTypeMissing omits the type of the children named "b" from ChildTypes.
 	isTypeMissing bool
+	// closingPath has the object whose Migrate closes its bulk sockets and writes 10 MiB, or is empty.
+	closingPath string
 
 	callStack []modelCall
 	// failedCalls has the calls that were running at each of the current turn's failureCount faults.
@@ -55,6 +59,8 @@ type modelApp struct {
 	failureCount, paddingSize int
 	// missingTypeCount counts the errors for the missing type that functions got in the current turn.
 	missingTypeCount int
+	// hasMissingType says that the running function got such an error, and hasOtherError that it got any other.
+	hasMissingType, hasOtherError bool
 	// hasOverflowed says that a function of the current turn saw it exceed MaxTurnSize together with its migrations.
 	hasOverflowed bool
 	// hasClosedBulkSocket says that a function of the current turn called Close on a bulk socket.
@@ -129,10 +135,22 @@ func (a *modelApp) recordFailure() {
 // recordError notes the failures that the runtime causes without an injected fault.
 func (a *modelApp) recordError(err error) {
 	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText)
-	if strings.Contains(err.Error(), missingTypeText) {
+	if strings.Contains(err.Error(), interruptedText) {
 		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
-		a.missingTypeCount++
 	}
+	if strings.Contains(err.Error(), missingTypeText) {
+		a.hasMissingType = true
+		a.missingTypeCount++
+	} else {
+		a.hasOtherError = true
+	}
+}
+
+// isCloseBlocked reports whether the close of socketID, for the object at path, needed a migration that failed in the current turn.
+func (a *modelApp) isCloseBlocked(path, socketID string) bool {
+	return a.isTypeMissing && strings.Contains(path, "/b/") || slices.ContainsFunc(a.failedCalls, func(call modelCall) bool {
+		return call.function == "Migrate" && strings.HasPrefix(path, call.path) || call == modelCall{"New", path} || call == modelCall{socketClose, socketID}
+	})
 }
 
 func (a *modelApp) closeSocket(socket roomd.Socket) error {
@@ -174,10 +192,18 @@ func (a *modelApp) addPadding(object roomd.Object, mebibytes int) (err error) {
 }
 
 // runFunction runs body among random operations, and then the function's fault.
-func (a *modelApp) runFunction(function string, object roomd.Object, body func() error) error {
+func (a *modelApp) runFunction(function string, object roomd.Object, body func() error) (err error) {
 	call, root, initialPaddingSize := modelCall{function, formatModelPath(object.Path())}, getRoot(object), a.paddingSize
 	a.callStack = append(a.callStack, call)
+	outerHasMissingType, outerHasOtherError := a.hasMissingType, a.hasOtherError
+	a.hasMissingType, a.hasOtherError = false, false
+	err = errInjected // unless the function returns
 	defer func() {
+		// A missing type blocks nothing if the function ignores it and succeeds.
+		if a.hasMissingType && (err != nil || a.hasOtherError) {
+			a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
+		}
+		a.hasMissingType, a.hasOtherError = outerHasMissingType, outerHasOtherError
 		if function == "Migrate" && a.paddingSize-initialPaddingSize >= roomd.MaxTurnSize {
 			a.recordFailure()
 		}
@@ -211,12 +237,20 @@ func (a *modelApp) runOperations(root roomd.Object) error {
 	return chooseElement[error](a.random, nil, nil, nil, nil, err, err, errInjected, &roomd.CloseError{Code: 4000})
 }
 
-func (a *modelApp) runOperation(root roomd.Object) (err error) {
-	object := root
-	for name := range strings.FieldsFuncSeq(chooseElement(a.random, a.targetPaths...), func(r rune) bool { return r == '/' }) {
+func findObject(root roomd.Object, path string) (object roomd.Object, err error) {
+	object = root
+	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
 		if object, err = object.GetChild(name); err != nil {
-			return err
+			break
 		}
+	}
+	return object, err
+}
+
+func (a *modelApp) runOperation(root roomd.Object) error {
+	object, err := findObject(root, chooseElement(a.random, a.targetPaths...))
+	if err != nil {
+		return err
 	}
 	// Migrate and New fail if their own object is deleted or aborted, and New cannot use its own instance.
 	path := formatModelPath(object.Path())
@@ -266,6 +300,10 @@ func setSocketVersion(socket roomd.Socket, version string) error {
 	return errors.Join(socket.SetAttachment([]byte(version)), socket.SetTags(version))
 }
 
+func setBulkAttachment(socket roomd.Socket, version string) error {
+	return socket.SetAttachment(append([]byte(version), modelPadding[:roomd.MaxAttachmentSize-len(version)]...))
+}
+
 func getSocketVersion(socket roomd.Socket) string {
 	version, _, _ := bytes.Cut(must(socket.GetAttachment()), []byte{0})
 	return string(version)
@@ -283,6 +321,7 @@ func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
 	if len(a.callStack) > 0 && !a.isMigrating() {
 		a.loadingCalls[formatModelPath(object.Path())] = a.listCausingCalls()
 	}
+	isClosing := formatModelPath(object.Path()) == a.closingPath
 	err := a.runFunction("Migrate", object, func() error {
 		for socket, err := range object.ListSockets(chooseElement(a.random, "", formatVersion(object, fromSchema))) {
 			if getSocketVersion(must(socket, err)) != formatVersion(object, fromSchema) {
@@ -292,8 +331,19 @@ func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
 				_ = a.runOperations(root)
 			}
 			_ = setSocketVersion(socket, version)
+			if isClosing && socket.Subject() == bulkSubject {
+				_ = errors.Join(a.closeSocket(socket), setBulkAttachment(socket, version))
+			}
 		}
-		return errors.Join(object.Storage().Put("version", []byte(version)), a.addPadding(object, chooseElement(a.random, 0, 0, 0, 0, 6, 6, 10, 17)))
+		mebibytes := chooseElement(a.random, 0, 0, 0, 0, 6, 6, 10, 17)
+		if isClosing {
+			mebibytes = 10
+		}
+		err := errors.Join(object.Storage().Put("version", []byte(version)), a.addPadding(object, mebibytes))
+		if isClosing && errors.Is(err, roomd.ErrLimitExceeded) {
+			a.recordFailure() // It has also rewritten stored closes.
+		}
+		return err
 	})
 	if err == nil {
 		emitFact(root, "end-migration", object, "")
@@ -358,7 +408,7 @@ func (i *modelInstance) OnOpen(object roomd.Object, socket roomd.Socket, _ *room
 	must(0, setSocketVersion(socket, version))
 	if socket.Subject() == bulkSubject {
 		emitFact(getRoot(object), "expect", object, "close"+socket.ID())
-		return socket.SetAttachment(append([]byte(version), modelPadding[:roomd.MaxAttachmentSize-len(version)]...))
+		return setBulkAttachment(socket, version)
 	}
 	return i.handleEvent("OnOpen", object, "expect", "close"+socket.ID())
 }
@@ -375,6 +425,8 @@ func (i *modelInstance) OnClose(object roomd.Object, socket roomd.Socket, status
 		emitFact(getRoot(object), "handle", object, "close"+socket.ID())
 		return nil
 	}
+	a.callStack = append(a.callStack, modelCall{socketClose, socket.ID()})
+	defer func() { a.callStack = a.callStack[:len(a.callStack)-1] }()
 	if status.Code != migrationCloseCode || a.closingCalls[status.Reason] == nil {
 		return i.handleEvent("OnClose", object, "handle", "close"+socket.ID())
 	}
@@ -393,5 +445,11 @@ func (i *modelInstance) OnTaskResult(object roomd.Object, result roomd.TaskResul
 }
 
 func (i *modelInstance) OnRequest(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+	if a := i.app; a.closingPath != "" && a.random.IntN(2) == 0 {
+		if _, err := findObject(root, a.closingPath); err != nil {
+			a.recordError(err)
+		}
+		return roomd.Response{}, a.addPadding(root, 10)
+	}
 	return roomd.Response{}, i.handleEvent("OnRequest", root, "", "")
 }

@@ -27,9 +27,10 @@ var (
 )
 
 const (
-	// The texts identify two errors of the runtime whose types are not exported.
+	// The texts identify three errors of the runtime whose types are not exported.
 	missingTypeText = "is not in ChildTypes"
 	overflowText    = "exceeds MaxTurnSize together"
+	interruptedText = "an earlier attempt at this turn timed out"
 	// bulkSocketCount sockets with the largest attachment exceed MaxTurnSize if their closes are stored.
 	bulkSocketCount = roomd.MaxTurnSize / roomd.MaxAttachmentSize
 	// maxTurnsPerEvent allows a turn for each socket.
@@ -41,7 +42,7 @@ const (
 //  1. A failed Migrate commits nothing, and only a committed creation or migration raises the schema.
 //  2. No handler sees unmigrated data or attachments of its object, and each object is migrated once.
 //  3. Each close, alarm and task result is handled once, and uses no retry. Delete discards a close
-//     only if a close of the same object needed a failed migration or a missing type, or after eight failures or a timeout.
+//     only if that close itself needed a failed migration or a missing type.
 //  4. Any build whose schema is at least the room's can run the room.
 //  5. A turn reports each failed migration, and otherwise only a missing type. It commits at most MaxTurnSize.
 //  6. An open or a request is answered once, also if its migrations commit first.
@@ -52,6 +53,22 @@ func TestMigrationInvariants(t *testing.T) {
 			return
 		}
 	}
+}
+
+// TestMigrationInvariantsIfStoredClosesDoNotFit adds a Migrate that exceeds MaxTurnSize together with its stored closes.
+func TestMigrationInvariantsIfStoredClosesDoNotFit(t *testing.T) {
+	inlineCloseCount := 0
+	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount/20; seed++ {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := newMigrationModel(t, seed)
+			m.runClosingMigrationEvents()
+			m.handleRemainingEvents()
+			inlineCloseCount += m.inlineCloseCount
+		}) {
+			return
+		}
+	}
+	require.NotZero(t, inlineCloseCount, "no migration that committed ahead of its event ran its OnClose calls")
 }
 
 // migrationModel derives the expected state of a room from the facts that its handlers broadcast.
@@ -68,9 +85,12 @@ type migrationModel struct {
 	expectedEvents map[string]string
 	// omitsTypes lets deploys omit a child type.
 	omitsTypes bool
+	// inlineCloseCount counts the OnClose calls that committed in a turn that left its request unhandled.
+	inlineCloseCount int
 }
 
-func runMigrationModel(t *testing.T, seed uint64) {
+// newMigrationModel returns a model after 40 rounds of random events.
+func newMigrationModel(t *testing.T, seed uint64) *migrationModel {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &migrationModel{t: t, random: random, objectSchemas: map[string]uint32{}, expectedEvents: map[string]string{}}
 	m.app = &modelApp{t: t, random: random, usesPadding: seed%10 == 0, targetPaths: modelPaths}
@@ -79,6 +99,11 @@ func runMigrationModel(t *testing.T, seed uint64) {
 	for socket := range protocol.SocketID(40) {
 		m.runRandomEvents(socket + 1)
 	}
+	return m
+}
+
+func runMigrationModel(t *testing.T, seed uint64) {
+	m := newMigrationModel(t, seed)
 	if seed%20 == 3 {
 		m.runBulkEvents()
 	}
@@ -107,6 +132,25 @@ func (m *migrationModel) runBulkEvents() {
 		m.runEvent(newOpenEvent(100+socket, protocol.Request{}))
 		a.isPassive = false
 		m.runEvent(newCloseEvent(100 + socket))
+	}
+}
+
+// runClosingMigrationEvents sends requests that need the Migrate of closingPath, and that may not fit in one turn with it.
+func (m *migrationModel) runClosingMigrationEvents() {
+	a, path := m.app, chooseElement(m.random, modelPaths[1:]...)
+	m.handleRemainingEvents()
+	for index, otherPath := range modelPaths {
+		m.runEvent(newOpenEvent(protocol.SocketID(100+index), protocol.Request{Path: otherPath}))
+	}
+	for index := range protocol.SocketID(bulkSocketCount / 2) {
+		m.runEvent(newOpenEvent(2000+index, protocol.Request{Path: path, Subject: bulkSubject}))
+	}
+	a.closingPath, a.targetPaths = formatModelPath(path), []string{"", path, path, chooseElement(m.random, modelPaths...)}
+	a.usesPadding, a.isPassive = true, false
+	a.drawFaults()
+	m.deployBuild(a.schema + 1)
+	for range 10 {
+		m.runEvent(newRequestEvent())
 	}
 }
 
@@ -193,8 +237,20 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 		isAnswered := slices.ContainsFunc(effects.Outputs, func(output protocol.Output) bool { return output.Socket.ID == input.Socket })
 		require.NotEqual(m.t, isAnswered, effects.Repeat, "an open or a request must be either answered or repeated")
 	}
-	m.applyFacts(effects, event.FailedMigrations != nil)
+	if event.FailedMigrations != nil {
+		m.recordInterruptedMigrations()
+	}
+	m.applyFacts(effects, event.Input.Kind == protocol.EventRequest && effects.Repeat)
 	return effects.Repeat
+}
+
+// recordInterruptedMigrations fails each child's pending migration, as the runtime does after a timeout.
+func (m *migrationModel) recordInterruptedMigrations() {
+	for path, schema := range m.objectSchemas {
+		if path != "/" && schema != m.app.schema {
+			m.app.failedCalls = append(m.app.failedCalls, modelCall{"Migrate", path})
+		}
+	}
 }
 
 func (m *migrationModel) checkFailure(event app.Event, effects *app.Effects) {
@@ -216,7 +272,7 @@ func (m *migrationModel) checkFailure(event app.Event, effects *app.Effects) {
 	}
 }
 
-func (m *migrationModel) applyFacts(effects *app.Effects, hasTimedOut bool) {
+func (m *migrationModel) applyFacts(effects *app.Effects, isRequestUnhandled bool) {
 	var expectedSchema uint32
 	migrationCount, isRoomDeleted := 0, false
 	for _, output := range effects.Outputs {
@@ -226,7 +282,7 @@ func (m *migrationModel) applyFacts(effects *app.Effects, hasTimedOut bool) {
 		fields := strings.Split(string(output.Payload), " ")
 		fact, path, argument := fields[0], fields[1], fields[2]
 		if isRoomDeleted && fact == "create" {
-			m.deleteSubtree("/", hasTimedOut)
+			m.deleteSubtree("/")
 			isRoomDeleted = false
 		}
 		switch fact {
@@ -243,46 +299,33 @@ func (m *migrationModel) applyFacts(effects *app.Effects, hasTimedOut bool) {
 			m.expectedEvents[argument] = path
 		case "handle":
 			require.Contains(m.t, m.expectedEvents, argument)
+			if isRequestUnhandled && m.expectedEvents[argument] == m.app.closingPath && m.app.hasClosedBulkSocket {
+				m.inlineCloseCount++
+			}
 			delete(m.expectedEvents, argument)
 		case "delete":
-			m.deleteSubtree(path, hasTimedOut)
+			m.deleteSubtree(path)
 		case "delete-room":
 			isRoomDeleted = true
 		}
 	}
 	if isRoomDeleted {
-		m.deleteSubtree("/", hasTimedOut)
+		m.deleteSubtree("/")
 	}
 	require.Zero(m.t, migrationCount, "a failed Migrate has committed")
 	require.Equal(m.t, expectedSchema, effects.RequiredSchema)
 	m.roomSchema = max(m.roomSchema, effects.RequiredSchema)
 }
 
-func (m *migrationModel) deleteSubtree(root string, hasTimedOut bool) {
-	const maxBlockedObjects = 8
-	isTypeMissing := func(path string) bool { return m.app.isTypeMissing && strings.Contains(path, "/b/") }
-	failureCount := m.app.failureCount + m.app.missingTypeCount
-	for _, path := range modelPaths {
-		if isTypeMissing(formatModelPath(path)) {
-			failureCount++
-		}
-	}
+func (m *migrationModel) deleteSubtree(root string) {
 	maps.DeleteFunc(m.objectSchemas, func(path string, _ uint32) bool { return strings.HasPrefix(path, root) })
 	maps.DeleteFunc(m.expectedEvents, func(event, path string) bool {
 		if !strings.HasPrefix(path, root) {
 			return false
 		}
-		isBlocked := hasTimedOut || failureCount >= maxBlockedObjects || isTypeMissing(path) || slices.ContainsFunc(m.app.failedCalls, func(call modelCall) bool {
-			switch call.function {
-			case "Migrate":
-				return strings.HasPrefix(path, call.path)
-			case "New", "OnClose", migrationClose:
-				return call.path == path
-			default:
-				return false // The handler that called Delete is not needed for the closes of its own object.
-			}
-		})
-		require.True(m.t, isBlocked || !strings.HasPrefix(event, "close"), "Delete of %s discarded %s of %s", root, event, path)
+		if socketID, isClose := strings.CutPrefix(event, "close"); isClose {
+			require.True(m.t, m.app.isCloseBlocked(path, socketID), "Delete of %s discarded %s of %s", root, event, path)
+		}
 		return true
 	})
 }
