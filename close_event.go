@@ -13,15 +13,50 @@ import (
 // A socket's record is deleted when it closes, and a closeRecord holds its tags and attachment until
 // OnClose has run. That record is queued in the turn, or stored as a timer if a later turn must handle it.
 
-// maxBlockedObjects bounds the attempts at one event, each of which finds one more object for blockedCloses.
-const maxBlockedObjects = 8
+const (
+	// maxBlockedObjects bounds the attempts at an event that calls no Delete.
+	maxBlockedObjects = 8
+	// maxBlockedScopes bounds the attempts at any event, each of which adds one closeScope to blockedCloses.
+	maxBlockedScopes = 128
+)
 
-// blockedCloses has the prefixes of the objects whose close events a transaction postpones, because they
-// needed a migration that failed. At maxBlockedObjects it contains every object.
-type blockedCloses []string
+// closeScope has the close events that need the running function. Those are all of an object's while
+// it is loaded and constructed, and one socket's during OnClose. The zero value has none.
+type closeScope struct {
+	objectPrefix string
+	socketKey    string // empty for all sockets of the object
+}
 
-func (b blockedCloses) containsObject(prefix string) bool {
-	return len(b) >= maxBlockedObjects || slices.Contains(b, prefix)
+// blockedCloses has the close events that needed a failed migration in the earlier attempts at an event.
+type blockedCloses struct {
+	scopes []closeScope
+	// objectPrefixes has the distinct objects of scopes.
+	objectPrefixes []string
+}
+
+// addScope reports whether the event may run again without the close events of scope.
+func (b *blockedCloses) addScope(scope closeScope) bool {
+	if scope.objectPrefix == "" || len(b.scopes) == maxBlockedScopes {
+		return false
+	}
+	b.scopes = append(b.scopes, scope)
+	if !slices.Contains(b.objectPrefixes, scope.objectPrefix) {
+		b.objectPrefixes = append(b.objectPrefixes, scope.objectPrefix)
+	}
+	return true
+}
+
+// containsObject selects the close events to postpone. That loses nothing, so it saves attempts
+// by matching all sockets of an object, and from maxBlockedObjects on, all objects.
+func (b *blockedCloses) containsObject(prefix string) bool {
+	return len(b.objectPrefixes) >= maxBlockedObjects || slices.Contains(b.objectPrefixes, prefix)
+}
+
+// containsClose selects the close events that Delete discards, so it matches only those that have failed.
+func (b *blockedCloses) containsClose(closed *closeRecord) bool {
+	return slices.ContainsFunc(b.scopes, func(scope closeScope) bool {
+		return scope.objectPrefix == closed.socket.objectPrefix && (scope.socketKey == "" || scope.socketKey == closed.socketKey)
+	})
 }
 
 // runCloseHandlers drains the queue of close events, which the handlers may extend.
@@ -41,25 +76,27 @@ func (o *objectState) runCloseHandlersBeforeDelete() error {
 }
 
 func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
-	outerPrefix := r.turn.closingPrefix // not empty if a close handler has called Delete
-	defer func() { r.turn.closingPrefix = outerPrefix }()
+	outerScope := r.turn.closeScope // not zero if a close handler has called Delete
+	defer func() { r.turn.closeScope = outerScope }()
 	for {
 		index := slices.IndexFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(objectPrefix) })
 		if index < 0 {
 			return nil
 		}
 		closed := r.turn.pendingCloses[index]
-		if r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
-			r.turn.dequeueClose(closed)
-			// Delete discards the event together with its object.
-			if !slices.ContainsFunc(r.turn.deletingPrefixes, closed.isInSubtree) {
-				initialSize := r.turn.size
-				r.storeClose(closed, r.turn.getMigrationRetryTime())
-				r.turn.exemptSize += r.turn.size - initialSize // A failed migration causes this write, and no handler does.
-			}
+		isDeleted := slices.ContainsFunc(r.turn.deletingPrefixes, closed.isInSubtree)
+		if isDeleted && r.turn.blockedCloses.containsClose(closed) {
+			r.turn.dequeueClose(closed) // Delete discards the event together with its object.
 			continue
 		}
-		r.turn.closingPrefix = closed.socket.objectPrefix
+		if !isDeleted && r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
+			r.turn.dequeueClose(closed)
+			initialSize := r.turn.size
+			r.storeClose(closed, r.turn.getMigrationRetryTime())
+			r.turn.exemptSize += r.turn.size - initialSize // A failed migration causes this write, and no handler does.
+			continue
+		}
+		r.turn.closeScope = closeScope{objectPrefix: closed.socket.objectPrefix}
 		// The event stays queued while its object is migrated, so that Migrate converts its socket.
 		if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
 			return err
@@ -92,6 +129,7 @@ func (r *room) deliverClose(closed *closeRecord) error {
 		if object.state.record.id > closed.lastID {
 			return nil
 		}
+		r.turn.closeScope.socketKey = closed.socketKey
 		socket := r.newClosedSocket(closed).newHandle()
 		return r.callAndTrackMissingType(func() error { return handler.OnClose(object, socket, closed.status) })
 	})

@@ -80,9 +80,8 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 		if err == nil {
 			return isUnhandled, nil
 		}
-		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && failure.closingPrefix != "" && !isPreviousCloseFailure(err) {
+		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && !isPreviousCloseFailure(err) && blocked.addScope(failure.closeScope) {
 			r.reportFailure(err, effects)
-			blocked = append(blocked, failure.closingPrefix)
 			migrations = nil // Without those close events, event may need other migrations.
 		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.migrations) > 0 && len(migrations) != 1 {
 			if migrations == nil {

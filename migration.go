@@ -31,8 +31,8 @@ type migration struct {
 	path   string
 	prefix string
 	isRoot bool
-	// closingPrefix is the prefix of the object whose close events the turn must postpone to avoid the migration, or empty.
-	closingPrefix string
+	// closeScope has the close events that the turn must omit to avoid the migration.
+	closeScope closeScope
 }
 
 // migrationError is the failure of a turn in which an object could not be migrated.
@@ -54,9 +54,9 @@ func (o *objectState) migrateSchema() error {
 		return nil
 	}
 	if o.parent == nil { // Every handler needs the root, so its failure is not due to the close event that loads it.
-		outerPrefix := t.closingPrefix
-		defer func() { t.closingPrefix = outerPrefix }()
-		t.closingPrefix = ""
+		outerScope := t.closeScope
+		defer func() { t.closeScope = outerScope }()
+		t.closeScope = closeScope{}
 	}
 	m := o.newMigration()
 	if t.migrationDepth == 0 {
@@ -66,7 +66,7 @@ func (o *objectState) migrateSchema() error {
 }
 
 func (o *objectState) newMigration() *migration {
-	return &migration{path: o.path, prefix: o.prefix, isRoot: o.parent == nil, closingPrefix: o.room.turn.closingPrefix}
+	return &migration{path: o.path, prefix: o.prefix, isRoot: o.parent == nil, closeScope: o.room.turn.closeScope}
 }
 
 // runForMigration runs call with a size limit of its own, and makes its failure a failure of m. The call is either
@@ -96,7 +96,7 @@ func (t *turn) recordMigrationFailure(m *migration, cause error) error {
 	}
 	failure := &migrationError{*m, t.joinFailure(cause)}
 	if nested, isNested := errors.AsType[*migrationError](t.failure); isNested {
-		failure.closingPrefix = nested.closingPrefix // It differs if Migrate called Delete.
+		failure.closeScope = nested.closeScope // It differs if Migrate called Delete.
 	}
 	t.failure = failure
 	return failure
@@ -259,7 +259,7 @@ func (r *room) commitAnyMigrations(migrations []*migration, runTransaction trans
 // fail here although it succeeded in the event's transaction. It then blocks the same close events as it would have blocked there.
 func (r *room) migrateObjects(migrations []*migration) {
 	for _, m := range migrations {
-		r.turn.closingPrefix = m.closingPrefix
+		r.turn.closeScope = m.closeScope
 		// An earlier migration may have deleted the object. A failed one has failed the turn.
 		_, _ = r.loadObject(m.prefix)
 	}

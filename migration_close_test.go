@@ -127,7 +127,7 @@ func TestDeleteSucceedsWhileTheTypeOfAChildIsNotListed(t *testing.T) {
 	requireDeletion(t, host, handler)
 }
 
-func TestBlockedCloseHandlerBlocksTheOthersOfItsObject(t *testing.T) {
+func TestDeleteRunsTheOtherCloseHandlersOfAnObjectWithABlockedOne(t *testing.T) {
 	host, handler := newHostWithUnmigratedChild(t, failMigration)
 	host.RunTurn(newOpenEvent(2, protocol.Request{Subject: "bob"}))
 	handler.onClose = func(root roomd.Object, socket roomd.Socket) error {
@@ -137,7 +137,7 @@ func TestBlockedCloseHandlerBlocksTheOthersOfItsObject(t *testing.T) {
 		return nil
 	}
 	requireDeletion(t, host, handler)
-	require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents(), "only the attempt that was rolled back")
+	require.Equal(t, []string{"/ close ann 1000", "/ close bob 1000"}, handler.takeEvents(), "the close of ann is from the attempt that was rolled back")
 }
 
 func TestPostponedClosePrecedesTheOpenThatResumesItsSession(t *testing.T) {

@@ -2,6 +2,7 @@ package roomd_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -101,4 +102,74 @@ func TestDeleteWithinMigrateSucceedsWhileADescendantCannotBeMigrated(t *testing.
 			})
 		}
 	}
+}
+
+// newFixtureWithTeams returns a room whose requests delete the child "org". That has a guest and teamCount teams,
+// each with a reader and authorCount authors. Only an author's OnClose loads its team's child of the type "leaf".
+func newFixtureWithTeams(t *testing.T, teamCount, authorCount int) *fixture {
+	f := newFixture(t)
+	for team := range teamCount {
+		name := fmt.Sprint("team", team)
+		f.runTurn(func(root roomd.Object) { must(ensurePath(root, "org", name).EnsureChild("leaf", "notes")) })
+		for author := range authorCount {
+			f.connectAs(fmt.Sprint("author", team*authorCount+author), "org/"+name)
+		}
+		f.connectAs(fmt.Sprint("reader", team), "org/"+name)
+	}
+	f.connectAs("guest", "org")
+	f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+		if strings.HasPrefix(socket.Subject(), "author") {
+			if _, err := object.GetChild("notes"); err != nil {
+				return err
+			}
+		}
+		return getRoot(object).Storage().Put(socket.Subject(), nil)
+	}
+	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, ensurePath(root, "org").Delete()
+	}
+	return f
+}
+
+func (f *fixture) deployLeafMigration(migrate migrateFunc) {
+	roomType := f.newType()
+	roomType.Schema, roomType.ChildTypes[1].Migrate = 1, migrate
+	f.Deploy(roomType)
+}
+
+// listClosedSubjects returns the subjects of newFixtureWithTeams whose OnClose has committed.
+func (f *fixture) listClosedSubjects() (subjects []string) {
+	f.TakeFailures()
+	f.runTurn(func(root roomd.Object) { subjects = listKeys(root, roomd.Range{}) })
+	return subjects
+}
+
+func TestDeleteRunsCloseHandlersThatNeedNoFailedMigration(t *testing.T) {
+	for _, teamCount := range []int{1, 7, 8, 64} {
+		t.Run(fmt.Sprint(teamCount), func(t *testing.T) {
+			f := newFixtureWithTeams(t, teamCount, 2)
+			f.deployLeafMigration(failMigration)
+			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+			expectedSubjects := []string{"guest"}
+			for team := range teamCount {
+				expectedSubjects = append(expectedSubjects, fmt.Sprint("reader", team))
+			}
+			f.ElementsMatch(expectedSubjects, f.listClosedSubjects())
+		})
+	}
+}
+
+func TestDeleteFailsWithoutLossIfTooManyCloseHandlersNeedAFailedMigration(t *testing.T) {
+	const authorCount = 200
+	f := newFixtureWithTeams(t, 1, authorCount)
+	attemptCount := 0
+	f.deployLeafMigration(func(roomd.Object, uint32) error {
+		attemptCount++
+		return errInjected
+	})
+	f.Equal(500, f.SendRequest(roomd.Request{}).Status)
+	f.Equal(129, attemptCount)
+	f.deployLeafMigration(nil)
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.Len(f.listClosedSubjects(), authorCount+2)
 }

@@ -13,37 +13,18 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func TestDeleteRunsCloseHandlersThatNeedNoFailedMigration(t *testing.T) {
-	if knownissue.ExpectFailure(t, `does not contain "reader"`) {
+// The child that this OnClose needs is deleted in the same turn, so no later deploy can run the call.
+func TestDeleteRunsACloseHandlerThatNeedsAFailedMigration(t *testing.T) {
+	if knownissue.ExpectFailure(t, `does not contain "author0"`) {
 		return
 	}
-	f := newFixture(t)
-	f.runTurn(func(root roomd.Object) { must(ensurePath(root, "team").EnsureChild("leaf", "notes")) })
-	f.connectAs("author", "team")
-	f.connectAs("reader", "team")
-	f.onClose = func(team roomd.Object, socket roomd.Socket) error {
-		if socket.Subject() == "author" {
-			return getError(team.GetChild("notes"))
-		}
-		return getRoot(team).Storage().Put(socket.Subject(), nil)
-	}
-	for _, migrate := range []migrateFunc{failMigration, nil} {
-		roomType := f.newType()
-		roomType.Schema, roomType.ChildTypes[1].Migrate = 1, migrate
-		f.Deploy(roomType)
-		// Delete may fail under the faulty build. If it succeeds there, the corrected build finds no child.
-		_ = f.tryTurn(func(root roomd.Object) error {
-			team, err := root.GetChild("team")
-			if err != nil {
-				return err
-			}
-			return team.Delete()
-		})
-	}
+	f := newFixtureWithTeams(t, 1, 1)
+	f.deployLeafMigration(failMigration)
+	f.SendRequest(roomd.Request{})
+	f.deployLeafMigration(nil)
+	f.SendRequest(roomd.Request{})
 	f.AdvanceClock(2 * time.Minute)
-	var closedSubjects []string
-	f.runTurn(func(root roomd.Object) { closedSubjects = listKeys(root, roomd.Range{}) })
-	f.Contains(closedSubjects, "reader")
+	f.Contains(f.listClosedSubjects(), "author0")
 }
 
 func TestMigrateCanRewriteARoomAboveTheTurnSize(t *testing.T) {

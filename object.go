@@ -99,7 +99,7 @@ func (o Object) Abort() error {
 // discards the results of their tasks. Deleting the root deletes the room.
 //
 // It first closes their sockets with code 1000 and runs the pending
-// [Handler.OnClose] calls, except those of an object for which one of them needs a child that cannot be migrated.
+// [Handler.OnClose] calls, except those that need a child that cannot be migrated.
 // Within Migrate or [Type.New], it runs only the calls for the objects that it deletes.
 // The cost grows with the number of sockets, whose closes count against [MaxTurnSize], but not with the
 // amount of stored data. An object that is later created under the same name shares nothing with this one.

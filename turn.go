@@ -45,8 +45,8 @@ type turn struct {
 	size           int
 	// pendingCloses holds the sockets that were closed and whose OnClose has yet to run.
 	pendingCloses []*closeRecord
-	// closingPrefix is the prefix of the object whose close event is being handled, or empty.
-	closingPrefix string
+	// closeScope is zero unless a close event is being handled.
+	closeScope closeScope
 	// deletingPrefixes has the objects whose running calls of Delete handle close events.
 	deletingPrefixes []string
 	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.

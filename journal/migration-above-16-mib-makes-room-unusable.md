@@ -6,8 +6,16 @@
 
 **Cause.** `runMigration` in `migration.go` is part of one turn, which may write `MaxTurnSize`, although a room may hold 256 MiB. The manual states the limit, and says to convert in steps.
 
-**Still open.** A fix was not attempted yet.
+**Still open.** `Migrate` is one call whose writes are atomic, so they need either one commit or a staging area. The smaller options were reasoned, not built.
 
-**Suggested fix.** Write a large migration in several commits to a staging area, and switch to it with the last one.
+| Option | Why it is no fix |
+|---|---|
+| A higher limit for `Migrate` | A commit is one message of at most 64 MiB, and `MaxStorageSize` is 256 MiB or more. |
+| Committing each 16 MiB as `Migrate` writes it | After a crash or a failure, `Migrate` would run again on values that it has partly converted, and the older build could not read them. |
+| Raising the schema without the conversion | Handlers would read unconverted values. |
+
+Two smaller migrations can exceed the limit in the same way. If a `Migrate` closes sockets, its commit must hold either their stored closes or the effects of their `OnClose`. If the former do not fit, and the latter need a large migration of a descendant, which cannot precede its ancestor's, no order of commits fits.
+
+**Suggested fix.** Write a large migration in several commits to a staging area, and switch to it with the last one. That needs a new stored format, and a `Migrate` that may outlast a turn.
 
 **Test.** `TestMigrateCanRewriteARoomAboveTheTurnSize` is an expected failure. So is `TestMigrationSucceedsIfItsClosesNeedALargeMigrationOfADescendant`, in which two smaller migrations exceed the limit together.
