@@ -92,7 +92,7 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 		if !isDeleted && r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
 			r.turn.dequeueClose(closed)
 			initialSize := r.turn.size
-			r.storeClose(closed, r.turn.getMigrationRetryTime())
+			r.postponeClose(closed)
 			r.turn.exemptSize += r.turn.size - initialSize // A failed migration causes this write, and no handler does.
 			continue
 		}
@@ -172,6 +172,31 @@ func (r *room) postponeBlockedCloses(event *app.Event, cause error) {
 			r.storeClose(closed, r.turn.getMigrationRetryTime())
 		}
 	}
+}
+
+// postponeClose stores a close event of an object in blockedCloses.
+func (r *room) postponeClose(closed *closeRecord) {
+	prefix, retryTime := closed.socket.objectPrefix, r.turn.getMigrationRetryTime()
+	r.storeClose(closed, retryTime)
+	if slices.Contains(r.turn.blockedCloses.scopes, closeScope{objectPrefix: prefix}) {
+		if r.closeRetryTimes == nil {
+			r.closeRetryTimes = map[string]int64{}
+		}
+		r.closeRetryTimes[prefix] = retryTime
+	}
+}
+
+// queueDueClose queues a stored close event, unless its object could not be loaded within the last migrationRetryDelay.
+// Each close event would otherwise repeat a Migrate that visits all the others.
+func (r *room) queueDueClose(closed *closeRecord) {
+	prefix := closed.socket.objectPrefix
+	// A retryTime beyond the delay is from a clock that was ahead.
+	if retryTime := r.closeRetryTimes[prefix]; retryTime > r.turn.getUnixMilli() && retryTime <= r.turn.getMigrationRetryTime() {
+		r.storeClose(closed, retryTime)
+		return
+	}
+	delete(r.closeRetryTimes, prefix)
+	r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
 }
 
 func (r *room) storeClose(closed *closeRecord, dueTime int64) {

@@ -191,3 +191,28 @@ func TestCloseWithALargeAttachmentIsKeptOnFullStorage(t *testing.T) {
 	runTimers(t, host, 2*time.Minute)
 	require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents())
 }
+
+func TestRetriesOfAFailedMigrationAreLinearInClosedSockets(t *testing.T) {
+	countVisits := func(socketCount int) (visitCount int) {
+		host, handler := newHost()
+		handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
+		for index := range protocol.SocketID(socketCount) {
+			host.RunTurn(newOpenEvent(index+1, protocol.Request{Path: "child"}))
+		}
+		deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+			visitCount += len(listSubjects(child, ""))
+			return errInjected
+		})
+		for index := range protocol.SocketID(socketCount) {
+			host.RunTurn(newCloseEvent(index + 1))
+			host.Now = host.Now.Add(time.Millisecond)
+		}
+		visitCount = 0
+		runTimers(t, host, 90*time.Second)
+		deploySchema(host, handler, 1, nil, nil)
+		runTimers(t, host, time.Minute)
+		require.Len(t, handler.takeEvents(), socketCount)
+		return visitCount
+	}
+	require.LessOrEqual(t, countVisits(32), 8*countVisits(8), "sockets that Migrate visited, for 4 times as many closed sockets")
+}

@@ -91,7 +91,7 @@ func (r *room) runDueTimer() error {
 			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
 		}
 	case timerClose:
-		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
+		r.queueDueClose(r.decodeClose(value))
 	case timerAlarmSweep:
 		r.deleteOrphanedAlarms(due.subject)
 	}

@@ -109,3 +109,16 @@ The list is now bisected, so both halves are tried. If a single migration does n
 Every case that committed before makes the same attempts as before. The price is up to two attempts per migration if none can commit first, instead of a logarithmic number.
 With 64 siblings that each load a migration of 9 MiB, that failure took 1.5 s instead of 0.28 s, in one run. A few hundred would therefore reach the turn timeout, which also fails the migration.
 A limit on the attempts was reasoned, not built: the manual would need another exception.
+
+## The cost of retries
+
+**Problem.** A review found that each stored close repeated a failing `Migrate`, which visits all the other stored closes: 26 s with 1,024 sockets.
+A postponed task result also kept the task timer running every 2 s, which made 315 turns in ten minutes.
+
+| Question | Chosen | Rejected (reasoned, not built) |
+|---|---|---|
+| How do an object's closes share one retry? | The room remembers in memory when the object last failed to load. A close that falls due within a minute of that waits for the end of that minute, and runs no application code. | Rescheduling all of them in the turn that fails: their attachments can exceed the turn size. |
+| When is a postponed task checked? | At its retry time, unless another task is running. That timer is not the periodic one, so a new task is still checked after 2 s. | A longer period for the one timer: it could not be told from a timer of a clock that was ahead. |
+
+The tests are `TestRetriesOfAFailedMigrationAreLinearInClosedSockets` and `TestPostponedTaskResultCausesNoTurnsBetweenItsRetries`.
+Each client's close still tries the migration once when it arrives, and a close whose `OnClose` loads the faulty child is still retried by itself.
