@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
@@ -63,4 +65,16 @@ func TestMigrationSucceedsIfItsClosesNeedALargeMigrationOfADescendant(t *testing
 		return getError(object.GetChild("nested"))
 	}
 	f.NoError(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }))
+}
+
+func TestRoomRunsAfterARollbackOfItsSchema(t *testing.T) {
+	if knownissue.ExpectFailure(t, `stored schema 1 is above`) {
+		return
+	}
+	host, handler := newHost()
+	for _, schema := range []uint32{0, 1, 0} {
+		deploySchema(host, handler, schema, nil, nil)
+		handler.onRequest = func(roomd.Object, *roomd.Request) (roomd.Response, error) { return roomd.Response{}, nil }
+		require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
+	}
 }

@@ -122,3 +122,8 @@ A postponed task result also kept the task timer running every 2 s, which made 3
 
 The tests are `TestRetriesOfAFailedMigrationAreLinearInClosedSockets` and `TestPostponedTaskResultCausesNoTurnsBetweenItsRetries`.
 Each client's close still tries the migration once when it arrives, and a close whose `OnClose` loads the faulty child is still retried by itself.
+
+## A raised schema cannot be rolled back
+
+This is still open, and `TestRoomRunsAfterARollbackOfItsSchema` is an expected failure. The older build cannot read converted data, and restoring the data from before
+the migration would lose the writes that were confirmed since. Only a reverse conversion by the application can serve, which would be a new API.
