@@ -124,8 +124,6 @@ func (o Object) Delete() error {
 	}
 	if object.parent != nil {
 		r.deleteKey(object.parent.getChildNameKey(object.record.name))
-	} else {
-		r.turn.timersChanged = true // findNextTurnTime depends on the root
 	}
 	r.deleteKeyRange(object.prefix, getPrefixEnd(object.prefix))
 	r.deleteOrphanedAlarms(timerPrefix)

@@ -18,10 +18,7 @@ const (
 	sessionGracePeriod = 50 * time.Second
 	// sessionRecheckDelay is short enough for the host to keep owning the room until then.
 	sessionRecheckDelay = sessionGracePeriod + time.Second
-	// Up to maxUnscheduledExpiries closed sessions do not activate their room. They
-	// expire in a turn that commits anyway: the open or close of another session.
-	maxUnscheduledExpiries = 16
-	maxExpiriesPerTurn     = 4 * maxUnscheduledExpiries
+	maxExpiriesPerTurn  = 64
 )
 
 // getSessionKey binds a session to its subject, so the same ID under another subject
@@ -97,7 +94,7 @@ func (r *room) scheduleSessionExpiry(key string, frameCount uint64, delay time.D
 // expireDueSessions handles the due timers of sessions that precede all other timers.
 func (r *room) expireDueSessions() {
 	for range maxExpiriesPerTurn {
-		due := r.findEarliestTimer(0)
+		due := r.findEarliestTimer()
 		if due.kind != timerSessionExpiry || due.time > r.turn.getUnixMilli() {
 			return
 		}

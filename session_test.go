@@ -78,6 +78,16 @@ func TestResumeClosesThePreviousClientWithARetryableCode(t *testing.T) {
 	require.EqualValues(t, 3, output.FrameCount)
 }
 
+func TestSessionIsNotResumedLongAfterItsTimeout(t *testing.T) {
+	test := newSessionTest(t)
+	test.runEvent(newCloseEvent(1))
+	test.MoveRoom()
+	resumeTime := test.Now.Add(roomd.SessionTimeout + time.Minute)
+	runTimers(t, test.Host, roomd.SessionTimeout+time.Minute)
+	test.Now = resumeTime
+	require.Equal(t, "false 0", test.resumeSession(2, "alice", "secret"))
+}
+
 func TestAnotherSubjectCannotResumeASession(t *testing.T) {
 	test := newSessionTest(t)
 	require.Equal(t, "false 0", test.resumeSession(2, "bob", "secret"))
@@ -104,7 +114,7 @@ func TestExpiredSessionIsNeverResumed(t *testing.T) {
 
 	test.runEvent(newCloseEvent(2))
 	test.Now = test.Now.Add(roomd.SessionTimeout)
-	require.Zero(t, test.AlarmTime, "one session is not worth an activation")
+	require.Equal(t, test.Now.UnixMilli(), test.AlarmTime)
 	test.RunTurn(newOpenEvent(9, protocol.Request{Session: "other"})) // under the owner that saw the close
 	require.Equal(t, "false 0", test.resumeSession(3, "alice", "secret"))
 	require.Equal(t, "false 0", test.resumeSession(4, "alice", "secret"), "the client missed the first answer")
@@ -115,7 +125,6 @@ func TestNewOwnerExpiresManySessionsWithinAMinuteOfTheirTimeout(t *testing.T) {
 	test := newSessionTest(t)
 	test.runEvent(newCloseEvent(1))
 	for socket := protocol.SocketID(100); socket < 116; socket++ {
-		require.Zero(t, test.AlarmTime)
 		test.runEvent(newOpenEvent(socket, protocol.Request{Session: fmt.Sprint(socket)}))
 		test.runEvent(newCloseEvent(socket))
 	}

@@ -51,29 +51,18 @@ func (r *room) deleteTimer(t timer) {
 	r.turn.timersChanged = true
 }
 
-// findEarliestTimer ignores the first skippedExpiryCount timers of sessions. It returns the zero timer if no other exists.
-func (r *room) findEarliestTimer(skippedExpiryCount int) timer {
+// findEarliestTimer returns the zero timer if none exists.
+func (r *room) findEarliestTimer() timer {
 	for key := range r.scanPrefix(timerPrefix) {
-		if earliest := parseTimerKey(key); earliest.kind != timerSessionExpiry || skippedExpiryCount == 0 {
-			return earliest
-		}
-		skippedExpiryCount--
+		return parseTimerKey(key)
 	}
 	return timer{}
-}
-
-// findNextTurnTime returns when the room needs a turn without any input, or zero.
-func (r *room) findNextTurnTime() int64 {
-	if _, hasRoot := r.cache.Get(rootPrefix + objectRecordInfix); !hasRoot {
-		return r.findEarliestTimer(0).time // a deleted room must not keep its sessions
-	}
-	return r.findEarliestTimer(maxUnscheduledExpiries).time
 }
 
 // takeDueTimer expires sessions, and then deletes and returns the earliest timer if it is due, with its value.
 func (r *room) takeDueTimer() (due timer, value string) {
 	r.expireDueSessions()
-	due = r.findEarliestTimer(0)
+	due = r.findEarliestTimer()
 	if due.kind == timerNone || due.kind == timerSessionExpiry || due.time > r.turn.getUnixMilli() {
 		return timer{}, ""
 	}

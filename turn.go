@@ -177,7 +177,7 @@ func (r *room) runProtected(body func() error) (err error) {
 		r.writeRecord(roomKey, &r.record)
 	}
 	if r.turn.timersChanged {
-		r.turn.nextTimerTime = r.findNextTurnTime()
+		r.turn.nextTimerTime = r.findEarliestTimer().time
 	}
 	return nil
 }

@@ -82,8 +82,7 @@ A gateway now resends in one batch what an earlier window had admitted, and 800 
 ## The last leave
 
 It costs the close commit and the release. The close carries the stream's end and empties the stored outbox. Deferring the end to
-the commit at hibernation would have cost a third write. Up to 16 closed sessions set no alarm, and expire in a later open or close.
-Without that bound, a room whose visits are all shorter than the grace period of 50 s would never delete one.
+the commit at hibernation would have cost a third write. A closed session [sets an alarm](closed-session-stays-resumable.md) for its expiry.
 
 ## Not done
 

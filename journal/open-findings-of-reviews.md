@@ -6,6 +6,5 @@ No fix was attempted since the linked notes. Each test states the correct behavi
 |---|---|---|
 | A migration always fails if it exceeds 16 MiB with its stored closes, and their `OnClose` needs a large migration of a descendant. | [Reviews](independent-check.md) | `TestMigrationSucceedsIfItsClosesNeedALargeMigrationOfADescendant` |
 | While a child's migration fails, the work of its retries is quadratic in its closed sockets. | [Reviews](independent-check.md) | `TestRetriesOfAFailedMigrationAreLinearInClosedSockets` |
-| A closed session of a quiet room that has changed its owner can be resumed a day later. | [Durable effects](durable-effects.md) | `TestSessionIsNotResumedLongAfterItsTimeout` |
 | Sockets close if their rooms move just before a mass wake that the store limits. | [Mass wakes](mass-wakes.md) | `TestDrainBeforeAStoreBoundMassWakeClosesNoSocket` |
 | A socket closes if its host fails during a large reply, and an edit follows the query. | [Large replies](large-replies.md) | `TestSocketSurvivesTheLossOfALargeReplyThatPrecedesAnEdit` |

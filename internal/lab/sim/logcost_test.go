@@ -210,7 +210,7 @@ func TestCrashAfterABurstOfQueriesClosesNoSocket(t *testing.T) {
 
 func TestLastLeaveCostsACommitAndARelease(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct{ idleDuration, countDuration time.Duration }{{time.Second, time.Minute}, {15 * time.Second, roomd.SessionTimeout + time.Minute}} {
+	for _, test := range []struct{ idleDuration, countDuration time.Duration }{{time.Second, time.Minute}, {15 * time.Second, roomd.SessionTimeout - time.Second}} {
 		r := startCountedRoom(t)
 		client := r.dialClient(subprotocol.Name)
 		r.world.RunFor(time.Second)
@@ -219,6 +219,9 @@ func TestLastLeaveCostsACommitAndARelease(t *testing.T) {
 		client.Close(protocol.CloseNormal, "")
 		require.Equal(t, 2, r.measureLog(test.countDuration).commandCount)
 		require.Equal(t, protocol.CloseNormal, client.closeCode)
+		if test.countDuration > time.Minute {
+			require.Equal(t, 4, r.measureLog(2*time.Minute).commandCount, "the session's expiry costs an acquire, two commits and a release")
+		}
 	}
 }
 
