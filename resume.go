@@ -44,6 +44,8 @@ func (r *room) closePreviousSocket(sessionKey string) {
 
 // runPreviousCloseHandlers follows closePreviousSocket.
 func (r *room) runPreviousCloseHandlers() error {
+	r.turn.isClosingPreviousSocket = true
+	defer func() { r.turn.isClosingPreviousSocket = false }()
 	if err := func() (err error) {
 		defer recoverPanic(&err)
 		return r.runCloseHandlers()

@@ -13,13 +13,14 @@ const storageFullRetryDelay = 5 * time.Second
 
 var errStorageFull = &CloseError{Code: CloseTryAgainLater, Reason: "storage full: only reads and deletes are accepted"}
 
-// migrationPut is a key and a value that a migration has put on full storage.
+// migrationPut is a key and a value that a migration, or the OnClose before a resume, has put on full storage.
 type migrationPut struct{ key, value string }
 
 // checkSpace fails a turn whose commit the store would refuse, together with all later commits of the room.
 //
 // An object cannot be read, or a key of it deleted, before it is migrated. A store therefore accepts the writes
 // of migrations from a budget, which only events with a waiting client use. The others can be postponed.
+// A session cannot resume before its previous socket's OnClose has committed, so those writes use the budget too.
 func (r *room) checkSpace(event *app.Event) error {
 	if !event.IsStorageFull {
 		return nil
@@ -41,7 +42,7 @@ func (r *room) checkSpace(event *app.Event) error {
 
 // recordPut remembers the puts that checkSpace exempts.
 func (t *turn) recordPut(key, value string) {
-	if t.migrationPuts != nil && t.migrationDepth > 0 {
+	if t.migrationPuts != nil && (t.migrationDepth > 0 || t.isClosingPreviousSocket) {
 		t.migrationPuts[migrationPut{key, value}] = true
 	}
 }

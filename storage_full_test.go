@@ -96,3 +96,32 @@ func TestDeleteSucceedsOnFullStorageAfterAPostponedClose(t *testing.T) {
 	request := app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventRequest, Socket: 2, Request: &protocol.Request{}}}
 	require.EqualValues(t, http.StatusOK, runOnFullStorage(t, host, request)[0].Status)
 }
+
+func TestSessionResumesOnFullStorageAfterACloseHandlerThatWrites(t *testing.T) {
+	for name, isCloseStored := range map[string]bool{"open socket": false, "stored close": true} {
+		t.Run(name, func(t *testing.T) {
+			host, handler := newHost()
+			host.RunTurn(newOpenEvent(1, protocol.Request{Session: "session"}))
+			handler.onClose = func(object roomd.Object, _ roomd.Socket) error { return putValue(object) }
+			if isCloseStored {
+				runOnFullStorage(t, host, newCloseEvent(1))
+			}
+			resume := newOpenEvent(2, protocol.Request{Session: "session", Resume: true})
+			require.Equal(t, protocol.CloseTryAgainLater, runOnFullStorage(t, host, resume)[0].Code, "the store's budget is used up")
+
+			resume.IsStorageFull, resume.AcceptsMigrations = true, true
+			handler.onOpen = func(object roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
+				return object.Storage().Put("other", make([]byte, 1024))
+			}
+			require.Empty(t, host.RunTurn(resume).Writes, "OnOpen must not use the budget")
+
+			handler.onOpen = func(object roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
+				require.Len(t, must(object.Storage().Get("key")), 1024, "OnClose precedes OnOpen")
+				return nil
+			}
+			effects := host.RunTurn(resume)
+			require.True(t, effects.Outputs[len(effects.Outputs)-1].Resumed)
+			require.True(t, app.HasMigrationMarker(effects.Writes))
+		})
+	}
+}

@@ -61,6 +61,8 @@ type turn struct {
 	missingType *migrationError
 	// migrations has those that the turn has begun, except within another migration.
 	migrations []*migration
+	// isClosingPreviousSocket says that the close handlers that precede a resuming open are running.
+	isClosingPreviousSocket bool
 	// migrationPuts is nil unless the storage is full.
 	migrationPuts map[migrationPut]bool
 	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.

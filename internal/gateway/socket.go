@@ -111,8 +111,12 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	return s
 }
 
+// appendOpenEvent also discards what an earlier open has set, because a repeated open is a new socket to the room.
 func (s *socket) appendOpenEvent(request *protocol.Request, acceptTime env.Instant) {
 	s.tags = nil
+	s.relay = nil
+	s.relayedSeq = 0
+	s.hasDeferredFrame = false
 	s.presenceSerial = 0
 	if request.Path != "" {
 		s.presenceSerial = awaitingTags

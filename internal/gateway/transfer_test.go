@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
@@ -220,4 +221,24 @@ func TestDrainEndsDespiteStalledTransfers(t *testing.T) {
 	c.requestUnreadResponse(testRoom, 1<<20)
 	upload := c.sendRaw("POST /rooms/board/a HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\n")
 	c.expectBeforeExit(func() bool { return strings.HasPrefix(upload.received, "HTTP/1.1 503") && len(c.host.blobs) == 0 })()
+}
+
+func TestRepeatedOpenDiscardsTheRelayOfTheFirst(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.host.isHolding = true
+	alice := c.openSocket(testRoom)
+	a := c.host.getLastAttachment()
+	key, blob := a.getSocket(0), c.host.addBlob(1<<20)
+	clear(c.host.blobs)
+	a.committedCount = 1
+	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: key}
+	accept.MarkRepeatable(2, false)
+	relay := protocol.Output{Kind: protocol.OutputSetRelay, Socket: key, Payload: wire.Append(nil, &protocol.Relay{Match: []string{"cursor"}})}
+	a.sendOutputs(accept, relay, protocol.Output{Kind: protocol.OutputSend, Socket: key, Blob: blob})
+	c.RunFor(settleTime)
+	c.host.isHolding = false
+	a.commitEvents()
+	alice.sendText("cursor")
+	c.RunFor(settleTime)
+	require.Equal(t, []string{"open", "close 1006", "open", "cursor"}, a.describeEvents())
 }
