@@ -1,6 +1,9 @@
 package roomd
 
-import "github.com/mabrook-studio/roomd/internal/app"
+import (
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
 
 const (
 	// maxSharedInlineSize is the size of a turn from which its shared frames are blobs.
@@ -11,6 +14,14 @@ const (
 
 func init() {
 	app.Internals.SendSharedParts = func(socket, parts any) error { return socket.(Socket).sendSharedParts(parts.([]Part)) }
+	app.Internals.DescribeRoom = func(object any) (protocol.RoomID, protocol.RoomHistory) { return object.(Object).describeRoom() }
+}
+
+func (o Object) describeRoom() (id protocol.RoomID, history protocol.RoomHistory) {
+	if current := o.state.room.turn.history; current != nil {
+		history = *current
+	}
+	return o.state.room.config.ID, history
 }
 
 func (s Socket) sendSharedParts(parts []Part) error {

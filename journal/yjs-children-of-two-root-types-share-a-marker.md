@@ -6,8 +6,8 @@
 
 **Cause.** The marker's hash omits the root's type.
 
-**Fix.** Open, and not yet attempted. Proposal: Include it for new markers from stored format 5 on, and keep recognizing the old length.
+**Fix.** From stored format 5 on, a child's new marker includes that type. A document keeps an existing marker, and recognizes stale markers of both lengths.
 
-**Cost.** None so far.
+**Cost.** A copy of a child with an earlier marker still gets 4410 at its namesake, because it equals a stale copy of that one. A `POST` imports it.
 
-**Tests.** `TestCopyFromChildOfAnotherRootTypeIsAccepted` is an expected failure.
+**Tests.** `TestCopyFromChildOfAnotherRootTypeIsAccepted`, `TestChildKeepsAndRecognizesAMarkerOfAnEarlierFormat`.

@@ -1,18 +1,27 @@
-# A Yjs document that a forced recovery lost looks deleted
-
-**This bug is open.**
+# A Yjs document that a forced recovery lost looked deleted
 
 **Found by** an independent tester (a model) in the area of clients.
 
 **Symptom.** A document was first opened while one store was down, and `force-recover` then restarted the shard from that store. The clients closed with 4410, which tells them to discard the only copies.
 
-**Cause.** The document's marker was lost with it. A deletion also leaves no marker, so the room takes the client's marker for that of a deleted lifetime. The broken rule: only a deletion or a restore makes a copy stale.
+**Cause.** The document's marker was lost with it. A deletion also leaves no marker, so the room took the client's marker for that of a deleted lifetime. The broken rule: only a deletion or a restore makes a copy stale.
 
-**Options.** None was implemented.
+**Fix.** From stored format 5 on, a marker has its creation time, as the length of a second range of collected operations. Each log entry has its leader's time, and a forced recovery
+stores the period from the replica's last entry to itself. Hosts get those periods with a room. A marker from such a period, or from up to 2 s before it, is lost: the document accepts
+that copy, unless it has a lifetime from before the recovery or from a restore. The client gets a new marker, so later deletions work as usual.
 
-- Accepting an unknown marker whenever the epoch has a recovery's prefix would let stale clients undo every deletion in that shard, for good.
-- Putting the prefix into the marker would limit that to the documents that were created before the recovery, but would still undo their deletions.
-- A key that outlasts a deletion would keep deleted rooms from being pruned, and past deletions have none.
-- A marker with its creation time could be compared with the time of the recovered replica's last commit. That needs a new marker format, and a record of each recovery that a room can read.
+| Rejected option | Reason |
+|---|---|
+| Accept an unknown marker whenever the epoch has a recovery's prefix | Stale clients could undo every deletion in that shard, for good. |
+| Put the prefix into the marker | They could still undo the deletions of all documents from before the recovery. |
+| Answer with another close code in those cases | Nothing would be restored, and the clients of deleted documents would never get 4410. |
+| A key that outlasts a deletion | Deleted rooms could not be pruned, and past deletions have none. |
+| Put the time into the marker's client ID | Ports of Yjs have 32-bit IDs, and two lifetimes in one second would share one. |
 
-**Test.** `TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale` is marked as an expected failure.
+**Cost.** About 15 bytes per log entry, and 25 per copy. The result depends on the hosts' and the stores' clocks agreeing within 1 s. A client that only writes must send a state vector to a document that was lost.
+
+**Still open.** A marker from before format 5 has no time, and gets 4410. A copy with a lost marker is also accepted after a deletion, if its client has not connected between the recovery and that
+deletion, or if the document was created and deleted within 2 s before the period. A deletion leaves no key, so the room is then as the recovery left it.
+
+**Tests.** `TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale`, `TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale`, `TestLostCopyIsStaleAfterARestore`, `TestFenceRecordsTheLostPeriod`.
+`TestLostCopyThatWasOfflineIsStaleAfterADeletion` is an expected failure.

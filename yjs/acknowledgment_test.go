@@ -103,3 +103,46 @@ func TestForceSyncDoesNotConfirmAnUpdateInFlight(t *testing.T) {
 	const countAfterReset = 1
 	assert.Positive(t, countAfterReset-len(author.handleMessages()), failure)
 }
+
+func TestQueuedCopyOfAnEmptyDocumentIsNotAcknowledged(t *testing.T) {
+	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+		emptyCopy := syncProvider(t, room.Connect(), hocuspocus).content
+		author := connectProvider(t, room.Connect(), hocuspocus, emptyCopy)
+		author.Receive()
+		author.sendMessage(message.Update, emptyCopy.Encode())
+		assert.Empty(t, author.Receive(), "after the state vector")
+
+		author = connectSilently(t, room, hocuspocus)
+		author.sendMessage(message.Update, emptyCopy.Encode())
+		assert.Empty(t, author.Receive(), "before the state vector")
+	})
+}
+
+func TestClientThatEditsInEveryHandshakeStaysConnected(t *testing.T) {
+	for name, test := range map[string]struct {
+		encodeEdit    func(clock uint64) []byte
+		expectedCount int
+	}{
+		"queued deletion": {func(clock uint64) []byte { return encodeDeletion(1, clock, 1) }, 1},
+		"counted replacement": {func(clock uint64) []byte {
+			return update.Merge(decodeUpdate(t, encodeDeletion(1, clock, 1)), decodeUpdate(t, encodeInsertion(2, clock, "x"))).Encode()
+		}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			room := roomtest.New(t, documentType)
+			author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
+			reconnect := func(clock uint64) (statuses []message.Type) {
+				author = connectProvider(t, room.Connect(), hocuspocus, author.content)
+				author.Receive()
+				author.sendUpdate(test.encodeEdit(clock))
+				author.sendMessage(message.SyncStep2, author.content.Encode())
+				room.AdvanceClock(5 * time.Second)
+				return author.handleMessages()
+			}
+			reconnect(0)
+			assert.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code)
+			assert.Len(t, reconnect(1), test.expectedCount)
+			assert.True(t, author.IsOpen())
+		})
+	}
+}

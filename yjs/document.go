@@ -131,7 +131,8 @@ func (d *document) prepareImport(object roomd.Object, data []byte) (update.Updat
 		return changes, err
 	}
 	isCopy := d.marker.isCopy(changes)
-	retiredMarkers := d.marker.buildRetiredMarkers(d.marker.findStaleClients(changes))
+	changes = d.marker.adoptLostMarkers(object, changes)
+	retiredMarkers := buildRetiredMarkers(d.marker.findStaleMarkers(changes))
 	d.marker.removeFrom(&changes)
 	changes = update.Merge(changes, retiredMarkers)
 	if isCopy {

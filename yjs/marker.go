@@ -9,13 +9,15 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 const (
-	// markerKey holds the marker's client ID, a recent epoch, and the marker's length, which older documents lack.
+	// markerKey holds the marker's client ID, a recent epoch, and then its Length, timestampLength and followsRestore, which older documents lack.
 	markerKey = "m"
 	// revocationGuard precedes that value in a document with revocations. Release aa4d36d would ignore them, and this
 	// integer above 53 bits makes it fail to open the document instead, as after a restore into a cluster of that release.
@@ -38,37 +40,75 @@ const (
 // A Y.snapshot also records the marker, and Y.createDocFromSnapshot throws on a document that lacks
 // those operations. A document that takes content from an earlier lifetime therefore stores
 // that lifetime's marker in a retired form: see buildRetiredMarkers.
-type marker update.Range
+type marker struct {
+	update.Range
+	// addressLengths has the Length of a marker from before stored format 5, and that of a later one. Only a child's
+	// differ, because the earlier hash omits the type of its root. Copies with either can be stale.
+	addressLengths [2]uint64
+	// timestampLength is the length of the marker's timestamp, or zero if it has none: see timestamp.go.
+	timestampLength uint64
+	// followsRestore says that a restore began the lifetime.
+	followsRestore bool
+}
+
+func computeMarkerLength(address string) uint64 {
+	return minMarkerLength + uint64(crc32.ChecksumIEEE([]byte(address)))%minMarkerLength
+}
 
 // loadMarker replaces the marker of a document that has been restored.
-func loadMarker(object roomd.Object, store *docstore.Store) (marker, error) {
-	addressHash := crc32.ChecksumIEEE([]byte(object.TypeName() + "/" + object.RoomID() + "/" + object.Path()))
-	m := marker{Length: minMarkerLength + uint64(addressHash)%minMarkerLength}
+func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error) {
+	roomID, history := app.Internals.DescribeRoom(object)
+	address := object.TypeName() + "/" + object.RoomID() + "/" + object.Path()
+	m.Length = computeMarkerLength(address)
+	m.addressLengths = [2]uint64{m.Length, m.Length}
+	if object.Path() != "" {
+		m.addressLengths[1] = computeMarkerLength(roomID.Type() + "/" + address)
+	}
 	value, err := object.Storage().Get(markerKey)
 	if value == nil {
 		return m, err
 	}
 	reader := lib0.Reader{Data: bytes.TrimPrefix(value, []byte(revocationGuard))}
 	m.Client = reader.ReadUint()
-	// A forced recovery raises the bits above these. The clients' copies must survive it, because only they have the lost edits.
-	epochGap := uint32(object.Epoch() - reader.ReadUint())
-	stored := m
+	storedEpoch, epoch := protocol.Epoch(reader.ReadUint()), protocol.Epoch(object.Epoch())
 	if len(reader.Data) > 0 {
-		stored.Length = reader.ReadUint()
+		m.Length = reader.ReadUint()
+	}
+	if len(reader.Data) > 0 {
+		m.timestampLength = reader.ReadUint()
+		m.followsRestore = reader.ReadUint8() != 0
 	}
 	switch {
 	case reader.Err != nil:
 		err = reader.Err
-	case epochGap >= restoreEpochGap || stored.Length != m.Length:
-		err = m.replaceAfterRestore(object, store, stored)
-	case epochGap >= restoreEpochGap/2: // Moves must not add up to a restore.
+	case !m.hasAddressLength(m.Length) || m.isRestoredBetween(storedEpoch, epoch, history):
+		err = m.replaceAfterRestore(object, store, m)
+	case measureEpochGap(storedEpoch, epoch) >= restoreEpochGap/2: // Moves must not add up to a restore.
 		err = m.saveClient(object)
 	}
 	return m, err
 }
 
+// measureEpochGap ignores what a forced recovery raises. The clients' copies must survive that, because only they have the lost edits.
+func measureEpochGap(earlier, later protocol.Epoch) uint32 {
+	return later.GetCounter() - earlier.GetCounter()
+}
+
+// isRestoredBetween reports whether a restore has completed since storedEpoch. One that was aborted advanced the epoch too.
+func (m *marker) isRestoredBetween(storedEpoch, epoch protocol.Epoch, history protocol.RoomHistory) bool {
+	if history.AbortEpoch > storedEpoch && history.RestoreEpoch <= storedEpoch {
+		// Releases up to 697cb97 record no restore, so two gaps before the abort may include a completed one.
+		if mayHideRestore := m.timestampLength == 0 && history.RestoreEpoch == 0; mayHideRestore && measureEpochGap(storedEpoch, epoch) >= 2*restoreEpochGap {
+			return true
+		}
+		storedEpoch = history.AbortEpoch
+	}
+	return measureEpochGap(storedEpoch, epoch) >= restoreEpochGap
+}
+
 // replaceAfterRestore starts a new lifetime, and makes the backup's marker a part of the content.
 func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store, previous marker) error {
+	m.followsRestore = true
 	if err := m.assignClient(object); err != nil {
 		return err
 	}
@@ -77,15 +117,25 @@ func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store,
 	if err != nil {
 		return err
 	}
-	retired := m.buildRetiredMarkers(m.findStaleClients(previous.addTo(content)))
-	if isFromOtherAddress := previous.Length != m.Length; isFromOtherAddress {
+	retired := update.Merge(buildRetiredMarkers(m.findStaleMarkers(previous.addTo(content))), previous.buildTimestamp())
+	if isFromOtherAddress := !m.hasAddressLength(previous.Length); isFromOtherAddress {
 		retired = previous.addTo(retired)
 	}
 	return store.Append(object.Storage(), retired)
 }
 
 func (m *marker) assignClient(object roomd.Object) error {
+	format, err := object.StoredFormat()
+	if err != nil {
+		return err
+	}
 	m.Client = uint64(max(rand.Uint32(), 1))
+	m.Length = m.addressLengths[0]
+	m.timestampLength = 0
+	if format >= int(protocol.FormatEpochPrefixes) {
+		m.Length = m.addressLengths[1]
+		m.timestampLength = m.encodeTimestamp(object.Now())
+	}
 	return m.saveClient(object)
 }
 
@@ -96,7 +146,11 @@ func (m *marker) saveClient(object roomd.Object) error {
 	} else if needsGuard {
 		value = []byte(revocationGuard)
 	}
-	return object.Storage().Put(markerKey, lib0.AppendUints(value, m.Client, object.Epoch(), m.Length))
+	value = lib0.AppendUints(value, m.Client, object.Epoch(), m.Length)
+	if m.timestampLength != 0 {
+		value = append(lib0.AppendUints(value, m.timestampLength), encodeFlag(m.followsRestore))
+	}
+	return object.Storage().Put(markerKey, value)
 }
 
 // checkStoredClient fails if the application has overwritten markerKey, which would make every copy stale.
@@ -113,64 +167,70 @@ func (m *marker) addTo(u update.Update) update.Update {
 	if m.Client == 0 {
 		return u
 	}
-	return update.Merge(u, newCollectedUpdate(update.Range(*m)))
+	return update.Merge(u, newCollectedUpdate(m.Range), m.buildTimestamp())
 }
 
 func newCollectedUpdate(operations update.Range) update.Update {
 	return update.Update{Runs: []update.Run{update.NewCollectedRun(operations)}, Deletions: []update.Range{operations}}
 }
 
-// buildRetiredMarkers returns the retired form of the markers of clients, which differs in two ways.
+// buildRetiredMarkers returns the retired form of markers, which differs in two ways.
 // It is one operation longer, so that a state vector tells it from a stale marker. Also, the marker's last
 // operation is a placeholder that is not deleted. A client that loads a stale copy after its handshake
 // gains no operation of the marker, but it deletes the placeholder, and sends that deletion.
-func (m *marker) buildRetiredMarkers(clients []uint64) update.Update {
+func buildRetiredMarkers(markers update.StateVector) update.Update {
 	var parts []update.Update
-	for _, client := range clients {
-		placeholder := update.NewPlaceholderRun(update.ID{Client: client, Clock: m.Length - 1}, retiredMarkerRoot)
+	for client, length := range markers {
+		placeholder := update.NewPlaceholderRun(update.ID{Client: client, Clock: length - 1}, retiredMarkerRoot)
 		parts = append(parts,
-			newCollectedUpdate(update.Range{ID: update.ID{Client: client}, Length: m.Length - 1}),
+			newCollectedUpdate(update.Range{ID: update.ID{Client: client}, Length: length - 1}),
 			update.Update{Runs: []update.Run{placeholder}},
-			newCollectedUpdate(update.Range{ID: update.ID{Client: client, Clock: m.Length}, Length: 1}),
+			newCollectedUpdate(update.Range{ID: update.ID{Client: client, Clock: length}, Length: 1}),
 		)
 	}
 	return update.Merge(parts...)
 }
 
-// findStaleClients returns the sorted client IDs of the markers of earlier lifetimes in u, except retired ones.
-func (m *marker) findStaleClients(u update.Update) []uint64 {
-	var clients []uint64
+// findStaleMarkers returns the client ID and the length of each marker of an earlier lifetime in u, except retired ones.
+func (m *marker) findStaleMarkers(u update.Update) (markers update.StateVector) {
+	markers = update.StateVector{}
 	for _, run := range u.Runs {
 		if m.isStale(run.Client, run.End()) {
-			clients = append(clients, run.Client)
+			markers[run.Client] = run.End()
 		}
 	}
 	for _, deletion := range u.Deletions {
-		deletesPlaceholder := deletion.Clock < m.Length && deletion.End() == m.Length+1
-		if deletesPlaceholder || m.isStale(deletion.Client, deletion.End()) {
-			clients = append(clients, deletion.Client)
+		if m.isStale(deletion.Client, deletion.End()) {
+			markers[deletion.Client] = deletion.End()
+		} else if deletesPlaceholder := deletion.Length > 1 && m.hasAddressLength(deletion.End()-1); deletesPlaceholder {
+			markers[deletion.Client] = deletion.End() - 1
 		}
 	}
-	slices.Sort(clients)
-	return slices.Compact(clients)
+	return markers
 }
 
-// removeFrom removes the markers of every lifetime, and reports whether one was of an earlier lifetime.
+// removeFrom removes the markers of every lifetime and the current timestamp, and reports whether a marker was of an earlier lifetime.
 func (m *marker) removeFrom(u *update.Update) (isStale bool) {
-	staleClients := m.findStaleClients(*u)
+	staleMarkers := m.findStaleMarkers(*u)
 	isMarker := func(operations update.Range) bool {
-		_, isStaleClient := slices.BinarySearch(staleClients, operations.Client)
-		return isStaleClient || operations.End() == m.Length
+		isTimestamp := operations.Client == getTimestampClient(m.Client) && operations.End() == m.timestampLength
+		return staleMarkers[operations.Client] != 0 || m.hasAddressLength(operations.End()) || isTimestamp
 	}
 	u.Runs = slices.DeleteFunc(u.Runs, func(run update.Run) bool { return isMarker(run.Range) })
 	u.Deletions = slices.DeleteFunc(u.Deletions, isMarker)
-	return len(staleClients) > 0
+	return len(staleMarkers) > 0
 }
 
 // isCopy reports whether u has the marker of any lifetime, as a copy of the whole document does.
 func (m *marker) isCopy(u update.Update) bool {
-	return slices.ContainsFunc(u.Runs, func(run update.Run) bool { return run.End() == m.Length })
+	return slices.ContainsFunc(u.Runs, func(run update.Run) bool { return m.hasAddressLength(run.End()) })
 }
 
-// isStale reports whether an entry of a state vector is the marker of an earlier lifetime.
-func (m *marker) isStale(client, clock uint64) bool { return clock == m.Length && client != m.Client }
+func (m *marker) hasAddressLength(length uint64) bool {
+	return length == m.addressLengths[0] || length == m.addressLengths[1]
+}
+
+// isStale reports whether an entry of a state vector is the marker of another lifetime.
+func (m *marker) isStale(client, clock uint64) bool {
+	return m.hasAddressLength(clock) && client != m.Client
+}

@@ -1,45 +1,110 @@
 package yjs_test
 
 import (
-	"log/slog"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/app/apptest"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs"
-	"github.com/mabrook-studio/roomd/yjs/internal/message"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// journal/yjs-document-created-in-lost-history-discards-copies.md explains why the room takes this for a deletion.
+// loseDocument returns a client's copy, and a host after a forced recovery from a replica without the document.
+// That replica's last entry follows the creation of the document by lastEntryDelay.
+func loseDocument(t *testing.T, lastEntryDelay time.Duration) (*documentHost, update.Update) {
+	host := newDocumentHost(t, documentType, "")
+	localCopy, _ := host.syncCopy(decodeUpdate(t, encodeInsertion(1, 0, "a")))
+
+	host = newDocumentHost(t, documentType, "")
+	period := protocol.LostPeriod{StartTime: host.Now.Add(lastEntryDelay).UnixMilli(), EndTime: host.Now.Add(time.Hour).UnixMilli()}
+	host.Now = time.UnixMilli(period.EndTime)
+	host.History = &protocol.RoomHistory{LostPeriods: []protocol.LostPeriod{period}}
+	host.Epoch += protocol.NewEpoch(1, 0)
+	host.ReloadRoom()
+	return host, localCopy
+}
+
+func (h *documentHost) requireCloseCode(expectedCode int, content update.Update, message ...any) update.Update {
+	h.t.Helper()
+	result, closeCode := h.syncCopy(content)
+	require.Equal(h.t, expectedCode, closeCode, message...)
+	return result
+}
+
 func TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the only copy was refused as stale") {
+	for name, runFirstEvent := range map[string]func(*documentHost, update.Update){
+		"none":       func(*documentHost, update.Update) {},
+		"new client": func(host *documentHost, _ update.Update) { host.syncCopy(update.Update{}) },
+		"POST":       func(host *documentHost, content update.Update) { host.sendRequest(http.MethodPost, content.Encode()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			host, localCopy := loseDocument(t, -time.Minute)
+			runFirstEvent(host, localCopy)
+			synced := host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
+			host.CrashRoom()
+			host.requireCloseCode(0, update.Merge(localCopy, decodeUpdate(t, encodeInsertion(1, 1, "b"))))
+			host.requireCloseCode(0, host.requireCloseCode(0, synced))
+			require.EqualValues(t, 2, host.fetchCopy().ComputeStateVector()[1])
+
+			host.sendRequest(http.MethodDelete, nil)
+			host.requireCloseCode(yjs.CloseStale, synced)
+		})
+	}
+}
+
+func TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale(t *testing.T) {
+	host, localCopy := loseDocument(t, 2*time.Second)
+	host.requireCloseCode(yjs.CloseStale, localCopy)
+}
+
+func TestLostCopyIsStaleAfterARestore(t *testing.T) {
+	host, localCopy := loseDocument(t, -time.Minute)
+	host.syncCopy(update.Update{})
+	host.Epoch += protocol.RestoreEpochGap
+	host.CrashRoom()
+	host.requireCloseCode(yjs.CloseStale, localCopy)
+}
+
+// A deletion leaves no key, so the room is as the recovery left it.
+func TestLostCopyThatWasOfflineIsStaleAfterADeletion(t *testing.T) {
+	const failure = "the lost copy undid a deletion"
+	if knownissue.ExpectFailure(t, failure) {
 		return
 	}
-	application, err := app.New(documentType)
-	require.NoError(t, err)
-	createHost := func() *apptest.Host {
-		return apptest.NewHost(application, protocol.RoomID(documentType.Name+"/a"), slog.New(slog.DiscardHandler))
-	}
-	host := createHost()
-	runEvent := func(input protocol.Event) []protocol.Output {
-		input.Socket = 1
-		return host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: input}).Outputs
-	}
-	runEvent(protocol.Event{Kind: protocol.EventRequest, Request: &protocol.Request{Method: http.MethodPost}, Payload: encodeInsertion(1, 0, "a")})
-	localCopy := decodeUpdate(t, runEvent(protocol.Event{Kind: protocol.EventRequest, Request: &protocol.Request{Method: http.MethodGet}})[0].Payload)
+	host, localCopy := loseDocument(t, -time.Minute)
+	host.syncCopy(localCopy)
+	host.sendRequest(http.MethodDelete, nil)
+	host.requireCloseCode(yjs.CloseStale, localCopy, failure)
+}
 
-	host = createHost() // The recovered replica predates the document.
-	host.Epoch += protocol.NewEpoch(1, 0)
-	runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{Method: http.MethodGet}})
-	var prefix message.Prefix
-	outputs := runEvent(protocol.Event{Kind: protocol.EventFrame, Binary: true, Payload: prefix.Encode(message.SyncStep1, localCopy.ComputeStateVector().Encode())})
-	require.NotEmpty(t, outputs)
-	for _, output := range outputs {
-		require.NotEqualValues(t, yjs.CloseStale, output.Code, "the only copy was refused as stale")
+func TestOnlyACompletedRestoreMakesACopyStale(t *testing.T) {
+	const gap = protocol.RestoreEpochGap
+	for name, test := range map[string]struct {
+		history      protocol.RoomHistory
+		epoch        protocol.Epoch
+		format       protocol.Format
+		expectedCode int
+	}{
+		"abort":                          {protocol.RoomHistory{AbortEpoch: gap + 2}, gap + 3, protocol.FormatRollouts, 0},
+		"two interruptions and an abort": {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, 0},
+		"restore and abort":              {protocol.RoomHistory{RestoreEpoch: gap + 1, AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
+		"unrecorded restore and abort":   {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.FormatRollouts, yjs.CloseStale},
+		"abort and unrecorded restore":   {protocol.RoomHistory{AbortEpoch: gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := newDocumentHost(t, documentType, "")
+			host.Format = test.format
+			localCopy := host.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+			host.History = &test.history
+			host.Epoch = test.epoch
+			for range 2 {
+				host.CrashRoom()
+				host.requireCloseCode(test.expectedCode, localCopy)
+			}
+		})
 	}
 }

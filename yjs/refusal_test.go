@@ -8,9 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
+	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 func TestUpdateReachesManySessionSockets(t *testing.T) {
@@ -30,9 +31,6 @@ func TestUpdateReachesManySessionSockets(t *testing.T) {
 
 func TestCopyFromChildOfAnotherRootTypeIsAccepted(t *testing.T) {
 	const failure = "A copy of another Yjs document counts as stale"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	draftType := *projectType
 	draftType.Name = "draft"
 	request := roomd.Request{Path: "body"}
@@ -59,4 +57,21 @@ func TestDeepValueThatIsNotJSONWaitsForTheEndOfAnUpgrade(t *testing.T) {
 	_, closeCode := host.syncCopy(decodeUpdate(t, []byte(deepUpdate)))
 	require.Equal(t, roomd.CloseTryAgainLater, closeCode)
 	require.Equal(t, emptyUpdate, string(removeMarkers(host.fetchCopy().Encode())))
+}
+
+func TestChildKeepsAndRecognizesAMarkerOfAnEarlierFormat(t *testing.T) {
+	host := newDocumentHost(t, projectType, "body")
+	host.Format = protocol.FormatRollouts
+	original, _ := host.syncCopy(decodeUpdate(t, encodeInsertion(1, 0, "a")))
+	require.Len(t, original.ComputeStateVector(), 2, "an earlier release must get no timestamp")
+	host.Format = protocol.LatestFormat
+	host.CrashRoom()
+	synced, closeCode := host.syncCopy(original)
+	require.Zero(t, closeCode)
+	require.Equal(t, original.ComputeStateVector(), synced.ComputeStateVector())
+
+	host.sendRequest(http.MethodDelete, nil)
+	host.syncCopy(update.Update{})
+	_, closeCode = host.syncCopy(original)
+	require.Equal(t, yjs.CloseStale, closeCode)
 }

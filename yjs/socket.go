@@ -163,10 +163,8 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if err != nil {
 		return wrapMalformed(err)
 	}
-	for clientID, clock := range vector {
-		if d.marker.isStale(clientID, clock) {
-			return c.denyAccess(CloseStale, errStale)
-		}
+	if d.marker.hasStaleEntry(object, vector) {
+		return c.denyAccess(CloseStale, errStale)
 	}
 	// An editor gets the marker before its first edit, which it may make offline, or whose reply it may miss.
 	if c.access == ReadWrite {
@@ -214,6 +212,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if err != nil {
 		return err
 	}
+	changes = d.marker.adoptLostMarkers(object, changes)
 	if isStale := d.marker.removeFrom(&changes); isStale {
 		return c.denyAccess(CloseStale, errStale)
 	}

@@ -150,6 +150,8 @@ type Event struct {
 	AcceptsMigrations bool
 	// Format is that of the host's view. The turn writes nothing newer.
 	Format protocol.Format
+	// History is nil for most rooms.
+	History *protocol.RoomHistory
 }
 
 // RecordInterruption prepares the next attempt at an event whose turn timed out or ended its process.

@@ -95,6 +95,7 @@ func (r *room) acquireOwnership(replace protocol.Incarnation) {
 			r.skipLostEpochs(result.Header, attachEpoch)
 			return
 		}
+		r.saveLostPeriods(result.LostPeriods)
 		r.startServing(result.Header, result.Outbox, result.Tombstone)
 	})
 }

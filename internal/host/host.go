@@ -61,6 +61,7 @@ type Host struct {
 	// gatewayViews maps each gateway that a room refers to, to a view that lists it.
 	gatewayViews map[protocol.Incarnation]protocol.ViewVersion
 	tombstones   tombstoneTable
+	lostPeriods  map[protocol.ShardID][]protocol.LostPeriod
 
 	executors   *executor.Pool
 	work        *workqueue.Queue
@@ -103,6 +104,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		roomsByID:    make(map[protocol.RoomID]*room),
 		gatewayViews: make(map[protocol.Incarnation]protocol.ViewVersion),
 		tombstones:   make(tombstoneTable),
+		lostPeriods:  make(map[protocol.ShardID][]protocol.LostPeriod),
 	}
 	h.maintenance = newMaintenanceBacklog(h.work)
 	h.mover = newMover(h)

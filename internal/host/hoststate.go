@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
@@ -51,4 +52,24 @@ func (r *room) editHostState(edit func(*protocol.HostState)) {
 	state := r.getHostState()
 	edit(&state)
 	r.ensureActivity().pipeline.EditMetadata(&r.header).HostState = wire.Append(nil, &state)
+}
+
+// saveLostPeriods takes the periods that came with the room. A late message from before a recovery cannot remove that one's.
+func (r *room) saveLostPeriods(periods []protocol.LostPeriod) {
+	known := r.host.lostPeriods[r.getShard()]
+	for _, period := range periods {
+		if !slices.Contains(known, period) {
+			known = append(slices.Clip(known), period)
+			r.host.lostPeriods[r.getShard()] = known
+		}
+	}
+}
+
+// getHistory returns nil if the room has had no aborted restore, and its shard no forced recovery.
+func (r *room) getHistory() *protocol.RoomHistory {
+	state, periods := r.getHostState(), r.host.lostPeriods[r.getShard()]
+	if state.AbortEpoch == 0 && len(periods) == 0 {
+		return nil
+	}
+	return &protocol.RoomHistory{LostPeriods: periods, RestoreEpoch: state.LastRestore.Epoch, AbortEpoch: state.AbortEpoch}
 }

@@ -172,6 +172,7 @@ func (r *room) completeIncoming(commit *protocol.HandoffCommit) {
 	if commit.FaultCause != "" {
 		h.ReportFault(app.Fault{Room: r.id, Cause: commit.FaultCause})
 	}
+	r.saveLostPeriods(commit.LostPeriods)
 	r.startServing(&commit.Header, commit.Outbox, commit.Tombstone)
 	r.startConstruction(app.EventConstruct, commit.Objects, func() { h.work.FinishWork(move.work) })
 }

@@ -55,10 +55,12 @@ func (r *room) startBatch() {
 	a.lastUsed, a.executor = h.loop.Now(), h.executors.TakeExecutor(r, a.instance)
 	now, isStorageFull := h.loop.WallTime(), h.store.IsStorageFull(r.id)
 	acceptsMigrations := h.store.AcceptsMigrations(r.id)
+	history := r.getHistory()
 	for _, queued := range a.queue.selectBatch(a.instance.GetBatchLimit()) {
 		queued.Time, queued.Instant, queued.IsStorageFull = now, a.lastUsed, isStorageFull
 		queued.AcceptsMigrations = acceptsMigrations
 		queued.Format = h.storedFormat
+		queued.History = history
 		a.executor.AddEvent(queued.Event)
 	}
 	a.executor.Start(executor.BatchOptions{

@@ -135,6 +135,8 @@ type HandoffCommit struct {
 	FaultCause string
 	// Tombstone is the latest that the source has of the room's shard.
 	Tombstone *Tombstone
+	// LostPeriods are those of the room's shard.
+	LostPeriods []LostPeriod
 }
 
 func (*HandoffCommit) Type() MessageType { return TypeHandoffCommit }
@@ -155,6 +157,7 @@ func (m *HandoffCommit) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Optional(c, &m.Tombstone)
 	}
+	VisitLostPeriods(c, &m.LostPeriods)
 }
 
 // HandoffAbort refuses an offer or ends a move. Either end may send it. A source

@@ -12,6 +12,8 @@ type HostState struct {
 	PrunedView ViewVersion
 	// LastRestore is zero unless a restore or a deletion has replaced the room. Hosts only preserve it.
 	LastRestore RestoreRecord
+	// AbortEpoch is zero, or the epoch under which the last abort of a restore returned the room's previous content. Hosts only preserve it.
+	AbortEpoch Epoch
 }
 
 // RestoreRecord is committed with the last part of a restored room. It tells a later command what this one has done.
@@ -40,8 +42,11 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &s.PrunedView)
 	var unusedCount uint32 // the length of an unused list, whose elements are skipped as trailing fields
 	wire.Uint(c, &unusedCount)
-	if unusedCount == 0 && c.HasMoreIf(s.LastRestore != RestoreRecord{}) {
+	if unusedCount == 0 && c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0) {
 		s.LastRestore.VisitFields(c)
+		if c.HasMoreIf(s.AbortEpoch != 0) {
+			wire.Uint(c, &s.AbortEpoch)
+		}
 	}
 }
 

@@ -136,6 +136,8 @@ type Result struct {
 	Page   Page            // OpLoad
 	// Tombstone is the shard's, after a successful OpAcquire. [StoreReply] encodes it.
 	Tombstone *Tombstone
+	// LostPeriods are the shard's, and accompany Tombstone.
+	LostPeriods []LostPeriod
 }
 
 func (r *Result) VisitFields(c *wire.Codec) {
@@ -190,6 +192,7 @@ func (m *StoreReply) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.AcceptsMigrations)
 		wire.Bool(c, &m.IsExhausted)
 	}
+	VisitLostPeriods(c, &m.Result.LostPeriods)
 }
 
 // Activate asks a host to acquire a room that has a due alarm or a removed owner.

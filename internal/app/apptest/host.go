@@ -27,6 +27,8 @@ type Host struct {
 	Tasks []app.Task
 	// Format is the stored format of the cluster.
 	Format protocol.Format
+	// History is that of every event.
+	History *protocol.RoomHistory
 	// LoadError, unless nil, fails every load.
 	LoadError error
 
@@ -46,6 +48,7 @@ func (h *Host) RunTurn(event app.Event) *app.Effects {
 	var effects app.Effects
 	event.Time, event.Instant = h.Now.Add(h.ClockOffset), env.Instant(h.Now.UnixNano())
 	event.Format = h.Format
+	event.History = h.History
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
 		panic(err)
 	}

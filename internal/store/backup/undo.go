@@ -11,6 +11,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 // A room of one part is replaced by one commit. A larger room needs several, so the restore first makes an undo
@@ -111,9 +112,24 @@ func (w *roomWriter) revertAndRelease(ctx context.Context, state contentState) (
 		if hasContent, err := w.hasKeyInRange(ctx, "", undoMarkerKey); !hasContent {
 			return false, err
 		}
+		if err := w.recordAbort(ctx); err != nil {
+			return false, err
+		}
 	}
 	_, err := w.submitAsOwner(ctx, w.buildRelease()) // a resent copy is fenced if a host already has the room
 	return err == nil, err
+}
+
+// recordAbort lets the room's Yjs documents tell the advanced epoch from that of a completed restore.
+func (w *roomWriter) recordAbort(ctx context.Context) error {
+	metadata := w.header.Metadata
+	state, err := metadata.DecodeHostState()
+	if err != nil {
+		return fmt.Errorf("the room's host state is not in format %d", protocol.HostStateFormat)
+	}
+	state.AbortEpoch = w.header.Epoch
+	metadata.HostState = wire.Append(nil, &state)
+	return w.commitBatch(ctx, protocol.Batch{Metadata: &metadata})
 }
 
 // ensureUndoCopy keeps a complete copy of an interrupted restore, and overwrites a partial one with the same keys.

@@ -142,3 +142,14 @@ func TestAbortReturnsThePreviousContentOnLowDisks(t *testing.T) {
 	require.Equal(t, map[string][]byte{"key": []byte("previous")}, store.copyRoom().Values)
 	require.Zero(t, refusedCount, "a store that is low on space refuses such commits")
 }
+
+func TestAbortRecordsItsEpoch(t *testing.T) {
+	store, file := startInterruptibleStore(t), encodeFile(t, newPart(restoredRoom, 0, false))
+	store.setRoomOfEarlierRestore(map[string][]byte{"key": []byte("partial"), undoMarkerKey: nil, undoKeyPrefix + "key": []byte("previous")})
+	_, err := store.client.AbortRestore(t.Context(), bytes.NewReader(file), RestoreOptions{})
+	require.NoError(t, err)
+	header := store.copyRoom().Header
+	state, err := header.Metadata.DecodeHostState()
+	require.NoError(t, err)
+	require.Equal(t, protocol.HostState{AbortEpoch: header.Epoch}, state)
+}

@@ -43,6 +43,10 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		if err := m.codec.Decode(encoded, command); err != nil {
 			return err
 		}
+		if unixMilli, isMark := parseTimeMark(command); isMark {
+			s.coverage.timeline.lastEntryTime = unixMilli
+			continue
+		}
 		if id, isMark := parseLeadershipMark(command); isMark {
 			s.coverage.lineage.beginLeadership(id, index)
 			continue
@@ -117,6 +121,7 @@ func (r *room) buildResult(operation protocol.Operation, status protocol.Status)
 	}
 	if operation == protocol.OpAcquire && status == protocol.StatusOK {
 		result.Outbox, result.Tombstone = r.outbox, r.shard.tombstone
+		result.LostPeriods = r.shard.coverage.timeline.lostPeriods
 	}
 	return result
 }

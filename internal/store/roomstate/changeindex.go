@@ -28,6 +28,8 @@ type changeCoverage struct {
 	// marks, oldest first, are the future values of startIndex.
 	marks   []changeMark
 	lineage lineage
+	// timeline is stored with the coverage, and is independent of the index.
+	timeline timeline
 }
 
 // changeMark says that the shard had applied index at unixMilli.
@@ -46,6 +48,9 @@ func (v *changeCoverage) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		v.lineage.VisitFields(c)
 	}
+	if c.HasMore() {
+		v.timeline.VisitFields(c)
+	}
 }
 
 // adoptCoverage takes the coverage from a state that was stored at appliedIndex.
@@ -53,7 +58,7 @@ func (s *shard) adoptCoverage(stored changeCoverage, appliedIndex uint64) {
 	s.coverage, s.storedStartIndex = stored, stored.startIndex
 	s.appliedIndex = appliedIndex
 	if stored.endIndex != appliedIndex {
-		s.coverage = changeCoverage{startIndex: appliedIndex, endIndex: appliedIndex}
+		s.coverage = changeCoverage{startIndex: appliedIndex, endIndex: appliedIndex, timeline: stored.timeline}
 	}
 }
 

@@ -110,6 +110,7 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 	if position.Fence != nil {
 		changes.fence = position.Fence
 		changes.tombstone = position.Fence.FenceTombstone(s.tombstone)
+		changes.coverage.timeline.addForcedRecovery(m.config.Loop.WallTime())
 	}
 	for index, r := range s.dirtyRooms {
 		r.isRecordShared = true

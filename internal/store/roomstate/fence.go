@@ -152,4 +152,5 @@ func (m *Machine) adoptFence(c *shardChanges) {
 	m.dropHistory(s)
 	s.owners = c.fencedOwners
 	s.tombstone = c.tombstone
+	s.coverage.timeline = c.coverage.timeline
 }

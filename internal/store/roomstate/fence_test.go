@@ -3,12 +3,14 @@ package roomstate_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
@@ -98,5 +100,30 @@ func TestCheckpointFencesStoredChangedAndAbsentRooms(t *testing.T) {
 			follower.restoreSnapshot(position, f.readSnapshot(1))
 			follower.requireFencedRooms(epochGap)
 		})
+	}
+}
+
+func TestFenceRecordsTheLostPeriod(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	f := openFixture(t, fileSystem, 1)
+	const lastEntryTime = 1234
+	f.appliedIndex++
+	f.machine.Apply(1, f.appliedIndex, roomstate.AppendTimeMark(roomstate.BeginEntry(nil), new(wire.Codec), time.UnixMilli(lastEntryTime)), nil)
+	require.NoError(t, f.writeCheckpoint(1))
+	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	f = openFixture(t, fileSystem, 1)
+
+	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
+	position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
+	require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+	follower := openFixture(t, vfs.NewMem(), 1)
+	follower.restoreSnapshot(position, f.readSnapshot(1))
+	for _, replica := range []*fixture{openFixture(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), 1), follower, f} {
+		var periods []protocol.LostPeriod
+		acquisition := encodeEntry(protocol.Command{Operation: protocol.OpAcquire, Room: "t/absent", Owner: 1})
+		replica.machine.Apply(1, replica.appliedIndex+1, acquisition, func(result protocol.Result) { periods = result.LostPeriods })
+		require.Len(t, periods, 1)
+		require.EqualValues(t, lastEntryTime, periods[0].StartTime)
+		require.Greater(t, periods[0].EndTime, periods[0].StartTime)
 	}
 }

@@ -1,0 +1,94 @@
+package yjs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+// A forced recovery can lose a document together with its marker. That leaves no key, as after a deletion, but the
+// clients then have the only copies. From stored format 5 on, a marker therefore has a timestamp: a second range of collected
+// operations, whose length encodes the marker's creation time. A marker from a [protocol.LostPeriod] is lost, and not stale.
+//
+// The document accepts such a copy and stores its marker in an adopted form, which is two operations longer. That form is
+// ordinary content. The client also gets the document's new marker, so a later deletion or restore makes its copy stale.
+const (
+	// timestampModulus is the period of the encoded time, in seconds. It is 34 years.
+	timestampModulus = minMarkerLength
+	// lostPeriodMargin precedes a lost period. It allows for the time from a turn to its commit, and for a difference of clocks.
+	lostPeriodMargin = time.Second
+	// adoptedMarkerExcess distinguishes an adopted marker from a stale and a retired one.
+	adoptedMarkerExcess = 2
+)
+
+func getTimestampClient(markerClient uint64) uint64 { return markerClient ^ 1<<31 }
+
+// encodeTimestamp returns a timestampLength that cannot be taken for the length of any form of a marker.
+func (m *marker) encodeTimestamp(now time.Time) uint64 {
+	length := minMarkerLength + uint64(now.Unix())%timestampModulus
+	for m.hasAddressLength(length) || m.hasAddressLength(length-1) {
+		length++
+	}
+	return length
+}
+
+// decodeTimestamp returns the Unix time with that length which is nearest to referenceTime.
+func decodeTimestamp(length uint64, referenceTime int64) int64 {
+	offset := (length - uint64(referenceTime) + timestampModulus/2) % timestampModulus
+	return referenceTime + int64(offset) - timestampModulus/2
+}
+
+func (m *marker) buildTimestamp() update.Update {
+	if m.timestampLength == 0 {
+		return update.Update{}
+	}
+	return newCollectedUpdate(update.Range{ID: update.ID{Client: getTimestampClient(m.Client)}, Length: m.timestampLength})
+}
+
+// isLost reports whether a forced recovery has lost the marker whose timestamp has length, and no other lifetime excludes it.
+// A lifetime does if it began before that recovery or with a restore, because a deletion or a restore then lies between the two.
+func (m *marker) isLost(object roomd.Object, length uint64) bool {
+	if length < minMarkerLength || m.followsRestore || m.Client != 0 && m.timestampLength == 0 {
+		return false
+	}
+	_, history := app.Internals.DescribeRoom(object)
+	return slices.ContainsFunc(history.LostPeriods, func(period protocol.LostPeriod) bool {
+		startTime, endTime := time.UnixMilli(period.StartTime).Add(-lostPeriodMargin).Unix(), time.UnixMilli(period.EndTime).Unix()
+		creationTime := decodeTimestamp(length, endTime)
+		return startTime <= creationTime && creationTime < endTime && (m.Client == 0 || decodeTimestamp(m.timestampLength, endTime) >= endTime)
+	})
+}
+
+// hasStaleEntry reports whether a client's state vector shows a copy from before a deletion or a restore.
+func (m *marker) hasStaleEntry(object roomd.Object, vector update.StateVector) bool {
+	for client, clock := range vector {
+		if m.isStale(client, clock) && !m.isLost(object, vector[getTimestampClient(client)]) {
+			return true
+		}
+	}
+	return false
+}
+
+// adoptLostMarkers returns u with each lost marker in its adopted form.
+func (m *marker) adoptLostMarkers(object roomd.Object, u update.Update) update.Update {
+	if !m.isCopy(u) {
+		return u
+	}
+	vector, adoptedEnds := u.ComputeStateVector(), update.StateVector{}
+	var adopted []update.Update
+	for client, clock := range vector {
+		if m.isStale(client, clock) && m.isLost(object, vector[getTimestampClient(client)]) {
+			adoptedEnds[client] = clock + adoptedMarkerExcess
+			adopted = append(adopted, newCollectedUpdate(update.Range{ID: update.ID{Client: client}, Length: adoptedEnds[client]}))
+		}
+	}
+	if len(adopted) == 0 {
+		return u
+	}
+	u.Runs = slices.DeleteFunc(slices.Clone(u.Runs), func(run update.Run) bool { return adoptedEnds[run.Client] != 0 })
+	return update.Merge(append(adopted, u)...)
+}
