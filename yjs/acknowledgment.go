@@ -24,18 +24,40 @@ const (
 	countingIncluded counting = iota
 	countingExcluded
 	countingUnknown
-	countingUnknownBatch // it may be a batch that began with a deletion before the reset: see recount.go
-	countingSyncStep2    // it is included, and is no batch
+	countingUnknownBatch      // it is included, unless it is a batch that began with a deletion before the reset: see recount.go
+	countingUnknownRepetition // it is like countingUnknownBatch, and may repeat what the document has
+	countingSyncStep2         // it is included, and is no batch
 )
 
 // classifyMessage determines whether the provider of c counts the message with changes, which are not stored yet.
 func (d *document) classifyMessage(object roomd.Object, c client, messageType message.Type, changes update.Update) (counting, error) {
-	if messageType == message.SyncStep2 {
-		return countingSyncStep2, nil
+	var err error
+	result := countingSyncStep2
+	switch {
+	case messageType == message.SyncStep2:
+	case c.awaitsBatch:
+		result, err = d.classifyLateBatch(object, c, changes)
+	default:
+		result = c.classifyUpdate(changes, d.vector)
 	}
-	if !c.awaitsBatch {
-		return c.classifyUpdate(changes, d.vector), nil
+	if err != nil || result != countingUnknown && !result.needsRecount() {
+		return result, err
 	}
+	switch isRecounted, err := d.isRecentlyRecounted(object, c); {
+	case !isRecounted:
+		return result, err
+	case result == countingUnknownBatch:
+		return countingIncluded, nil
+	}
+	return countingExcluded, nil
+}
+
+func (c counting) needsRecount() bool {
+	return c == countingUnknownBatch || c == countingUnknownRepetition
+}
+
+// classifyLateBatch is like classifyUpdate, for the first update after the SyncStep2.
+func (d *document) classifyLateBatch(object roomd.Object, c client, changes update.Update) (counting, error) {
 	if slices.ContainsFunc(changes.Runs, func(run update.Run) bool { return run.Clock < c.aheadVector[run.Client] }) {
 		return countingExcluded, nil
 	}
@@ -48,7 +70,7 @@ func (d *document) classifyMessage(object roomd.Object, c client, messageType me
 	// The SyncStep2 had all edits from before the reset, so a batch that began then repeats a stored one.
 	stored, err := d.store.ReadAround(object.Storage(), changes.ListBoundaries())
 	if stored.OverlapsUpdate(changes) {
-		return countingUnknownBatch, err
+		return countingUnknownRepetition, err
 	}
 	return countingIncluded, err
 }
@@ -67,10 +89,10 @@ func selectAheadEntries(clientVector, documentVector update.StateVector) update.
 // classifyUpdate determines whether c made changes after its first state vector. documentVector precedes
 // the storing of changes, and may be nil. A deletion advances no clock, so its time is unknown.
 func (c client) classifyUpdate(changes update.Update, documentVector update.StateVector) counting {
-	if !c.awaitsSyncStep2 || changes.IsEmpty() {
+	if !c.awaitsSyncStep2 {
 		return countingIncluded
 	}
-	if len(changes.Runs) == 0 {
+	if len(changes.Runs) == 0 { // That includes a copy which had only the marker.
 		return countingUnknown
 	}
 	// documentVector bounds the omitted entries, unless aheadVector was truncated.
@@ -85,10 +107,13 @@ func (c client) classifyUpdate(changes update.Update, documentVector update.Stat
 			result = countingUnknown
 		}
 	}
-	if len(changes.Deletions) > 0 {
-		return countingUnknownBatch
+	switch {
+	case len(changes.Deletions) == 0:
+		return result
+	case result == countingUnknown:
+		return countingUnknownRepetition
 	}
-	return result
+	return countingUnknownBatch
 }
 
 // acknowledgeUpdate answers a stored update. After an update with countingUnknown, the provider's number
@@ -101,7 +126,7 @@ func (c client) acknowledgeUpdate() error {
 		}
 	}
 	switch {
-	case c.counting == countingExcluded, c.counting == countingUnknownBatch:
+	case c.counting == countingExcluded, c.counting.needsRecount():
 		return nil
 	case c.counting == countingUnknown:
 		c.ambiguousCount++

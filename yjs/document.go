@@ -39,6 +39,8 @@ type document struct {
 	verifiedClocks update.StateVector
 	// recountTimes has the time at which each socket closes for a recount, by its ID.
 	recountTimes map[string]time.Time
+	// lastRecountTimes has the clients that this instance has recently closed for a recount.
+	lastRecountTimes map[recountedClient]time.Time
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
 	earlyDueTime time.Time
 	// pendingRevocations has the revoked subjects whose sockets are not all closed yet.
@@ -47,7 +49,7 @@ type document struct {
 }
 
 func newDocument(object roomd.Object, options Options) (d *document, err error) {
-	d = &document{options: options}
+	d = &document{options: options, lastRecountTimes: map[recountedClient]time.Time{}}
 	if d.store, err = docstore.Open(object.Storage(), options.KeepDeleted); err != nil {
 		return nil, err
 	}

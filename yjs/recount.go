@@ -2,6 +2,8 @@ package yjs
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +14,11 @@ import (
 // An update with countingUnknownBatch gets no acknowledgment, so its provider's number of unsynced changes may stay too high
 // by one. Only a new handshake resets it. Every Y.Map.set looks like such an update, so a client that edits continuously would
 // reconnect forever if its socket closed at once. The socket instead closes when the client has sent no update for recountDelay.
+//
+// A close can itself cause the next ambiguous update, because the provider queues edits until it has reconnected. A client is
+// therefore closed at most once per recountInterval. Meanwhile such a batch is acknowledged, and no other ambiguous update is.
 const (
+	recountInterval = time.Minute
 	// recountKeyPrefix precedes the ID of such a socket. The value is the time of its close, in Unix milliseconds.
 	recountKeyPrefix = "yjs:recount:"
 	recountDelay     = time.Second
@@ -34,7 +40,7 @@ func loadRecountTimes(object roomd.Object) (map[string]time.Time, error) {
 // scheduleRecount follows the storing of an update of author.
 func (d *document) scheduleRecount(object roomd.Object, author client) error {
 	_, isScheduled := d.recountTimes[author.ID()]
-	if !isScheduled && author.counting != countingUnknownBatch {
+	if !isScheduled && !author.counting.needsRecount() {
 		return nil
 	}
 	dueTime := object.Now().Add(recountDelay).Truncate(time.Millisecond)
@@ -66,4 +72,31 @@ func (d *document) closeForRecount(object roomd.Object, socketID string) error {
 		return err
 	}
 	return socket.Close(roomd.CloseTryAgainLater, recountReason)
+}
+
+// recountedClient identifies a provider across its sockets. clientTag is empty if it shares no awareness.
+type recountedClient struct{ subject, clientTag string }
+
+func identifyClient(socket roomd.Socket) (recountedClient, error) {
+	identity := recountedClient{subject: socket.Subject()}
+	tags, err := socket.GetTags()
+	if index := slices.IndexFunc(tags, isClientTag); index >= 0 {
+		identity.clientTag = tags[index]
+	}
+	return identity, err
+}
+
+// recordRecount follows a close of socket with recountReason.
+func (d *document) recordRecount(object roomd.Object, socket roomd.Socket) error {
+	identity, err := identifyClient(socket)
+	maps.DeleteFunc(d.lastRecountTimes, func(_ recountedClient, closeTime time.Time) bool {
+		return object.Now().Sub(closeTime) >= recountInterval
+	})
+	d.lastRecountTimes[identity] = object.Now()
+	return err
+}
+
+func (d *document) isRecentlyRecounted(object roomd.Object, c client) (bool, error) {
+	identity, err := identifyClient(c.Socket)
+	return err == nil && object.Now().Sub(d.lastRecountTimes[identity]) < recountInterval, err
 }

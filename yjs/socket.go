@@ -95,6 +95,9 @@ func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status room
 	} else if err == nil && c.resync == resyncRequested {
 		err = refuseUnansweredClose(c, status)
 	}
+	if err == nil && status.Reason == recountReason {
+		err = d.recordRecount(object, socket)
+	}
 	if err != nil {
 		return err
 	}
@@ -236,7 +239,8 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if c.access != ReadWrite && !changes.IsEmpty() {
 		return c.sendStatus(message.UpdateRejected)
 	}
-	if c.phase == phaseOpen && !changes.IsEmpty() {
+	// The acknowledgment of an empty update must wait too, because the state vector may reset the provider's count first.
+	if c.phase == phaseOpen && (!changes.IsEmpty() || c.isHocuspocus() && c.access == ReadWrite && messageType == message.Update) {
 		return d.receiveEarlyUpdate(object, c, changes)
 	}
 	if c.counting, err = d.classifyMessage(object, c, messageType, changes); err != nil {
