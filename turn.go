@@ -30,6 +30,7 @@ type turn struct {
 	turnStamp
 	instant env.Instant
 	format  protocol.Format
+	history *protocol.RoomHistory
 	// sender is the socket whose open or frame is being handled, and eventSeq that event's number.
 	sender   *socketState
 	eventSeq uint64
@@ -129,6 +130,7 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
 	r.turn.instant = event.Instant
 	r.turn.format = event.Format
+	r.turn.history = event.History
 	r.turn.eventSeq = event.Seq
 	r.turn.failedMigrations = event.FailedMigrations
 	if event.IsStorageFull {
