@@ -36,6 +36,9 @@ These options were reasoned, not measured:
 | The grown history always wins | It deletes writes that the image has acknowledged |
 | A chain of restart IDs in the configuration, instead of the clock | It grows without bound and needs a new stored format |
 
+The systemd unit and the Kubernetes manifests first left the store no writable state directory, so they had no growth record. The unit now has `/var/lib/roomd-state`, and each pod a second volume.
+An `emptyDir` would be lost with the pod, which restoring the data volume requires, and the `restricted` policy forbids a `hostPath`.
+
 ## What stays open
 
 Let the growth record be absent, because the image covers the whole machine or the store has no durable state directory. Let every process that knew of the growth be
@@ -50,4 +53,4 @@ Two histories need an operator even if the image acknowledged nothing. The new f
 ## Tests
 
 `solevoter_test.go` in `internal/store/replication` has each source alone, the two histories, and the open case as an expected failure.
-`TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss` uses real processes. The [restart model](restart-model.md) finds the loss when the growth record is removed.
+`TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss` uses real processes, and `testGrowthRecord` the Kubernetes manifests. The [restart model](restart-model.md) finds the loss when the growth record is removed.

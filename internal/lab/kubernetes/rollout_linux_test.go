@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -30,6 +31,7 @@ func TestIPv4(t *testing.T) {
 	t.Run("store rollout keeps every quorum", d.testStoreRollout)
 	t.Run("controller rollout waits for DNS", d.testControllerRolloutWithStaleDNS)
 	t.Run("controller rollout keeps the last controller", d.testControllerRolloutWithoutStandby)
+	t.Run("store writes its growth record", d.testGrowthRecord)
 	t.Run("whole cluster can stop", d.testClusterShutdown)
 }
 
@@ -99,6 +101,32 @@ func (d deployment) testControllerRolloutWithoutStandby(t *testing.T) {
 	d.requireStalledRollout(t, "statefulset/controller", "controller-2", shutdownDuration)
 	d.restartContainer("controller-0")
 	d.waitForRollout(t, "statefulset/controller")
+}
+
+// A forced recovery leaves one voter, which records the shard's growth outside its data volume.
+func (d deployment) testGrowthRecord(t *testing.T) {
+	stores := d.getStatus(t).Shards[protocol.SystemShard].Stores
+	source := string(stores[0])
+	for _, store := range stores[1:] {
+		d.getPod(string(store)).process.killAndWait()
+	}
+	d.runAdmin(t, "force-recover", "0", "--from", source, "--accept-data-loss")
+	for _, store := range stores[1:] {
+		d.restartContainer(string(store))
+	}
+	waitUntil(t, func() error {
+		paths, err := filepath.Glob(d.getPath("claims", "state-"+source, "roomd", "store-*"))
+		if err == nil && len(paths) == 0 {
+			err = fmt.Errorf("the state volume of %s has no growth record", source)
+		}
+		return err
+	})
+	waitUntil(t, func() error {
+		if problems := d.getStatus(t).Problems; len(problems) > 0 {
+			return fmt.Errorf("the cluster has problems: %q", problems)
+		}
+		return nil
+	})
 }
 
 // The grace period is a year, so nodes that waited for each other would never end.
