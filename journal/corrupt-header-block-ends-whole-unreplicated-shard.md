@@ -22,7 +22,8 @@ and its checksums instead, and fails later reads of the same content at once. Th
 
 **Still open:** if the header becomes unreadable after a command of its room was logged, and the store restarts before its next checkpoint, the replay
 ends the shard. Skipping the command would lose a confirmed write if the block became readable again, unless the stored format recorded that the room
-is lost.
+is lost. Overwriting the header with a value that no build decodes would record that. It was rejected, because a read error that later ends would then destroy the room,
+and a learner with an intact copy would apply the same log differently. Keeping the unapplied commands with each checkpoint avoids the first fault, and needs a new stored format.
 
 ## Cost
 

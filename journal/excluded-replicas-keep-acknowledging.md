@@ -12,7 +12,9 @@ A voter that learns of an attempt therefore stops only until all voters have ans
 
 **Cost.** After a failed command, the shard needs all its voters or a repeated command, even if no store has restarted.
 
-**Limit.** Replicas and hosts that are together cut off from every process that knows of the recovery cannot tell that from a failure of the controllers. They still acknowledge writes.
+**What stays open.** Let two excluded replicas, a host and a gateway be cut off from every process that knows of the recovery. No message reaches them after it, so they have the same state
+as if the controllers and the third store had merely stopped. In that history they must acknowledge writes, because edits continue without a controller and with two of three replicas.
+So they do in this one. The recovery cannot wait for them either, because it exists for replicas that never answer. Only a lease, and so the loss of the first promise, would close the case.
 
 **Tests.** `TestExcludedReplicasStopWhenTheyReachAController`, `TestExcludedReplicasServeNoHostThatKnowsOfTheRecovery`, `TestRunningReplicasWaitForTheOutcomeOfAnAttemptedRecovery`, `TestRecoveryFromARemovedReplicaStopsAllVoters`.
 `TestExcludedReplicasThatAreCutOffAcknowledgeNoWrite` shows the open case as an expected failure.

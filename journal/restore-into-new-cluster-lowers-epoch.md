@@ -6,7 +6,16 @@
 
 **Cause.** A restore adds a constant to the file's epoch, and an earlier restore has used that up. No client may see an epoch decrease.
 
-**Fix.** None; the bug is open. Neither the file nor an empty cluster records the earlier restore, so only a clock or the operator could order the two. An epoch derived from the time does not fit, because task IDs stay below 2^53 only for 2^25 epochs. Raising the epoch's prefix in a new cluster would cover a rollback, but not one file restored into two successive clusters. Neither was built.
+**Fix.** None; the bug is open. The inputs of the restore are the file and an empty cluster. They are the same whether the lost cluster restored that file never, once or a thousand times,
+and whatever it recovered by force. So for any epoch that depends only on them, some history has shown a client a higher one. These options were reasoned, not built:
+
+| Option | Verdict |
+|---|---|
+| A larger gap or a raised prefix in a new cluster | Covers a rollback, but not one file that is restored into two successive clusters. It also changes the documented advance of 1,000,000 |
+| An epoch from the clock | Task IDs stay below 2^53 only for 2^25 epochs, and Yjs needs 1,000,000 of those to recognize a restore. That leaves 33 points in time |
+| Each restore writes a record beside the file | The file may be a copy, read-only or a pipe |
+
+A backup that is taken after each restore or forced recovery has the raised epochs, and avoids the case.
 
 **Cost.** None.
 

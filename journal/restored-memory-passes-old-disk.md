@@ -10,8 +10,9 @@ C returns to the snapshot and reaches only B and X. Their tokens are valid, so B
 **Fix.** X now also states the highest commit that any store has reported ([two-old-disks-lose-writes.md](two-old-disks-lose-writes.md)), so A's reports suffice.
 A replica with proof does not start below that commit, and votes for no shorter log. Without the second rule, C started when A answered, and then elected B.
 
-**What stays open.** Let B and X also be cut off from A during those writes. B, X and the restored C then have the same state as if C had merely crashed while A was lost.
+**What stays open.** Let B and X also be cut off from A during those writes, and the hosts that made them have stopped. B, X and the restored C then have the same state as if C had merely crashed while A was lost.
 That shard must resume, and no reachable process has any evidence to the contrary. Only deleting the proof would close this case, and one crash beside a lost store would then stop its shards.
+If one of those hosts still runs, it has evidence that [no recovery uses](two-old-disks-lose-writes.md#what-stays-open).
 
 **Cost.** A restarted replica that is behind a known commit confirms no other disk until it has caught up.
 

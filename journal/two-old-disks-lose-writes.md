@@ -22,10 +22,14 @@ Trailing empty entries no longer count.
 
 ## What stays open
 
-Let both stores reboot and all controllers restart. Every disk and memory can then be the same as after a power loss at the moment of the images, because the third store
+Let both stores reboot, and all controllers and hosts restart. Every disk and memory can then be the same as after a power loss at the moment of the images, because the third store
 has been down since. That cluster must resume, so this one does. The same holds for one old disk beside a corrupt one whose last entries are not known to be committed, and for a single replica.
-A controller that keeps running lacks the commits since the last report. Knowing those would put it into every commit.
-Hosts that keep running know the sequence numbers of their own rooms, and no recovery asks them.
+
+That proof does not cover two narrower cases, in which evidence exists and is not used:
+
+- A controller that keeps running lacks the commits since the last report, which is normally at most 200 ms old. Knowing those would put it into every commit.
+- Hosts that keep running know the commit numbers of their own rooms. To use them, replies would have to name log positions, and every restarted replica would have to wait
+  until a restarted controller has heard from the hosts. That was not built.
 
 A corrupt table is still found only by a read or the scrubber. That delays a repair, but checksums keep the table from being served.
 

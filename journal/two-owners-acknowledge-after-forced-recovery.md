@@ -25,8 +25,20 @@ Hosts of earlier releases do not ignore the prefix, so it needs stored format 5.
 **Cost.** A recovery reads and rewrites all headers of the shard before it serves, and delays the store's other checkpoints meanwhile. All sockets of the shard close and all its sessions end,
 also in rooms that lost nothing. Epochs exceed 2^32 afterwards.
 
-**Limits.** A prefix exceeds those of the recoveries that the replica, or any running process, knows of. It can repeat if all of those are gone. It can also be below that of a room
-that a lost restore had brought from a shard with more recoveries.
+**A prefix from another shard.** An `import` under another ID copied the source's prefix, which a recovery of the target's shard that lost the import did not reach.
+No client of the target has seen that prefix, so the import now adds it to the counter instead, as task IDs do.
+
+**What stays open.**
+
+| Case | Why no fix was found |
+|---|---|
+| Every process that knew of a recovery is gone before the next | The running processes then have the same state as if there had been none, or any number. They choose one prefix for all those histories, and some history has used it |
+| A restore from a cluster with more recoveries is lost | The same: the recovered replica is identical whatever the lost restore had brought. A gateway that has seen the epoch still makes the host skip it |
+| Below format 5, a restore is lost | Passing it needs an increment of 1,000,000, which a Yjs document on a host of 697cb97 takes for a restore. Its clients would discard the only copies of the lost edits |
+
+Only a clock escapes the first argument. Clients read epochs as JavaScript numbers, which leaves 21 bits for the prefix, and task IDs allow 3,355 prefixes.
+Neither can order recoveries that are minutes apart for years.
 
 **Tests.** `TestForcedRecoveryEndsEveryEarlierOwnershipAndSocket`, `TestCheckpointFencesStoredChangedAndAbsentRooms`, `TestMarkerSurvivesAForcedRecoveryButNotARestore`,
-`TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch`, `TestTaskIDsRiseAndFitJavaScriptAfterForcedRecoveries`.
+`TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch`, `TestTaskIDsRiseAndFitJavaScriptAfterForcedRecoveries`, `TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch`.
+`TestRecoveryExceedsTheEpochsOfOneThatNoProcessRemembers` and `TestFenceBelowFormat5ExceedsTheEpochOfALostRestore` are expected failures.

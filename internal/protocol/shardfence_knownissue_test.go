@@ -1,0 +1,21 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// journal/two-owners-acknowledge-after-forced-recovery.md says why hosts of 697cb97 allow no larger increment.
+func TestFenceBelowFormat5ExceedsTheEpochOfALostRestore(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the epoch must exceed that of the lost restore`) {
+		return
+	}
+	const storedEpoch protocol.Epoch = 5
+	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Generation: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.FormatRollouts)
+	fenced := fence.FenceHeader(protocol.RoomHeader{Epoch: storedEpoch})
+	require.Greater(t, fenced.Epoch, storedEpoch+protocol.RestoreEpochGap, "the epoch must exceed that of the lost restore")
+}
