@@ -22,6 +22,9 @@ const (
 
 // joinAwareness gives a new client the states that no gateway has.
 func (d *document) joinAwareness(object roomd.Object, joiner client) error {
+	if err := joiner.markIfObserver(); err != nil {
+		return err
+	}
 	err := visitClients(object, bridgedTag, func(other client) error {
 		if len(other.awareness) == 0 {
 			return nil
@@ -128,14 +131,17 @@ func (d *document) claimClientID(object roomd.Object, c client, entry message.Aw
 	if err != nil || slices.ContainsFunc(tags, isClientTag) || string(entry.State) == message.DepartedState {
 		return slices.Contains(tags, clientTag), err
 	}
-	if c.phase == phaseSynced && d.departures.isOfOtherSubject(clientTag, c.Subject(), object.Now()) {
-		return false, nil
+	if c.phase == phaseSynced {
+		if isRepetition, err := d.departures.isOfOtherSubject(object, clientTag, c.Subject()); isRepetition || err != nil {
+			return false, err
+		}
 	}
 	for holder, err := range object.ListSockets(clientTag) {
 		if err != nil || c.phase == phaseSynced || holder.Subject() != c.Subject() {
 			return false, err
 		}
 	}
+	tags = slices.DeleteFunc(tags, func(tag string) bool { return tag == observerTag })
 	return true, c.SetTags(append(tags, clientTag)...)
 }
 

@@ -1,8 +1,10 @@
 package yjs_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -55,7 +57,10 @@ func TestAwarenessCanPrecedeTheFirstSync(t *testing.T) {
 }
 
 func TestLateRepetitionDoesNotTakeTheClientIDOfAClosedSocket(t *testing.T) {
-	room := roomtest.New(t, documentType)
+	roomtest.Run(t, documentType, checkLateRepetition)
+}
+
+func checkLateRepetition(t *testing.T, room *roomtest.Room) {
 	publishState := func(state string) *provider {
 		ada := connectProvider(t, room.ConnectWith(roomd.Request{Subject: "ada"}), yWebsocket)
 		ada.sendMessage(message.Awareness, encodeAwarenessState(state))
@@ -67,4 +72,29 @@ func TestLateRepetitionDoesNotTakeTheClientIDOfAClosedSocket(t *testing.T) {
 	publishState("2")
 	expected := roomd.Binary(yWebsocket.Encode(message.Awareness, encodeAwarenessState("2")))
 	assert.Equal(t, []roomd.Frame{expected}, syncProvider(t, room.Connect(), yWebsocket).ListPresence())
+}
+
+func TestClientIDOfAClosedSocketIsStoredOnlyWhileAnObserverCanRepeatIt(t *testing.T) {
+	room := newWorkspace(t, yjs.Options{}, 0)
+	connect := func(subject string) *provider {
+		return syncProvider(t, room.ConnectWith(roomd.Request{Path: "test", Subject: subject}), yWebsocket)
+	}
+	countRecords := func() int {
+		return len(slices.DeleteFunc(room.listEntries(), func(entry roomd.Entry) bool { return !strings.HasPrefix(entry.Key, "yjs:departed:") }))
+	}
+	publishAndClose := func() {
+		ada := connect("ada")
+		ada.sendMessage(message.Awareness, encodeAwarenessState("1"))
+		ada.Close(roomd.CloseAbnormal, "")
+	}
+	publishAndClose()
+	require.Zero(t, countRecords())
+	observer := connect("observer")
+	for range 2 {
+		publishAndClose()
+		require.Equal(t, 1, countRecords())
+		room.AdvanceClock(time.Minute)
+	}
+	observer.Close(roomd.CloseNormal, "")
+	require.Zero(t, countRecords())
 }

@@ -1,48 +1,127 @@
 package yjs
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
 )
 
-// echoTimeout bounds how late a provider repeats a state that it has received. It reconnects if its connection stalls for longer.
-const echoTimeout = 30 * time.Second
+const (
+	// echoTimeout bounds how late a provider repeats a state that it has received. It reconnects if its connection stalls for longer.
+	echoTimeout = 30 * time.Second
+	// observerTag marks a socket that receives awareness and has no client ID.
+	observerTag = "yjs:o"
+	// departureKeyPrefix precedes a client tag, an expiry time in Unix milliseconds and a hash of the subject,
+	// with a slash between each two. The key has no value, so low disks accept it.
+	departureKeyPrefix = "yjs:departed:"
+	// maxPrunedDepartures bounds the keys that one close deletes.
+	maxPrunedDepartures = 64
+)
 
 // departures remembers who had the client IDs of recently closed sockets. y-websocket repeats the states that
 // it receives, and one that arrives after its owner's close would otherwise look like the first state of its sender.
+//
+// The records are stored, because the room can move between the close and the repetition. Only
+// an observer can take an ID that way, so a document without observers stores none.
 type departures struct {
-	byClientTag map[string]departure
-	pruneTime   time.Time
+	pruneTime time.Time
 }
 
-type departure struct {
-	subject    string
-	expiryTime time.Time
-}
-
-func (d *departures) recordClose(socket roomd.Socket, now time.Time) error {
+func (d *departures) recordClose(object roomd.Object, socket roomd.Socket) error {
 	tags, err := socket.GetTags()
-	index := slices.IndexFunc(tags, isClientTag)
-	if index < 0 {
+	if err != nil {
 		return err
 	}
-	if !now.Before(d.pruneTime) {
-		unexpired := map[string]departure{}
-		for clientTag, entry := range d.byClientTag {
-			if now.Before(entry.expiryTime) {
-				unexpired[clientTag] = entry
-			}
-		}
-		*d = departures{byClientTag: unexpired, pruneTime: now.Add(echoTimeout)}
+	isObserved, err := hasObserver(object)
+	if err != nil {
+		return err
 	}
-	d.byClientTag[tags[index]] = departure{subject: socket.Subject(), expiryTime: now.Add(echoTimeout)}
+	if !isObserved || !object.Now().Before(d.pruneTime) {
+		if err := d.pruneRecords(object, isObserved); err != nil {
+			return err
+		}
+	}
+	index := slices.IndexFunc(tags, isClientTag)
+	if index < 0 || !isObserved {
+		return nil
+	}
+	key := fmt.Sprintf("%s%s/%d/%s", departureKeyPrefix, tags[index], object.Now().Add(echoTimeout).UnixMilli(), hashSubject(socket.Subject()))
+	if err := object.Storage().Put(key, nil); !errors.Is(err, roomd.ErrLimitExceeded) {
+		return err
+	}
+	return nil // A full room must still handle the close.
+}
+
+// pruneRecords deletes the expired records, or all unless isObserved. The next close continues if it leaves any.
+func (d *departures) pruneRecords(object roomd.Object, isObserved bool) error {
+	var keys []string
+	for entry, err := range object.Storage().List(roomd.Range{Prefix: departureKeyPrefix}) {
+		if err != nil {
+			return err
+		}
+		if expiryTime, _ := parseDepartureKey(entry.Key); !isObserved || !object.Now().Before(expiryTime) {
+			keys = append(keys, entry.Key)
+		}
+		if len(keys) == maxPrunedDepartures {
+			break
+		}
+	}
+	if len(keys) < maxPrunedDepartures {
+		d.pruneTime = object.Now().Add(echoTimeout)
+	}
+	for _, key := range keys {
+		if err := object.Storage().Delete(key); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
 // isOfOtherSubject reports whether a socket that had clientTag, and not subject, has closed within echoTimeout.
-func (d *departures) isOfOtherSubject(clientTag, subject string, now time.Time) bool {
-	entry := d.byClientTag[clientTag]
-	return now.Before(entry.expiryTime) && entry.subject != subject
+func (*departures) isOfOtherSubject(object roomd.Object, clientTag, subject string) (bool, error) {
+	for entry, err := range object.Storage().List(roomd.Range{Prefix: departureKeyPrefix + clientTag + "/"}) {
+		if err != nil {
+			return false, err
+		}
+		if expiryTime, subjectHash := parseDepartureKey(entry.Key); object.Now().Before(expiryTime) && subjectHash != hashSubject(subject) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// parseDepartureKey returns a time in the past for a malformed key.
+func parseDepartureKey(key string) (expiryTime time.Time, subjectHash string) {
+	_, fields, _ := strings.Cut(key, "/")
+	encodedTime, subjectHash, _ := strings.Cut(fields, "/")
+	unixMilli, _ := strconv.ParseInt(encodedTime, 10, 64)
+	return time.UnixMilli(unixMilli), subjectHash
+}
+
+func hashSubject(subject string) string {
+	hash := sha256.Sum256([]byte(subject))
+	return hex.EncodeToString(hash[:12])
+}
+
+func hasObserver(object roomd.Object) (bool, error) {
+	for _, err := range object.ListSockets(observerTag) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// markIfObserver follows the join of c. claimClientID removes the tag.
+func (c client) markIfObserver() error {
+	tags, err := c.GetTags()
+	if err != nil || slices.ContainsFunc(tags, isClientTag) {
+		return err
+	}
+	return c.addTag(observerTag)
 }

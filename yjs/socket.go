@@ -86,7 +86,7 @@ func assignCloseCode(err error) error {
 
 // OnClose implements [roomd.Handler].
 func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status roomd.CloseStatus) error {
-	if err := d.departures.recordClose(socket, object.Now()); err != nil {
+	if err := d.departures.recordClose(object, socket); err != nil {
 		return err
 	}
 	c, err := loadClient(socket)
