@@ -21,6 +21,12 @@ const (
 	// maxRecentSuspects is the number of rooms that are suspected for having run last before an unattributed crash.
 	// It covers a timer of 50 ms on a host where 5,000 different rooms run per second.
 	maxRecentSuspects = 256
+	// maxAffordableSuspects replaces it if the host ran at most maxAffordableRunRate turns per second. Child processes
+	// can run that many with about one core, so the suspects may then be nearly all rooms of the host.
+	maxAffordableSuspects = protocol.MaxIsolatedRooms / 2
+	maxAffordableRunRate  = 10_000
+	// runRateInterval is the least time over which that rate is measured.
+	runRateInterval = time.Second
 )
 
 // analyzer derives the rooms to isolate from observations of a host.
@@ -36,19 +42,34 @@ type analyzer struct {
 	// the host last used less than half its limit. It finds a room that leaks a little in each turn.
 	growthByRoom map[protocol.RoomID]int
 	peakBytes    int
+
+	// rateStartCount is the heartbeat's RunCount at rateStartTime, when the current measurement of the rate began.
+	rateStartTime  time.Time
+	rateStartCount uint64
+	// isRunRateAffordable is the result of the previous measurement.
+	isRunRateAffordable bool
 }
 
 // addSample returns the rooms to isolate if the host were removed now.
 func (a *analyzer) addSample(now time.Time, heartbeat evidence.Heartbeat, memoryBytes int) []protocol.IsolatedRoom {
 	symptom := a.runaway.addSample(now, heartbeat, memoryBytes, a.listTurns)
 	a.attributeGrowth(memoryBytes)
+	a.measureRunRate(now, heartbeat.RunCount)
 	switch {
 	case memoryBytes > a.maxMemoryBytes:
-		return a.listSuspects("exceeded its memory limit of " + humanize.IBytes(uint64(a.maxMemoryBytes)))
+		failure := "exceeded its memory limit of " + humanize.IBytes(uint64(a.maxMemoryBytes))
+		return a.addRecentSuspects(a.listSuspects(failure), failure)
 	case symptom != "":
 		return a.listSuspects(symptom)
 	}
 	return nil
+}
+
+func (a *analyzer) measureRunRate(now time.Time, runCount uint64) {
+	if interval := now.Sub(a.rateStartTime); interval >= runRateInterval {
+		a.isRunRateAffordable = !a.rateStartTime.IsZero() && float64(runCount-a.rateStartCount) <= maxAffordableRunRate*interval.Seconds()
+		a.rateStartTime, a.rateStartCount = now, runCount
+	}
 }
 
 func (a *analyzer) attributeGrowth(memoryBytes int) {
@@ -69,9 +90,10 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 	if crash.Cause == "" {
 		return a.listSuspects("exited or was killed")
 	}
-	rooms := a.listSuspects("crashed: " + crash.Cause)
+	failure := "crashed: " + crash.Cause
+	rooms := a.listSuspects(failure)
 	if crash.IsUnattributed() {
-		return a.addRecentSuspects(rooms, crash)
+		return a.addRecentSuspects(rooms, failure)
 	}
 	if crash.Room == "" {
 		return rooms
@@ -83,13 +105,17 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 	return append(rooms, protocol.IsolatedRoom{Room: crash.Room, IsConfirmed: true, Cause: crash.Cause})
 }
 
-// addRecentSuspects is the default for a crash on a goroutine without a label, such as that of a timer or a
-// finalizer. Its room may be idle by then, and would end every further host unless it is among the suspects.
-func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom, crash evidence.Crash) []protocol.IsolatedRoom {
-	recent := a.listRecentRooms()
-	cause := fmt.Sprintf("it was among the last to run before host %s crashed: %s", a.host, crash.Cause)
-	for _, room := range recent[:min(len(recent), maxRecentSuspects, protocol.MaxIsolatedRooms-len(suspects))] {
-		if !slices.ContainsFunc(suspects, func(suspect protocol.IsolatedRoom) bool { return suspect.Room == room }) {
+// addRecentSuspects is the default for a failure that names no room: an exit, a lack of memory, or a crash on a goroutine
+// without a label, such as that of a timer. Its room may be idle by then, and would end every further host unless it is among the suspects.
+func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom, failure string) []protocol.IsolatedRoom {
+	recent, maxCount := a.listRecentRooms(), maxRecentSuspects
+	if a.isRunRateAffordable {
+		maxCount = maxAffordableSuspects
+	}
+	running := suspects
+	cause := fmt.Sprintf("it was among the last to run before host %s %s", a.host, failure)
+	for _, room := range recent[:min(len(recent), maxCount, protocol.MaxIsolatedRooms-len(suspects))] {
+		if !slices.ContainsFunc(running, func(suspect protocol.IsolatedRoom) bool { return suspect.Room == room }) {
 			suspects = append(suspects, protocol.IsolatedRoom{Room: room, Cause: cause})
 		}
 	}

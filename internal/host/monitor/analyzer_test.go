@@ -127,3 +127,27 @@ func TestRoomThatLeaksIsSuspectedWhileItIsIdle(t *testing.T) {
 	room = "a/other"
 	require.Contains(t, indexRooms(a.addSample(time.Time{}, evidence.Heartbeat{}, memoryLimit+1)), protocol.RoomID("a/leak"))
 }
+
+func listNumberedRooms(count int) (rooms []protocol.RoomID) {
+	for index := range count {
+		rooms = append(rooms, protocol.RoomID(fmt.Sprint("a/", index)))
+	}
+	return rooms
+}
+
+func TestUnattributedCrashSuspectsMoreRoomsIfProcessesCanRunTheirTurns(t *testing.T) {
+	for turnsPerSecond, expectedCount := range map[uint64]int{5_000: 2048, 50_000: 256} {
+		a, start := newAnalyzer(new(protocol.RoomID("a/0"))), time.Now()
+		a.listRecentRooms = func() []protocol.RoomID { return listNumberedRooms(3000) }
+		for second := range uint64(3) {
+			a.addSample(start.Add(time.Duration(second)*time.Second), evidence.Heartbeat{Count: second, RunCount: 1e9 + second*turnsPerSecond}, 0)
+		}
+		require.Equal(t, expectedCount+1, len(a.analyzeExit(evidence.Crash{Cause: "panic"})), turnsPerSecond)
+	}
+}
+
+func TestMemoryLimitSuspectsTheRoomsThatRanLast(t *testing.T) {
+	a := newAnalyzer(new(protocol.RoomID("a/turn")))
+	a.listRecentRooms = func() []protocol.RoomID { return []protocol.RoomID{"a/idle"} }
+	require.Contains(t, indexRooms(a.addSample(time.Now(), evidence.Heartbeat{}, memoryLimit+1)), protocol.RoomID("a/idle"))
+}

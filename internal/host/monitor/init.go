@@ -9,11 +9,16 @@ import (
 	"time"
 )
 
+// reapDelay lets the monitor read the host's exit status, which Linux before 6.15 discards when the host is reaped.
+const reapDelay = 100 * time.Millisecond
+
 // RunAsInit runs a host as the child of a process with ID 1, whose exit would end the
 // monitor too. It forwards signals, reaps orphans, and returns the host's status once the monitor has ended.
 func RunAsInit(host *exec.Cmd) (syscall.WaitStatus, error) {
 	signals := make(chan os.Signal, 8)
 	signal.Notify(signals, syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2)
+	childExits := make(chan os.Signal, 1)
+	signal.Notify(childExits, syscall.SIGCHLD)
 	if err := host.Start(); err != nil {
 		return 0, err
 	}
@@ -27,10 +32,14 @@ func RunAsInit(host *exec.Cmd) (syscall.WaitStatus, error) {
 		defer close(hostStatus)
 		for {
 			var status syscall.WaitStatus
-			if pid, err := syscall.Wait4(-1, &status, 0, nil); pid == host.Process.Pid {
+			switch pid, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); {
+			case pid == host.Process.Pid:
 				hostStatus <- status
-			} else if errors.Is(err, syscall.ECHILD) {
+			case errors.Is(err, syscall.ECHILD):
 				return
+			case pid == 0:
+				<-childExits
+				time.Sleep(reapDelay)
 			}
 		}
 	}()

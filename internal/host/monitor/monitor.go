@@ -4,9 +4,11 @@
 package monitor
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/roomisolation"
@@ -55,12 +57,28 @@ func Run(config node.Config, maxMemoryBytes int) error {
 	return nil
 }
 
+// describeExit returns the cause of a crash if the host's own code called [os.Exit], and "" if a signal ended the host or
+// status is unknown. A host that shuts down stops its monitor first, unless a second SIGINT or SIGTERM makes it exit at once.
+func describeExit(status syscall.WaitStatus, isKnown bool) (cause string) {
+	const exitSignalBase = 128
+	signal := syscall.Signal(status.ExitStatus() - exitSignalBase)
+	if !isKnown || !status.Exited() || signal == syscall.SIGINT || signal == syscall.SIGTERM {
+		return ""
+	}
+	return fmt.Sprint("exit status ", status.ExitStatus())
+}
+
 // observeHost calls report with the current evidence until host has ended.
 func observeHost(host *os.Process, table *evidence.Table, analyzer *analyzer, report func([]protocol.IsolatedRoom), logger *slog.Logger) {
+	exit := newExitReader(host.Pid)
 	crashes := make(chan evidence.Crash, 1)
 	go func() {
 		output := os.NewFile(crashOutputDescriptor, "crash output")
-		crashes <- evidence.ReadCrash(output)
+		crash := evidence.ReadCrash(output)
+		if crash.Cause == "" {
+			crash.Cause = describeExit(exit.readStatus())
+		}
+		crashes <- crash
 		_, _ = io.Copy(io.Discard, output)
 	}()
 	for {

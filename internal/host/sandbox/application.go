@@ -26,6 +26,9 @@ type Config struct {
 	HasSlowStart bool
 	// GetMemoryLimit returns the resident bytes of all processes above which the largest is killed.
 	GetMemoryLimit func() int
+	// MaxConfirmedMemoryBytes is a second such limit, for the processes that belong to one confirmed room each.
+	// It omits the others, because a suspect may be healthy and then needs the memory that it would have in the host.
+	MaxConfirmedMemoryBytes int
 	// ReportFault is called, on any goroutine, when a room has ended a process. It must not block.
 	ReportFault func(app.Fault)
 	Logger      *slog.Logger

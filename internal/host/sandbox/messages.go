@@ -38,6 +38,8 @@ type TurnReply struct {
 	MigratedType string
 	// HasExited says that the turn called [runtime.Goexit].
 	HasExited bool
+	// MemorySize is that of the instance after the turn.
+	MemorySize int
 
 	Writes         []protocol.Write
 	LazyWriteCount int

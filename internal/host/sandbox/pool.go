@@ -40,7 +40,7 @@ type pool struct {
 // addInstance gives room a process of its own if there is capacity, and else the shared one.
 // It makes capacity by ending the least recently used process that runs no turn and whose owner satisfies mayReplace.
 // prefersShared chooses the shared one regardless.
-func (p *pool) addInstance(room protocol.RoomID, prefersShared bool, mayReplace func(owner protocol.RoomID) bool) (_ *remoteInstance, err error) {
+func (p *pool) addInstance(room protocol.RoomID, isConfirmed, prefersShared bool, mayReplace func(owner protocol.RoomID) bool) (_ *remoteInstance, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var chosen *process
@@ -60,9 +60,9 @@ func (p *pool) addInstance(room protocol.RoomID, prefersShared bool, mayReplace 
 		}
 	}
 	if !prefersShared && (dedicatedCount < p.config.MaxProcesses || p.endLeastUsed(replaceable)) {
-		chosen, err = p.addProcess(room)
+		chosen, err = p.addProcess(room, isConfirmed)
 	} else if chosen == nil {
-		chosen, err = p.addProcess("")
+		chosen, err = p.addProcess("", false)
 	}
 	if err != nil {
 		return nil, err
@@ -86,10 +86,13 @@ func (p *pool) endLeastUsed(candidates []*process) (isEnded bool) {
 }
 
 // addProcess needs the mutex.
-func (p *pool) addProcess(owner protocol.RoomID) (*process, error) {
-	command := p.config.NewCommand()
+func (p *pool) addProcess(owner protocol.RoomID, hasConfirmedOwner bool) (*process, error) {
+	command, memoryLimit := p.config.NewCommand(), p.config.GetMemoryLimit()
+	if hasConfirmedOwner {
+		memoryLimit = min(memoryLimit, p.config.MaxConfirmedMemoryBytes)
+	}
 	// Garbage must not take a process to the limit.
-	command.Env = append(command.Environ(), fmt.Sprint("GOMEMLIMIT=", p.config.GetMemoryLimit()/4*3))
+	command.Env = append(command.Environ(), fmt.Sprint("GOMEMLIMIT=", memoryLimit/4*3))
 	if owner != "" {
 		command.Env = append(command.Env, "GOMAXPROCS=1")
 	}
@@ -97,6 +100,7 @@ func (p *pool) addProcess(owner protocol.RoomID) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	added.hasConfirmedOwner = hasConfirmedOwner
 	p.processes = append(p.processes, added)
 	if !p.isWatchingMemory {
 		p.isWatchingMemory = true
@@ -118,7 +122,7 @@ func (p *pool) endProcess(ended *process, crash evidence.Crash) {
 // prestartSharedProcess needs the mutex.
 func (p *pool) prestartSharedProcess() {
 	if p.config.HasSlowStart {
-		_, _ = p.addProcess("") // The first room that needs it tries again, and logs the error.
+		_, _ = p.addProcess("", false) // The first room that needs it tries again, and logs the error.
 	}
 }
 
@@ -170,7 +174,7 @@ func (p *pool) failProcess(failed *process, crash evidence.Crash) {
 	p.endProcess(failed, crash)
 }
 
-// watchMemory enforces the memory limit for as long as there are processes.
+// watchMemory enforces the memory limits for as long as there are processes.
 func (p *pool) watchMemory() {
 	for {
 		p.mutex.Lock()
@@ -180,18 +184,39 @@ func (p *pool) watchMemory() {
 		if len(processes) == 0 {
 			return
 		}
-		largest, largestBytes, totalBytes := processes[0], 0, 0
+		var all, confirmed memoryUsage
 		for _, measured := range processes {
 			memoryBytes := evidence.MeasureMemory(measured.command.Process.Pid)
-			totalBytes += memoryBytes
-			if memoryBytes > largestBytes {
-				largest, largestBytes = measured, memoryBytes
+			all.addProcess(measured, memoryBytes)
+			if measured.hasConfirmedOwner {
+				confirmed.addProcess(measured, memoryBytes)
 			}
 		}
-		limit := p.config.GetMemoryLimit()
-		if totalBytes > limit {
-			p.failProcess(largest, evidence.Crash{Cause: "it exceeded the memory limit of " + humanize.IBytes(uint64(limit)) + " for isolated rooms"})
+		freeBytes := p.enforceMemoryLimit(confirmed, p.config.MaxConfirmedMemoryBytes)
+		if freeBytes >= 0 { // Otherwise the kill may have freed enough for the other limit too.
+			freeBytes = min(freeBytes, p.enforceMemoryLimit(all, p.config.GetMemoryLimit()))
 		}
-		time.Sleep(evidence.ComputePollInterval(limit - totalBytes))
+		time.Sleep(evidence.ComputePollInterval(freeBytes))
+	}
+}
+
+// enforceMemoryLimit kills the largest process of usage if the result is negative.
+func (p *pool) enforceMemoryLimit(usage memoryUsage, limit int) (freeBytes int) {
+	if usage.totalBytes > limit {
+		p.failProcess(usage.largest, evidence.Crash{Cause: "it exceeded the memory limit of " + humanize.IBytes(uint64(limit)) + " for isolated rooms"})
+	}
+	return limit - usage.totalBytes
+}
+
+// memoryUsage is the resident memory of a group of processes.
+type memoryUsage struct {
+	totalBytes, largestBytes int
+	largest                  *process
+}
+
+func (u *memoryUsage) addProcess(added *process, memoryBytes int) {
+	u.totalBytes += memoryBytes
+	if memoryBytes > u.largestBytes {
+		u.largest, u.largestBytes = added, memoryBytes
 	}
 }

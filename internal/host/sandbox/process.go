@@ -45,9 +45,11 @@ func (p pipePair) Close() error { return errors.Join(p.ReadCloser.Close(), p.Wri
 
 // process is a child process.
 type process struct {
-	owner   protocol.RoomID // empty for the shared process
-	command *exec.Cmd
-	client  *rpc.Client
+	owner protocol.RoomID // empty for the shared process
+	// hasConfirmedOwner says that owner was confirmed as faulty when the process started.
+	hasConfirmedOwner bool
+	command           *exec.Cmd
+	client            *rpc.Client
 	// hasStarted says that the process has answered, so that its exit can be due to a room.
 	hasStarted atomic.Bool
 	// ended is closed once the process has exited or been killed. A killed process can take seconds to exit.

@@ -21,6 +21,8 @@ type remoteInstance struct {
 	taskCount     int
 	needsEviction bool
 	blobs         blobDecoder
+	// memorySize is the [app.Room.MemorySize] after the latest turn. The host's cache limit applies to it.
+	memorySize int
 	// migratedType is the child type whose migration the latest turn began last, or empty.
 	migratedType string
 	// isComputing says that the process runs a turn of this instance, and does not wait for a page.
@@ -80,6 +82,7 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 		if reply.HasExited {
 			runtime.Goexit() // The executor handles it like that of a turn in the host.
 		}
+		i.memorySize = reply.MemorySize
 		i.appendEffects(effects, &reply)
 	}
 	return err

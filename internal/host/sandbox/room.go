@@ -154,7 +154,7 @@ func (r *room) assignProcess() (err error) {
 	}
 	isConfirmed := (*r.isolation)[r.config.ID]
 	prefersShared := r.application.pool.config.HasSlowStart && !isConfirmed && !r.needsOwnProcess
-	r.remote, err = r.application.pool.addInstance(r.config.ID, prefersShared, r.mayReplace)
+	r.remote, err = r.application.pool.addInstance(r.config.ID, isConfirmed, prefersShared, r.mayReplace)
 	return err
 }
 
@@ -247,7 +247,7 @@ func (r *room) EvictIdle() {
 
 func (r *room) MemorySize() int {
 	if r.remote != nil {
-		return r.Room.MemorySize() + r.remote.blobs.size
+		return r.Room.MemorySize() + r.remote.blobs.size + r.remote.memorySize
 	}
 	return r.Room.MemorySize()
 }

@@ -32,13 +32,16 @@ import (
 const (
 	childArgument = "serve"
 	memoryLimit   = 512 << 20
+	// retainedBlockSize is the memory that the frame "retain" adds to its process.
+	retainedBlockSize = 24 << 20
 )
 
 var (
-	discardLogger = slog.New(slog.DiscardHandler)
-	errSentinel   = errors.New("sentinel")
-	snapshot      = roomd.BinaryPart(make([]byte, 1<<20))
-	application   = must(app.New(&roomd.Type{
+	discardLogger  = slog.New(slog.DiscardHandler)
+	retainedBlocks = make(chan []byte, 16)
+	errSentinel    = errors.New("sentinel")
+	snapshot       = roomd.BinaryPart(make([]byte, 1<<20))
+	application    = must(app.New(&roomd.Type{
 		Name: "test", New: func(room roomd.Object) (roomd.Handler, error) {
 			if room.RoomID() == "discard-exit" {
 				return exitingDiscarder{}, nil
@@ -107,6 +110,8 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 	case "memory":
 		defer runtime.KeepAlive(bytes.Repeat([]byte("x"), memoryLimit))
 		time.Sleep(time.Hour)
+	case "retain":
+		retainedBlocks <- bytes.Repeat([]byte("x"), retainedBlockSize)
 	case "hang":
 		time.Sleep(time.Hour)
 	}
@@ -142,7 +147,7 @@ func newCustomFixture(t testing.TB, editConfig func(*sandbox.Config), suspects .
 	f := &fixture{t: t}
 	config := sandbox.Config{
 		NewCommand:   func() *exec.Cmd { return exec.Command(must(os.Executable()), childArgument) },
-		MaxProcesses: 2, GetMemoryLimit: func() int { return memoryLimit }, Logger: discardLogger,
+		MaxProcesses: 2, GetMemoryLimit: func() int { return memoryLimit }, MaxConfirmedMemoryBytes: memoryLimit, Logger: discardLogger,
 		ReportFault: func(fault app.Fault) { f.causeByRoom.Store(fault.Room, fault.Cause) },
 	}
 	editConfig(&config)

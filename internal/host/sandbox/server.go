@@ -169,7 +169,7 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		Writes: effects.Writes, LazyWriteCount: effects.LazyWriteCount, QueryCount: effects.QueryCount,
 		Outputs: effects.Outputs, Blobs: i.blobs.extractParts(effects.Outputs),
 		Presence: effects.Presence, AlarmTime: effects.AlarmTime, AlarmChanged: effects.AlarmChanged, Repeat: effects.Repeat,
-		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema,
+		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema, MemorySize: i.MemorySize(),
 	}
 	for _, task := range effects.Tasks {
 		i.lastTaskID++

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -56,11 +56,8 @@ func TestFaultOutsideTurnsAndTasksEndsOneHost(t *testing.T) {
 }
 
 func TestExitOnAnotherGoroutineIsolatesItsRoom(t *testing.T) {
-	t.Setenv(mainVariable, "") // The marker's child process must run tests.
-	if knownissue.ExpectFailure(t, "the room is not isolated") {
-		return
-	}
-	t.Setenv(mainVariable, "1")
+	skipUnlessExitStatusIsKept(t)
+	t.Parallel()
 	cluster := startFaultyCluster(t, waitTimeout)
 	dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/room", nil).sendText("alarm late-exit")
 	waitUntil(t, func() error {
@@ -70,6 +67,15 @@ func TestExitOnAnotherGoroutineIsolatesItsRoom(t *testing.T) {
 		return nil
 	})
 	require.NotEmpty(t, cluster.findIsolatedRoom("faulty/room").Cause, "the room is not isolated")
+}
+
+// skipUnlessExitStatusIsKept skips on a system where the monitor races with the host's parent for the exit status.
+func skipUnlessExitStatusIsKept(t *testing.T) {
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	var major, minor int
+	if _, err := fmt.Sscanf(string(release), "%d.%d", &major, &minor); err != nil || major*100+minor < 615 {
+		t.Skip("the exit status of a reaped process needs Linux 6.15")
+	}
 }
 
 // A host whose command line has slowMainFlag needs slowMainDuration to reach roomd.Main, and so do its child processes.

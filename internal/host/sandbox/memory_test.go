@@ -1,0 +1,43 @@
+package sandbox_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/host/sandbox"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestHealthySuspectsMayExceedTheMemoryOfConfirmedRooms(t *testing.T) {
+	f := newCustomFixture(t, func(config *sandbox.Config) {
+		config.MaxProcesses = 2
+		config.MaxConfirmedMemoryBytes = 2 * retainedBlockSize
+		config.GetMemoryLimit = func() int { return 4 * memoryLimit }
+	})
+	f.SetIsolatedRooms(map[protocol.RoomID]bool{"test/faulty": true, "test/dedicated": false, "test/shared": false})
+	faulty, suspects := f.openRoom("test/faulty"), []testRoom{f.openRoom("test/dedicated"), f.openRoom("test/shared")}
+	var pids []int
+	for _, room := range suspects {
+		pids = append(pids, room.getPID())
+		for range 3 {
+			room.sendFrame("retain")
+		}
+	}
+	for range 2 {
+		faulty.sendFrame("retain")
+	}
+	hasFaultyRoom := func() bool { _, exists := f.causeByRoom.Load(protocol.RoomID("test/faulty")); return exists }
+	require.Eventually(t, hasFaultyRoom, 10*time.Second, 10*time.Millisecond)
+	require.Equal(t, pids, []int{suspects[0].getPID(), suspects[1].getPID()})
+	for _, fault := range f.listFaults() {
+		require.Contains(t, fault, "test/faulty: it exceeded the memory limit")
+	}
+}
+
+func TestCacheLimitOfTheHostCountsIsolatedInstances(t *testing.T) {
+	f := newFixture(t, 1, "test/isolated")
+	local, isolated := f.openRoom("test/local"), f.openRoom("test/isolated")
+	require.GreaterOrEqual(t, isolated.Room.MemorySize(), local.Room.MemorySize())
+}
