@@ -1,13 +1,20 @@
-# An exit on a goroutine that outlives its turn is not attributed (open)
+# An exit on a goroutine that outlived its turn was not attributed
 
 **Found by.** A review.
 
-**Symptom.** A timer calls `os.Exit` while its room is idle. The room is not isolated, and can end each further host. By reading, the same holds if that
-goroutine exhausts memory.
+**Symptom.** A timer called `os.Exit` while its room was idle. The room was not isolated, and could end each further host. The same held if that goroutine
+exhausted memory.
 
-**Cause.** There is no crash report, and the monitor, a child of the host, cannot get its exit status. So the exit looks like a kill.
+**Cause.** There is no crash report, and the monitor is not the host's parent, so the exit looked like a kill. Suspecting the rooms that ran last at every
+`kill -9` would slow every failover.
 
-**Fix.** None. Suspecting the rooms that ran last would isolate healthy rooms at every `kill -9`. A monitor that is the parent could tell the two apart, but
-signals and measurements would then miss the host.
+**Fix.** The monitor reads the exit status from `/proc`, or from a pidfd once the parent has reaped the host. An exit, and a kill at the memory limit, now
+count as [a crash that names no room](panic-in-timer-callback-ends-every-host.md). The statuses 130 and 143 do not, because a second signal causes them.
 
-**Test.** `TestExitOnAnotherGoroutineIsolatesItsRoom` is expected to fail.
+**Remains.** A pidfd has the status only since Linux 6.15. On older kernels the monitor races with the supervisor, unless the host is the first process of a
+container, which now reaps 100 ms late; status 0 is not seen there. macOS has no source. A monitor that is the parent would always know, but signals and
+measurements would then miss the host.
+
+**Cost.** Any exit or lack of memory, also within a turn, makes suspects of healthy rooms. An exit with status 0 can delay the failover by 50 ms.
+
+**Test.** `TestExitOnAnotherGoroutineIsolatesItsRoom`, `TestOnlyAnExitOfTheHostsOwnCodeIsACrash`, `TestMemoryLimitSuspectsTheRoomsThatRanLast`.

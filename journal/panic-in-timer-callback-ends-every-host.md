@@ -6,11 +6,16 @@
 
 **Cause.** A timer's goroutine inherits no label, and its room was idle. A crash must always leave suspects, because attribution has gaps.
 
-**Fix.** A crash report without a room makes suspects of the 256 rooms that ran last. After such an end of the shared process, its last four rooms get their
-own, where the next crash confirms one. A kill, a pause or SIGQUIT adds nobody. Suspecting every room was rejected, because thousands would share one process. A
-timer that fires after 256 other rooms have run is still missed.
+**Fix.** A crash report without a room makes suspects of the 2,048 rooms that ran last. After such an end of the shared process, its last four rooms get their
+own, where the next crash confirms one. A kill, a pause or SIGQUIT adds nobody. The first fix took 256 rooms, and missed a slow timer on a busy host. The limit
+is now the work that child processes can take: only a host that ran over 10,000 turns per second still leaves 256. That rate is reasoned from 84 us per turn.
+
+**Open.** A timer that fires after that many other rooms have run is missed. Go starts its goroutine from the scheduler, with no label and no parent, so
+nothing in the process links it to a room, and a view holds 4,096 isolated rooms. Among busy suspects a slow timer is also not confirmed, so it ends their
+shared process each time, and can end another host after 15 minutes.
 
 **Cost.** Such a crash isolates healthy rooms for 15 minutes. Each turn increments a shared counter.
 
-**Test.** `TestFaultOutsideTurnsAndTasksEndsOneHost`, `TestOnlyAnUnattributedCrashSuspectsTheRoomsThatRanLast`,
-`TestTimerThatEndsTheSharedProcessIsConfirmedInItsOwn`.
+**Test.** `TestFaultOutsideTurnsAndTasksEndsOneHost`, `TestSlowTimerOnABusyHostIsolatesItsRoomAndHarmsNoSuspect`,
+`TestOnlyAnUnattributedCrashSuspectsTheRoomsThatRanLast`, `TestUnattributedCrashSuspectsMoreRoomsIfProcessesCanRunTheirTurns`,
+`TestTimerThatEndsTheSharedProcessIsConfirmedInItsOwn`. `TestTimerThatFiresAfterThousandsOfOtherRoomsIsSuspected` is expected to fail.

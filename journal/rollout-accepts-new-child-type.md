@@ -1,13 +1,13 @@
-# `rollout start` accepts a new child type
+# `rollout start` accepted a new child type
 
 **Found by.** An independent tester, a model, which tested upgrades.
 
-**How it shows.** A canary's build adds an entry to `ChildTypes` without a new `Schema`, and a room creates such a child there. After `rollout abort`, every request that reads that room's children gets 500, until a build with the type is deployed. No data is lost, and `status` does not name the room.
+**How it showed.** A canary's build added an entry to `ChildTypes` without a new `Schema`, and a room created such a child there. After `rollout abort`, every request that read that room's children got 500, until a build with the type was deployed.
 
-**Cause.** Hosts announce only their root types in `protocol.RoomType`, so `checkSchema` in `internal/controller/rollout.go` cannot see the difference. The broken rule: `start` refuses if a room could not return.
+**Cause.** Hosts announced only their root types, so `checkSchema` could not see the difference. The broken rule: `start` refuses if a room could not return.
 
-**Still open.** A fix was not attempted yet.
+**Fix.** A type's settings end with the names of its child types, and `start` refuses a build that adds one. Earlier releases forward settings unchanged and ignore their end. Their hosts announce no child types, and are not compared: refusing would block the canary of every application with children during the upgrade.
 
-**Suggested fix.** Announce the child types of each root type in a trailing field, and compare them like the roots.
+**Cost.** The view grows by those names for each host.
 
-**Test.** `TestStartRefusesABuildThatAddsAChildType` is an expected failure.
+**Test.** `TestStartRefusesABuildThatAddsAChildType`.

@@ -175,11 +175,26 @@ func checkSchema(build string, offered protocol.RoomType, regularHosts []*peer) 
 			return fmt.Errorf("build %s reads only schema %d of room type %q, and host %q of build %s writes schema %d",
 				build, offered.Schema, offered.Name, host.ID, host.Build, schema)
 		}
+		if childType := findAddedChildType(offered, host.RoomTypes[index]); childType != "" {
+			return fmt.Errorf("build %s adds child type %q to room type %q, and host %q of build %s lacks it, so it could not read such children after an abort",
+				build, childType, offered.Name, host.ID, host.Build)
+		}
 	}
 	if !isKnown {
 		return fmt.Errorf("build %s adds room type %q, which no regular host runs, so an abort could not return its rooms", build, offered.Name)
 	}
 	return nil
+}
+
+// findAddedChildType returns a child type that offered has and regular is known to lack, or "".
+func findAddedChildType(offered, regular protocol.RoomType) string {
+	regularSettings := regular.Settings.Decode()
+	for _, name := range offered.Settings.Decode().ChildTypes {
+		if regularSettings.ListsChildTypes && !slices.Contains(regularSettings.ChildTypes, name) {
+			return name
+		}
+	}
+	return ""
 }
 
 func (d *draft) abortRollout(reason string, wallTime time.Time) error {

@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/mabrook-studio/roomd/internal/protocol/wire"
 
-// TypeSettings is what a gateway must know of a room type before it attaches to a room.
+// TypeSettings is what a gateway must know of a room type before it attaches to a room, and a controller before it starts a rollout.
 type TypeSettings struct {
 	// Subprotocols lists the WebSocket subprotocols of the type, in order of preference.
 	Subprotocols []string
@@ -14,6 +14,9 @@ type TypeSettings struct {
 	MaxMessageSize uint32
 	// AcceptsIDMessage makes the gateway read the room's ID from the first message of a socket whose path has none.
 	AcceptsIDMessage bool
+	// ChildTypes has the sorted names of the child types, if ListsChildTypes is set. Hosts of earlier releases send neither.
+	ChildTypes      []string
+	ListsChildTypes bool
 }
 
 func (s *TypeSettings) VisitFields(c *wire.Codec) {
@@ -22,9 +25,11 @@ func (s *TypeSettings) VisitFields(c *wire.Codec) {
 	wire.Bool(c, &s.AcceptsTokenMessage)
 	wire.Uint(c, &s.MaxMessageSize)
 	wire.Bool(c, &s.AcceptsIDMessage)
+	wire.ListFunc(c, &s.ChildTypes, wire.String)
+	wire.Bool(c, &s.ListsChildTypes)
 }
 
-// EncodedTypeSettings is opaque to controllers, so a new setting does not need their upgrade.
+// EncodedTypeSettings is stored and forwarded unchanged by controllers, so a new setting does not need their upgrade.
 type EncodedTypeSettings string
 
 // Encode returns s in the form that views hold.

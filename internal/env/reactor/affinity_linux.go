@@ -35,18 +35,47 @@ var (
 
 // cpuReservations sets the CPU affinity of the process's threads. A child process would inherit
 // a reduced affinity for its whole life, so reservations hold [syscall.ForkLock] for reading.
+//
+// An operator or a cpuset can change the affinity at any time, even to the one that a reservation has just set.
+// The allowed CPUs are therefore read from a thread that runs nothing, and that reservations never change.
 type cpuReservations struct {
-	initialCPUs unix.CPUSet
+	referenceThread int
 
 	mutex         sync.Mutex // guards the fields below
 	threadByCPU   map[int]int
 	holdsForkLock bool
+	// allowedCPUs and mainCPUs are the last known affinities of referenceThread and of the main thread.
+	allowedCPUs, mainCPUs unix.CPUSet
 }
 
+// newCPUReservations must run during initialization, when no other goroutine can get the main thread.
 func newCPUReservations() *cpuReservations {
-	r := &cpuReservations{threadByCPU: map[int]int{}}
-	_ = unix.SchedGetaffinity(0, &r.initialCPUs)
-	return r
+	threads := make(chan int)
+	go func() {
+		runtime.LockOSThread()
+		threads <- unix.Gettid()
+		select {}
+	}()
+	cpus := getAffinity(0)
+	return &cpuReservations{referenceThread: <-threads, threadByCPU: map[int]int{}, allowedCPUs: cpus, mainCPUs: cpus}
+}
+
+func getAffinity(thread int) (cpus unix.CPUSet) {
+	_ = unix.SchedGetaffinity(thread, &cpus)
+	return cpus
+}
+
+// updateAllowedCPUs reports whether they have changed. The caller holds r.mutex.
+func (r *cpuReservations) updateAllowedCPUs() (hasChanged bool) {
+	previous := r.allowedCPUs
+	mainCPUs := getAffinity(os.Getpid())
+	r.allowedCPUs = getAffinity(r.referenceThread)
+	if r.allowedCPUs == previous && mainCPUs != r.mainCPUs { // Without --all-tasks, taskset changes only the main thread.
+		_ = unix.SchedSetaffinity(r.referenceThread, &mainCPUs)
+		r.allowedCPUs = mainCPUs
+	}
+	r.mainCPUs = mainCPUs
+	return r.allowedCPUs != previous
 }
 
 // reserveCPU reserves the current CPU if it can, and returns the current thread.
@@ -54,7 +83,9 @@ func (r *cpuReservations) reserveCPU() (thread int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	thread = unix.Gettid()
-	if cpu := getCurrentCPU(); r.threadByCPU[cpu] == 0 && len(r.threadByCPU) < maxReservedCPUs && r.holdForkLock() {
+	r.updateAllowedCPUs()
+	maxCount := min(maxReservedCPUs, r.allowedCPUs.Count()-spareProcessorCount)
+	if cpu := getCurrentCPU(); r.threadByCPU[cpu] == 0 && len(r.threadByCPU) < maxCount && r.holdForkLock() {
 		r.threadByCPU[cpu] = thread
 		r.setAffinities()
 	}
@@ -107,23 +138,36 @@ func isForkWaiting() bool {
 	return !isLocked
 }
 
+// setAffinities repeats its work if it may have overwritten a concurrent change of the allowed CPUs.
 func (r *cpuReservations) setAffinities() {
+	r.updateAllowedCPUs()
+	for r.restrictThreads(); r.updateAllowedCPUs(); {
+		r.restrictThreads()
+	}
+}
+
+func (r *cpuReservations) restrictThreads() {
+	mainThread := os.Getpid()
 	for _, thread := range listThreads() {
-		cpus := r.initialCPUs
+		cpus := r.allowedCPUs
 		for cpu, owner := range r.threadByCPU {
 			if owner != thread {
 				cpus.Clear(cpu)
 			}
 		}
-		_ = unix.SchedSetaffinity(thread, &cpus)
+		if unix.SchedSetaffinity(thread, &cpus) == nil && thread == mainThread {
+			r.mainCPUs = cpus
+		}
 	}
 }
 
+// listThreads omits the reference thread.
 func listThreads() (threads []int) {
 	entries, _ := os.ReadDir("/proc/self/task")
 	for _, entry := range entries {
-		thread, _ := strconv.Atoi(entry.Name())
-		threads = append(threads, thread)
+		if thread, _ := strconv.Atoi(entry.Name()); thread != reservations.referenceThread {
+			threads = append(threads, thread)
+		}
 	}
 	return threads
 }

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
@@ -53,4 +54,47 @@ func TestChildProcessInheritsNoReservation(t *testing.T) {
 		group.Go(checkChildProcess)
 		group.Wait()
 	})
+}
+
+func TestReservationsKeepALaterTaskset(t *testing.T) {
+	if maxReservedCPUs <= 0 {
+		t.Skip("the process has no CPU to reserve")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	getCPUs := func(thread int) (cpus unix.CPUSet) {
+		require.NoError(t, unix.SchedGetaffinity(thread, &cpus))
+		return cpus
+	}
+	// This is what "taskset --all-tasks --pid" does.
+	setAllThreads := func(cpus unix.CPUSet) {
+		entries, err := os.ReadDir("/proc/self/task")
+		require.NoError(t, err)
+		for _, entry := range entries {
+			thread, _ := strconv.Atoi(entry.Name())
+			_ = unix.SchedSetaffinity(thread, &cpus) // The thread may have ended.
+		}
+	}
+	requireCPUs := func(expected unix.CPUSet) {
+		t.Helper()
+		runOnReservedCPU(func() {})
+		require.Equal(t, expected, getCPUs(os.Getpid()))
+		require.Equal(t, expected, getCPUs(unix.Gettid()))
+	}
+	runOnReservedCPU(func() {})
+	initial := getCPUs(unix.Gettid())
+	defer setAllThreads(initial)
+	reduced := initial
+	runOnReservedCPU(func() {
+		// The other threads have exactly this affinity already, because of the reservation.
+		reservations.mutex.Lock()
+		defer reservations.mutex.Unlock()
+		for cpu := range reservations.threadByCPU {
+			reduced.Clear(cpu)
+		}
+		setAllThreads(reduced)
+	})
+	requireCPUs(reduced)
+	setAllThreads(initial)
+	requireCPUs(initial)
 }

@@ -120,7 +120,7 @@ func (e *Executor) IsLoading() bool { return !e.isComputing && e.isLoading }
 func (e *Executor) ResumeLoad(page protocol.Page) {
 	// CheckTimeouts rarely finds a turn computing that spends most of its time in loads.
 	e.observeTurn(int32(e.consumedCount) + 1)
-	if isReload := e.clock.addLoad(page, e.pool.loop.Now().Sub(e.loadStartTime)); isReload {
+	if isReload := e.clock.addLoad(e.loadRange, page, e.pool.loop.Now().Sub(e.loadStartTime)); isReload {
 		e.Interrupt() // The further turns of a repeated event would share this clock.
 		if e.clock.chargedTime >= e.pool.config.TurnTimeout {
 			e.pool.abandonTurn(e, e.consumedCount)

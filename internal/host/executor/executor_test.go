@@ -289,3 +289,22 @@ func TestBatchEndsOnceItsBlobsAreLarge(t *testing.T) {
 		require.Equal(t, expectedCount, f.consumedCount)
 	}
 }
+
+func TestDifferentLoadsThatReturnTheSameFirstKeyAreNoReloads(t *testing.T) {
+	f := newFixtureWithTimeout(t, time.Second)
+	const loadCount = 1000
+	f.runTurn = func() (err error) {
+		// The turn looks up missing keys in descending order, so each page begins with the same later key.
+		for index := loadCount; index > 0 && err == nil; index-- {
+			_, err = f.load(protocol.KeyRange{Start: []byte(strconv.Itoa(index))})
+		}
+		return err
+	}
+	e := f.runBatch(1)
+	for range loadCount {
+		e.ResumeLoad(protocol.Page{Entries: []protocol.Entry{{Key: []byte("later")}}})
+		f.world.RunFor(10 * time.Millisecond)
+		require.Empty(t, f.failures)
+	}
+	require.Equal(t, 1, f.finishedCount)
+}

@@ -32,8 +32,14 @@ type turnClock struct {
 	// observedTime is the sum of the intervals, and chargedTime the part that counts.
 	observedTime, chargedTime time.Duration
 	previous                  app.CPUSample
-	// loadedPages has the first key of each page that the turn has loaded.
-	loadedPages map[string]bool
+	loadedPages               map[pageIdentity]bool
+}
+
+// pageIdentity is equal for two loads that repeat each other. The first key alone does not
+// suffice, because the loads of different missing keys all begin with the next key that exists.
+type pageIdentity struct {
+	start, end, firstKey string
+	isReverse            bool
 }
 
 // addInterval takes the sample at the end of interval, during which the host's loop needed loopLoad CPUs.
@@ -65,19 +71,19 @@ func (c *turnClock) addBlockedInterval(interval time.Duration, sample app.CPUSam
 	c.previous = sample
 }
 
-// addLoad reports whether the turn has loaded page before. A slow store adds at most maxReloadCharge to each such load.
-func (c *turnClock) addLoad(page protocol.Page, wait time.Duration) (isReload bool) {
-	var firstKey string
+// addLoad reports whether the turn has loaded page for keys before. A slow store adds at most maxReloadCharge to each such load.
+func (c *turnClock) addLoad(keys protocol.KeyRange, page protocol.Page, wait time.Duration) (isReload bool) {
+	identity := pageIdentity{start: string(keys.Start), end: string(keys.End), isReverse: keys.Reverse}
 	if len(page.Entries) > 0 {
-		firstKey = string(page.Entries[0].Key)
+		identity.firstKey = string(page.Entries[0].Key)
 	}
-	if c.loadedPages[firstKey] {
+	if c.loadedPages[identity] {
 		c.chargedTime += min(wait, maxReloadCharge)
 		return true
 	}
 	if c.loadedPages == nil {
-		c.loadedPages = map[string]bool{}
+		c.loadedPages = map[pageIdentity]bool{}
 	}
-	c.loadedPages[firstKey] = len(page.Entries) > 0 // Empty pages cannot be told apart.
+	c.loadedPages[identity] = true
 	return false
 }

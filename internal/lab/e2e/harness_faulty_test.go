@@ -20,7 +20,12 @@ const (
 	faultLogMessage = "triggering a fault"
 	// maxLeakedBytes protects the machine if a memory limit is not enforced.
 	maxLeakedBytes = 2 << 30
+	// slowTimerDelay lets several hundred other rooms run before the timer's panic.
+	slowTimerDelay = 8 * time.Second
 )
+
+// retainedBlocks is memory that healthy rooms keep.
+var retainedBlocks = make(chan []byte, 1024)
 
 // faultyType echoes frames. The frame "LOCATION FAULT" triggers one of faults in a handler, an alarm or
 // a task, and the room "new-FAULT" triggers it in its constructor, and "discard-FAULT" in OnDiscard.
@@ -56,15 +61,23 @@ var faults = map[string]func(){
 		}
 		runtime.KeepAlive(blocks)
 	},
-	"block":     func() { select {} },
-	"goexit":    runtime.Goexit,
-	"late-exit": func() { time.AfterFunc(200*time.Millisecond, func() { os.Exit(3) }) },
-	"timer":     func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
+	"retain": func() { retainedBlocks <- []byte(strings.Repeat("x", 1<<20)) },
+	"require-retained": func() {
+		if len(retainedBlocks) == 0 {
+			panic("the process has been replaced")
+		}
+		<-retainedBlocks
+	},
+	"slow-timer": func() { time.AfterFunc(slowTimerDelay, func() { panic("in a timer") }) },
+	"block":      func() { select {} },
+	"goexit":     runtime.Goexit,
+	"late-exit":  func() { time.AfterFunc(200*time.Millisecond, func() { os.Exit(3) }) },
+	"timer":      func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
 }
 
 func triggerFault(name string) {
 	slog.Info(faultLogMessage, "fault", name)
-	if name == "overflow" || name == "panic" || name == "timer" { // The harness fails a test whose logs have a crash report.
+	if name == "overflow" || name == "panic" || strings.HasSuffix(name, "timer") { // The harness fails a test whose logs have a crash report.
 		null, _ := unix.Open(os.DevNull, unix.O_WRONLY, 0)
 		_ = unix.Dup2(null, unix.Stderr)
 	}

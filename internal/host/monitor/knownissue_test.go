@@ -1,0 +1,23 @@
+package monitor
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/host/evidence"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestTimerThatFiresAfterThousandsOfOtherRoomsIsSuspected(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the timer's room is no suspect") {
+		return
+	}
+	a := newAnalyzer(new(protocol.RoomID("a/0")))
+	a.isRunRateAffordable = true
+	a.listRecentRooms = func() []protocol.RoomID { return append(listNumberedRooms(3000), "a/timer") }
+	isTimerRoom := func(entry protocol.IsolatedRoom) bool { return entry.Room == "a/timer" }
+	require.True(t, slices.ContainsFunc(a.analyzeExit(evidence.Crash{Cause: "panic"}), isTimerRoom), "the timer's room is no suspect")
+}
