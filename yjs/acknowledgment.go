@@ -56,6 +56,23 @@ func (c counting) needsRecount() bool {
 	return c == countingUnknownBatch || c == countingUnknownRepetition
 }
 
+// coversAheadVector reports whether the document and the changes of a SyncStep2 have all that c had at its first state vector.
+// Otherwise the provider has queued that message while an earlier socket was closing, and its real answer follows.
+func (d *document) coversAheadVector(object roomd.Object, c client, changes update.Update) (bool, error) {
+	var missingIDs []update.ID
+	for _, clientID := range slices.Sorted(maps.Keys(c.aheadVector)) {
+		lastID := update.ID{Client: clientID, Clock: c.aheadVector[clientID] - 1}
+		if lastID.Clock >= d.vector[clientID] && !changes.HasOperations([]update.ID{lastID}) {
+			missingIDs = append(missingIDs, lastID)
+		}
+	}
+	if len(missingIDs) == 0 {
+		return true, nil
+	}
+	stored, err := d.store.ReadAround(object.Storage(), missingIDs)
+	return stored.HasOperations(missingIDs), err
+}
+
 // classifyLateBatch is like classifyUpdate, for the first update after the SyncStep2.
 func (d *document) classifyLateBatch(object roomd.Object, c client, changes update.Update) (counting, error) {
 	if slices.ContainsFunc(changes.Runs, func(run update.Run) bool { return run.Clock < c.aheadVector[run.Client] }) {

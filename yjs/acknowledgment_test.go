@@ -146,3 +146,29 @@ func TestClientThatEditsInEveryHandshakeStaysConnected(t *testing.T) {
 		})
 	}
 }
+
+func TestSyncStep2ThatWasQueuedOnAnEarlierSocketIsNotAcknowledged(t *testing.T) {
+	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+		author := connectProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "ab")))
+		author.Receive()
+		author.sendMessage(message.SyncStep2, encodeInsertion(1, 0, "a"))
+		author.sendMessage(message.Update, encodeInsertion(1, 1, "b"))
+		assert.Empty(t, author.handleMessages())
+		author.sendMessage(message.SyncStep2, author.content.Encode())
+		assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages())
+		assert.True(t, author.IsOpen())
+	})
+}
+
+func TestQueuedSyncStep2DoesNotConfirmOfflineDeletions(t *testing.T) {
+	const failure = "the queued SyncStep2 was acknowledged"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	room := roomtest.New(t, documentType)
+	content := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc"))).content
+	author := connectProvider(t, room.Connect(), hocuspocus, content, decodeUpdate(t, encodeDeletion(1, 0, 1)))
+	author.Receive()
+	author.sendMessage(message.SyncStep2, []byte(emptyUpdate))
+	assert.Empty(t, author.Receive(), failure)
+}

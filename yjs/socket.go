@@ -219,6 +219,13 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if isStale := d.marker.removeFrom(&changes); isStale {
 		return c.denyAccess(CloseStale, errStale)
 	}
+	if messageType == message.SyncStep2 && c.awaitsSyncStep2 {
+		if isAnswer, err := d.coversAheadVector(object, c, changes); err != nil {
+			return err
+		} else if !isAnswer {
+			return d.storeUpdate(object, c, changes, countingExcluded)
+		}
+	}
 	if messageType == message.SyncStep2 && c.phase != phaseOpen {
 		c.phase = phaseSynced
 		c.requirement = requiresNothing
@@ -243,9 +250,15 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if c.phase == phaseOpen && (!changes.IsEmpty() || c.isHocuspocus() && c.access == ReadWrite && messageType == message.Update) {
 		return d.receiveEarlyUpdate(object, c, changes)
 	}
-	if c.counting, err = d.classifyMessage(object, c, messageType, changes); err != nil {
+	classification, err := d.classifyMessage(object, c, messageType, changes)
+	if err != nil {
 		return err
 	}
+	return d.storeUpdate(object, c, changes, classification)
+}
+
+func (d *document) storeUpdate(object roomd.Object, c client, changes update.Update, classification counting) error {
+	c.counting = classification
 	if changes.EstimateSize() > MaxApplySize {
 		return d.beginUpload(object, c, changes)
 	}
