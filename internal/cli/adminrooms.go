@@ -171,7 +171,7 @@ func newEraseCommand(application app.Application) *cobra.Command {
 		}
 		var exists bool
 		stores, err := callStores(c, func(client *backup.Client) (_ []protocol.NodeID, err error) {
-			if exists, err = checkErasable(c.Context(), client, room); err != nil {
+			if exists, err = checkErasable(c.Context(), client, application, room); err != nil {
 				return nil, err
 			}
 			if inspector, isInspector := application.(app.Inspector); isInspector {

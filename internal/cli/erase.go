@@ -19,11 +19,26 @@ const (
 )
 
 // checkErasable refuses an ID that no client can name, which would pass for a pruned room, unless an import has stored that room.
-func checkErasable(ctx context.Context, client *backup.Client, room protocol.RoomID) (exists bool, err error) {
+func checkErasable(ctx context.Context, client *backup.Client, application app.Application, room protocol.RoomID) (exists bool, err error) {
 	if exists, err = client.HasRoom(ctx, room); exists || err != nil {
 		return exists, err
 	}
-	return false, checkAddressable(room)
+	if err := checkAddressable(room); err != nil {
+		return false, err
+	}
+	return false, checkTypeExists(ctx, client, application, room)
+}
+
+// checkTypeExists fails unless application defines the type of room, or the cluster stores a room of that type.
+func checkTypeExists(ctx context.Context, client *backup.Client, application app.Application, room protocol.RoomID) error {
+	if slices.ContainsFunc(application.RoomTypes(), func(roomType protocol.RoomType) bool { return roomType.Name == room.Type() }) {
+		return nil
+	}
+	list, err := client.ListRooms(ctx, protocol.RoomID(room.Type()+"/"), "", 1)
+	if err == nil && len(list.Rooms) == 0 {
+		return newUsageError("invalid ROOM %q: expected TYPE/ID, and neither this program nor any stored room has type %q", room, room.Type())
+	}
+	return err
 }
 
 // awaitCleanups returns once the room's current cleanups have ended. It ignores those that start later.

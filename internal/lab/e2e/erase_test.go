@@ -96,6 +96,9 @@ func TestEraseOfAMissingRoomDoesNotReportThatItsDataWasErased(t *testing.T) {
 	cluster.putSecret("a", "key")
 	require.Contains(t, cluster.runAdmin("erase", "tree/a").requireSuccess(), "Erased the deleted data of tree/a")
 	require.Contains(t, cluster.runAdmin("erase", "tree/mistyped").requireSuccess(), "No room tree/mistyped exists")
+	for _, room := range []string{"trees/a", "a/child", "tre/a"} {
+		cluster.runAdmin("erase", room).requireFailure("invalid ROOM")
+	}
 }
 
 func TestEraseFailsWhileAStoreKeepsDamagedFiles(t *testing.T) {
