@@ -45,6 +45,8 @@ type Endpoint struct {
 	codec        wire.Codec
 	writtenBytes uint64
 	isClosed     bool
+	// clusterFormat is that of the last view.
+	clusterFormat protocol.Format
 	// previousIncarnation is zero before the first call of Reincarnate.
 	previousIncarnation protocol.Incarnation
 	// nextWarning is the earliest time at which a malformed message is logged.

@@ -19,10 +19,11 @@ type expectedPeer struct {
 
 func (l *Link) newHello() *protocol.Hello {
 	return &protocol.Hello{
-		MinVersion: protocol.MinVersion,
-		MaxVersion: protocol.Version,
-		Class:      l.class,
-		Sender:     l.endpoint.identity,
+		MinVersion:   protocol.MinVersion,
+		MaxVersion:   protocol.Version,
+		Class:        l.class,
+		Sender:       l.endpoint.identity,
+		LatestFormat: protocol.LatestFormat,
 	}
 }
 
@@ -46,6 +47,8 @@ func (l *Link) completeHandshake(message protocol.Message) (relayRequest *protoc
 		l.refuseHandshake(fmt.Errorf("the node at %s is %q, not %q", l.address, hello.Sender.Node, l.expectedNode))
 	case l.accept != nil && hello.Destination != "":
 		return hello
+	case l.endpoint.isOutdatedReplicaPeer(hello):
+		l.refuseHandshake(fmt.Errorf("the cluster stores data in format %d, which store %q cannot read; upgrade it", l.endpoint.clusterFormat, hello.Sender.Node))
 	default:
 		l.peer, l.version = hello.Sender, min(hello.MaxVersion, protocol.Version)
 		if l.accept != nil {
@@ -59,6 +62,13 @@ func (l *Link) completeHandshake(message protocol.Message) (relayRequest *protoc
 		}
 	}
 	return nil
+}
+
+// isOutdatedReplicaPeer reports whether hello is from a store that must not replicate with this one. Replication
+// identifies a store by its ID, so the controller's refusal to admit the process does not keep it from voting.
+func (e *Endpoint) isOutdatedReplicaPeer(hello *protocol.Hello) bool {
+	areStores := e.identity.Role == protocol.RoleStore && hello.Sender.Role == protocol.RoleStore
+	return areStores && !isTestClass(hello.Class) && e.clusterFormat >= protocol.FormatEpochPrefixes && hello.LatestFormat < e.clusterFormat
 }
 
 func (l *Link) answerHello(hello *protocol.Hello) {

@@ -32,6 +32,7 @@ var (
 // through and to the hosts and stores of view and the controllers.
 func (e *Endpoint) SetView(view *protocol.View, config *node.Config) {
 	e.SetCluster(view.Cluster)
+	e.clusterFormat = view.Format
 	if !config.DisablesRelaying {
 		e.router.directory = directory{members: view.Members, controllers: config.Controllers}
 	}

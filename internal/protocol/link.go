@@ -53,6 +53,8 @@ type Hello struct {
 	// ExpectedNode is the node that the dialer intends to reach, or empty for any. Builds
 	// without the field ignore it, so the dialer also checks the answer.
 	ExpectedNode NodeID
+	// LatestFormat is the newest format that the sender reads. It is zero for builds from before [FormatEpochPrefixes].
+	LatestFormat Format
 }
 
 func (*Hello) Type() MessageType { return TypeHello }
@@ -73,6 +75,7 @@ func (m *Hello) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.String(c, &m.ExpectedNode)
 	}
+	m.LatestFormat.VisitTrailingField(c)
 }
 
 // Refusal answers an unacceptable Hello, and is the last message of the link.
