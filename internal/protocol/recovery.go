@@ -56,6 +56,8 @@ type ReplicaReport struct {
 	IsDiverged bool
 	// History is the replica's argument of [AreHistoriesOrdered].
 	History ForcedRecoveries
+	// FailedGeneration is that of the latest attempted forced recovery after which every voter has answered that it was not forced.
+	FailedGeneration uint64
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -86,6 +88,9 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.IsDiverged)
 	}
 	VisitRecoveries(c, &m.History)
+	if c.HasMore() {
+		wire.Uint(c, &m.FailedGeneration)
+	}
 }
 
 // LogExtent describes the end of a log.

@@ -28,6 +28,32 @@ func TestRunningReplicasWaitForTheOutcomeOfAnAttemptedRecovery(t *testing.T) {
 	cluster.waitUntilSettled()
 }
 
+func TestAttemptThatAllVotersHaveDisprovedVoidsNoLaterProof(t *testing.T) {
+	cluster, a, b, c := startTripleWithTokens(t)
+	cluster.witnesses[0].RecordForcedRecovery(0, a.node.GetDiskHistory())
+	cluster.world.RunFor(time.Second)
+	cluster.waitUntilSettled()
+	cluster.world.RunFor(time.Second)
+
+	c.powerOff()
+	for _, s := range []*testStore{a, b} { // b learns the outcome from a, which has learned it from b.
+		s.kill()
+		s.start()
+		cluster.waitUntil(2*time.Second, "the replica has a leader", func() bool { return s.getStatus(0).WaitReason == "" })
+		cluster.commitValues(0, 1)
+		cluster.world.RunFor(time.Second)
+	}
+
+	// The outcome of one attempt says nothing of the next.
+	history := a.node.GetDiskHistory()
+	history.Generations.Raise(0, a.node.continuity.GetAttestedGeneration(0))
+	a.kill()
+	cluster.witnesses[0].RecordForcedRecovery(0, history)
+	a.start()
+	cluster.world.RunFor(time.Second)
+	cluster.requireUnavailable(0)
+}
+
 // The voters all answer each other, so only the record of the completed recovery can stop them.
 func TestRecoveryFromARemovedReplicaStopsAllVoters(t *testing.T) {
 	cluster := startCluster(t, 4, 1, 3)

@@ -34,7 +34,7 @@ func (r *recoveryState) evaluateProof(evidence restartEvidence) proofVerdict {
 	switch {
 	case r.initial.isSoleVoter(r.self.ID): // it would be its own quorum
 		return proofAbsent
-	case evidence.GetAttestedGeneration(r.shard) > r.initial.Version>>generationShift:
+	case evidence.GetAttestedGeneration(r.shard) > max(r.initial.Version>>generationShift, r.findFailedGeneration()):
 		return proofSuperseded
 	case !r.isConfirmedByQuorum(hasToken):
 		return proofAbsent
@@ -42,6 +42,18 @@ func (r *recoveryState) evaluateProof(evidence restartEvidence) proofVerdict {
 		return proofNeedsWitness
 	}
 	return proofComplete
+}
+
+// findFailedGeneration returns the latest attempted forced recovery that this replica or a member knows to have failed.
+// A witness remembers an attempt for as long as it runs, and a restarted replica has forgotten its outcome.
+func (r *recoveryState) findFailedGeneration() uint64 {
+	generation := r.failedGeneration
+	for _, member := range r.newest.Replicas {
+		if report := r.getReport(member); isReportedIntact(member, report) {
+			generation = max(generation, report.FailedGeneration)
+		}
+	}
+	return generation
 }
 
 // isConfirmedByQuorum reports whether this replica and the voters whose tokens it holds form a quorum.

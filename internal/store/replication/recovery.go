@@ -67,6 +67,11 @@ func (g *group) advanceRecovery() {
 	if r.isRestartedSoleVoter() {
 		term = max(term, g.chooseSoleVoterTerm())
 	}
+	r.failedGeneration = r.findFailedGeneration()
+	if r.newest.hasAllVoters(r.hasAnswered) {
+		r.failedGeneration = max(r.failedGeneration, g.checkedGeneration)
+	}
+	g.checkedGeneration = max(g.checkedGeneration, r.failedGeneration)
 	r.isComplete, r.votedTerm = true, term
 	g.raiseTerm(term)
 	g.startRaftAfterSecondBatch()

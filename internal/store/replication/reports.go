@@ -85,6 +85,8 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		History:       g.getHistory(),
 		LostLog:       g.getLostLog(),
 		IsDiverged:    g.isDiverged(),
+
+		FailedGeneration: g.recovery.failedGeneration,
 	}
 }
 
