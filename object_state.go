@@ -161,6 +161,10 @@ func (o *objectState) ensureHandler() error {
 func (o *objectState) constructHandler() error {
 	handle := o.newHandle()
 	o.isConstructing = true
+	if onConstruction := o.room.config.OnConstruction; onConstruction != nil && o.room.turn.constructionDepth == 0 {
+		onConstruction(true)
+		defer onConstruction(false)
+	}
 	o.room.turn.constructionDepth++
 	handler, err := o.definition.New(handle)
 	o.room.turn.constructionDepth--

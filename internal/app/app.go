@@ -41,6 +41,8 @@ type RoomConfig struct {
 	// OnChildMigration, unless it is nil, is called by a turn before it runs the Migrate
 	// function of a child's type, and when it finds a child whose type is missing. See [Event.RecordInterruption].
 	OnChildMigration func(typeName string)
+	// OnConstruction, unless it is nil, is called by a turn before and after the outermost call of a type's New function.
+	OnConstruction func(isRunning bool)
 	// StartGoroutine, unless it is nil, replaces the go statement for application code that is neither a turn nor a task.
 	StartGoroutine func(work func())
 	Logger         *slog.Logger

@@ -31,7 +31,7 @@ func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - e
 // method of a Loop, Timer or Conn invokes a callback before it returns, and only
 // Post, GetCPUPressure and GetBusyTime may be called from outside the loop's callbacks.
 type Loop interface {
-	// Now returns the monotonic time.
+	// Now returns the monotonic time. The work of a job may call it too.
 	Now() Instant
 	// WallTime returns the calendar time, which can step in either direction.
 	WallTime() time.Time

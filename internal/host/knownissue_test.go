@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/controller/buildhealth"
 	"github.com/mabrook-studio/roomd/internal/controller/membership/membershiptest"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
@@ -48,41 +47,4 @@ func TestDrainMovesTheRoomsOfHealthyShardsWhileOthersAreBlocked(t *testing.T) {
 		}
 		require.Zero(t, remainingCount, "rooms of the healthy shard that have not moved")
 	}
-}
-
-func TestTurnHealthCountsRoomsThatWakeForEachEvent(t *testing.T) {
-	if knownissue.ExpectFailure(t, `rooms that are reported to have run a turn`) {
-		return
-	}
-	c := newRolloutCluster(t)
-	h := c.addHost(Config{})
-	streams := c.addGateway().joinRooms(20, h)
-	c.RunFor(30 * time.Second)
-	for _, s := range streams {
-		s.commit("add")
-	}
-	c.RunFor(2 * time.Second)
-	var summary buildhealth.Summary
-	summary.AddHost(*c.controller.Reports[h.config.ID].Turns)
-	require.EqualValues(t, len(streams), summary.TurnCount)
-	require.EqualValues(t, len(streams), summary.RoomCount, "rooms that are reported to have run a turn")
-}
-
-func TestAbortEmptiesACanaryWhoseHandlersHang(t *testing.T) {
-	if knownissue.ExpectFailure(t, `rooms on the canary after two turn timeouts`) {
-		return
-	}
-	c := newRolloutCluster(t)
-	_, canary := c.addHost(Config{}), c.addHost(Config{IsCanary: true})
-	c.setRollout(protocol.RolloutRunning, protocol.MaxBasisPoints)
-	streams := c.addGateway().joinRooms(20, canary)
-	// A batch waits this long for a worker if six turns hang on each worker before it.
-	canary.process.computeDelay = 6 * canary.config.TurnTimeout
-	for _, s := range streams {
-		s.send("add")
-	}
-	c.RunFor(10 * time.Millisecond)
-	c.setRollout(protocol.RolloutAborted, protocol.MaxBasisPoints)
-	c.RunFor(2 * canary.config.TurnTimeout)
-	require.Zero(t, len(canary.roomsByID), "rooms on the canary after two turn timeouts")
 }

@@ -41,10 +41,11 @@ func (w *boundedWait) continueWait(timeout time.Duration, now env.Instant) (canW
 	return now.Sub(w.startTime) < timeout
 }
 
-// shouldDelayStop must be called between batches. A degraded host never delays, because its own fault is what makes inputs wait.
+// shouldDelayStop must be called between batches. A host that is degraded or has an aborted build never
+// delays, because its own fault is what makes inputs wait.
 func (m *outgoingMove) shouldDelayStop() bool {
 	h, a := m.room.host, m.room.activity
-	if a == nil || h.agent.IsDegraded() {
+	if a == nil || h.agent.IsDegraded() || h.hasAbortedBuild() {
 		return false
 	}
 	now := h.loop.Now()

@@ -40,6 +40,12 @@ func (r *room) belongsToOtherBuild() bool {
 	return view.HasCanaryFor(r.id)
 }
 
+// hasAbortedBuild reports whether the host is a canary whose rollout has been aborted.
+func (h *Host) hasAbortedBuild() bool {
+	self := h.agent.Self()
+	return self != nil && self.IsCanary && h.agent.View().Rollout.HasState(self.Build, protocol.RolloutAborted)
+}
+
 // applyRollout requests the moves that view calls for. Rooms that arrive later are checked when they start to serve.
 func (h *Host) applyRollout(view *membership.View) {
 	self := h.agent.Self()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/buildhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -82,4 +83,35 @@ func TestRoomsThatNoCanaryAcceptsStayWhereTheyAre(t *testing.T) {
 	require.Len(t, canary.roomsByID, 1)
 	require.Empty(t, spare.roomsByID)
 	require.Len(t, source.roomsByID, 19)
+}
+
+func TestTurnHealthCountsRoomsThatWakeForEachEvent(t *testing.T) {
+	c := newRolloutCluster(t)
+	h := c.addHost(Config{})
+	streams := c.addGateway().joinRooms(20, h)
+	c.RunFor(30 * time.Second)
+	for _, s := range streams {
+		s.commit("add")
+	}
+	c.RunFor(2 * time.Second)
+	var summary buildhealth.Summary
+	summary.AddHost(*c.controller.Reports[h.config.ID].Turns)
+	require.EqualValues(t, len(streams), summary.TurnCount)
+	require.EqualValues(t, len(streams), summary.RoomCount, "rooms that are reported to have run a turn")
+}
+
+func TestAbortEmptiesACanaryWhoseHandlersHang(t *testing.T) {
+	c := newRolloutCluster(t)
+	_, canary := c.addHost(Config{}), c.addHost(Config{IsCanary: true})
+	c.setRollout(protocol.RolloutRunning, protocol.MaxBasisPoints)
+	streams := c.addGateway().joinRooms(20, canary)
+	// A batch waits this long for a worker if six turns hang on each worker before it.
+	canary.process.computeDelay = 6 * canary.config.TurnTimeout
+	for _, s := range streams {
+		s.send("add")
+	}
+	c.RunFor(10 * time.Millisecond)
+	c.setRollout(protocol.RolloutAborted, protocol.MaxBasisPoints)
+	c.RunFor(2 * canary.config.TurnTimeout)
+	require.Zero(t, len(canary.roomsByID), "rooms on the canary after two turn timeouts")
 }

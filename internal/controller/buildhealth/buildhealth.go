@@ -52,7 +52,7 @@ func (s *Summary) AddHost(health protocol.TurnHealth) {
 		s.roomCounts[min(class, protocol.TurnTimeClassCount-1)] += uint64(count)
 		timedCount += uint64(count)
 	}
-	s.RoomCount += max(timedCount, uint64(health.FailingRoomCount)) // a room's first batch is not timed
+	s.RoomCount += max(timedCount, uint64(health.FailingRoomCount)) // an isolated room's first batch is not timed
 	s.timedCount += timedCount
 	for _, room := range health.FailingRooms {
 		if len(s.FailingRooms) < minAffectedRooms && !slices.Contains(s.FailingRooms, room) {

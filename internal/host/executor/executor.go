@@ -58,7 +58,9 @@ type Executor struct {
 	// Used by both at any time.
 	currentTurn   atomic.Int32 // 1 + the index in events of the running turn, or zero
 	isInterrupted atomic.Bool
-	isRepeating   atomic.Bool // the running turn's event has had another in this batch
+	// isClaimed is set by whichever comes first: the batch's first worker, or Withdraw.
+	isClaimed   atomic.Bool
+	isRepeating atomic.Bool // the running turn's event has had another in this batch
 	// migratedType is the child type whose migration the running turn began last, or nil.
 	migratedType atomic.Pointer[string]
 }
@@ -68,6 +70,10 @@ type batch struct {
 	instance *Instance
 	events   []app.Event
 	duration time.Duration
+	// constructionDuration is the part of duration that constructors took, without a running one since constructionStartTime.
+	constructionDuration  time.Duration
+	constructionStartTime env.Instant
+	isConstructing        bool
 	// An event is repeated only while turnCount is below repeatLimit.
 	turnCount, repeatLimit int
 	endsAtLargeReply       bool
@@ -104,6 +110,7 @@ func (e *Executor) Start(options BatchOptions) {
 	e.endsAtLargeReply = options.EndsAtLargeReply
 	e.job.IsBacklogged = options.IsBacklogged
 	e.isInterrupted.Store(false)
+	e.isClaimed.Store(false)
 	e.isRepeating.Store(false)
 	if !e.pool.config.IsIsolated(e.instance.RoomID) {
 		e.repeatLimit = e.instance.GetBatchLimit()
@@ -146,6 +153,14 @@ func (e *Executor) resumeTurn(page protocol.Page) {
 // Interrupt ends the batch after the running turn.
 func (e *Executor) Interrupt() { e.isInterrupted.Store(true) }
 
+// Withdraw discards the batch if no worker has started it. Its owner then gets no further calls, and its instance stays usable.
+func (e *Executor) Withdraw() (isWithdrawn bool) {
+	if isWithdrawn = e.isClaimed.CompareAndSwap(false, true); isWithdrawn {
+		e.owner = nil
+	}
+	return isWithdrawn
+}
+
 // Cancel discards the batch, whose owner gets no further calls. A suspended turn unwinds with an error.
 func (e *Executor) Cancel() {
 	e.owner = nil
@@ -178,6 +193,9 @@ func (e *Executor) submitJob() {
 // resumeCoroutine runs on a worker, until the batch ends or needs a load.
 func (e *Executor) resumeCoroutine() {
 	if e.coroutine == nil {
+		if !e.isClaimed.CompareAndSwap(false, true) {
+			return
+		}
 		e.coroutine = e.pool.coroutines.takeCoroutine(e)
 	}
 	switch e.coroutine.resumeBatch(); {
@@ -233,11 +251,36 @@ func (e *Executor) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 		e.isLoading, e.loadRange = true, keys
 		// The turn timeout must not count the wait for a worker after the page has arrived.
 		defer e.currentTurn.Store(e.currentTurn.Swap(0))
+		if e.isConstructing { // duration omits the wait too
+			e.setConstructing(false)
+			defer e.setConstructing(true)
+		}
 		if !e.coroutine.suspendTurn() {
 			e.page, e.loadError = protocol.Page{}, errCanceled
 		}
 	}
 	return e.page, e.loadError
+}
+
+// setConstructing implements [app.RoomConfig.OnConstruction]. It runs on the coroutine.
+func (e *Executor) setConstructing(isConstructing bool) {
+	now := e.pool.loop.Now()
+	if e.isConstructing {
+		e.constructionDuration += now.Sub(e.constructionStartTime)
+	}
+	e.isConstructing, e.constructionStartTime = isConstructing, now
+}
+
+// recordDuration gives the instance the cost of the turns of a finished batch.
+func (e *Executor) recordDuration() {
+	instance, turnCount := e.instance, time.Duration(max(e.turnCount, 1))
+	if !e.mayConstruct() {
+		instance.previousTurnDuration = instance.turnDuration
+		instance.turnDuration = e.duration / turnCount
+	}
+	hasRemoteConstruction := !instance.hasRun && e.job.Lane == scheduler.LaneWaiting
+	instance.isLastBatchTimed = !e.events[0].Kind.IsConstruction() && !hasRemoteConstruction
+	instance.handlerDuration = max(e.duration-e.constructionDuration, 0) / turnCount
 }
 
 // finishComputing runs on the loop after resumeCoroutine.
@@ -264,11 +307,7 @@ func (e *Executor) finishComputing() {
 	default:
 		e.deliverEffects()
 		duration := e.duration
-		e.instance.isLastBatchTimed = !e.mayConstruct()
-		if e.instance.isLastBatchTimed {
-			e.instance.previousTurnDuration = e.instance.turnDuration
-			e.instance.turnDuration = duration / time.Duration(max(e.turnCount, 1))
-		}
+		e.recordDuration()
 		e.instance.hasRun = true
 		// The jobs before a load are charged only now, or else new batches would overtake this one after each load.
 		e.instance.virtualTime = e.job.VirtualTime + min(duration-e.job.Duration, maxBatchDuration)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/host/executor"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -33,11 +34,13 @@ type fixture struct {
 	isBlocked                    bool
 	failures                     []error
 	onChildMigration             func(string)
+	onConstruction               func(bool)
 	migratedTypes                []string
 }
 
 func (f *fixture) NewRoom(config app.RoomConfig) app.Room {
 	f.load, f.onChildMigration = config.Load, config.OnChildMigration
+	f.onConstruction = config.OnConstruction
 	return f
 }
 
@@ -307,4 +310,59 @@ func TestDifferentLoadsThatReturnTheSameFirstKeyAreNoReloads(t *testing.T) {
 		require.Empty(t, f.failures)
 	}
 	require.Equal(t, 1, f.finishedCount)
+}
+
+// offsetLoop has a clock that a turn can advance.
+type offsetLoop struct {
+	env.Loop
+	offset time.Duration
+}
+
+func (l *offsetLoop) Now() env.Instant { return l.Loop.Now().Add(l.offset) }
+
+func TestFirstBatchIsTimedWithoutItsConstructorAndItsLoads(t *testing.T) {
+	f := newFixture(t)
+	loop := &offsetLoop{Loop: f.process}
+	f.pool = executor.NewPool(loop, executor.Config{TurnTimeout: time.Hour, IsIsolated: func(protocol.RoomID) bool { return false }})
+	t.Cleanup(f.pool.Close)
+	useCPU := func(duration time.Duration) {
+		f.process.UseCPU(duration)
+		loop.offset += duration
+	}
+	f.runTurn = func() error {
+		f.onConstruction(true)
+		useCPU(time.Second)
+		_, err := f.load(protocol.KeyRange{})
+		useCPU(time.Second)
+		f.onConstruction(false)
+		useCPU(50 * time.Millisecond)
+		return err
+	}
+	f.runBatch(1).ResumeLoad(protocol.Page{})
+	f.world.RunFor(time.Minute)
+	duration, isTimed := f.instance.GetLastTurnDuration()
+	require.True(t, isTimed)
+	require.Equal(t, 50*time.Millisecond, duration)
+}
+
+func TestOnlyABatchThatHasNotStartedCanBeWithdrawn(t *testing.T) {
+	f := newFixture(t)
+	turnCount := 0
+	f.runTurn = func() error {
+		turnCount++
+		_, err := f.load(protocol.KeyRange{})
+		return err
+	}
+	withdrawn := f.pool.TakeExecutor(f, f.instance)
+	withdrawn.AddEvent(app.Event{})
+	withdrawn.Start(executor.BatchOptions{})
+	require.True(t, withdrawn.Withdraw())
+
+	started := f.runBatch(1)
+	require.False(t, started.Withdraw())
+	started.ResumeLoad(protocol.Page{})
+	f.world.RunFor(time.Minute)
+	require.Equal(t, 1, turnCount)
+	require.Equal(t, 1, f.finishedCount)
+	require.Zero(t, f.pool.CountBatches())
 }

@@ -27,7 +27,8 @@ type Instance struct {
 	hasRun   bool
 	// turnDuration is the mean of the last batch that constructed nothing, and previousTurnDuration of the one before.
 	turnDuration, previousTurnDuration time.Duration
-	// isLastBatchTimed says that turnDuration is that of the last batch.
+	// handlerDuration is the mean of the last batch without its constructors, if isLastBatchTimed is set.
+	handlerDuration  time.Duration
 	isLastBatchTimed bool
 	virtualTime      time.Duration
 }
@@ -37,6 +38,7 @@ func NewInstance(application app.Application, config app.RoomConfig) *Instance {
 	instance := &Instance{RoomID: config.ID}
 	config.Load = func(keys protocol.KeyRange) (protocol.Page, error) { return instance.executor.loadPage(keys) }
 	config.OnChildMigration = func(typeName string) { instance.executor.migratedType.Store(&typeName) }
+	config.OnConstruction = func(isRunning bool) { instance.executor.setConstructing(isRunning) }
 	instance.Room = application.NewRoom(config)
 	return instance
 }
@@ -60,9 +62,10 @@ func (i *Instance) GetTurnDuration() time.Duration {
 	return min(i.turnDuration, i.previousTurnDuration)
 }
 
-// GetLastTurnDuration returns the mean of the last batch. isTimed is false if that batch may have run a constructor.
+// GetLastTurnDuration returns the mean of the last batch, without its constructors.
+// isTimed is false if that batch only constructed for a move, or may have waited for a child process to construct.
 func (i *Instance) GetLastTurnDuration() (duration time.Duration, isTimed bool) {
-	return i.turnDuration, i.isLastBatchTimed
+	return i.handlerDuration, i.isLastBatchTimed
 }
 
 // HasBriefTurns reports whether the room's turns gain from sharing a worker and a commit.
