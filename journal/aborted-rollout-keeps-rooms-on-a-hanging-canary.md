@@ -1,13 +1,13 @@
-# An aborted rollout keeps rooms on a hanging canary
+# An aborted rollout kept rooms on a hanging canary
 
 **Found by.** An independent tester, a model, which tested upgrades.
 
-**How it shows.** A canary's `OnFrame` blocks forever. The rollout is aborted after 7 s, but its 100 rooms remain there, unusable, for 32 to 105 s. Many return only when the canary exits, with a message that wrongly blames the other hosts or the store.
+**How it showed.** A canary's `OnFrame` blocked forever. The rollout was aborted after 7 s, but its 100 rooms remained there, unusable, for 32 to 105 s.
 
-**Cause.** By reading: `awaitTurnBoundary` in `internal/host/movesource.go` waits even for a batch that has no worker yet, while hung turns hold every worker for the turn timeout. `shouldDelayStop` also runs queued input on the aborted build. The broken rule: an abort empties the canaries.
+**Cause.** A move waited even for a batch that had no worker yet, while hung turns held every worker for the turn timeout. It also ran queued input first. The broken rule: an abort empties the canaries.
 
-**Still open.** A fix was not attempted yet.
+**Fix.** On a canary whose rollout is aborted, a move withdraws a batch that has not started, and does not delay its stop. The gateways replay those events to the next owner. The canaries of the same case were empty 6 s after the abort, in one run. Other moves keep waiting, because that protects old input from the handoff deadline.
 
-**Suggested fix.** Let `Executor.Interrupt` withdraw a batch that has not started, and leave queued input to the next owner after an abort.
+**Cost.** An input that has already waited for about the handoff deadline on the canary closes its socket with 1013. Each batch makes one more atomic operation.
 
-**Test.** `TestAbortEmptiesACanaryWhoseHandlersHang` is an expected failure. It models the occupied workers by delaying each batch.
+**Test.** `TestAbortEmptiesACanaryWhoseHandlersHang`, `TestOnlyABatchThatHasNotStartedCanBeWithdrawn`.

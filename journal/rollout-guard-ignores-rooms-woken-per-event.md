@@ -1,13 +1,13 @@
-# The rollout guard ignores rooms that wake for each event
+# The rollout guard ignored rooms that wake for each event
 
 **Found by.** An independent tester, a model, which tested upgrades.
 
-**How it shows.** Rooms get an edit every 16 s and hibernate in between, and one room fails under every build. The baseline reads 1 of 8 rooms instead of 1 of about 190. A canary that failed every edit was thus aborted after up to 31 s and 74 closes, instead of 2 s and 5. A slow canary with such rooms was not aborted at all.
+**How it showed.** Rooms got an edit every 16 s and hibernated in between, and one room failed under every build. The baseline read 1 of 8 rooms instead of 1 of about 190. A canary that failed every edit was thus aborted after up to 31 s instead of 2 s. A slow canary with such rooms was not aborted at all.
 
-**Cause.** `FinishBatch` in `internal/host/turn.go` counts a room as active only when it records a turn time, and records none for an instance's first batch. Failures always count. The broken rule: the guard compares all rooms that recently ran a turn.
+**Cause.** A room counted as active only with a turn time, and an instance's first batch had none. Failures always counted. The broken rule: the guard compares all rooms that recently ran a turn.
 
-**Still open.** A fix was not attempted yet.
+**Fix.** A first batch is timed too, without its calls of `New`. Including them would condemn a healthy canary whose rooms all wake at once. The first batch of an isolated room stays untimed, because it can include the start of a process. The same case then read 1 of 205 rooms, and was aborted after 2 s.
 
-**Suggested fix.** Count active rooms separately from turn times, and time a first batch without its construction.
+**Cost.** What a handler decodes in its first turn counts toward its turn time, for either build.
 
-**Test.** `TestTurnHealthCountsRoomsThatWakeForEachEvent` is an expected failure.
+**Test.** `TestTurnHealthCountsRoomsThatWakeForEachEvent`, `TestFirstBatchIsTimedWithoutItsConstructorAndItsLoads`.

@@ -10,6 +10,10 @@
 the process itself keeps all of Go's processors busy, the turn still commits. Trusting the profile there timed out a healthy turn with 600 sleeps of 1 ms,
 because Go then runs timers late, and still missed the long sleep. A turn that blocks in a system call also keeps the old estimate.
 
+By reasoning, no sample can separate those two turns. A busy processor runs its timers only when it switches goroutines, every 10 to 20 ms, so a goroutine whose
+sleep of 1 ms has expired still has the stack and the state of a sleeping one. Only an execution trace shows that it has run in between. That was not built,
+because it would slow a process that is already saturated. Meanwhile the turn is charged an equal share of the CPU time, so it does time out, but late.
+
 **Cost.** Up to one profile per 150 ms while such a turn runs.
 
 **Test.** `TestBlockedTurnTimesOutWhileOtherWorkWaitsForACPU`, `TestSleepingTurnIsSeenAsBlockedInEitherProcess`.
