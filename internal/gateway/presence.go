@@ -85,7 +85,7 @@ func (st *stream) resendPresence() {
 	if st.presence != nil {
 		st.presence.departures.markAllUnsent()
 	}
-	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
+	if st.presence.hasOmittedValues() || st.presence.hasUnsentDepartures() {
 		st.queueSend()
 	}
 }

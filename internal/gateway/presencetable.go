@@ -88,6 +88,11 @@ func (t *presenceTable) markUnsentFrom(serial uint64) {
 	t.lastOmittedSerial = t.lastSerial
 }
 
+// hasOmittedValues reports whether an Attach has omitted values that are still unsent. It accepts a nil table.
+func (t *presenceTable) hasOmittedValues() bool {
+	return t.hasUnsent() && t.firstUnsentSerial <= t.lastOmittedSerial
+}
+
 // hasUnsentDepartures accepts a nil table.
 func (t *presenceTable) hasUnsentDepartures() bool {
 	return t != nil && len(t.departures.unsentSources) > 0
