@@ -1,12 +1,17 @@
 package sandbox
 
 import (
+	"net"
 	"unsafe"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// EncodedBlobs holds the parts of a turn's blobs. Parts that the blobs share with each other,
+// maxBlobChunkSize bounds one reply of ReadBlobs. Package rpc copies a message several times,
+// and all rooms of a process wait for it, so the data of parts follows a turn's reply in chunks.
+const maxBlobChunkSize = 1 << 20
+
+// EncodedBlobs describes the parts of a turn's blobs. Parts that the blobs share with each other,
 // or with those of the last turn that had any, stay shared. Many joins thus cost the host one snapshot.
 type EncodedBlobs struct {
 	Parts []EncodedPart
@@ -14,9 +19,9 @@ type EncodedBlobs struct {
 	PartIndexes [][]int
 }
 
-// EncodedPart is Data, or if IsRepeated is set, the element PreviousIndex of the previous Parts.
+// EncodedPart is the next Size bytes from ReadBlobs, or if IsRepeated is set, the element PreviousIndex of the previous Parts.
 type EncodedPart struct {
-	Data          []byte
+	Size          int
 	IsRepeated    bool
 	PreviousIndex int
 }
@@ -27,7 +32,18 @@ type partKey struct {
 	size  int
 }
 
-type blobEncoder struct{ previousIndexes map[partKey]int }
+type blobEncoder struct {
+	previousIndexes map[partKey]int
+	// unreadParts has the data of the latest turn that the host has not read.
+	unreadParts net.Buffers
+}
+
+// readChunk returns the next bytes of unreadParts.
+func (e *blobEncoder) readChunk(size int) []byte {
+	chunk := make([]byte, size)
+	readSize, _ := e.unreadParts.Read(chunk) // Its only error is the end of the data.
+	return chunk[:readSize]
+}
 
 // extractParts removes the parts from the blobs in outputs.
 func (e *blobEncoder) extractParts(outputs []protocol.Output) (encoded EncodedBlobs) {
@@ -40,9 +56,11 @@ func (e *blobEncoder) extractParts(outputs []protocol.Output) (encoded EncodedBl
 		for _, data := range output.Blob.Parts {
 			key := partKey{unsafe.SliceData(data), len(data)}
 			if _, isKnown := indexByKey[key]; !isKnown {
-				part := EncodedPart{Data: data}
+				part := EncodedPart{Size: len(data)}
 				if index, isRepeated := e.previousIndexes[key]; isRepeated {
 					part = EncodedPart{IsRepeated: true, PreviousIndex: index}
+				} else {
+					e.unreadParts = append(e.unreadParts, data)
 				}
 				indexByKey[key] = len(encoded.Parts)
 				encoded.Parts = append(encoded.Parts, part)
@@ -63,18 +81,34 @@ type blobDecoder struct {
 	size  int // of parts
 }
 
-// restoreParts reverses extractParts.
-func (d *blobDecoder) restoreParts(outputs []protocol.Output, encoded EncodedBlobs) {
+// restoreParts reverses extractParts. Its errors are those of readChunk, which must return exactly size bytes.
+func (d *blobDecoder) restoreParts(outputs []protocol.Output, encoded EncodedBlobs, readChunk func(size int) ([]byte, error)) (err error) {
 	if len(encoded.Parts) == 0 {
-		return
+		return nil
+	}
+	unreadSize := 0
+	for _, part := range encoded.Parts {
+		unreadSize += part.Size
 	}
 	var next blobDecoder
+	var chunk []byte
 	for _, part := range encoded.Parts {
-		if part.IsRepeated {
-			part.Data = d.parts[part.PreviousIndex]
+		data := make([]byte, part.Size)
+		for unfilled := data; len(unfilled) > 0; {
+			if len(chunk) == 0 {
+				if chunk, err = readChunk(min(unreadSize, maxBlobChunkSize)); err != nil {
+					return err
+				}
+				unreadSize -= len(chunk)
+			}
+			size := copy(unfilled, chunk)
+			unfilled, chunk = unfilled[size:], chunk[size:]
 		}
-		next.parts = append(next.parts, part.Data)
-		next.size += len(part.Data)
+		if part.IsRepeated {
+			data = d.parts[part.PreviousIndex]
+		}
+		next.parts = append(next.parts, data)
+		next.size += len(data)
 	}
 	*d = next
 	for _, output := range outputs {
@@ -86,4 +120,5 @@ func (d *blobDecoder) restoreParts(outputs []protocol.Output, encoded EncodedBlo
 		}
 		encoded.PartIndexes = encoded.PartIndexes[1:]
 	}
+	return nil
 }

@@ -32,6 +32,12 @@ type TaskRequest struct {
 	Instance, TaskID uint64
 }
 
+// BlobRequest reads the next Size bytes of the parts in [TurnReply.Blobs].
+type BlobRequest struct {
+	Instance uint64
+	Size     int
+}
+
 // TurnReply has the range that the turn waits for, the child type that it is about to migrate, or the turn's [app.Effects].
 type TurnReply struct {
 	LoadRange    *protocol.KeyRange

@@ -27,6 +27,8 @@ type remoteInstance struct {
 	migratedType string
 	// isComputing says that the process runs a turn of this instance, and does not wait for a page.
 	isComputing atomic.Bool
+	// isReceivingBlobs says that the turn has ended in the process, and that the host copies its large sends.
+	isReceivingBlobs atomic.Bool
 }
 
 // remoteResult refers to the result of a task, which stays in its process.
@@ -48,7 +50,7 @@ func (i *remoteInstance) openInstance(config app.RoomConfig) error {
 	return nil
 }
 
-// runTurn returns errProcessEnded or an error of config.Load, and then leaves effects unchanged.
+// runTurn returns errProcessEnded, errClosed or an error of config.Load, and then leaves effects unchanged.
 func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config *app.RoomConfig) error {
 	request := TurnRequest{Instance: i.id, Event: *event, EvictsIdle: i.needsEviction}
 	if result, ok := event.TaskResult.(remoteResult); ok {
@@ -82,6 +84,9 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 		if reply.HasExited {
 			runtime.Goexit() // The executor handles it like that of a turn in the host.
 		}
+		err = i.receiveBlobs(&reply)
+	}
+	if err == nil {
 		i.memorySize = reply.MemorySize
 		i.appendEffects(effects, &reply)
 	}
@@ -97,8 +102,18 @@ func (i *remoteInstance) callTurnMethod(method string, request any) (reply TurnR
 	return reply, err
 }
 
+func (i *remoteInstance) receiveBlobs(reply *TurnReply) error {
+	i.isReceivingBlobs.Store(true)
+	defer i.isReceivingBlobs.Store(false)
+	return i.blobs.restoreParts(reply.Outputs, reply.Blobs, func(size int) (chunk []byte, err error) {
+		if err = i.process.callMethod("ReadBlobs", &BlobRequest{Instance: i.id, Size: size}, &chunk); err == nil && len(chunk) != size {
+			err = errClosed // Close has overtaken the request.
+		}
+		return chunk, err
+	})
+}
+
 func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
-	i.blobs.restoreParts(reply.Outputs, reply.Blobs)
 	effects.Writes = append(effects.Writes, reply.Writes...)
 	effects.LazyWriteCount += reply.LazyWriteCount
 	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)

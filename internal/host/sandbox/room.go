@@ -192,21 +192,22 @@ func (r *room) Close() {
 	r.Room.Close()
 }
 
-// findTurnProcess returns the child process that runs the room's turn, or nil. isStarting says that the turn still waits for one.
-func (r *room) findTurnProcess() (_ *process, isStarting bool) {
+// findTurnProcess returns the child process that runs the room's turn, or nil.
+// awaitsRuntime says that the turn still waits for one, or for the copy of its large sends.
+func (r *room) findTurnProcess() (_ *process, awaitsRuntime bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.remote == nil || !r.remote.process.hasStarted.Load() {
 		return nil, r.isOpening.Load()
 	}
-	return r.remote.process, false
+	return r.remote.process, r.remote.isReceivingBlobs.Load()
 }
 
 // SampleCPU implements [app.CPUSampler].
 func (r *room) SampleCPU() app.CPUSample {
-	switch child, isStarting := r.findTurnProcess(); {
-	case isStarting:
-		// The application's main function is not the room's code, so the turn waits as it does in a paused process.
+	switch child, awaitsRuntime := r.findTurnProcess(); {
+	case awaitsRuntime:
+		// Neither the application's main function nor that copy is the room's code, so the turn waits as it does in a paused process.
 		return app.CPUSample{RunnableCount: 1}
 	case child != nil:
 		return child.sampleCPU()
@@ -216,8 +217,8 @@ func (r *room) SampleCPU() app.CPUSample {
 
 // IsTurnBlocked implements [app.CPUSampler].
 func (r *room) IsTurnBlocked(turnAge time.Duration) bool {
-	switch child, isStarting := r.findTurnProcess(); {
-	case isStarting:
+	switch child, awaitsRuntime := r.findTurnProcess(); {
+	case awaitsRuntime:
 		return false
 	case child != nil:
 		return child.inspector.IsTurnBlocked(r.config.ID, turnAge, child.inspectRooms)

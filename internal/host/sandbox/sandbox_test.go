@@ -97,6 +97,8 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 		return socket.SetPresence(frame)
 	case "snapshot":
 		return socket.SendParts(snapshot, roomd.BinaryPart([]byte("end")), snapshot)
+	case "large-send":
+		return sendLargePayload(socket)
 	case "task", "task-goexit", "task-exit", "task-wait", "task-restart", "task-result-exit":
 		_, err = room.StartTask("task", frame.Data)
 	case "exit":

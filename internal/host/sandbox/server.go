@@ -134,6 +134,10 @@ func (s *server) ResumeTurn(request *ResumeRequest, reply *TurnReply) error {
 	})
 }
 
+func (s *server) ReadBlobs(request *BlobRequest, chunk *[]byte) error {
+	return s.useInstance(request.Instance, func(instance *servedInstance) { *chunk = instance.blobs.readChunk(request.Size) })
+}
+
 func (*server) Inspect(_ int, reply *evidence.Inspection) error {
 	*reply = evidence.InspectRooms()
 	return nil
