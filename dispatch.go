@@ -173,7 +173,7 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 	case isInput(event, protocol.EventOpen), isInput(event, protocol.EventRequest):
 		r.sendRefusalFrame(event, cause)
 		r.turn.emitOutput(newFailureOutput(event, cause))
-		if event.Failure != nil {
+		if event.Failure != nil || errors.Is(cause, ErrLimitExceeded) {
 			r.deferPreviousClose(event)
 		}
 	default:

@@ -1,6 +1,7 @@
 package roomd
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -44,11 +45,17 @@ func (r *room) closePreviousSocket(sessionKey string) {
 
 // runPreviousCloseHandlers follows closePreviousSocket.
 func (r *room) runPreviousCloseHandlers() error {
+	if len(r.turn.pendingCloses) == 0 {
+		return nil
+	}
 	r.turn.isClosingPreviousSocket = true
 	defer func() { r.turn.isClosingPreviousSocket = false }()
 	if err := func() (err error) {
 		defer recoverPanic(&err)
-		return r.runCloseHandlers()
+		if err := r.runCloseHandlers(); err != nil {
+			return err
+		}
+		return cmp.Or(r.turn.failure, r.turn.checkSize()) // A handler may have ignored these.
 	}(); err != nil {
 		return previousCloseError{replaceFaultyError(err)}
 	}
@@ -67,7 +74,8 @@ func (r *room) consumePreviousClose(event *app.Event, effects *app.Effects, caus
 	}) == nil
 }
 
-// deferPreviousClose follows an open that timed out or ended its process. OnClose may have caused that, so it gets a turn of its own.
+// deferPreviousClose follows an open that timed out, exceeded a limit or ended its process.
+// OnClose may have caused that, so it gets a turn of its own.
 func (r *room) deferPreviousClose(event *app.Event) {
 	if request := event.Input.Request; request.Session != "" {
 		r.closePreviousSocket(r.chooseSessionKey(request))

@@ -197,3 +197,36 @@ func TestTimeoutOfAResumeGivesThePreviousCloseItsOwnTurn(t *testing.T) {
 	require.Equal(t, "true 3", test.resumeSession(3, "alice", "secret"))
 	require.Empty(t, test.takeEvents())
 }
+
+// putLargeValues writes byteCount bytes under prefix, and ignores the errors.
+func putLargeValues(object roomd.Object, prefix string, byteCount int) error {
+	const valueSize = 64 << 10
+	for index := range byteCount / valueSize {
+		_ = object.Storage().Put(fmt.Sprint(prefix, index), make([]byte, valueSize))
+	}
+	return nil
+}
+
+func TestCloseHandlerThatIgnoresTheTurnSizeDoesNotFailTheResume(t *testing.T) {
+	test := newSessionTest(t)
+	test.onClose = func(root roomd.Object, _ roomd.Socket) error { return putLargeValues(root, "close", roomd.MaxTurnSize) }
+	effects := test.runEvent(newOpenEvent(2, protocol.Request{Subject: "alice", Session: "secret", Resume: true}))
+	require.Contains(t, effects.Failure, "turn size")
+	require.True(t, effects.Repeat)
+	require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
+}
+
+func TestCloseAndOpenThatExceedTheTurnSizeTogetherFailOnlyOneResume(t *testing.T) {
+	test := newSessionTest(t)
+	test.onClose = func(root roomd.Object, _ roomd.Socket) error {
+		return putLargeValues(root, "close", roomd.MaxTurnSize/2)
+	}
+	test.onOpen = func(root roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
+		return putLargeValues(root, "open", roomd.MaxTurnSize/2)
+	}
+	require.Contains(t, test.runEvent(newOpenEvent(2, protocol.Request{Subject: "alice", Session: "secret", Resume: true})).Failure, "turn size")
+	test.takeEvents()
+	require.Empty(t, test.runEvent(app.Event{Kind: app.EventAlarm}).Failure)
+	require.Equal(t, []string{"/ close alice 1006"}, test.takeEvents())
+	require.Equal(t, "true 3", test.resumeSession(3, "alice", "secret"))
+}

@@ -30,9 +30,10 @@ type TaskFunc func(ctx context.Context, task Task) (output []byte, err error)
 // Task describes one run of a [TaskFunc].
 type Task struct {
 	// ID is unique within the room, and a retry keeps it (see [Object.StartTask]).
-	// With RoomID it can serve as an idempotency key.
-	ID     uint64
-	RoomID string
+	// With RoomType and RoomID it can serve as an idempotency key.
+	ID uint64
+	// RoomType and RoomID are the parts of the room's URL, /rooms/TYPE/ID. Rooms of two root types can have the same ID.
+	RoomType, RoomID string
 	// Epoch is the [Object.Epoch] that started the task.
 	Epoch uint64
 	Input []byte
@@ -86,7 +87,10 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 	); err != nil {
 		return 0, err
 	}
-	task := Task{ID: o.state.chooseTaskID(name, input), RoomID: o.RoomID(), Epoch: o.Epoch(), Input: copyBytes(input), Logger: o.Logger()}
+	task := Task{
+		ID: o.state.chooseTaskID(name, input), RoomType: r.config.ID.Type(), RoomID: o.RoomID(),
+		Epoch: o.Epoch(), Input: copyBytes(input), Logger: o.Logger(),
+	}
 	r.writeRecord(getTaskKey(task.ID), &taskRecord{objectPrefix: o.state.prefix, objectID: o.state.record.id, name: name, input: string(input)})
 	if r.record.taskCheckTime == 0 {
 		r.scheduleTaskCheck(taskCheckInterval)

@@ -1,7 +1,9 @@
 package roomd_test
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 )
@@ -113,4 +116,23 @@ func TestOnlyTheRetryOfAFailedTaskKeepsItsID(t *testing.T) {
 		f.Len(startedIDs, 4, "the retry's result has the first ID")
 		f.IsIncreasing(append([]uint64{firstID}, startedIDs...))
 	})
+}
+
+func TestTasksOfNamesakesInTwoRootTypesHaveDifferentIdempotencyKeys(t *testing.T) {
+	var keys []string
+	tasks := map[string]roomd.TaskFunc{"charge": func(_ context.Context, task roomd.Task) ([]byte, error) {
+		keys = append(keys, task.RoomType+"/"+task.RoomID)
+		return nil, nil
+	}}
+	for _, typeName := range []string{"order", "invoice"} {
+		handler := newRecorder()
+		handler.onOpen = func(root roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
+			return getError(ensurePath(root, "child").StartTask("charge", nil))
+		}
+		rootType := handler.newType()
+		rootType.Name, rootType.ChildTypes[0].Tasks = typeName, tasks
+		host := apptest.NewHost(must(app.New(rootType)), protocol.RoomID(typeName+"/42"), slog.New(slog.DiscardHandler))
+		host.RunTurn(newOpenEvent(1, protocol.Request{})).Tasks[0](t.Context())
+	}
+	require.Equal(t, []string{"order/42", "invoice/42"}, keys)
 }

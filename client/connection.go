@@ -26,6 +26,8 @@ type connection struct {
 	socket    *Socket
 	transport *websocket.Conn
 	liveness  *livenessMonitor
+	// lastResentNumber is at least the number of the last message that was pending when the connection opened.
+	lastResentNumber uint64
 }
 
 // runConnection makes one attempt, and serves the resulting connection until it ends.
@@ -155,6 +157,7 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 		if hasExpired {
 			s.buffer.endSession(ErrSessionExpired)
 		}
+		c.lastResentNumber = s.buffer.committedCount + uint64(s.buffer.inFlight.Len()+s.buffer.unsent.Len())
 		if err := c.acknowledgeMessages(welcome.Committed); err != nil {
 			return err
 		}
@@ -180,7 +183,7 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 // acknowledgeMessages must be called with the socket's mutex.
 func (c *connection) acknowledgeMessages(number uint64) error {
 	err := c.socket.buffer.acknowledgeMessages(number)
-	if c.socket.buffer.totalCost == 0 {
+	if c.socket.buffer.totalCost == 0 || c.socket.buffer.committedCount >= c.lastResentNumber {
 		c.liveness.resetTimeout()
 	}
 	return err

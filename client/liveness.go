@@ -12,7 +12,7 @@ const checksPerTimeout = 6
 // neither a slow callback nor a pause of this process is mistaken for silence.
 //
 // A slow upload does look like silence, because a ping waits behind it in the network's buffers. Each
-// timeout therefore doubles that of the next connection, until all that was sent is known to have arrived.
+// timeout therefore doubles that of the next connection, until all that was pending at its start is known to have arrived.
 type livenessMonitor struct {
 	isReading      atomic.Bool
 	idleCheckCount atomic.Int32

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 )
 
 func TestEachLivenessTimeoutDoublesTheNextUntilAllMessagesArrive(t *testing.T) {
@@ -23,4 +25,24 @@ func TestEachLivenessTimeoutDoublesTheNextUntilAllMessagesArrive(t *testing.T) {
 		monitor.resetTimeout()
 		require.Equal(t, 30*time.Second, measureTimeout())
 	})
+}
+
+func TestLivenessTimeoutResetsAlthoughTheBufferNeverEmpties(t *testing.T) {
+	socket := &Socket{sessionID: "id", buffer: sendBuffer{maxCost: 1 << 20}}
+	sendMessage := func() {
+		require.NoError(t, socket.buffer.addMessage(pendingMessage{encoded: []byte("m"), receipt: &Receipt{done: make(chan struct{})}}))
+		for found := true; found; {
+			_, found = socket.buffer.takeNextMessage(1)
+		}
+	}
+	sendMessage()
+	sendMessage()
+	socket.liveness.timeoutCount.Store(3)
+	c := &connection{socket: socket, liveness: &socket.liveness}
+	require.NoError(t, c.handleWelcome(&subprotocol.Welcome{Session: "id", Resumed: true}))
+	for index, expectedCount := range []int32{3, 0} {
+		sendMessage()
+		require.NoError(t, c.acknowledgeMessages(uint64(index+1)))
+		require.Equal(t, expectedCount, socket.liveness.timeoutCount.Load())
+	}
 }

@@ -11,6 +11,10 @@ new one.
 open fails and the close gets a turn of its own. Always using two turns was rejected: a resume that `OnOpen` refuses would then close the previous
 socket.
 
-**Cost.** None.
+A model later found two more ways by reading. An `OnClose` that ignored a turn-size error failed the turn only after `OnOpen`, so the size is now checked between them.
+If only both handlers together exceed it, the close gets a turn of its own.
 
-**Test.** `TestFailedCloseHandlerOfThePreviousSocketDoesNotFailTheResume`, `TestTimeoutOfAResumeGivesThePreviousCloseItsOwnTurn`.
+**Cost.** In that last case one resume still fails. An open that exceeds any limit closes its session's previous socket.
+
+**Test.** `TestFailedCloseHandlerOfThePreviousSocketDoesNotFailTheResume`, `TestTimeoutOfAResumeGivesThePreviousCloseItsOwnTurn`,
+`TestCloseHandlerThatIgnoresTheTurnSizeDoesNotFailTheResume`, `TestCloseAndOpenThatExceedTheTurnSizeTogetherFailOnlyOneResume`.
