@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -61,13 +62,52 @@ func (n *Node) forceRecovery(shard protocol.ShardID, generation uint64, done fun
 	n.logger.Warn("forcing the recovery of a shard", "shard", shard)
 	n.operations.enqueueOperation(func(finish func()) {
 		delete(n.requestedGenerations, shard)
+		previous, lastCreated := n.groups[shard], n.lastCreated[shard]
 		if err := n.replaceBySoleVoter(shard, generation); err != nil {
 			done(err)
-		} else {
-			n.requestCheckpoint(done)
+			finish()
+			return
 		}
+		forced := n.groups[shard]
+		n.requestCheckpoint(func(err error) {
+			switch {
+			case err == nil || forced.phase != phaseCreating:
+			case errors.Is(err, ErrStateUnchanged):
+				n.lastCreated[shard] = lastCreated
+				n.undoForcedRecovery(forced, previous)
+				err = fmt.Errorf("the recovery of shard %d has been canceled: %w", shard, err)
+			default:
+				err = fmt.Errorf("%s: %w", forced.explainPendingRecovery(), err)
+			}
+			done(err)
+		})
 		finish()
 	})
+}
+
+// undoForcedRecovery replaces forced, which is not durable, by previous, which may be nil. Otherwise a later checkpoint would
+// complete a recovery that the operator has seen fail. previous continues from its checkpoint, because uncommitted entries were applied to it.
+func (n *Node) undoForcedRecovery(forced, previous *group) {
+	n.removeGroup(forced)
+	if g := previous; g != nil {
+		n.insertGroup(g)
+		g.applied = g.durable.applied
+		g.setConfiguration(g.durable.configuration)
+		n.continuity.DiscardEvidence(g.shard)
+		g.recovery.resetProgress()
+		clear(g.recovery.reports)
+		if g.damage != nil {
+			g.stopRaft(phaseDamaged)
+		} else {
+			g.startRecovery()
+		}
+	}
+	n.machine.RevertShard(forced.shard)
+}
+
+// explainPendingRecovery describes a forced recovery whose checkpoint has failed with an unknown outcome.
+func (g *group) explainPendingRecovery() string {
+	return fmt.Sprintf("the forced recovery of shard %d is pending, and takes effect once store %q can write its state; keep that store stopped to prevent this", g.shard, g.env.id)
 }
 
 func (n *Node) checkForcible(shard protocol.ShardID) error {
@@ -115,6 +155,9 @@ func (n *Node) replaceBySoleVoter(shard protocol.ShardID, generation uint64) err
 	}
 	var last protocol.EntryID
 	if g := n.groups[shard]; g != nil {
+		if g.phase == phaseCreating {
+			return fmt.Errorf("replication: the replica of shard %d is still being created", shard)
+		}
 		if g.phase == phaseDropping || max(g.getGeneration(), n.knownRecoveries.GetLatest(shard).Generation) >= generation {
 			return fmt.Errorf("replication: the replica of shard %d has just been removed, or excluded by another forced recovery", shard)
 		}

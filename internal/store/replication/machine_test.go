@@ -90,7 +90,16 @@ func (m *testMachine) Checkpoint(positions []Position, done func(error)) {
 	for _, p := range positions {
 		changed[p.Shard] = storedShard{p, slices.Clip(m.values[p.Shard])}
 	}
-	m.changeDisk(func() { maps.Copy(m.disk.shards, changed) }, done)
+	m.changeDisk(func() { maps.Copy(m.disk.shards, changed) }, func(err error) {
+		if err != nil && !m.hasAmbiguousErrors {
+			err = errors.Join(err, ErrStateUnchanged)
+		}
+		done(err)
+	})
+}
+
+func (m *testMachine) RevertShard(shard protocol.ShardID) {
+	m.values[shard] = slices.Clip(m.disk.shards[shard].values)
 }
 
 func (m *testMachine) Drop(shard protocol.ShardID, done func(error)) {

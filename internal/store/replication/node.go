@@ -130,11 +130,16 @@ func (n *Node) addGroup(shard protocol.ShardID, initial position) *group {
 		n.removeGroup(previous)
 	}
 	g := newGroup(&n.environment, shard, initial)
-	index, _ := slices.BinarySearchFunc(n.sortedGroups, shard, func(g *group, shard protocol.ShardID) int {
+	n.insertGroup(g)
+	return g
+}
+
+// insertGroup adds g, whose shard must have no group.
+func (n *Node) insertGroup(g *group) {
+	index, _ := slices.BinarySearchFunc(n.sortedGroups, g.shard, func(g *group, shard protocol.ShardID) int {
 		return cmp.Compare(g.shard, shard)
 	})
-	n.groups[shard], n.sortedGroups = g, slices.Insert(slices.Clip(n.sortedGroups), index, g)
-	return g
+	n.groups[g.shard], n.sortedGroups = g, slices.Insert(slices.Clip(n.sortedGroups), index, g)
 }
 
 func (n *Node) removeGroup(g *group) {

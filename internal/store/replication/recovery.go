@@ -88,7 +88,7 @@ func (g *group) startRaftAfterSecondBatch() {
 		g.env.disk.wal.AfterSync(g.startRaftAfterSecondBatch)
 	default:
 		g.persistState(func() {
-			if g.phase == phaseRecovering {
+			if g.phase == phaseRecovering && g.recovery.isComplete { // A canceled forced recovery restarts the recovery.
 				g.startRaft()
 			}
 		})

@@ -30,7 +30,12 @@ type StateMachine interface {
 	// before the call, atomically with that position. Apply continues meanwhile.
 	// positions includes every intact shard that has changed; the changes of other
 	// shards must not be written. After an error the node calls it again later.
+	// The error wraps [ErrStateUnchanged] if none of positions can have become durable.
 	Checkpoint(positions []Position, done func(error))
+
+	// RevertShard discards the entries that were applied to shard since its durable position, as a restart
+	// does. No change of durable state is in progress. If it cannot read that state, it calls [Node.ReportCorruption].
+	RevertShard(shard protocol.ShardID)
 
 	// OpenSnapshot returns the durable state of shard, without the entries applied
 	// since its last checkpoint. No change of durable state is in progress during the call.
@@ -75,5 +80,5 @@ type SnapshotWriter interface {
 	Abort()
 }
 
-// ErrStateUnchanged marks a failed commit of a snapshot that had not begun to replace the shard's state.
+// ErrStateUnchanged marks a failed checkpoint, or commit of a snapshot, that had not begun to replace the durable state.
 var ErrStateUnchanged = errors.New("the previous state is intact")

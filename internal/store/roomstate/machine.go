@@ -21,6 +21,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -173,26 +174,50 @@ func (m *Machine) loadShards() ([]replication.Position, error) {
 			return nil, err
 		}
 		positions = append(positions, replication.Position{Shard: id, Encoded: bytes.Clone(encoded)})
-		if err := m.db.readValue(encodeSectionKey(id, sectionOwners), &m.getShard(id).owners); err != nil {
+		if err := m.loadShard(positions[len(positions)-1]); err != nil {
 			return nil, err
 		}
-		var tombstone protocol.Tombstone
-		if err := m.db.readValue(encodeSectionKey(id, sectionTombstone), &tombstone); err != nil {
-			return nil, err
-		}
-		if tombstone.Revision != 0 {
-			m.getShard(id).tombstone = &tombstone
-		}
-		var coverage changeCoverage
-		if err := m.db.readValue(encodeSectionKey(id, sectionCoverage), &coverage); err != nil {
-			return nil, err
-		}
-		m.getShard(id).adoptCoverage(coverage, m.config.GetAppliedIndex(positions[len(positions)-1]))
-		m.beginInitialHistory(m.getShard(id))
 		isValid = iterator.SeekLT(encodeShardPrefix(id))
 	}
 	slices.Reverse(positions)
 	return positions, iterator.Error()
+}
+
+// loadShard reads what is kept in memory of the shard that is stored at position.
+func (m *Machine) loadShard(position replication.Position) error {
+	s := m.getShard(position.Shard)
+	if err := m.db.readValue(encodeSectionKey(s.id, sectionOwners), &s.owners); err != nil {
+		return err
+	}
+	var tombstone protocol.Tombstone
+	if err := m.db.readValue(encodeSectionKey(s.id, sectionTombstone), &tombstone); err != nil {
+		return err
+	}
+	if tombstone.Revision != 0 {
+		s.tombstone = &tombstone
+	}
+	var coverage changeCoverage
+	if err := m.db.readValue(encodeSectionKey(s.id, sectionCoverage), &coverage); err != nil {
+		return err
+	}
+	s.adoptCoverage(coverage, m.config.GetAppliedIndex(position))
+	m.beginInitialHistory(s)
+	return nil
+}
+
+// RevertShard implements [replication.StateMachine].
+func (m *Machine) RevertShard(id protocol.ShardID) {
+	m.evictShard(id)
+	err := m.db.runJob(func() error {
+		encoded, closer, err := m.db.pebble.Get(encodeSectionKey(id, sectionPosition))
+		if err != nil {
+			return err
+		}
+		return errors.Join(m.loadShard(replication.Position{Shard: id, Encoded: encoded}), closer.Close())
+	})
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		m.markDamaged(id, fmt.Errorf("reload the shard: %w", err))
+	}
 }
 
 func (m *Machine) getShard(id protocol.ShardID) *shard {

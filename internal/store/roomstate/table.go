@@ -90,8 +90,11 @@ func (t *tableWriter) closeTable() {
 // ingestTables durably adds the staged keys to the database.
 func (t *tableWriter) ingestTables() error {
 	defer t.discardTables()
-	if t.closeTable(); t.err != nil || len(t.paths) == 0 {
-		return t.err
+	if t.closeTable(); t.err != nil {
+		return fmt.Errorf("%w; %w", t.err, replication.ErrStateUnchanged)
+	}
+	if len(t.paths) == 0 {
+		return nil
 	}
 	return t.db.pebble.Ingest(context.Background(), t.paths)
 }
