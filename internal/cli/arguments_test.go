@@ -3,6 +3,8 @@ package cli_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestInvalidArgumentsAreUsageErrorsWithoutACluster(t *testing.T) {
@@ -22,4 +24,23 @@ func TestSectionOfACommandAppliesToItsSubcommands(t *testing.T) {
 	path := writeConfigFile(t, "rollout: {timeout: 1ms, percent: 300}")
 	requireUsageError(t, "--percent is 300", "rollout", "start", "--config", path, "--controllers=127.0.0.1:1")
 	resolveSettings(t, "gateway", "--config", path)
+}
+
+func TestInvalidControllerTimeoutsAndShellsAreUsageErrors(t *testing.T) {
+	for _, flag := range []string{"--host-timeout", "--gateway-timeout", "--store-replace-delay"} {
+		requireUsageError(t, flag+" is 100ms", "controller", flag+"=100ms", "--listen=127.0.0.1:1", "--controllers=127.0.0.1:1", "--monitoring-listen=")
+	}
+	requireUsageError(t, "bogus", "completion", "bogus")
+	output, exitCode := runCommand(t, "completion", "bash")
+	require.Zero(t, exitCode)
+	require.Contains(t, output, "bash completion")
+}
+
+func TestFalseFlagsDoNotConflict(t *testing.T) {
+	path := writeConfigFile(t, "restore: {overwrite: true}")
+	args := []string{"restore", "file", "--abort", "--config", path, "--controllers=127.0.0.1:1", "--timeout=1ms"}
+	requireUsageError(t, "none of the others", args...)
+	output, exitCode := runCommand(t, append(args, "--overwrite=false")...)
+	require.NotContains(t, output, "none of the others")
+	require.Equal(t, 1, exitCode, output)
 }

@@ -64,11 +64,12 @@ func Run(application app.Application, args []string, stdout, stderr io.Writer, e
 	root.SetArgs(args[1:])
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	addCompletionCommand(root)
 	hasValidSettings := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
 		err := applySettings(command)
 		if err == nil {
-			err = command.ValidateFlagGroups() // Cobra would check them only after this hook.
+			err = validateFlagGroups(command) // Cobra would check them only after this hook.
 		}
 		hasValidSettings = err == nil
 		return err
@@ -135,6 +136,15 @@ func newRootCommand(name string, application app.Application, extraCommands []*c
 	addGroup("Backups", newBackupCommands(application)...)
 	root.AddCommand(newVersionCommand())
 	return root, addApplicationFlags(host, dev)
+}
+
+// addCompletionCommand adds Cobra's command, which keeps the output that root has at that time.
+// Cobra checks the arguments only of a command that can run.
+func addCompletionCommand(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	if completion, _, err := root.Find([]string{"completion"}); err == nil && !completion.Runnable() {
+		completion.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
 }
 
 // requireArgs accepts exactly the positional arguments that the command's Use names.

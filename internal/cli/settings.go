@@ -20,6 +20,8 @@ const (
 	// unsharedAnnotation marks a flag whose name has another meaning in other commands.
 	// It reads neither the environment nor the top level of the configuration file.
 	unsharedAnnotation = "unshared"
+	// exclusiveAnnotation is the key under which Cobra lists a flag's mutually exclusive groups.
+	exclusiveAnnotation = "cobra_annotation_mutually_exclusive"
 )
 
 // expectedValues describes each flag type whose parser's own error does not.
@@ -49,6 +51,17 @@ func applySettings(command *cobra.Command) error {
 		return applyConfigFile(command, path)
 	}
 	return nil
+}
+
+// validateFlagGroups checks the mutually exclusive flags. One that is set to false or to the
+// empty string conflicts with none, so that it can override a source of lower precedence.
+func validateFlagGroups(command *cobra.Command) error {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if value := flag.Value.String(); value == "" || value == "false" && flag.Value.Type() == "bool" {
+			delete(flag.Annotations, exclusiveAnnotation)
+		}
+	})
+	return command.ValidateFlagGroups()
 }
 
 func getConfigPath(command *cobra.Command) string { return command.Flag(configFlag).Value.String() }

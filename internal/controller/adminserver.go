@@ -50,6 +50,9 @@ func (s *adminServer) acceptLink(l *link.Link) link.Handler {
 	if !s.election.isActive() {
 		greeting.StandbyReason = s.election.describeStandby(s.cluster)
 	}
+	if view := s.cluster.view; view != nil {
+		greeting.Cluster = view.Cluster
+	}
 	l.Send(&greeting)
 	return &adminCall{adminServer: s, link: l}
 }

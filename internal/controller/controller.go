@@ -70,9 +70,9 @@ func (c *Config) applyDefaults() error {
 		return nil
 	}
 	return errors.Join(
-		checkTimeout("host timeout", c.HostTimeout),
-		checkTimeout("gateway timeout", c.GatewayTimeout),
-		checkTimeout("store replace delay", c.StoreReplaceDelay),
+		checkTimeout("HostTimeout", c.HostTimeout),
+		checkTimeout("GatewayTimeout", c.GatewayTimeout),
+		checkTimeout("StoreReplaceDelay", c.StoreReplaceDelay),
 	)
 }
 

@@ -20,11 +20,18 @@ func init() {
 type AdminGreeting struct {
 	// StandbyReason says why the controller is not active. It is empty if it is.
 	StandbyReason string
+	// Cluster is that of the controller's view. It is zero without a view, and from an earlier release.
+	Cluster ClusterID
 }
 
 func (*AdminGreeting) Type() MessageType { return TypeAdminGreeting }
 
-func (m *AdminGreeting) VisitFields(c *wire.Codec) { wire.String(c, &m.StandbyReason) }
+func (m *AdminGreeting) VisitFields(c *wire.Codec) {
+	wire.String(c, &m.StandbyReason)
+	if c.HasMore() {
+		wire.Fixed64(c, &m.Cluster)
+	}
+}
 
 // AdminRequest calls a method of package admin. Body is JSON.
 type AdminRequest struct {

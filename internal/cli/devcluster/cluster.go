@@ -30,6 +30,8 @@ type Cluster struct {
 
 	mutex   sync.Mutex
 	members []*member
+	// id is set once the cluster is initialized.
+	id string
 	// isServing is set once the manifest exists, which then follows every change.
 	isServing bool
 	isStopped bool
@@ -117,7 +119,7 @@ func (c *Cluster) GetManifest() Manifest {
 }
 
 func (c *Cluster) buildManifest() Manifest {
-	manifest := Manifest{CredentialsDirectory: c.config.CredentialsDirectory}
+	manifest := Manifest{Cluster: c.id, CredentialsDirectory: c.config.CredentialsDirectory}
 	for _, m := range c.members {
 		manifest.Nodes = append(manifest.Nodes, m.Node)
 	}

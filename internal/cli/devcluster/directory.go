@@ -13,11 +13,13 @@ import (
 	"github.com/mabrook-studio/roomd/internal/store"
 )
 
+const lockFileName = "cluster.lock"
+
 func lockDataDirectory(directory string) (*os.File, error) {
 	if err := os.MkdirAll(filepath.Join(directory, logDirectoryName), 0o700); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	file, err := os.Create(filepath.Join(directory, "cluster.lock"))
+	file, err := os.Create(filepath.Join(directory, lockFileName))
 	if err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
@@ -29,6 +31,16 @@ func lockDataDirectory(directory string) (*os.File, error) {
 		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
 	}
 	return file, nil
+}
+
+// isDataDirectoryLocked reports whether a launcher runs in directory.
+func isDataDirectoryLocked(directory string) bool {
+	file, err := os.Open(filepath.Join(directory, lockFileName))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 func (c *Cluster) prepareDataDirectory() error {

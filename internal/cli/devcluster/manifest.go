@@ -16,6 +16,8 @@ const ManifestName = "cluster.json"
 
 // Manifest is the content of [ManifestName].
 type Manifest struct {
+	// Cluster is the cluster's ID. The file can outlast the nodes, whose addresses another cluster may then have.
+	Cluster              string `json:"cluster,omitempty"`
 	Nodes                []Node `json:"nodes"`
 	CredentialsDirectory string `json:"credentials_dir,omitempty"`
 }
@@ -40,7 +42,8 @@ type Node struct {
 	LogFile           string `json:"log_file"`
 }
 
-// ReadManifest reads the manifest of the cluster in dataDirectory.
+// ReadManifest reads the manifest of the cluster in dataDirectory. Unless
+// Manifest.Cluster is empty, the caller must verify that its addresses reach that cluster.
 func ReadManifest(dataDirectory string) (Manifest, error) {
 	path := filepath.Join(dataDirectory, ManifestName)
 	content, err := os.ReadFile(path)
@@ -50,6 +53,10 @@ func ReadManifest(dataDirectory string) (Manifest, error) {
 	var manifest Manifest
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return Manifest{}, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if manifest.Cluster == "" && !isDataDirectoryLocked(dataDirectory) {
+		return Manifest{}, fmt.Errorf("no dev cluster is running in %s, and its %s is from an earlier release, which recorded no cluster ID; start dev, or pass --controllers",
+			dataDirectory, ManifestName)
 	}
 	return manifest, nil
 }

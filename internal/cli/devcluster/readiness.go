@@ -3,6 +3,7 @@ package devcluster
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 )
 
 const readinessPollInterval = 20 * time.Millisecond
@@ -38,21 +41,32 @@ func (c *Cluster) waitUntilServing(ctx context.Context, processes []*process) er
 	return err
 }
 
-// runInit runs "roomd init", which has no effect on an initialized cluster.
+// runInit runs "roomd init", which has no effect on an initialized cluster, and records the cluster's ID.
 func (c *Cluster) runInit(ctx context.Context) error {
 	args := append([]string{
-		c.config.Binary, "init", "--timeout", "0",
+		c.config.Binary, "init", "--json", "--timeout", "0",
 		"--stores", strconv.Itoa(c.config.StoreCount),
 	}, c.GetManifest().buildConnectionArgs()...)
 	if c.config.ShardCount != 0 {
 		args = append(args, "--shards", strconv.Itoa(c.config.ShardCount))
 	}
-	p, err := startProcess(Node{ID: "init", Args: args, LogFile: filepath.Join(c.config.DataDirectory, logDirectoryName, "init.log")})
+	var output bytes.Buffer
+	p, err := startProcess(Node{ID: "init", Args: args, LogFile: filepath.Join(c.config.DataDirectory, logDirectoryName, "init.log")}, &output)
 	if err != nil {
 		return err
 	}
 	defer endProcesses(context.Background(), []*process{p}, syscall.SIGKILL)
-	return p.waitForSuccess(ctx)
+	if err := p.waitForSuccess(ctx); err != nil {
+		return err
+	}
+	var result admin.InitResult
+	if err := json.Unmarshal(output.Bytes(), &result); err != nil {
+		return fmt.Errorf("parse the output of init: %w", err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.id = result.Cluster
+	return nil
 }
 
 // CheckReady returns nil if every node is running and ready, or else the first one's reason.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,6 +39,8 @@ type candidate struct {
 	address   string
 	link      *link.Link
 	isStandby bool
+	// isForeign says that the controller belongs to another cluster than Client.Cluster.
+	isForeign bool
 	// reason says why the controller is not the active one. It is empty until that is known.
 	reason string
 }
@@ -57,7 +60,13 @@ func (c *call) dialControllers() {
 
 func (c *call) proceedWithoutActive() {
 	index := slices.IndexFunc(c.candidates, func(controller *candidate) bool { return controller.isStandby })
+	if index < 0 {
+		index = slices.IndexFunc(c.candidates, func(controller *candidate) bool { return controller.isForeign })
+	}
+	isSilent := func(controller *candidate) bool { return controller.reason == "" }
 	switch controller := c.candidates[max(index, 0)]; {
+	case controller.isForeign && !slices.ContainsFunc(c.candidates, isSilent):
+		c.deliverResult(nil, errors.New(controller.reason))
 	case controller.isStandby && c.allowsStandby:
 		c.sendRequest(controller)
 	case controller.reason == "":
@@ -104,12 +113,7 @@ func (c *call) deliverResult(body []byte, err error) {
 func (c *candidate) OnMessage(_ *link.Link, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.AdminGreeting:
-		c.isStandby = message.StandbyReason != ""
-		if c.isStandby {
-			c.markUnusable(fmt.Sprintf("controller %s is not active: %s", c.address, message.StandbyReason))
-		} else if c.call.chosen == nil {
-			c.call.sendRequest(c)
-		}
+		c.handleGreeting(message)
 	case *protocol.AdminReply:
 		switch {
 		case message.IsRetryable:
@@ -122,8 +126,25 @@ func (c *candidate) OnMessage(_ *link.Link, message protocol.Message) {
 	}
 }
 
+func (c *candidate) handleGreeting(greeting *protocol.AdminGreeting) {
+	cluster := cmp.Or(greeting.Cluster, c.link.Peer().Cluster) // An earlier release names it only in its handshake.
+	expected, actual := c.call.client.Cluster, fmt.Sprintf("%016x", cluster)
+	switch {
+	case expected != "" && cluster == 0:
+		c.markUnusable(fmt.Sprintf("controller %s has not joined cluster %s: %s", c.address, expected, greeting.StandbyReason))
+	case expected != "" && actual != expected:
+		c.isForeign = true
+		c.markUnusable(fmt.Sprintf("controller %s belongs to cluster %s, and not to the selected cluster %s", c.address, actual, expected))
+	case greeting.StandbyReason != "":
+		c.isStandby = true
+		c.markUnusable(fmt.Sprintf("controller %s is not active: %s", c.address, greeting.StandbyReason))
+	case c.call.chosen == nil:
+		c.call.sendRequest(c)
+	}
+}
+
 func (c *candidate) OnClose(_ *link.Link, err error) {
-	c.isStandby = false
+	c.isStandby, c.isForeign = false, false
 	c.markUnusable(fmt.Sprintf("cannot reach controller %s: %v", c.address, err))
 }
 

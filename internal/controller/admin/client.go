@@ -17,6 +17,8 @@ type Client struct {
 	Loop env.Loop
 	// Controllers lists the controllers' addresses.
 	Controllers []string
+	// Cluster, unless empty, is the [Status.Cluster] that a controller must have to get a request.
+	Cluster string
 	// LinkTLS is nil for plaintext.
 	LinkTLS func() *tls.Config
 	// OnWait, if set, is called on Loop with each new reason for which a call is retried.

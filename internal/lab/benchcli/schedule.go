@@ -189,13 +189,16 @@ func (s *schedule) listHostFaultTimes(results []eventResult, origin time.Time) (
 }
 
 func (s *schedule) callControllers(call func(*admin.Client) error) error {
+	return callManifestControllers(s.target.getManifest(), call)
+}
+
+func callManifestControllers(manifest devcluster.Manifest, call func(*admin.Client) error) error {
 	loop, err := reactor.Start()
 	if err != nil {
 		return err
 	}
 	defer loop.Stop()
-	manifest := s.target.getManifest()
-	client := &admin.Client{Loop: loop, Controllers: manifest.ListControllerAddresses()}
+	client := &admin.Client{Loop: loop, Controllers: manifest.ListControllerAddresses(), Cluster: manifest.Cluster}
 	if manifest.CredentialsDirectory != "" {
 		config, err := credentials.Load(manifest.CredentialsDirectory)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/env/faultfile"
 	"github.com/mabrook-studio/roomd/internal/host/movetrace"
 	"github.com/mabrook-studio/roomd/internal/lab/costlyroom"
@@ -43,6 +44,9 @@ func (b *benchmark) runOnce(ctx context.Context) (*runResult, error) {
 	t := &target{gatewayURLs: b.settings.gatewayURLs, getManifest: func() devcluster.Manifest { return devcluster.Manifest{} }}
 	if directory := b.settings.dataDirectory; directory != "" {
 		manifest, err := devcluster.ReadManifest(directory)
+		if err == nil {
+			err = verifyCluster(ctx, manifest)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -53,6 +57,17 @@ func (b *benchmark) runOnce(ctx context.Context) (*runResult, error) {
 		}
 	}
 	return b.runLoad(ctx, t)
+}
+
+// verifyCluster fails unless the addresses of manifest reach the cluster that it describes.
+func verifyCluster(ctx context.Context, manifest devcluster.Manifest) error {
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return callManifestControllers(manifest, func(client *admin.Client) error {
+		_, err := admin.Call(ctx, client, admin.GetStatus, struct{}{})
+		return err
+	})
 }
 
 // runInTemporaryDirectory keeps the directory only if the run failed.
