@@ -78,7 +78,7 @@ func (c *adminCommand) selectDevCluster() error {
 	switch {
 	case err == nil:
 		c.client.Controllers = manifest.ListControllerAddresses()
-		c.client.Cluster = manifest.Cluster
+		c.client.Cluster = manifest.GetClusterID()
 		c.credentialsDirectory = cmp.Or(c.credentialsDirectory, manifest.CredentialsDirectory)
 	case !errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("--data-dir: %w", err)

@@ -119,9 +119,13 @@ func (c *Cluster) GetManifest() Manifest {
 }
 
 func (c *Cluster) buildManifest() Manifest {
-	manifest := Manifest{Cluster: c.id, CredentialsDirectory: c.config.CredentialsDirectory}
+	manifest := Manifest{CredentialsDirectory: c.config.CredentialsDirectory}
 	for _, m := range c.members {
-		manifest.Nodes = append(manifest.Nodes, m.Node)
+		node := m.Node
+		if node.Role == protocol.RoleController {
+			node.Cluster = c.id
+		}
+		manifest.Nodes = append(manifest.Nodes, node)
 	}
 	return manifest
 }

@@ -16,8 +16,6 @@ const ManifestName = "cluster.json"
 
 // Manifest is the content of [ManifestName].
 type Manifest struct {
-	// Cluster is the cluster's ID. The file can outlast the nodes, whose addresses another cluster may then have.
-	Cluster              string `json:"cluster,omitempty"`
 	Nodes                []Node `json:"nodes"`
 	CredentialsDirectory string `json:"credentials_dir,omitempty"`
 }
@@ -32,6 +30,8 @@ type Node struct {
 	Args []string `json:"args"`
 	// DataDirectory is set for a store.
 	DataDirectory string `json:"data_dir,omitempty"`
+	// Cluster is set for a controller, to the cluster's ID. The manifest can outlast the nodes, whose addresses another cluster may then have.
+	Cluster string `json:"cluster,omitempty"`
 	// URL is set for a gateway.
 	URL string `json:"url,omitempty"`
 	// Address is where the node listens, and AdvertiseAddress where others dial it.
@@ -43,7 +43,7 @@ type Node struct {
 }
 
 // ReadManifest reads the manifest of the cluster in dataDirectory. Unless
-// Manifest.Cluster is empty, the caller must verify that its addresses reach that cluster.
+// [Manifest.GetClusterID] is empty, the caller must verify that its addresses reach that cluster.
 func ReadManifest(dataDirectory string) (Manifest, error) {
 	path := filepath.Join(dataDirectory, ManifestName)
 	content, err := os.ReadFile(path)
@@ -54,11 +54,19 @@ func ReadManifest(dataDirectory string) (Manifest, error) {
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return Manifest{}, fmt.Errorf("parse %s: %w", path, err)
 	}
-	if manifest.Cluster == "" && !isDataDirectoryLocked(dataDirectory) {
+	if manifest.GetClusterID() == "" && !isDataDirectoryLocked(dataDirectory) {
 		return Manifest{}, fmt.Errorf("no dev cluster is running in %s, and its %s is from an earlier release, which recorded no cluster ID; start dev, or pass --controllers",
 			dataDirectory, ManifestName)
 	}
 	return manifest, nil
+}
+
+// GetClusterID returns "" for the manifest of an earlier release.
+func (m Manifest) GetClusterID() string {
+	if controllers := m.ListNodes(protocol.RoleController); len(controllers) > 0 {
+		return controllers[0].Cluster
+	}
+	return ""
 }
 
 // ListNodes returns the nodes that have role.

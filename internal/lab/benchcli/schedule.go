@@ -198,7 +198,7 @@ func callManifestControllers(manifest devcluster.Manifest, call func(*admin.Clie
 		return err
 	}
 	defer loop.Stop()
-	client := &admin.Client{Loop: loop, Controllers: manifest.ListControllerAddresses(), Cluster: manifest.Cluster}
+	client := &admin.Client{Loop: loop, Controllers: manifest.ListControllerAddresses(), Cluster: manifest.GetClusterID()}
 	if manifest.CredentialsDirectory != "" {
 		config, err := credentials.Load(manifest.CredentialsDirectory)
 		if err != nil {

@@ -26,7 +26,11 @@ func TestStaleManifestDoesNotSelectAnotherCluster(t *testing.T) {
 		return string(output), err
 	}
 	removeClusterID := func(f devFixture) {
-		content, err := json.Marshal(devcluster.Manifest{Nodes: f.readManifest().Nodes})
+		manifest := f.readManifest()
+		for index := range manifest.Nodes {
+			manifest.Nodes[index].Cluster = ""
+		}
+		content, err := json.Marshal(manifest)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(f.dataDirectory, devcluster.ManifestName), content, 0o600))
 	}
