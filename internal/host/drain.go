@@ -117,10 +117,12 @@ func (r *room) moveOrRelease() {
 	}
 	member := r.chooseDrainTarget()
 	switch {
+	case r.host.store.IsShardOverdue(r.id): // A transfer would shorten the clients' deadline, and a release would only wait.
+		m.postponed = append(m.postponed, r)
 	case r.isReleasable() && (member == nil || !r.hasImminentAlarm()):
 		m.leaving.Add(r)
 		r.releaseOwnership(r.restartActivation)
-	case member == nil || r.outgoing != nil || r.host.store.IsShardOverdue(r.id): // A transfer would shorten the clients' deadline.
+	case member == nil || r.outgoing != nil:
 		m.postponed = append(m.postponed, r)
 	default:
 		r.startMove(member, func(err error) {

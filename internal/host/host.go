@@ -215,6 +215,7 @@ func (h *Host) handleTick() {
 	h.hibernateIdleRooms()
 	h.enforceCacheLimit()
 	h.updateDrain()
+	h.mover.reclaimBlockedCapacity()
 	h.mover.retryPostponedRooms()
 	if h.tickCount%ownerHintPeriodTicks == 0 {
 		h.ownerHints.startPeriod()

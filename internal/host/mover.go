@@ -23,6 +23,7 @@ const (
 
 var (
 	errRoomLost      = errors.New("the host lost the room during the move")
+	errShardBlocked  = errors.New("the room's shard does not answer")
 	errMemberRemoved = errors.New("removed from the cluster")
 )
 
@@ -133,8 +134,27 @@ func (m *mover) removeLeavingRoom(r *room) {
 	if r.getPacedOutboxBytes() > 0 {
 		r.host.loop.Defer(m.checkStopDelays)
 	}
+	m.finishLeavingWork(r)
+}
+
+func (m *mover) finishLeavingWork(r *room) {
 	r.host.work.FinishWork(m.leavingWork[r])
 	delete(m.leavingWork, r)
+}
+
+// reclaimBlockedCapacity keeps the moves and releases that wait for one shard from delaying those of the others.
+// They stop counting against maxLeavingRooms once the shard is overdue, when a drain starts no further ones in it.
+// The target's capacity is reclaimed only after the handoff deadline, because that discards the copied cache.
+func (m *mover) reclaimBlockedCapacity() {
+	for _, r := range m.leaving.CopyItems() {
+		if !r.host.store.IsShardOverdue(r.id) {
+			continue
+		}
+		m.finishLeavingWork(r)
+		if r.outgoing != nil && r.host.store.GetShardWaitDuration(r.id) > protocol.HandoffDeadline {
+			r.outgoing.handleBlockedShard()
+		}
+	}
 }
 
 // forgetRoom ends the move of a room that has been dropped.

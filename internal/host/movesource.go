@@ -40,6 +40,7 @@ type outgoingMove struct {
 	// hasCheckedForStop says that the move has been in stepCheck after its admission.
 	hasCheckedForStop bool
 	stopDelay         stopDelay
+	isOfferWithdrawn  bool
 
 	cache        cachecopy.Sender
 	isCopyQueued bool
@@ -192,10 +193,24 @@ func (m *outgoingMove) completeMove() {
 
 // abortMove ends the move. Unless the transfer has been submitted, the room serves on, unaffected.
 func (m *outgoingMove) abortMove(err error) {
-	if l := m.target.links[protocol.ClassData]; l != nil {
+	m.withdrawOffer(err)
+	m.finishMove(err)
+}
+
+func (m *outgoingMove) withdrawOffer(err error) {
+	if l := m.target.links[protocol.ClassData]; l != nil && !m.isOfferWithdrawn {
+		m.isOfferWithdrawn = true
 		l.Send(&protocol.HandoffAbort{HandoffID: m.id, Reason: err.Error()})
 	}
-	m.finishMove(err)
+}
+
+// handleBlockedShard frees the target's capacity. A submitted transfer may still commit, and the target then activates the room from the store.
+func (m *outgoingMove) handleBlockedShard() {
+	if m.step == stepTransfer {
+		m.withdrawOffer(errShardBlocked)
+	} else {
+		m.abortMove(errShardBlocked)
+	}
 }
 
 // handleTargetFailure aborts the move, unless its outcome is already up to the store.

@@ -161,8 +161,16 @@ func (c *Client) ListUnreachableStores() []protocol.NodeID {
 
 // IsShardOverdue reports whether the shard of room has left commands unanswered for so long that it may be changing its leader.
 func (c *Client) IsShardOverdue(room protocol.RoomID) bool {
+	return c.GetShardWaitDuration(room) > maxOverdueAge
+}
+
+// GetShardWaitDuration returns how long the shard of room has had commands and answered none, or zero.
+func (c *Client) GetShardWaitDuration(room protocol.RoomID) time.Duration {
 	s := c.shards[room.Shard(max(c.view.DataShardCount(), 1))]
-	return s != nil && s.requests.first != nil && c.loop.Now().Sub(s.waitStartTime) > maxOverdueAge
+	if s == nil || s.requests.first == nil {
+		return 0
+	}
+	return c.loop.Now().Sub(s.waitStartTime)
 }
 
 // GetOutageDuration returns the longest time for which a shard has waited for an unreachable store, or zero.
