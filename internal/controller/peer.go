@@ -47,6 +47,9 @@ type peer struct {
 	hasCorruptState    bool
 	hasRecentLoss      bool
 	isUnready          bool
+	absentStores       []protocol.AbsentStore
+	// hasServingSuccessor says that the last heartbeat with this store's ID came from another process, and announced no stop.
+	hasServingSuccessor bool
 	// notice says why the peer's admission or drain is not granted.
 	notice string
 	// unmergedRecoveries wait for a heartbeat that names the controller's cluster.

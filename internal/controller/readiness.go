@@ -71,6 +71,35 @@ func (c *Controller) buildReport() protocol.Report {
 // areAllStoresStopping reports whether every store with replicas has announced its stop. An announcement outlasts its process.
 func (c *clusterState) areAllStoresStopping() bool {
 	return !slices.ContainsFunc(c.peers.members[protocol.RoleStore], func(p *peer) bool {
-		return p.heartbeat.Intent != protocol.IntentLeave && c.view.HasReplicasOn(p.ID)
+		return c.view.HasReplicasOn(p.ID) && !c.hasAnnouncedStop(p)
 	})
+}
+
+// hasAnnouncedStop relies on the other stores for a listed store that this controller has never heard.
+func (c *clusterState) hasAnnouncedStop(store *peer) (isAnnounced bool) {
+	if store.hasServingSuccessor {
+		return false
+	}
+	if store.HasHeartbeat {
+		return store.heartbeat.Intent == protocol.IntentLeave
+	}
+	for _, reporter := range c.peers.all {
+		for _, absent := range reporter.absentStores {
+			if c.isOwnNode(reporter) && absent.RefutesStop(store.ID, store.Incarnation) {
+				return false
+			}
+			isAnnounced = isAnnounced || absent.Incarnation == store.Incarnation && absent.HasAnnouncedStop
+		}
+	}
+	return isAnnounced
+}
+
+// recordStoreIntent follows each heartbeat of p. The view cannot list a restarted store while the system shard has no quorum.
+func (c *clusterState) recordStoreIntent(p *peer) {
+	if p.Role != protocol.RoleStore || !c.isOwnNode(p) {
+		return
+	}
+	if listed := c.findMember(p.ID); listed != nil {
+		listed.hasServingSuccessor = listed != p && p.heartbeat.Intent != protocol.IntentLeave
+	}
 }

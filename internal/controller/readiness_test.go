@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -67,4 +68,24 @@ func TestOneControllerStaysUntilAllStoresHaveAnnouncedTheirStop(t *testing.T) {
 		c.nodes["store-2"].agent.Leave(func() {})
 		require.Zero(t, c.requestControllerStops())
 	})
+}
+
+func TestAnnouncedStopEndsWithALaterProcessOfTheStore(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	for _, id := range listIDs(protocol.RoleStore, 3) {
+		c.nodes[id].agent.Leave(func() {})
+	}
+	c.RunFor(2 * time.Second)
+	require.True(t, c.controllers[0].cluster.areAllStoresStopping())
+	for _, id := range listIDs(protocol.RoleStore, 3) {
+		c.nodes[id].Kill()
+	}
+
+	// Without a quorum, no view lists the new process.
+	restarted := c.startNode(protocol.RoleStore, "store-0", func(config *membership.Config) { config.InitialView = c.nodes["store-0"].disk })
+	restarted.server.Stall()
+	c.RunFor(time.Second)
+	restarted.Kill()
+	c.RunFor(time.Second)
+	require.False(t, c.controllers[0].cluster.areAllStoresStopping())
 }

@@ -41,6 +41,7 @@ func (s *session) OnMessage(l *link.Link, message protocol.Message) {
 		s.peer.heartbeat = *message
 		s.peer.RecordHeartbeat(message.ExtraDelay)
 		s.peer.exit.resetProbe()
+		c.cluster.recordStoreIntent(s.peer)
 		s.shareRecoveries()
 		c.cluster.sendRecoveries(s.peer)
 		l.Send(s.buildAck())
@@ -165,6 +166,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.histories = report.Histories
 	s.peer.lacksReplicaSpace = report.LacksReplicaSpace
 	s.peer.hasCorruptState = report.HasCorruptState
+	s.peer.absentStores = report.AbsentStores
 	s.peer.controller = report.Controller
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.reloadError = report.ReloadError

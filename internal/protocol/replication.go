@@ -146,6 +146,8 @@ type PeerHeartbeat struct {
 	Lineage uint64
 	// LineageToken changes whenever the sender sees another lineage of the receiver.
 	LineageToken uint64
+	// AbsentStores is what a store knows of the peers that are not connected to it.
+	AbsentStores []AbsentStore
 }
 
 func (*PeerHeartbeat) Type() MessageType { return TypePeerHeartbeat }
@@ -170,6 +172,9 @@ func (m *PeerHeartbeat) VisitFields(c *wire.Codec) {
 		wire.Fixed64(c, &m.Lineage)
 		wire.Fixed64(c, &m.LineageToken)
 		wire.Fixed64(c, new(uint64)) // reserved; protocol version 2 requires it
+	}
+	if c.HasMore() {
+		wire.List(c, &m.AbsentStores)
 	}
 }
 

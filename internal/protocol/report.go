@@ -42,6 +42,8 @@ type Report struct {
 	LacksReplicaSpace bool
 	// HasCorruptState says that a store keeps using a database with corrupt blocks, because it is the only copy of a shard.
 	HasCorruptState bool
+	// AbsentStores is what a store knows of the peers that are not connected to it.
+	AbsentStores []AbsentStore
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -83,6 +85,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Bool(c, &m.HasCorruptState)
+	}
+	if c.HasMore() {
+		wire.List(c, &m.AbsentStores)
 	}
 }
 

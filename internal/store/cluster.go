@@ -161,6 +161,7 @@ func (s *Store) buildReport() protocol.Report {
 		Replicas:      s.replicas.GetStatus(),
 	}}
 	report.IsUnready = !s.replicas.CanKeepQuorum()
+	report.AbsentStores = s.replicas.ListAbsentStores()
 	report.LacksReplicaSpace = s.replicas.LacksReplicaSpace()
 	report.HasCorruptState = s.rooms.IsUnrepairable()
 	report.Histories = s.replicas.ListHistories()

@@ -49,6 +49,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 		IsOutOfSpace: n.disk.spaceLevel == SpaceExhausted,
 		IsStopping:   n.stopState != node.StopNotRequested,
 		DeniesStop:   !n.allowsStop(p),
+		AbsentStores: n.ListAbsentStores(),
 	}
 	n.continuity.FillHeartbeat(p.id, heartbeat)
 	p.control.Send(heartbeat)
@@ -58,6 +59,9 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 	n.continuity.OnHeartbeat(p.id, heartbeat)
 	isNewProcess := heartbeat.Session != p.session
 	p.recordHeartbeat(l, heartbeat, n.now)
+	for _, absent := range heartbeat.AbsentStores {
+		n.mergeAbsentStore(absent)
+	}
 	if isNewProcess {
 		n.connectPeer(p)
 	}

@@ -30,6 +30,10 @@ type peer struct {
 	canLead                     bool
 	spaceLevel                  SpaceLevel
 	isStopping, deniesStop      bool
+
+	// lastProcess comes from the last heartbeat, or if isLastProcessRelayed, from another store. It is zero while unknown.
+	lastProcess          protocol.AbsentStore
+	isLastProcessRelayed bool
 }
 
 // peerTable holds every store that the node has heard of.
@@ -59,6 +63,8 @@ func (p *peer) recordHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat, 
 	p.session, p.viewVersion, p.canLead = heartbeat.Session, heartbeat.View, heartbeat.CanLead
 	p.spaceLevel = decodeSpaceLevel(heartbeat)
 	p.isStopping, p.deniesStop = heartbeat.IsStopping, heartbeat.DeniesStop
+	p.lastProcess = protocol.AbsentStore{ID: p.id, Incarnation: l.Peer().Incarnation, HasAnnouncedStop: heartbeat.IsStopping}
+	p.isLastProcessRelayed = false
 	p.advertisesAddress = heartbeat.Address != ""
 	p.setAddress(heartbeat.Address)
 	if isReturning {

@@ -47,8 +47,43 @@ func (n *Node) advanceStopState(state node.StopState) {
 // An announcement outlasts its process. A store that fell silent without one may return, and then needs this node.
 func (n *Node) areAllPeersStopping() bool {
 	return !slices.ContainsFunc(n.peers.ordered, func(p *peer) bool {
-		return !p.isStopping && (p.heartbeatLink != nil || n.view.HasReplicasOn(p.id))
+		return !n.hasAnnouncedStop(p) && (p.heartbeatLink != nil || n.view.HasReplicasOn(p.id))
 	})
+}
+
+// hasAnnouncedStop accepts a relayed announcement only from the process that the view lists, because
+// its source may have missed a later process.
+func (n *Node) hasAnnouncedStop(p *peer) bool {
+	return p.lastProcess.HasAnnouncedStop && (!p.isLastProcessRelayed || n.isListedProcess(p.lastProcess))
+}
+
+func (n *Node) isListedProcess(process protocol.AbsentStore) bool {
+	return slices.ContainsFunc(n.view.Members, func(member protocol.Member) bool { return member.Incarnation == process.Incarnation })
+}
+
+// ListAbsentStores returns the last known process of each store that has replicas and is not connected.
+func (n *Node) ListAbsentStores() (stores []protocol.AbsentStore) {
+	for _, p := range n.peers.ordered {
+		if p.heartbeatLink == nil && p.lastProcess.Incarnation != 0 && n.view.HasReplicasOn(p.id) {
+			stores = append(stores, p.lastProcess)
+		}
+	}
+	return stores
+}
+
+// mergeAbsentStore adds what another store knows. Processes have no known order, so
+// of two different ones, one without an announcement prevails: silence is no consent.
+func (n *Node) mergeAbsentStore(relayed protocol.AbsentStore) {
+	p := n.peers.findPeer(relayed.ID)
+	if p == nil || p.heartbeatLink != nil {
+		return
+	}
+	known := p.lastProcess
+	addsAnnouncement := known.Incarnation == relayed.Incarnation && !known.HasAnnouncedStop && relayed.HasAnnouncedStop
+	refutesAnnouncement := known.HasAnnouncedStop && relayed.RefutesStop(known.ID, known.Incarnation)
+	if known.Incarnation == 0 || addsAnnouncement || refutesAnnouncement {
+		p.lastProcess, p.isLastProcessRelayed = relayed, true
+	}
 }
 
 func (g *group) checkQuorumWithoutSelf() error {
