@@ -243,7 +243,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 
 func TestTimeoutBelowTheHeartbeatRateIsRefused(t *testing.T) {
 	_, err := Start(simenv.NewWorld(1).NewProcess("controller"), Config{HostTimeout: time.Millisecond})
-	require.ErrorContains(t, err, "host timeout is 1ms")
+	require.ErrorContains(t, err, "HostTimeout is 1ms")
 }
 
 func TestStoreThatManyHostsReportCausesFewEvictions(t *testing.T) {
