@@ -59,6 +59,8 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 	n.continuity.OnHeartbeat(p.id, heartbeat)
 	isNewProcess := heartbeat.Session != p.session
 	p.recordHeartbeat(l, heartbeat, n.now)
+	p.lastProcess = protocol.AbsentStore{ID: p.id, Incarnation: l.Peer().Incarnation, HasAnnouncedStop: heartbeat.IsStopping}
+	p.isLastProcessRelayed = false
 	for _, absent := range heartbeat.AbsentStores {
 		n.mergeAbsentStore(absent)
 	}
