@@ -19,7 +19,8 @@ type retainedEvent struct {
 	frameNumber  uint64
 	acceptance   acceptance
 	batch        flow.Batch // of this attempt, in the last event of a batch
-	wasSent      bool       // in any attempt, which fixes its number
+	wasSent      bool       // in any attempt, which fixes its number unless the host returns it
+	isReplayed   bool       // an earlier attempt has sent it, so it cannot be recalled
 	isFirstFrame bool       // its socket had no other uncommitted input
 	isRepeated   bool       // a query whose first reply was lost
 }
@@ -84,6 +85,9 @@ func (q *eventQueue) takeNextEvent() *protocol.Event {
 
 // restartSending ends an attempt, and returns the bytes that were in flight.
 func (q *eventQueue) restartSending() (releasedBytes int) {
+	for index := 0; index < len(q.events) && q.events[index].wasSent; index++ {
+		q.events[index].isReplayed = true
+	}
 	releasedBytes = q.sentBytes
 	q.sentCount, q.sentBytes = 0, 0
 	return releasedBytes

@@ -224,6 +224,10 @@ func (h *hostLink) OnMessage(_ *link.Link, message protocol.Message) {
 				st.setPresence(value)
 			}
 		}
+	case *protocol.Recalled:
+		if st := h.admitMessage(message.StreamHeader); st != nil && st.host == h {
+			st.handleRecalled(message)
+		}
 	case *protocol.Confirmation:
 		h.handleConfirmation(message)
 	case *protocol.Attached:

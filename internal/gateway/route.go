@@ -243,6 +243,7 @@ func (st *stream) scheduleRetry(now env.Instant) {
 func (st *stream) leaveHost() {
 	if st.host != nil {
 		st.host.addSentBytes(st, -st.restartSending())
+		st.reordering = reordering{}
 		st.isSendQueued = false
 		st.isListedAsBlocked = false
 		st.host.window.RemoveShare(&st.windowShare)
@@ -260,6 +261,7 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 	st.owner = st.host.incarnation
 	st.previousOwner = st.owner
 	st.autoResponses = message.AutoResponses
+	st.reordering.canRecall = message.AnswersRecalls
 	st.resendPresence()
 	st.resumeSockets(now)
 }

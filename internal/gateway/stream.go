@@ -40,6 +40,7 @@ type stream struct {
 	handledFrames    replayBuffer
 	handoff          handoffTracker
 	expiry           expiryScan
+	reordering       reordering
 	broadcasts       broadcastClock
 	taggedBroadcasts tagClocks // nil while no event waits
 	windowShare      flow.Share[*stream]
@@ -197,7 +198,7 @@ func (st *stream) releaseEvents(count int) {
 // canSendEvent also holds events back while the room produces output faster than this gateway can
 // write it, which would otherwise close sockets that do read. The event that ends a pause needs no credit.
 func (st *stream) canSendEvent() bool {
-	return st.host != nil && st.hasEventInWindow(st.host.getStreamWindowBytes()) && !st.hasSentFinalEvent() &&
+	return st.host != nil && st.hasEventInWindow(st.host.getStreamWindowBytes()) && !st.hasSentFinalEvent() && !st.reordering.isRecalling &&
 		!st.isBlockedByLink() && !st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.handoff.isAwaitingAnswer && st.sentCount == 0)
 }
 

@@ -87,6 +87,7 @@ func (st *stream) handleTick(now env.Instant) {
 	if st.presence.isRoundPending() {
 		st.requestPresenceRound()
 	}
+	st.reorderIfUnfair(now)
 	st.admitJoins(now)
 	st.resumeSockets(now)
 	if st.canSendEvent() || st.acks.isDue(now) {

@@ -11,6 +11,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
+// A queue of maxUnorderedEvents delays no event by more than two turns, in any order.
+const maxUnorderedEvents = 3
+
 // queuedEvent is an event that waits for its turn.
 type queuedEvent struct {
 	app.Event
@@ -18,6 +21,11 @@ type queuedEvent struct {
 	arrivalTime env.Instant
 	// isRepeated says that the event has had a turn, and needs another.
 	isRepeated bool
+}
+
+// hasBegun reports whether the event has had a turn, or an attempt at one, that its next turn depends on.
+func (event *queuedEvent) hasBegun() bool {
+	return event.isRepeated || event.Failure != nil || len(event.FailedMigrations) > 0
 }
 
 // getPriority ranks the wake and the loads of event.
@@ -39,6 +47,10 @@ type eventQueue struct {
 	hasAlarm bool
 	// hasReplayedEvents says that a newly attached stream has added events since the last batch began.
 	hasReplayedEvents bool
+	// lastSender is that of the last event that has run. It is zero for an event of the room itself.
+	lastSender         protocol.SocketKey
+	lastInterleaveTime env.Instant
+	recalls            []pendingRecall
 }
 
 func (q *eventQueue) Len() int { return len(q.events) }
@@ -81,6 +93,9 @@ func (q *eventQueue) findFirstAwaitedInput() *queuedEvent {
 // removeEvents removes the first count events.
 func (q *eventQueue) removeEvents(count int) {
 	q.hasAlarm = q.hasAlarm && !slices.ContainsFunc(q.events[:count], func(event queuedEvent) bool { return event.Kind == app.EventAlarm })
+	if count > 0 {
+		q.lastSender = protocol.SocketKey{Gateway: q.events[count-1].Gateway, ID: q.events[count-1].Input.Socket}
+	}
 	q.events = slicesx.DropPrefix(q.events, count)
 }
 
@@ -91,6 +106,30 @@ func (q *eventQueue) getPriority() admission.Priority {
 		priority = min(priority, q.events[index].getPriority())
 	}
 	return priority
+}
+
+// interleaveIfDelayed lets the gateways of a standing queue take turns, so that a burst through one does not delay the others.
+// The gateway of the last turn goes last until the next time. That is most often the one with the longest turns, so they share time.
+//
+// It must be called between batches. The arrival times keep their indexes, because the credit must still measure the whole queue.
+func (q *eventQueue) interleaveIfDelayed(now env.Instant) {
+	if len(q.events) <= maxUnorderedEvents || now.Sub(max(q.events[0].arrivalTime, q.lastInterleaveTime)) <= flow.TargetDelay {
+		return
+	}
+	q.lastInterleaveTime = now
+	arrivalTimes := make([]env.Instant, len(q.events))
+	for index := range q.events {
+		arrivalTimes[index] = q.events[index].arrivalTime
+	}
+	interleaveGateways(q.events)
+	if q.events[0].Kind == app.EventInput && !q.events[0].hasBegun() {
+		isLastGateway := func(event queuedEvent) bool { return event.Gateway == q.lastSender.Gateway }
+		demoted := slicesx.Filter(q.events, isLastGateway)
+		q.events = append(slices.DeleteFunc(q.events, isLastGateway), demoted...)
+	}
+	for index := range q.events {
+		q.events[index].arrivalTime = arrivalTimes[index]
+	}
 }
 
 // interleaveGateways reorders queue round-robin by gateway. After a handoff, each gateway resends its

@@ -50,6 +50,10 @@ func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
 		if s := g.streams[message.Stream]; s != nil {
 			s.receiveEventPart(message)
 		}
+	case *protocol.Recall:
+		if s := g.streams[message.Stream]; s != nil {
+			s.receiveRecall(message)
+		}
 	case *protocol.Attach:
 		if !g.hasStreams() {
 			g.sendConfirmation()

@@ -45,6 +45,12 @@ func (r *room) isBetweenBatches() bool { return r.activity == nil || r.activity.
 
 // runTurns takes the room's next step, if it can: one of its move, or a batch.
 func (r *room) runTurns() {
+	if r.activity != nil && r.isBetweenBatches() {
+		r.answerRecalls()
+		if len(r.streams) > 1 {
+			r.activity.queue.interleaveIfDelayed(r.host.loop.Now())
+		}
+	}
 	if r.outgoing != nil && r.phase == phaseServing && r.isBetweenBatches() {
 		r.outgoing.advancePhase()
 	}

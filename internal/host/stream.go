@@ -130,7 +130,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 		s.detachLink(protocol.Detach{Reason: protocol.DetachRetry})
 		return
 	}
-	attached := &protocol.Attached{StreamHeader: s.buildHeader(), AutoResponses: r.host.config.Application.AutoResponses(r.id.Type())}
+	attached := &protocol.Attached{StreamHeader: s.buildHeader(), AutoResponses: r.host.config.Application.AutoResponses(r.id.Type()), AnswersRecalls: true}
 	if s.isSubscribed() {
 		attached.ReplaySeq = r.outbox.FindLastUrgentSeq(&s.cursor, s.getState().Gateway)
 	}

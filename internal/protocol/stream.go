@@ -33,6 +33,8 @@ const (
 	TypeBlobData
 	TypeBlobRelease
 	TypeEventPart
+	TypeRecall
+	TypeRecalled
 )
 
 func init() {
@@ -46,6 +48,8 @@ func init() {
 	registerMessage[BlobData]()
 	registerMessage[BlobRelease]()
 	registerMessage[EventPart]()
+	registerMessage[Recall]()
+	registerMessage[Recalled]()
 }
 
 // Attach asks a host to serve a stream.
@@ -106,6 +110,8 @@ type Attached struct {
 	AutoResponses []AutoResponse
 	// ReplaySeq is the last committed output that the stream lacks, or zero.
 	ReplaySeq uint64
+	// AnswersRecalls says that the sender knows [Recall].
+	AnswersRecalls bool
 }
 
 func (*Attached) Type() MessageType { return TypeAttached }
@@ -115,6 +121,9 @@ func (m *Attached) VisitFields(c *wire.Codec) {
 	wire.List(c, &m.AutoResponses)
 	if c.HasMore() {
 		wire.Uint(c, &m.ReplaySeq)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.AnswersRecalls)
 	}
 }
 

@@ -1,0 +1,72 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// pendingRecall is a [protocol.Recall] that waits for the end of a batch.
+type pendingRecall struct {
+	stream   *stream
+	attempt  uint32
+	afterSeq uint64
+}
+
+func (s *stream) receiveRecall(message *protocol.Recall) {
+	r := s.room
+	if r.isBetweenBatches() {
+		s.answerRecall(message.AfterSeq, 0)
+		r.runTurns()
+		return
+	}
+	queue := &r.activity.queue
+	queue.recalls = append(queue.recalls, pendingRecall{stream: s, attempt: s.attempt, afterSeq: message.AfterSeq})
+	r.activity.executor.Interrupt()
+}
+
+// answerRecalls must be called between batches. It ignores the recall of an attempt that has ended,
+// because the next attempt relies on the same events.
+func (r *room) answerRecalls() {
+	queue := &r.activity.queue
+	for _, recall := range queue.recalls {
+		if s := recall.stream; s.isAttached() && s.attempt == recall.attempt {
+			var runningSocket protocol.SocketID
+			if queue.lastSender.Gateway == s.getState().Gateway {
+				runningSocket = queue.lastSender.ID
+			}
+			s.answerRecall(recall.afterSeq, runningSocket)
+		}
+	}
+	queue.recalls = nil
+}
+
+func (s *stream) answerRecall(afterSeq uint64, runningSocket protocol.SocketID) {
+	answer := &protocol.Recalled{StreamHeader: s.buildHeader(), RunningSocket: runningSocket}
+	if r := s.room; r.activity != nil && r.phase == phaseServing && !s.isEnding {
+		// The events up to the watermark are repeated queries.
+		answer.FirstSeq = r.activity.queue.removeInputs(s, max(afterSeq, s.getState().Watermark))
+	}
+	if answer.FirstSeq != 0 {
+		s.progress.RecordRecall(answer.FirstSeq)
+	}
+	s.link.Send(answer)
+}
+
+// removeInputs removes the inputs of s that follow both afterSeq and all that have begun. It returns the first one's number, or zero.
+func (q *eventQueue) removeInputs(s *stream, afterSeq uint64) (firstSeq uint64) {
+	for index := range q.events {
+		if event := &q.events[index]; event.stream == s && event.hasBegun() {
+			afterSeq = max(afterSeq, event.Seq)
+		}
+	}
+	q.events = slices.DeleteFunc(q.events, func(event queuedEvent) bool {
+		isRemoved := event.stream == s && event.Kind == app.EventInput && event.Seq > afterSeq
+		if isRemoved && firstSeq == 0 {
+			firstSeq = event.Seq
+		}
+		return isRemoved
+	})
+	return firstSeq
+}

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+)
+
+// burstRoom is a room whose frames are "NUMBER DURATION". A turn uses DURATION of CPU time and
+// replies with the number of frames that the socket has stored, so a reply reveals a gap or a duplicate.
+type burstRoom struct {
+	roomd.BaseHandler
+	process *simenv.Process
+}
+
+// useCPU also ends the batch, by the size of its writes. The simulator runs a batch in one step, so a host cannot interrupt it.
+func (h *burstRoom) useCPU(room roomd.Object, cost string) error {
+	duration, _ := time.ParseDuration(cost)
+	if duration == 0 {
+		return nil
+	}
+	h.process.UseCPU(duration)
+	padding := make([]byte, 128<<10)
+	return errors.Join(room.Storage().Put("first padding", padding), room.Storage().Put("second padding", padding))
+}
+
+func (h *burstRoom) OnOpen(room roomd.Object, _ roomd.Socket, request *roomd.Request) error {
+	return h.useCPU(room, request.Query.Get("cost"))
+}
+
+func (h *burstRoom) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
+	number, cost, _ := strings.Cut(string(frame.Data), " ")
+	stored, _ := room.Storage().Get(socket.ID())
+	count, _ := strconv.Atoi(string(stored))
+	if err := errors.Join(h.useCPU(room, cost), room.Storage().Put(socket.ID(), []byte(strconv.Itoa(count+1)))); err != nil {
+		return err
+	}
+	return socket.Send(roomd.Frame{Data: fmt.Append(nil, number, " ", count)})
+}
+
+type burstScenario struct {
+	countedRoom
+	t *testing.T
+}
+
+type burstClient struct {
+	*recordingClient
+	sentCount int
+}
+
+func startBurstScenario(t *testing.T, gatewayCount int) *burstScenario {
+	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: gatewayCount, hasNoDiskFaults: true})
+	s := &burstScenario{countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}, t}
+	s.addHost("first")
+	return s
+}
+
+func (s *burstScenario) addHost(name string) {
+	handler := new(burstRoom)
+	handler.process = s.startCustomHost(s.t, name, &roomd.Type{Name: "burst", New: func(roomd.Object) (roomd.Handler, error) { return handler, nil }})
+	s.world.RunFor(time.Second)
+}
+
+func (s *burstScenario) joinRoom(gatewayIndex int) *burstClient {
+	s.gatewayIndex = gatewayIndex
+	defer s.world.RunFor(200 * time.Millisecond)
+	return &burstClient{recordingClient: s.dialTarget("/rooms/burst/a", "")}
+}
+
+func (c *burstClient) sendFrames(count int, cost time.Duration) {
+	for range count {
+		c.Send(fmt.Append(nil, c.sentCount, " ", cost), false)
+		c.sentCount++
+	}
+}
+
+func (c *burstClient) requireOrderedReplies(t *testing.T) {
+	for index, message := range c.messages {
+		require.Equal(t, fmt.Sprint(index, " ", index), message)
+	}
+}
+
+// runEditors sends a cheap frame from each editor every 100 ms for 12 s, and requires each reply within maxWait.
+func (s *burstScenario) runEditors(maxWait time.Duration, editors ...*burstClient) {
+	const period = 100 * time.Millisecond
+	for range 12 * time.Second / period {
+		for index, editor := range editors {
+			require.Zero(s.t, editor.closeCode, "the close code of editor %d", index)
+			require.LessOrEqual(s.t, time.Duration(editor.sentCount-len(editor.messages))*period, maxWait, "the wait of editor %d", index)
+			editor.sendFrames(1, 0)
+		}
+		s.world.RunFor(period)
+	}
+	for _, editor := range editors {
+		editor.requireOrderedReplies(s.t)
+	}
+}
+
+func TestBurstDoesNotStarveOtherEditors(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		cheapCount    int
+		cost, maxWait time.Duration
+		disconnects   bool
+	}{
+		"after cheap frames":          {cheapCount: 300, cost: 45 * time.Millisecond, maxWait: 2 * time.Second},
+		"of a disconnected sender":    {cost: 45 * time.Millisecond, maxWait: 2 * time.Second, disconnects: true},
+		"of long turns":               {cost: 1500 * time.Millisecond, maxWait: 7 * time.Second},
+		"of long turns after cheap":   {cheapCount: 300, cost: 1500 * time.Millisecond, maxWait: 7 * time.Second},
+		"of turns near their timeout": {cost: 4 * time.Second, maxWait: 9 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startBurstScenario(t, 2)
+			sender, neighbor, remote := s.joinRoom(0), s.joinRoom(0), s.joinRoom(1)
+			sender.sendFrames(test.cheapCount, 0)
+			sender.sendFrames(400, test.cost)
+			s.world.RunFor(100 * time.Millisecond)
+			if test.disconnects {
+				sender.Conn().Close()
+			}
+			s.runEditors(test.maxWait, neighbor, remote)
+			sender.requireOrderedReplies(t)
+		})
+	}
+}
+
+func TestRecalledFramesRunOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	s := startBurstScenario(t, 1)
+	sender, neighbor := s.joinRoom(0), s.joinRoom(0)
+	sender.sendFrames(300, 0)
+	sender.sendFrames(200, 20*time.Millisecond)
+	s.runEditors(2*time.Second, neighbor)
+	sender.requireOrderedReplies(t)
+	assert.Len(t, sender.messages, sender.sentCount)
+}
+
+func TestSlowOpensThroughManyGatewaysCloseNoEditor(t *testing.T) {
+	t.Parallel()
+	const gatewayCount = 6
+	s := startBurstScenario(t, gatewayCount)
+	editor := s.joinRoom(0)
+	for index := range 20 * gatewayCount {
+		s.gatewayIndex = index % gatewayCount
+		s.dialTarget("/rooms/burst/a?cost=300ms", "")
+	}
+	s.world.RunFor(500 * time.Millisecond)
+	for range 3 {
+		editor.sendFrames(1, 0)
+		require.True(t, s.world.RunUntil(5*time.Second, func() bool { return len(editor.messages) == editor.sentCount }), "no reply")
+	}
+}

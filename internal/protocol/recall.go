@@ -1,0 +1,38 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+
+// Recall asks a host to discard a stream's events that have not begun to run, so that the gateway can send them in
+// another order. The gateway sends no event until it has the [Recalled], or until the attempt ends.
+//
+// A number must never denote two events that can both run. The gateway therefore recalls only events that no earlier attempt
+// has sent, of which this host has the only copy. If the answer is lost, the next attempt sends them under their old numbers.
+type Recall struct {
+	Stream StreamID
+	// AfterSeq is the last event that must keep its number.
+	AfterSeq uint64
+}
+
+func (*Recall) Type() MessageType { return TypeRecall }
+
+func (m *Recall) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &m.Stream)
+	wire.Uint(c, &m.AfterSeq)
+}
+
+// Recalled answers a [Recall] once the room's running turn has ended.
+type Recalled struct {
+	StreamHeader
+	// FirstSeq is the first discarded event, or zero if there is none. All later ones were discarded too.
+	FirstSeq uint64
+	// RunningSocket is the sender of the turn that the Recall waited for, or zero if that was no event of the stream.
+	RunningSocket SocketID
+}
+
+func (*Recalled) Type() MessageType { return TypeRecalled }
+
+func (m *Recalled) VisitFields(c *wire.Codec) {
+	m.StreamHeader.VisitFields(c)
+	wire.Uint(c, &m.FirstSeq)
+	wire.Uint(c, &m.RunningSocket)
+}
