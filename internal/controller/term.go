@@ -81,6 +81,7 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 	}
 	t.formatUpgrade.updateFormat(d, now)
 	d.listChangedMembers(&t.removals)
+	d.recordRoomTypes()
 	d.updateEvictionRecords(wallTime)
 	d.updateIsolation(wallTime)
 }

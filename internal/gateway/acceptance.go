@@ -1,6 +1,11 @@
 package gateway
 
-import "github.com/mabrook-studio/roomd/internal/env"
+import (
+	"cmp"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
 
 // acceptance says whether the gateway has accepted some input, and when. The deadlines of that input count from then.
 //
@@ -9,9 +14,10 @@ import "github.com/mabrook-studio/roomd/internal/env"
 //
 // Suppose that a flood gives a room 30 s of input. A further frame of its senders would be overdue before any host
 // had seen it. It is deferred instead, and expires only if the room stops answering this gateway.
+// The handoff deadline does not wait for acceptance: it also applies to a deferred frame that is its socket's oldest.
 type acceptance struct {
 	isDeferred bool
-	// time is valid unless isDeferred is set.
+	// time is that of the acceptance. For deferred input that was unread, it is the frame's [retainedEvent.oldestTime].
 	time env.Instant
 }
 
@@ -53,12 +59,12 @@ func (s *socket) isAheadOfRoom() bool {
 	return s.inputBytes > 0 || s.isUnreadInputDeferred && s.decoder.Buffered() > 0
 }
 
-// isFirstFrameUnread reports whether the socket has accepted input that no event represents, and that waits only for other sockets' input.
+// isFirstFrameUnread reports whether the socket has input that no event represents, and that waits only for other sockets' input.
 func (s *socket) isFirstFrameUnread() bool {
 	if s.state != socketOpen || s.isDraining() || s.isOpenPending() || s.download.hasRepeatableQueries() {
 		return false
 	}
-	return s.stream.isContended && s.hasUnreadInput && !s.isUnreadInputDeferred && s.inputBytes == 0
+	return s.stream.isContended && s.hasUnreadInput && s.inputBytes == 0
 }
 
 // recordUnreadInput decides the acceptance of the input that a pause leaves in the kernel.
@@ -66,7 +72,41 @@ func (s *socket) recordUnreadInput(now env.Instant) {
 	accepted := s.decideAcceptance(now)
 	s.hasUnreadInput = true
 	s.isUnreadInputDeferred = accepted.isDeferred
-	s.unreadAcceptTime = accepted.time
+	s.unreadAcceptTime = cmp.Or(accepted.time, now)
+}
+
+// findSendersOfDeferredInput returns the senders of the frames in events, or nil if the stream has no deferred input.
+func (st *stream) findSendersOfDeferredInput(events []retainedEvent) map[*socket]bool {
+	if !st.hasDeferredInput {
+		return nil
+	}
+	senders := map[*socket]bool{}
+	for index := range events {
+		if events[index].Kind == protocol.EventFrame {
+			senders[events[index].socket] = true
+		}
+	}
+	return senders
+}
+
+// markOldestFrames follows answers to senders, and starts the handoff deadline of their next deferred input. It consumes senders.
+func (st *stream) markOldestFrames(senders map[*socket]bool, now env.Instant) {
+	for s := range senders {
+		if s.inputBytes == 0 {
+			if s.isUnreadInputDeferred {
+				s.unreadAcceptTime = now
+			}
+			delete(senders, s)
+		}
+	}
+	for index := 0; index < len(st.events) && len(senders) > 0; index++ {
+		if event := &st.events[index]; event.Kind == protocol.EventFrame && senders[event.socket] {
+			if event.acceptance.isDeferred {
+				event.oldestTime = now
+			}
+			delete(senders, event.socket)
+		}
+	}
 }
 
 // acceptDeferredInput follows the end of backpressure. New input waits behind the deferred input, so that must expire first.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -24,9 +25,13 @@ const (
 // time, when its connection has drained, and the chunk goes out as a WebSocket
 // fragment. Only that chunk counts against an output limit.
 type blobLink struct {
-	worker *worker
-	host   protocol.Incarnation
-	link   *link.Link
+	worker  *worker
+	host    protocol.Incarnation
+	address string
+	link    *link.Link // closed while a redial is pending
+	// waitStart is when the first read began to wait for its answer. failureCount links have failed since the last answer.
+	waitStart    env.Instant
+	failureCount int
 	// isHostRemoved says that the view does not list host.
 	isHostRemoved bool
 	// reads is answered in order. The first maxBlobReads have been sent.
@@ -52,8 +57,8 @@ type blobRead struct {
 func (w *worker) connectBlobHost(blob *protocol.Blob) *blobLink {
 	b := w.blobLinks[blob.Host]
 	if b == nil {
-		b = &blobLink{worker: w, host: blob.Host, isHostRemoved: w.isBlobHostRemoved(blob), cacheGeneration: 1}
-		b.link = w.endpoint.Dial(blob.Address, blob.Host, protocol.ClassBulk, b)
+		b = &blobLink{worker: w, host: blob.Host, address: blob.Address, isHostRemoved: w.isBlobHostRemoved(blob), cacheGeneration: 1}
+		b.dialHost()
 		if blob.Host == 0 { // The log has omitted the payload.
 			b.link.Fail(errHostRemoved)
 		}
@@ -102,6 +107,9 @@ func newBlobRead(blob *protocol.Blob, offset uint64, complete func(data []byte))
 func (w *worker) queueBlobRead(read *blobRead) {
 	b := w.connectBlobHost(read.blob)
 	index := b.reads.Len()
+	if index == 0 {
+		b.waitStart = w.loop.Now()
+	}
 	if read.isUrgent {
 		index = min(index, maxBlobReads)
 	}
@@ -132,6 +140,7 @@ func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
 		return
 	}
 	read := b.reads.PopFront()
+	b.waitStart, b.failureCount = b.worker.loop.Now(), 0
 	data, isCached := b.resolveChunk(chunk)
 	if read.isPrefetch && !isCached {
 		data = bytes.Clone(data)
@@ -175,16 +184,34 @@ func (b *blobLink) clearCache() {
 	b.cacheGeneration++
 }
 
-// OnClose implements link.Handler. The host of a link that was replaced still has its blobs.
+// OnClose implements link.Handler. Only the view tells whether a host has lost its blobs, because a firewall or a
+// relay can reset a link too. The reads of a listed host therefore continue on a new link, until the handoff deadline.
 func (b *blobLink) OnClose(_ *link.Link, err error) {
-	delete(b.worker.blobLinks, b.host)
+	w := b.worker
 	b.clearCache()
-	for b.reads.Len() > 0 {
-		if read := b.reads.PopFront(); errors.Is(err, link.ErrReplaced) {
-			read.message.CacheGeneration = 0
-			b.worker.queueBlobRead(read)
-		} else {
-			read.complete(nil)
+	if b.reads.Len() > 0 {
+		if errors.Is(err, link.ErrReplaced) {
+			b.dialHost()
+			return
 		}
+		delay := retryBackoff.DrawDelay(b.failureCount, w.loop.Rand())
+		b.failureCount++
+		if !b.isHostRemoved && w.loop.Now().Add(delay).Sub(b.waitStart) < w.closeSlack.getHandoffLimit() {
+			w.loop.AfterFunc(delay, b.dialHost)
+			return
+		}
+	}
+	delete(w.blobLinks, b.host)
+	for b.reads.Len() > 0 {
+		b.reads.PopFront().complete(nil)
+	}
+}
+
+// dialHost also sends the reads that an earlier link has left unanswered.
+func (b *blobLink) dialHost() {
+	b.link = b.worker.endpoint.Dial(b.address, b.host, protocol.ClassBulk, b)
+	for index := range min(maxBlobReads, b.reads.Len()) {
+		b.reads.At(index).message.CacheGeneration = 0
+		b.sendRead(index)
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -16,8 +17,10 @@ type retainedEvent struct {
 	protocol.Event
 	socket *socket // nil for an HTTP request
 	// frameNumber is the position of a frame among those of its socket or session, from 1. A volatile frame has none.
-	frameNumber  uint64
-	acceptance   acceptance
+	frameNumber uint64
+	acceptance  acceptance
+	// oldestTime is when a deferred frame became the oldest unanswered one of its socket, or else zero.
+	oldestTime   env.Instant
 	batch        flow.Batch // of this attempt, in the last event of a batch
 	wasSent      bool       // in any attempt, which fixes its number unless the host returns it
 	isReplayed   bool       // an earlier attempt has sent it, so it cannot be recalled
@@ -125,6 +128,11 @@ func (q *eventQueue) getWaitStart(now env.Instant) env.Instant {
 // getAcceptTime returns the start of event's deadlines. A frame that met backpressure may wait while the stream progresses.
 func (q *eventQueue) getAcceptTime(event *retainedEvent) env.Instant {
 	return event.acceptance.getTimeOr(q.lastProgress)
+}
+
+// getHandoffStart returns the earliest start of event's handoff deadline, which other sockets' progress does not postpone.
+func (q *eventQueue) getHandoffStart(event *retainedEvent) env.Instant {
+	return cmp.Or(event.oldestTime, q.getAcceptTime(event))
 }
 
 func (q *eventQueue) isStalled(now env.Instant) bool {

@@ -61,9 +61,9 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 	// Delivery has not paused while the socket receives output, even if its frames wait in a long queue.
 	outputTime := max(s.replyTime, st.broadcasts.getLastTime(s.id), st.taggedBroadcasts.getLastTime(s))
 	wait.pauseStart = max(wait.acceptTime, outputTime)
-	switch {
-	case st.handoff.overlapsHandoff(wait.acceptTime, outputTime):
-		wait.cause = waitForHandoff
+	switch handoffStart := st.getHandoffStart(event); {
+	case st.handoff.overlapsHandoff(handoffStart, outputTime):
+		wait.cause, wait.pauseStart = waitForHandoff, max(handoffStart, outputTime)
 	case st.host != nil && st.host.confirmation.hasStoreOutage:
 		outageStart := st.host.confirmation.storeOutageStart
 		wait.cause = waitForTakeover

@@ -46,7 +46,7 @@ func (e *expiryScan) recordPendingWait(wait eventWait) {
 // mayExpireBy reports whether an event can be overdue at instant.
 func (st *stream) mayExpireBy(instant env.Instant) bool {
 	return st.expiry.isDue(instant) &&
-		slices.ContainsFunc(st.events, func(event retainedEvent) bool { return instant >= st.getAcceptTime(&event).Add(minHandoffLimit) })
+		slices.ContainsFunc(st.events, func(event retainedEvent) bool { return instant >= st.getHandoffStart(&event).Add(minHandoffLimit) })
 }
 
 // expireEvents closes the senders of overdue events. Their frames that a host has may still commit.
@@ -82,7 +82,7 @@ func (st *stream) expireEvents(now env.Instant) {
 // expireUnreadFrames closes the sockets whose only outstanding input is overdue in the kernel.
 func (st *stream) expireUnreadFrames(hasNewCause bool, now env.Instant) {
 	for _, s := range slicesx.Filter(st.pausedSockets, (*socket).isFirstFrameUnread) {
-		wait := st.classifyWait(&retainedEvent{socket: s, acceptance: newAcceptance(s.unreadAcceptTime)})
+		wait := st.classifyWait(&retainedEvent{socket: s, acceptance: s.decideAcceptance(now), oldestTime: s.unreadAcceptTime})
 		if reason, isOverdue := st.checkWait(wait, hasNewCause, now); isOverdue {
 			s.expireSocket(reason)
 		}

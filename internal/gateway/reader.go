@@ -248,6 +248,9 @@ func (s *socket) tryAutoResponse(payload []byte) bool {
 func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
 	event.Kind, event.Socket = protocol.EventFrame, s.id
 	retained := retainedEvent{Event: event, socket: s, acceptance: accepted, isFirstFrame: s.inputBytes == 0}
+	if retained.isFirstFrame && accepted.isDeferred {
+		retained.oldestTime = cmp.Or(accepted.time, s.lastActive)
+	}
 	if !event.IsVolatile {
 		s.frameCount++
 		retained.frameNumber = s.frameCount

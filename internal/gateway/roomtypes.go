@@ -7,7 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// typeRetention is how long a room type stays known after its last host has left, since that host may be restarting.
+// typeRetention is how long a room type stays known after its last host has left, if the controller does not fill [protocol.View.KnownTypes].
 const typeRetention = 10 * time.Minute
 
 // retainRoomTypes must be called before the view is replaced.

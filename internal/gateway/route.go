@@ -161,9 +161,10 @@ func (w *worker) findHostOfType(name string, excluded []protocol.Incarnation) *p
 	return nil
 }
 
-// isUnknownType is false in a cluster without hosts and during typeRetention, because clients do not retry an unknown type.
+// isUnknownType is false in a cluster without hosts, and for a type that a host has had, because clients do not retry an unknown type.
 func (w *worker) isUnknownType(name string) bool {
-	return len(w.view.ListMembers(protocol.RoleHost)) > 0 && w.findHostOfType(name, nil) == nil && w.loop.Now() >= w.typeExpiryTimes[name]
+	wasHosted := slices.Contains(w.view.KnownTypes, name) || w.loop.Now() < w.typeExpiryTimes[name]
+	return !wasHosted && len(w.view.ListMembers(protocol.RoleHost)) > 0 && w.findHostOfType(name, nil) == nil
 }
 
 // sendAttach starts an attempt. The retained events follow without waiting for the answer.

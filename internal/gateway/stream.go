@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -108,7 +109,7 @@ func (st *stream) appendEvent(event retainedEvent) {
 // appendWaitingEvent is like appendEvent, for an event that has its acceptance already.
 func (st *stream) appendWaitingEvent(event retainedEvent) {
 	now := st.worker.loop.Now()
-	if acceptTime := event.acceptance.getTimeOr(now); acceptTime < now {
+	if acceptTime := cmp.Or(event.oldestTime, event.acceptance.getTimeOr(now)); acceptTime < now {
 		st.expiry.recordWait(acceptTime)
 	}
 	st.pushEvent(event, now)
@@ -170,7 +171,9 @@ func (st *stream) advanceWatermark(watermark uint64) {
 	if st.host != nil {
 		st.recordPeerProgress(st.host)
 	}
+	senders := st.findSendersOfDeferredInput(committed)
 	st.releaseEvents(count)
+	st.markOldestFrames(senders, now)
 	st.watermark, st.lastProgress = watermark, now
 	st.admitJoins(st.lastProgress)
 	if len(st.events) == 0 {

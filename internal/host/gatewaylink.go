@@ -125,7 +125,7 @@ func (g *gatewayLink) handleAttach(attach *protocol.Attach) {
 }
 
 func hasRoomType(view *membership.View, name string) bool {
-	return slices.ContainsFunc(view.ListMembers(protocol.RoleHost), func(host *protocol.Member) bool {
+	return slices.Contains(view.KnownTypes, name) || slices.ContainsFunc(view.ListMembers(protocol.RoleHost), func(host *protocol.Member) bool {
 		return slices.ContainsFunc(host.RoomTypes, func(roomType protocol.RoomType) bool { return roomType.Name == name })
 	})
 }

@@ -55,6 +55,9 @@ func (v *View) VisitTrailingFields(c *wire.Codec) {
 		wire.List(c, &v.Evictions)
 	}
 	visitRollout(c, &v.Rollout, v.Members)
+	if c.HasMore() {
+		wire.ListFunc(c, &v.KnownTypes, wire.String)
+	}
 }
 
 func (d *ViewDelta) applyIsolation(base []IsolatedRoom) []IsolatedRoom {

@@ -155,7 +155,7 @@ const (
 	// DetachOutputLost means that the outbox no longer has output that the stream needs, or that
 	// the output has waited too long for the link. The gateway closes its sockets with 1013 and ends the stream.
 	DetachOutputLost
-	// DetachUnknownType means that no host has the room's type. The gateway closes
+	// DetachUnknownType means that no host has had the room's type. The gateway closes
 	// the sockets with 1008 and forgets the stream, unless an earlier attempt may have committed events.
 	DetachUnknownType
 	// DetachStorageFull means that the stores have no space to record the room's owner.

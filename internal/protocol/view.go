@@ -27,6 +27,9 @@ type View struct {
 	Evictions []Eviction
 	// Rollout is nil until the first rollout starts.
 	Rollout *Rollout
+	// KnownTypes has the names of all room types that a host has registered, also if none has them now.
+	// An earlier controller leaves it incomplete.
+	KnownTypes []string
 }
 
 // DataShardCount returns the number of shards that rooms hash to.

@@ -26,6 +26,8 @@ type ViewDelta struct {
 	Evictions        []Eviction
 	// Rollout replaces [View.Rollout], unless it is nil.
 	Rollout *Rollout
+	// KnownTypes is that of the resulting view, also if it is unchanged. It is no reason for a view.
+	KnownTypes []string
 }
 
 func (*ViewDelta) Type() MessageType { return TypeViewDelta }
@@ -47,6 +49,9 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 		wire.List(c, &d.Evictions)
 	}
 	visitRollout(c, &d.Rollout, d.Members)
+	if c.HasMore() {
+		wire.ListFunc(c, &d.KnownTypes, wire.String)
+	}
 }
 
 // IsEmpty reports whether d changes no member, shard, isolated room or rollout. Obsolete eviction records are no
@@ -84,7 +89,7 @@ func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
 		shards[change.Shard] = change.Placement
 	}
 	return &View{
-		Cluster: d.Cluster, Version: d.Version, Format: d.Format, Rollout: cmp.Or(d.Rollout, base.Rollout),
+		Cluster: d.Cluster, Version: d.Version, Format: d.Format, Rollout: cmp.Or(d.Rollout, base.Rollout), KnownTypes: d.KnownTypes,
 		Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms), Evictions: d.applyEvictions(base.Evictions),
 	}, nil
 }

@@ -37,6 +37,7 @@ type viewHeader struct {
 	version protocol.ViewVersion
 	// clusterFormat is [protocol.View.Format], whereas format is the version of the system room's own records.
 	clusterFormat protocol.Format
+	knownTypes    []string
 }
 
 func (h *viewHeader) VisitFields(c *wire.Codec) {
@@ -44,6 +45,9 @@ func (h *viewHeader) VisitFields(c *wire.Codec) {
 	wire.Fixed64(c, &h.cluster)
 	wire.Uint(c, &h.version)
 	h.clusterFormat.VisitTrailingField(c)
+	if c.HasMore() {
+		wire.ListFunc(c, &h.knownTypes, wire.String)
+	}
 }
 
 // encodeDelta returns the writes that apply delta to the system room.
@@ -52,7 +56,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	putValue := func(key []byte, value wire.Value) {
 		writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: key, Value: wire.Append(nil, value)})
 	}
-	putValue([]byte(headerKey), &viewHeader{chooseRecordFormat(delta.Format), delta.Cluster, delta.Version, delta.Format})
+	putValue([]byte(headerKey), &viewHeader{chooseRecordFormat(delta.Format), delta.Cluster, delta.Version, delta.Format, delta.KnownTypes})
 	for _, id := range delta.Removed {
 		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(protocol.MemberKeyPrefix + id)})
 	}
@@ -84,7 +88,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 func encodeView(view *protocol.View) []protocol.Write {
 	delta := protocol.ViewDelta{
 		Cluster: view.Cluster, Version: view.Version, Format: view.Format,
-		Members: view.Members, IsolatedRooms: view.IsolatedRooms, Evictions: view.Evictions, Rollout: view.Rollout,
+		Members: view.Members, IsolatedRooms: view.IsolatedRooms, Evictions: view.Evictions, Rollout: view.Rollout, KnownTypes: view.KnownTypes,
 	}
 	for shard, placement := range view.Shards {
 		delta.Shards = append(delta.Shards, protocol.ShardChange{Shard: protocol.ShardID(shard), Placement: placement})
@@ -108,6 +112,7 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 			}
 			view.Cluster, view.Version = header.cluster, header.version
 			view.Format = header.clusterFormat
+			view.KnownTypes = header.knownTypes
 		case strings.HasPrefix(key, protocol.MemberKeyPrefix):
 			var registration protocol.Registration
 			err = wire.Decode(entry.Value, &registration)

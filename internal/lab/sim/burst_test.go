@@ -13,6 +13,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // burstRoom is a room whose frames are "NUMBER DURATION". A turn uses DURATION of CPU time and
@@ -60,14 +61,16 @@ type burstClient struct {
 func startBurstScenario(t *testing.T, gatewayCount int) *burstScenario {
 	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: gatewayCount, hasNoDiskFaults: true})
 	s := &burstScenario{countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}, t}
-	s.addHost("first")
+	handler := new(burstRoom)
+	handler.process = s.startCustomHost(t, "custom", &roomd.Type{Name: "burst", New: func(roomd.Object) (roomd.Handler, error) { return handler, nil }})
+	s.world.RunFor(time.Second)
 	return s
 }
 
-func (s *burstScenario) addHost(name string) {
-	handler := new(burstRoom)
-	handler.process = s.startCustomHost(s.t, name, &roomd.Type{Name: "burst", New: func(roomd.Object) (roomd.Handler, error) { return handler, nil }})
-	s.world.RunFor(time.Second)
+func (s *burstScenario) resetHostLinks() {
+	s.world.Network.ResetConnections(func(dialer, listener *simenv.Process) bool {
+		return dialer.Machine() == "gateway-0" && listener.Machine() == "custom"
+	})
 }
 
 func (s *burstScenario) joinRoom(gatewayIndex int) *burstClient {
@@ -143,6 +146,57 @@ func TestRecalledFramesRunOnceAndInOrder(t *testing.T) {
 	s.runEditors(2*time.Second, neighbor)
 	sender.requireOrderedReplies(t)
 	assert.Len(t, sender.messages, sender.sentCount)
+}
+
+func TestRecallsSurviveResetLinks(t *testing.T) {
+	t.Parallel()
+	for period := 230 * time.Millisecond; period < 600*time.Millisecond; period += 37 * time.Millisecond {
+		s := startBurstScenario(t, 1)
+		clients := []*burstClient{s.joinRoom(0), s.joinRoom(0)}
+		for range 8 {
+			clients[0].sendFrames(12, 40*time.Millisecond)
+			s.world.RunFor(10 * time.Millisecond)
+			clients[1].sendFrames(3, 0)
+			s.world.RunFor(period)
+			s.resetHostLinks()
+			s.world.RunFor(time.Second)
+		}
+		for _, client := range clients {
+			client.requireOrderedReplies(t)
+			require.Len(t, client.messages, client.sentCount)
+		}
+	}
+}
+
+// The credit and the event limit count events, so the other gateway sends about eight per long turn.
+func TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway(t *testing.T) {
+	t.Parallel()
+	if knownissue.ExpectFailure(t, `the wait of editor`) {
+		return
+	}
+	s := startBurstScenario(t, 2)
+	sender := s.joinRoom(0)
+	var editors []*burstClient
+	for range 40 {
+		editors = append(editors, s.joinRoom(1))
+	}
+	sender.sendFrames(400, 1500*time.Millisecond)
+	s.runEditors(7*time.Second, editors...)
+}
+
+func TestBurstThatWasSentTwiceDoesNotStarveAnotherEditor(t *testing.T) {
+	t.Parallel()
+	if knownissue.ExpectFailure(t, `of editor 0`) {
+		return
+	}
+	s := startBurstScenario(t, 1)
+	sender, neighbor := s.joinRoom(0), s.joinRoom(0)
+	sender.sendFrames(300, 0)
+	sender.sendFrames(400, 45*time.Millisecond)
+	s.world.RunFor(100 * time.Millisecond)
+	s.resetHostLinks()
+	s.world.RunFor(time.Second)
+	s.runEditors(7*time.Second, neighbor)
 }
 
 func TestSlowOpensThroughManyGatewaysCloseNoEditor(t *testing.T) {
