@@ -25,9 +25,10 @@ func (b *linkBudget) addBytes(shard protocol.ShardID, size int) {
 func (b *linkBudget) hasCredit() bool { return b.sentBytes < protocol.LinkWindowBytes }
 
 // getStreamWindowBytes gives a stream a share of the link's memory limit, so that slow rooms leave some for others.
-func (b *linkBudget) getStreamWindowBytes() int {
+// Whatever other shards hold, the streams of shard can together have one window in flight.
+func (b *linkBudget) getStreamWindowBytes(shard protocol.ShardID) int {
 	const shareDivisor = 8
-	return max(minStreamWindowBytes, protocol.StreamWindowBytes-b.sentBytes/shareDivisor)
+	return max(minStreamWindowBytes, protocol.StreamWindowBytes-min(b.sentBytes/shareDivisor, b.shardBytes[shard]))
 }
 
 // isBlockedByLink reports whether the stream has an unsent event that must wait for its link's budget.
