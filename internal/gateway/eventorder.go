@@ -55,7 +55,7 @@ func (st *stream) reorderIfUnfair(now env.Instant) {
 	}
 	switch offset := slices.IndexFunc(rounds[fixedCount:max(fixedCount, lastIndex)], func(round int) bool { return round > 0 }); {
 	case offset < 0:
-	case fixedCount+offset < st.sentCount:
+	case st.events[fixedCount+offset].wasSent:
 		state.isRecalling, state.nextTime = true, now
 		st.host.link.Send(&protocol.Recall{Stream: st.id, AfterSeq: st.watermark + uint64(fixedCount)})
 	default:
@@ -63,10 +63,20 @@ func (st *stream) reorderIfUnfair(now env.Instant) {
 	}
 }
 
+// pinSentEvents precedes the end of an attempt. A host that has not answered the attach may acquire the room later, and run its copies then.
+// One that has is fenced by the next owner, but the presence values of its uncommitted turns keep their numbers as versions.
+func (st *stream) pinSentEvents() {
+	for index := 0; index < len(st.events) && st.events[index].wasSent; index++ {
+		if st.state != streamAttached || st.watermark+uint64(index) < st.acks.presenceVersion {
+			st.events[index].isPinned = true
+		}
+	}
+}
+
 // countFixedEvents returns how many events must keep their numbers. A large event is not worth a second transfer.
 func (st *stream) countFixedEvents() (count int) {
 	for index := 0; index < len(st.events) && st.events[index].wasSent; index++ {
-		if event := &st.events[index]; !st.reordering.canRecall || event.isReplayed || event.IsLarge() {
+		if event := &st.events[index]; !st.reordering.canRecall || event.isPinned || event.IsLarge() {
 			count = index + 1
 		}
 	}
@@ -114,28 +124,30 @@ func (st *stream) handleRecalled(message *protocol.Recalled) {
 	state.isRecalling = false
 	state.nextTime = now.Add(min(max(2*now.Sub(state.nextTime), reorderDelay), maxReorderInterval))
 	if message.FirstSeq > st.watermark {
-		for st.getNextSeq() > message.FirstSeq {
-			st.unsendLastEvent(now)
-		}
+		st.unsendEvents(int(min(message.FirstSeq-st.watermark-1, uint64(len(st.events)))), now)
 	}
 	st.sortUnsentEvents(message.RunningSocket)
 	st.queueSend()
 }
 
-// unsendLastEvent undoes the sending of the last event in flight. Its deadlines keep running.
-func (st *stream) unsendLastEvent(now env.Instant) {
-	st.sentCount--
-	event := &st.events[st.sentCount]
-	event.wasSent = false
-	st.sentBytes -= event.Size()
-	st.host.addSentBytes(st, -event.Size())
-	st.host.window.RecordAnswer(event.batch, now)
-	switch event.Kind {
-	case protocol.EventFrame:
-		event.socket.unsentFrameCount++
-	case protocol.EventRequest:
-		st.unsentRequestCount++
+// unsendEvents undoes the sending of the events from firstIndex on, in any attempt. Their deadlines keep running.
+func (st *stream) unsendEvents(firstIndex int, now env.Instant) {
+	for index := firstIndex; index < len(st.events) && st.events[index].wasSent; index++ {
+		event := &st.events[index]
+		event.wasSent = false
+		if index < st.sentCount {
+			st.sentBytes -= event.Size()
+			st.host.addSentBytes(st, -event.Size())
+			st.host.window.RecordAnswer(event.batch, now)
+		}
+		switch event.Kind {
+		case protocol.EventFrame:
+			event.socket.unsentFrameCount++
+		case protocol.EventRequest:
+			st.unsentRequestCount++
+		}
 	}
+	st.sentCount = min(st.sentCount, firstIndex)
 }
 
 // sortUnsentEvents orders the unsent events by round. If runningSocket has an excess, all its events go last: a turn

@@ -6,20 +6,19 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestOnlyEventsOfTheCurrentAttemptCanBeRecalled(t *testing.T) {
-	st := new(stream)
-	st.reordering.canRecall = true
-	st.events = make([]retainedEvent, 5)
-	st.takeNextEvent()
-	st.takeNextEvent()
-	assert.Zero(t, st.countFixedEvents())
-	st.restartSending()
-	for range 4 {
+func TestEventsThatAnotherHostMayRunCannotBeRecalled(t *testing.T) {
+	for state, expectedCount := range map[streamState]int{streamAttaching: 3, streamAttached: 1} {
+		st := new(stream)
+		st.state, st.events, st.acks.presenceVersion = state, make([]retainedEvent, 5), 1
+		for range 3 {
+			st.takeNextEvent()
+		}
+		st.pinSentEvents()
 		st.takeNextEvent()
+		assert.Equal(t, 4, st.countFixedEvents(), "with a host that answers no recall")
+		st.reordering.canRecall = true
+		assert.Equal(t, expectedCount, st.countFixedEvents())
 	}
-	assert.Equal(t, 2, st.countFixedEvents())
-	st.reordering.canRecall = false
-	assert.Equal(t, 4, st.countFixedEvents())
 }
 
 func TestRelayedValueKeepsItsPositionAmongItsSocketsEvents(t *testing.T) {

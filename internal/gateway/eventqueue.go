@@ -23,7 +23,7 @@ type retainedEvent struct {
 	oldestTime   env.Instant
 	batch        flow.Batch // of this attempt, in the last event of a batch
 	wasSent      bool       // in any attempt, which fixes its number unless the host returns it
-	isReplayed   bool       // an earlier attempt has sent it, so it cannot be recalled
+	isPinned     bool       // it cannot be recalled
 	isFirstFrame bool       // its socket had no other uncommitted input
 	isRepeated   bool       // a query whose first reply was lost
 }
@@ -88,9 +88,6 @@ func (q *eventQueue) takeNextEvent() *protocol.Event {
 
 // restartSending ends an attempt, and returns the bytes that were in flight.
 func (q *eventQueue) restartSending() (releasedBytes int) {
-	for index := 0; index < len(q.events) && q.events[index].wasSent; index++ {
-		q.events[index].isReplayed = true
-	}
 	releasedBytes = q.sentBytes
 	q.sentCount, q.sentBytes = 0, 0
 	return releasedBytes

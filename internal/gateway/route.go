@@ -243,6 +243,7 @@ func (st *stream) scheduleRetry(now env.Instant) {
 
 func (st *stream) leaveHost() {
 	if st.host != nil {
+		st.pinSentEvents()
 		st.host.addSentBytes(st, -st.restartSending())
 		st.reordering = reordering{}
 		st.isSendQueued = false

@@ -44,29 +44,26 @@ func (r *room) answerRecalls() {
 
 func (s *stream) answerRecall(afterSeq uint64, runningSocket protocol.SocketID) {
 	answer := &protocol.Recalled{StreamHeader: s.buildHeader(), RunningSocket: runningSocket}
-	if r := s.room; r.activity != nil && r.phase == phaseServing && !s.isEnding {
-		// The events up to the watermark are repeated queries.
-		answer.FirstSeq = r.activity.queue.removeInputs(s, max(afterSeq, s.getState().Watermark))
-	}
-	if answer.FirstSeq != 0 {
-		s.progress.RecordRecall(answer.FirstSeq)
+	if r := s.room; r.phase == phaseServing && !s.isEnding {
+		lastSeq := max(afterSeq, s.getState().Watermark)
+		if r.activity != nil {
+			lastSeq = r.activity.queue.removeInputs(s, lastSeq)
+		}
+		s.progress.RecordRecall(lastSeq)
+		answer.FirstSeq = lastSeq + 1
 	}
 	s.link.Send(answer)
 }
 
-// removeInputs removes the inputs of s that follow both afterSeq and all that have begun. It returns the first one's number, or zero.
-func (q *eventQueue) removeInputs(s *stream, afterSeq uint64) (firstSeq uint64) {
+// removeInputs removes the inputs of s that follow both afterSeq and all that have begun. It returns the last number that it keeps.
+func (q *eventQueue) removeInputs(s *stream, afterSeq uint64) (lastSeq uint64) {
 	for index := range q.events {
 		if event := &q.events[index]; event.stream == s && event.hasBegun() {
 			afterSeq = max(afterSeq, event.Seq)
 		}
 	}
 	q.events = slices.DeleteFunc(q.events, func(event queuedEvent) bool {
-		isRemoved := event.stream == s && event.Kind == app.EventInput && event.Seq > afterSeq
-		if isRemoved && firstSeq == 0 {
-			firstSeq = event.Seq
-		}
-		return isRemoved
+		return event.stream == s && event.Kind == app.EventInput && event.Seq > afterSeq
 	})
-	return firstSeq
+	return afterSeq
 }

@@ -66,8 +66,8 @@ func (p *Progress) RecordReceipt(seq uint64) {
 	p.isWindowFull = false
 }
 
-// RecordRecall notes that the events from firstSeq on have left the queue without a turn.
-func (p *Progress) RecordRecall(firstSeq uint64) { p.receivedSeq = firstSeq - 1 }
+// RecordRecall notes that the events after lastSeq have left the queue without a turn.
+func (p *Progress) RecordRecall(lastSeq uint64) { p.receivedSeq = min(p.receivedSeq, lastSeq) }
 
 // RecordFullWindow notes that the last received event had [protocol.Events.FillsWindow].
 func (p *Progress) RecordFullWindow() { p.isWindowFull = true }

@@ -50,7 +50,8 @@ func (h *burstRoom) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.
 
 type burstScenario struct {
 	countedRoom
-	t *testing.T
+	t     *testing.T
+	owner *simenv.Process
 }
 
 type burstClient struct {
@@ -60,11 +61,16 @@ type burstClient struct {
 
 func startBurstScenario(t *testing.T, gatewayCount int) *burstScenario {
 	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: gatewayCount, hasNoDiskFaults: true})
-	s := &burstScenario{countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}, t}
-	handler := new(burstRoom)
-	handler.process = s.startCustomHost(t, "custom", &roomd.Type{Name: "burst", New: func(roomd.Object) (roomd.Handler, error) { return handler, nil }})
-	s.world.RunFor(time.Second)
+	s := &burstScenario{countedRoom: countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}, t: t}
+	s.owner = s.addHost("custom")
 	return s
+}
+
+func (s *burstScenario) addHost(name string) *simenv.Process {
+	handler := new(burstRoom)
+	handler.process = s.startCustomHost(s.t, name, &roomd.Type{Name: "burst", New: func(roomd.Object) (roomd.Handler, error) { return handler, nil }})
+	s.world.RunFor(time.Second)
+	return handler.process
 }
 
 func (s *burstScenario) resetHostLinks() {
@@ -168,6 +174,24 @@ func TestRecallsSurviveResetLinks(t *testing.T) {
 	}
 }
 
+func TestRecallsSurviveTheCrashOfTheOwner(t *testing.T) {
+	t.Parallel()
+	for delay := 20 * time.Millisecond; delay < time.Second; delay += 61 * time.Millisecond {
+		s := startBurstScenario(t, 1)
+		sender, neighbor := s.joinRoom(0), s.joinRoom(0)
+		s.addHost("successor")
+		sender.sendFrames(300, 0)
+		sender.sendFrames(100, 20*time.Millisecond)
+		s.world.RunFor(10 * time.Millisecond)
+		neighbor.sendFrames(3, 0)
+		s.world.RunFor(delay)
+		s.owner.Kill()
+		s.runEditors(2*time.Second, neighbor)
+		sender.requireOrderedReplies(t)
+		require.Len(t, sender.messages, sender.sentCount)
+	}
+}
+
 // The credit and the event limit count events, so the other gateway sends about eight per long turn.
 func TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway(t *testing.T) {
 	t.Parallel()
@@ -186,9 +210,6 @@ func TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway(t *testing.T) {
 
 func TestBurstThatWasSentTwiceDoesNotStarveAnotherEditor(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `of editor 0`) {
-		return
-	}
 	s := startBurstScenario(t, 1)
 	sender, neighbor := s.joinRoom(0), s.joinRoom(0)
 	sender.sendFrames(300, 0)
@@ -196,7 +217,8 @@ func TestBurstThatWasSentTwiceDoesNotStarveAnotherEditor(t *testing.T) {
 	s.world.RunFor(100 * time.Millisecond)
 	s.resetHostLinks()
 	s.world.RunFor(time.Second)
-	s.runEditors(7*time.Second, neighbor)
+	s.runEditors(2*time.Second, neighbor)
+	sender.requireOrderedReplies(t)
 }
 
 func TestSlowOpensThroughManyGatewaysCloseNoEditor(t *testing.T) {
