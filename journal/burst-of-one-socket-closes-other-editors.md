@@ -1,31 +1,35 @@
 # One socket's burst closed the room's other editors
 
-## Who found it
+**Found by.** Independent testers, which were models, on real processes. Two later finds bypassed the first fix.
 
-An independent tester (a model), in the area stress.
+**Symptom.** One socket sent 400 frames of 45 ms, and the editors on every gateway closed with 1013. After the first fix, that still happened if cheap frames
+came first or if turns took over 1 s. If the sender disconnected, the editors of its gateway waited 9 s.
 
-## How it showed
+**Cause.** A sent event could be neither overtaken nor withdrawn, and the host ran all gateways' events in order of arrival. A disconnect put the sender's whole backlog
+into the gateway's queue, outside the round-robin.
 
-A client sent 300 small frames that took about 40 ms each. The editors on every gateway of the room waited for over 12 s, and closed with 1013.
+**First fix.** `flow.EventLimit` starts a stream at 8 events in flight and grows with answers. It stays, but it guesses costs from earlier events.
 
-## Cause
+**Fix.** Both ends react to actual waits. A gateway whose event has waited 200 ms behind another sender's excess sends a `Recall`. The host returns what it has not begun,
+and the gateway sorts its queue round-robin. A host with a standing queue interleaves its gateways. At both ends the sender of the last turn goes last, because equal numbers
+of turns would give a sender of long turns nearly all of the time.
 
-Queues must be bounded by time, but a gateway could send 256 events before the host had timed any. The credit arrived afterwards, and a sent event can be neither overtaken nor withdrawn.
+Renumbering is safe only if no other copy of an event can run. Events of an attempt that got no `Attached` therefore keep their numbers.
 
-## Fix
+A fixed limit per socket was rejected without a trial: it would bound one socket's throughput by the commit time, and eight long turns would still be too many.
 
-`flow.EventLimit` starts a stream at 8 events in flight. It grows with answers while the host reports no queue, [falls back to 8](event-limit-collapse-closes-editors.md) at the lowest credit, and never exceeds four times what the stream has just used.
-Four more events may leave to deliver the frame of a socket that had nothing outstanding. The rest waits in the gateway, which serves sockets in turn.
+| Beside 400 frames of 45 ms, one run each on real processes | Before | Longest wait now |
+|---|---|---|
+| After 300 cheap frames | All 4 editors close | 0.43 s |
+| The sender disconnects | 9 s | 0.60 s |
+| 100 editors at 10 edits/s on its gateway, with slow commits | All close | 2.4 s |
+| 40 frames of 2 s instead, beside 22 editors | Not run | 6.4 s |
 
-Two designs were rejected without a trial. Reordering at the host cannot help sockets of the same gateway, because a watermark covers a stream's events in order.
-A limit that follows latency would mistake a slow disk for a queue.
+**Cost.** A recall stops its stream's sending for one round trip and the running turn, at most once per 200 ms, and the recalled events are sent twice. Throughput was not measured.
+Frames of different sockets can run in another order than they arrived. With an earlier host, only unsent events are reordered.
 
-## Cost
+**Still open.** The credit and the event limit count events. While one gateway's turns take over a second, each other gateway sends about eight events per turn,
+which is too few for dozens of busy editors. A fix needs a credit per gateway, by the time that its events have used.
 
-A sudden burst of cheap events needs three more round trips to reach 256 in flight; the effect on latency was not measured. The first 8 events are still sent blindly, so a burst of turns of over a second each can still close others.
-
-A host postpones the commit of numbered cursors, which could now fill the limit. The new trailing field `Events.FillsWindow` makes it commit. An older host ignores the field, so an edit can wait for that postponed commit during an upgrade.
-
-## Test
-
-`TestBurstOfCostlyFramesBarelyDelaysAnotherSocket`, `TestStreamWindowBoundsEventsInFlight` and `TestEventThatFillsTheGatewaysWindowCommitsAtOnce`.
+**Tests.** `TestBurstDoesNotStarveOtherEditors`, `TestSlowOpensThroughManyGatewaysCloseNoEditor` and the other tests of `internal/lab/sim/burst_test.go`.
+`TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway` is expected to fail.

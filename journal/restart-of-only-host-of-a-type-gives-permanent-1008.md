@@ -6,9 +6,9 @@
 
 **Cause.** A permanent refusal needs a permanent cause. The gateway knew only the types of its current view.
 
-**Fix.** A type stays known for 10 minutes after its last host has left. **Still open:** a gateway that starts during the outage has never seen the
-type, and no gateway can tell a longer outage from the type's removal.
+**Fix.** The view lists every type that a host has ever registered, and the controllers store that list. Only a type outside it is refused permanently.
+The first fix, a gateway's own memory of 10 minutes, missed gateways that started during the outage. It remains for controllers of earlier releases.
 
-**Cost.** Clients of a removed type get 503 or 504 for 10 minutes, before 1008 or 404.
+**Cost.** Nothing tells a removed type from an outage, so its clients get 503 or 504 indefinitely, instead of 1008 or 404. An earlier controller that becomes active drops the list.
 
-**Test.** `TestTypeIsUnknownOnlyLongAfterItsLastHostLeft`.
+**Tests.** `TestTypeWhoseOnlyHostIsDownIsNeverRefusedPermanently`, and for earlier controllers `TestTypeIsUnknownOnlyLongAfterItsLastHostLeft`.

@@ -44,11 +44,9 @@ func (r *room) answerRecalls() {
 
 func (s *stream) answerRecall(afterSeq uint64, runningSocket protocol.SocketID) {
 	answer := &protocol.Recalled{StreamHeader: s.buildHeader(), RunningSocket: runningSocket}
-	if r := s.room; r.phase == phaseServing && !s.isEnding {
-		lastSeq := max(afterSeq, s.getState().Watermark)
-		if r.activity != nil {
-			lastSeq = r.activity.queue.removeInputs(s, lastSeq)
-		}
+	// A room without an instance keeps its events, or it would lose its position among the wakes.
+	if a := s.room.activity; s.room.phase == phaseServing && !s.isEnding && a != nil && a.instance != nil {
+		lastSeq := a.queue.removeInputs(s, max(afterSeq, s.getState().Watermark))
 		s.progress.RecordRecall(lastSeq)
 		answer.FirstSeq = lastSeq + 1
 	}
