@@ -181,7 +181,7 @@ func (st *stream) sortUnsentEvents(runningSocket protocol.SocketID) {
 	st.renumberRelayedValues(firstIndex, order)
 }
 
-// promoteBacklogs lets the other sockets catch up while one has more than maxUnsentFrames unsent, because
+// promoteBacklogs lets the other sockets catch up while a sender has more unsent events than the queue admits, because
 // each frame that they decode later joins the queue behind those. A long backlog is that of another fast sender.
 func (st *stream) promoteBacklogs(runningSocket protocol.SocketID) {
 	var sockets []*socket
@@ -196,7 +196,7 @@ func (st *stream) promoteBacklogs(runningSocket protocol.SocketID) {
 			}
 		}
 	}
-	if !hasExcess {
+	if len(sockets) == 0 || !hasExcess && int(st.unsentRequestCount) <= maxUnsentFrames*len(isVisited) {
 		return
 	}
 	frameLimit := int32(min(maxPromotedFrames, maxPromotedEvents/len(isVisited)))
