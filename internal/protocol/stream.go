@@ -249,7 +249,7 @@ func (m *Events) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &m.FillsWindow)
 	}
-	if c.HasMore() {
+	if c.HasMoreIf(len(m.Departures) > 0) {
 		wire.List(c, &m.Departures)
 	}
 }
