@@ -1,20 +1,26 @@
-# A blocked system shard and one missing controller stop all rooms (open)
+# A blocked system shard and one missing controller stopped all rooms
 
 **Found by.** An independent tester of storage, a model, on real processes.
 
 **Symptom.** Two stores of shard 0 and one of three controllers were down. Rooms whose own shards had a quorum got 503. No data was lost.
-Starting the controller or one of the stores ends the outage.
 
-**Cause.** A host serves only while the active controller, the system shard or every controller confirms its membership. It cannot tell missing
+**Cause.** A host served only while the active controller, the system shard or every controller confirmed its membership. It cannot tell missing
 nodes from nodes behind a partition. Those three could have removed it and given its rooms to another host. Fencing would protect the state,
 but viewers of a room that commits nothing would silently miss the new owner's output.
 
-**Why it is open.** Two small changes were considered, and both trade the outage for that wrong answer:
+**Fix.** A room has no other owner until its own shard says so. After 0.5 s without a confirmation of its membership, a host reads the header of
+each attached room in rounds of 0.4 s. It drops a room with another owner, and detaches one whose read is late, with the time until which it was confirmed.
+The confirmation of the whole link then holds for the remaining rooms, so no message changed. An attach waits for its room's read. A host that
+reaches no shard, or has read of its removal, still detaches everything.
+
+Two smaller changes were rejected, because both trade the outage for that wrong answer:
 
 - A majority of controllers proves nothing, because any one controller can commit a view.
 - A refused connection does not prove an exit, and a lost machine refuses nothing.
 
-A correct fix confirms ownership for each room in the room's own shard. Confirmations to gateways now cover a whole link, so they would have to
-become per room, and a host would read every attached room about once a second. That protocol change has not been built.
+**Cost.** During such a fault the stores answer 2.5 reads per second for each room with sockets, with at most 256 outstanding per host and shard. Rooms beyond
+what they can answer in a round close with 1013, as all did before. Idle sockets of a blocked shard close too.
 
-**Test.** `TestOtherShardsServeWithoutTheSystemShardAndOneController`, an expected failure.
+**Tests.** `TestOtherShardsServeWithoutTheSystemShardAndOneController`, `TestHostWithoutMembershipServesOnlyTheRoomsThatTheirShardsConfirm`.
+`TestDataShardDoesNotConfirmAnOwner` required the outage: a detach although the room's shard named the host as its owner. It now requires the same
+deadline if the room has another epoch, or if the shard answers every read but the room's.

@@ -138,18 +138,24 @@ func TestIdleOwnerDetachesWhenCutOff(t *testing.T) {
 	s.requireCounts(2)
 }
 
+// The room's shard answers all other reads, which say nothing about the room's owner.
 func TestDataShardDoesNotConfirmAnOwner(t *testing.T) {
-	c := newCluster(t)
-	h := c.addHost(Config{})
-	s := c.addGateway().join(testRoom, h)
-	c.partition("controller", h.process.Machine())
-	c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
-		if request.Command.Room == protocol.SystemRoom {
-			return storetest.HoldRequest
+	for _, isReplaced := range []bool{false, true} {
+		c := newCluster(t)
+		h := c.addHost(Config{})
+		s := c.addGateway().join(testRoom, h)
+		c.partition("controller", h.process.Machine())
+		c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+			if room := request.Command.Room; room == protocol.SystemRoom || room == testRoom && !isReplaced {
+				return storetest.HoldRequest
+			}
+			return storetest.Execute
 		}
-		return storetest.Execute
+		if isReplaced {
+			c.getHeader().Epoch++
+		}
+		require.Less(t, c.measureDuration(func() { s.waitForDetach(protocol.DetachRetry) }), protocol.HandoffDeadline)
 	}
-	require.Less(t, c.measureDuration(func() { s.waitForDetach(protocol.DetachRetry) }), protocol.HandoffDeadline)
 }
 
 func TestIdleOwnerLearnsOfRemovalFromStore(t *testing.T) {

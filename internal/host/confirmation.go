@@ -35,16 +35,25 @@ func (c *remoteClock) convertTime(local env.Instant) env.Instant {
 
 // sendConfirmation adds no packet, because the link's next write or keepalive carries the message.
 func (g *gatewayLink) sendConfirmation() {
-	if !g.clock.hasSamples {
-		return
+	if g.clock.hasSamples {
+		g.SendLazily(g.buildConfirmation())
 	}
+}
+
+func (g *gatewayLink) sendConfirmationNow() {
+	if g.clock.hasSamples {
+		g.Send(g.buildConfirmation())
+	}
+}
+
+func (g *gatewayLink) buildConfirmation() *protocol.Confirmation {
 	h := g.host
 	message := &protocol.Confirmation{Time: int64(g.clock.convertTime(h.contact.getOwnershipTime(h.loop.Now())))}
 	if h.hasController() {
 		duration := min(h.store.GetOutageDuration(), h.loop.Now().Sub(h.contact.lastWithoutController))
 		message.StoreOutageMilliseconds = uint32(duration.Milliseconds())
 	}
-	g.SendLazily(message)
+	return message
 }
 
 // OnKeepalive implements link.KeepaliveHandler. The confirmation of the last tick can be a whole tick old.
@@ -63,13 +72,18 @@ func (h *Host) detachUnansweredTransfers(now env.Instant) {
 		if m == nil || m.step != stepTransfer || now.Sub(m.stepStart) < transferReplyTimeout {
 			continue
 		}
-		for _, s := range r.streams {
-			detach := protocol.Detach{Reason: protocol.DetachRetry}
-			if s.isAttached() && s.link.clock.hasSamples {
-				detach.ConfirmedTime = int64(s.link.clock.convertTime(m.stepStart))
-			}
-			s.detachLink(detach)
+		r.detachStreams(m.stepStart)
+	}
+}
+
+// detachStreams makes the room's gateways attach again, under a handoff deadline that counts from confirmedTime at the latest.
+func (r *room) detachStreams(confirmedTime env.Instant) {
+	for _, s := range r.streams {
+		detach := protocol.Detach{Reason: protocol.DetachRetry}
+		if s.isAttached() && s.link.clock.hasSamples {
+			detach.ConfirmedTime = int64(s.link.clock.convertTime(confirmedTime))
 		}
+		s.detachLink(detach)
 	}
 }
 

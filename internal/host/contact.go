@@ -32,6 +32,8 @@ type contactState struct {
 	listedCommitSeq uint64
 	// removalTime is when a probe found the host unlisted. Only a controller's later confirmation outweighs that.
 	removalTime env.Instant
+	// lastShardAnswer is the start of the latest read of the ownershipCheck that a data shard has answered.
+	lastShardAnswer env.Instant
 	// lastWithoutController is the last tick at which no active controller was in contact.
 	lastWithoutController env.Instant
 	isIsolated            bool
@@ -62,12 +64,22 @@ func (c *contactState) mayBeRemoved(now env.Instant) bool {
 	return c.removalTime != 0 || now.Sub(c.lastConfirmed) > isolationTimeout
 }
 
+func (c *contactState) recordShardAnswer(sendTime env.Instant) {
+	c.lastShardAnswer = max(c.lastShardAnswer, sendTime)
+}
+
+// canCheckOwnership reports whether the data shards can confirm the rooms of a host whose removal is not known.
+func (c *contactState) canCheckOwnership(now env.Instant) bool {
+	return c.removalTime == 0 && c.lastShardAnswer != 0 && now.Sub(c.lastShardAnswer) <= isolationTimeout
+}
+
 func (h *Host) hasController() bool {
 	return h.loop.Now().Sub(h.agent.LastConfirmed()) <= membership.ControllerTimeout
 }
 
 // checkContact detaches all streams when the host may have been removed without
-// being told. Fencing alone protects the state, but a room that commits nothing
+// being told, and no [ownershipCheck] is possible.
+// Fencing alone protects the state, but a room that commits nothing
 // would never notice it, and its viewers would silently miss the new owner's output.
 func (h *Host) checkContact() {
 	if h.agent.Self() == nil {
@@ -76,6 +88,7 @@ func (h *Host) checkContact() {
 	now := h.loop.Now()
 	h.contact.recordControllerTimes(h.agent.LastConfirmed(), h.agent.GetUnanimousTime(), now)
 	h.detachUnansweredTransfers(now)
+	h.updateOwnershipCheck(now)
 	for _, g := range h.gatewayLinks.Items {
 		g.handleTick(now)
 	}
@@ -86,14 +99,14 @@ func (h *Host) checkContact() {
 	}
 
 	wasIsolated := h.contact.isIsolated
-	h.contact.isIsolated = h.contact.mayBeRemoved(now)
+	h.contact.isIsolated = h.contact.mayBeRemoved(now) && !h.contact.canCheckOwnership(now)
 	if h.contact.isIsolated && !wasIsolated {
 		h.logger.Warn("detaching all streams", "reason", errIsolated)
 		for _, g := range h.gatewayLinks.Items {
 			g.Fail(errIsolated)
 		}
 	} else if wasIsolated && !h.contact.isIsolated {
-		h.logger.Info("membership is confirmed again")
+		h.logger.Info("membership or ownership is confirmed again")
 	}
 }
 

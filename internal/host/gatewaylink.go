@@ -119,6 +119,9 @@ func (g *gatewayLink) handleAttach(attach *protocol.Attach) {
 	case attach.Epoch > r.header.Epoch:
 		r.holdAttach(g, attach)
 		r.dropFenced()
+	case h.ownershipCheck.needsRead(r):
+		r.holdAttach(g, attach)
+		h.ownershipCheck.requestRead(r)
 	default:
 		r.attachStream(g, attach)
 	}

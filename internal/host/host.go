@@ -72,9 +72,11 @@ type Host struct {
 	maintenance *workqueue.Backlog[*room]
 	contact     contactState
 	probes      deque.Deque[*storeclient.Request]
-	mover       mover
-	containment *containment
-	shutdown    *shutdown // nil until Shutdown
+	// ownershipCheck is nil while the membership is confirmed.
+	ownershipCheck *ownershipCheck
+	mover          mover
+	containment    *containment
+	shutdown       *shutdown // nil until Shutdown
 
 	usage            Usage
 	isMeasuringUsage bool
@@ -235,5 +237,6 @@ func (h *Host) dropRooms() {
 		r.dropFromHost(protocol.Detach{Reason: protocol.DetachRetry})
 	}
 	h.cancelProbes(0)
+	h.endOwnershipCheck()
 	h.contact = contactState{}
 }
