@@ -59,6 +59,22 @@ func TestEvidenceAboutAStallAppliesOnlyIfTheHostIsRemoved(t *testing.T) {
 	require.NotNil(t, c.view.FindIsolatedRoom(faultyRoom))
 }
 
+func TestRefutedCauseReleasesOnlyItsSuspects(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	reporter, evidence := c.startMonitor("host-0")
+	evidence.Rooms = []protocol.IsolatedRoom{
+		{Room: "board/confirmed", Cause: "growth", IsConfirmed: true}, {Room: "board/healthy", Cause: "growth"}, {Room: "board/other", Cause: "exit"},
+	}
+	reporter.SetEvidence(evidence)
+	c.nodes["host-0"].Pause()
+	c.waitUntilRemoved(time.Second, "host-0")
+	require.Len(t, c.view.IsolatedRooms, 3)
+
+	reporter.SetEvidence(protocol.CrashEvidence{Host: evidence.Host, RefutedCause: "growth"})
+	c.waitUntil(time.Second, "the suspect is released", func() bool { return c.view.FindIsolatedRoom("board/healthy") == nil })
+	require.Len(t, c.view.IsolatedRooms, 2)
+}
+
 func TestIsolationSurvivesControllersUntilItIsReleased(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	_, err := callMethod(c, admin.Isolate, admin.IsolateRequest{Room: "board"})

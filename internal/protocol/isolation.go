@@ -84,6 +84,8 @@ func (d *ViewDelta) applyIsolation(base []IsolatedRoom) []IsolatedRoom {
 type CrashEvidence struct {
 	Host  Incarnation
 	Rooms []IsolatedRoom
+	// RefutedCause, unless it is empty, releases the suspects that have this cause, because the host has survived it.
+	RefutedCause string
 }
 
 func (*CrashEvidence) Type() MessageType { return TypeCrashEvidence }
@@ -91,4 +93,7 @@ func (*CrashEvidence) Type() MessageType { return TypeCrashEvidence }
 func (m *CrashEvidence) VisitFields(c *wire.Codec) {
 	wire.Fixed64(c, &m.Host)
 	wire.List(c, &m.Rooms)
+	if c.HasMoreIf(m.RefutedCause != "") {
+		wire.String(c, &m.RefutedCause)
+	}
 }

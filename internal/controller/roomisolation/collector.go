@@ -55,16 +55,28 @@ func (c *Collector) IsAwaited(host protocol.Incarnation) bool {
 	return slices.ContainsFunc(c.monitors, func(m *monitorLink) bool { return m.evidence.Host == host && !m.isClosed })
 }
 
-// AddEvidence moves the evidence about each host that is not in the successor of view to delta.
+// AddEvidence moves the evidence about each host that is not in the successor of view to delta, and releases refuted suspects.
 func (c *Collector) AddEvidence(delta *protocol.ViewDelta, view *membership.View) {
 	for _, monitor := range c.monitors {
 		evidence := &monitor.evidence
+		if evidence.RefutedCause != "" {
+			releaseSuspects(delta, view, evidence.RefutedCause)
+			evidence.RefutedCause = ""
+		}
 		if len(evidence.Rooms) == 0 {
 			continue
 		}
 		if host := view.FindByIncarnation(evidence.Host); host == nil || slices.Contains(delta.Removed, host.ID) {
 			delta.IsolatedRooms = append(delta.IsolatedRooms, evidence.Rooms...)
 			evidence.Rooms = nil
+		}
+	}
+}
+
+func releaseSuspects(delta *protocol.ViewDelta, view *membership.View, cause string) {
+	for _, entry := range view.IsolatedRooms {
+		if !entry.IsConfirmed && entry.Cause == cause {
+			delta.ReleasedRooms = append(delta.ReleasedRooms, entry.Room)
 		}
 	}
 }

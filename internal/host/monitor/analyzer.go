@@ -38,6 +38,10 @@ type analyzer struct {
 	listTurns        func() []evidence.Turn
 
 	runaway runawayDetector
+	// symptom is the detector's latest one, except that growingTurnSymptom replaces no other.
+	symptom string
+	// refutedCause is for [protocol.CrashEvidence]. It is empty while there is evidence.
+	refutedCause string
 	// growthByRoom has the rises of peakBytes that were seen during each room's turns, since
 	// the host last used less than half its limit. It finds a room that leaks a little in each turn.
 	growthByRoom map[protocol.RoomID]int
@@ -52,17 +56,31 @@ type analyzer struct {
 
 // addSample returns the rooms to isolate if the host were removed now.
 func (a *analyzer) addSample(now time.Time, heartbeat evidence.Heartbeat, memoryBytes int) []protocol.IsolatedRoom {
-	symptom := a.runaway.addSample(now, heartbeat, memoryBytes, a.listTurns)
+	a.updateSymptom(a.runaway.addSample(now, heartbeat, memoryBytes, a.listTurns))
 	a.attributeGrowth(memoryBytes)
 	a.measureRunRate(now, heartbeat.RunCount)
 	switch {
 	case memoryBytes > a.maxMemoryBytes:
 		failure := "exceeded its memory limit of " + humanize.IBytes(uint64(a.maxMemoryBytes))
 		return a.addRecentSuspects(a.listSuspects(failure), failure)
-	case symptom != "":
-		return a.listSuspects(symptom)
+	case a.symptom != "":
+		return a.listSuspects(a.symptom)
 	}
 	return nil
+}
+
+func (a *analyzer) updateSymptom(symptom string) {
+	switch {
+	case symptom == "" && a.symptom == growingTurnSymptom:
+		a.refutedCause = a.describeRunningRoom(growingTurnSymptom)
+	case symptom == growingTurnSymptom && a.symptom != "":
+		return // The end of the turn must not release a room that had a stronger symptom.
+	}
+	a.symptom = symptom
+}
+
+func (a *analyzer) describeRunningRoom(failure string) (cause string) {
+	return fmt.Sprintf("it was running when host %s %s", a.host, failure)
 }
 
 func (a *analyzer) measureRunRate(now time.Time, runCount uint64) {
@@ -122,13 +140,15 @@ func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom, failure s
 	return suspects
 }
 
+// listSuspects also withdraws the refutation of earlier evidence, which could apply to the new.
 func (a *analyzer) listSuspects(failure string) (suspects []protocol.IsolatedRoom) {
+	a.refutedCause = ""
 	growing := slices.SortedFunc(maps.Keys(a.growthByRoom), func(first, second protocol.RoomID) int {
 		return cmp.Or(cmp.Compare(a.growthByRoom[second], a.growthByRoom[first]), cmp.Compare(first, second))
 	})
 	inTurn, inTask := a.listRunningRooms()
 	rooms := slices.Concat(inTurn, growing[:min(len(growing), maxGrowthSuspects)], inTask)
-	cause := fmt.Sprintf("it was running when host %s %s", a.host, failure)
+	cause := a.describeRunningRoom(failure)
 	for _, room := range rooms[:min(len(rooms), protocol.MaxIsolatedRooms)] {
 		suspects = append(suspects, protocol.IsolatedRoom{Room: room, Cause: cause})
 	}

@@ -151,3 +151,27 @@ func TestMemoryLimitSuspectsTheRoomsThatRanLast(t *testing.T) {
 	a.listRecentRooms = func() []protocol.RoomID { return []protocol.RoomID{"a/idle"} }
 	require.Contains(t, indexRooms(a.addSample(time.Now(), evidence.Heartbeat{}, memoryLimit+1)), protocol.RoomID("a/idle"))
 }
+
+func TestHostThatSurvivesAGrowingTurnRefutesItsSuspects(t *testing.T) {
+	const sampleInterval = 50 * time.Millisecond
+	for growthBytes, expectsRefutation := range map[int]bool{5 << 20: true, minStallGrowthBytes: false} {
+		a, now := newAnalyzer(new(protocol.RoomID("a/turn"))), time.Now()
+		a.maxMemoryBytes = 1 << 40
+		memoryBytes := 0
+		for range 10 {
+			now, memoryBytes = now.Add(sampleInterval), memoryBytes+growthBytes
+			a.addSample(now, evidence.Heartbeat{Count: 1}, memoryBytes)
+		}
+		suspects := a.addSample(now, evidence.Heartbeat{Count: 2}, memoryBytes)
+		require.NotEmpty(t, suspects)
+		require.Empty(t, a.refutedCause, "the turn is still running")
+
+		a.listTurns = func() []evidence.Turn { return nil }
+		for range 2 {
+			require.Empty(t, a.addSample(now, evidence.Heartbeat{Count: 3}, memoryBytes))
+			require.Equal(t, expectsRefutation, a.refutedCause == suspects[0].Cause, growthBytes)
+		}
+		a.analyzeExit(evidence.Crash{})
+		require.Empty(t, a.refutedCause)
+	}
+}

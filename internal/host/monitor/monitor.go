@@ -43,15 +43,16 @@ func Run(config node.Config, maxMemoryBytes int) error {
 	}
 	var reporter *roomisolation.Reporter
 	loop.Post(func() { reporter = roomisolation.StartReporter(loop, config) })
+	hostAnalyzer := &analyzer{
+		host: config.ID, maxMemoryBytes: maxMemoryBytes,
+		listRunningRooms: table.ListRunningRooms, listRecentRooms: table.ListRecentRooms, listTurns: table.ListTurns,
+	}
 	report := func(rooms []protocol.IsolatedRoom) {
-		message := protocol.CrashEvidence{Host: table.GetHeartbeat().Host, Rooms: rooms}
+		message := protocol.CrashEvidence{Host: table.GetHeartbeat().Host, Rooms: rooms, RefutedCause: hostAnalyzer.refutedCause}
 		loop.Post(func() { reporter.SetEvidence(message) })
 	}
 
-	observeHost(host, table, &analyzer{
-		host: config.ID, maxMemoryBytes: maxMemoryBytes,
-		listRunningRooms: table.ListRunningRooms, listRecentRooms: table.ListRecentRooms, listTurns: table.ListTurns,
-	}, report, config.Logger)
+	observeHost(host, table, hostAnalyzer, report, config.Logger)
 	loop.Post(func() { reporter.Close() })
 	time.Sleep(finalSendTimeout)
 	return nil

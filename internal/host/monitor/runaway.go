@@ -29,6 +29,9 @@ const (
 	lateHeartbeatAge = 120 * time.Millisecond
 )
 
+// growingTurnSymptom is the one symptom that a healthy turn of a starved host can have. It is refuted if that turn ends.
+const growingTurnSymptom = "stalled in a turn whose memory grew fast"
+
 // runawayDetector recognizes an unbounded recursion or allocation before it has ended the host.
 //
 // Go cannot preempt the copy of a stack or a slice, so a large one stops all goroutines at the next
@@ -86,8 +89,10 @@ func (d *runawayDetector) addSample(now time.Time, heartbeat evidence.Heartbeat,
 	switch {
 	case d.heartbeatTime.Before(d.stackJumpExpiry):
 		return "was in a deep recursion"
-	case len(d.runawayTurns) > 0, now.Sub(d.heartbeatTime) >= stallTimeout && memoryBytes-d.heartbeatMemoryBytes >= minStallGrowthBytes:
+	case now.Sub(d.heartbeatTime) >= stallTimeout && memoryBytes-d.heartbeatMemoryBytes >= minStallGrowthBytes:
 		return "stalled in a large allocation"
+	case len(d.runawayTurns) > 0:
+		return growingTurnSymptom
 	}
 	return ""
 }
