@@ -97,6 +97,8 @@ type Diagnosis struct {
 	gatewayLag  lagReports
 	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.
 	tentativeStalls map[protocol.NodeID]bool
+	// retransmissionStalls has the hosts of tentativeStalls whose only lagging link is explained by packet loss.
+	retransmissionStalls map[protocol.NodeID]bool
 	// saturatedNodes is true for those of SlowNodes whose links or turns have a standing queue, and for stores with heavy loss.
 	saturatedNodes map[protocol.NodeID]bool
 	// silentHosts has the hosts from which half of the gateways receive nothing.
@@ -128,7 +130,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		SlowNodes: map[protocol.NodeID]string{}, CutOffHosts: map[protocol.NodeID]string{},
 		MissedNodes: map[protocol.NodeID]bool{}, CongestedHosts: map[protocol.NodeID]bool{}, memberCounts: map[protocol.Role]int{},
 		StalledNodes: map[protocol.NodeID]bool{}, impairedNodes: map[protocol.NodeID]bool{}, silentHosts: map[protocol.NodeID]bool{},
-		saturatedNodes: map[protocol.NodeID]bool{}, tentativeStalls: map[protocol.NodeID]bool{},
+		saturatedNodes: map[protocol.NodeID]bool{}, tentativeStalls: map[protocol.NodeID]bool{}, retransmissionStalls: map[protocol.NodeID]bool{},
 	}
 	live := liveNodes{byID: make(map[protocol.NodeID]*Node, len(nodes)), byRole: map[protocol.Role][]*Node{}}
 	for index := range nodes {

@@ -19,6 +19,9 @@ const (
 	// tentativeStallDelay is the further time for which a tentative stall must last. It takes
 	// two reports of each witness. A relay or a retransmission ends most stalls by then.
 	tentativeStallDelay = membership.ReportInterval + TickInterval
+	// retransmissionStallDelay replaces tentativeStallDelay for one lagging link of a lossy host. By then, TCP has retransmitted
+	// twice, and a gateway has replaced its connection, which it does after 1.2 s. A takeover still fits into the handoff deadline.
+	retransmissionStallDelay = 3 * tentativeStallDelay
 	// maxSurgeSilence is the heartbeat age that a surge explains. Its first burst fills the windows of all
 	// links before flow control has measured any delay. A later takeover would risk the handoff deadline.
 	maxSurgeSilence = 900 * time.Millisecond
@@ -108,7 +111,10 @@ func (t *Tracker) isSilenceExplainedBySurge(host *Node) bool {
 func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	requiredDuration := timeout - DefaultHostTimeout
 	mayHaveBacklog := t.backlog.isPossible() || t.isSilenceExplainedBySurge(host)
-	if t.Latest.tentativeStalls[host.ID] || mayHaveBacklog && !host.IsDegraded && !t.hasStopped(host) {
+	switch {
+	case t.Latest.retransmissionStalls[host.ID]:
+		requiredDuration = max(requiredDuration, 0) + retransmissionStallDelay
+	case t.Latest.tentativeStalls[host.ID] || mayHaveBacklog && !host.IsDegraded && !t.hasStopped(host):
 		requiredDuration = max(requiredDuration, 0) + tentativeStallDelay
 	}
 	switch {

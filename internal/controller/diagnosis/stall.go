@@ -6,6 +6,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -37,11 +38,19 @@ func (n *Node) hasQueue(minDelay time.Duration) bool {
 	return n.Links.Typical.Delay >= minDelay && n.Links.Typical.Delay < maxLateness
 }
 
+// hasLightLossWithoutQueue reports whether a lagging link of the node probably waits for the retransmission of one segment.
+func (n *Node) hasLightLossWithoutQueue() bool {
+	quality := n.Links.Typical
+	return quality.LossPermille > 0 && quality.LossPermille < heavyLossPermille && quality.Delay <= peerhealth.DelayTolerance
+}
+
 // stallEvidence is the strength of the evidence that a host's rooms must be taken over.
 type stallEvidence int
 
 const (
 	stallAbsent stallEvidence = iota
+	// stallRetransmission must last for retransmissionStallDelay.
+	stallRetransmission
 	// stallTentative must last for tentativeStallDelay.
 	stallTentative
 	stallConfirmed
@@ -60,7 +69,8 @@ func (d *Diagnosis) findStalledHosts(live liveNodes) {
 	for _, host := range d.hosts {
 		if evidence := d.getStallEvidence(host, laggingStoreCounts[host.ID]); evidence != stallAbsent {
 			d.StalledNodes[host.ID] = true
-			d.tentativeStalls[host.ID] = evidence == stallTentative
+			d.tentativeStalls[host.ID] = evidence != stallConfirmed
+			d.retransmissionStalls[host.ID] = evidence == stallRetransmission
 		}
 	}
 }
@@ -82,6 +92,8 @@ func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
 			return stallConfirmed
 		case lag.isBehind(host.ID):
 			return stallTentative
+		case isHandingOver && gatewayCount+storeCount == 1 && host.hasLightLossWithoutQueue():
+			return stallRetransmission
 		case isHandingOver && gatewayCount+storeCount > 0: // Its rooms must move anyway.
 			return stallTentative
 		case hasLaggingQuarter && host.hasQueue(minSaturationDelay):

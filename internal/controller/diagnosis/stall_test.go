@@ -140,6 +140,33 @@ func TestTentativeStallMustLast(t *testing.T) {
 	}
 }
 
+func TestOneLaggingLinkOfALossyHostGetsTimeForRetransmissions(t *testing.T) {
+	for name, test := range map[string]struct {
+		gatewayCount, storeCount int
+		lossPermille             uint32
+		delay, expectedDuration  time.Duration
+	}{
+		"gateway":    {gatewayCount: 1, lossPermille: 50, expectedDuration: 750 * time.Millisecond},
+		"store":      {storeCount: 1, lossPermille: 50, expectedDuration: 750 * time.Millisecond},
+		"two links":  {gatewayCount: 1, storeCount: 1, lossPermille: 50, expectedDuration: tentativeStallDelay},
+		"heavy loss": {gatewayCount: 1, lossPermille: heavyLossPermille, expectedDuration: tentativeStallDelay},
+		"queue":      {gatewayCount: 1, lossPermille: 50, delay: faultDelay, expectedDuration: tentativeStallDelay},
+	} {
+		f, tracker := newFleet(6), new(Tracker)
+		host, observer := &f.hosts[0], &Observer{HostTimeout: DefaultHostTimeout}
+		host.HasRooms, host.IsDegraded = true, true
+		host.Links.Typical = protocol.LinkQuality{Delay: test.delay, LossPermille: test.lossPermille}
+		reportLag(f.gateways[:test.gatewayCount], f.hosts[:1])
+		reportLag(f.hosts[:1], f.stores[:test.storeCount])
+		tracker.Observe(f.nodes, TickInterval)
+		for range test.expectedDuration / TickInterval {
+			assert.Empty(t, tracker.FindEvictionReason(host, observer), name)
+			host.RecordStall(tracker.Latest.StalledNodes[host.ID])
+		}
+		assert.Equal(t, ReasonStall, tracker.FindEvictionReason(host, observer), name)
+	}
+}
+
 func TestHostsOfAMachineShareItsFaultOnlyIfAnotherIsImpaired(t *testing.T) {
 	listNeighbors := func(machineSize, impairedCount int) []protocol.NodeID {
 		f := newFleet(12)

@@ -42,7 +42,11 @@ type loadedCluster struct {
 }
 
 func startLoadedCluster(t *testing.T, editRate int) loadedCluster {
-	c := startCountedCluster(t, shape{storeCount: 6, shardCount: 17, hostCount: 6, gatewayCount: 3})
+	return startSeededLoadedCluster(t, editRate, *FirstSeed)
+}
+
+func startSeededLoadedCluster(t *testing.T, editRate int, seed uint64) loadedCluster {
+	c := startSeededCluster(t, shape{storeCount: 6, shardCount: 17, hostCount: 6, gatewayCount: 3}, seed)
 	c.world.Network.Tap = nil
 	generator := must(loadgen.Start([]env.Loop{c.world.NewProcess("clients")}, loadgen.Config{
 		Workload: must(workload.Parse(fmt.Appendf(nil, degradedWorkload, editRate))), Gateways: c.listGatewayURLs(),

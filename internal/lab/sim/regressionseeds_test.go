@@ -21,14 +21,24 @@ func runWithSeeds(t *testing.T, regressionSeeds []uint64, scenario func(t *testi
 	}
 }
 
-// Which seeds fail depends on the schedule. See journal/lossy-host-evicted-during-its-drain.md.
+// With these seeds, one link of the degraded host waited for repeated retransmissions. See journal/lossy-host-evicted-during-its-drain.md.
 func TestLossyHostIsNotEvictedDuringItsDrain(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectIntermittentFailure(t, `is degraded, because gateways wait for it`) {
+	runWithSeeds(t, []uint64{43, 49, 51, 154, 171}, checkReliefOfLossyHost)
+}
+
+// Which seeds fail depends on the schedule. See journal/lossy-host-evicted-during-its-drain.md.
+func TestLossyHostIsDrainedWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	skipLargeScenario(t)
+	if knownissue.ExpectIntermittentFailure(t, `(?s)Should be true.*is degraded, because its links lose`) {
 		return
 	}
-	*FirstSeed = 43 // The marker's child process runs no other test.
-	c := startLoadedCluster(t, lossEditRate)
+	checkReliefOfLossyHost(t, 76)
+}
+
+func checkReliefOfLossyHost(t *testing.T, seed uint64) {
+	c := startSeededLoadedCluster(t, lossEditRate, seed)
 	host := c.cluster.findMachine("host-1")
 	setOutputLoss(host, 0.05)
 	c.requireRelief(t, host, "links lose", 5*time.Second)
