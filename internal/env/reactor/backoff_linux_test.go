@@ -39,12 +39,14 @@ func writeDuringPartition(t *testing.T, write func(server env.Conn)) net.Conn {
 	if _, err := unix.GetsockoptInt(clientFD, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
 		t.Skipf("TCP_RTO_MAX_MS needs Linux 6.15: %v", err)
 	}
-	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	require.NoError(t, unix.SetsockoptSockFprog(clientFD, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+	// The client drops every segment with a lower TTL. A socket filter would need CAP_NET_ADMIN on some kernels.
+	require.NoError(t, unix.SetsockoptInt(clientFD, unix.IPPROTO_IP, unix.IP_MINTTL, 255))
 	loop.Call(func() { write(server) })
 	// With exponential backoff, the retransmissions follow the write by about 7 s and 13 s.
 	time.Sleep(7500 * time.Millisecond)
-	require.NoError(t, unix.SetsockoptInt(clientFD, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	_, _, err = unix.Recvfrom(clientFD, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	require.ErrorIs(t, err, unix.EAGAIN, "data arrived during the partition")
+	require.NoError(t, unix.SetsockoptInt(clientFD, unix.IPPROTO_IP, unix.IP_MINTTL, 0))
 
 	require.NoError(t, client.SetReadDeadline(time.Now().Add(5*time.Second)))
 	return client
