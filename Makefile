@@ -8,7 +8,7 @@ CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/
 # The tests that package longtest marks run only with this variable.
 export ROOMD_LONG_TESTS := 1
 
-.PHONY: build release dev test race race-packages race-clusters safeguards-sim safeguards-e2e test-scale test-upgrade test-kubernetes
+.PHONY: build release dev test race race-packages race-clusters safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes
 .PHONY: lint format check-peers build-js bundle lint-js test-alerts test-js test-browser screenshot check clean
 
 build:
@@ -51,6 +51,10 @@ safeguards-sim safeguards-e2e: safeguards-%:
 # Too slow for the default run and for the race detector.
 test-scale:
 	go test ./internal/lab/e2e -run OverdueAlarms -overdue-alarm-count 10000
+
+# Two unsafe variants of the restart model need three restarts. Their searches take 200 s of CPU time and 3 GB.
+test-model:
+	go test -timeout 30m ./internal/store/replication -run TestSearchFindsTheFaultOfEachUnsafeVariant -model-restarts 3
 
 # The releases are built from the Git history, so a shallow clone cannot run this. aa4d36d is the last without a change index.
 test-upgrade: bin/releases/697cb97/roomd bin/releases/aa4d36d/roomd
@@ -98,7 +102,7 @@ screenshot: build-js
 	SCREENSHOT=docs/whiteboard.png npm run test:browser
 
 # Everything that CI runs.
-check: test race safeguards-sim safeguards-e2e test-scale test-upgrade test-kubernetes lint check-peers lint-js test-alerts test-js test-browser
+check: test race safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes lint check-peers lint-js test-alerts test-js test-browser
 
 clean:
 	rm -rf node_modules sdk/js/dist bin dist

@@ -32,6 +32,19 @@ func (c *testCluster) waitForView() {
 // must not keep that write, because the child process overwrites it, and a later move copies that cache.
 func TestIsolatedRoomKeepsItsWritesAcrossTwoMoves(t *testing.T) {
 	t.Parallel()
+	// The first move fails if the held link times out before the child process has started. The first run without that decides.
+	const maxRunCount = 5
+	var moveError error
+	for range maxRunCount {
+		if moveError = checkTwoMovesOfIsolatedRoom(t); moveError == nil {
+			return
+		}
+	}
+	t.Fatalf("the first move failed in all of %d runs: %v", maxRunCount, moveError)
+}
+
+// checkTwoMovesOfIsolatedRoom returns the error of the first move. Any other error fails t.
+func checkTwoMovesOfIsolatedRoom(t *testing.T) error {
 	const room, cachedValue = "whiteboard/isolated", "only in the copy of the cache"
 	isCopying, resumeCopy := make(chan struct{}), make(chan struct{})
 	holdFirstCopy := sync.OnceFunc(func() {
@@ -67,7 +80,10 @@ func TestIsolatedRoomKeepsItsWritesAcrossTwoMoves(t *testing.T) {
 	client.putEntry("key", "during the first move")
 	close(resumeCopy)
 	if err := move.Wait(); err != nil {
-		t.Skip("the held link timed out before the child process had started:", err)
+		snapshot := client.sendRequest(whiteboardFrame{Op: "get", ID: 1})
+		require.Equal(t, map[string]string{"key": "during the first move"}, snapshot.Entries)
+		cluster.Stop()
+		return err
 	}
 	client.putEntry("key", "between the moves")
 
@@ -77,6 +93,7 @@ func TestIsolatedRoomKeepsItsWritesAcrossTwoMoves(t *testing.T) {
 	snapshot := client.sendRequest(whiteboardFrame{Op: "get", ID: 1})
 	require.Equal(t, map[string]string{"key": "between the moves"}, snapshot.Entries)
 	require.Equal(t, 3, snapshot.Version)
+	return nil
 }
 
 func TestRoomsBeyondMaxIsolatedProcessesShareOneProcessThatMayBeKilled(t *testing.T) {

@@ -35,6 +35,7 @@ func (c *testCluster) waitForRooms(prefix string, expected ...string) {
 
 func TestStoresPruneEmptyRoomsAndReuseNoEpoch(t *testing.T) {
 	t.Parallel()
+	const directoryFormatVersion = roomstate.PrunedFormatVersion + 1 // The cluster's format raises it, and pruning must not lower it.
 	cluster := startPruningCluster(t)
 	for index := range 20 { // some in each shard
 		cluster.getTree(fmt.Sprint("empty", index))
@@ -54,7 +55,7 @@ func TestStoresPruneEmptyRoomsAndReuseNoEpoch(t *testing.T) {
 		require.NoError(t, cluster.KillNode(store.ID))
 		identity, err := os.ReadFile(filepath.Join(cluster.dataDirectory, store.ID, "IDENTITY"))
 		require.NoError(t, err)
-		require.Greater(t, int(identity[8]), roomstate.PrunedFormatVersion, "the byte after the checksum")
+		require.EqualValues(t, directoryFormatVersion, identity[8], "the byte after the checksum")
 		require.NoError(t, cluster.StartNode(newContext(t), store.ID, ""))
 	}
 	cluster.waitUntilHealthy()
