@@ -38,6 +38,13 @@ func TestLastReadyControllerWaitsUntilMembersReachAnother(t *testing.T) {
 	}
 }
 
+func TestActiveControllerMayStopBesideReadyStandbys(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	active := c.controllers[0]
+	require.True(t, active.IsActive())
+	c.waitUntil(time.Second, "the stop is granted", func() bool { return active.RequestStop() == nil })
+}
+
 // requestControllerStops repeats the requests of all running controllers for 5 s, and ends each one whose request is granted.
 func (c *testCluster) requestControllerStops() (runningCount int) {
 	isRunning := func(controller *testController) bool { return !controller.IsDead() }
