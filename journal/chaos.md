@@ -57,3 +57,8 @@ The old owner must keep committing while only its link to a gateway is held, so 
 with a host. Old output that arrives before any output of the new epoch looks like a duplicate, and counts against P2.
 In runs of 20 s, `broken-link` later missed with all of 10 seeds. `one-way-isolation` violated P3 with 2 of 2 seeds,
 `delay` with 1 of 2 and `partition` with 0 of 2, so the test uses `one-way-isolation`.
+
+`TestChaosCatchesARemovedSafeguard` accepts any of ten seeds, so it does not show that a fault exposes a removal reliably.
+`TestDirectedFaultCatchesARemovedSafeguard` adds one scripted run for each of its four safeguards, and a control with the safeguard. It also catches `store-epoch`:
+a proxy delivers a dead owner's commit just before the next owner's first one, which the store then acknowledges as a retry. A read before
+that write hid the loss in the first version.
