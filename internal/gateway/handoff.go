@@ -6,8 +6,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// transitAllowance is the time after the end of a handoff in which an arriving frame still overlaps
-// it, because its client may have sent the frame before the epoch message could reach that client.
+// transitAllowance is the longest time after the end of a handoff in which an arriving frame still overlaps it, because its
+// client may have sent the frame before the epoch message could reach that client. transit.go normally ends it much sooner.
 const transitAllowance = 500 * time.Millisecond
 
 // ownerState is what a stream knows about the owner of its room.

@@ -108,15 +108,19 @@ func TestStalledJoinDuringLastCloseWithoutMoveClosesNoSocket(t *testing.T) {
 	assert.Empty(t, bob.reason)
 }
 
-// The edit arrives within transitAllowance of the handoff's end.
+// The edit arrives before the handoff's end.
 func TestBroadcastThatExcludesSocketKeepsItsDeadline(t *testing.T) {
 	c := startCluster(t, Config{})
 	alice := c.openSocket(testRoom)
 	key := c.host.getLastAttachment().getSocket(0)
-	target := c.moveTestRoom()
-	target.getLastAttachment().sendOutputs(protocol.Output{Kind: protocol.OutputBroadcast, Socket: key, Payload: []byte("update")})
+	target := c.addHost()
+	c.host.isHolding, target.isHolding = true, true
+	alice.sendText("edit")
 	c.RunFor(settleTime)
-	c.stallEdit(target, alice)
+	c.host.getLastAttachment().sendRedirect(target)
+	c.RunFor(settleTime)
+	target.getLastAttachment().sendOutputs(protocol.Output{Kind: protocol.OutputBroadcast, Socket: key, Payload: []byte("update")})
+	c.RunFor(stallDuration)
 	require.Empty(t, alice.messages)
 	assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
 }

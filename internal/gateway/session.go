@@ -85,16 +85,3 @@ func (s *socket) appendAck(number uint64) {
 	payload := subprotocol.Message{Kind: subprotocol.KindAck, Number: number}.Append(buffer[:0])
 	s.appendFragment(&frame{opcode: websocket.OpText}, payload, true)
 }
-
-// announceEpoch tells the sessions, and the plain sockets with [subprotocol.TraceHeader], that a handoff has ended.
-func (st *stream) announceEpoch() {
-	payload := subprotocol.Message{Kind: subprotocol.KindEpoch, Number: uint64(st.epoch)}.Append(nil)
-	if st.sessionCount > 0 {
-		st.appendBroadcast(broadcast{frame: frame{opcode: websocket.OpText, payload: payload}})
-	}
-	for _, s := range st.sockets.sockets {
-		if s.tracesEpochs && s.session == nil && s.isSubscribed() && !s.hasQueuedClose() {
-			s.queueFrame(websocket.OpPong, payload)
-		}
-	}
-}

@@ -36,7 +36,7 @@ type socket struct {
 	firstUnicast, lastUnicast *unicast
 	pongs                     *bytes.Buffer // encoded frames, or nil; counted in unicastBytes
 	unicastBytes              int
-	replyTime                 env.Instant // of the upgrade, or the room's last frame for this socket alone
+	replyTime                 env.Instant // of the upgrade, the room's last frame for this socket alone, or endTransit
 	fragmentOffset            int         // bytes of the current message that were written
 	presenceSerial            uint64
 	session                   *session // nil without the subprotocol

@@ -25,13 +25,3 @@ func TestExcludedReplicasThatAreCutOffAcknowledgeNoWrite(t *testing.T) {
 	s.world.RunFor(5 * time.Second)
 	require.Empty(t, client.messages, "an excluded replica committed the join")
 }
-
-// TestDrainDuringAMassWakeClosesNoSocket omits this case: the drain ends 100 ms before the first edit.
-func TestDrainBeforeAStoreBoundMassWakeClosesNoSocket(t *testing.T) {
-	t.Parallel()
-	skipLargeScenario(t)
-	if knownissue.ExpectFailure(t, `handoff timeout`) {
-		return
-	}
-	runDrainDuringMassWake(t, "sockets: 1, state_size: 60KiB, gets_per_edit: 1, edit_size: 128", -600*time.Millisecond)
-}

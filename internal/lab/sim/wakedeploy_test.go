@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // All rooms hibernate, and get 3,000 edits in the third second of the load. Their wakes take 3 to 7 s. One host begins
@@ -15,21 +16,22 @@ import (
 func TestDrainDuringAMassWakeClosesNoSocket(t *testing.T) {
 	t.Parallel()
 	const millisecond = time.Millisecond
-	overlappingOffsets := []time.Duration{-300 * millisecond, 0, 500 * millisecond, 1500 * millisecond}
-	// This drain ends 100 ms before the first edit. journal/mass-wakes.md says why loads then exceed the target's capacity.
-	allOffsets := append([]time.Duration{-600 * millisecond}, overlappingOffsets...)
-	for name, test := range map[string]struct {
-		class        string
-		drainOffsets []time.Duration
-	}{
-		"loads":        {"sockets: 1, state_size: 60KiB, gets_per_edit: 1, edit_size: 128", overlappingOffsets},
-		"constructors": {"sockets: 2, cpu: {new: 40ms}, edit_size: 128", allOffsets},
-		"large edits":  {"sockets: 1, cpu: {new: 32ms}, edit_size: 16KiB", allOffsets},
+	for name, class := range map[string]string{
+		"loads":                "sockets: 1, state_size: 60KiB, gets_per_edit: 1, edit_size: 128",
+		"constructors":         "sockets: 2, cpu: {new: 40ms}, edit_size: 128",
+		"large edits":          "sockets: 1, cpu: {new: 32ms}, edit_size: 16KiB",
+		"larger, slower edits": "sockets: 1, cpu: {new: 40ms}, edit_size: 24KiB",
 	} {
-		for _, drainOffset := range test.drainOffsets {
+		// The first of these drains ends 100 ms before the first edit.
+		for _, drainOffset := range []time.Duration{-600 * millisecond, -300 * millisecond, 0, 500 * millisecond, 1500 * millisecond} {
 			t.Run(fmt.Sprint(name, "/", drainOffset), func(t *testing.T) {
 				t.Parallel()
-				runDrainDuringMassWake(t, test.class, drainOffset)
+				// One host then has all the wakes. See journal/mass-wakes.md.
+				isWindowLimited := name == "larger, slower edits" && drainOffset == -600*millisecond
+				if isWindowLimited && knownissue.ExpectIntermittentFailure(t, `map\[1013:\{\d+ overload: the room stopped committing`) {
+					return
+				}
+				runDrainDuringMassWake(t, class, drainOffset)
 			})
 		}
 	}

@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestFrameThatIsSentJustAfterAHandoffHasTheStallTimeout(t *testing.T) {
+	for _, hasSession := range []bool{false, true} {
+		c := startCluster(t, Config{})
+		alice := c.openSocket(testRoom)
+		if hasSession {
+			alice = c.openSession("")
+		}
+		c.stallEdit(c.moveTestRoom(), alice)
+		assert.Empty(t, alice.reason, "hasSession=%t", hasSession)
+	}
+}
+
+func TestFrameThatCrossesTheEpochMessageKeepsTheHandoffDeadline(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice, target := c.openSession(""), c.addHost()
+	target.isHolding = true
+	c.host.getLastAttachment().sendRedirect(target)
+	c.waitUntil(func() bool { return c.getStream(testRoom).announcedEpoch == 2 })
+	require.Len(t, alice.messages, 1, "the epoch message must still be in transit")
+	alice.sendText("medit")
+	c.RunFor(protocol.HandoffDeadline)
+	assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
+}
