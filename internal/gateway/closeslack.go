@@ -17,6 +17,9 @@ const (
 	// spreadShare is the part of the slack over which the closes are spread. The
 	// rest is for retransmissions, and for the reconnections that compete with the last closes.
 	spreadShare = 0.75
+	// maxHandoffLimit covers tick delays below minTickDelay. Allowing for more than maxTickDelay would leave too little time for a takeover.
+	minTickDelay = (protocol.HandoffDeadline-maxHandoffLimit)/2 - tickInterval
+	maxTickDelay = 200 * time.Millisecond
 )
 
 // closeSlack decides how long before [protocol.HandoffDeadline] a loop closes sockets, so that its last Close
@@ -37,11 +40,43 @@ type closeSlack struct {
 	// isCutOff says that most of the loop's sockets wait. The fault is then probably that of its machine
 	// or zone, so the machine's other loops close as many sockets, through the same network interface.
 	isCutOff bool
+	// lastDelay is that of the last late tick. recurringDelay is the longest that two consecutive late ticks have recently had.
+	lastDelay, recurringDelay tickDelay
+}
+
+// tickDelay says that a tick ran late by duration, at time.
+type tickDelay struct {
+	duration time.Duration
+	time     env.Instant
+}
+
+func (d tickDelay) getRecentDuration(now env.Instant) time.Duration {
+	if now.Sub(d.time) >= protocol.HandoffDeadline {
+		return 0
+	}
+	return d.duration
+}
+
+// recordTickDelay takes the time by which a tick is late. A single pause predicts no other, so it adds no slack.
+func (c *closeSlack) recordTickDelay(delay time.Duration, now env.Instant) {
+	if delay <= minTickDelay {
+		return
+	}
+	if recurring := min(delay, c.lastDelay.getRecentDuration(now), maxTickDelay); recurring >= c.recurringDelay.getRecentDuration(now) {
+		c.recurringDelay = tickDelay{recurring, now}
+	}
+	c.lastDelay = tickDelay{delay, now}
+}
+
+// getMaxLimit allows for two delays of the loop: before it reads a frame, and before it notices that frame's deadline.
+func (c *closeSlack) getMaxLimit() time.Duration {
+	return min(maxHandoffLimit, protocol.HandoffDeadline-2*(c.recurringDelay.duration+tickInterval))
 }
 
 // recordWaitingSockets takes the number of sockets whose handoff deadline is running, out of totalCount.
 func (c *closeSlack) recordWaitingSockets(socketCount, totalCount int, now env.Instant) {
 	c.waitingCount = socketCount
+	c.recurringDelay.duration = c.recurringDelay.getRecentDuration(now)
 	if now >= c.closingEnd || socketCount > c.plannedCount {
 		c.plannedCount = socketCount
 		c.isCutOff = 2*socketCount > totalCount
@@ -62,12 +97,12 @@ func (c *closeSlack) getHandoffLimit() time.Duration {
 	if c.isCutOff {
 		slack *= time.Duration(max(c.machineLoopCount, 1))
 	}
-	return max(minHandoffLimit, maxHandoffLimit-slack)
+	return max(minHandoffLimit, c.getMaxLimit()-slack)
 }
 
 // getIdleLimit returns how long a stream without waiting events may lack an owner. It rises as sockets close.
 func (c *closeSlack) getIdleLimit() time.Duration {
 	limit := c.getHandoffLimit()
 	closedShare := float64(c.plannedCount-c.waitingCount) / float64(max(c.plannedCount, 1))
-	return limit + time.Duration(spreadShare*closedShare*float64(maxHandoffLimit-limit))
+	return limit + time.Duration(spreadShare*closedShare*float64(c.getMaxLimit()-limit))
 }

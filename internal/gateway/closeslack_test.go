@@ -84,3 +84,38 @@ func TestCloseFrameDoesNotWaitForABlobOfAnUnconfirmedOwner(t *testing.T) {
 	c.repeatConfirmation(a, protocol.HandoffDeadline, func() env.Instant { return start })
 	assert.Equal(t, closeHandoffTimeout.reason, viewer.reason)
 }
+
+// The gateway runs for 5 ms at a time, so it reads the edit late and notices its deadline late.
+func TestLoopThatIsRepeatedlyDelayedClosesWithinTheHandoffDeadline(t *testing.T) {
+	for _, delay := range []time.Duration{70 * time.Millisecond, 120 * time.Millisecond, 180 * time.Millisecond} {
+		c := startCluster(t, Config{})
+		alice, target := c.openSocket(testRoom), c.addHost()
+		target.isHolding = true
+		c.host.isHolding = true
+		c.process.Pause()
+		sendTime := c.Now()
+		alice.sendText("edit")
+		c.RunFor(time.Millisecond)
+		c.host.getLastAttachment().sendRedirect(target)
+		for !alice.isClosed() {
+			c.process.Pause()
+			c.RunFor(delay)
+			c.process.Resume()
+			c.RunFor(5 * time.Millisecond)
+		}
+		assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
+		assert.LessOrEqual(t, c.Now().Sub(sendTime), protocol.HandoffDeadline, "delay=%v", delay)
+	}
+}
+
+func TestOnlyRecentRecurringTickDelaysAddToTheSlack(t *testing.T) {
+	var slack closeSlack
+	now := env.Instant(time.Hour)
+	slack.recordTickDelay(time.Second, now)
+	assert.Equal(t, maxHandoffLimit, slack.getHandoffLimit())
+	now = now.Add(time.Second)
+	slack.recordTickDelay(time.Second, now)
+	assert.Equal(t, protocol.HandoffDeadline-2*(maxTickDelay+tickInterval), slack.getHandoffLimit())
+	slack.recordWaitingSockets(0, 0, now.Add(protocol.HandoffDeadline))
+	assert.Equal(t, maxHandoffLimit, slack.getHandoffLimit())
+}

@@ -13,10 +13,15 @@ import (
 func (st *stream) startTicking() {
 	if w := st.worker; !st.isTicking {
 		if len(w.tickingStreams) == 0 {
-			w.ticker.Reset(tickInterval)
+			w.scheduleTick()
 		}
 		st.isTicking, w.tickingStreams = true, append(w.tickingStreams, st)
 	}
+}
+
+func (w *worker) scheduleTick() {
+	w.nextTickTime = w.loop.Now().Add(tickInterval)
+	w.ticker.Reset(tickInterval)
 }
 
 func (st *stream) markBusy() {
@@ -36,6 +41,7 @@ func (st *stream) needsTicks(now env.Instant) bool {
 func (w *worker) tickStreams() {
 	now := w.loop.Now()
 	w.suspension.recordTimer(now)
+	w.closeSlack.recordTickDelay(now.Sub(w.nextTickTime), now)
 	w.updateCloseSlack(now)
 	for _, st := range w.tickingStreams {
 		st.handleTick(now)
@@ -45,7 +51,7 @@ func (w *worker) tickStreams() {
 		return !st.isTicking
 	})
 	if len(w.tickingStreams) > 0 {
-		w.ticker.Reset(tickInterval)
+		w.scheduleTick()
 	}
 }
 

@@ -64,6 +64,7 @@ type worker struct {
 
 	tickingStreams, busyStreams []*stream // see ticks.go
 	ticker, sweepTimer          env.Timer
+	nextTickTime                env.Instant
 	attachQueue                 deque.Deque[*stream]
 	attachJob                   *env.BatchJob
 	scheduler                   *pacing.Scheduler
@@ -115,6 +116,7 @@ func (w *worker) startEndpointAndTimers(identity protocol.Identity) {
 	w.delayEstimator = pacing.NewDelayEstimator(w.loop)
 	w.scheduler = pacing.NewScheduler(w.loop, w.delayEstimator, w.config.FanoutDelay)
 	w.ticker = w.loop.AfterFunc(tickInterval, w.tickStreams)
+	w.scheduleTick()
 	w.sweepTimer = env.Repeat(w.loop, sweepInterval, w.sweepSockets)
 }
 
