@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,6 +15,15 @@ import (
 // Only the links between a host and the stores are slow, so its heartbeats and its confirmations show no fault.
 func TestHostWithSlowStoreLinksIsReplacedInTime(t *testing.T) {
 	t.Parallel()
+	for _, bytesPerSecond := range []int{10 << 10, 25 << 10, 50 << 10} {
+		t.Run(strconv.Itoa(bytesPerSecond), func(t *testing.T) {
+			t.Parallel()
+			checkSlowStoreLinks(t, simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+		})
+	}
+}
+
+func checkSlowStoreLinks(t *testing.T, bandwidth simenv.Bandwidth) {
 	const name = "host-1"
 	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 6, hostCount: 4, gatewayCount: 3, hasNoDiskFaults: true})
 	c.world.Network.Tap = nil
@@ -22,7 +32,6 @@ func TestHostWithSlowStoreLinksIsReplacedInTime(t *testing.T) {
 	generator.BeginLoad(0)
 	c.world.RunFor(time.Second)
 	before := c.cluster.status.Nodes
-	bandwidth := simenv.Bandwidth{BytesPerSecond: 10 << 10}
 	for _, store := range c.cluster.listMachines(protocol.RoleStore) {
 		c.world.Network.SetRouteBandwidth(store.name, name, bandwidth)
 		c.world.Network.SetRouteBandwidth(name, store.name, bandwidth)
