@@ -46,8 +46,9 @@ func (d *Diagnosis) hasCommonCause(hosts map[protocol.NodeID]bool) bool {
 	return affectedCount > max(1, min(getDegradedLimit(len(d.machines)), getIndependentFaultLimit(len(d.machines))))
 }
 
-// ListHostsWithSameFault returns the other hosts of the machine of a failed host, if one of them is impaired or
-// stalled too. They would otherwise receive rooms of the first, which have no time for a second takeover.
+// ListHostsWithSameFault returns the other hosts of the machine of a failed host, if one of them is impaired or stalled too,
+// or several gateways wait for it. They would otherwise receive rooms of the first, which have no time for a second takeover.
+// The gateways' evidence matters under packet loss, where a host looks healthy after each heartbeat that gets through.
 func (d *Diagnosis) ListHostsWithSameFault(failed protocol.NodeID) (ids []protocol.NodeID) {
 	for _, m := range d.machines {
 		if !slices.ContainsFunc(m, func(host *Node) bool { return host.ID == failed }) {
@@ -59,7 +60,10 @@ func (d *Diagnosis) ListHostsWithSameFault(failed protocol.NodeID) (ids []protoc
 			}
 		}
 	}
-	if !slices.ContainsFunc(ids, func(id protocol.NodeID) bool { return d.impairedNodes[id] || d.StalledNodes[id] }) {
+	hasSign := func(id protocol.NodeID) bool {
+		return d.impairedNodes[id] || d.StalledNodes[id] || d.gatewayLag.isBehind(id)
+	}
+	if !slices.ContainsFunc(ids, hasSign) {
 		return nil
 	}
 	return ids
