@@ -13,7 +13,7 @@ const storageFullRetryDelay = 5 * time.Second
 
 var errStorageFull = &CloseError{Code: CloseTryAgainLater, Reason: "storage full: only reads and deletes are accepted"}
 
-// migrationPut is a key and a value that a migration, or the OnClose before a resume, has put on full storage.
+// migrationPut is a key and a value that a migration, writeAsMigration or the OnClose before a resume has put on full storage.
 type migrationPut struct{ key, value string }
 
 // checkSpace fails a turn whose commit the store would refuse, together with all later commits of the room.
@@ -42,7 +42,7 @@ func (r *room) checkSpace(event *app.Event) error {
 
 // recordPut remembers the puts that checkSpace exempts.
 func (t *turn) recordPut(key, value string) {
-	if t.migrationPuts != nil && (t.migrationDepth > 0 || t.isClosingPreviousSocket) {
+	if t.migrationPuts != nil && (t.migrationDepth > 0 || t.exemptWriteDepth > 0 || t.isClosingPreviousSocket) {
 		t.migrationPuts[migrationPut{key, value}] = true
 	}
 }

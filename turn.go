@@ -64,6 +64,10 @@ type turn struct {
 	migrations []*migration
 	// isClosingPreviousSocket says that the close handlers that precede a resuming open are running.
 	isClosingPreviousSocket bool
+	// exemptWriteDepth counts the running calls of writeAsMigration.
+	exemptWriteDepth int
+	// hasSharedBlobs says that outputs may have work for inlineSharedFrames.
+	hasSharedBlobs bool
 	// migrationPuts is nil unless the storage is full.
 	migrationPuts map[migrationPut]bool
 	// migrationDepth counts the running calls of Migrate, and closingSockets has the closed sockets that they saw, by key.
@@ -183,6 +187,7 @@ func (r *room) runProtected(body func() error) (err error) {
 	if r.turn.timersChanged {
 		r.turn.nextTimerTime = r.findEarliestTimer().time
 	}
+	r.turn.inlineSharedFrames()
 	return nil
 }
 

@@ -21,7 +21,8 @@ that copy, unless it has a lifetime from before the recovery or from a restore. 
 **Cost.** About 15 bytes per log entry, and 25 per copy. The result depends on the hosts' and the stores' clocks agreeing within 1 s. A client that only writes must send a state vector to a document that was lost.
 
 **Still open.** A marker from before format 5 has no time, and gets 4410. A copy with a lost marker is also accepted after a deletion, if its client has not connected between the recovery and that
-deletion, or if the document was created and deleted within 2 s before the period. A deletion leaves no key, so the room is then as the recovery left it.
+deletion, or if the document was created and deleted within 2 s before the period. The former includes [a document that survived](yjs-deletion-is-undone-after-lossless-recovery.md), if it was created in those 2 s.
+A deletion leaves no key, so the room is then as the recovery left it. If a document was deleted and created again within the period, the recovery brings back the earlier lifetime, and the later one's copies get 4410.
 
 **Tests.** `TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale`, `TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale`, `TestLostCopyIsStaleAfterARestore`, `TestFenceRecordsTheLostPeriod`.
 `TestLostCopyThatWasOfflineIsStaleAfterADeletion` is an expected failure.

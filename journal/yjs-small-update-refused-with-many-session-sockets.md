@@ -7,7 +7,10 @@
 **Cause.** Each gets its own frame, and frames up to 128 KiB count against the turn's size.
 
 **Fix.** Once a turn has 4 MiB, a document's further frames for single sockets are blobs, which share one copy of the update and do not count.
+At its end, the turn converts as many of them back to ordinary frames as fit in 16 MiB. Only then is the size of its other effects known.
 
-**Cost.** A host crash before a gateway has read such a blob closes its socket with 1013, as for any large frame.
+The first fix lacked that step. A tester, a model, showed that a host crash then closed sockets in turns of 4 to 16 MiB, which used to commit their frames.
 
-**Test.** `TestUpdateReachesManySessionSockets`.
+**Cost.** A host crash before a gateway has read such a blob closes its socket with 1013, as for any large frame. That affects only turns that were refused before.
+
+**Tests.** `TestUpdateReachesManySessionSockets`, `TestUpdateForSessionSocketsIsABlobOnlyBeyondTheTurnSize`.

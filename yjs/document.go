@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -109,7 +111,10 @@ func (d *document) readContent(object roomd.Object) (update.Update, error) {
 // The turn may commit after [docstore.ErrNotReady].
 func (d *document) readCopy(object roomd.Object, timeout time.Duration) (update.Update, error) {
 	content, err := d.store.Read(object.Storage(), timeout)
-	return d.marker.addTo(content), cmp.Or(d.reportMemorySize(object), d.scheduleStep(object), err)
+	d.marker.extendTimestamp(object)
+	// Reading may have found garbage, whose alarm must not make full storage refuse the read.
+	scheduleErr := app.Internals.WriteAsMigration(object, func() error { return d.scheduleStep(object) })
+	return d.marker.addTo(content), cmp.Or(d.reportMemorySize(object), scheduleErr, err)
 }
 
 // reportMemorySize counts the state vector, the store's cache, and the sender's copy of it, which it drops together with that cache.
@@ -231,7 +236,7 @@ func (d *document) ensureMarker(object roomd.Object) error {
 	if d.marker.Client != 0 {
 		return nil
 	}
-	if err := d.marker.assignClient(object); err != nil {
+	if err := d.marker.assignClient(object, rand.Uint32()); err != nil {
 		return err
 	}
 	return d.sender.broadcastUpdate(object, roomd.Socket{}, d.marker.addTo(update.Update{}))

@@ -21,6 +21,8 @@ type documentHost struct {
 	t          *testing.T
 	path       string
 	lastSocket protocol.SocketID
+	// isStorageFull refuses all puts but those of migrations.
+	isStorageFull bool
 }
 
 func newDocumentHost(t *testing.T, rootType *roomd.Type, path string) *documentHost {
@@ -31,7 +33,7 @@ func newDocumentHost(t *testing.T, rootType *roomd.Type, path string) *documentH
 
 func (h *documentHost) runEvent(input protocol.Event) []protocol.Output {
 	input.Socket = h.lastSocket
-	return h.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: input}).Outputs
+	return h.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: input, IsStorageFull: h.isStorageFull, AcceptsMigrations: true}).Outputs
 }
 
 func (h *documentHost) sendRequest(method string, body []byte) protocol.Output {

@@ -2,6 +2,8 @@ package yjs
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -33,7 +35,7 @@ const (
 // marker identifies one lifetime of a document, which a deletion or a restore ends.
 //
 // Every copy of the document has it, as garbage-collected operations, which are invisible to applications.
-// A client reports it in its state vector. Its Client is random. Its Length is a hash of the
+// A client reports it in its state vector. Its Client is random, or derived from a restore's random ID. Its Length is a hash of the
 // document's address, so content that was copied from another document is not considered stale.
 // Client is zero while the document is empty.
 //
@@ -47,6 +49,8 @@ type marker struct {
 	addressLengths [2]uint64
 	// timestampLength is the length of the marker's timestamp, or zero if it has none: see timestamp.go.
 	timestampLength uint64
+	// survivalLength, unless zero, replaces timestampLength in copies, because the marker has survived a lost period. It is not stored.
+	survivalLength uint64
 	// followsRestore says that a restore began the lifetime.
 	followsRestore bool
 }
@@ -82,9 +86,9 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	case reader.Err != nil:
 		err = reader.Err
 	case !m.hasAddressLength(m.Length) || m.isRestoredBetween(storedEpoch, epoch, history):
-		err = m.replaceAfterRestore(object, store, m)
+		err = app.Internals.WriteAsMigration(object, func() error { return m.replaceAfterRestore(object, store, m) })
 	case measureEpochGap(storedEpoch, epoch) >= restoreEpochGap/2: // Moves must not add up to a restore.
-		err = m.saveClient(object)
+		err = app.Internals.WriteAsMigration(object, func() error { return m.saveClient(object) })
 	}
 	return m, err
 }
@@ -108,8 +112,9 @@ func (m *marker) isRestoredBetween(storedEpoch, epoch protocol.Epoch, history pr
 
 // replaceAfterRestore starts a new lifetime, and makes the backup's marker a part of the content.
 func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store, previous marker) error {
+	previous.extendTimestamp(object)
 	m.followsRestore = true
-	if err := m.assignClient(object); err != nil {
+	if err := m.assignClient(object, selectRestoredClient(object, previous.Client)); err != nil {
 		return err
 	}
 	// A backup from another address can contain a copy of this document, with an earlier marker.
@@ -124,17 +129,29 @@ func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store,
 	return store.Append(object.Storage(), retired)
 }
 
-func (m *marker) assignClient(object roomd.Object) error {
+// selectRestoredClient returns the client ID of the marker that replaces that of previousClient. A forced recovery can lose
+// the replacement and keep the restore, so the result is the same for each load after one restore, if the room has its record.
+func selectRestoredClient(object roomd.Object, previousClient uint64) uint32 {
+	_, history := app.Internals.DescribeRoom(object)
+	if history.RestoreEpoch == 0 || measureEpochGap(history.RestoreEpoch, protocol.Epoch(object.Epoch())) >= restoreEpochGap {
+		return rand.Uint32() // A restore without a record may have followed.
+	}
+	digest := sha256.Sum256(fmt.Appendln(nil, uint64(history.RestoreWriter), uint64(history.RestoreEpoch), previousClient))
+	return binary.BigEndian.Uint32(digest[:])
+}
+
+func (m *marker) assignClient(object roomd.Object, client uint32) error {
 	format, err := object.StoredFormat()
 	if err != nil {
 		return err
 	}
-	m.Client = uint64(max(rand.Uint32(), 1))
+	m.Client = uint64(max(client, 1))
 	m.Length = m.addressLengths[0]
 	m.timestampLength = 0
+	m.survivalLength = 0
 	if format >= int(protocol.FormatEpochPrefixes) {
 		m.Length = m.addressLengths[1]
-		m.timestampLength = m.encodeTimestamp(object.Now())
+		m.assignTimestamp(object)
 	}
 	return m.saveClient(object)
 }
@@ -213,7 +230,7 @@ func (m *marker) findStaleMarkers(u update.Update) (markers update.StateVector) 
 func (m *marker) removeFrom(u *update.Update) (isStale bool) {
 	staleMarkers := m.findStaleMarkers(*u)
 	isMarker := func(operations update.Range) bool {
-		isTimestamp := operations.Client == getTimestampClient(m.Client) && operations.End() == m.timestampLength
+		isTimestamp := operations.Client == getTimestampClient(m.Client) && m.timestampLength != 0 && operations.End() >= minMarkerLength
 		return staleMarkers[operations.Client] != 0 || m.hasAddressLength(operations.End()) || isTimestamp
 	}
 	u.Runs = slices.DeleteFunc(u.Runs, func(run update.Run) bool { return isMarker(run.Range) })

@@ -69,6 +69,83 @@ func TestLostCopyIsStaleAfterARestore(t *testing.T) {
 	host.requireCloseCode(yjs.CloseStale, localCopy)
 }
 
+// addLostPeriod simulates a forced recovery that ends after an hour, from a replica whose last entry is of the current time.
+func (h *documentHost) addLostPeriod() {
+	var history protocol.RoomHistory
+	if h.History != nil {
+		history = *h.History
+	}
+	period := protocol.LostPeriod{StartTime: h.Now.UnixMilli(), EndTime: h.Now.Add(time.Hour).UnixMilli()}
+	history.LostPeriods = append(history.LostPeriods, period)
+	h.History = &history
+	h.Now = time.UnixMilli(period.EndTime)
+	h.Epoch += protocol.NewEpoch(1, 0)
+	h.CrashRoom()
+}
+
+func TestCopyOfADocumentThatSurvivedAForcedRecoveryIsStaleAfterADeletion(t *testing.T) {
+	for recoveryCount := 1; recoveryCount <= 2; recoveryCount++ {
+		host := newDocumentHost(t, documentType, "")
+		offlineCopy := host.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+		for range recoveryCount {
+			host.addLostPeriod()
+		}
+		synced := host.requireCloseCode(0, offlineCopy)
+		host.requireCloseCode(0, offlineCopy)
+		fetched := host.fetchCopy()
+		require.Equal(t, fetched.ComputeStateVector(), host.requireCloseCode(0, synced).ComputeStateVector())
+
+		host.sendRequest(http.MethodDelete, nil)
+		host.requireCloseCode(yjs.CloseStale, synced, "the copy undid a deletion")
+		host.requireCloseCode(yjs.CloseStale, fetched)
+	}
+}
+
+// newRestoredHost returns a host whose document has not been loaded since its restore from backup by writer.
+func newRestoredHost(t *testing.T, backup *documentHost, writer protocol.Incarnation) *documentHost {
+	host := newDocumentHost(t, documentType, "")
+	host.Store.Keys = *backup.Store.Keys.Copy()
+	host.Epoch = backup.Epoch + protocol.RestoreEpochGap
+	host.History = &protocol.RoomHistory{RestoreEpoch: host.Epoch, RestoreWriter: writer}
+	host.CrashRoom()
+	return host
+}
+
+func TestForcedRecoveryThatLosesTheFirstLoadAfterARestoreKeepsCopies(t *testing.T) {
+	backup := newDocumentHost(t, documentType, "")
+	staleCopy := backup.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+	currentCopy := newRestoredHost(t, backup, 1).requireCloseCode(0, decodeUpdate(t, encodeInsertion(2, 0, "b")))
+
+	host := newRestoredHost(t, backup, 1)
+	host.addLostPeriod()
+	synced := host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
+	require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])
+	host.requireCloseCode(yjs.CloseStale, staleCopy)
+	host.sendRequest(http.MethodDelete, nil)
+	host.requireCloseCode(yjs.CloseStale, synced)
+
+	newRestoredHost(t, backup, 2).requireCloseCode(yjs.CloseStale, currentCopy, "another restore of the same backup")
+}
+
+func TestRestoredDocumentIsReadableOnFullStorage(t *testing.T) {
+	for _, isAborted := range []bool{false, true} {
+		backup := newDocumentHost(t, documentType, "")
+		backup.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+		for _, readCopy := range []func(*documentHost) update.Update{
+			(*documentHost).fetchCopy,
+			func(host *documentHost) update.Update { return host.requireCloseCode(0, update.Update{}) },
+		} {
+			host := newRestoredHost(t, backup, 1)
+			if isAborted {
+				host.History = &protocol.RoomHistory{AbortEpoch: host.History.RestoreEpoch}
+			}
+			host.isStorageFull = true
+			require.EqualValues(t, 1, readCopy(host).ComputeStateVector()[1])
+			require.EqualValues(t, http.StatusInsufficientStorage, host.sendRequest(http.MethodPost, encodeBinaryValue(2, 10_000)).Status)
+		}
+	}
+}
+
 // A deletion leaves no key, so the room is as the recovery left it.
 func TestLostCopyThatWasOfflineIsStaleAfterADeletion(t *testing.T) {
 	const failure = "the lost copy undid a deletion"
@@ -107,4 +184,13 @@ func TestOnlyACompletedRestoreMakesACopyStale(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLostCopyIsAcceptedByAHostWhoseClockIsBehind(t *testing.T) {
+	host, localCopy := loseDocument(t, -time.Minute)
+	host.ClockOffset = -time.Minute
+	newCopy := host.requireCloseCode(0, update.Update{})
+	host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
+	host.sendRequest(http.MethodDelete, nil)
+	host.requireCloseCode(yjs.CloseStale, newCopy)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -26,6 +27,31 @@ func TestUpdateReachesManySessionSockets(t *testing.T) {
 	require.True(t, author.IsOpen(), failure)
 	for _, reader := range readers {
 		require.Equal(t, 1, reader.getClock(1))
+	}
+}
+
+// A host's crash loses a blob, which closes its socket.
+func TestUpdateForSessionSocketsIsABlobOnlyBeyondTheTurnSize(t *testing.T) {
+	const valueSize = 100_000
+	for readerCount, expectedInlineCount := range map[int]int{80: 80, 160: 160, 200: roomd.MaxTurnSize/valueSize - 1} {
+		host := newDocumentHost(t, documentType, "")
+		for index := range readerCount {
+			host.lastSocket++
+			host.runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{}})
+			host.runEvent(protocol.Event{Binary: true, Payload: formatSessionPrefix("a", index).Encode(message.SyncStep1, []byte{0})})
+		}
+		host.lastSocket++
+		request := protocol.Event{Kind: protocol.EventRequest, Request: &protocol.Request{Method: http.MethodPost}, Payload: encodeBinaryValue(1, valueSize)}
+		var inlineCount, blobCount int
+		for _, output := range host.runEvent(request) {
+			if output.Blob != nil {
+				blobCount++
+			} else if len(output.Payload) > valueSize {
+				inlineCount++
+			}
+		}
+		require.Equal(t, expectedInlineCount, inlineCount)
+		require.Equal(t, readerCount, inlineCount+blobCount)
 	}
 }
 

@@ -16,10 +16,12 @@ import (
 //
 // The document accepts such a copy and stores its marker in an adopted form, which is two operations longer. That form is
 // ordinary content. The client also gets the document's new marker, so a later deletion or restore makes its copy stale.
+//
+// A marker that exists after a recovery was not lost by it. Its copies therefore get a timestamp after that period, whatever the clocks say.
 const (
 	// timestampModulus is the period of the encoded time, in seconds. It is 34 years.
 	timestampModulus = minMarkerLength
-	// lostPeriodMargin precedes a lost period. It allows for the time from a turn to its commit, and for a difference of clocks.
+	// lostPeriodMargin extends a lost period at both ends. It allows for the time from a turn to its commit, and for a difference of clocks.
 	lostPeriodMargin = time.Second
 	// adoptedMarkerExcess distinguishes an adopted marker from a stale and a retired one.
 	adoptedMarkerExcess = 2
@@ -28,8 +30,8 @@ const (
 func getTimestampClient(markerClient uint64) uint64 { return markerClient ^ 1<<31 }
 
 // encodeTimestamp returns a timestampLength that cannot be taken for the length of any form of a marker.
-func (m *marker) encodeTimestamp(now time.Time) uint64 {
-	length := minMarkerLength + uint64(now.Unix())%timestampModulus
+func (m *marker) encodeTimestamp(unixTime int64) uint64 {
+	length := minMarkerLength + uint64(unixTime)%timestampModulus
 	for m.hasAddressLength(length) || m.hasAddressLength(length-1) {
 		length++
 	}
@@ -42,11 +44,41 @@ func decodeTimestamp(length uint64, referenceTime int64) int64 {
 	return referenceTime + int64(offset) - timestampModulus/2
 }
 
+// computePeriodBounds returns the Unix times of the markers that period may have lost. endTime is exclusive.
+func computePeriodBounds(period protocol.LostPeriod) (startTime, endTime int64) {
+	return time.UnixMilli(period.StartTime).Add(-lostPeriodMargin).Unix(), time.UnixMilli(period.EndTime).Add(lostPeriodMargin).Unix()
+}
+
+// assignTimestamp sets the creation time of a new marker, which follows every recovery so far.
+func (m *marker) assignTimestamp(object roomd.Object) {
+	creationTime := object.Now().Unix()
+	_, history := app.Internals.DescribeRoom(object)
+	for _, period := range history.LostPeriods {
+		_, endTime := computePeriodBounds(period)
+		creationTime = max(creationTime, endTime)
+	}
+	m.timestampLength = m.encodeTimestamp(creationTime)
+}
+
+// extendTimestamp sets survivalLength. A copy with the creation time alone would count as lost after a deletion.
+func (m *marker) extendTimestamp(object roomd.Object) {
+	if m.timestampLength == 0 {
+		return
+	}
+	_, history := app.Internals.DescribeRoom(object)
+	for _, period := range history.LostPeriods {
+		startTime, endTime := computePeriodBounds(period)
+		if unixTime := decodeTimestamp(max(m.timestampLength, m.survivalLength), endTime); startTime <= unixTime && unixTime < endTime {
+			m.survivalLength = m.encodeTimestamp(endTime)
+		}
+	}
+}
+
 func (m *marker) buildTimestamp() update.Update {
 	if m.timestampLength == 0 {
 		return update.Update{}
 	}
-	return newCollectedUpdate(update.Range{ID: update.ID{Client: getTimestampClient(m.Client)}, Length: m.timestampLength})
+	return newCollectedUpdate(update.Range{ID: update.ID{Client: getTimestampClient(m.Client)}, Length: max(m.timestampLength, m.survivalLength)})
 }
 
 // isLost reports whether a forced recovery has lost the marker whose timestamp has length, and no other lifetime excludes it.
@@ -57,7 +89,7 @@ func (m *marker) isLost(object roomd.Object, length uint64) bool {
 	}
 	_, history := app.Internals.DescribeRoom(object)
 	return slices.ContainsFunc(history.LostPeriods, func(period protocol.LostPeriod) bool {
-		startTime, endTime := time.UnixMilli(period.StartTime).Add(-lostPeriodMargin).Unix(), time.UnixMilli(period.EndTime).Unix()
+		startTime, endTime := computePeriodBounds(period)
 		creationTime := decodeTimestamp(length, endTime)
 		return startTime <= creationTime && creationTime < endTime && (m.Client == 0 || decodeTimestamp(m.timestampLength, endTime) >= endTime)
 	})

@@ -6,8 +6,10 @@ import "github.com/mabrook-studio/roomd/internal/protocol"
 // That package sets them when it is initialized. The parameters have its types, which this package cannot import.
 var Internals struct {
 	// SendSharedParts is like SendParts of the roomd.Socket socket, for a []roomd.Part that many sockets get in one turn.
-	// Once the turn is large, it sends the frame as a blob, whose data does not count against the turn's size.
+	// If the frame does not fit in the turn's size, it is sent as a blob, whose data does not count.
 	SendSharedParts func(socket, parts any) error
+	// WriteAsMigration calls write during the turn of the roomd.Object object. Full storage accepts its puts like those of Migrate.
+	WriteAsMigration func(object any, write func() error) error
 	// DescribeRoom returns the ID and the history of the room of the roomd.Object object, during its turn.
 	DescribeRoom func(object any) (protocol.RoomID, protocol.RoomHistory)
 }

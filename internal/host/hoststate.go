@@ -65,11 +65,13 @@ func (r *room) saveLostPeriods(periods []protocol.LostPeriod) {
 	}
 }
 
-// getHistory returns nil if the room has had no aborted restore, and its shard no forced recovery.
+// getHistory returns nil if the room has had no restore or abort of one, and its shard no forced recovery.
 func (r *room) getHistory() *protocol.RoomHistory {
 	state, periods := r.getHostState(), r.host.lostPeriods[r.getShard()]
-	if state.AbortEpoch == 0 && len(periods) == 0 {
+	if state.LastRestore.Epoch == 0 && state.AbortEpoch == 0 && len(periods) == 0 {
 		return nil
 	}
-	return &protocol.RoomHistory{LostPeriods: periods, RestoreEpoch: state.LastRestore.Epoch, AbortEpoch: state.AbortEpoch}
+	return &protocol.RoomHistory{
+		LostPeriods: periods, RestoreEpoch: state.LastRestore.Epoch, AbortEpoch: state.AbortEpoch, RestoreWriter: state.LastRestore.Writer,
+	}
 }

@@ -28,4 +28,6 @@ type RoomHistory struct {
 	LostPeriods []LostPeriod
 	// RestoreEpoch is that of [HostState.LastRestore], and AbortEpoch is [HostState.AbortEpoch].
 	RestoreEpoch, AbortEpoch Epoch
+	// RestoreWriter is the Writer of [HostState.LastRestore], which is random.
+	RestoreWriter Incarnation
 }
