@@ -105,6 +105,8 @@ func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
 		return stallTentative
 	case hasLaggingQuarter && host.stallDuration > 0: // Relays have repaired only some of the links.
 		return stallTentative
+	case lag.isBehind(host.ID) && host.stallDuration > 0: // Under packet loss, one heartbeat that arrives ends no stall.
+		return stallTentative
 	}
 	return stallAbsent
 }

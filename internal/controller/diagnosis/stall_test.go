@@ -243,3 +243,12 @@ func TestLastCongestedHostOfAnOverloadIsEvictedOnlyIfItStaysStalled(t *testing.T
 	f.runFor(overloadEndDelay)
 	assert.Equal(t, ReasonStall, f.FindEvictionReason(&f.hosts[0], observer))
 }
+
+func TestStallContinuesAfterAHeartbeatWhileSeveralGatewaysWait(t *testing.T) {
+	for _, stallDuration := range []time.Duration{0, TickInterval} {
+		f := newFleet(24)
+		f.hosts[0].stallDuration = stallDuration
+		reportLag(f.gateways[:minWitnessMachines], f.hosts[:1])
+		assert.Equal(t, stallDuration > 0, Diagnose(f.nodes, false).StalledNodes["host-0"])
+	}
+}
