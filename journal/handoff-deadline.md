@@ -66,7 +66,7 @@ Ending it with each socket's first frame from the new owner left every hibernate
 It now ends with the replay. The checker learns that from the epoch message, which plain sockets can request as a pong. A trace file was rejected, because generators check online on other machines.
 
 - Two seconds from a frame's acceptance, whatever the socket receives, was rejected on paper. A planned move would close every sender of a throttled room.
-- A frame can cross the epoch message. A tolerance in the checker would exempt whole planned moves, so the gateway keeps the 2 s for 0.5 s more.
+- A frame can cross the epoch message. A tolerance in the checker would exempt whole planned moves, so the gateway keeps the 2 s for 0.5 s more, or [until a pong](mass-wakes.md#frames-that-follow-a-handoff).
 - In seeds 9018561 and 9063969, the last owner attached after 1.8 and 1.93 s. All sockets still closed, because it had not also committed a frame. That rule is gone,
   but an attach after 1.93 s would now miss the earlier limit. Both seeds pass, with different executions.
 - A stream that was redirected just after attaching to an unused link counted from that link's last confirmation, and closed at once. It now counts from the link's first use.

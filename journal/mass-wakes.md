@@ -121,8 +121,6 @@ A drain that begins 600 ms before the first edit has ended before any backlog ex
 | 750 ms | 38, 57 | 0, 0 |
 | **600 ms** | 5, 30 | 0, 0 |
 
-The committed test has edits of 16 KiB and constructors of 32 ms in its third class. With the larger values, one host exceeded the 10 s even after a drain that had ended earlier, before and after these changes.
-
 With real processes, `mass-wake-reads` had its deploy at different times before the first edit. Stores were on tmpfs, and each value is one run.
 
 | The deploy begins before the wake by | 4 s | 3 s | 1 s | 0 s |
@@ -138,5 +136,39 @@ The deploy then takes 7.5 to 9.8 s, against about 4.4 s without a wake. In each 
 - A waiting move keeps its admission on the target. That slows the whole drain, which also protects the frames in a gateway's window, of which the source knows nothing. It can delay other hosts' moves to that target by as long as a wake waits.
 - A room with an instance delays its stop by at most 500 ms and one batch, because a slow handler's backlog need never end. A degraded host delays nothing.
 
-**Limits.** The rooms that moved in the last 0.5 s before a mass wake must still wake within 2 s, which is the miss with loads above. Preventing it needs a slower drain at all times, or a weaker promise.
-Nothing tells the source of a frame that still waits in its gateway, so that room can move. No test closed such a socket after these changes.
+**Limit.** Nothing tells the source of a frame that still waits in its gateway, so that room can move. No test closed such a socket after these changes.
+
+## Frames that follow a handoff
+
+**Found by** models, in the simulator and with the benchmark.
+
+**Symptom.** Rooms that had moved in the 0.5 s before a mass wake closed their senders with `handoff timeout`, although their owner was alive and confirmed.
+With loads and a drain 600 ms before the first edit, four of six seeds closed 5 to 45 sockets.
+
+**Cause.** The 2 s are for frames that a handoff delays. Because a frame can cross the epoch message, the gateway applied them to every frame of the next 0.5 s, which is a guess at the
+round trip. Almost all of those frames were sent after the handoff, and waited only for a wake.
+
+**Fix.** A ping follows the epoch message, and a frame behind its pong has 10 s. A client that does not answer keeps the 0.5 s, and one that gets no epoch message needs no allowance.
+A frame that a handoff does overlap keeps its 2 s, and the checker is unchanged. Waking rooms before they move was rejected, because a drain would then load every hibernated room.
+
+On real processes with four cores, 1,000 rooms with a `New` of 20 ms woke just after a drain. That closed 57 sockets before, and none after (one run each).
+
+**Cost.** A move adds a ping and a pong for each idle `roomd.v1` socket. A client that is sending gets no ping, because coder/websocket closes a connection whose pong cannot be written for 5 s.
+That can still happen if such an upload begins while the ping is in transit. The client then resumes.
+
+**Tests.** `TestFrameThatIsSentJustAfterAHandoffHasTheStallTimeout`, `TestFrameThatCrossesTheEpochMessageKeepsTheHandoffDeadline`, `TestClientThatIsSendingGetsNoPingAfterAHandoff`,
+and `TestDrainDuringAMassWakeClosesNoSocket`, which now has every class and offset of the tables above.
+
+## Wakes that take more than 10 s
+
+**Open.** Wakes that exceed the cluster's capacity for 9.25 s close their senders as any overload does, with or without a move. Servers and generator shared four cores in these runs, one each:
+
+| 7,000 rooms get 14,000 edits in one second | Slowest edit | Closed sockets |
+|---|---|---|
+| A `New` of 3 ms, after a deploy | 8.1 s | 0 |
+| Reads of 120 KiB, after a deploy | | 607, all by the 10 s limit |
+| The same without a deploy | 10.4 s, as the generator saw it | 0 |
+
+Large edits reach that limit too early. In the simulator, one host with eight cores wakes 1,500 rooms with a `New` of 40 ms. In the first seconds it answers about 550 edits per second if they have 128 bytes, and 250 if they have 24 KiB.
+By reading, the gateway's window takes the 40 ms for queueing, and so holds fewer rooms than the host has cores. The case `larger, slower edits/-600ms` of `TestDrainDuringAMassWakeClosesNoSocket` shows it in four of six seeds,
+and is marked as an expected failure. A larger minimum window was not tried, because it would delay the steady rooms of an overload. Hosts could instead report the time of a wake.

@@ -20,14 +20,15 @@ func (st *stream) announceEpoch() {
 	payload := st.encodeEpochMessage()
 	if st.sessionCount > 0 {
 		st.appendBroadcast(broadcast{frame: frame{opcode: websocket.OpText, payload: payload}})
-		st.appendBroadcast(broadcast{frame: frame{opcode: websocket.OpPing, payload: payload}})
 	}
 	for _, s := range st.sockets.sockets {
 		switch {
-		case s.session != nil || !s.isSubscribed() || s.hasQueuedClose():
+		case !s.isSubscribed() || s.hasQueuedClose():
+		case s.session != nil:
+			s.queueTransitPing(payload)
 		case s.tracesEpochs:
 			s.queueFrame(websocket.OpPong, payload)
-			s.queueFrame(websocket.OpPing, payload)
+			s.queueTransitPing(payload)
 		default:
 			s.endTransit() // No frame can cross a message that is not sent.
 		}
@@ -36,6 +37,18 @@ func (st *stream) announceEpoch() {
 
 func (st *stream) encodeEpochMessage() []byte {
 	return subprotocol.Message{Kind: subprotocol.KindEpoch, Number: uint64(st.announcedEpoch)}.Append(nil)
+}
+
+// queueTransitPing omits a client that already waits. Its pong would change nothing, and
+// some libraries close the connection if an upload or backpressure delays that pong for a few seconds.
+func (s *socket) queueTransitPing(payload []byte) {
+	if !s.isWaitingForRoom() {
+		s.queueFrame(websocket.OpPing, payload)
+	}
+}
+
+func (s *socket) isWaitingForRoom() bool {
+	return s.inputBytes > 0 || s.hasUnreadInput || s.decoder.Buffered() > 0 || s.download != nil || s.isOpenPending()
 }
 
 // handlePong ignores the answers to other pings, and those that belong to an earlier handoff.
@@ -48,8 +61,7 @@ func (s *socket) handlePong(payload []byte) {
 // endTransit notes that the socket's later frames follow the last handoff, as output of the new owner
 // would. It does nothing if the client already waits, because the handoff is then part of that wait.
 func (s *socket) endTransit() {
-	isWaiting := s.inputBytes > 0 || s.hasUnreadInput || s.decoder.Buffered() > 0 || s.download != nil || s.isOpenPending()
-	if handoff := &s.stream.handoff; handoff.phase == handoffEnded && !isWaiting {
+	if handoff := &s.stream.handoff; handoff.phase == handoffEnded && !s.isWaitingForRoom() {
 		s.replyTime = max(s.replyTime, handoff.endTime+env.Instant(1))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
 func TestFrameThatIsSentJustAfterAHandoffHasTheStallTimeout(t *testing.T) {
@@ -31,4 +32,20 @@ func TestFrameThatCrossesTheEpochMessageKeepsTheHandoffDeadline(t *testing.T) {
 	alice.sendText("medit")
 	c.RunFor(protocol.HandoffDeadline)
 	assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
+}
+
+func TestClientThatIsSendingGetsNoPingAfterAHandoff(t *testing.T) {
+	for _, isSending := range []bool{false, true} {
+		c := startCluster(t, Config{})
+		alice := c.openSession("")
+		if isSending {
+			alice.sendRawFrame(websocket.OpText, false, "mpart")
+		}
+		c.RunFor(settleTime)
+		s := c.getStream(testRoom).sockets.sockets[0]
+		lastActive := s.lastActive
+		c.moveTestRoom()
+		require.Equal(t, "e2", alice.messages[1])
+		assert.Equal(t, isSending, s.lastActive == lastActive, "only a pong is input")
+	}
 }
