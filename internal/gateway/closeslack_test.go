@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -118,4 +119,18 @@ func TestOnlyRecentRecurringTickDelaysAddToTheSlack(t *testing.T) {
 	assert.Equal(t, protocol.HandoffDeadline-2*(maxTickDelay+tickInterval), slack.getHandoffLimit())
 	slack.recordWaitingSockets(0, 0, now.Add(protocol.HandoffDeadline))
 	assert.Equal(t, maxHandoffLimit, slack.getHandoffLimit())
+}
+
+// The ratio is that of 24,000 sockets at 30,000 packets/s. See journal/late-close-on-a-delayed-gateway.md.
+func TestMassCloseThroughASlowInterfaceMeetsTheHandoffDeadline(t *testing.T) {
+	if knownissue.ExpectFailure(t, `sockets that have received their Close frame`) {
+		return
+	}
+	const socketCount, packetsPerSecond = 800, 1000
+	c := startCluster(t, Config{})
+	clients := c.openSockets(testRoom, socketCount)
+	c.Network.SetPacketRate("gateway", packetsPerSecond, socketCount)
+	start := c.Now()
+	c.repeatConfirmation(c.host.getLastAttachment(), protocol.HandoffDeadline, func() env.Instant { return start })
+	assert.Equal(t, socketCount, countClosed(clients), "sockets that have received their Close frame")
 }
