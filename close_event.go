@@ -13,52 +13,6 @@ import (
 // A socket's record is deleted when it closes, and a closeRecord holds its tags and attachment until
 // OnClose has run. That record is queued in the turn, or stored as a timer if a later turn must handle it.
 
-const (
-	// maxBlockedObjects bounds the attempts at an event that calls no Delete.
-	maxBlockedObjects = 8
-	// maxBlockedScopes bounds the attempts at any event, each of which adds one closeScope to blockedCloses.
-	maxBlockedScopes = 128
-)
-
-// closeScope has the close events that need the running function. Those are all of an object's while
-// it is loaded and constructed, and one socket's during OnClose. The zero value has none.
-type closeScope struct {
-	objectPrefix string
-	socketKey    string // empty for all sockets of the object
-}
-
-// blockedCloses has the close events that needed a failed migration in the earlier attempts at an event.
-type blockedCloses struct {
-	scopes []closeScope
-	// objectPrefixes has the distinct objects of scopes.
-	objectPrefixes []string
-}
-
-// addScope reports whether the event may run again without the close events of scope.
-func (b *blockedCloses) addScope(scope closeScope) bool {
-	if scope.objectPrefix == "" || len(b.scopes) == maxBlockedScopes {
-		return false
-	}
-	b.scopes = append(b.scopes, scope)
-	if !slices.Contains(b.objectPrefixes, scope.objectPrefix) {
-		b.objectPrefixes = append(b.objectPrefixes, scope.objectPrefix)
-	}
-	return true
-}
-
-// containsObject selects the close events to postpone. That loses nothing, so it saves attempts
-// by matching all sockets of an object, and from maxBlockedObjects on, all objects.
-func (b *blockedCloses) containsObject(prefix string) bool {
-	return len(b.objectPrefixes) >= maxBlockedObjects || slices.Contains(b.objectPrefixes, prefix)
-}
-
-// containsClose selects the close events that Delete discards, so it matches only those that have failed.
-func (b *blockedCloses) containsClose(closed *closeRecord) bool {
-	return slices.ContainsFunc(b.scopes, func(scope closeScope) bool {
-		return scope.objectPrefix == closed.socket.objectPrefix && (scope.socketKey == "" || scope.socketKey == closed.socketKey)
-	})
-}
-
 // runCloseHandlers drains the queue of close events, which the handlers may extend.
 func (r *room) runCloseHandlers() error { return r.runCloseHandlersInSubtree(rootPrefix) }
 
@@ -75,16 +29,27 @@ func (o *objectState) runCloseHandlersBeforeDelete() error {
 	return r.runCloseHandlers()
 }
 
-func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
+func (r *room) runCloseHandlersInSubtree(objectPrefix string) (err error) {
 	outerScope := r.turn.closeScope // not zero if a close handler has called Delete
-	defer func() { r.turn.closeScope = outerScope }()
+	var rejection error
+	defer func() {
+		r.turn.closeScope = outerScope
+		if rejection == nil {
+			return
+		}
+		// A later failure may be due to a handler that the rejection interrupted. Only a failed migration takes precedence.
+		if _, isMigration := errors.AsType[*migrationError](replaceFaultyError(r.turn.failure)); !isMigration {
+			r.turn.failure = rejection
+			err = rejection
+		}
+	}()
 	for {
 		index := slices.IndexFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(objectPrefix) })
 		if index < 0 {
 			return nil
 		}
 		closed := r.turn.pendingCloses[index]
-		isDeleted := slices.ContainsFunc(r.turn.deletingPrefixes, closed.isInSubtree)
+		isDeleted := r.turn.isDeleting(closed.socket.objectPrefix)
 		if isDeleted && r.turn.blockedCloses.containsClose(closed) {
 			r.turn.dequeueClose(closed) // Delete discards the event together with its object.
 			continue
@@ -96,18 +61,30 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 			r.turn.exemptSize += r.turn.size - initialSize // A failed migration causes this write, and no handler does.
 			continue
 		}
-		r.turn.closeScope = closeScope{objectPrefix: closed.socket.objectPrefix}
-		// The event stays queued while its object is migrated, so that Migrate converts its socket.
-		if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
-			return err
+		if isDeleted {
+			var closeRejection error
+			closeRejection, err = r.tryCloseBeforeDelete(closed)
+			rejection = cmp.Or(rejection, closeRejection)
+		} else {
+			err = r.handleClose(closed)
 		}
-		if !r.turn.dequeueClose(closed) {
-			continue // Migrate called Delete, which has handled the event.
-		}
-		if err := r.runCloseHandler(closed); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// handleClose dequeues closed and runs its handler.
+func (r *room) handleClose(closed *closeRecord) error {
+	r.turn.closeScope = closeScope{objectPrefix: closed.socket.objectPrefix}
+	// The event stays queued while its object is migrated, so that Migrate converts its socket.
+	if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	if !r.turn.dequeueClose(closed) {
+		return nil // Migrate called Delete, which has handled the event.
+	}
+	return r.runCloseHandler(closed)
 }
 
 // runCloseHandler attributes a failure to the migration that closed the socket, if any,
@@ -178,7 +155,7 @@ func (r *room) postponeBlockedCloses(event *app.Event, cause error) {
 func (r *room) postponeClose(closed *closeRecord) {
 	prefix, retryTime := closed.socket.objectPrefix, r.turn.getMigrationRetryTime()
 	r.storeClose(closed, retryTime)
-	if slices.Contains(r.turn.blockedCloses.scopes, closeScope{objectPrefix: prefix}) {
+	if r.turn.blockedCloses.scopes[closeScope{objectPrefix: prefix}] {
 		if r.closeRetryTimes == nil {
 			r.closeRetryTimes = map[string]int64{}
 		}

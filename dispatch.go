@@ -61,6 +61,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 	runTransaction := func(body func() error) error {
 		return r.runTransaction(event, effects, func() error {
 			r.turn.blockedCloses = blocked
+			defer func() { blocked = r.turn.blockedCloses }()
 			return body()
 		})
 	}
@@ -80,7 +81,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 		if err == nil {
 			return isUnhandled, nil
 		}
-		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && !isPreviousCloseFailure(err) && blocked.addScope(failure.closeScope) {
+		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && !isPreviousCloseFailure(err) && blocked.addFailure(failure) {
 			r.reportFailure(err, effects)
 			migrations = nil // Without those close events, event may need other migrations.
 		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.migrations) > 0 && len(migrations) != 1 {

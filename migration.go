@@ -28,9 +28,10 @@ var errMigrationInterrupted = errors.New("an earlier attempt at this turn timed 
 
 // migration identifies the migration of the object at path within one transaction.
 type migration struct {
-	path   string
-	prefix string
-	isRoot bool
+	path     string
+	prefix   string
+	isRoot   bool
+	typeName string
 	// closeScope has the close events that the turn must omit to avoid the migration.
 	closeScope closeScope
 }
@@ -39,7 +40,13 @@ type migration struct {
 type migrationError struct {
 	migration
 	cause error
+	// isRejected says that the migration did not begin, so it has changed nothing.
+	isRejected bool
+	// origin, unless nil, is the migration that the events of closeScope needed. It differs if Migrate called Delete.
+	origin *migration
 }
+
+func (e *migrationError) getOrigin() *migration { return cmp.Or(e.origin, &e.migration) }
 
 func (e *migrationError) Error() string {
 	return fmt.Sprintf("roomd: migrate object %q: %v", e.path, e.cause)
@@ -66,7 +73,7 @@ func (o *objectState) migrateSchema() error {
 }
 
 func (o *objectState) newMigration() *migration {
-	return &migration{path: o.path, prefix: o.prefix, isRoot: o.parent == nil, closeScope: o.room.turn.closeScope}
+	return &migration{path: o.path, prefix: o.prefix, isRoot: o.parent == nil, typeName: o.record.typeName, closeScope: o.room.turn.closeScope}
 }
 
 // runForMigration runs call with a size limit of its own, and makes its failure a failure of m. The call is either
@@ -94,9 +101,12 @@ func (t *turn) recordMigrationFailure(m *migration, cause error) error {
 	if isMigrationOverflow(t.failure) {
 		return t.failure // A close handler has loaded another object, and neither is at fault.
 	}
-	failure := &migrationError{*m, t.joinFailure(cause)}
+	failure := &migrationError{migration: *m, cause: t.joinFailure(cause)}
 	if nested, isNested := errors.AsType[*migrationError](t.failure); isNested {
 		failure.closeScope = nested.closeScope // It differs if Migrate called Delete.
+		if nested.closeScope != m.closeScope {
+			failure.origin = nested.getOrigin()
+		}
 	}
 	t.failure = failure
 	return failure
@@ -220,7 +230,7 @@ func (r *room) commitMigrations(migrations []*migration, runTransaction transact
 			return err
 		}
 	}
-	return &migrationError{*migrations[0], err}
+	return &migrationError{migration: *migrations[0], cause: err}
 }
 
 // transactionRunner runs body as a transaction of the current event.

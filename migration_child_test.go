@@ -161,7 +161,7 @@ func TestDeleteMakesABoundedNumberOfAttemptsForManyChildren(t *testing.T) {
 		return errInjected
 	})
 	requireDeletion(t, host, handler)
-	require.Equal(t, 101, attemptCount, "one attempt for each child that has a socket")
+	require.Equal(t, 8, attemptCount)
 }
 
 func TestDeleteRunsTheCloseHandlersOfHealthySiblingsAndUndoesAFailedMigration(t *testing.T) {

@@ -159,17 +159,66 @@ func TestDeleteRunsCloseHandlersThatNeedNoFailedMigration(t *testing.T) {
 	}
 }
 
-func TestDeleteFailsWithoutLossIfTooManyCloseHandlersNeedAFailedMigration(t *testing.T) {
-	const authorCount = 200
-	f := newFixtureWithTeams(t, 1, authorCount)
-	attemptCount := 0
-	f.deployLeafMigration(func(roomd.Object, uint32) error {
-		attemptCount++
-		return errInjected
-	})
-	f.Equal(500, f.SendRequest(roomd.Request{}).Status)
-	f.Equal(129, attemptCount)
-	f.deployLeafMigration(nil)
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-	f.Len(f.listClosedSubjects(), authorCount+2)
+func TestDeleteRepeatsNoFailedMigrationForManyCloseHandlers(t *testing.T) {
+	for name, test := range map[string]struct {
+		teamCount, authorCount, expectedMigrationCount int
+		shouldPanic                                    bool
+	}{
+		"one child":     {1, 1000, 1, false},
+		"panics":        {1, 200, 1, true},
+		"many children": {200, 2, 8, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithTeams(t, test.teamCount, test.authorCount)
+			onClose, onRequest := f.onClose, f.onRequest
+			f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+				err := onClose(object, socket)
+				if err != nil && test.shouldPanic {
+					panic(err)
+				}
+				return err
+			}
+			var attemptCount, migrationCount int
+			f.onRequest = func(root roomd.Object, request *roomd.Request) (roomd.Response, error) {
+				attemptCount++
+				return onRequest(root, request)
+			}
+			f.deployLeafMigration(func(roomd.Object, uint32) error {
+				migrationCount++
+				return errInjected
+			})
+			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+			f.Equal(test.expectedMigrationCount, migrationCount)
+			f.Equal(migrationCount+2, attemptCount)
+			f.Len(f.listClosedSubjects(), test.teamCount+1, "the readers and the guest")
+		})
+	}
+}
+
+// Each attempt reveals only one such close handler.
+func TestDeleteSucceedsIfAlwaysTheFirstCloseHandlerNeedsAFailedMigration(t *testing.T) {
+	for _, teamCount := range []int{1, 100} {
+		f := newFixtureWithTeams(t, teamCount, 30)
+		onClose, onRequest := f.onClose, f.onRequest
+		var attemptCount, lastLoadAttempt int
+		f.onRequest = func(root roomd.Object, request *roomd.Request) (roomd.Response, error) {
+			attemptCount++
+			return onRequest(root, request)
+		}
+		f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+			if strings.HasPrefix(socket.Subject(), "author") {
+				if lastLoadAttempt == attemptCount {
+					return nil
+				}
+				lastLoadAttempt = attemptCount
+			}
+			return onClose(object, socket)
+		}
+		f.deployLeafMigration(failMigration)
+		f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+		f.LessOrEqual(attemptCount, 21)
+		if closedSubjects := f.listClosedSubjects(); teamCount == 1 {
+			f.Contains(closedSubjects, "guest")
+		}
+	}
 }

@@ -134,8 +134,12 @@ func (o *objectState) attachChild(child *objectState) error {
 		// The next deploy can list the type again, so the child's events wait as they do after a failed Migrate.
 		_ = o.room.beginChildMigration(child.record.typeName) // The child fails to load in every attempt.
 		t := &o.room.turn
-		t.missingType = &migrationError{*child.newMigration(), fmt.Errorf("its stored type %q is not in ChildTypes", child.record.typeName)}
+		cause := fmt.Errorf("its stored type %q is not in ChildTypes", child.record.typeName)
+		t.missingType = &migrationError{migration: *child.newMigration(), cause: cause, isRejected: true}
 		return t.missingType
+	}
+	if err := child.checkBlockedMigration(); err != nil {
+		return err
 	}
 	if o.children == nil {
 		o.children = map[string]*objectState{}
@@ -158,17 +162,24 @@ func (o *objectState) ensureHandler() error {
 	})
 }
 
+// callConstructor also ends the construction after a panic, because tryCloseBeforeDelete can continue the turn.
+func (o *objectState) callConstructor(handle Object) (Handler, error) {
+	o.isConstructing = true
+	o.room.turn.constructionDepth++
+	defer func() {
+		o.room.turn.constructionDepth--
+		o.isConstructing = false
+	}()
+	return o.definition.New(handle)
+}
+
 func (o *objectState) constructHandler() error {
 	handle := o.newHandle()
-	o.isConstructing = true
 	if onConstruction := o.room.config.OnConstruction; onConstruction != nil && o.room.turn.constructionDepth == 0 {
 		onConstruction(true)
 		defer onConstruction(false)
 	}
-	o.room.turn.constructionDepth++
-	handler, err := o.definition.New(handle)
-	o.room.turn.constructionDepth--
-	o.isConstructing = false
+	handler, err := o.callConstructor(handle)
 	if instance, isDiscarder := handler.(Discarder); isDiscarder && err == nil {
 		o.room.discards.addInstance(o, instance)
 	}
