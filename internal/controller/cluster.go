@@ -35,6 +35,8 @@ type clusterState struct {
 	recoveries protocol.ForcedRecoveries
 	// isClusterConfirmed says that the cluster of view is final. See clusterchoice.go.
 	isClusterConfirmed bool
+	// acknowledgedCommits has the latest entries that any host has reported.
+	acknowledgedCommits protocol.AcknowledgedCommits
 }
 
 func newClusterState(config *Config) *clusterState {

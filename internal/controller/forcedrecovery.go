@@ -81,7 +81,7 @@ func (c *clusterState) chooseRecoverySource(request admin.ForceRecoverRequest) (
 	}
 	isDiverged := func(p *peer) bool { return p.findReplica(request.Shard).State == protocol.ReplicaDiverged }
 	if request.Store == "" && slices.ContainsFunc(candidates, isDiverged) {
-		return nil, fmt.Errorf("shard %d has two histories, because an old disk has served alone; choose one with --from", request.Shard)
+		return nil, fmt.Errorf("shard %d has two histories, because an old disk has served; choose one with --from", request.Shard)
 	}
 	hasState := func(p *peer) bool {
 		replica := p.findReplica(request.Shard)

@@ -33,6 +33,7 @@ type peer struct {
 	gateway            protocol.GatewayReport
 	store              protocol.StoreReport
 	controller         *protocol.ControllerReport
+	unmergedCommits    *protocol.AcknowledgedCommits
 	diskHistory        protocol.DiskHistory
 	histories          protocol.ForcedRecoveries
 	unrunnableRooms    []protocol.RoomSchema

@@ -26,6 +26,7 @@ type session struct {
 	directoryVersion uint64
 	lastAttestation  protocol.Attestation
 	sentRecoveries   protocol.ForcedRecoveries
+	commitRelay      commitRelay
 	lastOrderID      uint64
 	orderCallbacks   map[uint64]func(body []byte, err error)
 }
@@ -43,11 +44,13 @@ func (s *session) OnMessage(l *link.Link, message protocol.Message) {
 		s.peer.exit.resetProbe()
 		c.cluster.recordStoreIntent(s.peer)
 		s.shareRecoveries()
+		s.mergeAcknowledgedCommits()
 		c.cluster.sendRecoveries(s.peer)
 		l.Send(s.buildAck())
 		s.sendAttestation()
 	case *protocol.Report:
 		s.recordReport(message)
+		s.mergeAcknowledgedCommits()
 		s.recordRecoveries(message.Histories)
 		s.sendAttestation()
 	case *protocol.RecoveryList:
@@ -93,6 +96,7 @@ func (s *session) handleRegistration(message protocol.Message) {
 		previous.OnClose(previous.link, errors.New("the node has reconnected"))
 	}
 	s.peer, p.session, p.protocolVersion = p, s, s.link.Version()
+	s.commitRelay.startTime = s.controller.cluster.uptime
 	p.readableFormat = registration.GetReadableFormat(p.protocolVersion)
 	if holder := s.controller.cluster.findLiveHolder(p); holder != nil && holder.session != nil {
 		holder.session.requestHeartbeat() // a machine that has rebooted answers with a reset
@@ -125,6 +129,10 @@ func (s *session) sendAttestation() {
 		return
 	}
 	attestation, last := c.witness.Attest(p.ID, p.diskHistory), &s.lastAttestation
+	s.relayAcknowledgedCommits()
+	if c.cluster.uptime < hostReportDelay { // An attestation ends the wait of a restarted replica for evidence.
+		return
+	}
 	attestation.IsListIncomplete = c.cluster.omitsController(p)
 	hasChanged := attestation.LineageToken != last.LineageToken || attestation.IsListIncomplete != last.IsListIncomplete ||
 		!slices.Equal(attestation.Generations, last.Generations) || !last.Commits.HasAllShards(attestation.Commits)
@@ -164,6 +172,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.links, s.peer.workDelay, s.peer.unrunnableRooms = report.Links, report.WorkDelay, report.UnrunnableRooms
 	s.peer.isUnready, s.peer.diskHistory, s.peer.hasRecentLoss = report.IsUnready, report.DiskHistory, report.HasRecentLoss
 	s.peer.histories = report.Histories
+	s.peer.unmergedCommits = report.AcknowledgedCommits
 	s.peer.lacksReplicaSpace = report.LacksReplicaSpace
 	s.peer.hasCorruptState = report.HasCorruptState
 	s.peer.absentStores = report.AbsentStores

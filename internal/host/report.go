@@ -16,7 +16,7 @@ func (h *Host) buildReport() protocol.Report {
 	statistics := h.executors.TakeStatistics()
 	h.metrics.turnSeconds.Add(statistics.ComputeTime.Seconds())
 	turns := h.turnMeter.GetHealth()
-	return protocol.Report{Turns: &turns, WorkDelay: statistics.GetMeanWait(), LaggingPeers: h.store.ListLaggingStores(), Host: &protocol.HostReport{
+	report := protocol.Report{Turns: &turns, WorkDelay: statistics.GetMeanWait(), LaggingPeers: h.store.ListLaggingStores(), Host: &protocol.HostReport{
 		RoomCount:       uint64(len(h.rooms.Items)),
 		ActiveRoomCount: uint64(len(h.awakeRooms.Items)),
 		CPUPermille:     h.usage.CPUPermille,
@@ -27,4 +27,6 @@ func (h *Host) buildReport() protocol.Report {
 
 		UnreachableStores: h.store.ListUnreachableStores(),
 	}}
+	report.AcknowledgedCommits = h.store.GetAcknowledgedCommits()
+	return report
 }

@@ -44,6 +44,8 @@ type Report struct {
 	HasCorruptState bool
 	// AbsentStores is what a store knows of the peers that are not connected to it.
 	AbsentStores []AbsentStore
+	// AcknowledgedCommits is set by a host.
+	AcknowledgedCommits *AcknowledgedCommits
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -88,6 +90,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.List(c, &m.AbsentStores)
+	}
+	if c.HasMore() {
+		wire.Optional(c, &m.AcknowledgedCommits)
 	}
 }
 

@@ -9,6 +9,7 @@ const (
 	TypeActivate
 	TypeLeaderQuery
 	TypeLeaderReport
+	TypeAcknowledgedCommits
 )
 
 func init() {
@@ -17,6 +18,7 @@ func init() {
 	registerMessage[Activate]()
 	registerMessage[LeaderQuery]()
 	registerMessage[LeaderReport]()
+	registerMessage[AcknowledgedCommits]()
 }
 
 // Operation is the kind of a [Command].
@@ -174,6 +176,8 @@ type StoreReply struct {
 	AcceptsMigrations bool
 	// IsExhausted says that the leader refuses every write for lack of disk space, at least for now.
 	IsExhausted bool
+	// Commit is a committed entry that includes the effect of the command, or zero.
+	Commit CommittedEntry
 }
 
 func (*StoreReply) Type() MessageType { return TypeStoreReply }
@@ -193,6 +197,9 @@ func (m *StoreReply) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.IsExhausted)
 	}
 	VisitLostPeriods(c, &m.Result.LostPeriods)
+	if c.HasMore() {
+		m.Commit.VisitFields(c)
+	}
 }
 
 // Activate asks a host to acquire a room that has a due alarm or a removed owner.

@@ -31,9 +31,10 @@ func (s *Store) joinCluster() {
 		OnOrder: func(order *protocol.Order, reply func([]byte, error)) {
 			s.executeOrder(order, func(err error) { reply(nil, err) })
 		},
-		OnAttestation:      s.replicas.OnAttestation,
-		OnForcedRecoveries: s.replicas.AddForcedRecoveries,
-		OnFaultyStores:     s.replicas.SetFaultyStores,
+		OnAcknowledgedCommits: s.addAcknowledgedCommits,
+		OnAttestation:         s.replicas.OnAttestation,
+		OnForcedRecoveries:    s.replicas.AddForcedRecoveries,
+		OnFaultyStores:        s.replicas.SetFaultyStores,
 		OnStoreDirectory: func(stores []protocol.Member) {
 			s.cluster.storeDirectory = stores
 			s.updateReplicaView()

@@ -55,6 +55,14 @@ func (h clientHandler) OnMessage(l *link.Link, message protocol.Message) {
 		if h.isOwnCluster(l) {
 			h.replicas.AddForcedRecoveries(message.Recoveries)
 		}
+	case *protocol.AcknowledgedCommits:
+		h.addAcknowledgedCommits(message)
+	}
+}
+
+func (s *Store) addAcknowledgedCommits(commits *protocol.AcknowledgedCommits) {
+	if view := s.cluster.view; view != nil && view.Cluster == commits.Cluster {
+		s.replicas.AddAcknowledgedCommits(commits.Entries)
 	}
 }
 
@@ -147,6 +155,7 @@ func (s *Store) sendResult(r request, result protocol.Result) {
 		return
 	}
 	s.reply.ID, s.reply.Result = r.id, result
+	s.reply.Commit = s.replicas.GetLastCommit(r.shard)
 	if result.Status == protocol.StatusNotLeader {
 		s.reply.Leader = s.replicas.GetLeader(r.shard)
 	}

@@ -59,6 +59,8 @@ type Config struct {
 	OnFaultyStores func(stores []protocol.NodeID)
 	// OnAttestation gives a store the answer of the controller at address to its [protocol.DiskHistory].
 	OnAttestation func(address string, attestation *protocol.Attestation)
+	// OnAcknowledgedCommits gives a store what the hosts have reported to a controller.
+	OnAcknowledgedCommits func(*protocol.AcknowledgedCommits)
 	// OnForcedRecoveries delivers each completed forced recovery once, including those that preceded the process.
 	OnForcedRecoveries func(added protocol.ForcedRecoveries)
 }

@@ -137,6 +137,10 @@ func (c *controllerLink) OnMessage(l *link.Link, message protocol.Message) {
 		if a.config.OnAttestation != nil {
 			a.config.OnAttestation(c.address, message)
 		}
+	case *protocol.AcknowledgedCommits:
+		if a.config.OnAcknowledgedCommits != nil {
+			a.config.OnAcknowledgedCommits(message)
+		}
 	case *protocol.RecoveryList:
 		a.acceptRecoveries(message.Recoveries)
 	case *protocol.Order:

@@ -13,10 +13,15 @@ import (
 func (t *Tracker) OnAttestation(address string, attestation *protocol.Attestation) {
 	t.attestations[address] = *attestation
 	t.generations.Merge(attestation.Generations)
-	// Attested commits would hide the removal of these safeguards from the tests that must notice it.
-	if !safeguard.IsRemoved(safeguard.Fsync) && !safeguard.IsRemoved(safeguard.LineageCheck) && !safeguard.IsRemoved(LogMarkCheck) {
+	if !MustIgnoreRemoteCommits() {
 		t.AddKnownCommits(attestation.Commits)
 	}
+}
+
+// MustIgnoreRemoteCommits reports whether the commits that other nodes know of would hide the removal of a safeguard from the test that must notice it.
+func MustIgnoreRemoteCommits() bool {
+	return safeguard.IsRemoved(safeguard.Fsync) || safeguard.IsRemoved(safeguard.LineageCheck) ||
+		safeguard.IsRemoved(LogMarkCheck) || safeguard.IsRemoved(safeguard.ReplicaRecovery)
 }
 
 // AddKnownCommits takes commits that were recorded outside the disk.

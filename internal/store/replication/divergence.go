@@ -7,10 +7,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// An old disk of a sole voter that has served leaves two histories of one generation, and each can have acknowledged writes that
+// An old disk that has served, as a sole voter or with another old one, leaves two histories of one generation, and each can have acknowledged writes that
 // the other lacks. Every replica that learns of this stops, and keeps its data until a forced recovery has chosen a history.
 
-var errDiverged = errors.New("the shard has two histories, because an old disk has served alone")
+var errDiverged = errors.New("the shard has two histories, because an old disk has served")
 
 // committedPrefix is a committed entry, with the configuration as of that entry.
 type committedPrefix struct {

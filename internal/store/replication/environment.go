@@ -31,6 +31,8 @@ type environment struct {
 	isLineageDurable bool
 	// knownRecoveries are the completed forced recoveries that a controller or a peer has stated.
 	knownRecoveries protocol.ForcedRecoveries
+	// acknowledgedCommits has the latest entries that were passed to [Node.AddAcknowledgedCommits].
+	acknowledgedCommits protocol.AcknowledgedCommits
 	// listGroups returns all replicas on the disk, in shard order.
 	listGroups func() []*group
 

@@ -128,6 +128,7 @@ func (n *Node) checkForcible(shard protocol.ShardID) error {
 func (n *Node) chooseNextGeneration(shard protocol.ShardID) uint64 {
 	clockGeneration := min(max(n.loop.WallTime().UnixMilli()/generationPeriod.Milliseconds(), 0), maxClockGeneration)
 	generation := max(uint64(clockGeneration), n.continuity.GetAttestedGeneration(shard), n.knownRecoveries.GetLatest(shard).Generation)
+	generation = max(generation, n.continuity.GetKnownCommit(shard).Generation)
 	if g := n.groups[shard]; g != nil {
 		generation = max(generation, g.getGeneration()+1) // which the controller attests before it sends the order
 	}

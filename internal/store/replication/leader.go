@@ -84,8 +84,10 @@ func (g *group) onLeaderProgress() {
 		return
 	}
 	if !g.leader.isAnnounced {
-		g.leader.isAnnounced = true
-		g.env.machine.OnLeadershipChange(g.shard, true)
+		if g.verifyLeaderLog(g.env.acknowledgedCommits.GetEntry(g.shard)) {
+			g.leader.isAnnounced = true
+			g.env.machine.OnLeadershipChange(g.shard, true)
+		}
 		return
 	}
 	g.stepLocal(raftpb.MsgBeat, 0) // followers apply a configuration once they know that it is committed

@@ -14,7 +14,7 @@ func (n *Node) GetDiskHistory() protocol.DiskHistory {
 	for _, g := range n.sortedGroups {
 		history.Generations.Raise(g.shard, g.getGeneration())
 		if g.phase == phaseRunning || g.phase == phaseRecovering {
-			history.Commits.Raise(g.shard, g.configuration.toLogPosition(g.log.skipEmptyEntries(min(g.commit, g.log.getLastIndex()))))
+			history.Commits.Raise(g.shard, g.configuration.toLogPosition(g.getLastDataCommit()))
 		}
 		if g.phase == phaseRecovering {
 			history.RecoveringShards = append(history.RecoveringShards, g.shard)

@@ -11,6 +11,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,11 +43,13 @@ type Client struct {
 	endpoint  *link.Endpoint
 	startTime env.Instant
 
-	view        *protocol.View
-	recoveries  protocol.ForcedRecoveries
-	addresses   map[protocol.NodeID]string
-	connections map[connectionKey]*connection
-	replyWaits  map[protocol.NodeID]*replyWait
+	view       *protocol.View
+	recoveries protocol.ForcedRecoveries
+	// acknowledged has the latest commits that replies have named.
+	acknowledged protocol.AcknowledgedCommits
+	addresses    map[protocol.NodeID]string
+	connections  map[connectionKey]*connection
+	replyWaits   map[protocol.NodeID]*replyWait
 
 	shards map[protocol.ShardID]*shard
 	// activeShards includes every shard with unanswered requests.
@@ -120,6 +123,20 @@ func (c *Client) AddForcedRecoveries(recoveries protocol.ForcedRecoveries) {
 			conn.link.Send(&protocol.RecoveryList{Recoveries: added})
 		}
 	}
+}
+
+// GetAcknowledgedCommits returns a copy of the latest commits that replies have named.
+func (c *Client) GetAcknowledgedCommits() *protocol.AcknowledgedCommits {
+	return &protocol.AcknowledgedCommits{Cluster: c.acknowledged.Cluster, Entries: slices.Clone(c.acknowledged.Entries)}
+}
+
+// recordCommit remembers entry of shard, which the store at the other end of l has named.
+func (c *Client) recordCommit(l *link.Link, shard protocol.ShardID, entry protocol.CommittedEntry) {
+	// A store that was empty at the handshake named no cluster.
+	if cluster := cmp.Or(l.Peer().Cluster, c.endpoint.Identity().Cluster); cluster != c.acknowledged.Cluster {
+		c.acknowledged = protocol.AcknowledgedCommits{Cluster: cluster}
+	}
+	c.acknowledged.RaiseEntry(shard, entry)
 }
 
 // Submit sends command until it has a final result, which is StatusOK, StatusFenced

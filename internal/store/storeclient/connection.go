@@ -66,6 +66,9 @@ func (c *Client) getConnection(store protocol.NodeID, class protocol.LinkClass) 
 		if len(c.recoveries) > 0 {
 			conn.link.Send(&protocol.RecoveryList{Recoveries: c.recoveries})
 		}
+		if len(c.acknowledged.Entries) > 0 { // A store that has restarted from an old disk learns of that before any command.
+			conn.link.Send(&c.acknowledged)
+		}
 		c.connections[key] = conn
 	}
 	return conn
@@ -149,13 +152,14 @@ func (c *connection) OnDrained(*link.Link) {
 	}
 }
 
-func (c *connection) OnMessage(_ *link.Link, message protocol.Message) {
+func (c *connection) OnMessage(l *link.Link, message protocol.Message) {
 	if c.class == protocol.ClassData {
 		c.replyWait.duration = 0
 	}
 	switch message := message.(type) {
 	case *protocol.StoreReply:
 		if request := c.client.attempts[message.ID]; request != nil {
+			c.client.recordCommit(l, request.shard.id, message.Commit)
 			request.shard.handleReply(request, message)
 		}
 	case *protocol.LeaderReport:
