@@ -16,6 +16,10 @@ import (
 // recovery is forced. A healthy shard has none during an election or a transfer.
 const leaderlessTimeout = 3 * time.Second
 
+// recoveryOrderLifetime bounds the delay of an order to force a recovery, from the store's next heartbeat. A store that
+// was paused could otherwise execute it after the operator has given up and started stores with later writes.
+const recoveryOrderLifetime = 2 * time.Second
+
 func (call *adminCall) serveForceRecover(request admin.ForceRecoverRequest) {
 	var leaderlessFor time.Duration
 	var ticker env.Timer
@@ -63,6 +67,7 @@ func (call *adminCall) forceRecovery(request admin.ForceRecoverRequest) {
 	call.config.Logger.Warn("forcing the recovery of a shard", "shard", request.Shard, "node_id", store.ID)
 	call.witness.RecordForcedRecovery(request.Shard, store.diskHistory)
 	order := protocol.Order{Kind: protocol.OrderForceRecover, Shard: request.Shard, StoppedControllers: request.StoppedControllers}
+	order.Deadline = store.heartbeat.SentAt + int64(store.heartbeat.ExtraDelay+recoveryOrderLifetime)
 	store.sendOrder(order, func(_ []byte, err error) { call.sendReply(result, err) })
 }
 

@@ -204,6 +204,8 @@ type Order struct {
 	StoppedControllers []string
 	SocketCount        uint32
 	LastSocket         SocketID
+	// Deadline, unless it is zero, is the reading of the receiver's clock after which it must not begin a forced recovery.
+	Deadline int64
 }
 
 // ClosedSockets is the JSON reply to [OrderCloseSockets].
@@ -230,6 +232,9 @@ func (m *Order) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Uint(c, &m.SocketCount)
 		wire.Uint(c, &m.LastSocket)
+	}
+	if c.HasMore() {
+		wire.Int(c, &m.Deadline)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -126,6 +127,10 @@ func (s *Store) executeOrder(order *protocol.Order, done func(error)) {
 	case order.Kind == protocol.OrderBootstrap && order.View != nil:
 		s.bootstrapCluster(order.View, done)
 	case order.Kind == protocol.OrderForceRecover:
+		if err := s.checkRecoveryOrder(order); err != nil {
+			done(err)
+			return
+		}
 		s.replicas.RequestForcedRecovery(order.Shard, order.StoppedControllers, func(err error) {
 			s.agent.ReportNow() // The controllers must have passed the recovery on before the command returns.
 			s.loop.Defer(func() { done(err) })
@@ -134,6 +139,19 @@ func (s *Store) executeOrder(order *protocol.Order, done func(error)) {
 	default:
 		done(fmt.Errorf("store %q cannot execute an order of kind %d", s.config.ID, order.Kind))
 	}
+}
+
+// checkRecoveryOrder refuses an order whose reasons may have ended on its way.
+func (s *Store) checkRecoveryOrder(order *protocol.Order) error {
+	if delay := s.loop.Now().Sub(env.Instant(order.Deadline)); order.Deadline != 0 && delay > 0 {
+		return fmt.Errorf("the order to recover shard %d expired %v before the store read it, and has no effect; repeat the command", order.Shard, delay)
+	}
+	if slices.ContainsFunc(s.replicas.GetStatus(), func(status protocol.ReplicaStatus) bool {
+		return status.Shard == order.Shard && status.WaitReason == ""
+	}) {
+		return fmt.Errorf("shard %d needs no recovery: it has a leader again", order.Shard)
+	}
+	return nil
 }
 
 func (s *Store) bootstrapCluster(view *protocol.View, done func(error)) {

@@ -71,3 +71,21 @@ func TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch(t *testing.T) {
 	require.Zero(t, epoch.GetPrefix())
 	require.GreaterOrEqual(t, epoch.Compact(), part.Epoch.Compact()+protocol.RestoreEpochGap, "task IDs rise, and Yjs sees a restore")
 }
+
+func TestRestoreNeverCarriesTheEpochCounterIntoThePrefix(t *testing.T) {
+	restoreEpoch := func(store interruptibleStore, savedEpoch protocol.Epoch) error {
+		part := newPart(restoredRoom, 0, false)
+		part.Epoch = savedEpoch
+		_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), RestoreOptions{Overwrite: true})
+		return err
+	}
+	store := startInterruptibleStore(t)
+	require.ErrorContains(t, restoreEpoch(store, 1<<32-10), "epoch counter")
+	require.Zero(t, store.copyRoom().Header.Epoch)
+
+	require.NoError(t, restoreEpoch(store, 3_999_000_001))
+	last := store.copyRoom()
+	require.ErrorContains(t, restoreEpoch(store, 1), "epoch counter")
+	require.Equal(t, last, store.copyRoom(), "a refusal changes nothing")
+	require.NoError(t, restoreEpoch(startInterruptibleStore(t), last.Header.Epoch), "a backup of the room remains usable")
+}

@@ -137,6 +137,9 @@ func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch)
 		if err != nil {
 			return err
 		}
+		if err := w.checkEpochCounter(savedEpoch); err != nil {
+			return err
+		}
 		previous := w.header
 		command := protocol.Command{Operation: protocol.OpRestore, Owner: encodeOwner(w.runID, state), NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
 		result, err := w.submitAcquisition(ctx, command)
@@ -156,6 +159,25 @@ func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch)
 		if err := w.fenceEarlierOwners(ctx); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// A restore must not carry the epoch's counter into its prefix, which belongs to forced recoveries. Overwrites end
+// first, so that the room's backups can still be restored elsewhere. The remaining counters are for changes of owner.
+const (
+	maxOverwrittenCounter uint32 = 4000 * protocol.RestoreEpochGap
+	maxRestoredCounter    uint32 = 4200 * protocol.RestoreEpochGap
+)
+
+// checkEpochCounter fails if the room or its backup has been restored too often. Deletions and aborts always pass.
+func (w *roomWriter) checkEpochCounter(savedEpoch protocol.Epoch) error {
+	switch current := w.header.Epoch.GetCounter(); {
+	case w.epochIncrement < protocol.RestoreEpochGap:
+	case current > maxOverwrittenCounter && !w.header.IsRestoring():
+		return fmt.Errorf("the epoch counter is %d, and a restore needs at most %d; import the room under another ID", current, maxOverwrittenCounter)
+	case w.header.Epoch.Merge(savedEpoch).GetCounter() > maxRestoredCounter:
+		return fmt.Errorf("the epoch counter is %d in the cluster and %d in the file, and a restore needs at most %d", current, savedEpoch.GetCounter(), maxRestoredCounter)
 	}
 	return nil
 }
