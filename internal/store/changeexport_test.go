@@ -87,6 +87,8 @@ func TestPositionExpiresIfAllDisksReturnToACopy(t *testing.T) {
 	c.executeAll(newCommit(room, 1, 2))
 	discarded := reader.readIncrement(leader, &copied).Position
 
+	c.client.Close() // A client that knows of the discarded commit would stop the shard.
+	c.client = c.newClient("restarted")
 	restartStores(func(n *storeNode) { n.disk = copies[n] })
 	for _, commit := range newCommits(2, 20) {
 		c.executeAll(commit)
