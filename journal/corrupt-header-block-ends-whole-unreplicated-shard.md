@@ -24,6 +24,8 @@ and its checksums instead, and fails later reads of the same content at once. Th
 ends the shard. Skipping the command would lose a confirmed write if the block became readable again, unless the stored format recorded that the room
 is lost. Overwriting the header with a value that no build decodes would record that. It was rejected, because a read error that later ends would then destroy the room,
 and a learner with an intact copy would apply the same log differently. Keeping the unapplied commands with each checkpoint avoids the first fault, and needs a new stored format.
+Logging a room's header with its first command after a checkpoint was also considered, and not built. The leader knows that header only while the room has no command
+in progress, and a checkpoint can fall between any two commands of a busy room.
 
 ## Cost
 

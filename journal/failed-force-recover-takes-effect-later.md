@@ -11,7 +11,7 @@ and it recovers as after a restart. Marking it as damaged was simpler, but it ma
 
 If the ingestion itself fails, the store cannot know which replica is on disk. The command and `status` then say that the recovery is pending, and the store refuses a second one.
 
-**Limit.** A command that times out or is interrupted has an unknown outcome.
+**Limit.** A command that times out or is interrupted has an unknown outcome if the store had [begun](late-order-forces-a-recovery.md) the recovery.
 
 **Cost.** The replica applies its log again.
 

@@ -12,7 +12,7 @@ A replica with proof does not start below that commit, and votes for no shorter 
 
 **What stays open.** Let B and X also be cut off from A during those writes, and the hosts that made them have stopped. B, X and the restored C then have the same state as if C had merely crashed while A was lost.
 That shard must resume, and no reachable process has any evidence to the contrary. Only deleting the proof would close this case, and one crash beside a lost store would then stop its shards.
-If one of those hosts still runs, it has evidence that [no recovery uses](two-old-disks-lose-writes.md#what-stays-open).
+If one of those hosts still runs and reaches B, C or X, the shard [waits or stops](two-old-disks-lose-writes.md#fix).
 
 **Cost.** A restarted replica that is behind a known commit confirms no other disk until it has caught up.
 

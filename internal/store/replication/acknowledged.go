@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -10,6 +12,9 @@ import (
 // Clients remember the commits that stores have acknowledged, which is evidence that no disk can have lost.
 // If it arrives before a recovery completes, dataloss.go makes that wait. If it arrives later, the shard already has a second history.
 // Only a leader can tell that, because any other replica may merely lag.
+
+// maxTermStarts bounds [group.termStarts].
+const maxTermStarts = 256
 
 // GetLastCommit returns the last committed entry of shard that is not empty, or zero unless this node leads shard.
 // During [StateMachine.Apply] it is no earlier than the entry that is being applied.
@@ -56,7 +61,7 @@ func (g *group) verifyLeaderLog(entry protocol.CommittedEntry) bool {
 	case entry.Term > g.term:
 		// Either another leader has replaced this one, or old disks have forgotten terms. In that case the next leader lacks entry.
 		g.stepLocal(raftpb.MsgStorageAppendResp, entry.Term)
-	case g.log.lacksEntry(protocol.EntryID{Term: entry.Term, Index: entry.Index}):
+	case g.lacksEntry(protocol.EntryID{Term: entry.Term, Index: entry.Index}):
 		g.env.logger.Error("disks are old: the leader lacks an entry that a client has seen committed",
 			"shard", g.shard, "entry_term", entry.Term, "entry_index", entry.Index, "term", g.term, "last_index", g.log.getLastIndex())
 		g.markDamaged(errDiverged)
@@ -66,10 +71,22 @@ func (g *group) verifyLeaderLog(entry protocol.CommittedEntry) bool {
 	return false
 }
 
-// lacksEntry reports whether the log is known not to include id. Of the compacted entries, only an upper bound of the terms is known.
-func (l *entryLog) lacksEntry(id protocol.EntryID) bool {
-	if id.Index < l.base.Index {
-		return l.base.Term < id.Term
+// lacksEntry reports whether the replica's history is known not to include id.
+func (g *group) lacksEntry(id protocol.EntryID) bool {
+	if id.Index >= g.log.base.Index {
+		return !g.log.hasEntry(id)
 	}
-	return !l.hasEntry(id)
+	for _, start := range slices.Backward(g.termStarts) {
+		if start.Index <= id.Index {
+			return start.Term != id.Term
+		}
+	}
+	return g.log.base.Term < id.Term
+}
+
+// recordTermStart takes each entry that the replica applies.
+func (g *group) recordTermStart(id protocol.EntryID) {
+	if count := len(g.termStarts); count == 0 || g.termStarts[count-1].Term < id.Term {
+		g.termStarts = append(g.termStarts[max(count+1-maxTermStarts, 0):], id)
+	}
 }
