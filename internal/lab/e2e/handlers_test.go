@@ -75,6 +75,7 @@ func checkFaultyRoom(t *testing.T, location, fault, causePattern string) {
 	}
 	peer := dialRoom(t, load.gatewayURLs[1], peerRoom, nil)
 	peer.requireEcho()
+	requirePeerEcho := peer.answerPingsUntilEcho()
 
 	retrying, stopRetrying := context.WithCancel(t.Context())
 	defer stopRetrying()
@@ -100,9 +101,7 @@ func checkFaultyRoom(t *testing.T, location, fault, causePattern string) {
 	load.stopAndVerify()
 	t.Logf("the fault occurred %d times", cluster.countHostLogs(faultLogMessage))
 	require.Equal(t, 1, cluster.countHostRestarts())
-	if *faultRetryDuration == 0 { // The peer answers no ping while it waits.
-		peer.requireEcho()
-	}
+	requirePeerEcho()
 }
 
 // retryFrame sends text on one new socket after another, until ctx ends.

@@ -140,6 +140,29 @@ func (c *whiteboardClient) requireEcho() {
 	c.requireEchoOf("echo")
 }
 
+// answerPingsUntilEcho keeps an idle socket open for longer than the gateway's ping timeout, because
+// the library answers pings only during a read. The result replaces the next call of requireEcho.
+func (c *whiteboardClient) answerPingsUntilEcho() (requireEcho func()) {
+	var data []byte
+	readResult := make(chan error, 1)
+	go func() {
+		var err error
+		_, data, err = c.Read(c.t.Context())
+		readResult <- err
+	}()
+	return func() {
+		c.t.Helper()
+		c.sendText("echo")
+		select {
+		case err := <-readResult:
+			require.NoError(c.t, err)
+			require.Equal(c.t, "echo", string(data))
+		case <-newContext(c.t).Done():
+			require.FailNow(c.t, "no echo arrived", "within %v", waitTimeout)
+		}
+	}
+}
+
 func (c *whiteboardClient) requireEchoOf(text string) {
 	c.t.Helper()
 	c.sendText(text)
