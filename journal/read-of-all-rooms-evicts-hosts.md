@@ -15,4 +15,8 @@ still failed with seed 2, where those were reported too late. Smaller initial wi
 **Cost.** A host that freezes or loses power in that time is evicted after 0.95 s instead of 0.55 s. An exit is detected as fast as before.
 A machine whose queue is longer than 900 ms is still evicted. The fleet's case was not run again.
 
-**Tests.** `TestSurgeExplainsOnlyABriefSilence`, and seeds 2, 6, 10 and 20 of `TestReadOfAllRoomsEvictsNobody`.
+**A second cause** showed with seed 20 after other changes of the schedule, and then in none of 60 seeds. A machine reported no queue for about 0.4 s between two bursts.
+When its queue returned, only one other machine had 50 ms, so it no longer counted as part of the surge. A host now keeps that status across a gap of 1 s, while another
+host's queue lasts. A real stall that begins in such a gap is not evicted before the surge has ended, unless the host has stopped or is degraded.
+
+**Tests.** `TestSurgeExplainsOnlyABriefSilence`, `TestBacklogOutlastsABriefGapWhileAnotherHostHasOne`, and seeds 2, 6, 10 and 20 of `TestReadOfAllRoomsEvictsNobody`.

@@ -7,15 +7,21 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// maxBacklogGap is how long a host can report no queue between two bursts of one surge.
+const maxBacklogGap = time.Second
+
 // backlogTracker knows the hosts whose queues are explained by a surge or an overload. Such queues grow
 // and shrink at different times, so the first and the last ones look like faults of single machines.
 //
 // Its invariant is that a host has a backlog only if its queue has lasted since many machines had one. For example,
 // a zone's clients return, and all hosts send four times as much. A machine that alone has a queue then has a fault.
+// The queue may pause for maxBacklogGap, as long as that of another host lasts.
 type backlogTracker struct {
 	// remainingTime runs from the last sign of a surge or an overload.
 	remainingTime time.Duration
 	hosts         map[protocol.NodeID]bool
+	// remainingGaps has the time for which each current or former member of hosts can still return there.
+	remainingGaps map[protocol.NodeID]time.Duration
 }
 
 // recordDiagnosis accounts for d having been current for elapsed. hasExcessLoad says that d shows a surge or an overload.
@@ -25,14 +31,27 @@ func (b *backlogTracker) recordDiagnosis(d *Diagnosis, hasExcessLoad bool, elaps
 		b.remainingTime = overloadEndDelay
 	}
 	if !b.isPossible() {
-		b.hosts = nil
+		b.hosts, b.remainingGaps = nil, nil
 		return
 	}
 	queuedHosts := maps.Clone(d.queuedHosts)
 	if !d.hasCommonCause(queuedHosts) {
-		maps.DeleteFunc(queuedHosts, func(id protocol.NodeID, _ bool) bool { return !b.hosts[id] })
+		maps.DeleteFunc(queuedHosts, func(id protocol.NodeID, _ bool) bool { return b.remainingGaps[id] <= 0 })
 	}
 	b.hosts = queuedHosts
+	b.updateGaps(elapsed)
+}
+
+func (b *backlogTracker) updateGaps(elapsed time.Duration) {
+	if len(b.hosts) == 0 || b.remainingGaps == nil {
+		b.remainingGaps = map[protocol.NodeID]time.Duration{}
+	}
+	for id := range b.remainingGaps {
+		b.remainingGaps[id] -= elapsed
+	}
+	for id := range b.hosts {
+		b.remainingGaps[id] = maxBacklogGap
+	}
 }
 
 // isPossible reports whether the hosts had a surge or an overload within overloadEndDelay.

@@ -37,3 +37,24 @@ func TestOnlyAQueueThatBeganAmongOthersIsABacklog(t *testing.T) {
 		assert.Equal(t, test.expectedReason, f.FindEvictionReason(&f.hosts[0], &Observer{HostTimeout: DefaultHostTimeout}), name)
 	}
 }
+
+func TestBacklogOutlastsABriefGapWhileAnotherHostHasOne(t *testing.T) {
+	for gap, expectedReason := range map[time.Duration]string{500 * time.Millisecond: "", 1500 * time.Millisecond: ReasonStall} {
+		f := trackedFleet{fleet: newFleet(12)}
+		setOutput(f.hosts, 1000)
+		f.runFor(time.Minute)
+		setOutput(f.hosts, 4000)
+		setDelay(f.hosts[:5], minSaturationDelay)
+		f.Observe(f.nodes, TickInterval)
+		setDelay(f.hosts, 0)
+		setDelay(f.hosts[1:2], minSaturationDelay)
+		for range gap / TickInterval {
+			f.Observe(f.nodes, TickInterval)
+		}
+		f.stallHosts(f.hosts[:1])
+		setDelay(f.hosts[1:2], minSaturationDelay)
+		f.hosts[0].stallDuration = tentativeStallDelay
+		f.Observe(f.nodes, TickInterval)
+		assert.Equal(t, expectedReason, f.FindEvictionReason(&f.hosts[0], &Observer{HostTimeout: DefaultHostTimeout}), gap)
+	}
+}
