@@ -8,7 +8,7 @@ CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/
 # The tests that package longtest marks run only with this variable.
 export ROOMD_LONG_TESTS := 1
 
-.PHONY: build release dev test race race-packages race-clusters safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes
+.PHONY: build release dev test race race-packages race-clusters race-large safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes
 .PHONY: lint format check-peers build-js bundle lint-js test-alerts test-js test-browser screenshot check clean
 
 build:
@@ -43,6 +43,10 @@ race-packages:
 
 race-clusters:
 	go test -race -timeout 1h $(CLUSTER_PACKAGES)
+
+# The whole simulator under the race detector, including the large scenarios that race-packages omits.
+race-large:
+	go test -race -timeout 2h ./internal/lab/sim -race-large
 
 # These remove each safeguard in turn, and expect a violation of the promise that it protects.
 safeguards-sim safeguards-e2e: safeguards-%:

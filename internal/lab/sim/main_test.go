@@ -24,11 +24,11 @@ func TestMain(m *testing.M) {
 // maxSmallNodeCount is the number of stores, hosts and gateways above which a scenario is large.
 const maxSmallNodeCount = 10
 
-// skipLargeScenario skips t under the race detector or with -short. A world runs on one goroutine, and
+// skipLargeScenario skips t with -short, and under the race detector without -race-large. A world runs on one goroutine, and
 // the smaller scenarios also start the others that it uses: Pebble's and the rooms' coroutines.
 func skipLargeScenario(t testing.TB) {
 	longtest.SkipUnlessEnabled(t)
-	if isRaceEnabled || testing.Short() {
-		t.Skip("a large scenario runs neither with -race nor with -short")
+	if isRaceEnabled && !*raceLarge || testing.Short() {
+		t.Skip("a large scenario does not run with -short, and with -race it needs -race-large")
 	}
 }
