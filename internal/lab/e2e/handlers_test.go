@@ -40,7 +40,7 @@ func startFaultyCluster(t *testing.T, timeout time.Duration) *testCluster {
 
 func TestFaultyRoomHarmsOnlyItself(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
+	enableParallelIfCPUsSuffice(t)
 	locations := []string{"handler", "alarm", "new", "task"}
 	for faultIndex, fault := range []struct{ name, causePattern string }{
 		{"hang", "exceeded the (turn|compute) timeout"},
@@ -52,7 +52,7 @@ func TestFaultyRoomHarmsOnlyItself(t *testing.T) {
 		for locationIndex, location := range locations {
 			if *testsAllFaults || locationIndex == faultIndex%len(locations) {
 				t.Run(fault.name+"/"+location, func(t *testing.T) {
-					t.Parallel()
+					enableParallelIfCPUsSuffice(t)
 					checkFaultyRoom(t, location, fault.name, fault.causePattern)
 				})
 			}
@@ -116,7 +116,7 @@ func retryFrame(ctx context.Context, url, text string) {
 }
 
 func TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased(t *testing.T) {
-	t.Parallel()
+	enableParallelIfCPUsSuffice(t)
 	cluster := startFaultyCluster(t, waitTimeout)
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
 	peer := dialRoom(t, cluster.GetManifest().ListGatewayURLs()[1], "faulty/room", nil)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/coder/websocket"
@@ -73,6 +74,14 @@ var faults = map[string]func(){
 	"goexit":     runtime.Goexit,
 	"late-exit":  func() { time.AfterFunc(200*time.Millisecond, func() { os.Exit(3) }) },
 	"timer":      func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
+}
+
+// enableParallelIfCPUsSuffice replaces t.Parallel in a test whose fault occupies a CPU. With fewer CPUs than
+// parallel tests, that fault would starve the other clusters, and they would delay it beyond the stall timeout.
+func enableParallelIfCPUsSuffice(t *testing.T) {
+	if runtime.GOMAXPROCS(0) > parallelTestCount {
+		t.Parallel()
+	}
 }
 
 func triggerFault(name string) {
