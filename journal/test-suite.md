@@ -54,11 +54,20 @@ With the limit on nodes alone, the other tests reach all but 67 of the 14,089 st
 Half of the 67 are in the host's `pacing.go` and `presence.go`. With all skips it is about 110, measured across two commits.
 
 Before the mass wakes were skipped, a run with `GOMAXPROCS=32` on four cores was stopped after 11 minutes, with 2,460 s of CPU time, a peak of 14.8 GB
-and nine tests unfinished. Four of them were mass wakes. The final selection has not been timed as a whole.
+and nine tests unfinished. Four of them were mass wakes. The final selection has not been timed as a whole. `make race-large` runs the skipped scenarios too. It is not part of CI.
 
 ## Two CPUs
 
 Package `longtest` keeps the longest tests out of `go test ./...`; `make test` and CI run them. In one run each on two CPUs of a busy machine, the
-simulator's tests fell from 850 s to 268 s. **The end-to-end tests still do not pass there.** Before, they took 515 s, and two cases of
-`TestFaultyRoomHarmsOnlyItself` failed. Afterwards they reached the timeout of 600 s, and `TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased` and
-`TestStoreWithAnOldDiskCatchesUpUnderLoad` failed. None of that is diagnosed. All pass on 16 CPUs.
+simulator's tests fell from 850 s to 268 s. The end-to-end tests once reached the timeout of 600 s there, and three of them failed.
+
+**The likely cause was other work on those CPUs.** Without it, as an unprivileged user, the end-to-end tests took 299 s alone, 296 s within `go test ./...`, and 427 s with the long tests.
+The three tests failed again when three test processes and six busy loops shared the two CPUs. Sockets then reached the handoff deadline or the stall timeout, as they must.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased` and `TestFaultyRoomHarmsOnlyItself` failed first. | Their faults occupy a CPU. A starved stack overflow outlasts the stall timeout, and the turn timeout does not count waits for a CPU. | With up to three CPUs, they run beside no other cluster of their package. |
+| Beside eight busy loops, the case `hang` found its peer's socket closed. | That client did not read for over a minute, so it answered no ping. | It reads while it waits. |
+| Two tests of the reactor failed without root. | A socket filter on a TCP socket needed a privilege. | `IP_MINTTL` drops the segments. |
+
+The end-to-end tests still need their CPUs: they check limits in real time.
