@@ -86,27 +86,38 @@ func TestCloseFrameDoesNotWaitForABlobOfAnUnconfirmedOwner(t *testing.T) {
 	assert.Equal(t, closeHandoffTimeout.reason, viewer.reason)
 }
 
-// The gateway runs for 5 ms at a time, so it reads the edit late and notices its deadline late.
 func TestLoopThatIsRepeatedlyDelayedClosesWithinTheHandoffDeadline(t *testing.T) {
 	for _, delay := range []time.Duration{70 * time.Millisecond, 120 * time.Millisecond, 180 * time.Millisecond} {
-		c := startCluster(t, Config{})
-		alice, target := c.openSocket(testRoom), c.addHost()
-		target.isHolding = true
-		c.host.isHolding = true
-		c.process.Pause()
-		sendTime := c.Now()
-		alice.sendText("edit")
-		c.RunFor(time.Millisecond)
-		c.host.getLastAttachment().sendRedirect(target)
-		for !alice.isClosed() {
-			c.process.Pause()
-			c.RunFor(delay)
-			c.process.Resume()
-			c.RunFor(5 * time.Millisecond)
-		}
-		assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
-		assert.LessOrEqual(t, c.Now().Sub(sendTime), protocol.HandoffDeadline, "delay=%v", delay)
+		checkCloseOnDelayedLoop(t, delay)
 	}
+}
+
+func TestStarvedLoopClosesWithinTheHandoffDeadline(t *testing.T) {
+	if knownissue.ExpectFailure(t, `is not less than or equal to "2s"`) {
+		return
+	}
+	checkCloseOnDelayedLoop(t, 500*time.Millisecond)
+}
+
+// checkCloseOnDelayedLoop lets the gateway run for 5 ms at a time, so it reads an edit late and notices its deadline late.
+func checkCloseOnDelayedLoop(t *testing.T, delay time.Duration) {
+	c := startCluster(t, Config{})
+	alice, target := c.openSocket(testRoom), c.addHost()
+	target.isHolding = true
+	c.host.isHolding = true
+	c.process.Pause()
+	sendTime := c.Now()
+	alice.sendText("edit")
+	c.RunFor(time.Millisecond)
+	c.host.getLastAttachment().sendRedirect(target)
+	for !alice.isClosed() {
+		c.process.Pause()
+		c.RunFor(delay)
+		c.process.Resume()
+		c.RunFor(5 * time.Millisecond)
+	}
+	assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
+	assert.LessOrEqual(t, c.Now().Sub(sendTime), protocol.HandoffDeadline, "delay=%v", delay)
 }
 
 func TestOnlyRecentRecurringTickDelaysAddToTheSlack(t *testing.T) {

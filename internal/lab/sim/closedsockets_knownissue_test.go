@@ -125,3 +125,14 @@ func checkTwoFailures(t *testing.T, secondFailureDelay time.Duration) {
 		second.Pause()
 	})
 }
+
+// The input limits are in bytes, so they admit more of these edits than the room can run in 10 s.
+func TestFloodOfCostlyEditsClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	skipLargeScenario(t)
+	if knownissue.ExpectFailure(t, `1013:\{\d+ overload`) {
+		return
+	}
+	const class = "rooms: 1, sockets: 200, edit_rate: 4000, edit_size: 128, cpu: {edit: 5ms}"
+	requireOpenSocketsAfterFault(t, class, func(*countedCluster) {})
+}
