@@ -32,6 +32,9 @@ type stream struct {
 	clientDigest              protocol.ClientDigest
 	// handoffOverlapEnd is zero unless the stream came from another owner. Frames that arrive before it may have the handoff deadline.
 	handoffOverlapEnd env.Instant
+	attachTime        env.Instant
+	// turnTimeSinceRecall is the time that its turns have used since it last returned events to its gateway.
+	turnTimeSinceRecall time.Duration
 
 	attempt           uint32
 	isBulkFlushQueued bool // it is in host.bulkFlushes
@@ -117,6 +120,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 		return
 	}
 	s.progress.RecordAttach()
+	s.attachTime = r.host.loop.Now()
 	s.needsPresence = true
 	if attach.PreviousOwner != 0 {
 		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)

@@ -43,8 +43,10 @@ func (r *room) discardInstance() {
 
 // queueEvent adds an event of s, or of the room itself if s is nil. The caller then calls runTurns.
 func (r *room) queueEvent(s *stream, event app.Event) {
-	isReplayed := s != nil && s.progress.IsReplaying() && len(r.streams) > 1
-	r.ensureActivity().queue.addEvent(queuedEvent{Event: event, stream: s, arrivalTime: r.host.loop.Now()}, isReplayed)
+	now := r.host.loop.Now()
+	// A stream that always has an uncommitted event can be replaying long after any handoff deadline.
+	isReplayed := s != nil && s.progress.IsReplaying() && now.Sub(s.attachTime) < protocol.HandoffDeadline && len(r.streams) > 1
+	r.ensureActivity().queue.addEvent(queuedEvent{Event: event, stream: s, arrivalTime: now}, isReplayed)
 }
 
 func (r *room) startBatch() {
@@ -75,6 +77,7 @@ func (r *room) FinishBatch(duration time.Duration) {
 	a.executor = nil
 	r.releaseLoadBudget()
 	r.recordWakeBatch(duration)
+	r.recordTurnTime(duration)
 	if a.instance != nil {
 		if turnTime, isTimed := a.instance.GetLastTurnDuration(); isTimed {
 			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)

@@ -21,7 +21,7 @@ func (m *Recall) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.AfterSeq)
 }
 
-// Recalled answers a [Recall] once the room's running turn has ended.
+// Recalled answers a [Recall] at once, or if the running turn is of the same stream, at its end.
 type Recalled struct {
 	StreamHeader
 	// FirstSeq is the first number that the gateway may assign anew, or zero if there is none.

@@ -57,6 +57,7 @@ type Executor struct {
 
 	// Used by both at any time.
 	currentTurn   atomic.Int32 // 1 + the index in events of the running turn, or zero
+	lastTurnIndex atomic.Int32 // in events, of the turn that began last, also while it waits for a load
 	isInterrupted atomic.Bool
 	// isClaimed is set by whichever comes first: the batch's first worker, or Withdraw.
 	isClaimed   atomic.Bool
@@ -109,6 +110,7 @@ type BatchOptions struct {
 func (e *Executor) Start(options BatchOptions) {
 	e.endsAtLargeReply = options.EndsAtLargeReply
 	e.job.IsBacklogged = options.IsBacklogged
+	e.lastTurnIndex.Store(0)
 	e.isInterrupted.Store(false)
 	e.isClaimed.Store(false)
 	e.isRepeating.Store(false)
@@ -148,6 +150,12 @@ func (e *Executor) observeTurn(turn int32) (isNew bool) {
 func (e *Executor) resumeTurn(page protocol.Page) {
 	e.isLoading, e.page, e.job.IsResumed = false, page, true
 	e.submitJob()
+}
+
+// GetPosition returns the number of the batch's events whose effects the owner has not collected, and the index
+// among them of the running turn. runningIndex is only a hint, because a worker advances it.
+func (e *Executor) GetPosition() (eventCount, runningIndex int) {
+	return len(e.events) - e.collectedCount, max(int(e.lastTurnIndex.Load())-e.collectedCount, 0)
 }
 
 // Interrupt ends the batch after the running turn.
@@ -217,6 +225,7 @@ func (e *Executor) runBatch() {
 			e.migratedType.Store(nil)
 		}
 		e.currentTurn.Store(int32(e.consumedCount) + 1)
+		e.lastTurnIndex.Store(int32(e.consumedCount))
 		err := e.instance.RunTurn(event, &e.effects)
 		releaseThread()
 		if err != nil {

@@ -236,3 +236,64 @@ func TestSlowOpensThroughManyGatewaysCloseNoEditor(t *testing.T) {
 		require.True(t, s.world.RunUntil(5*time.Second, func() bool { return len(editor.messages) == editor.sentCount }), "no reply")
 	}
 }
+
+// runWithLongTurns keeps one frame of cost outstanding for each sender, for duration.
+func (s *burstScenario) runWithLongTurns(duration, cost time.Duration, senders ...*burstClient) {
+	const period = 10 * time.Millisecond
+	for range duration / period {
+		for _, sender := range senders {
+			if len(sender.messages) == sender.sentCount {
+				sender.sendFrames(1, cost)
+			}
+		}
+		s.world.RunFor(period)
+	}
+}
+
+func TestRecallsDoNotStarveTheirOwnGateway(t *testing.T) {
+	t.Parallel()
+	const cost = 2500 * time.Millisecond
+	for name, test := range map[string]struct {
+		burstCount int
+		burstCost  time.Duration
+	}{"cheap excess": {3, 0}, "costly excess": {100, 45 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startBurstScenario(t, 2)
+			senders, burster := []*burstClient{s.joinRoom(1), s.joinRoom(1)}, s.joinRoom(0)
+			editors := []*burstClient{s.joinRoom(0), s.joinRoom(0), s.joinRoom(0), s.joinRoom(0), s.joinRoom(0)}
+			s.runWithLongTurns(time.Second, cost, senders...)
+			burster.sendFrames(test.burstCount, test.burstCost)
+			s.runWithLongTurns(500*time.Millisecond, cost, senders...)
+			for index, editor := range editors {
+				editor.sendFrames(1, 0)
+				s.runWithLongTurns(cost, cost, senders...)
+				if index >= 2 {
+					require.Len(t, editors[index-2].messages, 1, "the replies to editor %d after three long turns", index-2)
+				}
+			}
+			burster.requireOrderedReplies(t)
+		})
+	}
+}
+
+func TestReattachedGatewayGetsMoreThanOneEventPerLongTurn(t *testing.T) {
+	t.Parallel()
+	const cost = 330 * time.Millisecond
+	s := startBurstScenario(t, 2)
+	senders := []*burstClient{s.joinRoom(1), s.joinRoom(1), s.joinRoom(1)}
+	var editors []*burstClient
+	for range 8 {
+		editors = append(editors, s.joinRoom(0))
+	}
+	for round := range 15 {
+		for index, editor := range editors {
+			require.Less(t, editor.sentCount-len(editor.messages), 5, "the unanswered frames of editor %d", index)
+			editor.sendFrames(1, 0)
+			s.runWithLongTurns(120*time.Millisecond, cost, senders...)
+		}
+		if round == 2 {
+			s.resetHostLinks()
+		}
+	}
+}
