@@ -35,7 +35,8 @@ func (s *socket) queueRoomClose(closeStatus closure) {
 		scanner: s.decoder.NewFrameScanner(), code: closeStatus.code,
 		hasDiscardedInput: s.hasUncommittedInput() || s.decoder.Buffered() > 0 || !s.decoder.IsBetweenFrames(),
 	}
-	if s.isPaused {
+	// A socket under backpressure is read in between its pauses, so isPaused alone does not show all unread input.
+	if watch.hasDiscardedInput || s.isPaused || s.isResumed {
 		s.queueFrame(websocket.OpPing, []byte(unreadInputPing))
 		watch.pongTimer = s.stream.worker.loop.AfterFunc(unreadInputTimeout, func() { s.endPongWait(watch) })
 	}

@@ -277,3 +277,19 @@ func TestRoomCloseWaitsForTheInputThatBackpressureHasLeftUnread(t *testing.T) {
 		})
 	}
 }
+
+func TestRoomCloseWaitsForTheInputOfASocketThatIsNotPaused(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	a := c.host.getLastAttachment()
+	c.host.isHolding = true
+	alice.Conn().Write(encodeFrames(4, 2))
+	c.RunFor(settleTime)
+	// The gateway cannot tell this delay from a Close frame that waits in its kernel for the next read.
+	alice.Conn().SetReadPaused(true)
+	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
+	c.RunFor(100 * time.Millisecond)
+	alice.Close(1000, "")
+	alice.Conn().SetReadPaused(false)
+	c.expectClose(alice, protocol.CloseTryAgainLater, "")
+}
