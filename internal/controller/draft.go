@@ -17,6 +17,8 @@ type draft struct {
 	// edits have been applied, and wait for the commit.
 	edits      []*viewEdit
 	shedOrders []loadbalance.Order
+	// hasExpiredType says that KnownTypes has lost a type, which needs a view even if nothing else changes.
+	hasExpiredType bool
 }
 
 func newDraft(cluster *clusterState, config *Config) *draft {

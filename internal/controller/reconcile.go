@@ -71,7 +71,7 @@ func (c *Controller) reconcileView(t *term) {
 			}
 		})
 	}
-	if d.IsEmpty() && d.Format == c.cluster.view.Format && t.GetStoredVersion()+1 == d.Version {
+	if d.IsEmpty() && !d.hasExpiredType && d.Format == c.cluster.view.Format && t.GetStoredVersion()+1 == d.Version {
 		finishEdits(d.edits, nil)
 		return
 	}

@@ -21,6 +21,7 @@ type term struct {
 	edits []*viewEdit
 
 	removals      removalLog
+	absentTypes   absentTypes
 	formatUpgrade formatUpgrade
 	rolloutGuard  rolloutGuard
 	shedder       loadbalance.Shedder
@@ -81,7 +82,7 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 	}
 	t.formatUpgrade.updateFormat(d, now)
 	d.listChangedMembers(&t.removals)
-	d.recordRoomTypes()
+	t.absentTypes = d.recordRoomTypes(t.absentTypes, now)
 	d.updateEvictionRecords(wallTime)
 	d.updateIsolation(wallTime)
 }

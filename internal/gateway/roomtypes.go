@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // typeRetention is how long a room type stays known after its last host has left, if the controller does not fill [protocol.View.KnownTypes].
-const typeRetention = 10 * time.Minute
+const typeRetention = protocol.TypeRetention
 
 // retainRoomTypes must be called before the view is replaced.
 func (w *worker) retainRoomTypes() {

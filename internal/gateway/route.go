@@ -161,7 +161,7 @@ func (w *worker) findHostOfType(name string, excluded []protocol.Incarnation) *p
 	return nil
 }
 
-// isUnknownType is false in a cluster without hosts, and for a type that a host has had, because clients do not retry an unknown type.
+// isUnknownType is false in a cluster without hosts, and for a type that a host has recently had, because clients do not retry an unknown type.
 func (w *worker) isUnknownType(name string) bool {
 	wasHosted := slices.Contains(w.view.KnownTypes, name) || w.loop.Now() < w.typeExpiryTimes[name]
 	return !wasHosted && len(w.view.ListMembers(protocol.RoleHost)) > 0 && w.findHostOfType(name, nil) == nil

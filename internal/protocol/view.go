@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
@@ -27,10 +28,13 @@ type View struct {
 	Evictions []Eviction
 	// Rollout is nil until the first rollout starts.
 	Rollout *Rollout
-	// KnownTypes has the names of all room types that a host has registered, also if none has them now.
+	// KnownTypes has the names of the room types that a host has, or has had within [TypeRetention].
 	// An earlier controller leaves it incomplete.
 	KnownTypes []string
 }
+
+// TypeRetention is the least time for which a room type stays known after its last host has left, since that host may be restarting.
+const TypeRetention = 10 * time.Minute
 
 // DataShardCount returns the number of shards that rooms hash to.
 func (v *View) DataShardCount() int { return len(v.Shards) - 1 }

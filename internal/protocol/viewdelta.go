@@ -26,7 +26,7 @@ type ViewDelta struct {
 	Evictions        []Eviction
 	// Rollout replaces [View.Rollout], unless it is nil.
 	Rollout *Rollout
-	// KnownTypes is that of the resulting view, also if it is unchanged. It is no reason for a view.
+	// KnownTypes is that of the resulting view, also if it is unchanged.
 	KnownTypes []string
 }
 
