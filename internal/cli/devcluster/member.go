@@ -117,7 +117,7 @@ func (c *Cluster) launchMember(m *member) error {
 	if m.process != nil && !m.process.hasExited() {
 		return fmt.Errorf("%s is already running as process %d", m.ID, m.PID)
 	}
-	p, err := startProcess(m.Node, nil)
+	p, err := startProcess(m.Node)
 	if err != nil {
 		return err
 	}

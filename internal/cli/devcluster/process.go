@@ -24,8 +24,7 @@ type process struct {
 	exited chan struct{}
 }
 
-// startProcess sends the standard output to stdout, or if that is nil, to the node's log.
-func startProcess(node Node, stdout io.Writer) (*process, error) {
+func startProcess(node Node) (*process, error) {
 	log, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -37,9 +36,6 @@ func startProcess(node Node, stdout io.Writer) (*process, error) {
 	}
 	command := exec.Command(node.Args[0], node.Args[1:]...)
 	command.Stdout, command.Stderr = log, log
-	if stdout != nil {
-		command.Stdout = stdout
-	}
 	command.SysProcAttr = newProcessAttributes()
 	p := &process{node: node, command: command, logOffset: logOffset, exited: make(chan struct{})}
 	started := make(chan error)

@@ -3,7 +3,6 @@ package devcluster
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -44,14 +43,13 @@ func (c *Cluster) waitUntilServing(ctx context.Context, processes []*process) er
 // runInit runs "roomd init", which has no effect on an initialized cluster, and records the cluster's ID.
 func (c *Cluster) runInit(ctx context.Context) error {
 	args := append([]string{
-		c.config.Binary, "init", "--json", "--timeout", "0",
+		c.config.Binary, "init", "--timeout", "0",
 		"--stores", strconv.Itoa(c.config.StoreCount),
 	}, c.GetManifest().buildConnectionArgs()...)
 	if c.config.ShardCount != 0 {
 		args = append(args, "--shards", strconv.Itoa(c.config.ShardCount))
 	}
-	var output bytes.Buffer
-	p, err := startProcess(Node{ID: "init", Args: args, LogFile: filepath.Join(c.config.DataDirectory, logDirectoryName, "init.log")}, &output)
+	p, err := startProcess(Node{ID: "init", Args: args, LogFile: filepath.Join(c.config.DataDirectory, logDirectoryName, "init.log")})
 	if err != nil {
 		return err
 	}
@@ -59,14 +57,25 @@ func (c *Cluster) runInit(ctx context.Context) error {
 	if err := p.waitForSuccess(ctx); err != nil {
 		return err
 	}
-	var result admin.InitResult
-	if err := json.Unmarshal(output.Bytes(), &result); err != nil {
-		return fmt.Errorf("parse the output of init: %w", err)
+	// The output of init is not parsed, because the application's main may write to it too.
+	return c.GetManifest().CallControllers(func(client *admin.Client) error { return c.recordID(ctx, client) })
+}
+
+// recordID retries, because a standby can answer before it knows of the cluster.
+func (c *Cluster) recordID(ctx context.Context, client *admin.Client) error {
+	for {
+		status, err := admin.Call(ctx, client, admin.GetStatus, struct{}{})
+		if err != nil {
+			return fmt.Errorf("read the cluster's ID: %w", err)
+		}
+		if status.Cluster != "" {
+			c.mutex.Lock()
+			c.id = status.Cluster
+			c.mutex.Unlock()
+			return nil
+		}
+		time.Sleep(readinessPollInterval)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.id = result.Cluster
-	return nil
 }
 
 // CheckReady returns nil if every node is running and ready, or else the first one's reason.

@@ -3,7 +3,6 @@ package benchcli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,10 +15,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/env/faultfile"
-	"github.com/mabrook-studio/roomd/internal/env/reactor"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
-	"github.com/mabrook-studio/roomd/internal/link/credentials"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -189,24 +186,7 @@ func (s *schedule) listHostFaultTimes(results []eventResult, origin time.Time) (
 }
 
 func (s *schedule) callControllers(call func(*admin.Client) error) error {
-	return callManifestControllers(s.target.getManifest(), call)
-}
-
-func callManifestControllers(manifest devcluster.Manifest, call func(*admin.Client) error) error {
-	loop, err := reactor.Start()
-	if err != nil {
-		return err
-	}
-	defer loop.Stop()
-	client := &admin.Client{Loop: loop, Controllers: manifest.ListControllerAddresses(), Cluster: manifest.GetClusterID()}
-	if manifest.CredentialsDirectory != "" {
-		config, err := credentials.Load(manifest.CredentialsDirectory)
-		if err != nil {
-			return err
-		}
-		client.LinkTLS = func() *tls.Config { return config }
-	}
-	return call(client)
+	return s.target.getManifest().CallControllers(call)
 }
 
 // moveRooms moves the rooms of a class in order, from the first again if there are too few.

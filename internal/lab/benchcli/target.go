@@ -64,7 +64,7 @@ func verifyCluster(ctx context.Context, manifest devcluster.Manifest) error {
 	const timeout = 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return callManifestControllers(manifest, func(client *admin.Client) error {
+	return manifest.CallControllers(func(client *admin.Client) error {
 		_, err := admin.Call(ctx, client, admin.GetStatus, struct{}{})
 		return err
 	})
