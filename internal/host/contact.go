@@ -26,6 +26,8 @@ var errIsolated = errors.New("neither a controller nor the store confirms the ho
 // contactState is the evidence that the host is, or is not, still a member.
 type contactState struct {
 	lastConfirmed env.Instant
+	// lastProgress is the last tick at which lastConfirmed had advanced, and confirmedAtProgress is its value then.
+	lastProgress, confirmedAtProgress env.Instant
 	// No other host can have taken over a room before ownershipEnd.
 	ownershipEnd env.Instant
 	// listedCommitSeq is a commit of the system room that had not removed the host.
@@ -58,6 +60,14 @@ func (c *contactState) recordControllerTimes(activeTime, unanimousTime, now env.
 		c.recordConfirmation(now, minTakeoverDelay)
 	}
 	c.recordConfirmation(max(activeTime, unanimousTime), minTakeoverDelay)
+}
+
+// recordProgress runs on every tick. It lets the host tell a slow system shard from a silent one.
+func (c *contactState) recordProgress(now env.Instant) {
+	if c.lastConfirmed > c.confirmedAtProgress {
+		c.lastProgress = now
+		c.confirmedAtProgress = c.lastConfirmed
+	}
 }
 
 func (c *contactState) mayBeRemoved(now env.Instant) bool {

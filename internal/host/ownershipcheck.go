@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// ownershipCheckDelay is the age of the last confirmation of membership at which the check starts. It exceeds a controller's takeover.
+	// ownershipCheckDelay is the time without a new confirmation of membership after which the check starts. It exceeds a controller's takeover.
 	ownershipCheckDelay = 500 * time.Millisecond
 	// ownershipRoundDuration keeps the confirmed time younger than a gateway's earliest deadline, which is 1 s.
 	ownershipRoundDuration = 400 * time.Millisecond
@@ -24,14 +24,21 @@ const (
 // controller is down. The host may have been removed, but a room has no other owner until its own shard says so.
 //
 // The check reads the header of every attached room once per round. Its invariant is that of [protocol.Confirmation]: the
-// confirmed time advances to the start of a round only when each attached room has been read since then. A room that is
-// not read within the round is detached, and an attach waits until its room has been read in the current round.
+// confirmed time advances to the start of a round only when each attached room has been read since then.
 //
-// Suppose that a round starts at 1.0 s, with room A in a healthy shard and room B in a blocked one. At 1.4 s, B is detached with
-// the previous confirmed time, from which its handoff deadline counts. The gateways then learn that A had its owner until 1.0 s.
+// Until isolationTimeout, the membership alone lets the host serve every room, so the check only adds confirmations. After it,
+// a room that is not read within the round is detached, and an attach waits until its room has been read in the current round.
+//
+// Suppose that the membership was confirmed at 0 s, room A is in a healthy shard and room B in a blocked one. A round starts at
+// 0.5 s. At 1.5 s, B is detached with the confirmed time of 0 s, from which its handoff deadline counts. The gateways then learn
+// that A had its owner until 0.5 s, and the next round starts.
 type ownershipCheck struct {
 	host       *Host
 	roundStart env.Instant
+	// isRequired is set once isolationTimeout has passed. From then on, no room is attached without a read.
+	isRequired bool
+	// partialRoundStart is the start of the last round that was confirmed without the reads of some rooms that have streams.
+	partialRoundStart env.Instant
 	// readTimes has the start of the last read that showed each room's ownership.
 	readTimes map[*room]env.Instant
 	shards    map[protocol.ShardID]*shardReads
@@ -50,7 +57,8 @@ type shardReads struct {
 
 // updateOwnershipCheck starts, advances or ends the check. It runs on every tick.
 func (h *Host) updateOwnershipCheck(now env.Instant) {
-	if now.Sub(h.contact.lastConfirmed) < ownershipCheckDelay || h.contact.removalTime != 0 {
+	h.contact.recordProgress(now)
+	if !h.needsOwnershipCheck(now) {
 		h.endOwnershipCheck()
 		return
 	}
@@ -60,8 +68,23 @@ func (h *Host) updateOwnershipCheck(now env.Instant) {
 		}
 		h.ownershipCheck.startRound(now)
 	}
-	h.ownershipCheck.advanceRound(now)
-	h.ownershipCheck.probeDataShards(now)
+	c := h.ownershipCheck
+	c.isRequired = c.isRequired || h.contact.mayBeRemoved(now)
+	c.advanceRound(now)
+	c.requestMissingReads()
+	c.probeDataShards(now)
+}
+
+// needsOwnershipCheck is false while confirmations of the membership keep arriving, even if they are slow.
+func (h *Host) needsOwnershipCheck(now env.Instant) bool {
+	switch {
+	case h.contact.removalTime != 0:
+		return false
+	case h.contact.mayBeRemoved(now), now.Sub(h.contact.lastProgress) >= ownershipCheckDelay:
+		return true
+	default: // A room that was not read may attach only when the membership covers what the gateways were told.
+		return h.ownershipCheck != nil && h.contact.lastConfirmed < h.ownershipCheck.partialRoundStart
+	}
 }
 
 func (h *Host) endOwnershipCheck() {
@@ -91,13 +114,23 @@ func (r *room) resumeAttaches() {
 }
 
 // needsRead reports whether r may be attached only after a read. c is nil while the membership is confirmed.
-func (c *ownershipCheck) needsRead(r *room) bool { return c != nil && c.readTimes[r] < c.roundStart }
+func (c *ownershipCheck) needsRead(r *room) bool { return c != nil && c.isRequired && !c.hasRead(r) }
+
+func (c *ownershipCheck) hasRead(r *room) bool { return c.readTimes[r] >= c.roundStart }
+
+// blocksRound reports whether the round lacks the read of r. A detached stream counts as long as it could attach without a read.
+func (c *ownershipCheck) blocksRound(r *room) bool {
+	return len(r.streams) > 0 && (!c.isRequired || r.streams.countAttached() > 0) && !c.hasRead(r)
+}
 
 func (c *ownershipCheck) startRound(now env.Instant) {
 	c.roundStart = now
 	clear(c.readTimes)
+}
+
+func (c *ownershipCheck) requestMissingReads() {
 	for _, r := range c.host.rooms.Items {
-		if r.streams.countAttached() > 0 {
+		if c.blocksRound(r) {
 			c.requestRead(r)
 		}
 	}
@@ -110,12 +143,18 @@ func (c *ownershipCheck) advanceRound(now env.Instant) {
 	}
 	isRoundOver := now.Sub(c.roundStart) >= ownershipRoundDuration
 	if h.contact.ownershipEnd < c.roundStart {
-		isUnconfirmed := func(r *room) bool { return r.streams.countAttached() > 0 && c.needsRead(r) }
-		if !isRoundOver && slices.ContainsFunc(h.rooms.Items, isUnconfirmed) {
+		if c.isRequired && !h.contact.mayBeRemoved(now) {
+			return // The membership is confirmed again, and ends the check when it reaches partialRoundStart.
+		}
+		mayDetach := c.isRequired && isRoundOver
+		if !mayDetach && slices.ContainsFunc(h.rooms.Items, c.blocksRound) {
 			return
 		}
-		for _, r := range slicesx.Filter(h.rooms.Items, isUnconfirmed) {
+		for _, r := range slicesx.Filter(h.rooms.Items, c.blocksRound) {
 			r.detachStreams(h.contact.ownershipEnd)
+		}
+		if slices.ContainsFunc(h.rooms.Items, func(r *room) bool { return len(r.streams) > 0 && !c.hasRead(r) }) {
+			c.partialRoundStart = c.roundStart
 		}
 		h.contact.ownershipEnd = c.roundStart
 		for _, g := range slicesx.Filter(h.gatewayLinks.Items, (*gatewayLink).hasStreams) {
