@@ -142,14 +142,20 @@ func (r *room) handleDeparture(event *app.Event) error {
 // emitDeparture tells the gateways that event has run, and broadcasts frame unless it is empty.
 func (r *room) emitDeparture(event *app.Event, frame Frame) {
 	last := event.Presence
-	notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: last.Version, HasFrame: len(frame.Data) > 0, IsRequested: event.IsRequested}
-	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: last.Source, Payload: notice.EncodePayload()})
-	if !notice.HasFrame {
-		return
-	}
-	output := protocol.Output{Kind: protocol.OutputBroadcast, Socket: last.Source, Binary: frame.Binary, Payload: copyBytes(frame.Data)}
+	broadcast := protocol.Output{Kind: protocol.OutputBroadcast, Socket: last.Source, Binary: frame.Binary, Payload: copyBytes(frame.Data)}
 	if last.Scope != "" {
-		output.Tags = []string{last.Scope}
+		broadcast.Tags = []string{last.Scope}
 	}
-	r.turn.emitOutput(output)
+	notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: last.Version, IsRequested: event.IsRequested}
+	switch {
+	case len(frame.Data) == 0:
+	case event.IsReplacement:
+		notice.Replacement = &broadcast
+	default:
+		notice.HasFrame = true
+	}
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: last.Source, Payload: notice.EncodePayload()})
+	if notice.HasFrame {
+		r.turn.emitOutput(broadcast)
+	}
 }

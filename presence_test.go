@@ -74,3 +74,17 @@ func TestDepartureFromADeletedRoomDoesNotReachItsSuccessor(t *testing.T) {
 	require.Len(t, closeAndDepart(newCloseEvent(1)), 1)
 	require.Empty(t, closeAndDepart(newFrameEvent(2, "delete")))
 }
+
+func TestReplacementOfADepartureIsNoBroadcast(t *testing.T) {
+	definition := newRecorder().newType()
+	definition.Departure = func(last roomd.Frame) (roomd.Frame, error) { return last, nil }
+	host := apptest.NewHost(must(app.New(definition)), "root/test", slog.New(slog.DiscardHandler))
+	host.RunTurn(newOpenEvent(1, protocol.Request{}))
+	outputs := host.RunTurn(newCloseEvent(1)).Outputs
+	departure, _ := app.NewDeparture(&outputs[len(outputs)-1], &protocol.PresenceValue{Payload: []byte("cursor"), Scope: "page", Binary: true})
+	departure.IsRequested, departure.IsReplacement = true, true
+	outputs = host.RunTurn(departure).Outputs
+	require.Len(t, outputs, 1, "a gateway of an earlier release would deliver a broadcast")
+	replacement := outputs[0].DecodeDepartureNotice().Replacement
+	require.Equal(t, &protocol.Output{Kind: protocol.OutputBroadcast, Payload: []byte("cursor"), Tags: []string{"page"}, Binary: true}, replacement)
+}

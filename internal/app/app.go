@@ -139,6 +139,8 @@ type Event struct {
 	Presence   *protocol.PresenceValue
 	// IsRequested is [protocol.DepartureNotice.IsRequested], for an EventDeparture.
 	IsRequested bool
+	// IsReplacement says that an EventDeparture follows another of the same socket, so its frame is a [protocol.DepartureNotice.Replacement].
+	IsReplacement bool
 	// Failure makes the turn consume the event as if its handler had returned this
 	// error, without running application code. The host sets it for an event that
 	// timed out or that crashed the process of an isolated room.

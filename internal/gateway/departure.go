@@ -33,6 +33,8 @@ func (p *pendingDepartures) acceptDeparture(source protocol.SocketKey, done prot
 		return !done.IsRequested
 	}
 	if done.Version < request.Value.Version {
+		request.IsReplacement = true
+		p.bySource[source] = request
 		return false
 	}
 	if delete(p.bySource, source); len(p.bySource) == 0 {
@@ -72,8 +74,12 @@ func (st *stream) clearPresence(output *protocol.Output) {
 	}
 }
 
-// applyDepartureNotice takes a DepartureDone notice, and reports whether the output after it must be discarded.
-func (st *stream) applyDepartureNotice(source protocol.SocketKey, done protocol.DepartureNotice) (discardsNextOutput bool) {
-	isAccepted := st.ensurePresenceTable().departures.acceptDeparture(source, done)
+// applyDepartureNotice takes the DepartureDone notice of output, and reports whether the output after it must be discarded.
+func (st *stream) applyDepartureNotice(output *protocol.Output, done protocol.DepartureNotice) (discardsNextOutput bool) {
+	isAccepted := st.ensurePresenceTable().departures.acceptDeparture(output.Socket, done)
+	if isAccepted && done.Replacement != nil {
+		done.Replacement.Seq = output.Seq
+		st.applyOutput(done.Replacement)
+	}
 	return done.HasFrame && !isAccepted
 }

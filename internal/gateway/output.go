@@ -30,7 +30,7 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 				continue
 			}
 			if notice := output.DecodeDepartureNotice(); notice.Stage == protocol.DepartureDone {
-				if st.applyDepartureNotice(output.Socket, notice) {
+				if st.applyDepartureNotice(output, notice) {
 					discardedSeq = output.Seq + 1
 				}
 				continue

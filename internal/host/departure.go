@@ -44,7 +44,11 @@ func (r *room) queueRequestedDepartures(requests []protocol.DepartureRequest, ou
 	for _, request := range requests {
 		if value := request.Value; answeredVersions[value.Source] < value.Version {
 			value.Payload = bytes.Clone(value.Payload)
-			r.queueEvent(nil, app.Event{Kind: app.EventDeparture, Object: request.Object, Presence: &value, IsRequested: true})
+			_, hasEarlierDeparture := answeredVersions[value.Source]
+			r.queueEvent(nil, app.Event{
+				Kind: app.EventDeparture, Object: request.Object, Presence: &value,
+				IsRequested: true, IsReplacement: hasEarlierDeparture || request.IsReplacement,
+			})
 		}
 	}
 }

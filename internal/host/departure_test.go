@@ -12,7 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// departureApplication adds departures to the counter. Each is a broadcast of "left" and the socket's last value.
+// departureApplication adds departures to the counter. Each is a broadcast of "left", or "replaced", and the socket's last value.
 type departureApplication struct{ *testApplication }
 
 func (a departureApplication) NewRoom(config app.RoomConfig) app.Room {
@@ -24,9 +24,13 @@ type departureRoom struct{ app.Room }
 func (r departureRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	if event.Kind == app.EventDeparture {
 		notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: event.Presence.Version, HasFrame: true}
+		verb := "left"
+		if event.IsReplacement {
+			verb = "replaced"
+		}
 		effects.Outputs = append(effects.Outputs,
 			protocol.Output{Kind: protocol.OutputClearPresence, Socket: event.Presence.Source, Payload: notice.EncodePayload()},
-			protocol.Output{Kind: protocol.OutputBroadcast, Payload: fmt.Appendf(nil, "left %s", event.Presence.Payload)})
+			protocol.Output{Kind: protocol.OutputBroadcast, Payload: fmt.Appendf(nil, "%s %s", verb, event.Presence.Payload)})
 		return nil
 	}
 	firstIndex := len(effects.Outputs)
@@ -128,4 +132,19 @@ func TestValueThatIsRelayedDuringItsSocketsCloseGetsADeparture(t *testing.T) {
 			require.Contains(t, s.listBroadcastPayloads(), "left 1")
 		})
 	}
+}
+
+func TestOnlyTheFirstDepartureOfASocketIsNoReplacement(t *testing.T) {
+	c := newCluster(t)
+	s := c.addGateway().join(testRoom, c.addDepartureHost())
+	newRequest := func(socketID protocol.SocketID, version uint64) protocol.DepartureRequest {
+		value := protocol.PresenceValue{Source: protocol.SocketKey{ID: socketID}, Version: version, Payload: fmt.Append(nil, version)}
+		return protocol.DepartureRequest{Object: "root", Value: value}
+	}
+	afterDiscard := newRequest(8, 3)
+	afterDiscard.IsReplacement = true
+	s.requestDepartures(newRequest(7, 1))
+	s.requestDepartures(newRequest(7, 2), afterDiscard)
+	c.RunFor(time.Second)
+	require.Equal(t, []string{"left 1", "replaced 2", "replaced 3"}, s.listBroadcastPayloads())
 }

@@ -16,7 +16,8 @@ import (
 //  3. The departure's turn emits another OutputClearPresence with a DepartureDone notice, and then the broadcast.
 //     A gateway discards that broadcast if it awaits a newer departure, or if another gateway has requested it.
 //
-// Earlier releases ignore notices and requests. Their gateways deliver every departure.
+// Earlier releases ignore notices and requests. Their gateways deliver every broadcast, so
+// a socket's second departure is no broadcast, but the Replacement in its notice.
 
 // DepartureStage is the kind of a [DepartureNotice].
 type DepartureStage uint8
@@ -43,6 +44,8 @@ type DepartureNotice struct {
 	HasFrame bool
 	// IsRequested says that the departure answers a [DepartureRequest].
 	IsRequested bool
+	// Replacement is the OutputBroadcast of a requested departure that follows another of the same socket, or nil. It excludes HasFrame.
+	Replacement *Output
 }
 
 func (n *DepartureNotice) VisitFields(c *wire.Codec) {
@@ -51,6 +54,9 @@ func (n *DepartureNotice) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &n.Epoch)
 	wire.String(c, &n.Object)
 	wire.BoolPair(c, &n.HasFrame, &n.IsRequested)
+	if n.IsRequested {
+		wire.Optional(c, &n.Replacement)
+	}
 }
 
 // EncodePayload returns n as the Payload of an OutputClearPresence.
@@ -75,9 +81,12 @@ func (o *Output) DecodeDepartureNotice() DepartureNotice {
 type DepartureRequest struct {
 	Object string
 	Value  PresenceValue
+	// IsReplacement says that the gateway has discarded the departure of an older value.
+	IsReplacement bool
 }
 
 func (r *DepartureRequest) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.Object)
+	wire.Bool(c, &r.IsReplacement)
 	r.Value.VisitFields(c)
 }

@@ -156,7 +156,7 @@ func TestRecalledFramesRunOnceAndInOrder(t *testing.T) {
 
 func TestRecallsSurviveResetLinks(t *testing.T) {
 	t.Parallel()
-	for period := 230 * time.Millisecond; period < 600*time.Millisecond; period += 97 * time.Millisecond {
+	for period := 230 * time.Millisecond; period < 600*time.Millisecond; period += 37 * time.Millisecond {
 		s := startBurstScenario(t, 1)
 		clients := []*burstClient{s.joinRoom(0), s.joinRoom(0)}
 		for range 8 {
@@ -176,7 +176,7 @@ func TestRecallsSurviveResetLinks(t *testing.T) {
 
 func TestRecallsSurviveTheCrashOfTheOwner(t *testing.T) {
 	t.Parallel()
-	for delay := 20 * time.Millisecond; delay < time.Second; delay += 213 * time.Millisecond {
+	for delay := 20 * time.Millisecond; delay < time.Second; delay += 61 * time.Millisecond {
 		s := startBurstScenario(t, 1)
 		sender, neighbor := s.joinRoom(0), s.joinRoom(0)
 		s.addHost("successor")
