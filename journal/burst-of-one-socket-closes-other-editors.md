@@ -28,8 +28,12 @@ A fixed limit per socket was rejected without a trial: it would bound one socket
 **Cost.** A recall stops its stream's sending for one round trip and the running turn, at most once per 200 ms, and the recalled events are sent twice. Throughput was not measured.
 Frames of different sockets can run in another order than they arrived. With an earlier host, only unsent events are reordered.
 
-**Still open.** The credit and the event limit count events. While one gateway's turns take over a second, each other gateway sends about eight events per turn,
-which is too few for dozens of busy editors. A fix needs a credit per gateway, by the time that its events have used.
+**Still open.** The credit and the event limit count events, and all gateways of a room get the same credit. While one gateway's slow turns keep a queue standing,
+each other gateway can send only tens of events per second, or about eight per turn if turns take over a second. On real processes, turns of 100 ms on one gateway closed
+all 40 editors of another, at 10 edits/s each: in one run with a burst of 400, and in one with three senders of one frame at a time. A tester saw such closes before the recalls too.
+A fix needs a credit per gateway, by the time that its events have used. It was not attempted.
+
+The [backlogs of several disconnected senders](disconnected-backlogs-fill-the-input-limit.md) can still delay the other editors.
 
 **Tests.** `TestBurstDoesNotStarveOtherEditors`, `TestSlowOpensThroughManyGatewaysCloseNoEditor` and the other tests of `internal/lab/sim/burst_test.go`.
-`TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway` is expected to fail.
+`TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway` and `TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway` are expected to fail.

@@ -297,3 +297,37 @@ func TestReattachedGatewayGetsMoreThanOneEventPerLongTurn(t *testing.T) {
 		}
 	}
 }
+
+// All gateways get the same credit, which one gateway's turns of 100 ms reduce to about ten events per second.
+func TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway(t *testing.T) {
+	t.Parallel()
+	if knownissue.ExpectFailure(t, `the wait of editor`) {
+		return
+	}
+	s := startBurstScenario(t, 2)
+	sender := s.joinRoom(0)
+	var editors []*burstClient
+	for range 40 {
+		editors = append(editors, s.joinRoom(1))
+	}
+	sender.sendFrames(400, 100*time.Millisecond)
+	s.runEditors(7*time.Second, editors...)
+}
+
+// Decoded small frames exceed the room's input limit, so the gateway reads none of its sockets until they expire.
+func TestBacklogsOfDisconnectedSendersDoNotBlockAnEditor(t *testing.T) {
+	t.Parallel()
+	if knownissue.ExpectFailure(t, `the wait of editor`) {
+		return
+	}
+	s := startBurstScenario(t, 1)
+	editor, senders := s.joinRoom(0), []*burstClient{s.joinRoom(0), s.joinRoom(0), s.joinRoom(0)}
+	for _, sender := range senders {
+		sender.sendFrames(20_000, 20*time.Millisecond)
+	}
+	s.world.RunFor(500 * time.Millisecond)
+	for _, sender := range senders {
+		sender.Conn().Close()
+	}
+	s.runEditors(5*time.Second, editor)
+}
