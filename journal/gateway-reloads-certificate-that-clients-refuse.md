@@ -7,9 +7,10 @@ processes.
 
 **Cause.** `WatchServer` checked only the leaf's validity period.
 
-**Fix.** It also checks the leaf's extended key usage, and that one of the leaf's issuers in the file is valid. Certificates further up are not
+**Fix.** It also checks the leaf's extended key usage, and that one of the leaf's issuers in the file is valid and may sign for servers.
+A second tester found that the first fix omitted the issuer's usage. Certificates further up are not
 checked: public authorities have shipped expired cross-signatures that clients skip, and the gateway does not know which roots its clients trust.
 
 **Cost.** A gateway does not start with such a file either.
 
-**Test.** `TestServerCertificateNeedsServerAuthentication` and `TestServerCertificateNeedsAValidIssuer`.
+**Test.** `TestServerCertificateNeedsServerAuthentication`, `TestServerCertificateNeedsAnIssuerForServers` and `TestServerCertificateNeedsAValidIssuer`.

@@ -35,13 +35,18 @@ func newForceRecoverCommand() *cobra.Command {
 		if !isOnCommandLine(c.Flag(stoppedFlag)) {
 			request.StoppedControllers = nil
 		}
-		shards := []protocol.ShardID{protocol.ShardID(shard)}
-		if isAll {
-			if shards, err = listUnavailableShards(c); err != nil {
-				return err
-			}
+		results := []admin.ForceRecoverResult{}
+		recoverListed := func(shards []protocol.ShardID) error {
+			recovered, err := recoverShards(c, shards, request)
+			results = append(results, recovered...)
+			return err
 		}
-		return recoverShards(c, shards, request)
+		if isAll {
+			err = recoverUnavailableShards(func() (admin.Status, error) { return callMethod(c, admin.GetStatus, struct{}{}) }, recoverListed)
+		} else {
+			err = recoverListed([]protocol.ShardID{protocol.ShardID(shard)})
+		}
+		return errors.Join(err, printRecoveries(c, results))
 	})
 	c.Flags().StringVar((*string)(&request.Store), "from", "", "`store` whose replica to keep (default the reachable one with the most recent log)")
 	c.Flags().StringSliceVar(&request.StoppedControllers, stoppedFlag, nil,
@@ -50,24 +55,33 @@ func newForceRecoverCommand() *cobra.Command {
 	return c.Command
 }
 
-func listUnavailableShards(c *adminCommand) (shards []protocol.ShardID, err error) {
-	status, err := callMethod(c, admin.GetStatus, struct{}{})
-	if err != nil {
-		return nil, err
-	}
-	for _, shard := range status.Shards {
-		if shard.State == admin.ShardUnavailable {
-			shards = append(shards, shard.Shard)
+// recoverUnavailableShards passes each unavailable shard to recoverListed once. It repeats getStatus
+// after each call, because for a moment after a crash the status still names the lost leaders.
+func recoverUnavailableShards(getStatus func() (admin.Status, error), recoverListed func([]protocol.ShardID) error) (failure error) {
+	isAttempted := map[protocol.ShardID]bool{}
+	for {
+		status, err := getStatus()
+		if err != nil {
+			return errors.Join(failure, err)
 		}
+		var shards []protocol.ShardID
+		for _, shard := range status.Shards {
+			if shard.State == admin.ShardUnavailable && !isAttempted[shard.Shard] {
+				isAttempted[shard.Shard] = true
+				shards = append(shards, shard.Shard)
+			}
+		}
+		if len(isAttempted) == 0 {
+			return fmt.Errorf("none of the %d shards needs recovery", len(status.Shards))
+		} else if len(shards) == 0 {
+			return failure
+		}
+		failure = errors.Join(failure, recoverListed(shards))
 	}
-	if len(shards) == 0 {
-		return nil, fmt.Errorf("none of the %d shards needs recovery", len(status.Shards))
-	}
-	return shards, nil
 }
 
-// recoverShards prints the shards that it recovered, even if others failed.
-func recoverShards(c *adminCommand, shards []protocol.ShardID, template admin.ForceRecoverRequest) error {
+// recoverShards returns the shards that it recovered, even if others failed.
+func recoverShards(c *adminCommand, shards []protocol.ShardID, template admin.ForceRecoverRequest) ([]admin.ForceRecoverResult, error) {
 	results, failures := make([]admin.ForceRecoverResult, len(shards)), make([]error, len(shards))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRecoveries)
@@ -81,10 +95,13 @@ func recoverShards(c *adminCommand, shards []protocol.ShardID, template admin.Fo
 	}
 	_ = group.Wait()
 	results = slices.DeleteFunc(results, func(result admin.ForceRecoverResult) bool { return result.Store == "" })
-	err := c.printResult(results, func(w io.Writer) {
+	return results, errors.Join(failures...)
+}
+
+func printRecoveries(c *adminCommand, results []admin.ForceRecoverResult) error {
+	return c.printResult(results, func(w io.Writer) {
 		for _, result := range results {
 			fmt.Fprintf(w, "Shard %d restarts from %s, at term %d and index %d.\n", result.Shard, result.Store, result.LastTerm, result.LastIndex)
 		}
 	})
-	return errors.Join(append(failures, err)...)
 }

@@ -56,7 +56,7 @@ func (d *draft) admitPeers(removals *removalLog) {
 			continue
 		}
 		if p.readableFormat < d.Format {
-			p.notice = fmt.Sprintf("the cluster stores data in format %d, and %s %q reads only format %d; upgrade it", d.Format, p.Role, p.ID, p.readableFormat)
+			p.notice = p.describeUnreadableFormat(d.Format)
 			continue
 		}
 		if p.notice = d.checkRolloutAdmission(p); p.notice != "" {
@@ -126,4 +126,8 @@ func (d *draft) removeLeavingMembers() {
 			d.config.Logger.Info("a node is leaving", "node_id", p.ID, "view", d.Version)
 		}
 	}
+}
+
+func (p *peer) describeUnreadableFormat(format protocol.Format) string {
+	return fmt.Sprintf("the cluster stores data in format %d, and %s %q reads only format %d; upgrade it", format, p.Role, p.ID, p.readableFormat)
 }

@@ -27,6 +27,9 @@ func (c *clusterState) describeProblems(status *admin.Status, peers []*peer, evi
 		if p.reloadError != "" && p.isAlive() {
 			problems = append(problems, newNodeFinding(p.Machine, "%s %q %s", p.Role, p.ID, p.reloadError))
 		}
+		if p.Role == protocol.RoleController && p.isAlive() && !c.isForeign(p) && !c.isFormatReadableBy(p) {
+			problems = append(problems, newNodeFinding(p.Machine, "%s", p.describeUnreadableFormat(c.view.Format)))
+		}
 	}
 	for _, eviction := range evictions {
 		node, age := eviction.Member, max(status.Time.Sub(time.UnixMilli(eviction.Time)), 0)

@@ -49,12 +49,16 @@ func (c *Controller) RequestStop() error {
 
 func (c *Controller) isStopAllowedBy(p *peer) bool {
 	switch {
-	case p.Role != protocol.RoleController || p.ID == c.config.ID || !p.isAlive() || c.cluster.isForeign(p):
+	case p.Role != protocol.RoleController || p.ID == c.config.ID || !p.isAlive() || c.cluster.isForeign(p) || !c.cluster.isFormatReadableBy(p):
 		return false
 	case p.controller == nil: // An earlier release states only its readiness.
 		return !p.isUnready
 	}
 	return slices.Contains(p.controller.AllowedStops, c.agent.Incarnation())
+}
+
+func (c *clusterState) isFormatReadableBy(p *peer) bool {
+	return c.view == nil || p.readableFormat >= c.view.Format
 }
 
 func (c *Controller) buildReport() protocol.Report {

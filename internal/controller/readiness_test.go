@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +96,17 @@ func TestAnnouncedStopEndsWithALaterProcessOfTheStore(t *testing.T) {
 	restarted.Kill()
 	c.RunFor(time.Second)
 	require.False(t, c.controllers[0].cluster.areAllStoresStopping())
+}
+
+func TestControllerThatCannotReadTheFormatAllowsNoStop(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	active := c.findActive()
+	c.RunFor(time.Second)
+	for _, p := range active.cluster.peers.all {
+		if p.Role == protocol.RoleController && p.ID != active.config.ID {
+			p.controller, p.readableFormat = nil, protocol.FormatInitial
+		}
+	}
+	require.ErrorContains(t, active.RequestStop(), "no other controller is ready")
+	require.Contains(t, strings.Join(active.GetStatus().Problems, "\n"), "reads only format 1")
 }

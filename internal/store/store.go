@@ -188,10 +188,11 @@ func (s *Store) openReplicas() (err error) {
 	return err
 }
 
-// hasOnlyCopy reports whether the store is the sole voter of any shard.
+// hasOnlyCopy reports whether the store is the sole voter of any shard. A database that was kept for that
+// reason remains the only copy while a shard has no leader, as after a canceled forced recovery.
 func (s *Store) hasOnlyCopy() bool {
 	return slices.ContainsFunc(s.replicas.GetStatus(), func(status protocol.ReplicaStatus) bool {
-		return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID})
+		return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID}) || s.rooms.IsUnrepairable() && status.Leader == ""
 	})
 }
 

@@ -48,24 +48,29 @@ func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, lo
 // certificates above the leaf's issuer, because clients skip an expired cross-signature of a root that they trust.
 func checkServerChain(certificate tls.Certificate) error {
 	leaf := certificate.Leaf
-	if err := checkValidityPeriod(leaf); err != nil {
+	if err := checkServerCertificate(leaf); err != nil {
 		return err
-	}
-	allowsServers := func(usage x509.ExtKeyUsage) bool {
-		return usage == x509.ExtKeyUsageServerAuth || usage == x509.ExtKeyUsageAny
-	}
-	if len(leaf.ExtKeyUsage)+len(leaf.UnknownExtKeyUsage) > 0 && !slices.ContainsFunc(leaf.ExtKeyUsage, allowsServers) {
-		return fmt.Errorf("the extended key usage of certificate %q lacks serverAuth", leaf.Subject)
 	}
 	var issuerErr error
 	for _, der := range certificate.Certificate[1:] {
 		if issuer, err := x509.ParseCertificate(der); err == nil && leaf.CheckSignatureFrom(issuer) == nil {
-			if issuerErr = checkValidityPeriod(issuer); issuerErr == nil {
+			if issuerErr = checkServerCertificate(issuer); issuerErr == nil {
 				break
 			}
 		}
 	}
 	return issuerErr
+}
+
+// checkServerCertificate also applies to an issuer, whose extended key usage restricts the certificates that it signs.
+func checkServerCertificate(certificate *x509.Certificate) error {
+	allowsServers := func(usage x509.ExtKeyUsage) bool {
+		return usage == x509.ExtKeyUsageServerAuth || usage == x509.ExtKeyUsageAny
+	}
+	if len(certificate.ExtKeyUsage)+len(certificate.UnknownExtKeyUsage) > 0 && !slices.ContainsFunc(certificate.ExtKeyUsage, allowsServers) {
+		return fmt.Errorf("the extended key usage of certificate %q lacks serverAuth", certificate.Subject)
+	}
+	return checkValidityPeriod(certificate)
 }
 
 func checkValidityPeriod(certificate *x509.Certificate) error {

@@ -3,6 +3,7 @@ package credentials
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -107,5 +108,20 @@ func TestServerCertificateNeedsAValidIssuer(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, `"CN=intermediate" is valid only from`)
 		}
+	}
+}
+
+func TestServerCertificateNeedsAnIssuerForServers(t *testing.T) {
+	for usage, isAccepted := range map[x509.ExtKeyUsage]bool{x509.ExtKeyUsageClientAuth: false, x509.ExtKeyUsageServerAuth: true} {
+		key := generateKey()
+		issuer := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), BasicConstraintsValid: true, IsCA: true, ExtKeyUsage: []x509.ExtKeyUsage{usage}}
+		issuerDER, err := x509.CreateCertificate(rand.Reader, issuer, issuer, key.Public(), key)
+		require.NoError(t, err)
+		leafDER, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{NotAfter: issuer.NotAfter}, issuer, generateKey().Public(), key)
+		require.NoError(t, err)
+		leaf, err := x509.ParseCertificate(leafDER)
+		require.NoError(t, err)
+		err = checkServerChain(tls.Certificate{Certificate: [][]byte{leafDER, issuerDER}, Leaf: leaf})
+		require.Equal(t, isAccepted, err == nil, "error: %v", err)
 	}
 }

@@ -54,4 +54,21 @@ func TestForcedRecoveryWithAnUnknownOutcomeIsReportedAsPending(t *testing.T) {
 	_, source, failure := failForcedRecovery(t, true)
 	require.ErrorContains(t, failure, "is pending")
 	require.Contains(t, source.getStatus(0).WaitReason, "is pending")
+	require.ErrorContains(t, source.node.replaceBySoleVoter(0, source.node.chooseNextGeneration(0)), "is pending")
+}
+
+func TestStoreWithAPendingForcedRecoveryAnswersNoQuery(t *testing.T) {
+	cluster, source, _ := failForcedRecovery(t, true)
+	for _, store := range cluster.stores {
+		if store != source {
+			store.start()
+		}
+	}
+	cluster.world.RunFor(5 * time.Second)
+	for _, store := range cluster.stores {
+		if store != source {
+			require.NotContains(t, store.node.groups[0].recovery.reports, source.node.id)
+		}
+	}
+	cluster.requireUnavailable(0)
 }

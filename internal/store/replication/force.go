@@ -120,7 +120,15 @@ func (n *Node) checkForcible(shard protocol.ShardID) error {
 	if g := n.groups[shard]; g != nil && g.isAppliedStateLost {
 		return fmt.Errorf("replication: restart the store first, so that it reloads shard %d: %w", shard, g.damage)
 	}
+	if g := n.groups[shard]; g != nil && g.isForcedRecoveryPending() {
+		return errors.New(g.explainPendingRecovery())
+	}
 	return n.disk.checkWritable()
+}
+
+// isForcedRecoveryPending reports whether a forced recovery has created the replica, and its checkpoint is not yet known to be durable.
+func (g *group) isForcedRecoveryPending() bool {
+	return g.phase == phaseCreating && g.initialFence != nil
 }
 
 // chooseNextGeneration exceeds every generation of shard that the store knows of. If every process that knew of a later one

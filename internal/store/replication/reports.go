@@ -51,6 +51,7 @@ func (n *Node) onQuery(p *peer, query protocol.ReplicaQuery) {
 	switch {
 	case !n.isLineageDurable: // the memory of another machine could still match this disk, and would miss the query
 	case n.requestedGenerations[query.Shard] != 0: // an answer would tell the sender that the forced recovery has failed
+	case g != nil && g.isForcedRecoveryPending(): // the same holds until its checkpoint is durable
 	case g == nil || query.FenceTerm == 0 || g.phase == phaseDamaged:
 		p.sendMessage(n.answerQuery(p, query))
 	case (g.phase == phaseRunning || g.phase == phaseRecovering) && n.disk.isLogAvailable():

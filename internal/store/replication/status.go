@@ -121,7 +121,7 @@ func (g *group) getWaitReason() string {
 			g.damage, g.getCommittedConfiguration().listNodes(isVoter), g.log.getLastIndex())
 	case g.damage != nil:
 		return fmt.Sprintf("the replica waits for a leader to replace it, because %v", g.damage)
-	case g.env.disk.checkpoints.err != nil && g.phase == phaseCreating && g.initialFence != nil:
+	case g.env.disk.checkpoints.err != nil && g.isForcedRecoveryPending():
 		return fmt.Sprintf("%s: %v", g.explainPendingRecovery(), g.env.disk.checkpoints.err)
 	case g.env.disk.wal.Err() != nil:
 		return fmt.Sprintf("the log cannot be written: %v", g.env.disk.wal.Err())

@@ -22,6 +22,10 @@ type fenceWriter struct {
 	table *tableWriter
 	// iterator reads the shard's previous checkpoint.
 	iterator *pebble.Iterator
+	// hasCorruptRecords says that iterator cannot read all room records. The fence then
+	// covers readableRooms, and leaves the corrupt blocks in place, so that their rooms do not look absent.
+	hasCorruptRecords bool
+	readableRooms     []protocol.RoomID
 }
 
 // writeFencedShard is like [shardChanges.writeTo], but also rewrites the rooms that have not changed.
@@ -33,6 +37,11 @@ func (c *shardChanges) writeFencedShard(table *tableWriter) {
 		return
 	}
 	w := fenceWriter{shardChanges: c, fence: *c.fence, table: table, iterator: iterator}
+	if err = table.db.verifySpan(getRecordSpan(id)); isCorruption(err) {
+		w.hasCorruptRecords = true
+		w.readableRooms, err = table.db.listReadableRooms(id)
+	}
+	w.recordError(err)
 	slices.SortFunc(c.rooms, func(a, b roomChanges) int { return cmp.Compare(a.room.id, b.room.id) })
 	c.writeTombstone(table)
 	w.writeIndexes()
@@ -48,7 +57,7 @@ func (c *shardChanges) writeFencedShard(table *tableWriter) {
 	})
 	w.writeValuesWithoutSessions()
 	table.setKey(encodeSectionKey(id, sectionPosition), c.position)
-	w.recordError(iterator.Close())
+	_ = iterator.Close() // repeats the error that its reader has seen
 }
 
 func (w *fenceWriter) recordError(err error) { w.table.err = cmp.Or(w.table.err, err) }
@@ -82,33 +91,55 @@ func (w *fenceWriter) visitFencedRecords(visit func(protocol.RoomID, *record)) {
 		}
 		visit(room, &current)
 	}
-	changed, prefix := w.rooms, encodeRecordKey(w.shard.id, "")
-	for isValid := w.iterator.SeekGE(prefix); isValid && bytes.HasPrefix(w.iterator.Key(), prefix); isValid = w.iterator.Next() {
-		room := protocol.RoomID(w.iterator.Key()[len(prefix):])
+	changed := w.rooms
+	w.visitStoredRecords(func(room protocol.RoomID, stored record) {
 		for ; len(changed) > 0 && changed[0].room.id < room; changed = changed[1:] {
 			fenceRecord(changed[0].room.id, changed[0].record)
 		}
-		if len(changed) > 0 && changed[0].room.id == room {
-			continue
+		if len(changed) == 0 || changed[0].room.id != room {
+			fenceRecord(room, stored)
 		}
+	})
+	for _, r := range changed {
+		fenceRecord(r.room.id, r.record)
+	}
+}
+
+// visitStoredRecords visits the readable rooms of the previous checkpoint in the order of their IDs.
+func (w *fenceWriter) visitStoredRecords(visit func(protocol.RoomID, record)) {
+	if w.hasCorruptRecords {
+		for _, room := range w.readableRooms {
+			var stored record
+			if w.recordError(w.table.db.readValue(encodeRecordKey(w.shard.id, room), &stored)); w.table.err != nil {
+				return
+			}
+			visit(room, stored)
+		}
+		return
+	}
+	bounds := getRecordSpan(w.shard.id)
+	w.iterator.SetBounds(bounds.start, bounds.end)
+	for isValid := w.iterator.First(); isValid; isValid = w.iterator.Next() {
 		var stored record
 		data, err := w.iterator.ValueAndErr()
 		if w.recordError(cmp.Or(err, wire.Decode(data, &stored))); w.table.err != nil {
 			return
 		}
-		fenceRecord(room, stored)
+		visit(protocol.RoomID(w.iterator.Key()[len(bounds.start):]), stored)
 	}
 	w.recordError(w.iterator.Error())
-	for _, r := range changed {
-		fenceRecord(r.room.id, r.record)
-	}
 }
 
 // writeValuesWithoutSessions writes the changed values and deletes all sessions,
 // as a restore does. Their clients may have been told of frames that the room no longer has.
 func (w *fenceWriter) writeValuesWithoutSessions() {
 	commits := make(map[protocol.RoomID][]encodedCommit, len(w.rooms))
-	rooms := w.listRoomsWithSessions()
+	rooms, err := w.listRoomsWithSessions()
+	if isCorruption(err) { // Any room may have sessions.
+		w.visitStoredRecords(func(room protocol.RoomID, _ record) { rooms = append(rooms, room) })
+	} else {
+		w.recordError(err)
+	}
 	for _, r := range w.rooms {
 		commits[r.room.id] = r.commits
 		rooms = append(rooms, r.room.id)
@@ -122,12 +153,13 @@ func (w *fenceWriter) writeValuesWithoutSessions() {
 	}
 }
 
-func (w *fenceWriter) listRoomsWithSessions() (rooms []protocol.RoomID) {
+func (w *fenceWriter) listRoomsWithSessions() (rooms []protocol.RoomID, err error) {
 	const lengthSize = 4 // of the room ID; see newValueSpace
 	section := encodeSectionKey(w.shard.id, sectionValues)
+	w.iterator.SetBounds(section, encodeShardPrefix(w.shard.id+1))
 	seekPrefix := func(key, prefix []byte) bool {
 		isValid := w.iterator.SeekGE(key)
-		w.recordError(w.iterator.Error())
+		err = cmp.Or(err, w.iterator.Error())
 		return isValid && bytes.HasPrefix(w.iterator.Key(), prefix)
 	}
 	for next := section; seekPrefix(next, section); {
@@ -139,7 +171,7 @@ func (w *fenceWriter) listRoomsWithSessions() (rooms []protocol.RoomID) {
 		}
 		next = space.encodeSpan(nil, nil).end
 	}
-	return rooms
+	return rooms, err
 }
 
 // adoptFence discards the rooms in memory, which predate the fence that c has stored. None of them is dirty.

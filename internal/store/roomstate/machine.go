@@ -306,6 +306,7 @@ func (m *Machine) openEmptyDatabase(cause error) error {
 	db, err := openDatabase(&m.config)
 	if err == nil {
 		m.db = db
+		m.isUnrepairable = false
 	}
 	return err
 }

@@ -60,7 +60,7 @@ func (d *database) verifyTables(cursor uint64) (uint64, error) {
 	slices.Sort(numbers)
 	var totalSize int64
 	for _, number := range slices.Backward(slices.Compact(numbers)) {
-		size, err := d.verifyTable(d.options.FS.PathJoin(d.directory, fmt.Sprintf("%06d.sst", number)))
+		size, err := d.verifyTable(d.getTablePath(number))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a compaction may have deleted the file
 			return number, fmt.Errorf("table %06d: %w", number, err)
 		}
@@ -74,20 +74,32 @@ func (d *database) verifyTables(cursor uint64) (uint64, error) {
 
 // verifyTable bypasses the block cache, so it evicts nothing from it.
 func (d *database) verifyTable(path string) (size int64, err error) {
-	file, err := d.options.FS.Open(path)
+	reader, size, err := d.openTableReader(path)
 	if err != nil {
 		return 0, err
+	}
+	defer reader.Close()
+	return size, reader.ValidateBlockChecksums()
+}
+
+func (d *database) getTablePath(number uint64) string {
+	return d.options.FS.PathJoin(d.directory, fmt.Sprintf("%06d.sst", number))
+}
+
+func (d *database) openTableReader(path string) (_ *sstable.Reader, size int64, _ error) {
+	file, err := d.options.FS.Open(path)
+	if err != nil {
+		return nil, 0, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		_ = file.Close()
-		return 0, err
+		return nil, 0, err
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, d.options.MakeReaderOptions())
 	if err != nil {
 		_ = readable.Close()
-		return 0, err
+		return nil, 0, err
 	}
-	defer reader.Close()
-	return readable.Size(), reader.ValidateBlockChecksums()
+	return reader, readable.Size(), nil
 }
