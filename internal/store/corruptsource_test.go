@@ -41,4 +41,13 @@ func TestCanceledForcedRecoveryKeepsACorruptDatabase(t *testing.T) {
 	}
 	c.world.RunFor(5 * time.Second)
 	require.False(t, isQuarantined())
+
+	for _, n := range c.nodes[1:] {
+		c.startNode(n)
+	}
+	c.waitUntil(isQuarantined)
+	c.waitUntilReady()
+	c.world.RunFor(3 * time.Second)
+	require.Zero(t, source.readMetric("roomd_store_unrepairable_damage"))
+	require.False(t, c.controller.Reports[source.config.ID].HasCorruptState)
 }

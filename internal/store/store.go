@@ -189,10 +189,14 @@ func (s *Store) openReplicas() (err error) {
 }
 
 // hasOnlyCopy reports whether the store is the sole voter of any shard. A database that was kept for that
-// reason remains the only copy while a shard has no leader, as after a canceled forced recovery.
+// reason remains the only copy while a shard has no leader, as after a canceled forced recovery, or no quorum without this store.
 func (s *Store) hasOnlyCopy() bool {
+	const minRedundantVoterCount = 3
 	return slices.ContainsFunc(s.replicas.GetStatus(), func(status protocol.ReplicaStatus) bool {
-		return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID}) || s.rooms.IsUnrepairable() && status.Leader == ""
+		if s.rooms.IsUnrepairable() {
+			return status.Leader == "" && !s.replicas.IsReplicaSuperseded(status.Shard) || len(status.Voters) < minRedundantVoterCount
+		}
+		return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID})
 	})
 }
 

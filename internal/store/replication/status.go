@@ -152,3 +152,10 @@ func (g *group) explainRecovery() string {
 	}
 	return fmt.Sprintf("the replica has restarted and cannot verify that its disk is current (%s): %s", g.recovery.explainMissingProof(g.env.continuity), cause)
 }
+
+// IsReplicaSuperseded reports whether this node's replica of shard is damaged, and its peers have
+// committed a later configuration. Such a replica follows no leader, although the shard has had one.
+func (n *Node) IsReplicaSuperseded(shard protocol.ShardID) bool {
+	g := n.groups[shard]
+	return g != nil && g.phase == phaseDamaged && g.recovery.newest.Version > g.configuration.Version
+}

@@ -35,6 +35,8 @@ const healthCheckInterval = time.Second
 
 var errDamaged = errors.New("roomstate: the shard is damaged and waits for a snapshot")
 
+var errKeptCorruption = errors.New("roomstate: the database was found corrupt while it was the only copy")
+
 // Config configures a [Machine]. Every field is required.
 type Config struct {
 	Loop      env.Loop
@@ -259,6 +261,9 @@ func (m *Machine) runJob(db *database, work func() error, done func(error)) {
 func (m *Machine) checkHealth() {
 	m.updateCompactionPacing()
 	m.dropUnusedHistories()
+	if m.isUnrepairable && !m.db.isClosed && !m.config.IsOnlyCopy() {
+		m.replaceDatabase(errKeptCorruption)
+	}
 	if cause := m.db.corruption.Swap(nil); cause != nil {
 		m.handleCorruption(*cause)
 	} else if err := m.db.backgroundError.Swap(nil); err != nil {

@@ -91,7 +91,7 @@ func TestReplacedDatabaseIsNoLongerUnrepairable(t *testing.T) {
 	f.world.RunFor(7 * time.Hour)
 	require.True(t, f.machine.IsUnrepairable())
 	f.isOnlyCopy = false
-	f.world.RunFor(7 * time.Hour)
+	f.world.RunFor(2 * time.Second)
 	require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
 	require.False(t, f.machine.IsUnrepairable())
 }
