@@ -35,8 +35,9 @@ func (s *socket) queueRoomClose(closeStatus closure) {
 		scanner: s.decoder.NewFrameScanner(), code: closeStatus.code,
 		hasDiscardedInput: s.hasUncommittedInput() || s.decoder.Buffered() > 0 || !s.decoder.IsBetweenFrames(),
 	}
-	// A socket under backpressure is read in between its pauses, so isPaused alone does not show all unread input.
-	if watch.hasDiscardedInput || s.isPaused || s.isResumed {
+	// A ping can hide the Close frame from a client whose pong waits behind an upload. A session needs
+	// none, because only its acknowledgments confirm messages, and without backpressure no input is left unread.
+	if s.session == nil && s.hasMetBackpressure {
 		s.queueFrame(websocket.OpPing, []byte(unreadInputPing))
 		watch.pongTimer = s.stream.worker.loop.AfterFunc(unreadInputTimeout, func() { s.endPongWait(watch) })
 	}

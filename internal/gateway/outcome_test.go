@@ -283,8 +283,21 @@ func TestRoomCloseWaitsForTheInputOfASocketThatIsNotPaused(t *testing.T) {
 	alice := c.openSocket(testRoom)
 	a := c.host.getLastAttachment()
 	c.host.isHolding = true
-	alice.Conn().Write(encodeFrames(4, 2))
+	alice.Conn().Write(encodeFrames(10_000, 200))
 	c.RunFor(settleTime)
+	var s *socket
+	for _, w := range c.gateway.workers {
+		if found := w.socketsByID[a.getSocket(0).ID]; found != nil {
+			s = found
+		}
+	}
+	require.True(t, s.isPaused)
+	for attempt := 0; s.isPaused; attempt++ {
+		require.Less(t, attempt, 200)
+		a.commitEvents()
+		c.RunFor(settleTime)
+	}
+	require.True(t, s.hasUncommittedInput())
 	// The gateway cannot tell this delay from a Close frame that waits in its kernel for the next read.
 	alice.Conn().SetReadPaused(true)
 	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
@@ -292,4 +305,19 @@ func TestRoomCloseWaitsForTheInputOfASocketThatIsNotPaused(t *testing.T) {
 	alice.Close(1000, "")
 	alice.Conn().SetReadPaused(false)
 	c.expectClose(alice, protocol.CloseTryAgainLater, "")
+}
+
+// A client in the middle of a slow upload cannot write a pong, and may then never read the Close frame behind the ping.
+func TestRoomCloseSendsNoPingToAnUploadWithoutBackpressure(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	a := c.host.getLastAttachment()
+	alice.Conn().Write(encodeFrames(10_000, 1)[:5000])
+	c.RunFor(settleTime)
+	alice.Conn().SetReadPaused(true)
+	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 4001})
+	c.RunFor(unreadInputTimeout / 2)
+	require.Zero(t, c.gateway.connectionCount.Load(), "the Close frame waits for a pong")
+	alice.Conn().SetReadPaused(false)
+	c.expectClose(alice, 4001, "")
 }

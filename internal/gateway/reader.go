@@ -32,6 +32,9 @@ func (s *socket) GetReadLimit() int {
 	hasBudget := hasTurn && st.getFreeInputBytes() > 0 || s.inputBytes == 0 && st.admitsIdleSockets()
 	if !s.isResumed {
 		s.hasUnreadInput = false
+		if s.inputBytes == 0 && s.decoder.IsBetweenFrames() {
+			s.hasMetBackpressure = false
+		}
 	}
 	s.isResumed = false
 	switch {
@@ -51,6 +54,7 @@ func (s *socket) GetReadLimit() int {
 		return max(st.input.getReadSize(maxReadSize, st.sockets.Len()), s.reservation.getGrantedSize()-s.decoder.Buffered())
 	}
 	s.isPaused = true
+	s.hasMetBackpressure = true
 	s.conn.SetReadPaused(true)
 	st.pausedSockets = append(st.pausedSockets, s)
 	st.startTicking()

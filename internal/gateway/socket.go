@@ -52,6 +52,7 @@ type socket struct {
 	isPaused, isResumed bool
 	isListedAsUploading bool // in worker.uploadingSockets
 	isPinged            bool
+	hasMetBackpressure  bool // it has been paused since a read last began without earlier input
 	hasDeferredFrame    bool // it has had protocol.DeferredFrameTag, and its close event has not committed
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
 	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
