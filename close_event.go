@@ -93,7 +93,7 @@ func (r *room) runCloseHandler(closed *closeRecord) error {
 	if closed.migration == nil || r.turn.migrationDepth > 0 {
 		return r.deliverClose(closed)
 	}
-	return r.runForMigration(closed.migration, func() error {
+	return r.runForMigration(closed.migration, true, func() error {
 		if err := r.deliverClose(closed); err != nil {
 			return err
 		}

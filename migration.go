@@ -69,7 +69,7 @@ func (o *objectState) migrateSchema() error {
 	if t.migrationDepth == 0 {
 		t.migrations = append(t.migrations, m)
 	}
-	return r.runForMigration(m, o.runMigration)
+	return r.runForMigration(m, false, o.runMigration)
 }
 
 func (o *objectState) newMigration() *migration {
@@ -78,7 +78,7 @@ func (o *objectState) newMigration() *migration {
 
 // runForMigration runs call with a size limit of its own, and makes its failure a failure of m. The call is either
 // the migration itself or the close handler of a socket that it closed, which runs after Migrate has returned.
-func (r *room) runForMigration(m *migration, call func() error) error {
+func (r *room) runForMigration(m *migration, isCloseHandler bool, call func() error) error {
 	t := &r.turn
 	if t.outermostMigration == nil {
 		t.outermostMigration = m
@@ -86,7 +86,7 @@ func (r *room) runForMigration(m *migration, call func() error) error {
 	}
 	initialSize, outerExemptSize := t.size, t.exemptSize
 	t.exemptSize = initialSize
-	if err := r.callOrFailTurn(call, func(cause error) error { return t.recordMigrationFailure(m, cause) }); err != nil {
+	if err := r.callOrFailTurn(call, func(cause error) error { return t.recordMigrationFailure(m, isCloseHandler, cause) }); err != nil {
 		return err
 	}
 	if t.exemptSize = outerExemptSize; t.migrationDepth == 0 {
@@ -97,13 +97,15 @@ func (r *room) runForMigration(m *migration, call func() error) error {
 
 // recordMigrationFailure replaces the turn's failure. No object is loaded after a failure, so an earlier one comes from
 // a function that m caused to run: New, OnClose or another Migrate. It is therefore a failure of m too.
-func (t *turn) recordMigrationFailure(m *migration, cause error) error {
+func (t *turn) recordMigrationFailure(m *migration, isCloseHandler bool, cause error) error {
 	if isMigrationOverflow(t.failure) {
 		return t.failure // A close handler has loaded another object, and neither is at fault.
 	}
 	failure := &migrationError{migration: *m, cause: t.joinFailure(cause)}
 	if nested, isNested := errors.AsType[*migrationError](t.failure); isNested {
 		failure.closeScope = nested.closeScope // It differs if Migrate called Delete.
+		// Migrate has returned before a close handler runs, so a rejection in that handler leaves nothing partly converted.
+		failure.isRejected = isCloseHandler && nested.isRejected
 		if nested.closeScope != m.closeScope {
 			failure.origin = nested.getOrigin()
 		}

@@ -222,3 +222,20 @@ func TestDeleteSucceedsIfAlwaysTheFirstCloseHandlerNeedsAFailedMigration(t *test
 		}
 	}
 }
+
+func TestDeleteRunsUnrelatedCloseHandlersOfSocketsThatMigrateClosed(t *testing.T) {
+	f := newFixtureWithTeams(t, 5, 20)
+	roomType := f.newType()
+	roomType.Schema, roomType.ChildTypes[1].Migrate = 1, failMigration
+	roomType.ChildTypes[0].Migrate = func(object roomd.Object, _ uint32) error {
+		for socket, err := range object.ListSockets("") {
+			if err := must(socket, err).Close(4000, "migrated"); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	f.Deploy(roomType)
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.ElementsMatch([]string{"guest", "reader0", "reader1", "reader2", "reader3", "reader4"}, f.listClosedSubjects())
+}
