@@ -2,10 +2,12 @@ import { Editor } from "@tiptap/core";
 import Collaboration from "@tiptap/extension-collaboration";
 import CollaborationCaret from "@tiptap/extension-collaboration-caret";
 import StarterKit from "@tiptap/starter-kit";
+import { yUndoPluginKey } from "@tiptap/y-tiptap";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { watchDroppedText } from "./dropped-text.js";
 import { SaveTracker } from "./save-tracker.js";
+import { canUndoInsertion } from "./undo-filter.js";
 
 const COLORS = ["#b91c1c", "#b45309", "#15803d", "#1d4ed8", "#7e22ce"];
 /** How long a handshake or a confirmation may take before the status reports it. */
@@ -86,11 +88,15 @@ function openDocument() {
   const editor = new Editor({
     element: document.querySelector("main"),
     extensions: [
-      StarterKit.configure({ undoRedo: false }), // Collaboration has its own history.
+      StarterKit.configure({
+        undoRedo: false, // Collaboration has its own history.
+        trailingNode: false, // The binding would reuse a converted last paragraph for it, and move concurrent text there.
+      }),
       Collaboration.configure({ document: doc }),
       CollaborationCaret.configure({ provider, user }),
     ],
   });
+  yUndoPluginKey.getState(editor.state)!.undoManager.deleteFilter = canUndoInsertion;
 
   provider.on("closed", ({ code, reason }) => {
     if (code !== CLOSE_STALE) {
@@ -100,11 +106,14 @@ function openDocument() {
     }
     const unsavedText = tracker?.hasUnsavedEdits ? editor.getText({ blockSeparator: "\n" }) : "";
     showNotice(unsavedText ? `${REPLACED_NOTICE} Your copy had unsaved edits:` : REPLACED_NOTICE, unsavedText);
+    const hadFocus = editor.view.hasFocus();
     editor.destroy();
     provider.destroy();
     doc.destroy();
-    openDocument();
+    const newEditor = openDocument();
+    if (hadFocus) newEditor.view.focus();
   });
+  return editor;
 }
 
 window.addEventListener("beforeunload", (event) => {

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { launchChromium } from "../../sdk/js/test/browser/chromium.js";
 import { Cluster, waitUntil } from "../../sdk/js/test/cluster.js";
 import { readText, servePage } from "./page-harness.js";
@@ -103,6 +104,27 @@ async function pressInSecondParagraph(page, shortcut) {
   await page.keyboard.press(shortcut);
 }
 
+const TYPE_SHORTCUTS = { heading: "ControlOrMeta+Alt+1", list: "ControlOrMeta+Shift+8", quote: "ControlOrMeta+Shift+B" };
+
+const readHtml = (page) => page.locator(".tiptap").evaluate(({ editor }) => editor.getHTML());
+
+/** Waits until the lines of `page` that are not empty equal `expected`. */
+async function waitForLines(page, expected) {
+  const readLines = async () => (await readText(page)).split("\n").filter(Boolean);
+  await waitUntil(async () => isDeepStrictEqual(await readLines(), expected)).catch(async () => assert.deepEqual(await readLines(), expected));
+}
+
+/** Opens a document in which `local` has changed the type of "two" with `shortcut`, and `remote` has its caret after that word. */
+async function openConvertedDocument(t, shortcut) {
+  const { local, remote } = await openDocument(t);
+  await pressInSecondParagraph(local, shortcut);
+  await remote.locator(".tiptap > :not(p)").waitFor();
+  await remote.locator(".tiptap").evaluate(({ editor }) => {
+    editor.state.doc.descendants((node, position) => void (node.text === "two" && editor.commands.setTextSelection(position + node.nodeSize)));
+  });
+  return { local, remote };
+}
+
 for (const [name, key, expected] of [["an insertion", "!", "one\ntwo!"], ["a deletion", "Backspace", "one\ntw"]]) {
   test(`${name} on a silently lost connection is reported as unsaved until the server confirms it`, async (t) => {
     const { local, remote, relay } = await openDocument(t);
@@ -140,15 +162,66 @@ for (const [name, shortcut, expected] of [["joins", "Backspace", "onetwo\nthree"
   });
 }
 
-test("text typed offline in the last paragraph follows it if another page makes it a heading", async (t) => {
-  const { local, remote, relay } = await openDocument(t);
-  await relay.startOutage();
-  await appendText(local, "offline");
-  await pressInSecondParagraph(remote, "ControlOrMeta+Alt+1");
-  await waitUntilSaved(remote);
-  relay.endOutage();
-  for (const page of [local, remote]) await waitForText(page, "one\ntwo\noffline");
+for (const [name, shortcut] of Object.entries(TYPE_SHORTCUTS)) {
+  test(`text typed offline in the last paragraph is shown in order if another page makes it a ${name}`, async (t) => {
+    const { local, remote, relay } = await openDocument(t);
+    await relay.startOutage();
+    await appendText(local, " offline");
+    await moveCaret(local, SECOND_PARAGRAPH_START);
+    await local.keyboard.type("start ");
+    await pressInSecondParagraph(remote, shortcut);
+    await waitUntilSaved(remote);
+    relay.endOutage();
+    await local.locator("#notices blockquote").waitFor({ timeout: 10_000 });
+    assert.deepEqual(await listNoticeTexts(local), ["start two offline"]);
+    for (const page of [local, remote]) await waitForLines(page, ["one", "two"]);
+  });
+
+  test(`undoing a ${name} keeps the text that another page has typed in it`, async (t) => {
+    const { local, remote } = await openConvertedDocument(t, shortcut);
+    await remote.keyboard.type(" saved");
+    await waitForLines(local, ["one", "two saved"]);
+    await local.keyboard.press("ControlOrMeta+z");
+    for (const page of [local, remote]) await waitForLines(page, ["one", " saved", "two"]);
+    await local.keyboard.press("ControlOrMeta+y");
+    for (const page of [local, remote]) await waitForLines(page, ["one", "two saved"]);
+  });
+
+  test(`undoing a ${name} that no other page has edited leaves no element behind`, async (t) => {
+    const { local, remote } = await openConvertedDocument(t, shortcut);
+    await local.keyboard.press("ControlOrMeta+z");
+    for (const page of [local, remote]) await waitUntil(async () => (await readHtml(page)) === "<p>one</p><p>two</p>");
+  });
+}
+
+test("undoing a list keeps the list that another page has nested in it", async (t) => {
+  const { local, remote } = await openConvertedDocument(t, TYPE_SHORTCUTS.list);
+  await remote.keyboard.press("Enter");
+  await remote.keyboard.press("Tab");
+  await remote.keyboard.type("nested");
+  await waitForLines(local, ["one", "two", "nested"]);
+  await local.keyboard.press("ControlOrMeta+z");
+  await local.locator(".tiptap > p", { hasText: "two" }).waitFor();
+  for (const page of [local, remote]) await waitForLines(page, ["one", "nested", "two"]);
 });
+
+// This is an expected failure: see journal/tiptap-page-loses-or-hides-text.md. A fix replaces assert.throws with its callback.
+for (const [name, shortcut, expected, doubled] of [
+  ["join", "Backspace", "onetwo", "onetwotwo"],
+  ["change the type of", TYPE_SHORTCUTS.heading, "one\ntwo", "one\ntwo\ntwo"],
+]) {
+  test(`known issue: two pages that concurrently ${name} a paragraph keep one copy of its text`, async (t) => {
+    const { local, remote, relay } = await openDocument(t);
+    await relay.startOutage();
+    for (const page of [local, remote]) await pressInSecondParagraph(page, shortcut);
+    await waitUntilSaved(remote);
+    relay.endOutage();
+    await waitForStatus(local, "Connected");
+    await waitUntil(async () => (await readText(local)) === (await readText(remote)));
+    const text = await readText(local);
+    assert.throws(() => assert.equal(text, expected), { actual: doubled });
+  });
+}
 
 test("a page that joins paragraphs offline shows the text that this removes", async (t) => {
   const { local, remote, relay } = await openDocument(t);
@@ -212,6 +285,18 @@ test("open pages show a restored or deleted document, and the text that was not 
   await waitForText(remote, "one\ntwo!");
   await cluster.runAdmin("delete", room);
   for (const page of [local, remote]) await waitForText(page, "");
+});
+
+test("typing continues in the editor after the document is deleted", async (t) => {
+  const { room, local, remote } = await openDocument(t);
+  await cluster.runAdmin("delete", room);
+  for (const page of [local, remote]) {
+    await page.locator("#notices", { hasText: "deleted or restored" }).waitFor();
+    await waitForStatus(page, "Connected");
+  }
+  assert.equal(await local.locator(".tiptap:focus").count(), 0, "an editor without the focus must not take it");
+  await remote.keyboard.type("new");
+  await waitForText(local, "new");
 });
 
 test("a name with a slash is refused, and the page accepts no text", async (t) => {
