@@ -139,6 +139,7 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 		MaxConfirmedMemoryBytes: p.maxIsolatedMemoryBytes,
 	})
 	config.Application, config.SetIsolatedRooms, config.RecordHeartbeat = application, application.SetIsolatedRooms, table.RecordHeartbeat
+	config.SetRecentSuspects = application.SetRecentSuspects
 	if started, err = host.Start(loop, config); err != nil {
 		return nil, err
 	}

@@ -63,6 +63,9 @@ type Config struct {
 	// SetIsolatedRooms tells Application which rooms must not run in this process, and
 	// whether each is confirmed. It may be nil.
 	SetIsolatedRooms func(isConfirmed map[protocol.RoomID]bool)
+	// SetRecentSuspects precedes each call of SetIsolatedRooms. It names the rooms for which
+	// [protocol.IsolatedRoom.IsRecentSuspect] is true. It may be nil.
+	SetRecentSuspects func(isRecentSuspect map[protocol.RoomID]bool)
 	// RecordHeartbeat shows the host's monitor that the loop runs, and under which incarnation. It may be nil.
 	RecordHeartbeat func(protocol.Incarnation)
 	// TraceMove receives the times at which rooms stop and resume. It must not block, and may be nil.

@@ -19,10 +19,11 @@ var errHungCode = errors.New("host: a turn or a task that timed out is still run
 
 // containment decides which rooms the host isolates, and when it must restart.
 type containment struct {
-	client           admin.Client
-	logger           *slog.Logger
-	setIsolatedRooms func(map[protocol.RoomID]bool) // may be nil
-	view             *protocol.View
+	client            admin.Client
+	logger            *slog.Logger
+	setIsolatedRooms  func(map[protocol.RoomID]bool) // may be nil
+	setRecentSuspects func(map[protocol.RoomID]bool) // may be nil
+	view              *protocol.View
 	// unlistedCauses has the faulty rooms that no view has confirmed yet.
 	unlistedCauses map[protocol.RoomID]string
 	// isConfirmed has an entry for each isolated room.
@@ -36,7 +37,7 @@ type containment struct {
 func newContainment(loop env.Loop, config *Config) *containment {
 	return &containment{
 		client: admin.Client{Loop: loop, Controllers: config.Controllers, LinkTLS: config.LinkTLS},
-		logger: config.Logger, setIsolatedRooms: config.SetIsolatedRooms,
+		logger: config.Logger, setIsolatedRooms: config.SetIsolatedRooms, setRecentSuspects: config.SetRecentSuspects,
 		view: &protocol.View{}, unlistedCauses: map[protocol.RoomID]string{},
 	}
 }
@@ -57,7 +58,11 @@ func (c *containment) findCause(room protocol.RoomID) string {
 func (c *containment) applyView(view *protocol.View) {
 	c.view = view
 	isConfirmed := make(map[protocol.RoomID]bool)
+	isRecentSuspect := make(map[protocol.RoomID]bool)
 	for _, entry := range view.IsolatedRooms {
+		if entry.IsRecentSuspect() && c.unlistedCauses[entry.Room] == "" {
+			isRecentSuspect[entry.Room] = true
+		}
 		isConfirmed[entry.Room] = entry.IsConfirmed
 	}
 	for room := range c.unlistedCauses {
@@ -67,6 +72,9 @@ func (c *containment) applyView(view *protocol.View) {
 		isConfirmed[room] = true
 	}
 	c.isConfirmed = isConfirmed
+	if c.setRecentSuspects != nil {
+		c.setRecentSuspects(isRecentSuspect)
+	}
 	if c.setIsolatedRooms != nil {
 		c.setIsolatedRooms(isConfirmed)
 	}

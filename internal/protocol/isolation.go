@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
@@ -15,6 +16,10 @@ func init() { registerMessage[CrashEvidence]() }
 // MaxIsolatedRooms bounds [View.IsolatedRooms].
 const MaxIsolatedRooms = 4096
 
+// RecentSuspectCausePrefix begins the cause of a suspect that was not running when its host failed, but had run shortly before.
+// Hosts of all releases must agree on this text.
+const RecentSuspectCausePrefix = "it was among the last to run before host "
+
 // IsolatedRoom is a room whose code every host runs in a child process.
 type IsolatedRoom struct {
 	Room RoomID
@@ -24,6 +29,11 @@ type IsolatedRoom struct {
 	Cause       string
 	// Time is when a controller listed the room, in Unix milliseconds.
 	Time int64
+}
+
+// IsRecentSuspect reports whether the only evidence against the room is that it ran shortly before a host failed.
+func (r *IsolatedRoom) IsRecentSuspect() bool {
+	return !r.IsConfirmed && strings.HasPrefix(r.Cause, RecentSuspectCausePrefix)
 }
 
 func (r *IsolatedRoom) VisitFields(c *wire.Codec) {

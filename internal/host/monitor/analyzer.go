@@ -131,7 +131,7 @@ func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom, failure s
 		maxCount = maxAffordableSuspects
 	}
 	running := suspects
-	cause := fmt.Sprintf("it was among the last to run before host %s %s", a.host, failure)
+	cause := fmt.Sprintf("%s%s %s", protocol.RecentSuspectCausePrefix, a.host, failure)
 	for _, room := range recent[:min(len(recent), maxCount, protocol.MaxIsolatedRooms-len(suspects))] {
 		if !slices.ContainsFunc(running, func(suspect protocol.IsolatedRoom) bool { return suspect.Room == room }) {
 			suspects = append(suspects, protocol.IsolatedRoom{Room: room, Cause: cause})

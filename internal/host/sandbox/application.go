@@ -21,8 +21,8 @@ type Config struct {
 	NewCommand func() *exec.Cmd
 	// MaxProcesses bounds the processes that have one room. Further rooms share one more.
 	MaxProcesses int
-	// HasSlowStart says that sockets cannot wait for a new process. The shared
-	// one is then always running, and suspects use it until they may have ended it.
+	// HasSlowStart says that sockets cannot wait for a new process. The shared process of
+	// each [sharedGroup] is then always running, and suspects use it until they may have ended it.
 	HasSlowStart bool
 	// GetMemoryLimit returns the resident bytes of all processes above which the largest is killed.
 	GetMemoryLimit func() int
@@ -39,8 +39,10 @@ type Application struct {
 	app.Application
 	pool      *pool
 	isolation atomic.Pointer[map[protocol.RoomID]bool]
-	sampler   evidence.CPUSampler // of the host's process
-	inspector evidence.Inspector  // likewise
+	// recentSuspects is the argument of SetRecentSuspects.
+	recentSuspects atomic.Pointer[map[protocol.RoomID]bool]
+	sampler        evidence.CPUSampler // of the host's process
+	inspector      evidence.Inspector  // likewise
 }
 
 // NewApplication returns an application that runs the other rooms with local.
@@ -48,7 +50,8 @@ func NewApplication(local app.Application, config Config) *Application {
 	p := &pool{config: config}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.prestartSharedProcess()
+	p.prestartSharedProcess(groupDefault)
+	p.prestartSharedProcess(groupRecentSuspects)
 	return &Application{Application: local, pool: p}
 }
 
@@ -56,6 +59,19 @@ func NewApplication(local app.Application, config Config) *Application {
 // It retains the map.
 func (a *Application) SetIsolatedRooms(isConfirmed map[protocol.RoomID]bool) {
 	a.isolation.Store(&isConfirmed)
+}
+
+// SetRecentSuspects names the suspects for which [protocol.IsolatedRoom.IsRecentSuspect] is true.
+// It must precede the call of SetIsolatedRooms that isolates them, and it retains the map.
+func (a *Application) SetRecentSuspects(isRecentSuspect map[protocol.RoomID]bool) {
+	a.recentSuspects.Store(&isRecentSuspect)
+}
+
+func (a *Application) getSharedGroup(room protocol.RoomID) sharedGroup {
+	if isRecentSuspect := a.recentSuspects.Load(); a.pool.config.HasSlowStart && isRecentSuspect != nil && (*isRecentSuspect)[room] {
+		return groupRecentSuspects
+	}
+	return groupDefault
 }
 
 // NewRoom implements [app.Application].

@@ -1,6 +1,8 @@
 package sandbox_test
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,4 +42,20 @@ func TestCacheLimitOfTheHostCountsIsolatedInstances(t *testing.T) {
 	f := newFixture(t, 1, "test/isolated")
 	local, isolated := f.openRoom("test/local"), f.openRoom("test/isolated")
 	require.GreaterOrEqual(t, isolated.Room.MemorySize(), local.Room.MemorySize())
+}
+
+func TestGrowthOfTheHostConfirmsNoSuspectAndFailsNoEvent(t *testing.T) {
+	var freeBytes atomic.Int64
+	freeBytes.Store(memoryLimit)
+	f := newCustomFixture(t, func(config *sandbox.Config) {
+		config.GetMemoryLimit = func() int { return int(freeBytes.Load()) }
+	}, "test/healthy")
+	room := f.openRoom("test/healthy")
+	pid := room.getPID()
+	freeBytes.Store(0)
+	require.Eventually(t, func() bool { return syscall.Kill(pid, 0) != nil }, time.Minute, time.Millisecond)
+	// The processes that start until then exceed the limit too.
+	time.AfterFunc(time.Second, func() { freeBytes.Store(memoryLimit) })
+	require.Equal(t, "x", room.requestText("append"))
+	require.Empty(t, f.listFaults())
 }

@@ -24,6 +24,16 @@ const (
 	useTurn
 )
 
+// sharedGroup selects a shared process. Only [Config.HasSlowStart] makes a pool use more than groupDefault.
+type sharedGroup uint8
+
+const (
+	groupDefault sharedGroup = iota
+	// groupRecentSuspects has the rooms that only ran shortly before a host failed. A room that was running then
+	// is likely to end its process at once, and these many rooms would have to wait for the start of the next.
+	groupRecentSuspects
+)
+
 // maxRecentInstances is the number of idle rooms that leave the shared process after an end that names no room.
 const maxRecentInstances = 4
 
@@ -37,10 +47,12 @@ type pool struct {
 	isWatchingMemory bool
 }
 
-// addInstance gives room a process of its own if there is capacity, and else the shared one.
+// addInstance gives room a process of its own if there is capacity, and else the shared one of group.
 // It makes capacity by ending the least recently used process that runs no turn and whose owner satisfies mayReplace.
 // prefersShared chooses the shared one regardless.
-func (p *pool) addInstance(room protocol.RoomID, isConfirmed, prefersShared bool, mayReplace func(owner protocol.RoomID) bool) (_ *remoteInstance, err error) {
+func (p *pool) addInstance(
+	room protocol.RoomID, group sharedGroup, isConfirmed, prefersShared bool, mayReplace func(owner protocol.RoomID) bool,
+) (_ *remoteInstance, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var chosen *process
@@ -51,7 +63,9 @@ func (p *pool) addInstance(room protocol.RoomID, isConfirmed, prefersShared bool
 			continue
 		}
 		if candidate.owner == "" {
-			chosen = candidate
+			if candidate.group == group {
+				chosen = candidate
+			}
 			continue
 		}
 		dedicatedCount++
@@ -60,9 +74,9 @@ func (p *pool) addInstance(room protocol.RoomID, isConfirmed, prefersShared bool
 		}
 	}
 	if !prefersShared && (dedicatedCount < p.config.MaxProcesses || p.endLeastUsed(replaceable)) {
-		chosen, err = p.addProcess(room, isConfirmed)
+		chosen, err = p.addProcess(room, groupDefault, isConfirmed)
 	} else if chosen == nil {
-		chosen, err = p.addProcess("", false)
+		chosen, err = p.addProcess("", group, false)
 	}
 	if err != nil {
 		return nil, err
@@ -86,7 +100,7 @@ func (p *pool) endLeastUsed(candidates []*process) (isEnded bool) {
 }
 
 // addProcess needs the mutex.
-func (p *pool) addProcess(owner protocol.RoomID, hasConfirmedOwner bool) (*process, error) {
+func (p *pool) addProcess(owner protocol.RoomID, group sharedGroup, hasConfirmedOwner bool) (*process, error) {
 	command, memoryLimit := p.config.NewCommand(), p.config.GetMemoryLimit()
 	if hasConfirmedOwner {
 		memoryLimit = min(memoryLimit, p.config.MaxConfirmedMemoryBytes)
@@ -100,6 +114,8 @@ func (p *pool) addProcess(owner protocol.RoomID, hasConfirmedOwner bool) (*proce
 	if err != nil {
 		return nil, err
 	}
+	added.group = group
+	added.initialMemoryLimit = memoryLimit
 	added.hasConfirmedOwner = hasConfirmedOwner
 	p.processes = append(p.processes, added)
 	if !p.isWatchingMemory {
@@ -115,14 +131,14 @@ func (p *pool) endProcess(ended *process, crash evidence.Crash) {
 	ended.endProcess(crash)
 	p.processes = slices.DeleteFunc(p.processes, func(other *process) bool { return other == ended })
 	if wasRunning && ended.owner == "" && ended.hasStarted.Load() {
-		p.prestartSharedProcess()
+		p.prestartSharedProcess(ended.group)
 	}
 }
 
 // prestartSharedProcess needs the mutex.
-func (p *pool) prestartSharedProcess() {
+func (p *pool) prestartSharedProcess(group sharedGroup) {
 	if p.config.HasSlowStart {
-		_, _ = p.addProcess("", false) // The first room that needs it tries again, and logs the error.
+		_, _ = p.addProcess("", group, false) // The first room that needs it tries again, and logs the error.
 	}
 }
 
@@ -202,10 +218,25 @@ func (p *pool) watchMemory() {
 
 // enforceMemoryLimit kills the largest process of usage if the result is negative.
 func (p *pool) enforceMemoryLimit(usage memoryUsage, limit int) (freeBytes int) {
-	if usage.totalBytes > limit {
+	switch {
+	case usage.totalBytes <= limit:
+	case p.isBlamelessSuspect(usage.largest, usage.largestBytes):
+		p.config.Logger.Warn("killing the process of a suspect, because the host lacks memory",
+			"room", usage.largest.owner, "memory_bytes", usage.largestBytes, "limit_bytes", limit)
+		usage.largest.isMemoryReclaimed.Store(true)
+		p.closeProcess(usage.largest)
+	default:
 		p.failProcess(usage.largest, evidence.Crash{Cause: "it exceeded the memory limit of " + humanize.IBytes(uint64(limit)) + " for isolated rooms"})
 	}
 	return limit - usage.totalBytes
+}
+
+// isBlamelessSuspect reports whether killed belongs to one suspect, and its memoryBytes are no evidence against that room.
+// The limit falls as the host grows, so evidence needs most of the memory that was free when the process started.
+// Little may have been free, so it also needs most of what confirmed rooms may use together.
+func (p *pool) isBlamelessSuspect(killed *process, memoryBytes int) bool {
+	hasEvidence := memoryBytes > max(killed.initialMemoryLimit, p.config.MaxConfirmedMemoryBytes)/2
+	return killed.owner != "" && !killed.hasConfirmedOwner && !hasEvidence
 }
 
 // memoryUsage is the resident memory of a group of processes.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/host/sandbox"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -52,4 +53,13 @@ func TestOneKillOfANewProcessFailsNoEvent(t *testing.T) {
 	room := newFixture(t, 1, "test/room").openRoom("test/room")
 	room.ReloadRoom()
 	require.Equal(t, "survived", room.requestText("kill-once "+filepath.Join(t.TempDir(), "killed")))
+}
+
+func TestRunningSuspectDoesNotEndTheProcessOfRecentSuspects(t *testing.T) {
+	f := newCustomFixture(t, func(config *sandbox.Config) { config.HasSlowStart = true }, "test/healthy", "test/faulty")
+	f.SetRecentSuspects(map[protocol.RoomID]bool{"test/healthy": true})
+	healthy, faulty := f.openRoom("test/healthy"), f.openRoom("test/faulty")
+	pid := healthy.getPID()
+	require.Equal(t, protocol.CloseHandlerFailed, faulty.RunTurn(newFrameEvent(2, "exit")).Outputs[0].Code)
+	require.Equal(t, pid, healthy.getPID())
 }

@@ -46,6 +46,10 @@ func (p pipePair) Close() error { return errors.Join(p.ReadCloser.Close(), p.Wri
 // process is a child process.
 type process struct {
 	owner protocol.RoomID // empty for the shared process
+	// group is that of a shared process.
+	group sharedGroup
+	// initialMemoryLimit is the number of bytes that the process could use when it started.
+	initialMemoryLimit int
 	// hasConfirmedOwner says that owner was confirmed as faulty when the process started.
 	hasConfirmedOwner bool
 	command           *exec.Cmd
@@ -56,6 +60,8 @@ type process struct {
 	ended   chan struct{}
 	endOnce sync.Once
 	crash   evidence.Crash // set before ended is closed
+	// isMemoryReclaimed says that the pool killed the process because others had taken the host's memory.
+	isMemoryReclaimed atomic.Bool
 	// turnCount counts the turns that the process is running, and that wait for no page.
 	turnCount atomic.Int32
 	sampler   evidence.CPUSampler

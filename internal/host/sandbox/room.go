@@ -100,6 +100,8 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 		crash := remote.process.waitForEnd()
 		r.closeRemote()
 		switch {
+		case isNew && remote.process.isMemoryReclaimed.Load():
+			r.waitForMemory()
 		case crash.Cause == "":
 		case remote.process.owner == "":
 			r.needsOwnProcess = crash.Room == r.config.ID || crash.Room == "" && (wasRunning || remote.pool.hasRunRecently(remote))
@@ -135,8 +137,11 @@ func (r *room) openRemote() error {
 			return err
 		}
 		isStartFailure := r.remote == nil || !r.remote.process.hasStarted.Load() && r.remote.process.waitForEnd().Cause != ""
+		isMemoryReclaimed := r.remote != nil && r.remote.process.isMemoryReclaimed.Load()
 		r.closeRemote()
-		if isStartFailure {
+		if isMemoryReclaimed {
+			time.Sleep(startRetryDelay)
+		} else if isStartFailure {
 			r.application.pool.config.Logger.Error("cannot start a process for an isolated room", "room", r.config.ID, "error", err)
 			if time.Since(startTime) >= startRetryDuration {
 				return err
@@ -144,6 +149,13 @@ func (r *room) openRemote() error {
 			time.Sleep(startRetryDelay)
 		}
 	}
+}
+
+// waitForMemory delays the next start of a process, outside the turn timeout.
+func (r *room) waitForMemory() {
+	r.isOpening.Store(true)
+	defer r.isOpening.Store(false)
+	time.Sleep(startRetryDelay)
 }
 
 func (r *room) assignProcess() (err error) {
@@ -154,7 +166,7 @@ func (r *room) assignProcess() (err error) {
 	}
 	isConfirmed := (*r.isolation)[r.config.ID]
 	prefersShared := r.application.pool.config.HasSlowStart && !isConfirmed && !r.needsOwnProcess
-	r.remote, err = r.application.pool.addInstance(r.config.ID, isConfirmed, prefersShared, r.mayReplace)
+	r.remote, err = r.application.pool.addInstance(r.config.ID, r.application.getSharedGroup(r.config.ID), isConfirmed, prefersShared, r.mayReplace)
 	return err
 }
 

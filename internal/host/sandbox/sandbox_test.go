@@ -335,11 +335,13 @@ func TestSuspectsOfAnApplicationWithASlowStartWaitForNoProcess(t *testing.T) {
 			startCount.Add(1)
 			return newCommand()
 		}
-	}, "test/healthy", "test/faulty")
-	require.EqualValues(t, 1, startCount.Load())
+	}, "test/healthy", "test/faulty", "test/recent")
+	f.SetRecentSuspects(map[protocol.RoomID]bool{"test/recent": true})
+	require.EqualValues(t, 2, startCount.Load())
 	f.openRoom("test/healthy").Room.Close()
+	f.openRoom("test/recent")
 	healthy, faulty := f.openRoom("test/healthy"), f.openRoom("test/faulty")
-	require.EqualValues(t, 1, startCount.Load())
+	require.EqualValues(t, 2, startCount.Load())
 
 	require.Equal(t, protocol.CloseHandlerFailed, faulty.RunTurn(newFrameEvent(2, "exit")).Outputs[0].Code)
 	require.Equal(t, []string{"test/faulty: exit status 3"}, f.listFaults())
