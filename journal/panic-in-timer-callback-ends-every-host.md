@@ -6,9 +6,9 @@
 
 **Cause.** A timer's goroutine inherits no label, and its room was idle. A crash must always leave suspects, because attribution has gaps.
 
-**Fix.** A crash report without a room makes suspects of the 2,048 rooms that ran last. After such an end of the shared process, its last four rooms get their
-own, where the next crash confirms one. A kill, a pause or SIGQUIT adds nobody. The first fix took 256 rooms, and missed a slow timer on a busy host. The limit
-is now the work that child processes can take: only a host that ran over 10,000 turns per second still leaves 256. That rate is reasoned from 84 us per turn.
+**Fix.** A crash report without a room makes suspects of the 256 rooms that ran last. After such an end of the shared process, its last four rooms get their
+own, where the next crash confirms one. A kill, a pause or SIGQUIT adds nobody. A limit of 2,048 was tried for slow timers and undone. A tester, a model, saw the takeover of 1,500 suspects with
+a `New` of 2 ms exceed 2 s and close up to 3,304 sockets. The limit had priced their steady turns, but not their construction in a child process.
 
 **Open.** A timer that fires after that many other rooms have run is missed. Go starts its goroutine from the scheduler, with no label and no parent, so
 nothing in the process links it to a room, and a view holds 4,096 isolated rooms. Among busy suspects a slow timer is also not confirmed, so it ends their
@@ -17,5 +17,5 @@ shared process each time, and can end another host after 15 minutes.
 **Cost.** Such a crash isolates healthy rooms for 15 minutes. Each turn increments a shared counter.
 
 **Test.** `TestFaultOutsideTurnsAndTasksEndsOneHost`, `TestSlowTimerOnABusyHostIsolatesItsRoomAndHarmsNoSuspect`,
-`TestOnlyAnUnattributedCrashSuspectsTheRoomsThatRanLast`, `TestUnattributedCrashSuspectsMoreRoomsIfProcessesCanRunTheirTurns`,
-`TestTimerThatEndsTheSharedProcessIsConfirmedInItsOwn`. `TestTimerThatFiresAfterThousandsOfOtherRoomsIsSuspected` is expected to fail.
+`TestOnlyAnUnattributedCrashSuspectsTheRoomsThatRanLast`, `TestUnattributedCrashSuspectsABoundedNumberOfRooms`,
+`TestTimerThatEndsTheSharedProcessIsConfirmedInItsOwn`. `TestTimerThatFiresAfterHundredsOfOtherRoomsIsSuspected` is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** What a handler decodes in its first turn counts toward its turn time, for either build.
 
 **Test.** `TestTurnHealthCountsRoomsThatWakeForEachEvent`, `TestFirstBatchIsTimedWithoutItsConstructorAndItsLoads`.
+
+**Mixed releases.** A tester, a model, saw the guard abort a healthy canary beside hosts of the previous release, which do not time first batches. All hosts
+now omit them while the cluster has stored format 4, so until then the guard misses rooms that wake for each event.

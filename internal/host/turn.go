@@ -71,6 +71,15 @@ func (r *room) startBatch() {
 	})
 }
 
+// getComparableTurnDuration measures the last batch of instance as every other host does, because the rollout guard compares hosts.
+// Builds that read no format after [protocol.FormatRollouts] omit first batches, and can be members until the format rises.
+func (h *Host) getComparableTurnDuration(instance *executor.Instance) (duration time.Duration, isTimed bool) {
+	if view := h.agent.View(); view != nil && view.Format == protocol.FormatRollouts {
+		return instance.GetLastWarmTurnDuration()
+	}
+	return instance.GetLastTurnDuration()
+}
+
 // FinishBatch implements [executor.Owner].
 func (r *room) FinishBatch(duration time.Duration) {
 	a := r.activity
@@ -79,7 +88,7 @@ func (r *room) FinishBatch(duration time.Duration) {
 	r.recordWakeBatch(duration)
 	r.recordTurnTime(duration)
 	if a.instance != nil {
-		if turnTime, isTimed := a.instance.GetLastTurnDuration(); isTimed {
+		if turnTime, isTimed := r.host.getComparableTurnDuration(a.instance); isTimed {
 			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)
 		}
 	}

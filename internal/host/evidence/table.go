@@ -36,12 +36,12 @@ type slot struct {
 func (s *slot) getRoom() protocol.RoomID { return protocol.RoomID(s.id[:s.idSize]) }
 
 type sharedMemory struct {
-	writerPID                        int
-	incarnation, heartbeatCount      atomic.Uint64
-	stackBytes, goroutineCount       atomic.Int64
-	lastRunNumber, heartbeatRunCount atomic.Uint64
-	slotCount                        atomic.Uint32
-	slots                            [maxSlotCount]slot
+	writerPID                   int
+	incarnation, heartbeatCount atomic.Uint64
+	stackBytes, goroutineCount  atomic.Int64
+	lastRunNumber               atomic.Uint64
+	slotCount                   atomic.Uint32
+	slots                       [maxSlotCount]slot
 }
 
 // Table is memory that a host writes and its monitor reads. It stays mapped until the process ends.
@@ -88,8 +88,6 @@ type Heartbeat struct {
 	Count uint64
 	// StackBytes is the total size of the stacks of GoroutineCount goroutines.
 	StackBytes, GoroutineCount int
-	// RunCount is the number of turns, loads and tasks so far.
-	RunCount uint64
 }
 
 // RecordHeartbeat changes the result of [Table.GetHeartbeat].
@@ -98,7 +96,6 @@ func (t *Table) RecordHeartbeat(host protocol.Incarnation) {
 	metrics.Read(stacks)
 	t.shared.goroutineCount.Store(int64(runtime.NumGoroutine()))
 	t.shared.stackBytes.Store(int64(stacks[0].Value.Uint64()))
-	t.shared.heartbeatRunCount.Store(t.shared.lastRunNumber.Load())
 	t.shared.incarnation.Store(uint64(host))
 	t.shared.heartbeatCount.Add(1)
 }
@@ -110,7 +107,6 @@ func (t *Table) GetHeartbeat() Heartbeat {
 		Count:          t.shared.heartbeatCount.Load(),
 		StackBytes:     int(t.shared.stackBytes.Load()),
 		GoroutineCount: int(t.shared.goroutineCount.Load()),
-		RunCount:       t.shared.heartbeatRunCount.Load(),
 	}
 }
 

@@ -283,7 +283,8 @@ func (e *Executor) setConstructing(isConstructing bool) {
 // recordDuration gives the instance the cost of the turns of a finished batch.
 func (e *Executor) recordDuration() {
 	instance, turnCount := e.instance, time.Duration(max(e.turnCount, 1))
-	if !e.mayConstruct() {
+	instance.isLastBatchWarm = !e.mayConstruct()
+	if instance.isLastBatchWarm {
 		instance.previousTurnDuration = instance.turnDuration
 		instance.turnDuration = e.duration / turnCount
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -20,13 +21,8 @@ const (
 	maxGrowthSuspects = 4
 	// maxRecentSuspects is the number of rooms that are suspected for having run last before an unattributed crash.
 	// It covers a timer of 50 ms on a host where 5,000 different rooms run per second.
+	// More would delay the failover, because each suspect is constructed in a child process.
 	maxRecentSuspects = 256
-	// maxAffordableSuspects replaces it if the host ran at most maxAffordableRunRate turns per second. Child processes
-	// can run that many with about one core, so the suspects may then be nearly all rooms of the host.
-	maxAffordableSuspects = protocol.MaxIsolatedRooms / 2
-	maxAffordableRunRate  = 10_000
-	// runRateInterval is the least time over which that rate is measured.
-	runRateInterval = time.Second
 )
 
 // analyzer derives the rooms to isolate from observations of a host.
@@ -46,23 +42,16 @@ type analyzer struct {
 	// the host last used less than half its limit. It finds a room that leaks a little in each turn.
 	growthByRoom map[protocol.RoomID]int
 	peakBytes    int
-
-	// rateStartCount is the heartbeat's RunCount at rateStartTime, when the current measurement of the rate began.
-	rateStartTime  time.Time
-	rateStartCount uint64
-	// isRunRateAffordable is the result of the previous measurement.
-	isRunRateAffordable bool
 }
 
 // addSample returns the rooms to isolate if the host were removed now.
 func (a *analyzer) addSample(now time.Time, heartbeat evidence.Heartbeat, memoryBytes int) []protocol.IsolatedRoom {
 	a.updateSymptom(a.runaway.addSample(now, heartbeat, memoryBytes, a.listTurns))
 	a.attributeGrowth(memoryBytes)
-	a.measureRunRate(now, heartbeat.RunCount)
 	switch {
 	case memoryBytes > a.maxMemoryBytes:
 		failure := "exceeded its memory limit of " + humanize.IBytes(uint64(a.maxMemoryBytes))
-		return a.addRecentSuspects(a.listSuspects(failure), failure)
+		return a.listSuspectsWithoutReport(failure)
 	case a.symptom != "":
 		return a.listSuspects(a.symptom)
 	}
@@ -81,13 +70,6 @@ func (a *analyzer) updateSymptom(symptom string) {
 
 func (a *analyzer) describeRunningRoom(failure string) (cause string) {
 	return fmt.Sprintf("it was running when host %s %s", a.host, failure)
-}
-
-func (a *analyzer) measureRunRate(now time.Time, runCount uint64) {
-	if interval := now.Sub(a.rateStartTime); interval >= runRateInterval {
-		a.isRunRateAffordable = !a.rateStartTime.IsZero() && float64(runCount-a.rateStartCount) <= maxAffordableRunRate*interval.Seconds()
-		a.rateStartTime, a.rateStartCount = now, runCount
-	}
 }
 
 func (a *analyzer) attributeGrowth(memoryBytes int) {
@@ -109,6 +91,9 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 		return a.listSuspects("exited or was killed")
 	}
 	failure := "crashed: " + crash.Cause
+	if strings.HasPrefix(crash.Cause, exitCausePrefix) {
+		return a.listSuspectsWithoutReport(failure)
+	}
 	rooms := a.listSuspects(failure)
 	if crash.IsUnattributed() {
 		return a.addRecentSuspects(rooms, failure)
@@ -123,16 +108,23 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 	return append(rooms, protocol.IsolatedRoom{Room: crash.Room, IsConfirmed: true, Cause: crash.Cause})
 }
 
+// listSuspectsWithoutReport is for an exit or a lack of memory. A running turn is its
+// likely cause, so the rooms that ran last are suspects only if there is none.
+func (a *analyzer) listSuspectsWithoutReport(failure string) []protocol.IsolatedRoom {
+	suspects := a.listSuspects(failure)
+	if inTurn, _ := a.listRunningRooms(); len(inTurn) > 0 {
+		return suspects
+	}
+	return a.addRecentSuspects(suspects, failure)
+}
+
 // addRecentSuspects is the default for a failure that names no room: an exit, a lack of memory, or a crash on a goroutine
 // without a label, such as that of a timer. Its room may be idle by then, and would end every further host unless it is among the suspects.
 func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom, failure string) []protocol.IsolatedRoom {
-	recent, maxCount := a.listRecentRooms(), maxRecentSuspects
-	if a.isRunRateAffordable {
-		maxCount = maxAffordableSuspects
-	}
+	recent := a.listRecentRooms()
 	running := suspects
 	cause := fmt.Sprintf("%s%s %s", protocol.RecentSuspectCausePrefix, a.host, failure)
-	for _, room := range recent[:min(len(recent), maxCount, protocol.MaxIsolatedRooms-len(suspects))] {
+	for _, room := range recent[:min(len(recent), maxRecentSuspects, protocol.MaxIsolatedRooms-len(suspects))] {
 		if !slices.ContainsFunc(running, func(suspect protocol.IsolatedRoom) bool { return suspect.Room == room }) {
 			suspects = append(suspects, protocol.IsolatedRoom{Room: room, Cause: cause})
 		}

@@ -135,21 +135,27 @@ func listNumberedRooms(count int) (rooms []protocol.RoomID) {
 	return rooms
 }
 
-func TestUnattributedCrashSuspectsMoreRoomsIfProcessesCanRunTheirTurns(t *testing.T) {
-	for turnsPerSecond, expectedCount := range map[uint64]int{5_000: 2048, 50_000: 256} {
-		a, start := newAnalyzer(new(protocol.RoomID("a/0"))), time.Now()
-		a.listRecentRooms = func() []protocol.RoomID { return listNumberedRooms(3000) }
-		for second := range uint64(3) {
-			a.addSample(start.Add(time.Duration(second)*time.Second), evidence.Heartbeat{Count: second, RunCount: 1e9 + second*turnsPerSecond}, 0)
-		}
-		require.Equal(t, expectedCount+1, len(a.analyzeExit(evidence.Crash{Cause: "panic"})), turnsPerSecond)
+func TestUnattributedCrashSuspectsABoundedNumberOfRooms(t *testing.T) {
+	a, start := newAnalyzer(new(protocol.RoomID("a/0"))), time.Now()
+	a.listRecentRooms = func() []protocol.RoomID { return listNumberedRooms(3000) }
+	for second := range uint64(3) {
+		a.addSample(start.Add(time.Duration(second)*time.Second), evidence.Heartbeat{Count: second}, 0)
 	}
+	require.Equal(t, 257, len(a.analyzeExit(evidence.Crash{Cause: "panic"})))
 }
 
-func TestMemoryLimitSuspectsTheRoomsThatRanLast(t *testing.T) {
-	a := newAnalyzer(new(protocol.RoomID("a/turn")))
-	a.listRecentRooms = func() []protocol.RoomID { return []protocol.RoomID{"a/idle"} }
-	require.Contains(t, indexRooms(a.addSample(time.Now(), evidence.Heartbeat{}, memoryLimit+1)), protocol.RoomID("a/idle"))
+func TestExitAndMemoryLimitSuspectTheRoomsThatRanLastOnlyOutsideTurns(t *testing.T) {
+	for _, inTurn := range [][]protocol.RoomID{nil, {"a/turn"}} {
+		a := newAnalyzer(new(protocol.RoomID("a/turn")))
+		a.listRunningRooms = func() (_, inTask []protocol.RoomID) { return inTurn, nil }
+		a.listRecentRooms = func() []protocol.RoomID { return []protocol.RoomID{"a/idle"} }
+		for _, suspects := range [][]protocol.IsolatedRoom{
+			a.addSample(time.Now(), evidence.Heartbeat{}, memoryLimit+1), a.analyzeExit(evidence.Crash{Cause: "exit status 3"}),
+		} {
+			require.Len(t, suspects, 1)
+			require.Equal(t, inTurn == nil, suspects[0].IsRecentSuspect())
+		}
+	}
 }
 
 func TestHostThatSurvivesAGrowingTurnRefutesItsSuspects(t *testing.T) {

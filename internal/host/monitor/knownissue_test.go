@@ -11,13 +11,22 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func TestTimerThatFiresAfterThousandsOfOtherRoomsIsSuspected(t *testing.T) {
+func TestTimerThatFiresAfterHundredsOfOtherRoomsIsSuspected(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the timer's room is no suspect") {
 		return
 	}
 	a := newAnalyzer(new(protocol.RoomID("a/0")))
-	a.isRunRateAffordable = true
-	a.listRecentRooms = func() []protocol.RoomID { return append(listNumberedRooms(3000), "a/timer") }
+	a.listRecentRooms = func() []protocol.RoomID { return append(listNumberedRooms(300), "a/timer") }
 	isTimerRoom := func(entry protocol.IsolatedRoom) bool { return entry.Room == "a/timer" }
 	require.True(t, slices.ContainsFunc(a.analyzeExit(evidence.Crash{Cause: "panic"}), isTimerRoom), "the timer's room is no suspect")
+}
+
+func TestTimerThatExitsDuringAnotherRoomsTurnIsSuspected(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the timer's room is no suspect") {
+		return
+	}
+	a := newAnalyzer(new(protocol.RoomID("a/turn")))
+	a.listRecentRooms = func() []protocol.RoomID { return []protocol.RoomID{"a/turn", "a/timer"} }
+	suspects := indexRooms(a.analyzeExit(evidence.Crash{Cause: "exit status 3"}))
+	require.Contains(t, suspects, protocol.RoomID("a/timer"), "the timer's room is no suspect")
 }

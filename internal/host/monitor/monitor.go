@@ -58,6 +58,9 @@ func Run(config node.Config, maxMemoryBytes int) error {
 	return nil
 }
 
+// exitCausePrefix begins each nonempty result of describeExit.
+const exitCausePrefix = "exit status "
+
 // describeExit returns the cause of a crash if the host's own code called [os.Exit], and "" if a signal ended the host or
 // status is unknown. A host that shuts down stops its monitor first, unless a second SIGINT or SIGTERM makes it exit at once.
 func describeExit(status syscall.WaitStatus, isKnown bool) (cause string) {
@@ -66,7 +69,7 @@ func describeExit(status syscall.WaitStatus, isKnown bool) (cause string) {
 	if !isKnown || !status.Exited() || signal == syscall.SIGINT || signal == syscall.SIGTERM {
 		return ""
 	}
-	return fmt.Sprint("exit status ", status.ExitStatus())
+	return fmt.Sprint(exitCausePrefix, status.ExitStatus())
 }
 
 // observeHost calls report with the current evidence until host has ended.

@@ -15,7 +15,7 @@ import (
 func TestSlowTimerOnABusyHostIsolatesItsRoomAndHarmsNoSuspect(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	const roomCount = 300
+	const roomCount = 255 // With the timer's room, these are all that a crash makes suspects.
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.Binary, config.HostCount, config.RestartOnExit = linkBinary(t, faultyBinaryName), 1, true
 	}, withFlags(flagsByRole{protocol.RoleHost: "--max-memory-bytes 4GiB --max-isolated-memory-bytes 128MiB"}))
