@@ -86,7 +86,17 @@ func TestRoomsThatNoCanaryAcceptsStayWhereTheyAre(t *testing.T) {
 }
 
 func TestTurnHealthCountsRoomsThatWakeForEachEvent(t *testing.T) {
-	c := newRolloutCluster(t)
+	require.EqualValues(t, 20, countTimedWakingRooms(t, protocol.LatestFormat), "rooms that are reported to have run a turn")
+}
+
+func TestFirstBatchesAreNotTimedWhileOlderHostsCanBeMembers(t *testing.T) {
+	require.Zero(t, countTimedWakingRooms(t, protocol.FormatRollouts))
+}
+
+// countTimedWakingRooms wakes 20 rooms for one event each, and returns how many of them the host reports.
+func countTimedWakingRooms(t *testing.T, format protocol.Format) uint64 {
+	c := newCluster(t)
+	c.controller.ApplyDelta(protocol.ViewDelta{Format: format})
 	h := c.addHost(Config{})
 	streams := c.addGateway().joinRooms(20, h)
 	c.RunFor(30 * time.Second)
@@ -97,7 +107,7 @@ func TestTurnHealthCountsRoomsThatWakeForEachEvent(t *testing.T) {
 	var summary buildhealth.Summary
 	summary.AddHost(*c.controller.Reports[h.config.ID].Turns)
 	require.EqualValues(t, len(streams), summary.TurnCount)
-	require.EqualValues(t, len(streams), summary.RoomCount, "rooms that are reported to have run a turn")
+	return summary.RoomCount
 }
 
 func TestAbortEmptiesACanaryWhoseHandlersHang(t *testing.T) {
