@@ -148,15 +148,21 @@ With loads and a drain 600 ms before the first edit, four of six seeds closed 5 
 **Cause.** The 2 s are for frames that a handoff delays. Because a frame can cross the epoch message, the gateway applied them to every frame of the next 0.5 s, which is a guess at the
 round trip. Almost all of those frames were sent after the handoff, and waited only for a wake.
 
-**Fix.** A ping follows the epoch message, and a frame behind its pong has 10 s. A client that does not answer keeps the 0.5 s, and one that gets no epoch message needs no allowance.
+**Fix, for plain sockets.** A client that gets no epoch message needs no allowance. For the load generator, which asks for that message, a ping follows it, and a frame behind the pong has 10 s.
 A frame that a handoff does overlap keeps its 2 s, and the checker is unchanged. Waking rooms before they move was rejected, because a drain would then load every hibernated room.
 
 On real processes with four cores, 1,000 rooms with a `New` of 20 ms woke just after a drain. That closed 57 sockets before, and none after (one run each).
 
-**Cost.** A move adds a ping and a pong for each idle `roomd.v1` socket. A client that is sending gets no ping, because coder/websocket closes a connection whose pong cannot be written for 5 s.
-That can still happen if such an upload begins while the ping is in transit. The client then resumes.
+**Open for `roomd.v1`.** Sessions keep the 0.5 s, so a slow wake just after a move closes them with 1013, and they resume. They had the ping too, until a tester, a model, showed that it breaks
+clients on coder/websocket, which stop reading if a pong cannot be written:
 
-**Tests.** `TestFrameThatIsSentJustAfterAHandoffHasTheStallTimeout`, `TestFrameThatCrossesTheEpochMessageKeepsTheHandoffDeadline`, `TestClientThatIsSendingGetsNoPingAfterAHandoff`,
+- An upload that began before the client had read the ping delayed the pong for 5 s, which closed the connection.
+- A client that read late answered after the gateway had closed the connection, and never read the room's close code.
+
+Omitting the ping for clients with input or recent output only narrows the first case. A fix needs an answer to the epoch message in the subprotocol, which earlier clients would not send.
+
+**Tests.** `TestFrameThatIsSentJustAfterAHandoffHasTheStallTimeout`, `TestFrameThatCrossesTheEpochMessageKeepsTheHandoffDeadline`, `TestSessionGetsNoPingAfterAHandoff`,
+the expected failure `TestSessionFrameThatIsSentJustAfterAHandoffHasTheStallTimeout`,
 and `TestDrainDuringAMassWakeClosesNoSocket`, which now has every class and offset of the tables above.
 
 ## Wakes that take more than 10 s

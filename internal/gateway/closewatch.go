@@ -9,24 +9,27 @@ import (
 )
 
 const (
-	// unreadInputTimeout bounds how long a room's Close frame waits for a client that answers no ping.
+	// unreadInputTimeout bounds how long a room's Close frame waits for unread input.
 	unreadInputTimeout = time.Second
-	// unreadInputPing distinguishes the awaited pong from earlier ones.
-	unreadInputPing = "close"
+	// The input has ended after maxSilentCheckCount checks without any. A delay of the gateway counts as one check.
+	inputCheckInterval  = 50 * time.Millisecond
+	maxSilentCheckCount = 8
 )
 
 // closeWatch scans the input that a socket discards after its room has closed it, until the Close frame is written.
 // If the client closes with the room's code after a discarded message, that frame would look like the echo, so its code becomes 1013.
 //
 // For example, a client sends 2 MB and a Close frame, and the room closes the socket at the first message. Backpressure
-// has left the Close frame in the kernel. The gateway then sends a ping, and reads until the pong or that frame.
+// has left the Close frame in the kernel. The gateway then reads until that frame, or until the client is silent.
+// It sends no ping, because a client whose pong waits behind an upload may never read the Close frame.
 //
 // No gateway can detect a Close frame that is in transit while it writes its own: see journal/room-close-looks-like-a-confirmation.md.
 type closeWatch struct {
 	scanner           websocket.FrameScanner
 	code              protocol.CloseCode
 	hasDiscardedInput bool
-	pongTimer         env.Timer // nil unless the Close frame waits for the pong
+	silentCheckCount  int
+	inputTimer        env.Timer // nil unless the Close frame waits for unread input
 }
 
 // queueRoomClose is queueClose for a socket in socketOpen that its room has closed.
@@ -35,11 +38,9 @@ func (s *socket) queueRoomClose(closeStatus closure) {
 		scanner: s.decoder.NewFrameScanner(), code: closeStatus.code,
 		hasDiscardedInput: s.hasUncommittedInput() || s.decoder.Buffered() > 0 || !s.decoder.IsBetweenFrames(),
 	}
-	// A ping can hide the Close frame from a client whose pong waits behind an upload. A session needs
-	// none, because only its acknowledgments confirm messages, and without backpressure no input is left unread.
+	// Only its acknowledgments confirm a session's messages, and without backpressure no input is left unread.
 	if s.session == nil && s.hasMetBackpressure {
-		s.queueFrame(websocket.OpPing, []byte(unreadInputPing))
-		watch.pongTimer = s.stream.worker.loop.AfterFunc(unreadInputTimeout, func() { s.endPongWait(watch) })
+		s.scheduleInputCheck(watch, s.stream.worker.loop.Now().Add(unreadInputTimeout))
 	}
 	backlog := s.backlog
 	s.queueClose(closeStatus)
@@ -51,6 +52,19 @@ func (s *socket) queueRoomClose(closeStatus closure) {
 	}
 }
 
+// scheduleInputCheck ends the wait at deadline, or when the client has been silent after a complete frame.
+func (s *socket) scheduleInputCheck(watch *closeWatch, deadline env.Instant) {
+	loop := s.stream.worker.loop
+	watch.inputTimer = loop.AfterFunc(min(inputCheckInterval, deadline.Sub(loop.Now())), func() {
+		watch.silentCheckCount++
+		if loop.Now() >= deadline || watch.silentCheckCount >= maxSilentCheckCount && watch.scanner.IsBetweenFrames() {
+			s.endInputWait(watch)
+		} else {
+			s.scheduleInputCheck(watch, deadline)
+		}
+	})
+}
+
 // scanDiscardedInput takes the input of a socket that has left socketOpen.
 func (s *socket) scanDiscardedInput(data []byte) {
 	closeFrame := s.lastUnicast
@@ -58,15 +72,14 @@ func (s *socket) scanDiscardedInput(data []byte) {
 		return
 	}
 	watch := closeFrame.closeWatch
+	watch.silentCheckCount = 0
 	watch.scanner.ScanData(data, func(opcode websocket.Opcode, payload []byte) {
 		switch {
 		case opcode == websocket.OpClose:
 			if code, _ := websocket.DecodeClose(payload); code == watch.code && watch.hasDiscardedInput {
 				s.replacePayload(closeFrame, websocket.EncodeClose(closeInputUnconfirmed.code, closeInputUnconfirmed.reason))
 			}
-			s.endPongWait(watch)
-		case opcode == websocket.OpPong && string(payload) == unreadInputPing:
-			s.endPongWait(watch)
+			s.endInputWait(watch)
 		case !opcode.IsControl():
 			watch.hasDiscardedInput = true
 		}
@@ -78,20 +91,20 @@ func (s *socket) replacePayload(u *unicast, payload []byte) {
 	u.payload = payload
 }
 
-func (s *socket) endPongWait(watch *closeWatch) {
-	if watch.isAwaitingPong() {
+func (s *socket) endInputWait(watch *closeWatch) {
+	if watch.isAwaitingInput() {
 		watch.stopTimer()
 		s.markDirty()
 	}
 }
 
-// isAwaitingPong accepts a nil receiver.
-func (w *closeWatch) isAwaitingPong() bool { return w != nil && w.pongTimer != nil }
+// isAwaitingInput accepts a nil receiver.
+func (w *closeWatch) isAwaitingInput() bool { return w != nil && w.inputTimer != nil }
 
 // stopTimer accepts a nil receiver.
 func (w *closeWatch) stopTimer() {
-	if w.isAwaitingPong() {
-		w.pongTimer.Stop()
-		w.pongTimer = nil
+	if w.isAwaitingInput() {
+		w.inputTimer.Stop()
+		w.inputTimer = nil
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -252,9 +253,9 @@ func TestRoomCloseWaitsForTheInputThatBackpressureHasLeftUnread(t *testing.T) {
 		isClosing, isReading bool
 		expectedCode         protocol.CloseCode
 	}{
-		"client has closed":       {true, true, 1013},
-		"client answers the ping": {false, true, 1000},
-		"client answers no ping":  {false, false, 1000},
+		"client has closed":    {true, true, 1013},
+		"client is silent":     {false, true, 1000},
+		"client does not read": {false, false, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, Config{})
@@ -317,7 +318,37 @@ func TestRoomCloseSendsNoPingToAnUploadWithoutBackpressure(t *testing.T) {
 	alice.Conn().SetReadPaused(true)
 	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 4001})
 	c.RunFor(unreadInputTimeout / 2)
-	require.Zero(t, c.gateway.connectionCount.Load(), "the Close frame waits for a pong")
+	require.Zero(t, c.gateway.connectionCount.Load(), "the Close frame waits for input")
 	alice.Conn().SetReadPaused(false)
+	c.expectClose(alice, 4001, "")
+}
+
+type writeRecordingConn struct {
+	env.Conn
+	written []byte
+}
+
+func (c *writeRecordingConn) Write(data []byte) {
+	c.written = append(c.written, data...)
+	c.Conn.Write(data)
+}
+
+func TestRoomCloseSendsNoPingToAnUploadUnderBackpressure(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	a := c.host.getLastAttachment()
+	c.host.isHolding = true
+	frames := encodeFrames(10_000, 200)
+	alice.Conn().Write(frames[:len(frames)-5000])
+	c.RunFor(settleTime)
+	s := c.getStream(testRoom).sockets.sockets[0]
+	require.True(t, s.isPaused)
+	conn := &writeRecordingConn{Conn: s.conn}
+	s.conn = conn
+	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 4001})
+	c.RunFor(unreadInputTimeout * 3 / 4)
+	require.Empty(t, conn.written, "the gateway sent a frame")
+	require.False(t, alice.isClosed(), "the Close frame must wait for the rest of the last frame")
+	c.RunFor(unreadInputTimeout / 2)
 	c.expectClose(alice, 4001, "")
 }

@@ -9,8 +9,11 @@ import (
 )
 
 // A frame that is sent after a handoff waits for a confirmed owner like any other, so it has protocol.StallTimeout.
-// But for a client that gets the epoch message, the handoff lasts until that message arrives. A ping therefore
-// follows the message, and the pong separates the frames that may have crossed it from the later ones.
+// But for a client that gets the epoch message, the handoff lasts until that message arrives. For a plain socket with
+// [subprotocol.TraceHeader], a ping follows the message, and the pong separates the frames that may have crossed it from the later ones.
+//
+// A session gets no ping, and so has the whole transitAllowance. coder/websocket stops reading if it cannot
+// write a pong, behind an upload or to a closed connection, and then loses the socket or its close code.
 //
 // Suppose that a handoff ends at 0 ms, and the round trip is 40 ms. A frame that arrives at 30 ms precedes the pong, and has
 // protocol.HandoffDeadline. If the socket's first frame arrives at 100 ms instead, it can wait for its room's wake for 10 s.
@@ -23,9 +26,7 @@ func (st *stream) announceEpoch() {
 	}
 	for _, s := range st.sockets.sockets {
 		switch {
-		case !s.isSubscribed() || s.hasQueuedClose():
-		case s.session != nil:
-			s.queueTransitPing(payload)
+		case s.session != nil || !s.isSubscribed() || s.hasQueuedClose():
 		case s.tracesEpochs:
 			s.queueFrame(websocket.OpPong, payload)
 			s.queueTransitPing(payload)

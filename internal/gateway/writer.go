@@ -241,7 +241,7 @@ func (s *socket) fillWriteBuffer() (hasMore bool) {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
 			switch {
-			case s.download.isWithheld(u) || u.closeWatch.isAwaitingPong():
+			case s.download.isWithheld(u) || u.closeWatch.isAwaitingInput():
 				return false
 			case u.prefetch.hasChunk():
 				s.appendBlobFragment(u.prefetch.takeFragment(f.worker.getFragmentSize()))
