@@ -133,7 +133,11 @@ func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store,
 // the replacement and keep the restore, so the result is the same for each load after one restore, if the room has its record.
 func selectRestoredClient(object roomd.Object, previousClient uint64) uint32 {
 	_, history := app.Internals.DescribeRoom(object)
-	if history.RestoreEpoch == 0 || measureEpochGap(history.RestoreEpoch, protocol.Epoch(object.Epoch())) >= restoreEpochGap {
+	maxGap := uint32(restoreEpochGap)
+	if history.AbortEpoch > history.RestoreEpoch {
+		maxGap += restoreEpochGap // The aborted restore accounts for one gap.
+	}
+	if history.RestoreEpoch == 0 || measureEpochGap(history.RestoreEpoch, protocol.Epoch(object.Epoch())) >= maxGap {
 		return rand.Uint32() // A restore without a record may have followed.
 	}
 	digest := sha256.Sum256(fmt.Appendln(nil, uint64(history.RestoreWriter), uint64(history.RestoreEpoch), previousClient))

@@ -194,3 +194,21 @@ func TestLostCopyIsAcceptedByAHostWhoseClockIsBehind(t *testing.T) {
 	host.sendRequest(http.MethodDelete, nil)
 	host.requireCloseCode(yjs.CloseStale, newCopy)
 }
+
+func TestForcedRecoveryThatLosesTheFirstLoadAfterARestoreAndAnAbortKeepsCopies(t *testing.T) {
+	backup := newDocumentHost(t, documentType, "")
+	backup.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+	newAbortedHost := func(gapCount protocol.Epoch) *documentHost {
+		host := newRestoredHost(t, backup, 1)
+		host.Epoch += gapCount * protocol.RestoreEpochGap
+		host.History.AbortEpoch = host.Epoch
+		host.CrashRoom()
+		return host
+	}
+	currentCopy := newAbortedHost(1).requireCloseCode(0, decodeUpdate(t, encodeInsertion(2, 0, "b")))
+
+	host := newAbortedHost(1)
+	host.addLostPeriod()
+	host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
+	newAbortedHost(2).requireCloseCode(yjs.CloseStale, currentCopy, "a restore without a record may precede the abort")
+}
