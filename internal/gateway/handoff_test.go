@@ -172,3 +172,13 @@ func TestEpochMessageFollowsTheReplay(t *testing.T) {
 	c.RunFor(settleTime)
 	assert.Equal(t, []string{"mreplayed", "e2"}, alice.messages[1:])
 }
+
+func TestBroadcastClockOmitsTheBroadcastsThatExcludeASocket(t *testing.T) {
+	const second = env.Instant(time.Second)
+	var clock broadcastClock
+	clock.recordBroadcast(2, second)
+	clock.recordBroadcast(1, 2*second)
+	clock.recordBroadcast(1, 3*second)
+	assert.Equal(t, second, clock.getLastTime(1))
+	assert.Equal(t, 3*second, clock.getLastTime(2))
+}
