@@ -24,6 +24,7 @@ That left every Close frame of a client that arrived after the room's close had 
 and one that backpressure had left unread. `internal/gateway/closewatch.go` now scans the discarded input until the room's Close frame is written, and replaces its code then.
 If a plain socket's current input has met backpressure, the frame also waits until the client has been silent for 0.4 s after a complete frame, for at most 1 s.
 The pause alone was not enough: a socket under backpressure is read between its pauses, and a tester still got the false echo for 6% of such sockets.
+A busy gateway has unread input without backpressure too, so any other plain socket with uncommitted input waits for 50 to 100 ms of silence.
 Waiting for the answer to a ping was wrong: a client on coder/websocket could not write its pong behind a slow upload, and never read the close code.
 
 ## What cannot be fixed
@@ -52,11 +53,12 @@ A client avoids the case with a code that its room never uses, or with `roomd.v1
 ## Cost
 
 When both sides close with the same code at once, the client can get 1013 although its last message has committed. After a replay, a last socket's close can need one more commit.
-A room's close of a plain socket under backpressure takes 0.4 to 1 s longer. A Close frame that the network delays beyond that wait counts as crossing.
+A room's close of a plain socket under backpressure takes 0.4 to 1 s longer. With other uncommitted input, which includes a close in that socket's own `OnFrame`, it takes 0.1 to 1 s longer. A Close frame that the network delays beyond that wait counts as crossing.
 
 ## Tests
 
 `TestRoomCloseConfirmsNoDiscardedFrame`, `TestRoomCloseBehindOutputConfirmsNoLaterFrame`, `TestRoomCloseWaitsForTheInputThatBackpressureHasLeftUnread`,
 `TestRoomCloseWaitsForTheInputOfASocketThatIsNotPaused`, `TestRoomCloseSendsNoPingToAnUploadWithoutBackpressure`, `TestRoomCloseSendsNoPingToAnUploadUnderBackpressure`,
+`TestRoomCloseWaitsForInputThatKeepsArrivingWithoutBackpressure`,
 `TestApplicationReasonIsNotTakenForAFrameNumber`, `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay` and `TestEchoRepeatsTheReasonOfTheClient` in `internal/gateway`.
 `TestRoomCloseThatCrossesTheClientsCloseDiffersFromTheEcho` shows the remaining case as an expected failure.

@@ -11,9 +11,11 @@ import (
 const (
 	// unreadInputTimeout bounds how long a room's Close frame waits for unread input.
 	unreadInputTimeout = time.Second
-	// The input has ended after maxSilentCheckCount checks without any. A delay of the gateway counts as one check.
-	inputCheckInterval  = 50 * time.Millisecond
-	maxSilentCheckCount = 8
+	// inputCheckInterval is the period of the checks for input. A delay of the gateway counts as one check.
+	inputCheckInterval = 50 * time.Millisecond
+	// The input has ended after this many checks without any. After backpressure, the rest needs a round trip to arrive.
+	maxSilentCheckCount                  = 2
+	maxSilentCheckCountAfterBackpressure = 8
 )
 
 // closeWatch scans the input that a socket discards after its room has closed it, until the Close frame is written.
@@ -25,21 +27,22 @@ const (
 //
 // No gateway can detect a Close frame that is in transit while it writes its own: see journal/room-close-looks-like-a-confirmation.md.
 type closeWatch struct {
-	scanner           websocket.FrameScanner
-	code              protocol.CloseCode
-	hasDiscardedInput bool
-	silentCheckCount  int
-	inputTimer        env.Timer // nil unless the Close frame waits for unread input
+	scanner            websocket.FrameScanner
+	code               protocol.CloseCode
+	hasDiscardedInput  bool
+	hasMetBackpressure bool
+	silentCheckCount   int
+	inputTimer         env.Timer // nil unless the Close frame waits for unread input
 }
 
 // queueRoomClose is queueClose for a socket in socketOpen that its room has closed.
 func (s *socket) queueRoomClose(closeStatus closure) {
 	watch := &closeWatch{
-		scanner: s.decoder.NewFrameScanner(), code: closeStatus.code,
+		scanner: s.decoder.NewFrameScanner(), code: closeStatus.code, hasMetBackpressure: s.hasMetBackpressure,
 		hasDiscardedInput: s.hasUncommittedInput() || s.decoder.Buffered() > 0 || !s.decoder.IsBetweenFrames(),
 	}
-	// Only its acknowledgments confirm a session's messages, and without backpressure no input is left unread.
-	if s.session == nil && s.hasMetBackpressure {
+	// Only its acknowledgments confirm a session's messages. Reads are limited, so input can be unread without backpressure.
+	if s.session == nil && (watch.hasMetBackpressure || watch.hasDiscardedInput) {
 		s.scheduleInputCheck(watch, s.stream.worker.loop.Now().Add(unreadInputTimeout))
 	}
 	backlog := s.backlog
@@ -52,17 +55,24 @@ func (s *socket) queueRoomClose(closeStatus closure) {
 	}
 }
 
-// scheduleInputCheck ends the wait at deadline, or when the client has been silent after a complete frame.
+// scheduleInputCheck ends the wait at deadline, or when the input has ended.
 func (s *socket) scheduleInputCheck(watch *closeWatch, deadline env.Instant) {
 	loop := s.stream.worker.loop
 	watch.inputTimer = loop.AfterFunc(min(inputCheckInterval, deadline.Sub(loop.Now())), func() {
 		watch.silentCheckCount++
-		if loop.Now() >= deadline || watch.silentCheckCount >= maxSilentCheckCount && watch.scanner.IsBetweenFrames() {
+		if loop.Now() >= deadline || watch.hasInputEnded() {
 			s.endInputWait(watch)
 		} else {
 			s.scheduleInputCheck(watch, deadline)
 		}
 	})
+}
+
+func (w *closeWatch) hasInputEnded() bool {
+	if w.hasMetBackpressure {
+		return w.silentCheckCount >= maxSilentCheckCountAfterBackpressure && w.scanner.IsBetweenFrames()
+	}
+	return w.silentCheckCount >= maxSilentCheckCount
 }
 
 // scanDiscardedInput takes the input of a socket that has left socketOpen.

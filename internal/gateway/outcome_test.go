@@ -352,3 +352,22 @@ func TestRoomCloseSendsNoPingToAnUploadUnderBackpressure(t *testing.T) {
 	c.RunFor(unreadInputTimeout / 2)
 	c.expectClose(alice, 4001, "")
 }
+
+// A busy gateway has unread input without any backpressure, because each read is limited.
+func TestRoomCloseWaitsForInputThatKeepsArrivingWithoutBackpressure(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSocket(testRoom)
+	a := c.host.getLastAttachment()
+	c.host.isHolding = true
+	alice.Conn().Write(encodeFrames(4, 2))
+	c.RunFor(settleTime)
+	alice.Conn().SetReadPaused(true)
+	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
+	for range 10 {
+		alice.Conn().Write(encodeFrames(4, 1))
+		c.RunFor(settleTime)
+	}
+	alice.Close(1000, "")
+	alice.Conn().SetReadPaused(false)
+	c.expectClose(alice, protocol.CloseTryAgainLater, "")
+}
