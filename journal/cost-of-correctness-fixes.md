@@ -1,7 +1,7 @@
 # Do the fixes after 697cb97 slow a deploy?
 
-Not measurably. `bench/moves.sh deploy` ran alternately on an otherwise idle machine, with the `studio` load of 4,000 edits/s and no TLS.
-Each build used its own servers and generator. No run closed a socket or violated a promise. Later commits have not been measured.
+Up to acc2885, not measurably; later ones add some latency. `bench/moves.sh deploy` ran alternately on an otherwise idle machine, with the `studio` load of 4,000 edits/s and no TLS.
+Each build used its own servers and generator. No run closed a socket or violated a promise.
 
 | Build | Moves/s | p99 of edits that met a move (ms) | p99 in unmoved rooms (ms) | Server cores |
 |---|---|---|---|---|
@@ -9,7 +9,7 @@ Each build used its own servers and generator. No run closed a socket or violate
 | acc2885 | 2,210, 2,205, 2,213 | 6.78, 6.78, 6.66 | 5.38, 4.54, 4.93 | 6.69, 6.54, 6.58 |
 
 A later comparison by the same method also had no violation and no close in any run. The latency rose by about a sixth, and the ranges do not overlap.
-The candidate's virtual CPUs waited longer for their host in two runs, which may account for a part of that.
+The candidate's virtual CPUs waited longer for their host in two runs, which may account for a part of that. Later commits have not been measured.
 
 | Build | p99 of edits that met a move (ms) | p99 of all deliveries (ms) | CPU time of the run (s) |
 |---|---|---|---|
