@@ -1,0 +1,16 @@
+# One corrupt block of the last replica can make every room unloadable
+
+**Found by.** An independent tester of [the recovery past corrupt blocks](force-recover-discards-last-replica-for-one-corrupt-block.md), a model, on
+real processes. 697cb97 has it too.
+
+**Symptom.** A checkpoint of 12 rooms had one data block, which was corrupted on the only remaining store. 60 of 60 sampled other rooms, in all
+shards, could not be opened, and `status` did not say so. With a corrupt block in a large table, a few rooms opened at first and failed 24 s later;
+that cause is not established.
+
+**Cause.** A room's values are read by an iterator, which seeks in every table whose bounds include the key. One block of a sparse table spans the
+keys of many rooms.
+
+**Fix.** Open, and not attempted. A load would have to know that the unreadable block has none of the room's keys, as the Bloom filter tells for a
+header. With another replica, the store is repaired instead.
+
+**Test.** `TestRoomLoadsBesideACorruptBlockThatHasNoneOfItsKeys`, an expected failure.
