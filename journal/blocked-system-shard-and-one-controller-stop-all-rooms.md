@@ -21,7 +21,10 @@ Two smaller changes were rejected, because both trade the outage for that wrong 
 
 The first version detached rooms and held attaches as soon as the confirmed time was 0.5 s old. Another tester, a model, added 0.59 s of round trip to one store
 and killed the controller: the system shard's confirmations were always that old, so the store's rooms closed and refused joins, although they had been served before.
-The check now starts only when confirmations stop arriving, and takes nothing away before the 1.5 s.
+The check now takes nothing away before the 1.5 s.
+
+The second version started the check only when confirmations stopped arriving. A tester, a model, raised the round trip to 1.45 s: their age crossed 1.5 s before
+any data shard had been asked, so the host repeatedly detached everything, and the rooms of fast stores closed too. The check now also starts when the last confirmation is 1 s old.
 
 **Cost.** During such a fault the stores answer 2.5 reads per second for each room with sockets, with at most 256 outstanding per host and shard. Rooms beyond
 what they can answer in a round close with 1013, as all did before. Idle sockets of a blocked shard close too.

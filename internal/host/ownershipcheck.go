@@ -14,6 +14,9 @@ import (
 const (
 	// ownershipCheckDelay is the time without a new confirmation of membership after which the check starts. It exceeds a controller's takeover.
 	ownershipCheckDelay = 500 * time.Millisecond
+	// ownershipCheckAge is the age of the last confirmation at which the check starts although confirmations keep arriving,
+	// so that the data shards have answered by isolationTimeout.
+	ownershipCheckAge = isolationTimeout - ownershipCheckDelay
 	// ownershipRoundDuration keeps the confirmed time younger than a gateway's earliest deadline, which is 1 s.
 	ownershipRoundDuration = 400 * time.Millisecond
 	// maxShardReads bounds the outstanding reads per shard, so that a blocked shard delays no other, and a slow one is not flooded.
@@ -75,15 +78,18 @@ func (h *Host) updateOwnershipCheck(now env.Instant) {
 	c.probeDataShards(now)
 }
 
-// needsOwnershipCheck is false while confirmations of the membership keep arriving, even if they are slow.
+// needsOwnershipCheck is false while confirmations of the membership keep arriving and are younger than ownershipCheckAge.
 func (h *Host) needsOwnershipCheck(now env.Instant) bool {
 	switch {
 	case h.contact.removalTime != 0:
 		return false
 	case h.contact.mayBeRemoved(now), now.Sub(h.contact.lastProgress) >= ownershipCheckDelay:
 		return true
-	default: // A room that was not read may attach only when the membership covers what the gateways were told.
-		return h.ownershipCheck != nil && h.contact.lastConfirmed < h.ownershipCheck.partialRoundStart
+	case h.ownershipCheck != nil && h.ownershipCheck.isRequired:
+		// A room that was not read may attach only when the membership covers what the gateways were told.
+		return h.contact.lastConfirmed < h.ownershipCheck.partialRoundStart
+	default:
+		return now.Sub(h.contact.lastConfirmed) >= ownershipCheckAge
 	}
 }
 

@@ -142,3 +142,32 @@ func TestReadFromAnEarlierRoundConfirmsNothingAndIsRepeated(t *testing.T) {
 	require.True(t, check.needsRead(r))
 	require.True(t, check.isPending[r], "a wait for the next tick would cost a quarter of the round")
 }
+
+func TestAgingConfirmationsDoNotDetachTheRoomsOfHealthyShards(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	streams := c.addGateway().joinRooms(2, h)
+	slow, healthy := streams[0], streams[1]
+	c.partition("host-0", "controller")
+	c.RunFor(time.Second)
+	c.holdRequests(protocol.SystemRoom, slow.attach.Room)
+
+	// A confirmation arrives before every tick, and has the given age at that tick, or up to one tickInterval more.
+	confirmMembership := func(age time.Duration) {
+		h.contact.recordConfirmation(h.loop.Now().Add(-age), 0)
+		c.RunFor(tickInterval)
+		require.False(t, h.contact.isIsolated, "age %v", age)
+		require.Empty(t, healthy.detaches, "age %v", age)
+	}
+	for age := time.Duration(0); age <= isolationTimeout+tickInterval; age += tickInterval / 2 {
+		confirmMembership(age)
+	}
+	require.True(t, h.ownershipCheck.isRequired)
+
+	// Below isolationTimeout, an attach needs no read again, although the confirmations are still old.
+	for range 30 {
+		confirmMembership(isolationTimeout - 3*tickInterval)
+	}
+	slow.attachTo(h)
+	require.True(t, c.RunUntil(tickInterval, func() bool { return slow.isAttached }))
+}
