@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -20,6 +21,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
+
+// keptDatabaseReplacementDelay lets the other voters learn that the last change of configuration is committed.
+// It exceeds the election timeout, so a leader that cannot tell a quorum steps down first.
+const keptDatabaseReplacementDelay = 5 * time.Second
 
 // Store is a running store. It must be used only on its loop.
 type Store struct {
@@ -45,6 +50,8 @@ type Store struct {
 	pruner    pruner
 	// exportCount is the number of snapshots that backups are reading.
 	exportCount int
+	// keptDatabaseDeadline is when a kept corrupt database may be replaced. It is zero while a shard depends on it.
+	keptDatabaseDeadline env.Instant
 	// These messages are reused for every command.
 	receivedRequest protocol.StoreRequest
 	reply           protocol.StoreReply
@@ -189,15 +196,31 @@ func (s *Store) openReplicas() (err error) {
 }
 
 // hasOnlyCopy reports whether the store is the sole voter of any shard. A database that was kept for that
-// reason remains the only copy while a shard has no leader, as after a canceled forced recovery, or no quorum without this store.
+// reason remains the only copy until no shard has depended on it for keptDatabaseReplacementDelay.
 func (s *Store) hasOnlyCopy() bool {
+	statuses := s.replicas.GetStatus()
+	if !s.rooms.IsUnrepairable() {
+		s.keptDatabaseDeadline = 0
+		return slices.ContainsFunc(statuses, func(status protocol.ReplicaStatus) bool {
+			return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID})
+		})
+	}
+	if slices.ContainsFunc(statuses, s.isReplicaRequired) {
+		s.keptDatabaseDeadline = 0
+		return true
+	}
+	if s.keptDatabaseDeadline == 0 {
+		s.keptDatabaseDeadline = s.loop.Now().Add(keptDatabaseReplacementDelay)
+	}
+	return s.loop.Now() < s.keptDatabaseDeadline
+}
+
+// isReplicaRequired reports whether the shard of status has no leader, as after a canceled forced recovery,
+// or may have no quorum without this store. In a joint configuration, the outgoing voters need a quorum too.
+func (s *Store) isReplicaRequired(status protocol.ReplicaStatus) bool {
 	const minRedundantVoterCount = 3
-	return slices.ContainsFunc(s.replicas.GetStatus(), func(status protocol.ReplicaStatus) bool {
-		if s.rooms.IsUnrepairable() {
-			return status.Leader == "" && !s.replicas.IsReplicaSuperseded(status.Shard) || len(status.Voters) < minRedundantVoterCount
-		}
-		return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID})
-	})
+	isUnstable := status.Leader == "" || s.replicas.HasJointConfiguration(status.Shard)
+	return isUnstable && !s.replicas.IsReplicaSuperseded(status.Shard) || len(status.Voters) < minRedundantVoterCount
 }
 
 func (s *Store) acceptLink(l *link.Link) link.Handler {

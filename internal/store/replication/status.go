@@ -159,3 +159,9 @@ func (n *Node) IsReplicaSuperseded(shard protocol.ShardID) bool {
 	g := n.groups[shard]
 	return g != nil && g.phase == phaseDamaged && g.recovery.newest.Version > g.configuration.Version
 }
+
+// HasJointConfiguration reports whether this node's replica of shard has applied a joint configuration and not left it.
+func (n *Node) HasJointConfiguration(shard protocol.ShardID) bool {
+	g := n.groups[shard]
+	return g != nil && g.configuration.isJoint()
+}
