@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +30,14 @@ func TestTimerThatExitsDuringAnotherRoomsTurnIsSuspected(t *testing.T) {
 	a.listRecentRooms = func() []protocol.RoomID { return []protocol.RoomID{"a/turn", "a/timer"} }
 	suspects := indexRooms(a.analyzeExit(evidence.Crash{Cause: "exit status 3"}))
 	require.Contains(t, suspects, protocol.RoomID("a/timer"), "the timer's room is no suspect")
+}
+
+func TestGoroutineThatLeaksDuringAnotherRoomsTurnIsSuspected(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the goroutine's room is no suspect") {
+		return
+	}
+	a := newAnalyzer(new(protocol.RoomID("a/turn")))
+	a.listRecentRooms = func() []protocol.RoomID { return []protocol.RoomID{"a/turn", "a/leak"} }
+	suspects := indexRooms(a.addSample(time.Now(), evidence.Heartbeat{}, memoryLimit+1))
+	require.Contains(t, suspects, protocol.RoomID("a/leak"), "the goroutine's room is no suspect")
 }

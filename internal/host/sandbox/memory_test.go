@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/host/sandbox"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -57,5 +58,26 @@ func TestGrowthOfTheHostConfirmsNoSuspectAndFailsNoEvent(t *testing.T) {
 	// The processes that start until then exceed the limit too.
 	time.AfterFunc(time.Second, func() { freeBytes.Store(memoryLimit) })
 	require.Equal(t, "x", room.requestText("append"))
+	require.Empty(t, f.listFaults())
+}
+
+func TestSuspectsShareOneProcessIfTwoExceedTheMemoryLimit(t *testing.T) {
+	var freeBytes atomic.Int64
+	freeBytes.Store(memoryLimit)
+	f := newCustomFixture(t, func(config *sandbox.Config) {
+		config.HasSlowStart = true
+		config.GetMemoryLimit = func() int { return int(freeBytes.Load()) }
+	}, "test/running", "test/recent")
+	f.SetRecentSuspects(map[protocol.RoomID]bool{"test/recent": true})
+	running, recent := f.openRoom("test/running"), f.openRoom("test/recent")
+	running.sendFrame("retain")
+	recent.sendFrame("retain")
+	pids := []int{running.getPID(), recent.getPID()}
+	freeBytes.Store(int64(evidence.MeasureMemory(pids[0])+evidence.MeasureMemory(pids[1])) * 7 / 8)
+	hasEndedProcess := func() bool { return syscall.Kill(pids[0], 0) != nil || syscall.Kill(pids[1], 0) != nil }
+	require.Eventually(t, hasEndedProcess, time.Minute, time.Millisecond)
+	freeBytes.Store(memoryLimit)
+	require.Equal(t, running.getPID(), recent.getPID())
+	require.Contains(t, pids, running.getPID())
 	require.Empty(t, f.listFaults())
 }

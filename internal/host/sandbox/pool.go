@@ -45,6 +45,8 @@ type pool struct {
 	processes        []*process
 	lastNumber       uint64 // numbers instances and uses
 	isWatchingMemory bool
+	// hasMergedGroups says that two shared processes exceeded the memory limit, so one serves every [sharedGroup].
+	hasMergedGroups bool
 }
 
 // addInstance gives room a process of its own if there is capacity, and else the shared one of group.
@@ -63,7 +65,7 @@ func (p *pool) addInstance(
 			continue
 		}
 		if candidate.owner == "" {
-			if candidate.group == group {
+			if candidate.group == group || p.hasMergedGroups {
 				chosen = candidate
 			}
 			continue
@@ -137,7 +139,8 @@ func (p *pool) endProcess(ended *process, crash evidence.Crash) {
 
 // prestartSharedProcess needs the mutex.
 func (p *pool) prestartSharedProcess(group sharedGroup) {
-	if p.config.HasSlowStart {
+	isShared := func(other *process) bool { return other.owner == "" }
+	if p.config.HasSlowStart && (!p.hasMergedGroups || !slices.ContainsFunc(p.processes, isShared)) {
 		_, _ = p.addProcess("", group, false) // The first room that needs it tries again, and logs the error.
 	}
 }
@@ -201,19 +204,47 @@ func (p *pool) watchMemory() {
 			return
 		}
 		var all, confirmed memoryUsage
+		bytesBySharedProcess := map[*process]int{}
 		for _, measured := range processes {
 			memoryBytes := evidence.MeasureMemory(measured.command.Process.Pid)
 			all.addProcess(measured, memoryBytes)
+			if measured.owner == "" {
+				bytesBySharedProcess[measured] = memoryBytes
+			}
 			if measured.hasConfirmedOwner {
 				confirmed.addProcess(measured, memoryBytes)
 			}
 		}
 		freeBytes := p.enforceMemoryLimit(confirmed, p.config.MaxConfirmedMemoryBytes)
 		if freeBytes >= 0 { // Otherwise the kill may have freed enough for the other limit too.
-			freeBytes = min(freeBytes, p.enforceMemoryLimit(all, p.config.GetMemoryLimit()))
+			limit := p.config.GetMemoryLimit()
+			if all.totalBytes > limit && p.mergeSharedGroups(bytesBySharedProcess, all.largestBytes) {
+				continue
+			}
+			freeBytes = min(freeBytes, p.enforceMemoryLimit(all, limit))
 		}
 		time.Sleep(evidence.ComputePollInterval(freeBytes))
 	}
+}
+
+// mergeSharedGroups ends the one of two shared processes that has fewer instances, and blames no room. It does nothing if
+// largestBytes is over twice the memory of either: all processes run the same main function, so a room has then caused the growth.
+func (p *pool) mergeSharedGroups(bytesBySharedProcess map[*process]int, largestBytes int) (isMerged bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var candidates []*process
+	for shared, memoryBytes := range bytesBySharedProcess {
+		if !shared.hasEnded() && largestBytes <= 2*memoryBytes {
+			candidates = append(candidates, shared)
+		}
+	}
+	if !p.config.HasSlowStart || len(candidates) < 2 {
+		return false
+	}
+	p.config.Logger.Warn("suspects share one process from now on, because the host lacks memory for two", "memory_bytes", largestBytes)
+	p.hasMergedGroups = true
+	p.endProcess(slices.MinFunc(candidates, func(a, b *process) int { return cmp.Compare(a.instanceCount, b.instanceCount) }), evidence.Crash{})
+	return true
 }
 
 // enforceMemoryLimit kills the largest process of usage if the result is negative.

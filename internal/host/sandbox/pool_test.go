@@ -2,11 +2,14 @@ package sandbox_test
 
 import (
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/host/sandbox"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -62,4 +65,27 @@ func TestRunningSuspectDoesNotEndTheProcessOfRecentSuspects(t *testing.T) {
 	pid := healthy.getPID()
 	require.Equal(t, protocol.CloseHandlerFailed, faulty.RunTurn(newFrameEvent(2, "exit")).Outputs[0].Code)
 	require.Equal(t, pid, healthy.getPID())
+}
+
+func TestRecentSuspectsUseTheIdleSharedProcessAfterTheirsEnds(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the healthy room waited for a new process") {
+		return
+	}
+	rooms := []protocol.RoomID{"test/healthy", "test/a", "test/b", "test/c", "test/d", "test/faulty"}
+	f := newCustomFixture(t, func(config *sandbox.Config) { config.HasSlowStart = true }, append(rooms, "test/running")...)
+	isRecentSuspect := map[protocol.RoomID]bool{}
+	for _, id := range rooms {
+		isRecentSuspect[id] = true
+	}
+	f.SetRecentSuspects(isRecentSuspect)
+	running, healthy := f.openRoom("test/running"), f.openRoom(rooms[0])
+	startedPIDs := []int{running.getPID(), healthy.getPID()}
+	running.Room.Close()
+	var faulty testRoom
+	for _, id := range rooms[1:] { // The healthy room is then not among the last to run in its process.
+		faulty = f.openRoom(id)
+	}
+	faulty.sendFrame("timer")
+	require.Eventually(t, func() bool { return syscall.Kill(startedPIDs[1], 0) != nil }, time.Minute, time.Millisecond)
+	require.Contains(t, startedPIDs, healthy.getPID(), "the healthy room waited for a new process")
 }
