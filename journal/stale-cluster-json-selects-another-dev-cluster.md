@@ -10,8 +10,9 @@
 `bench --data-dir` checks once before its load. A file of an earlier release has no ID, and is accepted only while its `dev` holds `cluster.lock`.
 The lock alone is no fix, because a tool may restart the nodes without `dev`.
 
-A copy of a data directory has the ID of its original, so the two are not told apart.
+A copy of a data directory has the ID of its original, so the file also counts only while `dev` or a store holds a lock in its directory.
 
 **Cost.** With `--data-dir`, `status` fails after its timeout, with the reason, while the controllers have restarted and no store has connected.
+It fails at once if neither `dev` nor a store runs; `--controllers` still works then.
 
-**Test.** `TestStaleManifestDoesNotSelectAnotherCluster`.
+**Test.** `TestStaleManifestDoesNotSelectAnotherCluster` and `TestStaleManifestDoesNotSelectTheClusterOfACopy`.

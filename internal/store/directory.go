@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,6 +91,17 @@ func openDataDirectory(config *Config) (*dataDirectory, *protocol.View, error) {
 
 func (d *dataDirectory) getPath(name string) string {
 	return d.config.FS.PathJoin(d.config.DataDir, name)
+}
+
+// IsDataDirectoryInUse reports whether a store in another process holds the lock of directory.
+func IsDataDirectoryInUse(directory string) bool {
+	file, err := os.Open(filepath.Join(directory, lockFile))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	return syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock) == nil && lock.Type != syscall.F_UNLCK
 }
 
 func (d *dataDirectory) close() { _ = d.lock.Close() }

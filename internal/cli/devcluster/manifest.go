@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store"
 )
 
 // ManifestName is the file in the data directory that describes a serving cluster.
@@ -57,6 +59,11 @@ func ReadManifest(dataDirectory string) (Manifest, error) {
 	if manifest.GetClusterID() == "" && !isDataDirectoryLocked(dataDirectory) {
 		return Manifest{}, fmt.Errorf("no dev cluster is running in %s, and its %s is from an earlier release, which recorded no cluster ID; start dev, or pass --controllers",
 			dataDirectory, ManifestName)
+	}
+	// A copy of the directory has the same cluster ID, so a launcher or a store must also run in this one.
+	isStoreRunning := func(node Node) bool { return store.IsDataDirectoryInUse(filepath.Join(dataDirectory, node.ID)) }
+	if !isDataDirectoryLocked(dataDirectory) && !slices.ContainsFunc(manifest.ListNodes(protocol.RoleStore), isStoreRunning) {
+		return Manifest{}, fmt.Errorf("no dev cluster is running in %s, although it has a %s; start dev, or pass --controllers", dataDirectory, ManifestName)
 	}
 	return manifest, nil
 }
