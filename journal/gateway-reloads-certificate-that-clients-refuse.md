@@ -8,9 +8,13 @@ processes.
 **Cause.** `WatchServer` checked only the leaf's validity period.
 
 **Fix.** It also checks the leaf's extended key usage, and that one of the leaf's issuers in the file is valid and may sign for servers.
-A second tester found that the first fix omitted the issuer's usage. Certificates further up are not
-checked: public authorities have shipped expired cross-signatures that clients skip, and the gateway does not know which roots its clients trust.
+A second tester found that the first fix omitted the issuer's usage, and a third that it accepted the intermediates of another leaf. If certificates
+follow a leaf that is not self-issued, one must now be its issuer.
+
+**Still open.** Certificates further up are not checked. An expired second intermediate is byte for byte an expired cross-signature of the first, as public
+authorities have shipped. Clients that trust the first accept that file and others refuse it, and the gateway does not know which roots its clients trust.
 
 **Cost.** A gateway does not start with such a file either.
 
-**Test.** `TestServerCertificateNeedsServerAuthentication`, `TestServerCertificateNeedsAnIssuerForServers` and `TestServerCertificateNeedsAValidIssuer`.
+**Test.** `TestServerCertificateNeedsServerAuthentication`, `TestServerCertificateNeedsAnIssuerForServers`, `TestServerCertificateNeedsItsOwnIntermediate` and
+`TestServerCertificateNeedsAValidIssuer`. `TestExpiredSecondIntermediateIsRefused` is an expected failure.

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -44,14 +45,17 @@ func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, lo
 	}, nil
 }
 
-// checkServerChain refuses a chain that clients refuse whichever authorities they trust. It ignores the
-// certificates above the leaf's issuer, because clients skip an expired cross-signature of a root that they trust.
+// checkServerChain refuses a chain with an unusable leaf or issuer, or with the intermediates of another leaf. It ignores
+// the certificates above the leaf's issuer, because clients skip an expired cross-signature of a root that they trust.
 func checkServerChain(certificate tls.Certificate) error {
 	leaf := certificate.Leaf
 	if err := checkServerCertificate(leaf); err != nil {
 		return err
 	}
 	var issuerErr error
+	if len(certificate.Certificate) > 1 && !bytes.Equal(leaf.RawIssuer, leaf.RawSubject) {
+		issuerErr = fmt.Errorf("certificates follow %q, but none is its issuer %q; replace or remove them", leaf.Subject, leaf.Issuer)
+	}
 	for _, der := range certificate.Certificate[1:] {
 		if issuer, err := x509.ParseCertificate(der); err == nil && leaf.CheckSignatureFrom(issuer) == nil {
 			if issuerErr = checkServerCertificate(issuer); issuerErr == nil {

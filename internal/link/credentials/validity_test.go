@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // createChain writes credentials whose leaf has usages, and is signed by an intermediate authority.
@@ -124,4 +126,45 @@ func TestServerCertificateNeedsAnIssuerForServers(t *testing.T) {
 		err = checkServerChain(tls.Certificate{Certificate: [][]byte{leafDER, issuerDER}, Leaf: leaf})
 		require.Equal(t, isAccepted, err == nil, "error: %v", err)
 	}
+}
+
+func TestServerCertificateNeedsItsOwnIntermediate(t *testing.T) {
+	var pairs [2]tls.Certificate
+	for index := range pairs {
+		directory := t.TempDir()
+		createChain(t, directory, time.Now().Add(time.Hour))
+		var err error
+		pairs[index], err = tls.LoadX509KeyPair(filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile))
+		require.NoError(t, err)
+	}
+	check := func(intermediates ...[]byte) error {
+		return checkServerChain(tls.Certificate{Certificate: append([][]byte{pairs[0].Leaf.Raw}, intermediates...), Leaf: pairs[0].Leaf})
+	}
+	own, unrelated := pairs[0].Certificate[1], pairs[1].Certificate[1]
+	require.ErrorContains(t, check(unrelated), `none is its issuer "CN=intermediate"`)
+	require.NoError(t, check(unrelated, own))
+	require.NoError(t, check(), "a root may have issued the leaf")
+}
+
+func TestExpiredSecondIntermediateIsRefused(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the gateway accepts a chain that the root's clients refuse") {
+		return
+	}
+	var chain [][]byte
+	var parent *x509.Certificate
+	var key ed25519.PrivateKey
+	for index, validity := range []time.Duration{time.Hour, -time.Minute, time.Hour, time.Hour} {
+		parentKey := key
+		key = generateKey()
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: strconv.Itoa(index)}, NotAfter: time.Now().Add(validity), BasicConstraintsValid: true, IsCA: index < 3}
+		if parent == nil {
+			parent, parentKey = template, key
+		}
+		der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+		require.NoError(t, err)
+		parent, chain = template, slices.Insert(chain, 0, der)
+	}
+	leaf, err := x509.ParseCertificate(chain[0])
+	require.NoError(t, err)
+	require.Error(t, checkServerChain(tls.Certificate{Certificate: chain[:3], Leaf: leaf}), "the gateway accepts a chain that the root's clients refuse")
 }
