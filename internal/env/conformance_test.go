@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -201,6 +202,50 @@ func TestCloseSendsBacklogDespiteUnreadInput(t *testing.T) {
 		assert.Empty(t, server.received)
 		assert.NoError(t, server.closeError)
 	})
+}
+
+// inputEndWriter writes "last" when its input ends.
+type inputEndWriter struct{ *recorder }
+
+func (w inputEndWriter) OnInputEnd() { w.conn.Write([]byte("last")) }
+
+func TestWriteAtTheEndOfInputReachesAHalfClosedPeer(t *testing.T) {
+	for name, test := range map[string]struct{ usesTLS, sendsAlert bool }{"TCP": {}, "TLS": {true, false}, "TLS with close_notify": {true, true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newTLSFixture(t)
+			var address string
+			f.call(func() {
+				listener, err := f.loop.Listen("127.0.0.1:0", func(conn env.Conn) env.ConnHandler {
+					server := inputEndWriter{&recorder{conn: conn}}
+					if !test.usesTLS {
+						return server
+					}
+					secured := tlsconn.Server(f.loop, conn, f.serverTLS, server)
+					server.conn = secured
+					return secured.TransportHandler()
+				})
+				require.NoError(t, err)
+				address = listener.Addr()
+			})
+			raw, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			defer raw.Close()
+			require.NoError(t, raw.SetDeadline(time.Now().Add(timeout)))
+			client, closeWrite := raw, raw.(*net.TCPConn).CloseWrite
+			if test.usesTLS {
+				secured := tls.Client(raw, f.clientTLS)
+				require.NoError(t, secured.Handshake())
+				client = secured
+				if test.sendsAlert {
+					closeWrite = secured.CloseWrite
+				}
+			}
+			require.NoError(t, closeWrite())
+			received, err := io.ReadAll(client)
+			require.NoError(t, err)
+			assert.Equal(t, "last", string(received))
+		})
+	}
 }
 
 func TestAbortResetsPeer(t *testing.T) {

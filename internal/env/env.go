@@ -137,6 +137,19 @@ type ConnHandler interface {
 	OnClose(err error)
 }
 
+// InputEndHandler is a ConnHandler that can write once more to a peer that has closed only its sending direction.
+type InputEndHandler interface {
+	// OnInputEnd precedes OnClose(io.EOF). Written bytes that the kernel does not accept at once may be lost.
+	OnInputEnd()
+}
+
+// NotifyInputEnd calls OnInputEnd if handler has that method.
+func NotifyInputEnd(handler ConnHandler) {
+	if endHandler, ok := handler.(InputEndHandler); ok {
+		endHandler.OnInputEnd()
+	}
+}
+
 // ReadLimiter is a ConnHandler that bounds each read, so that many connections
 // together cannot overshoot a memory limit before they are paused. Over TLS, a
 // read can exceed the limit by one record.

@@ -75,19 +75,34 @@ func (w *closeWatch) hasInputEnded() bool {
 	return w.silentCheckCount >= maxSilentCheckCount
 }
 
+// getCloseWatch returns nil unless a room's Close frame is queued.
+func (s *socket) getCloseWatch() *closeWatch {
+	if s.lastUnicast == nil {
+		return nil
+	}
+	return s.lastUnicast.closeWatch
+}
+
+// OnInputEnd implements env.InputEndHandler. All input has been scanned, and a half-closed client can still read the room's Close frame.
+func (s *socket) OnInputEnd() {
+	if watch := s.getCloseWatch(); watch != nil {
+		watch.stopTimer()
+		s.flushOutput()
+	}
+}
+
 // scanDiscardedInput takes the input of a socket that has left socketOpen.
 func (s *socket) scanDiscardedInput(data []byte) {
-	closeFrame := s.lastUnicast
-	if closeFrame == nil || closeFrame.closeWatch == nil {
+	watch := s.getCloseWatch()
+	if watch == nil {
 		return
 	}
-	watch := closeFrame.closeWatch
 	watch.silentCheckCount = 0
 	watch.scanner.ScanData(data, func(opcode websocket.Opcode, payload []byte) {
 		switch {
 		case opcode == websocket.OpClose:
 			if code, _ := websocket.DecodeClose(payload); code == watch.code && watch.hasDiscardedInput {
-				s.replacePayload(closeFrame, websocket.EncodeClose(closeInputUnconfirmed.code, closeInputUnconfirmed.reason))
+				s.replacePayload(s.lastUnicast, websocket.EncodeClose(closeInputUnconfirmed.code, closeInputUnconfirmed.reason))
 			}
 			s.endInputWait(watch)
 		case !opcode.IsControl():

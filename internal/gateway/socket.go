@@ -180,8 +180,8 @@ func (s *socket) queueClose(closeStatus closure) {
 
 // abortOutput replaces the queued output with a Close frame. The accepted frames still commit.
 func (s *socket) abortOutput(closeStatus closure) {
-	if s.state == socketFlushing && !s.isSubscribed() && s.firstUnicast == s.lastUnicast {
-		return // at most its Close frame is left
+	if s.state == socketFlushing && !s.isSubscribed() && s.firstUnicast == s.lastUnicast && !s.getCloseWatch().isAwaitingInput() {
+		return // at most its Close frame is left, and the next flush writes it
 	}
 	s.appendCloseEvent(closeStatus)
 	s.queueClose(closeStatus)

@@ -241,7 +241,10 @@ func (s *socket) fillWriteBuffer() (hasMore bool) {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
 			switch {
-			case s.download.isWithheld(u) || u.closeWatch.isAwaitingInput():
+			case s.download.isWithheld(u):
+				return false
+			case u.closeWatch.isAwaitingInput():
+				s.unsubscribeFromBroadcasts() // Later broadcasts are not its output, so they must not make it a slow reader.
 				return false
 			case u.prefetch.hasChunk():
 				s.appendBlobFragment(u.prefetch.takeFragment(f.worker.getFragmentSize()))

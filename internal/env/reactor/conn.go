@@ -153,6 +153,7 @@ func (c *conn) readOnce() (isBufferFull bool) {
 			c.closeWithError(os.NewSyscallError("read", err))
 		}
 	case size == 0:
+		env.NotifyInputEnd(c.handler)
 		c.closeWithError(io.EOF)
 	case c.handler != nil:
 		c.handler.OnData(c.loop.readBuffer[:size])

@@ -2,6 +2,7 @@ package simenv
 
 import (
 	"container/list"
+	"errors"
 	"io"
 	"net/netip"
 	"syscall"
@@ -126,7 +127,12 @@ func (c *conn) release() {
 func (c *conn) fail(err error) {
 	if c.isMoving {
 		c.process.Post(func() { c.fail(err) })
-	} else if !c.isClosed() {
+		return
+	}
+	if errors.Is(err, io.EOF) && !c.isClosed() {
+		env.NotifyInputEnd(c.handler)
+	}
+	if !c.isClosed() {
 		c.Abort()
 		c.handler.OnClose(err)
 	}

@@ -134,8 +134,17 @@ func (c *Conn) decryptRecords() {
 	}
 	// As without TLS, a paused reader learns of the end of its input only when it resumes.
 	isEndDeferred := c.isReadPaused && errors.Is(err, io.EOF)
+	if errors.Is(err, io.EOF) && !isEndDeferred {
+		c.notifyInputEnd()
+	}
 	if err != nil && !errors.Is(err, errWouldBlock) && !isEndDeferred {
 		c.closeWithError(err)
+	}
+}
+
+func (c *Conn) notifyInputEnd() {
+	if c.isEstablished && !c.isClosed {
+		env.NotifyInputEnd(c.handler)
 	}
 }
 
@@ -278,6 +287,8 @@ func (c transportHandler) OnData(data []byte) {
 		c.transport.handshake.chunks <- bytes.Clone(data)
 	}
 }
+
+func (c transportHandler) OnInputEnd() { c.notifyInputEnd() }
 
 func (c transportHandler) OnDrained() {
 	if c.isEstablished {
