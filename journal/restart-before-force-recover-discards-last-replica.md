@@ -1,13 +1,17 @@
-# A restart before `force-recover` gives up the last replica for one corrupt block
+# A restart before `force-recover` gave up the last replica for one corrupt block
 
-**Open.** **Found by** an independent tester of storage, a model, on real processes.
+**Found by** an independent tester of storage, a model, on real processes.
 
 **Symptom.** Two disks were lost, and the third had one corrupt block. That store restarted and renamed its database. `force-recover --from` it then succeeded at index 0, and all 50 sampled rooms opened empty. Without the restart, 39 of them had their data.
 
-**Cause.** `Store.hasOnlyCopy` considers a missing leader only for a database that it already keeps. That mark is in memory, and is first set only for a sole voter. The scrub at startup therefore gives up the database of a shard with three voters, although two are gone.
+**Cause.** A store gave up a corrupt database unless it was a sole voter. It took the list of voters for evidence of other copies. The same held in a joint configuration, and for three stores that all found corruption.
 
-**Why it is open.** The store could keep its database whenever a shard has no leader. But no shard has a known leader just after a start, so this would change the ordinary repair of every corrupt store: a kept database is replaced only when all its shards have a leader and three voters, which a cluster of two stores never has. That change has not been attempted.
+**Fix.** A store always keeps the database at first, and replaces it once every replica in it has been redundant for 5 s: the running voters on other stores form a quorum, in both halves of a joint configuration, and one of them has the committed entries and no known corruption. The heartbeat's `CanLead` carries the last fact, so the protocol is unchanged. It also makes the corrupt store hand its leaderships to stores that can read every room. `status` names the store.
 
-**Workaround.** Recover before restarting the last store. Otherwise keep `room-state.corrupt-N`, and restore a backup.
+A database that cannot be opened is still renamed at startup. A store without state of a shard now refuses to force it while it has renamed files, so no room opens empty beside its last copy unless the operator moves that away.
 
-**Test.** `TestRestartKeepsTheCorruptDatabaseOfTheLastReplica` is an expected failure.
+**Limit.** A peer whose scrub has not reached its own corrupt block counts as intact. It then keeps its database, so only the rooms of that block need the renamed directory.
+
+**Cost.** An ordinary repair begins about 6 s later, and waits while any shard of the store lacks such a quorum. A cluster of two stores keeps serving with the corrupt database instead of stopping, and does not repair it by itself.
+
+**Tests.** `corruptsource_test.go` in `internal/store`, from `TestRestartKeepsTheCorruptDatabaseOfTheLastReplica` on.

@@ -89,7 +89,9 @@ func recoverShards(c *adminCommand, shards []protocol.ShardID, template admin.Fo
 		group.Go(func() error {
 			request := template
 			request.Shard = shard
-			results[index], failures[index] = callMethod(c, admin.ForceRecover, request)
+			if results[index], failures[index] = callMethod(c, admin.ForceRecover, request); failures[index] != nil {
+				failures[index] = fmt.Errorf("shard %d: %w", shard, failures[index])
+			}
 			return nil
 		})
 	}

@@ -59,6 +59,8 @@ type testNode struct {
 	gateway      protocol.GatewayReport
 	onOrder      func(*protocol.Order) ([]byte, error)
 	removalCount int
+	// holdOrder, if set, replaces onOrder, and the order gets no reply.
+	holdOrder func()
 
 	server           *storetest.Store
 	disk             *protocol.View
@@ -154,7 +156,13 @@ func (c *testCluster) startNode(role protocol.Role, id protocol.NodeID, options 
 	config.AdvertiseAddress = config.Machine + ":1"
 	n := &testNode{Process: c.NewProcess(config.Machine), disk: config.InitialView}
 	config.OnRemoved = func(protocol.Incarnation) { n.removalCount++ }
-	config.OnOrder = func(order *protocol.Order, reply func([]byte, error)) { reply(n.onOrder(order)) }
+	config.OnOrder = func(order *protocol.Order, reply func([]byte, error)) {
+		if n.holdOrder != nil {
+			n.holdOrder()
+		} else {
+			reply(n.onOrder(order))
+		}
+	}
 	config.OnView = func(view *membership.View) {
 		n.disk = view.View
 		c.checkView(view)

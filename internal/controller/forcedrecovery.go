@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -68,7 +69,13 @@ func (call *adminCall) forceRecovery(request admin.ForceRecoverRequest) {
 	call.witness.RecordForcedRecovery(request.Shard, store.diskHistory)
 	order := protocol.Order{Kind: protocol.OrderForceRecover, Shard: request.Shard, StoppedControllers: request.StoppedControllers}
 	order.Deadline = store.heartbeat.SentAt + int64(store.heartbeat.ExtraDelay+recoveryOrderLifetime)
-	store.sendOrder(order, func(_ []byte, err error) { call.sendReply(result, err) })
+	store.sendOrder(order, func(_ []byte, err error) {
+		// The client must not retry, because a second order could go to another store, and lose what only this one has.
+		if errors.Is(err, errOrderTimeout) || errors.As(err, new(retryableError)) {
+			err = fmt.Errorf("%s; %s", err.Error(), admin.ForceRecover.UnknownOutcome)
+		}
+		call.sendReply(result, err)
+	})
 }
 
 // chooseRecoverySource returns the store from which request should recover its shard.

@@ -61,6 +61,8 @@ func (c *clusterState) listNodeProblems(p *peer) []finding {
 		return newProblem("%s %q does not heartbeat", p.Role, p.ID)
 	case p.store.IsDiskFull:
 		return newProblem("store %q refuses writes because its disk is full", p.ID)
+	case p.hasCorruptState:
+		return newProblem("store %q has a corrupt database, and keeps it until other stores can restore all its shards; rooms that it cannot read need an intact replica", p.ID)
 	case p.lacksReplicaSpace:
 		return newProblem("store %q gets no further replicas, because the last one did not fit on its disk", p.ID)
 	case c.omitsController(p):

@@ -16,6 +16,8 @@ import (
 // orderTimeout bounds the wait for a node's reply to an order.
 const orderTimeout = time.Minute
 
+var errOrderTimeout = fmt.Errorf("did not reply within %v", orderTimeout)
+
 // session is a link from a node's agent.
 type session struct {
 	controller *Controller
@@ -206,7 +208,7 @@ func (p *peer) sendOrder(order protocol.Order, done func(body []byte, err error)
 	s.lastOrderID++
 	order.ID = s.lastOrderID
 	timer := s.controller.loop.AfterFunc(orderTimeout, func() {
-		s.finishOrder(order.ID, nil, fmt.Errorf("%s %q did not reply within %v", p.Role, p.ID, orderTimeout))
+		s.finishOrder(order.ID, nil, fmt.Errorf("%s %q %w", p.Role, p.ID, errOrderTimeout))
 	})
 	s.orderCallbacks[order.ID] = func(body []byte, err error) {
 		timer.Stop()

@@ -151,7 +151,15 @@ func (s *Store) checkRecoveryOrder(order *protocol.Order) error {
 	}) {
 		return fmt.Errorf("shard %d needs no recovery: it has a leader again", order.Shard)
 	}
-	return nil
+	if s.replicas.HasStoredState(order.Shard) {
+		return nil
+	}
+	paths, err := s.directory.listQuarantinedFiles()
+	if err == nil && len(paths) > 0 {
+		err = fmt.Errorf("store %q has no state of shard %d, so its rooms would restart empty, and the damaged files %q may have the last copy; "+
+			"recover from another store, or move those files out of the data directory to accept an empty shard", s.config.ID, order.Shard, paths)
+	}
+	return err
 }
 
 func (s *Store) bootstrapCluster(view *protocol.View, done func(error)) {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
@@ -85,20 +84,75 @@ func TestKeptDatabaseIsReplacedOnlyAfterItsPeersCanElectALeader(t *testing.T) {
 	c.waitUntilReady()
 }
 
-func TestRestartKeepsTheCorruptDatabaseOfTheLastReplica(t *testing.T) {
-	if knownissue.ExpectFailure(t, `the last replica has renamed its database`) {
-		return
-	}
-	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
-	source := c.nodes[0]
-	rooms := c.createRandomRooms()
+// startCorruptStores stops all stores, and restarts the first storeCount with a corrupt block that has the header of rooms[500].
+func startCorruptStores(t *testing.T, storeCount int) (c *cluster, rooms []protocol.RoomID) {
+	c = startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
+	rooms = c.createRandomRooms()
+	c.executeAll(newCommit(rooms[0], 1, 1))
 	for _, n := range c.nodes {
 		c.powerOff(n)
 	}
-	c.corruptHeader(source, rooms[500])
+	for _, n := range c.nodes[:storeCount] {
+		c.corruptHeader(n, rooms[500])
+		c.startNode(n)
+	}
+	return c, rooms
+}
+
+func TestRestartKeepsTheCorruptDatabaseOfTheLastReplica(t *testing.T) {
+	c, rooms := startCorruptStores(t, 1)
+	source := c.nodes[0]
+	c.world.RunFor(10 * time.Second)
+	require.False(t, c.hasQuarantinedDatabase(source), "the last replica has renamed its database")
+
+	require.Empty(t, c.sendOrder(source.config.ID, protocol.Order{Kind: protocol.OrderForceRecover, Shard: 1}))
+	header := c.execute(protocol.Command{Operation: protocol.OpInspect, Room: rooms[0]}).Header
+	require.Equal(t, protocol.FencedOwner, header.Owner)
+	require.Len(t, c.execute(newLoad(rooms[0], header.Epoch, header.CommitSeq)).Page.Entries, 1)
+}
+
+func TestStoresKeepTheirDatabasesIfAllAreCorrupt(t *testing.T) {
+	c, rooms := startCorruptStores(t, 3)
+	c.world.RunFor(15 * time.Second)
+	require.False(t, slices.ContainsFunc(c.nodes, c.hasQuarantinedDatabase))
+	c.requireCommits(rooms[0], 1)
+}
+
+func TestCorruptStoreKeepsItsVoteUntilTheQuorumDoesNotNeedIt(t *testing.T) {
+	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
+	rooms, corrupt := c.createRandomRooms(), c.nodes[0]
+	c.powerOff(corrupt)
+	c.corruptHeader(corrupt, rooms[500])
+	c.startNode(corrupt)
+	c.world.RunFor(2 * time.Second)
+	c.powerOff(c.nodes[2])
+	c.world.RunFor(15 * time.Second)
+	require.False(t, c.hasQuarantinedDatabase(corrupt))
+	require.Zero(t, corrupt.readMetric("roomd_store_led_shards"), "the intact store leads")
+	c.requireCommits(rooms[500], 0)
+	c.executeAll(newCommit(rooms[0], 1, 1))
+
+	c.startNode(c.nodes[2])
+	c.waitUntil(func() bool { return c.hasQuarantinedDatabase(corrupt) })
+	c.waitUntilReady()
+}
+
+func TestStoreRefusesToRestartAShardEmptyBesideARenamedDatabase(t *testing.T) {
+	c := startCluster(t, 1, frequentCheckpoints)
+	source := c.nodes[0]
+	c.executeAll(newAcquire(room, hostA))
+	for _, n := range c.nodes {
+		c.powerOff(n)
+	}
+	renamed, err := roomstate.QuarantineDirectory(source.disk, dataDir+"/room-state")
+	require.NoError(t, err)
 	c.startNode(source)
 	c.world.RunFor(3 * time.Second)
-	require.False(t, c.hasQuarantinedDatabase(source), "the last replica has renamed its database")
+	order := protocol.Order{Kind: protocol.OrderForceRecover, Shard: 1}
+	require.Contains(t, c.sendOrder(source.config.ID, order), renamed)
+
+	require.NoError(t, source.disk.RemoveAll(renamed))
+	require.Empty(t, c.sendOrder(source.config.ID, order))
 }
 
 func (c *cluster) hasQuarantinedDatabase(n *storeNode) bool {

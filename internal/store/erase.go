@@ -41,12 +41,20 @@ func (s *Store) eraseRoom(l *link.Link, request *protocol.EraseRequest) {
 // checkQuarantine fails if the store has renamed files as damaged. It can neither rewrite
 // those nor delete them, because they may be the last copy of other rooms.
 func (d *dataDirectory) checkQuarantine() error {
+	paths, err := d.listQuarantinedFiles()
+	if err == nil && len(paths) > 0 {
+		err = fmt.Errorf("it cannot rewrite the damaged files %q; delete them once they are no longer needed", paths)
+	}
+	return err
+}
+
+// listQuarantinedFiles returns the sorted paths of the files and directories that the store has renamed as damaged.
+func (d *dataDirectory) listQuarantinedFiles() (paths []string, err error) {
 	fileSystem := d.config.FS
-	var paths []string
 	for _, directory := range []string{d.config.DataDir, d.getPath(logDirectory)} {
 		names, err := fileSystem.List(directory)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, name := range names {
 			if roomstate.IsQuarantineName(name) || wal.IsQuarantineName(name) {
@@ -54,9 +62,6 @@ func (d *dataDirectory) checkQuarantine() error {
 			}
 		}
 	}
-	if len(paths) > 0 {
-		slices.Sort(paths)
-		return fmt.Errorf("it cannot rewrite the damaged files %q; delete them once they are no longer needed", paths)
-	}
-	return nil
+	slices.Sort(paths)
+	return paths, nil
 }

@@ -37,9 +37,7 @@ func (s *Store) measureDisk() {
 	s.checkMemory() // a restore or a drop also frees memory
 	s.metrics.dirtyBytes.Set(float64(s.rooms.GetDirtyBytes()))
 	s.metrics.scrubPasses.Set(float64(s.rooms.GetScrubPassCount()))
-	if !s.rooms.IsUnrepairable() {
-		s.metrics.unrepairableDamage.Set(0)
-	}
+	s.publishCorruption()
 	s.metrics.cacheBytes.Set(float64(s.rooms.GetCacheBytes()))
 	if s.resources.isMeasuringDisk {
 		return

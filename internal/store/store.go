@@ -23,7 +23,8 @@ import (
 )
 
 // keptDatabaseReplacementDelay lets the other voters learn that the last change of configuration is committed.
-// It exceeds the election timeout, so a leader that cannot tell a quorum steps down first.
+// It exceeds the election timeout, so a leader that cannot tell a quorum steps down first. It also
+// gives the scrubs of stores that started together time to report their own corruption.
 const keptDatabaseReplacementDelay = 5 * time.Second
 
 // Store is a running store. It must be used only on its loop.
@@ -166,7 +167,7 @@ func (s *Store) openReplicas() (err error) {
 		ChangeRetention:  changeRetention,
 		OnDamage:         func(shard protocol.ShardID, cause error) { s.replicas.ReportCorruption(shard, cause) },
 		IsOnlyCopy:       s.hasOnlyCopy,
-		OnUnrepairable:   func() { s.metrics.unrepairableDamage.Set(1) },
+		OnUnrepairable:   s.publishCorruption,
 	})
 	if err != nil {
 		return err
@@ -195,17 +196,10 @@ func (s *Store) openReplicas() (err error) {
 	return err
 }
 
-// hasOnlyCopy reports whether the store is the sole voter of any shard. A database that was kept for that
-// reason remains the only copy until no shard has depended on it for keptDatabaseReplacementDelay.
+// hasOnlyCopy reports whether a corrupt database must be kept. It is kept when its corruption is
+// found, and until every replica in it has been redundant for keptDatabaseReplacementDelay.
 func (s *Store) hasOnlyCopy() bool {
-	statuses := s.replicas.GetStatus()
-	if !s.rooms.IsUnrepairable() {
-		s.keptDatabaseDeadline = 0
-		return slices.ContainsFunc(statuses, func(status protocol.ReplicaStatus) bool {
-			return slices.Equal(status.Voters, []protocol.NodeID{s.config.ID})
-		})
-	}
-	if slices.ContainsFunc(statuses, s.isReplicaRequired) {
+	if !s.rooms.IsUnrepairable() || !s.replicas.AreAllReplicasRedundant() {
 		s.keptDatabaseDeadline = 0
 		return true
 	}
@@ -215,12 +209,15 @@ func (s *Store) hasOnlyCopy() bool {
 	return s.loop.Now() < s.keptDatabaseDeadline
 }
 
-// isReplicaRequired reports whether the shard of status has no leader, as after a canceled forced recovery,
-// or may have no quorum without this store. In a joint configuration, the outgoing voters need a quorum too.
-func (s *Store) isReplicaRequired(status protocol.ReplicaStatus) bool {
-	const minRedundantVoterCount = 3
-	isUnstable := status.Leader == "" || s.replicas.HasJointConfiguration(status.Shard)
-	return isUnstable && !s.replicas.IsReplicaSuperseded(status.Shard) || len(status.Voters) < minRedundantVoterCount
+// publishCorruption tells the metrics and the peers whether the store keeps a corrupt database.
+func (s *Store) publishCorruption() {
+	isCorrupt := s.rooms.IsUnrepairable()
+	s.replicas.SetStateCorrupt(isCorrupt)
+	if isCorrupt {
+		s.metrics.unrepairableDamage.Set(1)
+	} else {
+		s.metrics.unrepairableDamage.Set(0)
+	}
 }
 
 func (s *Store) acceptLink(l *link.Link) link.Handler {

@@ -64,10 +64,11 @@ func startCall[Request, Result any](client *Client, method Method[Request, Resul
 	}
 	identity := protocol.Identity{Node: "admin", Role: protocol.RoleAdmin}
 	c := &call{
-		client:        client,
-		endpoint:      link.NewEndpoint(client.Loop, identity, client.LinkTLS, slog.New(slog.DiscardHandler)),
-		request:       protocol.AdminRequest{CallID: client.Loop.Rand().Uint32(), Method: method.Name, Body: body},
-		allowsStandby: method.AllowsStandby,
+		client:         client,
+		endpoint:       link.NewEndpoint(client.Loop, identity, client.LinkTLS, slog.New(slog.DiscardHandler)),
+		request:        protocol.AdminRequest{CallID: client.Loop.Rand().Uint32(), Method: method.Name, Body: body},
+		allowsStandby:  method.AllowsStandby,
+		unknownOutcome: method.UnknownOutcome,
 		done: func(body []byte, err error) {
 			var result Result
 			if err == nil {

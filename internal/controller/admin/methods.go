@@ -15,6 +15,9 @@ type Method[Request, Result any] struct {
 	Name string
 	// AllowsStandby says that any controller serves the method if none is active.
 	AllowsStandby bool
+	// UnknownOutcome, unless it is empty, says that a request must not run twice. One that a controller
+	// may have received and has not answered is not repeated, and fails with this text after the cause.
+	UnknownOutcome string
 }
 
 var (
@@ -42,7 +45,11 @@ var (
 	// ForceRecover restarts a shard that has lost its quorum from one replica. It
 	// can lose acknowledged writes, so it first watches the shard for 3 seconds, and
 	// is refused if the shard has a leader at any time.
-	ForceRecover = Method[ForceRecoverRequest, ForceRecoverResult]{Name: "force-recover", AllowsStandby: true}
+	ForceRecover = Method[ForceRecoverRequest, ForceRecoverResult]{
+		Name: "force-recover", AllowsStandby: true,
+		UnknownOutcome: "the outcome is unknown, and a store may still complete the recovery. Before you start other stores or repeat the command, " +
+			`run "roomd status" while the chosen store runs: the shard then has a leader if it was recovered, and its recovery "is pending" until that is decided`,
+	}
 )
 
 // The default and the limit of [InitRequest.ShardCount].

@@ -27,6 +27,8 @@ type environment struct {
 	isClosed      bool
 	// hasUnlistedAddress says that view lists the store at another address, so that only its peers can reach it.
 	hasUnlistedAddress bool
+	// hasCorruptState is the argument of [Node.SetStateCorrupt].
+	hasCorruptState bool
 	// isLineageDurable says that the log has a startup record of this process.
 	isLineageDurable bool
 	// knownRecoveries are the completed forced recoveries that a controller or a peer has stated.
@@ -53,7 +55,7 @@ func (e *environment) getPlacement(shard protocol.ShardID) protocol.ShardPlaceme
 
 // canLead reports whether the store accepts leadership transfers and keeps its leaderships.
 func (e *environment) canLead() bool {
-	return !e.isHandingOver && !e.hasUnlistedAddress && e.disk.monitor.isHealthy(e.now)
+	return !e.isHandingOver && !e.hasUnlistedAddress && !e.hasCorruptState && e.disk.monitor.isHealthy(e.now)
 }
 
 // isFaulty reports whether store, which may be this one, is in the list of [Node.SetFaultyStores].

@@ -12,7 +12,7 @@ import (
 // A forced recovery excludes every other replica of its shard. Whatever those acknowledge afterwards would be lost as well.
 //
 //   - A replica that learns of a completed recovery with a higher generation never runs again.
-//   - A voter that learns of an attempt stops, and recovers as after a restart. It runs again if all voters answer and none was forced.
+//   - A voter that learns of an attempt stops, and recovers as after a restart. It runs again if all members answer and none was forced.
 //   - A replica deletes its data only for a recovery that knew of its history; see [protocol.AreHistoriesOrdered].
 
 // AddForcedRecoveries takes completed recoveries of any shards, and stops the replicas that they exclude.
@@ -113,6 +113,16 @@ func (g *group) discardReportsBeforeAttempt() {
 	}
 }
 
+// listPossibleSources returns the stores that may still complete an attempted forced recovery, which would erase whatever the
+// replica acknowledged meanwhile. Any member can be the source, and a store answers no query while its recovery is pending.
+func (g *group) listPossibleSources() []protocol.NodeID {
+	r := &g.recovery
+	if r.isComplete || g.env.continuity.GetAttestedGeneration(g.shard) <= max(g.getGeneration(), r.findFailedGeneration()) {
+		return nil
+	}
+	return r.newest.listNodes(func(member protocol.Replica) bool { return r.isUnresponsive(member.Node) })
+}
+
 // listUnorderedStores returns the stores that report a history which cannot be ordered with the replica's.
 // It returns none if another replica serves this history already, because waiting would then protect nothing.
 func (g *group) listUnorderedStores() (stores []protocol.NodeID) {
@@ -141,6 +151,8 @@ func (g *group) explainExclusion() string {
 		return reason
 	case g.phase == phaseRecovering && len(g.listUnorderedStores()) > 0:
 		return fmt.Sprintf("the replicas on %v are from a forced recovery that may be later than that of this one; %s", g.listUnorderedStores(), remedy)
+	case g.phase == phaseRecovering && len(g.listPossibleSources()) > 0:
+		return fmt.Sprintf("a controller knows of a later forced recovery, whose outcome is unknown: no answer from %v", g.listPossibleSources())
 	}
 	return ""
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const missedValueCount = 3
@@ -71,4 +73,67 @@ func TestStoreWithAPendingForcedRecoveryAnswersNoQuery(t *testing.T) {
 		}
 	}
 	cluster.requireUnavailable(0)
+}
+
+// beginPendingRecovery makes source accept a forced recovery whose checkpoint fails with an unknown outcome.
+func (c *testCluster) beginPendingRecovery(source *testStore) {
+	source.isDiskFull, source.hasAmbiguousErrors = true, true
+	var failure error
+	source.node.RequestForcedRecovery(0, nil, func(err error) { failure = err })
+	c.world.RunFor(2 * time.Second)
+	require.ErrorContains(c.t, failure, "is pending")
+}
+
+// Any three of the other voters intersect every quorum. The pending recovery would erase what they acknowledged.
+func TestFourOfFiveVotersWaitForAPendingForcedRecovery(t *testing.T) {
+	cluster := startCluster(t, 5, 1, 5)
+	cluster.commitValues(0, 3)
+	source, others := cluster.stores[0], cluster.stores[1:]
+	for _, store := range others {
+		store.isCutOffFromWitnesses = true
+	}
+	cluster.beginPendingRecovery(source)
+	for _, store := range others {
+		store.isCutOffFromWitnesses = false
+		cluster.world.RunFor(2 * time.Second)
+	}
+	cluster.requireUnavailable(0)
+	require.Contains(t, others[0].getStatus(0).WaitReason, "no answer from [store-0]")
+
+	source.isDiskFull = false
+	cluster.waitUntilSettled()
+}
+
+func TestVotersWaitForAPendingForcedRecoveryOfALearner(t *testing.T) {
+	cluster := startCluster(t, 4, 1, 3)
+	source, voters := cluster.stores[3], cluster.stores[:3]
+	cluster.changePlacement(0, cluster.stores[1:]...)
+	cluster.publishView()
+	cluster.waitUntil(5*time.Second, "the learner has a replica", func() bool { return source.node.groups[0] != nil })
+	require.Equal(t, []protocol.NodeID{source.id}, source.getStatus(0).Learners)
+	for _, store := range voters {
+		store.kill()
+	}
+	cluster.beginPendingRecovery(source)
+	for _, store := range voters {
+		store.start()
+	}
+	cluster.world.RunFor(5 * time.Second)
+	cluster.requireUnavailable(0)
+
+	source.isDiskFull = false
+	cluster.waitUntilSettled()
+}
+
+func TestFiveVotersNeedOnlyAQuorumOnceAllHaveDisprovedAForcedRecovery(t *testing.T) {
+	cluster := startCluster(t, 5, 1, 5)
+	cluster.witnesses[0].RecordForcedRecovery(0, cluster.stores[0].node.GetDiskHistory())
+	cluster.world.RunFor(time.Second)
+	cluster.waitUntilSettled()
+
+	restarted := cluster.stores[1]
+	cluster.stores[0].kill()
+	restarted.powerOff()
+	restarted.start()
+	cluster.waitUntil(5*time.Second, "the replica has a leader", func() bool { return restarted.getStatus(0).WaitReason == "" })
 }

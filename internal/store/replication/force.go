@@ -105,7 +105,7 @@ func (n *Node) undoForcedRecovery(forced, previous *group) {
 	n.machine.RevertShard(forced.shard)
 }
 
-// explainPendingRecovery describes a forced recovery whose checkpoint has failed with an unknown outcome.
+// explainPendingRecovery describes a forced recovery that the store has accepted, and has neither completed nor canceled.
 func (g *group) explainPendingRecovery() string {
 	return fmt.Sprintf("the forced recovery of shard %d is pending, and takes effect once store %q can write its state; keep that store stopped to prevent this", g.shard, g.env.id)
 }

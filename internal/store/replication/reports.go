@@ -25,7 +25,7 @@ func (g *group) tickQueries() {
 
 func (g *group) sendQueries() {
 	r := &g.recovery
-	stores := slices.Concat(r.newest.listNodes(isVoter), g.getPlacement().Stores, []protocol.NodeID{r.lastSender})
+	stores := slices.Concat(r.newest.listNodes(isVoter), g.getPlacement().Stores, []protocol.NodeID{r.lastSender}, g.listPossibleSources())
 	if r.newest.isSoleVoter(g.id) {
 		stores = append(stores, g.listKnownStores()...)
 	}

@@ -71,7 +71,11 @@ func (n *Node) GetStatus() []protocol.ReplicaStatus {
 	statuses := make([]protocol.ReplicaStatus, 0, len(n.sortedGroups))
 	for _, g := range n.sortedGroups {
 		if g.phase != phaseDropping {
-			statuses = append(statuses, g.getStatus())
+			status := g.getStatus()
+			if n.requestedGenerations[g.shard] != 0 && status.WaitReason != "" {
+				status.WaitReason = g.explainPendingRecovery()
+			}
+			statuses = append(statuses, status)
 		}
 	}
 	return statuses
@@ -123,6 +127,8 @@ func (g *group) getWaitReason() string {
 		return fmt.Sprintf("the replica waits for a leader to replace it, because %v", g.damage)
 	case g.env.disk.checkpoints.err != nil && g.isForcedRecoveryPending():
 		return fmt.Sprintf("%s: %v", g.explainPendingRecovery(), g.env.disk.checkpoints.err)
+	case g.isForcedRecoveryPending():
+		return g.explainPendingRecovery()
 	case g.env.disk.wal.Err() != nil:
 		return fmt.Sprintf("the log cannot be written: %v", g.env.disk.wal.Err())
 	case g.env.disk.checkpoints.err != nil:
@@ -151,17 +157,4 @@ func (g *group) explainRecovery() string {
 		cause = "the store has no view"
 	}
 	return fmt.Sprintf("the replica has restarted and cannot verify that its disk is current (%s): %s", g.recovery.explainMissingProof(g.env.continuity), cause)
-}
-
-// IsReplicaSuperseded reports whether this node's replica of shard is damaged, and its peers have
-// committed a later configuration. Such a replica follows no leader, although the shard has had one.
-func (n *Node) IsReplicaSuperseded(shard protocol.ShardID) bool {
-	g := n.groups[shard]
-	return g != nil && g.phase == phaseDamaged && g.recovery.newest.Version > g.configuration.Version
-}
-
-// HasJointConfiguration reports whether this node's replica of shard has applied a joint configuration and not left it.
-func (n *Node) HasJointConfiguration(shard protocol.ShardID) bool {
-	g := n.groups[shard]
-	return g != nil && g.configuration.isJoint()
 }

@@ -35,7 +35,7 @@ const healthCheckInterval = time.Second
 
 var errDamaged = errors.New("roomstate: the shard is damaged and waits for a snapshot")
 
-var errKeptCorruption = errors.New("roomstate: the database was found corrupt while it was the only copy")
+var errKeptCorruption = errors.New("roomstate: the database was found corrupt earlier, and was kept until its shards had other replicas")
 
 // Config configures a [Machine]. Every field is required.
 type Config struct {
@@ -47,7 +47,7 @@ type Config struct {
 	CacheBytes int
 	// OnDamage reports that the state of shard is lost until a snapshot replaces it. It may repeat.
 	OnDamage func(shard protocol.ShardID, cause error)
-	// IsOnlyCopy reports whether a shard has no other replica from which it could be restored.
+	// IsOnlyCopy reports whether a shard is not known to have another replica from which it could be restored.
 	IsOnlyCopy func() bool
 	// OnUnrepairable reports the first corruption in a database that is kept because it is the only copy.
 	OnUnrepairable func()
@@ -278,7 +278,7 @@ func (m *Machine) handleCorruption(cause error) {
 		m.replaceDatabase(cause)
 	} else if !m.isUnrepairable {
 		m.isUnrepairable = true
-		m.config.Logger.Error("the room database is corrupt and has no other replica; serving the rooms that are intact", "error", cause)
+		m.config.Logger.Error("the room database is corrupt; serving its intact rooms until the other replicas can restore all its shards", "error", cause)
 		m.config.OnUnrepairable()
 	}
 }
