@@ -12,7 +12,7 @@ import (
 //
 //  1. A Migrate fails, and blockedCloses records it.
 //  2. The next attempt rejects that migration without running it. Nothing is then partly converted, so the attempt
-//     continues with the other close events, records each one that needs the migration too, and is rolled back.
+//     continues to its end, records each close event that needs the migration too, and is rolled back.
 //  3. The last attempt discards the recorded events, and runs the others.
 const (
 	// maxBlockedObjects is the number of objects from which all close events are postponed.
@@ -102,11 +102,11 @@ func (o *objectState) checkBlockedMigration() error {
 }
 
 // tryCloseBeforeDelete is like handleClose. If closed needs a rejected migration, it instead blocks that
-// event, clears the turn's failure, and returns it as rejection, with which the caller must fail the turn.
-func (r *room) tryCloseBeforeDelete(closed *closeRecord) (rejection, err error) {
+// event, and moves the turn's failure to turn.rejection, so that the transaction continues and then fails.
+func (r *room) tryCloseBeforeDelete(closed *closeRecord) (err error) {
 	t := &r.turn
 	if t.failure != nil {
-		return nil, t.failure
+		return t.failure
 	}
 	func() {
 		defer func() {
@@ -117,17 +117,31 @@ func (r *room) tryCloseBeforeDelete(closed *closeRecord) (rejection, err error) 
 		err = r.handleClose(closed)
 	}()
 	if err == nil && t.failure == nil {
-		return nil, nil
+		return nil
 	}
 	// The turn has no failure if the type of the closed socket's own object is missing.
 	failure := findRejection(cmp.Or(t.failure, err))
 	if failure == nil {
-		return nil, cmp.Or(err, t.failure)
+		return cmp.Or(err, t.failure)
 	}
 	t.blockedCloses.addScope(failure.closeScope)
 	t.dequeueClose(closed)
 	t.failure = nil
-	return failure, nil
+	t.rejection = failure
+	return nil
+}
+
+// applyRejection makes t.rejection the turn's failure, because a later one may be due to the close handler that it interrupted.
+// It returns false if there is none, or if a failed migration takes precedence because it blocks further close events.
+func (t *turn) applyRejection() bool {
+	if t.rejection == nil {
+		return false
+	}
+	if failure, isMigration := errors.AsType[*migrationError](replaceFaultyError(t.failure)); isMigration && failure.closeScope.objectPrefix != "" {
+		return false
+	}
+	t.failure = t.rejection
+	return true
 }
 
 // findRejection returns the cause of err if that is a rejected migration which a close event needed, or nil.

@@ -31,18 +31,7 @@ func (o *objectState) runCloseHandlersBeforeDelete() error {
 
 func (r *room) runCloseHandlersInSubtree(objectPrefix string) (err error) {
 	outerScope := r.turn.closeScope // not zero if a close handler has called Delete
-	var rejection error
-	defer func() {
-		r.turn.closeScope = outerScope
-		if rejection == nil {
-			return
-		}
-		// A later failure may be due to a handler that the rejection interrupted. Only a failed migration takes precedence.
-		if _, isMigration := errors.AsType[*migrationError](replaceFaultyError(r.turn.failure)); !isMigration {
-			r.turn.failure = rejection
-			err = rejection
-		}
-	}()
+	defer func() { r.turn.closeScope = outerScope }()
 	for {
 		index := slices.IndexFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(objectPrefix) })
 		if index < 0 {
@@ -54,7 +43,8 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) (err error) {
 			r.turn.dequeueClose(closed) // Delete discards the event together with its object.
 			continue
 		}
-		if !isDeleted && r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
+		// A close event that precedes a resuming open is never postponed, because that would reverse their order.
+		if !isDeleted && !r.turn.isClosingPreviousSocket && r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
 			r.turn.dequeueClose(closed)
 			initialSize := r.turn.size
 			r.postponeClose(closed)
@@ -62,9 +52,7 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) (err error) {
 			continue
 		}
 		if isDeleted {
-			var closeRejection error
-			closeRejection, err = r.tryCloseBeforeDelete(closed)
-			rejection = cmp.Or(rejection, closeRejection)
+			err = r.tryCloseBeforeDelete(closed)
 		} else {
 			err = r.handleClose(closed)
 		}

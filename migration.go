@@ -86,7 +86,13 @@ func (r *room) runForMigration(m *migration, isCloseHandler bool, call func() er
 	}
 	initialSize, outerExemptSize := t.size, t.exemptSize
 	t.exemptSize = initialSize
-	if err := r.callOrFailTurn(call, func(cause error) error { return t.recordMigrationFailure(m, isCloseHandler, cause) }); err != nil {
+	earlierRejection := t.rejection
+	if err := r.callOrFailTurn(call, func(cause error) error {
+		if t.rejection != earlierRejection {
+			t.applyRejection() // The call may have failed only because its Delete continued after the rejection.
+		}
+		return t.recordMigrationFailure(m, isCloseHandler, cause)
+	}); err != nil {
 		return err
 	}
 	if t.exemptSize = outerExemptSize; t.migrationDepth == 0 {

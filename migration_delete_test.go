@@ -239,3 +239,123 @@ func TestDeleteRunsUnrelatedCloseHandlersOfSocketsThatMigrateClosed(t *testing.T
 	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
 	f.ElementsMatch([]string{"guest", "reader0", "reader1", "reader2", "reader3", "reader4"}, f.listClosedSubjects())
 }
+
+func TestDeleteRunsUnrelatedCloseHandlersIfManyMigrationsDelete(t *testing.T) {
+	f := newFixtureWithTeams(t, 0, 0)
+	deleteOrg := f.onRequest
+	for team := range 25 {
+		name := fmt.Sprint("team", team)
+		f.runTurn(func(root roomd.Object) { must(ensurePath(root, "org", name, "chat").EnsureChild("leaf", "notes")) })
+		f.connectAs(fmt.Sprint("author", team), "org/"+name+"/chat")
+		f.connectAs(fmt.Sprint("reader", team), "org/"+name)
+	}
+	roomType := f.newType()
+	roomType.Schema, roomType.ChildTypes[1].Migrate = 1, failMigration
+	roomType.ChildTypes[0].Migrate = func(object roomd.Object, _ uint32) error {
+		if !strings.HasPrefix(object.Name(), "team") {
+			return nil
+		}
+		chat, err := object.GetChild("chat")
+		if err != nil {
+			return err
+		}
+		return chat.Delete()
+	}
+	f.Deploy(roomType)
+	f.onRequest = deleteOrg
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	subjects := f.listClosedSubjects()
+	for team := range 25 {
+		f.Contains(subjects, fmt.Sprint("reader", team))
+	}
+}
+
+func TestManyDeletesInOneTurnRunUnrelatedCloseHandlers(t *testing.T) {
+	const teamCount = 25
+	f := newFixtureWithTeams(t, teamCount, 2)
+	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		for team := range teamCount {
+			if err := ensurePath(root, "org", fmt.Sprint("team", team)).Delete(); err != nil {
+				return roomd.Response{}, err
+			}
+		}
+		return roomd.Response{}, nil
+	}
+	f.deployLeafMigration(failMigration)
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.Len(f.listClosedSubjects(), teamCount, "the readers")
+}
+
+// Each author's OnClose leaves the key "partial" if GetChild fails. No attempt that sees this key may decide the outcome.
+func TestDeleteIgnoresFailuresThatAnInterruptedCloseHandlerCauses(t *testing.T) {
+	for _, caller := range []string{"Migrate", "handler"} {
+		t.Run(caller, func(t *testing.T) {
+			f := newFixtureWithTeams(t, 1, 2)
+			f.runTurn(func(root roomd.Object) { must(root.EnsureChild("leaf", "faulty")) })
+			onClose := f.onClose
+			f.onClose = func(object roomd.Object, socket roomd.Socket) error {
+				if err := onClose(object, socket); err != nil {
+					return errors.Join(err, getRoot(object).Storage().Put("partial", nil))
+				}
+				return nil
+			}
+			deleteTeam := func(org roomd.Object) (isPartial bool, err error) {
+				err = ensurePath(org, "team0").Delete()
+				return must(getRoot(org).Storage().Get("partial")) != nil, err
+			}
+			roomType := f.newType()
+			roomType.Schema, roomType.ChildTypes[1].Migrate = 1, failMigration
+			roomType.ChildTypes[0].Migrate = func(object roomd.Object, _ uint32) error {
+				if caller != "Migrate" || object.Name() != "org" {
+					return nil
+				}
+				isPartial, err := deleteTeam(object)
+				if err == nil && isPartial {
+					return errInjected
+				}
+				return err
+			}
+			f.Deploy(roomType)
+			f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+				if caller == "Migrate" {
+					return roomd.Response{}, root.Delete()
+				}
+				isPartial, err := deleteTeam(ensurePath(root, "org"))
+				if err == nil && isPartial {
+					err = getError(root.GetChild("faulty"))
+				}
+				return roomd.Response{}, err
+			}
+			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+			if caller == "Migrate" {
+				f.Contains(f.takeEvents(), "/org close guest 1000")
+			}
+		})
+	}
+}
+
+// The Delete in OnOpen blocks so many objects that the next attempt postpones the close events of all objects.
+func TestResumeRunsThePreviousCloseHandlerFirstIfOnOpenDeletes(t *testing.T) {
+	host, handler := newHost()
+	openChildSockets(host, handler)
+	for index := range protocol.SocketID(8) {
+		host.RunTurn(newOpenEvent(10+index, protocol.Request{Path: fmt.Sprint("org/", index)}))
+	}
+	host.RunTurn(newOpenEvent(3, protocol.Request{Subject: "eve", Session: "1"}))
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		if child.Name() == "org" {
+			return nil
+		}
+		return errInjected
+	})
+	var keysBeforeOpen []string
+	handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
+		return object.Storage().Put(socket.Subject(), nil)
+	}
+	handler.onOpen = func(root roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
+		keysBeforeOpen = listKeys(root, roomd.Range{})
+		return ensurePath(root, "org").Delete()
+	}
+	host.RunTurn(newOpenEvent(4, protocol.Request{Subject: "eve", Session: "1"}))
+	require.Equal(t, []string{"eve"}, keysBeforeOpen)
+}

@@ -2,9 +2,7 @@ package roomd_test
 
 import (
 	"bytes"
-	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -78,36 +76,5 @@ func TestRoomRunsAfterARollbackOfItsSchema(t *testing.T) {
 		deploySchema(host, handler, schema, nil, nil)
 		handler.onRequest = func(roomd.Object, *roomd.Request) (roomd.Response, error) { return roomd.Response{}, nil }
 		require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
-	}
-}
-
-func TestDeleteRunsUnrelatedCloseHandlersIfManyMigrationsDelete(t *testing.T) {
-	if knownissue.ExpectFailure(t, `does not contain "reader\d+"`) {
-		return
-	}
-	f := newFixtureWithTeams(t, 0, 0)
-	for team := range 25 {
-		name := fmt.Sprint("team", team)
-		f.runTurn(func(root roomd.Object) { must(ensurePath(root, "org", name, "chat").EnsureChild("leaf", "notes")) })
-		f.connectAs(fmt.Sprint("author", team), "org/"+name+"/chat")
-		f.connectAs(fmt.Sprint("reader", team), "org/"+name)
-	}
-	roomType := f.newType()
-	roomType.Schema, roomType.ChildTypes[1].Migrate = 1, failMigration
-	roomType.ChildTypes[0].Migrate = func(object roomd.Object, _ uint32) error {
-		if !strings.HasPrefix(object.Name(), "team") {
-			return nil
-		}
-		chat, err := object.GetChild("chat")
-		if err != nil {
-			return err
-		}
-		return chat.Delete()
-	}
-	f.Deploy(roomType)
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-	subjects := f.listClosedSubjects()
-	for team := range 25 {
-		f.Contains(subjects, fmt.Sprint("reader", team))
 	}
 }

@@ -27,10 +27,11 @@ var (
 )
 
 const (
-	// The texts identify three errors of the runtime whose types are not exported.
+	// The texts identify four errors of the runtime whose types are not exported.
 	missingTypeText = "is not in ChildTypes"
 	overflowText    = "exceeds MaxTurnSize together"
 	interruptedText = "an earlier attempt at this turn timed out"
+	rejectedText    = "failed in earlier attempts at this turn"
 	// bulkSocketCount sockets with the largest attachment exceed MaxTurnSize if their closes are stored.
 	bulkSocketCount = roomd.MaxTurnSize / roomd.MaxAttachmentSize
 	// maxTurnsPerEvent allows a turn for each socket.

@@ -53,6 +53,8 @@ type turn struct {
 	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.
 	blockedCloses    blockedCloses
 	failedMigrations []string
+	// rejection, unless nil, is the last rejected migration that a close event within Delete needed. The transaction cannot commit.
+	rejection *migrationError
 	// exemptSize is the part of size that does not count for the running function. For Migrate it is
 	// the size at its start, and for a handler what the elements of migrations and the postponed closes added.
 	exemptSize int
@@ -145,6 +147,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.activeTurn.Store(r.turn.number)
 	err := replaceFaultyError(r.runProtected(body))
 	r.turn.failure = replaceFaultyError(r.turn.failure)
+	if r.turn.applyRejection() {
+		err = r.turn.failure
+	}
 	err = r.turn.joinFailure(err)
 	r.activeTurn.Store(0)
 

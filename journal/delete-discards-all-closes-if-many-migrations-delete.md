@@ -1,4 +1,4 @@
-# `Delete` discards unrelated `OnClose` calls if many migrations call `Delete`
+# `Delete` discarded unrelated `OnClose` calls if many migrations called `Delete`
 
 **Found by.** An independent tester of [the fix for unrelated close handlers](delete-discards-unrelated-close-handlers.md), a model, on real
 processes.
@@ -6,11 +6,18 @@ processes.
 **Symptom.** Each of 25 children deletes a descendant in its `Migrate`, and one `OnClose` there needs an object that cannot be migrated. `Delete` of
 their parent succeeds, and runs none of the 26 unrelated calls. With 15 children it loses 3, and with 5 none. 697cb97 loses them too.
 
-**Cause.** The inner `Delete` returns its rejection through a running `Migrate`, which may then be half done, so the attempt must end. Each attempt
-gets past one child, and after 12 and 20 attempts `Delete` discards by object and then all.
+**Cause.** Each `Delete` ended the attempt once one of its close events had needed a rejected migration. An attempt thus got past one call of `Delete`,
+and after 12 and 20 attempts `Delete` discards by object and then all. A handler that deleted 25 children in a loop lost its calls in the same way.
+The broken rule: one attempt finds all close events that need a migration which has failed.
 
-**Fix.** Open, and not attempted. The first form of the earlier fix had no such bound and passed this case, but it could fail `Delete` or exceed the
-turn timeout, which was worse. The inner `Delete` could return nil in an attempt that is rolled back anyway, and leave the rejection to the outermost
-one.
+**Fix.** The rejection belongs to the transaction, which continues to its end and is then rolled back. A later failure in it may be due to the
+`OnClose` that the rejection interrupted, so it counts only if it is a failed migration that blocks further close events, and whose own `Delete` met no rejection.
 
-**Test.** `TestDeleteRunsUnrelatedCloseHandlersIfManyMigrationsDelete`, an expected failure.
+The same attempts could postpone the `OnClose` that must precede a resuming open, if `OnOpen` deleted eight objects that could not be migrated. That call is now never postponed.
+
+**Cost.** In the attempt that is rolled back, the code after `Delete` runs too, and sees the partial effects of the interrupted calls.
+
+**Tests.** `TestDeleteRunsUnrelatedCloseHandlersIfManyMigrationsDelete`, `TestManyDeletesInOneTurnRunUnrelatedCloseHandlers` and
+`TestResumeRunsThePreviousCloseHandlerFirstIfOnOpenDeletes` fail without the fix. As an expected failure, the first had never called `Delete`, because its setup replaced the request handler.
+`TestDeleteIgnoresFailuresThatAnInterruptedCloseHandlerCauses` covers the later failures.
+The oracle of `TestMigrationInvariants` did not count a rejection as a need for the failed migration, and so failed at seed 4,349 with or without this fix.
