@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -44,10 +45,16 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	// A stream's sockets close one per turn, until a turn finds none.
 	effects.Repeat = event.Kind == app.EventStreamEnd && r.hasCommittedOutput
 	// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
-	if isUnhandled && event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult {
+	// A new event for that timer would time out again before it separates its migrations.
+	if isUnhandled && (event.Kind != app.EventAlarm || followsCompletedMigration(event)) && event.Kind != app.EventTaskResult {
 		effects.Repeat = true
 	}
 	return r.loadError
+}
+
+// followsCompletedMigration reports whether an earlier attempt at event timed out or ended its process after a Migrate had returned.
+func followsCompletedMigration(event *app.Event) bool {
+	return slices.Contains(event.FailedMigrations, app.CompletedMigration)
 }
 
 // dispatchInTransaction handles event, and the close events that it causes. If one of those needs a child that cannot be
@@ -71,6 +78,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 			err = r.commitMigrations(migrations, runTransaction)
 		} else {
 			err = runTransaction(func() error {
+				r.turn.separatesMigrations = followsCompletedMigration(event)
 				if err := r.dispatchEvent(event); err != nil {
 					return err
 				}

@@ -18,12 +18,16 @@ import (
 
 func loadChild(object roomd.Object) error { return getError(object.GetChild("child")) }
 
-// findMigratedType returns what a host would know if the turn of event timed out. It commits nothing.
+// findMigratedType returns what a host would know if the turn of event timed out in its last Migrate, or without one. It commits nothing.
 func findMigratedType(t *testing.T, host *apptest.Host, event app.Event) (migratedType string) {
 	room := host.Application.NewRoom(app.RoomConfig{
 		ID: "root/test", Epoch: host.Epoch, Logger: slog.New(slog.DiscardHandler),
-		Load:             func(keys protocol.KeyRange) (protocol.Page, error) { return host.Store.Load(keys), nil },
-		OnChildMigration: func(typeName string) { migratedType = typeName },
+		Load: func(keys protocol.KeyRange) (protocol.Page, error) { return host.Store.Load(keys), nil },
+		OnChildMigration: func(typeName string) {
+			if typeName != app.CompletedMigration {
+				migratedType = typeName
+			}
+		},
 	})
 	defer room.Close()
 	event.Time = host.Now

@@ -134,7 +134,7 @@ func (a *modelApp) recordFailure() {
 
 // recordError notes the failures that the runtime causes without an injected fault.
 func (a *modelApp) recordError(err error) {
-	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText)
+	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText) || strings.Contains(err.Error(), separatedText)
 	if strings.Contains(err.Error(), interruptedText) || strings.Contains(err.Error(), rejectedText) {
 		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
 	}
