@@ -145,6 +145,9 @@ func (s *socketState) publishTags() {
 }
 
 func (s *socketState) unindexTags() {
+	if s.unindexedPrefix != "" && s.room.scheduleTagSweeps(s.unindexedPrefix) {
+		return
+	}
 	for _, scopedTag := range s.listScopedTags(s.record.tags) {
 		if s.unindexedPrefix == "" || !strings.HasPrefix(scopedTag, s.unindexedPrefix) {
 			s.room.deleteKey(scopedTag + s.address.toKey())
@@ -159,7 +162,8 @@ func (o *objectState) scanSockets(tag string) iter.Seq[*socketState] {
 	}
 	return func(yield func(*socketState) bool) {
 		for key := range o.room.scanPrefix(indexPrefix + socketPrefix) {
-			if !yield(o.room.findSocket(parseSocketKey(key[len(indexPrefix):]))) {
+			// An entry without a socket awaits sweepTagIndex.
+			if socket := o.room.findSocket(parseSocketKey(key[len(indexPrefix):])); socket != nil && !yield(socket) {
 				return
 			}
 		}
