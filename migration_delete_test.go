@@ -359,3 +359,35 @@ func TestResumeRunsThePreviousCloseHandlerFirstIfOnOpenDeletes(t *testing.T) {
 	host.RunTurn(newOpenEvent(4, protocol.Request{Subject: "eve", Session: "1"}))
 	require.Equal(t, []string{"eve"}, keysBeforeOpen)
 }
+
+// The manual says that Migrate fails if it deletes its own object. Nothing may be lost by that.
+func TestMigrateThatDeletesItsOwnObjectFailsWithoutEffect(t *testing.T) {
+	for name, deleteObject := range map[string]func(child roomd.Object) error{
+		"own object":    roomd.Object.Delete,
+		"ancestor":      func(child roomd.Object) error { return getRoot(child).Delete() },
+		"ignored error": func(child roomd.Object) error { _ = child.Delete(); return nil },
+		"in OnClose":    func(child roomd.Object) error { return ensurePath(child, "nested").Delete() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			host, handler := newHost()
+			openChildSockets(host, handler)
+			host.RunTurn(newOpenEvent(3, protocol.Request{Subject: "cat", Path: "child/nested"}))
+			expectedKeys := host.Store.Keys.Keys()
+			handler.onClose = func(object roomd.Object, _ roomd.Socket) error {
+				if object.Name() != "nested" {
+					return nil
+				}
+				return must(object.GetParent()).Delete()
+			}
+			deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+				if child.Name() != "child" {
+					return nil
+				}
+				return deleteObject(child)
+			})
+			require.Error(t, runRequest(host, handler, loadChild))
+			require.Equal(t, expectedKeys, host.Store.Keys.Keys())
+			requireDeletion(t, host, handler)
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // The child that this OnClose needs is deleted in the same turn, so no later deploy can run the call.
@@ -77,4 +78,49 @@ func TestRoomRunsAfterARollbackOfItsSchema(t *testing.T) {
 		handler.onRequest = func(roomd.Object, *roomd.Request) (roomd.Response, error) { return roomd.Response{}, nil }
 		require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
 	}
+}
+
+// requireHealthyCloseHandler deletes a parent of faultyCount children for which Migrate calls fail, and of a last one that it migrates.
+func requireHealthyCloseHandler(t *testing.T, faultyCount protocol.SocketID, fail func(*timeoutHost) error) {
+	host, handler := newHost()
+	handler.onChildOpen = func(object roomd.Object, name string) error { return getError(object.EnsureChild("node", name)) }
+	for index := range faultyCount {
+		host.RunTurn(newOpenEvent(10+index, protocol.Request{Path: "org/faulty" + strconv.Itoa(int(index))}))
+	}
+	host.RunTurn(newOpenEvent(100, protocol.Request{Subject: "cat", Path: "org/healthy"}))
+	var h *timeoutHost
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		if child.Name() == "org" || child.Name() == "healthy" {
+			return nil
+		}
+		return fail(h)
+	})
+	h = newTimeoutHost(t, host)
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, root.Delete()
+	}
+	h.runEvent(newRequestEvent())
+	require.Contains(t, handler.takeEvents(), "/org/healthy close cat 1000")
+}
+
+func TestDeleteRunsTheCloseHandlerOfAHealthyChildAfterEightFailedMigrations(t *testing.T) {
+	if knownissue.ExpectFailure(t, `does not contain "/org/healthy close`) {
+		return
+	}
+	requireHealthyCloseHandler(t, 8, func(*timeoutHost) error { return errInjected })
+}
+
+func TestDeleteRunsTheCloseHandlerOfAHealthyChildAfterATimeoutOfItsType(t *testing.T) {
+	if knownissue.ExpectFailure(t, `does not contain "/org/healthy close`) {
+		return
+	}
+	requireHealthyCloseHandler(t, 1, func(h *timeoutHost) error { return h.addDuration(time.Hour) })
+}
+
+func TestHangingHandlerIsNotRetriedWithoutLimitIfTheRootIsUnmigrated(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the events are still stored`) {
+		return
+	}
+	h, _ := startEventsThatLoadAChild(t, false, 0, time.Hour)
+	require.Zero(t, h.AlarmTime, "the events are still stored")
 }

@@ -1,4 +1,4 @@
-# `Delete` exceeds the turn size with many tagged sockets
+# `Delete` exceeded the turn size with many tagged sockets
 
 **Found by.** An independent tester, a model.
 
@@ -8,6 +8,11 @@
 
 **Fix.** Once its turn has reached 1 MiB, `Delete` removes each index within its subtree as one range. Tags thus add almost nothing to the deletion of a root. Smaller turns still delete single keys, because each of those lets `OnClose` put 256 bytes on low disks.
 
-**Still open.** The entries in surviving ancestors lie between those of other sockets, so each needs a write. Removing them in later turns was reasoned, not built: earlier releases take each entry for an open socket, so it needs a new stored format. An application can first close the sockets in several turns.
+The entries in surviving ancestors lie between those of other sockets, so each needs a write. With stored format 5, such a `Delete` leaves them, and a timer
+deletes them in turns that read 2,000 entries each. `ListSockets` skips an entry whose socket has no record. Earlier releases take each entry for an open socket,
+so a cluster with an earlier format still deletes them at once.
 
-**Tests.** `TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize`. `TestDeleteSucceedsWithManyTagsInItsAncestors` is an expected failure.
+**Cost.** The sweep reads the whole tag index of each surviving ancestor. Until it ends, the entries count as storage, and a backup contains them. An earlier release that restores
+such a backup fails the turns that use those entries.
+
+**Tests.** `TestDeleteSucceedsWithManyTagsInItsAncestors`, `TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize` and `TestDeleteLeavesNoIndexEntriesInAnEarlierFormat`.
