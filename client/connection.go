@@ -28,6 +28,8 @@ type connection struct {
 	liveness  *livenessMonitor
 	// lastResentNumber is at least the number of the last message that was pending when the connection opened.
 	lastResentNumber uint64
+	// unechoedEpoch is that of the last epoch message, or zero once a message has followed it. The socket's mutex guards it.
+	unechoedEpoch uint64
 }
 
 // runConnection makes one attempt, and serves the resulting connection until it ends.
@@ -204,12 +206,35 @@ func (c *connection) readMessages() error {
 			}
 		case message.Kind == subprotocol.KindPong:
 			c.liveness.resetTimeout()
-		case message.Kind == subprotocol.KindEpoch && message.Number > s.Epoch():
-			if s.epoch.Store(message.Number); s.options.OnEpoch != nil {
-				s.options.OnEpoch(message.Number)
-			}
+		case message.Kind == subprotocol.KindEpoch:
+			c.handleEpoch(message.Number)
 		}
 	}
+}
+
+func (c *connection) handleEpoch(epoch uint64) {
+	s := c.socket
+	s.mutex.Lock()
+	c.unechoedEpoch = epoch
+	s.mutex.Unlock()
+	if epoch > s.Epoch() {
+		if s.epoch.Store(epoch); s.options.OnEpoch != nil {
+			s.options.OnEpoch(epoch)
+		}
+	}
+}
+
+// takeNextMessage also returns the echo that must precede message, or nil. An idle client sends no
+// echo, because a write to a connection that the gateway has closed could discard the unread Close frame.
+func (c *connection) takeNextMessage(maxFrameSize int) (echo []byte, message pendingMessage, found bool) {
+	c.socket.mutex.Lock()
+	defer c.socket.mutex.Unlock()
+	message, found = c.socket.buffer.takeNextMessage(maxFrameSize)
+	if found && c.unechoedEpoch != 0 {
+		echo = subprotocol.EncodeEpochEcho(c.unechoedEpoch)
+		c.unechoedEpoch = 0
+	}
+	return echo, message, found
 }
 
 // writeMessages stops at the first error without reporting it: the reader may still
@@ -217,9 +242,10 @@ func (c *connection) readMessages() error {
 func (c *connection) writeMessages(ctx context.Context, maxFrameSize int, pings <-chan struct{}) {
 	s := c.socket
 	for err := error(nil); err == nil; {
-		s.mutex.Lock()
-		message, found := s.buffer.takeNextMessage(maxFrameSize)
-		s.mutex.Unlock()
+		echo, message, found := c.takeNextMessage(maxFrameSize)
+		if echo != nil && c.transport.Write(context.Background(), websocket.MessageText, echo) != nil {
+			return
+		}
 		if found {
 			err = c.transport.Write(context.Background(), message.messageType, message.encoded)
 			continue

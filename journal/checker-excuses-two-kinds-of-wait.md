@@ -4,7 +4,7 @@
 
 | Accepted wait | Cause | Test, an expected failure |
 |---|---|---|
-| Up to 10 s for a frame that is sent just after the epoch message. The gateway allows 2 s if it arrives within 0.5 s. | A history has the time at which the client sent the frame, and not that of its arrival. | `TestEditJustAfterTheEpochMessageHasTheHandoffLimit` |
+| Up to 10 s for a frame that is sent just after the epoch message. The gateway allows 2 s if it arrives within 0.5 s without an [echo](mass-wakes.md#frames-that-follow-a-handoff), which the load generator always sends. | A history has the time at which the client sent the frame, and not that of its arrival. | `TestEditJustAfterTheEpochMessageHasTheHandoffLimit` |
 | An edit that has arrived, while a later segment of the same half second is in TCP's backoff, after a failure of the route. | The load generator first reads the kernel's state after 0.5 s, and does not know the edit's offset in the stream. | `TestInputDelayOmitsAnAcknowledgedEditWhileDataArrives` |
 
 **Not fixed.** These changes were examined by reading, and not built:

@@ -148,22 +148,32 @@ With loads and a drain 600 ms before the first edit, four of six seeds closed 5 
 **Cause.** The 2 s are for frames that a handoff delays. Because a frame can cross the epoch message, the gateway applied them to every frame of the next 0.5 s, which is a guess at the
 round trip. Almost all of those frames were sent after the handoff, and waited only for a wake.
 
-**Fix, for plain sockets.** A client that gets no epoch message needs no allowance. For the load generator, which asks for that message, a ping follows it, and a frame behind the pong has 10 s.
+**Fix.** A client that gets no epoch message needs no allowance. One that gets it echoes it just before its next frame, and a frame behind the echo has 10 s.
 A frame that a handoff does overlap keeps its 2 s, and the checker is unchanged. Waking rooms before they move was rejected, because a drain would then load every hibernated room.
 
-On real processes with four cores, 1,000 rooms with a `New` of 20 ms woke just after a drain. That closed 57 sockets before, and none after (one run each).
+A session's echo is `pe` and the epoch. Earlier gateways take that for a ping, so it needs no negotiation. The Go client, the TypeScript client and the load generator send it at the same point.
+The generator's plain sockets, which ask for the epoch message, echo it in a pong. An idle client sends nothing, so it never writes to a connection that the gateway has closed.
 
-**Open for `roomd.v1`.** Sessions keep the 0.5 s, so a slow wake just after a move closes them with 1013, and they resume. They had the ping too, until a tester, a model, showed that it breaks
+| Real processes | Before | After |
+|---|---|---|
+| Closed plain sockets when 1,000 rooms with a `New` of 20 ms wake just after a drain (one run each) | 57 | 0 |
+| Closes of a Go client whose frame of 3 s follows a move by 0.1 s, in three runs | 3 | 0 |
+
+**A failed attempt.** The gateway first sent a WebSocket ping behind the epoch message, which needs no new client. A tester, a model, showed that it breaks
 clients on coder/websocket, which stop reading if a pong cannot be written:
 
 - An upload that began before the client had read the ping delayed the pong for 5 s, which closed the connection.
 - A client that read late answered after the gateway had closed the connection, and never read the room's close code.
 
-Omitting the ping for clients with input or recent output only narrows the first case. A fix needs an answer to the epoch message in the subprotocol, which earlier clients would not send.
+For a while only the generator's plain sockets kept that ping, so most simulations hid the bug. No socket gets it now.
 
-**Tests.** `TestFrameThatIsSentJustAfterAHandoffHasTheStallTimeout`, `TestFrameThatCrossesTheEpochMessageKeepsTheHandoffDeadline`, `TestSessionGetsNoPingAfterAHandoff`,
-the expected failure `TestSessionFrameThatIsSentJustAfterAHandoffHasTheStallTimeout`,
-and `TestDrainDuringAMassWakeClosesNoSocket`, which now has every class and offset of the tables above.
+**Cost.** One ping and its answer for each session that sends after a move.
+
+**Limit.** A session without the echo, such as that of a client of 697cb97, keeps the 0.5 s: it closes with 1013, and resumes. Its frame could have crossed the epoch
+message, and such a client answers nothing but a WebSocket ping.
+
+**Tests.** `TestSlowWakeJustAfterAMoveClosesNoSocket` in the simulator, those of `internal/gateway/transit_test.go`, `TestLatestEpochMessageIsEchoedOnceBeforeTheNextMessage` and its
+TypeScript equivalent, and `TestDrainDuringAMassWakeClosesNoSocket`, which has every class and offset of the tables above.
 
 ## Wakes that take more than 10 s
 

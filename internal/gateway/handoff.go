@@ -7,7 +7,7 @@ import (
 )
 
 // transitAllowance is the longest time after the end of a handoff in which an arriving frame still overlaps it, because its
-// client may have sent the frame before the epoch message could reach that client. transit.go ends it sooner for plain sockets.
+// client may have sent the frame before the epoch message could reach that client. transit.go ends it sooner for most sockets.
 const transitAllowance = 500 * time.Millisecond
 
 // ownerState is what a stream knows about the owner of its room.

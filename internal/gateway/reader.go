@@ -233,7 +233,7 @@ func (s *socket) handleMessage(message websocket.Message, accepted acceptance) {
 	case websocket.OpPing:
 		s.handlePing(message.Payload)
 	case websocket.OpPong:
-		s.handlePong(message.Payload)
+		s.handleEpochEcho(message.Payload)
 	case websocket.OpClose:
 		code, reason := websocket.DecodeClose(message.Payload)
 		s.beginClose(closure{code, causeClient, reason})

@@ -39,6 +39,7 @@ func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accep
 	switch {
 	case err != nil:
 	case message.Kind == subprotocol.KindPing:
+		s.handleEpochEcho(message.Payload)
 		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindPong}.Append(nil))
 	case message.Kind != subprotocol.KindData && message.Kind != subprotocol.KindVolatile:
 		err = fmt.Errorf("%s: unexpected message of kind %q", subprotocol.Name, message.Kind)

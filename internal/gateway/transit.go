@@ -9,13 +9,14 @@ import (
 )
 
 // A frame that is sent after a handoff waits for a confirmed owner like any other, so it has protocol.StallTimeout.
-// But for a client that gets the epoch message, the handoff lasts until that message arrives. For a plain socket with
-// [subprotocol.TraceHeader], a ping follows the message, and the pong separates the frames that may have crossed it from the later ones.
+// But for a client that gets the epoch message, the handoff lasts until that message arrives. The client echoes the
+// message before its next frame, which separates the frames that may have crossed it from the later ones.
+// A client that sends no echo has the whole transitAllowance.
 //
-// A session gets no ping, and so has the whole transitAllowance. coder/websocket stops reading if it cannot
+// The gateway cannot get an echo with a WebSocket ping. coder/websocket stops reading if it cannot
 // write a pong, behind an upload or to a closed connection, and then loses the socket or its close code.
 //
-// Suppose that a handoff ends at 0 ms, and the round trip is 40 ms. A frame that arrives at 30 ms precedes the pong, and has
+// Suppose that a handoff ends at 0 ms, and the round trip is 40 ms. A frame that arrives at 30 ms has no echo before it, and has
 // protocol.HandoffDeadline. If the socket's first frame arrives at 100 ms instead, it can wait for its room's wake for 10 s.
 
 // announceEpoch tells the sessions, and the plain sockets with [subprotocol.TraceHeader], that a handoff has ended.
@@ -29,8 +30,7 @@ func (st *stream) announceEpoch() {
 		case s.session != nil || !s.isSubscribed() || s.hasQueuedClose():
 		case s.tracesEpochs:
 			s.queueFrame(websocket.OpPong, payload)
-			s.queueTransitPing(payload)
-		default:
+		case !s.hasUnreadInput:
 			s.endTransit() // No frame can cross a message that is not sent.
 		}
 	}
@@ -40,20 +40,8 @@ func (st *stream) encodeEpochMessage() []byte {
 	return subprotocol.Message{Kind: subprotocol.KindEpoch, Number: uint64(st.announcedEpoch)}.Append(nil)
 }
 
-// queueTransitPing omits a client that already waits. Its pong would change nothing, and
-// some libraries close the connection if an upload or backpressure delays that pong for a few seconds.
-func (s *socket) queueTransitPing(payload []byte) {
-	if !s.isWaitingForRoom() {
-		s.queueFrame(websocket.OpPing, payload)
-	}
-}
-
-func (s *socket) isWaitingForRoom() bool {
-	return s.inputBytes > 0 || s.hasUnreadInput || s.decoder.Buffered() > 0 || s.download != nil || s.isOpenPending()
-}
-
-// handlePong ignores the answers to other pings, and those that belong to an earlier handoff.
-func (s *socket) handlePong(payload []byte) {
+// handleEpochEcho takes the payload of a session's ping or of a pong. It ignores any but the latest epoch message.
+func (s *socket) handleEpochEcho(payload []byte) {
 	if len(payload) > 0 && bytes.Equal(payload, s.stream.encodeEpochMessage()) {
 		s.endTransit()
 	}
@@ -65,4 +53,9 @@ func (s *socket) endTransit() {
 	if handoff := &s.stream.handoff; handoff.phase == handoffEnded && !s.isWaitingForRoom() {
 		s.replyTime = max(s.replyTime, handoff.endTime+env.Instant(1))
 	}
+}
+
+// isWaitingForRoom considers only the input that has been read.
+func (s *socket) isWaitingForRoom() bool {
+	return s.inputBytes > 0 || s.decoder.Buffered() > 0 || s.download != nil || s.isOpenPending()
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -19,13 +18,56 @@ func TestFrameThatIsSentJustAfterAHandoffHasTheStallTimeout(t *testing.T) {
 }
 
 func TestSessionFrameThatIsSentJustAfterAHandoffHasTheStallTimeout(t *testing.T) {
-	if knownissue.ExpectFailure(t, closeHandoffTimeout.reason) {
-		return
-	}
 	c := startCluster(t, Config{})
 	alice := c.openSession("")
-	c.stallEdit(c.moveTestRoom(), alice)
+	target := c.moveTestRoom()
+	alice.sendText("p" + alice.messages[1])
+	c.stallEdit(target, alice)
 	assert.Empty(t, alice.reason)
+}
+
+func TestSessionFrameWithoutAnEchoBeforeItKeepsTheHandoffDeadline(t *testing.T) {
+	for name, messages := range map[string][]string{
+		"no echo":                  {"medit"},
+		"ordinary ping":            {"p", "medit"},
+		"echo of an earlier epoch": {"pe1", "medit"},
+		"echo behind the frame":    {"medit", "pe2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			alice := c.openSession("")
+			c.moveTestRoom().isHolding = true
+			alice.sendText(messages...)
+			c.RunFor(protocol.HandoffDeadline)
+			assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
+		})
+	}
+}
+
+func TestEchoEndsNoLaterHandoff(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSession("")
+	second, third := c.moveTestRoom(), c.addHost()
+	third.onAttach = ignoreAttach
+	third.isHolding = true
+	second.getLastAttachment().sendRedirect(third)
+	c.RunFor(settleTime)
+	alice.sendText("pe2", "medit")
+	c.RunFor(settleTime)
+	third.acceptAttach(third.getLastAttachment())
+	c.RunFor(protocol.HandoffDeadline - settleTime)
+	assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
+}
+
+func TestTracingSocketGetsNoPingAfterAHandoff(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.openSocket(testRoom)
+	s := c.getStream(testRoom).sockets.sockets[0]
+	conn := &writeRecordingConn{Conn: s.conn}
+	s.conn = conn
+	s.tracesEpochs = true
+	c.moveTestRoom()
+	assert.Equal(t, websocket.AppendFrame(nil, websocket.OpPong, []byte("e2")), conn.written)
 }
 
 func TestFrameThatCrossesTheEpochMessageKeepsTheHandoffDeadline(t *testing.T) {

@@ -94,6 +94,9 @@ function encodeData(payload, isVolatile = false) {
   encoded.set(new Uint8Array(view.buffer, view.byteOffset, view.byteLength), 1);
   return { encoded, payloadSize: view.byteLength, isVolatile };
 }
+function encodeEpochEcho(epoch) {
+  return `${PING}e${epoch}`;
+}
 function decodeMessage(message) {
   if (typeof message !== "string") {
     const isData = new Uint8Array(message)[0] === DATA.charCodeAt(0);
@@ -512,6 +515,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
         this.#handleWelcome(message.welcome);
         break;
       case "epoch":
+        this.#connection.epochEcho = encodeEpochEcho(message.epoch);
         if (message.epoch > this.#epoch) this.emitEvent("epoch", { epoch: this.#epoch = message.epoch });
         break;
     }
@@ -537,9 +541,14 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
   }
   #flushBuffer() {
-    const { transport, accepted } = this.#connection ?? {};
+    const connection = this.#connection ?? {};
+    const { transport, accepted } = connection;
     if (!transport || !accepted) return;
-    for (let frame; frame = this.#buffer.takeNextFrame(accepted.maxFrameSize); ) transport.send(frame.encoded);
+    for (let frame; frame = this.#buffer.takeNextFrame(accepted.maxFrameSize); ) {
+      if (connection.epochEcho) transport.send(connection.epochEcho);
+      connection.epochEcho = void 0;
+      transport.send(frame.encoded);
+    }
     if (this.#requestedClose && this.#buffer.messageCount === 0) {
       transport.close(this.#requestedClose.code, this.#requestedClose.reason);
     }

@@ -75,9 +75,24 @@ type whiteboardSocket struct {
 	dialect *whiteboardDialect
 	session *session      // nil on a plain WebSocket
 	handler SocketHandler // nil after Close
+	// unechoedEpoch is that of the last epoch message, or zero once a frame has followed it.
+	unechoedEpoch uint64
+}
+
+// queueEpochEcho does what the Go and TypeScript clients do before a frame.
+func (s *whiteboardSocket) queueEpochEcho() {
+	switch {
+	case s.unechoedEpoch == 0:
+	case s.session != nil:
+		s.Queue(subprotocol.EncodeEpochEcho(s.unechoedEpoch), false)
+	default:
+		s.QueuePong(subprotocol.Message{Kind: subprotocol.KindEpoch, Number: s.unechoedEpoch}.Append(nil))
+	}
+	s.unechoedEpoch = 0
 }
 
 func (s *whiteboardSocket) Send(record *history.Record, value []byte) {
+	s.queueEpochEcho()
 	buffer := s.dialect.buffer[:0]
 	if s.session != nil {
 		buffer = append(buffer, byte(s.session.numberFrame(record.Kind)))
@@ -115,6 +130,7 @@ func (s *whiteboardSocket) handleTrace(payload []byte) {
 }
 
 func (s *whiteboardSocket) recordHandoffEnd(message subprotocol.Message) {
+	s.unechoedEpoch = message.Number
 	if s.handler != nil {
 		s.handler.OnFrame(&history.Record{Kind: history.KindHandoffEnd, Epoch: protocol.Epoch(message.Number)})
 	}

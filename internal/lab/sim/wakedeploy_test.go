@@ -57,3 +57,26 @@ func runDrainDuringMassWake(t *testing.T, class string, drainOffset time.Duratio
 	require.NoError(t, result.Report.Err())
 	require.Empty(t, result.Closes)
 }
+
+// The drain ends before the first edit. The rooms that get one in the next 0.5 s need over 2 s to wake on the remaining host.
+func TestSlowWakeJustAfterAMoveClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	for name, subprotocolShare := range map[string]int{"plain sockets": 0, "sessions": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 2, gatewayCount: 1, idleTimeout: 100 * time.Millisecond, hasNoDiskFaults: true})
+			generator := c.startLoad("", fmt.Sprintf(`{warmup: 0s, duration: 10s, classes: [{rooms: 60, sockets: 1, state_size: 60KiB, gets_per_edit: 1,
+				edit_size: 128, edit_rate: 300, rate_steps: [0, 0, 1, 0, 0, 0, 0, 0, 0, 0], subprotocol_share: %d}]}`, subprotocolShare))
+			require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
+			generator.BeginLoad(0)
+			c.world.RunFor(1700 * time.Millisecond)
+			c.cluster.findMachine("host-0").stopGracefully(func() {})
+			c.world.RunFor(290 * time.Millisecond)
+			c.world.Network.SetRouteBandwidth("store-0", "host-1", simenv.Bandwidth{BytesPerSecond: 700 << 10})
+			require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+			result := generator.GetResult()
+			require.NoError(t, result.Report.Err())
+			require.Empty(t, result.Closes)
+		})
+	}
+}

@@ -38,7 +38,7 @@ const (
 	KindAck Kind = 'a'
 	// KindEpoch says that a handoff has ended, and that later messages come from the owner with epoch Number.
 	KindEpoch Kind = 'e'
-	// KindPing asks the gateway for a KindPong. Browsers cannot send or see WebSocket pings.
+	// KindPing asks the gateway for a KindPong. Browsers cannot send or see WebSocket pings. Its Payload is empty, except in [EncodeEpochEcho].
 	KindPing Kind = 'p'
 	// KindPong answers KindPing.
 	KindPong Kind = 'q'
@@ -77,6 +77,12 @@ func (m Message) Append(buffer []byte) []byte {
 	default:
 		return append(buffer, m.Payload...)
 	}
+}
+
+// EncodeEpochEcho returns the ping that a client sends before its first data after the message of [KindEpoch] for epoch.
+// It shows that the handoff did not delay that data. To a gateway that does not know the echo, it is an ordinary ping.
+func EncodeEpochEcho(epoch uint64) []byte {
+	return Message{Kind: KindEpoch, Number: epoch}.Append([]byte{byte(KindPing)})
 }
 
 // Decode parses a WebSocket message. Payload aliases data. An unknown kind is
@@ -118,4 +124,5 @@ func CheckSessionID(id string) error {
 
 // TraceHeader, with any value in the upgrade of a plain socket, requests the messages of [KindEpoch]
 // as the payloads of unsolicited pongs. A checker needs them to tell a handoff from a slow owner.
+// The client's echo of such a message is the same pong.
 const TraceHeader = "Roomd-Trace-Epochs"

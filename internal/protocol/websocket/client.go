@@ -95,6 +95,9 @@ func (c *Client) SendPing(onPong func()) {
 // SendPong writes an unsolicited pong, which a server does not answer (RFC 6455, section 5.5.3).
 func (c *Client) SendPong() { c.writeFrame(OpPong, nil) }
 
+// QueuePong is like SendPong, but has a payload, and leaves the write to the next Flush, Send or Close.
+func (c *Client) QueuePong(payload []byte) { c.queueFrame(OpPong, payload) }
+
 // Close starts the closing handshake. OnClose reports the server's answer.
 func (c *Client) Close(code protocol.CloseCode, reason string) {
 	c.writeFrame(OpClose, EncodeClose(code, reason))

@@ -78,6 +78,11 @@ export function encodeData(payload: Exclude<Payload, Blob>, isVolatile = false):
   return { encoded, payloadSize: view.byteLength, isVolatile };
 }
 
+/** Returns the ping that shows the gateway that the handoff to `epoch` did not delay the data behind it. */
+export function encodeEpochEcho(epoch: number): string {
+  return `${PING}e${epoch}`;
+}
+
 /** Throws if `message` is malformed. */
 export function decodeMessage(message: string | ArrayBuffer): ServerMessage {
   if (typeof message !== "string") {

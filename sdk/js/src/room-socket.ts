@@ -15,6 +15,8 @@ interface Connection {
   transport?: WebSocket;
   /** Set once the room has accepted the connection. */
   accepted?: { time: number; maxFrameSize: number };
+  /** Set from an epoch message until the next data is sent. */
+  epochEcho?: string;
 }
 
 /**
@@ -213,6 +215,7 @@ export class RoomSocket extends RoomEventTarget {
         this.#handleWelcome(message.welcome);
         break;
       case "epoch":
+        (this.#connection as Connection).epochEcho = protocol.encodeEpochEcho(message.epoch);
         if (message.epoch > this.#epoch) this.emitEvent("epoch", { epoch: (this.#epoch = message.epoch) });
         break;
     }
@@ -241,9 +244,14 @@ export class RoomSocket extends RoomEventTarget {
   }
 
   #flushBuffer(): void {
-    const { transport, accepted } = this.#connection ?? {};
+    const connection = this.#connection ?? {};
+    const { transport, accepted } = connection;
     if (!transport || !accepted) return;
-    for (let frame; (frame = this.#buffer.takeNextFrame(accepted.maxFrameSize)); ) transport.send(frame.encoded);
+    for (let frame; (frame = this.#buffer.takeNextFrame(accepted.maxFrameSize)); ) {
+      if (connection.epochEcho) transport.send(connection.epochEcho);
+      connection.epochEcho = undefined;
+      transport.send(frame.encoded);
+    }
     if (this.#requestedClose && this.#buffer.messageCount === 0) {
       transport.close(this.#requestedClose.code, this.#requestedClose.reason);
     }

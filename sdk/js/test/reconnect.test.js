@@ -54,6 +54,24 @@ test("backoff grows with jitter, and resets only after a stable connection", asy
   assert.equal(new Set(client.events.reconnecting.map((event) => event.delayMs)).size, steps.length);
 });
 
+test("the latest epoch message is echoed once, before the next data of its connection", async (t) => {
+  const client = await openFakeSocket(t);
+  client.receiveWelcome();
+  client.receiveMessage("e2");
+  client.receiveMessage("e3");
+  assert.deepEqual(client.transports[0].sent, []);
+  client.socket.sendVolatile("first");
+  client.socket.sendVolatile("second");
+  assert.deepEqual(client.transports[0].sent, ["pe3", "vfirst", "vsecond"]);
+
+  client.receiveMessage("e4");
+  client.receiveClose(1013);
+  await client.advanceTime(100);
+  client.receiveWelcome();
+  client.socket.sendVolatile("third");
+  assert.deepEqual(client.transports[1].sent, ["vthird"]);
+});
+
 for (const code of [1000, 1002, 1003, 1007, 1008, 1009]) {
   test(`close code ${code} ends the socket`, async (t) => {
     const client = await openFakeSocket(t, { shouldReconnect: () => true });
