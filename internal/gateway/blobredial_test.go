@@ -72,3 +72,34 @@ func TestPartlyReceivedReplyOfAFailingHostClosesWithinTheHandoffDeadline(t *test
 	c.RunFor(time.Second)
 	require.True(t, alice.isClosed(), "no close within 2 s of the last part")
 }
+
+// For its first 2 s, this reply cannot be told from one whose host fails later. See journal/partly-received-reply-closes-late.md.
+func TestReplyThatKeepsArrivingAfterAHandoffClosesNoSocket(t *testing.T) {
+	for name, isEvicted := range map[string]bool{"from the new owner": false, "from the evicted owner": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			alice, source, target := c.openSocket(testRoom), c.host, c.addHost()
+			source.isHolding = true
+			alice.sendText("get")
+			c.RunFor(settleTime)
+			if !isEvicted {
+				target.isHolding = true
+				source.getLastAttachment().sendRedirect(target)
+				c.RunFor(settleTime)
+				source = target
+			}
+			c.Network.SetRouteBandwidth(string(source.ID), "gateway", simenv.Bandwidth{BytesPerSecond: 1 << 20})
+			a := source.getLastAttachment()
+			a.sendBlob(a.getSocket(0), make([]byte, 4<<20))
+			a.commitEvents()
+			c.RunFor(settleTime)
+			if isEvicted {
+				c.controller.RemoveMember(source.ID)
+			}
+			c.RunFor(protocol.HandoffDeadline)
+			require.Empty(t, alice.messages, "the reply must still be incomplete")
+			c.waitUntil(func() bool { return len(alice.messages) > 0 || alice.isClosed() })
+			assert.Empty(t, alice.reason)
+		})
+	}
+}
