@@ -18,6 +18,8 @@ type ShardFence struct {
 	EpochIncrement Epoch
 	// AllowsTombstone says that every store reads [FormatTombstones].
 	AllowsTombstone bool
+	// AllowsDeferral says that every store applies the fence to a header that is unreadable now, if it reads that later.
+	AllowsDeferral bool
 }
 
 // NewShardFence returns the fence of recovery, for a replica whose history began with previous, in a cluster with format.
@@ -25,7 +27,7 @@ type ShardFence struct {
 // Below [FormatEpochPrefixes], a host may run whose Yjs documents would take a raised prefix for a restore. The counter
 // then rises instead, by too little for that. A host skips a higher lost epoch when a gateway names it.
 func NewShardFence(recovery, previous ForcedRecovery, format Format) ShardFence {
-	fence := ShardFence{AllowsTombstone: format >= FormatTombstones}
+	fence := ShardFence{AllowsTombstone: format >= FormatTombstones, AllowsDeferral: format >= FormatEpochPrefixes}
 	if format >= FormatEpochPrefixes || recovery.Shard == SystemShard {
 		fence.EpochPrefix = recovery.Number
 	} else {

@@ -82,6 +82,9 @@ func (m *Machine) applyCommand(r *room, command *protocol.Command, encoded []byt
 		s.dirtyRooms = append(s.dirtyRooms, r)
 		m.addDirtyBytes(s, dirtyRoomBytes)
 	}
+	if r.hasDeferredFence {
+		r.completeDeferredFence()
+	}
 	oldOwner, oldAlarmTime, oldIndexWriteCount := r.header.Owner, r.header.Metadata.AlarmTime, len(s.indexWrites)
 	r.unshareRecord()
 	if command.Operation == protocol.OpPrune {

@@ -28,8 +28,9 @@ type changeCoverage struct {
 	// marks, oldest first, are the future values of startIndex.
 	marks   []changeMark
 	lineage lineage
-	// timeline is stored with the coverage, and is independent of the index.
+	// timeline and fences are stored with the coverage, and are independent of the index.
 	timeline timeline
+	fences   deferredFences
 }
 
 // changeMark says that the shard had applied index at unixMilli.
@@ -51,6 +52,9 @@ func (v *changeCoverage) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		v.timeline.VisitFields(c)
 	}
+	if c.HasMoreIf(len(v.fences) > 0) {
+		v.fences.VisitFields(c)
+	}
 }
 
 // adoptCoverage takes the coverage from a state that was stored at appliedIndex.
@@ -58,7 +62,7 @@ func (s *shard) adoptCoverage(stored changeCoverage, appliedIndex uint64) {
 	s.coverage, s.storedStartIndex = stored, stored.startIndex
 	s.appliedIndex = appliedIndex
 	if stored.endIndex != appliedIndex {
-		s.coverage = changeCoverage{startIndex: appliedIndex, endIndex: appliedIndex, timeline: stored.timeline}
+		s.coverage = changeCoverage{startIndex: appliedIndex, endIndex: appliedIndex, timeline: stored.timeline, fences: stored.fences}
 	}
 }
 

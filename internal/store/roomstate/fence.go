@@ -23,9 +23,11 @@ type fenceWriter struct {
 	// iterator reads the shard's previous checkpoint.
 	iterator *pebble.Iterator
 	// hasCorruptRecords says that iterator cannot read all room records. The fence then
-	// covers readableRooms, and leaves the corrupt blocks in place, so that their rooms do not look absent.
+	// covers readableRooms, and leaves the corrupt blocks in place, so that their rooms do not look absent. See [deferredFences].
 	hasCorruptRecords bool
 	readableRooms     []protocol.RoomID
+	// earlierFences is the shard's list before this fence.
+	earlierFences deferredFences
 }
 
 // writeFencedShard is like [shardChanges.writeTo], but also rewrites the rooms that have not changed.
@@ -36,12 +38,15 @@ func (c *shardChanges) writeFencedShard(table *tableWriter) {
 		table.err = cmp.Or(table.err, err)
 		return
 	}
-	w := fenceWriter{shardChanges: c, fence: *c.fence, table: table, iterator: iterator}
+	w := fenceWriter{shardChanges: c, fence: *c.fence, table: table, iterator: iterator, earlierFences: c.coverage.fences}
 	if err = table.db.verifySpan(getRecordSpan(id)); isCorruption(err) {
 		w.hasCorruptRecords = true
 		w.readableRooms, err = table.db.listReadableRooms(id)
 	}
 	w.recordError(err)
+	if w.hasCorruptRecords && w.fence.AllowsDeferral || len(w.earlierFences) > 0 {
+		c.coverage.fences = append(slices.Clip(w.earlierFences), w.fence.EpochPrefix)
+	}
 	slices.SortFunc(c.rooms, func(a, b roomChanges) int { return cmp.Compare(a.room.id, b.room.id) })
 	c.writeTombstone(table)
 	w.writeIndexes()
@@ -86,9 +91,11 @@ func (w *fenceWriter) writeIndexes() {
 // visitFencedRecords visits the stored and the changed rooms in the order of their IDs. The record is valid only during the call.
 func (w *fenceWriter) visitFencedRecords(visit func(protocol.RoomID, *record)) {
 	fenceRecord := func(room protocol.RoomID, current record) {
+		w.earlierFences.fenceRecord(&current)
 		if current.header.Exists() {
 			current.header = w.fence.FenceHeader(current.header)
 		}
+		current.fenceCount = len(w.coverage.fences)
 		visit(room, &current)
 	}
 	changed := w.rooms
@@ -145,7 +152,7 @@ func (w *fenceWriter) writeValuesWithoutSessions() {
 		rooms = append(rooms, r.room.id)
 	}
 	slices.SortFunc(rooms, func(a, b protocol.RoomID) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
-	deletion := protocol.Write{Kind: protocol.WriteDeleteRange, Key: []byte(app.SessionKeyPrefix), Value: []byte{app.SessionKeyPrefix[0] + 1}}
+	deletion := newSessionDeletion()
 	var effect overlay
 	for _, room := range slices.Compact(rooms) {
 		effect.rebuild(newValueSpace(w.shard.id, room), append(appendWrites(nil, commits[room]), deletion), protocol.KeyRange{})
@@ -185,4 +192,5 @@ func (m *Machine) adoptFence(c *shardChanges) {
 	s.owners = c.fencedOwners
 	s.tombstone = c.tombstone
 	s.coverage.timeline = c.coverage.timeline
+	s.coverage.fences = c.coverage.fences
 }

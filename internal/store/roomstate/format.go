@@ -85,6 +85,8 @@ type record struct {
 	outbox []protocol.OutboxSegment
 	// changeIndex is the log index of the room's latest change, or zero if that is unknown.
 	changeIndex uint64
+	// fenceCount is the number of the shard's [deferredFences] that header includes.
+	fenceCount int
 }
 
 func (r *record) VisitFields(c *wire.Codec) {
@@ -92,6 +94,9 @@ func (r *record) VisitFields(c *wire.Codec) {
 	wire.List(c, &r.outbox)
 	if c.HasMore() {
 		wire.Uint(c, &r.changeIndex)
+	}
+	if c.HasMoreIf(r.fenceCount != 0) {
+		wire.Int(c, &r.fenceCount)
 	}
 }
 

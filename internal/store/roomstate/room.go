@@ -23,7 +23,9 @@ type room struct {
 	storedChangeIndex uint64
 	// isRecordShared says that a checkpoint may be reading the slices of record.
 	isRecordShared bool
-	cacheElement   *list.Element
+	// hasDeferredFence says that the stored record, sessions and owner index lack a fence that header includes.
+	hasDeferredFence bool
+	cacheElement     *list.Element
 }
 
 // unshareRecord must precede any change of record.
@@ -76,6 +78,7 @@ func (m *Machine) getRoom(s *shard, id protocol.RoomID) (*room, error) {
 		return nil, err
 	}
 	r.storedChangeIndex = r.changeIndex
+	r.hasDeferredFence = s.coverage.fences.fenceRecord(&r.record)
 	s.rooms[id] = r
 	r.refreshHeader()
 	m.addToCache(r)
