@@ -27,6 +27,10 @@ and a learner with an intact copy would apply the same log differently. Keeping 
 Logging a room's header with its first command after a checkpoint was also considered, and not built. The leader knows that header only while the room has no command
 in progress, and a checkpoint can fall between any two commands of a busy room.
 
+That shard keeps its database and serves no empty room, but `force-recover` failed at the same entry, so nothing restarted it. The forced recovery of a replica that is already
+damaged now skips the commands of rooms whose headers are corrupt, and logs each room. The operator has accepted a loss, and the rooms are
+[fenced](force-recover-discards-last-replica-for-one-corrupt-block.md) if they become readable. An intact replica still fails the command, so the read must fail in two processes before anything is skipped.
+
 ## Cost
 
 One more lookup in memory per command of a room that has no other in progress. The first read of a corrupt block still stalls the store for up to a
@@ -35,4 +39,4 @@ second.
 ## Test
 
 `TestCorruptHeaderOfASoleVoterFailsOnlyItsRooms` and `TestPebbleAnalyzesACorruptBlockOnlyOnce`. `TestSoleVoterReplaysACommitOfARoomWithACorruptHeader`
-shows the open case, as an expected failure.
+shows the open case, as an expected failure, and `TestForcedRecoveryRestartsAShardWhoseLogHasACommitOfARoomWithACorruptHeader` its remedy.

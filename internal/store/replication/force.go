@@ -173,11 +173,15 @@ func (n *Node) replaceBySoleVoter(shard protocol.ShardID, generation uint64) err
 		g.stopRaft(phaseInstalling)
 		g.processReady()
 		for _, entry := range g.log.getSuffix(g.applied.Index) {
-			if !isConfigurationEntry(entry) && len(entry.Data) > 0 {
+			switch {
+			case isConfigurationEntry(entry) || len(entry.Data) == 0:
+			case g.damage != nil: // An intact replica fails instead, so a read error that a restart ends loses nothing.
+				n.machine.SalvageEntry(shard, entry.GetIndex(), entry.Data)
+			default:
 				n.machine.Apply(shard, entry.GetIndex(), entry.Data, nil)
 			}
 			if g.phase != phaseInstalling {
-				return fmt.Errorf("replication: cannot force shard %d: %w", shard, g.damage)
+				return fmt.Errorf("replication: cannot force shard %d: %w; restart the store and repeat the command, which then loses the rooms that are still unreadable", shard, g.damage)
 			}
 			g.applied = getEntryID(entry)
 		}

@@ -50,6 +50,10 @@ func (m *testMachine) check(condition bool, shard protocol.ShardID, violation st
 	}
 }
 
+func (m *testMachine) SalvageEntry(shard protocol.ShardID, index uint64, data []byte) {
+	m.Apply(shard, index, data, nil)
+}
+
 func (m *testMachine) Apply(shard protocol.ShardID, _ uint64, data []byte, proposal Proposal) {
 	value, index, history := binary.LittleEndian.Uint64(data), len(m.values[shard]), m.cluster.history
 	if index == len(history[shard]) {

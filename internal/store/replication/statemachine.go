@@ -21,6 +21,10 @@ type StateMachine interface {
 	// [Node.ReportCorruption].
 	Apply(shard protocol.ShardID, index uint64, data []byte, proposal Proposal)
 
+	// SalvageEntry is like Apply, for the forced recovery of a damaged replica. It skips the parts of the entry
+	// whose stored state is corrupt, and everything later that depends on those, until the fence is stored.
+	SalvageEntry(shard protocol.ShardID, index uint64, data []byte)
+
 	// OnLeadershipChange reports that this node leads shard and has applied every
 	// entry of earlier terms, or that it has stopped leading. In the second case the
 	// shard's outstanding proposals and read barriers have already failed.

@@ -23,6 +23,34 @@ func (m *Machine) Apply(id protocol.ShardID, index uint64, data []byte, report f
 	}
 }
 
+// SalvageEntry implements [replication.StateMachine]. It skips the commands of the rooms whose headers are corrupt.
+func (m *Machine) SalvageEntry(id protocol.ShardID, index uint64, data []byte) {
+	if s := m.getShard(id); s.skippedRooms == nil {
+		s.skippedRooms = map[protocol.RoomID]bool{}
+	}
+	m.Apply(id, index, data, nil)
+}
+
+// shouldSkipRoom reports whether s is being salvaged, and the header of room has been found corrupt since that began.
+func (m *Machine) shouldSkipRoom(s *shard, room protocol.RoomID) bool {
+	if s.skippedRooms == nil {
+		return false
+	}
+	if s.skippedRooms[room] {
+		return true
+	}
+	_, err := m.getRoom(s, room)
+	if !isCorruption(err) || s.isDamaged {
+		return false
+	}
+	m.config.Logger.Error("the forced recovery loses the recent writes of a room whose header is corrupt", "shard", s.id, "room", room, "error", err)
+	if m.db.corruptBlocks != nil {
+		m.db.corruptBlocks.RecordError(err)
+	}
+	s.skippedRooms[room] = true
+	return true
+}
+
 func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(protocol.Result)) error {
 	if s.isDamaged {
 		return errDamaged
@@ -53,6 +81,9 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		}
 		if command.Operation == protocol.OpSweep {
 			s.applySweep(command) // its empty Room does not exist, and is unaffected
+		}
+		if m.shouldSkipRoom(s, command.Room) {
+			continue
 		}
 		r, err := m.getRoom(s, command.Room)
 		if err != nil {

@@ -188,6 +188,7 @@ func (m *Machine) adoptFence(c *shardChanges) {
 		m.removeFromCache(r)
 	}
 	clear(s.rooms)
+	s.skippedRooms = nil
 	m.dropHistory(s)
 	s.owners = c.fencedOwners
 	s.tombstone = c.tombstone

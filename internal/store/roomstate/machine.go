@@ -103,6 +103,8 @@ type shard struct {
 	// alarmLowerBound is at most the earliest time in the alarm index.
 	alarmLowerBound uint64
 	isDamaged       bool
+	// skippedRooms is nil except from the first [Machine.SalvageEntry] until the fence is stored.
+	skippedRooms map[protocol.RoomID]bool
 
 	coverage changeCoverage
 	// storedStartIndex is the coverage's startIndex in Pebble. Entries up to it have been deleted.
