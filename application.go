@@ -33,6 +33,8 @@ type rootType struct {
 	refusalCode    int
 	hasDepartures  bool
 	settings       protocol.TypeSettings
+	// hasDeletionRecords says that the type or one of its child types needs them.
+	hasDeletionRecords bool
 }
 
 var typeNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -102,6 +104,7 @@ func newRootType(definition *Type) (*rootType, error) {
 		hasDepartures:  hasDeparture(definition) || slices.ContainsFunc(definition.ChildTypes, hasDeparture),
 		settings:       settings,
 	}
+	root.hasDeletionRecords = definition.needsDeletionRecords || slices.ContainsFunc(definition.ChildTypes, func(t *Type) bool { return t.needsDeletionRecords })
 	for _, request := range slices.Sorted(maps.Keys(definition.AutoResponses)) {
 		response := definition.AutoResponses[request]
 		if err := cmp.Or(

@@ -18,6 +18,8 @@ func init() {
 	app.Internals.SendSharedParts = func(socket, parts any) error { return socket.(Socket).sendSharedParts(parts.([]Part)) }
 	app.Internals.WriteAsMigration = func(object any, write func() error) error { return object.(Object).writeAsMigration(write) }
 	app.Internals.DescribeRoom = func(object any) (protocol.RoomID, protocol.RoomHistory) { return object.(Object).describeRoom() }
+	app.Internals.EnableDeletionRecords = func(definition any) { definition.(*Type).needsDeletionRecords = true }
+	app.Internals.FindDeletionTime = func(object any) int64 { return object.(Object).findDeletionTime() }
 }
 
 func (o Object) describeRoom() (id protocol.RoomID, history protocol.RoomHistory) {

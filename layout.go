@@ -26,6 +26,8 @@ const (
 	rootPrefix   = "o" // the prefix of the root object
 
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
+
+	deletionPrefix = app.DeletionKeyPrefix // + hash of a child's path, or nothing: Unix milliseconds
 )
 
 // The keys below an object's prefix. A child's prefix extends its parent's, so one

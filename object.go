@@ -127,6 +127,7 @@ func (o Object) Delete() error {
 	}
 	r.deleteKeyRange(object.prefix, getPrefixEnd(object.prefix))
 	r.deleteOrphanedAlarms(timerPrefix)
+	object.recordDeletion()
 	return nil
 }
 

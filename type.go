@@ -51,6 +51,9 @@ type Type struct {
 	// The object is not migrated first, so entries can have any older Schema.
 	HasDeletedData func(entries []Entry) (bool, error)
 
+	// needsDeletionRecords is set by [app.Internals]: see deletion_record.go.
+	needsDeletionRecords bool
+
 	// The remaining fields apply to a whole room, and are set only on a root type.
 
 	// ChildTypes lists the types of the room's children, at any depth.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -146,12 +145,8 @@ func TestRestoredDocumentIsReadableOnFullStorage(t *testing.T) {
 	}
 }
 
-// A deletion leaves no key, so the room is as the recovery left it.
 func TestLostCopyThatWasOfflineIsStaleAfterADeletion(t *testing.T) {
 	const failure = "the lost copy undid a deletion"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	host, localCopy := loseDocument(t, -time.Minute)
 	host.syncCopy(localCopy)
 	host.sendRequest(http.MethodDelete, nil)

@@ -10,9 +10,10 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// A forced recovery can lose a document together with its marker. That leaves no key, as after a deletion, but the
+// A forced recovery can lose a document together with its marker. The
 // clients then have the only copies. From stored format 5 on, a marker therefore has a timestamp: a second range of collected
-// operations, whose length encodes the marker's creation time. A marker from a [protocol.LostPeriod] is lost, and not stale.
+// operations, whose length encodes the marker's creation time. A marker from a [protocol.LostPeriod] is lost, and not stale,
+// unless the room has the record of a later deletion or restore.
 //
 // The document accepts such a copy and stores its marker in an adopted form, which is two operations longer. That form is
 // ordinary content. The client also gets the document's new marker, so a later deletion or restore makes its copy stale.
@@ -81,24 +82,63 @@ func (m *marker) buildTimestamp() update.Update {
 	return newCollectedUpdate(update.Range{ID: update.ID{Client: getTimestampClient(m.Client)}, Length: max(m.timestampLength, m.survivalLength)})
 }
 
-// isLost reports whether a forced recovery has lost the marker whose timestamp has length, and no other lifetime excludes it.
-// A lifetime does if it began before that recovery or with a restore, because a deletion or a restore then lies between the two.
+// isLost reports whether a forced recovery has lost the marker whose timestamp has length, and no known deletion or restore follows that marker.
 func (m *marker) isLost(object roomd.Object, length uint64) bool {
-	if length < minMarkerLength || m.followsRestore || m.Client != 0 && m.timestampLength == 0 {
+	if length < minMarkerLength {
 		return false
 	}
 	_, history := app.Internals.DescribeRoom(object)
-	return slices.ContainsFunc(history.LostPeriods, func(period protocol.LostPeriod) bool {
+	for index, period := range history.LostPeriods {
 		startTime, endTime := computePeriodBounds(period)
 		creationTime := decodeTimestamp(length, endTime)
-		return startTime <= creationTime && creationTime < endTime && (m.Client == 0 || decodeTimestamp(m.timestampLength, endTime) >= endTime)
-	})
+		if creationTime < startTime || creationTime >= endTime || !m.allowsLostMarker(creationTime, endTime) {
+			continue
+		}
+		deletionTime := max(app.Internals.FindDeletionTime(object), estimateReplacementTime(history, index, protocol.Epoch(object.Epoch())))
+		if creationTime > time.UnixMilli(deletionTime).Add(lostPeriodMargin).Unix() {
+			return true
+		}
+	}
+	return false
+}
+
+// allowsLostMarker reports whether a marker from creationTime, in a lost period that ends at endTime, can be without a successor in m.
+// That is so if m began after the period and without a restore, or clearly before that marker, when the period lost the end of m too.
+func (m *marker) allowsLostMarker(creationTime, endTime int64) bool {
+	if m.Client == 0 || m.timestampLength == 0 {
+		return true
+	}
+	ownTime := decodeTimestamp(m.timestampLength, endTime)
+	return ownTime >= endTime && !m.followsRestore || creationTime > time.Unix(ownTime, 0).Add(lostPeriodMargin).Unix()
+}
+
+// estimateReplacementTime places the last command that deleted or restored the room at one end of the lost period with periodIndex.
+// It returns Unix milliseconds, or zero without such a command. The command has recorded only its epoch, whose prefix counts the earlier recoveries.
+func estimateReplacementTime(history protocol.RoomHistory, periodIndex int, epoch protocol.Epoch) int64 {
+	period, prefix := history.LostPeriods[periodIndex], history.RestoreEpoch.GetPrefix()
+	switch isLastPeriod := periodIndex == len(history.LostPeriods)-1; {
+	case history.RestoreEpoch == 0:
+		return 0
+	case prefix == epoch.GetPrefix(), !isLastPeriod && int(prefix) > periodIndex:
+		return period.EndTime
+	}
+	return period.StartTime
+}
+
+// isRetiredIn reports whether u has the retired form of m, as a copy from a restore that a forced recovery has lost does.
+// Storing that form would keep every later deletion from making a copy stale.
+func (m *marker) isRetiredIn(u update.Update) bool {
+	return slices.ContainsFunc(u.Runs, func(run update.Run) bool { return m.isRetiredEntry(run.Client, run.End()) })
+}
+
+func (m *marker) isRetiredEntry(client, clock uint64) bool {
+	return client == m.Client && clock > m.Length
 }
 
 // hasStaleEntry reports whether a client's state vector shows a copy from before a deletion or a restore.
 func (m *marker) hasStaleEntry(object roomd.Object, vector update.StateVector) bool {
 	for client, clock := range vector {
-		if m.isStale(client, clock) && !m.isLost(object, vector[getTimestampClient(client)]) {
+		if m.isStale(client, clock) && (m.isRetiredEntry(m.Client, vector[m.Client]) || !m.isLost(object, vector[getTimestampClient(client)])) {
 			return true
 		}
 	}
@@ -107,7 +147,7 @@ func (m *marker) hasStaleEntry(object roomd.Object, vector update.StateVector) b
 
 // adoptLostMarkers returns u with each lost marker in its adopted form.
 func (m *marker) adoptLostMarkers(object roomd.Object, u update.Update) update.Update {
-	if !m.isCopy(u) {
+	if !m.isCopy(u) || m.isRetiredIn(u) {
 		return u
 	}
 	vector, adoptedEnds := u.ComputeStateVector(), update.StateVector{}

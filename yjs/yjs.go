@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
@@ -86,6 +87,7 @@ func NewChildType(options Options) *roomd.Type {
 		New:       func(object roomd.Object) (roomd.Handler, error) { return newDocument(object, options) },
 		Departure: encodeDeparture,
 	}
+	app.Internals.EnableDeletionRecords(documentType)
 	if !options.KeepDeleted {
 		documentType.HasDeletedData = docstore.HasGarbage
 	}

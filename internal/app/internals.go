@@ -12,4 +12,8 @@ var Internals struct {
 	WriteAsMigration func(object any, write func() error) error
 	// DescribeRoom returns the ID and the history of the room of the roomd.Object object, during its turn.
 	DescribeRoom func(object any) (protocol.RoomID, protocol.RoomHistory)
+	// EnableDeletionRecords makes the rooms that can have an object of the *roomd.Type definition record their deletions.
+	EnableDeletionRecords func(definition any)
+	// FindDeletionTime returns the Unix milliseconds of the last recorded deletion that covers the path of the roomd.Object object, or zero.
+	FindDeletionTime func(object any) int64
 }

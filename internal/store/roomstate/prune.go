@@ -46,6 +46,7 @@ func (m *Machine) PlanPruning(id protocol.ShardID, cursor PruneCursor, limit int
 	}
 	db := m.db
 	search := pruneSearch{iterator: db.openIterator(span{encodeShardPrefix(id), encodeShardPrefix(id + 1)}), shard: id, cursor: cursor}
+	search.keepsDeletions = len(m.getShard(id).coverage.timeline.lostPeriods) > 0
 	m.runJob(db, func() error { return cmp.Or(search.examineRooms(limit), search.err) }, func(err error) {
 		db.closeIterator(search.iterator)
 		if err != nil {
@@ -62,6 +63,8 @@ type pruneSearch struct {
 	shard    protocol.ShardID
 	cursor   PruneCursor
 	commands []protocol.Command
+	// keepsDeletions says that the shard has had a forced recovery. A Yjs document without the record of its deletion would then seem lost.
+	keepsDeletions bool
 	// err keeps the first error of a seek, which the iterator forgets at the next.
 	err error
 }
@@ -112,11 +115,14 @@ func (s *pruneSearch) examineRoom(room protocol.RoomID, tombstone *protocol.Tomb
 	if err != nil || !header.Exists() || header.Owner != 0 || header.Metadata.AlarmTime != 0 || header.Epoch >= tombstone.Epoch+protocol.RestoreEpochGap/2 {
 		return err
 	}
+	if state, _ := header.Metadata.DecodeHostState(); s.keepsDeletions && state.LastRestore.Epoch != 0 {
+		return nil
+	}
 	prune := protocol.Command{Operation: protocol.OpPrune, Room: room, Epoch: header.Epoch}
 	prefix := newValueSpace(s.shard, room).encodeKey(nil)
 	for isValid := s.seekKey(prefix); isValid && bytes.HasPrefix(s.iterator.Key(), prefix); isValid = s.iterator.Next() {
 		key := s.iterator.Key()[len(prefix):]
-		if !app.IsVisitKey(key) {
+		if !app.IsVisitKey(key) || s.keepsDeletions && app.IsDeletionKey(key) {
 			return nil
 		}
 		prune.Batch.Writes = append(prune.Batch.Writes, protocol.Write{Kind: protocol.WriteDelete, Key: bytes.Clone(key)})

@@ -6,7 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
@@ -74,6 +76,27 @@ func TestPruningExaminesEachReleasedRoomOnceAfterAWholeGeneration(t *testing.T) 
 	requirePass(0)
 	require.NotRegexp(t, "earlier|empty|revisited", string(f.readSnapshotAfterRetention()[0]))
 	require.EqualValues(t, 3, f.visitRoom("t/revisited"))
+}
+
+func TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecovery(t *testing.T) {
+	for isRecovered, expectedRooms := range map[bool][]protocol.RoomID{false: {"t/command", "t/empty", "t/handler"}, true: {"t/empty"}} {
+		f := openFixture(t, vfs.NewMem(), 1)
+		f.runPrunePass()
+		f.visitRoom("t/empty", "a", "oa")
+		f.visitRoom("t/handler", "a", app.DeletionKeyPrefix)
+		metadata := protocol.RoomMetadata{HostState: wire.Append(nil, &protocol.HostState{LastRestore: protocol.RestoreRecord{Writer: 1, Epoch: 1}})}
+		f.applyCommands(1, protocol.Command{Operation: protocol.OpRestore, Room: "t/command", Owner: 1, NextEpoch: 1},
+			protocol.Command{Room: "t/command", Epoch: 1, CommitSeq: 1, Batch: protocol.Batch{Metadata: &metadata}},
+			protocol.Command{Operation: protocol.OpRelease, Room: "t/command", Epoch: 1, CommitSeq: 1})
+		position := replication.Position{Shard: 1, Encoded: []byte("position")}
+		if isRecovered {
+			position.Fence = new(protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat))
+		}
+		require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+		f.runPrunePass()
+		pruned, _ := f.runPrunePass()
+		require.Equal(t, expectedRooms, pruned)
+	}
 }
 
 func TestPrunedRoomKeepsItsEpochFencedOnAReplicaFromASnapshot(t *testing.T) {

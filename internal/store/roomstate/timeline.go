@@ -8,7 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// timeline says for which times a shard has its writes. Nothing that the store decides depends on it. It lets a Yjs document
+// timeline says for which times a shard has its writes. No command's result depends on it. It lets a Yjs document
 // tell a client's copy that a forced recovery has lost from one that was deleted, although neither has left a key.
 //
 // Each log entry has a mark with its leader's time, which is a command without an effect for earlier releases.

@@ -1,0 +1,161 @@
+package yjs_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+// runDeleteCommand has the effect of "roomd delete", which replaces all keys and runs no handler.
+func (h *documentHost) runDeleteCommand() {
+	var history protocol.RoomHistory
+	if h.History != nil {
+		history = *h.History
+	}
+	h.Epoch++
+	history.RestoreEpoch = h.Epoch
+	h.History = &history
+	h.Store.ApplyWrites([]protocol.Write{{Kind: protocol.WriteDeleteRange, Value: []byte{0xff}}})
+	h.CrashRoom()
+}
+
+// loseWrites runs write in a period that a forced recovery then loses.
+func (h *documentHost) loseWrites(write func()) {
+	keys, history, startTime := h.Store.Keys.Copy(), h.History, h.Now
+	h.Now = h.Now.Add(time.Minute)
+	write()
+	h.Store.Keys = *keys
+	h.History = history
+	h.Now = startTime
+	h.addLostPeriod()
+}
+
+func (h *documentHost) createCopy(client uint64) update.Update {
+	return h.requireCloseCode(0, decodeUpdate(h.t, encodeInsertion(client, 0, "a")))
+}
+
+var deletionMethods = map[string]func(*documentHost){
+	"request": func(host *documentHost) { host.sendRequest(http.MethodDelete, nil) },
+	"command": (*documentHost).runDeleteCommand,
+}
+
+func TestStoredDeletionMakesEveryEarlierCopyStale(t *testing.T) {
+	for method, deleteDocument := range deletionMethods {
+		for name, createAndDelete := range map[string]func(*documentHost) update.Update{
+			"lost document": func(host *documentHost) (localCopy update.Update) {
+				host.loseWrites(func() { localCopy = host.createCopy(1) })
+				deleteDocument(host)
+				return localCopy
+			},
+			"document that survived": func(host *documentHost) update.Update {
+				localCopy := host.createCopy(1)
+				host.addLostPeriod()
+				deleteDocument(host)
+				return localCopy
+			},
+			"deletion just before the period": func(host *documentHost) update.Update {
+				localCopy := host.createCopy(1)
+				deleteDocument(host)
+				host.addLostPeriod()
+				return localCopy
+			},
+		} {
+			t.Run(method+"/"+name, func(t *testing.T) {
+				host := newDocumentHost(t, documentType, "")
+				localCopy := createAndDelete(host)
+				host.requireCloseCode(yjs.CloseStale, localCopy, "the copy undid a deletion")
+				host.addLostPeriod()
+				host.requireCloseCode(yjs.CloseStale, localCopy, "after another recovery")
+				host.createCopy(2)
+				host.requireCloseCode(yjs.CloseStale, localCopy, "in the next lifetime")
+			})
+		}
+	}
+}
+
+func TestLostCopyThatFollowsADeletionIsNotStale(t *testing.T) {
+	for method, deleteDocument := range deletionMethods {
+		t.Run(method, func(t *testing.T) {
+			host := newDocumentHost(t, documentType, "")
+			for client := range uint64(3) {
+				var localCopy update.Update
+				deleteDocument(host)
+				host.loseWrites(func() { localCopy = host.createCopy(1 + client) })
+				host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
+			}
+		})
+	}
+}
+
+func TestCopyOfADocumentThatWasDeletedAndCreatedInTheLostPeriodIsNotStale(t *testing.T) {
+	for _, format := range []protocol.Format{protocol.FormatRollouts, protocol.LatestFormat} {
+		host := newDocumentHost(t, documentType, "")
+		host.Format = format
+		host.createCopy(1)
+		host.Format = protocol.LatestFormat
+		var localCopy update.Update
+		host.loseWrites(func() {
+			host.sendRequest(http.MethodDelete, nil)
+			localCopy = host.createCopy(2)
+		})
+		synced := host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
+		host.requireCloseCode(0, host.requireCloseCode(0, synced))
+		require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])
+
+		host.sendRequest(http.MethodDelete, nil)
+		host.requireCloseCode(yjs.CloseStale, localCopy)
+		host.requireCloseCode(yjs.CloseStale, synced)
+	}
+}
+
+// Such a copy has the document's marker in its retired form, with which no later deletion could make a copy stale.
+func TestCopyFromALostRestoreDoesNotRetireTheMarker(t *testing.T) {
+	host := newDocumentHost(t, documentType, "")
+	host.createCopy(1)
+	var restoredCopy update.Update
+	host.loseWrites(func() {
+		host.Epoch += protocol.RestoreEpochGap
+		host.CrashRoom()
+		restoredCopy = host.fetchCopy()
+		host.Epoch -= protocol.RestoreEpochGap
+	})
+	host.requireCloseCode(yjs.CloseStale, restoredCopy)
+}
+
+// treeRoot creates the children on a socket's path, and deletes the child that a request names, or itself.
+type treeRoot struct{ roomd.BaseHandler }
+
+func (treeRoot) OnChildOpen(parent roomd.Object, name string, _ *roomd.Request) error {
+	_, err := parent.EnsureChild(map[bool]string{true: "directory", false: "yjs"}[parent.Path() == ""], name)
+	return err
+}
+
+func (treeRoot) OnRequest(object roomd.Object, request *roomd.Request) (_ roomd.Response, err error) {
+	if request.Path != "" {
+		if object, err = object.EnsureChild("directory", request.Path); err != nil {
+			return roomd.Response{}, err
+		}
+	}
+	return roomd.Response{}, object.Delete()
+}
+
+func TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor(t *testing.T) {
+	newInstance := func(roomd.Object) (roomd.Handler, error) { return treeRoot{}, nil }
+	treeType := &roomd.Type{Name: "tree", New: newInstance, ChildTypes: []*roomd.Type{{Name: "directory", New: newInstance}, yjs.NewChildType(yjs.Options{})}}
+	for deletedPath, expectedCode := range map[string]int{"": yjs.CloseStale, "parent": yjs.CloseStale, "other": 0} {
+		host := newDocumentHost(t, treeType, "parent/body")
+		var localCopy update.Update
+		host.loseWrites(func() { localCopy = host.createCopy(1) })
+		host.path = deletedPath
+		host.sendRequest(http.MethodDelete, nil)
+		host.path = "parent/body"
+		host.requireCloseCode(expectedCode, localCopy, deletedPath)
+	}
+}
