@@ -24,9 +24,10 @@ const (
 	countingIncluded counting = iota
 	countingExcluded
 	countingUnknown
-	countingUnknownBatch      // it is included, unless it is a batch that began with a deletion before the reset: see recount.go
-	countingUnknownRepetition // it is like countingUnknownBatch, and may repeat what the document has
-	countingSyncStep2         // it is included, and is no batch
+	countingUnknownBatch        // it is included, unless it is a batch that began with a deletion before the reset: see recount.go
+	countingUnknownRepetition   // it is like countingUnknownBatch, and may repeat what the document has
+	countingUnknownAfterRecount // it is unknown, and its client cannot be closed again yet
+	countingSyncStep2           // it is included, and is no batch
 )
 
 // classifyMessage determines whether the provider of c counts the message with changes, which are not stored yet.
@@ -49,11 +50,11 @@ func (d *document) classifyMessage(object roomd.Object, c client, messageType me
 	case result == countingUnknownBatch:
 		return countingIncluded, nil
 	}
-	return countingExcluded, nil
+	return countingUnknownAfterRecount, nil
 }
 
 func (c counting) needsRecount() bool {
-	return c == countingUnknownBatch || c == countingUnknownRepetition
+	return c == countingUnknownBatch || c == countingUnknownRepetition || c == countingUnknownAfterRecount
 }
 
 // coversAheadVector reports whether the document and the changes of a SyncStep2 have all that c had at its first state vector.

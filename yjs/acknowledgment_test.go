@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
@@ -162,13 +163,77 @@ func TestSyncStep2ThatWasQueuedOnAnEarlierSocketIsNotAcknowledged(t *testing.T) 
 
 func TestQueuedSyncStep2DoesNotConfirmOfflineDeletions(t *testing.T) {
 	const failure = "the queued SyncStep2 was acknowledged"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	room := roomtest.New(t, documentType)
 	content := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc"))).content
 	author := connectProvider(t, room.Connect(), hocuspocus, content, decodeUpdate(t, encodeDeletion(1, 0, 1)))
 	author.Receive()
 	author.sendMessage(message.SyncStep2, []byte(emptyUpdate))
 	assert.Empty(t, author.Receive(), failure)
+}
+
+// buildAnswer handles the messages up to the document's state vector, and returns the SyncStep2 without sending it.
+func (p *provider) buildAnswer() []byte {
+	for _, frame := range p.Receive() {
+		messageType, payload, _ := p.prefix.Decode(frame.Data)
+		if messageType == message.SyncStep1 {
+			vector, err := update.DecodeStateVector(payload)
+			require.NoError(p.t, err)
+			return p.content.Diff(vector).Encode()
+		}
+		p.content = update.Merge(p.content, decodeUpdate(p.t, payload))
+	}
+	require.FailNow(p.t, "the document sent no state vector")
+	return nil
+}
+
+func TestAnswerToTheStateVectorOfAnotherSocketIsNotAcknowledged(t *testing.T) {
+	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+		content := decodeUpdate(t, encodeInsertion(1, 0, "abc"))
+		earlier := connectProvider(t, room.Connect(), hocuspocus, content)
+		queuedAnswer := earlier.buildAnswer()
+
+		author := connectProvider(t, room.Connect(), hocuspocus, content, decodeUpdate(t, encodeDeletion(1, 0, 1)))
+		answer := author.buildAnswer()
+		author.sendMessage(message.SyncStep2, queuedAnswer)
+		assert.Empty(t, author.Receive())
+		author.sendMessage(message.SyncStep2, answer)
+		assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages())
+		assert.True(t, author.IsOpen())
+	})
+}
+
+// forceSyncInterval queues a state vector per interval while the provider is offline.
+func TestQueuedStateVectorsOfHocuspocusCauseNoFurtherAcknowledgment(t *testing.T) {
+	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+		author := connectProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
+		for range 3 {
+			author.sendMessage(message.SyncStep1, author.content.ComputeStateVector().Encode())
+		}
+		assert.Len(t, author.handleMessages(), 1)
+		author.sendMessage(message.SyncStep1, author.content.ComputeStateVector().Encode())
+		assert.Len(t, author.handleMessages(), 1, "a forceSync after the handshake")
+	})
+}
+
+func TestOmittedAcknowledgmentIsFollowedByARecount(t *testing.T) {
+	room := roomtest.New(t, documentType)
+	author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
+	for clock := range uint64(2) {
+		author = connectProvider(t, room.Connect(), hocuspocus, author.content)
+		author.sendUpdate(encodeDeletion(1, clock, 1))
+		author.handleMessages()
+	}
+	room.AdvanceClock(30 * time.Second)
+	author.sendUpdate(encodeInsertion(1, 3, "d"))
+	room.AdvanceClock(29 * time.Second)
+	require.True(t, author.IsOpen(), "a client is closed at most once a minute")
+	room.Crash()
+	room.AdvanceClock(2 * time.Second)
+	require.False(t, author.IsOpen(), "the provider's count stays above zero")
+	assert.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code)
+
+	author = connectProvider(t, room.Connect(), hocuspocus, author.content)
+	assert.Len(t, author.handleMessages(), 1)
+	room.AdvanceClock(time.Hour)
+	assert.True(t, author.IsOpen())
 }

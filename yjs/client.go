@@ -50,6 +50,8 @@ type client struct {
 	awaitsBatch bool
 	// aheadVector has the entries of that first vector that exceeded the document's, up to maxAheadEntries.
 	aheadVector update.StateVector
+	// hadMarker says that the first vector had the document's marker.
+	hadMarker bool
 	// ambiguousCount is the number of updates with countingUnknown.
 	ambiguousCount uint64
 	resync         resyncState
@@ -81,6 +83,7 @@ func loadClient(socket roomd.Socket) (client, error) {
 	if len(reader.Data) > 0 {
 		c.aheadVector, err = update.DecodeStateVector(reader.ReadBytes())
 		c.awaitsBatch = !c.awaitsSyncStep2
+		c.hadMarker = len(reader.Data) > 0 && reader.ReadUint8() != 0
 	}
 	return c, cmp.Or(reader.Err, err)
 }
@@ -104,7 +107,7 @@ func (c client) saveAttachment() error {
 	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.awaitsSyncStep2))
 	attachment = lib0.AppendUints(attachment, c.ambiguousCount, uint64(c.resync), uint64(encodeFlag(c.isTokenLate)))
 	if c.awaitsSyncStep2 || c.awaitsBatch {
-		attachment = lib0.AppendBytes(attachment, c.aheadVector.Encode())
+		attachment = append(lib0.AppendBytes(attachment, c.aheadVector.Encode()), encodeFlag(c.hadMarker))
 	}
 	return c.SetAttachment(attachment)
 }

@@ -16,7 +16,8 @@ import (
 // reconnect forever if its socket closed at once. The socket instead closes when the client has sent no update for recountDelay.
 //
 // A close can itself cause the next ambiguous update, because the provider queues edits until it has reconnected. A client is
-// therefore closed at most once per recountInterval. Meanwhile such a batch is acknowledged, and no other ambiguous update is.
+// therefore closed at most once per recountInterval. Meanwhile such a batch is acknowledged, and any other ambiguous update
+// postpones its close to the end of that interval.
 const (
 	recountInterval = time.Minute
 	// recountKeyPrefix precedes the ID of such a socket. The value is the time of its close, in Unix milliseconds.
@@ -39,11 +40,21 @@ func loadRecountTimes(object roomd.Object) (map[string]time.Time, error) {
 
 // scheduleRecount follows the storing of an update of author.
 func (d *document) scheduleRecount(object roomd.Object, author client) error {
-	_, isScheduled := d.recountTimes[author.ID()]
+	scheduledTime, isScheduled := d.recountTimes[author.ID()]
 	if !isScheduled && !author.counting.needsRecount() {
 		return nil
 	}
-	dueTime := object.Now().Add(recountDelay).Truncate(time.Millisecond)
+	identity, err := identifyClient(author.Socket)
+	if err != nil {
+		return err
+	}
+	dueTime := object.Now().Add(recountDelay)
+	if intervalEnd := d.lastRecountTimes[identity].Add(recountInterval); intervalEnd.After(dueTime) {
+		dueTime = intervalEnd
+	}
+	if dueTime = dueTime.Truncate(time.Millisecond); !dueTime.After(scheduledTime) {
+		return nil
+	}
 	d.recountTimes[author.ID()] = dueTime
 	return errors.Join(object.Storage().Put(recountKeyPrefix+author.ID(), lib0.AppendUints(nil, uint64(dueTime.UnixMilli()))), d.scheduleStep(object))
 }

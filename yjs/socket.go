@@ -188,13 +188,19 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	}
 	missing := d.sender.encodeParts(content.Diff(vector))
 	d.vector = content.ComputeStateVector()
-	err = errors.Join(d.reportMemorySize(object), c.requestMissing(d.vector), c.sendParts(message.SyncStep2, missing))
-	if err != nil || c.phase != phaseOpen {
-		return err
-	}
-	if c.isHocuspocus() && c.access == ReadWrite {
+	switch {
+	case c.awaitsSyncStep2: // The provider counts one answer, however many vectors it has sent, and that is outstanding.
+	case c.phase == phaseOpen && c.isHocuspocus() && c.access == ReadWrite:
 		c.awaitsSyncStep2 = true
 		c.aheadVector = selectAheadEntries(vector, d.vector)
+		c.hadMarker = vector[d.marker.Client] != 0
+		err = d.sendChallenge(c)
+	default:
+		err = c.requestMissing(d.vector)
+	}
+	err = errors.Join(err, d.reportMemorySize(object), c.sendParts(message.SyncStep2, missing))
+	if err != nil || c.phase != phaseOpen {
+		return err
 	}
 	return d.joinClient(object, c)
 }
@@ -215,14 +221,16 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if err != nil {
 		return err
 	}
+	isChallenged := messageType == message.SyncStep2 && c.awaitsSyncStep2
+	matchesChallenge := isChallenged && d.matchesChallenge(c, changes)
 	changes = d.marker.adoptLostMarkers(object, changes)
 	if isStale := d.marker.removeFrom(&changes); isStale {
 		return c.denyAccess(CloseStale, errStale)
 	}
-	if messageType == message.SyncStep2 && c.awaitsSyncStep2 {
+	if isChallenged {
 		if isAnswer, err := d.coversAheadVector(object, c, changes); err != nil {
 			return err
-		} else if !isAnswer {
+		} else if !isAnswer || !matchesChallenge {
 			return d.storeUpdate(object, c, changes, countingExcluded)
 		}
 	}

@@ -333,6 +333,38 @@ test("Hocuspocus can edit while it awaits its token", async (t) => {
   }
 });
 
+test("a SyncStep2 that Hocuspocus queued on an earlier socket does not confirm offline deletions", async (t) => {
+  const name = randomUUID();
+  const [{ provider, text }] = await openPair(t, "Hocuspocus", name);
+  text.insert(0, "abc");
+  await waitUntil(() => !provider.hasUnsyncedChanges);
+  const { websocketProvider } = provider.configuration;
+  // The first message confirms the token, and the room's state vector follows it.
+  const disconnect = () => (provider.off("authenticated", disconnect), provider.disconnect());
+  provider.on("authenticated", disconnect);
+  getSocket({ provider }).terminate();
+  await waitUntil(() => !websocketProvider.shouldConnect && websocketProvider.status === "disconnected");
+
+  const acknowledgedTexts = [];
+  let sentText = text.toString();
+  text.delete(0, 1);
+  // This uplink delays everything that follows the first SyncStep2.
+  websocketProvider.configuration.WebSocketPolyfill = class extends WebSocket {
+    #delayMs = 0;
+    send(data) {
+      const delayMs = this.#delayMs;
+      const [messageType, syncType] = data.subarray(1 + name.length);
+      if (messageType === 0 && syncType === 1) this.#delayMs = 300;
+      if (delayMs === 0) return super.send(data);
+      setTimeout(() => ((sentText = text.toString()), super.send(data)), delayMs);
+    }
+  };
+  provider.on("unsyncedChanges", ({ number }) => number === 0 && acknowledgedTexts.push(sentText));
+  provider.connect();
+  await waitUntil(() => acknowledgedTexts.length > 0);
+  assert.deepEqual([acknowledgedTexts[0], await fetchText(name)], ["bc", "bc"]);
+});
+
 test("an edit that precedes the handshake of y-websocket is stored, unless the client is stale", async (t) => {
   const [client] = await openPair(t, "y-websocket", "early");
   client.provider.on("status", ({ status }) => status === "connected" && client.text.insert(0, "x"));

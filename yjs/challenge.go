@@ -1,0 +1,43 @@
+package yjs
+
+import (
+	"errors"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+// A Hocuspocus provider that gets a state vector on a closing socket queues its answer, and sends that on its next socket,
+// before its offline edits and the real answer. The acknowledgment of the queued message would confirm those edits.
+//
+// The document's first state vector therefore carries a challenge: it reports the marker only up to a clock that
+// depends on the socket. Yjs answers with the rest of the marker, so a SyncStep2 shows to which socket's vector it belongs.
+
+// computeChallengeClock returns a clock that is above zero and below the length of any marker.
+func (c client) computeChallengeClock() uint64 {
+	return 1 + uint64(crc32.ChecksumIEEE([]byte(c.ID())))%(minMarkerLength-1)
+}
+
+// sendChallenge is like requestMissing, for the first state vector of c. A client without the marker first gets that.
+func (d *document) sendChallenge(c client) (err error) {
+	if !c.hadMarker {
+		err = c.sendMessage(message.Update, d.marker.addTo(update.Update{}).Encode())
+	}
+	vector := maps.Clone(d.vector)
+	vector[d.marker.Client] = c.computeChallengeClock()
+	return errors.Join(err, c.requestMissing(vector))
+}
+
+// matchesChallenge reports whether changes, which include the marker's operations, can answer the state vector of sendChallenge.
+// A whole copy can answer any vector.
+func (d *document) matchesChallenge(c client, changes update.Update) bool {
+	index := slices.IndexFunc(changes.Runs, func(run update.Run) bool { return run.Client == d.marker.Client })
+	if index < 0 {
+		return !c.hadMarker
+	}
+	clock := changes.Runs[index].Clock
+	return clock == 0 || clock == c.computeChallengeClock()
+}
