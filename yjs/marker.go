@@ -98,11 +98,17 @@ func measureEpochGap(earlier, later protocol.Epoch) uint32 {
 	return later.GetCounter() - earlier.GetCounter()
 }
 
+// measureAbortedGap returns the least by which the aborted restores that end at history.AbortEpoch have advanced the epoch.
+func measureAbortedGap(history protocol.RoomHistory) uint32 {
+	return (1 + history.ExtraAbortedGaps) * restoreEpochGap
+}
+
 // isRestoredBetween reports whether a restore has completed since storedEpoch. One that was aborted advanced the epoch too.
 func (m *marker) isRestoredBetween(storedEpoch, epoch protocol.Epoch, history protocol.RoomHistory) bool {
 	if history.AbortEpoch > storedEpoch && history.RestoreEpoch <= storedEpoch {
-		// Releases up to 697cb97 record no restore, so two gaps before the abort may include a completed one.
-		if mayHideRestore := m.timestampLength == 0 && history.RestoreEpoch == 0; mayHideRestore && measureEpochGap(storedEpoch, epoch) >= 2*restoreEpochGap {
+		// Releases up to 697cb97 record no restore, so a gap that no abort accounts for may be a completed one.
+		mayHideRestore := m.timestampLength == 0 && history.RestoreEpoch == 0
+		if mayHideRestore && measureEpochGap(storedEpoch, epoch) >= measureAbortedGap(history)+restoreEpochGap {
 			return true
 		}
 		storedEpoch = history.AbortEpoch
@@ -135,7 +141,7 @@ func selectRestoredClient(object roomd.Object, previousClient uint64) uint32 {
 	_, history := app.Internals.DescribeRoom(object)
 	maxGap := uint32(restoreEpochGap)
 	if history.AbortEpoch > history.RestoreEpoch {
-		maxGap += restoreEpochGap // The aborted restore accounts for one gap.
+		maxGap += measureAbortedGap(history)
 	}
 	if history.RestoreEpoch == 0 || measureEpochGap(history.RestoreEpoch, protocol.Epoch(object.Epoch())) >= maxGap {
 		return rand.Uint32() // A restore without a record may have followed.

@@ -161,11 +161,13 @@ func TestOnlyACompletedRestoreMakesACopyStale(t *testing.T) {
 		format       protocol.Format
 		expectedCode int
 	}{
-		"abort":                          {protocol.RoomHistory{AbortEpoch: gap + 2}, gap + 3, protocol.FormatRollouts, 0},
-		"two interruptions and an abort": {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, 0},
-		"restore and abort":              {protocol.RoomHistory{RestoreEpoch: gap + 1, AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
-		"unrecorded restore and abort":   {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.FormatRollouts, yjs.CloseStale},
-		"abort and unrecorded restore":   {protocol.RoomHistory{AbortEpoch: gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
+		"abort":                                    {protocol.RoomHistory{AbortEpoch: gap + 2}, gap + 3, protocol.FormatRollouts, 0},
+		"two interruptions and an abort":           {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, 0},
+		"two counted interruptions and an abort":   {protocol.RoomHistory{AbortEpoch: 2*gap + 2, ExtraAbortedGaps: 1}, 2*gap + 3, protocol.FormatRollouts, 0},
+		"unrecorded restore and two interruptions": {protocol.RoomHistory{AbortEpoch: 3*gap + 2, ExtraAbortedGaps: 1}, 3*gap + 3, protocol.FormatRollouts, yjs.CloseStale},
+		"restore and abort":                        {protocol.RoomHistory{RestoreEpoch: gap + 1, AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
+		"unrecorded restore and abort":             {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.FormatRollouts, yjs.CloseStale},
+		"abort and unrecorded restore":             {protocol.RoomHistory{AbortEpoch: gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := newDocumentHost(t, documentType, "")
@@ -206,4 +208,21 @@ func TestForcedRecoveryThatLosesTheFirstLoadAfterARestoreAndAnAbortKeepsCopies(t
 	host.addLostPeriod()
 	host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
 	newAbortedHost(2).requireCloseCode(yjs.CloseStale, currentCopy, "a restore without a record may precede the abort")
+}
+
+func TestForcedRecoveryThatLosesTheFirstLoadAfterTwoInterruptedRestoresKeepsCopies(t *testing.T) {
+	backup := newDocumentHost(t, documentType, "")
+	backup.createCopy(1)
+	newAbortedHost := func() *documentHost {
+		host := newRestoredHost(t, backup, 1)
+		host.Epoch += 2 * protocol.RestoreEpochGap
+		host.History.AbortEpoch = host.Epoch
+		host.History.ExtraAbortedGaps = 1
+		host.CrashRoom()
+		return host
+	}
+	currentCopy := newAbortedHost().createCopy(2)
+	host := newAbortedHost()
+	host.addLostPeriod()
+	host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
 }

@@ -73,5 +73,6 @@ func (r *room) getHistory() *protocol.RoomHistory {
 	}
 	return &protocol.RoomHistory{
 		LostPeriods: periods, RestoreEpoch: state.LastRestore.Epoch, AbortEpoch: state.AbortEpoch, RestoreWriter: state.LastRestore.Writer,
+		ExtraAbortedGaps: state.ExtraAbortedGaps,
 	}
 }

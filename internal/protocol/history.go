@@ -28,6 +28,8 @@ type RoomHistory struct {
 	LostPeriods []LostPeriod
 	// RestoreEpoch is that of [HostState.LastRestore], and AbortEpoch is [HostState.AbortEpoch].
 	RestoreEpoch, AbortEpoch Epoch
+	// ExtraAbortedGaps is [HostState.ExtraAbortedGaps].
+	ExtraAbortedGaps uint32
 	// RestoreWriter is the Writer of [HostState.LastRestore], which is random.
 	RestoreWriter Incarnation
 }

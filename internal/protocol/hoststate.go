@@ -14,6 +14,8 @@ type HostState struct {
 	LastRestore RestoreRecord
 	// AbortEpoch is zero, or the epoch under which the last abort of a restore returned the room's previous content. Hosts only preserve it.
 	AbortEpoch Epoch
+	// ExtraAbortedGaps is how often, beyond once, aborted restores have added [RestoreEpochGap] in the run of such gaps that ends at AbortEpoch.
+	ExtraAbortedGaps uint32
 }
 
 // RestoreRecord is committed with the last part of a restored room. It tells a later command what this one has done.
@@ -46,6 +48,9 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 		s.LastRestore.VisitFields(c)
 		if c.HasMoreIf(s.AbortEpoch != 0) {
 			wire.Uint(c, &s.AbortEpoch)
+			if c.HasMoreIf(s.ExtraAbortedGaps != 0) {
+				wire.Uint(c, &s.ExtraAbortedGaps)
+			}
 		}
 	}
 }

@@ -141,7 +141,7 @@ func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch)
 			return err
 		}
 		previous := w.header
-		command := protocol.Command{Operation: protocol.OpRestore, Owner: encodeOwner(w.runID, state), NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
+		command := protocol.Command{Operation: protocol.OpRestore, Owner: w.buildOwner(state), NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
 		result, err := w.submitAcquisition(ctx, command)
 		if err != nil {
 			return err

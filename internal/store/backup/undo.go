@@ -127,7 +127,12 @@ func (w *roomWriter) recordAbort(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the room's host state is not in format %d", protocol.HostStateFormat)
 	}
+	startCount := countAvailableGaps(w.header)
+	if earlierCount := countEpochGaps(state.AbortEpoch); state.AbortEpoch != 0 && earlierCount >= startCount { // No restore has completed since that abort.
+		startCount = min(startCount, earlierCount-min(earlierCount, state.ExtraAbortedGaps+1))
+	}
 	state.AbortEpoch = w.header.Epoch
+	state.ExtraAbortedGaps = max(countEpochGaps(state.AbortEpoch)-startCount, 1) - 1
 	metadata.HostState = wire.Append(nil, &state)
 	return w.commitBatch(ctx, protocol.Batch{Metadata: &metadata})
 }

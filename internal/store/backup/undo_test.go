@@ -153,3 +153,28 @@ func TestAbortRecordsItsEpoch(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, protocol.HostState{AbortEpoch: header.Epoch}, state)
 }
+
+func TestAbortCountsTheGapsOfConsecutiveInterruptedRestores(t *testing.T) {
+	file := encodeFile(t, newPart(restoredRoom, 0, true), newPart(restoredRoom, 1, false))
+	store := startInterruptibleStore(t)
+	store.setValues(map[string][]byte{"key": []byte("previous")})
+	interruptAndAbort := func(attemptCount int) (extraGaps uint32) {
+		for range attemptCount {
+			store.interruptAfter(3)
+			_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{Overwrite: true})
+			require.ErrorIs(t, err, errSuperseded)
+		}
+		store.interruptAfter(math.MaxInt)
+		_, err := store.client.AbortRestore(t.Context(), bytes.NewReader(file), RestoreOptions{})
+		require.NoError(t, err)
+		header := store.copyRoom().Header
+		state, err := header.Metadata.DecodeHostState()
+		require.NoError(t, err)
+		return state.ExtraAbortedGaps
+	}
+	require.EqualValues(t, 2, interruptAndAbort(3))
+	require.EqualValues(t, 3, interruptAndAbort(1))
+	// A release that records no restore completes one.
+	store.client.runOnLoop(func() { store.GetRoom(restoredRoom).Header.Epoch += 63 * protocol.RestoreEpochGap })
+	require.EqualValues(t, 1, interruptAndAbort(2))
+}
