@@ -115,18 +115,26 @@ func TestCopyOfADocumentThatWasDeletedAndCreatedInTheLostPeriodIsNotStale(t *tes
 	}
 }
 
-// Such a copy has the document's marker in its retired form, with which no later deletion could make a copy stale.
-func TestCopyFromALostRestoreDoesNotRetireTheMarker(t *testing.T) {
-	host := newDocumentHost(t, documentType, "")
+// loseRestore returns a host after a forced recovery that has lost a restore, and a copy of the restored document.
+func loseRestore(t *testing.T) (host *documentHost, restoredCopy update.Update) {
+	host = newDocumentHost(t, documentType, "")
 	host.createCopy(1)
-	var restoredCopy update.Update
 	host.loseWrites(func() {
 		host.Epoch += protocol.RestoreEpochGap
 		host.CrashRoom()
 		restoredCopy = host.fetchCopy()
 		host.Epoch -= protocol.RestoreEpochGap
 	})
-	host.requireCloseCode(yjs.CloseStale, restoredCopy)
+	return host, restoredCopy
+}
+
+// That copy has the document's marker in its retired form, with which no later deletion could make a copy stale.
+func TestCopyFromALostRestoreDoesNotRetireTheMarker(t *testing.T) {
+	host, restoredCopy := loseRestore(t)
+	host.syncCopy(restoredCopy)
+	fetched := host.fetchCopy()
+	host.sendRequest(http.MethodDelete, nil)
+	host.requireCloseCode(yjs.CloseStale, fetched)
 }
 
 // treeRoot creates the children on a socket's path, and deletes the child that a request names, or itself.
