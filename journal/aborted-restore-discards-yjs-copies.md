@@ -8,7 +8,10 @@
 
 **Fix.** The abort stores its epoch in the room's header, beside that of the last completed restore. A document ignores the gap before an abort, unless a restore has completed since it stored its marker.
 
-**Cost.** One more commit per aborted room. 697cb97 records no restore, so a marker from before stored format 5 is still replaced if two gaps precede the abort, as after two interrupted attempts,
-in a room without a recorded restore. A host of 697cb97 replaces it after any abort.
+697cb97 records no restore, so a second gap before the abort counted as a completed one, also after two interrupted attempts. A restore can be killed before its first commit, so its
+owner ID now carries the number of gaps in the epoch at which the room was last available. Each further attempt inherits it, and the abort stores how many gaps it accounts for.
 
-**Tests.** `TestOnlyACompletedRestoreMakesACopyStale`, `TestAbortRecordsItsEpoch`.
+**Cost.** One more commit per aborted room, and a restore's owner ID has 26 random bits instead of 32. Interrupted attempts of 697cb97 count as one, because nothing tells a second
+from a completed restore. A host of 697cb97 replaces the marker after any abort.
+
+**Tests.** `TestOnlyACompletedRestoreMakesACopyStale`, `TestAbortRecordsItsEpoch`, `TestAbortCountsTheGapsOfConsecutiveInterruptedRestores`.

@@ -12,7 +12,13 @@ because a page that sets a map key whenever it connects would otherwise never re
 
 No message makes a provider reset its count on an open socket. Sending the omitted acknowledgments later would confirm any edit that is then in flight.
 
-**Cost.** If the client deletes within the round trip of that second handshake, its count stays too high until it reconnects. A `flushDelay` batch that spans that handshake, begins with a deletion
-and precedes the `SyncStep2` gets a surplus acknowledgment. A move or a crash within the minute allows one more close.
+If the omitted acknowledgment was due, the count stayed too high until the client happened to reconnect. The socket therefore closes again once the minute has ended, and the client has sent no update for 1 s.
 
-**Test.** `TestClientThatEditsInEveryHandshakeStaysConnected`.
+**Cost.** A client that deletes in every handshake, and pauses for 1 s, reconnects once a minute. `erase` waits for that close. A move or a crash within the minute allows one more close.
+
+**Still open, and not in a server's power.** Until that close the count can be too high. With provider 4.11.0, a deletion from a listener of `close` and one from a listener of `connect`
+sent `@hocuspocus/server` the same four messages, byte for byte: the token, the state vector, the deletion and the `SyncStep2`. The provider's count was then 1 in the first run, and 2 in the second.
+So two acknowledgments, which that server sends, confirm an edit in flight in the first run. One leaves the count at 1 in the second, and closing each time never lets such a client stay connected.
+Likewise, a `flushDelay` batch that spans the second handshake, begins with a deletion and precedes the `SyncStep2` can equal a counted `Y.Map.set`, and gets a surplus acknowledgment.
+
+**Tests.** `TestClientThatEditsInEveryHandshakeStaysConnected`, `TestOmittedAcknowledgmentIsFollowedByARecount`. `TestCountedDeletionInASecondHandshakeIsAcknowledged` is an expected failure.

@@ -18,8 +18,13 @@ The room therefore also classifies the first update after a `SyncStep2` with cha
 repeats a stored deletion, or precedes the `SyncStep2` and looks like any `Y.Map.set`. It gets no acknowledgment, and its socket closes with 1013 after 1 s without an update.
 Closing at once would have kept a client that edits continuously from staying connected. Until that close, the count can be too high by one.
 
-**Still open, and not in a server's power.** A provider sends updates A and B, and calls `forceSync`, which sets its count to 1. The room has received only A, exactly as from a provider that
-sent nothing else, so it must acknowledge A. The count is then 0 while B is in flight. The provider also does not count edits that join a batch after its reset, until it sends that batch.
+**Still open, and not in a server's power.** In each case the server receives the same bytes as from a provider that has no other edit, whose count must reach 0.
+Both were run with provider 4.11.0, against roomd and against `@hocuspocus/server` 4.11.0. All four runs ended with a count of 0, the text `AB` in the client, and `A` on the server.
+
+| Case | Steps | What the server has received |
+|---|---|---|
+| `forceSync` | The provider sends A and B, and resets its count to 1. The uplink delays B. | A, which it must acknowledge |
+| `flushDelay` | A begins a batch, the handshake resets the count, and B joins that batch after the `SyncStep2`. The provider counts a batch only at its first edit. | A handshake with A, which it must acknowledge |
 
 **Tests.** `TestQueuedEditOfHocuspocusDoesNotConfirmTheNext`, `TestQueuedDeletionOfHocuspocusIsConfirmedByTheNextHandshake`, `TestBatchThatSpansTheHandshakeIsNotAcknowledged`.
-`TestForceSyncDoesNotConfirmAnUpdateInFlight` is an expected failure.
+`TestForceSyncDoesNotConfirmAnUpdateInFlight` and `TestHandshakeDoesNotConfirmAnUnsentBatch` are expected failures.

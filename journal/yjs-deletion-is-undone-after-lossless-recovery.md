@@ -17,6 +17,6 @@ A new marker also gets a time after every known period, so a host whose clock is
 
 **Cost.** None measured.
 
-**Still open.** A copy that stays offline from the recovery until after the deletion keeps the creation time, and is accepted. `TestLostCopyThatWasOfflineIsStaleAfterADeletion` is an expected failure.
+A copy that stays offline from the recovery until after the deletion keeps the creation time. [The record of the deletion](yjs-lost-copy-undoes-a-stored-deletion.md) makes it stale.
 
 **Tests.** `TestCopyOfADocumentThatSurvivedAForcedRecoveryIsStaleAfterADeletion`, `TestLostCopyIsAcceptedByAHostWhoseClockIsBehind`.

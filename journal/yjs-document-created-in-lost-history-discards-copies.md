@@ -15,14 +15,18 @@ that copy, unless it has a lifetime from before the recovery or from a restore. 
 | Accept an unknown marker whenever the epoch has a recovery's prefix | Stale clients could undo every deletion in that shard, for good. |
 | Put the prefix into the marker | They could still undo the deletions of all documents from before the recovery. |
 | Answer with another close code in those cases | Nothing would be restored, and the clients of deleted documents would never get 4410. |
-| A key that outlasts a deletion | Deleted rooms could not be pruned, and past deletions have none. |
+| A key that outlasts every deletion, instead of the time | No deleted room could be pruned, and past deletions have none. |
 | Put the time into the marker's client ID | Ports of Yjs have 32-bit IDs, and two lifetimes in one second would share one. |
 
 **Cost.** About 15 bytes per log entry, and 25 per copy. The result depends on the hosts' and the stores' clocks agreeing within 1 s. A client that only writes must send a state vector to a document that was lost.
 
-**Still open.** A marker from before format 5 has no time, and gets 4410. A copy with a lost marker is also accepted after a deletion, if its client has not connected between the recovery and that
-deletion, or if the document was created and deleted within 2 s before the period. The former includes [a document that survived](yjs-deletion-is-undone-after-lossless-recovery.md), if it was created in those 2 s.
-A deletion leaves no key, so the room is then as the recovery left it. If a document was deleted and created again within the period, the recovery brings back the earlier lifetime, and the later one's copies get 4410.
+That fix let an offline copy [undo a later deletion](yjs-lost-copy-undoes-a-stored-deletion.md), which has its own entry.
 
-**Tests.** `TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale`, `TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale`, `TestLostCopyIsStaleAfterARestore`, `TestFenceRecordsTheLostPeriod`.
-`TestLostCopyThatWasOfflineIsStaleAfterADeletion` is an expected failure.
+**Deleted and created again in the period.** The recovery brings back the earlier lifetime, and the later one's copies got 4410. A marker from the period that is over 1 s younger than
+the stored one can only have been lost, so it is now accepted, and the document has both contents. Repeating the lost deletion would destroy edits that were confirmed after the recovery.
+
+**Still open.** A marker from before format 5 has no time, so its copy equals that of a deleted document, and gets 4410. So does a copy from a restore that the period lost, if it has the
+stored marker in its retired form: storing that would keep later deletions from making any copy stale. Replacing the marker instead would make the other clients' copies stale.
+
+**Tests.** `TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale`, `TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale`, `TestLostCopyIsStaleAfterARestore`, `TestFenceRecordsTheLostPeriod`,
+`TestCopyOfADocumentThatWasDeletedAndCreatedInTheLostPeriodIsNotStale`. `TestCurrentCopyIsNotStale` is an expected failure.

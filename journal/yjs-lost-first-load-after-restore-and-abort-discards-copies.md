@@ -9,7 +9,6 @@ with 4410, and its edit was missing.
 **Cause.** `selectRestoredClient` took the abort's advance of the epoch for a restore without a record, and chose a random marker, which the next load
 could not repeat.
 
-**Fix.** A recorded abort accounts for one advance. **Still open:** after two interrupted restores, the second advance cannot be told from a restore
-by an earlier release, so the marker is random.
+**Fix.** A recorded abort accounts for the advances of [all its interrupted attempts](aborted-restore-discards-yjs-copies.md).
 
-**Test.** `TestForcedRecoveryThatLosesTheFirstLoadAfterARestoreAndAnAbortKeepsCopies`.
+**Tests.** `TestForcedRecoveryThatLosesTheFirstLoadAfterARestoreAndAnAbortKeepsCopies`, `TestForcedRecoveryThatLosesTheFirstLoadAfterTwoInterruptedRestoresKeepsCopies`.
