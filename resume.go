@@ -31,8 +31,7 @@ func (r *room) closePreviousSocket(sessionKey string) {
 	}
 	for key, closed := range r.scanStoredCloses(rootPrefix) {
 		if closed.socket.sessionKey == sessionKey {
-			r.deleteTimer(parseTimerKey(key))
-			r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+			r.requeueClose(key, closed)
 		}
 	}
 	if session.socketKey != "" {
