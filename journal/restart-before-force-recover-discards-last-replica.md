@@ -6,7 +6,7 @@
 
 **Cause.** A store gave up a corrupt database unless it was a sole voter. It took the list of voters for evidence of other copies. The same held in a joint configuration, and for three stores that all found corruption.
 
-**Fix.** A store always keeps the database at first, and replaces it once every replica in it has been redundant for 5 s: the running voters on other stores form a quorum, in both halves of a joint configuration, and one of them has the committed entries and no known corruption. The heartbeat's `CanLead` carries the last fact, so the protocol is unchanged. It also makes the corrupt store hand its leaderships to stores that can read every room. `status` names the store.
+**Fix.** A store always keeps the database at first, and replaces it once every replica in it has been redundant for 5 s: the running voters on other stores form a quorum, in both halves of a joint configuration, and one of them has the committed entries and no known corruption. The heartbeat's `CanLead` carries the last fact, so the protocol is unchanged. It also makes the corrupt store hand its leaderships to stores that can read every room. Two corrupt stores are replaced in the order of their IDs, because together they would end the quorum. `status` names the store.
 
 A database that cannot be opened is still renamed at startup. A store without state of a shard now refuses to force it while it has renamed files, so no room opens empty beside its last copy unless the operator moves that away.
 
@@ -14,4 +14,4 @@ A database that cannot be opened is still renamed at startup. A store without st
 
 **Cost.** An ordinary repair begins about 6 s later, and waits while any shard of the store lacks such a quorum. A cluster of two stores keeps serving with the corrupt database instead of stopping, and does not repair it by itself.
 
-**Tests.** `corruptsource_test.go` in `internal/store`, from `TestRestartKeepsTheCorruptDatabaseOfTheLastReplica` on.
+**Tests.** `corruptsource_test.go` in `internal/store`, from `TestRestartKeepsTheCorruptDatabaseOfTheLastReplica` on, and `TestReplicaIsNotRedundantWhileItIsTheOnlyOutgoingVoter`.

@@ -118,6 +118,37 @@ func TestStoresKeepTheirDatabasesIfAllAreCorrupt(t *testing.T) {
 	c.requireCommits(rooms[0], 1)
 }
 
+func TestTwoCorruptStoresAreRepairedOneAtATime(t *testing.T) {
+	c, rooms := startCorruptStores(t, 2)
+	c.startNode(c.nodes[2])
+	c.waitUntil(func() bool { return c.hasQuarantinedDatabase(c.nodes[0]) && c.hasQuarantinedDatabase(c.nodes[1]) })
+	c.waitUntilReady()
+	c.requireCommits(rooms[0], 1)
+	c.requireCommits(rooms[500], 0)
+}
+
+func TestCorruptStoreOfTwoVotersIsRepairedOnceAThirdHasJoined(t *testing.T) {
+	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
+	setStores := func(stores ...protocol.NodeID) {
+		view := *c.controller.View().View
+		view.Version++
+		view.Shards = slices.Repeat([]protocol.ShardPlacement{{Stores: stores, PreferredLeader: "store-0"}}, len(view.Shards))
+		c.controller.SetView(&view)
+	}
+	setStores("store-0", "store-1")
+	rooms, corrupt := c.createRandomRooms(), c.nodes[0]
+	c.powerOff(corrupt)
+	c.corruptHeader(corrupt, rooms[500])
+	c.startNode(corrupt)
+	c.world.RunFor(15 * time.Second)
+	require.False(t, c.hasQuarantinedDatabase(corrupt))
+	c.requireCommits(rooms[500], 0)
+
+	setStores("store-0", "store-1", "store-2")
+	c.waitUntil(func() bool { return c.hasQuarantinedDatabase(corrupt) })
+	c.waitUntilReady()
+}
+
 func TestCorruptStoreKeepsItsVoteUntilTheQuorumDoesNotNeedIt(t *testing.T) {
 	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
 	rooms, corrupt := c.createRandomRooms(), c.nodes[0]

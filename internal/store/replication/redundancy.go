@@ -23,7 +23,12 @@ func (g *group) isRedundant() bool {
 	isRepairSource := func(r protocol.Replica) bool {
 		return isVoter(r) && isRunningPeer(r) && g.env.peers.findPeer(r.Node).canLead && g.hasCommittedEntries(r)
 	}
-	return !g.mustKeepData(newest) && newest.hasQuorum(isRunningPeer) && slices.ContainsFunc(newest.Replicas, isRepairSource)
+	canVote := func(r protocol.Replica) bool {
+		isBeingReplaced := slices.ContainsFunc(newest.Replicas, func(other protocol.Replica) bool { return other.Node == r.Node && other.ID > r.ID })
+		// Of two corrupt stores, the one with the lower ID gives up its state first, so the quorum never loses both.
+		return isRunningPeer(r) && !isBeingReplaced && (g.env.peers.findPeer(r.Node).canLead || r.Node > g.env.id)
+	}
+	return !g.mustKeepData(newest) && newest.hasQuorum(canVote) && slices.ContainsFunc(newest.Replicas, isRepairSource)
 }
 
 // hasCommittedEntries reports whether this replica has evidence that voter, which is on another store, keeps up with the shard.
