@@ -84,6 +84,8 @@ func (s *Store) handleRequest(l *link.Link, message *protocol.StoreRequest) {
 		s.handleLoad(leader, r)
 	case r.operation == protocol.OpAcquire:
 		s.handleAcquire(leader, r, &message.Command)
+	case r.operation == protocol.OpCommit:
+		s.handleCommit(leader, r, &message.Command)
 	default:
 		leader.enqueueRequest(r, &message.Command)
 	}
@@ -109,6 +111,22 @@ func (s *Store) handleAcquire(leader *leader, r request, command *protocol.Comma
 	} else {
 		leader.enqueueRequest(r, command)
 	}
+}
+
+// handleCommit keeps the values of a fenced or already applied commit out of the log, because they may have been erased since.
+// It logs a load with the same Epoch and CommitSeq instead. That gets the same status as the commit,
+// in log order and from a quorum, and has no effect in any state.
+func (s *Store) handleCommit(leader *leader, r request, command *protocol.Command) {
+	header, err := s.readHeader(r.shard, r.room)
+	if err != nil {
+		s.sendResult(r, s.reportReadError(r, err))
+		return
+	}
+	// A later epoch or a gap may only await a command that is still in the pipeline.
+	if status, hasEffect := header.CheckCommand(command); !hasEffect && status != protocol.StatusGap && command.Epoch <= header.Epoch {
+		command = &protocol.Command{Operation: protocol.OpLoad, Room: command.Room, Epoch: command.Epoch, CommitSeq: command.CommitSeq}
+	}
+	leader.enqueueRequest(r, command)
 }
 
 func (s *Store) inspectRoom(r request) {

@@ -1,0 +1,74 @@
+package store_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store"
+)
+
+// hasLoggedValue reports whether the log of any store has the value that commit writes.
+func (c *cluster) hasLoggedValue(commit protocol.Command) bool {
+	c.world.RunFor(time.Second)
+	for _, n := range c.nodes {
+		directory := n.disk.PathJoin(dataDir, "raft-log")
+		names, err := n.disk.List(directory)
+		require.NoError(c, err)
+		for _, name := range names {
+			file, err := n.disk.Open(n.disk.PathJoin(directory, name))
+			require.NoError(c, err)
+			content, err := io.ReadAll(file)
+			require.NoError(c, err)
+			require.NoError(c, file.Close())
+			if bytes.Contains(content, commit.Batch.Writes[0].Value) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestLateCommitIsAnsweredWithoutLoggingItsValues(t *testing.T) {
+	release := protocol.Command{Operation: protocol.OpRelease, Room: room, Epoch: 1, CommitSeq: 2}
+	prune := protocol.Command{Operation: protocol.OpPrune, Room: room, Epoch: 1}
+	for name, test := range map[string]struct {
+		commands       []protocol.Command
+		commitSeq      uint64
+		expectedStatus protocol.Status
+	}{
+		"retry of the last commit":   {nil, 2, protocol.StatusOK},
+		"retry of an earlier commit": {nil, 1, protocol.StatusOK},
+		"retry after a takeover":     {[]protocol.Command{newTakeover(hostB, hostA, 2)}, 2, protocol.StatusFenced},
+		"commit after a takeover":    {[]protocol.Command{newTakeover(hostB, hostA, 2)}, 3, protocol.StatusFenced},
+		"gap after a takeover":       {[]protocol.Command{newTakeover(hostB, hostA, 2)}, 4, protocol.StatusFenced},
+		"commit after a release":     {[]protocol.Command{release}, 3, protocol.StatusFenced},
+		"commit after a prune":       {[]protocol.Command{release, prune}, 3, protocol.StatusFenced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, store.Config{})
+			c.executeAll(newAcquire(room, hostA), newCommit(room, 1, 1), newCommit(room, 1, 2))
+			c.executeAll(test.commands...)
+			require.True(t, c.hasLoggedValue(newCommit(room, 1, 1)))
+			// The value differs from those of the applied commits, as if an erasure had removed it from the logs.
+			lateCommit := newCommit(room, 1, 9)
+			lateCommit.CommitSeq = test.commitSeq
+			for _, n := range c.nodes[:2] {
+				c.moveLeaders(n)
+				c.requireStatus(test.expectedStatus, lateCommit)
+				require.False(t, c.hasLoggedValue(lateCommit))
+			}
+		})
+	}
+}
+
+func TestRetryIsAnsweredInLogOrder(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	c.executeAll(newAcquire(room, hostA), newCommit(room, 1, 1))
+	c.submitAll(newTakeover(hostB, hostA, 2))
+	c.requireStatus(protocol.StatusFenced, newCommit(room, 1, 1))
+}
