@@ -16,8 +16,23 @@ const (
 	bridgedTag = "yjs:b"
 	// clientTagPrefix precedes the client ID of a socket's state.
 	clientTagPrefix = "yjs:c"
+	// provisionalTag marks a socket with claimProvisional. The room forwards and keeps its states, as with bridgedTag.
+	provisionalTag = "yjs:p"
 	// maxStoredStateSize leaves space for the other fields of an attachment.
 	maxStoredStateSize = roomd.MaxAttachmentSize - 1<<10
+)
+
+// claim is the relation of a socket to the client ID of an entry that it has sent.
+type claim uint8
+
+const (
+	claimNone claim = iota
+	// claimProvisional is for an ID that a recently closed socket of the same subject had. The sender may be that client, which
+	// has reconnected without a state, or an observer that repeats its last state and will also repeat its removal.
+	// The claim ends with a removal or an entry with another free ID, and becomes final with an entry after echoTimeout.
+	claimProvisional
+	// claimFinal lasts until the socket closes.
+	claimFinal
 )
 
 // joinAwareness gives a new client the states that no gateway has.
@@ -25,12 +40,13 @@ func (d *document) joinAwareness(object roomd.Object, joiner client) error {
 	if err := joiner.markIfObserver(); err != nil {
 		return err
 	}
-	err := visitClients(object, bridgedTag, func(other client) error {
+	sendStoredState := func(other client) error {
 		if len(other.awareness) == 0 {
 			return nil
 		}
 		return joiner.sendMessage(message.Awareness, other.awareness)
-	})
+	}
+	err := errors.Join(visitClients(object, bridgedTag, sendStoredState), visitClients(object, provisionalTag, sendStoredState))
 	if err != nil || !d.sender.hasSeveralPrefixes() {
 		return err
 	}
@@ -59,10 +75,15 @@ func (d *document) receiveAwareness(object roomd.Object, c client, payload []byt
 		return wrapMalformed(err)
 	}
 	for _, entry := range entries {
-		if isOwn, err := d.claimClientID(object, c, entry); err != nil {
+		switch result, err := d.claimClientID(object, &c, entry); {
+		case err != nil:
 			return err
-		} else if isOwn {
+		case result == claimFinal:
 			return d.publishAwareness(object, c, entry)
+		case result == claimProvisional && string(entry.State) == message.DepartedState:
+			return errors.Join(c.setClaim(claimNone, ""), d.sender.broadcastAwareness(object, entry))
+		case result == claimProvisional:
+			return d.forwardAwareness(object, c, entry)
 		}
 	}
 	return nil
@@ -76,12 +97,17 @@ func (d *document) publishAwareness(object roomd.Object, c client, entry message
 		}
 		err = c.bridgeAwareness(tags)
 	}
+	return errors.Join(err, d.forwardAwareness(object, c, entry))
+}
+
+// forwardAwareness broadcasts entry, and keeps it in the attachment of c for later clients and for announceDeparture.
+func (d *document) forwardAwareness(object roomd.Object, c client, entry message.AwarenessEntry) error {
 	stored := entry
 	if len(entry.State) > maxStoredStateSize {
 		stored.State = []byte(message.DepartedState) // a new client waits for the next renewal
 	}
 	c.awareness = stored.Encode()
-	return errors.Join(err, c.saveAttachment(), d.sender.broadcastAwareness(object, entry))
+	return errors.Join(c.saveAttachment(), d.sender.broadcastAwareness(object, entry))
 }
 
 // relayAwareness publishes entry, and leaves the client's later awareness messages to its gateway.
@@ -97,7 +123,7 @@ func (c client) relayAwareness(entry message.AwarenessEntry) error {
 	})
 }
 
-// announceDeparture removes the state of a closed socket with bridgedTag.
+// announceDeparture removes the state of a closed socket with bridgedTag or provisionalTag.
 func (d *document) announceDeparture(object roomd.Object, c client) error {
 	if len(c.awareness) == 0 {
 		return nil
@@ -121,28 +147,73 @@ func encodeDeparture(last roomd.Frame) (roomd.Frame, error) {
 	return roomd.Frame{}, nil
 }
 
-// claimClientID reports whether entry has the socket's client ID, which its first entry determines.
+// claimClientID returns the socket's claim to the client ID of entry. Its first entry with a free ID determines its own.
 // During the handshake a client sends only its own state, and its previous socket may still be
 // open. Later, an ID that another socket has, or another subject just had, is a repetition.
 // No socket gets the ID of another subject.
-func (d *document) claimClientID(object roomd.Object, c client, entry message.AwarenessEntry) (bool, error) {
+func (d *document) claimClientID(object roomd.Object, c *client, entry message.AwarenessEntry) (claim, error) {
 	clientTag := clientTagPrefix + strconv.FormatUint(entry.Client, 10)
 	tags, err := c.GetTags()
-	if err != nil || slices.ContainsFunc(tags, isClientTag) || string(entry.State) == message.DepartedState {
-		return slices.Contains(tags, clientTag), err
+	if err != nil {
+		return claimNone, err
 	}
-	if c.phase == phaseSynced {
-		if isRepetition, err := d.departures.isOfOtherSubject(object, clientTag, c.Subject()); isRepetition || err != nil {
-			return false, err
-		}
+	hasID, isRemoval := slices.Contains(tags, clientTag), string(entry.State) == message.DepartedState
+	hasFinalClaim := slices.ContainsFunc(tags, isClientTag) && !slices.Contains(tags, provisionalTag)
+	switch {
+	case hasID && hasFinalClaim:
+		return claimFinal, nil
+	case !hasID && (hasFinalClaim || isRemoval):
+		return claimNone, nil
 	}
+	result, err := d.evaluateClaim(object, *c, clientTag)
+	switch {
+	case err != nil || result == claimNone && !hasID:
+		return claimNone, err
+	case result != claimNone && isRemoval: // A removal may be a repetition at any time, so it makes no claim final.
+		return claimProvisional, nil
+	}
+	return result, c.setClaim(result, clientTag)
+}
+
+// evaluateClaim returns the claim to clientTag that the other open and recently closed sockets leave to c.
+func (d *document) evaluateClaim(object roomd.Object, c client, clientTag string) (claim, error) {
 	for holder, err := range object.ListSockets(clientTag) {
-		if err != nil || c.phase == phaseSynced || holder.Subject() != c.Subject() {
-			return false, err
+		if err != nil || holder.ID() != c.ID() && (c.phase == phaseSynced || holder.Subject() != c.Subject()) {
+			return claimNone, err
 		}
 	}
-	tags = slices.DeleteFunc(tags, func(tag string) bool { return tag == observerTag })
-	return true, c.SetTags(append(tags, clientTag)...)
+	if c.phase != phaseSynced {
+		return claimFinal, nil
+	}
+	switch owner, err := d.departures.findFormerOwner(object, clientTag, c.Subject()); {
+	case err != nil || owner == formerOwnerOtherSubject:
+		return claimNone, err
+	case owner == formerOwnerSameSubject:
+		return claimProvisional, nil
+	}
+	return claimFinal, nil
+}
+
+// setClaim replaces the previous claim of c, which must not be final, and discards the state that was kept for it.
+func (c *client) setClaim(next claim, clientTag string) error {
+	tags, err := c.GetTags()
+	if err != nil {
+		return err
+	}
+	tags = slices.DeleteFunc(tags, func(tag string) bool { return tag == observerTag || tag == provisionalTag || isClientTag(tag) })
+	switch next {
+	case claimNone:
+		tags = append(tags, observerTag)
+	case claimProvisional:
+		tags = append(tags, clientTag, provisionalTag)
+	case claimFinal:
+		tags = append(tags, clientTag)
+	}
+	if len(c.awareness) > 0 {
+		c.awareness = nil
+		err = c.saveAttachment()
+	}
+	return errors.Join(err, c.SetTags(tags...))
 }
 
 func isClientTag(tag string) bool { return strings.HasPrefix(tag, clientTagPrefix) }

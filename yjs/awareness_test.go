@@ -98,3 +98,65 @@ func TestClientIDOfAClosedSocketIsStoredOnlyWhileAnObserverCanRepeatIt(t *testin
 	observer.Close(roomd.CloseNormal, "")
 	require.Zero(t, countRecords())
 }
+
+func TestClientIDOfAClosedSocketOfTheSameSubjectIsProvisional(t *testing.T) {
+	const closedID, ownID = 7, 8
+	encodeEntry := func(client, clock uint64, state string) []byte {
+		return message.AwarenessEntry{Client: client, Clock: clock, State: []byte(state)}.Encode()
+	}
+	encodeFrames := func(entry []byte) []roomd.Frame {
+		return []roomd.Frame{roomd.Binary(yWebsocket.Encode(message.Awareness, entry))}
+	}
+	// receiveStates returns the awareness messages that a new client gets from the room and from its gateway.
+	receiveStates := func(t *testing.T, room *roomtest.Room) []roomd.Frame {
+		joiner := connectProvider(t, room.Connect(), yWebsocket)
+		defer joiner.Close(roomd.CloseNormal, "")
+		return slices.DeleteFunc(append(joiner.Receive(), joiner.ListPresence()...), func(frame roomd.Frame) bool {
+			messageType, _, _ := yWebsocket.Decode(frame.Data)
+			return messageType != message.Awareness
+		})
+	}
+	// In each case, sender has sent a state with closedID after that ID's socket closed.
+	for name, check := range map[string]func(t *testing.T, room *roomtest.Room, sender *provider){
+		"the sender's own ID replaces it": func(t *testing.T, room *roomtest.Room, sender *provider) {
+			sender.sendMessage(message.Awareness, encodeEntry(ownID, 1, "2"))
+			assert.Equal(t, encodeFrames(encodeEntry(ownID, 1, "2")), receiveStates(t, room))
+		},
+		"the repeated removal releases it": func(t *testing.T, room *roomtest.Room, sender *provider) {
+			sender.sendMessage(message.Awareness, encodeEntry(closedID, 2, message.DepartedState))
+			assert.Empty(t, receiveStates(t, room))
+		},
+		"its owner reconnects": func(t *testing.T, room *roomtest.Room, sender *provider) {
+			connectProvider(t, room.Connect(), yWebsocket).sendMessage(message.Awareness, encodeEntry(closedID, 3, "2"))
+			room.AdvanceClock(time.Minute)
+			sender.sendMessage(message.Awareness, encodeEntry(closedID, 3, "2"))
+			sender.sendMessage(message.Awareness, encodeEntry(ownID, 1, "3"))
+			assert.ElementsMatch(t, append(encodeFrames(encodeEntry(closedID, 3, "2")), encodeFrames(encodeEntry(ownID, 1, "3"))...), receiveStates(t, room))
+		},
+		"the sender is its owner and closes": func(t *testing.T, room *roomtest.Room, sender *provider) {
+			assert.Equal(t, encodeFrames(encodeEntry(closedID, 2, "1")), receiveStates(t, room))
+			recipient := syncProvider(t, room.Connect(), yWebsocket)
+			sender.Close(roomd.CloseAbnormal, "")
+			assert.Equal(t, encodeFrames(encodeEntry(closedID, 2, message.DepartedState)), recipient.Receive())
+		},
+		"the sender is its owner and stays": func(t *testing.T, room *roomtest.Room, sender *provider) {
+			room.AdvanceClock(time.Minute)
+			other := connectProvider(t, room.ConnectWith(roomd.Request{Subject: "other"}), yWebsocket)
+			other.sendMessage(message.Awareness, encodeEntry(closedID, 3, "0"))
+			sender.sendMessage(message.Awareness, encodeEntry(closedID, 3, "2"))
+			assert.Equal(t, encodeFrames(encodeEntry(closedID, 3, "2")), other.ListPresence())
+			assert.Equal(t, encodeFrames(encodeEntry(closedID, 3, "2")), receiveStates(t, room))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+				sender := syncProvider(t, room.Connect(), yWebsocket)
+				closed := connectProvider(t, room.Connect(), yWebsocket)
+				closed.sendMessage(message.Awareness, encodeEntry(closedID, 2, "1"))
+				closed.Close(roomd.CloseAbnormal, "")
+				sender.sendMessage(message.Awareness, encodeEntry(closedID, 2, "1"))
+				check(t, room, sender)
+			})
+		})
+	}
+}

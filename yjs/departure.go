@@ -84,17 +84,30 @@ func (d *departures) pruneRecords(object roomd.Object, isObserved bool) error {
 	return nil
 }
 
-// isOfOtherSubject reports whether a socket that had clientTag, and not subject, has closed within echoTimeout.
-func (*departures) isOfOtherSubject(object roomd.Object, clientTag, subject string) (bool, error) {
+// formerOwner says whose sockets had a client ID and have closed within echoTimeout.
+type formerOwner uint8
+
+const (
+	formerOwnerNone formerOwner = iota
+	formerOwnerSameSubject
+	formerOwnerOtherSubject
+)
+
+// findFormerOwner compares subject with those of the recently closed sockets that had clientTag.
+func (*departures) findFormerOwner(object roomd.Object, clientTag, subject string) (formerOwner, error) {
+	owner := formerOwnerNone
 	for entry, err := range object.Storage().List(roomd.Range{Prefix: departureKeyPrefix + clientTag + "/"}) {
 		if err != nil {
-			return false, err
+			return formerOwnerNone, err
 		}
-		if expiryTime, subjectHash := parseDepartureKey(entry.Key); object.Now().Before(expiryTime) && subjectHash != hashSubject(subject) {
-			return true, nil
+		if expiryTime, subjectHash := parseDepartureKey(entry.Key); object.Now().Before(expiryTime) {
+			if subjectHash != hashSubject(subject) {
+				return formerOwnerOtherSubject, nil
+			}
+			owner = formerOwnerSameSubject
 		}
 	}
-	return false, nil
+	return owner, nil
 }
 
 // parseDepartureKey returns a time in the past for a malformed key.
@@ -111,13 +124,15 @@ func hashSubject(subject string) string {
 }
 
 func hasObserver(object roomd.Object) (bool, error) {
-	for _, err := range object.ListSockets(observerTag) {
-		return err == nil, err
+	for _, tag := range []string{observerTag, provisionalTag} {
+		for _, err := range object.ListSockets(tag) {
+			return err == nil, err
+		}
 	}
 	return false, nil
 }
 
-// markIfObserver follows the join of c. claimClientID removes the tag.
+// markIfObserver follows the join of c. setClaim removes the tag.
 func (c client) markIfObserver() error {
 	tags, err := c.GetTags()
 	if err != nil || slices.ContainsFunc(tags, isClientTag) {
