@@ -76,7 +76,7 @@ func addHostProcesses(command *nodeCommand, config *host.Config) *hostProcesses 
 		"total of the large sends that gateways have not read yet (default "+formatSize(defaults.MaxBlobBytes)+", at most a quarter of --max-memory-bytes)")
 	flags.Var(newCountValue(&p.maxIsolatedProcesses), "max-isolated-processes", "most isolated rooms with a process of their own; the others share one")
 	flags.Var(newSizeValue(&p.maxIsolatedMemoryBytes), "max-isolated-memory-bytes",
-		"total resident memory of the processes that have one confirmed room each (default "+formatSize(defaultMaxIsolatedMemoryBytes)+", at most a quarter of --max-memory-bytes)")
+		"total resident memory of the processes that have one confirmed room each, beyond that of main (default "+formatSize(defaultMaxIsolatedMemoryBytes)+", at most a quarter of --max-memory-bytes)")
 	runHost := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if name := os.Getenv(childVariable); name != "" {
@@ -137,6 +137,7 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 		MaxProcesses: p.maxIsolatedProcesses, ReportFault: reportFault, Logger: config.Logger,
 		GetMemoryLimit:          func() int { return max(p.maxMemoryBytes-evidence.MeasureMemory(os.Getpid()), 0) },
 		MaxConfirmedMemoryBytes: p.maxIsolatedMemoryBytes,
+		MainMemoryBytes:         evidence.MeasureMemory(os.Getpid()),
 	})
 	config.Application, config.SetIsolatedRooms, config.RecordHeartbeat = application, application.SetIsolatedRooms, table.RecordHeartbeat
 	config.SetRecentSuspects = application.SetRecentSuspects

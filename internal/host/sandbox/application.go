@@ -28,7 +28,10 @@ type Config struct {
 	GetMemoryLimit func() int
 	// MaxConfirmedMemoryBytes is a second such limit, for the processes that belong to one confirmed room each.
 	// It omits the others, because a suspect may be healthy and then needs the memory that it would have in the host.
+	// It counts only what a process adds after the main function.
 	MaxConfirmedMemoryBytes int
+	// MainMemoryBytes estimates the memory of a process after the main function, until the pool has measured one.
+	MainMemoryBytes int
 	// ReportFault is called, on any goroutine, when a room has ended a process. It must not block.
 	ReportFault func(app.Fault)
 	Logger      *slog.Logger
@@ -47,7 +50,7 @@ type Application struct {
 
 // NewApplication returns an application that runs the other rooms with local.
 func NewApplication(local app.Application, config Config) *Application {
-	p := &pool{config: config}
+	p := &pool{config: config, mainMemoryBytes: config.MainMemoryBytes}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.prestartSharedProcess(groupDefault)

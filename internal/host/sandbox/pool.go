@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -37,6 +38,11 @@ const (
 // maxRecentInstances is the number of idle rooms that leave the shared process after an end that names no room.
 const maxRecentInstances = 4
 
+// prestartRetryDelay is the time until a shared process that has run no room is replaced.
+const prestartRetryDelay = 5 * time.Second
+
+var errNoMemory = errors.New("the host lacks memory for another process")
+
 // pool bounds the number and the memory of the child processes.
 type pool struct {
 	config Config
@@ -47,38 +53,33 @@ type pool struct {
 	isWatchingMemory bool
 	// hasMergedGroups says that two shared processes exceeded the memory limit, so one serves every [sharedGroup].
 	hasMergedGroups bool
+	// mainMemoryBytes estimates the memory that a new process needs before it runs any room.
+	mainMemoryBytes int
 }
 
-// addInstance gives room a process of its own if there is capacity, and else the shared one of group.
-// It makes capacity by ending the least recently used process that runs no turn and whose owner satisfies mayReplace.
-// prefersShared chooses the shared one regardless.
-func (p *pool) addInstance(
-	room protocol.RoomID, group sharedGroup, isConfirmed, prefersShared bool, mayReplace func(owner protocol.RoomID) bool,
-) (_ *remoteInstance, err error) {
+// instanceRequest describes the process that a room needs.
+type instanceRequest struct {
+	room        protocol.RoomID
+	group       sharedGroup
+	isConfirmed bool
+	// prefersShared chooses the shared process even if there is capacity for another.
+	prefersShared bool
+	// mayReplace reports whether the room may take the process of owner.
+	mayReplace func(owner protocol.RoomID) bool
+	// mayReplaceShared lets the room take the memory of the shared process, if no other fits beside that.
+	mayReplaceShared bool
+}
+
+// addInstance gives a room a process of its own if there is capacity, and else a shared one.
+// It returns errNoMemory if a process must first finish its turn or end.
+func (p *pool) addInstance(request instanceRequest) (_ *remoteInstance, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var chosen *process
-	var replaceable []*process
-	dedicatedCount := 0
-	for _, candidate := range p.processes {
-		if candidate.isClosing {
-			continue
-		}
-		if candidate.owner == "" {
-			if candidate.group == group || p.hasMergedGroups {
-				chosen = candidate
-			}
-			continue
-		}
-		dedicatedCount++
-		if candidate.use != useTurn && mayReplace(candidate.owner) {
-			replaceable = append(replaceable, candidate)
-		}
-	}
-	if !prefersShared && (dedicatedCount < p.config.MaxProcesses || p.endLeastUsed(replaceable)) {
-		chosen, err = p.addProcess(room, groupDefault, isConfirmed)
-	} else if chosen == nil {
-		chosen, err = p.addProcess("", group, false)
+	if !request.prefersShared && p.makeDedicatedCapacity(request) {
+		chosen, err = p.addProcess(request.room, groupDefault, request.isConfirmed)
+	} else {
+		chosen, err = p.findOrAddSharedProcess(request.group)
 	}
 	if err != nil {
 		return nil, err
@@ -89,7 +90,116 @@ func (p *pool) addInstance(
 	return &remoteInstance{pool: p, process: chosen, id: p.lastNumber}, nil
 }
 
-// endLeastUsed needs the mutex.
+// makeDedicatedCapacity reports whether the room of request may start a process of its own. If necessary, it
+// ends the least recently used process that the room may replace. It needs the mutex.
+func (p *pool) makeDedicatedCapacity(request instanceRequest) bool {
+	dedicatedCount := slicesx.Count(p.processes, func(other *process) bool { return other.owner != "" && !other.isClosing })
+	shared := p.listSharedProcesses()
+	neededCount := 1
+	if len(shared) == 0 && !request.mayReplaceShared {
+		neededCount++ // Further rooms would otherwise have no memory for a shared process.
+	}
+	if dedicatedCount < p.config.MaxProcesses && p.hasMemoryFor(neededCount) || p.endLeastUsed(p.listReplaceable(request.mayReplace)) {
+		return true
+	}
+	if !request.mayReplaceShared || dedicatedCount > 0 {
+		return false
+	}
+	p.endLeastUsed(shared)
+	return true
+}
+
+// findOrAddSharedProcess needs the mutex.
+func (p *pool) findOrAddSharedProcess(group sharedGroup) (*process, error) {
+	if group == groupRecentSuspects {
+		p.reassignIdleSharedProcess()
+	}
+	if found := p.findSharedProcess(group); found != nil {
+		return found, nil
+	}
+	if len(p.processes) > 0 && !p.hasMemoryFor(1) {
+		if shared := p.listSharedProcesses(); len(shared) > 0 {
+			return shared[0], nil
+		}
+		if !p.endLeastUsed(p.listReplaceable(func(protocol.RoomID) bool { return true })) {
+			return nil, errNoMemory
+		}
+	}
+	return p.addProcess("", group, false)
+}
+
+// reassignIdleSharedProcess gives groupRecentSuspects the process of groupDefault, if neither has instances and
+// that one is older. The rooms then do not wait for the main function after their process has ended. It needs the mutex.
+func (p *pool) reassignIdleSharedProcess() {
+	idle, starting := p.findSharedProcess(groupDefault), p.findSharedProcess(groupRecentSuspects)
+	if idle != nil && starting != nil && idle.instanceCount+starting.instanceCount == 0 && !starting.hasStarted.Load() &&
+		slices.Index(p.processes, idle) < slices.Index(p.processes, starting) {
+		idle.group, starting.group = starting.group, idle.group
+	}
+}
+
+// findSharedProcess returns nil if group has none. It needs the mutex.
+func (p *pool) findSharedProcess(group sharedGroup) *process {
+	for _, shared := range p.listSharedProcesses() {
+		if shared.group == group || p.hasMergedGroups {
+			return shared
+		}
+	}
+	return nil
+}
+
+// listSharedProcesses needs the mutex.
+func (p *pool) listSharedProcesses() []*process {
+	return slicesx.Filter(p.processes, func(other *process) bool { return other.owner == "" && !other.isClosing })
+}
+
+// listReplaceable returns the processes that run no turn and whose owner satisfies mayReplace. It needs the mutex.
+func (p *pool) listReplaceable(mayReplace func(owner protocol.RoomID) bool) []*process {
+	return slicesx.Filter(p.processes, func(other *process) bool {
+		return other.owner != "" && !other.isClosing && other.use != useTurn && mayReplace(other.owner)
+	})
+}
+
+// hasMemoryFor reports whether processCount more processes can finish the main function. It needs the mutex.
+func (p *pool) hasMemoryFor(processCount int) bool {
+	neededBytes := processCount * p.mainMemoryBytes
+	for _, running := range p.processes {
+		if running.hasStarted.Load() {
+			neededBytes += running.memoryBytes
+		} else {
+			neededBytes += p.mainMemoryBytes
+		}
+	}
+	return neededBytes <= p.config.GetMemoryLimit()
+}
+
+// recordStart notes that started has finished the main function. It must precede the first turn in that process.
+func (p *pool) recordStart(started *process) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if started.hasStarted.Load() {
+		return
+	}
+	if memoryBytes := evidence.MeasureMemory(started.command.Process.Pid); memoryBytes > 0 {
+		started.memoryBytes, started.mainMemoryBytes, p.mainMemoryBytes = memoryBytes, memoryBytes, memoryBytes
+	}
+	started.hasStarted.Store(true)
+}
+
+// recordMemory returns the part of memoryBytes that measured has added since its main function.
+// hasStarted must be read before memoryBytes is measured.
+func (p *pool) recordMemory(measured *process, hasStarted bool, memoryBytes int) (growthBytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !hasStarted {
+		p.mainMemoryBytes = max(p.mainMemoryBytes, memoryBytes)
+		return 0
+	}
+	measured.memoryBytes = memoryBytes
+	return max(memoryBytes-measured.mainMemoryBytes, 0)
+}
+
+// endLeastUsed frees capacity for a process that the caller adds. It needs the mutex.
 func (p *pool) endLeastUsed(candidates []*process) (isEnded bool) {
 	if len(candidates) == 0 {
 		return false
@@ -97,7 +207,7 @@ func (p *pool) endLeastUsed(candidates []*process) (isEnded bool) {
 	leastUsed := slices.MinFunc(candidates, func(a, b *process) int {
 		return cmp.Or(cmp.Compare(a.use, b.use), cmp.Compare(a.lastUseNumber, b.lastUseNumber))
 	})
-	p.endProcess(leastUsed, evidence.Crash{})
+	p.removeProcess(leastUsed, evidence.Crash{})
 	return true
 }
 
@@ -105,10 +215,11 @@ func (p *pool) endLeastUsed(candidates []*process) (isEnded bool) {
 func (p *pool) addProcess(owner protocol.RoomID, group sharedGroup, hasConfirmedOwner bool) (*process, error) {
 	command, memoryLimit := p.config.NewCommand(), p.config.GetMemoryLimit()
 	if hasConfirmedOwner {
-		memoryLimit = min(memoryLimit, p.config.MaxConfirmedMemoryBytes)
+		memoryLimit = min(memoryLimit, p.mainMemoryBytes+p.config.MaxConfirmedMemoryBytes)
 	}
 	// Garbage must not take a process to the limit.
-	command.Env = append(command.Environ(), fmt.Sprint("GOMEMLIMIT=", memoryLimit/4*3))
+	marginBytes := max(memoryLimit-p.mainMemoryBytes, 0) / 4
+	command.Env = append(command.Environ(), fmt.Sprint("GOMEMLIMIT=", memoryLimit-marginBytes))
 	if owner != "" {
 		command.Env = append(command.Env, "GOMAXPROCS=1")
 	}
@@ -127,20 +238,41 @@ func (p *pool) addProcess(owner protocol.RoomID, group sharedGroup, hasConfirmed
 	return added, nil
 }
 
-// endProcess needs the mutex.
+// endProcess also replaces the shared processes that are missing. It needs the mutex.
 func (p *pool) endProcess(ended *process, crash evidence.Crash) {
 	wasRunning := !ended.hasEnded()
+	p.removeProcess(ended, crash)
+	switch {
+	case !wasRunning || !p.config.HasSlowStart:
+	case ended.hasStarted.Load():
+		p.restartSharedProcesses()
+	default: // Its main function may fail each time.
+		time.AfterFunc(prestartRetryDelay, func() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.restartSharedProcesses()
+		})
+	}
+}
+
+// removeProcess needs the mutex.
+func (p *pool) removeProcess(ended *process, crash evidence.Crash) {
 	ended.endProcess(crash)
 	p.processes = slices.DeleteFunc(p.processes, func(other *process) bool { return other == ended })
-	if wasRunning && ended.owner == "" && ended.hasStarted.Load() {
-		p.prestartSharedProcess(ended.group)
+}
+
+// restartSharedProcesses needs the mutex.
+func (p *pool) restartSharedProcesses() {
+	for _, group := range []sharedGroup{groupDefault, groupRecentSuspects} {
+		if p.findSharedProcess(group) == nil && p.hasMemoryFor(1) {
+			p.prestartSharedProcess(group)
+		}
 	}
 }
 
 // prestartSharedProcess needs the mutex.
 func (p *pool) prestartSharedProcess(group sharedGroup) {
-	isShared := func(other *process) bool { return other.owner == "" }
-	if p.config.HasSlowStart && (!p.hasMergedGroups || !slices.ContainsFunc(p.processes, isShared)) {
+	if p.config.HasSlowStart {
 		_, _ = p.addProcess("", group, false) // The first room that needs it tries again, and logs the error.
 	}
 }
@@ -151,7 +283,7 @@ func (p *pool) recordUse(instance *remoteInstance, use processUse) {
 	p.lastNumber++
 	used := instance.process
 	used.use, used.lastUseNumber = use, p.lastNumber
-	if !used.hasEnded() {
+	if used.canRunTurns() {
 		others := slices.DeleteFunc(used.recentInstances, func(id uint64) bool { return id == instance.id })
 		used.recentInstances = slices.Insert(others[:min(len(others), maxRecentInstances-1)], 0, instance.id)
 	}
@@ -206,13 +338,15 @@ func (p *pool) watchMemory() {
 		var all, confirmed memoryUsage
 		bytesBySharedProcess := map[*process]int{}
 		for _, measured := range processes {
+			hasStarted := measured.hasStarted.Load()
 			memoryBytes := evidence.MeasureMemory(measured.command.Process.Pid)
+			growthBytes := p.recordMemory(measured, hasStarted, memoryBytes)
 			all.addProcess(measured, memoryBytes)
 			if measured.owner == "" {
 				bytesBySharedProcess[measured] = memoryBytes
 			}
 			if measured.hasConfirmedOwner {
-				confirmed.addProcess(measured, memoryBytes)
+				confirmed.addProcess(measured, growthBytes)
 			}
 		}
 		freeBytes := p.enforceMemoryLimit(confirmed, p.config.MaxConfirmedMemoryBytes)
@@ -251,8 +385,8 @@ func (p *pool) mergeSharedGroups(bytesBySharedProcess map[*process]int, largestB
 func (p *pool) enforceMemoryLimit(usage memoryUsage, limit int) (freeBytes int) {
 	switch {
 	case usage.totalBytes <= limit:
-	case p.isBlamelessSuspect(usage.largest, usage.largestBytes):
-		p.config.Logger.Warn("killing the process of a suspect, because the host lacks memory",
+	case p.isBlamelessSuspect(usage.largest):
+		p.config.Logger.Warn("killing the process of an isolated room, because the host lacks memory",
 			"room", usage.largest.owner, "memory_bytes", usage.largestBytes, "limit_bytes", limit)
 		usage.largest.isMemoryReclaimed.Store(true)
 		p.closeProcess(usage.largest)
@@ -262,12 +396,20 @@ func (p *pool) enforceMemoryLimit(usage memoryUsage, limit int) (freeBytes int) 
 	return limit - usage.totalBytes
 }
 
-// isBlamelessSuspect reports whether killed belongs to one suspect, and its memoryBytes are no evidence against that room.
-// The limit falls as the host grows, so evidence needs most of the memory that was free when the process started.
-// Little may have been free, so it also needs most of what confirmed rooms may use together.
-func (p *pool) isBlamelessSuspect(killed *process, memoryBytes int) bool {
-	hasEvidence := memoryBytes > max(killed.initialMemoryLimit, p.config.MaxConfirmedMemoryBytes)/2
-	return killed.owner != "" && !killed.hasConfirmedOwner && !hasEvidence
+// isBlamelessSuspect reports whether the memory of killed is no evidence against its rooms. That of the main function never is.
+// The limit falls as the host grows, so evidence against one suspect needs most of the memory that main left free when the
+// process started. Little may have been free, so it also needs most of what confirmed rooms may use together.
+func (p *pool) isBlamelessSuspect(killed *process) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case !killed.hasStarted.Load() || killed.mainMemoryBytes > p.config.GetMemoryLimit():
+		return true
+	case killed.owner == "" || killed.hasConfirmedOwner:
+		return false
+	}
+	growthBytes, freeBytes := killed.memoryBytes-killed.mainMemoryBytes, killed.initialMemoryLimit-killed.mainMemoryBytes
+	return growthBytes <= max(freeBytes, p.config.MaxConfirmedMemoryBytes)/2
 }
 
 // memoryUsage is the resident memory of a group of processes.

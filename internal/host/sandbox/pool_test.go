@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/host/sandbox"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -68,9 +67,6 @@ func TestRunningSuspectDoesNotEndTheProcessOfRecentSuspects(t *testing.T) {
 }
 
 func TestRecentSuspectsUseTheIdleSharedProcessAfterTheirsEnds(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the healthy room waited for a new process") {
-		return
-	}
 	rooms := []protocol.RoomID{"test/healthy", "test/a", "test/b", "test/c", "test/d", "test/faulty"}
 	f := newCustomFixture(t, func(config *sandbox.Config) { config.HasSlowStart = true }, append(rooms, "test/running")...)
 	isRecentSuspect := map[protocol.RoomID]bool{}

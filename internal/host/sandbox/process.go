@@ -46,8 +46,6 @@ func (p pipePair) Close() error { return errors.Join(p.ReadCloser.Close(), p.Wri
 // process is a child process.
 type process struct {
 	owner protocol.RoomID // empty for the shared process
-	// group is that of a shared process.
-	group sharedGroup
 	// initialMemoryLimit is the number of bytes that the process could use when it started.
 	initialMemoryLimit int
 	// hasConfirmedOwner says that owner was confirmed as faulty when the process started.
@@ -56,6 +54,8 @@ type process struct {
 	client            *rpc.Client
 	// hasStarted says that the process has answered, so that its exit can be due to a room.
 	hasStarted atomic.Bool
+	// isExiting says that the process has begun its crash report or its exit, so that no later turn is the cause.
+	isExiting atomic.Bool
 	// ended is closed once the process has exited or been killed. A killed process can take seconds to exit.
 	ended   chan struct{}
 	endOnce sync.Once
@@ -68,9 +68,12 @@ type process struct {
 	inspector evidence.Inspector
 
 	// Guarded by the pool's mutex.
+	group         sharedGroup // of a shared process
 	instanceCount int
-	use           processUse
-	lastUseNumber uint64
+	// memoryBytes is the latest measurement, and mainMemoryBytes the one before the first turn. Both need hasStarted.
+	memoryBytes, mainMemoryBytes int
+	use                          processUse
+	lastUseNumber                uint64
 	// recentInstances has the IDs of the instances that ran the last turns, the latest first.
 	recentInstances []uint64
 	// isClosing says that the process has no instances and gets none. It only finishes calls of OnDiscard.
@@ -95,6 +98,7 @@ func startProcess(command *exec.Cmd, owner protocol.RoomID, onExit func(*process
 	p := &process{owner: owner, command: command, client: rpc.NewClient(pipePair{replyInput, requestOutput}), ended: make(chan struct{})}
 	go func() {
 		crash := evidence.ReadCrash(crashInput)
+		p.isExiting.Store(true)
 		defer time.AfterFunc(crashReportTimeout, func() { _ = command.Process.Kill() }).Stop()
 		_, _ = io.Copy(io.Discard, crashInput)
 		closeFiles(crashInput)
@@ -154,6 +158,8 @@ func (p *process) hasEnded() bool {
 		return false
 	}
 }
+
+func (p *process) canRunTurns() bool { return !p.hasEnded() && !p.isExiting.Load() }
 
 // waitForEnd returns why the process ended. The cause is empty if its rooms are not at fault.
 func (p *process) waitForEnd() evidence.Crash {

@@ -46,7 +46,7 @@ func (i *remoteInstance) openInstance(config app.RoomConfig) error {
 	if err := i.process.callMethod("Open", &OpenRequest{Instance: i.id, Room: config.ID, Epoch: config.Epoch}, nil); err != nil {
 		return fmt.Errorf("%w: %s", err, i.process.waitForEnd().Cause)
 	}
-	i.process.hasStarted.Store(true)
+	i.pool.recordStart(i.process)
 	return nil
 }
 

@@ -81,11 +81,15 @@ func (r *room) isLostResult(event *app.Event) bool {
 func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error {
 	event := new(*original)
 	isRetry := false
+	sharedCrashCount := 0
 	for event.Failure == nil && !r.isLostResult(event) {
 		isNew := r.remote == nil
 		if isNew {
 			r.needsOwnProcess = r.needsOwnProcess || len(event.FailedMigrations) > 0
-			if err := r.openRemote(); errors.Is(err, errClosed) {
+			// Only a process of its own can fail the event. But that can make all other suspects wait, and one crash
+			// of the shared process interrupts many healthy turns.
+			mayReplaceShared := sharedCrashCount >= 2 || sharedCrashCount == 1 && (*r.isolation)[r.config.ID]
+			if err := r.openRemote(mayReplaceShared); errors.Is(err, errClosed) {
 				return err
 			} else if err != nil {
 				event.Failure = fmt.Errorf("cannot start a process for the isolated room: %w", err)
@@ -93,7 +97,7 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 			}
 		}
 		remote := r.remote
-		wasRunning := !remote.process.hasEnded() || remote.taskCount > 0
+		wasRunning := remote.process.canRunTurns() || remote.taskCount > 0
 		if err := remote.runTurn(event, effects, &r.config); !errors.Is(err, errProcessEnded) {
 			return err
 		}
@@ -105,6 +109,9 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 		case crash.Cause == "":
 		case remote.process.owner == "":
 			r.needsOwnProcess = crash.Room == r.config.ID || crash.Room == "" && (wasRunning || remote.pool.hasRunRecently(remote))
+			if wasRunning && r.needsOwnProcess {
+				sharedCrashCount++
+			}
 		case isNew && isRetry:
 			event.RecordInterruption(errors.New("the room's process ended: "+crash.Cause), remote.migratedType)
 		default:
@@ -124,11 +131,17 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 }
 
 // openRemote sets r.remote. It fails only if the room is closed, or if processes keep failing to start.
-func (r *room) openRemote() error {
+func (r *room) openRemote(mayReplaceShared bool) error {
 	r.isOpening.Store(true)
 	defer r.isOpening.Store(false)
 	for startTime := time.Now(); ; {
-		err := r.assignProcess()
+		err := r.assignProcess(mayReplaceShared)
+		if errors.Is(err, errNoMemory) {
+			// Another room is taking its turn alone. If all interrupted rooms did so, each would add one run of main.
+			mayReplaceShared, r.needsOwnProcess = false, false
+			time.Sleep(startRetryDelay)
+			continue
+		}
 		if err == nil {
 			err = r.remote.openInstance(r.config)
 		}
@@ -158,7 +171,7 @@ func (r *room) waitForMemory() {
 	time.Sleep(startRetryDelay)
 }
 
-func (r *room) assignProcess() (err error) {
+func (r *room) assignProcess(mayReplaceShared bool) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
@@ -166,7 +179,10 @@ func (r *room) assignProcess() (err error) {
 	}
 	isConfirmed := (*r.isolation)[r.config.ID]
 	prefersShared := r.application.pool.config.HasSlowStart && !isConfirmed && !r.needsOwnProcess
-	r.remote, err = r.application.pool.addInstance(r.config.ID, r.application.getSharedGroup(r.config.ID), isConfirmed, prefersShared, r.mayReplace)
+	r.remote, err = r.application.pool.addInstance(instanceRequest{
+		room: r.config.ID, group: r.application.getSharedGroup(r.config.ID), isConfirmed: isConfirmed,
+		prefersShared: prefersShared, mayReplace: r.mayReplace, mayReplaceShared: mayReplaceShared,
+	})
 	return err
 }
 

@@ -31,7 +31,10 @@ import (
 
 const (
 	childArgument = "serve"
-	memoryLimit   = 512 << 20
+	// largeMainVariable makes a child process retain largeMainSize bytes before it serves.
+	largeMainVariable = "SANDBOX_TEST_LARGE_MAIN"
+	largeMainSize     = 96 << 20
+	memoryLimit       = 512 << 20
 	// retainedBlockSize is the memory that the frame "retain" adds to its process.
 	retainedBlockSize = 24 << 20
 )
@@ -71,6 +74,9 @@ func must[T any](value T, err error) T {
 
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == childArgument {
+		if os.Getenv(largeMainVariable) != "" {
+			retainedBlocks <- bytes.Repeat([]byte("x"), largeMainSize)
+		}
 		must(0, sandbox.Serve(application, time.Minute, discardLogger))
 		return
 	}
