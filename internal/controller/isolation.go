@@ -12,7 +12,7 @@ import (
 
 // updateIsolation completes the delta once its changes to the members are final.
 func (d *draft) updateIsolation(wallTime time.Time) {
-	d.cluster.evidence.AddEvidence(&d.ViewDelta, d.cluster.view)
+	d.cluster.evidence.AddEvidence(&d.ViewDelta, d.cluster.view, wallTime)
 	roomisolation.CompleteDelta(&d.ViewDelta, d.cluster.view.IsolatedRooms, wallTime)
 	for _, entry := range d.IsolatedRooms {
 		d.config.Logger.Warn("isolating a room", "room", entry.Room, "confirmed", entry.IsConfirmed, "cause", entry.Cause)

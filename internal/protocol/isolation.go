@@ -96,6 +96,10 @@ type CrashEvidence struct {
 	Rooms []IsolatedRoom
 	// RefutedCause, unless it is empty, releases the suspects that have this cause, because the host has survived it.
 	RefutedCause string
+	// RecentRooms has the rooms that ran on Host, the latest first, if its own code ended it and no crash report names a room.
+	// They become suspects, with RecentCause, only if they also ran on another host that ended in that way.
+	RecentRooms []RoomID
+	RecentCause string
 }
 
 func (*CrashEvidence) Type() MessageType { return TypeCrashEvidence }
@@ -103,7 +107,11 @@ func (*CrashEvidence) Type() MessageType { return TypeCrashEvidence }
 func (m *CrashEvidence) VisitFields(c *wire.Codec) {
 	wire.Fixed64(c, &m.Host)
 	wire.List(c, &m.Rooms)
-	if c.HasMoreIf(m.RefutedCause != "") {
+	if c.HasMoreIf(m.RefutedCause != "" || len(m.RecentRooms) > 0) {
 		wire.String(c, &m.RefutedCause)
+	}
+	if c.HasMoreIf(len(m.RecentRooms) > 0) {
+		wire.ListFunc(c, &m.RecentRooms, wire.String)
+		wire.String(c, &m.RecentCause)
 	}
 }

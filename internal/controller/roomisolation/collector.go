@@ -17,6 +17,7 @@ const evidenceLifetime = 30 * time.Second
 // Collector holds the latest evidence from the monitor of each host. The zero value is ready to use.
 type Collector struct {
 	monitors []*monitorLink
+	history  failureHistory
 }
 
 type monitorLink struct {
@@ -56,19 +57,21 @@ func (c *Collector) IsAwaited(host protocol.Incarnation) bool {
 }
 
 // AddEvidence moves the evidence about each host that is not in the successor of view to delta, and releases refuted suspects.
-func (c *Collector) AddEvidence(delta *protocol.ViewDelta, view *membership.View) {
+func (c *Collector) AddEvidence(delta *protocol.ViewDelta, view *membership.View, now time.Time) {
+	c.history.pruneFailures(view.IsolatedRooms, now)
 	for _, monitor := range c.monitors {
 		evidence := &monitor.evidence
 		if evidence.RefutedCause != "" {
 			releaseSuspects(delta, view, evidence.RefutedCause)
 			evidence.RefutedCause = ""
 		}
-		if len(evidence.Rooms) == 0 {
+		if len(evidence.Rooms)+len(evidence.RecentRooms) == 0 {
 			continue
 		}
 		if host := view.FindByIncarnation(evidence.Host); host == nil || slices.Contains(delta.Removed, host.ID) {
 			delta.IsolatedRooms = append(delta.IsolatedRooms, evidence.Rooms...)
-			evidence.Rooms = nil
+			delta.IsolatedRooms = append(delta.IsolatedRooms, c.history.addFailure(evidence, view.IsolatedRooms, now)...)
+			evidence.Rooms, evidence.RecentRooms = nil, nil
 		}
 	}
 }

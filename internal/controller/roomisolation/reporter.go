@@ -40,7 +40,8 @@ func StartReporter(loop env.Loop, config node.Config) *Reporter {
 
 // SetEvidence sends evidence to the controllers, unless they already have it.
 func (r *Reporter) SetEvidence(evidence protocol.CrashEvidence) {
-	if evidence.Host == r.evidence.Host && evidence.RefutedCause == r.evidence.RefutedCause && slices.Equal(evidence.Rooms, r.evidence.Rooms) {
+	if evidence.Host == r.evidence.Host && evidence.RefutedCause == r.evidence.RefutedCause &&
+		slices.Equal(evidence.Rooms, r.evidence.Rooms) && slices.Equal(evidence.RecentRooms, r.evidence.RecentRooms) {
 		return
 	}
 	r.evidence = evidence

@@ -38,6 +38,9 @@ type analyzer struct {
 	symptom string
 	// refutedCause is for [protocol.CrashEvidence]. It is empty while there is evidence.
 	refutedCause string
+	// recentRooms and recentCause are for [protocol.CrashEvidence] too. They are empty until a failure that names no room.
+	recentRooms []protocol.RoomID
+	recentCause string
 	// growthByRoom has the rises of peakBytes that were seen during each room's turns, since
 	// the host last used less than half its limit. It finds a room that leaks a little in each turn.
 	growthByRoom map[protocol.RoomID]int
@@ -96,7 +99,8 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 	}
 	rooms := a.listSuspects(failure)
 	if crash.IsUnattributed() {
-		return a.addRecentSuspects(rooms, failure)
+		a.recordRecentRooms(failure)
+		return a.addRecentSuspects(rooms)
 	}
 	if crash.Room == "" {
 		return rooms
@@ -112,18 +116,25 @@ func (a *analyzer) analyzeExit(crash evidence.Crash) []protocol.IsolatedRoom {
 // likely cause, so the rooms that ran last are suspects only if there is none.
 func (a *analyzer) listSuspectsWithoutReport(failure string) []protocol.IsolatedRoom {
 	suspects := a.listSuspects(failure)
+	a.recordRecentRooms(failure)
 	if inTurn, _ := a.listRunningRooms(); len(inTurn) > 0 {
 		return suspects
 	}
-	return a.addRecentSuspects(suspects, failure)
+	return a.addRecentSuspects(suspects)
+}
+
+// recordRecentRooms is for a failure of the host's own code that names no room.
+func (a *analyzer) recordRecentRooms(failure string) {
+	recent := a.listRecentRooms()
+	a.recentRooms = recent[:min(len(recent), protocol.MaxIsolatedRooms)]
+	a.recentCause = fmt.Sprintf("%s%s %s", protocol.RecentSuspectCausePrefix, a.host, failure)
 }
 
 // addRecentSuspects is the default for a failure that names no room: an exit, a lack of memory, or a crash on a goroutine
 // without a label, such as that of a timer. Its room may be idle by then, and would end every further host unless it is among the suspects.
-func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom, failure string) []protocol.IsolatedRoom {
-	recent := a.listRecentRooms()
+func (a *analyzer) addRecentSuspects(suspects []protocol.IsolatedRoom) []protocol.IsolatedRoom {
+	recent, cause := a.recentRooms, a.recentCause
 	running := suspects
-	cause := fmt.Sprintf("%s%s %s", protocol.RecentSuspectCausePrefix, a.host, failure)
 	for _, room := range recent[:min(len(recent), maxRecentSuspects, protocol.MaxIsolatedRooms-len(suspects))] {
 		if !slices.ContainsFunc(running, func(suspect protocol.IsolatedRoom) bool { return suspect.Room == room }) {
 			suspects = append(suspects, protocol.IsolatedRoom{Room: room, Cause: cause})

@@ -181,3 +181,25 @@ func TestHostThatSurvivesAGrowingTurnRefutesItsSuspects(t *testing.T) {
 		require.Empty(t, a.refutedCause)
 	}
 }
+
+func TestOnlyAFailureOfTheHostsOwnCodeWithoutARoomReportsRecentRooms(t *testing.T) {
+	newBusyAnalyzer := func() *analyzer {
+		a := newAnalyzer(new(protocol.RoomID("a/turn")))
+		a.listRecentRooms = func() []protocol.RoomID { return listNumberedRooms(2 * protocol.MaxIsolatedRooms) }
+		return a
+	}
+	for crash, expectedCount := range map[evidence.Crash]int{
+		{}: 0, {Cause: "SIGQUIT"}: 0, {Cause: "panic", Room: "a/idle"}: 0,
+		{Cause: "panic"}: protocol.MaxIsolatedRooms, {Cause: "exit status 3"}: protocol.MaxIsolatedRooms,
+	} {
+		a := newBusyAnalyzer()
+		a.analyzeExit(crash)
+		require.Len(t, a.recentRooms, expectedCount, crash)
+	}
+	a, start := newBusyAnalyzer(), time.Now()
+	a.addSample(start, evidence.Heartbeat{}, 0)
+	a.addSample(start.Add(time.Minute), evidence.Heartbeat{}, memoryLimit)
+	require.Empty(t, a.recentRooms, "the host has only stalled")
+	a.addSample(start.Add(time.Minute), evidence.Heartbeat{}, memoryLimit+1)
+	require.Len(t, a.recentRooms, protocol.MaxIsolatedRooms)
+}

@@ -48,7 +48,10 @@ func Run(config node.Config, maxMemoryBytes int) error {
 		listRunningRooms: table.ListRunningRooms, listRecentRooms: table.ListRecentRooms, listTurns: table.ListTurns,
 	}
 	report := func(rooms []protocol.IsolatedRoom) {
-		message := protocol.CrashEvidence{Host: table.GetHeartbeat().Host, Rooms: rooms, RefutedCause: hostAnalyzer.refutedCause}
+		message := protocol.CrashEvidence{
+			Host: table.GetHeartbeat().Host, Rooms: rooms, RefutedCause: hostAnalyzer.refutedCause,
+			RecentRooms: hostAnalyzer.recentRooms, RecentCause: hostAnalyzer.recentCause,
+		}
 		loop.Post(func() { reporter.SetEvidence(message) })
 	}
 

@@ -72,6 +72,7 @@ var faults = map[string]func(){
 	"slow-timer": func() { time.AfterFunc(slowTimerDelay, func() { panic("in a timer") }) },
 	"block":      func() { select {} },
 	"goexit":     runtime.Goexit,
+	"sleep":      func() { time.Sleep(time.Second) },
 	"late-exit":  func() { time.AfterFunc(200*time.Millisecond, func() { os.Exit(3) }) },
 	"timer":      func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
 }

@@ -46,3 +46,31 @@ func TestSlowTimerOnABusyHostIsolatesItsRoomAndHarmsNoSuspect(t *testing.T) {
 	}
 	require.Equal(t, 1, cluster.countHostRestarts())
 }
+
+func TestExitDuringAnotherRoomsTurnEndsAtMostTwoHosts(t *testing.T) {
+	skipUnlessExitStatusIsKept(t)
+	t.Parallel()
+	cluster := startFaultyCluster(t, waitTimeout)
+	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
+	faulty := dialRoom(t, gatewayURL, "faulty/room", nil)
+	for round := range 2 {
+		faulty.requireEcho()
+		busyRoom := fmt.Sprint("faulty/busy", round)
+		busy := dialRoom(t, gatewayURL, busyRoom, nil)
+		busy.requireEcho()
+		if owner := cluster.inspectRoom("faulty/room").Owner; cluster.inspectRoom(busyRoom).Owner != owner {
+			cluster.runAdmin("move", busyRoom, "--to", string(owner)).requireSuccess()
+		}
+		busy.sendText("handler sleep")
+		faulty.sendText("handler late-exit")
+		waitUntil(t, func() error {
+			if count := cluster.countHostRestarts(); count <= round {
+				return fmt.Errorf("%d hosts have restarted, expected %d", count, round+1)
+			}
+			return nil
+		})
+		cluster.waitUntilHealthy()
+		faulty = dialRoom(t, gatewayURL, "faulty/room", nil)
+	}
+	require.NotEmpty(t, cluster.findIsolatedRoom("faulty/room").Cause, "the room is not isolated")
+}
