@@ -12,7 +12,8 @@ exhausted memory.
 count as [a crash that names no room](panic-in-timer-callback-ends-every-host.md). That applies only while no turn runs: a running turn is the likely cause, and
 suspecting the other rooms too closed their sockets on a loaded host. The statuses 130 and 143 do not count, because a second signal causes them.
 
-**Remains.** A timer that exits while another room is in a turn is missed (`TestTimerThatExitsDuringAnotherRoomsTurnIsSuspected` is expected to fail).
+**Remains.** A timer that exits while another room is in a turn is missed [until it ends a second host](goroutine-fault-on-busy-host-ends-every-host.md)
+(`TestTimerThatExitsDuringAnotherRoomsTurnIsSuspected` is expected to fail).
 A pidfd has the status only since Linux 6.15. On older kernels the monitor races with the supervisor, unless the host is the first process of a
 container, which now reaps 100 ms late; status 0 is not seen there. macOS has no source. A monitor that is the parent would always know, but signals and
 measurements would then miss the host.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/host/sandbox"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -82,6 +83,20 @@ func TestRecentSuspectsUseTheIdleSharedProcessAfterTheirsEnds(t *testing.T) {
 		faulty = f.openRoom(id)
 	}
 	faulty.sendFrame("timer")
+	require.Eventually(t, func() bool { return syscall.Kill(startedPIDs[1], 0) != nil }, time.Minute, time.Millisecond)
+	require.Contains(t, startedPIDs, healthy.getPID(), "the healthy room waited for a new process")
+}
+
+func TestHealthyRoomThatRanLastWaitsForNoProcessAfterATimersPanic(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the healthy room waited for a new process") {
+		return
+	}
+	f := newCustomFixture(t, func(config *sandbox.Config) { config.HasSlowStart = true }, "test/healthy", "test/faulty", "test/running")
+	f.SetRecentSuspects(map[protocol.RoomID]bool{"test/healthy": true, "test/faulty": true})
+	running, healthy := f.openRoom("test/running"), f.openRoom("test/healthy")
+	startedPIDs := []int{running.getPID(), healthy.getPID()}
+	running.Room.Close()
+	f.openRoom("test/faulty").sendFrame("timer")
 	require.Eventually(t, func() bool { return syscall.Kill(startedPIDs[1], 0) != nil }, time.Minute, time.Millisecond)
 	require.Contains(t, startedPIDs, healthy.getPID(), "the healthy room waited for a new process")
 }
