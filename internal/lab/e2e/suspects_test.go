@@ -59,7 +59,7 @@ func TestExitDuringAnotherRoomsTurnEndsAtMostTwoHosts(t *testing.T) {
 		busy := dialRoom(t, gatewayURL, busyRoom, nil)
 		busy.requireEcho()
 		if owner := cluster.inspectRoom("faulty/room").Owner; cluster.inspectRoom(busyRoom).Owner != owner {
-			cluster.runAdmin("move", busyRoom, "--to", string(owner)).requireSuccess()
+			cluster.runAdmin("move", busyRoom, "--to", owner).requireSuccess()
 		}
 		busy.sendText("handler sleep")
 		faulty.sendText("handler late-exit")
