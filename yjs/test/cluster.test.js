@@ -10,8 +10,9 @@ import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { Cluster, waitUntil } from "../../sdk/js/test/cluster.js";
 
+const clusterOptions = { mainPackage: "./yjs/test/server", acceptsTokens: true };
 const cluster = new Cluster();
-before(() => cluster.startNodes({ mainPackage: "./yjs/test/server", acceptsTokens: true }));
+before(() => cluster.startNodes(clusterOptions));
 after(() => cluster.stopNodes());
 
 /** Ignores unhandled error events, as a browser does. Hocuspocus removes its listeners before it aborts a handshake. */
@@ -29,8 +30,8 @@ const providers = {
     new HocuspocusProvider({ url: url.endsWith("/yjs/") ? url : url + name, name, document, token, WebSocketPolyfill: WebSocket, delay: 100, minDelay: 100, ...options }),
 };
 
-function openClient(t, kind, name, { gatewayIndex = 0, doc = new Y.Doc(), token, parent = "yjs", ...options } = {}) {
-  const provider = providers[kind](cluster.listRoomUrls(`${parent}/`)[gatewayIndex], name, doc, token, options);
+function openClient(t, kind, name, { targetCluster = cluster, gatewayIndex = 0, doc = new Y.Doc(), token, parent = "yjs", ...options } = {}) {
+  const provider = providers[kind](targetCluster.listRoomUrls(`${parent}/`)[gatewayIndex], name, doc, token, options);
   const client = { doc, provider, text: doc.getText(), closeCodes: [] };
   provider.on("connection-close", (event) => client.closeCodes.push(event?.code));
   provider.on("close", ({ event }) => client.closeCodes.push(event.code));
@@ -38,18 +39,18 @@ function openClient(t, kind, name, { gatewayIndex = 0, doc = new Y.Doc(), token,
   return client;
 }
 
-async function openPair(t, kind, name) {
-  const clients = [0, 1].map((gatewayIndex) => openClient(t, kind, name, { gatewayIndex }));
+async function openPair(t, kind, name, targetCluster) {
+  const clients = [0, 1].map((gatewayIndex) => openClient(t, kind, name, { targetCluster, gatewayIndex }));
   await waitUntil(() => clients.every(({ provider }) => provider.synced));
   return clients;
 }
 
 const getSocket = ({ provider }) => provider.ws ?? provider.configuration.websocketProvider.webSocket;
-const getHttpUrl = (name) => cluster.listRoomUrls(`yjs/${name}`)[1].replace("ws", "http");
+const getHttpUrl = (name, targetCluster = cluster) => targetCluster.listRoomUrls(`yjs/${name}`)[1].replace("ws", "http");
 
-async function fetchText(name) {
+async function fetchText(name, targetCluster) {
   const doc = new Y.Doc();
-  Y.applyUpdate(doc, new Uint8Array(await (await fetch(getHttpUrl(name))).arrayBuffer()));
+  Y.applyUpdate(doc, new Uint8Array(await (await fetch(getHttpUrl(name, targetCluster))).arrayBuffer()));
   return doc.getText().toString();
 }
 
@@ -60,9 +61,9 @@ function signToken(claims) {
   return `${content}.${createHmac("sha256", secret).update(content).digest("base64url")}`;
 }
 
-async function countTurns() {
+async function countTurns(targetCluster) {
   let turnCount = 0;
-  for (const host of cluster.listNodes("host")) {
+  for (const host of targetCluster.listNodes("host")) {
     const metrics = await (await fetch(`http://${host.monitoring_address}/metrics`)).text();
     turnCount += Number(metrics.match(/^roomd_host_turns_total\S* (.+)/m)[1]);
   }
@@ -108,19 +109,23 @@ for (const kind of Object.keys(providers)) {
   });
 
   test(`${kind} shares awareness without turns, through a move, until a client leaves`, async (t) => {
+    // Hosts count the turns of all rooms, and the documents of earlier tests still have alarms and closes to handle.
+    const targetCluster = new Cluster();
+    t.after(() => targetCluster.stopNodes());
+    await targetCluster.startNodes(clusterOptions);
     const name = randomUUID();
-    const [alice, bob] = await openPair(t, kind, name);
+    const [alice, bob] = await openPair(t, kind, name, targetCluster);
     const getCursor = ({ provider }) => provider.awareness.getStates().get(alice.doc.clientID)?.cursor;
-    await cluster.runAdmin("move", `yjs/${name}`);
-    await fetchText(name); // follows the last frames of both handshakes
-    const turnCount = await countTurns();
+    await targetCluster.runAdmin("move", `yjs/${name}`);
+    await fetchText(name, targetCluster); // follows the last frames of both handshakes
+    const turnCount = await countTurns(targetCluster);
     for (let cursor = 1; cursor <= 10; cursor++) {
       alice.provider.awareness.setLocalStateField("cursor", cursor);
       await Promise.all([once(getSocket(alice), "message"), waitUntil(() => getCursor(bob) === cursor)]);
     }
-    assert.equal(await countTurns(), turnCount);
+    assert.equal(await countTurns(targetCluster), turnCount);
 
-    const carol = openClient(t, kind, name);
+    const carol = openClient(t, kind, name, { targetCluster });
     await waitUntil(() => getCursor(carol) === 10);
     const departure = new Promise((resolve) => bob.provider.awareness.on("change", (_, origin) => getCursor(bob) ?? resolve(origin)));
     getSocket(alice).terminate();
