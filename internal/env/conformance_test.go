@@ -205,9 +205,22 @@ func TestCloseSendsBacklogDespiteUnreadInput(t *testing.T) {
 }
 
 // inputEndWriter writes "last" when its input ends.
-type inputEndWriter struct{ *recorder }
+// inputEndWriter pauses reads at the end of its input, and writes when that end is reported again.
+type inputEndWriter struct {
+	*recorder
+	loop      env.Loop
+	hasPaused bool
+}
 
-func (w inputEndWriter) OnInputEnd() { w.conn.Write([]byte("last")) }
+func (w *inputEndWriter) OnInputEnd() {
+	if w.hasPaused {
+		w.conn.Write([]byte("last"))
+		return
+	}
+	w.hasPaused = true
+	w.conn.SetReadPaused(true)
+	w.loop.AfterFunc(10*time.Millisecond, func() { w.conn.SetReadPaused(false) })
+}
 
 func TestWriteAtTheEndOfInputReachesAHalfClosedPeer(t *testing.T) {
 	for name, test := range map[string]struct{ usesTLS, sendsAlert bool }{"TCP": {}, "TLS": {true, false}, "TLS with close_notify": {true, true}} {
@@ -216,7 +229,7 @@ func TestWriteAtTheEndOfInputReachesAHalfClosedPeer(t *testing.T) {
 			var address string
 			f.call(func() {
 				listener, err := f.loop.Listen("127.0.0.1:0", func(conn env.Conn) env.ConnHandler {
-					server := inputEndWriter{&recorder{conn: conn}}
+					server := &inputEndWriter{recorder: &recorder{conn: conn}, loop: f.loop}
 					if !test.usesTLS {
 						return server
 					}

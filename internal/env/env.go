@@ -137,9 +137,10 @@ type ConnHandler interface {
 	OnClose(err error)
 }
 
-// InputEndHandler is a ConnHandler that can write once more to a peer that has closed only its sending direction.
+// InputEndHandler is a ConnHandler that can still write to a peer that has closed only its sending direction.
 type InputEndHandler interface {
 	// OnInputEnd precedes OnClose(io.EOF). Written bytes that the kernel does not accept at once may be lost.
+	// If it pauses reads, the connection stays open, and the end is reported again when they resume.
 	OnInputEnd()
 }
 

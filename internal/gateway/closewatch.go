@@ -83,14 +83,6 @@ func (s *socket) getCloseWatch() *closeWatch {
 	return s.lastUnicast.closeWatch
 }
 
-// OnInputEnd implements env.InputEndHandler. All input has been scanned, and a half-closed client can still read the room's Close frame.
-func (s *socket) OnInputEnd() {
-	if watch := s.getCloseWatch(); watch != nil {
-		watch.stopTimer()
-		s.flushOutput()
-	}
-}
-
 // scanDiscardedInput takes the input of a socket that has left socketOpen.
 func (s *socket) scanDiscardedInput(data []byte) {
 	watch := s.getCloseWatch()

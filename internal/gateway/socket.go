@@ -247,10 +247,25 @@ func (s *socket) OnDrained() {
 	s.markDirty()
 }
 
+// OnInputEnd implements env.InputEndHandler. A half-closed client can still read the room's Close frame, or the echo of its own.
+func (s *socket) OnInputEnd() {
+	s.decodeFinalInput()
+	if watch := s.getCloseWatch(); watch != nil {
+		watch.stopTimer() // All input has been scanned.
+		s.flushOutput()
+	} else if s.pendingClose != nil && s.pendingClose.cause == causeClient {
+		s.conn.SetReadPaused(true)
+	}
+}
+
+// decodeFinalInput accepts the backlog, because the client need not have waited for an answer to its last frames.
+func (s *socket) decodeFinalInput() {
+	s.decodeBacklog(func(s *socket) bool { return s.stream.worker.input.getFreeBytes() > 0 })
+}
+
 // OnClose implements env.ConnHandler.
 func (s *socket) OnClose(error) {
-	// The client need not have waited for an answer to its last frames.
-	s.decodeBacklog(func(s *socket) bool { return s.stream.worker.input.getFreeBytes() > 0 })
+	s.decodeFinalInput()
 	closeStatus := closure{code: protocol.CloseAbnormal, cause: causeConnectionLost}
 	endsStream := s.isLastUseOfStream()
 	if !endsStream {

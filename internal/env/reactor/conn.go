@@ -154,7 +154,9 @@ func (c *conn) readOnce() (isBufferFull bool) {
 		}
 	case size == 0:
 		env.NotifyInputEnd(c.handler)
-		c.closeWithError(io.EOF)
+		if !c.isReadPaused {
+			c.closeWithError(io.EOF)
+		}
 	case c.handler != nil:
 		c.handler.OnData(c.loop.readBuffer[:size])
 	}

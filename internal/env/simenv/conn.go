@@ -46,6 +46,7 @@ type conn struct {
 	outputSize          int
 	isDeliveryScheduled bool
 	isReadPaused        bool
+	isEndDeferred       bool // OnInputEnd has paused reads
 	isMoving            bool
 	isReset             bool
 	hasSent             bool
@@ -84,6 +85,10 @@ func (c *conn) SetReadPaused(paused bool) {
 	c.isReadPaused = paused
 	if !paused && c.peer != nil {
 		c.peer.scheduleDelivery()
+	}
+	if !paused && c.isEndDeferred {
+		c.isEndDeferred = false
+		c.process.Post(func() { c.fail(io.EOF) })
 	}
 }
 
@@ -131,6 +136,9 @@ func (c *conn) fail(err error) {
 	}
 	if errors.Is(err, io.EOF) && !c.isClosed() {
 		env.NotifyInputEnd(c.handler)
+		if c.isEndDeferred = c.isReadPaused; c.isEndDeferred {
+			return
+		}
 	}
 	if !c.isClosed() {
 		c.Abort()

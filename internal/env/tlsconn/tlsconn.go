@@ -132,11 +132,11 @@ func (c *Conn) decryptRecords() {
 		move()
 		return
 	}
-	// As without TLS, a paused reader learns of the end of its input only when it resumes.
-	isEndDeferred := c.isReadPaused && errors.Is(err, io.EOF)
-	if errors.Is(err, io.EOF) && !isEndDeferred {
+	if errors.Is(err, io.EOF) && !c.isReadPaused {
 		c.notifyInputEnd()
 	}
+	// As without TLS, a paused reader learns of the end of its input only when it resumes.
+	isEndDeferred := c.isReadPaused && errors.Is(err, io.EOF)
 	if err != nil && !errors.Is(err, errWouldBlock) && !isEndDeferred {
 		c.closeWithError(err)
 	}
