@@ -42,7 +42,7 @@ const (
 	CloseNoStatus        = 1005 // only received: the Close frame had no code
 	CloseAbnormal        = 1006 // only received: the connection or its gateway failed, or its session resumed
 	ClosePolicyViolation = 1008 // clients do not reconnect
-	CloseHandlerFailed   = 1011 // clients reconnect, without the frame that failed
+	CloseHandlerFailed   = 1011 // clients reconnect; they omit a frame only if its handler failed with another error than a CloseError
 	CloseTryAgainLater   = 1013 // clients reconnect
 )
 
