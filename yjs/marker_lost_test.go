@@ -1,7 +1,9 @@
 package yjs_test
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -225,4 +228,48 @@ func TestForcedRecoveryThatLosesTheFirstLoadAfterTwoInterruptedRestoresKeepsCopi
 	host := newAbortedHost()
 	host.addLostPeriod()
 	host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
+}
+
+// buildQueuedAnswer returns the answer of content to a state vector that had all of it, except for half of one range of the marker.
+func buildQueuedAnswer(content update.Update) update.Update {
+	vector := content.ComputeStateVector()
+	for client, clock := range vector {
+		if _, hasTimestamp := vector[client^1<<31]; hasTimestamp && client < 1<<31 {
+			vector[client] = clock / 2
+		}
+	}
+	return content.Diff(vector)
+}
+
+func TestQueuedSyncStep2OfALostCopyIsNotStale(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastEntryDelay time.Duration
+		isStale        bool
+	}{"lost": {-time.Minute, false}, "deleted before the lost period": {2 * time.Second, true}} {
+		for _, followsVector := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, followsVector=%t", name, followsVector), func(t *testing.T) {
+				host, localCopy := loseDocument(t, test.lastEntryDelay)
+				sendMessage := func(messageType message.Type, payload []byte) (isClosed bool) {
+					outputs := host.runEvent(protocol.Event{Binary: true, Payload: message.Prefix("\x01a").Encode(messageType, payload)})
+					return slices.ContainsFunc(outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClose })
+				}
+				host.lastSocket++
+				host.runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{}})
+				isClosed := followsVector && sendMessage(message.SyncStep1, localCopy.ComputeStateVector().Encode())
+				isClosed = isClosed || sendMessage(message.SyncStep2, buildQueuedAnswer(localCopy).Encode())
+				require.Equal(t, test.isStale, isClosed)
+				if test.isStale {
+					return
+				}
+				if !followsVector {
+					require.False(t, sendMessage(message.SyncStep1, localCopy.ComputeStateVector().Encode()))
+				}
+				require.False(t, sendMessage(message.SyncStep2, localCopy.Encode()))
+				require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[1])
+				synced := host.requireCloseCode(0, localCopy)
+				host.sendRequest(http.MethodDelete, nil)
+				host.requireCloseCode(yjs.CloseStale, synced)
+			})
+		}
+	}
 }

@@ -125,12 +125,8 @@ func estimateReplacementTime(history protocol.RoomHistory, periodIndex int, epoc
 	return period.StartTime
 }
 
-// isRetiredIn reports whether u has the retired form of m, as a copy from a restore that a forced recovery has lost does.
-// Storing that form would keep every later deletion from making a copy stale.
-func (m *marker) isRetiredIn(u update.Update) bool {
-	return slices.ContainsFunc(u.Runs, func(run update.Run) bool { return m.isRetiredEntry(run.Client, run.End()) })
-}
-
+// isRetiredEntry reports whether an entry of a state vector is the retired form of m, which a copy from a restore that a forced
+// recovery has lost has. Storing that form would keep every later deletion from making a copy stale.
 func (m *marker) isRetiredEntry(client, clock uint64) bool {
 	return client == m.Client && clock > m.Length
 }
@@ -145,12 +141,28 @@ func (m *marker) hasStaleEntry(object roomd.Object, vector update.StateVector) b
 	return false
 }
 
+// computeEndClocks returns the end of each client's last run or deletion in u. An answer to a state vector can omit
+// the runs of a marker and of its timestamp, but it has all deletions of its copy, which include both.
+func computeEndClocks(u update.Update) update.StateVector {
+	endClocks := update.StateVector{}
+	for _, run := range u.Runs {
+		endClocks[run.Client] = max(endClocks[run.Client], run.End())
+	}
+	for _, deletion := range u.Deletions {
+		endClocks[deletion.Client] = max(endClocks[deletion.Client], deletion.End())
+	}
+	return endClocks
+}
+
 // adoptLostMarkers returns u with each lost marker in its adopted form.
 func (m *marker) adoptLostMarkers(object roomd.Object, u update.Update) update.Update {
-	if !m.isCopy(u) || m.isRetiredIn(u) {
+	if len(m.findStaleMarkers(u)) == 0 {
 		return u
 	}
-	vector, adoptedEnds := u.ComputeStateVector(), update.StateVector{}
+	vector, adoptedEnds := computeEndClocks(u), update.StateVector{}
+	if m.isRetiredEntry(m.Client, vector[m.Client]) {
+		return u
+	}
 	var adopted []update.Update
 	for client, clock := range vector {
 		if m.isStale(client, clock) && m.isLost(object, vector[getTimestampClient(client)]) {
