@@ -14,7 +14,7 @@ No message makes a provider reset its count on an open socket. Sending the omitt
 
 If the omitted acknowledgment was due, the count stayed too high until the client happened to reconnect. The socket therefore closes again once the minute has ended, and the client has sent no update for 1 s.
 
-**Cost.** A client that deletes in every handshake, and pauses for 1 s, reconnects once a minute. `erase` waits for that close. A move or a crash within the minute allows one more close.
+**Cost.** A client that deletes in every handshake, and pauses for 1 s, reconnects once a minute. A move or a crash within the minute allows one more close.
 
 **Still open, and not in a server's power.** Until that close the count can be too high. With provider 4.11.0, a deletion from a listener of `close` and one from a listener of `connect`
 sent `@hocuspocus/server` the same four messages, byte for byte: the token, the state vector, the deletion and the `SyncStep2`. The provider's count was then 1 in the first run, and 2 in the second.

@@ -68,6 +68,9 @@ func newDocument(object roomd.Object, options Options) (d *document, err error) 
 	if err != nil {
 		return nil, err
 	}
+	if maxTime := object.Now().Add(recountDelay); len(d.recountTimes) > 0 && alarmTime.After(maxTime) {
+		alarmTime = maxTime // The alarm may be that of a postponed recount, which must delay no other work.
+	}
 	d.store.ResumeSweep(alarmTime) // The alarm is all that the previous instance stored of a check or a sweep.
 	d.earlyDueTime = alarmTime
 	d.sender, err = newSender(object, d.pendingRevocations)
@@ -245,25 +248,41 @@ func (d *document) ensureMarker(object roomd.Object) error {
 // scheduleStep sets the alarm if a revocation, an upload, compaction, a sweep, early updates or a recount need another turn.
 func (d *document) scheduleStep(object roomd.Object) error {
 	stepTime := object.Now().Add(time.Millisecond)
-	dueTime, hasWork := d.store.GetSweepTime()
+	dueTime, isCleanup := d.findNextCleanup()
 	_, recountTime := d.findNextRecount()
-	for _, otherTime := range []time.Time{d.earlyDueTime, recountTime} {
-		if !otherTime.IsZero() && (!hasWork || otherTime.Before(dueTime)) {
-			dueTime, hasWork = otherTime, true
-		}
-	}
-	switch {
-	case len(d.pendingRevocations) > 0 || d.store.IsUploading() || d.store.IsCompactionDue():
-	case !hasWork:
+	hasRecount := !recountTime.IsZero()
+	if hasRecount && (!isCleanup || recountTime.Before(dueTime)) {
+		dueTime = recountTime
+	} else if !isCleanup {
 		return nil
-	case dueTime.After(stepTime):
+	}
+	if dueTime.After(stepTime) {
 		stepTime = dueTime
 	}
 	alarmTime, err := object.GetAlarm()
-	if isScheduled := !alarmTime.IsZero() && !alarmTime.After(stepTime); isScheduled || err != nil {
+	switch isScheduled := !alarmTime.IsZero() && !alarmTime.After(stepTime); {
+	case err != nil:
 		return err
+	case isScheduled && isCleanup && hasRecount:
+		return object.SetCleanupAlarm(alarmTime) // The alarm may have been set for the recount alone.
+	case isScheduled:
+		return nil
+	case isCleanup:
+		return object.SetCleanupAlarm(stepTime)
 	}
-	return object.SetCleanupAlarm(stepTime)
+	return object.SetAlarm(stepTime)
+}
+
+// findNextCleanup reports whether the alarm has work for which erase must wait, and from when. That is all work but recounts.
+func (d *document) findNextCleanup() (dueTime time.Time, hasWork bool) {
+	if len(d.pendingRevocations) > 0 || d.store.IsUploading() || d.store.IsCompactionDue() {
+		return time.Time{}, true
+	}
+	dueTime, hasWork = d.store.GetSweepTime()
+	if !d.earlyDueTime.IsZero() && (!hasWork || d.earlyDueTime.Before(dueTime)) {
+		return d.earlyDueTime, true
+	}
+	return dueTime, hasWork
 }
 
 // OnAlarm continues a revocation, or else ends the wait of early updates, or closes a socket for a recount,
