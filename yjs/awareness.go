@@ -89,15 +89,56 @@ func (d *document) receiveAwareness(object roomd.Object, c client, payload []byt
 	return nil
 }
 
+// publishAwareness ignores an entry with a lower clock than the one that the room keeps for c, as the recipients would.
 func (d *document) publishAwareness(object roomd.Object, c client, entry message.AwarenessEntry) error {
+	if kept, err := c.decodeKeptAwareness(); err != nil || entry.Clock < kept.Clock {
+		return err
+	}
 	tags, err := c.GetTags()
-	if err == nil && !slices.Contains(tags, bridgedTag) {
-		if len(c.prefix.EncodeAwareness(entry)) <= roomd.MaxPresenceSize {
-			return c.relayAwareness(entry)
-		}
+	switch {
+	case err != nil || slices.Contains(tags, bridgedTag):
+	case len(c.prefix.EncodeAwareness(entry)) > roomd.MaxPresenceSize:
 		err = c.bridgeAwareness(tags)
+	case c.isHocuspocus() && c.phase != phaseSynced:
+		return c.keepHandshakeAwareness(entry)
+	default:
+		return c.relayAwareness(entry)
 	}
 	return errors.Join(err, d.forwardAwareness(object, c, entry))
+}
+
+// decodeKeptAwareness returns the entry in the attachment of c, or the zero value.
+func (c client) decodeKeptAwareness() (message.AwarenessEntry, error) {
+	if len(c.awareness) == 0 {
+		return message.AwarenessEntry{}, nil
+	}
+	entries, err := message.DecodeAwareness(c.awareness)
+	if err != nil {
+		return message.AwarenessEntry{}, err
+	}
+	return entries[0], nil
+}
+
+// keepHandshakeAwareness publishes entry as presence, and leaves the client's later awareness messages to the room. Hocuspocus sends the
+// states that it queued offline after newer ones, and before its SyncStep2. A gateway would keep the last, because it compares no clocks.
+func (c client) keepHandshakeAwareness(entry message.AwarenessEntry) error {
+	c.awareness = entry.Encode()
+	relay := roomd.PresenceRelay{Tag: framingTags[c.framing], Echo: true, Initial: roomd.Binary(c.prefix.EncodeAwareness(entry))}
+	return errors.Join(c.saveAttachment(), c.RelayPresence(relay))
+}
+
+// startAwarenessRelay follows the handshake of c. The caller must save the attachment.
+func (c *client) startAwarenessRelay() error {
+	tags, err := c.GetTags()
+	if err != nil || slices.Contains(tags, bridgedTag) || len(c.awareness) == 0 {
+		return err
+	}
+	entry, err := c.decodeKeptAwareness()
+	if err != nil {
+		return err
+	}
+	c.awareness = nil
+	return c.relayAwareness(entry)
 }
 
 // forwardAwareness broadcasts entry, and keeps it in the attachment of c for later clients and for announceDeparture.
@@ -123,17 +164,17 @@ func (c client) relayAwareness(entry message.AwarenessEntry) error {
 	})
 }
 
-// announceDeparture removes the state of a closed socket with bridgedTag or provisionalTag.
+// announceDeparture removes the state that the room has kept for a closed socket.
 func (d *document) announceDeparture(object roomd.Object, c client) error {
 	if len(c.awareness) == 0 {
 		return nil
 	}
-	entries, err := message.DecodeAwareness(c.awareness)
+	entry, err := c.decodeKeptAwareness()
 	if err != nil {
 		return err
 	}
-	entries[0].State = []byte(message.DepartedState)
-	return d.sender.broadcastAwareness(object, entries[0])
+	entry.State = []byte(message.DepartedState)
+	return d.sender.broadcastAwareness(object, entry)
 }
 
 // encodeDeparture implements [roomd.Type.Departure]. It has no socket to tell it the protocol.

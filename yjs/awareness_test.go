@@ -160,3 +160,62 @@ func TestClientIDOfAClosedSocketOfTheSameSubjectIsProvisional(t *testing.T) {
 		})
 	}
 }
+
+func encodeAwarenessFrame(prefix message.Prefix, client, clock uint64, state string) roomd.Frame {
+	return roomd.Binary(prefix.EncodeAwareness(message.AwarenessEntry{Client: client, Clock: clock, State: []byte(state)}))
+}
+
+// Hocuspocus sends its queue at the first message from the server, which is after the states that it has sent on the open socket.
+func TestQueuedAwarenessDoesNotReplaceANewerState(t *testing.T) {
+	for name, state := range map[string]string{"relayed": `"new"`, "bridged": strings.Repeat("1", roomd.MaxPresenceSize)} {
+		t.Run(name, func(t *testing.T) {
+			roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
+				recipient := syncProvider(t, room.Connect(), hocuspocus)
+				ada := connectProvider(t, room.Connect(), hocuspocus)
+				expected := encodeAwarenessFrame(hocuspocus, 7, 2, state)
+				ada.Send(expected)
+				ada.Send(encodeAwarenessFrame(hocuspocus, 7, 1, `"old"`))
+				for range 2 { // The first pass precedes the end of the handshake.
+					joiner := connectProvider(t, room.Connect(), hocuspocus)
+					assert.Contains(t, append(joiner.Receive(), joiner.ListPresence()...), expected)
+					ada.handleMessages()
+				}
+				recipient.Receive()
+				ada.Close(roomd.CloseAbnormal, "")
+				assert.Equal(t, []roomd.Frame{encodeAwarenessFrame(hocuspocus, 7, 2, message.DepartedState)}, recipient.Receive())
+			})
+		})
+	}
+}
+
+// countFrameTurns returns a type like documentType that increments turnCount for each frame that reaches a document.
+func countFrameTurns(turnCount *int) *roomd.Type {
+	countingType := *documentType
+	countingType.New = func(object roomd.Object) (roomd.Handler, error) {
+		handler, err := documentType.New(object)
+		return frameCounter{handler, turnCount}, err
+	}
+	return &countingType
+}
+
+type frameCounter struct {
+	roomd.Handler
+	turnCount *int
+}
+
+func (c frameCounter) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
+	*c.turnCount++
+	return c.Handler.OnFrame(object, socket, frame)
+}
+
+func TestAwarenessFromAHocuspocusHandshakeIsRelayedAfterIt(t *testing.T) {
+	var turnCount int
+	room := roomtest.New(t, countFrameTurns(&turnCount))
+	ada := connectProvider(t, room.Connect(), hocuspocus)
+	ada.Send(encodeAwarenessFrame(hocuspocus, 7, 1, "1"))
+	ada.handleMessages()
+	turnCount = 0
+	ada.Send(encodeAwarenessFrame(hocuspocus, 7, 2, "2"))
+	assert.Zero(t, turnCount)
+	assert.Equal(t, []roomd.Frame{encodeAwarenessFrame(hocuspocus, 7, 2, "2")}, ada.ListPresence())
+}

@@ -37,7 +37,7 @@ type client struct {
 	// framing and prefix are stored from the first token, update or state vector on.
 	framing framing
 	prefix  message.Prefix
-	// awareness is the payload of the last awareness message of a socket with bridgedTag.
+	// awareness is the payload of the newest awareness message of a socket with bridgedTag or provisionalTag, or in a Hocuspocus handshake.
 	awareness []byte
 	// hasSentToken says that a further message.Token is a renewal.
 	hasSentToken bool

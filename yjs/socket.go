@@ -235,6 +235,11 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		}
 	}
 	if messageType == message.SyncStep2 && c.phase != phaseOpen {
+		if c.phase == phaseJoined {
+			if err := c.startAwarenessRelay(); err != nil {
+				return err
+			}
+		}
 		c.phase = phaseSynced
 		c.requirement = requiresNothing
 		c.awaitsBatch = c.awaitsBatch || c.awaitsSyncStep2 && (len(c.aheadVector) > 0 || len(changes.Deletions) > 0)
