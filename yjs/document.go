@@ -201,7 +201,7 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 
 // appendWithoutCompaction leaves compaction to the alarm, because the caller may need the rest of this turn's size limit.
 func (d *document) appendWithoutCompaction(object roomd.Object, author roomd.Socket, changes update.Update) error {
-	if err := d.store.Append(object.Storage(), changes); err != nil {
+	if err := d.store.AppendAdmitted(object, changes); err != nil {
 		return err
 	}
 	return d.finishAppend(object, author, changes)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
 
 const (
@@ -82,4 +83,52 @@ func TestDeletionsThatFreeNothingLeaveSpaceForOneThatDoes(t *testing.T) {
 	}
 	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeDeletion(imageClient+1, 0, 1)))
 	assert.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(7, 500_000)))
+}
+
+func TestFullDocumentAcceptsADeletionThatExceedsItsFreeSpace(t *testing.T) {
+	const rangeCount, rangeLength = 20_000, 49
+	encodeRanges := func(firstClock, length uint64) []byte {
+		data := lib0.AppendUints(nil, 0, 1, 1, rangeCount)
+		for index := range uint64(rangeCount) {
+			data = lib0.AppendUints(data, firstClock+index*(rangeLength+1), length)
+		}
+		return data
+	}
+	for name, applyDeletion := range map[string]func(*testing.T, *workspace, []byte){
+		"POST": func(t *testing.T, w *workspace, data []byte) {
+			require.Equal(t, http.StatusNoContent, w.postUpdate(data))
+		},
+		"socket": func(t *testing.T, w *workspace, data []byte) {
+			author := w.syncProvider()
+			author.sendUpdate(data)
+			require.Zero(t, author.CloseStatus())
+		},
+		"ApplyUpdate": func(t *testing.T, w *workspace, data []byte) {
+			w.runTurn(func(document roomd.Object) { require.NoError(t, yjs.ApplyUpdate(document, data)) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t, yjs.Options{}, 2*fullStorageSize)
+			require.Equal(t, http.StatusNoContent, w.postUpdate(encodeInsertion(1, 0, strings.Repeat("secret-", (rangeLength+1)*rangeCount/7+1))))
+			require.Equal(t, http.StatusNoContent, w.postUpdate(encodeRanges(rangeLength, 1)))
+			require.Equal(t, http.StatusNoContent, w.postUpdate(encodeInsertion(2, 0, "retained")))
+			w.AdvanceClock(time.Minute)
+			w.runTurn(func(document roomd.Object) {
+				size, err := document.MeasureRoomSize()
+				require.NoError(t, err)
+				require.NoError(t, document.Storage().Put("padding", make([]byte, 2*fullStorageSize-size-10_000)))
+			})
+			require.Equal(t, http.StatusRequestEntityTooLarge, w.postUpdate(encodeSeparateDeletions(9, rangeCount)), "a deletion that frees nothing")
+
+			applyDeletion(t, w, encodeRanges(0, rangeLength))
+			w.Crash()
+			content := fetchCopy(w.Room)
+			assert.False(t, bytes.Contains(content, []byte("secret")))
+			assert.True(t, bytes.Contains(content, []byte("retained")))
+			w.AdvanceClock(time.Minute)
+			assert.False(t, strings.Contains(w.readStorage(), "secret"))
+			assert.False(t, w.hasDeletedData())
+			assert.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(7, 500_000)))
+		})
+	}
 }

@@ -35,7 +35,7 @@ func (s *Store) canCompactAtOnce(u update.Update) bool {
 func (s *Store) AppendAndCompact(object roomd.Object, u update.Update) error {
 	storage := object.Storage()
 	if !s.canCompactAtOnce(u) {
-		return s.Append(storage, u)
+		return s.AppendAdmitted(object, u)
 	}
 	s.cache.addChanges(u)
 	if s.tail.update.CanDeleteLocally(u) {

@@ -2,6 +2,7 @@ package docstore
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/background"
@@ -40,7 +41,71 @@ func (s *Store) AdmitDeletion(object roomd.Object, u update.Update) error {
 	if s.canCompactAtOnce(u) {
 		return nil // It needs no log record.
 	}
-	return object.CheckRoomSpace(size, 0)
+	_, err = s.selectShrinkingBlocks(object, u)
+	return err
+}
+
+// shrinkingBlock is a stored block, and its smaller content after a deletion.
+type shrinkingBlock struct {
+	block          record
+	content        update.Update
+	hasDeletedType bool
+}
+
+// selectShrinkingBlocks returns the blocks whose rewriting frees the space for the log records of u, which only deletes.
+// It writes nothing, and fails with [roomd.ErrLimitExceeded] if the first background.MaxInlineSize bytes of its blocks free too little.
+func (s *Store) selectShrinkingBlocks(object roomd.Object, u update.Update) (blocks []shrinkingBlock, err error) {
+	if object.CheckRoomSpace(2*u.EstimateSize(), 0) == nil {
+		return nil, nil
+	}
+	size := len(u.Marshal())
+	refusal := object.CheckRoomSpace(size, 0)
+	if refusal == nil || s.keepDeleted || s.IsUploading() || u.EstimateSize() > MaxAppendSize {
+		return nil, refusal
+	}
+	size += size/64 + 1<<10 // This bounds the keys and headers of the records.
+	remaining := update.Update{Deletions: slices.Clone(u.Deletions)}
+	for readSize := 0; !remaining.IsEmpty() && readSize < background.MaxInlineSize; {
+		block, limit, err := findBlock(object.Storage(), remaining.FirstID())
+		if err != nil {
+			return nil, err
+		}
+		readSize += block.size
+		content := update.Merge(block.update, remaining.CutBefore(limit))
+		compacted := content.Compact(false)
+		if freedSize := block.size - len(compacted.Marshal()); freedSize > 0 {
+			blocks = append(blocks, shrinkingBlock{block, compacted, content.HasDeletedType()})
+			size = max(size-freedSize, 0)
+			if object.CheckRoomSpace(size, 0) == nil {
+				return blocks, nil
+			}
+		}
+	}
+	return nil, refusal
+}
+
+// AppendAdmitted is like Append. If u only deletes and does not fit, it first applies u to as many blocks as free the space for it.
+// The log then gets all of u nevertheless, because repeating a deletion changes nothing.
+func (s *Store) AppendAdmitted(object roomd.Object, u update.Update) error {
+	if len(u.Runs) > 0 {
+		return s.Append(object.Storage(), u)
+	}
+	blocks, err := s.selectShrinkingBlocks(object, u)
+	if err != nil {
+		return err
+	}
+	for _, shrinking := range blocks {
+		if shrinking.hasDeletedType {
+			s.requestSweep()
+		}
+		if err := deleteRecord(object.Storage(), shrinking.block); err != nil {
+			return err
+		}
+		if _, err := putRecord(object.Storage(), shrinking.block.key, shrinking.content); err != nil {
+			return err
+		}
+	}
+	return s.Append(object.Storage(), u)
 }
 
 // canGrow reports whether a block may grow by growth bytes, in a turn that must also store pendingSize bytes.
