@@ -53,17 +53,31 @@ func checkServerChain(certificate tls.Certificate) error {
 		return err
 	}
 	var issuerErr error
-	if len(certificate.Certificate) > 1 && !bytes.Equal(leaf.RawIssuer, leaf.RawSubject) {
-		issuerErr = fmt.Errorf("certificates follow %q, but none is its issuer %q; replace or remove them", leaf.Subject, leaf.Issuer)
-	}
+	var hasUnrelated, mayHaveIssuer bool
 	for _, der := range certificate.Certificate[1:] {
-		if issuer, err := x509.ParseCertificate(der); err == nil && leaf.CheckSignatureFrom(issuer) == nil {
+		issuer, err := x509.ParseCertificate(der)
+		switch {
+		case bytes.Equal(der, leaf.Raw):
+		case err == nil && leaf.CheckSignatureFrom(issuer) == nil:
 			if issuerErr = checkServerCertificate(issuer); issuerErr == nil {
-				break
+				return nil
 			}
+		case err == nil && namesOtherIssuerKey(leaf, issuer):
+			hasUnrelated = true
+		default:
+			mayHaveIssuer = true // Clients support algorithms and encodings that crypto/x509 does not.
 		}
 	}
+	if issuerErr == nil && hasUnrelated && !mayHaveIssuer {
+		return fmt.Errorf("certificates follow %q, but none has the key of its issuer %q; replace or remove them", leaf.Subject, leaf.Issuer)
+	}
 	return issuerErr
+}
+
+// namesOtherIssuerKey reports whether the key identifiers show that leaf is neither self-signed nor signed by issuer.
+func namesOtherIssuerKey(leaf, issuer *x509.Certificate) bool {
+	keyID := leaf.AuthorityKeyId
+	return len(keyID) > 0 && len(issuer.SubjectKeyId) > 0 && !bytes.Equal(keyID, issuer.SubjectKeyId) && !bytes.Equal(keyID, leaf.SubjectKeyId)
 }
 
 // checkServerCertificate also applies to an issuer, whose extended key usage restricts the certificates that it signs.

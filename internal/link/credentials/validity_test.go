@@ -36,7 +36,7 @@ func createChainWithExpirations(t *testing.T, directory string, notAfter map[str
 		key = generateKey()
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotBefore: time.Now().Add(-time.Hour), NotAfter: notAfter[name],
-			BasicConstraintsValid: true, IsCA: name != serverName, ExtKeyUsage: usages,
+			BasicConstraintsValid: true, IsCA: name != serverName, ExtKeyUsage: usages, SubjectKeyId: key.Public().(ed25519.PublicKey),
 		}
 		if parent == nil {
 			parent, parentKey = template, key
@@ -141,9 +141,13 @@ func TestServerCertificateNeedsItsOwnIntermediate(t *testing.T) {
 		return checkServerChain(tls.Certificate{Certificate: append([][]byte{pairs[0].Leaf.Raw}, intermediates...), Leaf: pairs[0].Leaf})
 	}
 	own, unrelated := pairs[0].Certificate[1], pairs[1].Certificate[1]
-	require.ErrorContains(t, check(unrelated), `none is its issuer "CN=intermediate"`)
+	require.ErrorContains(t, check(unrelated), `none has the key of its issuer "CN=intermediate"`)
 	require.NoError(t, check(unrelated, own))
 	require.NoError(t, check(), "a root may have issued the leaf")
+	require.NoError(t, check(pairs[0].Leaf.Raw), "the file repeats the leaf")
+	require.NoError(t, check(unrelated, own[1:]), "a certificate that does not parse may be the issuer")
+	pairs[0].Leaf.SignatureAlgorithm = x509.UnknownSignatureAlgorithm
+	require.NoError(t, check(own), "clients may support the algorithm")
 }
 
 func TestExpiredSecondIntermediateIsRefused(t *testing.T) {
