@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -98,19 +99,33 @@ func (s *Store) writeGrowthRecord(path string, commits protocol.CommitPositions)
 
 // DiscardMachineEvidence deletes the shared memory and the growth record of the stopped store whose data is in dataDirectory.
 // The store then accepts an earlier copy of that directory, so this is only for clusters whose stores are all copied together.
-// It skips what it cannot delete, which can only make the store wait.
-func DiscardMachineEvidence(dataDirectory string) {
-	var stored identity
-	if readChecksummedFile(vfs.Default, filepath.Join(dataDirectory, identityFiles[0]), &stored) != nil || stored.view == nil {
-		return
+// It skips what it cannot delete, which can only make the store wait. It fails, and deletes nothing, if a running store has that memory.
+func DiscardMachineEvidence(dataDirectory string) error {
+	cluster, node := ReadStoredIdentity(dataDirectory)
+	if cluster == 0 {
+		return nil
 	}
-	if memory, err := continuity.OpenSharedMemory(stored.view.Cluster, stored.node); err == nil {
+	if memory, err := continuity.OpenSharedMemory(cluster, node); err == nil {
 		_ = os.Remove(memory.Name())
 		_ = memory.Close()
+	} else if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another process runs store %q", node)
 	}
 	if directory := FindStateDirectory(); directory != "" {
-		_ = os.Remove(filepath.Join(directory, formatGrowthRecordName(stored.view.Cluster, stored.node)))
+		_ = os.Remove(filepath.Join(directory, formatGrowthRecordName(cluster, node)))
 	}
+	return nil
+}
+
+// ReadStoredIdentity returns whose data dataDirectory holds. The cluster is zero if no readable identity file names one.
+func ReadStoredIdentity(dataDirectory string) (protocol.ClusterID, protocol.NodeID) {
+	for _, name := range identityFiles {
+		var stored identity
+		if readChecksummedFile(vfs.Default, filepath.Join(dataDirectory, name), &stored) == nil && stored.view != nil {
+			return stored.view.Cluster, stored.node
+		}
+	}
+	return 0, ""
 }
 
 // FindStateDirectory returns roomd's directory under $XDG_STATE_HOME or its default, or "" if the process has no home directory.

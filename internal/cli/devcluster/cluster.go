@@ -7,6 +7,7 @@ package devcluster
 
 import (
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -32,6 +33,8 @@ type Cluster struct {
 	members []*member
 	// id is set once the cluster is initialized.
 	id string
+	// idLocks has the lock of each cluster ID that a store's data directory names.
+	idLocks map[protocol.ClusterID]io.Closer
 	// isServing is set once the manifest exists, which then follows every change.
 	isServing bool
 	isStopped bool
@@ -50,7 +53,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: config, lockFile: lockFile}
+	c := &Cluster{config: config, lockFile: lockFile, idLocks: map[protocol.ClusterID]io.Closer{}}
 	if err := c.startNodes(ctx); err != nil {
 		c.Stop()
 		return nil, err
@@ -82,6 +85,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err := c.lockClusterIDs(); err != nil { // A new cluster had no ID at its launch.
+		return err
+	}
 	c.isServing = true
 	return c.publishManifest()
 }
@@ -165,7 +171,10 @@ func (c *Cluster) stopMembers() {
 	defer cancel()
 	endProcesses(ctx, gateways, syscall.SIGTERM)
 	endProcesses(context.Background(), all, syscall.SIGKILL)
-	c.discardStoreEvidence()
+	_ = c.discardStoreEvidence() // The next start repeats it.
+	for _, lock := range c.idLocks {
+		lock.Close()
+	}
 	// Closing alone would leave the lock to a child between its fork and its exec.
 	_ = syscall.Flock(int(c.lockFile.Fd()), syscall.LOCK_UN)
 	c.lockFile.Close()

@@ -49,7 +49,9 @@ func (c *Cluster) prepareDataDirectory() error {
 		return fmt.Errorf("--stores is %d, which omits the data in %s; raise --stores, or delete that directory if %s is decommissioned",
 			c.config.StoreCount, omitted.DataDirectory, omitted.ID)
 	}
-	c.discardStoreEvidence() // A launcher that was killed leaves it.
+	if err := c.excludeOtherCopies(); err != nil {
+		return err
+	}
 	if c.config.IsBinaryTemporary {
 		return c.copyBinary()
 	}
@@ -57,12 +59,16 @@ func (c *Cluster) prepareDataDirectory() error {
 }
 
 // discardStoreEvidence keeps the data directory self-contained, so that a copy of it starts like the original.
-func (c *Cluster) discardStoreEvidence() {
+// It keeps the evidence of a cluster whose ID the launcher has not locked.
+func (c *Cluster) discardStoreEvidence() error {
 	for _, m := range c.members {
-		if m.Role == protocol.RoleStore {
-			store.DiscardMachineEvidence(m.DataDirectory)
+		if id := m.readClusterID(); c.idLocks[id] != nil {
+			if err := store.DiscardMachineEvidence(m.DataDirectory); err != nil {
+				return fmt.Errorf("cluster %016x %w: %w", id, ErrCopyRunning, err)
+			}
 		}
 	}
+	return nil
 }
 
 func (c *Cluster) copyBinary() error {

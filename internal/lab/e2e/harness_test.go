@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -162,6 +163,10 @@ func startCluster(t *testing.T, options ...func(*devcluster.Config)) *testCluste
 		option(&config)
 	}
 	cluster, err := devcluster.Start(newContext(t), config)
+	// A concurrent run of the tests may use the same data directory fixture.
+	for ctx := newContext(t); errors.Is(err, devcluster.ErrCopyRunning) && ctx.Err() == nil; {
+		cluster, err = devcluster.Start(newContext(t), config)
+	}
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
 	return &testCluster{Cluster: cluster, t: t, dataDirectory: config.DataDirectory}
