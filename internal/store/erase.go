@@ -23,7 +23,7 @@ func (s *Store) eraseRoom(l *link.Link, request *protocol.EraseRequest) {
 		sendReply(err)
 		return
 	}
-	s.replicas.EraseLog(func(err error) {
+	s.replicas.EraseLog(request.Shard, func(err error) {
 		if err != nil {
 			sendReply(err)
 		} else {

@@ -3,11 +3,14 @@ package store_test
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -72,3 +75,39 @@ func TestRetryIsAnsweredInLogOrder(t *testing.T) {
 	c.submitAll(newTakeover(hostB, hostA, 2))
 	c.requireStatus(protocol.StatusFenced, newCommit(room, 1, 1))
 }
+
+func TestStoreWithAnOldDiskDoesNotReceiveAnErasedValue(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	n := c.nodes[0]
+	c.executeAll(newAcquire(room, hostA))
+	c.world.RunFor(time.Second)
+	oldDisk := n.disk.CrashClone(vfs.CrashCloneCfg{})
+	commit, deletion := newCommit(room, 1, 1), newCommit(room, 1, 2)
+	deletion.Batch.Writes = []protocol.Write{{Kind: protocol.WriteDeleteRange, Key: []byte("0"), Value: []byte("9")}}
+	c.executeAll(commit, deletion)
+	c.world.RunFor(time.Second)
+	identity := protocol.Identity{Node: "admin", Role: protocol.RoleAdmin, Incarnation: 1, Cluster: c.controller.View().Cluster}
+	endpoint := link.NewEndpoint(c.world.NewProcess("admin"), identity, nil, slog.New(slog.DiscardHandler))
+	for _, target := range c.nodes {
+		var handler eraseReplyHandler
+		endpoint.Dial(target.config.ListenAddress, 0, protocol.ClassData, &handler).Send(&protocol.EraseRequest{Shard: room.Shard(dataShardCount), Room: room})
+		c.waitUntil(func() bool { return handler.reply != nil })
+		require.Empty(t, handler.reply.Error)
+	}
+	require.False(t, c.hasLoggedValue(commit))
+
+	c.powerOff(n)
+	c.world.RunFor(2 * time.Second)
+	n.disk = oldDisk
+	c.startNode(n)
+	c.waitUntilReady()
+	require.False(t, c.hasLoggedValue(commit), "a leader has sent the erased entry")
+}
+
+type eraseReplyHandler struct{ reply *protocol.EraseReply }
+
+func (h *eraseReplyHandler) OnMessage(_ *link.Link, message protocol.Message) {
+	h.reply, _ = message.(*protocol.EraseReply)
+}
+
+func (*eraseReplyHandler) OnClose(*link.Link, error) {}

@@ -1,13 +1,25 @@
 package replication
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
 
 // EraseLog calls done once no file of the log has an entry that was applied before this call.
-func (n *Node) EraseLog(done func(error)) {
+// It also discards those entries of shard from memory, because a leader would send them to a store that returns with an old disk.
+func (n *Node) EraseLog(shard protocol.ShardID, done func(error)) {
+	var appliedIndex uint64
+	if g := n.groups[shard]; g != nil {
+		appliedIndex = g.applied.Index
+	}
 	n.disk.wal.BeginErasure(func() {
 		n.requestCheckpoint(func(checkpointError error) {
 			if !n.disk.isLogAvailable() { // the checkpoint has released no segment
 				checkpointError = ErrBusy
+			}
+			if g := n.groups[shard]; g != nil {
+				g.log.compactEntries(min(appliedIndex, g.durable.applied.Index))
 			}
 			n.disk.wal.AfterSync(func() {
 				n.disk.wal.EndErasure(func(err error) { done(cmp.Or(checkpointError, err)) })

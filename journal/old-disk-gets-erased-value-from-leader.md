@@ -1,0 +1,13 @@
+# A store that returned with an old disk got an erased value from its leader
+
+**Found by** an independent tester of backups, a model, on real processes.
+
+**Symptom.** A value was written, deleted and erased. A store then restarted from a disk image that predated the value, and its log had the value again.
+
+**Cause.** `erase` rewrote files, but replicas kept applied entries in memory for lagging followers. The new leader sent those instead of a snapshot.
+
+**Fix.** `EraseLog` also discards the shard's entries that were applied before the request, once its checkpoint covers them. Every store does so, so no later leader has them.
+
+**Cost.** A follower that lacks one of those entries needs a snapshot of the shard.
+
+**Test.** `TestStoreWithAnOldDiskDoesNotReceiveAnErasedValue` in `internal/store`.
