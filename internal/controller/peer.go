@@ -46,9 +46,11 @@ type peer struct {
 	workDelay          time.Duration
 	lacksReplicaSpace  bool
 	hasCorruptState    bool
-	hasRecentLoss      bool
-	isUnready          bool
-	absentStores       []protocol.AbsentStore
+	// quarantinedPaths is a store's [protocol.Report.QuarantinedPaths].
+	quarantinedPaths []string
+	hasRecentLoss    bool
+	isUnready        bool
+	absentStores     []protocol.AbsentStore
 	// hasServingSuccessor says that the last heartbeat with this store's ID came from another process, and announced no stop.
 	hasServingSuccessor bool
 	// notice says why the peer's admission or drain is not granted.

@@ -177,6 +177,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.unmergedCommits = report.AcknowledgedCommits
 	s.peer.lacksReplicaSpace = report.LacksReplicaSpace
 	s.peer.hasCorruptState = report.HasCorruptState
+	s.peer.quarantinedPaths = report.QuarantinedPaths
 	s.peer.absentStores = report.AbsentStores
 	s.peer.controller = report.Controller
 	s.peer.laggingPeers = report.LaggingPeers

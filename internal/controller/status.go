@@ -50,6 +50,7 @@ func (c *clusterState) describeCluster(status *admin.Status) {
 	if c.view != nil {
 		status.Cluster, status.Shards = formatCluster(c.view.Cluster), c.describeShards()
 		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards), c.listHistoryProblems())
+		status.Problems = append(status.Problems, c.listQuarantineProblems(status.Shards)...)
 		describeIsolation(status, c.view.IsolatedRooms)
 		c.describeBuilds(status)
 	}

@@ -46,6 +46,8 @@ type Report struct {
 	AbsentStores []AbsentStore
 	// AcknowledgedCommits is set by a host.
 	AcknowledgedCommits *AcknowledgedCommits
+	// QuarantinedPaths lists the files that a store has renamed as damaged, while it lacks disk space.
+	QuarantinedPaths []string
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -93,6 +95,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Optional(c, &m.AcknowledgedCommits)
+	}
+	if c.HasMore() {
+		wire.ListFunc(c, &m.QuarantinedPaths, wire.String)
 	}
 }
 

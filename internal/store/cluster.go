@@ -168,6 +168,10 @@ func (s *Store) bootstrapCluster(view *protocol.View, done func(error)) {
 			s.config.DataDir, s.config.ID, cluster, view.Cluster))
 		return
 	}
+	if err := s.checkCanBootstrap(); err != nil {
+		done(err)
+		return
+	}
 	s.endpoint.SetCluster(view.Cluster)
 	s.cluster.onSaved = append(s.cluster.onSaved, func(err error) {
 		if err != nil {
@@ -177,6 +181,18 @@ func (s *Store) bootstrapCluster(view *protocol.View, done func(error)) {
 		}
 	})
 	s.adoptView(view)
+}
+
+// checkCanBootstrap keeps a store that has lost its identity files from serving a new, empty cluster beside its previous data.
+func (s *Store) checkCanBootstrap() error {
+	if s.cluster.view != nil {
+		return nil
+	}
+	paths, err := s.directory.listQuarantinedFiles()
+	if err == nil && len(paths) > 0 {
+		err = fmt.Errorf("the damaged files %q may have the last copy of an earlier cluster; move them out of the data directory to create an empty cluster", paths)
+	}
+	return err
 }
 
 func (s *Store) buildReport() protocol.Report {
@@ -191,6 +207,7 @@ func (s *Store) buildReport() protocol.Report {
 	report.AbsentStores = s.replicas.ListAbsentStores()
 	report.LacksReplicaSpace = s.replicas.LacksReplicaSpace()
 	report.HasCorruptState = s.rooms.IsUnrepairable()
+	report.QuarantinedPaths = s.resources.quarantinedPaths
 	report.Histories = s.replicas.ListHistories()
 	if s.config.MeasureCPU != nil {
 		report.StoreCPUPermille = s.config.MeasureCPU()

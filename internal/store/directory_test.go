@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/membership/membershiptest"
 	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -91,4 +92,28 @@ func TestDirectoryVersionRisesWithTheClusterFormat(t *testing.T) {
 	require.Equal(t, 3, readFormatVersion(t, n))
 	c.startNode(n)
 	c.waitUntilReady()
+}
+
+// "roomd dev" and deployment scripts run init at every start.
+func TestStoreJoinsNoNewClusterBesideRenamedFiles(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	n := c.nodes[0]
+	for _, stopped := range c.nodes {
+		c.powerOff(stopped)
+	}
+	c.controllerProcess.Kill()
+	c.controller = membershiptest.Start(c.world.NewProcess("controller"), "controller:1", nil)
+	flipByte(t, n.disk, dataDir+"/IDENTITY", 20)
+	flipByte(t, n.disk, dataDir+"/IDENTITY.copy", 20)
+	c.startNode(n)
+	c.waitUntil(func() bool { return len(c.controller.Registrations) == 1 })
+	order := protocol.Order{Kind: protocol.OrderBootstrap, View: &protocol.View{
+		Cluster: 8, Version: 1, Members: []protocol.Member{c.controller.Registrations[n.config.ID]},
+		Shards: []protocol.ShardPlacement{{Stores: []protocol.NodeID{n.config.ID}}},
+	}}
+	require.Contains(t, c.sendOrder(n.config.ID, order), dataDir+"/room-state.corrupt-1")
+
+	require.NoError(t, n.disk.RemoveAll(dataDir+"/room-state.corrupt-1"))
+	require.NoError(t, n.disk.RemoveAll(dataDir+"/raft-log.corrupt-1"))
+	require.Empty(t, c.sendOrder(n.config.ID, order))
 }

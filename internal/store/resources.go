@@ -30,6 +30,8 @@ type resourceState struct {
 	isCheckpointRequested bool
 	// migrationBytes is what the store has accepted for migrations since it last had space, also for the shards that it led.
 	migrationBytes uint64
+	// quarantinedPaths has the files that were renamed as damaged, but only while the store lacks space.
+	quarantinedPaths []string
 }
 
 // measureDisk keeps a reserve free, so that the checkpoints and compactions in progress can finish.
@@ -47,7 +49,21 @@ func (s *Store) measureDisk() {
 		s.resources.isMeasuringDisk = false
 		if err == nil {
 			s.setDiskUsage(usage, compactionBytes)
+			s.updateQuarantinedPaths()
 		}
+	})
+}
+
+func (s *Store) updateQuarantinedPaths() {
+	if !s.isDiskFull() && !s.replicas.LacksReplicaSpace() {
+		s.resources.quarantinedPaths = nil
+		return
+	}
+	var paths []string
+	s.resources.isMeasuringDisk = true
+	s.loop.Go(func() { paths, _ = s.directory.listQuarantinedFiles() }, func() { // The next measurement repeats a failed listing.
+		s.resources.isMeasuringDisk = false
+		s.resources.quarantinedPaths = paths
 	})
 }
 

@@ -90,6 +90,15 @@ func Start(loop env.Loop, config Config) (*Store, error) {
 
 // CheckReady implements [node.Node].
 func (s *Store) CheckReady() error {
+	err := s.checkServing()
+	if paths := s.resources.quarantinedPaths; err != nil && len(paths) > 0 {
+		return fmt.Errorf("%w; the store lacks disk space, and keeps the damaged files %q; deleting them is safe "+
+			"if every shard has a leader and two current, intact replicas, which \"roomd status\" checks", err, paths)
+	}
+	return err
+}
+
+func (s *Store) checkServing() error {
 	switch {
 	case s.isShuttingDown:
 		return errors.New("shutting down")

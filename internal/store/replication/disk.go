@@ -17,6 +17,7 @@ type disk struct {
 
 	spaceLevel       SpaceLevel
 	margins          SpaceMargins
+	snapshotBudget   snapshotBudget
 	shortage         replicaShortage
 	areAppendsPaused bool
 }

@@ -33,6 +33,8 @@ type group struct {
 	damage error
 	// isAppliedStateLost says that the state machine may no longer reflect position.
 	isAppliedStateLost bool
+	// isStoredStateDiscarded says that the state machine no longer stores the state at durable.
+	isStoredStateDiscarded bool
 
 	// position is what the state machine has applied, and durable is its last checkpoint.
 	position

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -53,6 +54,7 @@ func (n *Node) createGroup(shard protocol.ShardID, initial position) {
 func (n *Node) ReportCorruption(shard protocol.ShardID, cause error) {
 	if g := n.groups[shard]; g != nil {
 		g.isAppliedStateLost = true
+		g.isStoredStateDiscarded = g.isStoredStateDiscarded || errors.Is(cause, ErrStateDiscarded)
 		g.markDamaged(fmt.Errorf("its state is corrupt: %w", cause))
 	}
 }

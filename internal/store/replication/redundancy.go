@@ -45,8 +45,8 @@ func (g *group) hasCommittedEntries(voter protocol.Replica) bool {
 	return g.election.leaderID == voter.ID
 }
 
-// HasStoredState reports whether the state machine had a position of shard at startup, or has stored one since.
+// HasStoredState reports whether the state machine stores a position of shard.
 func (n *Node) HasStoredState(shard protocol.ShardID) bool {
 	g := n.groups[shard]
-	return g != nil && g.durable.id != 0
+	return g != nil && g.durable.id != 0 && !g.isStoredStateDiscarded
 }

@@ -21,8 +21,9 @@ type snapshotReceiver struct {
 	isWriting bool
 	// writeError is the result of the last write.
 	writeError error
-	// The transfer ends if receivedBytes exceeds maxBytes.
-	receivedBytes, maxBytes uint64
+	// pendingChunk waits for the next measurement of the disk. receivedBytes includes it.
+	pendingChunk  *protocol.SnapshotChunk
+	receivedBytes uint64
 }
 
 // offerVerdict is what a node can do with a snapshot at one moment.
@@ -85,7 +86,7 @@ func (r *snapshotReceiver) OnMessage(_ *link.Link, message protocol.Message) {
 	}
 	if offer, ok := message.(*protocol.SnapshotOffer); ok && r.position.id == 0 {
 		r.onOffer(offer)
-	} else if chunk, ok := message.(*protocol.SnapshotChunk); ok && r.writer != nil && !r.isWriting {
+	} else if chunk, ok := message.(*protocol.SnapshotChunk); ok && r.writer != nil && !r.isWriting && r.pendingChunk == nil {
 		r.onChunk(chunk)
 	} else {
 		r.finishTransfer()
@@ -104,8 +105,7 @@ func (r *snapshotReceiver) onOffer(offer *protocol.SnapshotOffer) {
 	if g := n.groups[r.shard]; g != nil && g.isOtherHistory(committedPrefix{r.position.applied, r.position.configuration}) {
 		g.markDamaged(errDiverged)
 	}
-	r.maxBytes = n.computeSnapshotLimit(r.shard)
-	if n.isReceiving(r.shard) || len(n.receivers) >= maxSnapshotCount || n.disk.areAppendsPaused || r.maxBytes == 0 {
+	if n.isReceiving(r.shard) || len(n.receivers) >= maxSnapshotCount || n.disk.areAppendsPaused || !n.canBeginSnapshot(r.shard) {
 		r.finishTransfer()
 	} else if r.checkOffer() {
 		n.receivers = append(n.receivers, r)
@@ -119,15 +119,22 @@ func (r *snapshotReceiver) requestChunk() {
 }
 
 func (r *snapshotReceiver) onChunk(chunk *protocol.SnapshotChunk) {
-	n := r.node
 	r.receivedBytes += uint64(len(chunk.Data))
-	if r.receivedBytes > r.maxBytes {
-		n.logger.Warn("a snapshot would exhaust the disk; add space", "shard", r.shard, "max_bytes", r.maxBytes)
-		r.finishTransfer()
-		return
+	r.pendingChunk = chunk
+	if r.hasSpaceForChunk() {
+		r.writePendingChunk()
 	}
+}
+
+func (r *snapshotReceiver) writePendingChunk() {
+	n, chunk := r.node, r.pendingChunk
+	budget, size := &n.disk.snapshotBudget, uint64(len(chunk.Data))
+	budget.unmeasuredBytes += size
+	budget.writingBytes += size
+	r.pendingChunk = nil
 	r.isWriting = true
 	r.writer.Write(chunk.Data, n.guardCallback(func(err error) {
+		budget.writingBytes -= size
 		r.writeError = err
 		if err == nil && chunk.IsLast {
 			n.operations.enqueueOperation(r.installSnapshot)
@@ -172,6 +179,7 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 		}
 		if g != nil && g.id == r.position.id {
 			g.damage, g.isAppliedStateLost = nil, false // corruption reported meanwhile concerned the replaced state
+			g.isStoredStateDiscarded = false
 			g.setDurablePosition(r.position)
 		} else {
 			g = n.addGroup(r.shard, r.position)
@@ -179,6 +187,9 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 		}
 		g.startRaft()
 		n.disk.countLogBytes(g.appendRecord(g.applied.Index))
+		if n.disk.shortage.shard == r.shard {
+			n.disk.shortage = replicaShortage{}
+		}
 		n.metrics.installedSnapshots.Inc()
 		r.finishWithResult(protocol.SnapshotInstalled)
 	}))

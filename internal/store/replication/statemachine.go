@@ -86,3 +86,6 @@ type SnapshotWriter interface {
 
 // ErrStateUnchanged marks a failed checkpoint, or commit of a snapshot, that had not begun to replace the durable state.
 var ErrStateUnchanged = errors.New("the previous state is intact")
+
+// ErrStateDiscarded marks a cause of [Node.ReportCorruption] after which the state machine stores nothing of the shard.
+var ErrStateDiscarded = errors.New("the database has been replaced by an empty one")

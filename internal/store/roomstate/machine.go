@@ -295,7 +295,7 @@ func (m *Machine) replaceDatabase(cause error) {
 	if !m.db.isClosed {
 		m.db.close()
 		for _, id := range slices.Sorted(maps.Keys(m.shards)) {
-			m.markDamaged(id, cause)
+			m.markDamaged(id, fmt.Errorf("%w: %w", replication.ErrStateDiscarded, cause))
 		}
 	}
 	if err := m.openEmptyDatabase(cause); err != nil {
