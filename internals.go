@@ -19,6 +19,9 @@ func init() {
 	app.Internals.WriteAsMigration = func(object any, write func() error) error { return object.(Object).writeAsMigration(write) }
 	app.Internals.DescribeRoom = func(object any) (protocol.RoomID, protocol.RoomHistory) { return object.(Object).describeRoom() }
 	app.Internals.EnableDeletionRecords = func(definition any) { definition.(*Type).needsDeletionRecords = true }
+	app.Internals.DiscardRepetitions = func(socket any, pattern []string, tag string) error {
+		return socket.(Socket).discardRepetitions(pattern, tag)
+	}
 	app.Internals.FindDeletionTime = func(object any) int64 { return object.(Object).findDeletionTime() }
 }
 

@@ -102,6 +102,16 @@ func (s Socket) RelayPresence(relay PresenceRelay) error {
 	return s.state.room.turn.checkSize()
 }
 
+// discardRepetitions replaces the socket's relay with one that has only [protocol.Relay.Repetition].
+func (s Socket) discardRepetitions(pattern []string, tag string) error {
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	rule := &protocol.Relay{Repetition: pattern, Scope: s.state.getPresenceScope(tag)}
+	s.state.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: wire.Append(nil, rule)})
+	return s.state.room.turn.checkSize()
+}
+
 // clearPresence names the socket's object if the host is to follow the close with an [app.EventDeparture].
 // All roots have one prefix, so the name begins with the room's lastID. A root with a higher ID is a successor.
 func (s *socketState) clearPresence() {

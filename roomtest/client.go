@@ -67,12 +67,27 @@ func (c *Client) Send(frame roomd.Frame) {
 	}
 	switch payload := bytes.Clone(frame.Data); c.relay.ClassifyFrame(payload, frame.Binary) {
 	case protocol.FrameEvent:
-		c.room.runInput(protocol.Event{Kind: protocol.EventFrame, Socket: c.id, Binary: frame.Binary, Payload: payload})
+		if !c.isRepetition(payload) {
+			c.room.runInput(protocol.Event{Kind: protocol.EventFrame, Socket: c.id, Binary: frame.Binary, Payload: payload})
+		}
 	case protocol.FramePresence:
 		c.room.storePresence(protocol.PresenceValue{
 			Source: c.getKey(), Scope: c.relay.Scope, Binary: frame.Binary, Payload: c.relay.AppendPresence(nil, payload, c.getKey(), streamID),
 		})
 	}
+}
+
+func (c *Client) isRepetition(payload []byte) bool {
+	author, isFound := c.relay.FindAuthor(payload)
+	if !isFound {
+		return false
+	}
+	for _, other := range c.room.gateway.clients {
+		if value := c.room.presence[other.getKey()]; value != nil && c.relay.IsValueOf(value, author) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Client) getKey() protocol.SocketKey {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
 
@@ -130,8 +131,13 @@ func (c client) keepHandshakeAwareness(entry message.AwarenessEntry) error {
 // startAwarenessRelay follows the handshake of c. The caller must save the attachment.
 func (c *client) startAwarenessRelay() error {
 	tags, err := c.GetTags()
-	if err != nil || slices.Contains(tags, bridgedTag) || len(c.awareness) == 0 {
+	switch {
+	case err != nil || slices.Contains(tags, bridgedTag):
 		return err
+	case !slices.ContainsFunc(tags, isClientTag):
+		return c.discardRepetitions()
+	case len(c.awareness) == 0:
+		return nil
 	}
 	entry, err := c.decodeKeptAwareness()
 	if err != nil {
@@ -139,6 +145,14 @@ func (c *client) startAwarenessRelay() error {
 	}
 	c.awareness = nil
 	return c.relayAwareness(entry)
+}
+
+// discardRepetitions makes the gateway of c, which is in phaseSynced and has no claim, drop each entry with the client ID
+// of another socket's presence. evaluateClaim would give such an entry claimNone. The first state of c still reaches the room.
+func (c client) discardRepetitions() error {
+	const entryCount = "\x01"
+	pattern := []string{string(c.prefix.EncodeType(message.Awareness)), entryCount, ""} // The varints are the size and the client ID.
+	return app.Internals.DiscardRepetitions(c.Socket, pattern, framingTags[c.framing])
 }
 
 // forwardAwareness broadcasts entry, and keeps it in the attachment of c for later clients and for announceDeparture.
@@ -241,18 +255,23 @@ func (c *client) setClaim(next claim, clientTag string) error {
 	if err != nil {
 		return err
 	}
+	wasProvisional := slices.Contains(tags, provisionalTag)
 	tags = slices.DeleteFunc(tags, func(tag string) bool { return tag == observerTag || tag == provisionalTag || isClientTag(tag) })
 	switch next {
 	case claimNone:
 		tags = append(tags, observerTag)
+		err = c.discardRepetitions()
 	case claimProvisional:
 		tags = append(tags, clientTag, provisionalTag)
+		if !wasProvisional { // A repetition of the owner's new state must reach the room, because it ends the claim.
+			err = c.RelayPresence(roomd.PresenceRelay{})
+		}
 	case claimFinal:
 		tags = append(tags, clientTag)
 	}
 	if len(c.awareness) > 0 {
 		c.awareness = nil
-		err = c.saveAttachment()
+		err = errors.Join(err, c.saveAttachment())
 	}
 	return errors.Join(err, c.SetTags(tags...))
 }

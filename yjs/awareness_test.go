@@ -219,3 +219,34 @@ func TestAwarenessFromAHocuspocusHandshakeIsRelayedAfterIt(t *testing.T) {
 	assert.Zero(t, turnCount)
 	assert.Equal(t, []roomd.Frame{encodeAwarenessFrame(hocuspocus, 7, 2, "2")}, ada.ListPresence())
 }
+
+func TestRepetitionByAClientWithoutAStateTakesNoTurn(t *testing.T) {
+	for _, prefix := range []message.Prefix{yWebsocket, hocuspocus} {
+		var turnCount int
+		room := roomtest.New(t, countFrameTurns(&turnCount))
+		observer := syncProvider(t, room.Connect(), prefix)
+		for _, client := range []uint64{7, 300} {
+			syncProvider(t, room.Connect(), prefix).Send(encodeAwarenessFrame(prefix, client, 2, "2"))
+		}
+		turnCount = 0
+		observer.Send(encodeAwarenessFrame(prefix, 7, 1, "1"))
+		observer.Send(encodeAwarenessFrame(prefix, 300, 2, "2"))
+		assert.Zero(t, turnCount)
+
+		for clock := range uint64(2) {
+			ownState := encodeAwarenessFrame(prefix, 8, clock, "3")
+			observer.Send(ownState)
+			assert.Contains(t, observer.ListPresence(), ownState)
+		}
+	}
+}
+
+func TestClientIDInAnotherDocumentOfTheRoomIsNoRepetition(t *testing.T) {
+	room := roomtest.New(t, projectType)
+	state := encodeAwarenessFrame(yWebsocket, 7, 1, "1")
+	for _, path := range []string{"a", "b"} {
+		author := syncProvider(t, room.ConnectWith(roomd.Request{Path: path}), yWebsocket)
+		author.Send(state)
+		assert.Equal(t, []roomd.Frame{state}, author.ListPresence())
+	}
+}

@@ -14,6 +14,8 @@ var Internals struct {
 	DescribeRoom func(object any) (protocol.RoomID, protocol.RoomHistory)
 	// EnableDeletionRecords makes the rooms that can have an object of the *roomd.Type definition record their deletions.
 	EnableDeletionRecords func(definition any)
+	// DiscardRepetitions replaces the relay of the roomd.Socket socket with one whose [protocol.Relay.Repetition] is pattern, for the presence with tag.
+	DiscardRepetitions func(socket any, pattern []string, tag string) error
 	// FindDeletionTime returns the Unix milliseconds of the last recorded deletion that covers the path of the roomd.Object object, or zero.
 	FindDeletionTime func(object any) int64
 }

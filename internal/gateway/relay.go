@@ -21,7 +21,21 @@ func (s *socket) tryRelayFrame(event *protocol.Event) bool {
 			Source: source, Version: s.stream.watermark + uint64(len(s.stream.events)), Scope: s.relay.Scope, Binary: event.Binary, Payload: w.relays.buffer,
 		})
 	}
-	return class != protocol.FrameEvent
+	return class != protocol.FrameEvent || s.isRepetition(event.Payload)
+}
+
+// isRepetition applies [protocol.Relay.Repetition]. It searches from the newest value, because clients repeat what they have just received.
+func (s *socket) isRepetition(payload []byte) bool {
+	author, isFound := s.relay.FindAuthor(payload)
+	if !isFound || s.stream.presence == nil {
+		return false
+	}
+	for element := s.stream.presence.entries.Back(); element != nil; element = element.Prev() {
+		if s.relay.IsValueOf(&getPresenceEntry(element).PresenceValue, author) {
+			return true
+		}
+	}
+	return false
 }
 
 // relayPresence gives value, whose Version is the last event that it follows, a version of the gateway's own.

@@ -33,6 +33,9 @@ type Relay struct {
 	// EndsWithJSON requires a binary frame in which one JSON value follows Match, whose
 	// first and last varints each state the size of the rest of the frame.
 	EndsWithJSON bool
+	// Repetition is a pattern whose last varint identifies an author. A frame that would be an event is discarded if
+	// a presence value in Scope has the same author. A gateway of an earlier release ignores the field.
+	Repetition []string
 }
 
 func (r *Relay) VisitFields(c *wire.Codec) {
@@ -42,6 +45,9 @@ func (r *Relay) VisitFields(c *wire.Codec) {
 	wire.BoolPair(c, &r.Echo, &r.HasDeparture)
 	wire.ListFunc(c, &r.JSONPrefix, wire.String)
 	wire.Bool(c, &r.EndsWithJSON)
+	if c.HasMoreIf(len(r.Repetition) > 0) {
+		wire.ListFunc(c, &r.Repetition, wire.String)
+	}
 }
 
 // FrameClass says what a gateway does with a frame.
@@ -70,6 +76,21 @@ func (r *Relay) ClassifyFrame(payload []byte, isBinary bool) FrameClass {
 		return FramePresence
 	}
 	return FrameEvent
+}
+
+// FindAuthor returns the last varint of Repetition, if payload matches that. It accepts a nil receiver.
+func (r *Relay) FindAuthor(payload []byte) (author uint64, isFound bool) {
+	if r == nil {
+		return 0, false
+	}
+	match, isMatch := matchPattern(r.Repetition, payload)
+	return match.lastVarint, isMatch
+}
+
+// IsValueOf reports whether value makes a frame of author a repetition.
+func (r *Relay) IsValueOf(value *PresenceValue, author uint64) bool {
+	valueAuthor, isFound := r.FindAuthor(value.Payload)
+	return isFound && valueAuthor == author && value.Scope == r.Scope
 }
 
 func (r *Relay) hasJSONValue(rest []byte) bool {
@@ -121,7 +142,8 @@ const maxPatternVarint = 1<<53 - 1
 type patternMatch struct {
 	rest []byte
 	// hasSizes says that the first and last varints each equal the number of bytes after them.
-	hasSizes bool
+	hasSizes   bool
+	lastVarint uint64
 }
 
 func matchPattern(pattern []string, payload []byte) (match patternMatch, isMatch bool) {
@@ -133,6 +155,7 @@ func matchPattern(pattern []string, payload []byte) (match patternMatch, isMatch
 				return match, false
 			}
 			payload = payload[size:]
+			match.lastVarint = value
 			isLastSize = value == uint64(len(payload))
 			if index == 1 {
 				isFirstSize = isLastSize
@@ -143,5 +166,5 @@ func matchPattern(pattern []string, payload []byte) (match patternMatch, isMatch
 		}
 		payload = payload[len(literal):]
 	}
-	return patternMatch{payload, isFirstSize && isLastSize}, len(pattern) > 0
+	return patternMatch{payload, isFirstSize && isLastSize, match.lastVarint}, len(pattern) > 0
 }
