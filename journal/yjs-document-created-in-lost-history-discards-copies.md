@@ -25,8 +25,8 @@ That fix let an offline copy [undo a later deletion](yjs-lost-copy-undoes-a-stor
 **Deleted and created again in the period.** The recovery brings back the earlier lifetime, and the later one's copies got 4410. A marker from the period that is over 1 s younger than
 the stored one can only have been lost, so it is now accepted, and the document has both contents. Repeating the lost deletion would destroy edits that were confirmed after the recovery.
 
-**Still open.** A marker from before format 5 has no time, so its copy equals that of a deleted document, and gets 4410. So does a copy from a restore that the period lost, if it has the
-stored marker in its retired form: storing that would keep later deletions from making any copy stale. Replacing the marker instead would make the other clients' copies stale.
+**Still open.** A marker from before format 5 has no time, so its copy equals that of a deleted document, and gets 4410.
+A copy from a restore that the period lost [is accepted](yjs-post-stores-a-longer-form-of-the-marker.md).
 
 **Tests.** `TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale`, `TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale`, `TestLostCopyIsStaleAfterARestore`, `TestFenceRecordsTheLostPeriod`,
 `TestCopyOfADocumentThatWasDeletedAndCreatedInTheLostPeriodIsNotStale`. `TestCurrentCopyIsNotStale` is an expected failure.

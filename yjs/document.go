@@ -107,7 +107,7 @@ func (d *document) readContent(object roomd.Object) (update.Update, error) {
 	if err != nil {
 		return content, err
 	}
-	return content, errors.Join(d.reportMemorySize(object), d.scheduleStep(object)) // Reading may have found garbage.
+	return d.marker.omitOwnRanges(content), errors.Join(d.reportMemorySize(object), d.scheduleStep(object)) // Reading may have found garbage.
 }
 
 // readCopy returns the document with its marker. Every copy that leaves the room must come from here.
@@ -117,7 +117,7 @@ func (d *document) readCopy(object roomd.Object, timeout time.Duration) (update.
 	d.marker.extendTimestamp(object)
 	// Reading may have found garbage, whose alarm must not make full storage refuse the read.
 	scheduleErr := app.Internals.WriteAsMigration(object, func() error { return d.scheduleStep(object) })
-	return d.marker.addTo(content), cmp.Or(d.reportMemorySize(object), scheduleErr, err)
+	return d.marker.addTo(d.marker.omitOwnRanges(content)), cmp.Or(d.reportMemorySize(object), scheduleErr, err)
 }
 
 // reportMemorySize counts the state vector, the store's cache, and the sender's copy of it, which it drops together with that cache.

@@ -61,7 +61,6 @@ func TestCurrentCopyIsNotStale(t *testing.T) {
 			host.loseWrites(func() { localCopy = host.createCopy(1) })
 			return host, localCopy
 		},
-		"lost restore": loseRestore,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if knownissue.ExpectFailure(t, failure) {

@@ -128,7 +128,7 @@ func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store,
 	if err != nil {
 		return err
 	}
-	retired := update.Merge(buildRetiredMarkers(m.findStaleMarkers(previous.addTo(content))), previous.buildTimestamp())
+	retired := update.Merge(buildRetiredMarkers(m.findStaleMarkers(previous.addTo(previous.omitOwnRanges(content)))), previous.buildTimestamp())
 	if isFromOtherAddress := !m.hasAddressLength(previous.Length); isFromOtherAddress {
 		retired = previous.addTo(retired)
 	}
@@ -229,19 +229,18 @@ func (m *marker) findStaleMarkers(u update.Update) (markers update.StateVector) 
 	for _, deletion := range u.Deletions {
 		if m.isStale(deletion.Client, deletion.End()) {
 			markers[deletion.Client] = deletion.End()
-		} else if deletesPlaceholder := deletion.Length > 1 && m.hasAddressLength(deletion.End()-1); deletesPlaceholder {
+		} else if deletesPlaceholder := deletion.Length > 1 && m.isStale(deletion.Client, deletion.End()-1); deletesPlaceholder {
 			markers[deletion.Client] = deletion.End() - 1
 		}
 	}
 	return markers
 }
 
-// removeFrom removes the markers of every lifetime and the current timestamp, and reports whether a marker was of an earlier lifetime.
+// removeFrom removes the markers of every lifetime, and every form of the current one and its timestamp. It reports whether a marker was of an earlier lifetime.
 func (m *marker) removeFrom(u *update.Update) (isStale bool) {
 	staleMarkers := m.findStaleMarkers(*u)
 	isMarker := func(operations update.Range) bool {
-		isTimestamp := operations.Client == getTimestampClient(m.Client) && m.timestampLength != 0 && operations.End() >= minMarkerLength
-		return staleMarkers[operations.Client] != 0 || m.hasAddressLength(operations.End()) || isTimestamp
+		return staleMarkers[operations.Client] != 0 || m.hasAddressLength(operations.End()) || m.isOwnRange(operations)
 	}
 	u.Runs = slices.DeleteFunc(u.Runs, func(run update.Run) bool { return isMarker(run.Range) })
 	u.Deletions = slices.DeleteFunc(u.Deletions, isMarker)
@@ -259,5 +258,5 @@ func (m *marker) hasAddressLength(length uint64) bool {
 
 // isStale reports whether an entry of a state vector is the marker of another lifetime.
 func (m *marker) isStale(client, clock uint64) bool {
-	return m.hasAddressLength(clock) && client != m.Client
+	return m.hasAddressLength(clock) && m.findIndex(client) < 0
 }

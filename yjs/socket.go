@@ -186,13 +186,13 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	} else if err != nil {
 		return err
 	}
-	missing := d.sender.encodeParts(content.Diff(vector))
+	missing := d.sender.encodeParts(d.marker.addSubstitute(content.Diff(vector), vector))
 	d.vector = content.ComputeStateVector()
 	switch {
 	case c.awaitsSyncStep2: // The provider counts one answer, however many vectors it has sent, and that is outstanding.
 	case c.phase == phaseOpen && c.isHocuspocus() && c.access == ReadWrite:
 		c.awaitsSyncStep2 = true
-		c.aheadVector = selectAheadEntries(vector, d.vector)
+		c.aheadVector = selectAheadEntries(d.marker.omitOwnEntries(vector), d.vector)
 		c.hadMarker = vector[d.marker.Client] != 0
 		err = d.sendChallenge(c)
 	default:
@@ -223,6 +223,9 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	}
 	isChallenged := messageType == message.SyncStep2 && c.awaitsSyncStep2
 	matchesChallenge := isChallenged && d.matchesChallenge(c, changes)
+	if err := d.sendSubstitute(object, c, changes); err != nil {
+		return err
+	}
 	changes = d.marker.adoptLostMarkers(object, changes)
 	if isStale := d.marker.removeFrom(&changes); isStale {
 		return c.denyAccess(CloseStale, errStale)

@@ -125,16 +125,10 @@ func estimateReplacementTime(history protocol.RoomHistory, periodIndex int, epoc
 	return period.StartTime
 }
 
-// isRetiredEntry reports whether an entry of a state vector is the retired form of m, which a copy from a restore that a forced
-// recovery has lost has. Storing that form would keep every later deletion from making a copy stale.
-func (m *marker) isRetiredEntry(client, clock uint64) bool {
-	return client == m.Client && clock > m.Length
-}
-
 // hasStaleEntry reports whether a client's state vector shows a copy from before a deletion or a restore.
 func (m *marker) hasStaleEntry(object roomd.Object, vector update.StateVector) bool {
 	for client, clock := range vector {
-		if m.isStale(client, clock) && (m.isRetiredEntry(m.Client, vector[m.Client]) || !m.isLost(object, vector[getTimestampClient(client)])) {
+		if m.isStale(client, clock) && !m.isLost(object, vector[getTimestampClient(client)]) {
 			return true
 		}
 	}
@@ -160,9 +154,6 @@ func (m *marker) adoptLostMarkers(object roomd.Object, u update.Update) update.U
 		return u
 	}
 	vector, adoptedEnds := computeEndClocks(u), update.StateVector{}
-	if m.isRetiredEntry(m.Client, vector[m.Client]) {
-		return u
-	}
 	var adopted []update.Update
 	for client, clock := range vector {
 		if m.isStale(client, clock) && m.isLost(object, vector[getTimestampClient(client)]) {
