@@ -21,6 +21,8 @@ type queuedEvent struct {
 	arrivalTime env.Instant
 	// isRepeated says that the event has had a turn, and needs another.
 	isRepeated bool
+	// repetitionStartTime is the start of the batch that set isRepeated.
+	repetitionStartTime env.Instant
 }
 
 // hasBegun reports whether the event has had a turn, or an attempt at one, that its next turn depends on.
@@ -72,7 +74,7 @@ func (q *eventQueue) selectBatch(maxCount int) []queuedEvent {
 		q.hasReplayedEvents = false
 		interleaveGateways(q.events)
 	}
-	return q.events[:min(len(q.events), maxCount)]
+	return q.events[:q.countRunnableEvents(maxCount)]
 }
 
 // hasBacklog reports whether more events wait than one batch takes, the first for longer than a burst explains.
@@ -116,20 +118,37 @@ func (q *eventQueue) interleaveIfDelayed(now env.Instant) {
 	if len(q.events) <= maxUnorderedEvents || now.Sub(max(q.events[0].arrivalTime, q.lastInterleaveTime)) <= flow.TargetDelay {
 		return
 	}
+	events := q.listRunnableEvents()
+	if len(events) == 0 {
+		return
+	}
 	q.lastInterleaveTime = now
-	arrivalTimes := make([]env.Instant, len(q.events))
-	for index := range q.events {
-		arrivalTimes[index] = q.events[index].arrivalTime
+	arrivalTimes := make([]env.Instant, len(events))
+	for index := range events {
+		arrivalTimes[index] = events[index].arrivalTime
 	}
-	interleaveGateways(q.events)
-	if q.events[0].Kind == app.EventInput && !q.events[0].hasBegun() {
-		isLastGateway := func(event queuedEvent) bool { return event.Gateway == q.lastSender.Gateway }
-		demoted := slicesx.Filter(q.events, isLastGateway)
-		q.events = append(slices.DeleteFunc(q.events, isLastGateway), demoted...)
+	interleaveGateways(events)
+	if events[0].Kind == app.EventInput && !events[0].hasBegun() {
+		demoteEvents(events, func(event *queuedEvent) bool { return event.Gateway == q.lastSender.Gateway })
 	}
-	for index := range q.events {
-		q.events[index].arrivalTime = arrivalTimes[index]
+	for index := range events {
+		events[index].arrivalTime = arrivalTimes[index]
 	}
+}
+
+// demoteEvents moves the events that match to the end. It calls matches once per event, in order, and both groups keep their order.
+func demoteEvents(events []queuedEvent, matches func(*queuedEvent) bool) {
+	var demoted []queuedEvent
+	keptCount := 0
+	for index := range events {
+		if matches(&events[index]) {
+			demoted = append(demoted, events[index])
+		} else {
+			events[keptCount] = events[index]
+			keptCount++
+		}
+	}
+	copy(events[keptCount:], demoted)
 }
 
 // interleaveGateways reorders queue round-robin by gateway. After a handoff, each gateway resends its

@@ -61,10 +61,11 @@ func (m *outgoingMove) shouldDelayStop() bool {
 	}
 }
 
-// checkStopDelays lets the moves continue that have waited for a wake until their timeout, whose host has become degraded, or whose outbox can now be sent.
+// checkStopDelays lets the moves continue that have waited for a wake or a suspended stream until their timeout,
+// whose host has become degraded, or whose outbox can now be sent.
 func (m *mover) checkStopDelays() {
 	for _, r := range m.leaving.CopyItems() {
-		if r.outgoing != nil && (r.outgoing.stopDelay.wake.hasStarted || r.outgoing.stopDelay.awaitsOutboxTransfer) {
+		if r.outgoing != nil && (r.outgoing.stopDelay.wake.hasStarted || r.outgoing.stopDelay.awaitsOutboxTransfer || r.getRunState() == stateAwaitingLink) {
 			r.runTurns()
 		}
 	}

@@ -56,10 +56,12 @@ func (s *stream) flushOutputsNow() {
 	hasWritten := false
 	for s.room.outbox.HasUnreadOutputs(&s.cursor) || s.progress.HasUnreportedProgress() || s.hasNewPeer() {
 		if s.blockIfCongested() {
+			s.suspendIfBehind()
 			return
 		}
 		hasWritten = s.sendOutputs() || hasWritten
 	}
+	s.resumeEvents()
 	s.sendUnsentPresence()
 	if s.needsPresence && !s.blockIfCongested() {
 		s.sendAllPresence()

@@ -82,7 +82,7 @@ func (s *stream) canReturnEvents() bool {
 		return false
 	}
 	hasLastTurn := s.room.isBetweenBatches() && a.queue.lastSender.Gateway == s.getState().Gateway
-	return hasLastTurn || s.turnTimeSinceRecall >= minRecallTurnTime
+	return hasLastTurn || s.isSuspended || s.turnTimeSinceRecall >= minRecallTurnTime
 }
 
 // findLastReservedSeq returns the last event of s that must stay during another sender's turn. These are the events among

@@ -6,15 +6,16 @@ import "github.com/mabrook-studio/roomd/internal/host/executor"
 type runState string
 
 const (
-	stateStopped     runState = "stopped" // it is changing its owner
-	stateIdle        runState = "idle"    // no event waits
-	stateDelayed     runState = "waiting for a larger batch"
-	stateBlocked     runState = "waiting for commits"
-	stateAwaitingAck runState = "waiting for a gateway to acknowledge a reply"
-	stateCold        runState = "waiting for an instance"
-	stateRunnable    runState = "runnable"
-	stateComputing   runState = "computing" // or waiting for a worker
-	stateLoading     runState = "loading"
+	stateStopped      runState = "stopped" // it is changing its owner
+	stateIdle         runState = "idle"    // no event waits
+	stateDelayed      runState = "waiting for a larger batch"
+	stateBlocked      runState = "waiting for commits"
+	stateAwaitingAck  runState = "waiting for a gateway to acknowledge a reply"
+	stateAwaitingLink runState = "waiting for a gateway to receive its output"
+	stateCold         runState = "waiting for an instance"
+	stateRunnable     runState = "runnable"
+	stateComputing    runState = "computing" // or waiting for a worker
+	stateLoading      runState = "loading"
 )
 
 func (r *room) getRunState() runState {
@@ -32,6 +33,8 @@ func (r *room) getRunState() runState {
 		return stateDelayed
 	case a.pipeline.IsFull(r.host.outboxBytes > maxHostOutboxBytes):
 		return stateBlocked
+	case a.queue.countRunnableEvents(1) == 0:
+		return stateAwaitingLink
 	case a.isNextEventBehindReply():
 		return stateAwaitingAck
 	case a.instance == nil:
@@ -47,9 +50,11 @@ func (r *room) isBetweenBatches() bool { return r.activity == nil || r.activity.
 func (r *room) runTurns() {
 	if r.activity != nil && r.isBetweenBatches() {
 		r.answerRecalls()
+		r.demoteSuspendedEvents()
 		if len(r.streams) > 1 {
 			r.activity.queue.interleaveIfDelayed(r.host.loop.Now())
 		}
+		r.activity.queue.preemptStreamEnd(r.host.loop.Now())
 	}
 	if r.outgoing != nil && r.phase == phaseServing && r.isBetweenBatches() {
 		r.outgoing.advancePhase()

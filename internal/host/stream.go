@@ -40,6 +40,7 @@ type stream struct {
 	isBulkFlushQueued bool // it is in host.bulkFlushes
 	isEnding          bool // its EventStreamEnd is queued or has run
 	isBlocked         bool // it is in link.blockedStreams
+	isSuspended       bool // its events wait until its link has taken its output
 	needsPresence     bool // it must be sent all presence values
 	wasOnlyStream     bool // in the last Outputs
 	hasOneSocket      bool
@@ -175,6 +176,7 @@ func (s *stream) clearLink() {
 	if s.link != nil {
 		delete(s.link.streams, s.getState().ID)
 		s.resetPacer()
+		s.resumeEvents()
 		s.link, s.isBlocked, s.eventParts = nil, false, nil
 	}
 }
@@ -188,6 +190,7 @@ func (s *stream) reportLostOutput() {
 func (s *stream) endStream() {
 	if !s.isEnding {
 		s.isEnding = true
+		s.resumeEvents()
 		s.room.queueEvent(s, app.Event{Kind: app.EventStreamEnd, Gateway: s.getState().Gateway, Stream: s.getState().ID})
 	}
 }

@@ -114,8 +114,12 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		return
 	}
 	if effects.Repeat {
-		a.queue.events[eventCount].Failure = nil // it applies to one turn of a repeated event
-		a.queue.events[eventCount].isRepeated = true
+		event := &a.queue.events[eventCount]
+		event.Failure = nil // it applies to one turn of a repeated event
+		if !event.isRepeated {
+			event.isRepeated = true
+			event.repetitionStartTime = a.lastUsed
+		}
 	}
 	// Turns without a durable effect need no commit. If they also count a session's presence, a late one suffices.
 	isLazy := len(effects.Writes) == effects.LazyWriteCount && len(effects.Outputs)+len(effects.Tasks) == 0 && !effects.AlarmChanged &&

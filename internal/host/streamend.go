@@ -1,0 +1,40 @@
+package host
+
+import (
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// streamEndTimeSlice is how long an EventStreamEnd repeats before other events run. It is too short to look like a standing queue.
+const streamEndTimeSlice = flow.TargetDelay / 4
+
+// preemptStreamEnd lets the waiting events overtake the first one, if that is a stream's end that has used its time slice.
+// They overtake the other ends too, because each loop of a crashed gateway has a stream. It must be called between batches.
+//
+// Each turn of an end closes one socket and leaves the others open, as they were before the end, so any other turn can follow it.
+// An open that resumes a session closes that session's socket itself. Only the later events of the same gateway
+// must stay behind the end, because their commit replaces the ended stream's state in the header.
+func (q *eventQueue) preemptStreamEnd(now env.Instant) {
+	if len(q.events) < 2 || !q.events[0].hasUsedTimeSlice(now) {
+		return
+	}
+	q.events[0].isRepeated = false
+	events, preemptedGateway := q.listRunnableEvents(), q.events[0].Gateway
+	hasEnd := map[protocol.Incarnation]bool{}
+	demoteEvents(events, func(event *queuedEvent) bool {
+		if event.Kind == app.EventStreamEnd {
+			hasEnd[event.Gateway] = true
+			event.arrivalTime = now // The wait of an end is no standing queue.
+		}
+		return hasEnd[event.Gateway]
+	})
+	demoteEvents(events, func(event *queuedEvent) bool { return event.Gateway == preemptedGateway })
+}
+
+// hasUsedTimeSlice is false for the end of a stream of a restored backup, whose sockets all close before any other event.
+func (event *queuedEvent) hasUsedTimeSlice(now env.Instant) bool {
+	return event.Kind == app.EventStreamEnd && event.isRepeated && now.Sub(event.repetitionStartTime) >= streamEndTimeSlice &&
+		event.stream.getState().TrimmedSeq != protocol.RevokedSeq
+}

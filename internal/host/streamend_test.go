@@ -1,0 +1,40 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestPreemptionOfAStreamEndKeepsTheOrderOfEachGateway(t *testing.T) {
+	for name, test := range map[string]struct {
+		now          env.Instant
+		trimmedSeq   uint64
+		expectedSeqs []uint64
+	}{
+		"within the time slice": {now: env.Instant(streamEndTimeSlice) - 1, expectedSeqs: []uint64{0, 1, 2, 3, 4, 5, 6}},
+		"after the time slice":  {now: env.Instant(streamEndTimeSlice), expectedSeqs: []uint64{2, 5, 6, 3, 4, 0, 1}},
+		"after a restore":       {now: env.Instant(streamEndTimeSlice), trimmedSeq: protocol.RevokedSeq, expectedSeqs: []uint64{0, 1, 2, 3, 4, 5, 6}},
+	} {
+		var queue eventQueue
+		for index, event := range []app.Event{
+			{Gateway: 1, Kind: app.EventStreamEnd}, {Gateway: 1},
+			{Gateway: 2}, {Gateway: 2, Kind: app.EventStreamEnd}, {Gateway: 2},
+			{Gateway: 3}, {Kind: app.EventAlarm},
+		} {
+			event.Seq = uint64(index)
+			queue.addEvent(queuedEvent{Event: event, isRepeated: index == 0}, false)
+		}
+		queue.events[0].stream = newStream(nil, protocol.StreamState{TrimmedSeq: test.trimmedSeq})
+		queue.preemptStreamEnd(test.now)
+		var seqs []uint64
+		for _, event := range queue.events {
+			seqs = append(seqs, event.Seq)
+		}
+		require.Equal(t, test.expectedSeqs, seqs, name)
+	}
+}

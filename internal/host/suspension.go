@@ -1,0 +1,71 @@
+package host
+
+import "slices"
+
+// A stream's events are suspended while its congested link has not taken the room's output. Their own output would
+// otherwise overflow the outbox, which closes all of the stream's sockets. The events of other streams overtake them,
+// so a gateway that is behind delays no other. If their output overflows the outbox, the suspended stream still loses it.
+//
+// A suspension only chooses when turns start, so ending it at any moment is safe. It lasts until all output has been sent,
+// because only then does the gateway get a watermark.
+//
+// For example, ten requests with responses of 3 MiB arrive together. The first response congests the link, and the second
+// waits in the outbox. The third request runs once the link has taken that, while the second response is in transit.
+
+// suspensionDivisor selects the share of Config.MaxOutboxBytes at which a suspension begins. The rest is for the output that is
+// not committed by then: up to pipeline.MaxUncommittedBytes, and one further batch with up to 4 MiB from its last turn.
+const suspensionDivisor = 8
+
+// suspendIfBehind must be called when the stream's link is congested.
+func (s *stream) suspendIfBehind() {
+	r := s.room
+	threshold := r.host.config.MaxOutboxBytes / suspensionDivisor
+	if !s.isSuspended && r.outbox.GetSize() > threshold && r.outbox.CountUnreadBytes(&s.cursor) > threshold {
+		s.isSuspended = true
+		r.host.loop.Defer(r.runTurns)
+	}
+}
+
+// resumeEvents ends the stream's suspension, if it has one. Its events count
+// as new arrivals, because their wait must not lower the credit of the room's other gateways.
+func (s *stream) resumeEvents() {
+	r := s.room
+	if !s.isSuspended {
+		return
+	}
+	s.isSuspended = false
+	if r.activity == nil {
+		return
+	}
+	now := r.host.loop.Now()
+	for index := range r.activity.queue.events {
+		if event := &r.activity.queue.events[index]; event.stream == s {
+			event.arrivalTime = now
+		}
+	}
+	r.host.loop.Defer(r.runTurns)
+}
+
+// isSuspended is false for an event that needs a further turn. That is the first in the queue, and no other may run between its turns.
+func (event *queuedEvent) isSuspended() bool {
+	return event.stream != nil && event.stream.isSuspended && !event.isRepeated
+}
+
+// demoteSuspendedEvents must be called between batches.
+func (r *room) demoteSuspendedEvents() {
+	if slices.ContainsFunc(r.streams, func(s *stream) bool { return s.isSuspended }) {
+		demoteEvents(r.activity.queue.events, (*queuedEvent).isSuspended)
+	}
+}
+
+// countRunnableEvents returns the number of events before the first suspended one, at most maxCount.
+func (q *eventQueue) countRunnableEvents(maxCount int) (count int) {
+	for count < min(len(q.events), maxCount) && !q.events[count].isSuspended() {
+		count++
+	}
+	return count
+}
+
+func (q *eventQueue) listRunnableEvents() []queuedEvent {
+	return q.events[:q.countRunnableEvents(len(q.events))]
+}
