@@ -84,7 +84,7 @@ func (st *stream) countFixedEvents() (count int) {
 }
 
 // computeRounds returns the round in which each event should run, which is 0 for a sender's share. A round
-// has as many requests, and as many opens, as there are sockets with frames.
+// has as many requests, and as many opens, as there are sockets with frames. It has as many closes as there are open ones among those.
 func computeRounds(events []retainedEvent) []int {
 	type senderState struct{ eventCount, round int }
 	senders := map[*socket]senderState{}
@@ -93,6 +93,13 @@ func computeRounds(events []retainedEvent) []int {
 			senders[events[index].socket] = senderState{}
 		}
 	}
+	openSenderCount := 0
+	for s := range senders {
+		if s.state == socketOpen {
+			openSenderCount++
+		}
+	}
+	closeWeight, closeCount := max(1, openSenderCount), 0
 	weight, openCount, requestCount := max(1, len(senders)), 0, 0
 	getRound := func(index int) int { return max(0, index+1-maxUnsentFrames) }
 	rounds := make([]int, len(events))
@@ -110,9 +117,18 @@ func computeRounds(events []retainedEvent) []int {
 			sender.round = max(sender.round, openCount/weight)
 			openCount++
 		}
+		if event.isUnawaitedClose() {
+			sender.round = max(sender.round, getRound(closeCount/closeWeight))
+			closeCount++
+		}
 		senders[event.socket], rounds[index] = sender, sender.round
 	}
 	return rounds
+}
+
+// isUnawaitedClose is false for the close that precedes a repeated open, and for one that decides the outcome of a deferred frame.
+func (e *retainedEvent) isUnawaitedClose() bool {
+	return e.Kind == protocol.EventClose && e.Socket == e.socket.id && !e.socket.hasDeferredFrame
 }
 
 // handleRecalled leaves the other senders more time than the recall has taken, which also keeps recalls rare on a slow link.
@@ -186,9 +202,12 @@ func (st *stream) sortUnsentEvents(runningSocket protocol.SocketID) {
 func (st *stream) promoteBacklogs(runningSocket protocol.SocketID) {
 	var sockets []*socket
 	hasExcess := false
+	closeCount := 0
 	isVisited := map[*socket]bool{}
 	for index := st.sentCount; index < len(st.events); index++ {
-		if s := st.events[index].socket; s != nil && !isVisited[s] {
+		if st.events[index].isUnawaitedClose() {
+			closeCount++
+		} else if s := st.events[index].socket; s != nil && !isVisited[s] {
 			isVisited[s] = true
 			hasExcess = hasExcess || s.unsentFrameCount > maxUnsentFrames
 			if s.id != runningSocket && s.backlog != nil && s.backlog.size < st.worker.config.SocketInputLimit/4 {
@@ -196,7 +215,7 @@ func (st *stream) promoteBacklogs(runningSocket protocol.SocketID) {
 			}
 		}
 	}
-	if len(sockets) == 0 || !hasExcess && int(st.unsentRequestCount) <= maxUnsentFrames*len(isVisited) {
+	if len(sockets) == 0 || !hasExcess && max(int(st.unsentRequestCount), closeCount) <= maxUnsentFrames*len(isVisited) {
 		return
 	}
 	frameLimit := int32(min(maxPromotedFrames, maxPromotedEvents/len(isVisited)))

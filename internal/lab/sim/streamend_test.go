@@ -13,8 +13,11 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 )
 
-// slowCloseRoom is a burstRoom whose close handlers take 100 ms. It stores its opens and closes, and answers the frame "log" with them.
-type slowCloseRoom struct{ burstRoom }
+// slowCloseRoom is a burstRoom whose close handlers take closeCost. It stores its opens and closes, and answers the frame "log" with them.
+type slowCloseRoom struct {
+	burstRoom
+	closeCost time.Duration
+}
 
 func (h *slowCloseRoom) appendLog(room roomd.Object, entry string) error {
 	log, _ := room.Storage().Get("log")
@@ -26,7 +29,7 @@ func (h *slowCloseRoom) OnOpen(room roomd.Object, socket roomd.Socket, _ *roomd.
 }
 
 func (h *slowCloseRoom) OnClose(room roomd.Object, socket roomd.Socket, _ roomd.CloseStatus) error {
-	if err := h.useCPU(room, "100ms"); err != nil {
+	if err := h.useCPU(room, h.closeCost.String()); err != nil {
 		return err
 	}
 	return h.appendLog(room, "close:"+socket.ID())
@@ -40,10 +43,17 @@ func (h *slowCloseRoom) OnFrame(room roomd.Object, socket roomd.Socket, frame ro
 	return socket.Send(roomd.Frame{Data: slices.Clone(log)})
 }
 
-func (s *burstScenario) addSlowCloseHost(name string) {
-	handler := new(slowCloseRoom)
+func (s *burstScenario) addSlowCloseHost(name string, closeCost time.Duration) {
+	handler := &slowCloseRoom{closeCost: closeCost}
 	handler.process = s.startCustomHost(s.t, name, &roomd.Type{Name: "burst", New: func(roomd.Object) (roomd.Handler, error) { return handler, nil }})
 	s.world.RunFor(time.Second)
+}
+
+func startSlowCloseScenario(t *testing.T, closeCost time.Duration) *burstScenario {
+	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: 2, gatewayTimeout: 2 * time.Second, hasNoDiskFaults: true})
+	s := &burstScenario{countedRoom: countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}, t: t}
+	s.addSlowCloseHost("custom", closeCost)
+	return s
 }
 
 func (s *burstScenario) readLog(client *burstClient) []string {
@@ -56,9 +66,8 @@ func (s *burstScenario) readLog(client *burstClient) []string {
 func TestClosesOfACrashedGatewayShareTimeWithOtherGateways(t *testing.T) {
 	t.Parallel()
 	const viewerCount = 150
-	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: 2, gatewayTimeout: 2 * time.Second, hasNoDiskFaults: true})
-	s := &burstScenario{countedRoom: countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}, t: t}
-	s.addSlowCloseHost("custom")
+	const closeCost = 100 * time.Millisecond
+	s := startSlowCloseScenario(t, closeCost)
 	s.gatewayIndex = 1
 	for range viewerCount - 1 {
 		s.dialTarget("/rooms/burst/a", "")
@@ -68,7 +77,7 @@ func TestClosesOfACrashedGatewayShareTimeWithOtherGateways(t *testing.T) {
 	s.world.RunFor(time.Second)
 	editors := []*burstClient{s.joinRoom(0), s.joinRoom(0), s.joinRoom(0)}
 	observer := s.joinRoom(0)
-	s.addSlowCloseHost("successor")
+	s.addSlowCloseHost("successor", closeCost)
 	opens := s.readLog(observer)
 
 	s.cluster.findMachine("gateway-1").killProcess()
@@ -94,4 +103,30 @@ func TestClosesOfACrashedGatewayShareTimeWithOtherGateways(t *testing.T) {
 		expectedCloses = append(expectedCloses, strings.Replace(open, "open", "close", 1))
 	}
 	require.ElementsMatch(t, expectedCloses, slices.DeleteFunc(log, func(entry string) bool { return strings.HasPrefix(entry, "open") }))
+}
+
+func TestClosesOfLeavingViewersShareTimeWithTheEditorsOfTheirGateway(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*burstClient){
+		"by disconnecting":   func(viewer *burstClient) { viewer.Conn().Abort() },
+		"after a last frame": func(viewer *burstClient) { viewer.sendFrames(1, 0); viewer.Conn().Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const viewerCount = 300
+			s := startSlowCloseScenario(t, 30*time.Millisecond)
+			var viewers []*burstClient
+			for range viewerCount {
+				viewers = append(viewers, &burstClient{recordingClient: s.dialTarget("/rooms/burst/a", "")})
+			}
+			s.world.RunFor(3 * time.Second)
+			editors := []*burstClient{s.joinRoom(0), s.joinRoom(0)}
+			for _, viewer := range viewers {
+				leave(viewer)
+			}
+			s.runEditors(4*time.Second, editors...)
+			s.world.RunFor(10 * time.Second)
+			require.Len(t, s.readLog(editors[0]), 2*viewerCount+len(editors), "the opens and closes")
+		})
+	}
 }
