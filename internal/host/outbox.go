@@ -125,6 +125,9 @@ func (r *room) trimOutbox() {
 	}
 	if box.GetSize() > limit {
 		r.releaseOutputAboveLimit(limit)
+		for _, s := range r.streams {
+			s.sendDisplacedOutputs(limit)
+		}
 	}
 	// A room that is leaving can no longer record what its streams lose.
 	for r.phase == phaseServing {
@@ -139,6 +142,20 @@ func (r *room) trimOutbox() {
 		if box.GetStaleBytes() > maxStaleOutboxBytes && r.activity != nil {
 			r.requestLazyCommit()
 		}
+	}
+}
+
+// sendDisplacedOutputs gives a congested link the outputs that a trim to limit would drop only because of the replies to other
+// gateways. It does so only while the link's backlog and all that the gateway lacks are within limit, which bounds that backlog.
+func (s *stream) sendDisplacedOutputs(limit int) {
+	box := &s.room.outbox
+	isDisplaced := func() bool { return box.HasUnreadOutputs(&s.cursor) && box.CountUnreadBytes(&s.cursor) > limit }
+	if !s.isBlocked || !s.isSubscribed() || !isDisplaced() || len(s.listLostReplies()) > 0 ||
+		s.link.Backlog()+box.CountUnreadBytesFor(&s.cursor, s.getState().Gateway) > limit {
+		return
+	}
+	for isDisplaced() {
+		s.sendOutputs()
 	}
 }
 

@@ -4,7 +4,7 @@ import "slices"
 
 // A stream's events are suspended while its congested link has not taken the room's output. Their own output would
 // otherwise overflow the outbox, which closes all of the stream's sockets. The events of other streams overtake them,
-// so a gateway that is behind delays no other. If their output overflows the outbox, the suspended stream still loses it.
+// so a gateway that is behind delays no other. If their broadcasts overflow the outbox, the suspended stream still loses those.
 //
 // A suspension only chooses when turns start, so ending it at any moment is safe. It lasts until all output has been sent,
 // because only then does the gateway get a watermark.

@@ -64,6 +64,9 @@ func TestGatewayThatIsBehindStillLosesTheOutputOfOtherGateways(t *testing.T) {
 	f.writer.commit(slices.Repeat([]string{"add 1048576"}, laggingFrameCount)...)
 	f.writer.requireCounts(2 * laggingFrameCount)
 	require.Less(t, f.owner.outboxBytes, 2*maxOutboxBytes)
+	for _, g := range f.owner.gatewayLinks.Items {
+		require.Less(t, g.Backlog(), 3<<20)
+	}
 	f.reader.link.SetReadPaused(false)
 	f.reader.waitForDetach(protocol.DetachOutputLost)
 }
@@ -80,4 +83,25 @@ func TestEventsThatWaitForOutputRunOnceAfterAMove(t *testing.T) {
 	f.reader.link.SetReadPaused(false)
 	f.reader.requireCounts(laggingFrameCount)
 	f.writer.requireCounts(laggingFrameCount)
+}
+
+func TestLargeRepliesThroughSeveralGatewaysAllArrive(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	var streams []*testStream
+	for _, bytesPerSecond := range []int{10e6, 25e6, 25e6, 25e6, 1e9} {
+		s := c.addGateway().join(testRoom, h)
+		c.Network.SetRouteBandwidth(h.process.Machine(), string(s.gateway.id), simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+		streams = append(streams, s)
+	}
+	const queryCount = 5
+	for _, s := range streams {
+		s.send(slices.Repeat([]string{"add", "get " + strings.Repeat("x", 3<<20)}, queryCount)...)
+	}
+	for _, s := range streams {
+		c.waitUntil("the stream is answered", func() bool { return len(s.detaches) > 0 || s.watermark == uint64(len(s.events)) })
+		require.Empty(t, s.detaches)
+		require.Len(t, s.listOutputs(protocol.OutputSend), queryCount)
+		s.requireCounts(queryCount * len(streams))
+	}
 }

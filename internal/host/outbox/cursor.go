@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
@@ -118,6 +119,18 @@ func (o *Outbox) FindLastUrgentSeq(c *Cursor, gateway protocol.Incarnation) uint
 func (o *Outbox) CountUnreadBytes(c *Cursor) (byteCount int) {
 	for _, segment := range o.listSegmentsAfter(c.scannedSeq) {
 		byteCount += segment.size
+	}
+	return byteCount
+}
+
+// CountUnreadBytesFor is like CountUnreadBytes, but omits the outputs that gateway is not sent.
+func (o *Outbox) CountUnreadBytesFor(c *Cursor, gateway protocol.Incarnation) (byteCount int) {
+	for _, segment := range o.listSegmentsAfter(c.scannedSeq) {
+		for index := range segment.outputs {
+			if isSentTo(&segment.outputs[index], gateway) {
+				byteCount += app.MeasureOutputs(segment.outputs[index : index+1])
+			}
+		}
 	}
 	return byteCount
 }
