@@ -22,9 +22,13 @@ func TestPreemptionOfAStreamEndKeepsTheOrderOfEachGateway(t *testing.T) {
 	} {
 		var queue eventQueue
 		for index, event := range []app.Event{
-			{Gateway: 1, Kind: app.EventStreamEnd}, {Gateway: 1},
-			{Gateway: 2}, {Gateway: 2, Kind: app.EventStreamEnd}, {Gateway: 2},
-			{Gateway: 3}, {Kind: app.EventAlarm},
+			{Gateway: 1, Kind: app.EventStreamEnd},
+			{Gateway: 1},
+			{Gateway: 2},
+			{Gateway: 2, Kind: app.EventStreamEnd},
+			{Gateway: 2},
+			{Gateway: 3},
+			{Kind: app.EventAlarm},
 		} {
 			event.Seq = uint64(index)
 			queue.addEvent(queuedEvent{Event: event, isRepeated: index == 0}, false)
