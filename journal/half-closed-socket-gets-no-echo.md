@@ -11,6 +11,9 @@ committed, and the client can still read.
 **Fix.** A handler can pause reads at the end of its input, which keeps the connection open. A socket does so if its input, including its backlog, has
 the client's Close frame.
 
+A tester of that fix found that a reset behind the Close frame made the gateway's loop spin until the commit. A write had consumed the socket's error, so the
+paused connection ignored each hangup event. A connection now remembers a failed write (`TestPausedConnectionReportsAResetThatAWriteHasMet`).
+
 **Cost.** A client that closes its whole connection behind its Close frame counts against the socket limits until its messages commit.
 
 **Test.** `TestHalfClosedClientGetsTheEchoAfterItsMessagesCommit` and `TestWriteAtTheEndOfInputReachesAHalfClosedPeer`.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"testing"
 	"time"
 
@@ -259,6 +260,21 @@ func TestWriteAtTheEndOfInputReachesAHalfClosedPeer(t *testing.T) {
 			assert.Equal(t, "last", string(received))
 		})
 	}
+}
+
+func TestPausedConnectionReportsAResetThatAWriteHasMet(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only epoll reports errors of a paused connection")
+	}
+	f := newReactorFixture(t)
+	client, server := f.connect(t)
+	f.call(func() {
+		client.conn.Abort()
+		time.Sleep(10 * time.Millisecond) // The reset arrives before the loop polls again.
+		server.conn.Write([]byte("pong"))
+		server.conn.SetReadPaused(true)
+	})
+	f.waitUntil(func() bool { return server.closeError != nil })
 }
 
 func TestAbortResetsPeer(t *testing.T) {

@@ -45,6 +45,7 @@ type conn struct {
 	class          readyClass
 	isReadPaused   bool
 	hasBatchedSend bool
+	hasSendFailed  bool // a send has consumed the socket's error
 	registered     interest
 }
 
@@ -119,6 +120,8 @@ func (c *conn) onReady(event readiness) {
 	case event.hasError:
 		if code, _ := unix.GetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_ERROR); code != 0 {
 			c.closeWithError(unix.Errno(code))
+		} else if c.hasSendFailed {
+			c.closeWithError(unix.EPIPE)
 		}
 	}
 }
@@ -174,7 +177,8 @@ func (c *conn) sendData(data []byte) []byte {
 	case c.isReadPaused:
 		c.closeWithError(os.NewSyscallError("write", err))
 	}
-	// Reading reports the failure, after the bytes that the peer sent before it.
+	// Reading reports the failure, after the bytes that the peer sent before it. If reads are paused first, onReady does.
+	c.hasSendFailed = true
 	return nil
 }
 
