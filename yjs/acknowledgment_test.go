@@ -237,3 +237,24 @@ func TestOmittedAcknowledgmentIsFollowedByARecount(t *testing.T) {
 	room.AdvanceClock(time.Hour)
 	assert.True(t, author.IsOpen())
 }
+
+// A tab that depends on another's operations gets a second state vector, and can queue its answer too.
+func TestQueuedAnswerToALaterStateVectorIsNotAcknowledged(t *testing.T) {
+	room := roomtest.New(t, documentType)
+	earlier := syncProvider(t, room.Connect(), hocuspocus)
+	earlier.sendUpdate(encodeInsertion(1, 0, "abc"))
+	earlier.content = update.Merge(earlier.content, decodeUpdate(t, encodeInsertion(2, 0, "d")))
+	earlier.handleMessages()
+	earlier.sendUpdate(encodeInsertion(2, 1, "e"))
+	frames := earlier.Receive()
+	messageType, payload, _ := hocuspocus.Decode(frames[len(frames)-1].Data)
+	require.Equal(t, message.SyncStep1, messageType)
+	vector, err := update.DecodeStateVector(payload)
+	require.NoError(t, err)
+	queuedAnswer := earlier.content.Diff(vector).Encode()
+
+	author := connectProvider(t, room.Connect(), hocuspocus, earlier.content, decodeUpdate(t, encodeDeletion(1, 0, 1)))
+	author.Receive()
+	author.sendMessage(message.SyncStep2, queuedAnswer)
+	assert.Empty(t, author.Receive(), "the queued SyncStep2 confirmed an offline deletion")
+}

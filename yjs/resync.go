@@ -54,7 +54,10 @@ func (d *document) requestDependencies(object roomd.Object, author roomd.Socket,
 		return nil
 	}
 	c.resync = resyncRequested
-	return errors.Join(c.saveAttachment(), c.addTag(protocol.DeferredFrameTag), c.requestMissing(d.vector))
+	// An answer with the whole marker would match the challenge of a later socket, if the provider queued it.
+	vector := maps.Clone(d.vector)
+	vector[d.marker.Client] = d.marker.Length
+	return errors.Join(c.saveAttachment(), c.addTag(protocol.DeferredFrameTag), c.requestMissing(vector))
 }
 
 // lookUpDependencies reports whether storage has the last operation of each client on which changes depend.
