@@ -102,10 +102,7 @@ func (d *document) finishUpdate(object roomd.Object, author client, changes upda
 		author.resync = resyncIdle
 		return ignoreClosedSocket(author.saveAttachment())
 	}
-	if err := ignoreClosedSocket(d.scheduleRecount(object, author)); err != nil {
-		return err
-	}
-	if err := author.acknowledgeUpdate(); err != nil {
+	if err := d.answerUpdate(object, author); err != nil {
 		return err
 	}
 	return ignoreClosedSocket(d.requestDependencies(object, author.Socket, changes))
