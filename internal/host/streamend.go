@@ -34,7 +34,8 @@ func (q *eventQueue) preemptStreamEnd(now env.Instant) {
 }
 
 // hasUsedTimeSlice is false for the end of a stream of a restored backup, whose sockets all close before any other event.
+// It is also false while the end has a Failure, which applies to the gateway's first socket. Another turn could remove that one.
 func (event *queuedEvent) hasUsedTimeSlice(now env.Instant) bool {
-	return event.Kind == app.EventStreamEnd && event.isRepeated && now.Sub(event.repetitionStartTime) >= streamEndTimeSlice &&
+	return event.Kind == app.EventStreamEnd && event.isRepeated && event.Failure == nil && now.Sub(event.repetitionStartTime) >= streamEndTimeSlice &&
 		event.stream.getState().TrimmedSeq != protocol.RevokedSeq
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,15 +15,17 @@ func TestPreemptionOfAStreamEndKeepsTheOrderOfEachGateway(t *testing.T) {
 	for name, test := range map[string]struct {
 		now          env.Instant
 		trimmedSeq   uint64
+		failure      error
 		expectedSeqs []uint64
 	}{
 		"within the time slice": {now: env.Instant(streamEndTimeSlice) - 1, expectedSeqs: []uint64{0, 1, 2, 3, 4, 5, 6}},
 		"after the time slice":  {now: env.Instant(streamEndTimeSlice), expectedSeqs: []uint64{2, 5, 6, 3, 4, 0, 1}},
+		"after a timeout":       {now: env.Instant(streamEndTimeSlice), failure: context.DeadlineExceeded, expectedSeqs: []uint64{0, 1, 2, 3, 4, 5, 6}},
 		"after a restore":       {now: env.Instant(streamEndTimeSlice), trimmedSeq: protocol.RevokedSeq, expectedSeqs: []uint64{0, 1, 2, 3, 4, 5, 6}},
 	} {
 		var queue eventQueue
 		for index, event := range []app.Event{
-			{Gateway: 1, Kind: app.EventStreamEnd},
+			{Gateway: 1, Kind: app.EventStreamEnd, Failure: test.failure},
 			{Gateway: 1},
 			{Gateway: 2},
 			{Gateway: 2, Kind: app.EventStreamEnd},
