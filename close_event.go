@@ -174,24 +174,8 @@ func (r *room) storeClose(closed *closeRecord, dueTime int64) {
 
 func (r *room) decodeClose(value string) *closeRecord {
 	closed := new(closeRecord)
-	if r.decodeRecord(value, closed); closed.stagedTime != 0 {
-		r.readRecord(getStagedTimer(closed.stagedTime, closed).toKey(), &closed.socket)
-	}
+	r.decodeRecord(value, closed)
 	return closed
-}
-
-// takeClose returns the close event of a timer that has been deleted, and had value.
-func (r *room) takeClose(value string) *closeRecord {
-	closed := r.decodeClose(value)
-	r.deleteStagedSocket(closed)
-	return closed
-}
-
-// requeueClose moves the close event that is stored at key to the queue.
-func (r *room) requeueClose(key string, closed *closeRecord) {
-	r.deleteTimer(parseTimerKey(key))
-	r.deleteStagedSocket(closed)
-	r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
 }
 
 // scanStoredCloses yields the stored close events of the subtree at objectPrefix, with their keys.
@@ -213,7 +197,8 @@ func (r *room) scanStoredCloses(objectPrefix string) iter.Seq2[string, *closeRec
 // requeueCloseHandlers moves the stored close events of the subtree at objectPrefix to the queue.
 func (r *room) requeueCloseHandlers(objectPrefix string) {
 	for key, closed := range r.scanStoredCloses(objectPrefix) {
-		r.requeueClose(key, closed)
+		r.deleteTimer(parseTimerKey(key))
+		r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
 	}
 }
 

@@ -117,8 +117,6 @@ type closeRecord struct {
 	status    CloseStatus
 	// lastID is that of the room when the socket closed. A root with a higher ID is a successor.
 	lastID uint64
-	// stagedTime, unless zero, is the time of the timerStagedSocket that has socket. It is stored only if socket is zero.
-	stagedTime int64
 	// migration is not stored. It is set if a migration of the current turn closed the socket.
 	migration *migration
 }
@@ -128,9 +126,7 @@ func (r *closeRecord) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &r.lastID)
 	wire.Int(c, &r.status.Code)
 	wire.String(c, &r.status.Reason)
-	if r.socket.VisitFields(c); r.socket.objectPrefix == "" {
-		wire.Int(c, &r.stagedTime)
-	}
+	r.socket.VisitFields(c)
 }
 
 type sessionRecord struct {

@@ -248,7 +248,7 @@ func (t *turn) checkCommitSize() error {
 // commitMigrations repeats the migrations of a transaction that was rolled back, without its event, and stores the
 // close events that they cause. A single migration cannot be split any further. If it does not fit together with
 // those stored events, their handlers run instead. If it does not fit with those either, the migrations that the
-// handlers need commit first. If none of them can, its closed sockets are staged. If it does not fit even then, it has failed.
+// handlers need commit first. If none of them can, it has failed.
 func (r *room) commitMigrations(migrations []*migration, runTransaction transactionRunner) error {
 	err := r.commitWithStoredCloses(migrations, runTransaction)
 	if len(migrations) > 1 || !isMigrationOverflow(err) {
@@ -269,9 +269,6 @@ func (r *room) commitMigrations(migrations []*migration, runTransaction transact
 			return err
 		}
 	}
-	if r.stageClosedSockets(migrations, runTransaction) == nil {
-		return nil
-	}
 	return &migrationError{migration: *migrations[0], cause: err}
 }
 
@@ -281,7 +278,6 @@ type transactionRunner func(body func() error) error
 func (r *room) commitWithStoredCloses(migrations []*migration, runTransaction transactionRunner) error {
 	return runTransaction(func() error {
 		r.migrateObjects(migrations)
-		r.referToStagedSockets()
 		r.deferCloseHandlers()
 		r.turn.exemptSize = r.turn.size // No handler has run, so none can be at fault.
 		return nil

@@ -55,12 +55,11 @@ func TestAlarmRunsIfItsMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
 
 func TestDeleteSucceedsIfAMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
 	for name, test := range map[string]struct {
-		writesAttachment bool
-		expectedEvent    string
+		writesAttachment   bool
+		expectedCloseCount int
 	}{
-		"OnClose fits with Migrate": {false, "/healthy close bob 1000"},
-		// Those calls do not fit with the migration of "healthy" either, so that commits first and closes its socket.
-		"OnClose does not fit with Migrate": {true, "/healthy close bob 1013"},
+		"OnClose fits with Migrate":         {false, crowdedSocketCount},
+		"OnClose does not fit with Migrate": {true, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -79,11 +78,8 @@ func TestDeleteSucceedsIfAMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
 				return roomd.Response{}, root.Delete()
 			}
 			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-			events := f.takeEvents()
-			f.Subset(events, []string{"/ close cat 1000", test.expectedEvent})
-			// The observer sees the calls that commit before Delete, and events has those within it.
-			calls := slices.DeleteFunc(append(observer.ReceiveText(), events...), func(call string) bool { return call != "ann" && call != "/crowded close ann 1013" })
-			f.Len(calls, crowdedSocketCount)
+			f.Subset(f.takeEvents(), []string{"/ close cat 1000", "/healthy close bob 1000"})
+			f.Len(slices.DeleteFunc(observer.ReceiveText(), func(subject string) bool { return subject != "ann" }), test.expectedCloseCount)
 		})
 	}
 }
@@ -125,6 +121,24 @@ func TestDeleteRunsClosesThatNeedAnotherLargeMigration(t *testing.T) {
 	}
 	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
 	f.runTurn(func(root roomd.Object) { f.Len(listKeys(root, roomd.Range{}), crowdedSocketCount+1) })
+}
+
+// A descendant cannot be migrated before its ancestor, so its migration counts for the calls that need it.
+func TestMigrationFailsIfItsClosesNeedALargeMigrationOfADescendant(t *testing.T) {
+	f := newFixture(t)
+	f.runTurn(func(root roomd.Object) { ensurePath(root, "crowded", "nested") })
+	f.deployClosingMigration()
+	f.onClose = func(object roomd.Object, _ roomd.Socket) error {
+		if object.Name() != "crowded" {
+			return nil
+		}
+		return getError(object.GetChild("nested"))
+	}
+	f.ErrorContains(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }), `migrate object "crowded"`)
+	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, root.Delete()
+	}
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
 }
 
 func TestAlarmRunsIfOnlySomeMigrationsOfItsClosesCanCommitFirst(t *testing.T) {

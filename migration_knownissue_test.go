@@ -51,6 +51,23 @@ func TestMigrateCanRewriteARoomAboveTheTurnSize(t *testing.T) {
 	f.NoError(f.tryTurn(func(roomd.Object) error { return nil }))
 }
 
+// Each of the two migrations fits into a turn by itself.
+func TestMigrationSucceedsIfItsClosesNeedALargeMigrationOfADescendant(t *testing.T) {
+	if knownissue.ExpectFailure(t, `migrate object "crowded"`) {
+		return
+	}
+	f := newFixture(t)
+	f.runTurn(func(root roomd.Object) { ensurePath(root, "crowded", "nested") })
+	f.deployClosingMigration()
+	f.onClose = func(object roomd.Object, _ roomd.Socket) error {
+		if object.Name() != "crowded" {
+			return nil
+		}
+		return getError(object.GetChild("nested"))
+	}
+	f.NoError(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }))
+}
+
 func TestRoomRunsAfterARollbackOfItsSchema(t *testing.T) {
 	if knownissue.ExpectFailure(t, `stored schema 1 is above`) {
 		return

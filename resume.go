@@ -31,7 +31,8 @@ func (r *room) closePreviousSocket(sessionKey string) {
 	}
 	for key, closed := range r.scanStoredCloses(rootPrefix) {
 		if closed.socket.sessionKey == sessionKey {
-			r.requeueClose(key, closed)
+			r.deleteTimer(parseTimerKey(key))
+			r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
 		}
 	}
 	if session.socketKey != "" {

@@ -23,7 +23,6 @@ const (
 	timerClose                   // the subject is a socket's key, and the value a closeRecord
 	timerAlarmSweep              // the subject is the key at which deleteOrphanedAlarms continues
 	timerTagSweep                // the subject is the key at which sweepTagIndex continues, and the value an object's prefix
-	timerStagedSocket            // the subject is a socket's key, and the value a socketRecord: see stageClosedSockets
 )
 
 // timer is stored work that needs a turn without any input. Timers sort by time,
@@ -82,7 +81,7 @@ func (r *room) runDueTimer() error {
 			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
 		}
 	case timerClose:
-		r.queueDueClose(r.takeClose(value))
+		r.queueDueClose(r.decodeClose(value))
 	case timerAlarmSweep:
 		r.deleteOrphanedAlarms(due.subject)
 	case timerTagSweep:
@@ -101,7 +100,7 @@ func (r *room) consumeDueTimer(event *app.Event, cause error) {
 			r.consumeTaskResult(event, cause, id)
 		}
 	case timerClose:
-		r.turn.pendingCloses = append(r.turn.pendingCloses, r.takeClose(value))
+		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
 	case timerTagSweep:
 		r.sweepTagIndex(value, due.subject) // No later sweep is certain to follow.
 	}

@@ -14,10 +14,13 @@
 | Committing each 16 MiB as `Migrate` writes it | After a crash or a failure, `Migrate` would run again on values that it has partly converted, and the older build could not read them. |
 | Raising the schema without the conversion | Handlers would read unconverted values. |
 
-Nothing less than a staging area can serve. Until the last of its commits, the old values must stay whole, because `Migrate` may fail and the older build must then read them.
-The new values must be durable before the old ones are replaced, because `Migrate` cannot run again on a partly converted object. Both thus exist at once, under different keys, and every read,
-backup and move must know which is current, or wait for a replay that spans turns. That was reasoned, not built. Staging was built only for the case below, where the staged data never has to replace anything.
+Two smaller migrations can exceed the limit in the same way. If a `Migrate` closes sockets, its commit must hold either their stored closes or the effects of their `OnClose`. If the former do not fit, and the latter need a large migration of a descendant, which cannot precede its ancestor's, no order of commits fits.
+
+**Attempt, reverted.** For that second case, turns of their own stored copies of the sockets that a rolled-back `Migrate` had closed, and the migration's commit referred to those copies.
+The migration then committed. An independent tester, a model, found that the copies ignored the budget of low disks (50 MiB for six rooms), that `erase` did not wait for their deletion,
+and that `Migrate` ran four times within one turn timeout. Those three can be repaired. But a backup can contain such a reference, and 697cb97 restores it without knowing the copy. It refuses
+a backup only by a version in the header, which is written before the rooms are read. Raising that for every backup would remove the only way back from stored format 5.
 
 **Suggested fix.** Write a large migration in several commits to a staging area, and switch to it with the last one. That needs a new stored format, and a `Migrate` that may outlast a turn.
 
-**Test.** `TestMigrateCanRewriteARoomAboveTheTurnSize` is an expected failure. [A migration that fits by itself](migration-does-not-fit-with-its-closes.md) now commits even if its closes do not fit with it.
+**Test.** `TestMigrateCanRewriteARoomAboveTheTurnSize` is an expected failure. So is `TestMigrationSucceedsIfItsClosesNeedALargeMigrationOfADescendant`, in which two smaller migrations exceed the limit together.
