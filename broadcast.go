@@ -145,14 +145,17 @@ func (s *socketState) publishTags() {
 }
 
 func (s *socketState) unindexTags() {
-	if s.unindexedPrefix != "" && s.room.scheduleTagSweeps(s.unindexedPrefix) {
-		return
+	if !s.isUnindexedByDelete {
+		s.room.deleteKeys(s.listIndexKeys())
 	}
-	for _, scopedTag := range s.listScopedTags(s.record.tags) {
-		if s.unindexedPrefix == "" || !strings.HasPrefix(scopedTag, s.unindexedPrefix) {
-			s.room.deleteKey(scopedTag + s.address.toKey())
-		}
+}
+
+func (s *socketState) listIndexKeys() []string {
+	keys := s.listScopedTags(s.record.tags)
+	for index := range keys {
+		keys[index] += s.address.toKey()
 	}
+	return keys
 }
 
 func (o *objectState) scanSockets(tag string) iter.Seq[*socketState] {
@@ -162,8 +165,7 @@ func (o *objectState) scanSockets(tag string) iter.Seq[*socketState] {
 	}
 	return func(yield func(*socketState) bool) {
 		for key := range o.room.scanPrefix(indexPrefix + socketPrefix) {
-			// An entry without a socket awaits sweepTagIndex.
-			if socket := o.room.findSocket(parseSocketKey(key[len(indexPrefix):])); socket != nil && !yield(socket) {
+			if !yield(o.room.findSocket(parseSocketKey(key[len(indexPrefix):]))) {
 				return
 			}
 		}

@@ -3,7 +3,6 @@ package roomd_test
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -180,43 +180,56 @@ func TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize(t *testing.T) {
 		}
 		require.NoError(t, runRequest(host, handler, func(root roomd.Object) error { return ensurePath(root, path...).Delete() }))
 		require.Len(t, handler.takeEvents(), socketCount)
-		runTimers(t, host, time.Second)
 		require.LessOrEqual(t, host.Store.Keys.Len(), 2, "the records of the room and the root")
 	}
 }
 
+// The index entries of the deleted sockets lie around those of three others. No later turn has work left.
 func TestDeleteSucceedsWithManyTagsInItsAncestors(t *testing.T) {
 	const socketCount = 2000
 	host, handler := newHostWithTaggedSockets(0)
-	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "first", Path: "a"}))
-	host.RunTurn(newOpenEvent(9000, protocol.Request{Subject: "last", Path: "a"}))
+	for subject, socket := range map[string]protocol.SocketID{"first": 1, "middle": 2011, "last": 9000} {
+		host.RunTurn(newOpenEvent(socket, protocol.Request{Subject: subject, Path: "a"}))
+	}
 	expectedKeys := host.Store.Keys.Keys()
 	for index := range protocol.SocketID(socketCount) {
-		host.RunTurn(newOpenEvent(2000+index, protocol.Request{Path: "a/b"}))
+		host.RunTurn(newOpenEvent(2000+2*index, protocol.Request{Path: "a/b"}))
 	}
+	host.CrashRoom()
 	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error { return ensurePath(root, "a", "b").Delete() }))
 	require.Len(t, handler.takeEvents(), socketCount)
-
-	for turnCount := 0; host.AlarmTime != 0; turnCount++ {
-		require.Less(t, turnCount, 100, "a timer stays due")
-		host.CrashRoom()
-		require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
-			for _, lister := range []roomd.Object{root, ensurePath(root, "a")} {
-				for _, tag := range []string{"", strings.Repeat("0", roomd.MaxTagSize)} {
-					require.Equal(t, []string{"first", "last"}, listSubjects(lister, tag))
-				}
-			}
-			return nil
-		}))
-		require.Empty(t, host.RunTurn(app.Event{Kind: app.EventAlarm, IsStorageFull: true}).Failure)
-	}
 	require.Equal(t, expectedKeys, host.Store.Keys.Keys())
+	require.Zero(t, host.AlarmTime)
 }
 
-// Earlier releases take each entry of an index for an open socket.
-func TestDeleteLeavesNoIndexEntriesInAnEarlierFormat(t *testing.T) {
-	host, handler := newHostWithTaggedSockets(300)
-	host.Format = protocol.FormatRollouts
-	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error { return ensurePath(root, "a").Delete() }))
-	require.Equal(t, 2, host.Store.Keys.Len(), "the records of the room and the root")
+func TestDeleteOfManyTagsKeepsItsPutAllowanceOnFullStorage(t *testing.T) {
+	host, handler := newHostWithTaggedSockets(500)
+	handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
+		return getRoot(object).Storage().Put(socket.ID(), make([]byte, 4<<10))
+	}
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, ensurePath(root, "a", "b").Delete()
+	}
+	event := newRequestEvent()
+	event.IsStorageFull = true
+	outputs := host.RunTurn(event).Outputs
+	require.EqualValues(t, 200, outputs[len(outputs)-1].Status)
+}
+
+func TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets(t *testing.T) {
+	if knownissue.ExpectFailure(t, `turn size is \d+, maximum is 16777216`) {
+		return
+	}
+	host, handler := newHostWithTaggedSockets(0)
+	for index := range protocol.SocketID(2200) {
+		path := "a/b"
+		if index%11 == 0 {
+			path = "a"
+		}
+		host.RunTurn(newOpenEvent(2000+index, protocol.Request{Path: path}))
+	}
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, ensurePath(root, "a", "b").Delete()
+	}
+	require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
 }

@@ -138,6 +138,7 @@ func (o *objectState) closeSocketsBeforeDelete() {
 	const minLargeTurnSize = MaxTurnSize / 16
 	r := o.room
 	isIndexDeleted := map[string]bool{} // by object prefix
+	var ancestorKeys []string
 	for _, socket := range slices.Collect(o.scanSockets("")) {
 		if r.turn.size >= minLargeTurnSize && len(socket.record.tags) > 0 {
 			for prefix := socket.record.objectPrefix; strings.HasPrefix(prefix, o.prefix) && !isIndexDeleted[prefix]; {
@@ -147,10 +148,12 @@ func (o *objectState) closeSocketsBeforeDelete() {
 				r.readRecord(prefix+objectRecordInfix, &record)
 				prefix = record.parentPrefix
 			}
-			socket.unindexedPrefix = o.prefix
+			socket.isUnindexedByDelete = true
+			ancestorKeys = append(ancestorKeys, slices.DeleteFunc(socket.listIndexKeys(), func(key string) bool { return strings.HasPrefix(key, o.prefix) })...)
 		}
 		socket.closeWithStatus(CloseStatus{Code: CloseNormal, Reason: "object deleted"})
 	}
+	r.deleteIndexEntries(ancestorKeys)
 }
 
 // GetInstance returns the instance of object, which must have type T, and

@@ -51,8 +51,8 @@ type socketState struct {
 	id       string
 	record   socketRecord
 	isClosed bool
-	// unindexedPrefix, unless empty, is that of a subtree whose indexes Delete has already removed.
-	unindexedPrefix string
+	// isUnindexedByDelete says that closeSocketsBeforeDelete removes the socket's index entries.
+	isUnindexedByDelete bool
 	// closeEvent is set for a closed socket that Migrate sees. It behaves like an open one whose
 	// client has left: its record can change, and its output is discarded.
 	closeEvent *closeEvent

@@ -22,7 +22,6 @@ const (
 	timerTaskCheck               // no subject
 	timerClose                   // the subject is a socket's key, and the value a closeRecord
 	timerAlarmSweep              // the subject is the key at which deleteOrphanedAlarms continues
-	timerTagSweep                // the subject is the key at which sweepTagIndex continues, and the value an object's prefix
 )
 
 // timer is stored work that needs a turn without any input. Timers sort by time,
@@ -84,8 +83,6 @@ func (r *room) runDueTimer() error {
 		r.queueDueClose(r.decodeClose(value))
 	case timerAlarmSweep:
 		r.deleteOrphanedAlarms(due.subject)
-	case timerTagSweep:
-		r.sweepTagIndex(value, due.subject)
 	}
 	return nil
 }
@@ -101,8 +98,6 @@ func (r *room) consumeDueTimer(event *app.Event, cause error) {
 		}
 	case timerClose:
 		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
-	case timerTagSweep:
-		r.sweepTagIndex(value, due.subject) // No later sweep is certain to follow.
 	}
 }
 

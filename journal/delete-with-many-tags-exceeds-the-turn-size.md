@@ -8,11 +8,16 @@
 
 **Fix.** Once its turn has reached 1 MiB, `Delete` removes each index within its subtree as one range. Tags thus add almost nothing to the deletion of a root. Smaller turns still delete single keys, because each of those lets `OnClose` put 256 bytes on low disks.
 
-The entries in surviving ancestors lie between those of other sockets, so each needs a write. With stored format 5, such a `Delete` leaves them, and a timer
-deletes them in turns that read 2,000 entries each. `ListSockets` skips an entry whose socket has no record. Earlier releases take each entry for an open socket,
-so a cluster with an earlier format still deletes them at once.
+The entries in surviving ancestors lie between those of other sockets. If one write for each would exceed the turn size, `Delete` reads them and removes
+each run of 16 or more adjacent ones as a range. A `Delete` that fitted before makes the same writes as before, and no stored format changes.
 
-**Cost.** The sweep reads the whole tag index of each surviving ancestor. Until it ends, the entries count as storage, and a backup contains them. An earlier release that restores
-such a backup fails the turns that use those entries.
+**Attempt, reverted.** `Delete` left those entries, and a timer deleted them in later turns. An independent tester, a model, found three faults on real processes. `erase` succeeded while
+the entries, whose keys contain the tags, were still stored. On low disks, `OnClose` lost the allowance of the omitted deletions. And 697cb97 imported an export with such entries, and then panicked in `ListSockets`.
+Only a version in the header makes it refuse a backup, and that is written before the rooms are read.
 
-**Tests.** `TestDeleteSucceedsWithManyTagsInItsAncestors`, `TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize` and `TestDeleteLeavesNoIndexEntriesInAnEarlierFormat`.
+**Cost.** Such a `Delete` reads the index entries that it removes.
+
+**Still open.** `Delete` still fails without effect if the entries of surviving sockets split the runs too often, or if the single deletions fit but not together with the effects of `OnClose`.
+
+**Tests.** `TestDeleteSucceedsWithManyTagsInItsAncestors` and `TestDeleteOfManyTagsKeepsItsPutAllowanceOnFullStorage` fail with the timer. `TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize`
+covers the subtree. `TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets` is an expected failure.

@@ -20,7 +20,6 @@ const (
 	// FormatRollouts adds [View.Rollout] and [Member.IsCanary], which every node that places rooms must observe.
 	FormatRollouts Format = 4
 	// FormatEpochPrefixes lets a forced recovery raise [Epoch.GetPrefix], which no host may take for a restore.
-	// It also lets a room's tag index keep the entries of closed sockets until a timer deletes them.
 	FormatEpochPrefixes Format = 5
 
 	// LatestFormat is the newest format that this build reads.
