@@ -12,8 +12,11 @@ import (
 //
 //  1. A Migrate fails, and blockedCloses records it.
 //  2. The next attempt rejects that migration without running it. Nothing is then partly converted, so the attempt
-//     continues to its end, records each close event that needs the migration too, and is rolled back.
+//     continues to the end of that Delete, records each close event that needs the migration too, and is rolled back.
 //  3. The last attempt discards the recorded events, and runs the others.
+//
+// Step 2 takes one attempt per call of Delete. After maxSocketAttempts attempts it therefore continues to the end
+// of the transaction. It does not do so earlier, because the code after Delete would run twice within one turn timeout.
 const (
 	// maxBlockedObjects is the number of objects from which all close events are postponed.
 	// It is also the number of failed migrations from which all pending ones of their types are rejected.
@@ -35,8 +38,11 @@ type closeScope struct {
 
 // blockedCloses has the close events that needed a failed migration in the attempts at an event.
 type blockedCloses struct {
-	attemptCount int
-	scopes       map[closeScope]bool
+	// exemptAttemptCount counts the attempts that a further call of Delete ended with a rejection, and attemptCount all others.
+	attemptCount, exemptAttemptCount int
+	// rejectedDeletes has the prefixes of the objects whose Delete has returned a rejection.
+	rejectedDeletes []string
+	scopes          map[closeScope]bool
 	// objectPrefixes has the objects of scopes.
 	objectPrefixes map[string]bool
 	// migrations has those that failed, each once.
@@ -49,7 +55,9 @@ func (b *blockedCloses) addFailure(failure *migrationError) bool {
 	if scope.objectPrefix == "" || b.attemptCount == maxCloseAttempts {
 		return false
 	}
-	if b.attemptCount++; b.attemptCount > maxSocketAttempts {
+	if !b.continuesAfterDelete() && len(b.rejectedDeletes) > b.exemptAttemptCount+1 {
+		b.exemptAttemptCount++
+	} else if b.attemptCount++; b.attemptCount > maxSocketAttempts {
 		scope.socketKey = ""
 	}
 	b.addScope(scope)
@@ -57,6 +65,11 @@ func (b *blockedCloses) addFailure(failure *migrationError) bool {
 		b.migrations = append(b.migrations, *origin)
 	}
 	return true
+}
+
+// continuesAfterDelete reports whether Delete leaves a rejection to the end of the transaction, instead of returning it.
+func (b *blockedCloses) continuesAfterDelete() bool {
+	return b.attemptCount+b.exemptAttemptCount >= maxSocketAttempts
 }
 
 func (b *blockedCloses) addScope(scope closeScope) {
@@ -102,7 +115,7 @@ func (o *objectState) checkBlockedMigration() error {
 }
 
 // tryCloseBeforeDelete is like handleClose. If closed needs a rejected migration, it instead blocks that
-// event, and moves the turn's failure to turn.rejection, so that the transaction continues and then fails.
+// event, and moves the turn's failure to turn.rejection, so that the other close events can be tried first.
 func (r *room) tryCloseBeforeDelete(closed *closeRecord) (err error) {
 	t := &r.turn
 	if t.failure != nil {
@@ -142,6 +155,17 @@ func (t *turn) applyRejection() bool {
 	}
 	t.failure = t.rejection
 	return true
+}
+
+// returnRejection ends the innermost running Delete with t.rejection, if that applies, and otherwise returns err.
+func (t *turn) returnRejection(err error) error {
+	if !t.applyRejection() {
+		return err
+	}
+	if b, prefix := &t.blockedCloses, t.deletingPrefixes[len(t.deletingPrefixes)-1]; !slices.Contains(b.rejectedDeletes, prefix) {
+		b.rejectedDeletes = append(b.rejectedDeletes, prefix)
+	}
+	return t.failure
 }
 
 // findRejection returns the cause of err if that is a rejected migration which a close event needed, or nil.

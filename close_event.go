@@ -32,6 +32,14 @@ func (o *objectState) runCloseHandlersBeforeDelete() error {
 func (r *room) runCloseHandlersInSubtree(objectPrefix string) (err error) {
 	outerScope := r.turn.closeScope // not zero if a close handler has called Delete
 	defer func() { r.turn.closeScope = outerScope }()
+	if !r.turn.blockedCloses.continuesAfterDelete() {
+		outerRejection := r.turn.rejection
+		r.turn.rejection = nil
+		defer func() {
+			err = r.turn.returnRejection(err)
+			r.turn.rejection = outerRejection
+		}()
+	}
 	for {
 		index := slices.IndexFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(objectPrefix) })
 		if index < 0 {

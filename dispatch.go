@@ -1,6 +1,7 @@
 package roomd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,6 +28,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		return nil
 	}
 	r.hasCommittedOutput = false
+	r.takenTimer = timer{}
 	isUnhandled, err := false, event.Failure
 	if err == nil {
 		isUnhandled, err = r.dispatchInTransaction(event, effects)
@@ -45,11 +47,30 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	// A stream's sockets close one per turn, until a turn finds none.
 	effects.Repeat = event.Kind == app.EventStreamEnd && r.hasCommittedOutput
 	// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
-	// A new event for that timer would time out again before it separates its migrations.
-	if isUnhandled && (event.Kind != app.EventAlarm || followsCompletedMigration(event)) && event.Kind != app.EventTaskResult {
+	if isUnhandled && event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult {
+		effects.Repeat = true
+	}
+	if r.awaitedTimer = r.findAwaitedTimer(event, effects, isUnhandled); r.awaitedTimer.kind != timerNone {
 		effects.Repeat = true
 	}
 	return r.loadError
+}
+
+// findAwaitedTimer returns the timer that event has yet to handle after it has separated that timer's migrations, or zero.
+// A new event would time out again. The close events that those migrations store precede the timer, so event handles them first.
+func (r *room) findAwaitedTimer(event *app.Event, effects *app.Effects, isUnhandled bool) timer {
+	if event.Kind != app.EventAlarm || !followsCompletedMigration(event) {
+		return timer{}
+	}
+	if isUnhandled {
+		return cmp.Or(r.awaitedTimer, r.takenTimer)
+	}
+	isPostponed := effects.AlarmTime > event.Time.UnixMilli()
+	isStoredClose := r.takenTimer.kind == timerClose && r.takenTimer.time == alwaysDue
+	if !isStoredClose || r.takenTimer == r.awaitedTimer || isPostponed {
+		return timer{}
+	}
+	return r.awaitedTimer
 }
 
 // followsCompletedMigration reports whether an earlier attempt at event timed out or ended its process after a Migrate had returned.

@@ -210,8 +210,8 @@ func (r *room) beginChildMigration(typeName string) error {
 	if slices.Contains(r.turn.failedMigrations, typeName) {
 		return errMigrationInterrupted
 	}
-	// Delete may discard close events only for a migration that has timed out by itself.
-	if r.turn.hasReportedCompletion && len(r.turn.deletingPrefixes) > 0 {
+	// A migration counts as failed only if it has timed out by itself.
+	if r.turn.hasReportedCompletion {
 		typeName = app.CompletedMigration
 	}
 	if r.config.OnChildMigration != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -18,20 +19,21 @@ import (
 
 func loadChild(object roomd.Object) error { return getError(object.GetChild("child")) }
 
-// findMigratedType returns what a host would know if the turn of event timed out in its last Migrate, or without one. It commits nothing.
+// findMigratedType returns what a host would know if the turn of event timed out, at its end or where it calls [runtime.Goexit]. It commits nothing.
 func findMigratedType(t *testing.T, host *apptest.Host, event app.Event) (migratedType string) {
 	room := host.Application.NewRoom(app.RoomConfig{
 		ID: "root/test", Epoch: host.Epoch, Logger: slog.New(slog.DiscardHandler),
-		Load: func(keys protocol.KeyRange) (protocol.Page, error) { return host.Store.Load(keys), nil },
-		OnChildMigration: func(typeName string) {
-			if typeName != app.CompletedMigration {
-				migratedType = typeName
-			}
-		},
+		Load:             func(keys protocol.KeyRange) (protocol.Page, error) { return host.Store.Load(keys), nil },
+		OnChildMigration: func(typeName string) { migratedType = typeName },
 	})
 	defer room.Close()
 	event.Time = host.Now
-	require.NoError(t, room.RunTurn(&event, &app.Effects{}))
+	result := make(chan error, 1)
+	go func() {
+		defer close(result)
+		result <- room.RunTurn(&event, &app.Effects{})
+	}()
+	require.NoError(t, <-result)
 	return migratedType
 }
 
@@ -53,7 +55,13 @@ func newHostWithUnmigratedChild(t *testing.T, migrateChild migrateFunc) (*apptes
 }
 
 func TestTimeoutInAChildMigrationKeepsTheEventsOfItsParent(t *testing.T) {
-	host, handler := newHostWithUnmigratedChild(t, succeedMigration)
+	isHanging := true
+	host, handler := newHostWithUnmigratedChild(t, func(roomd.Object, uint32) error {
+		if isHanging {
+			runtime.Goexit()
+		}
+		return nil
+	})
 	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
 		return errors.Join(getError(root.StartTask("echo", nil)), root.SetAlarm(host.Now))
 	}))
@@ -68,6 +76,7 @@ func TestTimeoutInAChildMigrationKeepsTheEventsOfItsParent(t *testing.T) {
 	}
 	handler.takeEvents()
 
+	isHanging = false
 	runTimers(t, host, 2*time.Minute)
 	taskEvent := fmt.Sprintf("/ task echo() = , %.23v", roomd.ErrTaskInterrupted)
 	require.ElementsMatch(t, []string{"/ close ann 1000", "/ alarm 0", taskEvent}, handler.takeEvents())

@@ -391,3 +391,19 @@ func TestMigrateThatDeletesItsOwnObjectFailsWithoutEffect(t *testing.T) {
 		})
 	}
 }
+
+// All attempts share one turn timeout.
+func TestCodeAfterDeleteRunsOnceIfCloseHandlersNeedAFailedMigration(t *testing.T) {
+	f := newFixtureWithTeams(t, 2, 2)
+	deleteOrg, callCount := f.onRequest, 0
+	f.onRequest = func(root roomd.Object, request *roomd.Request) (roomd.Response, error) {
+		response, err := deleteOrg(root, request)
+		if err == nil {
+			callCount++
+		}
+		return response, err
+	}
+	f.deployLeafMigration(failMigration)
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.Equal(1, callCount)
+}

@@ -135,7 +135,7 @@ func (a *modelApp) recordFailure() {
 // recordError notes the failures that the runtime causes without an injected fault.
 func (a *modelApp) recordError(err error) {
 	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText) || strings.Contains(err.Error(), separatedText)
-	if strings.Contains(err.Error(), interruptedText) || strings.Contains(err.Error(), rejectedText) {
+	if strings.Contains(err.Error(), interruptedText) || a.isRejectionOfFailedMigration(err) {
 		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
 	}
 	if strings.Contains(err.Error(), missingTypeText) {
@@ -144,6 +144,13 @@ func (a *modelApp) recordError(err error) {
 	} else {
 		a.hasOtherError = true
 	}
+}
+
+// isRejectionOfFailedMigration reports whether err rejects the migration of an object whose own migration failed in the current turn.
+func (a *modelApp) isRejectionOfFailedMigration(err error) bool {
+	return slices.ContainsFunc(a.failedCalls, func(call modelCall) bool {
+		return call.function == "Migrate" && strings.Contains(err.Error(), fmt.Sprintf("%q: %s", strings.Trim(call.path, "/"), rejectedText))
+	})
 }
 
 // isCloseBlocked reports whether the close of socketID, for the object at path, needed a migration that failed in the current turn.

@@ -30,9 +30,9 @@ const (
 	// The texts identify five errors of the runtime whose types are not exported.
 	missingTypeText = "is not in ChildTypes"
 	overflowText    = "exceeds MaxTurnSize together"
-	interruptedText = "an earlier attempt at this turn timed out"
+	interruptedText = "an earlier attempt at this turn timed out or ended its process"
 	separatedText   = "commits first"
-	rejectedText    = "failed in earlier attempts at this turn"
+	rejectedText    = "this migration, or too many of its type, failed in earlier attempts at this turn"
 	// bulkSocketCount sockets with the largest attachment exceed MaxTurnSize if their closes are stored.
 	bulkSocketCount = roomd.MaxTurnSize / roomd.MaxAttachmentSize
 	// maxTurnsPerEvent allows a turn for each socket.

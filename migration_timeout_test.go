@@ -167,3 +167,57 @@ func TestEventsAreKeptIfAMigrationHangs(t *testing.T) {
 	runTimers(t, h.Host, 2*time.Minute)
 	require.Len(t, handler.takeEvents(), 3)
 }
+
+// newHostWithSlowChildren deploys a Migrate that takes 2 s and then calls finishMigration. The root is
+// migrated, and its descendant "org" has childCount children with one socket each.
+func newHostWithSlowChildren(t *testing.T, childCount protocol.SocketID, finishMigration func(roomd.Object) error) (*timeoutHost, *recorder) {
+	host, handler := newHost()
+	openChildSockets(host, handler)
+	for index := range childCount {
+		host.RunTurn(newOpenEvent(10+index, protocol.Request{Path: fmt.Sprint("org/", index)}))
+	}
+	var h *timeoutHost
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		return errors.Join(h.addDuration(2*time.Second), finishMigration(child))
+	})
+	require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
+	h = newTimeoutHost(t, host)
+	return h, handler
+}
+
+func TestAlarmTimesOutOnceIfItsSeparateMigrationsCloseSockets(t *testing.T) {
+	const childCount = 20
+	h, handler := newHostWithSlowChildren(t, childCount, func(child roomd.Object) (err error) {
+		for _, socket := range must(collectValues(child.ListSockets(""))) {
+			if child.Name() != "org" {
+				err = errors.Join(err, socket.Close(roomd.CloseTryAgainLater, "reload"))
+			}
+		}
+		return err
+	})
+	require.NoError(t, runRequest(h.Host, handler, func(root roomd.Object) error { return root.SetAlarm(h.Now) }))
+	handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
+		return getRoot(object).Storage().Put(socket.ID(), nil)
+	}
+	handler.onAlarm = func(root roomd.Object) error { return ensurePath(root, "org").Delete() }
+	h.runTimers(time.Second)
+	require.Equal(t, 1, h.timeoutCount)
+	require.NoError(t, runRequest(h.Host, handler, func(root roomd.Object) error {
+		require.Len(t, listKeys(root, roomd.Range{}), childCount)
+		require.ErrorIs(t, getError(root.GetChild("org")), roomd.ErrNotFound)
+		return nil
+	}))
+}
+
+func TestRequestSucceedsIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
+	const childCount = 20
+	h, handler := newHostWithSlowChildren(t, childCount, func(roomd.Object) error { return nil })
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (_ roomd.Response, err error) {
+		for index := 0; index < childCount && err == nil; index++ {
+			_, err = findObject(root, fmt.Sprint("org/", index))
+		}
+		return roomd.Response{}, err
+	}
+	require.EqualValues(t, 200, h.runEvent(newRequestEvent()).Outputs[0].Status)
+	require.Equal(t, 1, h.timeoutCount)
+}

@@ -10,14 +10,18 @@ their parent succeeds, and runs none of the 26 unrelated calls. With 15 children
 and after 12 and 20 attempts `Delete` discards by object and then all. A handler that deleted 25 children in a loop lost its calls in the same way.
 The broken rule: one attempt finds all close events that need a migration which has failed.
 
-**Fix.** The rejection belongs to the transaction, which continues to its end and is then rolled back. A later failure in it may be due to the
+**Fix.** In the first 12 attempts, `Delete` still ends the attempt, but a further call that does so no longer counts toward those limits. From then on, the rejection belongs to the transaction, which continues to its end and is then rolled back. A later failure in it may be due to the
 `OnClose` that the rejection interrupted, so it counts only if it is a failed migration that blocks further close events, and whose own `Delete` met no rejection.
 
 The same attempts could postpone the `OnClose` that must precede a resuming open, if `OnOpen` deleted eight objects that could not be migrated. That call is now never postponed.
 
-**Cost.** In the attempt that is rolled back, the code after `Delete` runs too, and sees the partial effects of the interrupted calls.
+**First form.** Every attempt continued to its end. An independent tester, a model, showed that a handler which worked for 3 s after one `Delete` then always timed out, because all attempts
+share one turn timeout. `TestCodeAfterDeleteRunsOnceIfCloseHandlersNeedAFailedMigration` fails with that form.
+
+**Cost.** A turn with many calls of `Delete` can take 32 attempts, where the bound was 21. After the twelfth, an attempt that is rolled back also runs the code after `Delete`, which sees the partial effects of the interrupted calls.
 
 **Tests.** `TestDeleteRunsUnrelatedCloseHandlersIfManyMigrationsDelete`, `TestManyDeletesInOneTurnRunUnrelatedCloseHandlers` and
 `TestResumeRunsThePreviousCloseHandlerFirstIfOnOpenDeletes` fail without the fix. As an expected failure, the first had never called `Delete`, because its setup replaced the request handler.
 `TestDeleteIgnoresFailuresThatAnInterruptedCloseHandlerCauses` covers the later failures.
 The oracle of `TestMigrationInvariants` did not count a rejection as a need for the failed migration, and so failed at seed 4,349 with or without this fix.
+It now counts the rejection of an object whose own migration failed in that turn, and no other.

@@ -64,7 +64,8 @@ func (c *RoomConfig) RunInBackground(work func()) {
 type Room interface {
 	// RunTurn handles event and then appends its effects to effects, which it does
 	// not touch earlier. A failed handler is not an error: the turn is rolled back
-	// and the effects close the sender. The only errors are those of Load.
+	// and the effects close the sender. The only errors are those of Load. It may extend
+	// event.FailedMigrations, which the caller must keep if it repeats the event.
 	RunTurn(event *Event, effects *Effects) error
 
 	// MemorySize estimates the bytes that the room holds, in constant time.

@@ -1,7 +1,10 @@
 package sandbox_test
 
 import (
+	"crypto/rand"
 	"os"
+	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +26,8 @@ func newParentType(schema uint32) *roomd.Type {
 			os.Exit(3)
 			return nil
 		},
+	}, {
+		Name: "healthy", New: construct, Migrate: func(roomd.Object, uint32) error { return nil },
 	}}}
 }
 
@@ -36,6 +41,22 @@ func (parentHandler) OnOpen(room roomd.Object, _ roomd.Socket, _ *roomd.Request)
 func (parentHandler) OnClose(room roomd.Object, _ roomd.Socket, _ roomd.CloseStatus) error {
 	_, err := room.GetChild("child")
 	return err
+}
+
+const healthyChildCount = 5
+
+// OnRequest loads healthyChildCount children. If the body names a directory, it then adds a file to that and ends the process.
+func (parentHandler) OnRequest(room roomd.Object, request *roomd.Request) (roomd.Response, error) {
+	for index := range healthyChildCount {
+		if _, err := room.EnsureChild("healthy", strconv.Itoa(index)); err != nil {
+			return roomd.Response{}, err
+		}
+	}
+	if len(request.Body) > 0 {
+		must(0, os.WriteFile(filepath.Join(string(request.Body), rand.Text()), nil, 0o600))
+		os.Exit(3)
+	}
+	return roomd.Response{}, nil
 }
 
 // observedApplication counts the calls of [app.RoomConfig.OnChildMigration].
@@ -61,4 +82,26 @@ func TestCrashInAChildMigrationKeepsTheCloseEventOfItsParent(t *testing.T) {
 	host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventClose, Socket: 1, Code: 1000}})
 	require.Equal(t, host.Now.Add(time.Minute).UnixMilli(), host.AlarmTime)
 	require.EqualValues(t, 2, observed.migrationCount.Load(), "the host learns of the migration in both attempts")
+}
+
+func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
+	host := apptest.NewHost(must(app.New(newParentType(0))), "parent/room", discardLogger)
+	event := app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventRequest, Socket: 2, Request: &protocol.Request{}}}
+	host.RunTurn(event)
+	host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventOpen, Socket: 1, Request: &protocol.Request{}}})
+	host.Application = newFixture(t, 1, "parent/room")
+	host.CrashRoom()
+	defer host.Room.Close()
+	require.EqualValues(t, 1, host.RunTurn(newFrameEvent(1, "")).RequiredSchema, "the root is migrated")
+
+	crashDirectory := t.TempDir()
+	event.Input.Payload = []byte(crashDirectory)
+	effects := app.Effects{Repeat: true}
+	for effects.Repeat {
+		effects = app.Effects{}
+		require.NoError(t, host.Room.RunTurn(&event, &effects))
+		host.Store.ApplyWrites(effects.Writes)
+	}
+	require.EqualValues(t, 500, effects.Outputs[0].Status)
+	require.Len(t, must(os.ReadDir(crashDirectory)), 4, "two crashes with the migrations, and two without")
 }
