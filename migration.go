@@ -73,7 +73,8 @@ func (o *objectState) migrateSchema() error {
 	isSeparable := o.parent != nil && o.definition.Migrate != nil && t.migrationDepth == 0
 	if isSeparable && t.separatesMigrations && !slices.Contains(t.failedMigrations, m.typeName) {
 		_ = r.beginChildMigration(m.typeName) // The handler may hang because of the error that it gets.
-		return r.failTurn(&migrationSizeError{migrations: []*migration{m}, isAfterTimeout: true})
+		// The earlier migrations include those of m's ancestors, which may not fit in one turn with m.
+		return r.failTurn(&migrationSizeError{migrations: t.migrations, isAfterTimeout: true})
 	}
 	err := r.runForMigration(m, false, o.runMigration)
 	if isSeparable && err == nil {
@@ -232,7 +233,7 @@ type migrationSizeError struct {
 
 func (e *migrationSizeError) Error() string {
 	if e.isAfterTimeout {
-		return fmt.Sprintf("roomd: an earlier attempt at this turn timed out, so the migration of object %q commits first", e.migrations[0].path)
+		return fmt.Sprintf("roomd: an earlier attempt at this turn timed out, so the migration of object %q commits first", e.migrations[len(e.migrations)-1].path)
 	}
 	return fmt.Sprintf("roomd: the turn exceeds MaxTurnSize together with its %d migrations and its postponed closes", len(e.migrations))
 }

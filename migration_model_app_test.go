@@ -138,6 +138,11 @@ func (a *modelApp) recordError(err error) {
 	if strings.Contains(err.Error(), interruptedText) || a.isRejectionOfFailedMigration(err) {
 		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
 	}
+	for _, path := range modelPaths { // A separate migration begins only after these calls have returned.
+		if strings.Contains(err.Error(), fmt.Sprintf("%q %s", path, separatedText)) {
+			a.loadingCalls[formatModelPath(path)] = append(a.loadingCalls[formatModelPath(path)], a.listCausingCalls()...)
+		}
+	}
 	if strings.Contains(err.Error(), missingTypeText) {
 		a.hasMissingType = true
 		a.missingTypeCount++

@@ -19,6 +19,9 @@ An independent tester, a model, found three faults in the first form, on real pr
 | A repeated alarm event ended with the stored close of a separate migration, so the alarm timed out again for each migration. | The event is repeated until it has handled the timer that timed out. |
 | Outside `Delete`, each further `Migrate` replaced the report, so 20 migrations of 0.4 s failed forever. | The report stays for the rest of the turn. |
 
+The model's oracle had excused every close that met a separate migration. It now excuses one only if that migration fails. At seeds 3,080 and 5,200, a separate migration
+failed because it did not fit with that of its ancestor, so the turn's earlier migrations now commit before it.
+
 **Cost.** One more timeout, or two more crashes, if the handler is at fault, or if a `Migrate` is after another has returned. A `Delete` can raise the room's schema although it then fails.
 The handler starts again for each migration, and a task's result is reported as `ErrTaskInterrupted`.
 
