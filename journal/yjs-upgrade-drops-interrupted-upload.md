@@ -12,7 +12,11 @@ A state vector would avoid the reconnection, but a client that only writes ignor
 
 **Cost.** One reconnection of that author. No format or protocol changes.
 
-**Still open.** An author that closes before that alarm gets its code echoed. The host of 697cb97 has told the gateway that the frame is committed, so the gateway echoes at once, without asking any host.
-The echo can precede the old host's stop, when no upgraded code has seen the socket. Refusing in the next owner's close handler would therefore change nothing that a client sees.
+**The echo.** An author that closed before that alarm got its code echoed, because the host of 697cb97 had told the gateway that the frame was committed. This entry called that unavoidable,
+since the echo can precede any upgraded host. Another tester, a model, noted that gateways are upgraded before hosts. While the stored format is below 5, a gateway now sends 1013 instead of the echo,
+or of 1012, to a socket that has sent a Yjs update above 1.33 MiB. That is the smallest frame whose estimated size can exceed the old host's 8 MiB.
 
-**Tests.** `TestInterruptedUploadOfEarlierReleaseClosesItsAuthor`. `TestCloseDoesNotConfirmAnInterruptedUploadOfAnEarlierRelease` is an expected failure.
+**Cost of that.** No link tells a host of 697cb97 from a later one, so such a socket gets 1013 even if its update is stored, until ten minutes after the last node's upgrade. `POST` still confirms up to 8 MiB.
+A gateway of 697cb97 echoes as it always did.
+
+**Tests.** `TestInterruptedUploadOfEarlierReleaseClosesItsAuthor`, `TestEchoDoesNotConfirmAYjsUploadThatAnEarlierReleaseMayStore`.

@@ -14,7 +14,6 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
@@ -171,24 +170,4 @@ func TestInterruptedUploadOfEarlierReleaseClosesItsAuthor(t *testing.T) {
 			assert.Empty(t, w.TakeFailures())
 		})
 	}
-}
-
-// journal/yjs-upgrade-drops-interrupted-upload.md shows why the next owner cannot prevent this.
-func TestCloseDoesNotConfirmAnInterruptedUploadOfAnEarlierRelease(t *testing.T) {
-	const failure = "the echo confirmed a discarded upload"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	w := newWorkspace(t, yjs.Options{}, 0)
-	author := w.syncProvider()
-	w.runTurn(func(document roomd.Object) {
-		for socket, err := range document.ListSockets("") {
-			require.NoError(t, err)
-			require.NoError(t, document.Storage().Put("a", []byte(socket.ID())))
-		}
-		require.NoError(t, document.Storage().Put("h", []byte("l\x00\x00\x01\x00\x00\x00\x00\x00"+"l\x00\x00\x02\x00\x00\x00\x00\x00")))
-	})
-	w.Crash()
-	author.Close(roomd.CloseNormal, "")
-	assert.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code, failure)
 }

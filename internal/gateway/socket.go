@@ -49,11 +49,12 @@ type socket struct {
 	hasLeftRoom               bool // later broadcasts follow its close event
 
 	// Input. Its small fields are next to those above, which saves padding.
-	isPaused, isResumed bool
-	isListedAsUploading bool // in worker.uploadingSockets
-	isPinged            bool
-	hasMetBackpressure  bool // it has been paused since a read last began without earlier input
-	hasDeferredFrame    bool // it has had protocol.DeferredFrameTag, and its close event has not committed
+	isPaused, isResumed  bool
+	isListedAsUploading  bool // in worker.uploadingSockets
+	isPinged             bool
+	hasMetBackpressure   bool // it has been paused since a read last began without earlier input
+	hasDeferredFrame     bool // it has had protocol.DeferredFrameTag, and its close event has not committed
+	hasUnconfirmedUpload bool // one of its frames has passed mayBeUnstoredUpload
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
 	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
 	hasUnreadInput, isUnreadInputDeferred bool
@@ -157,7 +158,12 @@ func (s *socket) hasUncommittedInput() bool {
 }
 
 func (s *socket) finishCloseIfCommitted() {
-	if s.state == socketCommitting && !s.hasUncommittedInput() {
+	if s.state != socketCommitting || s.hasUncommittedInput() {
+		return
+	}
+	if confirmsInput := s.pendingClose.cause == causeClient || s.pendingClose.code == protocol.CloseGatewayDraining; confirmsInput && s.hasUnconfirmedUpload {
+		s.queueClose(closeUploadUnconfirmed)
+	} else {
 		s.queueClose(*s.pendingClose)
 	}
 }
