@@ -14,6 +14,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 // version1Document has the keys and values that release aa4d36d stored, and the copy that it sent to a
@@ -31,6 +32,9 @@ func TestVersion1DocumentOpensWholeAndLosesDeletedContent(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, json.NewDecoder(reader).Decode(&stored))
 	original := decodeUpdate(t, stored.ClientCopy)
+	// The document is a child, so it gains the root tag of its marker, and nothing else.
+	rootTag := update.Range{ID: update.ID{Client: 0x827be552}, Length: 0x354c8939}
+	tagged := update.Merge(original, update.Update{Runs: []update.Run{update.NewCollectedRun(rootTag)}, Deletions: []update.Range{rootTag}})
 
 	for _, keepDeleted := range []bool{true, false} {
 		w := newWorkspace(t, yjs.Options{KeepDeleted: keepDeleted}, 0)
@@ -41,13 +45,13 @@ func TestVersion1DocumentOpensWholeAndLosesDeletedContent(t *testing.T) {
 		})
 		w.Crash()
 		assert.True(t, w.hasDeletedData(), "erase must fail until the document has been read")
-		expected := original
+		expected := tagged
 		if !keepDeleted {
-			expected = original.RemoveGarbage(original.FindGarbage())
+			expected = tagged.RemoveGarbage(tagged.FindGarbage())
 		}
 		for range 2 { // before and after the sweep
 			actual := decodeUpdate(t, fetchCopy(w.Room))
-			assert.Equal(t, original.ComputeStateVector(), actual.ComputeStateVector())
+			assert.Equal(t, tagged.ComputeStateVector(), actual.ComputeStateVector())
 			assert.True(t, bytes.Equal(removeMarkers(expected.Encode()), removeMarkers(actual.Encode())))
 			assert.Equal(t, 20, bytes.Count(actual.Encode(), []byte("retained key")))
 			assert.True(t, w.syncProvider(original).IsOpen())

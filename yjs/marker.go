@@ -53,6 +53,8 @@ type marker struct {
 	survivalLength uint64
 	// followsRestore says that a restore began the lifetime.
 	followsRestore bool
+	// hasRootTag says that the content has the marker's root tag: see namesake.go. It is stored as a timestampLength of zero.
+	hasRootTag bool
 }
 
 func computeMarkerLength(address string) uint64 {
@@ -81,6 +83,7 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	if len(reader.Data) > 0 {
 		m.timestampLength = reader.ReadUint()
 		m.followsRestore = reader.ReadUint8() != 0
+		m.hasRootTag = m.timestampLength == 0
 	}
 	switch {
 	case reader.Err != nil:
@@ -89,6 +92,9 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 		err = app.Internals.WriteAsMigration(object, func() error { return m.replaceAfterRestore(object, store, m) })
 	case measureEpochGap(storedEpoch, epoch) >= restoreEpochGap/2: // Moves must not add up to a restore.
 		err = app.Internals.WriteAsMigration(object, func() error { return m.saveClient(object) })
+	}
+	if err == nil {
+		err = m.ensureRootTag(object, store)
 	}
 	return m, err
 }
@@ -159,6 +165,7 @@ func (m *marker) assignClient(object roomd.Object, client uint32) error {
 	m.Length = m.addressLengths[0]
 	m.timestampLength = 0
 	m.survivalLength = 0
+	m.hasRootTag = false
 	if format >= int(protocol.FormatEpochPrefixes) {
 		m.Length = m.addressLengths[1]
 		m.assignTimestamp(object)
@@ -174,7 +181,7 @@ func (m *marker) saveClient(object roomd.Object) error {
 		value = []byte(revocationGuard)
 	}
 	value = lib0.AppendUints(value, m.Client, object.Epoch(), m.Length)
-	if m.timestampLength != 0 {
+	if m.timestampLength != 0 || m.hasRootTag {
 		value = append(lib0.AppendUints(value, m.timestampLength), encodeFlag(m.followsRestore))
 	}
 	return object.Storage().Put(markerKey, value)

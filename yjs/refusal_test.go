@@ -94,7 +94,8 @@ func TestChildKeepsAndRecognizesAMarkerOfAnEarlierFormat(t *testing.T) {
 	host.CrashRoom()
 	synced, closeCode := host.syncCopy(original)
 	require.Zero(t, closeCode)
-	require.Equal(t, original.ComputeStateVector(), synced.ComputeStateVector())
+	require.Subset(t, synced.ComputeStateVector(), original.ComputeStateVector())
+	require.Len(t, synced.ComputeStateVector(), 3, "the copy must gain only the root tag")
 
 	host.sendRequest(http.MethodDelete, nil)
 	host.syncCopy(update.Update{})

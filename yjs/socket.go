@@ -192,7 +192,7 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	case c.awaitsSyncStep2: // The provider counts one answer, however many vectors it has sent, and that is outstanding.
 	case c.phase == phaseOpen && c.isHocuspocus() && c.access == ReadWrite:
 		c.awaitsSyncStep2 = true
-		c.aheadVector = selectAheadEntries(d.marker.omitOwnEntries(vector), d.vector)
+		c.aheadVector = selectAheadEntries(d.marker.omitUnstoredEntries(vector), d.vector)
 		c.hadMarker = vector[d.marker.Client] != 0
 		err = d.sendChallenge(c)
 	default:
@@ -226,6 +226,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if err := d.sendSubstitute(object, c, changes); err != nil {
 		return err
 	}
+	d.marker.removeNamesakeMarkers(&changes)
 	changes = d.marker.adoptLostMarkers(object, changes)
 	if isStale := d.marker.removeFrom(&changes); isStale {
 		return c.denyAccess(CloseStale, errStale)

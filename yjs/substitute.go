@@ -55,11 +55,11 @@ func (m *marker) omitOwnRanges(content update.Update) update.Update {
 	}
 }
 
-// omitOwnEntries returns vector without the entries of m, of its substitutes and of their timestamps.
-func (m *marker) omitOwnEntries(vector update.StateVector) update.StateVector {
+// omitUnstoredEntries returns vector without the entries of m, of its substitutes, of their timestamps, and of namesakes.
+func (m *marker) omitUnstoredEntries(vector update.StateVector) update.StateVector {
 	result := make(update.StateVector, len(vector))
 	for client, clock := range vector {
-		if !m.isOwnRange(update.Range{ID: update.ID{Client: client}, Length: clock}) {
+		if !m.isOwnRange(update.Range{ID: update.ID{Client: client}, Length: clock}) && !m.isFromNamesake(vector, client) {
 			result[client] = clock
 		}
 	}

@@ -128,7 +128,7 @@ func estimateReplacementTime(history protocol.RoomHistory, periodIndex int, epoc
 // hasStaleEntry reports whether a client's state vector shows a copy from before a deletion or a restore.
 func (m *marker) hasStaleEntry(object roomd.Object, vector update.StateVector) bool {
 	for client, clock := range vector {
-		if m.isStale(client, clock) && !m.isLost(object, vector[getTimestampClient(client)]) {
+		if m.isStale(client, clock) && !m.isFromNamesake(vector, client) && !m.isLost(object, vector[getTimestampClient(client)]) {
 			return true
 		}
 	}
