@@ -6,7 +6,7 @@
 
 **Cause.** A store gave up a corrupt database unless it was a sole voter. It took the list of voters for evidence of other copies. The same held in a joint configuration, and for three stores that all found corruption.
 
-**Fix.** A store always keeps the database at first, and replaces it once every replica in it has been redundant for 5 s: the running voters on other stores form a quorum, in both halves of a joint configuration, and one of them has the committed entries and no known corruption. The heartbeat's `CanLead` carries the last fact, so the protocol is unchanged. It also makes the corrupt store hand its leaderships to stores that can read every room. Two corrupt stores are replaced in the order of their IDs, because together they would end the quorum. `status` names the store.
+**Fix.** A store always keeps the database at first, and replaces it once every replica in it has been redundant for 5 s: the running voters on other stores form a quorum, in both halves of a joint configuration, and one of them has the committed entries and no known corruption. The heartbeat [carries the last fact](corrupt-leader-keeps-leading-on-low-disks.md). The corrupt store hands its leaderships to stores that can read every room. Two corrupt stores are replaced in the order of their IDs, because together they would end the quorum. `status` names the store.
 
 A database that cannot be opened is still renamed at startup. A store without state of a shard now refuses to force it while it has renamed files, so no room opens empty beside its last copy unless the operator moves that away.
 

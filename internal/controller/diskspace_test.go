@@ -71,3 +71,15 @@ func TestMovesToAFullStoreDoNotBlockRepairs(t *testing.T) {
 		c.assertViewIsStable(10 * time.Second)
 	}
 }
+
+func TestStatusNamesTheCorruptionOfAStoreWithAFullDisk(t *testing.T) {
+	c := startStoreCluster(t, 3)
+	c.nodes["store-1"].editReport = func(report *protocol.Report) {
+		reportFullDisk(report)
+		report.HasCorruptState = true
+	}
+	c.RunFor(2 * time.Second)
+	problems := c.findActive().getProblems()
+	assert.Contains(t, problems, `store "store-1" has a corrupt database`)
+	assert.Contains(t, problems, `store "store-1" refuses writes`)
+}

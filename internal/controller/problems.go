@@ -18,6 +18,10 @@ func (c *clusterState) describeProblems(status *admin.Status, peers []*peer, evi
 	var problems, notes []finding
 	for _, p := range peers {
 		problems = append(problems, c.listNodeProblems(p)...)
+		if p.hasCorruptState { // No other problem of the store may hide this one.
+			problems = append(problems, newNodeFinding(p.Machine,
+				"store %q has a corrupt database, and keeps it until other stores can restore all its shards; rooms that it cannot read need an intact replica", p.ID))
+		}
 		if condition := c.health.GetCondition(p.ID); p.getState() == admin.NodeDegraded && !condition.IsFaulty {
 			notes = append(notes, newNodeFinding(p.Machine, "%s %q returns to service in %v if it stays healthy; its last fault: %s",
 				p.Role, p.ID, condition.RemainingHoldTime.Round(time.Second), cmp.Or(condition.Reason, "unknown")))
@@ -61,8 +65,6 @@ func (c *clusterState) listNodeProblems(p *peer) []finding {
 		return newProblem("%s %q does not heartbeat", p.Role, p.ID)
 	case p.store.IsDiskFull:
 		return newProblem("store %q refuses writes because its disk is full", p.ID)
-	case p.hasCorruptState:
-		return newProblem("store %q has a corrupt database, and keeps it until other stores can restore all its shards; rooms that it cannot read need an intact replica", p.ID)
 	case p.lacksReplicaSpace:
 		return newProblem("store %q gets no further replicas, because the last one did not fit on its disk", p.ID)
 	case c.omitsController(p):

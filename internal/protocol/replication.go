@@ -148,6 +148,14 @@ type PeerHeartbeat struct {
 	LineageToken uint64
 	// AbsentStores is what a store knows of the peers that are not connected to it.
 	AbsentStores []AbsentStore
+	// HasCorruptState says that the sender keeps a database that it knows to be corrupt.
+	HasCorruptState bool
+	// AcceptsEntries says that the sender's log has neither stalled nor refused entries recently.
+	AcceptsEntries bool
+	// CanServeRooms says that at most low disk space keeps the sender from setting CanLead.
+	CanServeRooms bool
+	// FailedRecoveries has the nonzero [ReplicaReport.FailedGeneration] of each shard in which the sender leads the receiver.
+	FailedRecoveries ForcedRecoveries
 }
 
 func (*PeerHeartbeat) Type() MessageType { return TypePeerHeartbeat }
@@ -176,6 +184,12 @@ func (m *PeerHeartbeat) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.List(c, &m.AbsentStores)
 	}
+	if c.HasMore() {
+		wire.Bool(c, &m.HasCorruptState)
+		wire.Bool(c, &m.AcceptsEntries)
+		wire.Bool(c, &m.CanServeRooms)
+	}
+	VisitRecoveries(c, &m.FailedRecoveries)
 }
 
 // Leadership states that the sender leads Follower in Term, or is Follower and follows the receiver.

@@ -67,8 +67,11 @@ func (n *Node) monitorDisk() {
 	if wasAvailable && n.disk.monitor.isStalled() {
 		n.logger.Warn("the disk is stalled, so the store gives up its leaderships")
 	}
-	if n.disk.monitor.isStalled() || n.disk.spaceLevel >= SpaceLow || n.disk.isRefusingWrites() || n.disk.isCheckpointOverdue() {
+	if n.disk.monitor.isStalled() || n.disk.isRefusingWrites() || n.disk.isCheckpointOverdue() {
 		n.disk.monitor.recordFailure(n.now)
+	}
+	if n.disk.spaceLevel >= SpaceLow {
+		n.disk.monitor.recordLowSpace(n.now)
 	}
 }
 

@@ -17,8 +17,8 @@ const (
 type diskMonitor struct {
 	// writeAge is how many ticks have seen unsynced records since the last sync.
 	writeAge tick
-	// failedAt is when the disk was last unfit for a leader.
-	failedAt tick
+	// failedAt is when the disk last stalled or refused entries, and lowAt when it was last low on space.
+	failedAt, lowAt tick
 	// samples has the duration of the last sync of each recent tick that had one, oldest first.
 	samples   [syncSampleCount]time.Duration
 	hasSample bool // of the current tick
@@ -52,6 +52,11 @@ func (d *diskMonitor) getSyncTime() time.Duration {
 func (d *diskMonitor) isStalled() bool { return d.writeAge >= stallTimeout }
 
 func (d *diskMonitor) recordFailure(now tick) { d.failedAt = now }
+
+func (d *diskMonitor) recordLowSpace(now tick) { d.lowAt = now }
+
+// wasRecentlyLow keeps leaderships from following free space that fluctuates around the reserve.
+func (d *diskMonitor) wasRecentlyLow(now tick) bool { return now-d.lowAt < 2*stallTimeout }
 
 // isHealthy waits longer than a stall takes to detect, so that a disk that keeps stalling never leads.
 func (d *diskMonitor) isHealthy(now tick) bool { return now-d.failedAt >= 2*stallTimeout }

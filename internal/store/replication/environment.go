@@ -55,6 +55,11 @@ func (e *environment) getPlacement(shard protocol.ShardID) protocol.ShardPlaceme
 
 // canLead reports whether the store accepts leadership transfers and keeps its leaderships.
 func (e *environment) canLead() bool {
+	return e.canServeRooms() && !e.disk.monitor.wasRecentlyLow(e.now)
+}
+
+// canServeRooms reports whether the store, as a leader, could serve at least the reads and deletes of all its rooms.
+func (e *environment) canServeRooms() bool {
 	return !e.isHandingOver && !e.hasUnlistedAddress && !e.hasCorruptState && e.disk.monitor.isHealthy(e.now)
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -136,4 +137,23 @@ func TestFiveVotersNeedOnlyAQuorumOnceAllHaveDisprovedAForcedRecovery(t *testing
 	restarted.powerOff()
 	restarted.start()
 	cluster.waitUntil(5*time.Second, "the replica has a leader", func() bool { return restarted.getStatus(0).WaitReason == "" })
+}
+
+func TestReplacedReplicaReportsThatAForcedRecoveryHasFailed(t *testing.T) {
+	cluster, restarted, replaced, stopped := startTripleWithTokens(t)
+	cluster.witnesses[0].RecordForcedRecovery(0, restarted.node.GetDiskHistory())
+	cluster.world.RunFor(time.Second)
+	cluster.waitUntilSettled()
+	replaced.node.ReportCorruption(0, errors.New("checksum mismatch"))
+	cluster.world.RunFor(5 * time.Second)
+	cluster.waitUntilSettled()
+	cluster.commitValues(0, 3)
+	cluster.world.RunFor(time.Second)
+
+	stopped.kill()
+	restarted.kill()
+	restarted.start()
+	cluster.world.RunFor(5 * time.Second)
+	require.Empty(t, restarted.getStatus(0).WaitReason)
+	cluster.commitValues(0, 1)
 }

@@ -50,9 +50,25 @@ func (n *Node) sendHeartbeat(p *peer) {
 		IsStopping:   n.stopState != node.StopNotRequested,
 		DeniesStop:   !n.allowsStop(p),
 		AbsentStores: n.ListAbsentStores(),
+
+		HasCorruptState:  n.hasCorruptState,
+		AcceptsEntries:   n.disk.monitor.isHealthy(n.now),
+		CanServeRooms:    n.canServeRooms(),
+		FailedRecoveries: n.listFailedRecoveries(p.leaderships),
 	}
 	n.continuity.FillHeartbeat(p.id, heartbeat)
 	p.control.Send(heartbeat)
+}
+
+// listFailedRecoveries returns the latest failed forced recovery of each shard of leaderships that this node leads.
+// A follower that was created after the attempt, or was a learner during it, has no other way to learn the outcome.
+func (n *Node) listFailedRecoveries(leaderships []protocol.Leadership) (recoveries protocol.ForcedRecoveries) {
+	for _, leadership := range leaderships {
+		if g := n.groups[leadership.Shard]; g.leader != nil && g.recovery.failedGeneration != 0 {
+			recoveries = append(recoveries, protocol.ForcedRecovery{Shard: g.shard, Generation: g.recovery.failedGeneration})
+		}
+	}
+	return recoveries
 }
 
 func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartbeat) {
@@ -77,6 +93,7 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 		} else if leadership.Follower == g.id {
 			g.election.leaderContactAt = n.now
 			g.commitLag.observeProgress(n.now, g.commit, leadership.Commit)
+			g.recovery.failedGeneration = max(g.recovery.failedGeneration, heartbeat.FailedRecoveries.GetLatest(g.shard).Generation)
 		}
 	}
 }

@@ -27,7 +27,9 @@ type peer struct {
 	lastHeartbeatAt, aliveSince tick
 	session                     uint64
 	viewVersion                 protocol.ViewVersion
-	canLead                     bool
+	canLead, canServeRooms      bool
+	acceptsEntries              bool
+	hasCorruptState             bool
 	spaceLevel                  SpaceLevel
 	isStopping, deniesStop      bool
 
@@ -61,6 +63,10 @@ func (p *peer) recordHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat, 
 	isReturning := !p.isAlive(now) || heartbeat.Session != p.session
 	p.heartbeatLink, p.lastHeartbeatAt = l, now
 	p.session, p.viewVersion, p.canLead = heartbeat.Session, heartbeat.View, heartbeat.CanLead
+	// An earlier release sends only CanLead, which implies both.
+	p.canServeRooms = heartbeat.CanServeRooms || heartbeat.CanLead
+	p.acceptsEntries = heartbeat.AcceptsEntries || heartbeat.CanLead
+	p.hasCorruptState = heartbeat.HasCorruptState
 	p.spaceLevel = decodeSpaceLevel(heartbeat)
 	p.isStopping, p.deniesStop = heartbeat.IsStopping, heartbeat.DeniesStop
 	p.advertisesAddress = heartbeat.Address != ""

@@ -7,7 +7,7 @@ import (
 )
 
 // SetStateCorrupt says whether the state machine serves from files that it knows to be corrupt. Such a store hands over its
-// leaderships where it can, and its heartbeats say that it cannot lead, so no peer takes it for a source of repair.
+// leaderships where it can, and its heartbeats report the corruption, so no peer takes it for a source of repair.
 func (n *Node) SetStateCorrupt(isCorrupt bool) { n.hasCorruptState = isCorrupt }
 
 // AreAllReplicasRedundant reports whether the store could lose its state at present, and have it restored by its peers.
@@ -15,20 +15,42 @@ func (n *Node) AreAllReplicasRedundant() bool {
 	return !slices.ContainsFunc(n.sortedGroups, func(g *group) bool { return g.phase != phaseDropping && !g.isRedundant() })
 }
 
-// isRedundant reports whether the running voters on other stores form a quorum, and
+// isRedundant reports whether the available voters on other stores form a quorum, and
 // one of them has the committed entries and knows of no corruption in its own state.
 func (g *group) isRedundant() bool {
 	newest := g.recovery.newest
-	isRunningPeer := func(r protocol.Replica) bool { return r.Node != g.env.id && g.env.getPeerSession(r.Node) != 0 }
+	isAvailablePeer := func(r protocol.Replica) bool {
+		p := g.env.peers.findPeer(r.Node)
+		return r.Node != g.env.id && g.env.getPeerSession(r.Node) != 0 && p.acceptsEntries && !p.isStopping
+	}
+	isIntact := func(r protocol.Replica) bool { return !g.env.peers.findPeer(r.Node).hasCorruptState }
 	isRepairSource := func(r protocol.Replica) bool {
-		return isVoter(r) && isRunningPeer(r) && g.env.peers.findPeer(r.Node).canLead && g.hasCommittedEntries(r)
+		return isVoter(r) && isAvailablePeer(r) && isIntact(r) && g.hasCommittedEntries(r)
 	}
 	canVote := func(r protocol.Replica) bool {
-		isBeingReplaced := slices.ContainsFunc(newest.Replicas, func(other protocol.Replica) bool { return other.Node == r.Node && other.ID > r.ID })
-		// Of two corrupt stores, the one with the lower ID gives up its state first, so the quorum never loses both.
-		return isRunningPeer(r) && !isBeingReplaced && (g.env.peers.findPeer(r.Node).canLead || r.Node > g.env.id)
+		return isAvailablePeer(r) && !isBeingReplaced(newest, r) && (isIntact(r) || g.env.isRepairedBefore(r.Node))
 	}
 	return !g.mustKeepData(newest) && newest.hasQuorum(canVote) && slices.ContainsFunc(newest.Replicas, isRepairSource)
+}
+
+// isBeingReplaced reports whether c has a successor of replica on the same store.
+func isBeingReplaced(c configuration, replica protocol.Replica) bool {
+	return slices.ContainsFunc(c.Replicas, func(other protocol.Replica) bool { return other.Node == replica.Node && other.ID > replica.ID })
+}
+
+// isRepairedBefore reports whether this store gives up its corrupt state before store does, so that no quorum loses both.
+// The lower ID goes first, unless it waits for the replacement of a replica here. A corrupt database may accept no snapshot.
+func (e *environment) isRepairedBefore(store protocol.NodeID) bool {
+	return e.id < store || slices.ContainsFunc(e.listGroups(), func(g *group) bool { return g.blocksRepairOf(store) })
+}
+
+// blocksRepairOf reports whether the shard has no quorum without store, because this replica is being replaced.
+func (g *group) blocksRepairOf(store protocol.NodeID) bool {
+	newest := g.recovery.newest
+	isOwnReplacedVoter := func(r protocol.Replica) bool { return r.Node == g.env.id && isVoter(r) && isBeingReplaced(newest, r) }
+	return g.phase != phaseDropping && slices.ContainsFunc(newest.Replicas, isOwnReplacedVoter) &&
+		slices.ContainsFunc(newest.Replicas, func(r protocol.Replica) bool { return r.Node == store }) &&
+		!newest.hasQuorum(func(r protocol.Replica) bool { return r.Node != store && !isOwnReplacedVoter(r) })
 }
 
 // hasCommittedEntries reports whether this replica has evidence that voter, which is on another store, keeps up with the shard.

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,4 +19,57 @@ func TestReplicaIsNotRedundantWhileItIsTheOnlyOutgoingVoter(t *testing.T) {
 	require.False(t, first.node.AreAllReplicasRedundant())
 	cluster.waitUntilSettled()
 	require.True(t, first.node.AreAllReplicasRedundant())
+}
+
+func TestCorruptStoreReliesOnlyOnPeersThatAcceptEntries(t *testing.T) {
+	for name, test := range map[string]struct {
+		changePeer            func(*Node)
+		isLeader, isRedundant bool
+	}{
+		"low disk":         {func(n *Node) { n.SetSpaceLevel(SpaceLow) }, false, true},
+		"exhausted disk":   {func(n *Node) { n.SetSpaceLevel(SpaceExhausted) }, true, false},
+		"paused appends":   {func(n *Node) { n.SetAppendsPaused(true) }, true, false},
+		"unlisted address": {func(n *Node) { n.hasUnlistedAddress = true }, true, true},
+		"corrupt state":    {func(n *Node) { n.SetStateCorrupt(true) }, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, 3, 1, 3)
+			corrupt := cluster.stores[slices.IndexFunc(cluster.stores, func(s *testStore) bool { return s.node.IsLeader(0) })]
+			for _, store := range cluster.stores {
+				if store != corrupt {
+					test.changePeer(store.node)
+				}
+			}
+			cluster.world.RunFor(time.Second)
+			corrupt.node.SetStateCorrupt(true)
+			cluster.world.RunFor(3 * time.Second)
+			require.Equal(t, test.isLeader, corrupt.node.IsLeader(0))
+			require.Equal(t, test.isRedundant, corrupt.node.AreAllReplicasRedundant())
+		})
+	}
+}
+
+func TestPeerWithALowDiskAndALowerIDCountsTowardRedundancy(t *testing.T) {
+	cluster := startCluster(t, 3, 1, 3)
+	cluster.stores[0].node.SetSpaceLevel(SpaceLow)
+	cluster.stores[1].node.SetStateCorrupt(true)
+	cluster.world.RunFor(3 * time.Second)
+	require.True(t, cluster.stores[1].node.AreAllReplicasRedundant())
+}
+
+// No snapshot can be installed into a corrupt database, so the replacement would never complete.
+func TestCorruptStoreThatIsBeingReplacedIsRepairedBeforeOneWithALowerID(t *testing.T) {
+	cluster := startCluster(t, 3, 2, 3)
+	first, second := cluster.stores[0], cluster.stores[1]
+	first.node.SetStateCorrupt(true)
+	second.node.SetStateCorrupt(true)
+	cluster.world.RunFor(3 * time.Second)
+	require.True(t, first.node.AreAllReplicasRedundant())
+	require.False(t, second.node.AreAllReplicasRedundant())
+
+	second.isDiskFull = true
+	second.node.ReportCorruption(1, errors.New("checksum mismatch"))
+	cluster.world.RunFor(5 * time.Second)
+	require.False(t, first.node.AreAllReplicasRedundant())
+	require.True(t, second.node.AreAllReplicasRedundant())
 }

@@ -11,8 +11,10 @@ func (g *group) hasTransferTarget() bool {
 	return g.leader != nil && slices.ContainsFunc(g.leader.followers, g.canTransferTo)
 }
 
+// canTransferTo accepts a follower with a low disk only if this store is corrupt, because that follower can read every room.
 func (g *group) canTransferTo(f *follower) bool {
-	return g.configuration.getReplica(f.id).IsVoter && !f.isLost && f.peer.isAlive(g.env.now) && f.peer.canLead
+	isEligible := f.peer.canLead || g.env.hasCorruptState && f.peer.canServeRooms
+	return g.configuration.getReplica(f.id).IsVoter && !f.isLost && f.peer.isAlive(g.env.now) && isEligible
 }
 
 // hasJustFallenSilent reports whether hosts may have failed together with f, as in a zone's outage. Their rooms

@@ -3,6 +3,8 @@ package roomstate
 import (
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,7 +14,7 @@ import (
 // errnoCorruptFileSystem is Linux's EUCLEAN, which package syscall does not define on macOS.
 const errnoCorruptFileSystem = syscall.Errno(117)
 
-// readErrorFS reports an unreadable sector as corruption, like a wrong checksum. Every
+// readErrorFS reports an unreadable sector or a truncated table as corruption, like a wrong checksum. Every
 // reader then starts a repair: loads, scrubs, snapshots, exports and Pebble's compactions.
 // The same errors from a write say nothing about the stored data, and stay as they are.
 type readErrorFS struct{ vfs.FS }
@@ -24,10 +26,13 @@ func (r readErrorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil {
 		return nil, classifyReadError(err)
 	}
-	return readErrorFile{file}, nil
+	return readErrorFile{file, path}, nil
 }
 
-type readErrorFile struct{ vfs.File }
+type readErrorFile struct {
+	vfs.File
+	path string
+}
 
 func (f readErrorFile) Read(buffer []byte) (int, error) {
 	size, err := f.File.Read(buffer)
@@ -36,6 +41,10 @@ func (f readErrorFile) Read(buffer []byte) (int, error) {
 
 func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, err := f.File.ReadAt(buffer, offset)
+	// Tables are immutable, and readers request only ranges within their size.
+	if size < len(buffer) && errors.Is(err, io.EOF) && strings.HasSuffix(f.path, ".sst") {
+		return size, fmt.Errorf("%w: table %s is truncated: read %d of %d bytes at offset %d", pebble.ErrCorruption, f.path, size, len(buffer), offset)
+	}
 	return size, classifyReadError(err)
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -47,21 +48,17 @@ func (m *Machine) runScrubStep() {
 
 // verifyTables reads about scrubStepBytes of the files with numbers below cursor, and returns the next cursor.
 func (d *database) verifyTables(cursor uint64) (uint64, error) {
-	levels, err := d.pebble.SSTables()
+	numbers, err := d.listTableNumbers(cursor)
 	if err != nil {
 		return cursor, err
 	}
-	var numbers []uint64
-	for _, table := range slices.Concat(levels...) {
-		if number := uint64(table.BackingSSTNum); number < cursor {
-			numbers = append(numbers, number)
-		}
-	}
-	slices.Sort(numbers)
 	var totalSize int64
-	for _, number := range slices.Backward(slices.Compact(numbers)) {
+	for _, number := range slices.Backward(numbers) {
 		size, err := d.verifyTable(d.getTablePath(number))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a compaction may have deleted the file
+		if errors.Is(err, fs.ErrNotExist) {
+			err = d.checkTableIsObsolete(number)
+		}
+		if err != nil {
 			return number, fmt.Errorf("table %06d: %w", number, err)
 		}
 		totalSize += size
@@ -70,6 +67,31 @@ func (d *database) verifyTables(cursor uint64) (uint64, error) {
 		}
 	}
 	return scrubStart, nil
+}
+
+// listTableNumbers returns the file numbers below limit that the database uses, in ascending order.
+func (d *database) listTableNumbers(limit uint64) ([]uint64, error) {
+	levels, err := d.pebble.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	var numbers []uint64
+	for _, table := range slices.Concat(levels...) {
+		if number := uint64(table.BackingSSTNum); number < limit {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers), nil
+}
+
+// checkTableIsObsolete reports corruption unless a compaction has deleted the missing file with that number.
+func (d *database) checkTableIsObsolete(number uint64) error {
+	numbers, err := d.listTableNumbers(number + 1)
+	if slices.Contains(numbers, number) {
+		return fmt.Errorf("%w: the file is missing", pebble.ErrCorruption)
+	}
+	return err
 }
 
 // verifyTable bypasses the block cache, so it evicts nothing from it.

@@ -1,8 +1,10 @@
 package roomstate_test
 
 import (
+	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,11 +20,9 @@ func openFixtureWithTable(t *testing.T, fileSystem *vfs.MemFS) (_ *fixture, flip
 	writes, _ := generateWrites(2000, 500)
 	f.createRoom(1, room, writes...)
 	require.NoError(t, f.writeCheckpoint(1))
-	names, err := fileSystem.List(directory)
-	require.NoError(t, err)
-	table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	path := findTablePath(t, fileSystem)
 	return f, func() {
-		file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, table), vfs.WriteCategoryUnspecified)
+		file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		defer file.Close()
 		info, err := file.Stat()
@@ -93,4 +93,58 @@ func BenchmarkScrubPass(b *testing.B) {
 		passCount := f.machine.GetScrubPassCount()
 		require.True(b, f.world.RunUntil(7*time.Hour, func() bool { return f.machine.GetScrubPassCount() > passCount }))
 	}
+}
+
+func findTablePath(t *testing.T, fileSystem vfs.FS) string {
+	names, err := fileSystem.List(directory)
+	require.NoError(t, err)
+	return fileSystem.PathJoin(directory, names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })])
+}
+
+func TestScrubFindsAMissingTable(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	f, _ := openFixtureWithTable(t, fileSystem)
+	f.world.RunFor(time.Minute)
+	require.NoError(t, fileSystem.Remove(findTablePath(t, fileSystem)))
+	f.world.RunFor(7 * time.Hour)
+	require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
+}
+
+// truncatedFS makes the open tables end at offset 0 once isTruncated is set. A [vfs.MemFS] cannot truncate a file.
+type truncatedFS struct {
+	vfs.FS
+	isTruncated *atomic.Bool
+}
+
+func (f truncatedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err != nil || !strings.HasSuffix(path, ".sst") {
+		return file, err
+	}
+	return truncatedFile{file, f.isTruncated}, nil
+}
+
+type truncatedFile struct {
+	vfs.File
+	isTruncated *atomic.Bool
+}
+
+func (f truncatedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.isTruncated.Load() {
+		return 0, io.EOF
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestLoadFromATruncatedTableReportsCorruption(t *testing.T) {
+	fileSystem := truncatedFS{vfs.NewMem(), &atomic.Bool{}}
+	f := openFixture(t, fileSystem, 1)
+	writes, _ := generateWrites(2000, 500)
+	f.createRoom(1, room, writes...)
+	require.NoError(t, f.writeCheckpoint(1))
+	f.world.RunFor(time.Minute)
+	fileSystem.isTruncated.Store(true)
+	f.machine.Load(1, room, protocol.KeyRange{MaxBytes: 4 << 20}, func(_ protocol.Page, err error) { require.Error(t, err) })
+	f.world.RunFor(5 * time.Second)
+	require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
 }
