@@ -14,10 +14,12 @@ A `Ping` would also show where the provider's queue ends, but only with the prov
 
 `forceSyncInterval` queues state vectors in the same way, and the answer to each was acknowledged. The room now sends no further vector of its own while an answer is outstanding.
 
+The vector that asks for missing dependencies omitted the marker, so its queued answer had the whole marker, and matched any challenge. A tester, a model, saw that in the code. That vector now has the marker.
+
 **Measured.** 30 providers edited and reconnected for 25 s, a third of the time after a `disconnect()` in the handshake. At each count of 0, the uplink was held and the document compared.
 Before the second fix, it lacked an edit at 236 of 3,429 such moments in 4,043 reconnections. After it, at none of 2,291 in 4,484. Each is one run.
 
 **Cost.** A lookup of up to eight blocks in a handshake after a move. About 12 bytes in each `SyncStep2`, and one more message of about 50 bytes for a new client.
 
 **Tests.** `TestSyncStep2ThatWasQueuedOnAnEarlierSocketIsNotAcknowledged`, `TestQueuedSyncStep2DoesNotConfirmOfflineDeletions`, `TestAnswerToTheStateVectorOfAnotherSocketIsNotAcknowledged`,
-`TestQueuedStateVectorsOfHocuspocusCauseNoFurtherAcknowledgment`, and one with a real provider in `yjs/test/cluster.test.js`.
+`TestQueuedAnswerToALaterStateVectorIsNotAcknowledged`, `TestQueuedStateVectorsOfHocuspocusCauseNoFurtherAcknowledgment`, and one with a real provider in `yjs/test/cluster.test.js`.

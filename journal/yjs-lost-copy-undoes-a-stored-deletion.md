@@ -11,6 +11,9 @@ A copy that had stayed offline brought its text back. 697cb97 closed that client
 than the records of its document and that one's ancestors. `roomd delete` and a restore run no code of the room, but leave their epoch, whose prefix places them before or after each recovery.
 Stores do not prune a room with either record once its shard has had a forced recovery.
 
+The first version took that prefix for the number of earlier recoveries. An import can bring any prefix, and after two recoveries the first one's lost copies then got 4410.
+Each lost period now has the prefix of its fence, from which the room recomputes the prefixes that either order would have given it.
+
 | Rejected option | Reason |
 |---|---|
 | Record only the deletions of documents that have met a lost copy | The first such copy can arrive after the deletion. |
@@ -22,4 +25,4 @@ that `roomd delete` has deleted, and 26 bytes per deleted child name in a room w
 just before, or an earlier `delete` or restore, because their order is unknown.
 
 **Tests.** `TestStoredDeletionMakesEveryEarlierCopyStale`, `TestLostCopyThatWasOfflineIsStaleAfterADeletion`, `TestLostCopyThatFollowsADeletionIsNotStale`,
-`TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor`, `TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecovery`.
+`TestDeleteCommandIsOrderedAmongRecoveriesWhateverTheEpochPrefix`, `TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor`, `TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecovery`.

@@ -167,3 +167,32 @@ func TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor(t *testing.T) {
 		host.requireCloseCode(expectedCode, localCopy, deletedPath)
 	}
 }
+
+// An import can give a room any epoch prefix, and a shard's recoveries can skip numbers.
+func TestDeleteCommandIsOrderedAmongRecoveriesWhateverTheEpochPrefix(t *testing.T) {
+	for _, importedPrefix := range []uint32{0, 5} {
+		for _, fencePrefixes := range [][]uint32{{1, 2}, {1, 3}, {2, 3, 4}} {
+			for _, followsFirstRecovery := range []bool{false, true} {
+				host := newDocumentHost(t, documentType, "")
+				host.Epoch += protocol.NewEpoch(importedPrefix, 0)
+				host.runDeleteCommand()
+				var localCopy update.Update
+				for index, fencePrefix := range fencePrefixes {
+					host.loseWrites(func() {
+						if index == 0 {
+							localCopy = host.createCopy(1)
+						}
+					})
+					host.History.LostPeriods[index].EpochPrefix = fencePrefix
+					host.Epoch = protocol.NewEpoch(max(fencePrefix, host.Epoch.GetPrefix()), host.Epoch.GetCounter())
+					if index == 0 && followsFirstRecovery {
+						host.runDeleteCommand()
+					}
+				}
+				host.CrashRoom()
+				expectedCode := map[bool]int{true: yjs.CloseStale}[followsFirstRecovery]
+				host.requireCloseCode(expectedCode, localCopy, "importedPrefix %d, fencePrefixes %v", importedPrefix, fencePrefixes)
+			}
+		}
+	}
+}

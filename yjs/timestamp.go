@@ -113,16 +113,29 @@ func (m *marker) allowsLostMarker(creationTime, endTime int64) bool {
 }
 
 // estimateReplacementTime places the last command that deleted or restored the room at one end of the lost period with periodIndex.
-// It returns Unix milliseconds, or zero without such a command. The command has recorded only its epoch, whose prefix counts the earlier recoveries.
+// It returns Unix milliseconds, or zero without such a command. The command has recorded only its epoch. If that leaves the order unknown, the command is later.
 func estimateReplacementTime(history protocol.RoomHistory, periodIndex int, epoch protocol.Epoch) int64 {
 	period, prefix := history.LostPeriods[periodIndex], history.RestoreEpoch.GetPrefix()
-	switch isLastPeriod := periodIndex == len(history.LostPeriods)-1; {
+	// An imported prefix can exceed that of a later recovery. The command then precedes period if the following recoveries
+	// alone cannot have raised prefix to the current one, and all together can. An aborted import may have raised it too.
+	hasPassedPeriod := raisePrefix(prefix, history.LostPeriods[periodIndex+1:]) < epoch.GetPrefix() &&
+		raisePrefix(prefix, history.LostPeriods) >= epoch.GetPrefix() && history.AbortEpoch.GetPrefix() <= prefix
+	switch {
 	case history.RestoreEpoch == 0:
 		return 0
-	case prefix == epoch.GetPrefix(), !isLastPeriod && int(prefix) > periodIndex:
-		return period.EndTime
+	case prefix < min(period.EpochPrefix, epoch.GetPrefix()), hasPassedPeriod:
+		return period.StartTime
 	}
-	return period.StartTime
+	return period.EndTime
+}
+
+// raisePrefix returns the epoch prefix of a room with prefix after the recoveries that ended periods.
+func raisePrefix(prefix uint32, periods []protocol.LostPeriod) uint32 {
+	epoch := protocol.NewEpoch(prefix, 0)
+	for _, period := range periods {
+		epoch = protocol.ShardFence{EpochPrefix: max(period.EpochPrefix, 1)}.FenceHeader(protocol.RoomHeader{Epoch: epoch}).Epoch
+	}
+	return epoch.GetPrefix()
 }
 
 // hasStaleEntry reports whether a client's state vector shows a copy from before a deletion or a restore.

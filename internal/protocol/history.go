@@ -8,11 +8,14 @@ type LostPeriod struct {
 	StartTime int64
 	// EndTime is that of the recovery.
 	EndTime int64
+	// EpochPrefix is that of the recovery's [ShardFence].
+	EpochPrefix uint32
 }
 
 func (p *LostPeriod) VisitFields(c *wire.Codec) {
 	wire.Int(c, &p.StartTime)
 	wire.Int(c, &p.EndTime)
+	wire.Uint(c, &p.EpochPrefix)
 }
 
 // VisitLostPeriods visits periods at the end of a top-level value. They stay empty if the encoder omitted them.

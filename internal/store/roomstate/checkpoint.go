@@ -110,7 +110,7 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 	if position.Fence != nil {
 		changes.fence = position.Fence
 		changes.tombstone = position.Fence.FenceTombstone(s.tombstone)
-		changes.coverage.timeline.addForcedRecovery(m.config.Loop.WallTime())
+		changes.coverage.timeline.addForcedRecovery(m.config.Loop.WallTime(), position.Fence.EpochPrefix)
 	}
 	for index, r := range s.dirtyRooms {
 		r.isRecordShared = true

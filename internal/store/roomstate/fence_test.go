@@ -125,5 +125,6 @@ func TestFenceRecordsTheLostPeriod(t *testing.T) {
 		require.Len(t, periods, 1)
 		require.EqualValues(t, lastEntryTime, periods[0].StartTime)
 		require.Greater(t, periods[0].EndTime, periods[0].StartTime)
+		require.Equal(t, fence.EpochPrefix, periods[0].EpochPrefix)
 	}
 }

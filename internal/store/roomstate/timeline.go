@@ -34,6 +34,6 @@ func parseTimeMark(command *protocol.Command) (unixMilli int64, isMark bool) {
 	return int64(command.Epoch), command.Operation == protocol.OpInspect && command.Room == "" && command.Epoch != 0
 }
 
-func (t *timeline) addForcedRecovery(now time.Time) {
-	t.lostPeriods = append(slices.Clip(t.lostPeriods), protocol.LostPeriod{StartTime: t.lastEntryTime, EndTime: now.UnixMilli()})
+func (t *timeline) addForcedRecovery(now time.Time, epochPrefix uint32) {
+	t.lostPeriods = append(slices.Clip(t.lostPeriods), protocol.LostPeriod{StartTime: t.lastEntryTime, EndTime: now.UnixMilli(), EpochPrefix: epochPrefix})
 }
