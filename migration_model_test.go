@@ -249,6 +249,9 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 	case choice == 2:
 		event.IsStorageFull, event.AcceptsMigrations = true, m.random.IntN(2) == 0
 	}
+	if event.FailedMigrations != nil {
+		m.recordInterruptedMigrations()
+	}
 	attempt := event
 	if m.separatesMigrations && event.FailedMigrations == nil {
 		attempt.FailedMigrations = []string{app.CompletedMigration}
@@ -260,9 +263,6 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 	if input := event.Input; event.Kind == app.EventInput && (input.Kind == protocol.EventOpen || input.Kind == protocol.EventRequest) {
 		isAnswered := slices.ContainsFunc(effects.Outputs, func(output protocol.Output) bool { return output.Socket.ID == input.Socket })
 		require.NotEqual(m.t, isAnswered, effects.Repeat, "an open or a request must be either answered or repeated")
-	}
-	if event.FailedMigrations != nil {
-		m.recordInterruptedMigrations()
 	}
 	m.applyFacts(effects, event.Input.Kind == protocol.EventRequest && effects.Repeat)
 	return effects.Repeat
