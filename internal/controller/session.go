@@ -100,6 +100,9 @@ func (s *session) handleRegistration(message protocol.Message) {
 	s.peer, p.session, p.protocolVersion = p, s, s.link.Version()
 	s.commitRelay.startTime = s.controller.cluster.uptime
 	p.readableFormat = registration.GetReadableFormat(p.protocolVersion)
+	if p.isUpgradedHost() {
+		s.controller.cluster.hasSeenUpgradedHost = true
+	}
 	if holder := s.controller.cluster.findLiveHolder(p); holder != nil && holder.session != nil {
 		holder.session.requestHeartbeat() // a machine that has rebooted answers with a reset
 	}
