@@ -61,9 +61,10 @@ test-model:
 	go test -timeout 30m ./internal/store/replication -run TestSearchFindsTheFaultOfEachUnsafeVariant -model-restarts 3
 
 # The releases are built from the Git history, so a shallow clone cannot run this. aa4d36d is the last without a change index.
-test-upgrade: bin/releases/697cb97/roomd bin/releases/aa4d36d/roomd
+test-upgrade: bin/releases/697cb97/roomd bin/releases/aa4d36d/roomd bin/releases/36ae850/roomd
 	go test ./internal/lab/e2e -run TestUpgrade -previous-binary $(CURDIR)/bin/releases/697cb97/roomd
 	go test ./internal/lab/e2e -run 'TestUpgrade|AcrossARollback' -previous-binary $(CURDIR)/bin/releases/aa4d36d/roomd
+	ROOMD_VERSION_1_BINARY=$(CURDIR)/bin/releases/36ae850/roomd go test ./internal/lab/e2e -run RollbackOfHosts
 
 # Skipped unless etcd and the Kubernetes programs are on the PATH, or where .ci/run installs them.
 test-kubernetes:

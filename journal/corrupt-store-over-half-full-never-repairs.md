@@ -13,3 +13,4 @@
 **Cost.** A new replica that would fit only within the reserve is now refused. A snapshot near the limit pauses for up to 250 ms at a time. After the deletion, the leader's backoff can delay the repair by a minute.
 
 **Tests.** `TestRepairKeepsTheReserveAndNamesTheRenamedDatabase` in `internal/store`, and `TestStatusSaysWhetherDamagedFilesMayBeDeleted` in `internal/controller`.
+`TestRepairOfADiskThatIsOverHalfFullNeedsNoOperator` shows the limit as an expected failure.

@@ -14,3 +14,4 @@ reload does not close links that a removed authority had admitted.
 
 **Test.** `TestTruncatedSecretIsNotReloaded`.
 `TestHalfWrittenNewSecretIsNotLoaded` shows the open case as an expected failure.
+`TestLinksCloseWhenTheirAuthorityIsRemoved` does so for the open links.

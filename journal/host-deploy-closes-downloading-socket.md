@@ -24,3 +24,4 @@ A shutdown can take that much longer. A host without rooms does not delay the dr
 ## Tests
 
 `TestShutdownWaitsForADownloadWhileItMakesProgress` in `internal/host`.
+`TestShutdownWaitsForADownloadOfOverTenMinutes` shows the end of the wait as an expected failure.

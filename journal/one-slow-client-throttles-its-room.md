@@ -27,3 +27,4 @@ A client with two addresses or subjects still counts as two. Anonymous clients b
 ## Tests
 
 `TestLaggingSocketsOfOneClientThrottleNoOtherClient` in `internal/host`, and `internal/gateway/readerlag_test.go`.
+`TestSlowReaderWithTwoAddressesThrottlesNoSender` and `TestOneAddressCannotTakeAllSocketsOfARoom` are expected failures. They show a client that counts as two, and that no limit is per address.

@@ -14,3 +14,4 @@ The first fix lacked that step. A tester, a model, showed that a host crash then
 **Cost.** A host crash before a gateway has read such a blob closes its socket with 1013, as for any large frame. That affects only turns that were refused before.
 
 **Tests.** `TestUpdateReachesManySessionSockets`, `TestUpdateForSessionSocketsIsABlobOnlyBeyondTheTurnSize`.
+`TestUpdateForManySessionSocketsSurvivesACrashOfItsHost` shows the close as an expected failure with 200 providers, and passes with 160.

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -27,6 +29,20 @@ func measureDirectory(fileSystem vfs.FS, path string) (size uint64) {
 }
 
 func TestRepairKeepsTheReserveAndNamesTheRenamedDatabase(t *testing.T) {
+	checkRepairWithoutSpace(t, true)
+}
+
+// See journal/corrupt-store-over-half-full-never-repairs.md.
+func TestRepairOfADiskThatIsOverHalfFullNeedsNoOperator(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	if knownissue.ExpectFailure(t, `the repair does not complete`) {
+		return
+	}
+	checkRepairWithoutSpace(t, false)
+}
+
+// checkRepairWithoutSpace corrupts a store whose disk cannot hold two copies of its database.
+func checkRepairWithoutSpace(t *testing.T, isCopyDeleted bool) {
 	const (
 		commitCount = 15_000 // about 3 MB
 		spareBytes  = 1 << 20
@@ -56,7 +72,14 @@ func TestRepairKeepsTheReserveAndNamesTheRenamedDatabase(t *testing.T) {
 	require.False(t, c.world.RunUntil(10*time.Second, func() bool { return updateFreeBytes() < store.DefaultDiskReserveBytes }), "the repair has used the reserve")
 	require.ErrorContains(t, n.CheckReady(), renamedPath)
 
-	require.NoError(t, n.disk.RemoveAll(renamedPath))
+	if isCopyDeleted {
+		require.NoError(t, n.disk.RemoveAll(renamedPath))
+	} else {
+		for deadline := c.world.Now().Add(30 * time.Second); n.CheckReady() != nil; c.world.RunFor(20 * time.Millisecond) {
+			require.Less(t, c.world.Now(), deadline, "the repair does not complete")
+			updateFreeBytes()
+		}
+	}
 	updateFreeBytes()
 	c.waitUntilReady()
 	c.moveLeaders(n)

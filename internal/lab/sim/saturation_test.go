@@ -82,6 +82,11 @@ func TestSaturatedHostMachineIsReplacedWithoutAClose(t *testing.T) {
 // A gateway's sockets cannot move, so it must save packets on presence and on its busy room.
 func TestGatewayMachineWithTwoFifthsOfItsPacketRateKeepsItsSockets(t *testing.T) {
 	t.Parallel()
+	checkLimitedPacketRate(t, 40)
+}
+
+// checkLimitedPacketRate gives one gateway machine percent of the packet rate that it needs.
+func checkLimitedPacketRate(t *testing.T, percent int) {
 	const definition = `
 duration: 16s
 classes:
@@ -99,7 +104,7 @@ classes:
 	network.SetBandwidth(machineName, simenv.Bandwidth{BytesPerSecond: unlimited, WriteOverhead: packetCost})
 	c.world.RunFor(2 * time.Second)
 	demand := network.CountSentBytes(machineName) / 2
-	network.SetBandwidth(machineName, simenv.Bandwidth{BytesPerSecond: demand * 2 / 5, WriteOverhead: packetCost})
+	network.SetBandwidth(machineName, simenv.Bandwidth{BytesPerSecond: demand * percent / 100, WriteOverhead: packetCost})
 	c.world.RunFor(12 * time.Second)
 	network.SetBandwidth(machineName, simenv.Bandwidth{BytesPerSecond: unlimited})
 

@@ -57,6 +57,10 @@ func (c *countedCluster) countHandshakes() *int {
 // when the zone heals, and their snapshots share those interfaces with all edits. A host machine has ten times its steady need.
 func TestZoneHealOverFiniteInterfacesClosesNoOtherSocket(t *testing.T) {
 	t.Parallel()
+	checkZoneHeal(t, 2_500_000)
+}
+
+func checkZoneHeal(t *testing.T, hostBytesPerSecond int) {
 	const definition = `{duration: 24s, classes: [{rooms: 1800, sockets: 5, edit_rate: 150, edit_size: 250, state_size: 10KiB}]}`
 	const cutZone, cutDuration, recoveryLimit = "zone-2", 10 * time.Second, 10 * time.Second
 	const generatorLoopCount, maxHandshakesPerGateway = 32, 70
@@ -75,7 +79,7 @@ func TestZoneHealOverFiniteInterfacesClosesNoOtherSocket(t *testing.T) {
 	generator := must(loadgen.Start(slices.Repeat([]env.Loop{c.world.NewProcess("clients")}, generatorLoopCount), config))
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
 	generator.BeginLoad(0)
-	c.limitInterfaces(protocol.RoleHost, 2_500_000)
+	c.limitInterfaces(protocol.RoleHost, hostBytesPerSecond)
 	c.limitInterfaces(protocol.RoleGateway, 1_000_000)
 	c.world.RunFor(2 * time.Second)
 
@@ -100,7 +104,7 @@ func TestZoneHealOverFiniteInterfacesClosesNoOtherSocket(t *testing.T) {
 	require.NoError(t, result.Report.Err())
 	total := result.SumIntervals(0, result.Duration)
 	t.Logf("deliveries outside the zone: p99 %v, slowest %v", total.UnaffectedDeliveries.GetQuantile(0.99), total.UnaffectedDeliveries.GetQuantile(1))
-	assert.Zero(t, total.UnaffectedCloseCount)
+	assert.Zero(t, total.UnaffectedCloseCount, "closes in the other zones")
 	assert.LessOrEqual(t, total.UnaffectedDeliveries.GetQuantile(1), protocol.StallTimeout)
 	takeovers := result.SumIntervals(0, cutDuration)
 	assert.LessOrEqual(t, takeovers.UnaffectedDeliveries.GetQuantile(1), protocol.HandoffDeadline)

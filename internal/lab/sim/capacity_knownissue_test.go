@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// journal/limited-interfaces-close-sockets.md describes the bugs in this file.
+
+func TestZoneHealOverSlowerHostInterfacesClosesNoOtherSocket(t *testing.T) {
+	t.Parallel()
+	skipLargeScenario(t)
+	if knownissue.ExpectFailure(t, `closes in the other zones`) {
+		return
+	}
+	checkZoneHeal(t, 1_750_000)
+}
+
+func TestGatewayMachineWithThreeTenthsOfItsPacketRateKeepsItsSockets(t *testing.T) {
+	t.Parallel()
+	skipLargeScenario(t)
+	if knownissue.ExpectFailure(t, `closes: [1-9]`) {
+		return
+	}
+	checkLimitedPacketRate(t, 30)
+}
+
+// A host machine sends about 310 kB/s before the deploy, which restarts a host every 400 ms.
+func TestDeployOverSlowHostInterfacesClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	skipLargeScenario(t)
+	if knownissue.ExpectFailure(t, `1013:\{\d+ handoff timeout`) {
+		return
+	}
+	const loadDuration = 8 * time.Second
+	c := startFleet(t)
+	generator := c.startFleetLoad(t, loadDuration)
+	c.limitInterfaces(protocol.RoleHost, 750_000)
+	c.world.RunFor(time.Second)
+	for index, host := range c.cluster.listMachines(protocol.RoleHost) {
+		c.world.AfterFunc(time.Duration(index)*400*time.Millisecond, host.restartGracefully)
+	}
+	c.world.RunFor(loadDuration - time.Second)
+	// The generator's final read of all rooms at once is no part of the scenario.
+	c.limitInterfaces(protocol.RoleHost, 1<<30)
+	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
+	require.Empty(t, generator.GetResult().Closes)
+}
