@@ -205,32 +205,38 @@ func TestCloseSendsBacklogDespiteUnreadInput(t *testing.T) {
 	})
 }
 
-// inputEndWriter writes "last" when its input ends.
-// inputEndWriter pauses reads at the end of its input, and writes when that end is reported again.
+// inputEndWriter writes "last" when its input ends. With needsPause, it first pauses reads, and writes when that end is reported again.
 type inputEndWriter struct {
 	*recorder
-	loop      env.Loop
-	hasPaused bool
+	loop       env.Loop
+	needsPause bool
 }
 
 func (w *inputEndWriter) OnInputEnd() {
-	if w.hasPaused {
+	if !w.needsPause {
 		w.conn.Write([]byte("last"))
 		return
 	}
-	w.hasPaused = true
+	w.needsPause = false
 	w.conn.SetReadPaused(true)
 	w.loop.AfterFunc(10*time.Millisecond, func() { w.conn.SetReadPaused(false) })
 }
 
 func TestWriteAtTheEndOfInputReachesAHalfClosedPeer(t *testing.T) {
-	for name, test := range map[string]struct{ usesTLS, sendsAlert bool }{"TCP": {}, "TLS": {true, false}, "TLS with close_notify": {true, true}} {
+	for name, test := range map[string]struct{ usesTLS, sendsAlert, needsPause bool }{
+		"TCP":                                 {},
+		"TLS":                                 {usesTLS: true},
+		"TLS with close_notify":               {usesTLS: true, sendsAlert: true},
+		"TCP after a pause":                   {needsPause: true},
+		"TLS after a pause":                   {usesTLS: true, needsPause: true},
+		"TLS with close_notify after a pause": {usesTLS: true, sendsAlert: true, needsPause: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTLSFixture(t)
 			var address string
 			f.call(func() {
 				listener, err := f.loop.Listen("127.0.0.1:0", func(conn env.Conn) env.ConnHandler {
-					server := &inputEndWriter{recorder: &recorder{conn: conn}, loop: f.loop}
+					server := &inputEndWriter{recorder: &recorder{conn: conn}, loop: f.loop, needsPause: test.needsPause}
 					if !test.usesTLS {
 						return server
 					}
