@@ -33,7 +33,7 @@ each other gateway can send only tens of events per second, or about eight per t
 all 40 editors of another, at 10 edits/s each: in one run with a burst of 400, and in one with three senders of one frame at a time. A tester saw such closes before the recalls too.
 A fix needs a credit per gateway, by the time that its events have used. It was not attempted.
 
-The [backlogs of several disconnected senders](disconnected-backlogs-fill-the-input-limit.md) can still delay the other editors.
+The [backlogs of several disconnected senders](disconnected-backlogs-fill-the-input-limit.md) needed another fix.
 
 **Tests.** `TestBurstDoesNotStarveOtherEditors`, `TestSlowOpensThroughManyGatewaysCloseNoEditor` and the other tests of `internal/lab/sim/burst_test.go`.
 `TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway` and `TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway` are expected to fail.

@@ -119,6 +119,9 @@ func (s *socket) decodeBacklog(needsMore func(*socket) bool) {
 		s.accountBacklog(+1)
 		if s.backlog.size == 0 {
 			s.backlog = nil
+			if s.isDisconnected() {
+				s.beginClose(closeConnectionLost)
+			}
 			s.continueDrain()
 			if s.reservation == nil && s.decoder.Buffered() > maxReadSize { // these bytes have left the input budget
 				s.setReservation(s.stream.input.reassembly.reserveBytes(s.getFirstReservation(), s.decoder.Buffered(), s.stream.worker.loop.Now()))

@@ -26,6 +26,8 @@ type retainedEvent struct {
 	isPinned     bool       // it cannot be recalled
 	isFirstFrame bool       // its socket had no other uncommitted input
 	isRepeated   bool       // a query whose first reply was lost
+	// followsHandoff says that its socket had hasEndedTransit when the frame was decoded.
+	followsHandoff bool
 }
 
 // isRemovable reports whether the room need never see the event.

@@ -53,7 +53,7 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 	if s == nil || safeguard.IsRemoved(safeguard.HandoffDeadline) {
 		return wait
 	}
-	if s.hasQueuedClose() {
+	if s.hasQueuedClose() || s.isDisconnected() {
 		// The frames that a closed socket has left must expire before those behind them.
 		wait.acceptTime = min(event.acceptance.getTimeOr(s.lastActive), s.lastActive)
 		return wait
@@ -62,7 +62,7 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 	outputTime := max(s.replyTime, st.broadcasts.getLastTime(s.id), st.taggedBroadcasts.getLastTime(s))
 	wait.pauseStart = max(wait.acceptTime, outputTime)
 	switch handoffStart := st.getHandoffStart(event); {
-	case st.handoff.overlapsHandoff(handoffStart, outputTime):
+	case st.handoff.overlapsHandoff(handoffStart, outputTime) && !st.followsLastHandoff(event):
 		wait.cause, wait.pauseStart = waitForHandoff, max(handoffStart, outputTime)
 	case st.host != nil && st.host.confirmation.hasStoreOutage:
 		outageStart := st.host.confirmation.storeOutageStart

@@ -82,7 +82,7 @@ func (st *stream) expireEvents(now env.Instant) {
 // expireUnreadFrames closes the sockets whose only outstanding input is overdue in the kernel.
 func (st *stream) expireUnreadFrames(hasNewCause bool, now env.Instant) {
 	for _, s := range slicesx.Filter(st.pausedSockets, (*socket).isFirstFrameUnread) {
-		wait := st.classifyWait(&retainedEvent{socket: s, acceptance: s.decideAcceptance(now), oldestTime: s.unreadAcceptTime})
+		wait := st.classifyWait(&retainedEvent{socket: s, acceptance: s.decideAcceptance(now), oldestTime: s.unreadAcceptTime, followsHandoff: s.hasEndedTransit})
 		if reason, isOverdue := st.checkWait(wait, hasNewCause, now); isOverdue {
 			s.expireSocket(reason)
 		}
@@ -110,6 +110,9 @@ func (e *retainedEvent) canExpire() bool {
 
 // expireSocket closes the sender of an overdue event, unless its Close frame is already queued.
 func (s *socket) expireSocket(reason closure) {
+	if s.isDisconnected() {
+		reason = closeConnectionLost
+	}
 	if !s.hasQueuedClose() {
 		s.appendCloseEvent(reason)
 		s.queueClose(reason)

@@ -150,6 +150,10 @@ func (st *stream) resumeSockets(now env.Instant) {
 	freeBytes, expectedBytes := st.getFreeInputBytes(), 2*st.input.getReadSize(maxReadSize, st.sockets.Len())
 	admitsIdleSockets := st.admitsIdleSockets()
 	st.pausedSockets = slices.DeleteFunc(st.pausedSockets, func(s *socket) bool {
+		if s.isDisconnected() {
+			s.isPaused = false
+			return true
+		}
 		if s.isDraining() {
 			return false
 		}
@@ -254,7 +258,7 @@ func (s *socket) tryAutoResponse(payload []byte) bool {
 func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
 	event.Kind, event.Socket = protocol.EventFrame, s.id
 	s.hasUnconfirmedUpload = s.hasUnconfirmedUpload || s.stream.worker.mayBeUnstoredUpload(&event)
-	retained := retainedEvent{Event: event, socket: s, acceptance: accepted, isFirstFrame: s.inputBytes == 0}
+	retained := retainedEvent{Event: event, socket: s, acceptance: accepted, isFirstFrame: s.inputBytes == 0, followsHandoff: s.hasEndedTransit}
 	if retained.isFirstFrame && accepted.isDeferred {
 		retained.oldestTime = cmp.Or(accepted.time, s.lastActive)
 	}

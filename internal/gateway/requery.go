@@ -106,6 +106,7 @@ func (q *repeatableQueries) isAnswer(u *unicast) bool {
 func (s *socket) repeatQueries(queries *repeatableQueries) {
 	for _, event := range queries.events {
 		s.unsentFrameCount++
+		event.followsHandoff = false // A handoff may have lost its reply.
 		s.stream.appendWaitingEvent(event)
 	}
 	s.replyTime = min(s.replyTime, queries.acceptTime) // The client has received none of the replies.

@@ -270,8 +270,12 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 
 // endHandoffIfReplayed ends a handoff once the new owner has answered the attach and replayed its outbox.
 func (st *stream) endHandoffIfReplayed(now env.Instant) {
+	wasInProgress := st.handoff.phase == handoffInProgress
 	if st.state != streamAttached || !st.handoff.recordDelivery(st.acks.outputSeq, now) {
 		return
+	}
+	if wasInProgress {
+		st.beginTransit()
 	}
 	if st.epoch > st.announcedEpoch {
 		st.announcedEpoch = st.epoch

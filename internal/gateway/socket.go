@@ -36,7 +36,7 @@ type socket struct {
 	firstUnicast, lastUnicast *unicast
 	pongs                     *bytes.Buffer // encoded frames, or nil; counted in unicastBytes
 	unicastBytes              int
-	replyTime                 env.Instant // of the upgrade, the room's last frame for this socket alone, or endTransit
+	replyTime                 env.Instant // of the upgrade, or the room's last frame for this socket alone
 	fragmentOffset            int         // bytes of the current message that were written
 	presenceSerial            uint64
 	session                   *session // nil without the subprotocol
@@ -52,6 +52,8 @@ type socket struct {
 	isPaused, isResumed  bool
 	isListedAsUploading  bool // in worker.uploadingSockets
 	isPinged             bool
+	isHalfClosed         bool // its input has ended behind a Close frame
+	hasEndedTransit      bool // its next frames follow the stream's last handoff
 	hasMetBackpressure   bool // it has been paused since a read last began without earlier input
 	hasDeferredFrame     bool // it has had protocol.DeferredFrameTag, and its close event has not committed
 	hasUnconfirmedUpload bool // one of its frames has passed mayBeUnstoredUpload
@@ -221,8 +223,9 @@ func (s *socket) releaseConn() {
 func (s *socket) checkLiveness(now env.Instant) {
 	timeout := s.stream.worker.config.PeerTimeout
 	switch idleDuration := now.Sub(s.lastActive); {
-	case s.isPaused && s.state == socketOpen:
-		s.lastActive = now // it has unread input
+	case s.isDisconnected() && !s.hasQueuedClose(): // its frames expire instead
+	case (s.isPaused || s.isHalfClosed) && s.state == socketOpen:
+		s.lastActive = now // it has unread or undecoded input
 	case idleDuration >= timeout && s.state == socketFlushing:
 		s.releaseConn()
 	case idleDuration >= timeout && s.isPinged:
@@ -255,29 +258,26 @@ func (s *socket) OnDrained() {
 
 // OnInputEnd implements env.InputEndHandler. A half-closed client can still read the room's Close frame, or the echo of its own.
 func (s *socket) OnInputEnd() {
-	s.decodeFinalInput()
 	if watch := s.getCloseWatch(); watch != nil {
 		watch.stopTimer() // All input has been scanned.
 		s.flushOutput()
-	} else if s.pendingClose != nil && s.pendingClose.cause == causeClient {
+	} else if s.backlog != nil && s.hasCloseFrameInBacklog() || s.pendingClose != nil && s.pendingClose.cause == causeClient {
+		s.isHalfClosed = true
 		s.conn.SetReadPaused(true)
 	}
 }
 
-// decodeFinalInput accepts the backlog, because the client need not have waited for an answer to its last frames.
-func (s *socket) decodeFinalInput() {
-	s.decodeBacklog(func(s *socket) bool { return s.stream.worker.input.getFreeBytes() > 0 })
-}
-
 // OnClose implements env.ConnHandler.
 func (s *socket) OnClose(error) {
-	s.decodeFinalInput()
-	closeStatus := closure{code: protocol.CloseAbnormal, cause: causeConnectionLost}
+	if s.backlog != nil {
+		s.detachConn() // The client need not have waited for an answer to its last frames.
+		return
+	}
 	endsStream := s.isLastUseOfStream()
 	if !endsStream {
-		s.appendCloseEvent(closeStatus)
+		s.appendCloseEvent(closeConnectionLost)
 	}
-	s.queueClose(closeStatus)
+	s.queueClose(closeConnectionLost)
 	s.releaseConn()
 	if endsStream {
 		s.stream.beginEnd()

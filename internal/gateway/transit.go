@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -30,7 +29,7 @@ func (st *stream) announceEpoch() {
 		case s.session != nil || !s.isSubscribed() || s.hasQueuedClose():
 		case s.tracesEpochs:
 			s.queueFrame(websocket.OpPong, payload)
-		case !s.hasUnreadInput:
+		case !s.hasUnreadInput && s.backlog == nil:
 			s.endTransit() // No frame can cross a message that is not sent.
 		}
 	}
@@ -47,15 +46,26 @@ func (s *socket) handleEpochEcho(payload []byte) {
 	}
 }
 
-// endTransit notes that the socket's later frames follow the last handoff, as output of the new owner
-// would. It does nothing if the client already waits, because the handoff is then part of that wait.
-func (s *socket) endTransit() {
-	if handoff := &s.stream.handoff; handoff.phase == handoffEnded && !s.isWaitingForRoom() {
-		s.replyTime = max(s.replyTime, handoff.endTime+env.Instant(1))
+// beginTransit follows the end of a handoff, to which no earlier echo applies.
+func (st *stream) beginTransit() {
+	for _, s := range st.sockets.sockets {
+		s.hasEndedTransit = false
+	}
+	for index := range st.events {
+		st.events[index].followsHandoff = false
 	}
 }
 
-// isWaitingForRoom considers only the input that has been read.
-func (s *socket) isWaitingForRoom() bool {
-	return s.inputBytes > 0 || s.decoder.Buffered() > 0 || s.download != nil || s.isOpenPending()
+// endTransit notes that the socket's later frames follow the last handoff. Its earlier frames keep their deadline.
+// It does nothing within a message, which has begun earlier, or while the handoff delays the socket's open or download.
+func (s *socket) endTransit() {
+	if s.stream.handoff.phase == handoffEnded && s.decoder.Buffered() == 0 && s.download == nil && !s.isOpenPending() {
+		s.hasEndedTransit = true
+	}
+}
+
+// followsLastHandoff reports whether event is known to be later than the last handoff. A reconnect
+// to the same owner keeps the epoch, so an echo in a backlog can be older than that handoff.
+func (st *stream) followsLastHandoff(event *retainedEvent) bool {
+	return event.followsHandoff && st.handoff.phase == handoffEnded && st.getHandoffStart(event) >= st.handoff.endTime
 }

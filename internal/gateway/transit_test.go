@@ -97,3 +97,55 @@ func TestSessionGetsNoPingAfterAHandoff(t *testing.T) {
 		assert.Equal(t, lastActive, s.lastActive, "the client sent a pong, isSending=%t", isSending)
 	}
 }
+
+func TestEchoBehindAnUncommittedVolatileMessageAppliesOnlyToLaterFrames(t *testing.T) {
+	for name, test := range map[string]struct {
+		messages       []string
+		expectedReason string
+	}{
+		"frame behind the echo":    {[]string{"vcursor", "pe2", "medit"}, ""},
+		"frame before the echo":    {[]string{"vcursor", "medit", "pe2"}, closeHandoffTimeout.reason},
+		"volatile before the echo": {[]string{"vcursor", "vcursor", "pe2", "medit"}, closeHandoffTimeout.reason},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			alice := c.openSession("")
+			target := c.moveTestRoom()
+			target.isHolding = true
+			alice.sendText(test.messages...)
+			c.RunFor(settleTime)
+			target.getLastAttachment().committedCount++
+			target.getLastAttachment().sendOutputs()
+			c.RunFor(protocol.HandoffDeadline - settleTime)
+			assert.Equal(t, test.expectedReason, alice.reason)
+		})
+	}
+}
+
+func TestFrameBehindAnEchoHasTheDeadlineOfTheNextHandoff(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSession("")
+	second, third := c.moveTestRoom(), c.addHost()
+	second.isHolding = true
+	third.isHolding = true
+	alice.sendText("pe2", "medit")
+	c.RunFor(settleTime)
+	second.getLastAttachment().sendRedirect(third)
+	c.RunFor(protocol.HandoffDeadline - settleTime)
+	assert.Equal(t, closeHandoffTimeout.reason, alice.reason)
+}
+
+func TestPlainFrameAfterAHandoffHasTheStallTimeoutBehindOneWithoutOutput(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice, target := c.openSocket(testRoom), c.addHost()
+	c.host.isHolding = true
+	target.isHolding = true
+	alice.sendText("cursor")
+	c.RunFor(settleTime)
+	c.host.getLastAttachment().sendRedirect(target)
+	c.RunFor(settleTime)
+	target.getLastAttachment().commitEvents()
+	alice.sendText("edit")
+	c.RunFor(protocol.HandoffDeadline)
+	assert.Empty(t, alice.reason)
+}

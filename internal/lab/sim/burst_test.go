@@ -314,12 +314,9 @@ func TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway(t *testing.T) {
 	s.runEditors(7*time.Second, editors...)
 }
 
-// Decoded small frames exceed the room's input limit, so the gateway reads none of its sockets until they expire.
+// As events, these frames would exceed the room's input limit.
 func TestBacklogsOfDisconnectedSendersDoNotBlockAnEditor(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `the wait of editor`) {
-		return
-	}
 	s := startBurstScenario(t, 1)
 	editor, senders := s.joinRoom(0), []*burstClient{s.joinRoom(0), s.joinRoom(0), s.joinRoom(0)}
 	for _, sender := range senders {
