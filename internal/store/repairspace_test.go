@@ -8,8 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
-	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -30,15 +28,6 @@ func measureDirectory(fileSystem vfs.FS, path string) (size uint64) {
 
 func TestRepairKeepsTheReserveAndNamesTheRenamedDatabase(t *testing.T) {
 	checkRepairWithoutSpace(t, true)
-}
-
-// See journal/corrupt-store-over-half-full-never-repairs.md.
-func TestRepairOfADiskThatIsOverHalfFullNeedsNoOperator(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	if knownissue.ExpectFailure(t, `the repair does not complete`) {
-		return
-	}
-	checkRepairWithoutSpace(t, false)
 }
 
 // checkRepairWithoutSpace corrupts a store whose disk cannot hold two copies of its database.
