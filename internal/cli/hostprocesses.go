@@ -16,6 +16,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/gcpacer"
 	"github.com/mabrook-studio/roomd/internal/host"
 	"github.com/mabrook-studio/roomd/internal/host/evidence"
 	"github.com/mabrook-studio/roomd/internal/host/monitor"
@@ -105,11 +106,12 @@ func (p *hostProcesses) applyDefaults() error {
 	return nil
 }
 
+// getCollectorLimit leaves a margin for what the collector does not count, and for allocations during a collection.
+func (p *hostProcesses) getCollectorLimit() int64 { return int64(p.maxMemoryBytes / 8 * 7) }
+
 // applyMemoryLimit keeps garbage, caches and unread frames from taking the host to its memory limit.
 func (p *hostProcesses) applyMemoryLimit() {
-	// The rest is for what the collector does not count, and for allocations during a collection.
-	collectorLimit := int64(p.maxMemoryBytes / 8 * 7)
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), collectorLimit)) // GOMEMLIMIT may be lower
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), p.getCollectorLimit())) // GOMEMLIMIT may be lower
 	defaults := host.DefaultConfig()
 	p.config.MaxCacheBytes = cmp.Or(p.config.MaxCacheBytes, min(defaults.MaxCacheBytes, p.maxMemoryBytes/3))
 	p.config.MaxBlobBytes = cmp.Or(p.config.MaxBlobBytes, min(defaults.MaxBlobBytes, p.maxMemoryBytes/4))
@@ -136,6 +138,7 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 		HasSlowStart: p.mainDuration >= minSlowMainDuration,
 		MaxProcesses: p.maxIsolatedProcesses, ReportFault: reportFault, Logger: config.Logger,
 		GetMemoryLimit:          func() int { return max(p.maxMemoryBytes-evidence.MeasureMemory(os.Getpid()), 0) },
+		ReserveMemory:           gcpacer.NewReservation(p.getCollectorLimit()).SetBytes,
 		MaxConfirmedMemoryBytes: p.maxIsolatedMemoryBytes,
 		MainMemoryBytes:         evidence.MeasureMemory(os.Getpid()),
 	})

@@ -6,9 +6,11 @@
 package sandbox
 
 import (
+	"cmp"
 	"log/slog"
 	"os/exec"
 	"sync/atomic"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/host/evidence"
@@ -26,6 +28,11 @@ type Config struct {
 	HasSlowStart bool
 	// GetMemoryLimit returns the resident bytes of all processes above which the largest is killed.
 	GetMemoryLimit func() int
+	// ReserveMemory, if not nil, receives the bytes that the processes need, so that the host keeps its garbage out of them.
+	// It is called at each measurement, never concurrently, and with zero once no process runs or is awaited.
+	ReserveMemory func(bytes int)
+	// MemoryWaitTimeout is how long an event waits for memory for a process before it fails. Zero means 5 minutes.
+	MemoryWaitTimeout time.Duration
 	// MaxConfirmedMemoryBytes is a second such limit, for the processes that belong to one confirmed room each.
 	// It omits the others, because a suspect may be healthy and then needs the memory that it would have in the host.
 	// It counts only what a process adds after the main function.
@@ -50,6 +57,10 @@ type Application struct {
 
 // NewApplication returns an application that runs the other rooms with local.
 func NewApplication(local app.Application, config Config) *Application {
+	config.MemoryWaitTimeout = cmp.Or(config.MemoryWaitTimeout, startTimeout)
+	if config.ReserveMemory == nil {
+		config.ReserveMemory = func(int) {}
+	}
 	p := &pool{config: config, mainMemoryBytes: config.MainMemoryBytes}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

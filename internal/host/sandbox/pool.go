@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -41,11 +42,21 @@ const maxRecentInstances = 4
 // prestartRetryDelay is the time until a shared process that has run no room is replaced.
 const prestartRetryDelay = 5 * time.Second
 
+const (
+	// While no process fits, the pool starts one at doubling intervals, because its estimate of the main function may be too high.
+	minProbeInterval = time.Second
+	maxProbeInterval = time.Minute
+	// reservationDuration is how long the host reserves memory after a room has found none. It spans the room's next attempt.
+	reservationDuration = 4 * startRetryDelay
+)
+
 var errNoMemory = errors.New("the host lacks memory for another process")
 
 // pool bounds the number and the memory of the child processes.
 type pool struct {
 	config Config
+	// faultCount counts the calls of config.ReportFault.
+	faultCount atomic.Uint64
 
 	mutex            sync.Mutex
 	processes        []*process
@@ -55,6 +66,9 @@ type pool struct {
 	hasMergedGroups bool
 	// mainMemoryBytes estimates the memory that a new process needs before it runs any room.
 	mainMemoryBytes int
+	// probeInterval is zero unless the latest request found no process and no memory for one.
+	probeInterval                     time.Duration
+	nextProbeTime, reservationEndTime time.Time
 }
 
 // instanceRequest describes the process that a room needs.
@@ -68,6 +82,8 @@ type instanceRequest struct {
 	mayReplace func(owner protocol.RoomID) bool
 	// mayReplaceShared lets the room take the memory of the shared process, if no other fits beside that.
 	mayReplaceShared bool
+	// mayInterruptTurn lets the room replace a process in a turn other than its first.
+	mayInterruptTurn bool
 }
 
 // addInstance gives a room a process of its own if there is capacity, and else a shared one.
@@ -75,6 +91,9 @@ type instanceRequest struct {
 func (p *pool) addInstance(request instanceRequest) (_ *remoteInstance, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if !p.admitRequest() {
+		return nil, errNoMemory
+	}
 	var chosen *process
 	if !request.prefersShared && p.makeDedicatedCapacity(request) {
 		chosen, err = p.addProcess(request.room, groupDefault, request.isConfirmed)
@@ -90,6 +109,27 @@ func (p *pool) addInstance(request instanceRequest) (_ *remoteInstance, err erro
 	return &remoteInstance{pool: p, process: chosen, id: p.lastNumber}, nil
 }
 
+// admitRequest reports whether a process runs, fits, or is due as a probe. Otherwise it makes the host free memory. It needs the mutex.
+func (p *pool) admitRequest() bool {
+	if len(p.processes) > 0 {
+		return true
+	}
+	if p.hasMemoryFor(1) {
+		p.probeInterval = 0
+		return true
+	}
+	now := time.Now()
+	p.reservationEndTime = now.Add(reservationDuration)
+	p.startMemoryWatch()
+	isFirstRefusal := p.probeInterval == 0
+	if !isFirstRefusal && now.Before(p.nextProbeTime) {
+		return false
+	}
+	p.probeInterval = min(max(2*p.probeInterval, minProbeInterval), maxProbeInterval)
+	p.nextProbeTime = now.Add(p.probeInterval)
+	return !isFirstRefusal
+}
+
 // makeDedicatedCapacity reports whether the room of request may start a process of its own. If necessary, it
 // ends the least recently used process that the room may replace. It needs the mutex.
 func (p *pool) makeDedicatedCapacity(request instanceRequest) bool {
@@ -99,7 +139,13 @@ func (p *pool) makeDedicatedCapacity(request instanceRequest) bool {
 	if len(shared) == 0 && !request.mayReplaceShared {
 		neededCount++ // Further rooms would otherwise have no memory for a shared process.
 	}
-	if dedicatedCount < p.config.MaxProcesses && p.hasMemoryFor(neededCount) || p.endLeastUsed(p.listReplaceable(request.mayReplace)) {
+	if dedicatedCount < p.config.MaxProcesses && p.hasMemoryFor(neededCount) || p.endLeastUsed(p.listReplaceable(request.mayReplace, request.mayInterruptTurn)) {
+		return true
+	}
+	// A second shared process only saves waits for the main function, so isolating a fault takes precedence.
+	if len(shared) > 1 && dedicatedCount < p.config.MaxProcesses {
+		slices.Reverse(shared) // Of two with equally many instances, the newer one may still be starting.
+		p.removeProcess(slices.MinFunc(shared, compareInstanceCounts), evidence.Crash{})
 		return true
 	}
 	if !request.mayReplaceShared || dedicatedCount > 0 {
@@ -121,7 +167,10 @@ func (p *pool) findOrAddSharedProcess(group sharedGroup) (*process, error) {
 		if shared := p.listSharedProcesses(); len(shared) > 0 {
 			return shared[0], nil
 		}
-		if !p.endLeastUsed(p.listReplaceable(func(protocol.RoomID) bool { return true })) {
+		if !p.endLeastUsed(p.listReplaceable(func(protocol.RoomID) bool { return true }, false)) {
+			for _, busy := range p.processes {
+				busy.isAwaited = true
+			}
 			return nil, errNoMemory
 		}
 	}
@@ -153,16 +202,22 @@ func (p *pool) listSharedProcesses() []*process {
 	return slicesx.Filter(p.processes, func(other *process) bool { return other.owner == "" && !other.isClosing })
 }
 
-// listReplaceable returns the processes that run no turn and whose owner satisfies mayReplace. It needs the mutex.
-func (p *pool) listReplaceable(mayReplace func(owner protocol.RoomID) bool) []*process {
+// listReplaceable returns the processes whose owner satisfies mayReplace, and that run no turn.
+// mayInterruptTurn adds those that run a turn other than their first. It needs the mutex.
+func (p *pool) listReplaceable(mayReplace func(owner protocol.RoomID) bool, mayInterruptTurn bool) []*process {
 	return slicesx.Filter(p.processes, func(other *process) bool {
-		return other.owner != "" && !other.isClosing && other.use != useTurn && mayReplace(other.owner)
+		isProtected := other.use == useTurn && (!mayInterruptTurn || !other.hasFinishedTurn)
+		return other.owner != "" && !other.isClosing && !isProtected && mayReplace(other.owner)
 	})
 }
 
 // hasMemoryFor reports whether processCount more processes can finish the main function. It needs the mutex.
 func (p *pool) hasMemoryFor(processCount int) bool {
-	neededBytes := processCount * p.mainMemoryBytes
+	return processCount*p.mainMemoryBytes+p.sumNeededBytes() <= p.config.GetMemoryLimit()
+}
+
+// sumNeededBytes returns the memory of the processes once all have finished the main function. It needs the mutex.
+func (p *pool) sumNeededBytes() (neededBytes int) {
 	for _, running := range p.processes {
 		if running.hasStarted.Load() {
 			neededBytes += running.memoryBytes
@@ -170,7 +225,7 @@ func (p *pool) hasMemoryFor(processCount int) bool {
 			neededBytes += p.mainMemoryBytes
 		}
 	}
-	return neededBytes <= p.config.GetMemoryLimit()
+	return neededBytes
 }
 
 // recordStart notes that started has finished the main function. It must precede the first turn in that process.
@@ -214,12 +269,12 @@ func (p *pool) endLeastUsed(candidates []*process) (isEnded bool) {
 // addProcess needs the mutex.
 func (p *pool) addProcess(owner protocol.RoomID, group sharedGroup, hasConfirmedOwner bool) (*process, error) {
 	command, memoryLimit := p.config.NewCommand(), p.config.GetMemoryLimit()
+	// Garbage must not take a process to a limit. The host's own garbage needs a part of the free memory too.
+	collectorLimit := p.mainMemoryBytes + max(memoryLimit-p.mainMemoryBytes, 0)/2
 	if hasConfirmedOwner {
-		memoryLimit = min(memoryLimit, p.mainMemoryBytes+p.config.MaxConfirmedMemoryBytes)
+		collectorLimit = min(collectorLimit, p.mainMemoryBytes+p.config.MaxConfirmedMemoryBytes/4*3)
 	}
-	// Garbage must not take a process to the limit.
-	marginBytes := max(memoryLimit-p.mainMemoryBytes, 0) / 4
-	command.Env = append(command.Environ(), fmt.Sprint("GOMEMLIMIT=", memoryLimit-marginBytes))
+	command.Env = append(command.Environ(), fmt.Sprint("GOMEMLIMIT=", collectorLimit))
 	if owner != "" {
 		command.Env = append(command.Env, "GOMAXPROCS=1")
 	}
@@ -231,11 +286,16 @@ func (p *pool) addProcess(owner protocol.RoomID, group sharedGroup, hasConfirmed
 	added.initialMemoryLimit = memoryLimit
 	added.hasConfirmedOwner = hasConfirmedOwner
 	p.processes = append(p.processes, added)
+	p.startMemoryWatch()
+	return added, nil
+}
+
+// startMemoryWatch needs the mutex.
+func (p *pool) startMemoryWatch() {
 	if !p.isWatchingMemory {
 		p.isWatchingMemory = true
 		go p.watchMemory()
 	}
-	return added, nil
 }
 
 // endProcess also replaces the shared processes that are missing. It needs the mutex.
@@ -289,6 +349,16 @@ func (p *pool) recordUse(instance *remoteInstance, use processUse) {
 	}
 }
 
+// finishTurn ends used if other rooms wait for its memory. An owner with a backlog of events would otherwise keep it.
+func (p *pool) finishTurn(used *process) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	used.hasFinishedTurn = true
+	if used.isAwaited {
+		p.endProcess(used, evidence.Crash{})
+	}
+}
+
 // hasRunRecently reports whether instance was among the last that ran a turn in its process.
 func (p *pool) hasRunRecently(instance *remoteInstance) bool {
 	p.mutex.Lock()
@@ -320,21 +390,26 @@ func (p *pool) failProcess(failed *process, crash evidence.Crash) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if room := cmp.Or(failed.owner, crash.Room); room != "" && failed.hasStarted.Load() && !failed.hasEnded() {
+		p.faultCount.Add(1)
 		p.config.ReportFault(app.Fault{Room: room, Cause: crash.Cause})
 	}
 	p.endProcess(failed, crash)
 }
 
-// watchMemory enforces the memory limits for as long as there are processes.
+// watchMemory enforces the memory limits for as long as there are processes, or rooms that wait for memory.
 func (p *pool) watchMemory() {
 	for {
 		p.mutex.Lock()
 		processes := slices.Clone(p.processes)
-		p.isWatchingMemory = len(processes) > 0
-		p.mutex.Unlock()
-		if len(processes) == 0 {
+		if len(processes) == 0 && time.Now().After(p.reservationEndTime) {
+			p.isWatchingMemory = false
+			p.config.ReserveMemory(0)
+			p.mutex.Unlock()
 			return
 		}
+		neededBytes := max(p.sumNeededBytes(), p.mainMemoryBytes)
+		p.mutex.Unlock()
+		p.config.ReserveMemory(neededBytes)
 		var all, confirmed memoryUsage
 		bytesBySharedProcess := map[*process]int{}
 		for _, measured := range processes {
@@ -377,9 +452,11 @@ func (p *pool) mergeSharedGroups(bytesBySharedProcess map[*process]int, largestB
 	}
 	p.config.Logger.Warn("suspects share one process from now on, because the host lacks memory for two", "memory_bytes", largestBytes)
 	p.hasMergedGroups = true
-	p.endProcess(slices.MinFunc(candidates, func(a, b *process) int { return cmp.Compare(a.instanceCount, b.instanceCount) }), evidence.Crash{})
+	p.endProcess(slices.MinFunc(candidates, compareInstanceCounts), evidence.Crash{})
 	return true
 }
+
+func compareInstanceCounts(a, b *process) int { return cmp.Compare(a.instanceCount, b.instanceCount) }
 
 // enforceMemoryLimit kills the largest process of usage if the result is negative.
 func (p *pool) enforceMemoryLimit(usage memoryUsage, limit int) (freeBytes int) {

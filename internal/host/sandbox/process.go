@@ -76,6 +76,8 @@ type process struct {
 	lastUseNumber                uint64
 	// recentInstances has the IDs of the instances that ran the last turns, the latest first.
 	recentInstances []uint64
+	// hasFinishedTurn says that a turn has returned. isAwaited says that other rooms need the memory after the current one.
+	hasFinishedTurn, isAwaited bool
 	// isClosing says that the process has no instances and gets none. It only finishes calls of OnDiscard.
 	isClosing bool
 }

@@ -89,6 +89,7 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 	if err == nil {
 		i.memorySize = reply.MemorySize
 		i.appendEffects(effects, &reply)
+		i.pool.finishTurn(i.process)
 	}
 	return err
 }

@@ -20,7 +20,10 @@ const (
 	startRetryDuration = 5 * time.Second
 )
 
-var errClosed = errors.New("the host has closed the room's instance")
+var (
+	errClosed   = errors.New("the host has closed the room's instance")
+	errReleased = errors.New("the room was released while it waited for a process")
+)
 
 // room switches between an instance in the host and one in a child process.
 type room struct {
@@ -34,7 +37,10 @@ type room struct {
 	isRemote   bool
 	// needsOwnProcess says that the room may have ended a process, by a crash or a timeout.
 	needsOwnProcess bool
-	config          app.RoomConfig
+	// hasInterruptedTask says that a task of the room ran when the shared process crashed. The room asks for its own
+	// process only at its next event, when the rooms whose turns were interrupted have taken the capacity.
+	hasInterruptedTask bool
+	config             app.RoomConfig
 	// isOpening says that a turn waits for an instance in a child process.
 	isOpening atomic.Bool
 
@@ -45,10 +51,7 @@ type room struct {
 }
 
 func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
-	if isolation := r.application.isolation.Load(); isolation != r.isolation {
-		r.isolation = isolation
-		_, r.isIsolated = (*isolation)[r.config.ID]
-	}
+	r.refreshIsolation()
 	// A released room first receives the results of its tasks.
 	if r.isRemote != r.isIsolated && (r.remote == nil || r.remote.taskCount == 0) {
 		r.discardInstances()
@@ -58,11 +61,21 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	case r.isRemote && event.Kind == app.EventConstructSpeculatively:
 		return nil
 	case r.isRemote:
-		return r.runIsolatedTurn(event, effects)
+		if err := r.runIsolatedTurn(event, effects); !errors.Is(err, errReleased) {
+			return err
+		}
+		return r.RunTurn(event, effects)
 	case r.isLostResult(event):
 		return nil
 	}
 	return r.Room.RunTurn(event, effects)
+}
+
+func (r *room) refreshIsolation() {
+	if isolation := r.application.isolation.Load(); isolation != r.isolation {
+		r.isolation = isolation
+		_, r.isIsolated = (*isolation)[r.config.ID]
+	}
 }
 
 // isLostResult reports whether event is the result of a task that ran in another process than
@@ -83,6 +96,7 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 	event := new(*original)
 	isRetry := false
 	sharedCrashCount := 0
+	var wait memoryWait
 	for event.Failure == nil && !r.isLostResult(event) {
 		isNew := r.remote == nil
 		if isNew {
@@ -90,7 +104,7 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 			// Only a process of its own can fail the event. But that can make all other suspects wait, and one crash
 			// of the shared process interrupts many healthy turns.
 			mayReplaceShared := sharedCrashCount >= 2 || sharedCrashCount == 1 && (*r.isolation)[r.config.ID]
-			if err := r.openRemote(mayReplaceShared); errors.Is(err, errClosed) {
+			if err := r.openRemote(mayReplaceShared, &wait); errors.Is(err, errClosed) || errors.Is(err, errReleased) {
 				return err
 			} else if err != nil {
 				event.Failure = fmt.Errorf("cannot start a process for the isolated room: %w", err)
@@ -98,7 +112,8 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 			}
 		}
 		remote := r.remote
-		wasRunning := remote.process.canRunTurns() || remote.taskCount > 0
+		hadTasks := remote.taskCount > 0
+		wasRunning := remote.process.canRunTurns() || hadTasks
 		if err := remote.runTurn(event, effects, &r.config); !errors.Is(err, errProcessEnded) {
 			return err
 		}
@@ -106,10 +121,11 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 		r.closeRemote()
 		switch {
 		case isNew && remote.process.isMemoryReclaimed.Load():
-			r.waitForMemory()
+			wait.isPending = true
 		case crash.Cause == "":
 		case remote.process.owner == "":
 			r.needsOwnProcess = crash.Room == r.config.ID || crash.Room == "" && (wasRunning || remote.pool.hasRunRecently(remote))
+			r.hasInterruptedTask = hadTasks && r.needsOwnProcess
 			if wasRunning && r.needsOwnProcess {
 				sharedCrashCount++
 			}
@@ -135,16 +151,31 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 	return r.Room.RunTurn(event, effects)
 }
 
-// openRemote sets r.remote. It fails only if the room is closed, or if processes keep failing to start.
-func (r *room) openRemote(mayReplaceShared bool) error {
+// memoryWait is the state of one event's wait for memory.
+type memoryWait struct {
+	// isPending says that the latest attempt lacked memory, so that the next must be delayed.
+	isPending bool
+	deadline  time.Time // zero until the first delay
+}
+
+// openRemote sets r.remote. It fails only if the room is closed or released, if memory
+// is lacking for [Config.MemoryWaitTimeout], or if processes keep failing to start.
+func (r *room) openRemote(mayReplaceShared bool, wait *memoryWait) error {
 	r.isOpening.Store(true)
 	defer r.isOpening.Store(false)
+	initialFaultCount := r.application.pool.faultCount.Load()
 	for startTime := time.Now(); ; {
+		if wait.isPending {
+			if err := r.waitForMemory(wait); err != nil {
+				return err
+			}
+			// Events that were interrupted twice run alone one after another. Each adds a run of main, so they stop once the fault is found.
+			mayReplaceShared = mayReplaceShared && r.application.pool.faultCount.Load() == initialFaultCount
+			r.needsOwnProcess = r.needsOwnProcess && mayReplaceShared
+		}
 		err := r.assignProcess(mayReplaceShared)
 		if errors.Is(err, errNoMemory) {
-			// Another room is taking its turn alone. If all interrupted rooms did so, each would add one run of main.
-			mayReplaceShared, r.needsOwnProcess = false, false
-			time.Sleep(startRetryDelay)
+			wait.isPending = true
 			continue
 		}
 		if err == nil {
@@ -152,14 +183,13 @@ func (r *room) openRemote(mayReplaceShared bool) error {
 		}
 		if err == nil || errors.Is(err, errClosed) {
 			r.needsOwnProcess = false
+			r.hasInterruptedTask = false
 			return err
 		}
 		isStartFailure := r.remote == nil || !r.remote.process.hasStarted.Load() && r.remote.process.waitForEnd().Cause != ""
-		isMemoryReclaimed := r.remote != nil && r.remote.process.isMemoryReclaimed.Load()
+		wait.isPending = r.remote != nil && r.remote.process.isMemoryReclaimed.Load()
 		r.closeRemote()
-		if isMemoryReclaimed {
-			time.Sleep(startRetryDelay)
-		} else if isStartFailure {
+		if isStartFailure && !wait.isPending {
 			r.application.pool.config.Logger.Error("cannot start a process for an isolated room", "room", r.config.ID, "error", err)
 			if time.Since(startTime) >= startRetryDuration {
 				return err
@@ -169,11 +199,21 @@ func (r *room) openRemote(mayReplaceShared bool) error {
 	}
 }
 
-// waitForMemory delays the next start of a process, outside the turn timeout.
-func (r *room) waitForMemory() {
-	r.isOpening.Store(true)
-	defer r.isOpening.Store(false)
+// waitForMemory delays the next start of a process. It returns errReleased or errNoMemory if the wait must end.
+func (r *room) waitForMemory(wait *memoryWait) error {
+	wait.isPending = false
+	if wait.deadline.IsZero() {
+		wait.deadline = time.Now().Add(r.application.pool.config.MemoryWaitTimeout)
+	}
 	time.Sleep(startRetryDelay)
+	r.refreshIsolation()
+	switch {
+	case !r.isIsolated:
+		return errReleased
+	case time.Now().After(wait.deadline):
+		return errNoMemory
+	}
+	return nil
 }
 
 func (r *room) assignProcess(mayReplaceShared bool) (err error) {
@@ -187,6 +227,7 @@ func (r *room) assignProcess(mayReplaceShared bool) (err error) {
 	r.remote, err = r.application.pool.addInstance(instanceRequest{
 		room: r.config.ID, group: r.application.getSharedGroup(r.config.ID), isConfirmed: isConfirmed,
 		prefersShared: prefersShared, mayReplace: r.mayReplace, mayReplaceShared: mayReplaceShared,
+		mayInterruptTurn: r.needsOwnProcess && r.hasInterruptedTask,
 	})
 	return err
 }

@@ -120,6 +120,8 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 		time.Sleep(time.Hour)
 	case "retain":
 		retainedBlocks <- bytes.Repeat([]byte("x"), retainedBlockSize)
+	case "sleep":
+		time.Sleep(100 * time.Millisecond)
 	case "hang":
 		time.Sleep(time.Hour)
 	}
