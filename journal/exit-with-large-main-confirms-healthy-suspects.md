@@ -15,8 +15,8 @@ fits, an event that was interrupted twice takes the shared one's memory. A share
 With 60 busy rooms and a `main` of 350 MB and 1 s, one run each: a healthy room was confirmed and unusable before, and only the faulty one is confirmed now.
 One socket closed in both runs.
 
-**Cost.** If only one process fits, each fault makes the host's other isolated rooms wait for `main` two or three times, and a suspect's event runs three times
-before it fails. A fault outside turns is then not confirmed. If none fits, isolated rooms cannot run on that host, and their events wait.
+**Cost.** If only one process fits, each fault makes the host's other isolated rooms wait for `main` [at least twice](busy-room-keeps-the-only-isolated-process.md), and a suspect's event runs three times
+before it fails. A fault outside turns is then not confirmed. If none fits, isolated rooms cannot run on that host, and their events [wait for up to 5 minutes](released-room-waits-for-memory-forever.md).
 
 **Test.** `TestExitConfirmsNoHealthySuspectIfOnlyOneProcessFits`, `TestMemoryOfMainDoesNotCountAgainstAConfirmedRoom`,
 `TestGrowthOfTheHostConfirmsNoSuspectWithALargeMain`, `TestKilledIdleSharedProcessIsRestarted`.

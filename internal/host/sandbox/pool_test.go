@@ -1,6 +1,7 @@
 package sandbox_test
 
 import (
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -99,4 +100,19 @@ func TestHealthyRoomThatRanLastWaitsForNoProcessAfterATimersPanic(t *testing.T) 
 	f.openRoom("test/faulty").sendFrame("timer")
 	require.Eventually(t, func() bool { return syscall.Kill(startedPIDs[1], 0) != nil }, time.Minute, time.Millisecond)
 	require.Contains(t, startedPIDs, healthy.getPID(), "the healthy room waited for a new process")
+}
+
+func TestSharedProcessesHaveFinishedMainWhenTheHostCanJoin(t *testing.T) {
+	if knownissue.ExpectFailure(t, "a suspect would wait for main") {
+		return
+	}
+	markerPath := filepath.Join(t.TempDir(), "main-finished")
+	newCustomFixture(t, func(config *sandbox.Config) {
+		arguments := config.NewCommand().Args
+		config.HasSlowStart = true
+		config.NewCommand = func() *exec.Cmd {
+			return exec.Command("sh", append([]string{"-c", `sleep 3; touch "$0"; exec "$@"`, markerPath}, arguments...)...)
+		}
+	})
+	require.FileExists(t, markerPath, "a suspect would wait for main")
 }

@@ -1,0 +1,14 @@
+# The host's garbage left no memory for suspects
+
+**Found by.** An independent tester of [the memory check for child processes](exit-with-large-main-confirms-healthy-suspects.md), a model, on real processes.
+
+**Symptom.** `main` loads 350 MB on hosts of 1 GiB, and each turn allocates 512 KiB of garbage. After one `kill -9`, the healthy suspects no longer answer.
+
+**Cause.** Child processes get what the host leaves free, but the host's collector let its heap double regardless of them.
+
+**Fix.** The pool reports the memory that its processes need, or that a waiting room needs. The host lowers its collector's limit by that much, but keeps it an eighth above its live heap.
+A child's garbage may take half of the free memory, where it could take three quarters.
+
+**Cost.** A host or a child that is short of memory collects more often. The CPU time was not measured.
+
+**Test.** `TestHostFreesMemoryForAWaitingRoom`, `TestReservationLowersTheLimitButNotToTheLiveHeap`.
