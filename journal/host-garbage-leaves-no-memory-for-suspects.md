@@ -10,5 +10,6 @@
 A child's garbage may take half of the free memory, where it could take three quarters.
 
 **Cost.** A host or a child that is short of memory collects more often. The CPU time was not measured.
+Several children can still exceed the memory together with their garbage. One is then killed and no room is blamed: 37 times in 30 s with a `main` of 110 MB on 512 MiB, and no socket closed.
 
 **Test.** `TestHostFreesMemoryForAWaitingRoom`, `TestReservationLowersTheLimitButNotToTheLiveHeap`.
