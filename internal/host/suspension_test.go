@@ -10,6 +10,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -103,5 +104,33 @@ func TestLargeRepliesThroughSeveralGatewaysAllArrive(t *testing.T) {
 		require.Empty(t, s.detaches)
 		require.Len(t, s.listOutputs(protocol.OutputSend), queryCount)
 		s.requireCounts(queryCount * len(streams))
+	}
+}
+
+func TestLargeRepliesThroughSeveralGatewaysAllArriveAfterAMove(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the stream has lost output`) {
+		return
+	}
+	c := newCluster(t)
+	owner, target := c.addHost(Config{}), c.addHost(Config{})
+	var streams []*testStream
+	for _, bytesPerSecond := range []int{5e6, 25e6, 25e6, 25e6} {
+		s := c.addGateway().join(testRoom, owner)
+		for _, h := range []*testHost{owner, target} {
+			c.Network.SetRouteBandwidth(h.process.Machine(), string(s.gateway.id), simenv.Bandwidth{BytesPerSecond: bytesPerSecond})
+		}
+		streams = append(streams, s)
+	}
+	const queryCount = 5
+	for _, s := range streams {
+		s.send(slices.Repeat([]string{"add", "get " + strings.Repeat("x", 3<<20)}, queryCount)...)
+	}
+	c.RunFor(300 * time.Millisecond)
+	require.NoError(t, c.startMove(owner, target).wait())
+	for _, s := range streams {
+		hasLostOutput := func() bool { return slices.Contains(s.detaches, protocol.DetachOutputLost) }
+		c.waitUntil("the stream is answered", func() bool { return hasLostOutput() || s.watermark == uint64(len(s.events)) })
+		require.False(t, hasLostOutput(), "the stream has lost output")
+		require.Len(t, s.listOutputs(protocol.OutputSend), queryCount)
 	}
 }
