@@ -32,14 +32,21 @@ const (
 // A permit belongs to its stream until the room has answered, and the joins that arrive until then share it.
 // It then belongs to their sockets, until the output of their open events has left the gateway.
 type permit struct {
-	ticket  admission.Ticket[*permit]
-	host    *hostLink
-	stream  *stream // nil once the room has answered
-	sockets []*socket
+	ticket    admission.Ticket[*permit]
+	host      *hostLink
+	shardPeer *admission.Peer
+	stream    *stream // nil once the room has answered
+	sockets   []*socket
 	// wasUsed is false if all its clients had left before it was granted. Its duration then says nothing about queues.
 	wasUsed bool
 	// linkQueueDelay is that of the link on which the room has answered. After a redirect, that is not the link to host.
 	linkQueueDelay time.Duration
+}
+
+// shardPeers divides the permits of one shard. A missing answer can be due to the shard or to the room alone, as with unreadable data or a
+// slow constructor. The further permits of such a room therefore stall only each other, and never take the probe of the shard's other rooms.
+type shardPeers struct {
+	regular, unanswered admission.Peer
 }
 
 // permitIssuer grants the permits of one loop. They share one limit, whatever their hosts, because they
@@ -48,7 +55,7 @@ type permitIssuer struct {
 	loop    env.Loop
 	queue   admission.Queue[*permit]
 	limit   flow.ConcurrencyLimit
-	shards  map[protocol.ShardID]*admission.Peer
+	shards  map[protocol.ShardID]*shardPeers
 	job     *env.BatchJob
 	backlog joinBacklog
 	// cooldownCount permits have ended, but still count against limit.
@@ -56,7 +63,7 @@ type permitIssuer struct {
 }
 
 func newPermitIssuer(loop env.Loop) *permitIssuer {
-	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*admission.Peer{}}
+	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*shardPeers{}}
 	issuer.limit = flow.ConcurrencyLimit{Min: loopPermitCeiling, Target: joinQueueTarget}
 	issuer.job = env.NewBatchJob(loop, issuer.grantPermits)
 	return issuer
@@ -86,9 +93,9 @@ func (i *permitIssuer) getJoinTimeout() time.Duration {
 	return i.backlog.getTimeout(i.queue.CountWaitingAt(admission.Join))
 }
 
-func (i *permitIssuer) getShardPeer(shard protocol.ShardID) *admission.Peer {
+func (i *permitIssuer) getShardPeers(shard protocol.ShardID) *shardPeers {
 	if i.shards[shard] == nil {
-		i.shards[shard] = new(admission.Peer)
+		i.shards[shard] = new(shardPeers)
 	}
 	return i.shards[shard]
 }
@@ -177,7 +184,7 @@ func (p *permit) markStalledPeer(now env.Instant) {
 	case !p.host.isEstablished() || now.Sub(p.host.link.LastReceived()) > permitTimeout/2:
 		p.host.permitPeer.MarkStalled()
 	default:
-		p.stream.shardPeer.MarkStalled()
+		p.shardPeer.MarkStalled()
 	}
 }
 
@@ -189,9 +196,12 @@ func (st *stream) requestPermit(host *hostLink) {
 		return
 	}
 	w := st.worker
-	st.shardPeer = w.permits.getShardPeer(st.room.Shard(max(w.view.DataShardCount(), 1)))
-	p := &permit{stream: st, host: host}
-	p.ticket = admission.Ticket[*permit]{Work: p, Priority: admission.Join, Cost: 1, Peers: []*admission.Peer{&host.permitPeer, st.shardPeer}}
+	st.shardPeers = w.permits.getShardPeers(st.room.Shard(max(w.view.DataShardCount(), 1)))
+	p := &permit{stream: st, host: host, shardPeer: &st.shardPeers.regular}
+	if st.hasUnansweredPermit {
+		p.shardPeer = &st.shardPeers.unanswered
+	}
+	p.ticket = admission.Ticket[*permit]{Work: p, Priority: admission.Join, Cost: 1, Peers: []*admission.Peer{&host.permitPeer, p.shardPeer}}
 	arrivalTime := w.loop.Now()
 	if st.isEnding {
 		p.ticket.Priority = admission.Background
@@ -218,17 +228,26 @@ func (st *stream) completePermit() {
 		if st.host != nil {
 			st.permit.linkQueueDelay = st.host.link.GetQueueDelay()
 		}
-		st.recordPeerProgress(st.permit.host)
+		st.worker.permits.markResponsive(&st.permit.host.permitPeer, st.permit.shardPeer, &st.shardPeers.unanswered)
 		st.releasePermit()
+		st.hasUnansweredPermit = false
 	}
 }
 
 // recordPeerProgress ends the stalls of host and of the room's shard, because they have answered an event.
 func (st *stream) recordPeerProgress(host *hostLink) {
-	for _, peer := range [...]*admission.Peer{&host.permitPeer, st.shardPeer} {
-		if peer != nil && peer.IsStalled() {
-			st.worker.permits.queue.MarkResponsive(peer)
-			st.worker.permits.job.Schedule()
+	st.hasUnansweredPermit = false
+	st.worker.permits.markResponsive(&host.permitPeer)
+	if st.shardPeers != nil {
+		st.worker.permits.markResponsive(&st.shardPeers.regular, &st.shardPeers.unanswered)
+	}
+}
+
+func (i *permitIssuer) markResponsive(peers ...*admission.Peer) {
+	for _, peer := range peers {
+		if peer.IsStalled() {
+			i.queue.MarkResponsive(peer)
+			i.job.Schedule()
 		}
 	}
 }
@@ -236,6 +255,9 @@ func (st *stream) recordPeerProgress(host *hostLink) {
 // releasePermit gives up the stream's permit, or its request for one.
 func (st *stream) releasePermit() {
 	if p := st.permit; p != nil {
+		if p.ticket.HasStarted() && st.worker.loop.Now().Sub(p.ticket.GetAdmissionTime()) >= permitTimeout {
+			st.hasUnansweredPermit = true
+		}
 		st.permit = nil
 		p.stream = nil
 		st.worker.permits.releaseIfUnused(p)

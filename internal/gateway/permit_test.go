@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -67,4 +68,53 @@ func TestQueuedLinksDelayTheReuseOfPermits(t *testing.T) {
 	assert.LessOrEqual(t, admittedCount, len(c.gateway.workers)*loopPermitCeiling*int(1+duration/(queueDelay+permitTimeout)))
 	c.Network.Heal()
 	c.waitUntil(func() bool { return !slices.ContainsFunc(clients, func(client *client) bool { return !client.isOpen }) })
+}
+
+// ignoreRooms returns roomCount rooms of the shard of testRoom that the host never answers. It answers all others.
+func (c *cluster) ignoreRooms(roomCount int) (rooms []string) {
+	for index := 0; len(rooms) < roomCount; index++ {
+		if room := protocol.RoomID(fmt.Sprint("board/ignored-", index)); room.Shard(testShardCount) == protocol.RoomID(testRoom).Shard(testShardCount) {
+			rooms = append(rooms, string(room))
+		}
+	}
+	c.host.onAttach = func(a *attachment) {
+		if !slices.Contains(rooms, string(a.Room)) {
+			c.host.acceptAttach(a)
+			c.host.process.AfterFunc(time.Millisecond, func() { a.commitEvents() })
+		}
+	}
+	c.host.isHolding = true
+	return rooms
+}
+
+func TestRoomsThatKeepFailingDoNotBlockTheJoinsOfTheirShard(t *testing.T) {
+	for _, doClientsRetry := range []bool{false, true} {
+		c := startCluster(t, Config{})
+		rooms := c.ignoreRooms(5)
+		for _, room := range rooms {
+			c.dialSocket(room, "")
+			c.RunFor(protocol.StallTimeout + 2*time.Second)
+		}
+		if doClientsRetry {
+			for _, room := range rooms {
+				c.dialSocket(room, "")
+			}
+		}
+		c.RunFor(3 * permitTimeout)
+		assert.True(t, c.openSocket(testRoom).isOpen, "doClientsRetry is %t", doClientsRetry)
+	}
+}
+
+func TestFirstJoinsOfFailingRoomsDoNotBlockTheJoinsOfTheirShard(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the join of the responsive room still waits`) {
+		return
+	}
+	c := startCluster(t, Config{})
+	for _, room := range c.ignoreRooms(2) {
+		c.dialSocket(room, "")
+		c.RunFor(2 * permitTimeout)
+	}
+	client := c.dialSocket(testRoom, "")
+	c.RunFor(3 * permitTimeout)
+	assert.True(t, client.isOpen, "the join of the responsive room still waits")
 }

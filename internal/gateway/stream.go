@@ -9,7 +9,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
-	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -58,13 +57,14 @@ type stream struct {
 
 	openSocketCount  int // sockets that can still get output
 	waitingJoins     *deque.Deque[*httpConn]
-	pendingOpenCount int             // open events in events
-	permit           *permit         // or nil
-	shardPeer        *admission.Peer // nil before its first permit
+	pendingOpenCount int         // open events in events
+	permit           *permit     // or nil
+	shardPeers       *shardPeers // nil before its first permit
 	lastUsed         env.Instant
 
 	shard protocol.ShardID // valid while host is set
 
+	hasUnansweredPermit             bool // the room has answered nothing since a permit that lasted for permitTimeout
 	isListedAsBlocked               bool // in host.blockedStreams
 	isTicking, isBusy, isSendQueued bool
 	holdsPresence                   bool // relayed values can wait for the stream's next message
@@ -84,6 +84,7 @@ func (w *worker) openStream(room protocol.RoomID) *stream {
 		st.epoch, st.owner, st.previousOwner = previous.epoch, previous.owner, previous.previousOwner
 		st.hasPredecessor = true
 		previous.removeFromWorker()
+		st.hasUnansweredPermit = previous.hasUnansweredPermit
 	}
 	w.streamsByRoom[room], w.streamsByID[st.id] = st, st
 	st.markUsed()
