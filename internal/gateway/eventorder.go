@@ -19,6 +19,8 @@ const (
 	// A reordering decodes backlogs up to maxPromotedFrames per socket, and maxPromotedEvents in all.
 	maxPromotedFrames = 128
 	maxPromotedEvents = 4096
+	// maxClosesPerRound bounds the closes that precede a waiting edit.
+	maxClosesPerRound = 4
 )
 
 // reordering keeps one sender's events from delaying the others, whatever their turns cost.
@@ -84,7 +86,8 @@ func (st *stream) countFixedEvents() (count int) {
 }
 
 // computeRounds returns the round in which each event should run, which is 0 for a sender's share. A round
-// has as many requests, and as many opens, as there are sockets with frames. It has as many closes as there are open ones among those.
+// has as many requests, and as many opens, as there are sockets with frames. It has as many closes as there are open ones among those,
+// up to maxClosesPerRound.
 func computeRounds(events []retainedEvent) []int {
 	type senderState struct{ eventCount, round int }
 	senders := map[*socket]senderState{}
@@ -99,7 +102,7 @@ func computeRounds(events []retainedEvent) []int {
 			openSenderCount++
 		}
 	}
-	closeWeight, closeCount := max(1, openSenderCount), 0
+	closeWeight, closeCount := min(max(1, openSenderCount), maxClosesPerRound), 0
 	weight, openCount, requestCount := max(1, len(senders)), 0, 0
 	getRound := func(index int) int { return max(0, index+1-maxUnsentFrames) }
 	rounds := make([]int, len(events))
@@ -215,7 +218,8 @@ func (st *stream) promoteBacklogs(runningSocket protocol.SocketID) {
 			}
 		}
 	}
-	if len(sockets) == 0 || !hasExcess && max(int(st.unsentRequestCount), closeCount) <= maxUnsentFrames*len(isVisited) {
+	hasExcess = hasExcess || closeCount > maxUnsentFrames*min(len(isVisited), maxClosesPerRound)
+	if len(sockets) == 0 || !hasExcess && int(st.unsentRequestCount) <= maxUnsentFrames*len(isVisited) {
 		return
 	}
 	frameLimit := int32(min(maxPromotedFrames, maxPromotedEvents/len(isVisited)))

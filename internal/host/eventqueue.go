@@ -23,6 +23,8 @@ type queuedEvent struct {
 	isRepeated bool
 	// repetitionStartTime is the start of the batch that set isRepeated.
 	repetitionStartTime env.Instant
+	// extensionDeadline is when a stream's end stops getting extended time slices, or zero before the first.
+	extensionDeadline env.Instant
 }
 
 // hasBegun reports whether the event has had a turn, or an attempt at one, that its next turn depends on.

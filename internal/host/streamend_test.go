@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,5 +44,35 @@ func TestPreemptionOfAStreamEndKeepsTheOrderOfEachGateway(t *testing.T) {
 			seqs = append(seqs, event.Seq)
 		}
 		require.Equal(t, test.expectedSeqs, seqs, name)
+	}
+}
+
+func TestTimeSliceOfAStreamEndIsExtendedWithinLimits(t *testing.T) {
+	const startTime = env.Instant(time.Minute)
+	for name, test := range map[string]struct {
+		inputKind                           protocol.EventKind
+		runTime, otherWait, extensionPeriod time.Duration
+		isPreemptionExpected                bool
+	}{
+		"for an open":                {inputKind: protocol.EventOpen},
+		"for a request":              {inputKind: protocol.EventRequest},
+		"for a close":                {inputKind: protocol.EventClose, isPreemptionExpected: true},
+		"after the extended slice":   {inputKind: protocol.EventOpen, runTime: awaitedEndTimeSlice, isPreemptionExpected: true},
+		"after another event's wait": {inputKind: protocol.EventOpen, otherWait: awaitedEndTimeSlice, isPreemptionExpected: true},
+		"after the extension period": {inputKind: protocol.EventOpen, extensionPeriod: maxExtensionPeriod, isPreemptionExpected: true},
+	} {
+		queue := eventQueue{events: []queuedEvent{
+			{Event: app.Event{Gateway: 1, Kind: app.EventStreamEnd}, stream: newStream(nil, protocol.StreamState{}), isRepeated: true},
+			{Event: app.Event{Gateway: 1, Kind: app.EventInput, Input: protocol.Event{Kind: test.inputKind}}},
+			{Event: app.Event{Gateway: 2, Kind: app.EventInput}, arrivalTime: startTime},
+		}}
+		queue.events[0].repetitionStartTime = startTime.Add(-streamEndTimeSlice)
+		queue.preemptStreamEnd(startTime)
+
+		now := startTime.Add(test.extensionPeriod)
+		queue.events[0].repetitionStartTime = now.Add(-max(test.runTime, streamEndTimeSlice))
+		queue.events[2].arrivalTime = now.Add(-test.otherWait)
+		queue.preemptStreamEnd(now)
+		require.Equal(t, test.isPreemptionExpected, queue.events[0].Gateway == 2, name)
 	}
 }

@@ -11,7 +11,37 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
+
+// Each batch takes 2 ms to reach a worker and return, as on a saturated machine.
+func TestClosesOfAnIsolatedGatewayBarelyDelayARoom(t *testing.T) {
+	t.Parallel()
+	const socketCount = 1600
+	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: 2, computeLatency: simenv.Latency{Min: 2 * time.Millisecond}})
+	r := countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}
+	editor := r.dialClient("")
+	r.gatewayIndex = 1
+	for range socketCount {
+		r.dialClient("")
+	}
+	c.world.RunFor(5 * time.Second)
+	heal := c.blockRoutes(func(from, to *machine) bool { return from.name == "gateway-1" || to.name == "gateway-1" })
+	c.world.RunFor(2 * protocol.HandoffDeadline)
+	heal()
+
+	countMessages := func(kind string) int {
+		return slicesx.Count(editor.messages, func(message string) bool { return strings.HasPrefix(message, `{"type":"`+kind) })
+	}
+	for index := range 20 {
+		editor.Send([]byte(`{"op":"put","id":1,"key":"k","value":1}`), false)
+		c.world.RunFor(250 * time.Millisecond)
+		require.Equal(t, index+1, countMessages("ack"), "after %d leaves", countMessages("leave"))
+	}
+	require.Equal(t, socketCount, countMessages("leave"))
+}
 
 // slowCloseRoom is a burstRoom whose close handlers take closeCost. It stores its opens and closes, and answers the frame "log" with them.
 type slowCloseRoom struct {
@@ -46,6 +76,7 @@ func (h *slowCloseRoom) OnFrame(room roomd.Object, socket roomd.Socket, frame ro
 func (s *burstScenario) addSlowCloseHost(name string, closeCost time.Duration) {
 	handler := &slowCloseRoom{closeCost: closeCost}
 	handler.process = s.startCustomHost(s.t, name, &roomd.Type{Name: "burst", New: func(roomd.Object) (roomd.Handler, error) { return handler, nil }})
+	s.owner = handler.process
 	s.world.RunFor(time.Second)
 }
 
@@ -129,4 +160,85 @@ func TestClosesOfLeavingViewersShareTimeWithTheEditorsOfTheirGateway(t *testing.
 			require.Len(t, s.readLog(editors[0]), 2*viewerCount+len(editors), "the opens and closes")
 		})
 	}
+}
+
+func TestClosesOfLeavingViewersShareTimeWithManyEditors(t *testing.T) {
+	t.Parallel()
+	const viewerCount, editorCount = 150, 60
+	s := startSlowCloseScenario(t, 100*time.Millisecond)
+	var clients []*burstClient
+	for range viewerCount + editorCount {
+		clients = append(clients, &burstClient{recordingClient: s.dialTarget("/rooms/burst/a", "")})
+	}
+	s.world.RunFor(3 * time.Second)
+	for _, viewer := range clients[:viewerCount] {
+		viewer.Conn().Abort()
+	}
+	for range 20 {
+		for _, editor := range clients[viewerCount:] {
+			require.Zero(t, editor.closeCode)
+			editor.sendFrames(1, 0)
+		}
+		s.world.RunFor(time.Second)
+	}
+	s.world.RunFor(15 * time.Second)
+	require.Len(t, s.readLog(clients[viewerCount]), 2*viewerCount+editorCount, "the opens and closes")
+}
+
+// endStreamOfViewers pauses the host until gateway 1 has closed its viewers. It returns editors that have then joined through gateway 0.
+func (s *burstScenario) endStreamOfViewers(viewerCount, editorCount int) (editors []*burstClient) {
+	s.gatewayIndex = 1
+	var viewer *recordingClient
+	for range viewerCount {
+		viewer = s.dialTarget("/rooms/burst/a", "")
+	}
+	s.world.RunFor(3 * time.Second)
+	s.owner.Pause()
+	s.world.RunFor(3 * time.Second)
+	s.owner.Resume()
+	require.NotZero(s.t, viewer.closeCode)
+	s.gatewayIndex = 0
+	for range editorCount {
+		editors = append(editors, &burstClient{recordingClient: s.dialTarget("/rooms/burst/a", "")})
+	}
+	s.world.RunFor(500 * time.Millisecond)
+	return editors
+}
+
+func TestJoinBehindAStreamEndSucceedsInABusyRoom(t *testing.T) {
+	t.Parallel()
+	s := startSlowCloseScenario(t, 25*time.Millisecond)
+	editors := s.endStreamOfViewers(200, 8)
+	joiner := s.joinRoom(1)
+	for range 100 {
+		for _, editor := range editors {
+			if len(editor.messages) == editor.sentCount {
+				editor.sendFrames(1, 10*time.Millisecond)
+			}
+		}
+		s.world.RunFor(125 * time.Millisecond)
+	}
+	require.Zero(t, joiner.closeCode)
+	require.NotEmpty(t, s.readLog(joiner))
+}
+
+func TestJoinsBehindALongStreamEndCloseNoEditorOfAnotherGateway(t *testing.T) {
+	t.Parallel()
+	s := startSlowCloseScenario(t, 50*time.Millisecond)
+	editors := s.endStreamOfViewers(500, 6)
+	s.gatewayIndex = 1
+	const period = 125 * time.Millisecond
+	var maxWait time.Duration
+	for index := range 240 {
+		if index%8 == 0 {
+			s.dialTarget("/rooms/burst/a", "")
+		}
+		for _, editor := range editors {
+			require.Zero(t, editor.closeCode)
+			maxWait = max(maxWait, time.Duration(editor.sentCount-len(editor.messages))*period)
+			editor.sendFrames(1, 10*time.Millisecond)
+		}
+		s.world.RunFor(period)
+	}
+	require.Less(t, maxWait, 5*time.Second)
 }
