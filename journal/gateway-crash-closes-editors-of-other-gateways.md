@@ -14,6 +14,6 @@ Two orders remain. A gateway's next stream stays behind its end, because the hea
 The sockets of a restored backup close before any other event.
 
 **Cost.** Handlers can see some of a crashed gateway's sockets closed and others open. The closes take longer in a busy room.
-If a live gateway ends its stream, its own next joins still wait for all of the closes. In the tester's scenario no editor closed, and the slowest edit took 155 ms, in one run.
+If a live gateway ends its stream, its own next joins still wait for all of the closes, which then [get more time](busy-room-blocks-joins-of-a-live-gateway.md). In the tester's scenario no editor closed, and the slowest edit took 155 ms, in one run.
 
 **Tests.** `TestClosesOfACrashedGatewayShareTimeWithOtherGateways`, which includes a resume and a move during the closes, and `TestPreemptionOfAStreamEndKeepsTheOrderOfEachGateway`.
