@@ -16,6 +16,7 @@ so each answered end admitted more joins to a host that committed nothing: 56 of
 **Cost.** A stalled shard gets two probes per loop instead of one.
 
 **Still open.** A gateway cannot tell a room's first missing answer from its shard's. If a second such room becomes the probe, the shard's joins through that loop wait until it answers, for up to 10 s per room,
-unless another room of the shard commits an event of that loop. A slow `New` has the same effect. Probes that expire [failed earlier](admission.md#joins). A fix needs the host to report whether the shard answers.
+unless another room of the shard commits an event of that loop. A slow `New` looks the same to the gateway: in one run beside two constructors of 4 s,
+one of six other joins through their gateway waited until the first had returned, and none of six through another gateway did. Probes that expire [failed earlier](admission.md#joins). A fix needs the host to report whether the shard answers.
 
 **Tests.** `TestRoomsThatKeepFailingDoNotBlockTheJoinsOfTheirShard`. `TestFirstJoinsOfFailingRoomsDoNotBlockTheJoinsOfTheirShard` is an expected failure.
