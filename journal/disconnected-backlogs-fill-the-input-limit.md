@@ -16,9 +16,15 @@ the frames of a sender that left with a Close frame no longer expired ahead of t
 | FIN behind a Close frame | The connection stays open, and gets the echo once the backlog has committed. |
 | Any other FIN, or a reset | The socket outlives its connection and discards output. Its close event follows its last frame. What has not left the gateway 10 s after the loss expires. |
 
+That was not enough for a series of new senders, one per 0.3 s with 30,000 frames of 1 ms, whether they disconnected or not. Backlogs kept the limit full, each newcomer's first read of 16 KiB exceeded it,
+and the editor closed behind those reads. The last eighth of the limit is therefore reserved for sockets without a backlog, which are then read 1 KiB at a time.
+The editor's longest wait on real processes is now 0.3 s. A reserve of a quarter was tried first. It closed a fast sender in a test with a small limit, probably because the input fell below the threshold of backpressure.
+
 Exempting closed sockets' frames from the limit was rejected: a series of short connections could take the memory of the whole loop.
 
 **Cost.** A disconnected socket counts against the socket limits of its room and gateway while it has a backlog, for up to 10 s. Its backlog is also dropped if its room lacks an owner for 2 s.
 If the backlog of a reset connection expires, `OnClose` has code 1006, even if a Close frame was among the dropped input.
+
+**Still open.** By calculation, the reserve covers about 128 fast senders in one room and gateway. With TLS it covers about eight, because a record of 16 KiB is decrypted whole. Beyond that, an editor waits behind their reads again.
 
 **Tests.** `TestBacklogsOfDisconnectedSendersDoNotBlockAnEditor` and those of `internal/gateway/disconnect_test.go`.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -77,7 +78,8 @@ func TestDeferredBacklogOfALostConnectionExpires(t *testing.T) {
 	a := c.grantCredit(10, 1)
 	sender.Conn().Write(slices.Concat(encodeFrames(1000, 200), encodeFrames(0, 8000)))
 	c.waitUntil(func() bool { return len(a.events) > 200 })
-	sender.Conn().Abort()
+	// Unlike Abort, this also reaches a paused reader, as a real reset does.
+	c.Network.ResetConnections(func(dialer, _ *simenv.Process) bool { return dialer == c.clientProcess })
 	c.RunFor(protocol.StallTimeout + time.Second)
 	assert.Equal(t, "close 1006", a.describeEvents()[len(a.events)-1])
 	assert.Zero(t, c.gateway.connectionCount.Load())
@@ -105,4 +107,19 @@ func TestHalfClosedClientGetsTheEchoAfterABacklogThatOutlastsThePeerTimeout(t *t
 	sender.Conn().(interface{ CloseWrite() }).CloseWrite()
 	c.RunFor(protocol.StallTimeout)
 	assert.Equal(t, websocket.AppendFrame(nil, websocket.OpClose, closeStatus), conn.written)
+}
+
+func TestSeriesOfNewFastSendersClosesNoEditor(t *testing.T) {
+	c := startCluster(t, Config{RoomInputLimit: 1 << 20})
+	editor := c.openSocket(testRoom)
+	c.grantCredit(1, 1)
+	defer c.grantCredit(0, 1)
+	for range 100 {
+		c.openSocket(testRoom).Conn().Write(encodeFrames(3, 10_000))
+		if c.getStream(testRoom).sockets.sockets[0].inputBytes == 0 {
+			editor.sendText("edit")
+		}
+		c.RunFor(300 * time.Millisecond)
+		require.False(t, editor.isClosed(), editor.reason)
+	}
 }

@@ -47,6 +47,12 @@ func (b *inputBudget) getReadSize(maxSize, socketCount int) int {
 	return max(minReadSize, min(maxSize, share, b.events.parent.getFreeBytes(), b.reassembly.getFreeBytes()))
 }
 
+// getUnreservedBytes omits the last eighth of the room's limit, which is reserved for reads of minReadSize by sockets without a backlog.
+// Backlogs of small frames take long to run. If they filled the limit, every other socket would wait for them.
+func (b *inputBudget) getUnreservedBytes() int {
+	return b.events.limit - b.events.limit/8 - b.events.used
+}
+
 // hasBackpressure reports whether further input waits because of its own room: over
 // half of the room's limit is in use, or its sockets contend while the loop has memory.
 func (b *inputBudget) hasBackpressure(isContended bool) bool {

@@ -49,9 +49,9 @@ func (s *socket) GetReadLimit() int {
 	case !s.tryAdmitRead(s.lastActive):
 	case s.backlog != nil:
 		s.backlog.beginLargeRead()
-		return st.input.getReadSize(min(st.input.frames.getFreeBytes(), st.worker.config.SocketInputLimit-s.inputBytes), st.sockets.Len())
+		return st.input.getReadSize(min(st.input.frames.getFreeBytes(), st.input.getUnreservedBytes(), st.worker.config.SocketInputLimit-s.inputBytes), st.sockets.Len())
 	default:
-		return max(st.input.getReadSize(maxReadSize, st.sockets.Len()), s.reservation.getGrantedSize()-s.decoder.Buffered())
+		return max(st.input.getReadSize(min(maxReadSize, st.input.getUnreservedBytes()), st.sockets.Len()), s.reservation.getGrantedSize()-s.decoder.Buffered())
 	}
 	s.isPaused = true
 	s.hasMetBackpressure = true
@@ -90,7 +90,7 @@ func (s *socket) tryAdmitRead(now env.Instant) bool {
 	case s.inputBytes >= st.worker.config.SocketInputLimit || s.download.isPausingInput():
 		return false
 	case s.backlog != nil:
-		return st.input.reassembly.checkFreeBytes(st.worker.loop.Now()) // it can end in a partial message
+		return st.input.getUnreservedBytes() > 0 && st.input.reassembly.checkFreeBytes(st.worker.loop.Now()) // it can end in a partial message
 	}
 	return s.decoder.Buffered() < minReadSize || s.tryReserve(s.getFirstReservation())
 }
