@@ -8,6 +8,9 @@
 
 **Fix.** `EraseLog` also discards the shard's entries that were applied before the request, once its checkpoint covers them. Every store does so, so no later leader has them.
 
-**Cost.** A follower that lacks one of those entries needs a snapshot of the shard.
+The first version also discarded entries that a follower lacked. A tester showed that each request of one `erase` then made a restarted store begin another
+snapshot, 47 in one run. A leader now keeps such entries. The command's last round follows every store's reply, so it discards those of the erased room.
 
-**Test.** `TestStoreWithAnOldDiskDoesNotReceiveAnErasedValue` in `internal/store`.
+**Cost.** A follower that lacks one of those entries needs a snapshot of the shard if the leader changes.
+
+**Test.** `TestStoreWithAnOldDiskDoesNotReceiveAnErasedValue` and `TestErasureKeepsTheEntriesThatAFollowerLacks` in `internal/store`.

@@ -86,13 +86,8 @@ func TestStoreWithAnOldDiskDoesNotReceiveAnErasedValue(t *testing.T) {
 	deletion.Batch.Writes = []protocol.Write{{Kind: protocol.WriteDeleteRange, Key: []byte("0"), Value: []byte("9")}}
 	c.executeAll(commit, deletion)
 	c.world.RunFor(time.Second)
-	identity := protocol.Identity{Node: "admin", Role: protocol.RoleAdmin, Incarnation: 1, Cluster: c.controller.View().Cluster}
-	endpoint := link.NewEndpoint(c.world.NewProcess("admin"), identity, nil, slog.New(slog.DiscardHandler))
 	for _, target := range c.nodes {
-		var handler eraseReplyHandler
-		endpoint.Dial(target.config.ListenAddress, 0, protocol.ClassData, &handler).Send(&protocol.EraseRequest{Shard: room.Shard(dataShardCount), Room: room})
-		c.waitUntil(func() bool { return handler.reply != nil })
-		require.Empty(t, handler.reply.Error)
+		c.eraseRoom(target)
 	}
 	require.False(t, c.hasLoggedValue(commit))
 
@@ -102,6 +97,29 @@ func TestStoreWithAnOldDiskDoesNotReceiveAnErasedValue(t *testing.T) {
 	c.startNode(n)
 	c.waitUntilReady()
 	require.False(t, c.hasLoggedValue(commit), "a leader has sent the erased entry")
+}
+
+func TestErasureKeepsTheEntriesThatAFollowerLacks(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	leader, follower := c.nodes[0], c.nodes[1]
+	c.moveLeaders(leader)
+	c.executeAll(newAcquire(room, hostA))
+	c.powerOff(follower)
+	c.executeAll(newCommit(room, 1, 1), newCommit(room, 1, 2))
+	c.eraseRoom(leader)
+	c.startNode(follower)
+	c.waitUntilReady()
+	require.Zero(t, c.eraseRoom(follower).CopyCount, "the follower has needed a snapshot")
+}
+
+func (c *cluster) eraseRoom(target *storeNode) *protocol.EraseReply {
+	identity := protocol.Identity{Node: "admin", Role: protocol.RoleAdmin, Incarnation: 1, Cluster: c.controller.View().Cluster}
+	endpoint := link.NewEndpoint(c.world.NewProcess("admin"), identity, nil, slog.New(slog.DiscardHandler))
+	var handler eraseReplyHandler
+	endpoint.Dial(target.config.ListenAddress, 0, protocol.ClassData, &handler).Send(&protocol.EraseRequest{Shard: room.Shard(dataShardCount), Room: room})
+	c.waitUntil(func() bool { return handler.reply != nil })
+	require.Empty(c.T, handler.reply.Error)
+	return handler.reply
 }
 
 type eraseReplyHandler struct{ reply *protocol.EraseReply }

@@ -8,6 +8,7 @@ import (
 
 // EraseLog calls done once no file of the log has an entry that was applied before this call.
 // It also discards those entries of shard from memory, because a leader would send them to a store that returns with an old disk.
+// A leader keeps those that a follower lacks. An erasure asks it again after every store has applied the room's commits.
 func (n *Node) EraseLog(shard protocol.ShardID, done func(error)) {
 	var appliedIndex uint64
 	if g := n.groups[shard]; g != nil {
@@ -19,6 +20,9 @@ func (n *Node) EraseLog(shard protocol.ShardID, done func(error)) {
 				checkpointError = ErrBusy
 			}
 			if g := n.groups[shard]; g != nil {
+				if g.leader != nil {
+					appliedIndex = min(appliedIndex, g.estimateReplicatedIndex())
+				}
 				g.log.compactEntries(min(appliedIndex, g.durable.applied.Index))
 			}
 			n.disk.wal.AfterSync(func() {
