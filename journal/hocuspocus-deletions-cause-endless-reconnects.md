@@ -20,7 +20,5 @@ If the omitted acknowledgment was due, the count stayed too high until the clien
 sent `@hocuspocus/server` the same four messages, byte for byte: the token, the state vector, the deletion and the `SyncStep2`. The provider's count was then 1 in the first run, and 2 in the second.
 So two acknowledgments, which that server sends, confirm an edit in flight in the first run. One leaves the count at 1 in the second, and closing each time never lets such a client stay connected.
 Likewise, a `flushDelay` batch that spans the second handshake, begins with a deletion and precedes the `SyncStep2` can equal a counted `Y.Map.set`, and gets a surplus acknowledgment.
-That is a choice, and not a necessity. Withholding the acknowledgment is safe, but a page that sets a map key whenever it connects would then reconnect once a minute and never reach 0.
-Withholding that of a [`SyncStep2` with changes](hocuspocus-queued-edits-confirm-unsent-edits.md) does not cover it, because the batch has brought them all.
 
 **Tests.** `TestClientThatEditsInEveryHandshakeStaysConnected`, `TestOmittedAcknowledgmentIsFollowedByARecount`. `TestCountedDeletionInASecondHandshakeIsAcknowledged` is an expected failure.

@@ -18,20 +18,21 @@ The room therefore also classifies the first update after a `SyncStep2` with cha
 repeats a stored deletion, or precedes the `SyncStep2` and looks like any `Y.Map.set`. It gets no acknowledgment, and its socket closes with 1013 after 1 s without an update.
 Closing at once would have kept a client that edits continuously from staying connected. Until that close, the count can be too high by one.
 
-**Unsent batches.** A begins a batch, the handshake resets the count, and B joins that batch after the `SyncStep2`. Its acknowledgment made the count 0 while B was unsent.
-This entry called that unavoidable, because the handshake must be acknowledged. Another tester, a model, noted that a later handshake can do that instead.
-The acknowledgment of a `SyncStep2` with changes that the document lacks now waits for the next update, which is that batch or shows that there was none. After 1 s without one, the socket closes with 1013.
+**Still open.** In each case the server receives the same bytes as from a provider that has no other edit, whose count must reach 0.
+Both were run with provider 4.11.0, against roomd and against `@hocuspocus/server` 4.11.0. All four runs ended with a count of 0, the text `AB` in the client, and `A` on the server.
 
-| Attempt | Result |
-|---|---|
-| Send the acknowledgment after 1 s instead of closing | Not built: it would confirm a batch that is still on a slow uplink. |
-| Always close after 1 s | With provider 4.11.0 and a `flushDelay` of 3 s, a client that kept editing was closed 8 times in 14 s. A repetition within a minute now waits 10 s, and that client was closed 2 or 3 times. |
+| Case | Steps | What the server has received |
+|---|---|---|
+| `forceSync` | The provider sends A and B, and resets its count to 1. The uplink delays B. | A, which it must acknowledge |
+| `flushDelay` | A begins a batch, the handshake resets the count, and B joins that batch after the `SyncStep2`. The provider counts a batch only at its first edit. | A handshake with A, which it or a later handshake must acknowledge |
 
-**Cost of that.** A client whose handshake brings changes, and which then sends nothing, reconnects once. Its count reached 0 after 2.1 to 2.2 s. A client that edits gets the acknowledgment with its first update.
+No server can avoid the first. For the second, 5bff128 withheld the acknowledgment of a `SyncStep2` with changes, closed the socket after 1 s without an update, and acknowledged the next handshake.
+That fixed the case for a `flushDelay` below about 2 s. It was reverted, because a tester, a model, showed two faults on real processes:
 
-**Still open.** `forceSync` resets the count to 1 while A and B are in flight. If the uplink delays B, the server has the same bytes as from a provider with A alone, whose count must reach 0.
-With provider 4.11.0, both roomd and `@hocuspocus/server` 4.11.0 ended with a count of 0, the text `AB` in the client, and `A` on the server. A batch that outlasts the reconnection is also unknown
-to the second handshake, which is empty. The `SyncStep2` that repeats an update above 1 MiB from before the token is acknowledged at once, so that such a client stays connected.
+- Every client that opened a document with local content reconnected, also without `flushDelay`. It and the idle users then lacked each other's awareness for 12 to 15 s.
+- A page with `flushDelay` that edits in `onDisconnect` reconnected every 11 s without end.
 
-**Tests.** `TestQueuedEditOfHocuspocusDoesNotConfirmTheNext`, `TestQueuedDeletionOfHocuspocusIsConfirmedByTheNextHandshake`, `TestBatchThatSpansTheHandshakeIsNotAcknowledged`,
-those in `yjs/batch_test.go`, and one with the real provider in `yjs/test/cluster.test.js`. `TestForceSyncDoesNotConfirmAnUpdateInFlight` is an expected failure.
+Acknowledging after 1 s instead of closing would confirm a batch that is still on a slow uplink.
+
+**Tests.** `TestQueuedEditOfHocuspocusDoesNotConfirmTheNext`, `TestQueuedDeletionOfHocuspocusIsConfirmedByTheNextHandshake`, `TestBatchThatSpansTheHandshakeIsNotAcknowledged`.
+`TestForceSyncDoesNotConfirmAnUpdateInFlight` and `TestHandshakeDoesNotConfirmAnUnsentBatch` are expected failures.

@@ -28,7 +28,6 @@ const (
 	countingUnknownRepetition   // it is like countingUnknownBatch, and may repeat what the document has
 	countingUnknownAfterRecount // it is unknown, and its client cannot be closed again yet
 	countingSyncStep2           // it is included, and is no batch
-	countingSyncStep2WithEdits  // it is like countingSyncStep2, and has changes with which an unsent batch may have begun
 )
 
 // classifyMessage determines whether the provider of c counts the message with changes, which are not stored yet.
@@ -36,8 +35,6 @@ func (d *document) classifyMessage(object roomd.Object, c client, messageType me
 	var err error
 	result := countingSyncStep2
 	switch {
-	case messageType == message.SyncStep2 && c.awaitsBatch && !changes.IsEmpty() && !c.repeatsDroppedUpdate:
-		result = countingSyncStep2WithEdits
 	case messageType == message.SyncStep2:
 	case c.awaitsBatch:
 		result, err = d.classifyLateBatch(object, c, changes)
@@ -47,17 +44,13 @@ func (d *document) classifyMessage(object roomd.Object, c client, messageType me
 	if err != nil || result != countingUnknown && !result.needsRecount() {
 		return result, err
 	}
-	switch isRecounted, err := d.isRecentlyRecounted(object, c, recountReason); {
+	switch isRecounted, err := d.isRecentlyRecounted(object, c); {
 	case !isRecounted:
 		return result, err
 	case result == countingUnknownBatch:
 		return countingIncluded, nil
 	}
 	return countingUnknownAfterRecount, nil
-}
-
-func (c counting) isSyncStep2() bool {
-	return c == countingSyncStep2 || c == countingSyncStep2WithEdits
 }
 
 func (c counting) needsRecount() bool {
@@ -144,7 +137,7 @@ func (c client) classifyUpdate(changes update.Update, documentVector update.Stat
 // acknowledgeUpdate answers a stored update. After an update with countingUnknown, the provider's number
 // is unknown too, so the stored SyncStep2 closes the socket, and the next handshake resets the number.
 func (c client) acknowledgeUpdate() error {
-	if c.awaitsBatch && !c.counting.isSyncStep2() {
+	if c.awaitsBatch && c.counting != countingSyncStep2 {
 		c.awaitsBatch = false
 		if err := ignoreClosedSocket(c.saveAttachment()); err != nil {
 			return err

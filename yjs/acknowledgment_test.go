@@ -23,9 +23,9 @@ func TestQueuedEditOfHocuspocusDoesNotConfirmTheNext(t *testing.T) {
 		author.sendUpdate(encodeInsertion(1, 2, "c"))
 		assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages(), "the provider counts an edit that follows its vector")
 		author.sendMessage(message.SyncStep2, author.content.Encode())
-		assert.Empty(t, author.handleMessages(), `no update has brought "b", which may be in a batch`)
+		assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages())
 		author.sendUpdate(encodeInsertion(1, 3, "d"))
-		assert.Equal(t, []message.Type{message.UpdateStored, message.UpdateStored}, author.handleMessages())
+		assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages())
 		assert.Zero(t, author.CloseStatus())
 	})
 }
@@ -86,7 +86,7 @@ func TestNewDeletionAfterAHandshakeWithOfflineEditsIsAcknowledged(t *testing.T) 
 	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
 		author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")), decodeUpdate(t, encodeDeletion(1, 2, 1)))
 		author.sendUpdate(encodeDeletion(1, 1, 1))
-		assert.Len(t, author.handleMessages(), 2, "expected the acknowledgments of the SyncStep2 and of the deletion")
+		assert.Len(t, author.handleMessages(), 1)
 		room.AdvanceClock(time.Minute)
 		assert.True(t, author.IsOpen())
 	})
@@ -197,8 +197,7 @@ func TestAnswerToTheStateVectorOfAnotherSocketIsNotAcknowledged(t *testing.T) {
 		author.sendMessage(message.SyncStep2, queuedAnswer)
 		assert.Empty(t, author.Receive())
 		author.sendMessage(message.SyncStep2, answer)
-		author.sendUpdate(encodeInsertion(1, 3, "d"))
-		assert.Equal(t, []message.Type{message.UpdateStored, message.UpdateStored}, author.handleMessages())
+		assert.Equal(t, []message.Type{message.UpdateStored}, author.handleMessages())
 		assert.True(t, author.IsOpen())
 	})
 }
@@ -206,8 +205,7 @@ func TestAnswerToTheStateVectorOfAnotherSocketIsNotAcknowledged(t *testing.T) {
 // forceSyncInterval queues a state vector per interval while the provider is offline.
 func TestQueuedStateVectorsOfHocuspocusCauseNoFurtherAcknowledgment(t *testing.T) {
 	roomtest.Run(t, documentType, func(t *testing.T, room *roomtest.Room) {
-		content := syncProvider(t, room.Connect(), yWebsocket, decodeUpdate(t, encodeInsertion(1, 0, "abc"))).content
-		author := connectProvider(t, room.Connect(), hocuspocus, content)
+		author := connectProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
 		for range 3 {
 			author.sendMessage(message.SyncStep1, author.content.ComputeStateVector().Encode())
 		}

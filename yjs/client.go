@@ -48,8 +48,6 @@ type client struct {
 	awaitsSyncStep2 bool
 	// awaitsBatch says that the editor has answered with changes, and that its next update may have begun before that first vector.
 	awaitsBatch bool
-	// withholding says whether the acknowledgment of that answer waits for the next update.
-	withholding withholding
 	// aheadVector has the entries of that first vector that exceeded the document's, up to maxAheadEntries.
 	aheadVector update.StateVector
 	// hadMarker says that the first vector had the document's marker.
@@ -59,8 +57,6 @@ type client struct {
 	resync         resyncState
 	// counting describes the update of the current frame. It is not stored.
 	counting counting
-	// repeatsDroppedUpdate says that the current frame is the SyncStep2 that requiresSyncStep2 awaited. It is not stored.
-	repeatsDroppedUpdate bool
 }
 
 func loadClient(socket roomd.Socket) (client, error) {
@@ -89,9 +85,6 @@ func loadClient(socket roomd.Socket) (client, error) {
 		c.awaitsBatch = !c.awaitsSyncStep2
 		c.hadMarker = len(reader.Data) > 0 && reader.ReadUint8() != 0
 	}
-	if len(reader.Data) > 0 {
-		c.withholding = withholding(reader.ReadUint8())
-	}
 	return c, cmp.Or(reader.Err, err)
 }
 
@@ -114,7 +107,7 @@ func (c client) saveAttachment() error {
 	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.awaitsSyncStep2))
 	attachment = lib0.AppendUints(attachment, c.ambiguousCount, uint64(c.resync), uint64(encodeFlag(c.isTokenLate)))
 	if c.awaitsSyncStep2 || c.awaitsBatch {
-		attachment = append(lib0.AppendBytes(attachment, c.aheadVector.Encode()), encodeFlag(c.hadMarker), byte(c.withholding))
+		attachment = append(lib0.AppendBytes(attachment, c.aheadVector.Encode()), encodeFlag(c.hadMarker))
 	}
 	return c.SetAttachment(attachment)
 }

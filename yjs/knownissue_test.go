@@ -12,6 +12,18 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
+// journal/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
+func TestHandshakeDoesNotConfirmAnUnsentBatch(t *testing.T) {
+	const failure = "the provider's count is zero while it holds a batch"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	// A flushDelay batch began before the handshake. An edit joins it after the SyncStep2, and the provider neither counts nor sends it.
+	const countAfterReset = 1
+	author := connectProvider(t, roomtest.New(t, documentType).Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+	assert.Positive(t, countAfterReset-len(author.handleMessages()), failure)
+}
+
 // journal/hocuspocus-deletions-cause-endless-reconnects.md shows why no server can prevent this.
 func TestCountedDeletionInASecondHandshakeIsAcknowledged(t *testing.T) {
 	const failure = "the provider's count stays above zero until the next recount"

@@ -44,7 +44,7 @@ func (d *document) scheduleRecount(object roomd.Object, author client) error {
 	if !isScheduled && !author.counting.needsRecount() {
 		return nil
 	}
-	identity, err := identifyClient(author.Socket, recountReason)
+	identity, err := identifyClient(author.Socket)
 	if err != nil {
 		return err
 	}
@@ -55,17 +55,8 @@ func (d *document) scheduleRecount(object roomd.Object, author client) error {
 	if dueTime = dueTime.Truncate(time.Millisecond); !dueTime.After(scheduledTime) {
 		return nil
 	}
-	return d.saveRecountTime(object, author.ID(), dueTime)
-}
-
-func (d *document) saveRecountTime(object roomd.Object, socketID string, dueTime time.Time) error {
-	d.recountTimes[socketID] = dueTime
-	return errors.Join(object.Storage().Put(recountKeyPrefix+socketID, lib0.AppendUints(nil, uint64(dueTime.UnixMilli()))), d.scheduleStep(object))
-}
-
-func (d *document) deleteRecountTime(object roomd.Object, socketID string) error {
-	delete(d.recountTimes, socketID)
-	return object.Storage().Delete(recountKeyPrefix + socketID)
+	d.recountTimes[author.ID()] = dueTime
+	return errors.Join(object.Storage().Put(recountKeyPrefix+author.ID(), lib0.AppendUints(nil, uint64(dueTime.UnixMilli()))), d.scheduleStep(object))
 }
 
 // findNextRecount returns the ID of the socket that closes first, and when. The time is zero if there is none.
@@ -81,7 +72,8 @@ func (d *document) findNextRecount() (socketID string, dueTime time.Time) {
 
 // closeForRecount also ends the recount of a socket that has closed meanwhile.
 func (d *document) closeForRecount(object roomd.Object, socketID string) error {
-	if err := d.deleteRecountTime(object, socketID); err != nil {
+	delete(d.recountTimes, socketID)
+	if err := object.Storage().Delete(recountKeyPrefix + socketID); err != nil {
 		return err
 	}
 	socket, err := object.GetSocket(socketID)
@@ -90,20 +82,14 @@ func (d *document) closeForRecount(object roomd.Object, socketID string) error {
 	} else if err != nil {
 		return err
 	}
-	c, err := loadClient(socket)
-	if err != nil {
-		return err
-	} else if c.withholding == withholdingWithTimeout {
-		return c.Close(roomd.CloseTryAgainLater, confirmationReason)
-	}
-	return c.Close(roomd.CloseTryAgainLater, recountReason)
+	return socket.Close(roomd.CloseTryAgainLater, recountReason)
 }
 
-// recountedClient identifies a provider across its sockets, and why one of them closed. clientTag is empty if it shares no awareness.
-type recountedClient struct{ subject, clientTag, closeReason string }
+// recountedClient identifies a provider across its sockets. clientTag is empty if it shares no awareness.
+type recountedClient struct{ subject, clientTag string }
 
-func identifyClient(socket roomd.Socket, closeReason string) (recountedClient, error) {
-	identity := recountedClient{subject: socket.Subject(), closeReason: closeReason}
+func identifyClient(socket roomd.Socket) (recountedClient, error) {
+	identity := recountedClient{subject: socket.Subject()}
 	tags, err := socket.GetTags()
 	if index := slices.IndexFunc(tags, isClientTag); index >= 0 {
 		identity.clientTag = tags[index]
@@ -111,9 +97,9 @@ func identifyClient(socket roomd.Socket, closeReason string) (recountedClient, e
 	return identity, err
 }
 
-// recordRecount follows a close of socket with recountReason or confirmationReason.
-func (d *document) recordRecount(object roomd.Object, socket roomd.Socket, closeReason string) error {
-	identity, err := identifyClient(socket, closeReason)
+// recordRecount follows a close of socket with recountReason.
+func (d *document) recordRecount(object roomd.Object, socket roomd.Socket) error {
+	identity, err := identifyClient(socket)
 	maps.DeleteFunc(d.lastRecountTimes, func(_ recountedClient, closeTime time.Time) bool {
 		return object.Now().Sub(closeTime) >= recountInterval
 	})
@@ -121,7 +107,7 @@ func (d *document) recordRecount(object roomd.Object, socket roomd.Socket, close
 	return err
 }
 
-func (d *document) isRecentlyRecounted(object roomd.Object, c client, closeReason string) (bool, error) {
-	identity, err := identifyClient(c.Socket, closeReason)
+func (d *document) isRecentlyRecounted(object roomd.Object, c client) (bool, error) {
+	identity, err := identifyClient(c.Socket)
 	return err == nil && object.Now().Sub(d.lastRecountTimes[identity]) < recountInterval, err
 }

@@ -102,7 +102,10 @@ func (d *document) finishUpdate(object roomd.Object, author client, changes upda
 		author.resync = resyncIdle
 		return ignoreClosedSocket(author.saveAttachment())
 	}
-	if err := d.answerUpdate(object, author); err != nil {
+	if err := ignoreClosedSocket(d.scheduleRecount(object, author)); err != nil {
+		return err
+	}
+	if err := author.acknowledgeUpdate(); err != nil {
 		return err
 	}
 	return ignoreClosedSocket(d.requestDependencies(object, author.Socket, changes))

@@ -95,8 +95,8 @@ func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status room
 	} else if err == nil && c.resync == resyncRequested {
 		err = refuseUnansweredClose(c, status)
 	}
-	if err == nil && (status.Reason == recountReason || status.Reason == confirmationReason) {
-		err = d.recordRecount(object, socket, status.Reason)
+	if err == nil && status.Reason == recountReason {
+		err = d.recordRecount(object, socket)
 	}
 	if err != nil {
 		return err
@@ -245,7 +245,6 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 			}
 		}
 		c.phase = phaseSynced
-		c.repeatsDroppedUpdate = c.requirement == requiresSyncStep2
 		c.requirement = requiresNothing
 		c.awaitsBatch = c.awaitsBatch || c.awaitsSyncStep2 && (len(c.aheadVector) > 0 || len(changes.Deletions) > 0)
 		c.awaitsSyncStep2 = false

@@ -370,32 +370,6 @@ test("a SyncStep2 that Hocuspocus queued on an earlier socket does not confirm o
   assert.deepEqual([acknowledgedTexts[0], await fetchText(name)], ["bc", "bc"]);
 });
 
-test("a handshake of Hocuspocus does not confirm an edit that joins its flushDelay batch", async (t) => {
-  for (const updateDelayMs of [0, 1500]) {
-    const name = randomUUID();
-    let hasAnswered = false;
-    let sentText = "";
-    class DelayingSocket extends WebSocket {
-      send(data) {
-        const [messageType, syncType] = data.subarray(1 + name.length);
-        const currentText = text.toString();
-        const sendChanges = () => this.readyState === this.OPEN && ((sentText = currentText), super.send(data));
-        if (messageType !== 0 || syncType === 0) return super.send(data);
-        if (syncType === 2) return setTimeout(sendChanges, updateDelayMs);
-        sendChanges();
-        if (!hasAnswered) queueMicrotask(() => text.insert(1, "B"));
-        hasAnswered = true;
-      }
-    }
-    const { provider, text, closeCodes } = openClient(t, "Hocuspocus", name, { flushDelay: 500, WebSocketPolyfill: DelayingSocket });
-    provider.on("open", () => text.length === 0 && text.insert(0, "A"));
-    const acknowledgedTexts = [];
-    provider.on("unsyncedChanges", ({ number }) => number === 0 && acknowledgedTexts.push(sentText));
-    await waitUntil(() => acknowledgedTexts.length > 0);
-    assert.deepEqual([acknowledgedTexts[0], await fetchText(name)], ["AB", "AB"], `close codes: ${closeCodes}`);
-  }
-});
-
 test("an edit that precedes the handshake of y-websocket is stored, unless the client is stale", async (t) => {
   const [client] = await openPair(t, "y-websocket", "early");
   client.provider.on("status", ({ status }) => status === "connected" && client.text.insert(0, "x"));
