@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -83,10 +84,13 @@ func (f devFixture) startDev(flags ...string) (*backgroundProcess, devcluster.Ma
 	return dev, f.readManifest()
 }
 
+// readManifest reads the file as a tool that restarts the nodes does, also while none runs.
 func (f devFixture) readManifest() devcluster.Manifest {
 	f.t.Helper()
-	manifest, err := devcluster.ReadManifest(f.dataDirectory)
+	content, err := os.ReadFile(filepath.Join(f.dataDirectory, devcluster.ManifestName))
 	require.NoError(f.t, err)
+	var manifest devcluster.Manifest
+	require.NoError(f.t, json.Unmarshal(content, &manifest))
 	return manifest
 }
 
