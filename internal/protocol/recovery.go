@@ -57,6 +57,7 @@ type ReplicaReport struct {
 	// History is the replica's argument of [AreHistoriesOrdered].
 	History ForcedRecoveries
 	// FailedGeneration is that of the latest attempted forced recovery after which every voter has answered that it was not forced.
+	// It says nothing about an attempt with another generation, whether higher or lower.
 	FailedGeneration uint64
 }
 

@@ -12,7 +12,11 @@ import (
 // OnAttestation takes the answer of the controller at address.
 func (t *Tracker) OnAttestation(address string, attestation *protocol.Attestation) {
 	t.attestations[address] = *attestation
-	t.generations.Merge(attestation.Generations)
+	for index, generation := range attestation.Generations {
+		if shard := protocol.ShardID(index); generation != 0 && !slices.Contains(t.generations[shard], generation) {
+			t.generations[shard] = append(t.generations[shard], generation)
+		}
+	}
 	if !MustIgnoreRemoteCommits() {
 		t.AddKnownCommits(attestation.Commits)
 	}
@@ -45,7 +49,15 @@ func (t *Tracker) HasUnlistedWitness() bool {
 
 // GetAttestedGeneration returns the highest generation of shard that a controller has stated.
 func (t *Tracker) GetAttestedGeneration(shard protocol.ShardID) uint64 {
-	return t.generations.Get(shard)
+	if len(t.generations[shard]) == 0 {
+		return 0
+	}
+	return slices.Max(t.generations[shard])
+}
+
+// ListAttestedGenerations returns every generation of shard that a controller has stated, in order of arrival. The caller must not modify the result.
+func (t *Tracker) ListAttestedGenerations(shard protocol.ShardID) []uint64 {
+	return t.generations[shard]
 }
 
 // ListWitnessesWithoutGeneration returns the addresses of the controllers that do not attest exactly generation for shard.

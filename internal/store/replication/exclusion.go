@@ -76,15 +76,15 @@ func (n *Node) stopExcludedReplicas() {
 }
 
 func (g *group) stopIfExcluded() {
-	attemptedGeneration := g.env.continuity.GetAttestedGeneration(g.shard)
+	uncheckedAttempts := g.listUncheckedAttempts()
 	switch {
 	case g.phase != phaseRunning:
 	case g.isExcluded():
 		g.env.logger.Warn("stopping a replica that a forced recovery has excluded", "shard", g.shard)
 		g.stopRaft(phaseRecovering)
-	case attemptedGeneration <= max(g.getOwnGeneration(), g.checkedGeneration):
+	case len(uncheckedAttempts) == 0:
 	case isLearner(g.configuration.getReplica(g.id)):
-		g.checkedGeneration = attemptedGeneration // The voters check.
+		g.checkedAttempts.addGenerations(uncheckedAttempts...) // The voters check.
 	default:
 		g.env.logger.Warn("stopping a replica until its peers show that a forced recovery has failed", "shard", g.shard)
 		g.env.continuity.DiscardEvidence(g.shard)
@@ -105,11 +105,9 @@ func (r *recoveryState) resetProgress() {
 
 // discardReportsBeforeAttempt makes a recovering replica ask again, because a voter that has answered may since have been forced.
 func (g *group) discardReportsBeforeAttempt() {
-	if attemptedGeneration := g.env.continuity.GetAttestedGeneration(g.shard); attemptedGeneration > g.checkedGeneration && !g.recovery.isComplete {
-		g.checkedGeneration = attemptedGeneration
-		if attemptedGeneration > g.getOwnGeneration() {
-			clear(g.recovery.reports)
-		}
+	if uncheckedAttempts := g.listUncheckedAttempts(); len(uncheckedAttempts) > 0 && !g.recovery.isComplete {
+		g.checkedAttempts.addGenerations(uncheckedAttempts...)
+		clear(g.recovery.reports)
 	}
 }
 
@@ -117,7 +115,7 @@ func (g *group) discardReportsBeforeAttempt() {
 // replica acknowledged meanwhile. Any member can be the source, and a store answers no query while its recovery is pending.
 func (g *group) listPossibleSources() []protocol.NodeID {
 	r := &g.recovery
-	if r.isComplete || g.env.continuity.GetAttestedGeneration(g.shard) <= max(g.getGeneration(), r.findFailedGeneration()) {
+	if r.isComplete || !r.hasUnresolvedAttempt(g.env.continuity, g.getGeneration()) {
 		return nil
 	}
 	return r.newest.listNodes(func(member protocol.Replica) bool { return r.isUnresponsive(member.Node) })

@@ -157,3 +157,49 @@ func TestReplacedReplicaReportsThatAForcedRecoveryHasFailed(t *testing.T) {
 	require.Empty(t, restarted.getStatus(0).WaitReason)
 	cluster.commitValues(0, 1)
 }
+
+// Restarted controllers have forgotten the first attempt, so a corrected clock gives the second one a lower generation.
+func TestFailedRecoveryWithAHigherGenerationDoesNotMaskAPendingOne(t *testing.T) {
+	for name, firstRestartedIndex := range map[string]int{"all stores restart": 0, "only the source restarts": 2} {
+		t.Run(name, func(t *testing.T) {
+			cluster, a, b, source := startTripleWithTokens(t)
+			for _, w := range cluster.witnesses {
+				w.RecordForcedRecovery(0, protocol.DiskHistory{Generations: protocol.Generations{maxClockGeneration}})
+			}
+			cluster.world.RunFor(time.Second)
+			cluster.waitUntilSettled()
+			cluster.restartWitnesses()
+			for _, store := range cluster.stores[firstRestartedIndex:] {
+				store.kill()
+				store.start()
+				cluster.world.RunFor(time.Second)
+				cluster.waitUntilSettled()
+			}
+
+			cluster.beginPendingRecovery(source)
+			require.Less(t, source.node.groups[0].getOwnGeneration(), uint64(maxClockGeneration))
+			cluster.requireWaitAcrossRestarts("whose outcome is unknown", a, b)
+			source.isDiskFull = false
+			cluster.waitUntilSettled()
+		})
+	}
+}
+
+// The replicas must pass on the attempt that the controllers remember, although an earlier one has a higher generation.
+func TestReplicasReportAFailedRecoveryWithALowerGeneration(t *testing.T) {
+	cluster, restarted, _, stopped := startTripleWithTokens(t)
+	for _, generation := range []uint64{2000, 1000} {
+		cluster.restartWitnesses()
+		cluster.witnesses[0].RecordForcedRecovery(0, protocol.DiskHistory{Generations: protocol.Generations{generation}})
+		cluster.world.RunFor(time.Second)
+		cluster.waitUntilSettled()
+		cluster.world.RunFor(time.Second)
+	}
+
+	stopped.kill()
+	restarted.kill()
+	restarted.start()
+	cluster.world.RunFor(5 * time.Second)
+	require.Empty(t, restarted.getStatus(0).WaitReason)
+	cluster.commitValues(0, 1)
+}

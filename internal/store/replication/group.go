@@ -61,8 +61,8 @@ type group struct {
 
 	// initialFence is nil unless a forced recovery in this process has created the replica.
 	initialFence *protocol.ShardFence
-	// checkedGeneration is that of the latest attempted forced recovery that preceded the replica's creation or its peers' reports.
-	checkedGeneration uint64
+	// checkedAttempts are the attempted forced recoveries that preceded the replica's creation or its peers' reports.
+	checkedAttempts attemptSet
 	// excludingHistory is that of the peer with the highest generation above the replica's own.
 	excludingHistory protocol.ForcedRecoveries
 }

@@ -64,8 +64,8 @@ func (n *Node) sendHeartbeat(p *peer) {
 // A follower that was created after the attempt, or was a learner during it, has no other way to learn the outcome.
 func (n *Node) listFailedRecoveries(leaderships []protocol.Leadership) (recoveries protocol.ForcedRecoveries) {
 	for _, leadership := range leaderships {
-		if g := n.groups[leadership.Shard]; g.leader != nil && g.recovery.failedGeneration != 0 {
-			recoveries = append(recoveries, protocol.ForcedRecovery{Shard: g.shard, Generation: g.recovery.failedGeneration})
+		if g := n.groups[leadership.Shard]; g.leader != nil && len(g.recovery.failedAttempts) > 0 {
+			recoveries = append(recoveries, protocol.ForcedRecovery{Shard: g.shard, Generation: g.chooseFailedGeneration()})
 		}
 	}
 	return recoveries
@@ -93,7 +93,7 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 		} else if leadership.Follower == g.id {
 			g.election.leaderContactAt = n.now
 			g.commitLag.observeProgress(n.now, g.commit, leadership.Commit)
-			g.recovery.failedGeneration = max(g.recovery.failedGeneration, heartbeat.FailedRecoveries.GetLatest(g.shard).Generation)
+			g.recovery.failedAttempts.addGenerations(heartbeat.FailedRecoveries.GetLatest(g.shard).Generation)
 		}
 	}
 }

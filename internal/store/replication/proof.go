@@ -19,7 +19,7 @@ const (
 type restartEvidence interface {
 	HasCurrentToken(replica protocol.ReplicaID, sender protocol.NodeID, report *protocol.ReplicaReport) bool
 	IsWitnessed(shard protocol.ShardID) bool
-	GetAttestedGeneration(shard protocol.ShardID) uint64
+	ListAttestedGenerations(shard protocol.ShardID) []uint64
 }
 
 // evaluateProof compares the reports with the store's evidence.
@@ -34,7 +34,7 @@ func (r *recoveryState) evaluateProof(evidence restartEvidence) proofVerdict {
 	switch {
 	case r.initial.isSoleVoter(r.self.ID): // it would be its own quorum
 		return proofAbsent
-	case evidence.GetAttestedGeneration(r.shard) > max(r.initial.Version>>generationShift, r.findFailedGeneration()):
+	case r.hasUnresolvedAttempt(evidence, r.initial.Version>>generationShift):
 		return proofSuperseded
 	case !r.isConfirmedByQuorum(hasToken):
 		return proofAbsent
@@ -42,18 +42,6 @@ func (r *recoveryState) evaluateProof(evidence restartEvidence) proofVerdict {
 		return proofNeedsWitness
 	}
 	return proofComplete
-}
-
-// findFailedGeneration returns the latest attempted forced recovery that this replica or a member knows to have failed.
-// A witness remembers an attempt for as long as it runs, and a restarted replica has forgotten its outcome.
-func (r *recoveryState) findFailedGeneration() uint64 {
-	generation := r.failedGeneration
-	for _, member := range r.newest.Replicas {
-		if report := r.getReport(member); isReportedIntact(member, report) {
-			generation = max(generation, report.FailedGeneration)
-		}
-	}
-	return generation
 }
 
 // isConfirmedByQuorum reports whether this replica and the voters whose tokens it holds form a quorum.

@@ -67,11 +67,11 @@ func (g *group) advanceRecovery() {
 	if r.isRestartedSoleVoter() {
 		term = max(term, g.chooseSoleVoterTerm())
 	}
-	r.failedGeneration = r.findFailedGeneration()
+	r.failedAttempts = r.listFailedAttempts()
 	if r.newest.hasAllVoters(r.hasAnswered) {
-		r.failedGeneration = max(r.failedGeneration, g.checkedGeneration)
+		r.failedAttempts.addGenerations(g.checkedAttempts...)
 	}
-	g.checkedGeneration = max(g.checkedGeneration, r.failedGeneration)
+	g.checkedAttempts.addGenerations(r.failedAttempts...)
 	r.isComplete, r.votedTerm = true, term
 	g.raiseTerm(term)
 	g.startRaftAfterSecondBatch()

@@ -87,7 +87,7 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		LostLog:       g.getLostLog(),
 		IsDiverged:    g.isDiverged(),
 
-		FailedGeneration: g.recovery.failedGeneration,
+		FailedGeneration: g.chooseFailedGeneration(),
 	}
 }
 

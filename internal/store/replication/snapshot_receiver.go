@@ -183,7 +183,7 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 			g.setDurablePosition(r.position)
 		} else {
 			g = n.addGroup(r.shard, r.position)
-			g.checkedGeneration = n.continuity.GetAttestedGeneration(r.shard)
+			g.checkedAttempts.addGenerations(g.listUncheckedAttempts()...)
 		}
 		g.startRaft()
 		n.disk.countLogBytes(g.appendRecord(g.applied.Index))
