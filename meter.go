@@ -74,9 +74,10 @@ func (r *room) rollbackMeter() {
 }
 
 // checkStorageLimit refuses a value of valueSize bytes for key if it would grow the room beyond its limit.
+// The few bytes of writeAsMigration are exempt, because the object cannot be read or deleted without them.
 func (r *room) checkStorageLimit(key string, valueSize int) error {
 	growth, limit := int64(len(key)+valueSize), r.definition.maxStorageSize
-	if r.meter.size+growth <= limit {
+	if r.meter.size+growth <= limit || r.turn.exemptWriteDepth > 0 {
 		return nil
 	}
 	if previous, found := r.cache.Get(key); found {

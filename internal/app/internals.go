@@ -9,6 +9,7 @@ var Internals struct {
 	// If the frame does not fit in the turn's size, it is sent as a blob, whose data does not count.
 	SendSharedParts func(socket, parts any) error
 	// WriteAsMigration calls write during the turn of the roomd.Object object. Full storage accepts its puts like those of Migrate.
+	// They can also exceed the room's MaxStorageSize.
 	WriteAsMigration func(object any, write func() error) error
 	// DescribeRoom returns the ID and the history of the room of the roomd.Object object, during its turn.
 	DescribeRoom func(object any) (protocol.RoomID, protocol.RoomHistory)
