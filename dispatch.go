@@ -1,11 +1,9 @@
 package roomd
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -28,7 +26,6 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		return nil
 	}
 	r.hasCommittedOutput = false
-	r.takenTimer = timer{}
 	isUnhandled, err := false, event.Failure
 	if err == nil {
 		isUnhandled, err = r.dispatchInTransaction(event, effects)
@@ -50,32 +47,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	if isUnhandled && event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult {
 		effects.Repeat = true
 	}
-	if r.awaitedTimer = r.findAwaitedTimer(event, effects, isUnhandled); r.awaitedTimer.kind != timerNone {
-		effects.Repeat = true
-	}
 	return r.loadError
-}
-
-// findAwaitedTimer returns the timer that event has yet to handle after it has separated that timer's migrations, or zero.
-// A new event would time out again. The close events that those migrations store precede the timer, so event handles them first.
-func (r *room) findAwaitedTimer(event *app.Event, effects *app.Effects, isUnhandled bool) timer {
-	if event.Kind != app.EventAlarm || !followsCompletedMigration(event) {
-		return timer{}
-	}
-	if isUnhandled {
-		return cmp.Or(r.awaitedTimer, r.takenTimer)
-	}
-	isPostponed := effects.AlarmTime > event.Time.UnixMilli()
-	isStoredClose := r.takenTimer.kind == timerClose && r.takenTimer.time == alwaysDue
-	if !isStoredClose || r.takenTimer == r.awaitedTimer || isPostponed {
-		return timer{}
-	}
-	return r.awaitedTimer
-}
-
-// followsCompletedMigration reports whether an earlier attempt at event timed out or ended its process after a Migrate had returned.
-func followsCompletedMigration(event *app.Event) bool {
-	return slices.Contains(event.FailedMigrations, app.CompletedMigration)
 }
 
 // dispatchInTransaction handles event, and the close events that it causes. If one of those needs a child that cannot be
@@ -99,7 +71,6 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 			err = r.commitMigrations(migrations, runTransaction)
 		} else {
 			err = runTransaction(func() error {
-				r.turn.separatesMigrations = followsCompletedMigration(event)
 				if err := r.dispatchEvent(event); err != nil {
 					return err
 				}

@@ -69,30 +69,7 @@ func (o *objectState) migrateSchema() error {
 	if t.migrationDepth == 0 {
 		t.migrations = append(t.migrations, m)
 	}
-	// Such a migration can take time from the rest of the turn, and can commit without it.
-	isSeparable := o.parent != nil && o.definition.Migrate != nil && t.migrationDepth == 0
-	if isSeparable && t.separatesMigrations && !slices.Contains(t.failedMigrations, m.typeName) {
-		_ = r.beginChildMigration(m.typeName) // The handler may hang because of the error that it gets.
-		// The earlier migrations include those of m's ancestors, which may not fit in one turn with m.
-		return r.failTurn(&migrationSizeError{migrations: t.migrations, isAfterTimeout: true})
-	}
-	err := r.runForMigration(m, false, o.runMigration)
-	if isSeparable && err == nil {
-		r.reportCompletedMigration()
-	}
-	return err
-}
-
-// reportCompletedMigration makes the host separate the event's migrations from its handlers if this turn times out.
-// Committing them raises the room's schema, which prevents a rollback of a build that hangs. If the root has yet
-// to commit its own migration, that is therefore reserved for Delete, which would otherwise discard close events.
-func (r *room) reportCompletedMigration() {
-	t := &r.turn
-	if len(t.failedMigrations) > 0 || t.migrations[0].isRoot && len(t.deletingPrefixes) == 0 || r.config.OnChildMigration == nil {
-		return
-	}
-	t.hasReportedCompletion = true
-	r.config.OnChildMigration(app.CompletedMigration)
+	return r.runForMigration(m, false, o.runMigration)
 }
 
 func (o *objectState) newMigration() *migration {
@@ -211,10 +188,6 @@ func (r *room) beginChildMigration(typeName string) error {
 	if slices.Contains(r.turn.failedMigrations, typeName) {
 		return errMigrationInterrupted
 	}
-	// A migration counts as failed only if it has timed out by itself.
-	if r.turn.hasReportedCompletion {
-		typeName = app.CompletedMigration
-	}
 	if r.config.OnChildMigration != nil {
 		r.config.OnChildMigration(typeName)
 	}
@@ -227,14 +200,9 @@ func (r *room) beginChildMigration(typeName string) error {
 type migrationSizeError struct {
 	// migrations is in the order in which the turn ran them.
 	migrations []*migration
-	// isAfterTimeout says that the exceeded limit is instead the turn timeout, in an earlier attempt.
-	isAfterTimeout bool
 }
 
 func (e *migrationSizeError) Error() string {
-	if e.isAfterTimeout {
-		return fmt.Sprintf("roomd: an earlier attempt at this turn timed out, so the migration of object %q commits first", e.migrations[len(e.migrations)-1].path)
-	}
 	return fmt.Sprintf("roomd: the turn exceeds MaxTurnSize together with its %d migrations and its postponed closes", len(e.migrations))
 }
 
@@ -243,7 +211,7 @@ func (t *turn) checkCommitSize() error {
 	if err := t.checkSize(); err != nil || t.migrationDepth > 0 || t.size <= MaxTurnSize {
 		return err
 	}
-	return &migrationSizeError{migrations: t.migrations}
+	return &migrationSizeError{t.migrations}
 }
 
 // commitMigrations repeats the migrations of a transaction that was rolled back, without its event, and stores the
@@ -343,7 +311,7 @@ func (r *room) isBlockedByMigration(event *app.Event, cause error, prefix string
 	if event.Failure == nil {
 		return isCausedByMigration(cause)
 	}
-	if slices.ContainsFunc(event.FailedMigrations, func(typeName string) bool { return typeName != app.CompletedMigration }) {
+	if len(event.FailedMigrations) > 0 {
 		return true // The handler may have timed out or ended its process because of the error that it got for a child.
 	}
 	// The turn timed out or ended its process before any child's migration, so possibly in that of the root.

@@ -134,14 +134,9 @@ func (a *modelApp) recordFailure() {
 
 // recordError notes the failures that the runtime causes without an injected fault.
 func (a *modelApp) recordError(err error) {
-	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText) || strings.Contains(err.Error(), separatedText)
+	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText)
 	if strings.Contains(err.Error(), interruptedText) || a.isRejectionOfFailedMigration(err) {
 		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
-	}
-	for _, path := range modelPaths { // A separate migration begins only after these calls have returned.
-		if strings.Contains(err.Error(), fmt.Sprintf("%q %s", path, separatedText)) {
-			a.loadingCalls[formatModelPath(path)] = append(a.loadingCalls[formatModelPath(path)], a.listCausingCalls()...)
-		}
 	}
 	if strings.Contains(err.Error(), missingTypeText) {
 		a.hasMissingType = true

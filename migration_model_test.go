@@ -27,11 +27,10 @@ var (
 )
 
 const (
-	// The texts identify five errors of the runtime whose types are not exported.
+	// The texts identify four errors of the runtime whose types are not exported.
 	missingTypeText = "is not in ChildTypes"
 	overflowText    = "exceeds MaxTurnSize together"
 	interruptedText = "an earlier attempt at this turn timed out or ended its process"
-	separatedText   = "commits first"
 	rejectedText    = "this migration, or too many of its type, failed in earlier attempts at this turn"
 	// bulkSocketCount sockets with the largest attachment exceed MaxTurnSize if their closes are stored.
 	bulkSocketCount = roomd.MaxTurnSize / roomd.MaxAttachmentSize
@@ -73,22 +72,6 @@ func TestMigrationInvariantsIfStoredClosesDoNotFit(t *testing.T) {
 	require.NotZero(t, inlineCloseCount, "no migration that committed ahead of its event ran its OnClose calls")
 }
 
-// TestMigrationInvariantsAfterTimeouts adds events whose migrations commit in turns of their own.
-func TestMigrationInvariantsAfterTimeouts(t *testing.T) {
-	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount/4; seed++ {
-		if !t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := newMigrationModel(t, seed)
-			m.separatesMigrations = true
-			for socket := range protocol.SocketID(40) {
-				m.runRandomEvents(socket + 41)
-			}
-			m.handleRemainingEvents()
-		}) {
-			return
-		}
-	}
-}
-
 // migrationModel derives the expected state of a room from the facts that its handlers broadcast.
 // A broadcast leaves only with a commit, so the model never sees an attempt that was rolled back.
 type migrationModel struct {
@@ -103,8 +86,6 @@ type migrationModel struct {
 	expectedEvents map[string]string
 	// omitsTypes lets deploys omit a child type.
 	omitsTypes bool
-	// separatesMigrations adds [app.CompletedMigration] to each turn that has no other interruption.
-	separatesMigrations bool
 	// inlineCloseCount counts the OnClose calls that committed in a turn that left its request unhandled.
 	inlineCloseCount int
 }
@@ -252,11 +233,7 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 	if event.FailedMigrations != nil {
 		m.recordInterruptedMigrations()
 	}
-	attempt := event
-	if m.separatesMigrations && event.FailedMigrations == nil {
-		attempt.FailedMigrations = []string{app.CompletedMigration}
-	}
-	effects := m.host.RunTurn(attempt)
+	effects := m.host.RunTurn(event)
 	m.checkFailure(event, effects)
 	// These functions assume more overhead per element than MaxTurnSize does.
 	require.LessOrEqual(m.t, app.MeasureWrites(effects.Writes)+app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)

@@ -41,10 +41,8 @@ type room struct {
 	// closeRetryTimes has, by prefix, when to try again the stored close events of an object that could not be loaded.
 	// It belongs to one build, so it is not stored.
 	closeRetryTimes map[string]int64
-	// takenTimer is the last result of takeDueTimer. awaitedTimer, unless zero, is the one for which the current EventAlarm is repeated.
-	takenTimer, awaitedTimer timer
-	meter                    storageMeter
-	discards                 discardTracker
+	meter           storageMeter
+	discards        discardTracker
 
 	decodedState
 }

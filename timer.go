@@ -68,7 +68,6 @@ func (r *room) takeDueTimer() (due timer, value string) {
 	}
 	value, _ = r.cache.Get(due.toKey())
 	r.deleteTimer(due)
-	r.takenTimer = due
 	return due, value
 }
 

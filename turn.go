@@ -53,10 +53,6 @@ type turn struct {
 	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.
 	blockedCloses    blockedCloses
 	failedMigrations []string
-	// separatesMigrations says that failedMigrations has [app.CompletedMigration], and that the transaction handles the event.
-	separatesMigrations bool
-	// hasReportedCompletion says that the transaction has reported [app.CompletedMigration] to the host.
-	hasReportedCompletion bool
 	// rejection, unless nil, is the last rejected migration that a close event within Delete needed. The transaction cannot commit.
 	rejection *migrationError
 	// exemptSize is the part of size that does not count for the running function. For Migrate it is

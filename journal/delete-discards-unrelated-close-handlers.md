@@ -15,7 +15,7 @@
 
 **Cost.** Up to 21 attempts, where 9 sufficed.
 
-**Still open.** A call that itself needs the failed migration is discarded. It cannot run in this turn, and its object is gone afterwards, so either it or `Delete` must give way. After [one `Migrate` has timed out by itself](migrations-time-out-only-together.md), every pending migration of its type counts as failed. So does every one of their types after eight have failed.
+**Still open.** A call that itself needs the failed migration is discarded. It cannot run in this turn, and its object is gone afterwards, so either it or `Delete` must give way. After a timeout, every pending migration of the last child type counts as failed, [even if they were slow only together](migrations-time-out-only-together.md). So does every one of their types after eight have failed.
 Only running each `Migrate` can tell the healthy ones, and [that exceeded the turn timeout](delete-repeats-failing-migration.md). It would have to span turns.
 
 **Tests.** `TestDeleteRunsCloseHandlersThatNeedNoFailedMigration`. `TestDeleteRunsACloseHandlerThatNeedsAFailedMigration` and `TestDeleteRunsTheCloseHandlerOfAHealthyChildAfterEightFailedMigrations` are expected failures.

@@ -39,8 +39,7 @@ type RoomConfig struct {
 	// error means that the activation has ended; RunTurn must return it.
 	Load func(protocol.KeyRange) (protocol.Page, error)
 	// OnChildMigration, unless it is nil, is called by a turn before it runs the Migrate
-	// function of a child's type, and when it finds a child whose type is missing. typeName can also be [CompletedMigration].
-	// See [Event.RecordInterruption].
+	// function of a child's type, and when it finds a child whose type is missing. See [Event.RecordInterruption].
 	OnChildMigration func(typeName string)
 	// OnConstruction, unless it is nil, is called by a turn before and after the outermost call of a type's New function.
 	OnConstruction func(isRunning bool)
@@ -64,8 +63,7 @@ func (c *RoomConfig) RunInBackground(work func()) {
 type Room interface {
 	// RunTurn handles event and then appends its effects to effects, which it does
 	// not touch earlier. A failed handler is not an error: the turn is rolled back
-	// and the effects close the sender. The only errors are those of Load. It may extend
-	// event.FailedMigrations, which the caller must keep if it repeats the event.
+	// and the effects close the sender. The only errors are those of Load.
 	RunTurn(event *Event, effects *Effects) error
 
 	// MemorySize estimates the bytes that the room holds, in constant time.
@@ -147,7 +145,7 @@ type Event struct {
 	// error, without running application code. The host sets it for an event that
 	// timed out or that crashed the process of an isolated room.
 	Failure error
-	// FailedMigrations names the child types whose Migrate function fails in this turn without running. It can also have [CompletedMigration].
+	// FailedMigrations names the child types whose Migrate function fails in this turn without running.
 	FailedMigrations []string
 	// IsStorageFull makes the turn fail if [NeedsSpace] is true for its writes. The
 	// sender is refused, and an event without a sender is postponed.
@@ -159,10 +157,6 @@ type Event struct {
 	// History is nil for most rooms.
 	History *protocol.RoomHistory
 }
-
-// CompletedMigration is an invalid type name. A turn reports it if a timeout could be due to the time that a completed
-// Migrate has taken from the rest of the turn. The event's later attempts then commit each such migration in a turn of its own.
-const CompletedMigration = "/completed"
 
 // RecordInterruption prepares the next attempt at an event whose turn timed out or ended its process.
 // migratedType is the last argument of [RoomConfig.OnChildMigration] in that turn, or empty.

@@ -116,7 +116,6 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	if effects.Repeat {
 		event := &a.queue.events[eventCount]
 		event.Failure = nil // it applies to one turn of a repeated event
-		event.FailedMigrations = a.executor.GetFailedMigrations()
 		if !event.isRepeated {
 			event.isRepeated = true
 			event.repetitionStartTime = a.lastUsed

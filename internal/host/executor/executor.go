@@ -152,10 +152,6 @@ func (e *Executor) resumeTurn(page protocol.Page) {
 	e.submitJob()
 }
 
-// GetFailedMigrations returns [app.Event.FailedMigrations] of the repeated event, which its turns may have extended.
-// It may be called only within [Owner.ApplyEffects], if the effects have Repeat.
-func (e *Executor) GetFailedMigrations() []string { return e.events[e.consumedCount].FailedMigrations }
-
 // GetPosition returns the number of the batch's events whose effects the owner has not collected, and the index
 // among them of the running turn. runningIndex is only a hint, because a worker advances it.
 func (e *Executor) GetPosition() (eventCount, runningIndex int) {

@@ -103,5 +103,5 @@ func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
 		host.Store.ApplyWrites(effects.Writes)
 	}
 	require.EqualValues(t, 500, effects.Outputs[0].Status)
-	require.Len(t, must(os.ReadDir(crashDirectory)), 4, "two crashes with the migrations, and two without")
+	require.Len(t, must(os.ReadDir(crashDirectory)), 2, "the attempt that counts the migration as failed does not crash")
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,10 +130,6 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 			}
 		case isNew && isRetry:
 			event.RecordInterruption(errors.New("the room's process ended: "+crash.Cause), remote.migratedType)
-			// Each separate migration repeats the event, which would otherwise end two more processes.
-			if slices.Contains(event.FailedMigrations, app.CompletedMigration) {
-				original.FailedMigrations = event.FailedMigrations
-			}
 		default:
 			r.needsOwnProcess = true
 		}
