@@ -12,7 +12,8 @@
 |---|---|---|
 | Has a low disk | Yes | Yes |
 | Has an unlisted address | No | Yes |
-| Has a stalled or exhausted disk, or pauses appends | No | No |
+| Needs [1 to 4 s for a sync](slow-peer-blocks-repair-of-damaged-store.md) | No | Yes |
+| Needs longer, has an exhausted disk, or pauses appends | No | No |
 | Is shutting down | No | No |
 
 **Cost.** The heartbeat has three more bytes, which earlier releases ignore. A peer of an earlier release counts only while it sets `CanLead`. A corrupt store whose own disk is low renames its database, and then [waits for space](corrupt-store-over-half-full-never-repairs.md).

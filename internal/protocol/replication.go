@@ -150,7 +150,7 @@ type PeerHeartbeat struct {
 	AbsentStores []AbsentStore
 	// HasCorruptState says that the sender keeps a database that it knows to be corrupt.
 	HasCorruptState bool
-	// AcceptsEntries says that the sender's log has neither stalled nor refused entries recently.
+	// AcceptsEntries says that the sender's log completes its writes, even if slowly, and has refused no entries recently.
 	AcceptsEntries bool
 	// CanServeRooms says that at most low disk space keeps the sender from setting CanLead.
 	CanServeRooms bool

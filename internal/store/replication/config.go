@@ -79,6 +79,9 @@ const (
 	retryInterval tick = 20
 	// stallTimeout is the duration of one log write at which the disk counts as stalled.
 	stallTimeout tick = 20
+	// progressTimeout is the duration of one log write at which the store no longer counts toward the quorum that a corrupt
+	// peer needs for its repair. It is below the time for which that peer must be redundant.
+	progressTimeout = 4 * stallTimeout
 	// checkpointInterval bounds how long the log keeps records that changed no state.
 	checkpointInterval tick = 1200
 	// snapshotTimeout bounds the wait for one reply of a snapshot's receiver, and the delay of the next attempt.

@@ -67,7 +67,10 @@ func (n *Node) monitorDisk() {
 	if wasAvailable && n.disk.monitor.isStalled() {
 		n.logger.Warn("the disk is stalled, so the store gives up its leaderships")
 	}
-	if n.disk.monitor.isStalled() || n.disk.isRefusingWrites() || n.disk.isCheckpointOverdue() {
+	switch {
+	case n.disk.monitor.writeAge >= progressTimeout || n.disk.isRefusingWrites() || n.disk.isCheckpointOverdue():
+		n.disk.monitor.recordUnavailability(n.now)
+	case n.disk.monitor.isStalled():
 		n.disk.monitor.recordFailure(n.now)
 	}
 	if n.disk.spaceLevel >= SpaceLow {

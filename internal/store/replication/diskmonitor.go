@@ -19,6 +19,8 @@ type diskMonitor struct {
 	writeAge tick
 	// failedAt is when the disk last stalled or refused entries, and lowAt when it was last low on space.
 	failedAt, lowAt tick
+	// unavailableAt is when the disk last refused entries, or had a write older than progressTimeout.
+	unavailableAt tick
 	// samples has the duration of the last sync of each recent tick that had one, oldest first.
 	samples   [syncSampleCount]time.Duration
 	hasSample bool // of the current tick
@@ -52,6 +54,14 @@ func (d *diskMonitor) getSyncTime() time.Duration {
 func (d *diskMonitor) isStalled() bool { return d.writeAge >= stallTimeout }
 
 func (d *diskMonitor) recordFailure(now tick) { d.failedAt = now }
+
+func (d *diskMonitor) recordUnavailability(now tick) {
+	d.unavailableAt = now
+	d.recordFailure(now)
+}
+
+// isAcceptingEntries also holds for a disk that is too slow for a leader, because shards still commit through it.
+func (d *diskMonitor) isAcceptingEntries(now tick) bool { return now-d.unavailableAt >= 2*stallTimeout }
 
 func (d *diskMonitor) recordLowSpace(now tick) { d.lowAt = now }
 

@@ -52,7 +52,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 		AbsentStores: n.ListAbsentStores(),
 
 		HasCorruptState:  n.hasCorruptState,
-		AcceptsEntries:   n.disk.monitor.isHealthy(n.now),
+		AcceptsEntries:   n.disk.monitor.isAcceptingEntries(n.now),
 		CanServeRooms:    n.canServeRooms(),
 		FailedRecoveries: n.listFailedRecoveries(p.leaderships),
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
 )
 
 // The joint configuration lists three voters, and its outgoing half has only the first.
@@ -72,4 +74,30 @@ func TestCorruptStoreThatIsBeingReplacedIsRepairedBeforeOneWithALowerID(t *testi
 	cluster.world.RunFor(5 * time.Second)
 	require.False(t, first.node.AreAllReplicasRedundant())
 	require.True(t, second.node.AreAllReplicasRedundant())
+}
+
+// The damaged replica does not vote, so every commit waits for the slow disk until the corrupt database is replaced.
+func TestPeerCountsTowardRedundancyWhileItCompletesSlowSyncs(t *testing.T) {
+	for syncDuration, isRedundant := range map[time.Duration]bool{1200 * time.Millisecond: true, 3 * time.Second: true, time.Hour: false} {
+		t.Run(syncDuration.String(), func(t *testing.T) {
+			cluster, _, slow, corrupt := startTriple(t)
+			corrupt.node.SetStateCorrupt(true)
+			corrupt.isDiskFull = true
+			corrupt.node.ReportCorruption(0, errors.New("checksum mismatch"))
+			cluster.world.RunFor(5 * time.Second)
+			require.True(t, corrupt.node.AreAllReplicasRedundant())
+
+			slow.process.DiskLatency = simenv.Latency{Min: syncDuration, Max: syncDuration}
+			cluster.findLeader(0).propose(0)
+			// A store replaces its database after 5 s of redundancy, so a disk that has stopped must be detected before that.
+			cluster.world.RunFor(4500 * time.Millisecond)
+			for range 20 {
+				require.Equal(t, isRedundant, corrupt.node.AreAllReplicasRedundant())
+				if leader := cluster.findLeader(0); leader != nil {
+					leader.propose(0)
+				}
+				cluster.world.RunFor(500 * time.Millisecond)
+			}
+		})
+	}
 }
