@@ -6,14 +6,14 @@
 
 **Cause.** A job's lane follows from its room's earlier turns. One that turned out costly kept its worker of the cheap lane, and the next such job then took that worker.
 
-**Fix.** Every 100 ms, each job that is running in the cheap lane gives up its worker and continues. At most five per core do so at once.
-In five runs with 24 rooms no socket closed, and the slowest other edit took 339 to 456 ms.
+**Fix.** None; the bug is open. In 075d845, each running job of the cheap lane gave up its worker within 100 ms and continued, at most five per core at once.
+With 24 rooms no socket closed in five runs, and the slowest other edit took 339 to 456 ms. With 25 rooms, edits waited 3.2 s, and eight per core degraded the host.
 
-**Open.** From about six such rooms per core, cheap turns wait as before: 3.2 s with 25 rooms, and 6.5 s with 60. In one of two runs with 36 rooms, the host was degraded and five other sockets closed.
-A bound of eight per core was worse in its one run with 36 rooms: the host was degraded, and all their sockets closed, with eight others. The probable cause is that the host's loop queues for a Go processor behind every running turn.
-A full fix must keep a processor for the loop, or preempt turns.
+It was reverted, because running more turns at once was worse than the wait. A second tester, a model, showed two faults on real processes:
 
-**Cost.** Up to six slow turns per core now run at once, instead of one. They hold their memory together, and share the cores, so the first of them end later.
+- 20 turns that each held 64 MiB for 300 ms ended a host of 1 GiB, which had run them five at a time.
+- 20 turns that shared a mutex waited inside their timeout instead of before it, so healthy rooms were confirmed as faulty.
 
-**Tests.** `TestFirstSlowTurnsLeaveTheCheapLane` and `TestTurnsThatLeftTheCheapLaneAreBounded`.
-`TestFirstSlowTurnsBeyondTheBoundDelayNoCheapTurn` shows the open case as an expected failure.
+A fix must preempt turns, which Go cannot do, or know a turn's cost before it runs.
+
+**Test.** `TestFirstSlowTurnsDelayNoCheapTurn` is an expected failure.

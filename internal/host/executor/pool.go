@@ -14,9 +14,6 @@ import (
 // maxIdleCount bounds the executors, and the coroutines, that are kept for reuse.
 const maxIdleCount = 1024
 
-// maxOverrunsPerCore bounds the jobs that have left the cheap lane and still run. Each takes memory, and delays the loop by a time slice.
-const maxOverrunsPerCore = 5
-
 // Config configures a [Pool]. Its functions run on the loop.
 type Config struct {
 	// TurnTimeout is how long a turn may compute or block. See turnClock.
@@ -37,8 +34,6 @@ type Pool struct {
 	abandonedCount int
 	statistics     Statistics
 	isClosed       bool
-	// overrunJobs have given up their worker of the cheap lane, and have neither ended nor timed out.
-	overrunJobs map[*scheduler.Job]bool
 	// lastCheckTime is when CheckTimeouts last ran, and lastBusyTime the loop's busy time then.
 	lastCheckTime env.Instant
 	lastBusyTime  time.Duration
@@ -58,9 +53,7 @@ func (s Statistics) GetMeanWait() time.Duration {
 }
 
 // NewPool returns a pool for the workers of loop.
-func NewPool(loop env.Loop, config Config) *Pool {
-	return &Pool{loop: loop, config: config, overrunJobs: map[*scheduler.Job]bool{}}
-}
+func NewPool(loop env.Loop, config Config) *Pool { return &Pool{loop: loop, config: config} }
 
 // TakeExecutor returns an executor for a batch of instance.
 func (p *Pool) TakeExecutor(owner Owner, instance *Instance) (e *Executor) {
@@ -92,7 +85,6 @@ func (p *Pool) recordJob(job *scheduler.Job) {
 	if job.Lane == scheduler.LaneCheap {
 		p.statistics.cheapWait += job.Wait
 		p.statistics.cheapJobCount++
-		delete(p.overrunJobs, job)
 	}
 }
 
@@ -123,7 +115,6 @@ func (p *Pool) CheckTimeouts(interval time.Duration) {
 			continue
 		}
 		e.Interrupt() // a batch of slow turns must not hold back their output
-		p.releaseCheapWorker(&e.job)
 		switch isNew := e.observeTurn(turn); {
 		case isNew:
 		case e.clock.needsInspection() && e.instance.isTurnBlocked(e.clock.observedTime):
@@ -140,16 +131,6 @@ func (p *Pool) CheckTimeouts(interval time.Duration) {
 	}
 }
 
-// releaseCheapWorker lets another job take the worker of a running job, if that is in the cheap lane.
-// The lane follows from the room's earlier turns, so a job that a check finds running may need seconds.
-// One that is cheap after all ends at once, and then no longer counts against maxOverrunsPerCore.
-func (p *Pool) releaseCheapWorker(job *scheduler.Job) {
-	if job.Lane == scheduler.LaneCheap && len(p.overrunJobs) < maxOverrunsPerCore*p.loop.GetCoreCount() {
-		p.overrunJobs[job] = true
-		p.loop.AbandonJob(job)
-	}
-}
-
 // measureLoopLoad returns the fraction of the time since its previous call that the loop spent in callbacks.
 func (p *Pool) measureLoopLoad() float64 {
 	now, busyTime := p.loop.Now(), p.loop.GetBusyTime()
@@ -161,7 +142,6 @@ func (p *Pool) measureLoopLoad() float64 {
 func (p *Pool) abandonTurn(e *Executor, index int) {
 	e.isAbandoned = true
 	p.abandonedCount++
-	delete(p.overrunJobs, &e.job)
 	p.loop.AbandonJob(&e.job)
 	cause := fmt.Errorf("the handler exceeded the turn timeout of %v", p.config.TurnTimeout)
 	p.config.OnTimeout(app.Fault{Room: e.instance.RoomID, Cause: cause.Error()})
