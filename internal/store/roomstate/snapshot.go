@@ -35,7 +35,12 @@ func (m *Machine) BeginRestore(id protocol.ShardID) replication.SnapshotWriter {
 // Drop implements [replication.StateMachine].
 func (m *Machine) Drop(id protocol.ShardID, done func(error)) {
 	db := m.db
-	m.runJob(db, func() error { return db.pebble.Excise(context.Background(), getShardRange(id)) }, func(err error) {
+	m.runJob(db, func() error {
+		if err := db.checkExcisionBounds(getShardRange(id)); err != nil {
+			return err
+		}
+		return db.pebble.Excise(context.Background(), getShardRange(id))
+	}, func(err error) {
 		if err == nil {
 			m.evictShard(id)
 		}

@@ -103,6 +103,9 @@ func (t *tableWriter) ingestTables() error {
 func (t *tableWriter) replaceShard(shard protocol.ShardID) error {
 	defer t.discardTables()
 	t.closeTable()
+	if t.err == nil {
+		t.err = t.db.checkExcisionBounds(getShardRange(shard))
+	}
 	if t.err != nil {
 		return fmt.Errorf("%w; %w", t.err, replication.ErrStateUnchanged)
 	}
