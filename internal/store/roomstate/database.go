@@ -64,6 +64,8 @@ type database struct {
 	iterators     map[*pebble.Iterator]struct{}
 	openTables    map[*tableWriter]struct{}
 	isQuarantined bool
+	// hasCorruptionMarker says whether the directory has the file corruptionMarkerName.
+	hasCorruptionMarker bool
 
 	// mutex is held shared by each running job, and exclusively by the loop to set isClosed.
 	mutex    sync.RWMutex
@@ -102,6 +104,9 @@ func openDatabase(config *Config) (*database, error) {
 	d.options.EnsureDefaults()
 	err := d.checkRollback()
 	if err != nil {
+		return nil, err
+	}
+	if d.hasCorruptionMarker, err = d.readCorruptionMarker(); err != nil {
 		return nil, err
 	}
 	if d.pebble, err = pebble.Open(config.Directory, d.options); err != nil {

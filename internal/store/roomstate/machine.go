@@ -50,6 +50,7 @@ type Config struct {
 	// IsOnlyCopy reports whether a shard is not known to have another replica from which it could be restored.
 	IsOnlyCopy func() bool
 	// OnUnrepairable reports the first corruption in a database that is kept because it is the only copy.
+	// [Open] does not call it for corruption from before a restart, which only [Machine.IsUnrepairable] reports.
 	OnUnrepairable func()
 	// SavePrunedFormat runs off the loop, before a tombstone is stored. See [PrunedFormatVersion].
 	SavePrunedFormat func() error
@@ -122,6 +123,11 @@ func Open(config Config) (*Machine, []replication.Position, error) {
 	positions, err := m.loadOrReplaceDatabase()
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the room database in %s: %w", config.Directory, err)
+	}
+	if m.db.hasCorruptionMarker {
+		m.isUnrepairable = true
+		config.Logger.Error("the room database was found corrupt before the restart; serving its intact rooms until the other replicas can restore all its shards",
+			"marker", m.db.getCorruptionMarkerPath())
 	}
 	m.healthTimer = env.Repeat(config.Loop, healthCheckInterval, m.checkHealth)
 	m.scrubCursor, m.scrubTimer = scrubStart, config.Loop.AfterFunc(0, m.runScrubStep)
@@ -263,6 +269,7 @@ func (m *Machine) runJob(db *database, work func() error, done func(error)) {
 func (m *Machine) checkHealth() {
 	m.updateCompactionPacing()
 	m.dropUnusedHistories()
+	m.persistCorruption()
 	if m.isUnrepairable && !m.db.isClosed && !m.config.IsOnlyCopy() {
 		m.replaceDatabase(errKeptCorruption)
 	}
@@ -280,6 +287,7 @@ func (m *Machine) handleCorruption(cause error) {
 		m.replaceDatabase(cause)
 	} else if !m.isUnrepairable {
 		m.isUnrepairable = true
+		m.persistCorruption()
 		m.config.Logger.Error("the room database is corrupt; serving its intact rooms until the other replicas can restore all its shards", "error", cause)
 		m.config.OnUnrepairable()
 	}
