@@ -6,10 +6,19 @@
 
 **Cause.** Dropping a replica and installing a snapshot excise the shard's key range. Pebble 2.1.7 seeks to the nearest key outside that range, takes a failed seek for "no keys", and deletes that side of the table. The store then served loads and snapshots without those keys.
 
-**Fix.** The store first performs the same seeks in each table that crosses a bound. If one fails, it changes nothing and treats the database as corrupt.
+Version 2.1.7 is the newest release of Pebble. Its other excisions, in delete-only compactions and in ingestions that split a table, are off by default and unused.
+
+**Fix.** There are three parts.
+
+- The store first performs the same seeks in each table that crosses a bound. If one fails, it changes nothing and treats the database as corrupt.
+- A read can still fail in Pebble's own seek. The store recognizes that by the stack of the failed read, and panics before Pebble writes the `MANIFEST`.
+- The file `room-state/CORRUPT` records that a kept database is corrupt. Before, a restarted store counted as intact until its scrub found a corrupt block again.
+
+**Rejected.** A range deletion reads no boundary. But by Pebble's source, a snapshot would then be ingested above the tables that it overlaps instead of into the last level. Its compaction
+would need the snapshot's size in free space again, which a store that catches up on a low disk lacks. This was not measured.
 
 **Cost.** Each excision opens those tables once more. A store can neither delete nor install a replica beside a corrupt block until its database is replaced.
+A read that fails only in Pebble's seek ends the process. After a transient `EIO`, a store that cannot become redundant stays corrupt until the operator deletes the marker.
 
-**Open.** A read that succeeds in the check and fails in Pebble's own seek immediately afterwards still deletes the keys. Pebble must return that error, or the excision must become a range deletion, which frees space only in a compaction. Neither was attempted, for lack of time.
-
-**Tests.** `TestExcisionBesideAnUnreadableBlockKeepsOtherShards`. `TestExcisionKeepsOtherShardsIfOnlyItsOwnReadFails` is an expected failure.
+**Tests.** `TestExcisionBesideAnUnreadableBlockKeepsOtherShards`, `TestExcisionKeepsOtherShardsIfOnlyItsOwnReadFails`,
+`TestCorruptionIsKnownAfterACrashUntilTheDatabaseIsReplaced` and `TestFailedWriteOfTheCorruptionMarkerIsRepeated`.

@@ -80,7 +80,7 @@ func openDatabase(config *Config) (*database, error) {
 		openTables: map[*tableWriter]struct{}{},
 	}
 	d.corruptBlocks, _ = config.FS.(*CorruptBlockFS)
-	d.compactions.FS = readErrorFS{config.FS}
+	d.compactions.FS = readErrorFS{config.FS, d.panicIfExcising}
 	d.jobContext, d.cancelJobs = context.WithCancel(context.Background())
 	d.options = &pebble.Options{
 		FS:                    manifestFS{pacedFS{&d.compactions, &d.compactionPauseFactor}, config.Logger},
@@ -93,7 +93,10 @@ func openDatabase(config *Config) (*database, error) {
 		LBaseMaxBytes:         baseLevelBytes,
 		Logger:                pebbleLogger{config.Logger},
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.corruption.Store(&info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				d.panicIfExcising(info.Details)
+				d.corruption.Store(&info.Details)
+			},
 			BackgroundError: func(err error) { d.backgroundError.Store(&err) },
 			CompactionBegin: d.compactions.onCompactionBegin,
 			CompactionEnd:   d.compactions.onCompactionEnd,

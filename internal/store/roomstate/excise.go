@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
+	"runtime/debug"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
+
+// excisionSeekPattern matches the stack frames in which Pebble ignores a failed read.
+var excisionSeekPattern = regexp.MustCompile(`pebble/v2\.determine(Left|Right)TableBounds\(`)
 
 // checkExcisionBounds must succeed immediately before excised is removed from the database.
 //
@@ -46,6 +51,21 @@ func (d *database) checkExcisionBounds(excised pebble.KeyRange) error {
 		}
 	}
 	return nil
+}
+
+// panicIfExcising ends the process if readError, which the calling goroutine has just got, is from a seek of an excision.
+//
+// A block can fail after checkExcisionBounds has read it, or belong to a table that a compaction has written since. Pebble
+// cannot cancel the excision, but has not yet written it to the MANIFEST, so the restarted store has all its keys.
+// Only the stack identifies the reader: concurrent loads of a corrupt block must not end the process.
+func (d *database) panicIfExcising(readError error) {
+	if !excisionSeekPattern.Match(debug.Stack()) {
+		return
+	}
+	if isCorruption(readError) {
+		readError = errors.Join(readError, d.writeCorruptionMarker())
+	}
+	panic(fmt.Sprintf("roomstate: a read failed during the excision of a shard, which would delete the keys of other shards: %v", readError))
 }
 
 // seekInTable calls seek with an iterator of the file with that number, which bypasses the block cache.

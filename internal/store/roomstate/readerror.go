@@ -17,7 +17,11 @@ const errnoCorruptFileSystem = syscall.Errno(117)
 // readErrorFS reports an unreadable sector or a truncated table as corruption, like a wrong checksum. Every
 // reader then starts a repair: loads, scrubs, snapshots, exports and Pebble's compactions.
 // The same errors from a write say nothing about the stored data, and stay as they are.
-type readErrorFS struct{ vfs.FS }
+type readErrorFS struct {
+	vfs.FS
+	// onReadError gets the classified error of each failed ReadAt, on the goroutine of the reader.
+	onReadError func(error)
+}
 
 func (r readErrorFS) Unwrap() vfs.FS { return r.FS }
 
@@ -26,12 +30,13 @@ func (r readErrorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil {
 		return nil, classifyReadError(err)
 	}
-	return readErrorFile{file, path}, nil
+	return readErrorFile{file, path, r.onReadError}, nil
 }
 
 type readErrorFile struct {
 	vfs.File
-	path string
+	path        string
+	onReadError func(error)
 }
 
 func (f readErrorFile) Read(buffer []byte) (int, error) {
@@ -43,9 +48,12 @@ func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, err := f.File.ReadAt(buffer, offset)
 	// Tables are immutable, and readers request only ranges within their size.
 	if size < len(buffer) && errors.Is(err, io.EOF) && strings.HasSuffix(f.path, ".sst") {
-		return size, fmt.Errorf("%w: table %s is truncated: read %d of %d bytes at offset %d", pebble.ErrCorruption, f.path, size, len(buffer), offset)
+		err = fmt.Errorf("%w: table %s is truncated: read %d of %d bytes at offset %d", pebble.ErrCorruption, f.path, size, len(buffer), offset)
 	}
-	return size, classifyReadError(err)
+	if err = classifyReadError(err); err != nil {
+		f.onReadError(err)
+	}
+	return size, err
 }
 
 func classifyReadError(err error) error {
