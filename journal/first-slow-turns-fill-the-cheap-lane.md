@@ -9,11 +9,11 @@
 **Fix.** None; the bug is open. In 075d845, each running job of the cheap lane gave up its worker within 100 ms and continued, at most five per core at once.
 With 24 rooms no socket closed in five runs, and the slowest other edit took 339 to 456 ms. With 25 rooms, edits waited 3.2 s, and eight per core degraded the host.
 
-It was reverted, because running more turns at once was worse than the wait. A second tester, a model, showed two faults on real processes:
+It was reverted, because an ended host is worse than the wait. A second tester, a model, judged it better in most runs, but showed two faults on real processes:
 
 - 20 turns that each held 64 MiB for 300 ms ended a host of 1 GiB, which had run them five at a time.
 - 20 turns that shared a mutex waited inside their timeout instead of before it, so healthy rooms were confirmed as faulty.
 
-A fix must preempt turns, which Go cannot do, or know a turn's cost before it runs.
+Releasing no worker while the heap is large might avoid the first, and was not tried. The bound only just covered the 24 rooms, and with 40 the gain vanished.
 
 **Test.** `TestFirstSlowTurnsDelayNoCheapTurn` is an expected failure.
