@@ -22,7 +22,7 @@ The editor's longest wait on real processes is now 0.3 s. A reserve of a quarter
 
 Exempting closed sockets' frames from the limit was rejected: a series of short connections could take the memory of the whole loop.
 
-**Cost.** A disconnected socket counts against the socket limits of its room and gateway while it has a backlog, for up to 10 s. Its backlog is also dropped if its room lacks an owner for 2 s.
+**Cost.** A disconnected socket counts against the socket limits of its token subject, room and gateway while it has a backlog, for up to 10 s. Its backlog is also dropped if its room lacks an owner for 2 s.
 If the backlog of a reset connection expires, `OnClose` has code 1006, even if a Close frame was among the dropped input.
 
 **Still open.** By calculation, the reserve covers about 128 fast senders in one room and gateway. With TLS it covers about eight, because a record of 16 KiB is decrypted whole. Beyond that, an editor waits behind their reads again.

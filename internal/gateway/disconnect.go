@@ -14,6 +14,7 @@ import (
 // Suppose that a client sends 20,000 small frames and disconnects. As events, they would use several times their size,
 // and the gateway would read no socket of the room. Instead, each frame that leaves admits the next, and the close event follows the last.
 // A client whose connection is lost awaits no outcome, so its frames expire at most protocol.StallTimeout after the loss.
+// It needs no output either, so its socket downloads no blob and is never a slow reader.
 
 var closeConnectionLost = closure{code: protocol.CloseAbnormal, cause: causeConnectionLost}
 
@@ -37,11 +38,13 @@ func (s *socket) isDisconnected() bool {
 
 // detachConn lets the backlog outlive the connection. Afterwards lastActive is the time of the loss.
 func (s *socket) detachConn() {
-	w := s.stream.worker
 	s.conn = lostConn{}
-	s.lastActive = w.loop.Now()
-	w.gateway.subjects.removeSocket(s.subject) // The client may reconnect at once.
-	s.subject = nil
+	s.lastActive = s.stream.worker.loop.Now()
+	if s.download != nil {
+		s.download.becomeStreaming()
+	}
+	s.fragmentOffset = 0
+	s.removeUnicasts(func(u *unicast) bool { return u.isData })
 	s.setBacklogBytes(0)
 	s.markDirty()
 }

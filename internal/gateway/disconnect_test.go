@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -122,4 +123,69 @@ func TestSeriesOfNewFastSendersClosesNoEditor(t *testing.T) {
 		c.RunFor(300 * time.Millisecond)
 		require.False(t, editor.isClosed(), editor.reason)
 	}
+}
+
+func TestOutputDoesNotDropTheBacklogOfALostConnection(t *testing.T) {
+	const frameCount = 50
+	sendLostBlob := func(a *attachment) {
+		a.sendOutputs(protocol.Output{Kind: protocol.OutputSend, Socket: a.getSocket(0), Blob: &protocol.Blob{Size: 1 << 20}})
+	}
+	payload := make([]byte, 32<<10)
+	for name, test := range map[string]struct{ sendBeforeLoss, sendAfterLoss func(*attachment) }{
+		"download in progress": {sendBeforeLoss: func(a *attachment) { a.sendBlob(a.getSocket(0), make([]byte, 1<<20)) }},
+		"lost blob":            {sendAfterLoss: sendLostBlob},
+		"replies above the output limit": {sendAfterLoss: func(a *attachment) {
+			a.sendOutputs(protocol.Output{Kind: protocol.OutputSend, Socket: a.getSocket(0), Payload: payload})
+		}},
+		"broadcasts above the output limit": {sendAfterLoss: func(a *attachment) {
+			a.sendOutputs(protocol.Output{Kind: protocol.OutputBroadcast, Payload: payload})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{SocketOutputLimit: 8 << 10, RoomOutputLimit: 16 << 10})
+			c.host.servesOnlyFirstChunks = true
+			sender := c.openSocket(testRoom)
+			a := c.grantCredit(100, 1)
+			sender.Conn().Write(encodeFrames(0, frameCount))
+			if test.sendBeforeLoss != nil {
+				test.sendBeforeLoss(a)
+			}
+			c.RunFor(time.Second)
+			sender.Conn().Abort()
+			c.RunFor(settleTime)
+			if test.sendAfterLoss != nil {
+				test.sendAfterLoss(a)
+			}
+			c.RunFor(settleTime)
+			assert.Empty(t, slices.DeleteFunc(slices.Clone(c.getStream(testRoom).sockets.sockets), func(s *socket) bool { return s.download == nil }))
+			c.RunFor(7 * time.Second)
+			assert.Equal(t, slices.Concat([]string{"open"}, make([]string, frameCount), []string{"close 1006"}), a.describeEvents())
+		})
+	}
+}
+
+func TestDisconnectedSocketCountsAgainstTheSubjectLimitUntilItsBacklogEnds(t *testing.T) {
+	c := startCluster(t, Config{MaxSubjectSockets: 1, Authorize: func(_ protocol.RoomID, _ *http.Request, forwarded *protocol.Request) error {
+		forwarded.Subject = "alice"
+		return nil
+	}})
+	sender := c.openSocket(testRoom)
+	c.grantCredit(100, 1)
+	sender.Conn().Write(encodeFrames(0, 50))
+	c.RunFor(time.Second)
+	sender.Conn().Abort()
+	c.RunFor(settleTime)
+	assert.False(t, c.openSocket(testRoom).isOpen)
+	c.RunFor(7 * time.Second)
+	assert.True(t, c.openSocket(testRoom).isOpen)
+}
+
+func TestExpiredBacklogOfAHalfClosedClientClosesWith1013(t *testing.T) {
+	c := startCluster(t, Config{})
+	sender := c.openSocket(testRoom)
+	a := c.grantCredit(100, 1)
+	sender.Conn().Write(websocket.AppendMaskedFrame(encodeFrames(0, 1000), websocket.OpClose, true, 1, websocket.EncodeClose(protocol.CloseNormal, "")))
+	sender.Conn().(interface{ CloseWrite() }).CloseWrite()
+	c.RunFor(protocol.StallTimeout + time.Second)
+	assert.Contains(t, a.describeEvents()[len(a.events)-1], "close 1013")
 }

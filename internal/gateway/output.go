@@ -139,6 +139,10 @@ func (st *stream) findSocket(key protocol.SocketKey) *socket {
 func (s *socket) applyOutput(output *protocol.Output) {
 	switch output.Kind {
 	case protocol.OutputSend:
+		if s.isDisconnected() {
+			s.stream.discardBlob(output)
+			return
+		}
 		s.queueUnicast(&unicast{frame: newDataFrame(output), blob: output.Blob, querySeq: output.EventSeq})
 	case protocol.OutputAccept:
 		s.subscribeToBroadcasts()

@@ -82,7 +82,7 @@ func (p *provisionalOpens) preventRepetition(id protocol.SocketID, seq uint64) {
 	switch s := open.socket; {
 	case s.id == id && s.download.hasRepeatableOpen():
 		s.download.becomeStreaming()
-	case s.id != id && s.state != socketClosed:
+	case s.id != id && s.state != socketClosed && !s.isDisconnected():
 		s.abortOutput(closePayloadLost)
 	}
 }
@@ -102,7 +102,7 @@ func (s *socket) prepareRepeatableAccept(outputs []protocol.Output) {
 			hasLostBlob = hasLostBlob || st.worker.isBlobHostRemoved(output.Blob)
 		}
 	}
-	if !hasBlob || s.hasSentPlainFrame() {
+	if !hasBlob || s.hasSentPlainFrame() || s.isDisconnected() {
 		return
 	}
 	request := st.events[openIndex].Request

@@ -157,7 +157,7 @@ func (s *socket) flushOutput() pacing.Visit {
 	}
 	w := s.stream.worker
 	// If the room is over its limit, it is too late to find out whether the socket would read.
-	if s.stream.output.getFreeBytes() < 0 && s.getQueuedBytes() > w.config.SocketOutputLimit {
+	if s.stream.output.getFreeBytes() < 0 && s.getQueuedBytes() > w.config.SocketOutputLimit && !s.isDisconnected() {
 		s.abortOutput(closeSlowReader)
 	}
 	s.writeOutput(&visit)
