@@ -3,10 +3,12 @@ package yjs_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -35,4 +37,33 @@ func TestDocumentOfAFullRoomLoadsAfterAnUpgradeOrARestore(t *testing.T) {
 			require.EqualValues(t, http.StatusNoContent, host.sendRequest(http.MethodDelete, nil).Status)
 		})
 	}
+}
+
+func TestCleanupOfARestoredDocumentEndsInAFullRoom(t *testing.T) {
+	if knownissue.ExpectFailure(t, `room storage size is \d+, maximum is 1`) {
+		return
+	}
+	host := newDocumentHost(t, projectType, "body")
+	host.createCopy(7)
+	runAlarms := func() {
+		for range 20 {
+			if host.AlarmTime != 0 {
+				host.Now = time.UnixMilli(max(host.AlarmTime, host.Now.UnixMilli()))
+				require.Empty(t, host.RunTurn(app.Event{Kind: app.EventAlarm}).Failure)
+			}
+		}
+	}
+	runAlarms()
+	fullType := *projectType
+	fullType.MaxStorageSize = 1
+	var err error
+	host.Application, err = app.New(&fullType)
+	require.NoError(t, err)
+	host.Epoch += protocol.RestoreEpochGap
+	host.CrashRoom()
+
+	host.fetchCopy()
+	require.NotZero(t, host.AlarmTime)
+	runAlarms()
+	require.Zero(t, host.AlarmTime)
 }
