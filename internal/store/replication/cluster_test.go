@@ -48,6 +48,8 @@ type testStore struct {
 	// hasAmbiguousErrors omits ErrStateUnchanged from the errors of snapshots.
 	hasAmbiguousErrors bool
 	restoreCount       int
+	// installationError, unless it is nil, is the result of each commit of a snapshot.
+	installationError error
 	// checkChunk, unless it is nil, returns the result of writing a chunk of a snapshot.
 	checkChunk func() error
 	// initialDiskLatency, unless it is zero, applies to each new process from its first write.

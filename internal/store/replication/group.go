@@ -35,6 +35,8 @@ type group struct {
 	isAppliedStateLost bool
 	// isStoredStateDiscarded says that the state machine no longer stores the state at durable.
 	isStoredStateDiscarded bool
+	// hasFailedInstallation says that the last installation of a snapshot failed and left the state unchanged.
+	hasFailedInstallation bool
 
 	// position is what the state machine has applied, and durable is its last checkpoint.
 	position

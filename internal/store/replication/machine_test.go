@@ -156,6 +156,10 @@ func (s *testSnapshot) Write(chunk []byte, done func(error)) {
 func (s *testSnapshot) Commit(position Position, done func(error)) {
 	m := s.machine
 	delete(m.hasWriter, s.shard)
+	if err := m.installationError; err != nil {
+		m.changeDisk(func() {}, func(error) { done(err) })
+		return
+	}
 	m.changeDisk(func() {
 		m.disk.shards[s.shard], m.values[s.shard] = storedShard{position, slices.Clip(s.values)}, s.values
 		m.restoreCount++

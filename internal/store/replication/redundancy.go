@@ -15,6 +15,13 @@ func (n *Node) AreAllReplicasRedundant() bool {
 	return !slices.ContainsFunc(n.sortedGroups, func(g *group) bool { return g.phase != phaseDropping && !g.isRedundant() })
 }
 
+// mustDeferSnapshot reports whether a store with corrupt state declines a snapshot for the running replica g. An installation
+// stops Raft, so g loses its leader and is not redundant, which restarts the delay before the state is replaced.
+// The store declines if that replacement is imminent, or if the last installation failed and the shard does not need g.
+func (n *Node) mustDeferSnapshot(g *group) bool {
+	return n.hasCorruptState && (n.AreAllReplicasRedundant() || g.hasFailedInstallation && g.isRedundant())
+}
+
 // isRedundant reports whether the available voters on other stores form a quorum, and
 // one of them has the committed entries and knows of no corruption in its own state.
 func (g *group) isRedundant() bool {

@@ -101,3 +101,35 @@ func TestPeerCountsTowardRedundancyWhileItCompletesSlowSyncs(t *testing.T) {
 		})
 	}
 }
+
+// startLaggingCorruptStore returns a store that needs a snapshot of each of two shards. Its installations fail with installationError.
+func startLaggingCorruptStore(t *testing.T) (*testCluster, *testStore) {
+	cluster := startCluster(t, 3, 2, 3)
+	corrupt := cluster.stores[2]
+	cluster.isolate(corrupt)
+	cluster.commitValues(0, 5000)
+	cluster.commitValues(1, 5000)
+	corrupt.installationError = ErrStateUnchanged
+	cluster.healAll()
+	require.True(t, cluster.world.RunUntil(5*time.Second, func() bool { return corrupt.node.groups[0].phase == phaseInstalling }))
+	corrupt.node.SetStateCorrupt(true)
+	cluster.world.RunFor(2 * time.Second)
+	return cluster, corrupt
+}
+
+func TestFailedInstallationsDoNotInterruptTheRedundancyOfACorruptStore(t *testing.T) {
+	cluster, corrupt := startLaggingCorruptStore(t)
+	require.False(t, cluster.world.RunUntil(30*time.Second, func() bool { return !corrupt.node.AreAllReplicasRedundant() }))
+
+	corrupt.installationError = nil
+	corrupt.node.SetStateCorrupt(false)
+	cluster.waitUntilSettled()
+}
+
+func TestCorruptStoreInstallsASnapshotThatTheQuorumNeeds(t *testing.T) {
+	cluster, corrupt := startLaggingCorruptStore(t)
+	corrupt.installationError = nil
+	cluster.stores[1].kill()
+	cluster.commitValues(0, 1)
+	cluster.commitValues(1, 1)
+}
