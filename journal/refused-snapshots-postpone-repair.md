@@ -6,7 +6,7 @@
 
 **Cause.** An installation stops Raft, so the replica has no leader and is not redundant. Every attempt failed at the corrupt block, was repeated, and restarted the 5 s of redundancy that precede the replacement of the database.
 
-**Fix.** A corrupt store declines a snapshot for a running replica, without stopping Raft, if all its replicas are redundant, or if that replica is redundant and its last installation failed. It accepts snapshots again as soon as the shard needs the replica.
+**Fix.** A corrupt store declines a snapshot for a running replica, without stopping Raft, if all its replicas are redundant, or if that replica is redundant and its last installation failed. It accepts snapshots again once it finds that the shard needs the replica, which it [can misjudge](corrupt-store-misjudges-its-redundancy.md).
 
 **Cost.** While a corrupt database is kept, a redundant replica whose installation failed once keeps lagging, even if the cause was transient.
 

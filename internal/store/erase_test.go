@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,8 +117,17 @@ func (c *cluster) eraseRoom(target *storeNode) *protocol.EraseReply {
 	identity := protocol.Identity{Node: "admin", Role: protocol.RoleAdmin, Incarnation: 1, Cluster: c.controller.View().Cluster}
 	endpoint := link.NewEndpoint(c.world.NewProcess("admin"), identity, nil, slog.New(slog.DiscardHandler))
 	var handler eraseReplyHandler
-	endpoint.Dial(target.config.ListenAddress, 0, protocol.ClassData, &handler).Send(&protocol.EraseRequest{Shard: room.Shard(dataShardCount), Room: room})
-	c.waitUntil(func() bool { return handler.reply != nil })
+	storeLink := endpoint.Dial(target.config.ListenAddress, 0, protocol.ClassData, &handler)
+	// Pebble releases tables on its own goroutines, in real time. Until then the store refuses, and the command retries.
+	for range 1000 {
+		handler.reply = nil
+		storeLink.Send(&protocol.EraseRequest{Shard: room.Shard(dataShardCount), Room: room})
+		c.waitUntil(func() bool { return handler.reply != nil })
+		if !strings.Contains(handler.reply.Error, "old tables are still in use") {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 	require.Empty(c.T, handler.reply.Error)
 	return handler.reply
 }
