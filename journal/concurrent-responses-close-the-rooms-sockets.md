@@ -15,7 +15,7 @@ that output, provided that the link's backlog and all that its gateway lacks are
 
 **Cost.** The edits of a suspended gateway reach other gateways later. In the second case a link's backlog can reach `--max-outbox-bytes`, which delays its other rooms.
 Replies that need over 10 s on the link still expire their sender: at 30 Mbit/s the socket with 500 queries closed, and no other.
-A gateway that is not attached [can still lose output](move-during-large-replies-loses-output.md).
+A gateway that was not attached [lost output in a move](move-during-large-replies-loses-output.md), and [still can if its host is evicted](eviction-during-large-replies-loses-output.md).
 
 | On real processes, at 200 Mbit/s, two runs each | Closes | Slowest edit on the same gateway | On another |
 |---|---|---|---|

@@ -1,16 +1,23 @@
-# Large replies through several gateways close sockets when their room moves
+# Large replies through several gateways closed sockets when their room moved
 
-**Status.** Open. No fix was attempted.
+**Found by.** A model that read the code for the cause of [a similar report](eviction-during-large-replies-loses-output.md), and then traced it on real processes. It remained from [an earlier bug](concurrent-responses-close-the-rooms-sockets.md).
 
-**Found by.** An independent tester of flow control, a model, on real processes. It remains from [an earlier bug](concurrent-responses-close-the-rooms-sockets.md).
+**Symptom.** A room moved while it sent three responses of 3 MB through a gateway with a link of 60 Mbit/s. Three faster gateways then requested nine more.
+The first gateway closed its editor with `1013 lost output`, and answered two requests with 504.
 
-**Symptom.** Four gateways sent 16 concurrent GETs with responses of 4 MiB to one room, whose hosts shared 200 Mbit/s. The transfer got the owner degraded, so the room moved.
-Editors then got `1013 lost output`, and requests `504 lost output`, in four of four runs. With one host, none of five runs lost output.
+**Cause.** That gateway's redirect waited behind a response on its old link, so it attached 0.26 s after the others. Meanwhile their responses displaced its waiting one from the outbox.
+`sendDisplacedOutputs` could not send it, because that needs a link.
 
-**Cause.** This is from reading the code, and was not traced. Each gateway's redirect waits behind up to 8 MiB on its old link, so the gateways reach the new owner at different times.
-The responses to the first ones displace the waiting response of a gateway that has not attached. `sendDisplacedOutputs` (`internal/host/outbox.go`) needs a subscribed stream, so that response is trimmed.
+**Fix.** Until the streams of the previous owner have attached, the new owner keeps in memory the trimmed output that they need, and replays it on their attach (`internal/host/displaced.go`).
+The store records each trim as before, so discarding that output is always safe, and no format or message changes. No turn waits, so a crashed gateway stalls nothing.
 
-**Possible fixes.** The new owner could suspend all events until each stream with waiting replies has attached, but a crashed gateway would then stall the room.
-An outbox that drops acknowledged replies out of order would avoid that, but trims are prefixes today.
+**Cost.** Up to twice `--max-outbox-bytes` of memory per room for 2 s, while the host's outboxes and such output are within 512 MiB.
+A gateway still loses its stream if it lacks more than `--max-outbox-bytes` of its own output, or if the room moves again before it has attached.
 
-**Test.** `TestLargeRepliesThroughSeveralGatewaysAllArriveAfterAMove` is an expected failure.
+| On real processes | Runs with a close, before | After | Slowest edit, after |
+|---|---|---|---|
+| Responses of 3 MB, 60 Mbit/s | 5 of 5 | 0 of 5 | 1.36 s |
+| Responses of 4 MiB, 100 Mbit/s | 3 of 3 | 0 of 3 | 1.57 s |
+| The slow gateway is killed before the move; the other gateways' clients | 0 of 3 | 0 of 3 | 0.47 s, and 0.40 s before |
+
+**Tests.** `TestLargeRepliesThroughSeveralGatewaysAllArriveAfterAMove`, and the tests of `internal/host/displaced_test.go`.

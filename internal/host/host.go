@@ -56,6 +56,7 @@ type Host struct {
 	viewWaiters    []func()        // activations that continue at the next view or tick
 	cacheBytes     int
 	outboxBytes    int
+	displacedBytes int // of all displacedOutputs
 
 	gatewayLinks slicesx.OrderedSet[*gatewayLink]
 	// gatewayViews maps each gateway that a room refers to, to a view that lists it.

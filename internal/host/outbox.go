@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/host/outbox"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -59,7 +60,7 @@ func (s *stream) flushOutputsNow() {
 			s.suspendIfBehind()
 			return
 		}
-		hasWritten = s.sendOutputs() || hasWritten
+		hasWritten = s.sendOutputs(&s.room.outbox) || hasWritten
 	}
 	s.resumeEvents()
 	s.sendUnsentPresence()
@@ -87,13 +88,13 @@ func (s *stream) blockIfCongested() bool {
 	return s.isBlocked
 }
 
-// sendOutputs sends one message of committed outputs, and reports whether that causes a write.
-func (s *stream) sendOutputs() (isUrgent bool) {
-	box, message := &s.room.outbox, &s.room.host.outputsMessage
+// sendOutputs sends one message of the committed outputs in box, and reports whether that causes a write.
+func (s *stream) sendOutputs(box *outbox.Outbox) (isUrgent bool) {
+	message := &s.room.host.outputsMessage
 	message.Outputs = box.ReadOutputs(message.Outputs, &s.cursor, s.getState().Gateway, targetMessageBytes)
 	message.StreamHeader, message.StreamCount = s.buildHeader(), uint32(len(s.room.streams))
 	message.EventIntervalMilliseconds = s.room.getEventIntervalMilliseconds()
-	hasProgress, isUrgent := s.progress.FillReport(message, box.HasUnreadOutputs(&s.cursor))
+	hasProgress, isUrgent := s.progress.FillReport(message, s.room.outbox.HasUnreadOutputs(&s.cursor))
 	isUrgent = isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, s.needsWrite)
 	if isUrgent {
 		s.link.Send(message)
@@ -136,6 +137,7 @@ func (r *room) trimOutbox() {
 			return
 		}
 		h.outboxBytes -= size
+		r.retainDisplacedOutputs(outputs, limit)
 		for _, s := range r.streams {
 			s.recordTrim(outputs)
 		}
@@ -155,7 +157,7 @@ func (s *stream) sendDisplacedOutputs(limit int) {
 		return
 	}
 	for isDisplaced() {
-		s.sendOutputs()
+		s.sendOutputs(box)
 	}
 }
 

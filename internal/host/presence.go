@@ -89,6 +89,13 @@ func (r *room) iterateClears(outputAck uint64) iter.Seq[*protocol.Output] {
 			}
 			return true
 		}
+		if r.displaced != nil {
+			for outputs := range r.displaced.box.IterateSegments(outputAck) {
+				if !yieldClears(outputs) {
+					return
+				}
+			}
+		}
 		for outputs := range r.outbox.IterateSegments(outputAck) {
 			if !yieldClears(outputs) {
 				return

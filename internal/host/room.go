@@ -47,6 +47,8 @@ type room struct {
 	streams  streamSet
 	outbox   outbox.Outbox
 	presence presence.Table
+	// displaced is nil unless the outbox has overflowed during a handoff.
+	displaced *displacedOutputs
 
 	// waitingAttaches are answered once it is known who owns the room.
 	waitingAttaches []*waitingAttach
@@ -119,7 +121,9 @@ func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.Out
 	for _, state := range header.Streams {
 		h.gatewayViews[state.Gateway] = state.GatewayView
 		if !state.Ended {
-			r.streams = append(r.streams, newStream(r, state))
+			s := newStream(r, state)
+			s.isAwaited = true
+			r.streams = append(r.streams, s)
 		}
 	}
 	r.scheduleAlarm()
@@ -172,6 +176,7 @@ func (r *room) dropFromHost(detach protocol.Detach) {
 	if r.activity != nil {
 		r.discardActivity()
 	}
+	r.discardDisplacedOutputs()
 	h.outboxBytes -= r.outbox.GetSize()
 	r.streams, r.outbox, r.presence = nil, outbox.Outbox{}, presence.Table{}
 	h.mover.forgetRoom(r)

@@ -37,6 +37,7 @@ type stream struct {
 	turnTimeSinceRecall time.Duration
 
 	attempt           uint32
+	isAwaited         bool // it came from another owner, has not attached, and its displaced outputs are retained
 	isBulkFlushQueued bool // it is in host.bulkFlushes
 	isEnding          bool // its EventStreamEnd is queued or has run
 	isBlocked         bool // it is in link.blockedStreams
@@ -116,7 +117,8 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if s.isEnding {
 		return // DetachEnded follows the commit
 	}
-	if attach.OutputAck < s.getState().TrimmedSeq || s.hasLostHistory(attach) {
+	needsDisplacedOutputs := attach.OutputAck < s.getState().TrimmedSeq
+	if needsDisplacedOutputs && !s.canReplayDisplacedOutputs(attach.OutputAck) || s.hasLostHistory(attach) {
 		s.reportLostOutput()
 		return
 	}
@@ -139,7 +141,14 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if s.isSubscribed() {
 		attached.ReplaySeq = r.outbox.FindLastUrgentSeq(&s.cursor, s.getState().Gateway)
 	}
+	if needsDisplacedOutputs {
+		attached.ReplaySeq = max(attached.ReplaySeq, r.displaced.box.FindLastUrgentSeq(&s.cursor, s.getState().Gateway))
+	}
 	s.sendAttached(attached)
+	for needsDisplacedOutputs && r.displaced.box.HasUnreadOutputs(&s.cursor) {
+		s.sendOutputs(&r.displaced.box)
+	}
+	s.isAwaited = false
 	s.flushOutputsNow()
 	s.resetPacer() // the replay must not delay the first new output after a handoff
 	r.trimOutbox()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/flow"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -108,9 +107,6 @@ func TestLargeRepliesThroughSeveralGatewaysAllArrive(t *testing.T) {
 }
 
 func TestLargeRepliesThroughSeveralGatewaysAllArriveAfterAMove(t *testing.T) {
-	if knownissue.ExpectFailure(t, `the stream has lost output`) {
-		return
-	}
 	c := newCluster(t)
 	owner, target := c.addHost(Config{}), c.addHost(Config{})
 	var streams []*testStream

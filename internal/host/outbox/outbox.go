@@ -96,6 +96,13 @@ func (o *Outbox) appendSegment(outputs []protocol.Output, stored protocol.Outbox
 	return size
 }
 
+// AppendTrimmedOutputs adds, as committed by an earlier owner, outputs that another Outbox has trimmed. There must be at least one.
+func (o *Outbox) AppendTrimmedOutputs(outputs []protocol.Output) (addedBytes int) {
+	o.committedSeq = outputs[len(outputs)-1].Seq
+	o.restoredSeq = o.committedSeq
+	return o.appendSegment(outputs, protocol.OutboxSegment{}, 0)
+}
+
 // CommitOutputs opens the output gate for the outputs of an acknowledged commit.
 func (o *Outbox) CommitOutputs(outputs []protocol.Output) {
 	if len(outputs) > 0 {
