@@ -110,7 +110,7 @@ func (o *objectState) createChild(typeName, name string) error {
 	// maxFixedSize bounds the integers and length prefixes in the two entries of a child.
 	const maxFixedSize = 64
 	nameKey := o.getChildNameKey(name)
-	if err := r.checkStorageLimit(nameKey, 2*len(o.prefix)+len(name)+len(typeName)+maxFixedSize); err != nil {
+	if err := r.checkStorageLimit(nameKey, 2*len(o.prefix)+len(name)+len(typeName)+maxFixedSize, 0); err != nil {
 		return err
 	}
 	id := r.allocateID()

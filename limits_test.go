@@ -104,3 +104,36 @@ func TestStorageLimitIsExactAfterBlindWrites(t *testing.T) {
 		f.NoError(putValue("last", remaining+valueSize))
 	})
 }
+
+func TestRoomAboveItsLimitAcceptsOnlyAsMuchDataAsTheTurnDeletes(t *testing.T) {
+	const limit, valueSize = 4000, 1000
+	handler := newRecorder()
+	roomType := handler.newType()
+	roomType.MaxStorageSize = limit
+	roomtest.Run(t, roomType, func(t *testing.T, room *roomtest.Room) {
+		f := &fixture{require.New(t), room, handler}
+		room.Connect()
+		tags := []string{strings.Repeat("a", 200), strings.Repeat("b", 200)}
+		f.runTurn(func(root roomd.Object) {
+			f.NoError(errors.Join(root.Storage().Put("a", make([]byte, valueSize)), root.Storage().Put("padding", nil)))
+			f.NoError(root.Storage().Put("padding", make([]byte, limit-must(root.MeasureRoomSize()))))
+			f.NoError(must(collectValues(root.ListSockets("")))[0].SetTags(tags...))
+			f.Greater(must(root.MeasureRoomSize()), int64(limit+400))
+		})
+		f.runTurn(func(root roomd.Object) {
+			f.NoError(must(collectValues(root.ListSockets("")))[0].SetTags(tags[0]))
+			f.ErrorIs(root.Storage().Put("b", nil), roomd.ErrLimitExceeded, "a removed tag frees no space for data")
+			f.NotNil(must(root.Storage().Get("a")))
+			f.NoError(root.Storage().Delete("a"))
+			f.ErrorIs(root.Storage().Put("b", make([]byte, valueSize+1)), roomd.ErrLimitExceeded)
+			f.NoError(root.Storage().Put("b", make([]byte, valueSize)))
+			f.ErrorIs(root.Storage().Put("c", nil), roomd.ErrLimitExceeded)
+		})
+		f.runTurn(func(root roomd.Object) {
+			f.NotNil(must(root.Storage().Get("b")))
+			f.NoError(root.Storage().Delete("b"))
+			ensurePath(root, "child")
+			f.ErrorIs(root.Storage().Put("b", make([]byte, valueSize)), roomd.ErrLimitExceeded, "the child has used some of the freed space")
+		})
+	})
+}

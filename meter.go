@@ -74,8 +74,9 @@ func (r *room) rollbackMeter() {
 }
 
 // checkStorageLimit refuses a value of valueSize bytes for key if it would grow the room beyond its limit.
-// The few bytes of writeAsMigration are exempt, because the object cannot be read or deleted without them.
-func (r *room) checkStorageLimit(key string, valueSize int) error {
+// A room that is already above its limit accepts up to freedSize bytes if the turn does not grow it, so that a turn can rewrite a record.
+// The puts of writeAsMigration are exempt, because the object cannot be read, deleted or erased without them. Their caller bounds the excess.
+func (r *room) checkStorageLimit(key string, valueSize int, freedSize int64) error {
 	growth, limit := int64(len(key)+valueSize), r.definition.maxStorageSize
 	if r.meter.size+growth <= limit || r.turn.exemptWriteDepth > 0 {
 		return nil
@@ -83,7 +84,7 @@ func (r *room) checkStorageLimit(key string, valueSize int) error {
 	if previous, found := r.cache.Get(key); found {
 		growth = int64(valueSize - len(previous))
 	}
-	if growth <= 0 {
+	if growth <= 0 || growth <= min(freedSize, -r.turn.storageGrowth) {
 		return nil
 	}
 	return checkLimit("room storage size", r.measureStorage()+growth, limit)

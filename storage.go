@@ -68,8 +68,8 @@ func (s Storage) Get(key string) ([]byte, error) {
 	return nil, nil
 }
 
-// Put sets key to value. A Put that does not grow the room succeeds even at
-// [Type.MaxStorageSize].
+// Put sets key to value. A Put that does not grow the room succeeds even at or above
+// [Type.MaxStorageSize], as does one that fits in what the turn has freed with [Storage.Delete].
 func (s Storage) Put(key string, value []byte) error {
 	if err := cmp.Or(s.checkKey(key), checkLimit("value size", len(value), MaxValueSize)); err != nil {
 		return err
@@ -78,10 +78,12 @@ func (s Storage) Put(key string, value []byte) error {
 	// The cache and the commit share this one allocation.
 	entry := s.object.state.prefix + dataInfix + key + string(value)
 	keySize := len(entry) - len(value)
-	if err := r.checkStorageLimit(entry[:keySize], len(value)); err != nil {
+	if err := r.checkStorageLimit(entry[:keySize], len(value), r.turn.freedDataSize); err != nil {
 		return err
 	}
+	previousGrowth := r.turn.storageGrowth
 	r.putKey(entry[:keySize], entry[keySize:])
+	r.turn.freedDataSize -= r.turn.storageGrowth - previousGrowth
 	return r.turn.checkSize()
 }
 
@@ -91,8 +93,11 @@ func (s Storage) Delete(key string) error {
 		return err
 	}
 	object := s.object.state
-	object.room.deleteKey(object.prefix + dataInfix + key)
-	return object.room.turn.checkSize()
+	r := object.room
+	previousGrowth := r.turn.storageGrowth
+	r.deleteKey(object.prefix + dataInfix + key)
+	r.turn.freedDataSize -= r.turn.storageGrowth - previousGrowth
+	return r.turn.checkSize()
 }
 
 // DeleteRange deletes the selected keys without reading them. keys.Limit must be

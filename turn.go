@@ -89,6 +89,9 @@ type turn struct {
 	// senderEffectSize is the part of size that records the sender's socket and session.
 	// No instance depends on it before the handler has run.
 	senderEffectSize int
+	// freedDataSize is a lower bound on the net bytes that the turn's calls of Storage.Put and Storage.Delete have freed.
+	// It omits the runtime's keys, such as tags: no limit refuses those, so replacing them with data could grow a room forever.
+	freedDataSize int64
 	// storageGrowth is what the turn's writes added to the storageMeter.
 	storageGrowth   int64
 	hasInexactWrite bool

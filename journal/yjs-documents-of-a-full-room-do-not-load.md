@@ -10,9 +10,8 @@ writes were exempt from low disks, but not from the room's limit. Reads and dele
 
 **Fix.** The same writes are exempt from both.
 
-**Still open.** Another tester, a model, found that the document's cleanup alarm then fails, because its own writes are not exempt in a room that is above its limit.
-`erase` exits 1 until the application frees space. No fix was tried. One could exempt a turn that rewrites about as much as it deletes.
+That fix left the room above its limit, where [its cleanup failed](yjs-cleanup-fails-in-a-full-room.md).
 
 **Cost.** A room can exceed `MaxStorageSize` by about 150 bytes per document and restore.
 
-**Test.** `TestDocumentOfAFullRoomLoadsAfterAnUpgradeOrARestore`. `TestCleanupOfARestoredDocumentEndsInAFullRoom` is an expected failure.
+**Test.** `TestDocumentOfAFullRoomLoadsAfterAnUpgradeOrARestore`.

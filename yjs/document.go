@@ -302,12 +302,21 @@ func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	case d.store.IsUploading(): // No alarm runs between the turns of one frame.
 		err = d.abortUpload(object)
 	case d.store.IsCompactionDue():
-		err = d.store.Compact(object)
+		err = runCleanupStep(object, func() error { return d.store.Compact(object) })
 	default:
-		err = d.store.Sweep(object, object.Now())
+		err = runCleanupStep(object, func() error { return d.store.Sweep(object, object.Now()) })
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.store.SaveCleanMark(object.Storage()), d.reportMemorySize(object), d.scheduleStep(object))
+	err = runCleanupStep(object, func() error { return d.store.SaveCleanMark(object.Storage()) })
+	return errors.Join(err, d.reportMemorySize(object), d.scheduleStep(object))
+}
+
+// runCleanupStep exempts the puts of step from the room's MaxStorageSize, because erase waits for them, and a room at or above
+// that limit would refuse even the rewriting of a block. step must only rewrite content that the document has already admitted.
+// The excess is then bounded: no block grows without free space, so step adds only keys, the ranges of losing values and the clean mark.
+// Full storage still postpones the alarm, whose turn has no waiting client.
+func runCleanupStep(object roomd.Object, step func() error) error {
+	return app.Internals.WriteAsMigration(object, step)
 }

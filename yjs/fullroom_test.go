@@ -2,14 +2,16 @@ package yjs_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs"
 )
 
 func TestDocumentOfAFullRoomLoadsAfterAnUpgradeOrARestore(t *testing.T) {
@@ -40,9 +42,6 @@ func TestDocumentOfAFullRoomLoadsAfterAnUpgradeOrARestore(t *testing.T) {
 }
 
 func TestCleanupOfARestoredDocumentEndsInAFullRoom(t *testing.T) {
-	if knownissue.ExpectFailure(t, `room storage size is \d+, maximum is 1`) {
-		return
-	}
 	host := newDocumentHost(t, projectType, "body")
 	host.createCopy(7)
 	runAlarms := func() {
@@ -66,4 +65,68 @@ func TestCleanupOfARestoredDocumentEndsInAFullRoom(t *testing.T) {
 	require.NotZero(t, host.AlarmTime)
 	runAlarms()
 	require.Zero(t, host.AlarmTime)
+}
+
+// fillRoom makes the application's key "padding" take the room to exactly fullStorageSize.
+func (w *workspace) fillRoom() {
+	w.runTurn(func(document roomd.Object) {
+		require.NoError(w.t, document.Storage().Put("padding", nil))
+		size, err := document.MeasureRoomSize()
+		require.NoError(w.t, err)
+		require.NoError(w.t, document.Storage().Put("padding", make([]byte, fullStorageSize-size)))
+	})
+}
+
+func (w *workspace) measureRoomSize() (size int64) {
+	w.runTurn(func(document roomd.Object) {
+		var err error
+		size, err = document.MeasureRoomSize()
+		require.NoError(w.t, err)
+	})
+	return size
+}
+
+func TestCleanupInAFullRoomRemovesGarbageAndAdmitsNothing(t *testing.T) {
+	for name, updates := range map[string][][]byte{
+		"losing value":            {encodeInsertion(2, 0, "a"), encodeMapEntry(1, 0, "secret"), encodeMapEntry(2, 1, "winner")},
+		"text after its deletion": {encodeInsertion(1, 0, "a"), encodeDeletion(1, 1, 6), encodeInsertion(1, 1, "secret")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t, yjs.Options{}, fullStorageSize)
+			for _, data := range updates {
+				require.Equal(t, http.StatusNoContent, w.postUpdate(data))
+			}
+			w.fillRoom()
+			w.AdvanceClock(time.Minute)
+			require.False(t, w.hasDeletedData())
+			require.False(t, strings.Contains(w.readStorage(), "secret"))
+
+			w.fillRoom()
+			for client := uint64(10); client < 30; client++ {
+				require.Equal(t, http.StatusRequestEntityTooLarge, w.postUpdate(encodeMapEntry(client, 0, "value")))
+				require.Equal(t, http.StatusRequestEntityTooLarge, w.postUpdate(encodeSeparateDeletions(client, 10)))
+				w.Crash()
+				fetchCopy(w.Room)
+				w.AdvanceClock(time.Minute)
+			}
+			require.LessOrEqual(t, w.measureRoomSize(), int64(fullStorageSize+100))
+		})
+	}
+}
+
+func TestDocumentAboveItsRoomsLimitAcceptsADeletionAndNoInsertion(t *testing.T) {
+	host := newDocumentHost(t, documentType, "")
+	require.EqualValues(t, http.StatusNoContent, host.sendRequest(http.MethodPost, encodeInsertion(1, 0, strings.Repeat("secret", 100)+"retained")).Status)
+	fullType := *documentType
+	fullType.MaxStorageSize = 1
+	var err error
+	host.Application, err = app.New(&fullType)
+	require.NoError(t, err)
+	host.CrashRoom()
+
+	require.EqualValues(t, http.StatusNoContent, host.sendRequest(http.MethodPost, encodeDeletion(1, 0, 600)).Status)
+	require.EqualValues(t, http.StatusRequestEntityTooLarge, host.sendRequest(http.MethodPost, encodeInsertion(2, 0, "a")).Status)
+	content := string(host.sendRequest(http.MethodGet, nil).Payload)
+	require.NotContains(t, content, "secret")
+	require.Contains(t, content, "retained")
 }
