@@ -79,9 +79,12 @@ func runRolloutAbort(c *adminCommand, _ []string) error {
 	if err != nil {
 		return err
 	}
+	// A standby that is cut off omits the hosts that it does not hear, so their build would seem to have no rooms.
+	getActiveStatus := admin.GetStatus
+	getActiveStatus.AllowsStandby = false
 	err = pollUntilComplete(func() (isComplete bool, err error) {
 		time.Sleep(progressPollInterval) // An earlier report may omit the rooms that arrived just before the abort.
-		status, err := callMethod(c, admin.GetStatus, struct{}{})
+		status, err := callMethod(c, getActiveStatus, struct{}{})
 		if err == nil && status.Rollout != nil && status.Rollout.Time.After(rollout.Time) {
 			return false, fmt.Errorf("another command has changed the rollout: %s", status.Rollout)
 		}
@@ -91,7 +94,7 @@ func runRolloutAbort(c *adminCommand, _ []string) error {
 				return false, nil
 			}
 		}
-		return true, err
+		return status.IsActive, err
 	})
 	if err != nil {
 		return err

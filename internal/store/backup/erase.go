@@ -9,9 +9,12 @@ import (
 	"sync"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/controller/systemroom"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
+
+const memberPageSize = 1 << 20
 
 // erasureReceipt is equal for two erasures of a store only if it received no copy of the shard between them.
 type erasureReceipt struct {
@@ -24,6 +27,7 @@ type erasureReceipt struct {
 //
 // A store that has erased the data can get it again, in a copy of the shard from a store that has not. The stores are
 // therefore asked until two rounds have equal receipts. Between those, none had the data and none was receiving a copy.
+// Each round lists the stores again, so the list was complete at that time.
 func (c *Client) EraseRoom(ctx context.Context, room protocol.RoomID) (stores []protocol.NodeID, err error) {
 	result, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: room})
 	if err != nil {
@@ -45,7 +49,13 @@ func (c *Client) EraseRoom(ctx context.Context, room protocol.RoomID) (stores []
 }
 
 func (c *Client) runErasureRound(ctx context.Context, request *protocol.EraseRequest) (map[protocol.NodeID]erasureReceipt, error) {
-	nodes := slicesx.Filter(c.status.Load().Nodes, func(node admin.NodeStatus) bool { return node.Role == protocol.RoleStore })
+	var nodes []admin.NodeStatus
+	if err := c.retryStep(ctx, func(step context.Context) (err error) {
+		nodes, err = c.listStores(step)
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("read the list of stores from the system shard: %w", err)
+	}
 	failures := make([]error, len(nodes))
 	receipts := make([]erasureReceipt, len(nodes))
 	var requests sync.WaitGroup
@@ -69,6 +79,51 @@ func (c *Client) runErasureRound(ctx context.Context, request *protocol.EraseReq
 		receiptsByStore[node.ID] = receipts[index]
 	}
 	return receiptsByStore, errors.Join(failures...)
+}
+
+// listStores returns every store that is a member of the cluster throughout the call, and possibly others.
+// The status alone can lack some, because a controller that is cut off still reports its last view. The committed view
+// can lack some too, until the active controller has rewritten it in a new cluster or after a forced recovery.
+func (c *Client) listStores(ctx context.Context) ([]admin.NodeStatus, error) {
+	members, err := c.readCommittedMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stores := slicesx.Filter(c.status.Load().Nodes, func(node admin.NodeStatus) bool { return node.Role == protocol.RoleStore })
+	for _, member := range members {
+		isListed := slices.ContainsFunc(stores, func(store admin.NodeStatus) bool { return store.ID == member.ID })
+		if member.Role == protocol.RoleStore && !isListed {
+			stores = append(stores, admin.NodeStatus{ID: member.ID, Role: member.Role, Address: member.Address})
+		}
+	}
+	return stores, nil
+}
+
+// readCommittedMembers reads the members in the system room. No page is older than the call. It fails if another controller takes over meanwhile.
+func (c *Client) readCommittedMembers(ctx context.Context) ([]protocol.Member, error) {
+	inspection, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: protocol.SystemRoom})
+	if err != nil {
+		return nil, err
+	}
+	load := protocol.Command{
+		Operation: protocol.OpLoad, Room: protocol.SystemRoom, Epoch: inspection.Header.Epoch, CommitSeq: inspection.Header.CommitSeq,
+		Range: protocol.KeyRange{Start: []byte(protocol.MemberKeyPrefix), End: []byte(getPrefixEnd(protocol.MemberKeyPrefix)), MaxBytes: memberPageSize},
+	}
+	var view protocol.View
+	for {
+		result, err := c.submitCommand(ctx, load)
+		if err != nil {
+			return nil, err
+		}
+		if result.Status != protocol.StatusOK {
+			return nil, fmt.Errorf("the load of commit %d of the system room has status %v", load.CommitSeq, result.Status)
+		}
+		entries := result.Page.Entries
+		if err := systemroom.DecodeEntries(entries, &view); err != nil || !result.Page.More {
+			return view.Members, err
+		}
+		load.Range.Start = slices.Concat(entries[len(entries)-1].Key, []byte{0})
+	}
 }
 
 func (c *Client) requestErasure(ctx context.Context, store admin.NodeStatus, request *protocol.EraseRequest) (receipt erasureReceipt, _ error) {

@@ -3,12 +3,14 @@ package backup
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 // replyFunc is a store that answers each request with the function's result, unless that is nil. It runs on the loop.
@@ -59,4 +61,41 @@ func TestErasureIsRepeatedForAStoreThatHasSinceReceivedACopy(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []protocol.NodeID{"store"}, stores)
 	require.False(t, hasData)
+}
+
+// connectWithStaleStatus returns a client whose status lists only the node "store". The committed view also has
+// the store "joined", on its second page, at the same address. loadStatus is the status of each load of that view.
+func connectWithStaleStatus(t *testing.T, loadStatus protocol.Status) (client *Client) {
+	const firstKey = protocol.MemberKeyPrefix + "host"
+	client = connectToReplyFunc(t, func(message protocol.Message) protocol.Message {
+		request, isCommand := message.(*protocol.StoreRequest)
+		if !isCommand {
+			return &protocol.EraseReply{}
+		}
+		result := protocol.Result{Status: protocol.StatusOK, Header: &protocol.RoomHeader{Epoch: 1}}
+		if request.Command.Operation == protocol.OpLoad {
+			member := protocol.Member{ID: "joined", Role: protocol.RoleStore, Address: client.status.Load().Nodes[0].Address}
+			if result.Page.More = string(request.Command.Range.Start) <= firstKey; result.Page.More {
+				member = protocol.Member{ID: "host", Role: protocol.RoleHost}
+			}
+			result.Status = loadStatus
+			result.Page.Entries = []protocol.Entry{{Key: []byte(protocol.MemberKeyPrefix + member.ID), Value: wire.Append(nil, &protocol.Registration{Member: member})}}
+		}
+		return &protocol.StoreReply{ID: request.ID, Result: result}
+	})
+	client.config.Timeout = 2 * time.Second
+	return client
+}
+
+func TestErasureAsksAStoreThatAStaleStatusLacks(t *testing.T) {
+	t.Parallel()
+	_, err := connectWithStaleStatus(t, protocol.StatusOK).EraseRoom(t.Context(), "board/a")
+	require.ErrorContains(t, err, "store joined may still have the data")
+	require.NotContains(t, err.Error(), "store host")
+}
+
+func TestErasureFailsWithoutTheCommittedView(t *testing.T) {
+	t.Parallel()
+	_, err := connectWithStaleStatus(t, protocol.StatusFenced).EraseRoom(t.Context(), "board/a")
+	require.ErrorContains(t, err, "read the list of stores from the system shard")
 }

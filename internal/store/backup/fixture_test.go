@@ -31,7 +31,7 @@ func connectToMock(t *testing.T, startStore func(env.Loop) (address string, err 
 	stores := []protocol.NodeID{"store"}
 	client.adoptStatus(&admin.Status{
 		Nodes:  []admin.NodeStatus{{ID: "store", Role: protocol.RoleStore, Address: address}},
-		Shards: []admin.ShardStatus{{Stores: stores}, {Shard: 1, Leader: "store", Stores: stores}},
+		Shards: []admin.ShardStatus{{Leader: "store", Stores: stores}, {Shard: 1, Leader: "store", Stores: stores}},
 	})
 	return client
 }
