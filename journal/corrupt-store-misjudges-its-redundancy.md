@@ -1,17 +1,27 @@
-# A corrupt store can replace a database that a quorum needs
+# A corrupt store replaced a database that a quorum needed
 
 **Found by.** An independent tester of [declined snapshots](refused-snapshots-postpone-repair.md), a model, on real processes.
 
-**Symptom.** One store has a corrupt block, and a second fault coincides. The store replaces its database, and its shards stop until the other store
-returns, gets space, or `force-recover` runs. No acknowledged value was lost. The second fault is one of these: a peer that is corrupt and lags; a
+**Symptom.** One store had a corrupt block, and a second fault coincided. The store replaced its database, and its shards stopped until the other store
+returned, got space, or `force-recover` ran. No acknowledged value was lost. The second fault was one of these: a peer that is corrupt and lags; a
 replica move that the lagging corrupt store has missed, with one store down; an emptied peer; a lagging peer without space for its snapshot; a pause
 of the corrupt store during its 5 s of redundancy, in which a peer dies.
 
-**Cause.** `isRedundant` judges a voter by its store's heartbeat and by the follower's own configuration, which can be stale. Declining snapshots
-added the second and third case, and makes both stores replace their databases in the first. In the last, `hasOnlyCopy` counts the pause toward its
-delay. Builds that replace the database at once also stop in the first four cases.
+**Cause.** `isRedundant` judged a voter by its store's heartbeat and by the follower's own configuration, which can be stale. Declining snapshots
+added the second and third case, and made both stores replace their databases in the first. In the last, the pause counted toward the delay, and
+the heartbeats from before it looked recent, because their age is counted in ticks. Builds that replace the database at once also stop in the first four cases.
 
-**Fix.** None; the bug is open, and no fix was tried. The leader could report whether its current voters form a quorum without that follower. The
-delay should count consecutive checks.
+**Fix.** A corrupt store sends the queries of a recovering replica every 400 ms, and [judges each voter by its report](../docs/storage.md#when-a-corrupt-database-is-replaced).
+The reports name the current voters, and show a replica that is missing, lags or has no leader. They do not depend on the local replica, so the store no longer
+declines snapshots. A pause of over 400 ms invalidates them. Of two corrupt stores, one that cannot install its snapshot goes first, or neither would go.
 
-**Test.** None yet.
+A verdict in the leader's heartbeats was rejected: a leader of 697cb97 sends none, so a mixed cluster would never repair. That build answers the queries.
+
+**Cost.** One query per shard and peer every 400 ms while a store is corrupt. A repair waits for a lagging peer, and for 5 s in which the corrupt store does not stall.
+Under load, a peer whose syncs take over 2 s can receive no entry for 4 s, which restarts the delay.
+
+**Limit.** A peer that stops advancing in the last 4 s of the delay, or dies in its last 400 ms, is not noticed in time. A peer of 697cb97 does not report that it has no leader,
+so in an idle shard it counts although it cannot reach the leader.
+
+**Tests.** `redundancy_test.go` in `internal/store/replication`, from `TestCorruptStoreThatCannotCatchUpIsRepairedBeforeOneWithALowerID` on, and
+`TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy`.

@@ -10,4 +10,4 @@
 
 **Limit.** If a command then changes a room whose header the corrupt store cannot read, that replica stops. With two voters, its shard waits for `force-recover` from the intact store.
 
-**Test.** `TestCorruptStoreOfTwoVotersIsRepairedOnceAThirdHasJoined`.
+**Tests.** `TestCorruptStoreOfTwoVotersIsRepairedOnceAThirdHasJoined`. `TestShardOfTwoVotersCommitsToARoomWhoseHeaderIsCorruptOnOne` shows the limit, as an expected failure.

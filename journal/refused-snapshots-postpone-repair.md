@@ -6,8 +6,8 @@
 
 **Cause.** An installation stops Raft, so the replica has no leader and is not redundant. Every attempt failed at the corrupt block, was repeated, and restarted the 5 s of redundancy that precede the replacement of the database.
 
-**Fix.** A corrupt store declines a snapshot for a running replica, without stopping Raft, if all its replicas are redundant, or if that replica is redundant and its last installation failed. It accepts snapshots again once it finds that the shard needs the replica, which it [can misjudge](corrupt-store-misjudges-its-redundancy.md).
+**Fix.** Redundancy is judged by the reports of the other replicas, so an installation does not interrupt it. The first fix declined snapshots instead. It was removed, because the store then kept a stale configuration and [misjudged its redundancy](corrupt-store-misjudges-its-redundancy.md).
 
-**Cost.** While a corrupt database is kept, a redundant replica whose installation failed once keeps lagging, even if the cause was transient.
+**Cost.** The installations keep failing, with a warning each, until the database is replaced.
 
 **Tests.** `TestFailedInstallationsDoNotInterruptTheRedundancyOfACorruptStore`, `TestCorruptStoreInstallsASnapshotThatTheQuorumNeeds`.

@@ -10,6 +10,6 @@
 
 **Cost.** Shards whose replica on the corrupt store was intact commit through the slow disk during the repair. A disk that stops in the last 4 s of that period is not noticed in time; before, that was 1 s.
 
-**Limit.** A peer whose syncs keep taking 4 s or more still delays the repair.
+**Limit.** A peer whose syncs keep taking 4 s or more still delays the repair. So can syncs of over 2 s, if the peer [trails a busy shard](corrupt-store-misjudges-its-redundancy.md).
 
 **Test.** `TestPeerCountsTowardRedundancyWhileItCompletesSlowSyncs`.

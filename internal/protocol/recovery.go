@@ -5,7 +5,7 @@ import "github.com/mabrook-studio/roomd/internal/protocol/wire"
 // ReplicaQuery asks a store for a [ReplicaReport].
 type ReplicaQuery struct {
 	Shard ShardID
-	// Nonce is the sender's session.
+	// Nonce is the sender's session. A corrupt store that checks its redundancy adds its current tick.
 	Nonce uint64
 	// FenceTerm is a term that the replica must durably reach before it answers.
 	FenceTerm uint64
@@ -59,6 +59,8 @@ type ReplicaReport struct {
 	// FailedGeneration is that of the latest attempted forced recovery after which every voter has answered that it was not forced.
 	// It says nothing about an attempt with another generation, whether higher or lower.
 	FailedGeneration uint64
+	// IsLeaderless says that the replica neither leads nor follows a leader. Earlier releases never set it.
+	IsLeaderless bool
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -91,6 +93,9 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 	VisitRecoveries(c, &m.History)
 	if c.HasMore() {
 		wire.Uint(c, &m.FailedGeneration)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.IsLeaderless)
 	}
 }
 

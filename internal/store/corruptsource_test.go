@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
@@ -166,6 +167,48 @@ func TestCorruptStoreKeepsItsVoteUntilTheQuorumDoesNotNeedIt(t *testing.T) {
 	c.startNode(c.nodes[2])
 	c.waitUntil(func() bool { return c.hasQuarantinedDatabase(corrupt) })
 	c.waitUntilReady()
+}
+
+func TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy(t *testing.T) {
+	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
+	rooms, corrupt := c.createRandomRooms(), c.nodes[0]
+	c.powerOff(corrupt)
+	c.corruptHeader(corrupt, rooms[500])
+	c.startNode(corrupt)
+	c.world.RunFor(5500 * time.Millisecond)
+	require.Equal(t, 1, corrupt.readMetric("roomd_store_unrepairable_damage"))
+	corrupt.process.Pause()
+	c.powerOff(c.nodes[2])
+	c.world.RunFor(10 * time.Second)
+	corrupt.process.Resume()
+	c.world.RunFor(15 * time.Second)
+	require.False(t, c.hasQuarantinedDatabase(corrupt))
+	c.executeAll(newCommit(rooms[0], 1, 1))
+
+	c.startNode(c.nodes[2])
+	c.waitUntil(func() bool { return c.hasQuarantinedDatabase(corrupt) })
+	c.waitUntilReady()
+}
+
+// See journal/corruption-with-two-voters-stops-all-shards.md.
+func TestShardOfTwoVotersCommitsToARoomWhoseHeaderIsCorruptOnOne(t *testing.T) {
+	if knownissue.ExpectFailure(t, `its state is corrupt: apply a log entry`) {
+		return
+	}
+	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
+	view := *c.controller.View().View
+	view.Version++
+	placement := protocol.ShardPlacement{Stores: []protocol.NodeID{"store-0", "store-1"}, PreferredLeader: "store-1"}
+	view.Shards = slices.Repeat([]protocol.ShardPlacement{placement}, len(view.Shards))
+	c.controller.SetView(&view)
+	rooms, corrupt := c.createRandomRooms(), c.nodes[0]
+	c.powerOff(corrupt)
+	c.corruptHeader(corrupt, rooms[500])
+	c.startNode(corrupt)
+	c.executeAll(newCommit(rooms[500], 1, 1))
+	c.world.RunFor(3 * time.Second)
+	require.NoError(t, corrupt.CheckReady())
+	c.executeAll(newCommit(rooms[999], 1, 1))
 }
 
 func TestStoreRefusesToRestartAShardEmptyBesideARenamedDatabase(t *testing.T) {

@@ -82,6 +82,8 @@ const (
 	// progressTimeout is the duration of one log write at which the store no longer counts toward the quorum that a corrupt
 	// peer needs for its repair. It is below the time for which that peer must be redundant.
 	progressTimeout = 4 * stallTimeout
+	// maxSampleAge is how long after its query a report counts toward the redundancy of a corrupt store.
+	maxSampleAge tick = 40
 	// checkpointInterval bounds how long the log keeps records that changed no state.
 	checkpointInterval tick = 1200
 	// snapshotTimeout bounds the wait for one reply of a snapshot's receiver, and the delay of the next attempt.

@@ -44,6 +44,11 @@ func (c configuration) hasRemoved(id protocol.ReplicaID) bool {
 
 func (c configuration) isJoint() bool { return slices.ContainsFunc(c.Replicas, isOutgoingVoter) }
 
+// hasSameVoters reports whether c and other have the same quorums.
+func (c configuration) hasSameVoters(other configuration) bool {
+	return slices.Equal(c.listIDs(isIncomingVoter), other.listIDs(isIncomingVoter)) && slices.Equal(c.listIDs(isOutgoingVoter), other.listIDs(isOutgoingVoter))
+}
+
 func (c configuration) isSoleVoter(id protocol.ReplicaID) bool {
 	return c.hasAllVoters(func(r protocol.Replica) bool { return r.ID == id })
 }

@@ -29,6 +29,8 @@ type environment struct {
 	hasUnlistedAddress bool
 	// hasCorruptState is the argument of [Node.SetStateCorrupt].
 	hasCorruptState bool
+	// pollingSince is the last tick that lacked hasCorruptState or followed a pause of the process.
+	pollingSince tick
 	// isLineageDurable says that the log has a startup record of this process.
 	isLineageDurable bool
 	// knownRecoveries are the completed forced recoveries that a controller or a peer has stated.

@@ -35,8 +35,8 @@ type group struct {
 	isAppliedStateLost bool
 	// isStoredStateDiscarded says that the state machine no longer stores the state at durable.
 	isStoredStateDiscarded bool
-	// hasFailedInstallation says that the last installation of a snapshot failed and left the state unchanged.
-	hasFailedInstallation bool
+	// logEndAtFailedInstallation is where the log ended when an installation of a snapshot last failed and left the state unchanged, or zero.
+	logEndAtFailedInstallation protocol.EntryID
 
 	// position is what the state machine has applied, and durable is its last checkpoint.
 	position
@@ -54,8 +54,9 @@ type group struct {
 	// routes locates the other members, and senders that the configuration does not list yet.
 	routes map[protocol.ReplicaID]*peer
 
-	election electionTimer
-	recovery recoveryState
+	election   electionTimer
+	recovery   recoveryState
+	redundancy redundancyState
 	// commitLag compares the commit index with the one in the leader's heartbeats.
 	commitLag lagMeter
 	// leader is nil unless the replica led when its last Ready was processed.
@@ -74,6 +75,7 @@ var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 func newGroup(shared *environment, shard protocol.ShardID, initial position) *group {
 	g := &group{env: shared, shard: shard, routes: map[protocol.ReplicaID]*peer{}, recovery: newRecoveryState()}
+	g.redundancy.samples = map[protocol.NodeID]replicaSample{}
 	g.setDurablePosition(initial)
 	return g
 }

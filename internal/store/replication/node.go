@@ -24,6 +24,8 @@ type Node struct {
 	environment
 	config Config
 	ticker env.Timer
+	// lastTickTime is the clock's time at the last tick.
+	lastTickTime env.Instant
 
 	groups map[protocol.ShardID]*group
 	// sortedGroups is replaced on every change, so a loop over it may add and remove groups.
@@ -117,6 +119,7 @@ func (n *Node) onTick() {
 		n.announceDivergence(g)
 		n.reportGrowth(g)
 	}
+	n.pollRedundancy()
 	n.recordVerifiedReplicas()
 	n.tickSnapshots()
 	n.tickCheckpoints()

@@ -10,34 +10,118 @@ import (
 // leaderships where it can, and its heartbeats report the corruption, so no peer takes it for a source of repair.
 func (n *Node) SetStateCorrupt(isCorrupt bool) { n.hasCorruptState = isCorrupt }
 
+// redundancyState is what a store with corrupt state has learned by polling the other replicas of one shard.
+//
+// Heartbeats show only that a store runs, and the local replica may have missed changes of the configuration. Reports
+// show the current voters and their logs, whatever the phase of the local replica. Earlier releases send them too.
+type redundancyState struct {
+	// requiredCommit is the last entry that a member was known to have committed when the last queries were sent.
+	requiredCommit protocol.EntryID
+	// samples holds each store's latest answer.
+	samples map[protocol.NodeID]replicaSample
+}
+
+// replicaSample is an answer to a query of [Node.pollRedundancy].
+type replicaSample struct {
+	report *protocol.ReplicaReport
+	// queriedAt is when the query was sent, and advancedAt is its last value at which the end of the log had changed.
+	queriedAt, advancedAt tick
+	// hasRequiredCommit says that the log reached requiredCommit when the report arrived.
+	hasRequiredCommit bool
+}
+
 // AreAllReplicasRedundant reports whether the store could lose its state at present, and have it restored by its peers.
+// Only a store with corrupt state collects the evidence. After a pause of the process, the result is false until it has new evidence.
 func (n *Node) AreAllReplicasRedundant() bool {
-	return !slices.ContainsFunc(n.sortedGroups, func(g *group) bool { return g.phase != phaseDropping && !g.isRedundant() })
+	return !n.isTickOverdue() && !slices.ContainsFunc(n.sortedGroups, func(g *group) bool { return g.phase != phaseDropping && !g.isRedundant() })
 }
 
-// mustDeferSnapshot reports whether a store with corrupt state declines a snapshot for the running replica g. An installation
-// stops Raft, so g loses its leader and is not redundant, which restarts the delay before the state is replaced.
-// The store declines if that replacement is imminent, or if the last installation failed and the shard does not need g.
-func (n *Node) mustDeferSnapshot(g *group) bool {
-	return n.hasCorruptState && (n.AreAllReplicasRedundant() || g.hasFailedInstallation && g.isRedundant())
+// isTickOverdue reports whether the process has been paused, so that ticks understate the age of heartbeats and reports.
+func (n *Node) isTickOverdue() bool {
+	return n.loop.Now().Sub(n.lastTickTime) > peerTimeout.toDuration()
 }
 
-// isRedundant reports whether the available voters on other stores form a quorum, and
+// pollRedundancy runs on each tick, and makes a store with corrupt state query the other replicas of its shards.
+func (n *Node) pollRedundancy() {
+	if !n.hasCorruptState || n.isTickOverdue() {
+		n.pollingSince = n.now
+	}
+	n.lastTickTime = n.loop.Now()
+	if !n.hasCorruptState || (n.now-n.pollingSince)%peerTimeout != 1 {
+		return
+	}
+	for _, g := range n.sortedGroups {
+		g.redundancy.requiredCommit = g.findLastCommit()
+		// The nonce carries the tick. It differs from the session, so the recovery does not store the answers.
+		query := &protocol.ReplicaQuery{Shard: g.shard, Nonce: n.session + uint64(n.now), Lineage: n.continuity.GetLineage()}
+		for _, p := range g.listQueriedPeers() {
+			p.sendMessage(query)
+		}
+	}
+}
+
+// findLastCommit returns the last entry that a member of the newest configuration is known to have committed.
+func (g *group) findLastCommit() (last protocol.EntryID) {
+	for _, member := range g.recovery.newest.Replicas {
+		var commit protocol.EntryID
+		if member.Node == g.env.id && member.ID == g.id {
+			commit = g.log.getID(g.commit)
+		} else if report := g.redundancy.samples[member.Node].report; report != nil && report.Replica == member.ID {
+			commit = report.Commit
+		}
+		if last.IsBehind(commit) {
+			last = commit
+		}
+	}
+	return last
+}
+
+// recordSample stores report if it answers a query of [Node.pollRedundancy].
+func (g *group) recordSample(p *peer, report *protocol.ReplicaReport) {
+	state, queriedAt := &g.redundancy, tick(report.Query.Nonce-g.env.session)
+	if !g.env.isRecentQuery(p, queriedAt) {
+		return
+	}
+	sample := replicaSample{report: report, queriedAt: queriedAt, hasRequiredCommit: !report.LogEnd.IsBehind(state.requiredCommit)}
+	if previous := state.samples[p.id]; g.env.isRecentQuery(p, previous.queriedAt) && previous.report.Replica == report.Replica {
+		sample.advancedAt = previous.advancedAt
+		if previous.report.LogEnd != report.LogEnd {
+			sample.advancedAt = queriedAt
+		}
+	}
+	state.samples[p.id] = sample
+}
+
+// isRecentQuery reports whether queriedAt is within maxSampleAge, and later than the last pause of this process and the last absence of p.
+func (e *environment) isRecentQuery(p *peer, queriedAt tick) bool {
+	return max(e.now-maxSampleAge, e.pollingSince, p.aliveSince) < queriedAt && queriedAt <= e.now
+}
+
+// isRedundant reports whether the voters on other stores form a quorum that can write, and
 // one of them has the committed entries and knows of no corruption in its own state.
 func (g *group) isRedundant() bool {
 	newest := g.recovery.newest
-	isAvailablePeer := func(r protocol.Replica) bool {
-		p := g.env.peers.findPeer(r.Node)
-		return r.Node != g.env.id && g.env.getPeerSession(r.Node) != 0 && p.acceptsEntries && !p.isStopping
-	}
 	isIntact := func(r protocol.Replica) bool { return !g.env.peers.findPeer(r.Node).hasCorruptState }
 	isRepairSource := func(r protocol.Replica) bool {
-		return isVoter(r) && isAvailablePeer(r) && isIntact(r) && g.hasCommittedEntries(r)
+		return isVoter(r) && g.canAcknowledge(r) && isIntact(r) && g.redundancy.samples[r.Node].hasRequiredCommit
 	}
 	canVote := func(r protocol.Replica) bool {
-		return isAvailablePeer(r) && !isBeingReplaced(newest, r) && (isIntact(r) || g.env.isRepairedBefore(r.Node))
+		return g.canAcknowledge(r) && !isBeingReplaced(newest, r) && (isIntact(r) || g.env.isRepairedBefore(r.Node))
 	}
 	return !g.mustKeepData(newest) && newest.hasQuorum(canVote) && slices.ContainsFunc(newest.Replicas, isRepairSource)
+}
+
+// canAcknowledge reports whether voter is on another store, and has recently shown that it would acknowledge the next entries.
+// A slow disk trails the commit index under load, so a log that keeps advancing counts too.
+func (g *group) canAcknowledge(voter protocol.Replica) bool {
+	p, sample, now := g.env.peers.findPeer(voter.Node), g.redundancy.samples[voter.Node], g.env.now
+	if p == nil || !p.isAlive(now) || !p.acceptsEntries || p.isStopping || !g.env.isRecentQuery(p, sample.queriedAt) {
+		return false
+	}
+	report := sample.report
+	isRunning := isReportedIntact(voter, report) && !report.IsUnverified && !report.IsLeaderless
+	isKeepingUp := sample.hasRequiredCommit || now-sample.advancedAt < progressTimeout
+	return isRunning && isKeepingUp && g.recovery.newest.hasSameVoters(configuration{report.Configuration})
 }
 
 // isBeingReplaced reports whether c has a successor of replica on the same store.
@@ -46,32 +130,22 @@ func isBeingReplaced(c configuration, replica protocol.Replica) bool {
 }
 
 // isRepairedBefore reports whether this store gives up its corrupt state before store does, so that no quorum loses both.
-// The lower ID goes first, unless it waits for the replacement of a replica here. A corrupt database may accept no snapshot.
+// The lower ID goes first, unless it waits for a snapshot to be installed here. A corrupt database may accept no snapshot.
 func (e *environment) isRepairedBefore(store protocol.NodeID) bool {
 	return e.id < store || slices.ContainsFunc(e.listGroups(), func(g *group) bool { return g.blocksRepairOf(store) })
 }
 
-// blocksRepairOf reports whether the shard has no quorum without store, because this replica is being replaced.
+// blocksRepairOf reports whether the shard has no quorum without store, because this replica is being replaced,
+// or has not advanced since it failed to install a snapshot. In both cases, store does not count this replica.
 func (g *group) blocksRepairOf(store protocol.NodeID) bool {
 	newest := g.recovery.newest
-	isOwnReplacedVoter := func(r protocol.Replica) bool { return r.Node == g.env.id && isVoter(r) && isBeingReplaced(newest, r) }
-	return g.phase != phaseDropping && slices.ContainsFunc(newest.Replicas, isOwnReplacedVoter) &&
-		slices.ContainsFunc(newest.Replicas, func(r protocol.Replica) bool { return r.Node == store }) &&
-		!newest.hasQuorum(func(r protocol.Replica) bool { return r.Node != store && !isOwnReplacedVoter(r) })
-}
-
-// hasCommittedEntries reports whether this replica has evidence that voter, which is on another store, keeps up with the shard.
-func (g *group) hasCommittedEntries(voter protocol.Replica) bool {
-	switch {
-	case g.leader != nil:
-		f := g.getFollower(voter.ID)
-		return f != nil && !f.isLost && g.isCurrent(voter)
-	case g.phase == phaseDamaged:
-		// A damaged replica follows no leader. A later configuration shows that the shard has had one.
-		report := g.recovery.getReport(voter)
-		return g.recovery.newest.Version > g.configuration.Version && isReportedIntact(voter, report) && !report.IsUnverified
+	isStalled := g.logEndAtFailedInstallation.Index != 0 && g.logEndAtFailedInstallation == g.log.getEnd()
+	isOwnBlockedVoter := func(r protocol.Replica) bool {
+		return r.Node == g.env.id && isVoter(r) && (isBeingReplaced(newest, r) || r.ID == g.id && isStalled)
 	}
-	return g.election.leaderID == voter.ID
+	return g.phase != phaseDropping && slices.ContainsFunc(newest.Replicas, isOwnBlockedVoter) &&
+		slices.ContainsFunc(newest.Replicas, func(r protocol.Replica) bool { return r.Node == store }) &&
+		!newest.hasQuorum(func(r protocol.Replica) bool { return r.Node != store && !isOwnBlockedVoter(r) })
 }
 
 // HasStoredState reports whether the state machine stores a position of shard.

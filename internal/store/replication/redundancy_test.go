@@ -3,23 +3,35 @@ package replication
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // The joint configuration lists three voters, and its outgoing half has only the first.
 func TestReplicaIsNotRedundantWhileItIsTheOnlyOutgoingVoter(t *testing.T) {
 	cluster := startCluster(t, 3, 1, 1)
 	first, second, third := cluster.stores[0], cluster.stores[1], cluster.stores[2]
+	first.node.SetStateCorrupt(true)
 	cluster.changePlacement(0, first, second, third)
 	cluster.publishView()
 	require.True(t, cluster.world.RunUntil(5*time.Second, func() bool { return first.node.groups[0].configuration.isJoint() }))
 	require.False(t, first.node.AreAllReplicasRedundant())
-	cluster.waitUntilSettled()
+	// Slow syncs prolong the joint configuration over several polls.
+	latency := first.process.DiskLatency
+	first.process.DiskLatency = simenv.Latency{Min: 900 * time.Millisecond, Max: 900 * time.Millisecond}
+	cluster.waitUntil(5*time.Second, "the joint configuration ends", func() bool {
+		isJoint := first.node.groups[0].configuration.isJoint()
+		require.False(t, isJoint && first.node.AreAllReplicasRedundant())
+		return !isJoint
+	})
+	first.process.DiskLatency = latency
+	cluster.world.RunFor(3 * time.Second)
 	require.True(t, first.node.AreAllReplicasRedundant())
 }
 
@@ -132,4 +144,100 @@ func TestCorruptStoreInstallsASnapshotThatTheQuorumNeeds(t *testing.T) {
 	cluster.stores[1].kill()
 	cluster.commitValues(0, 1)
 	cluster.commitValues(1, 1)
+}
+
+// requireNeverRedundant checks that store keeps its database, and that every shard still commits.
+func (c *testCluster) requireNeverRedundant(store *testStore) {
+	c.t.Helper()
+	require.False(c.t, c.world.RunUntil(15*time.Second, store.node.AreAllReplicasRedundant), "%s counts as redundant", store.id)
+	for shard := range c.view.Shards {
+		c.commitValues(protocol.ShardID(shard), 1)
+	}
+}
+
+func TestCorruptStoreThatCannotCatchUpIsRepairedBeforeOneWithALowerID(t *testing.T) {
+	cluster, lagging := startLaggingCorruptStore(t)
+	current := cluster.stores[1]
+	current.node.SetStateCorrupt(true)
+	cluster.requireNeverRedundant(current)
+	require.False(t, cluster.world.RunUntil(15*time.Second, func() bool { return !lagging.node.AreAllReplicasRedundant() }))
+
+	lagging.installationError = nil
+	cluster.world.RunFor(time.Minute)
+	require.True(t, current.node.AreAllReplicasRedundant())
+	cluster.requireNeverRedundant(lagging)
+}
+
+func TestCorruptStoreThatMissedAMoveDoesNotCountTheRemovedVoter(t *testing.T) {
+	cluster := startCluster(t, 4, 1, 3)
+	leader, corrupt, added := cluster.stores[0], cluster.stores[2], cluster.stores[3]
+	cluster.isolate(corrupt)
+	cluster.setPlacement(0, leader, corrupt, added)
+	cluster.commitValues(0, 5000)
+	require.Nil(t, cluster.stores[1].node.groups[0])
+	corrupt.installationError = ErrStateUnchanged
+	corrupt.node.SetStateCorrupt(true)
+	cluster.healAll()
+	cluster.world.RunFor(2 * time.Second)
+	require.True(t, corrupt.node.AreAllReplicasRedundant())
+
+	added.kill()
+	corrupt.installationError = nil
+	cluster.world.RunFor(time.Second)
+	cluster.requireNeverRedundant(corrupt)
+}
+
+func TestCorruptStoreDoesNotCountAnEmptiedPeer(t *testing.T) {
+	cluster, corrupt := startLaggingCorruptStore(t)
+	cluster.stores[1].restartWithDisk(newTestDisk())
+	corrupt.installationError = nil
+	cluster.stores[1].checkChunk = func() error { return syscall.ENOSPC }
+	cluster.world.RunFor(time.Second)
+	cluster.requireNeverRedundant(corrupt)
+
+	cluster.stores[1].checkChunk = nil
+	cluster.waitUntil(90*time.Second, "the corrupt store is redundant", corrupt.node.AreAllReplicasRedundant)
+}
+
+func TestCorruptStoreDoesNotCountAPeerWithoutSpaceForItsSnapshot(t *testing.T) {
+	cluster, _, lagging, corrupt := startTriple(t)
+	cluster.isolate(lagging)
+	cluster.commitValues(0, 5000)
+	lagging.checkChunk = func() error { return syscall.ENOSPC }
+	cluster.healAll()
+	corrupt.node.SetStateCorrupt(true)
+	cluster.requireNeverRedundant(corrupt)
+
+	lagging.checkChunk = nil
+	cluster.waitUntil(90*time.Second, "the corrupt store is redundant", corrupt.node.AreAllReplicasRedundant)
+}
+
+func TestCorruptStoreDoesNotCountAPeerThatCannotReachTheLeader(t *testing.T) {
+	cluster, leader, follower, corrupt := startTriple(t)
+	cluster.blockRoute(leader, follower)
+	cluster.blockRoute(follower, leader)
+	cluster.world.RunFor(time.Second)
+	corrupt.node.SetStateCorrupt(true)
+	cluster.requireNeverRedundant(corrupt)
+}
+
+// A slow peer trails the commit index permanently, because the corrupt store completes each quorum.
+func TestCorruptStoreStaysRedundantUnderLoad(t *testing.T) {
+	for _, syncDuration := range []time.Duration{time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
+		t.Run(syncDuration.String(), func(t *testing.T) {
+			cluster := newCluster(t, 1, 3, 1, 3)
+			cluster.checkpointBytes = 1 << 20
+			cluster.bootstrap()
+			corrupt := cluster.stores[0]
+			cluster.stores[2].process.DiskLatency = simenv.Latency{Min: syncDuration, Max: syncDuration}
+			corrupt.node.SetStateCorrupt(true)
+			for step := range 4000 {
+				if leader := cluster.findLeader(0); leader != nil {
+					leader.propose(0)
+				}
+				cluster.world.RunFor(5 * time.Millisecond)
+				require.True(t, step < 1000 || corrupt.node.AreAllReplicasRedundant(), "step %d", step)
+			}
+		})
+	}
 }

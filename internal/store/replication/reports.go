@@ -24,6 +24,13 @@ func (g *group) tickQueries() {
 }
 
 func (g *group) sendQueries() {
+	for _, p := range g.listQueriedPeers() {
+		g.sendQuery(p)
+	}
+}
+
+// listQueriedPeers returns the stores that may have a voter of the shard.
+func (g *group) listQueriedPeers() (peers []*peer) {
 	r := &g.recovery
 	stores := slices.Concat(r.newest.listNodes(isVoter), g.getPlacement().Stores, []protocol.NodeID{r.lastSender}, g.listPossibleSources())
 	if r.newest.isSoleVoter(g.id) {
@@ -32,9 +39,10 @@ func (g *group) sendQueries() {
 	slices.Sort(stores)
 	for _, store := range slices.Compact(stores) {
 		if p := g.env.peers.findPeer(store); p != nil {
-			g.sendQuery(p)
+			peers = append(peers, p)
 		}
 	}
+	return peers
 }
 
 func (g *group) sendQuery(p *peer) {
@@ -86,6 +94,7 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		History:       g.getHistory(),
 		LostLog:       g.getLostLog(),
 		IsDiverged:    g.isDiverged(),
+		IsLeaderless:  !g.election.hasLeader(),
 
 		FailedGeneration: g.chooseFailedGeneration(),
 	}
@@ -116,6 +125,7 @@ func (n *Node) onReport(p *peer, report *protocol.ReplicaReport) {
 	g.detectDivergence(report)
 	g.observeReport(p, report)
 	if report.Query.Nonce != n.session {
+		g.recordSample(p, report)
 		return
 	}
 	g.recovery.reports[p.id] = report

@@ -59,8 +59,6 @@ func (r *snapshotReceiver) evaluateOffer() offerVerdict {
 		return offerPremature
 	case g.applied.Index >= offered.applied.Index:
 		return offerRedundant
-	case n.mustDeferSnapshot(g):
-		return offerPremature
 	}
 	return offerAcceptable
 }
@@ -172,7 +170,7 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 		if err != nil {
 			n.logger.Warn("cannot install a snapshot", "shard", r.shard, "error", err)
 			if errors.Is(err, ErrStateUnchanged) && g != nil && g.id == r.position.id && g.phase == phaseInstalling {
-				g.hasFailedInstallation = true
+				g.logEndAtFailedInstallation = g.log.getEnd()
 				g.startRaft()
 			} else {
 				n.ReportCorruption(r.shard, fmt.Errorf("installing a snapshot failed: %w", err))
@@ -183,7 +181,6 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 		if g != nil && g.id == r.position.id {
 			g.damage, g.isAppliedStateLost = nil, false // corruption reported meanwhile concerned the replaced state
 			g.isStoredStateDiscarded = false
-			g.hasFailedInstallation = false
 			g.setDurablePosition(r.position)
 		} else {
 			g = n.addGroup(r.shard, r.position)
