@@ -11,7 +11,10 @@
 697cb97 records no restore, so a second gap before the abort counted as a completed one, also after two interrupted attempts. A restore can be killed before its first commit, so its
 owner ID now carries the number of gaps in the epoch at which the room was last available. Each further attempt inherits it, and the abort stores how many gaps it accounts for.
 
-**Cost.** One more commit per aborted room, and a restore's owner ID has 26 random bits instead of 32. Interrupted attempts of 697cb97 count as one, because nothing tells a second
-from a completed restore. A host of 697cb97 replaces the marker after any abort.
+**Cost.** One more commit per aborted room, and a restore's owner ID has 26 random bits instead of 32.
+
+**Still open.** Interrupted attempts of 697cb97 count as one, because nothing tells a second from a completed restore. After an abort of two, the copies of a document
+from before stored format 5 therefore get 4410. A host of 697cb97 replaces the marker after any abort.
 
 **Tests.** `TestOnlyACompletedRestoreMakesACopyStale`, `TestAbortRecordsItsEpoch`, `TestAbortCountsTheGapsOfConsecutiveInterruptedRestores`.
+`TestCurrentCopyIsNotStale` shows the abort of two as an expected failure.

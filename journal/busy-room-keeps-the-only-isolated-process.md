@@ -14,3 +14,4 @@ In one run the longest stall was 8 s, and the faulty event ran once in the host 
 if one interruption sufficed, a single kill of the shared process would cost one run of `main` for each busy room.
 
 **Test.** `TestBusyRoomDoesNotKeepTheOnlyProcess`.
+`TestFaultyEventOfASuspectRunsAtMostTwiceIfOneProcessFits`, `TestCrashingTaskIsConfirmedIfOneProcessFits` and `TestPanickingTimerIsConfirmedIfOneProcessFits` are expected failures.

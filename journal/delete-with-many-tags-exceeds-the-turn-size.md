@@ -20,4 +20,4 @@ Only a version in the header makes it refuse a backup, and that is written befor
 **Still open.** `Delete` still fails without effect if the entries of surviving sockets split the runs too often, or if the single deletions fit but not together with the effects of `OnClose`.
 
 **Tests.** `TestDeleteSucceedsWithManyTagsInItsAncestors` and `TestDeleteOfManyTagsKeepsItsPutAllowanceOnFullStorage` fail with the timer. `TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize`
-covers the subtree. `TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets` is an expected failure.
+covers the subtree. `TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets` and `TestDeleteSucceedsWithManyTagsIfItsCloseHandlersWriteMuch` are expected failures.

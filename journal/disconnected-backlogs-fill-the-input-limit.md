@@ -25,6 +25,15 @@ Exempting closed sockets' frames from the limit was rejected: a series of short 
 **Cost.** A disconnected socket counts against the socket limits of its token subject, room and gateway while it has a backlog, for up to 10 s. Its backlog is also dropped if its room lacks an owner for 2 s.
 If the backlog of a reset connection expires, `OnClose` has code 1006, even if a Close frame was among the dropped input.
 
-**Still open.** By calculation, the reserve covers about 128 fast senders in one room and gateway. With TLS it covers about eight, because a record of 16 KiB is decrypted whole. Beyond that, an editor waits behind their reads again.
+**Still open.** Enough fast senders in one room and gateway use up the reserve too, and an editor then waits behind their reads again. TLS needs fewer, because a record of 16 KiB is decrypted whole.
+A calculation gave about 128 senders, and about eight with TLS. A simulated gateway with the default limits took more, in one run each with bursts of 10,000 frames of 1 ms:
+
+| Bursts | Editor's longest wait without TLS | With TLS |
+|---|---|---|
+| 64, 10 ms apart | 0.14 s | 0.14 s |
+| 128, 10 ms apart | 0.32 s | 6.3 s |
+| 200, 10 ms apart | 3.4 s | 7.2 s |
+| 400 at once | It closes with 1013, as with 350 | It stays open; its wait was not recorded |
 
 **Tests.** `TestBacklogsOfDisconnectedSendersDoNotBlockAnEditor` and those of `internal/gateway/disconnect_test.go`.
+`TestManyFastSendersNeitherDelayNorCloseAnEditor` shows the wait and the close as expected failures.

@@ -21,3 +21,4 @@ measurements would then miss the host.
 **Cost.** An exit or a lack of memory outside turns makes suspects of healthy rooms. An exit with status 0 can delay the failover by 50 ms.
 
 **Test.** `TestExitOnAnotherGoroutineIsolatesItsRoom`, `TestOnlyAnExitOfTheHostsOwnCodeIsACrash`, `TestExitAndMemoryLimitSuspectTheRoomsThatRanLastOnlyOutsideTurns`.
+`TestExitOfAReapedHostIsACrashWithoutAPidfdStatus` shows an older kernel as an expected failure.

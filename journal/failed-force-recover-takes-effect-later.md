@@ -10,8 +10,7 @@
 and it recovers as after a restart. Marking it as damaged was simpler, but it may have the only copy of a write.
 
 If the ingestion itself fails, the store cannot know which replica is on disk. The command and `status` then say that the recovery is pending, and the store refuses a second one.
-It also answers no query of its peers meanwhile: they would take its answer to mean that the recovery has failed. With five voters, the other four can still resume if they have proof of their disks,
-and a pending recovery that then completes erases their writes.
+It also answers no query of its peers meanwhile: they would take its answer to mean that the recovery has failed. With five voters, the other four [now wait for it too](late-order-forces-a-recovery.md#an-order-that-the-store-has-accepted).
 
 **Limit.** A command that times out or is interrupted has an unknown outcome if the store had [begun](late-order-forces-a-recovery.md) the recovery.
 

@@ -9,6 +9,10 @@ The client saw 1006, and would reconnect.
 
 **Fix.** TCP, TLS and simulated connections call `env.InputEndHandler` first. All input has then been scanned, so the gateway ends the wait and writes the frame.
 
-**Cost.** None. As in earlier releases, a FIN still discards other queued output, and a close that the room decides afterwards.
+**Cost.** None.
+
+**Still open.** As in earlier releases, a FIN discards other queued output, and a close that the room decides afterwards. A client that half-closes while a large reply
+precedes its room's Close frame therefore gets a part of that reply, and 1006. No fix was attempted.
 
 **Tests.** `TestHalfClosedClientGetsAWithheldRoomClose` and `TestWriteAtTheEndOfInputReachesAHalfClosedPeer`.
+`TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose` is an expected failure.

@@ -18,3 +18,4 @@ A recovery can still fail, as with a corrupt index block. The database then [sta
 **Cost.** A forced recovery reads the shard's headers once more. With a corrupt block, it holds the shard's room IDs in memory and looks each room up, and each header of the shard has one more byte from then on.
 
 **Tests.** `salvage_test.go` and `deferredfence_test.go` in `internal/store/roomstate`, and `TestCanceledForcedRecoveryKeepsACorruptDatabase`.
+`TestFenceBelowFormat5CoversARoomWhoseCorruptBlockBecomesReadable` is an expected failure.

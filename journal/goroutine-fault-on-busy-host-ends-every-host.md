@@ -23,3 +23,4 @@ without the change, so the change was not kept.
 **Test.** `TestExitDuringAnotherRoomsTurnEndsAtMostTwoHosts`, `TestOnlyRoomsOfTwoUnexplainedFailuresAreSuspected`, `TestRepeatedFailuresSuspectEveryCommonRoomInBoundedSteps`,
 `TestOnlyAFailureOfTheHostsOwnCodeWithoutARoomReportsRecentRooms`.
 `TestGoroutineThatLeaksDuringAnotherRoomsTurnIsSuspected` and `TestTimerThatExitsDuringAnotherRoomsTurnIsSuspected` are expected to fail.
+So are `TestFaultyRoomAmongHundredsOfBusyRoomsIsSuspectedAfterTwoFailures` and `TestTimerThatFiresAfterThousandsOfOtherRoomsIsReported`.

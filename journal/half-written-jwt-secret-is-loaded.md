@@ -13,5 +13,5 @@ reload does not close links that a removed authority had admitted.
 **Cost.** A secret cannot be replaced by its own prefix without a restart.
 
 **Test.** `TestTruncatedSecretIsNotReloaded`.
-`TestHalfWrittenNewSecretIsNotLoaded` shows the open case as an expected failure.
+`TestHalfWrittenNewSecretIsNotLoaded` and `TestHalfWrittenAuthorityBundleIsNotLoaded` show the truncations as expected failures.
 `TestLinksCloseWhenTheirAuthorityIsRemoved` does so for the open links.

@@ -21,4 +21,5 @@ sent `@hocuspocus/server` the same four messages, byte for byte: the token, the 
 So two acknowledgments, which that server sends, confirm an edit in flight in the first run. One leaves the count at 1 in the second, and closing each time never lets such a client stay connected.
 Likewise, a `flushDelay` batch that spans the second handshake, begins with a deletion and precedes the `SyncStep2` can equal a counted `Y.Map.set`, and gets a surplus acknowledgment.
 
-**Tests.** `TestClientThatEditsInEveryHandshakeStaysConnected`, `TestOmittedAcknowledgmentIsFollowedByARecount`. `TestCountedDeletionInASecondHandshakeIsAcknowledged` is an expected failure.
+**Tests.** `TestClientThatEditsInEveryHandshakeStaysConnected`, `TestOmittedAcknowledgmentIsFollowedByARecount`. `TestCountedDeletionInASecondHandshakeIsAcknowledged` and
+`TestBatchThatSpansASecondHandshakeIsNotAcknowledged` are expected failures.

@@ -174,6 +174,7 @@ message, and such a client answers nothing but a WebSocket ping.
 
 **Tests.** `TestSlowWakeJustAfterAMoveClosesNoSocket` in the simulator, those of `internal/gateway/transit_test.go`, `TestLatestEpochMessageIsEchoedOnceBeforeTheNextMessage` and its
 TypeScript equivalent, and `TestDrainDuringAMassWakeClosesNoSocket`, which has every class and offset of the tables above.
+`TestSessionWithoutEchoesSurvivesASlowWakeJustAfterAMove` shows the limit as an expected failure.
 
 ## Wakes that take more than 10 s
 

@@ -38,4 +38,4 @@ repeats all of them. A fix needs a binding that represents a block's boundary an
 of an edit prompts. If the connection drops between an edit's commit and its confirmation, a later join of that paragraph causes a needless notice.
 No empty paragraph is appended after a last heading, list or code block; Enter or the down arrow creates one.
 
-**Test.** `examples/tiptap/saving.test.js`, whose tests named "known issue" expect the doubled text. The test of the offline notice in `editor.test.js` no longer expects the warning about paragraph types.
+**Test.** `examples/tiptap/saving.test.js`, whose tests named "known issue" expect the dropped and the doubled text. The test of the offline notice in `editor.test.js` no longer expects the warning about paragraph types.

@@ -41,4 +41,4 @@ Neither can order recoveries that are minutes apart for years.
 
 **Tests.** `TestForcedRecoveryEndsEveryEarlierOwnershipAndSocket`, `TestCheckpointFencesStoredChangedAndAbsentRooms`, `TestMarkerSurvivesAForcedRecoveryButNotARestore`,
 `TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch`, `TestTaskIDsRiseAndFitJavaScriptAfterForcedRecoveries`, `TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch`.
-`TestRecoveryExceedsTheEpochsOfOneThatNoProcessRemembers` and `TestFenceBelowFormat5ExceedsTheEpochOfALostRestore` are expected failures.
+`TestRecoveryExceedsTheEpochsOfOneThatNoProcessRemembers`, `TestFenceExceedsTheEpochOfALostRestoreFromAnotherCluster` and `TestFenceBelowFormat5ExceedsTheEpochOfALostRestore` are expected failures.

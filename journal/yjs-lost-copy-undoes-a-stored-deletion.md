@@ -26,3 +26,4 @@ just before, or an earlier `delete` or restore, because their order is unknown.
 
 **Tests.** `TestStoredDeletionMakesEveryEarlierCopyStale`, `TestLostCopyThatWasOfflineIsStaleAfterADeletion`, `TestLostCopyThatFollowsADeletionIsNotStale`,
 `TestDeleteCommandIsOrderedAmongRecoveriesWhateverTheEpochPrefix`, `TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor`, `TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecovery`.
+`TestDeletedYjsRoomIsPrunedAfterAForcedRecovery` and `TestCurrentCopyIsNotStale` show both costs of a forced recovery as expected failures.

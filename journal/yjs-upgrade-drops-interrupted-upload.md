@@ -20,3 +20,4 @@ or of 1012, to a socket that has sent a Yjs update above 1.33 MiB. That is the s
 A gateway of 697cb97 echoes as it always did.
 
 **Tests.** `TestInterruptedUploadOfEarlierReleaseClosesItsAuthor`, `TestEchoDoesNotConfirmAYjsUploadThatAnEarlierReleaseMayStore`.
+`TestStoredYjsUploadGetsTheEchoBelowFormat5` shows the missing echo as an expected failure.

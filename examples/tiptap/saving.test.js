@@ -223,6 +223,25 @@ for (const [name, shortcut, expected, doubled] of [
   });
 }
 
+// This is an expected failure of the same form, for the text that the binding drops.
+for (const [name, shortcut, withoutText] of [
+  ["joins", "Backspace", "onetwo"],
+  ["changes the type of", TYPE_SHORTCUTS.heading, "one\ntwo"],
+]) {
+  test(`known issue: text typed offline stays in the document if another page ${name} its paragraph`, async (t) => {
+    const { local, remote, relay } = await openDocument(t);
+    await relay.startOutage();
+    await appendText(local, " offline");
+    await pressInSecondParagraph(remote, shortcut);
+    await waitUntilSaved(remote);
+    relay.endOutage();
+    await local.locator("#notices blockquote").waitFor({ timeout: 10_000 });
+    await waitUntil(async () => (await readText(local)) === (await readText(remote)));
+    const text = await readText(local);
+    assert.throws(() => assert.equal(text, `${withoutText} offline`), { actual: withoutText });
+  });
+}
+
 test("a page that joins paragraphs offline shows the text that this removes", async (t) => {
   const { local, remote, relay } = await openDocument(t);
   await relay.startOutage();

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 func TestOnlyAnExitOfTheHostsOwnCodeIsACrash(t *testing.T) {
@@ -22,4 +24,15 @@ func TestOnlyAnExitOfTheHostsOwnCodeIsACrash(t *testing.T) {
 		require.Equal(t, expectedCause, describeExit(status, isKnown), script)
 		require.Error(t, command.Wait())
 	}
+}
+
+// Before Linux 6.15 a pidfd has no exit status, like the invalid one here. See journal/exit-on-another-goroutine-is-not-attributed.md.
+func TestExitOfAReapedHostIsACrashWithoutAPidfdStatus(t *testing.T) {
+	const failure = "the exit looks like a kill"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	command := exec.Command("sh", "-c", "exit 3")
+	require.EqualError(t, command.Run(), "exit status 3")
+	require.Equal(t, "exit status 3", describeExit(exitReader{pid: command.Process.Pid, pidfd: -1}.readStatus()), failure)
 }

@@ -41,3 +41,16 @@ func TestGoroutineThatLeaksDuringAnotherRoomsTurnIsSuspected(t *testing.T) {
 	suspects := indexRooms(a.addSample(time.Now(), evidence.Heartbeat{}, memoryLimit+1))
 	require.Contains(t, suspects, protocol.RoomID("a/leak"), "the goroutine's room is no suspect")
 }
+
+// The controller finds such a room only among the rooms that two hosts report. See journal/goroutine-fault-on-busy-host-ends-every-host.md.
+func TestTimerThatFiresAfterThousandsOfOtherRoomsIsReported(t *testing.T) {
+	const failure = "the timer's room is not reported"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	a := newAnalyzer(new(protocol.RoomID("a/0")))
+	a.listRecentRooms = func() []protocol.RoomID { return append(listNumberedRooms(protocol.MaxIsolatedRooms), "a/timer") }
+	a.analyzeExit(evidence.Crash{Cause: "panic"})
+	require.NotEmpty(t, a.recentRooms)
+	require.True(t, slices.Contains(a.recentRooms, "a/timer"), failure)
+}

@@ -107,6 +107,9 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 		return sendLargePayload(socket)
 	case "task", "task-goexit", "task-exit", "task-wait", "task-restart", "task-result-exit":
 		_, err = room.StartTask("task", frame.Data)
+	case "record-exit":
+		must(os.CreateTemp(argument, ""))
+		os.Exit(3)
 	case "exit":
 		os.Exit(3)
 	case "timer":

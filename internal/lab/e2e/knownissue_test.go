@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,4 +98,19 @@ func TestRoomsSurviveARollbackOfHostsToVersion1(t *testing.T) {
 	defer func() { _ = conn.CloseNow() }()
 	_, _, err = conn.Read(ctx)
 	require.NoError(t, err, failure)
+}
+
+// See journal/erase-leaves-backups-and-room-ids.md.
+func TestEraseRemovesTheRoomIDFromEveryFile(t *testing.T) {
+	const failure, roomName = "files still have the room's ID", "x7Qm2Lp9Vt4Rk8Zc"
+	if expectFailure(t, failure) {
+		return
+	}
+	cluster := startTreeCluster(t)
+	secret := cluster.putSecret(roomName, "key")
+	cluster.runAdmin("delete", "tree/"+roomName).requireSuccess()
+	cluster.runAdmin("erase", "tree/"+roomName).requireSuccess()
+	require.Empty(t, cluster.findFilesWith(secret))
+	isOutsideTables := func(path string) bool { return filepath.Ext(path) != ".sst" }
+	require.Empty(t, slices.DeleteFunc(cluster.findFilesWith([]byte(roomName)), isOutsideTables), failure)
 }

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 func TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect(t *testing.T) {
@@ -26,4 +29,40 @@ func TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect(t *testi
 	source.Resume()
 	s.world.RunFor(5 * time.Second)
 	require.Contains(t, s.readStoredKeys(), "missed by the source")
+}
+
+// journal/late-order-forces-a-recovery.md shows why an accepted order cannot be withdrawn.
+func TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect(t *testing.T) {
+	const failure = "the recovery took effect after its command had failed"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	s := startRecoveryScenario(t)
+	s.writeKey("kept")
+	s.killNodes("store-2")
+	s.writeKey("missed by the source")
+	s.killNodes("store-0", "store-1")
+
+	// The source is paused as soon as it reports that it has accepted the order.
+	source := s.cluster.findMachine("store-2")
+	hasAccepted := false
+	s.world.Network.Tap = func(dialer, _ *simenv.Process) (toListener, toDialer func([]byte)) {
+		return func(data []byte) {
+			if !hasAccepted && dialer == source.process && bytes.Contains(data, []byte("is pending")) {
+				hasAccepted = true
+				s.world.AfterFunc(0, source.process.Pause)
+			}
+		}, func([]byte) {}
+	}
+	s.startNodes("store-2")
+	_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1})
+	require.True(t, hasAccepted)
+	require.ErrorContains(t, err, "the outcome is unknown")
+
+	s.startNodes("store-0", "store-1")
+	source.process.Resume()
+	s.world.RunFor(5 * time.Second)
+	keys := s.readStoredKeys()
+	require.Contains(t, keys, "kept")
+	require.Contains(t, keys, "missed by the source", failure)
 }

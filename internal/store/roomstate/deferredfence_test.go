@@ -9,19 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
 
 func (f *fixture) writeFence(t *testing.T, number uint32) {
-	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: number}, protocol.ForcedRecovery{}, protocol.LatestFormat)
+	f.writeFenceAtFormat(t, number, protocol.LatestFormat)
+}
+
+func (f *fixture) writeFenceAtFormat(t *testing.T, number uint32, format protocol.Format) {
+	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: number}, protocol.ForcedRecovery{}, format)
 	position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
 	require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
 }
 
 // fenceUnreadableRoom fences shard 1 while the header and the values of room are unreadable, and returns a disk on which they are readable again.
-func fenceUnreadableRoom(t *testing.T) (fileSystem *vfs.MemFS, room protocol.RoomID) {
+func fenceUnreadableRoom(t *testing.T, format protocol.Format) (fileSystem *vfs.MemFS, room protocol.RoomID) {
 	fileSystem = vfs.NewCrashableMem()
 	f, random := openFixture(t, fileSystem, 1), rand.NewChaCha8([32]byte{})
 	for index := range 1000 {
@@ -39,7 +44,7 @@ func fenceUnreadableRoom(t *testing.T) (fileSystem *vfs.MemFS, room protocol.Roo
 	f.isOnlyCopy = true
 	pattern := []byte(room[100:116])
 	corruptBlocks(t, fileSystem, pattern)
-	f.writeFence(t, 1)
+	f.writeFenceAtFormat(t, 1, format)
 	_, err := f.machine.GetHeader(1, room)
 	require.Error(t, err)
 
@@ -49,7 +54,7 @@ func fenceUnreadableRoom(t *testing.T) (fileSystem *vfs.MemFS, room protocol.Roo
 }
 
 func TestFenceCoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
-	fileSystem, room := fenceUnreadableRoom(t)
+	fileSystem, room := fenceUnreadableRoom(t, protocol.LatestFormat)
 	requireEpoch := func(f *fixture, id protocol.RoomID, expected protocol.Epoch) {
 		t.Helper()
 		header, err := f.machine.GetHeader(1, id)
@@ -78,4 +83,15 @@ func TestFenceCoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
 	f := openFixture(t, fileSystem, 1)
 	f.writeFence(t, 2)
 	requireEpoch(f, room, protocol.NewEpoch(2, 1))
+}
+
+// journal/force-recover-discards-last-replica-for-one-corrupt-block.md
+func TestFenceBelowFormat5CoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
+	const failure = "the earlier owner has committed"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	fileSystem, room := fenceUnreadableRoom(t, protocol.FormatRollouts)
+	results := openFixture(t, fileSystem, 1).applyCommands(1, protocol.Command{Room: room, Epoch: 1, CommitSeq: 2})
+	require.Equal(t, protocol.StatusFenced, results[0].Status, failure)
 }

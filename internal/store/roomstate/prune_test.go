@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
@@ -134,4 +135,21 @@ func TestPrunedRoomKeepsItsEpochFencedOnAReplicaFromASnapshot(t *testing.T) {
 		require.Equal(t, streams, results[1].Tombstone.Streams)
 		require.Equal(t, protocol.StatusFenced, results[3].Status, "a delayed prune")
 	}
+}
+
+// journal/yjs-lost-copy-undoes-a-stored-deletion.md has the reason why the record stays.
+func TestDeletedYjsRoomIsPrunedAfterAForcedRecovery(t *testing.T) {
+	const failure = "the deleted room was not pruned"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	f := openFixture(t, vfs.NewMem(), 1)
+	f.writeFence(t, 1)
+	f.runPrunePass()
+	f.visitRoom("t/deleted", "a", app.DeletionKeyPrefix)
+	f.visitRoom("t/empty", "a", "oa")
+	f.runPrunePass()
+	pruned, _ := f.runPrunePass()
+	require.Contains(t, pruned, protocol.RoomID("t/empty"))
+	require.Contains(t, pruned, protocol.RoomID("t/deleted"), failure)
 }
