@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,36 +34,38 @@ func TestManyFastSendersNeitherDelayNorCloseAnEditor(t *testing.T) {
 			if test.expectedFailure != "" && knownissue.ExpectFailure(t, test.expectedFailure) {
 				return
 			}
-			c := startCluster(t, Config{PeerTimeout: time.Hour}) // The TLS clients answer no ping.
-			editor := c.openSocket(testRoom)
-			var senders []env.Conn
-			for range test.senderCount {
-				sender := c.openSocket(testRoom).Conn()
-				if test.usesTLS {
-					sender = c.secureLastSocket(sender)
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, Config{PeerTimeout: time.Hour}) // The TLS clients answer no ping.
+				editor := c.openSocket(testRoom)
+				var senders []env.Conn
+				for range test.senderCount {
+					sender := c.openSocket(testRoom).Conn()
+					if test.usesTLS {
+						sender = c.secureLastSocket(sender)
+					}
+					senders = append(senders, sender)
 				}
-				senders = append(senders, sender)
-			}
-			a := c.grantCredit(1, 1)
-			defer c.grantCredit(0, 1)
-			for _, sender := range senders {
-				sender.Write(encodeFrames(3, 10_000))
-				c.RunFor(test.burstInterval)
-			}
-			var longestWait time.Duration
-			for range 5 {
-				c.RunFor(300 * time.Millisecond)
-				eventCount, sendTime := len(a.events), c.process.Now()
-				editor.sendText("edit")
-				c.waitUntil(func() bool {
-					newEvents := a.events[eventCount:]
-					eventCount = len(a.events)
-					return editor.isClosed() || slices.ContainsFunc(newEvents, func(event protocol.Event) bool { return string(event.Payload) == "edit" })
-				})
-				require.False(t, editor.isClosed(), "the editor was closed with %d %s", editor.code, editor.reason)
-				longestWait = max(longestWait, c.process.Now().Sub(sendTime))
-			}
-			require.Less(t, longestWait, time.Second, delayFailure)
+				a := c.grantCredit(1, 1)
+				defer c.grantCredit(0, 1)
+				for _, sender := range senders {
+					sender.Write(encodeFrames(3, 10_000))
+					c.RunFor(test.burstInterval)
+				}
+				var longestWait time.Duration
+				for range 5 {
+					c.RunFor(300 * time.Millisecond)
+					eventCount, sendTime := len(a.events), c.process.Now()
+					editor.sendText("edit")
+					c.waitUntil(func() bool {
+						newEvents := a.events[eventCount:]
+						eventCount = len(a.events)
+						return editor.isClosed() || slices.ContainsFunc(newEvents, func(event protocol.Event) bool { return string(event.Payload) == "edit" })
+					})
+					require.False(t, editor.isClosed(), "the editor was closed with %d %s", editor.code, editor.reason)
+					longestWait = max(longestWait, c.process.Now().Sub(sendTime))
+				}
+				require.Less(t, longestWait, time.Second, delayFailure)
+			})
 		})
 	}
 }
@@ -82,6 +85,7 @@ func (discardingHandler) OnDrained()    {}
 func (discardingHandler) OnClose(error) {}
 
 // secureLastSocket starts TLS at both ends of the newest socket of testRoom, and returns the client's encrypted connection.
+// It needs a synctest bubble, which lets it run the callbacks of both handshakes in a fixed order.
 func (c *cluster) secureLastSocket(clientConn env.Conn) env.Conn {
 	directory := c.t.TempDir()
 	certificatePath, keyPath := filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key")
@@ -90,24 +94,23 @@ func (c *cluster) secureLastSocket(clientConn env.Conn) env.Conn {
 	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
 	require.NoError(c.t, err)
 
-	callbacks := make(chan func(), 16)
+	serverCallbacks, clientCallbacks := make(chan func(), 16), make(chan func(), 16)
 	sockets := c.getStream(testRoom).sockets.sockets
 	s := sockets[len(sockets)-1]
-	server := tlsconn.Server(handshakeLoop{c.process, callbacks}, s.conn, &tls.Config{Certificates: []tls.Certificate{certificate}}, s)
+	server := tlsconn.Server(handshakeLoop{c.process, serverCallbacks}, s.conn, &tls.Config{Certificates: []tls.Certificate{certificate}}, s)
 	s.conn.SetHandler(server.TransportHandler())
 	s.conn = server
-	client := tlsconn.Client(handshakeLoop{c.clientProcess, callbacks}, clientConn, &tls.Config{RootCAs: authorities, ServerName: "127.0.0.1"}, discardingHandler{})
+	client := tlsconn.Client(handshakeLoop{c.clientProcess, clientCallbacks}, clientConn, &tls.Config{RootCAs: authorities, ServerName: "127.0.0.1"}, discardingHandler{})
 	clientConn.SetHandler(client.TransportHandler())
 
 	// The frame reaches the host once both handshakes have ended.
 	client.Write(encodeFrames(0, 1))
 	a := c.host.getLastAttachment()
 	for eventCount := len(a.events); len(a.events) == eventCount; c.RunFor(settleTime) {
-		select {
-		case callback := <-callbacks:
-			callback()
-		case <-time.After(time.Minute):
-			require.FailNow(c.t, "the TLS handshake timed out")
+		for _, callbacks := range []chan func(){serverCallbacks, clientCallbacks} {
+			for synctest.Wait(); len(callbacks) > 0; synctest.Wait() {
+				(<-callbacks)()
+			}
 		}
 	}
 	require.Equal(c.t, protocol.EventFrame, a.events[len(a.events)-1].Kind)
