@@ -9,6 +9,8 @@
 **Fix.** It uses the quoting of mvdan.cc/sh, which also escapes characters that a terminal would interpret, and ends without a period. A search found
 no other printed argument that holds a client's text.
 
+That quoting writes an unprintable code point as `\uXXXX`, which Bash does not expand in the C locale, where the test failed. The hint now has the escapes of its bytes.
+
 **Cost.** One dependency.
 
 **Test.** `TestShellReadsTheListHintAsTheRoomID`.

@@ -3,7 +3,11 @@ package cli
 import (
 	"fmt"
 	"io"
+	"regexp"
+	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"mvdan.cc/sh/v3/syntax"
@@ -77,7 +81,26 @@ func formatListHint(next protocol.RoomID) string {
 	if err != nil { // No argument can have a zero byte.
 		return "More rooms follow; pass a higher --limit."
 	}
+	if strings.HasPrefix(argument, "$'") {
+		argument = escapePattern.ReplaceAllStringFunc(argument, convertToByteEscapes)
+	}
 	return "More rooms follow; continue with --after " + argument
+}
+
+// escapePattern matches an escaped backslash too, because no escape begins at its second character.
+var escapePattern = regexp.MustCompile(`\\(\\|u[[:xdigit:]]{4}|U[[:xdigit:]]{8})`)
+
+// convertToByteEscapes replaces the escape of a code point, which Bash reads only in a UTF-8 locale and since version 4.2.
+func convertToByteEscapes(escape string) string {
+	codePoint, err := strconv.ParseInt(escape[2:], 16, 32)
+	if err != nil {
+		return escape
+	}
+	var escapes strings.Builder
+	for _, value := range utf8.AppendRune(nil, rune(codePoint)) {
+		fmt.Fprintf(&escapes, `\x%02x`, value)
+	}
+	return escapes.String()
 }
 
 func runList(c *listCommand, after protocol.RoomID) error {

@@ -57,13 +57,20 @@ func TestMonitoringPortWithoutAHostIsOnLoopback(t *testing.T) {
 }
 
 func TestShellReadsTheListHintAsTheRoomID(t *testing.T) {
-	for _, room := range []protocol.RoomID{"yjs/a", "yjs/a$(echo b)", "yjs/`echo b` $HOME", `yjs/it's "a" \`, "yjs/\u009b\u202e\x1b"} {
+	for _, room := range []protocol.RoomID{
+		"yjs/a", "yjs/a$(echo b)", "yjs/`echo b` $HOME", `yjs/it's "a" \`, "yjs/\u009b\u202e\x1b",
+		`yjs/\u202e`, "yjs/\\u202e\\\u202ea\U000e0001\u00e9\ufffd",
+	} {
 		hint := formatListHint(room)
 		require.False(t, strings.ContainsFunc(hint, func(r rune) bool { return !unicode.IsPrint(r) }), hint)
 		_, argument, _ := strings.Cut(hint, "--after ")
-		output, err := exec.CommandContext(t.Context(), "bash", "-c", "printf %s "+argument).Output()
-		require.NoError(t, err)
-		require.Equal(t, string(room), string(output))
+		for _, locale := range []string{"C", "C.UTF-8"} {
+			command := exec.CommandContext(t.Context(), "bash", "-c", "printf %s "+argument)
+			command.Env = append(os.Environ(), "LC_ALL="+locale)
+			output, err := command.Output()
+			require.NoError(t, err)
+			require.Equal(t, string(room), string(output), locale)
+		}
 	}
 }
 
