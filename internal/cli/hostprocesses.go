@@ -39,6 +39,8 @@ const (
 	minMemoryMargin = 256 << 20
 	// minSlowMainDuration is a start-up time that, added to a failover, could take sockets to the handoff deadline.
 	minSlowMainDuration = 500 * time.Millisecond
+	// minMonitorStartTimeout lets a host start although main blocks in its monitor, such as on a lock that the host holds.
+	minMonitorStartTimeout = 5 * time.Second
 )
 
 // originalArgs is os.Args before the application's main function can change it.
@@ -144,10 +146,12 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 	})
 	config.Application, config.SetIsolatedRooms, config.RecordHeartbeat = application, application.SetIsolatedRooms, table.RecordHeartbeat
 	config.SetRecentSuspects = application.SetRecentSuspects
+	monitorContext, cancel := context.WithTimeout(p.command.Context(), minMonitorStartTimeout+2*p.mainDuration)
+	defer cancel()
+	p.stopMonitor = monitor.Start(monitorContext, table, func() *exec.Cmd { return p.newConfiguredCommand(monitorName) }, config.Logger)
 	if started, err = host.Start(loop, config); err != nil {
 		return nil, err
 	}
-	p.stopMonitor = monitor.Start(table, func() *exec.Cmd { return p.newConfiguredCommand(monitorName) }, config.Logger)
 	go recorder.WatchTasks(p.taskComputeTimeout, reportFault)
 	return started, nil
 }

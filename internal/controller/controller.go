@@ -165,7 +165,7 @@ func (c *Controller) acceptLink(l *link.Link) link.Handler {
 	case protocol.RoleAdmin:
 		return c.admin.acceptLink(l)
 	case protocol.RoleMonitor:
-		return c.cluster.evidence.AcceptLink(c.loop)
+		return c.cluster.evidence.AcceptLink(c.loop, l.Peer().Node)
 	default:
 		return &session{controller: c, link: l}
 	}

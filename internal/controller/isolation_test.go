@@ -40,6 +40,21 @@ func TestViewThatRemovesACrashedHostIsolatesItsSuspects(t *testing.T) {
 	})
 }
 
+func TestMonitorIsAwaitedBeforeItKnowsTheIncarnationOfItsHost(t *testing.T) {
+	for _, reported := range []protocol.Incarnation{0, 1} { // The monitor has seen no incarnation, or an earlier one.
+		c := startCluster(t, 1, 3)
+		reporter, evidence := c.startMonitor("host-0")
+		reporter.SetEvidence(protocol.CrashEvidence{Host: reported})
+		c.nodes["host-0"].Kill()
+		c.RunFor(250 * time.Millisecond)
+		require.NotNil(t, c.view.FindByID("host-0"))
+		reporter.SetEvidence(evidence)
+		reporter.Close()
+		c.waitUntilRemoved(100*time.Millisecond, "host-0")
+		require.NotNil(t, c.view.FindIsolatedRoom(faultyRoom))
+	}
+}
+
 func TestSilentMonitorDelaysRemovalOnlyUntilTheHostTimeout(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	reporter, evidence := c.startMonitor("host-0")

@@ -21,14 +21,15 @@ type Collector struct {
 }
 
 type monitorLink struct {
+	host     protocol.NodeID
 	evidence protocol.CrashEvidence
 	isClosed bool
 	onClose  func()
 }
 
-// AcceptLink returns the handler for the link of a monitor.
-func (c *Collector) AcceptLink(loop env.Loop) link.Handler {
-	monitor := &monitorLink{}
+// AcceptLink returns the handler for the link of the monitor of host.
+func (c *Collector) AcceptLink(loop env.Loop, host protocol.NodeID) link.Handler {
+	monitor := &monitorLink{host: host}
 	monitor.onClose = func() {
 		loop.AfterFunc(evidenceLifetime, func() {
 			c.monitors = slices.DeleteFunc(c.monitors, func(other *monitorLink) bool { return other == monitor })
@@ -51,9 +52,10 @@ func (m *monitorLink) OnClose(*link.Link, error) {
 	m.onClose()
 }
 
-// IsAwaited reports whether the monitor of host may still send evidence.
-func (c *Collector) IsAwaited(host protocol.Incarnation) bool {
-	return slices.ContainsFunc(c.monitors, func(m *monitorLink) bool { return m.evidence.Host == host && !m.isClosed })
+// IsAwaited reports whether the monitor of host may still send evidence. It takes an ID and no
+// incarnation, because a host can run rooms under an incarnation that its monitor has not reported yet.
+func (c *Collector) IsAwaited(host protocol.NodeID) bool {
+	return slices.ContainsFunc(c.monitors, func(m *monitorLink) bool { return m.host == host && !m.isClosed })
 }
 
 // AddEvidence moves the evidence about each host that is not in the successor of view to delta, and releases refuted suspects.

@@ -38,6 +38,13 @@ func StartReporter(loop env.Loop, config node.Config) *Reporter {
 	return r
 }
 
+// IsConnecting reports whether a link has neither been accepted by its controller nor failed.
+func (r *Reporter) IsConnecting() bool {
+	return slices.ContainsFunc(r.controllers, func(c *controllerLink) bool {
+		return c.link == nil || !c.link.IsEstablished() && !c.link.IsClosed()
+	})
+}
+
 // SetEvidence sends evidence to the controllers, unless they already have it.
 func (r *Reporter) SetEvidence(evidence protocol.CrashEvidence) {
 	if evidence.Host == r.evidence.Host && evidence.RefutedCause == r.evidence.RefutedCause &&

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/roomisolation"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/env/reactor"
 	"github.com/mabrook-studio/roomd/internal/host/evidence"
@@ -22,6 +23,14 @@ import (
 const (
 	tableDescriptor = 3 + iota
 	crashOutputDescriptor
+	// The monitor writes one byte to readyDescriptor when the host may join the cluster.
+	readyDescriptor
+)
+
+const (
+	// connectTimeout bounds the time for which a controller that does not answer delays the start of a host.
+	connectTimeout      = 500 * time.Millisecond
+	connectPollInterval = 2 * time.Millisecond
 )
 
 // finalSendTimeout lets links that are still connecting deliver the evidence.
@@ -42,7 +51,11 @@ func Run(config node.Config, maxMemoryBytes int) error {
 		return err
 	}
 	var reporter *roomisolation.Reporter
-	loop.Post(func() { reporter = roomisolation.StartReporter(loop, config) })
+	exit := newExitReader(host.Pid)
+	loop.Post(func() {
+		reporter = roomisolation.StartReporter(loop, config)
+		waitForLinks(loop, reporter, func() { _, _ = syscall.Write(readyDescriptor, []byte{0}) })
+	})
 	hostAnalyzer := &analyzer{
 		host: config.ID, maxMemoryBytes: maxMemoryBytes,
 		listRunningRooms: table.ListRunningRooms, listRecentRooms: table.ListRecentRooms, listTurns: table.ListTurns,
@@ -55,10 +68,23 @@ func Run(config node.Config, maxMemoryBytes int) error {
 		loop.Post(func() { reporter.SetEvidence(message) })
 	}
 
-	observeHost(host, table, hostAnalyzer, report, config.Logger)
+	observeHost(host, exit, table, hostAnalyzer, report, config.Logger)
 	loop.Post(func() { reporter.Close() })
 	time.Sleep(finalSendTimeout)
 	return nil
+}
+
+// waitForLinks calls done once each controller has accepted or refused the link of reporter, or after connectTimeout.
+func waitForLinks(loop env.Loop, reporter *roomisolation.Reporter, done func()) {
+	startTime := loop.Now()
+	var timer env.Timer
+	timer = loop.AfterFunc(0, func() {
+		if reporter.IsConnecting() && loop.Now().Sub(startTime) < connectTimeout {
+			timer.Reset(connectPollInterval)
+			return
+		}
+		done()
+	})
 }
 
 // exitCausePrefix begins each nonempty result of describeExit.
@@ -76,8 +102,7 @@ func describeExit(status syscall.WaitStatus, isKnown bool) (cause string) {
 }
 
 // observeHost calls report with the current evidence until host has ended.
-func observeHost(host *os.Process, table *evidence.Table, analyzer *analyzer, report func([]protocol.IsolatedRoom), logger *slog.Logger) {
-	exit := newExitReader(host.Pid)
+func observeHost(host *os.Process, exit exitReader, table *evidence.Table, analyzer *analyzer, report func([]protocol.IsolatedRoom), logger *slog.Logger) {
 	crashes := make(chan evidence.Crash, 1)
 	go func() {
 		output := os.NewFile(crashOutputDescriptor, "crash output")

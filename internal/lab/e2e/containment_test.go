@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,7 +85,16 @@ const (
 	slowMainDuration = 3 * time.Second
 )
 
+// The monitor of a host whose command line has slowMonitorFlag needs slowMonitorDuration to reach roomd.Main.
+const (
+	slowMonitorFlag     = "--turn-timeout=60001ms"
+	slowMonitorDuration = 2 * time.Second
+)
+
 func init() {
+	if slices.Contains(os.Args, slowMonitorFlag) && os.Getenv("_ROOMD_CHILD") == "roomd-monitor" {
+		time.Sleep(slowMonitorDuration)
+	}
 	if slices.Contains(os.Args, slowMainFlag) {
 		time.Sleep(slowMainDuration)
 	}
@@ -95,6 +105,32 @@ func TestSlowMainDoesNotTimeOutAnIsolatedRoom(t *testing.T) {
 	cluster := startClusterWithIsolatedRoom(t, slowMainFlag)
 	dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/room", nil).requireEcho()
 	require.Zero(t, cluster.countHostLogs(timeoutLogMessage))
+}
+
+func TestCrashRightAfterTheJoinEndsOneHostIfTheMonitorStartsSlowly(t *testing.T) {
+	t.Parallel()
+	cluster := startFaultyCluster(t, waitTimeout)
+	manifest, address := cluster.GetManifest(), devcluster.GetAddress(reservePorts(t), protocol.RoleHost, 0)
+	gatewayURL := manifest.ListGatewayURLs()[0]
+	client := dialRoom(t, gatewayURL, "faulty/room", nil)
+	client.requireEcho()
+	host := startProcess(t, filepath.Join(t.TempDir(), "host.log"), linkBinary(t, faultyBinaryName), "host", slowMonitorFlag,
+		"--id=late", "--listen", address, "--controllers", strings.Join(manifest.ListControllerAddresses(), ","))
+	cluster.waitForStatus(func(status clusterStatus) bool { return status.findNode("late").State == "active" })
+	cluster.runAdmin("move", "faulty/room", "--to=late").requireSuccess()
+	client.sendText("handler exit")
+	require.EqualError(t, host.Wait(), "exit status 3")
+
+	go retryFrame(t.Context(), gatewayURL+"/rooms/faulty/room", "handler exit")
+	waitUntil(t, func() error {
+		if entry := cluster.findIsolatedRoom("faulty/room"); !entry.IsConfirmed {
+			return fmt.Errorf("the room's entry is %+v", entry)
+		}
+		return nil
+	})
+	for _, node := range manifest.ListNodes(protocol.RoleHost) {
+		require.Zero(t, cluster.countHostLogs(fmt.Sprintf("node=%s fault=", node.ID)), "%s ran the frame in its own process", node.ID)
+	}
 }
 
 func TestIsolatedRoomIgnoresLaterEditsOfTheConfigFile(t *testing.T) {
