@@ -67,6 +67,7 @@ The three tests failed again when three test processes and six busy loops shared
 | Symptom | Cause | Change |
 |---|---|---|
 | `TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased` and `TestFaultyRoomHarmsOnlyItself` failed first. | Their faults occupy a CPU. A starved stack overflow outlasts the stall timeout, and the turn timeout does not count waits for a CPU. | With up to three CPUs, they run beside no other cluster of their package. |
+| Those tests still ran beside others once a test had started a load generator. The case `memory` then ended two hosts: its starved host was drained or evicted before the leak reached the limit. | They took the number of CPUs from `GOMAXPROCS`, which an event loop raises. | They read it before the first test. |
 | Beside eight busy loops, the case `hang` found its peer's socket closed. | That client did not read for over a minute, so it answered no ping. | It reads while it waits. |
 | Two tests of the reactor failed without root. | A socket filter on a TCP socket needed a privilege. | `IP_MINTTL` drops the segments. |
 

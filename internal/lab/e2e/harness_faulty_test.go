@@ -77,10 +77,13 @@ var faults = map[string]func(){
 	"timer":      func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
 }
 
+// cpuCount is read before any test, because the first event loop in this process raises GOMAXPROCS by two.
+var cpuCount = runtime.GOMAXPROCS(0)
+
 // enableParallelIfCPUsSuffice replaces t.Parallel in a test whose fault occupies a CPU. With fewer CPUs than
 // parallel tests, that fault would starve the other clusters, and they would delay it beyond the stall timeout.
 func enableParallelIfCPUsSuffice(t *testing.T) {
-	if runtime.GOMAXPROCS(0) > parallelTestCount {
+	if cpuCount > parallelTestCount {
 		t.Parallel()
 	}
 }
