@@ -10,12 +10,13 @@ processes.
 **Fix.** It also checks the leaf's extended key usage, and that one of the leaf's issuers in the file is valid and may sign for servers.
 A second tester found that the first fix omitted the issuer's usage, and a third that it accepted the intermediates of another leaf. A file is now refused if
 the key identifiers show that none of the certificates behind the leaf is its issuer. Requiring a signature that verifies was tried first. A fourth tester
-showed that it refused eight valid chains, whose algorithms or encodings `crypto/x509` does not support.
+showed that it refused eight valid chains, whose algorithms or encodings `crypto/x509` does not support. A fifth showed that a chain without key identifiers
+then passed, so the names count as evidence too. Without those identifiers, a previous intermediate with the same name as the new one still passes.
 
 **Still open.** Certificates further up are not checked. An expired second intermediate is byte for byte an expired cross-signature of the first, as public
 authorities have shipped. Clients that trust the first accept that file and others refuse it, and the gateway does not know which roots its clients trust.
 
 **Cost.** A gateway does not start with such a file either.
 
-**Test.** `TestServerCertificateNeedsServerAuthentication`, `TestServerCertificateNeedsAnIssuerForServers`, `TestServerCertificateNeedsItsOwnIntermediate` and
-`TestServerCertificateNeedsAValidIssuer`. `TestExpiredSecondIntermediateIsRefused` is an expected failure.
+**Test.** `TestServerCertificateNeedsServerAuthentication`, `TestServerCertificateNeedsAnIssuerForServers`, `TestServerCertificateNeedsItsOwnIntermediate`,
+`TestIntermediateWithAnotherNameIsRefusedWithoutKeyIdentifiers` and `TestServerCertificateNeedsAValidIssuer`. `TestExpiredSecondIntermediateIsRefused` is an expected failure.

@@ -7,13 +7,16 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 )
@@ -62,7 +65,7 @@ func checkServerChain(certificate tls.Certificate) error {
 			if issuerErr = checkServerCertificate(issuer); issuerErr == nil {
 				return nil
 			}
-		case err == nil && namesOtherIssuerKey(leaf, issuer):
+		case err == nil && (namesOtherIssuerKey(leaf, issuer) || namesOtherIssuer(leaf, issuer)):
 			hasUnrelated = true
 		default:
 			mayHaveIssuer = true // Clients support algorithms and encodings that crypto/x509 does not.
@@ -78,6 +81,21 @@ func checkServerChain(certificate tls.Certificate) error {
 func namesOtherIssuerKey(leaf, issuer *x509.Certificate) bool {
 	keyID := leaf.AuthorityKeyId
 	return len(keyID) > 0 && len(issuer.SubjectKeyId) > 0 && !bytes.Equal(keyID, issuer.SubjectKeyId) && !bytes.Equal(keyID, leaf.SubjectKeyId)
+}
+
+// namesOtherIssuer reports whether the names show that leaf is neither self-signed nor signed by issuer. Some clients
+// ignore case and repeated spaces in names, so it compares only their letters and digits.
+func namesOtherIssuer(leaf, issuer *x509.Certificate) bool {
+	normalizeName := func(name pkix.Name) string {
+		return strings.Map(func(character rune) rune {
+			if unicode.IsLetter(character) || unicode.IsDigit(character) {
+				return unicode.ToLower(character)
+			}
+			return -1
+		}, name.String())
+	}
+	issuerName := normalizeName(leaf.Issuer)
+	return issuerName != normalizeName(issuer.Subject) && issuerName != normalizeName(leaf.Subject)
 }
 
 // checkServerCertificate also applies to an issuer, whose extended key usage restricts the certificates that it signs.

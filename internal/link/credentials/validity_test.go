@@ -150,6 +150,23 @@ func TestServerCertificateNeedsItsOwnIntermediate(t *testing.T) {
 	require.NoError(t, check(own), "clients may support the algorithm")
 }
 
+func TestIntermediateWithAnotherNameIsRefusedWithoutKeyIdentifiers(t *testing.T) {
+	directory := t.TempDir()
+	createChain(t, directory, time.Now().Add(time.Hour))
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile))
+	require.NoError(t, err)
+	// The check cannot verify this signature, so only the names remain as evidence.
+	pair.Leaf.AuthorityKeyId, pair.Leaf.SignatureAlgorithm = nil, x509.UnknownSignatureAlgorithm
+	check := func(issuerName string) error {
+		pair.Leaf.Issuer = pkix.Name{CommonName: issuerName}
+		return checkServerChain(pair)
+	}
+	require.ErrorContains(t, check("renewed"), `none has the key of its issuer "CN=renewed"`)
+	require.NoError(t, check("intermediate"))
+	require.NoError(t, check(" INTERMEDIATE "), "clients ignore the case of a name and the spaces around it")
+	require.NoError(t, check(serverName), "a self-signed leaf needs no issuer")
+}
+
 func TestExpiredSecondIntermediateIsRefused(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the gateway accepts a chain that the root's clients refuse") {
 		return
