@@ -72,3 +72,5 @@ The three tests failed again when three test processes and six busy loops shared
 | Two tests of the reactor failed without root. | A socket filter on a TCP socket needed a privilege. | `IP_MINTTL` drops the segments. |
 
 The end-to-end tests still need their CPUs: they check limits in real time.
+So does the JavaScript test "a paste of 20 MB survives a move", whose frame overlaps the move and so has the handoff deadline.
+On two CPUs, its author was closed with 1013 in 3 of 16 runs beside three busy loops, and in none of 6 without them.
