@@ -96,7 +96,7 @@ func (o Object) Abort() error {
 }
 
 // Delete removes the object and its descendants, with their storage and alarms, and
-// discards the results of their tasks. Deleting the root deletes the room.
+// discards the stored inputs and the results of their tasks, which are not canceled. Deleting the root deletes the room.
 //
 // It first closes their sockets with code 1000 and runs the pending
 // [Handler.OnClose] calls, except those that need a child that cannot be migrated.
@@ -127,6 +127,7 @@ func (o Object) Delete() error {
 	}
 	r.deleteKeyRange(object.prefix, getPrefixEnd(object.prefix))
 	r.deleteOrphanedAlarms(timerPrefix)
+	r.clearTaskInputs(object.prefix)
 	object.recordDeletion()
 	return nil
 }

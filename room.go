@@ -55,6 +55,8 @@ type decodedState struct {
 	sockets  map[socketAddress]*socketState
 	// instanceSize is the sum of the sizes given to [Object.SetMemorySize].
 	instanceSize int
+	// taskOwners is nil, or has every stored task and possibly some that have finished since.
+	taskOwners []taskOwner
 }
 
 func newRoom(definition *rootType, config app.RoomConfig) *room {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -64,6 +65,12 @@ type startedTask struct {
 	run app.Task
 }
 
+// taskOwner identifies the object that started the task whose record is at taskKey.
+type taskOwner struct {
+	taskKey      string
+	objectPrefix string
+}
+
 // StartTask runs the function with the given name in the object's [Type.Tasks], once
 // the turn has committed, and returns the task's ID.
 //
@@ -92,6 +99,7 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 		Epoch: o.Epoch(), Input: copyBytes(input), Logger: o.Logger(),
 	}
 	r.writeRecord(getTaskKey(task.ID), &taskRecord{objectPrefix: o.state.prefix, objectID: o.state.record.id, name: name, input: string(input)})
+	r.taskOwners = nil
 	if r.record.taskCheckTime == 0 {
 		r.scheduleTaskCheck(taskCheckInterval)
 	}
@@ -130,6 +138,35 @@ func (r *room) listStoredTasks() (ids []uint64) {
 		ids = append(ids, decodeUint64(key[len(taskPrefix):]))
 	}
 	return ids
+}
+
+// listTaskOwners caches its result, because the records can have 8 MiB and one turn can delete thousands of objects.
+func (r *room) listTaskOwners() []taskOwner {
+	if r.taskOwners == nil {
+		owners := []taskOwner{}
+		for key, value := range r.scanPrefix(taskPrefix) {
+			var task taskRecord
+			r.decodeRecord(value, &task)
+			owners = append(owners, taskOwner{taskKey: strings.Clone(key), objectPrefix: task.objectPrefix})
+		}
+		r.taskOwners = owners
+	}
+	return r.taskOwners
+}
+
+// clearTaskInputs removes the stored inputs of the tasks of the deleted subtree at objectPrefix. A running function has
+// its own copy, and deliverTaskResult discards the result. The records stay, so those tasks count against MaxTaskCount.
+func (r *room) clearTaskInputs(objectPrefix string) {
+	for _, owner := range r.listTaskOwners() {
+		if !strings.HasPrefix(owner.objectPrefix, objectPrefix) {
+			continue
+		}
+		var task taskRecord
+		if r.readRecord(owner.taskKey, &task) && task.input != "" {
+			task.input = ""
+			r.writeRecord(owner.taskKey, &task)
+		}
+	}
 }
 
 func (r *room) markTaskFinished(id uint64) {
