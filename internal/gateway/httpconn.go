@@ -285,6 +285,7 @@ func (c *httpConn) submitRequest() {
 		c.refuseRequest(closeNotMember)
 		return
 	}
+	w.endIdleDetachedStream(c.room)
 	st := w.openStream(c.room)
 	isInputFull := st.input.requests.used > 0 && st.input.requests.getFreeBytes() <= 0
 	if isInputFull || len(st.requests) >= maxRoomRequests {

@@ -92,6 +92,19 @@ func (w *worker) openStream(room protocol.RoomID) *stream {
 	return st
 }
 
+// endIdleDetachedStream makes openStream replace an idle stream of room that has lost its owner. A restore
+// may have ended that stream, and handleEnd then fails its requests, whose outcome it cannot know.
+func (w *worker) endIdleDetachedStream(room protocol.RoomID) {
+	if st := w.streamsByRoom[room]; st != nil && st.isIdle() && st.wasEverAttached() && st.state != streamAttached {
+		st.beginEnd()
+	}
+}
+
+// isIdle reports whether the stream only lingers, so that no client would notice its end.
+func (st *stream) isIdle() bool {
+	return st.state != streamForgotten && !st.isEnding && len(st.events) == 0 && !st.hasClients()
+}
+
 func (st *stream) hasClients() bool {
 	return st.openSocketCount > 0 || len(st.requests) > 0 || st.waitingJoins.Len() > 0
 }

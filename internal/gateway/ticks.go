@@ -85,7 +85,7 @@ func (st *stream) handleTick(now env.Instant) {
 		return
 	}
 	st.enforceDeadlines(now)
-	if st.state != streamForgotten && !st.isEnding && len(st.events) == 0 && !st.hasClients() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining) {
+	if st.isIdle() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining) {
 		st.beginEnd()
 	}
 	st.reattachForPresence(now)
