@@ -54,6 +54,26 @@ func TestRelayedPresenceIsScopedAndFollowedByDeparture(t *testing.T) {
 	})
 }
 
+func TestDepartureDoesNotReachASocketThatHasLostTheTag(t *testing.T) {
+	handler := newRecorder()
+	definition := handler.newType()
+	definition.Departure = func(roomd.Frame) (roomd.Frame, error) { return roomd.Text("left"), nil }
+	handler.onOpen = func(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
+		require.NoError(t, socket.SetTags("editors"))
+		return socket.RelayPresence(roomd.PresenceRelay{Match: roomd.FramePattern{"cursor"}, Tag: "editors"})
+	}
+	handler.onFrame = func(_ roomd.Object, socket roomd.Socket) error { return socket.SetTags() }
+	roomtest.Run(t, definition, func(t *testing.T, room *roomtest.Room) {
+		sender, editor, formerEditor := room.Connect(), room.Connect(), room.Connect()
+		sender.SendText("cursor 1")
+		require.Len(t, formerEditor.ListPresence(), 1)
+		formerEditor.SendText("remove the tag")
+		sender.Close(roomd.CloseNormal, "")
+		require.Equal(t, []string{"left"}, editor.ReceiveText())
+		require.Empty(t, formerEditor.Receive())
+	})
+}
+
 func TestDepartureFromADeletedRoomDoesNotReachItsSuccessor(t *testing.T) {
 	handler := newRecorder()
 	definition := handler.newType()
