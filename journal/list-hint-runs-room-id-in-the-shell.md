@@ -6,11 +6,12 @@
 
 **Cause.** Users' text must stay text. The hint used Go's quoting, in which a shell expands `$` and backquotes.
 
-**Fix.** It uses the quoting of mvdan.cc/sh, which also escapes characters that a terminal would interpret, and ends without a period. A search found
-no other printed argument that holds a client's text.
+**Fix.** An ID is printed between single quotes if it is printable and has no `'`, `\` or `!`. Any other is written as octal escapes for `printf`, so none of its
+characters reaches the shell's parser or the terminal. The hint ends without a period. A search found no other printed argument that holds a client's text.
 
-That quoting writes an unprintable code point as `\uXXXX`, which Bash does not expand in the C locale, where the test failed. The hint now has the escapes of its bytes.
+The quoting of mvdan.cc/sh was tried first. Bash did not expand its `\uXXXX` in the C locale. A later tester, a model, showed that it still ran commands:
+an interactive Bash expands `!`, and dash lacks `$'...'`.
 
-**Cost.** One dependency.
+**Cost.** For an ID with a zero byte or a final newline, the hint only suggests a higher `--limit`.
 
-**Test.** `TestShellReadsTheListHintAsTheRoomID`.
+**Test.** `TestShellReadsTheListHintAsTheRoomID`, `TestListHintIsTextInPOSIXAndInteractiveShells` and `TestListHintOmitsAnIDThatAShellWouldChange`.

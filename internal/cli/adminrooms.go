@@ -3,14 +3,12 @@ package cli
 import (
 	"fmt"
 	"io"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"mvdan.cc/sh/v3/syntax"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
@@ -75,32 +73,26 @@ func callStores[Result any](c *adminCommand, call func(*backup.Client) (Result, 
 	return call(client)
 }
 
-// formatListHint quotes next for a shell, because a client chose that ID and the operator pastes it.
-func formatListHint(next protocol.RoomID) string {
-	argument, err := syntax.Quote(string(next), syntax.LangBash)
-	if err != nil { // No argument can have a zero byte.
-		return "More rooms follow; pass a higher --limit."
-	}
-	if strings.HasPrefix(argument, "$'") {
-		argument = escapePattern.ReplaceAllStringFunc(argument, convertToByteEscapes)
-	}
-	return "More rooms follow; continue with --after " + argument
+// needsShellEscape reports whether a terminal, or a common shell between single quotes, would interpret character.
+func needsShellEscape(character rune) bool {
+	return !unicode.IsPrint(character) || character == utf8.RuneError || strings.ContainsRune(`'\!`, character)
 }
 
-// escapePattern matches an escaped backslash too, because no escape begins at its second character.
-var escapePattern = regexp.MustCompile(`\\(\\|u[[:xdigit:]]{4}|U[[:xdigit:]]{8})`)
-
-// convertToByteEscapes replaces the escape of a code point, which Bash reads only in a UTF-8 locale and since version 4.2.
-func convertToByteEscapes(escape string) string {
-	codePoint, err := strconv.ParseInt(escape[2:], 16, 32)
-	if err != nil {
-		return escape
+// formatListHint quotes next for a shell, because a client chose that ID and the operator pastes it.
+func formatListHint(next protocol.RoomID) string {
+	const prefix = "More rooms follow; continue with --after "
+	id := string(next)
+	switch {
+	case strings.Contains(id, "\x00") || strings.HasSuffix(id, "\n"): // No command substitution can produce these.
+		return "More rooms follow; pass a higher --limit."
+	case !strings.ContainsFunc(id, needsShellEscape):
+		return prefix + "'" + id + "'"
 	}
 	var escapes strings.Builder
-	for _, value := range utf8.AppendRune(nil, rune(codePoint)) {
-		fmt.Fprintf(&escapes, `\x%02x`, value)
+	for _, value := range []byte(id) {
+		fmt.Fprintf(&escapes, `\%03o`, value)
 	}
-	return escapes.String()
+	return prefix + `"$(printf '` + escapes.String() + `')"`
 }
 
 func runList(c *listCommand, after protocol.RoomID) error {

@@ -56,6 +56,28 @@ func TestMonitoringPortWithoutAHostIsOnLoopback(t *testing.T) {
 	require.Equal(t, "127.0.0.1:9100", address)
 }
 
+func TestListHintIsTextInPOSIXAndInteractiveShells(t *testing.T) {
+	for _, room := range []protocol.RoomID{"yjs/Hello!world", "yjs/!#;echo b;#'", "yjs/\u200b';echo b;#", "yjs/%s 100% é", "yjs/a\nb", "-a/b\\"} {
+		_, argument, isFound := strings.Cut(formatListHint(room), "--after ")
+		require.True(t, isFound)
+		// These two commands enable the history expansion that an interactive Bash has.
+		for shell, setup := range map[string]string{"sh": "", "bash": "set -o history\nset -H\n"} {
+			command := exec.CommandContext(t.Context(), shell)
+			command.Env = append(os.Environ(), "HISTFILE="+os.DevNull)
+			command.Stdin = strings.NewReader(setup + "printf %s " + argument + "\n")
+			output, err := command.Output()
+			require.NoError(t, err, "%s: %s", shell, argument)
+			require.Equal(t, string(room), string(output), shell)
+		}
+	}
+}
+
+func TestListHintOmitsAnIDThatAShellWouldChange(t *testing.T) {
+	for _, room := range []protocol.RoomID{"yjs/a\x00b", "yjs/a\n"} {
+		require.NotContains(t, formatListHint(room), "--after")
+	}
+}
+
 func TestShellReadsTheListHintAsTheRoomID(t *testing.T) {
 	for _, room := range []protocol.RoomID{
 		"yjs/a", "yjs/a$(echo b)", "yjs/`echo b` $HOME", `yjs/it's "a" \`, "yjs/\u009b\u202e\x1b",
