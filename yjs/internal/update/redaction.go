@@ -15,7 +15,7 @@ var redactedElements = map[byte]string{kindString: "\x00", kindJSON: "\x010", ki
 func (u Update) RedactGarbage(garbage Garbage) (redacted Update, isChanged bool) {
 	redacted = Update{slices.Clone(u.Runs), u.Deletions}
 	for index, run := range u.Runs {
-		ranges := mergeRanges(appendIntersection(appendIntersection(nil, garbage.Deleted, run.Range), garbage.Orphaned, run.Range))
+		ranges := Garbage{appendIntersection(nil, garbage.Deleted, run.Range), appendIntersection(nil, garbage.Orphaned, run.Range)}.ListRanges()
 		if len(ranges) == 0 {
 			continue
 		}
