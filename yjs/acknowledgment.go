@@ -152,5 +152,5 @@ func (c client) acknowledgeUpdate() error {
 	case c.ambiguousCount > 0 && !c.awaitsSyncStep2:
 		return ignoreClosedSocket(c.Close(roomd.CloseTryAgainLater, recountReason))
 	}
-	return c.sendStatus(message.UpdateStored)
+	return ignoreClosedSocket(c.sendStatus(message.UpdateStored))
 }

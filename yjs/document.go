@@ -216,6 +216,10 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 		return err
 	}
 	if d.options.OnUpdate != nil {
+		// OnUpdate may abort the instance, after which only the alarm resumes its work.
+		if err := d.scheduleStep(object); err != nil {
+			return err
+		}
 		if err := d.options.OnUpdate(object, author, changes.Encode()); err != nil {
 			return err
 		}
@@ -223,7 +227,16 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 			return err
 		}
 	}
+	if isUnloaded(object) {
+		return nil
+	}
 	return errors.Join(d.reportMemorySize(object), d.scheduleStep(object))
+}
+
+// isUnloaded reports whether an OnUpdate of the current turn has deleted or aborted object.
+func isUnloaded(object roomd.Object) bool {
+	_, err := object.GetAlarm()
+	return errors.Is(err, roomd.ErrStaleHandle)
 }
 
 // publishChanges sends changes to every client but author. It creates the marker if no handshake has.
@@ -306,7 +319,7 @@ func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	default:
 		err = runCleanupStep(object, func() error { return d.store.Sweep(object, object.Now()) })
 	}
-	if err != nil {
+	if err != nil || isUnloaded(object) {
 		return err
 	}
 	err = runCleanupStep(object, func() error { return d.store.SaveCleanMark(object.Storage()) })

@@ -1,6 +1,7 @@
 package yjs_test
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -75,4 +77,92 @@ func TestErrorOfOnUpdateDiscardsTheUpdate(t *testing.T) {
 
 	require.Len(t, room.TakeFailures(), 1)
 	require.Equal(t, emptyUpdate, string(fetchDocument(room)))
+}
+
+func TestOnUpdateCanCloseRevokeAndDelete(t *testing.T) {
+	small := encodeInsertion(1, 0, "a")
+	sendEarlyUpdate := func(p *provider) {
+		if p.prefix == hocuspocus {
+			p.sendMessage(message.Token, nil)
+		}
+		p.sendUpdate(small)
+	}
+	sendVector := func(p *provider) { p.sendMessage(message.SyncStep1, []byte{0}) }
+	sendSyncedUpdate := func(p *provider, data []byte) {
+		sendVector(p)
+		p.handleMessages()
+		p.sendUpdate(data)
+	}
+	triggers := map[string]func(*provider){
+		"update":               func(p *provider) { sendSyncedUpdate(p, small) },
+		"missing dependencies": func(p *provider) { sendSyncedUpdate(p, encodeInsertion(1, 5, "a")) },
+		"upload":               func(p *provider) { sendSyncedUpdate(p, encodeUpload("a")) },
+		"SyncStep2":            func(p *provider) { p.content = decodeUpdate(p.t, small); sendVector(p); p.handleMessages() },
+		"early, then vector":   func(p *provider) { sendEarlyUpdate(p); sendVector(p) },
+		"early, then timeout":  sendEarlyUpdate,
+		"early, then large":    func(p *provider) { sendEarlyUpdate(p); p.sendUpdate(encodeBinaryValue(2, 2<<20)) },
+		"early, then close": func(p *provider) {
+			p.sendMessage(message.Awareness, message.AwarenessEntry{Client: 1, Clock: 1, State: []byte("{}")}.Encode())
+			sendEarlyUpdate(p)
+			p.Close(roomd.CloseNormal, "")
+		},
+	}
+	for action, expectedCode := range map[string]int{"close": 4001, "revoke": yjs.CloseForbidden, "delete": 0} {
+		for name, trigger := range triggers {
+			for providerName, prefix := range map[string]message.Prefix{"y-websocket": yWebsocket, "Hocuspocus": hocuspocus} {
+				t.Run(action+"/"+name+"/"+providerName, func(t *testing.T) {
+					var updates []update.Update
+					room := roomtest.New(t, yjs.NewType(yjs.Options{OnUpdate: func(document roomd.Object, author roomd.Socket, data []byte) error {
+						updates = append(updates, decodeUpdate(t, data))
+						switch {
+						case action == "delete":
+							return document.Delete()
+						case action == "revoke":
+							return yjs.RevokeSubject(document, "author")
+						case author == roomd.Socket{}:
+							return nil
+						}
+						return author.Close(4001, "quota")
+					}}))
+					syncProvider(t, room.Connect(), hocuspocus)
+					author := &provider{Client: room.ConnectWith(roomd.Request{Subject: "author"}), t: t, prefix: prefix}
+					trigger(author)
+					room.AdvanceClock(2 * time.Second)
+
+					require.Empty(t, room.TakeFailures())
+					require.Len(t, updates, 1)
+					require.False(t, author.IsOpen())
+					if expectedCode != 0 && name != "early, then close" {
+						require.Equal(t, expectedCode, author.CloseStatus().Code)
+					}
+					room.Crash()
+					expectedContent := updates[0].Encode()
+					if action == "delete" {
+						expectedContent = []byte(emptyUpdate)
+					}
+					require.True(t, bytes.Equal(expectedContent, fetchDocument(room)))
+					require.Equal(t, action != "revoke", room.ConnectWith(roomd.Request{Subject: "author"}).IsOpen())
+				})
+			}
+		}
+	}
+}
+
+func TestOnUpdateCanDeleteAfterPost(t *testing.T) {
+	w := newWorkspace(t, yjs.Options{OnUpdate: func(document roomd.Object, _ roomd.Socket, _ []byte) error { return document.Delete() }}, 0)
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeInsertion(1, 0, "a")))
+	w.runTurn(func(document roomd.Object) { require.NoError(t, yjs.ApplyUpdate(document, encodeInsertion(1, 0, "a"))) })
+	require.Equal(t, emptyUpdate, string(fetchDocument(w.Room)))
+}
+
+func TestOnUpdateCanAbortTheInstance(t *testing.T) {
+	w := newWorkspace(t, yjs.Options{OnUpdate: func(document roomd.Object, _ roomd.Socket, _ []byte) error { return document.Abort() }}, 0)
+	author := &provider{Client: w.ConnectWith(roomd.Request{Path: "test"}), t: t}
+	author.sendUpdate(encodeInsertion(1, 0, "secret"))
+	author.sendMessage(message.SyncStep1, []byte{0})
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeInsertion(2, 0, "b")))
+	require.Equal(t, 1, author.getClock(2))
+	require.Equal(t, http.StatusNoContent, w.postUpdate(encodeDeletion(1, 0, 6)))
+	w.AdvanceClock(time.Minute)
+	require.NotContains(t, w.readStorage(), "secret")
 }

@@ -98,7 +98,7 @@ func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status room
 	if err == nil && status.Reason == recountReason {
 		err = d.recordRecount(object, socket)
 	}
-	if err != nil {
+	if err != nil || isUnloaded(object) {
 		return err
 	}
 	return d.announceDeparture(object, c)
@@ -178,6 +178,10 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if c.phase == phaseOpen {
 		if err := d.appendEarlyUpdates(object, c); err != nil {
 			return err
+		}
+		// OnUpdate may have closed c, revoked its subject, or deleted the document.
+		if _, err := object.GetSocket(c.ID()); err != nil || d.pendingRevocations[c.Subject()] {
+			return app.ErrContinueFrame // The next turn discards or refuses the frame, unless the instance was only aborted.
 		}
 	}
 	content, err := d.readCopy(object, jobTimeout)
