@@ -3,6 +3,7 @@ package yjs_test
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 const (
@@ -129,6 +132,46 @@ func TestFullDocumentAcceptsADeletionThatExceedsItsFreeSpace(t *testing.T) {
 			assert.False(t, strings.Contains(w.readStorage(), "secret"))
 			assert.False(t, w.hasDeletedData())
 			assert.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(7, 500_000)))
+		})
+	}
+}
+
+func TestStoredContentNeedsNoSpace(t *testing.T) {
+	for name, size := range map[string]int{"held early": 600_000, "one turn": 2_200_000, "upload": yjs.MaxApplySize + 1000} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t, yjs.Options{}, int64(size)*3/2)
+			stored := encodeInsertion(1, 0, strings.Repeat("a", size))
+			w.syncProvider().sendUpdate(stored)
+			w.AdvanceClock(time.Minute)
+			localCopy := decodeUpdate(t, fetchCopy(w.Room))
+			reader := w.syncProvider()
+			require.Equal(t, size, reader.getClock(1))
+
+			for index, prefix := range []message.Prefix{yWebsocket, hocuspocus} {
+				author := syncProvider(t, w.ConnectWith(roomd.Request{Path: "test"}), prefix)
+				author.sendUpdate(localCopy.Encode())
+				author.sendUpdate(stored)
+				clientID := uint64(2 + index)
+				author.sendUpdate(update.Merge(localCopy, decodeUpdate(t, encodeInsertion(clientID, 0, "b"))).Encode())
+				require.Zero(t, author.CloseStatus())
+				require.Equal(t, 1, reader.getClock(clientID))
+				if prefix == hocuspocus {
+					require.Equal(t, slices.Repeat([]message.Type{message.UpdateStored}, 3), author.handleMessages())
+				}
+			}
+
+			earlyAuthor := &provider{Client: w.ConnectWith(roomd.Request{Path: "test"}), t: t}
+			earlyAuthor.sendUpdate(update.Merge(localCopy, decodeUpdate(t, encodeInsertion(4, 0, "c"))).Encode())
+			w.AdvanceClock(2 * time.Second)
+			require.Zero(t, earlyAuthor.CloseStatus())
+			if size < yjs.MaxApplySize {
+				require.Equal(t, http.StatusNoContent, w.postUpdate(stored))
+			}
+
+			reader.sendUpdate(encodeInsertion(5, 0, strings.Repeat("d", size)))
+			require.Equal(t, yjs.CloseTooLarge, reader.CloseStatus().Code)
+			w.Crash()
+			require.Equal(t, update.StateVector{1: uint64(size), 2: 1, 3: 1, 4: 1}, decodeUpdate(t, fetchDocument(w.Room)).ComputeStateVector())
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/auth"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -150,4 +151,17 @@ func TestTokenMessageDoesNotReplaceARefusedQueryToken(t *testing.T) {
 	token := string(appendSizedString([]byte(hocuspocusToken), signToken(t, tokenRoom)))
 	c.expectClose(c.openProvider(tokenRoom+"?token="+signToken(t, "document/other"), token), protocol.ClosePolicyViolation, "do not include this room")
 	assert.Empty(t, host.attachments)
+}
+
+// journal/tokenless-hocuspocus-2-never-connects.md
+func TestProviderWithoutATokenMessageIsAdmitted(t *testing.T) {
+	const failure = "an anonymous Hocuspocus 2 provider was closed"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	const emptyStateVector = "\x00\x00\x01\x00"
+	c, _ := startTokenCluster(t, Config{}, true)
+	provider := c.openProvider(tokenRoom, emptyStateVector)
+	c.RunFor(15 * time.Second)
+	assert.False(t, provider.isClosed(), failure)
 }
