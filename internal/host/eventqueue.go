@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -19,6 +20,10 @@ type queuedEvent struct {
 	app.Event
 	stream      *stream // nil for alarms and task results
 	arrivalTime env.Instant
+	// creditStartTime is arrivalTime, plus the duration of the batches of stream ends that the event has waited for.
+	creditStartTime env.Instant
+	// isExcludedFromCredit marks a stream's end that has closed sockets, and the events of its gateway that have waited behind it.
+	isExcludedFromCredit bool
 	// isRepeated says that the event has had a turn, and needs another.
 	isRepeated bool
 	// repetitionStartTime is the start of the batch that set isRepeated.
@@ -55,6 +60,10 @@ type eventQueue struct {
 	lastSender         protocol.SocketKey
 	lastInterleaveTime env.Instant
 	recalls            []pendingRecall
+	// wasLastBatchStreamEnd says that the instance's turn duration is that of a stream's close handlers.
+	wasLastBatchStreamEnd bool
+	// creditTurnDuration is the instance's turn duration at the credit's last sample without wasLastBatchStreamEnd.
+	creditTurnDuration time.Duration
 }
 
 func (q *eventQueue) Len() int { return len(q.events) }
@@ -65,6 +74,7 @@ func (q *eventQueue) addEvent(event queuedEvent, isReplayed bool) {
 	if isAlarm && q.hasAlarm {
 		return
 	}
+	event.creditStartTime = event.arrivalTime
 	q.events = append(q.events, event)
 	q.hasAlarm = q.hasAlarm || isAlarm
 	q.hasReplayedEvents = q.hasReplayedEvents || isReplayed
@@ -115,7 +125,8 @@ func (q *eventQueue) getPriority() admission.Priority {
 // interleaveIfDelayed lets the gateways of a standing queue take turns, so that a burst through one does not delay the others.
 // The gateway of the last turn goes last until the next time. That is most often the one with the longest turns, so they share time.
 //
-// It must be called between batches. The arrival times keep their indexes, because the credit must still measure the whole queue.
+// It must be called between batches. The arrival times keep their indexes, and the credit's start times
+// their order among the events that it measures, because it must still measure the whole queue.
 func (q *eventQueue) interleaveIfDelayed(now env.Instant) {
 	if len(q.events) <= maxUnorderedEvents || now.Sub(max(q.events[0].arrivalTime, q.lastInterleaveTime)) <= flow.TargetDelay {
 		return
@@ -126,8 +137,12 @@ func (q *eventQueue) interleaveIfDelayed(now env.Instant) {
 	}
 	q.lastInterleaveTime = now
 	arrivalTimes := make([]env.Instant, len(events))
+	creditStartTimes := make([]env.Instant, 0, len(events))
 	for index := range events {
 		arrivalTimes[index] = events[index].arrivalTime
+		if !events[index].isExcludedFromCredit {
+			creditStartTimes = append(creditStartTimes, events[index].creditStartTime)
+		}
 	}
 	interleaveGateways(events)
 	if events[0].Kind == app.EventInput && !events[0].hasBegun() {
@@ -135,6 +150,9 @@ func (q *eventQueue) interleaveIfDelayed(now env.Instant) {
 	}
 	for index := range events {
 		events[index].arrivalTime = arrivalTimes[index]
+		if !events[index].isExcludedFromCredit {
+			events[index].creditStartTime, creditStartTimes = creditStartTimes[0], creditStartTimes[1:]
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ func (s *stream) resumeEvents() {
 	for index := range r.activity.queue.events {
 		if event := &r.activity.queue.events[index]; event.stream == s {
 			event.arrivalTime = now
+			event.creditStartTime = now
 		}
 	}
 	r.host.loop.Defer(r.runTurns)

@@ -87,6 +87,7 @@ func (r *room) FinishBatch(duration time.Duration) {
 	r.releaseLoadBudget()
 	r.recordWakeBatch(duration)
 	r.recordTurnTime(duration)
+	a.queue.excludeStreamEndFromCredit(a.lastUsed, r.host.loop.Now())
 	if a.instance != nil {
 		if turnTime, isTimed := r.host.getComparableTurnDuration(a.instance); isTimed {
 			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)
@@ -124,10 +125,9 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	// Turns without a durable effect need no commit. If they also count a session's presence, a late one suffices.
 	isLazy := len(effects.Writes) == effects.LazyWriteCount && len(effects.Outputs)+len(effects.Tasks) == 0 && !effects.AlarmChanged &&
 		(effects.LazyWriteCount == 0 || len(effects.Presence) >= eventCount)
-	arrivalTime := h.loop.Now()
+	r.addCreditSample(eventCount, effects.Repeat)
 	for index := range events {
 		event := &events[index]
-		arrivalTime = min(arrivalTime, event.arrivalTime)
 		if event.Kind == app.EventTaskResult {
 			a.taskCount--
 		}
@@ -175,7 +175,6 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		a.pipeline.EditMetadata(&r.header).AlarmTime = effects.AlarmTime
 		r.scheduleAlarm()
 	}
-	a.credit.AddSample(h.loop.Now().Sub(arrivalTime), a.instance.GetTurnDuration(), h.loop.Now())
 	if !isLazy {
 		r.requestCommit()
 	} else if effects.LazyWriteCount > 0 {

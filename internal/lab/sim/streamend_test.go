@@ -242,3 +242,19 @@ func TestJoinsBehindALongStreamEndCloseNoEditorOfAnotherGateway(t *testing.T) {
 	}
 	require.Less(t, maxWait, 5*time.Second)
 }
+
+func TestLongClosesOfAStreamEndDoNotThrottleOtherGateways(t *testing.T) {
+	t.Parallel()
+	const period = 250 * time.Millisecond
+	s := startSlowCloseScenario(t, 150*time.Millisecond)
+	editors := s.endStreamOfViewers(170, 100)
+	s.world.RunFor(3 * time.Second)
+	for range 80 {
+		for _, editor := range editors {
+			require.Zero(t, editor.closeCode)
+			require.LessOrEqual(t, time.Duration(editor.sentCount-len(editor.messages))*period, 2*time.Second)
+			editor.sendFrames(1, 0)
+		}
+		s.world.RunFor(period)
+	}
+}

@@ -1,0 +1,16 @@
+# Slow closes of one gateway's sockets throttled the editors of another
+
+**Found by.** An independent tester of the core, a model, on real processes.
+
+**Symptom.** A gateway with 1,500 sockets of a room was cut off for 2.5 s, and `OnClose` took 20 ms. The edits of 150 editors on a healthy gateway fell from 500 to about 30 per second, and then all of them closed with 1013.
+A crash of a gateway with 500 sockets and closes of 50 ms did the same in one of three runs.
+
+**Cause.** The room's credit took the time of a [stream's end](gateway-crash-closes-editors-of-other-gateways.md) for a standing queue, although no lower rate of edits could shorten it.
+Edits waited for the closes, and `interleaveIfDelayed` gave them the arrival times of the opens that waited behind the end. The duration of the close turns could also cap the credit.
+
+**Fix.** The credit does not count the time of an end's batches, the wait of the events that cannot overtake it, or the duration of its turns (`internal/host/credit.go`).
+Taking no samples during an end was rejected: a room whose streams end continuously would have no flow control, and a low credit would not recover.
+
+**Cost.** Each batch of an end visits the room's queued events once. The room still has one credit for all gateways, so a real overload through one lowers the rate of each.
+
+**Tests.** `TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders`, which includes an overload during an end, and `TestLongClosesOfAStreamEndDoNotThrottleOtherGateways`.
