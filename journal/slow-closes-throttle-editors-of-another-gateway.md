@@ -13,4 +13,7 @@ Taking no samples during an end was rejected: a room whose streams end continuou
 
 **Cost.** Each batch of an end visits the room's queued events once. The room still has one credit for all gateways, so a real overload through one lowers the rate of each.
 
+**Still open.** If the room moves during such closes, editors of a healthy gateway can close with 1013 `handoff timeout`. With sessions and a move every 6 s, 58 to 117 of the 150 did,
+in two of three runs before this fix and in two of four after it. The cause is unknown, and no test shows it.
+
 **Tests.** `TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders`, which includes an overload during an end, and `TestLongClosesOfAStreamEndDoNotThrottleOtherGateways`.
