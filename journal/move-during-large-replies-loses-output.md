@@ -11,8 +11,8 @@ The first gateway closed its editor with `1013 lost output`, and answered two re
 **Fix.** Until the streams of the previous owner have attached, the new owner keeps in memory the trimmed output that they need, and replays it on their attach (`internal/host/displaced.go`).
 The store records each trim as before, so discarding that output is always safe, and no format or message changes. No turn waits, so a crashed gateway stalls nothing.
 
-**Cost.** Up to twice `--max-outbox-bytes` of memory per room for 2 s, while the host's outboxes and such output are within 512 MiB.
-A gateway still loses its stream if it lacks more than `--max-outbox-bytes` of its own output, or if the room moves again before it has attached.
+**Cost.** Up to twice `--max-outbox-bytes` of memory per room for 2 s, within [a limit per host](unreplayable-displaced-output-kills-host.md).
+A gateway still loses its stream if it lacks more than `--max-outbox-bytes` of its own output, if the host is at that limit, or if the room moves again before it has attached.
 
 | On real processes | Runs with a close, before | After | Slowest edit, after |
 |---|---|---|---|

@@ -1,8 +1,10 @@
 package host
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/host/outbox"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -28,6 +30,22 @@ type displacedOutputs struct {
 	timer     env.Timer
 }
 
+// stopAwaitingUnreplayableStreams ends the retention for each stream whose outputs of this owner exceed Config.MaxOutboxBytes.
+// Its gateway has none of them, so canReplayDisplacedOutputs would refuse it. Each output is counted once per stream.
+func (r *room) stopAwaitingUnreplayableStreams() {
+	hasAwaitedStream := false
+	for _, s := range r.streams {
+		if s.isAwaited {
+			s.unsentOutputs.CountNewOutputs(&r.outbox, s.getState().Gateway)
+			s.isAwaited = s.unsentOutputs.GetByteCount() <= r.host.config.MaxOutboxBytes
+			hasAwaitedStream = hasAwaitedStream || s.isAwaited
+		}
+	}
+	if !hasAwaitedStream {
+		r.discardDisplacedOutputs()
+	}
+}
+
 // retainDisplacedOutputs must be called with each trimmed segment, before the streams record that trim.
 func (r *room) retainDisplacedOutputs(outputs []protocol.Output, limit int) {
 	h := r.host
@@ -50,10 +68,17 @@ func (r *room) retainDisplacedOutputs(outputs []protocol.Output, limit int) {
 			r.displaced.startSeqs[s] = s.getState().TrimmedSeq
 		}
 	}
-	h.displacedBytes += r.displaced.box.AppendTrimmedOutputs(outputs)
-	if r.displaced.box.GetSize() > displacedLimitFactor*limit || h.outboxBytes+h.displacedBytes > maxHostOutboxBytes {
+	size := app.MeasureOutputs(outputs)
+	hostLimit := min(h.config.MaxDisplacedBytes, maxHostOutboxBytes-h.outboxBytes)
+	if r.displaced.box.GetSize()+size > displacedLimitFactor*limit || h.displacedBytes+size > hostLimit {
 		r.discardDisplacedOutputs()
+		return
 	}
+	// A restored Payload shares the buffer of its whole segment, which size does not count.
+	for index := range outputs {
+		outputs[index].Payload = bytes.Clone(outputs[index].Payload)
+	}
+	h.displacedBytes += r.displaced.box.AppendTrimmedOutputs(outputs)
 }
 
 // discardDisplacedOutputs also ends the retention for the rest of this ownership, if it has begun.

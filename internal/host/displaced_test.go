@@ -85,8 +85,43 @@ func TestLateStreamThatLacksMoreThanTheOutboxLimitLosesOutput(t *testing.T) {
 	f.moveRoom()
 	for range 5 {
 		f.writer.commit("add 40000")
+		require.Zero(t, f.target.displacedBytes, "output that cannot be replayed is retained")
 	}
+	f.requireLostOutput()
+}
+
+func TestLateStreamThatLacksMoreThanTheOutboxLimitFromTwoOwnersLosesOutput(t *testing.T) {
+	f := newLateFixture(t)
+	f.writer.commit("add 40000", "add 40000")
+	f.moveRoom()
+	f.writer.commit("add 40000", "add 40000")
+	f.overflowOutbox()
 	require.Positive(t, f.target.displacedBytes)
+	f.requireLostOutput()
+}
+
+func TestDisplacedOutputsAreFreedOnceTheyCannotBeReplayed(t *testing.T) {
+	f := newLateFixture(t)
+	f.moveRoom()
+	f.overflowOutbox()
+	require.Positive(t, f.target.displacedBytes)
+	for range 3 {
+		f.writer.commit("add 40000")
+	}
+	require.Zero(t, f.target.displacedBytes)
+	f.requireLostOutput()
+}
+
+func TestDisplacedOutputsStayWithinTheHostLimit(t *testing.T) {
+	f := newLateFixture(t)
+	f.target.config.MaxDisplacedBytes = 30_000
+	f.moveRoom()
+	f.writer.commit("add 20000")
+	f.overflowOutbox()
+	require.Positive(t, f.target.displacedBytes)
+	f.writer.commit("add 20000")
+	f.overflowOutbox()
+	require.Zero(t, f.target.displacedBytes)
 	f.requireLostOutput()
 }
 

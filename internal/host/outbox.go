@@ -126,6 +126,7 @@ func (r *room) trimOutbox() {
 	}
 	if box.GetSize() > limit {
 		r.releaseOutputAboveLimit(limit)
+		r.stopAwaitingUnreplayableStreams()
 		for _, s := range r.streams {
 			s.sendDisplacedOutputs(limit)
 		}

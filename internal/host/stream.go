@@ -36,6 +36,9 @@ type stream struct {
 	// turnTimeSinceRecall is the time that its turns have used since it last returned events to its gateway.
 	turnTimeSinceRecall time.Duration
 
+	// unsentOutputs is only updated while isAwaited is true.
+	unsentOutputs outbox.OutputCounter
+
 	attempt           uint32
 	isAwaited         bool // it came from another owner, has not attached, and its displaced outputs are retained
 	isBulkFlushQueued bool // it is in host.bulkFlushes

@@ -135,6 +135,25 @@ func (o *Outbox) CountUnreadBytesFor(c *Cursor, gateway protocol.Incarnation) (b
 	return byteCount
 }
 
+// OutputCounter totals the outputs of the current owner for one gateway. It omits those that were trimmed before CountNewOutputs.
+type OutputCounter struct {
+	countedSeq uint64
+	byteCount  int
+}
+
+// GetByteCount returns the memory of the counted outputs.
+func (c *OutputCounter) GetByteCount() int { return c.byteCount }
+
+// CountNewOutputs adds the outputs for gateway that box has committed since the previous call.
+func (c *OutputCounter) CountNewOutputs(box *Outbox, gateway protocol.Incarnation) {
+	for output := range box.IterateOutputs(max(c.countedSeq, box.restoredSeq), box.committedSeq) {
+		if isSentTo(output, gateway) {
+			c.byteCount += app.MeasureOutputs([]protocol.Output{*output})
+		}
+	}
+	c.countedSeq = box.committedSeq
+}
+
 // GetUnreadAge returns the age of the oldest committed output that follows c, or zero.
 func (o *Outbox) GetUnreadAge(c *Cursor, now env.Instant) time.Duration {
 	if unread := o.listSegmentsAfter(c.scannedSeq); o.HasUnreadOutputs(c) && len(unread) > 0 {
