@@ -11,7 +11,7 @@ For `erase` the window was short, because the command also needs the shard's lea
 **Fix.** Before each round, `erase` reads the members from the system room, and asks those stores too. `rollout abort` polls only an active controller.
 
 **Other commands.** `check-stop`, `list` and `backup` failed through a standby that heard no node. The last two read each shard from its leader, and need no complete list of stores.
-A repeated `delete` or `restore` looks up the hosts that an interrupted one had to notify in the status, without checking its age. A stale standby could hide such a host, whose idle sockets would stay open. That was read in the code, and neither reproduced nor changed.
+The same mistake remained in [a repeated `delete` or `restore`](repeated-delete-trusts-a-stale-standby.md), and in [an abort through a cut-off active controller](abort-trusts-a-cut-off-active-controller.md).
 
 **Cost.** `erase` fails while the system shard is unavailable. `rollout abort` exits 1 if no controller is active for `--timeout`; the abort stays in effect.
 

@@ -12,7 +12,8 @@ import (
 // The system room has one key per member, shard, isolated room and eviction, so that a commit is
 // as small as its delta. The header sorts first, so its format is checked first.
 const (
-	headerKey         = "header"
+	// HeaderKey has the version of the view. It is the prefix of no other key.
+	HeaderKey         = "header"
 	shardKeyPrefix    = "shard/"
 	roomKeyPrefix     = "isolated/"
 	evictionKeyPrefix = "removed/"
@@ -56,7 +57,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	putValue := func(key []byte, value wire.Value) {
 		writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: key, Value: wire.Append(nil, value)})
 	}
-	putValue([]byte(headerKey), &viewHeader{chooseRecordFormat(delta.Format), delta.Cluster, delta.Version, delta.Format, delta.KnownTypes})
+	putValue([]byte(HeaderKey), &viewHeader{chooseRecordFormat(delta.Format), delta.Cluster, delta.Version, delta.Format, delta.KnownTypes})
 	for _, id := range delta.Removed {
 		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(protocol.MemberKeyPrefix + id)})
 	}
@@ -101,7 +102,7 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 	for _, entry := range entries {
 		var err error
 		switch key := string(entry.Key); {
-		case key == headerKey:
+		case key == HeaderKey:
 			var header viewHeader
 			err = wire.Decode(entry.Value, &header)
 			if header.format < initialRecordFormat || header.format > recordFormat {

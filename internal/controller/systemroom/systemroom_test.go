@@ -77,7 +77,7 @@ func TestUnneededAttemptKeepsTheOwner(t *testing.T) {
 }
 
 func TestUnknownRecordFormatIsRefused(t *testing.T) {
-	entry := protocol.Entry{Key: []byte(headerKey), Value: wire.Append(nil, &viewHeader{format: recordFormat + 1})}
+	entry := protocol.Entry{Key: []byte(HeaderKey), Value: wire.Append(nil, &viewHeader{format: recordFormat + 1})}
 	require.ErrorContains(t, DecodeEntries([]protocol.Entry{entry}, new(protocol.View)), "format 3")
 }
 

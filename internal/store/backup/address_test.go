@@ -53,5 +53,5 @@ func TestBackupDoesNotReadTheNodeThatTookTheLeadersAddress(t *testing.T) {
 func TestFenceIsNotConfirmedByTheNodeThatTookAHostsAddress(t *testing.T) {
 	client := connectWithReusedAddress(t, protocol.RoleHost)
 	writer := roomWriter{restorer: client.newRestorer(RestoreOptions{}, 1), id: "board/a"}
-	require.ErrorContains(t, writer.fenceHosts(t.Context(), 2, func(admin.NodeStatus) bool { return true }), reusedAddressError)
+	require.ErrorContains(t, writer.fenceHosts(t.Context(), 0, 2, func(admin.NodeStatus) bool { return true }), reusedAddressError)
 }

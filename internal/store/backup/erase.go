@@ -85,12 +85,12 @@ func (c *Client) runErasureRound(ctx context.Context, request *protocol.EraseReq
 // The status alone can lack some, because a controller that is cut off still reports its last view. The committed view
 // can lack some too, until the active controller has rewritten it in a new cluster or after a forced recovery.
 func (c *Client) listStores(ctx context.Context) ([]admin.NodeStatus, error) {
-	members, err := c.readCommittedMembers(ctx)
+	view, err := c.readCommittedView(ctx, protocol.MemberKeyPrefix)
 	if err != nil {
 		return nil, err
 	}
 	stores := slicesx.Filter(c.status.Load().Nodes, func(node admin.NodeStatus) bool { return node.Role == protocol.RoleStore })
-	for _, member := range members {
+	for _, member := range view.Members {
 		isListed := slices.ContainsFunc(stores, func(store admin.NodeStatus) bool { return store.ID == member.ID })
 		if member.Role == protocol.RoleStore && !isListed {
 			stores = append(stores, admin.NodeStatus{ID: member.ID, Role: member.Role, Address: member.Address})
@@ -99,28 +99,27 @@ func (c *Client) listStores(ctx context.Context) ([]admin.NodeStatus, error) {
 	return stores, nil
 }
 
-// readCommittedMembers reads the members in the system room. No page is older than the call. It fails if another controller takes over meanwhile.
-func (c *Client) readCommittedMembers(ctx context.Context) ([]protocol.Member, error) {
+// readCommittedView decodes the system room's keys with keyPrefix. No page is older than the call. It fails if another controller takes over meanwhile.
+func (c *Client) readCommittedView(ctx context.Context, keyPrefix string) (view protocol.View, _ error) {
 	inspection, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: protocol.SystemRoom})
-	if err != nil {
-		return nil, err
+	if err != nil || inspection.Header.Epoch == 0 { // At epoch 0, no controller has stored a view yet, and a load is fenced.
+		return view, err
 	}
 	load := protocol.Command{
 		Operation: protocol.OpLoad, Room: protocol.SystemRoom, Epoch: inspection.Header.Epoch, CommitSeq: inspection.Header.CommitSeq,
-		Range: protocol.KeyRange{Start: []byte(protocol.MemberKeyPrefix), End: []byte(getPrefixEnd(protocol.MemberKeyPrefix)), MaxBytes: memberPageSize},
+		Range: protocol.KeyRange{Start: []byte(keyPrefix), End: []byte(getPrefixEnd(protocol.RoomID(keyPrefix))), MaxBytes: memberPageSize},
 	}
-	var view protocol.View
 	for {
 		result, err := c.submitCommand(ctx, load)
 		if err != nil {
-			return nil, err
+			return view, err
 		}
 		if result.Status != protocol.StatusOK {
-			return nil, fmt.Errorf("the load of commit %d of the system room has status %v", load.CommitSeq, result.Status)
+			return view, fmt.Errorf("the load of commit %d of the system room has status %v", load.CommitSeq, result.Status)
 		}
 		entries := result.Page.Entries
 		if err := systemroom.DecodeEntries(entries, &view); err != nil || !result.Page.More {
-			return view.Members, err
+			return view, err
 		}
 		load.Range.Start = slices.Concat(entries[len(entries)-1].Key, []byte{0})
 	}

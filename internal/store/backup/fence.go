@@ -3,8 +3,10 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/controller/systemroom"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -13,32 +15,65 @@ import (
 // command may have missed, so at any time the room's header needs to name only the last replaced owner.
 
 // fenceEarlierOwners tells the hosts that the room's previous restore or deletion had to tell, in case that failed.
+// The header does not say which view listed them, so a status that lacks one must be as recent as the committed view.
 func (w *roomWriter) fenceEarlierOwners(ctx context.Context) error {
 	if w.header.IsRestoring() { // The header may not name the host yet.
+		minView, err := w.readCommittedVersion(ctx)
+		if err != nil {
+			return err
+		}
 		return w.retryStep(ctx, func(ctx context.Context) error {
-			return w.fenceHosts(ctx, w.header.Epoch, func(admin.NodeStatus) bool { return true })
+			return w.fenceHosts(ctx, minView, w.header.Epoch, func(admin.NodeStatus) bool { return true })
 		})
 	}
-	record := decodeLastRestore(w.header)
-	return w.fenceOwner(ctx, record.ReplacedOwner, 0, record.Epoch)
+	record, status := decodeLastRestore(w.header), w.status.Load()
+	if record.ReplacedOwner == 0 {
+		return nil
+	}
+	minView := status.View
+	if !slices.ContainsFunc(status.Nodes, matchIncarnation(record.ReplacedOwner)) {
+		var err error
+		if minView, err = w.readCommittedVersion(ctx); err != nil {
+			return err
+		}
+	}
+	return w.fenceOwner(ctx, record.ReplacedOwner, minView, record.Epoch)
 }
 
-// fenceOwner makes owner, which ownerView lists, drop the room if it holds it below epoch. A zero owner is no host.
-func (w *roomWriter) fenceOwner(ctx context.Context, owner protocol.Incarnation, ownerView protocol.ViewVersion, epoch protocol.Epoch) error {
+// readCommittedVersion returns the version of the view in the system room, which is not older than the call.
+func (c *Client) readCommittedVersion(ctx context.Context) (protocol.ViewVersion, error) {
+	var view protocol.View
+	if err := c.retryStep(ctx, func(step context.Context) (err error) {
+		view, err = c.readCommittedView(step, systemroom.HeaderKey)
+		return err
+	}); err != nil {
+		return 0, fmt.Errorf("read the view's version from the system shard: %w", err)
+	}
+	return view.Version, nil
+}
+
+func matchIncarnation(owner protocol.Incarnation) func(admin.NodeStatus) bool {
+	incarnation := owner.String()
+	return func(node admin.NodeStatus) bool { return node.Incarnation == incarnation }
+}
+
+// fenceOwner makes owner, which joined in minView or earlier, drop the room if it holds it below epoch. A zero owner is no host.
+func (w *roomWriter) fenceOwner(ctx context.Context, owner protocol.Incarnation, minView protocol.ViewVersion, epoch protocol.Epoch) error {
 	if owner == 0 {
 		return nil
 	}
-	incarnation := owner.String()
 	return w.retryStep(ctx, func(ctx context.Context) error {
-		if w.status.Load().View < ownerView {
-			return fmt.Errorf("no controller reports view %d, which lists its owner", ownerView)
-		}
-		return w.fenceHosts(ctx, epoch, func(host admin.NodeStatus) bool { return host.Incarnation == incarnation })
+		return w.fenceHosts(ctx, minView, epoch, matchIncarnation(owner))
 	})
 }
 
-func (w *roomWriter) fenceHosts(ctx context.Context, epoch protocol.Epoch, isSelected func(admin.NodeStatus) bool) error {
-	for _, node := range w.status.Load().Nodes {
+// fenceHosts treats a host that the status lacks as removed, so it fails if the status is older than minView.
+func (w *roomWriter) fenceHosts(ctx context.Context, minView protocol.ViewVersion, epoch protocol.Epoch, isSelected func(admin.NodeStatus) bool) error {
+	status := w.status.Load()
+	if status.View < minView {
+		return fmt.Errorf("no controller reports view %d, which lists its owner", minView)
+	}
+	for _, node := range status.Nodes {
 		if !isListedHost(node) || !isSelected(node) {
 			continue
 		}

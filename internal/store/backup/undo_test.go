@@ -36,10 +36,13 @@ func startInterruptibleStore(t *testing.T) (s interruptibleStore) {
 	return s
 }
 
-// interruptAfter fences the room's writer after requestCount requests. Like a killed one, it changes nothing more.
+// interruptAfter fences the room's writer after requestCount requests for the room. Like a killed one, it changes nothing more.
 func (s interruptibleStore) interruptAfter(requestCount int) {
 	s.client.runOnLoop(func() {
-		s.Intercept = func(*protocol.StoreRequest) storetest.Action {
+		s.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+			if request.Command.Room == protocol.SystemRoom {
+				return storetest.Execute
+			}
 			if requestCount--; requestCount == -1 {
 				s.GetRoom(restoredRoom).Header.Epoch++
 			}
