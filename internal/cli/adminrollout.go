@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func newRolloutCommand() *cobra.Command {
@@ -79,20 +80,35 @@ func runRolloutAbort(c *adminCommand, _ []string) error {
 	if err != nil {
 		return err
 	}
-	// A standby that is cut off omits the hosts that it does not hear, so their build would seem to have no rooms.
+	// The view of a standby that is cut off can lack hosts, so their build would seem to have no rooms.
 	getActiveStatus := admin.GetStatus
 	getActiveStatus.AllowsStandby = false
+	lastReportTime := time.Now()
 	err = pollUntilComplete(func() (isComplete bool, err error) {
 		time.Sleep(progressPollInterval) // An earlier report may omit the rooms that arrived just before the abort.
 		status, err := callMethod(c, getActiveStatus, struct{}{})
 		if err == nil && status.Rollout != nil && status.Rollout.Time.After(rollout.Time) {
 			return false, fmt.Errorf("another command has changed the rollout: %s", status.Rollout)
 		}
-		for _, build := range status.Builds {
-			if build.Build == rollout.Build && build.RoomCount > 0 {
-				c.printProgress("Rooms left on build %s: %d", build.Build, build.RoomCount)
+		// status.Builds omits silent hosts, which keep their rooms until they are removed. The controller itself may be cut off.
+		var roomCount uint64
+		for _, node := range status.Nodes {
+			if node.Role != protocol.RoleHost || node.Build != rollout.Build {
+				continue
+			}
+			if node.State == admin.NodeDown {
+				if c.timeout > 0 && time.Since(lastReportTime) > c.timeout {
+					return false, fmt.Errorf("the rollout is aborted, but host %q is still down after %v, and may have rooms", node.ID, c.timeout)
+				}
+				c.printProgress("Waiting for host %s, which is down", node.ID)
 				return false, nil
 			}
+			roomCount += node.RoomCount
+		}
+		lastReportTime = time.Now()
+		if roomCount > 0 {
+			c.printProgress("Rooms left on build %s: %d", rollout.Build, roomCount)
+			return false, nil
 		}
 		return status.IsActive, err
 	})
