@@ -130,3 +130,25 @@ func TestDocumentAboveItsRoomsLimitAcceptsADeletionAndNoInsertion(t *testing.T) 
 	require.NotContains(t, content, "secret")
 	require.Contains(t, content, "retained")
 }
+
+func TestSmallDeletionAboveTheRoomsLimitSucceedsOrGets413(t *testing.T) {
+	host := newDocumentHost(t, documentType, "")
+	require.EqualValues(t, http.StatusNoContent, host.sendRequest(http.MethodPost, encodeInsertion(1, 0, strings.Repeat("abcdefgh", 17500))).Status)
+	fullType := *documentType
+	fullType.MaxStorageSize = 1
+	for alarmCount := 0; host.AlarmTime != 0 && alarmCount < 100; alarmCount++ {
+		host.Now = time.UnixMilli(max(host.AlarmTime, host.Now.UnixMilli()))
+		require.Empty(t, host.RunTurn(app.Event{Kind: app.EventAlarm}).Failure)
+	}
+	var err error
+	host.Application, err = app.New(&fullType)
+	require.NoError(t, err)
+	host.CrashRoom()
+
+	for index, length := range []uint64{1, 15, 25, 35, 50, 100, 900} {
+		status := int(host.sendRequest(http.MethodPost, encodeDeletion(1, 100+17000*uint64(index), length)).Status)
+		if length >= 50 || status != http.StatusRequestEntityTooLarge {
+			require.Equal(t, http.StatusNoContent, status, "length %d", length)
+		}
+	}
+}

@@ -136,6 +136,8 @@ func (s *Store) mergeIntoBlock(object roomd.Object, changes *update.Update) (cos
 	} else if !hasSpace {
 		return s.retainContent(storage, block, content)
 	}
-	shouldBisect := !s.keepDeleted && len(blockChanges.Deletions) > 0
+	// A bisection is optional, and its second key and header can exceed what the deletion frees.
+	const maxBisectionOverhead = 1 << 10
+	shouldBisect := !s.keepDeleted && len(blockChanges.Deletions) > 0 && object.CheckRoomSpace(maxBisectionOverhead, 0) == nil
 	return replaceBlock(storage, block, compacted, shouldBisect)
 }
