@@ -11,7 +11,8 @@ the host's incarnation. But a host started its monitor last, and joined meanwhil
 each incarnation only at its next sample, up to 50 ms later. The container was not the cause.
 
 **Fix.** A host starts its monitor first, and waits until each controller has accepted or refused the monitor's link, or has been silent for 0.5 s.
-A controller waits for any open link of a monitor with the host's ID, which is part of the handshake. No message has changed.
+A controller waits for any open link of a monitor with the host's ID, which is part of the handshake, or with its incarnation. Matching only the ID was tried first. An independent tester, a model, showed that it misses
+the monitor of a `main` that chooses an ID per process. No message has changed.
 In 90 runs under the same load, no second host ended. In 5 of them, and in 3 of the earlier 56, the sender reached the handoff deadline
 while the two processes of the isolated room started.
 
@@ -22,4 +23,4 @@ while the two processes of the isolated room started.
 A leaking room that leaves a starved host before that host reaches its memory limit can also [end a second host](test-suite.md#two-cpus).
 
 **Test.** `TestCrashRightAfterTheJoinEndsOneHostIfTheMonitorStartsSlowly` on real processes, `TestMonitorIsAwaitedBeforeItKnowsTheIncarnationOfItsHost`,
-and those of `internal/host/monitor/start_test.go`.
+`TestMonitorWithAnotherIDIsAwaitedOnceItKnowsTheIncarnationOfItsHost`, and those of `internal/host/monitor/start_test.go`.

@@ -155,7 +155,7 @@ func (c *clusterState) describeMember(p *peer) diagnosis.Node {
 		ID: p.ID, Role: p.Role, Incarnation: p.Incarnation, Machine: p.Machine, Zone: p.Zone,
 		IsDegraded: p.hasState(protocol.MemberDegraded), IsDraining: p.hasState(protocol.MemberDraining), IsDown: p.hasState(protocol.MemberDown),
 		IsFaulty: c.health.GetCondition(p.ID).IsFaulty,
-		Liveness: p.Liveness, IsUnresponsive: !p.isAlive(), HasExited: p.exit.isRefused && !c.evidence.IsAwaited(p.ID),
+		Liveness: p.Liveness, IsUnresponsive: !p.isAlive(), HasExited: p.exit.isRefused && !c.evidence.IsAwaited(p.ID, p.Incarnation),
 		Links: p.links, HasRecentLoss: p.hasRecentLoss, WorkDelay: p.workDelay, CPUPermille: p.cpuPermille, OutputKiBPerSecond: p.outputKiBPerSecond,
 		HasRooms: p.host.RoomCount > 0, Unreachable: p.host.UnreachableStores, Lagging: c.listMemberIDs(p.laggingPeers),
 	}

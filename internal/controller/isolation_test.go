@@ -16,7 +16,11 @@ const faultyRoom = "board/faulty"
 
 // startMonitor returns the reporter of a host's monitor, and evidence that it has not sent yet.
 func (c *testCluster) startMonitor(id protocol.NodeID) (*roomisolation.Reporter, protocol.CrashEvidence) {
-	reporter, host := roomisolation.StartReporter(c.NewProcess(string(id)), c.buildNodeConfig(id)), c.nodes[id].agent.Incarnation()
+	return c.startMonitorWithID(id, id)
+}
+
+func (c *testCluster) startMonitorWithID(id, monitorID protocol.NodeID) (*roomisolation.Reporter, protocol.CrashEvidence) {
+	reporter, host := roomisolation.StartReporter(c.NewProcess(string(id)), c.buildNodeConfig(monitorID)), c.nodes[id].agent.Incarnation()
 	reporter.SetEvidence(protocol.CrashEvidence{Host: host})
 	c.RunFor(100 * time.Millisecond)
 	return reporter, protocol.CrashEvidence{Host: host, Rooms: []protocol.IsolatedRoom{{Room: faultyRoom, Cause: "exit"}}}
@@ -53,6 +57,19 @@ func TestMonitorIsAwaitedBeforeItKnowsTheIncarnationOfItsHost(t *testing.T) {
 		c.waitUntilRemoved(100*time.Millisecond, "host-0")
 		require.NotNil(t, c.view.FindIsolatedRoom(faultyRoom))
 	}
+}
+
+func TestMonitorWithAnotherIDIsAwaitedOnceItKnowsTheIncarnationOfItsHost(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	reporter, evidence := c.startMonitorWithID("host-0", "host-0-in-another-process")
+	reporter.SetEvidence(protocol.CrashEvidence{Host: evidence.Host})
+	c.nodes["host-0"].Kill()
+	c.RunFor(250 * time.Millisecond)
+	require.NotNil(t, c.view.FindByID("host-0"))
+	reporter.SetEvidence(evidence)
+	reporter.Close()
+	c.waitUntilRemoved(100*time.Millisecond, "host-0")
+	require.NotNil(t, c.view.FindIsolatedRoom(faultyRoom))
 }
 
 func TestSilentMonitorDelaysRemovalOnlyUntilTheHostTimeout(t *testing.T) {

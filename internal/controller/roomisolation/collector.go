@@ -52,10 +52,12 @@ func (m *monitorLink) OnClose(*link.Link, error) {
 	m.onClose()
 }
 
-// IsAwaited reports whether the monitor of host may still send evidence. It takes an ID and no
-// incarnation, because a host can run rooms under an incarnation that its monitor has not reported yet.
-func (c *Collector) IsAwaited(host protocol.NodeID) bool {
-	return slices.ContainsFunc(c.monitors, func(m *monitorLink) bool { return m.host == host && !m.isClosed })
+// IsAwaited reports whether the monitor of host may still send evidence. Neither argument suffices: a host can run rooms
+// under an incarnation that its monitor has not reported yet, and main can choose another ID in the monitor's process.
+func (c *Collector) IsAwaited(host protocol.NodeID, incarnation protocol.Incarnation) bool {
+	return slices.ContainsFunc(c.monitors, func(m *monitorLink) bool {
+		return (m.host == host || m.evidence.Host == incarnation) && !m.isClosed
+	})
 }
 
 // AddEvidence moves the evidence about each host that is not in the successor of view to delta, and releases refuted suspects.

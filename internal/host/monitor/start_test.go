@@ -69,8 +69,8 @@ func TestMonitorIsReadyOnceEachControllerHasAnsweredOrTimedOut(t *testing.T) {
 			startTime := monitor.Now()
 			waitForLinks(monitor, roomisolation.StartReporter(monitor, config), func() { isReady = true })
 			require.True(t, world.RunUntil(2*connectTimeout, func() bool { return isReady }))
-			require.True(t, collectors[0].IsAwaited("host"))
-			require.Equal(t, state == "running", collectors[1].IsAwaited("host"))
+			require.True(t, collectors[0].IsAwaited("host", 1))
+			require.Equal(t, state == "running", collectors[1].IsAwaited("host", 1))
 			require.Equal(t, state == "paused", monitor.Now().Sub(startTime) >= connectTimeout)
 		})
 	}
