@@ -16,7 +16,7 @@ then passed, so the names count as evidence too. Without those identifiers, a pr
 **Still open.** Certificates further up are not checked. An expired second intermediate is byte for byte an expired cross-signature of the first, as public
 authorities have shipped. Clients that trust the first accept that file and others refuse it, and the gateway does not know which roots its clients trust.
 
-**Cost.** A gateway does not start with such a file either.
+**Cost.** A gateway does not start with such a file either. It also refuses a leaf that a root has signed if only unused certificates follow it, because that file looks the same.
 
 **Test.** `TestServerCertificateNeedsServerAuthentication`, `TestServerCertificateNeedsAnIssuerForServers`, `TestServerCertificateNeedsItsOwnIntermediate`,
 `TestIntermediateWithAnotherNameIsRefusedWithoutKeyIdentifiers` and `TestServerCertificateNeedsAValidIssuer`. `TestExpiredSecondIntermediateIsRefused` is an expected failure.

@@ -16,7 +16,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
 )
@@ -84,15 +83,15 @@ func namesOtherIssuerKey(leaf, issuer *x509.Certificate) bool {
 }
 
 // namesOtherIssuer reports whether the names show that leaf is neither self-signed nor signed by issuer. Some clients
-// ignore case and repeated spaces in names, so it compares only their letters and digits.
+// ignore case and repeated spaces in names, so it does too.
 func namesOtherIssuer(leaf, issuer *x509.Certificate) bool {
 	normalizeName := func(name pkix.Name) string {
-		return strings.Map(func(character rune) rune {
-			if unicode.IsLetter(character) || unicode.IsDigit(character) {
-				return unicode.ToLower(character)
-			}
-			return -1
-		}, name.String())
+		var values []string // Name.String would print some attributes in hexadecimal.
+		for _, attribute := range name.Names {
+			values = append(values, strings.ToLower(strings.Join(strings.Fields(fmt.Sprint(attribute.Value)), "")))
+		}
+		slices.Sort(values)
+		return strings.Join(values, ",")
 	}
 	issuerName := normalizeName(leaf.Issuer)
 	return issuerName != normalizeName(issuer.Subject) && issuerName != normalizeName(leaf.Subject)

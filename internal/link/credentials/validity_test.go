@@ -158,13 +158,22 @@ func TestIntermediateWithAnotherNameIsRefusedWithoutKeyIdentifiers(t *testing.T)
 	// The check cannot verify this signature, so only the names remain as evidence.
 	pair.Leaf.AuthorityKeyId, pair.Leaf.SignatureAlgorithm = nil, x509.UnknownSignatureAlgorithm
 	check := func(issuerName string) error {
-		pair.Leaf.Issuer = pkix.Name{CommonName: issuerName}
+		pair.Leaf.Issuer = pkix.Name{CommonName: issuerName, Names: []pkix.AttributeTypeAndValue{{Type: []int{2, 5, 4, 3}, Value: issuerName}}}
 		return checkServerChain(pair)
 	}
 	require.ErrorContains(t, check("renewed"), `none has the key of its issuer "CN=renewed"`)
 	require.NoError(t, check("intermediate"))
 	require.NoError(t, check(" INTERMEDIATE "), "clients ignore the case of a name and the spaces around it")
 	require.NoError(t, check(serverName), "a self-signed leaf needs no issuer")
+}
+
+func TestIssuerNamesMayDifferInTheCaseOfAnEmailAddress(t *testing.T) {
+	buildName := func(address string) pkix.Name {
+		return pkix.Name{Names: []pkix.AttributeTypeAndValue{{Type: []int{1, 2, 840, 113549, 1, 9, 1}, Value: address}}}
+	}
+	leaf := &x509.Certificate{Issuer: buildName("CA@example.com")}
+	require.False(t, namesOtherIssuer(leaf, &x509.Certificate{Subject: buildName("ca@example.com")}))
+	require.True(t, namesOtherIssuer(leaf, &x509.Certificate{Subject: buildName("other@example.com")}))
 }
 
 func TestExpiredSecondIntermediateIsRefused(t *testing.T) {
