@@ -57,6 +57,8 @@ type modelApp struct {
 	// failedCalls has the calls that were running at each of the current turn's failureCount faults.
 	failedCalls               []modelCall
 	failureCount, paddingSize int
+	// directlyFailedCalls has the calls that were running at a fault or a missing type, but not those that got only a rejection.
+	directlyFailedCalls []modelCall
 	// missingTypeCount counts the errors for the missing type that functions got in the current turn.
 	missingTypeCount int
 	// hasMissingType says that the running function got such an error, and hasOtherError that it got any other.
@@ -75,6 +77,7 @@ type modelApp struct {
 
 func (a *modelApp) beginTurn() {
 	a.failedCalls, a.failureCount, a.paddingSize, a.missingTypeCount = nil, 0, 0, 0
+	a.directlyFailedCalls = nil
 	a.hasOverflowed, a.hasClosedBulkSocket = false, false
 	a.closingCalls = map[string][]modelCall{}
 	a.loadingCalls = map[string][]modelCall{}
@@ -129,6 +132,7 @@ func (a *modelApp) listCausingCalls() (calls []modelCall) {
 
 func (a *modelApp) recordFailure() {
 	a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
+	a.directlyFailedCalls = append(a.directlyFailedCalls, a.listCausingCalls()...)
 	a.failureCount++
 }
 
@@ -139,6 +143,7 @@ func (a *modelApp) recordError(err error) {
 		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
 	}
 	if strings.Contains(err.Error(), missingTypeText) {
+		a.directlyFailedCalls = append(a.directlyFailedCalls, a.listCausingCalls()...)
 		a.hasMissingType = true
 		a.missingTypeCount++
 	} else {
@@ -157,6 +162,29 @@ func (a *modelApp) isRejectionOfFailedMigration(err error) bool {
 func (a *modelApp) isCloseBlocked(path, socketID string) bool {
 	return a.isTypeMissing && strings.Contains(path, "/b/") || slices.ContainsFunc(a.failedCalls, func(call modelCall) bool {
 		return call.function == "Migrate" && strings.HasPrefix(path, call.path) || call == modelCall{"New", path} || call == modelCall{socketClose, socketID}
+	})
+}
+
+// isObjectBlocked reports whether the current turn had eight failures, or one that the object at path or one of its closes needed.
+// Unlike isCloseBlocked, it does not trust the runtime's rejections.
+func (a *modelApp) isObjectBlocked(path string) bool {
+	const maxBlockedObjects = 8
+	isTypeMissing := func(path string) bool { return a.isTypeMissing && strings.Contains(path, "/b/") }
+	failureCount := a.failureCount + a.missingTypeCount
+	for _, modelPath := range modelPaths {
+		if isTypeMissing(formatModelPath(modelPath)) {
+			failureCount++
+		}
+	}
+	return failureCount >= maxBlockedObjects || isTypeMissing(path) || slices.ContainsFunc(a.directlyFailedCalls, func(call modelCall) bool {
+		switch call.function {
+		case "Migrate":
+			return strings.HasPrefix(path, call.path)
+		case "New", "OnClose", migrationClose:
+			return call.path == path
+		default:
+			return false // The handler that called Delete is not needed for the closes of its own object.
+		}
 	})
 }
 

@@ -86,6 +86,8 @@ type migrationModel struct {
 	expectedEvents map[string]string
 	// omitsTypes lets deploys omit a child type.
 	omitsTypes bool
+	// hasTimedOut says that the current turn repeats one that timed out in a migration.
+	hasTimedOut bool
 	// inlineCloseCount counts the OnClose calls that committed in a turn that left its request unhandled.
 	inlineCloseCount int
 }
@@ -230,7 +232,7 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 	case choice == 2:
 		event.IsStorageFull, event.AcceptsMigrations = true, m.random.IntN(2) == 0
 	}
-	if event.FailedMigrations != nil {
+	if m.hasTimedOut = event.FailedMigrations != nil; m.hasTimedOut {
 		m.recordInterruptedMigrations()
 	}
 	effects := m.host.RunTurn(event)
@@ -326,6 +328,7 @@ func (m *migrationModel) deleteSubtree(root string) {
 		}
 		if socketID, isClose := strings.CutPrefix(event, "close"); isClose {
 			require.True(m.t, m.app.isCloseBlocked(path, socketID), "Delete of %s discarded %s of %s", root, event, path)
+			require.True(m.t, m.hasTimedOut || m.app.isObjectBlocked(path), "Delete of %s discarded %s of %s after only a rejection", root, event, path)
 		}
 		return true
 	})
