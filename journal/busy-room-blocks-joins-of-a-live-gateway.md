@@ -14,3 +14,4 @@ during 15 s of closes, against 4.75 s without any extension. With a limit of 6.7
 **Cost.** The tester's first join succeeded after 7.8 to 8.1 s, and the slowest edit took 0.67 s instead of 0.2 s, in three runs. Closes that need more than about 7 s still make the first joins fail with 1013.
 
 **Tests.** `TestJoinBehindAStreamEndSucceedsInABusyRoom`, `TestJoinsBehindALongStreamEndCloseNoEditorOfAnotherGateway` and `TestTimeSliceOfAStreamEndIsExtendedWithinLimits`.
+`TestJoinBehindALongStreamEndSucceeds` is expected to fail.

@@ -17,3 +17,4 @@ those suspects. A controller of an earlier release ignores that.
 
 **Test.** `TestSlowCopyMakesSuspectsOnlyIfOneTurnKeepsGrowingInAStall`, `TestHostThatSurvivesAGrowingTurnRefutesItsSuspects`,
 `TestRefutedCauseReleasesOnlyItsSuspects`.
+`TestSlowEndlessAllocationMakesSuspectsBeforeTheEviction` is expected to fail.

@@ -15,4 +15,4 @@ would cancel a healthy task that streams for hours, which the manual allows. Nei
 
 **Cost.** A pool that never idles can get one healthy room isolated.
 
-**Test.** `TestGoroutineThatLoopsBetweenTurnsIsolatesItsRoomOnce`. `TestTaskLoopThatOftenBlocksIsCanceled` is expected to fail.
+**Test.** `TestGoroutineThatLoopsBetweenTurnsIsolatesItsRoomOnce`. `TestTaskLoopThatOftenBlocksIsCanceled` and `TestGoroutineThatLoopsForAnHourRestartsItsHost` are expected to fail.

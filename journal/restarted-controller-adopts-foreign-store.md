@@ -30,3 +30,4 @@ A node without a disk joins the cluster of the first listed controller that answ
 those of the current one, none takes over until the leftovers stop.
 
 **Tests.** `TestRestartedControllersIgnoreTheClusterOfAForeignStore`, and `foreigncluster_test.go` in `internal/controller`.
+`TestForeignQuorumWithTheMostNodesIsNotAdopted` is expected to fail.

@@ -13,3 +13,4 @@
 **Limit.** A peer whose syncs keep taking 4 s or more still delays the repair. So can syncs of over 2 s, if the peer [trails a busy shard](corrupt-store-misjudges-its-redundancy.md).
 
 **Test.** `TestPeerCountsTowardRedundancyWhileItCompletesSlowSyncs`.
+`TestPeerWithSyncsOfFiveSecondsDoesNotPreventARepair` is expected to fail.

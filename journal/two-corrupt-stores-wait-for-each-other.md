@@ -11,3 +11,4 @@
 **Limit.** If each store has a damaged replica of a shard that they share, both still wait.
 
 **Test.** `TestCorruptStoreThatIsBeingReplacedIsRepairedBeforeOneWithALowerID`.
+`TestOneOfTwoCorruptStoresWithDamagedReplicasOfOneShardIsRepaired` is expected to fail.

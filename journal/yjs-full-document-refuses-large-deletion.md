@@ -12,3 +12,4 @@ The same held for any deletion during a compaction, or through `ApplyUpdate`.
 **Cost.** That turn reads up to 4 MiB of blocks twice. A deletion is still refused if those free too little, or if it has more than about 700,000 ranges and exceeds the free space.
 
 **Test.** `TestFullDocumentAcceptsADeletionThatExceedsItsFreeSpace`.
+`TestFullDocumentAcceptsADeletionThatShrinksEachBlockSlightly` is expected to fail.

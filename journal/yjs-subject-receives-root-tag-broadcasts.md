@@ -14,3 +14,4 @@ A prefix was rejected: a root that closes a user's sockets with `ListSockets(sub
 **Cost.** One more tag per socket with a subject. A root that sent to a user's documents with `BroadcastTo` must use `ListSockets`.
 
 **Tests.** `TestSubjectDoesNotMatchTheTagOfABroadcast`.
+`TestSubjectOfASocketOfAnEarlierReleaseDoesNotMatchTheTagOfABroadcast` is expected to fail.

@@ -14,6 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
@@ -147,4 +148,30 @@ func TestUnverifiedTokenIsNotConfirmed(t *testing.T) {
 	socket.Send(roomd.Binary(hocuspocus.Encode(message.Token, []byte("forged"))))
 	require.Empty(t, socket.Receive())
 	assert.Equal(t, roomd.CloseTryAgainLater, socket.CloseStatus().Code)
+}
+
+// See journal/yjs-subject-receives-root-tag-broadcasts.md.
+func TestSubjectOfASocketOfAnEarlierReleaseDoesNotMatchTheTagOfABroadcast(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the viewer received the root's broadcast") {
+		return
+	}
+	w := newWorkspace(t, yjs.Options{}, 0)
+	viewer := syncProvider(t, w.ConnectWith(roomd.Request{Path: "test", Subject: "staff"}), yWebsocket)
+	w.runTurn(func(document roomd.Object) {
+		for socket, err := range document.ListSockets("staff") {
+			require.NoError(t, err)
+			tags, err := socket.GetTags()
+			require.NoError(t, err)
+			// 697cb97 stored the same tags without SubjectLookupTag.
+			require.NoError(t, socket.SetTags(slices.DeleteFunc(slices.Clone(tags), func(tag string) bool { return tag == app.SubjectLookupTag })...))
+		}
+	})
+	w.Crash()
+	viewer.sendUpdate(encodeInsertion(1, 0, "text"))
+	w.runTurn(func(document roomd.Object) {
+		root, err := document.GetParent()
+		require.NoError(t, err)
+		require.NoError(t, root.BroadcastTo(roomd.Recipients{Tags: []string{"staff"}}, roomd.Text("confidential")))
+	})
+	assert.Empty(t, viewer.Receive(), "the viewer received the root's broadcast")
 }

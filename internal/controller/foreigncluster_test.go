@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -96,4 +97,27 @@ func TestRecoveriesAreSentOnlyToNodesOfTheCluster(t *testing.T) {
 	require.Len(t, viewsAtDelivery, 1)
 	require.NotNil(t, viewsAtDelivery[0])
 	require.Nil(t, viewsAtDelivery[0].FindByID("host-1"), "the recoveries precede the admission")
+}
+
+// See journal/restarted-controller-adopts-foreign-store.md.
+func TestForeignQuorumWithTheMostNodesIsNotAdopted(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the controller has adopted the foreign cluster") {
+		return
+	}
+	c := startCluster(t, 1, 1)
+	c.killControllers()
+	foreignView := newForeignView("foreign")
+	ownNodeCount := len(c.nodes)
+	c.startNode(protocol.RoleStore, "foreign", setDisk(foreignView))
+	for _, id := range listIDs(protocol.RoleGateway, ownNodeCount) {
+		c.startNode(protocol.RoleGateway, "foreign-"+id, setDisk(foreignView))
+	}
+	c.RunFor(time.Second)
+	c.startController(0)
+	// The fixture has one system room, whose view replaces the foreign one at the takeover, so the final state would hide the choice.
+	isAdopted := c.RunUntil(3*time.Second, func() bool {
+		state := c.controllers[0].cluster
+		return state.isClusterConfirmed && state.view.Cluster == foreignView.Cluster
+	})
+	require.False(t, isAdopted, "the controller has adopted the foreign cluster")
 }

@@ -27,3 +27,16 @@ func TestTaskLoopThatOftenBlocksIsCanceled(t *testing.T) {
 	}
 	require.True(t, isCanceled, "the task is still running")
 }
+
+// Only a restart of the host ends such a goroutine. See journal/loop-on-a-handlers-goroutine.md.
+func TestGoroutineThatLoopsForAnHourRestartsItsHost(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the goroutine is still running") {
+		return
+	}
+	var faults []app.Fault
+	watch, sample := newTestWatch(&faults)
+	sample.groups = append(sample.groups, goroutineGroup{count: 1, room: "a/loop"})
+	watch.addSamples(sample, 3600)
+	require.NotEmpty(t, faults)
+	require.True(t, faults[len(faults)-1].NeedsRestart, "the goroutine is still running")
+}

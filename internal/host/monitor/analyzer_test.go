@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/host/evidence"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -202,4 +203,18 @@ func TestOnlyAFailureOfTheHostsOwnCodeWithoutARoomReportsRecentRooms(t *testing.
 	require.Empty(t, a.recentRooms, "the host has only stalled")
 	a.addSample(start.Add(time.Minute), evidence.Heartbeat{}, memoryLimit+1)
 	require.Len(t, a.recentRooms, protocol.MaxIsolatedRooms)
+}
+
+// A starved host allocates 20 MiB/s, and is evicted below its memory limit. See journal/growing-slice-ends-two-hosts.md.
+func TestSlowEndlessAllocationMakesSuspectsBeforeTheEviction(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the monitor has no suspect at the eviction") {
+		return
+	}
+	const sampleInterval, stallIndex, evictionIndex = 50 * time.Millisecond, 60, 80
+	a, start := newAnalyzer(new(protocol.RoomID("a/turn"))), time.Now()
+	var suspects []protocol.IsolatedRoom
+	for index := range evictionIndex {
+		suspects = a.addSample(start.Add(time.Duration(index)*sampleInterval), evidence.Heartbeat{Count: uint64(min(index, stallIndex))}, index<<20)
+	}
+	require.Contains(t, indexRooms(suspects), protocol.RoomID("a/turn"), "the monitor has no suspect at the eviction")
 }

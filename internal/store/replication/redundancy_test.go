@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -240,4 +241,45 @@ func TestCorruptStoreStaysRedundantUnderLoad(t *testing.T) {
 			}
 		})
 	}
+}
+
+// See journal/two-corrupt-stores-wait-for-each-other.md.
+func TestOneOfTwoCorruptStoresWithDamagedReplicasOfOneShardIsRepaired(t *testing.T) {
+	if knownissue.ExpectFailure(t, "both corrupt stores still wait") {
+		return
+	}
+	cluster, _, first, second := startTriple(t)
+	for _, corrupt := range []*testStore{first, second} {
+		corrupt.node.SetStateCorrupt(true)
+		corrupt.isDiskFull = true
+		corrupt.node.ReportCorruption(0, errors.New("checksum mismatch"))
+	}
+	isEitherRedundant := func() bool { return first.node.AreAllReplicasRedundant() || second.node.AreAllReplicasRedundant() }
+	require.True(t, cluster.world.RunUntil(time.Minute, isEitherRedundant), "both corrupt stores still wait")
+}
+
+// See journal/slow-peer-blocks-repair-of-damaged-store.md.
+func TestPeerWithSyncsOfFiveSecondsDoesNotPreventARepair(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the corrupt store was never redundant for 5s") {
+		return
+	}
+	const syncDuration, requiredDuration, pollInterval = 5 * time.Second, 5 * time.Second, 250 * time.Millisecond
+	cluster, _, slow, corrupt := startTriple(t)
+	slow.process.DiskLatency = simenv.Latency{Min: syncDuration, Max: syncDuration}
+	corrupt.node.SetStateCorrupt(true)
+	corrupt.isDiskFull = true
+	corrupt.node.ReportCorruption(0, errors.New("checksum mismatch"))
+	var redundantDuration time.Duration
+	for range time.Minute / pollInterval {
+		if leader := cluster.findLeader(0); leader != nil {
+			leader.propose(0)
+		}
+		cluster.world.RunFor(pollInterval)
+		if redundantDuration += pollInterval; !corrupt.node.AreAllReplicasRedundant() {
+			redundantDuration = 0
+		} else if redundantDuration >= requiredDuration {
+			return
+		}
+	}
+	t.Fatalf("the corrupt store was never redundant for %v", requiredDuration)
 }
