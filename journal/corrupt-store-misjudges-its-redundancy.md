@@ -15,13 +15,17 @@ the heartbeats from before it looked recent, because their age is counted in tic
 The reports name the current voters, and show a replica that is missing, lags or has no leader. They do not depend on the local replica, so the store no longer
 declines snapshots. A pause of over 400 ms invalidates them. Of two corrupt stores, one that cannot install its snapshot goes first, or neither would go.
 
+That fix counted any peer whose log advanced. Another tester, also a model, resumed a peer 100 MB behind on a link of 3 MB/s, and the shard stopped for 57 s after the replacement.
+A trailing peer must now also have the entries that were committed 4 s ago. In the same test, the longest time without a commit is 0.2 s.
+
 A verdict in the leader's heartbeats was rejected: a leader of 697cb97 sends none, so a mixed cluster would never repair. That build answers the queries.
 
 **Cost.** One query per shard and peer every 400 ms while a store is corrupt. A repair waits for a lagging peer, and for 5 s in which the corrupt store does not stall.
-Under load, a peer whose syncs take over 2 s can receive no entry for 4 s, which restarts the delay.
+Under load, a peer whose syncs take over 2 s can receive no entry for 4 s, which restarts the delay. A peer that stays over 4 s behind the load postpones the repair until it catches up.
 
-**Limit.** A peer that stops advancing in the last 4 s of the delay, or dies in its last 400 ms, is not noticed in time. A peer of 697cb97 does not report that it has no leader,
+**Limit.** A peer that stops advancing or falls behind in the last 4 s of the delay, or dies in its last 400 ms, is not noticed in time. A peer of 697cb97 does not report that it has no leader,
 so in an idle shard it counts although it cannot reach the leader.
 
 **Tests.** `redundancy_test.go` in `internal/store/replication`, from `TestCorruptStoreThatCannotCatchUpIsRepairedBeforeOneWithALowerID` on, and
-`TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy`.
+`TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy`. Also `redundancy_evidence_test.go`. Two expected failures show the limits:
+`TestCorruptStoreKeepsItsDatabaseIfAPeerStopsSyncingLateInTheDelay` and `TestCorruptStoreDoesNotCountAnIdlePeerOfAnEarlierReleaseThatCannotReachTheLeader`.

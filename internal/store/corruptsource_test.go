@@ -190,6 +190,25 @@ func TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy(t *testing.T) {
 	c.waitUntilReady()
 }
 
+// See journal/corrupt-store-misjudges-its-redundancy.md.
+func TestCorruptStoreKeepsItsDatabaseIfAPeerStopsSyncingLateInTheDelay(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the store replaced a database that the quorum needs`) {
+		return
+	}
+	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
+	rooms, corrupt := c.createRandomRooms(), c.nodes[0]
+	c.powerOff(corrupt)
+	c.corruptHeader(corrupt, rooms[500])
+	c.startNode(corrupt)
+	c.world.RunFor(5500 * time.Millisecond)
+	require.Equal(t, 1, corrupt.readMetric("roomd_store_unrepairable_damage"))
+	c.nodes[2].process.DiskLatency = simenv.Latency{Min: time.Hour, Max: time.Hour}
+	c.executeAll(newCommit(rooms[0], 1, 1))
+	require.False(t, c.hasQuarantinedDatabase(corrupt))
+	c.world.RunFor(15 * time.Second)
+	require.False(t, c.hasQuarantinedDatabase(corrupt), "the store replaced a database that the quorum needs")
+}
+
 // See journal/corruption-with-two-voters-stops-all-shards.md.
 func TestShardOfTwoVotersCommitsToARoomWhoseHeaderIsCorruptOnOne(t *testing.T) {
 	if knownissue.ExpectFailure(t, `its state is corrupt: apply a log entry`) {

@@ -15,8 +15,8 @@ func (n *Node) SetStateCorrupt(isCorrupt bool) { n.hasCorruptState = isCorrupt }
 // Heartbeats show only that a store runs, and the local replica may have missed changes of the configuration. Reports
 // show the current voters and their logs, whatever the phase of the local replica. Earlier releases send them too.
 type redundancyState struct {
-	// requiredCommit is the last entry that a member was known to have committed when the last queries were sent.
-	requiredCommit protocol.EntryID
+	// knownCommits holds, for each poll of the last progressTimeout, the last entry that a member was known to have committed. The oldest is first.
+	knownCommits []protocol.EntryID
 	// samples holds each store's latest answer.
 	samples map[protocol.NodeID]replicaSample
 }
@@ -26,8 +26,8 @@ type replicaSample struct {
 	report *protocol.ReplicaReport
 	// queriedAt is when the query was sent, and advancedAt is its last value at which the end of the log had changed.
 	queriedAt, advancedAt tick
-	// hasRequiredCommit says that the log reached requiredCommit when the report arrived.
-	hasRequiredCommit bool
+	// hasRequiredCommit says that the log reached the newest of knownCommits when the report arrived, and hasRecentCommit that it reached the oldest.
+	hasRequiredCommit, hasRecentCommit bool
 }
 
 // AreAllReplicasRedundant reports whether the store could lose its state at present, and have it restored by its peers.
@@ -51,7 +51,8 @@ func (n *Node) pollRedundancy() {
 		return
 	}
 	for _, g := range n.sortedGroups {
-		g.redundancy.requiredCommit = g.findLastCommit()
+		commits := append(g.redundancy.knownCommits, g.findLastCommit())
+		g.redundancy.knownCommits = commits[max(0, len(commits)-1-int(progressTimeout/peerTimeout)):]
 		// The nonce carries the tick. It differs from the session, so the recovery does not store the answers.
 		query := &protocol.ReplicaQuery{Shard: g.shard, Nonce: n.session + uint64(n.now), Lineage: n.continuity.GetLineage()}
 		for _, p := range g.listQueriedPeers() {
@@ -79,10 +80,16 @@ func (g *group) findLastCommit() (last protocol.EntryID) {
 // recordSample stores report if it answers a query of [Node.pollRedundancy].
 func (g *group) recordSample(p *peer, report *protocol.ReplicaReport) {
 	state, queriedAt := &g.redundancy, tick(report.Query.Nonce-g.env.session)
-	if !g.env.isRecentQuery(p, queriedAt) {
+	// A replica that was created after the last poll has no knownCommits.
+	if !g.env.isRecentQuery(p, queriedAt) || len(state.knownCommits) == 0 {
 		return
 	}
-	sample := replicaSample{report: report, queriedAt: queriedAt, hasRequiredCommit: !report.LogEnd.IsBehind(state.requiredCommit)}
+	sample := replicaSample{
+		report:            report,
+		queriedAt:         queriedAt,
+		hasRequiredCommit: !report.LogEnd.IsBehind(state.knownCommits[len(state.knownCommits)-1]),
+		hasRecentCommit:   !report.LogEnd.IsBehind(state.knownCommits[0]),
+	}
 	if previous := state.samples[p.id]; g.env.isRecentQuery(p, previous.queriedAt) && previous.report.Replica == report.Replica {
 		sample.advancedAt = previous.advancedAt
 		if previous.report.LogEnd != report.LogEnd {
@@ -112,7 +119,7 @@ func (g *group) isRedundant() bool {
 }
 
 // canAcknowledge reports whether voter is on another store, and has recently shown that it would acknowledge the next entries.
-// A slow disk trails the commit index under load, so a log that keeps advancing counts too.
+// A slow disk trails the commit index under load, so a log that keeps advancing counts too, if it trails by at most progressTimeout.
 func (g *group) canAcknowledge(voter protocol.Replica) bool {
 	p, sample, now := g.env.peers.findPeer(voter.Node), g.redundancy.samples[voter.Node], g.env.now
 	if p == nil || !p.isAlive(now) || !p.acceptsEntries || p.isStopping || !g.env.isRecentQuery(p, sample.queriedAt) {
@@ -120,7 +127,7 @@ func (g *group) canAcknowledge(voter protocol.Replica) bool {
 	}
 	report := sample.report
 	isRunning := isReportedIntact(voter, report) && !report.IsUnverified && !report.IsLeaderless
-	isKeepingUp := sample.hasRequiredCommit || now-sample.advancedAt < progressTimeout
+	isKeepingUp := sample.hasRequiredCommit || sample.hasRecentCommit && now-sample.advancedAt < progressTimeout
 	return isRunning && isKeepingUp && g.recovery.newest.hasSameVoters(configuration{report.Configuration})
 }
 
