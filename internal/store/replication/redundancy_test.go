@@ -23,7 +23,8 @@ func TestReplicaIsNotRedundantWhileItIsTheOnlyOutgoingVoter(t *testing.T) {
 	cluster.publishView()
 	require.True(t, cluster.world.RunUntil(5*time.Second, func() bool { return first.node.groups[0].configuration.isJoint() }))
 	require.False(t, first.node.AreAllReplicasRedundant())
-	// Slow syncs prolong the joint configuration over several polls.
+	// The sync that ends the joint configuration has already started, so no poll reports that configuration.
+	// TestReportsOfAJointConfigurationDoNotMakeItsOnlyOutgoingVoterRedundant covers such reports.
 	latency := first.process.DiskLatency
 	first.process.DiskLatency = simenv.Latency{Min: 900 * time.Millisecond, Max: 900 * time.Millisecond}
 	cluster.waitUntil(5*time.Second, "the joint configuration ends", func() bool {
