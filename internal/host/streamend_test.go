@@ -9,6 +9,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -74,5 +75,48 @@ func TestTimeSliceOfAStreamEndIsExtendedWithinLimits(t *testing.T) {
 		queue.events[2].arrivalTime = now.Add(-test.otherWait)
 		queue.preemptStreamEnd(now)
 		require.Equal(t, test.isPreemptionExpected, queue.events[0].Gateway == 2, name)
+	}
+}
+
+// After a move, each answer lets gateway 2 send one more frame of its replay. A batch after a slow close handler has one event.
+// See journal/slow-closes-throttle-editors-of-another-gateway.md.
+func TestReplayedFramesOvertakeAPreemptedStreamEnd(t *testing.T) {
+	if knownissue.ExpectFailure(t, `isReplayed=true: \d+ of 150 frames ran`) {
+		return
+	}
+	const frameCount = 150
+	const closeDuration = 2 * streamEndTimeSlice
+	for _, isReplayed := range []bool{false, true} {
+		var queue eventQueue
+		now := env.Instant(time.Minute)
+		addFrame := func() {
+			event := app.Event{Gateway: 2, Kind: app.EventInput, Input: protocol.Event{Kind: protocol.EventFrame}}
+			queue.addEvent(queuedEvent{Event: event, arrivalTime: now}, isReplayed)
+		}
+		end := app.Event{Gateway: 1, Kind: app.EventStreamEnd}
+		queue.addEvent(queuedEvent{Event: end, stream: newStream(nil, protocol.StreamState{}), arrivalTime: now}, false)
+		for range frameCount {
+			addFrame()
+		}
+
+		// Each iteration has the steps of runTurns, startBatch, ApplyEffects and FinishBatch. Only the closes take time.
+		answeredCount := 0
+		for deadline := now.Add(protocol.HandoffDeadline); now < deadline && answeredCount < frameCount; {
+			queue.interleaveIfDelayed(now)
+			queue.preemptStreamEnd(now)
+			batchStartTime := now
+			if event := &queue.selectBatch(1)[0]; event.Kind == app.EventStreamEnd {
+				if !event.isRepeated {
+					event.isRepeated, event.repetitionStartTime = true, now
+				}
+				now = now.Add(closeDuration)
+			} else {
+				queue.removeEvents(1)
+				answeredCount++
+				addFrame()
+			}
+			queue.excludeStreamEndFromCredit(batchStartTime, now)
+		}
+		require.Equal(t, frameCount, answeredCount, "isReplayed=%t: %d of %d frames ran within the handoff deadline", isReplayed, answeredCount, frameCount)
 	}
 }
