@@ -88,7 +88,7 @@ func namesOtherIssuer(leaf, issuer *x509.Certificate) bool {
 	normalizeName := func(name pkix.Name) string {
 		var values []string // Name.String would print some attributes in hexadecimal.
 		for _, attribute := range name.Names {
-			values = append(values, strings.ToLower(strings.Join(strings.Fields(fmt.Sprint(attribute.Value)), "")))
+			values = append(values, attribute.Type.String()+"="+strings.ToLower(strings.Join(strings.Fields(fmt.Sprint(attribute.Value)), "")))
 		}
 		slices.Sort(values)
 		return strings.Join(values, ",")

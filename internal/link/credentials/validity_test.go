@@ -174,6 +174,8 @@ func TestIssuerNamesMayDifferInTheCaseOfAnEmailAddress(t *testing.T) {
 	leaf := &x509.Certificate{Issuer: buildName("CA@example.com")}
 	require.False(t, namesOtherIssuer(leaf, &x509.Certificate{Subject: buildName("ca@example.com")}))
 	require.True(t, namesOtherIssuer(leaf, &x509.Certificate{Subject: buildName("other@example.com")}))
+	commonName := pkix.Name{Names: []pkix.AttributeTypeAndValue{{Type: []int{2, 5, 4, 3}, Value: "CA@example.com"}}}
+	require.True(t, namesOtherIssuer(leaf, &x509.Certificate{Subject: commonName}), "the attribute has another type")
 }
 
 func TestExpiredSecondIntermediateIsRefused(t *testing.T) {
