@@ -146,28 +146,11 @@ func (d *document) prepareImport(object roomd.Object, data []byte) (update.Updat
 	d.marker.removeFrom(&changes)
 	changes = update.Merge(changes, retiredMarkers)
 	if isCopy {
-		if changes, err = d.omitStoredChanges(object, changes); err != nil {
+		content, err := d.readContent(object)
+		if err != nil {
 			return changes, err
 		}
-	}
-	return d.admitNewChanges(object, changes)
-}
-
-// omitStoredChanges returns the part of changes that the document lacks.
-func (d *document) omitStoredChanges(object roomd.Object, changes update.Update) (update.Update, error) {
-	content, err := d.readContent(object)
-	return changes.Subtract(content), err
-}
-
-// admitNewChanges is like admitChanges, and returns what to store. Content that the document already has needs no space.
-// Finding that content reads the whole document, so it is omitted only if changes exceed a limit with it.
-func (d *document) admitNewChanges(object roomd.Object, changes update.Update) (update.Update, error) {
-	err := d.admitChanges(object, changes)
-	if !errors.Is(err, roomd.ErrLimitExceeded) {
-		return changes, err
-	}
-	if changes, err = d.omitStoredChanges(object, changes); err != nil {
-		return changes, err
+		changes = changes.Subtract(content)
 	}
 	return changes, d.admitChanges(object, changes)
 }

@@ -108,7 +108,7 @@ func (d *document) receiveEarlyUpdate(object roomd.Object, c client, changes upd
 	next := earlyUpdates{early.dueTime, early.messageCount + 1, update.Merge(early.changes, changes)}
 	switch {
 	case next.changes.EstimateSize() <= maxEarlySize:
-		if next.changes, err = d.admitNewChanges(object, next.changes); err != nil {
+		if err := d.admitChanges(object, changes); err != nil {
 			return err
 		}
 		return d.saveEarlyUpdates(object, c, next)
@@ -195,8 +195,7 @@ func (d *document) admitAndAppend(object roomd.Object, author roomd.Socket, chan
 	if changes.IsEmpty() {
 		return nil
 	}
-	changes, err := d.admitNewChanges(object, changes)
-	if err != nil || changes.IsEmpty() {
+	if err := d.admitChanges(object, changes); err != nil {
 		return err
 	}
 	return d.appendWithoutCompaction(object, author, changes)

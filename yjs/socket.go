@@ -278,22 +278,15 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	return d.storeUpdate(object, c, changes, classification)
 }
 
-func (d *document) storeUpdate(object roomd.Object, c client, changes update.Update, classification counting) (err error) {
+func (d *document) storeUpdate(object roomd.Object, c client, changes update.Update, classification counting) error {
 	c.counting = classification
-	newChanges := changes
 	if changes.EstimateSize() > MaxApplySize {
-		// This does not depend on the free space, so a resumed upload has the same content as the interrupted one.
-		if newChanges, err = d.omitStoredChanges(object, changes); err != nil {
-			return err
-		}
+		return d.beginUpload(object, c, changes)
 	}
-	if newChanges.EstimateSize() > MaxApplySize {
-		return d.beginUpload(object, c, newChanges)
-	}
-	if newChanges, err = d.admitNewChanges(object, newChanges); err != nil {
+	if err := d.admitChanges(object, changes); err != nil {
 		return err
 	}
-	if err := d.appendChanges(object, c.Socket, newChanges); err != nil {
+	if err := d.appendChanges(object, c.Socket, changes); err != nil {
 		return err
 	}
 	return d.finishUpdate(object, c, changes)

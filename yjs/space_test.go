@@ -3,6 +3,7 @@ package yjs_test
 import (
 	"bytes"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
@@ -136,9 +138,14 @@ func TestFullDocumentAcceptsADeletionThatExceedsItsFreeSpace(t *testing.T) {
 	}
 }
 
+// journal/yjs-update-that-fits-gets-4413.md
 func TestStoredContentNeedsNoSpace(t *testing.T) {
+	const failure = "an update was refused for content that the document has"
 	for name, size := range map[string]int{"held early": 600_000, "one turn": 2_200_000, "upload": yjs.MaxApplySize + 1000} {
 		t.Run(name, func(t *testing.T) {
+			if knownissue.ExpectFailure(t, failure) {
+				return
+			}
 			w := newWorkspace(t, yjs.Options{}, int64(size)*3/2)
 			stored := encodeInsertion(1, 0, strings.Repeat("a", size))
 			w.syncProvider().sendUpdate(stored)
@@ -150,6 +157,7 @@ func TestStoredContentNeedsNoSpace(t *testing.T) {
 			for index, prefix := range []message.Prefix{yWebsocket, hocuspocus} {
 				author := syncProvider(t, w.ConnectWith(roomd.Request{Path: "test"}), prefix)
 				author.sendUpdate(localCopy.Encode())
+				require.Zero(t, author.CloseStatus(), failure)
 				author.sendUpdate(stored)
 				clientID := uint64(2 + index)
 				author.sendUpdate(update.Merge(localCopy, decodeUpdate(t, encodeInsertion(clientID, 0, "b"))).Encode())
@@ -174,4 +182,29 @@ func TestStoredContentNeedsNoSpace(t *testing.T) {
 			require.Equal(t, update.StateVector{1: uint64(size), 2: 1, 3: 1, 4: 1}, decodeUpdate(t, fetchDocument(w.Room)).ComputeStateVector())
 		})
 	}
+}
+
+// journal/refused-updates-stalled-a-full-document.md
+func TestRefusalDoesNotReadTheDocument(t *testing.T) {
+	const valueSize, valueCount = 500_000, 32
+	const documentSize = valueSize * valueCount
+	w := newWorkspace(t, yjs.Options{}, documentSize+documentSize/16)
+	authors := []*provider{w.syncProvider(), w.syncProvider(), w.syncProvider()}
+	for clientID := range uint64(valueCount) {
+		require.Equal(t, http.StatusNoContent, w.postUpdate(encodeBinaryValue(1+clientID, valueSize)))
+	}
+	w.AdvanceClock(time.Minute)
+	insertion := encodeBinaryValue(valueCount+1, 600_000)
+	var allocatedSizes []uint64
+	for _, author := range authors {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		author.sendUpdate(insertion)
+		runtime.ReadMemStats(&after)
+		require.Equal(t, yjs.CloseTooLarge, author.CloseStatus().Code)
+		allocatedSizes = append(allocatedSizes, after.TotalAlloc-before.TotalAlloc)
+	}
+	t.Log("bytes allocated by each refusal:", allocatedSizes)
+	// The first refusal may use the cache, and discards it. The minimum excludes allocations by goroutines of earlier tests.
+	assert.Less(t, slices.Min(allocatedSizes[1:]), uint64(documentSize/2))
 }
