@@ -13,17 +13,17 @@ Taking no samples during an end was rejected: a room whose streams end continuou
 
 **Cost.** Each batch of an end visits the room's queued events once. The room still has one credit for all gateways, so a real overload through one lowers the rate of each.
 
-**Still open.** If the room moves during such closes, editors of a healthy gateway can close with 1013 `handoff timeout`. With sessions and a move every 6 s, 58 to 117 of the 150 did,
-in two of three runs before this fix and in two of four after it.
+**With a move.** If the room moved during such closes, editors of a healthy gateway could still close with 1013 `handoff timeout`. With sessions and a move every 6 s, 58 to 117 of the 150 did,
+in two of three runs before the fix above and in two of four after it.
 
-**Cause of the open part.** The new owner undoes the end's preemption. For up to 2 s after an attach, each replayed event makes `selectBatch` call `interleaveGateways` (`internal/host/eventqueue.go`),
-which moves the preempted end to the second index. The batch after a slow close has one event, so one frame runs, and then the end gets another time slice.
-That frame's answer lets its gateway send another, which repeats the cycle. A trace of real processes showed one frame per 30 to 110 ms while over 200 waited with the handoff deadline.
-The cycle needs a replayed event to arrive between the start of the end's last batch and that of the frame, and most traced moves did not show it.
+**Cause with a move.** The new owner undid the end's preemption. For up to 2 s after an attach, each replayed event made `selectBatch` call `interleaveGateways` (`internal/host/eventqueue.go`),
+which moved the preempted end to the second index. The batch after a slow close has one event, so one frame ran, and then the end got another time slice.
+That frame's answer let its gateway send another, which repeated the cycle. A trace of real processes showed one frame per 30 to 110 ms while over 200 waited with the handoff deadline.
 
-**A fix that was tried and is not included.** `selectBatch` interleaved only the events before the first `EventStreamEnd` with `isExcludedFromCredit`, unless that end was first in the queue.
-Editors closed in 0 of 10 runs with it, and in 5 of 13 without it, on a heavily loaded machine. The test below passed, as did the other tests of `internal/host` and the simulations of stream ends.
-It changes the order of turns after handoffs, and the full suite did not run with it. It also leaves another gateway's replay behind such an end without interleaving, which was not measured.
+**Fix with a move.** `selectBatch` interleaves only the events before the first end that has closed sockets, unless that end is first in the queue. The events of each gateway keep their order.
+Editors closed in 0 of 10 runs with this fix, and in 5 of 13 without it, on a heavily loaded machine.
+
+**Cost with a move.** A replay that arrives behind such an end is interleaved only once the end is first or preempted again, or the queue has stood for 100 ms. That delay was not measured.
 
 **Tests.** `TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders`, which includes an overload during an end, and `TestLongClosesOfAStreamEndDoNotThrottleOtherGateways`.
-`TestReplayedFramesOvertakeAPreemptedStreamEnd` is an expected failure for the open part. It drives the host's event queue alone.
+`TestReplayedFramesOvertakeAPreemptedStreamEnd` and `TestReplayAroundAPreemptedStreamEndKeepsTheOrderOfEachGateway` cover the move. They drive the host's event queue alone.

@@ -84,9 +84,19 @@ func (q *eventQueue) addEvent(event queuedEvent, isReplayed bool) {
 func (q *eventQueue) selectBatch(maxCount int) []queuedEvent {
 	if q.hasReplayedEvents {
 		q.hasReplayedEvents = false
-		interleaveGateways(q.events)
+		interleaveGateways(q.listEventsBeforePreemptedEnd())
 	}
 	return q.events[:q.countRunnableEvents(maxCount)]
+}
+
+// listEventsBeforePreemptedEnd returns the events before the first stream's end that has closed sockets, or all if none precedes it.
+// Interleaving that end for each replayed event would undo [eventQueue.preemptStreamEnd], and leave one turn between its time slices.
+func (q *eventQueue) listEventsBeforePreemptedEnd() []queuedEvent {
+	index := slices.IndexFunc(q.events, func(event queuedEvent) bool { return event.Kind == app.EventStreamEnd && event.isExcludedFromCredit })
+	if index <= 0 {
+		return q.events
+	}
+	return q.events[:index]
 }
 
 // hasBacklog reports whether more events wait than one batch takes, the first for longer than a burst explains.

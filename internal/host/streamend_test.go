@@ -9,7 +9,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -81,9 +80,6 @@ func TestTimeSliceOfAStreamEndIsExtendedWithinLimits(t *testing.T) {
 // After a move, each answer lets gateway 2 send one more frame of its replay. A batch after a slow close handler has one event.
 // See journal/slow-closes-throttle-editors-of-another-gateway.md.
 func TestReplayedFramesOvertakeAPreemptedStreamEnd(t *testing.T) {
-	if knownissue.ExpectFailure(t, `isReplayed=true: \d+ of 150 frames ran`) {
-		return
-	}
 	const frameCount = 150
 	const closeDuration = 2 * streamEndTimeSlice
 	for _, isReplayed := range []bool{false, true} {
@@ -119,4 +115,26 @@ func TestReplayedFramesOvertakeAPreemptedStreamEnd(t *testing.T) {
 		}
 		require.Equal(t, frameCount, answeredCount, "isReplayed=%t: %d of %d frames ran within the handoff deadline", isReplayed, answeredCount, frameCount)
 	}
+}
+
+func TestReplayAroundAPreemptedStreamEndKeepsTheOrderOfEachGateway(t *testing.T) {
+	var queue eventQueue
+	for index, gateway := range []protocol.Incarnation{2, 2, 3, 1, 1, 2, 2, 3} {
+		event := queuedEvent{Event: app.Event{Gateway: gateway, Kind: app.EventInput, Seq: uint64(index)}}
+		if index == 3 {
+			event.Kind, event.isExcludedFromCredit = app.EventStreamEnd, true
+		}
+		queue.addEvent(event, true)
+	}
+	listSeqs := func() (seqs []uint64) {
+		for _, event := range queue.selectBatch(queue.Len()) {
+			seqs = append(seqs, event.Seq)
+		}
+		return seqs
+	}
+	require.Equal(t, []uint64{0, 2, 1, 3, 4, 5, 6, 7}, listSeqs())
+
+	// The events behind the end are interleaved once the queue stands.
+	queue.interleaveIfDelayed(env.Instant(time.Minute))
+	require.Equal(t, []uint64{0, 2, 3, 1, 7, 4, 5, 6}, listSeqs())
 }
