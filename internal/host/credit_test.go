@@ -78,3 +78,78 @@ func TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders(t *testing.T) {
 		})
 	}
 }
+
+// timedInputApplication has inputs whose turns take the duration of their kind, also on the clock that an executor reads.
+type timedInputApplication struct {
+	*testApplication
+	durations map[protocol.EventKind]time.Duration
+}
+
+func (a timedInputApplication) NewRoom(config app.RoomConfig) app.Room {
+	return timedInputRoom{Room: a.testApplication.NewRoom(config), application: a}
+}
+
+type timedInputRoom struct {
+	app.Room
+	application timedInputApplication
+}
+
+func (r timedInputRoom) RunTurn(event *app.Event, effects *app.Effects) error {
+	err := r.Room.RunTurn(event, effects)
+	if event.Kind == app.EventInput {
+		duration := r.application.durations[event.Input.Kind]
+		r.application.process.UseCPU(duration)
+		r.application.process.jobClockOffset += duration
+	}
+	return err
+}
+
+func TestCreditExcludesOnlyTheTurnsOfCloseEvents(t *testing.T) {
+	const millisecond = time.Millisecond
+	closeEvent := protocol.Event{Kind: protocol.EventClose, Socket: 2}
+	openEvent := protocol.Event{Kind: protocol.EventOpen, Socket: 2, Request: &protocol.Request{}}
+	frameEvent := protocol.Event{Kind: protocol.EventFrame, Socket: 1, Payload: []byte("add")}
+	for name, test := range map[string]struct {
+		// One gateway repeats events, and keeps inFlightCount of them unanswered.
+		events          []protocol.Event
+		inFlightCount   int
+		durations       map[protocol.EventKind]time.Duration
+		isLimitExpected bool
+	}{
+		"slow closes": {
+			events: []protocol.Event{closeEvent}, inFlightCount: 16,
+			durations: map[protocol.EventKind]time.Duration{protocol.EventClose: 20 * millisecond},
+		},
+		"long closes": {
+			events: []protocol.Event{closeEvent}, inFlightCount: 8,
+			durations: map[protocol.EventKind]time.Duration{protocol.EventClose: 150 * millisecond},
+		},
+		"an overload with a close in every batch": {
+			events: []protocol.Event{closeEvent, frameEvent}, inFlightCount: protocol.StreamWindowEvents, isLimitExpected: true,
+			durations: map[protocol.EventKind]time.Duration{protocol.EventClose: millisecond, protocol.EventFrame: 2 * millisecond},
+		},
+		"an overload by joins between slow closes": {
+			events: []protocol.Event{openEvent, closeEvent}, inFlightCount: 64, isLimitExpected: true,
+			durations: map[protocol.EventKind]time.Duration{protocol.EventClose: 20 * millisecond, protocol.EventOpen: 10 * millisecond},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			h := c.addHost(Config{})
+			h.config.Application = timedInputApplication{testApplication: h.application, durations: test.durations}
+			editor, closingStream := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
+			var maxIntervalMilliseconds uint32
+			for range 400 {
+				for len(closingStream.events)-int(closingStream.watermark) < test.inFlightCount {
+					closingStream.events = append(closingStream.events, test.events...)
+				}
+				closingStream.flush()
+				editor.send("add")
+				c.RunFor(20 * millisecond)
+				maxIntervalMilliseconds = max(maxIntervalMilliseconds, editor.eventIntervalMilliseconds)
+			}
+			require.Greater(t, closingStream.watermark, uint64(2*test.inFlightCount))
+			require.Equal(t, test.isLimitExpected, maxIntervalMilliseconds > 0, "the interval reached %d ms", maxIntervalMilliseconds)
+		})
+	}
+}

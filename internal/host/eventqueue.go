@@ -20,7 +20,7 @@ type queuedEvent struct {
 	app.Event
 	stream      *stream // nil for alarms and task results
 	arrivalTime env.Instant
-	// creditStartTime is arrivalTime, plus the duration of the batches of stream ends that the event has waited for.
+	// creditStartTime is arrivalTime, plus the duration of the batches of stream ends and the turns of close events that the event has waited for.
 	creditStartTime env.Instant
 	// isExcludedFromCredit marks a stream's end that has closed sockets, and the events of its gateway that have waited behind it.
 	isExcludedFromCredit bool
@@ -62,7 +62,11 @@ type eventQueue struct {
 	recalls            []pendingRecall
 	// wasLastBatchStreamEnd says that the instance's turn duration is that of a stream's close handlers.
 	wasLastBatchStreamEnd bool
-	// creditTurnDuration is the instance's turn duration at the credit's last sample without wasLastBatchStreamEnd.
+	// wasLastBatchMostlyCloses says that close events account for over half of the instance's turn duration.
+	wasLastBatchMostlyCloses bool
+	// batchCloseDuration is the time that close events have taken since the last finished batch.
+	batchCloseDuration time.Duration
+	// creditTurnDuration is the instance's turn duration at the credit's last sample without wasLastBatchStreamEnd and wasLastBatchMostlyCloses.
 	creditTurnDuration time.Duration
 }
 

@@ -88,6 +88,7 @@ func (r *room) FinishBatch(duration time.Duration) {
 	r.recordWakeBatch(duration)
 	r.recordTurnTime(duration)
 	a.queue.excludeStreamEndFromCredit(a.lastUsed, r.host.loop.Now())
+	a.queue.recordCloseShare(duration)
 	if a.instance != nil {
 		if turnTime, isTimed := r.host.getComparableTurnDuration(a.instance); isTimed {
 			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)

@@ -86,6 +86,8 @@ type batch struct {
 	// size covers the first measuredWrites writes and measuredOutputs outputs of effects.
 	size, measuredWrites, measuredOutputs int
 	blobBytes                             uint64 // of those outputs
+	// closeDuration is the time that the turns of close events in effects took.
+	closeDuration time.Duration
 
 	isLoading bool
 	loadRange protocol.KeyRange
@@ -158,6 +160,9 @@ func (e *Executor) GetPosition() (eventCount, runningIndex int) {
 	return len(e.events) - e.collectedCount, max(int(e.lastTurnIndex.Load())-e.collectedCount, 0)
 }
 
+// GetCloseDuration returns the time that the close events of the current [Owner.ApplyEffects] call took. It must be called only during that.
+func (e *Executor) GetCloseDuration() time.Duration { return e.closeDuration }
+
 // Interrupt ends the batch after the running turn.
 func (e *Executor) Interrupt() { e.isInterrupted.Store(true) }
 
@@ -226,7 +231,7 @@ func (e *Executor) runBatch() {
 		}
 		e.currentTurn.Store(int32(e.consumedCount) + 1)
 		e.lastTurnIndex.Store(int32(e.consumedCount))
-		err := e.instance.RunTurn(event, &e.effects)
+		err := e.runTurn(event)
 		releaseThread()
 		if err != nil {
 			return // only a canceled batch has errors
@@ -252,6 +257,17 @@ func (e *Executor) runBatch() {
 			return
 		}
 	}
+}
+
+// runTurn runs on the coroutine, and adds the duration of a close event's turn to closeDuration.
+func (e *Executor) runTurn(event *app.Event) error {
+	if event.Kind != app.EventInput || event.Input.Kind != protocol.EventClose {
+		return e.instance.RunTurn(event, &e.effects)
+	}
+	startTime := e.pool.loop.Now()
+	err := e.instance.RunTurn(event, &e.effects)
+	e.closeDuration += e.pool.loop.Now().Sub(startTime)
+	return err
 }
 
 // loadPage implements [app.RoomConfig.Load]. It runs on the coroutine.
@@ -344,5 +360,5 @@ func (b *batch) resetEffects() {
 		b.effects = app.Effects{} // an idle executor does not keep large buffers
 	}
 	b.hasEffects, b.size, b.measuredWrites, b.measuredOutputs = false, 0, 0, 0
-	b.blobBytes = 0
+	b.blobBytes, b.closeDuration = 0, 0
 }
