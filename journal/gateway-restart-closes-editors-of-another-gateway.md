@@ -12,6 +12,9 @@ The [fix for a stream's end](slow-closes-throttle-editors-of-another-gateway.md)
 A batch that mostly ran closes does not update the turn duration that caps the credit. In one run of each trigger, no editor closed, and edits took at most 0.35 s (restart) and 0.99 s (disconnects).
 Taking no sample from a batch with a close was rejected: a room with a close in every batch would have no flow control.
 
+**Still open.** A later tester, a model, combined an `OnClose` of 150 ms with mass disconnects on four gateways, and with moves. In one run each, 17 of 25 editors closed with 1013
+after the fix, and 19 before it. The cause was not traced, and that case has no test.
+
 **Cost.** Each close event reads the clock twice, and each batch with one visits the room's queued events once.
 Slow closes alone no longer lower the credit, even if new joins keep causing them. The gateway's limit on unanswered events and the stream's window then bound the queue.
 
