@@ -1,13 +1,6 @@
 package roomd
 
-import (
-	"errors"
-	"fmt"
-	"strings"
-	"unicode/utf8"
-
-	"github.com/mabrook-studio/roomd/internal/protocol"
-)
+import "github.com/mabrook-studio/roomd/internal/engine"
 
 // Frame is a WebSocket message. Every method that takes a Frame copies its Data.
 type Frame struct {
@@ -23,17 +16,23 @@ func Text(text string) Frame { return Frame{Data: []byte(text)} }
 // Binary returns a binary frame.
 func Binary(data []byte) Frame { return Frame{Data: data, Binary: true} }
 
-var errInvalidUTF8 = errors.New("roomd: text frame is not valid UTF-8")
+// Part is an immutable segment of a frame, for [Socket.SendParts]. An instance may
+// keep parts across turns. The zero value is empty.
+type Part engine.Part
 
-func (f Frame) validate(quantity string, maxSize int) error {
-	if err := checkLimit(quantity, len(f.Data), maxSize); err != nil {
-		return err
-	}
-	if !f.Binary && !utf8.Valid(f.Data) {
-		return errInvalidUTF8
-	}
-	return nil
+// TextPart returns a part of a text frame. text must be valid UTF-8 by itself.
+func TextPart(text string) (Part, error) {
+	part, err := engine.TextPart(text)
+	return Part(part), err
 }
+
+// BinaryPart returns a part of a binary frame, with a copy of data.
+func BinaryPart(data []byte) Part {
+	return Part(engine.BinaryPart(data))
+}
+
+// Len returns the size of the part in bytes.
+func (p Part) Len() int { return engine.Part(p).Len() }
 
 // WebSocket close codes. Codes 4000 to 4999 are free for the application.
 const (
@@ -45,9 +44,6 @@ const (
 	CloseHandlerFailed   = 1011 // clients reconnect; they omit a frame only if its handler failed with another error than a CloseError
 	CloseTryAgainLater   = 1013 // clients reconnect
 )
-
-// maxCloseReasonSize is what fits in a Close frame after the code.
-const maxCloseReasonSize = 123
 
 // CloseStatus says why a socket closed.
 type CloseStatus struct {
@@ -65,27 +61,18 @@ type CloseError struct {
 	Reason string
 }
 
-func (e *CloseError) Error() string {
-	return fmt.Sprintf("close socket with code %d: %s", e.Code, e.Reason)
+func (e *CloseError) Error() string { return (*engine.CloseError)(e).Error() }
+
+// As lets the runtime find the error with [errors.As].
+func (e *CloseError) As(target any) bool {
+	converted, isMatch := target.(**engine.CloseError)
+	if isMatch {
+		*converted = (*engine.CloseError)(e)
+	}
+	return isMatch
 }
 
 // Refuse returns a [CloseError] for a handler that has not modified any instance. Unless
 // the turn has written or sent something, the room keeps its instances, so clients
 // without permission cannot make it run [Type.New] again and again.
-func Refuse(code int, reason string) error { return refusalError{&CloseError{code, reason}} }
-
-type refusalError struct{ *CloseError }
-
-func (e refusalError) Unwrap() error { return e.CloseError }
-
-func validateCloseCode(code int) error {
-	if code >= 1000 && code <= 1003 || code >= 1007 && code <= 1013 || code >= 3000 && code <= 4999 {
-		return nil
-	}
-	return fmt.Errorf("roomd: close code %d is not in 1000-1003, 1007-1013 or 3000-4999", code)
-}
-
-func (s CloseStatus) toOutput(socket protocol.SocketKey) protocol.Output {
-	reason := strings.ToValidUTF8(s.Reason[:min(len(s.Reason), maxCloseReasonSize)], "")
-	return protocol.Output{Kind: protocol.OutputClose, Socket: socket, Code: protocol.CloseCode(s.Code), Payload: []byte(reason)}
-}
+func Refuse(code int, reason string) error { return engine.NewRefusal(&CloseError{code, reason}) }

@@ -1,16 +1,6 @@
 package roomd
 
-import (
-	"cmp"
-	"fmt"
-	"slices"
-	"strings"
-	"unicode/utf8"
-
-	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/protocol/wire"
-)
+import "github.com/mabrook-studio/roomd/internal/engine"
 
 // SetPresence sets the frame that represents this socket, such as its cursor, until
 // it closes. The frame reaches the same sockets as an [Object.Broadcast] of the object
@@ -19,33 +9,19 @@ import (
 // Presence is not stored and does not wait for the turn's commit. A newer value
 // replaces an undelivered older one, and clients converge on the latest. Only the
 // socket whose open or frame is being handled can set it.
-func (s Socket) SetPresence(frame Frame) error { return s.setPresenceWithin("", frame) }
-
-func (s Socket) setPresenceWithin(tag string, frame Frame) error {
-	if err := cmp.Or(s.checkOpen(), frame.validate("presence size", MaxPresenceSize)); err != nil {
-		return err
-	}
-	turn := &s.state.room.turn
-	if turn.sender != s.state {
-		return fmt.Errorf("roomd: SetPresence on socket %s, which did not send the current event", s.ID())
-	}
-	turn.presence = protocol.PresenceValue{
-		Source: s.state.address.SocketKey, Version: turn.eventSeq, Scope: s.state.getPresenceScope(tag),
-		Binary: frame.Binary, Payload: copyBytes(frame.Data),
-	}
-	return nil
+func (s Socket) SetPresence(frame Frame) error {
+	return engine.Socket(s).SetPresence(engine.Frame(frame))
 }
 
-func (s *socketState) getPresenceScope(tag string) string {
-	if tag == "" && s.record.objectPrefix == rootPrefix {
-		return ""
-	}
-	return getScopedTag(s.record.objectPrefix, tag)
+// RelayPresence makes the socket's gateway handle the frames that relay selects, once the turn has
+// committed. They cause no turn and no commit, and a hibernated room stays so. Frames that the gateway has
+// already accepted still reach [Handler.OnFrame]. A later call replaces relay, and the zero value ends it.
+//
+// A relayed frame can overtake the socket's earlier frames. After the first one, a host's crash can lose the
+// value of a [Socket.SetPresence]. Of a roomd.v1 client, only volatile frames are relayed.
+func (s Socket) RelayPresence(relay PresenceRelay) error {
+	return engine.Socket(s).RelayPresence(relay.toEngine())
 }
-
-// FramePattern matches the frames that start with its elements, with one unsigned varint below 2^53, such as
-// a length, between each two. A pattern of one element is a prefix, and an empty one matches nothing.
-type FramePattern []string
 
 // PresenceRelay selects the frames of a socket that its gateway handles without the room.
 type PresenceRelay struct {
@@ -70,102 +46,6 @@ type PresenceRelay struct {
 	Initial Frame
 }
 
-// RelayPresence makes the socket's gateway handle the frames that relay selects, once the turn has
-// committed. They cause no turn and no commit, and a hibernated room stays so. Frames that the gateway has
-// already accepted still reach [Handler.OnFrame]. A later call replaces relay, and the zero value ends it.
-//
-// A relayed frame can overtake the socket's earlier frames. After the first one, a host's crash can lose the
-// value of a [Socket.SetPresence]. Of a roomd.v1 client, only volatile frames are relayed.
-func (s Socket) RelayPresence(relay PresenceRelay) error {
-	if err := cmp.Or(s.checkOpen(), checkLimit("tag size", len(relay.Tag), MaxTagSize)); err != nil {
-		return err
-	}
-	if len(relay.JSONPrefix) > 0 && len(relay.Match) != 1 {
-		return fmt.Errorf("roomd: PresenceRelay.Match has %d elements; JSONPrefix requires 1", len(relay.Match))
-	}
-	if !utf8.ValidString(strings.Join(relay.JSONPrefix, "-")) {
-		return errInvalidUTF8
-	}
-	rule := &protocol.Relay{
-		JSONPrefix: relay.JSONPrefix, EndsWithJSON: relay.EndsWithJSON, HasDeparture: s.state.room.definition.hasDepartures,
-		Match: slices.Clone(relay.Match), Discard: slices.Clone(relay.Discard), Scope: s.state.getPresenceScope(relay.Tag), Echo: relay.Echo,
-	}
-	encoded := wire.Append(nil, rule)
-	err := checkLimit("size of the relay's patterns and tag", len(encoded), MaxPresenceSize)
-	if err == nil && len(relay.Initial.Data) > 0 {
-		err = s.setPresenceWithin(relay.Tag, relay.Initial)
-	}
-	if err != nil {
-		return err
-	}
-	s.state.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: encoded})
-	return s.state.room.turn.checkSize()
-}
-
-// discardRepetitions replaces the socket's relay with one that has only [protocol.Relay.Repetition].
-func (s Socket) discardRepetitions(pattern []string, tag string) error {
-	if err := s.checkOpen(); err != nil {
-		return err
-	}
-	rule := &protocol.Relay{Repetition: pattern, Scope: s.state.getPresenceScope(tag)}
-	s.state.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: wire.Append(nil, rule)})
-	return s.state.room.turn.checkSize()
-}
-
-// clearPresence names the socket's object if the host is to follow the close with an [app.EventDeparture].
-// All roots have one prefix, so the name begins with the room's lastID. A root with a higher ID is a successor.
-func (s *socketState) clearPresence() {
-	output := protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.address.SocketKey}
-	if s.room.definition.hasDepartures {
-		output.Payload = []byte(encodeUint64(s.room.record.lastID) + s.record.objectPrefix)
-	}
-	s.room.turn.emitOutput(output)
-}
-
-// handleDeparture does not load the object, so a failed migration does not delay it.
-func (r *room) handleDeparture(event *app.Event) error {
-	var record objectRecord
-	lastID, prefix := decodeUint64(event.Object), event.Object[8:]
-	if !r.readRecord(prefix+objectRecordInfix, &record) || record.id > lastID {
-		r.emitDeparture(event, Frame{}) // The object was deleted, which closed the recipients too.
-		return nil
-	}
-	definition := r.definition.Type
-	if prefix != rootPrefix {
-		definition = r.definition.childTypes[record.typeName]
-	}
-	if definition == nil {
-		return nil // Gateways request the departure again from each later owner.
-	}
-	var frame Frame
-	var err error
-	if last := event.Presence; definition.Departure != nil {
-		frame, err = definition.Departure(Frame{Data: copyBytes(last.Payload), Binary: last.Binary})
-	}
-	if err = cmp.Or(err, frame.validate("departure size", MaxPresenceSize)); err != nil {
-		return err
-	}
-	r.emitDeparture(event, frame)
-	return nil
-}
-
-// emitDeparture tells the gateways that event has run, and broadcasts frame unless it is empty.
-func (r *room) emitDeparture(event *app.Event, frame Frame) {
-	last := event.Presence
-	broadcast := protocol.Output{Kind: protocol.OutputBroadcast, Socket: last.Source, Binary: frame.Binary, Payload: copyBytes(frame.Data)}
-	if last.Scope != "" {
-		broadcast.Tags = []string{last.Scope}
-	}
-	notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: last.Version, IsRequested: event.IsRequested}
-	switch {
-	case len(frame.Data) == 0:
-	case event.IsReplacement:
-		notice.Replacement = &broadcast
-	default:
-		notice.HasFrame = true
-	}
-	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: last.Source, Payload: notice.EncodePayload()})
-	if notice.HasFrame {
-		r.turn.emitOutput(broadcast)
-	}
-}
+// FramePattern matches the frames that start with its elements, with one unsigned varint below 2^53, such as
+// a length, between each two. A pattern of one element is a prefix, and an empty one matches nothing.
+type FramePattern []string

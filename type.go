@@ -1,9 +1,9 @@
 package roomd
 
 import (
-	"fmt"
 	"io/fs"
-	"net/http"
+
+	"github.com/mabrook-studio/roomd/internal/engine"
 )
 
 // Type defines a kind of object: a room, which clients reach at /rooms/NAME/ID, or
@@ -51,8 +51,8 @@ type Type struct {
 	// The object is not migrated first, so entries can have any older Schema.
 	HasDeletedData func(entries []Entry) (bool, error)
 
-	// needsDeletionRecords is set by [app.Internals]: see deletion_record.go.
-	needsDeletionRecords bool
+	// Internal is reserved for the packages of roomd, such as yjs.
+	Internal engine.TypeOptions
 
 	// The remaining fields apply to a whole room, and are set only on a root type.
 
@@ -96,77 +96,3 @@ type Type struct {
 	// command serves at /NAME/. No other command uses it. It may be nil.
 	DevPage fs.FS
 }
-
-// Handler is the in-memory instance of an object. Embed [BaseHandler] and
-// implement the methods that the object needs.
-//
-// The handlers of a room and its children never run concurrently. Each event is a
-// turn, whose writes and outputs commit atomically. If a method returns an error
-// or panics, the turn is rolled back and the room's instances are discarded.
-// Handlers must not block: use [Object.StartTask] for I/O.
-type Handler interface {
-	// OnOpen handles a new WebSocket. An error refuses the socket, which then gets
-	// no OnClose. The close code is 1011, unless the error is from [Refuse] or a [CloseError].
-	//
-	// If it stores nothing but the socket's tags and attachment, the frames that it sends
-	// to the socket are not logged. If a crash then loses them, the socket closes with
-	// code 1006 and opens again under a new ID, which its client does not notice. If the
-	// room has sent it any other frame meanwhile, the client is closed with code 1013 instead.
-	// With [Type.OpenSendsSnapshot], broadcasts do not count as such frames.
-	OnOpen(object Object, socket Socket, request *Request) error
-
-	// OnFrame handles a WebSocket message. A socket's frames arrive in order, and
-	// each commits once. An error closes the socket as it does in OnOpen, and none
-	// of the socket's later frames run. frame.Data is valid until OnFrame returns.
-	OnFrame(object Object, socket Socket, frame Frame) error
-
-	// OnClose runs once for each accepted socket, whichever side closed it, and also
-	// if its gateway crashed. The socket's tags and attachment are still readable.
-	OnClose(object Object, socket Socket, status CloseStatus) error
-
-	// OnChildOpen authorizes a WebSocket for /rooms/TYPE/ID/PATH. It runs on each
-	// ancestor of the addressed child, from the root down, and name is the next
-	// element of PATH. It may create that child. An error refuses the socket as it
-	// does in OnOpen. Only the addressed child receives the socket's other events.
-	OnChildOpen(object Object, name string, request *Request) error
-
-	// OnRequest handles an HTTP request for /rooms/TYPE/ID or a path below it. It
-	// runs only on the root. An error is answered with status 500.
-	OnRequest(object Object, request *Request) (Response, error)
-
-	// OnAlarm handles the alarm of [Object.SetAlarm]. After an error it is retried
-	// up to [MaxAlarmRetries] times, with a delay that doubles from 2 seconds.
-	OnAlarm(object Object, alarm Alarm) error
-
-	// OnTaskResult handles the outcome of [Object.StartTask]. After an error the
-	// result is discarded.
-	OnTaskResult(object Object, result TaskResult) error
-}
-
-// BaseHandler provides the default for every method of [Handler].
-type BaseHandler struct{}
-
-// OnOpen accepts the socket.
-func (BaseHandler) OnOpen(Object, Socket, *Request) error { return nil }
-
-// OnFrame ignores the frame.
-func (BaseHandler) OnFrame(Object, Socket, Frame) error { return nil }
-
-// OnClose does nothing.
-func (BaseHandler) OnClose(Object, Socket, CloseStatus) error { return nil }
-
-// OnChildOpen refuses the socket with code 1008 or [Type.RefusalCode], so children are private by default.
-func (BaseHandler) OnChildOpen(object Object, name string, _ *Request) error {
-	return Refuse(object.state.room.definition.refusalCode, fmt.Sprintf("child %q does not accept sockets", name))
-}
-
-// OnRequest answers with status 404.
-func (BaseHandler) OnRequest(Object, *Request) (Response, error) {
-	return newErrorResponse(http.StatusNotFound), nil
-}
-
-// OnAlarm does nothing.
-func (BaseHandler) OnAlarm(Object, Alarm) error { return nil }
-
-// OnTaskResult discards the result.
-func (BaseHandler) OnTaskResult(Object, TaskResult) error { return nil }

@@ -76,7 +76,7 @@ func Run(t *testing.T, roomType *roomd.Type, test func(t *testing.T, room *Room)
 
 func newApplication(t reporter, roomType *roomd.Type) app.Application {
 	t.Helper()
-	application, err := app.New(roomType)
+	application, err := roomd.NewApplication(roomType)
 	if err != nil {
 		t.Fatalf("%v", err)
 	}

@@ -83,7 +83,7 @@ func TestRevocationByTagClosesTheDocumentSocket(t *testing.T) {
 }
 
 func TestRevocationFailsUntilEveryHostEnforcesIt(t *testing.T) {
-	application, err := app.New(documentType)
+	application, err := roomd.NewApplication(documentType)
 	require.NoError(t, err)
 	host := apptest.NewHost(application, "yjs/test", slog.New(slog.DiscardHandler))
 	request := &protocol.Request{Method: http.MethodPost, Query: "revoke=bob", Claims: []byte(`{"role":"admin"}`)}

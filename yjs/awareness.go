@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
 
@@ -152,7 +152,7 @@ func (c *client) startAwarenessRelay() error {
 func (c client) discardRepetitions() error {
 	const entryCount = "\x01"
 	pattern := []string{string(c.prefix.EncodeType(message.Awareness)), entryCount, ""} // The varints are the size and the client ID.
-	return app.Internals.DiscardRepetitions(c.Socket, pattern, framingTags[c.framing])
+	return engine.Socket(c.Socket).DiscardRepetitions(pattern, framingTags[c.framing])
 }
 
 // forwardAwareness broadcasts entry, and keeps it in the attachment of c for later clients and for announceDeparture.

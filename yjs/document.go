@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -116,7 +116,7 @@ func (d *document) readCopy(object roomd.Object, timeout time.Duration) (update.
 	content, err := d.store.Read(object.Storage(), timeout)
 	d.marker.extendTimestamp(object)
 	// Reading may have found garbage, whose alarm must not make full storage refuse the read.
-	scheduleErr := app.Internals.WriteAsMigration(object, func() error { return d.scheduleStep(object) })
+	scheduleErr := engine.Object(object).WriteAsMigration(func() error { return d.scheduleStep(object) })
 	return d.marker.addTo(d.marker.omitOwnRanges(content)), cmp.Or(d.reportMemorySize(object), scheduleErr, err)
 }
 
@@ -331,5 +331,5 @@ func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 // The excess is then bounded: no block grows without free space, so step adds only keys, the ranges of losing values and the clean mark.
 // Full storage still postpones the alarm, whose turn has no waiting client.
 func runCleanupStep(object roomd.Object, step func() error) error {
-	return app.Internals.WriteAsMigration(object, step)
+	return engine.Object(object).WriteAsMigration(step)
 }

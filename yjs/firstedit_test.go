@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -16,7 +17,7 @@ import (
 
 func TestFirstEditAfterACrashDoesNotLoadTheDocument(t *testing.T) {
 	const documentSize, emptyStep1, emptyStep2 = 4 << 20, "\x00\x00\x01\x00", "\x00\x01\x02\x00\x00"
-	application, err := app.New(documentType)
+	application, err := roomd.NewApplication(documentType)
 	require.NoError(t, err)
 	host := apptest.NewHost(application, protocol.RoomID(documentType.Name+"/a"), slog.New(slog.DiscardHandler))
 	runEvent := func(input protocol.Event) {

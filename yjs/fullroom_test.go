@@ -26,7 +26,7 @@ func TestDocumentOfAFullRoomLoadsAfterAnUpgradeOrARestore(t *testing.T) {
 			fullType := *projectType
 			fullType.MaxStorageSize = 1
 			var err error
-			host.Application, err = app.New(&fullType)
+			host.Application, err = roomd.NewApplication(&fullType)
 			require.NoError(t, err)
 			changeHost(host)
 			host.CrashRoom()
@@ -56,7 +56,7 @@ func TestCleanupOfARestoredDocumentEndsInAFullRoom(t *testing.T) {
 	fullType := *projectType
 	fullType.MaxStorageSize = 1
 	var err error
-	host.Application, err = app.New(&fullType)
+	host.Application, err = roomd.NewApplication(&fullType)
 	require.NoError(t, err)
 	host.Epoch += protocol.RestoreEpochGap
 	host.CrashRoom()
@@ -120,7 +120,7 @@ func TestDocumentAboveItsRoomsLimitAcceptsADeletionAndNoInsertion(t *testing.T) 
 	fullType := *documentType
 	fullType.MaxStorageSize = 1
 	var err error
-	host.Application, err = app.New(&fullType)
+	host.Application, err = roomd.NewApplication(&fullType)
 	require.NoError(t, err)
 	host.CrashRoom()
 
@@ -141,7 +141,7 @@ func TestSmallDeletionAboveTheRoomsLimitSucceedsOrGets413(t *testing.T) {
 		require.Empty(t, host.RunTurn(app.Event{Kind: app.EventAlarm}).Failure)
 	}
 	var err error
-	host.Application, err = app.New(&fullType)
+	host.Application, err = roomd.NewApplication(&fullType)
 	require.NoError(t, err)
 	host.CrashRoom()
 

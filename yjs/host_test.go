@@ -26,7 +26,7 @@ type documentHost struct {
 }
 
 func newDocumentHost(t *testing.T, rootType *roomd.Type, path string) *documentHost {
-	application, err := app.New(rootType)
+	application, err := roomd.NewApplication(rootType)
 	require.NoError(t, err)
 	return &documentHost{Host: apptest.NewHost(application, protocol.RoomID(rootType.Name+"/a"), slog.New(slog.DiscardHandler)), t: t, path: path}
 }

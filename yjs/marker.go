@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
@@ -63,7 +63,7 @@ func computeMarkerLength(address string) uint64 {
 
 // loadMarker replaces the marker of a document that has been restored.
 func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error) {
-	roomID, history := app.Internals.DescribeRoom(object)
+	roomID, history := engine.Object(object).DescribeRoom()
 	address := object.TypeName() + "/" + object.RoomID() + "/" + object.Path()
 	m.Length = computeMarkerLength(address)
 	m.addressLengths = [2]uint64{m.Length, m.Length}
@@ -89,9 +89,9 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	case reader.Err != nil:
 		err = reader.Err
 	case !m.hasAddressLength(m.Length) || m.isRestoredBetween(storedEpoch, epoch, history):
-		err = app.Internals.WriteAsMigration(object, func() error { return m.replaceAfterRestore(object, store, m) })
+		err = engine.Object(object).WriteAsMigration(func() error { return m.replaceAfterRestore(object, store, m) })
 	case measureEpochGap(storedEpoch, epoch) >= restoreEpochGap/2: // Moves must not add up to a restore.
-		err = app.Internals.WriteAsMigration(object, func() error { return m.saveClient(object) })
+		err = engine.Object(object).WriteAsMigration(func() error { return m.saveClient(object) })
 	}
 	if err == nil {
 		err = m.ensureRootTag(object, store)
@@ -144,7 +144,7 @@ func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store,
 // selectRestoredClient returns the client ID of the marker that replaces that of previousClient. A forced recovery can lose
 // the replacement and keep the restore, so the result is the same for each load after one restore, if the room has its record.
 func selectRestoredClient(object roomd.Object, previousClient uint64) uint32 {
-	_, history := app.Internals.DescribeRoom(object)
+	_, history := engine.Object(object).DescribeRoom()
 	maxGap := uint32(restoreEpochGap)
 	if history.AbortEpoch > history.RestoreEpoch {
 		maxGap += measureAbortedGap(history)

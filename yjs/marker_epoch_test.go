@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -14,7 +15,7 @@ import (
 
 // A new marker would make the clients discard the only copies of the edits that the recovery lost.
 func TestMarkerSurvivesAForcedRecoveryButNotARestore(t *testing.T) {
-	application, err := app.New(documentType)
+	application, err := roomd.NewApplication(documentType)
 	require.NoError(t, err)
 	host := apptest.NewHost(application, protocol.RoomID(documentType.Name+"/a"), slog.New(slog.DiscardHandler))
 	sendRequest := func(method string, body []byte) string {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -32,7 +32,7 @@ func (m *marker) ensureRootTag(object roomd.Object, store *docstore.Store) error
 		return err
 	}
 	m.hasRootTag = true
-	return app.Internals.WriteAsMigration(object, func() error {
+	return engine.Object(object).WriteAsMigration(func() error {
 		tag := update.Range{ID: update.ID{Client: getTimestampClient(m.Client)}, Length: m.computeRootTagLength()}
 		if err := store.Append(object.Storage(), newCollectedUpdate(tag)); err != nil {
 			return err

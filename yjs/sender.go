@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -109,7 +109,7 @@ func (s *sender) broadcastMessage(object roomd.Object, first framing, except roo
 				if c.Socket == except || s.revokedSubjects[c.Subject()] {
 					return nil
 				}
-				return app.Internals.SendSharedParts(c.Socket, c.addHeader(messageType, parts))
+				return sendSharedParts(c.Socket, c.addHeader(messageType, parts))
 			})
 		default:
 			recipients := roomd.Recipients{Tags: framingTags[f : f+1], Except: except}
@@ -125,4 +125,12 @@ func (s *sender) broadcastUpdate(object roomd.Object, except roomd.Socket, chang
 
 func (s *sender) broadcastAwareness(object roomd.Object, entry message.AwarenessEntry) error {
 	return s.broadcastMessage(object, framingYWebsocket, roomd.Socket{}, message.Awareness, entry.Encode())
+}
+
+func sendSharedParts(socket roomd.Socket, parts []roomd.Part) error {
+	converted := make([]engine.Part, len(parts))
+	for index, part := range parts {
+		converted[index] = engine.Part(part)
+	}
+	return engine.Socket(socket).SendSharedParts(converted)
 }

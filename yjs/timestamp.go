@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -53,7 +53,7 @@ func computePeriodBounds(period protocol.LostPeriod) (startTime, endTime int64) 
 // assignTimestamp sets the creation time of a new marker, which follows every recovery so far.
 func (m *marker) assignTimestamp(object roomd.Object) {
 	creationTime := object.Now().Unix()
-	_, history := app.Internals.DescribeRoom(object)
+	_, history := engine.Object(object).DescribeRoom()
 	for _, period := range history.LostPeriods {
 		_, endTime := computePeriodBounds(period)
 		creationTime = max(creationTime, endTime)
@@ -66,7 +66,7 @@ func (m *marker) extendTimestamp(object roomd.Object) {
 	if m.timestampLength == 0 {
 		return
 	}
-	_, history := app.Internals.DescribeRoom(object)
+	_, history := engine.Object(object).DescribeRoom()
 	for _, period := range history.LostPeriods {
 		startTime, endTime := computePeriodBounds(period)
 		if unixTime := decodeTimestamp(max(m.timestampLength, m.survivalLength), endTime); startTime <= unixTime && unixTime < endTime {
@@ -87,14 +87,14 @@ func (m *marker) isLost(object roomd.Object, length uint64) bool {
 	if length < minMarkerLength {
 		return false
 	}
-	_, history := app.Internals.DescribeRoom(object)
+	_, history := engine.Object(object).DescribeRoom()
 	for index, period := range history.LostPeriods {
 		startTime, endTime := computePeriodBounds(period)
 		creationTime := decodeTimestamp(length, endTime)
 		if creationTime < startTime || creationTime >= endTime || !m.allowsLostMarker(creationTime, endTime) {
 			continue
 		}
-		deletionTime := max(app.Internals.FindDeletionTime(object), estimateReplacementTime(history, index, protocol.Epoch(object.Epoch())))
+		deletionTime := max(engine.Object(object).FindDeletionTime(), estimateReplacementTime(history, index, protocol.Epoch(object.Epoch())))
 		if creationTime > time.UnixMilli(deletionTime).Add(lostPeriodMargin).Unix() {
 			return true
 		}

@@ -59,7 +59,7 @@ func newUploadEvent(messageType message.Type, payload []byte) app.Event {
 
 // newInterruptedUpload returns a room that has crashed after turnCount turns of the upload of letter "a".
 func newInterruptedUpload(t *testing.T, turnCount int) uploadHost {
-	application, err := app.New(yjs.NewType(yjs.Options{KeepDeleted: true}))
+	application, err := roomd.NewApplication(yjs.NewType(yjs.Options{KeepDeleted: true}))
 	require.NoError(t, err)
 	h := uploadHost{apptest.NewHost(application, "yjs/test", slog.New(slog.NewTextHandler(t.Output(), nil)))}
 	for _, socket := range []protocol.SocketID{1, 2} {

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
@@ -87,7 +86,7 @@ func NewChildType(options Options) *roomd.Type {
 		New:       func(object roomd.Object) (roomd.Handler, error) { return newDocument(object, options) },
 		Departure: encodeDeparture,
 	}
-	app.Internals.EnableDeletionRecords(documentType)
+	documentType.Internal.NeedsDeletionRecords = true
 	if !options.KeepDeleted {
 		documentType.HasDeletedData = docstore.HasGarbage
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
@@ -14,7 +15,7 @@ import (
 
 // newFilledHost returns a whiteboard with socket 1 open and entryCount entries in the given object.
 func newFilledHost(t testing.TB, object string, entryCount, valueSize int) *apptest.Host {
-	application, err := app.New(whiteboard.Type)
+	application, err := roomd.NewApplication(whiteboard.Type)
 	require.NoError(t, err)
 	host := apptest.NewHost(application, "whiteboard/test", nil)
 	host.RunTurn(newSocketEvent(protocol.EventOpen, 1))

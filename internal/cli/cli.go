@@ -38,10 +38,10 @@ type usageError struct{ error }
 
 func newUsageError(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
-// Main runs the process's command line with the room types, and exits. T must be
-// *roomd.Type. extraCommands are listed beside dev.
-func Main[T any](types []T, extraCommands ...*cobra.Command) {
-	application, err := app.New(types...)
+// Main runs the process's command line with the application that build makes of types, and exits.
+// extraCommands are listed beside dev.
+func Main[T any](build func(...T) (app.Application, error), types []T, extraCommands ...*cobra.Command) {
+	application, err := build(types...)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "roomd.Main:", err)
 		os.Exit(exitFailure)

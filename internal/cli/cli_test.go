@@ -12,14 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
-	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/cli"
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 )
 
 func runCommand(t *testing.T, args ...string) (output string, exitCode int) {
-	application, err := app.New(whiteboard.Type)
+	application, err := roomd.NewApplication(whiteboard.Type)
 	require.NoError(t, err)
 	var buffer bytes.Buffer
 	exitCode = cli.Run(application, append([]string{"roomd"}, args...), &buffer, &buffer)

@@ -18,9 +18,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/gcpacer"
 	"github.com/mabrook-studio/roomd/internal/host"
-	"github.com/mabrook-studio/roomd/internal/host/evidence"
-	"github.com/mabrook-studio/roomd/internal/host/monitor"
-	"github.com/mabrook-studio/roomd/internal/host/sandbox"
+	"github.com/mabrook-studio/roomd/internal/host/isolation/evidence"
+	"github.com/mabrook-studio/roomd/internal/host/isolation/monitor"
+	"github.com/mabrook-studio/roomd/internal/host/isolation/sandbox"
 )
 
 // A host starts its child processes with its own command line, so that the application's main

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/controller"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -14,7 +13,7 @@ import (
 func TestStartRefusesABuildThatAddsAChildType(t *testing.T) {
 	construct := func(roomd.Object) (roomd.Handler, error) { return roomd.BaseHandler{}, nil }
 	listRoomTypes := func(childTypes ...*roomd.Type) []protocol.RoomType {
-		application, err := app.New(&roomd.Type{Name: "board", Schema: 1, New: construct, ChildTypes: childTypes})
+		application, err := roomd.NewApplication(&roomd.Type{Name: "board", Schema: 1, New: construct, ChildTypes: childTypes})
 		require.NoError(t, err)
 		return application.RoomTypes()
 	}

@@ -196,7 +196,7 @@ func (b *blobLink) OnClose(_ *link.Link, err error) {
 		}
 		delay := retryBackoff.DrawDelay(b.failureCount, w.loop.Rand())
 		b.failureCount++
-		if !b.isHostRemoved && w.loop.Now().Add(delay).Sub(b.waitStart) < w.closeSlack.getHandoffLimit() {
+		if !b.isHostRemoved && w.loop.Now().Add(delay).Sub(b.waitStart) < w.closeSlack.GetHandoffLimit() {
 			w.loop.AfterFunc(delay, b.dialHost)
 			return
 		}

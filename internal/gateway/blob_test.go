@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -46,7 +47,7 @@ func TestHandoffLastsUntilTheFirstChunkOfAReply(t *testing.T) {
 		a := c.host.getLastAttachment()
 		a.sendBlob(a.getSocket(0), []byte("snapshot"))
 		a.commitEvents()
-		c.RunFor(protocol.HandoffDeadline/2 + tickInterval)
+		c.RunFor(protocol.HandoffDeadline/2 + deadline.TickInterval)
 		assert.Equal(t, expectedReason, clients[index].reason)
 	}
 }

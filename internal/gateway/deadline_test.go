@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -78,7 +79,7 @@ func TestFirstAttachThatFindsNoOwnerHasTheHandoffDeadline(t *testing.T) {
 	c.host.onAttach = refuseAttach
 	start := c.Now()
 	c.expectClose(c.openSocket(testRoom), protocol.CloseTryAgainLater, closeHandoffTimeout.reason)
-	assert.LessOrEqual(t, c.Now().Sub(start), protocol.HandoffDeadline+tickInterval)
+	assert.LessOrEqual(t, c.Now().Sub(start), protocol.HandoffDeadline+deadline.TickInterval)
 }
 
 func refuseAttach(a *attachment) { a.sendDetach(protocol.DetachRefused) }

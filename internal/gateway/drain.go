@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -27,14 +28,14 @@ const (
 func (w *worker) startDrain(done func()) {
 	w.isDraining = true
 	remaining := slices.Clone(w.sockets.sockets)
-	closesPerTick := max(minClosesPerTick, 1+len(remaining)/max(1, int(w.config.DrainDuration/tickInterval)))
+	closesPerTick := max(minClosesPerTick, 1+len(remaining)/max(1, int(w.config.DrainDuration/deadline.TickInterval)))
 	commitDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.StallTimeout)
 	transferDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.MaxShutdownTransferTime)
 	lastBusy := w.loop.Now()
 	var lingerEnd env.Instant
 
 	var timer env.Timer
-	timer = env.Repeat(w.loop, tickInterval, func() {
+	timer = env.Repeat(w.loop, deadline.TickInterval, func() {
 		count := min(closesPerTick, len(remaining))
 		for _, s := range remaining[:count] {
 			s.beginDrain(closeDraining)

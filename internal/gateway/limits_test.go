@@ -18,6 +18,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -47,7 +48,7 @@ func TestFloodStaysWithinRoomLimitAndIsServedFairly(t *testing.T) {
 	}
 	peakBytes := 0
 	c.waitUntil(func() bool {
-		peakBytes = max(peakBytes, st.input.events.used)
+		peakBytes = max(peakBytes, st.input.events.Used)
 		return len(a.events) == socketCount*(1+frameCount)
 	})
 	assert.Less(t, peakBytes, limit+2*minReadSize)
@@ -197,14 +198,14 @@ func TestFloodIsSlowedInsteadOfClosingMostReaders(t *testing.T) {
 	a, committedCount := c.host.getLastAttachment(), socketCount
 	c.host.isHolding = true
 	broadcastEvents := func(duration time.Duration) {
-		for range duration / tickInterval {
+		for range duration / deadline.TickInterval {
 			a.eventIntervalMilliseconds = 0
 			if report := a.messages[len(a.messages)-1]; 2*report.LaggingSocketCount > report.SocketCount {
 				a.eventIntervalMilliseconds = 10
 			}
 			a.commitEvents(slices.Repeat([]protocol.Output{newBroadcast(strings.Repeat("x", 200))}, len(a.events)-committedCount)...)
 			committedCount = len(a.events)
-			c.RunFor(tickInterval)
+			c.RunFor(deadline.TickInterval)
 		}
 	}
 	for _, client := range clients {

@@ -62,7 +62,7 @@ func TestUnreadPongsCloseOnlyTheirSocket(t *testing.T) {
 	flooder.Write(bytes.Repeat(websocket.AppendMaskedFrame(nil, websocket.OpPing, true, 1, make([]byte, 125)), 50_000))
 	peakBytes := 0
 	c.waitUntil(func() bool {
-		peakBytes = max(peakBytes, c.getStream(testRoom).output.used)
+		peakBytes = max(peakBytes, c.getStream(testRoom).output.Used)
 		return flooder.Buffered() == 0
 	})
 	assert.Less(t, peakBytes, 2*limit)

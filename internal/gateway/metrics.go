@@ -74,7 +74,7 @@ func (w *worker) publishStatistics() {
 
 	statistics := &workerStatistics{
 		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID), linkCount: w.endpoint.LinkCount(),
-		inputBytes: w.input.used, reassemblyBytes: w.reassembly.used, largeMessageBytes: w.largeMessages.used, outputBytes: w.output.used,
+		inputBytes: w.input.Used, reassemblyBytes: w.reassembly.Used, largeMessageBytes: w.largeMessages.Used, outputBytes: w.output.Used,
 	}
 	statistics.hosts = w.collectHostEvidence(w.loop.Now())
 	if previous := w.statistics.Swap(statistics); !slices.Equal(previous.hosts.lagging, statistics.hosts.lagging) {

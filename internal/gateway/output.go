@@ -18,7 +18,7 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	watermark := max(message.Watermark, message.HandledSeq)
 	now := st.worker.loop.Now()
 	if watermark > st.watermark {
-		st.handoff.recordAnswer()
+		st.handoff.RecordAnswer()
 	}
 	// No client waits for the output of a close event, so that does not end a handoff for it.
 	isAwaited := !slices.ContainsFunc(message.Outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClearPresence })
@@ -72,9 +72,9 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 // an owner that has answered only other gateways do not extend the deadlines of this one's events.
 func (st *stream) recordOutputTime(output *protocol.Output, now env.Instant) {
 	switch {
-	case output.Kind == protocol.OutputBroadcast && len(output.Tags) == 0 && !st.handoff.isAwaitingAnswer:
+	case output.Kind == protocol.OutputBroadcast && len(output.Tags) == 0 && !st.handoff.IsAwaitingAnswer:
 		st.broadcasts.recordBroadcast(st.getLocalID(output.Socket), now)
-	case output.Kind == protocol.OutputBroadcast && len(st.events) > 0 && !st.handoff.isAwaitingAnswer:
+	case output.Kind == protocol.OutputBroadcast && len(st.events) > 0 && !st.handoff.IsAwaitingAnswer:
 		st.taggedBroadcasts.recordBroadcast(output.Tags, st.getLocalID(output.Socket), now)
 	case output.Kind == protocol.OutputSend:
 		if s := st.findSocket(output.Socket); s != nil && !s.download.hasRepeatableOpen() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/budget"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -66,11 +67,11 @@ type socket struct {
 	relay                                 *protocol.Relay // or nil
 	relayedSeq                            uint64          // the last event before its latest relayed value, or zero
 	decoder                               websocket.Decoder
-	backlog                               *inputBacklog // or nil
-	inputBytes                            int           // of uncommitted frames, and the backlog
-	frameCount                            uint64        // data messages, as the client counts them
-	reservation                           *reservation  // of its partial message, or nil
-	rateDebtUntil                         env.Instant   // when the frames so far would have arrived at MaxFrameRate
+	backlog                               *inputBacklog       // or nil
+	inputBytes                            int                 // of uncommitted frames, and the backlog
+	frameCount                            uint64              // data messages, as the client counts them
+	reservation                           *budget.Reservation // of its partial message, or nil
+	rateDebtUntil                         env.Instant         // when the frames so far would have arrived at MaxFrameRate
 	lastActive                            env.Instant
 
 	download     *download // nil unless a blob is queued
@@ -231,7 +232,7 @@ func (s *socket) checkLiveness(now env.Instant) {
 	case idleDuration >= timeout && s.isPinged:
 		s.appendCloseEvent(closure{code: protocol.CloseAbnormal, reason: closePeerTimeout.reason})
 		s.abortOutput(closePeerTimeout)
-	case s.reservation != nil && now.Sub(s.reservation.startTime) >= s.stream.worker.getMessageTimeout(s.decoder.Buffered()):
+	case s.reservation != nil && now.Sub(s.reservation.StartTime) >= s.stream.worker.getMessageTimeout(s.decoder.Buffered()):
 		s.beginClose(closeMessageTimeout)
 	case idleDuration >= timeout/2 && !s.isPinged && s.state == socketOpen:
 		// The client gets half the timeout to answer, even if this process was paused.

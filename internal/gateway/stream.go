@@ -9,6 +9,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -38,7 +39,7 @@ type stream struct {
 
 	finalSeq         uint64 // the event behind which the host ends the stream, or zero
 	handledFrames    replayBuffer
-	handoff          handoffTracker
+	handoff          deadline.HandoffTracker
 	expiry           expiryScan
 	reordering       reordering
 	broadcasts       broadcastClock
@@ -216,7 +217,7 @@ func (st *stream) releaseEvents(count int) {
 // write it, which would otherwise close sockets that do read. The event that ends a pause needs no credit.
 func (st *stream) canSendEvent() bool {
 	return st.host != nil && st.hasEventInWindow(st.host.getStreamWindowBytes(st.shard)) && !st.hasSentFinalEvent() && !st.reordering.isRecalling &&
-		!st.isBlockedByLink() && !st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.handoff.isAwaitingAnswer && st.sentCount == 0)
+		!st.isBlockedByLink() && !st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.handoff.IsAwaitingAnswer && st.sentCount == 0)
 }
 
 func (st *stream) scheduleAck(delay time.Duration) {
@@ -273,7 +274,7 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 		return events
 	}
 	h, now, byteCount, needsInput := st.host, st.worker.loop.Now(), 0, false
-	demand := flow.Demand{PendingBytes: st.input.events.used + st.input.requests.used - st.sentBytes, ClientCount: st.openSocketCount, HasBatchInFlight: st.sentCount > 0}
+	demand := flow.Demand{PendingBytes: st.input.events.Used + st.input.requests.Used - st.sentBytes, ClientCount: st.openSocketCount, HasBatchInFlight: st.sentCount > 0}
 	maxBytes := h.window.RequestBatch(st, &st.windowShare, demand, now)
 	for maxBytes > 0 && st.canSendEvent() && (byteCount < maxBytes || st.events[st.sentCount].wasSent) {
 		if st.events[st.sentCount].IsLarge() {

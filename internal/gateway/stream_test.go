@@ -11,6 +11,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -104,7 +105,7 @@ func TestRemovalOfStoppedHostReroutesAtOnceWithWaitingFramesFirst(t *testing.T) 
 	clients[500].sendText("waiting")
 	c.RunFor(500 * time.Millisecond)
 	c.controller.RemoveMember(c.host.ID)
-	c.RunFor(tickInterval)
+	c.RunFor(deadline.TickInterval)
 
 	require.Len(t, next.attachments, len(clients))
 	waiting := next.byStream[c.getStream("board/500").id]

@@ -138,7 +138,7 @@ func TestUnreadResponsesDoNotFailTheRequestsOfOtherRooms(t *testing.T) {
 	}
 	other := c.requestUnreadResponse(otherRoom, size)
 	c.requestUnreadResponse(testRoom, size)
-	assert.LessOrEqual(t, w.output.used, workerLimit)
+	assert.LessOrEqual(t, w.output.Used, workerLimit)
 	other.SetReadPaused(false)
 	c.RunFor(time.Second)
 	assert.Equal(t, size, other.getBodySize())

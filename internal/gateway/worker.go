@@ -11,6 +11,8 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/budget"
+	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
@@ -19,8 +21,6 @@ import (
 )
 
 const (
-	// tickInterval is the resolution of the streams' deadlines and retries.
-	tickInterval = 10 * time.Millisecond
 	// sweepInterval is the time between the steps of a sweep, which checks the
 	// liveness of every socket sweepsPerPeerTimeout times per Config.PeerTimeout.
 	sweepInterval        = 100 * time.Millisecond
@@ -48,7 +48,7 @@ type worker struct {
 	downloads     []*download // including those that have ended since the last sweep
 	permits       *permitIssuer
 
-	input, reassembly, largeMessages, output budget
+	input, reassembly, largeMessages, output budget.Budget
 	// uploadingSockets have had a reservation since the last sweep.
 	uploadingSockets []*socket
 	// uploadingRequests have an incomplete body.
@@ -62,7 +62,7 @@ type worker struct {
 	authorizationCount int
 	relays             relayState
 
-	tickingStreams, busyStreams []*stream // see ticks.go
+	tickingStreams, busyStreams []*stream // see stream_ticks.go
 	ticker, sweepTimer          env.Timer
 	nextTickTime                env.Instant
 	attachQueue                 deque.Deque[*stream]
@@ -70,8 +70,8 @@ type worker struct {
 	scheduler                   *pacing.Scheduler
 	delayEstimator              *pacing.DelayEstimator
 
-	closeSlack closeSlack
-	suspension suspensionDetector
+	closeSlack deadline.CloseSlack
+	suspension deadline.SuspensionDetector
 
 	// Scratch space, valid during one call.
 	writeBuffer     []byte
@@ -88,7 +88,7 @@ type worker struct {
 
 func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 	w := &worker{
-		suspension:    suspensionDetector{lastTimerTime: loop.Now()},
+		suspension:    deadline.SuspensionDetector{LastTimerTime: loop.Now()},
 		gateway:       g,
 		config:        &g.config,
 		loop:          loop,
@@ -100,10 +100,10 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		blobLinks:     map[protocol.Incarnation]*blobLink{},
 		responses:     pendingResponses{bytesByRoom: map[protocol.RoomID]int{}},
 		permits:       newPermitIssuer(loop),
-		input:         budget{limit: max(1, g.config.InputLimit/workerCount)},
-		reassembly:    budget{limit: max(1, g.config.ReassemblyLimit/workerCount)},
-		largeMessages: budget{limit: max(1, g.config.LargeMessageLimit/workerCount)},
-		output:        budget{limit: max(1, g.config.OutputLimit/workerCount)},
+		input:         budget.Budget{Limit: max(1, g.config.InputLimit/workerCount)},
+		reassembly:    budget.Budget{Limit: max(1, g.config.ReassemblyLimit/workerCount)},
+		largeMessages: budget.Budget{Limit: max(1, g.config.LargeMessageLimit/workerCount)},
+		output:        budget.Budget{Limit: max(1, g.config.OutputLimit/workerCount)},
 	}
 	w.attachJob = env.NewBatchJob(loop, w.attachQueuedStreams)
 	w.statistics.Store(new(workerStatistics))
@@ -115,7 +115,7 @@ func (w *worker) startEndpointAndTimers(identity protocol.Identity) {
 	w.endpoint = link.NewEndpoint(w.loop, identity, w.config.LinkTLS, w.config.Logger)
 	w.delayEstimator = pacing.NewDelayEstimator(w.loop)
 	w.scheduler = pacing.NewScheduler(w.loop, w.delayEstimator, w.config.FanoutDelay)
-	w.ticker = w.loop.AfterFunc(tickInterval, w.tickStreams)
+	w.ticker = w.loop.AfterFunc(deadline.TickInterval, w.tickStreams)
 	w.scheduleTick()
 	w.sweepTimer = env.Repeat(w.loop, sweepInterval, w.sweepSockets)
 }
@@ -136,7 +136,7 @@ func (w *worker) setView(view *membership.View) {
 	w.view = view
 	machineLoopCount := countMachineGateways(view, self) * len(w.gateway.workers)
 	w.permits.shareMachine(machineLoopCount)
-	w.closeSlack.machineLoopCount = machineLoopCount
+	w.closeSlack.MachineLoopCount = machineLoopCount
 	w.endpoint.SetView(view.View, &w.config.Config)
 	w.planPredials()
 	w.markRemovedBlobHosts()
@@ -180,7 +180,7 @@ func (w *worker) changeIncarnation(next protocol.Incarnation) {
 
 func (w *worker) sweepSockets() {
 	now := w.loop.Now()
-	w.suspension.recordTimer(now)
+	w.suspension.RecordTimer(now)
 	stepCount := max(1, int(w.config.PeerTimeout/sweepsPerPeerTimeout/sweepInterval))
 	for range (w.sockets.Len() + stepCount - 1) / stepCount {
 		w.sockets.getNextSocket().checkLiveness(now)

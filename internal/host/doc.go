@@ -3,20 +3,20 @@
 //
 // An edit takes this path:
 //
-//	gatewaylink.go  routes a gateway's message to its stream
-//	stream.go       drops duplicate events and queues the rest
-//	wake.go         queues a room that has no instance
-//	turn.go         runs the queue in batches, on an executor
-//	commit.go       submits the effects, without waiting for earlier commits
-//	outbox.go       sends the outputs of acknowledged commits
+//	stream_link.go        routes a gateway's message to its stream
+//	stream.go             drops duplicate events and queues the rest
+//	room_wake.go          queues a room that has no instance
+//	turn.go               runs the queue in batches, on an executor
+//	turn_commit.go        submits the effects, without waiting for earlier commits
+//	output_outbox.go      sends the outputs of acknowledged commits
 //
 // A planned move takes this one:
 //
-//	mover.go         queues the rooms that drain.go, shed.go or an operator selects
-//	movesource.go    offers a room, and switches its owner with one commit
-//	movecopy.go      sends its key cache meanwhile
-//	movetarget.go    admits the offer, and takes the room after the switch
-//	construction.go  builds its instances there
+//	move_queue.go         queues the rooms that move_drain.go, move_shed.go or an operator selects
+//	move_source.go        offers a room, and switches its owner with one commit
+//	move_copy.go          sends its key cache meanwhile
+//	move_arrival.go       admits the offer, and takes the room after the switch
+//	move_construction.go  builds its instances there
 //
 // Those files do the I/O. They act on parts that refer to neither room nor host:
 //

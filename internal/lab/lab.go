@@ -12,5 +12,5 @@ import (
 
 // Main is [roomd.Main] with the commands bench, check and chaos.
 func Main(types ...*roomd.Type) {
-	cli.Main(types, benchcli.NewBenchCommand(), benchcli.NewCheckCommand(), chaos.NewCommand())
+	cli.Main(roomd.NewApplication, types, benchcli.NewBenchCommand(), benchcli.NewCheckCommand(), chaos.NewCommand())
 }

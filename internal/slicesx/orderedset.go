@@ -54,3 +54,15 @@ func DropPrefix[T any](queue []T, count int) []T {
 
 // Truncate empties list, releasing what its elements refer to, and keeps its capacity.
 func Truncate[T any](list []T) []T { return DropPrefix(list, len(list)) }
+
+// maxReusedCapacity bounds the array that a queue keeps while it is empty.
+const maxReusedCapacity = 64
+
+// ReleasePrefix is [DropPrefix], but frees the array of an empty queue above maxReusedCapacity.
+func ReleasePrefix[T any](queue []T, count int) []T {
+	queue = DropPrefix(queue, count)
+	if len(queue) == 0 && cap(queue) > maxReusedCapacity {
+		return nil
+	}
+	return queue
+}

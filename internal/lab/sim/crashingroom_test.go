@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/controller/roomisolation"
@@ -57,7 +58,7 @@ func (c *countedCluster) startMonitoredHost(name string, monitorDelay time.Durat
 			incarnation = current
 			monitor.Post(func() { reporter.SetEvidence(protocol.CrashEvidence{Host: current}) })
 		},
-		Application: interceptedApplication{must(app.New(whiteboard.Type)), func(room protocol.RoomID) {
+		Application: interceptedApplication{must(roomd.NewApplication(whiteboard.Type)), func(room protocol.RoomID) {
 			if _, isIsolated := isolatedRooms[room]; isIsolated || process.IsDead() || !shouldCrash(room) {
 				return
 			}

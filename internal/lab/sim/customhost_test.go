@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/host"
@@ -26,6 +25,6 @@ func (r countedRoom) startCustomHost(t *testing.T, name string, roomType *roomd.
 		ID: protocol.NodeID(name), ListenAddress: name + ":7000", AdvertiseAddress: name + ":7000", Machine: name,
 		Controllers: r.cluster.listAddresses(protocol.RoleController), Logger: r.logger.With("node", name),
 	}
-	registerCleanup(t, must(host.Start(process, host.Config{Config: config, Application: must(app.New(roomType)), IdleTimeout: r.cluster.shape.idleTimeout})).Close)
+	registerCleanup(t, must(host.Start(process, host.Config{Config: config, Application: must(roomd.NewApplication(roomType)), IdleTimeout: r.cluster.shape.idleTimeout})).Close)
 	return process
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
-	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/controller"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/node"
@@ -123,7 +123,7 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 			PruneInterval: shape.getPruneInterval(),
 		})
 	case protocol.RoleHost:
-		application, err := app.New(whiteboard.Type, proberoom.NewTypeWithClock(0, m.process.Now), costlyroom.NewType(m.process.UseCPU))
+		application, err := roomd.NewApplication(whiteboard.Type, proberoom.NewTypeWithClock(0, m.process.Now), costlyroom.NewType(m.process.UseCPU))
 		if err != nil {
 			return nil, err
 		}

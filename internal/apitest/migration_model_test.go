@@ -1,0 +1,335 @@
+package apitest_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var (
+	modelSeedCount = flag.Uint64("model-seeds", 200, "the number of seeds of TestMigrationInvariants")
+	firstModelSeed = flag.Uint64("first-model-seed", 0, "the first seed of TestMigrationInvariants")
+)
+
+const (
+	// The texts identify four errors of the runtime whose types are not exported.
+	missingTypeText = "is not in ChildTypes"
+	overflowText    = "exceeds MaxTurnSize together"
+	interruptedText = "an earlier attempt at this turn timed out or ended its process"
+	rejectedText    = "this migration, or too many of its type, failed in earlier attempts at this turn"
+	// bulkSocketCount sockets with the largest attachment exceed MaxTurnSize if their closes are stored.
+	bulkSocketCount = roomd.MaxTurnSize / roomd.MaxAttachmentSize
+	// maxTurnsPerEvent allows a turn for each socket.
+	maxTurnsPerEvent = bulkSocketCount + 1000
+)
+
+// TestMigrationInvariants runs random events and deploys on the application of migration_model_app_test.go.
+//
+//  1. A failed Migrate commits nothing, and only a committed creation or migration raises the schema.
+//  2. No handler sees unmigrated data or attachments of its object, and each object is migrated once.
+//  3. Each close, alarm and task result is handled once, and uses no retry. Delete discards a close
+//     only if that close itself needed a failed migration or a missing type.
+//  4. Any build whose schema is at least the room's can run the room.
+//  5. A turn reports each failed migration, and otherwise only a missing type. It commits at most MaxTurnSize.
+//  6. An open or a request is answered once, also if its migrations commit first.
+//  7. A client gets no CloseError from a turn in which a migration failed.
+func TestMigrationInvariants(t *testing.T) {
+	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runMigrationModel(t, seed) }) {
+			return
+		}
+	}
+}
+
+// TestMigrationInvariantsIfStoredClosesDoNotFit adds a Migrate that exceeds MaxTurnSize together with its stored closes.
+func TestMigrationInvariantsIfStoredClosesDoNotFit(t *testing.T) {
+	inlineCloseCount := 0
+	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount/20; seed++ {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := newMigrationModel(t, seed)
+			m.runClosingMigrationEvents()
+			m.handleRemainingEvents()
+			inlineCloseCount += m.inlineCloseCount
+		}) {
+			return
+		}
+	}
+	require.NotZero(t, inlineCloseCount, "no migration that committed ahead of its event ran its OnClose calls")
+}
+
+// migrationModel derives the expected state of a room from the facts that its handlers broadcast.
+// A broadcast leaves only with a commit, so the model never sees an attempt that was rolled back.
+type migrationModel struct {
+	t      *testing.T
+	host   *apptest.Host
+	random *rand.Rand
+	app    *modelApp
+	// roomSchema is the highest RequiredSchema. objectSchemas has the existing objects, by path.
+	roomSchema    uint32
+	objectSchemas map[string]uint32
+	// expectedEvents has the path of the object for each event that is still to be handled.
+	expectedEvents map[string]string
+	// omitsTypes lets deploys omit a child type.
+	omitsTypes bool
+	// hasTimedOut says that the current turn repeats one that timed out in a migration.
+	hasTimedOut bool
+	// inlineCloseCount counts the OnClose calls that committed in a turn that left its request unhandled.
+	inlineCloseCount int
+}
+
+// newMigrationModel returns a model after 40 rounds of random events.
+func newMigrationModel(t *testing.T, seed uint64) *migrationModel {
+	random := rand.New(rand.NewPCG(seed, 0))
+	m := &migrationModel{t: t, random: random, objectSchemas: map[string]uint32{}, expectedEvents: map[string]string{}}
+	m.app = &modelApp{t: t, random: random, usesPadding: seed%10 == 0, targetPaths: modelPaths}
+	m.host = apptest.NewHost(must(roomd.NewApplication(m.app.newType())), "root/test", slog.New(slog.DiscardHandler))
+	m.omitsTypes = seed%3 == 0
+	for socket := range protocol.SocketID(40) {
+		m.runRandomEvents(socket + 1)
+	}
+	return m
+}
+
+func runMigrationModel(t *testing.T, seed uint64) {
+	m := newMigrationModel(t, seed)
+	if seed%20 == 3 {
+		m.runBulkEvents()
+	}
+	m.handleRemainingEvents()
+}
+
+func chooseElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// runBulkEvents lets the root's handlers close or delete the bulk sockets while their child cannot be migrated.
+// It runs no timer, because each postponed close would repeat the migration of all those sockets.
+func (m *migrationModel) runBulkEvents() {
+	a, path := m.app, chooseElement(m.random, modelPaths[1:]...)
+	m.handleRemainingEvents()
+	for index := range protocol.SocketID(bulkSocketCount) {
+		m.runEvent(newOpenEvent(2000+index, protocol.Request{Path: path, Subject: bulkSubject}))
+	}
+	if a.isTypeMissing = m.omitsTypes; !a.isTypeMissing || !strings.Contains(path, "b") {
+		a.faults = map[modelCall]func() error{{"Migrate", formatModelPath(path)}: func() error { return errInjected }}
+	}
+	m.deployBuild(a.schema + 1)
+	a.targetPaths = []string{""}
+	for socket := range protocol.SocketID(20) {
+		a.isPassive = true
+		m.runEvent(newOpenEvent(100+socket, protocol.Request{}))
+		a.isPassive = false
+		m.runEvent(newCloseEvent(100 + socket))
+	}
+}
+
+// runClosingMigrationEvents sends requests that need the Migrate of closingPath, and that may not fit in one turn with it.
+func (m *migrationModel) runClosingMigrationEvents() {
+	a, path := m.app, chooseElement(m.random, modelPaths[1:]...)
+	m.handleRemainingEvents()
+	for index, otherPath := range modelPaths {
+		m.runEvent(newOpenEvent(protocol.SocketID(100+index), protocol.Request{Path: otherPath}))
+	}
+	for index := range protocol.SocketID(bulkSocketCount / 2) {
+		m.runEvent(newOpenEvent(2000+index, protocol.Request{Path: path, Subject: bulkSubject}))
+	}
+	a.closingPath, a.targetPaths = formatModelPath(path), []string{"", path, path, chooseElement(m.random, modelPaths...)}
+	a.usesPadding, a.isPassive = true, false
+	a.drawFaults()
+	m.deployBuild(a.schema + 1)
+	for range 10 {
+		m.runEvent(newRequestEvent())
+	}
+}
+
+// handleRemainingEvents deploys a passive build without faults, and requires that it gets every expected event.
+func (m *migrationModel) handleRemainingEvents() {
+	m.app.faults, m.app.usesPadding, m.app.isPassive, m.app.isTypeMissing = nil, false, true, false
+	m.deployBuild(m.roomSchema + m.random.Uint32N(2))
+	m.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: 1, Stream: 1})
+	for range 3 {
+		m.advanceClock(time.Minute)
+	}
+	require.Empty(m.t, m.expectedEvents, "events were lost")
+}
+
+func (m *migrationModel) deployBuild(schema uint32) {
+	m.app.schema = schema
+	m.host.Application = must(roomd.NewApplication(m.app.newType()))
+	m.host.CrashRoom()
+}
+
+func (m *migrationModel) runRandomEvents(newSocket protocol.SocketID) {
+	random := m.random
+	m.runEvent(newOpenEvent(newSocket, protocol.Request{Path: chooseElement(random, modelPaths...), Session: chooseElement(random, "", "", "", "1")}))
+	if random.IntN(4) == 0 {
+		m.app.drawFaults()
+		m.app.isTypeMissing = m.omitsTypes && random.IntN(2) == 0
+		m.deployBuild(m.roomSchema + chooseElement[uint32](random, 0, 1, 1, 2))
+	}
+	socket := 1 + protocol.SocketID(random.IntN(int(newSocket)))
+	switch choice := random.IntN(40); {
+	case choice < 8:
+		m.runEvent(newFrameEvent(socket, ""))
+	case choice < 16:
+		m.runEvent(newCloseEvent(socket))
+	case choice < 22:
+		m.runEvent(newRequestEvent())
+	case choice < 30:
+		m.advanceClock(chooseElement(random, time.Second, time.Minute))
+	case choice < 31:
+		m.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: 1, Stream: 1})
+	case choice < 33:
+		m.runEvent(app.Event{Kind: app.EventConstruct, Object: "o"})
+	case choice < 36 && len(m.host.Tasks) > 0:
+		task := m.host.Tasks[0]
+		m.host.Tasks = m.host.Tasks[1:]
+		m.runEvent(app.Event{Kind: app.EventTaskResult, TaskResult: task(context.Background())})
+	default:
+		chooseElement(random, m.host.CrashRoom, m.host.MoveRoom, m.host.Room.EvictIdle)()
+	}
+}
+
+func (m *migrationModel) advanceClock(duration time.Duration) {
+	m.host.Now = m.host.Now.Add(duration)
+	for turnCount := 0; m.host.AlarmTime != 0 && m.host.AlarmTime <= m.host.Now.UnixMilli(); turnCount++ {
+		require.Less(m.t, turnCount, maxTurnsPerEvent, "a timer stays due")
+		m.runEvent(app.Event{Kind: app.EventAlarm})
+	}
+}
+
+func (m *migrationModel) runEvent(event app.Event) {
+	for turnCount := 0; m.runTurn(event); turnCount++ {
+		require.Less(m.t, turnCount, maxTurnsPerEvent, "the event is repeated without progress")
+	}
+}
+
+// runTurn may add what a host reports after a timeout or on full storage.
+func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
+	m.app.beginTurn()
+	rootSchema, hasRoot := m.objectSchemas["/"]
+	switch choice := m.random.IntN(30); {
+	case m.app.isPassive:
+	case choice == 0 && hasRoot && rootSchema != m.app.schema:
+		event.Failure = errInjected // The root's Migrate timed out.
+	case choice == 1:
+		event.FailedMigrations = []string{"node", "optional"}
+	case choice == 2:
+		event.IsStorageFull, event.AcceptsMigrations = true, m.random.IntN(2) == 0
+	}
+	if m.hasTimedOut = event.FailedMigrations != nil; m.hasTimedOut {
+		m.recordInterruptedMigrations()
+	}
+	effects := m.host.RunTurn(event)
+	m.checkFailure(event, effects)
+	// These functions assume more overhead per element than MaxTurnSize does.
+	require.LessOrEqual(m.t, app.MeasureWrites(effects.Writes)+app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
+	if input := event.Input; event.Kind == app.EventInput && (input.Kind == protocol.EventOpen || input.Kind == protocol.EventRequest) {
+		isAnswered := slices.ContainsFunc(effects.Outputs, func(output protocol.Output) bool { return output.Socket.ID == input.Socket })
+		require.NotEqual(m.t, isAnswered, effects.Repeat, "an open or a request must be either answered or repeated")
+	}
+	m.applyFacts(effects, event.Input.Kind == protocol.EventRequest && effects.Repeat)
+	return effects.Repeat
+}
+
+// recordInterruptedMigrations fails each child's pending migration, as the runtime does after a timeout.
+func (m *migrationModel) recordInterruptedMigrations() {
+	for path, schema := range m.objectSchemas {
+		if path != "/" && schema != m.app.schema {
+			m.app.failedCalls = append(m.app.failedCalls, modelCall{"Migrate", path})
+		}
+	}
+}
+
+func (m *migrationModel) checkFailure(event app.Event, effects *app.Effects) {
+	a := m.app
+	// A handler may answer a missing type with an error of its own. The stored closes of the bulk sockets fit no turn.
+	isPermitted := a.missingTypeCount > 0 || a.isTypeMissing && strings.Contains(effects.Failure, missingTypeText) ||
+		a.hasClosedBulkSocket && strings.Contains(effects.Failure, overflowText)
+	if a.failureCount == 0 && event.Failure == nil && event.FailedMigrations == nil && !isPermitted {
+		require.Empty(m.t, effects.Failure)
+	} else if a.failureCount > 0 && !a.hasOverflowed { // After an overflow, a close handler's failure is not its own.
+		require.NotEmpty(m.t, effects.Failure, "a failed migration was not reported")
+	}
+	// After a frame has failed, the close of its sender is postponed instead of being repeated.
+	if isFrame := event.Kind == app.EventInput && event.Input.Kind == protocol.EventFrame; !isFrame && !a.hasClosedBulkSocket && a.missingTypeCount == 0 {
+		require.NotContains(m.t, effects.Failure, overflowText)
+	}
+	for _, output := range effects.Outputs {
+		require.False(m.t, output.Kind == protocol.OutputClose && output.Code == 4000 && a.missingTypeCount == 0, "a CloseError hid a failed migration")
+	}
+}
+
+func (m *migrationModel) applyFacts(effects *app.Effects, isRequestUnhandled bool) {
+	var expectedSchema uint32
+	migrationCount, isRoomDeleted := 0, false
+	for _, output := range effects.Outputs {
+		if output.Kind != protocol.OutputBroadcast || output.Binary {
+			continue
+		}
+		fields := strings.Split(string(output.Payload), " ")
+		fact, path, argument := fields[0], fields[1], fields[2]
+		if isRoomDeleted && fact == "create" {
+			m.deleteSubtree("/")
+			isRoomDeleted = false
+		}
+		switch fact {
+		case "begin-migration":
+			require.Equal(m.t, strconv.Itoa(int(m.objectSchemas[path])), argument, "fromSchema of %s", path)
+			require.Less(m.t, m.objectSchemas[path], m.app.schema, "%s is migrated twice", path)
+			migrationCount++
+		case "end-migration":
+			migrationCount--
+			fallthrough
+		case "create":
+			m.objectSchemas[path], expectedSchema = m.app.schema, m.app.schema
+		case "expect":
+			m.expectedEvents[argument] = path
+		case "handle":
+			require.Contains(m.t, m.expectedEvents, argument)
+			if isRequestUnhandled && m.expectedEvents[argument] == m.app.closingPath && m.app.hasClosedBulkSocket {
+				m.inlineCloseCount++
+			}
+			delete(m.expectedEvents, argument)
+		case "delete":
+			m.deleteSubtree(path)
+		case "delete-room":
+			isRoomDeleted = true
+		}
+	}
+	if isRoomDeleted {
+		m.deleteSubtree("/")
+	}
+	require.Zero(m.t, migrationCount, "a failed Migrate has committed")
+	require.Equal(m.t, expectedSchema, effects.RequiredSchema)
+	m.roomSchema = max(m.roomSchema, effects.RequiredSchema)
+}
+
+func (m *migrationModel) deleteSubtree(root string) {
+	maps.DeleteFunc(m.objectSchemas, func(path string, _ uint32) bool { return strings.HasPrefix(path, root) })
+	maps.DeleteFunc(m.expectedEvents, func(event, path string) bool {
+		if !strings.HasPrefix(path, root) {
+			return false
+		}
+		if socketID, isClose := strings.CutPrefix(event, "close"); isClose {
+			require.True(m.t, m.app.isCloseBlocked(path, socketID), "Delete of %s discarded %s of %s", root, event, path)
+			require.True(m.t, m.hasTimedOut || m.app.isObjectBlocked(path), "Delete of %s discarded %s of %s after only a rejection", root, event, path)
+		}
+		return true
+	})
+}

@@ -1,0 +1,264 @@
+package apitest_test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const virtualTurnTimeout = 5 * time.Second
+
+// timeoutHost ends a turn whose functions pass more than virtualTurnTimeout to addDuration, and then repeats its event as a host does.
+type timeoutHost struct {
+	*apptest.Host
+	t            *testing.T
+	turnDuration time.Duration
+	migratedType string
+	timeoutCount int
+}
+
+func newTimeoutHost(t *testing.T, host *apptest.Host) *timeoutHost {
+	h := &timeoutHost{Host: host, t: t}
+	h.replaceRoom()
+	return h
+}
+
+func (h *timeoutHost) replaceRoom() {
+	h.Room.Close()
+	h.Room = h.Application.NewRoom(app.RoomConfig{
+		ID: "root/test", Epoch: h.Epoch, Logger: slog.New(slog.DiscardHandler),
+		Load:             func(keys protocol.KeyRange) (protocol.Page, error) { return h.Store.Load(keys), nil },
+		OnChildMigration: func(typeName string) { h.migratedType = typeName },
+	})
+}
+
+func (h *timeoutHost) addDuration(duration time.Duration) error {
+	if h.turnDuration += duration; h.turnDuration > virtualTurnTimeout {
+		runtime.Goexit()
+	}
+	return nil
+}
+
+// runEvent returns the effects of the event's last turn.
+func (h *timeoutHost) runEvent(event app.Event) *app.Effects {
+	for turnCount := 0; ; turnCount++ {
+		require.Less(h.t, turnCount, 100, "the event is repeated without progress")
+		h.turnDuration, h.migratedType = 0, ""
+		result := make(chan *app.Effects, 1)
+		go func() {
+			defer close(result)
+			result <- h.RunTurn(event)
+		}()
+		switch effects := <-result; {
+		case effects == nil:
+			h.timeoutCount++
+			event.RecordInterruption(errInjected, h.migratedType)
+			h.replaceRoom()
+		case !effects.Repeat:
+			return effects
+		}
+	}
+}
+
+func (h *timeoutHost) runTimers(duration time.Duration) {
+	for end := h.Now.Add(duration); h.AlarmTime != 0 && h.AlarmTime <= end.UnixMilli(); {
+		h.Now = time.UnixMilli(max(h.AlarmTime, h.Now.UnixMilli()))
+		h.runEvent(app.Event{Kind: app.EventAlarm})
+	}
+}
+
+func TestDeleteRunsCloseHandlersIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
+	if knownissue.ExpectFailure(t, `extra elements in list A`) {
+		return
+	}
+	for name, event := range map[string]app.Event{"request": newRequestEvent(), "alarm": {Kind: app.EventAlarm}} {
+		t.Run(name, func(t *testing.T) {
+			host, handler := newHost()
+			openChildSockets(host, handler)
+			var expectedSubjects []string
+			for index := range protocol.SocketID(20) {
+				subject := fmt.Sprint("user", index)
+				host.RunTurn(newOpenEvent(10+index, protocol.Request{Subject: subject, Path: "org/" + subject}))
+				expectedSubjects = append(expectedSubjects, subject)
+			}
+			require.NoError(t, runRequest(host, handler, func(root roomd.Object) error { return root.SetAlarm(host.Now) }))
+			var h *timeoutHost
+			deploySchema(host, handler, 1, nil, func(roomd.Object, uint32) error { return h.addDuration(2 * time.Second) })
+			h = newTimeoutHost(t, host)
+			handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
+				return getRoot(object).Storage().Put(socket.Subject(), nil)
+			}
+			handler.onAlarm = func(root roomd.Object) error { return ensurePath(root, "org").Delete() }
+			handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+				return roomd.Response{}, handler.onAlarm(root)
+			}
+			h.runEvent(event)
+			require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
+				require.ElementsMatch(t, expectedSubjects, listKeys(root, roomd.Range{}))
+				require.ErrorIs(t, getError(root.GetChild("org")), roomd.ErrNotFound)
+				return nil
+			}))
+			require.Equal(t, 1, h.timeoutCount)
+		})
+	}
+}
+
+// startEventsThatLoadAChild closes a socket, and runs an alarm and a task result, for an hour. Each handler loads
+// an unmigrated child and then takes handlerDuration.
+func startEventsThatLoadAChild(t *testing.T, isRootMigrated bool, migrationDuration, handlerDuration time.Duration) (*timeoutHost, *recorder) {
+	host, handler := newHost()
+	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "ann"}))
+	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
+		ensurePath(root, "child")
+		return errors.Join(getError(root.StartTask("echo", nil)), root.SetAlarm(host.Now))
+	}))
+	var h *timeoutHost
+	deploySchema(host, handler, 1, nil, func(roomd.Object, uint32) error { return h.addDuration(migrationDuration) })
+	if isRootMigrated {
+		require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
+	}
+	h = newTimeoutHost(t, host)
+	(&fixture{recorder: handler}).setRootHandlers(func(root roomd.Object) error {
+		if err := loadChild(root); err != nil {
+			return err
+		}
+		return errors.Join(h.addDuration(handlerDuration), root.Storage().Put(fmt.Sprint(len(handler.events)), nil))
+	})
+	h.runEvent(newCloseEvent(1))
+	h.runTimers(time.Hour)
+	return h, handler
+}
+
+func TestHandlerThatHangsAfterAChildsMigrationIsNotRetriedWithoutLimit(t *testing.T) {
+	if knownissue.ExpectFailure(t, `Should be zero`) {
+		return
+	}
+	h, _ := startEventsThatLoadAChild(t, true, 0, time.Hour)
+	require.Zero(t, h.AlarmTime)
+	require.Equal(t, 2+1+1+roomd.MaxAlarmRetries, h.timeoutCount, "the close twice, the task result, and each attempt at the alarm")
+}
+
+func TestEventsRunIfTheirHandlerTimesOutOnlyTogetherWithAMigration(t *testing.T) {
+	if knownissue.ExpectFailure(t, `Should be zero`) {
+		return
+	}
+	h, handler := startEventsThatLoadAChild(t, true, 3*time.Second, 3*time.Second)
+	require.Zero(t, h.AlarmTime)
+	require.NoError(t, runRequest(h.Host, handler, func(root roomd.Object) error {
+		require.Len(t, listKeys(root, roomd.Range{}), 3)
+		return nil
+	}))
+}
+
+// The older build can still run the room, so no migration commits ahead of its event.
+func TestHangingHandlerDoesNotRaiseTheSchemaOfItsRoom(t *testing.T) {
+	h, handler := startEventsThatLoadAChild(t, false, 0, time.Hour)
+	*handler = *newRecorder()
+	deploySchema(h.Host, handler, 0, nil, nil)
+	runTimers(t, h.Host, 2*time.Minute)
+	require.Len(t, handler.takeEvents(), 3)
+}
+
+func TestEventsAreKeptIfAMigrationHangs(t *testing.T) {
+	h, handler := startEventsThatLoadAChild(t, true, time.Hour, 0)
+	*handler = *newRecorder()
+	deploySchema(h.Host, handler, 1, nil, nil)
+	runTimers(t, h.Host, 2*time.Minute)
+	require.Len(t, handler.takeEvents(), 3)
+}
+
+// newHostWithSlowChildren deploys a Migrate that takes 2 s and then calls finishMigration. The root is
+// migrated, and its descendant "org" has childCount children with one socket each.
+func newHostWithSlowChildren(t *testing.T, childCount protocol.SocketID, finishMigration func(roomd.Object) error) (*timeoutHost, *recorder) {
+	host, handler := newHost()
+	openChildSockets(host, handler)
+	for index := range childCount {
+		host.RunTurn(newOpenEvent(10+index, protocol.Request{Path: fmt.Sprint("org/", index)}))
+	}
+	var h *timeoutHost
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		return errors.Join(h.addDuration(2*time.Second), finishMigration(child))
+	})
+	require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
+	h = newTimeoutHost(t, host)
+	return h, handler
+}
+
+func TestAlarmTimesOutOnceIfItsSeparateMigrationsCloseSockets(t *testing.T) {
+	if knownissue.ExpectFailure(t, `should have 20 item`) {
+		return
+	}
+	const childCount = 20
+	h, handler := newHostWithSlowChildren(t, childCount, func(child roomd.Object) (err error) {
+		for _, socket := range must(collectValues(child.ListSockets(""))) {
+			if child.Name() != "org" {
+				err = errors.Join(err, socket.Close(roomd.CloseTryAgainLater, "reload"))
+			}
+		}
+		return err
+	})
+	require.NoError(t, runRequest(h.Host, handler, func(root roomd.Object) error { return root.SetAlarm(h.Now) }))
+	handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
+		return getRoot(object).Storage().Put(socket.ID(), nil)
+	}
+	handler.onAlarm = func(root roomd.Object) error { return ensurePath(root, "org").Delete() }
+	h.runTimers(time.Second)
+	require.Equal(t, 1, h.timeoutCount)
+	require.NoError(t, runRequest(h.Host, handler, func(root roomd.Object) error {
+		require.Len(t, listKeys(root, roomd.Range{}), childCount)
+		require.ErrorIs(t, getError(root.GetChild("org")), roomd.ErrNotFound)
+		return nil
+	}))
+}
+
+func TestRequestSucceedsIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
+	if knownissue.ExpectFailure(t, `expected: int\(200\)`) {
+		return
+	}
+	const childCount = 20
+	h, handler := newHostWithSlowChildren(t, childCount, func(roomd.Object) error { return nil })
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (_ roomd.Response, err error) {
+		for index := 0; index < childCount && err == nil; index++ {
+			_, err = findObject(root, fmt.Sprint("org/", index))
+		}
+		return roomd.Response{}, err
+	}
+	require.EqualValues(t, 200, h.runEvent(newRequestEvent()).Outputs[0].Status)
+	require.Equal(t, 1, h.timeoutCount)
+}
+
+func TestHandlerThatHangsAfterMigrationsIsNotRestartedForEachChild(t *testing.T) {
+	const childCount = 50
+	host, handler := newHost()
+	loadChildren := func(root roomd.Object) (err error) {
+		for index := 0; index < childCount && err == nil; index++ {
+			_, err = root.EnsureChild("node", fmt.Sprint(index))
+		}
+		return err
+	}
+	require.NoError(t, runRequest(host, handler, loadChildren))
+	deploySchema(host, handler, 1, nil, succeedMigration)
+	require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
+	h, callCount := newTimeoutHost(t, host), 0
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		callCount++
+		if err := loadChildren(root); err != nil {
+			return roomd.Response{}, err
+		}
+		return roomd.Response{}, h.addDuration(time.Hour)
+	}
+	require.EqualValues(t, 500, h.runEvent(newRequestEvent()).Outputs[0].Status)
+	require.Equal(t, 2, callCount)
+	require.Equal(t, 1, h.timeoutCount)
+}

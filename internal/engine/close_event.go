@@ -1,0 +1,266 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+)
+
+// A socket's record is deleted when it closes, and a closeRecord holds its tags and attachment until
+// OnClose has run. That record is queued in the turn, or stored as a timer if a later turn must handle it.
+
+// runCloseHandlers drains the queue of close events, which the handlers may extend.
+func (r *room) runCloseHandlers() error { return r.runCloseHandlersInSubtree(rootPrefix) }
+
+// runCloseHandlersBeforeDelete handles at least the queued close events of the object's subtree. Within Migrate or
+// New the others stay queued, because their handlers could use an object that is partly converted or has no instance yet.
+func (o *objectState) runCloseHandlersBeforeDelete() error {
+	r := o.room
+	outerPrefixes := r.turn.deletingPrefixes
+	defer func() { r.turn.deletingPrefixes = outerPrefixes }()
+	r.turn.deletingPrefixes = append(r.turn.deletingPrefixes, o.prefix)
+	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 {
+		return r.runCloseHandlersInSubtree(o.prefix)
+	}
+	return r.runCloseHandlers()
+}
+
+func (r *room) runCloseHandlersInSubtree(objectPrefix string) (err error) {
+	outerScope := r.turn.closeScope // not zero if a close handler has called Delete
+	defer func() { r.turn.closeScope = outerScope }()
+	if !r.turn.blockedCloses.continuesAfterDelete() {
+		outerRejection := r.turn.rejection
+		r.turn.rejection = nil
+		defer func() {
+			err = r.turn.returnRejection(err)
+			r.turn.rejection = outerRejection
+		}()
+	}
+	for {
+		index := slices.IndexFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(objectPrefix) })
+		if index < 0 {
+			return nil
+		}
+		closed := r.turn.pendingCloses[index]
+		isDeleted := r.turn.isDeleting(closed.socket.objectPrefix)
+		if isDeleted && r.turn.blockedCloses.containsClose(closed) {
+			r.turn.dequeueClose(closed) // Delete discards the event together with its object.
+			continue
+		}
+		// A close event that precedes a resuming open is never postponed, because that would reverse their order.
+		if !isDeleted && !r.turn.isClosingPreviousSocket && r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
+			r.turn.dequeueClose(closed)
+			initialSize := r.turn.size
+			r.postponeClose(closed)
+			r.turn.exemptSize += r.turn.size - initialSize // A failed migration causes this write, and no handler does.
+			continue
+		}
+		if isDeleted {
+			err = r.tryCloseBeforeDelete(closed)
+		} else {
+			err = r.handleClose(closed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// handleClose dequeues closed and runs its handler.
+func (r *room) handleClose(closed *closeRecord) error {
+	r.turn.closeScope = closeScope{objectPrefix: closed.socket.objectPrefix}
+	// The event stays queued while its object is migrated, so that Migrate converts its socket.
+	if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	if !r.turn.dequeueClose(closed) {
+		return nil // Migrate called Delete, which has handled the event.
+	}
+	return r.runCloseHandler(closed)
+}
+
+// runCloseHandler attributes a failure to the migration that closed the socket, if any,
+// because every later turn that needs that migration would fail in the same way.
+func (r *room) runCloseHandler(closed *closeRecord) error {
+	if closed.migration == nil || r.turn.migrationDepth > 0 {
+		return r.deliverClose(closed)
+	}
+	return r.runForMigration(closed.migration, true, func() error {
+		if err := r.deliverClose(closed); err != nil {
+			return err
+		}
+		return cmp.Or(r.turn.failure, r.turn.checkSize())
+	})
+}
+
+func (r *room) deliverClose(closed *closeRecord) error {
+	return r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
+		if object.state.record.id > closed.lastID {
+			return nil
+		}
+		r.turn.closeScope.socketKey = closed.socketKey
+		socket := r.newClosedSocket(closed).newHandle()
+		return r.callAndTrackMissingType(func() error { return handler.OnClose(object, socket, closed.status) })
+	})
+}
+
+// dequeueClose reports whether closed was queued. It takes constant time for the first event of the queue.
+func (t *turn) dequeueClose(closed *closeRecord) bool {
+	index := slices.Index(t.pendingCloses, closed)
+	if index < 0 {
+		return false
+	}
+	copy(t.pendingCloses[1:], t.pendingCloses[:index])
+	t.pendingCloses = t.pendingCloses[1:]
+	return true
+}
+
+func (r *closeRecord) isInSubtree(objectPrefix string) bool {
+	return strings.HasPrefix(r.socket.objectPrefix, objectPrefix)
+}
+
+func (r *room) newClosedSocket(closed *closeRecord) *socketState {
+	socket := r.newSocketState(parseSocketKey(closed.socketKey), closed.socket)
+	socket.isClosed = true
+	return socket
+}
+
+// deferCloseHandlers moves the queued close events to timers, for a turn that must
+// not run application code.
+func (r *room) deferCloseHandlers() {
+	for _, closed := range r.turn.pendingCloses {
+		r.storeClose(closed, alwaysDue)
+	}
+	r.turn.pendingCloses = nil
+}
+
+// postponeBlockedCloses stores the queued close events whose handlers a migration kept from running.
+func (r *room) postponeBlockedCloses(event *app.Event, cause error) {
+	for _, closed := range r.turn.pendingCloses {
+		if r.isBlockedByMigration(event, cause, closed.socket.objectPrefix) {
+			r.storeClose(closed, r.turn.getMigrationRetryTime())
+		}
+	}
+}
+
+// postponeClose stores a close event of an object in blockedCloses.
+func (r *room) postponeClose(closed *closeRecord) {
+	prefix, retryTime := closed.socket.objectPrefix, r.turn.getMigrationRetryTime()
+	r.storeClose(closed, retryTime)
+	if r.turn.blockedCloses.scopes[closeScope{objectPrefix: prefix}] {
+		if r.closeRetryTimes == nil {
+			r.closeRetryTimes = map[string]int64{}
+		}
+		r.closeRetryTimes[prefix] = retryTime
+	}
+}
+
+// queueDueClose queues a stored close event, unless its object could not be loaded within the last migrationRetryDelay.
+// Each close event would otherwise repeat a Migrate that visits all the others.
+func (r *room) queueDueClose(closed *closeRecord) {
+	prefix := closed.socket.objectPrefix
+	// A retryTime beyond the delay is from a clock that was ahead.
+	if retryTime := r.closeRetryTimes[prefix]; retryTime > r.turn.getUnixMilli() && retryTime <= r.turn.getMigrationRetryTime() {
+		r.storeClose(closed, retryTime)
+		return
+	}
+	delete(r.closeRetryTimes, prefix)
+	r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+}
+
+func (r *room) storeClose(closed *closeRecord, dueTime int64) {
+	r.writeRecord(timer{dueTime, timerClose, closed.socketKey}.toKey(), closed)
+	r.turn.timersChanged = true
+	if dueTime != alwaysDue {
+		r.record.latestCloseTime = max(r.record.latestCloseTime, dueTime)
+	}
+}
+
+func (r *room) decodeClose(value string) *closeRecord {
+	closed := new(closeRecord)
+	r.decodeRecord(value, closed)
+	return closed
+}
+
+// scanStoredCloses yields the stored close events of the subtree at objectPrefix, with their keys.
+func (r *room) scanStoredCloses(objectPrefix string) iter.Seq2[string, *closeRecord] {
+	end := timer{time: max(r.record.latestCloseTime, alwaysDue), kind: timerClose + 1}
+	return func(yield func(string, *closeRecord) bool) {
+		for key, value := range r.cache.Ascend(timer{time: alwaysDue, kind: timerClose}.toKey(), end.toKey()) {
+			if parseTimerKey(key).kind != timerClose {
+				continue
+			}
+			closed := r.decodeClose(value)
+			if closed.isInSubtree(objectPrefix) && !yield(key, closed) {
+				return
+			}
+		}
+	}
+}
+
+// requeueCloseHandlers moves the stored close events of the subtree at objectPrefix to the queue.
+func (r *room) requeueCloseHandlers(objectPrefix string) {
+	for key, closed := range r.scanStoredCloses(objectPrefix) {
+		r.deleteTimer(parseTimerKey(key))
+		r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+	}
+}
+
+// listClosingSockets returns the object's closed sockets that await OnClose and have tag, unless that
+// is empty. Only Migrate sees them: it runs once, and must convert what OnClose will read.
+func (o *objectState) listClosingSockets(tag string) (sockets []*socketState) {
+	r := o.room
+	if r.turn.migrationDepth == 0 {
+		return nil
+	}
+	addSocket := func(closed *closeRecord, timerKey string) {
+		if o.record.id > closed.lastID || tag != "" && !slices.Contains(closed.socket.tags, tag) {
+			return
+		}
+		socket := r.turn.closingSockets[closed.socketKey]
+		if socket == nil {
+			socket = r.newClosedSocket(closed)
+		}
+		socket.bindCloseEvent(&closeEvent{closed, timerKey})
+		sockets = append(sockets, socket)
+	}
+	for key, closed := range r.scanStoredCloses(o.prefix) {
+		addSocket(closed, key)
+	}
+	for _, closed := range r.turn.pendingCloses {
+		if closed.isInSubtree(o.prefix) {
+			addSocket(closed, "")
+		}
+	}
+	return sockets
+}
+
+// closeEvent locates the record of a socket that awaits OnClose.
+type closeEvent struct {
+	record   *closeRecord
+	timerKey string // empty if the event is queued in the turn
+}
+
+// bindCloseEvent lets Migrate modify a closed socket. Like the handles of an open socket, all of its handles then share s.
+func (s *socketState) bindCloseEvent(event *closeEvent) {
+	t := &s.room.turn
+	if t.closingSockets == nil {
+		t.closingSockets = map[string]*socketState{}
+	}
+	t.closingSockets[event.record.socketKey] = s
+	s.closeEvent = event
+}
+
+func (e *closeEvent) saveSocket(r *room, socket socketRecord) {
+	e.record.socket = socket
+	if e.timerKey == "" {
+		return
+	}
+	if _, isStored := r.cache.Get(e.timerKey); isStored { // Delete may have handled the event
+		r.writeRecord(e.timerKey, e.record)
+	}
+}

@@ -1,0 +1,239 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var handlerFailedStatus = CloseStatus{Code: CloseHandlerFailed, Reason: "handler failed"}
+
+var unreadableRoomStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "unreadable room: the host cannot decode its stored state"}
+
+func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
+	r.discards.setInTurn(true)
+	defer r.discards.setInTurn(false)
+	if event.Kind == app.EventConstructSpeculatively {
+		if event.Failure == nil {
+			r.constructSpeculatively(event)
+		}
+		return nil
+	}
+	if event.Kind == app.EventTaskResult && !r.acceptTaskOutcome(event) {
+		return nil
+	}
+	r.hasCommittedOutput = false
+	isUnhandled, err := false, event.Failure
+	if err == nil {
+		isUnhandled, err = r.dispatchInTransaction(event, effects)
+	} else {
+		r.discardDecodedState()
+	}
+	if err != nil && (r.refuseDeferredFrame(event, effects, err) || r.consumePreviousClose(event, effects, err)) {
+		isUnhandled, err = true, nil
+	}
+	if errors.Is(err, errStorageFull) {
+		err = r.handleFullStorage(event, effects)
+	}
+	if err != nil && r.loadError == nil {
+		r.handleFailure(event, effects, err)
+	}
+	// A stream's sockets close one per turn, until a turn finds none.
+	effects.Repeat = event.Kind == app.EventStreamEnd && r.hasCommittedOutput
+	// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
+	if isUnhandled && event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult {
+		effects.Repeat = true
+	}
+	return r.loadError
+}
+
+// dispatchInTransaction handles event, and the close events that it causes. If one of those needs a child that cannot be
+// migrated, the transaction runs again and postpones that close. A faulty child thus cannot keep its
+// parent from closing a socket or deleting a subtree. The rollback has undone what Migrate did to other objects.
+//
+// After a migrationSizeError, it instead commits the first half of the migrations, and leaves event unhandled.
+func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (isUnhandled bool, err error) {
+	var blocked blockedCloses
+	var migrations []*migration // to commit instead of handling event
+	runTransaction := func(body func() error) error {
+		return r.runTransaction(event, effects, func() error {
+			r.turn.blockedCloses = blocked
+			defer func() { blocked = r.turn.blockedCloses }()
+			return body()
+		})
+	}
+	for {
+		isUnhandled = migrations != nil
+		if migrations != nil {
+			err = r.commitMigrations(migrations, runTransaction)
+		} else {
+			err = runTransaction(func() error {
+				if err := r.dispatchEvent(event); err != nil {
+					return err
+				}
+				isUnhandled = r.turn.isFrameContinued
+				return r.runCloseHandlers()
+			})
+		}
+		if err == nil {
+			return isUnhandled, nil
+		}
+		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && !isPreviousCloseFailure(err) && blocked.addFailure(failure) {
+			r.reportFailure(err, effects)
+			migrations = nil // Without those close events, event may need other migrations.
+		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.migrations) > 0 && len(migrations) != 1 {
+			if migrations == nil {
+				migrations = overflow.migrations
+			}
+			migrations = migrations[:(len(migrations)+1)/2]
+		} else {
+			return false, err
+		}
+	}
+}
+
+func (r *room) dispatchEvent(event *app.Event) error {
+	switch {
+	case event.Kind == app.EventAlarm:
+		return r.callAndTrackMissingType(r.runDueTimer)
+	case event.Kind == app.EventConstruct:
+		return r.constructInstance(event.Object)
+	case event.Kind == app.EventDeparture:
+		return r.handleDeparture(event)
+	case event.Kind == app.EventTaskResult:
+		return r.callAndTrackMissingType(func() error { return r.deliverTaskResult(event.TaskResult.(taskOutcome).TaskResult) })
+	case isInput(event, protocol.EventFrame):
+		return r.handleFrame(event)
+	case isInput(event, protocol.EventOpen):
+		return r.handleOpen(event)
+	case isInput(event, protocol.EventRequest):
+		return r.handleRequest(event)
+	default:
+		r.handleDisconnect(event)
+		return nil
+	}
+}
+
+// handleFailure consumes an event whose turn was rolled back because of cause.
+func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error) {
+	r.reportFailure(cause, effects)
+	if event.Kind == app.EventAlarm && isRootMigrationFailure(cause) {
+		postponeTimers(event, effects, migrationRetryDelay)
+		return
+	}
+	// Closing the sender of a frame is a new event, whose handler is still owed a run.
+	closeFailure := cause
+	if isInput(event, protocol.EventFrame) {
+		closeFailure = r.runTransaction(event, effects, func() error {
+			if r.consumeEvent(event, cause); event.Failure != nil || event.IsStorageFull {
+				r.deferCloseHandlers()
+			}
+			return r.runCloseHandlers()
+		})
+		if closeFailure == nil {
+			return
+		}
+		r.reportFailure(closeFailure, effects)
+	}
+	err := r.runTransaction(event, effects, func() error {
+		r.consumeEvent(event, cause)
+		r.postponeBlockedCloses(event, closeFailure)
+		return nil
+	})
+	if err == nil || r.loadError != nil {
+		return
+	}
+	// This build cannot read the stored state, so it must not modify it either.
+	if event.Kind == app.EventAlarm {
+		postponeTimers(event, effects, unreadableRoomRetryDelay)
+	} else if isInput(event, protocol.EventFrame) {
+		// The socket's record remains, so an owner that can read it may run its later frames. Code 1011 would deny that.
+		effects.Outputs = append(effects.Outputs, unreadableRoomStatus.toOutput(getSenderAddress(event).SocketKey))
+	} else if event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose {
+		effects.Outputs = append(effects.Outputs, newFailureOutput(event, cause))
+	}
+}
+
+// consumeEvent is the counterpart of dispatchEvent that runs no application code.
+func (r *room) consumeEvent(event *app.Event, cause error) {
+	switch {
+	case event.Kind == app.EventAlarm:
+		r.consumeDueTimer(event, cause)
+	case event.Kind == app.EventConstruct:
+	case event.Kind == app.EventDeparture:
+		r.emitDeparture(event, Frame{})
+	case event.Kind == app.EventTaskResult:
+		r.consumeTaskResult(event, cause, event.TaskResult.(taskOutcome).ID)
+	case isInput(event, protocol.EventFrame):
+		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
+			socket.closeWithOutput(newFailureOutput(event, cause))
+		}
+	case isInput(event, protocol.EventOpen), isInput(event, protocol.EventRequest):
+		r.sendRefusalFrame(event, cause)
+		r.turn.emitOutput(newFailureOutput(event, cause))
+		if event.Failure != nil || errors.Is(cause, ErrLimitExceeded) {
+			r.deferPreviousClose(event)
+		}
+	default:
+		r.handleDisconnect(event)
+	}
+}
+
+// sendRefusalFrame sends the frame of an [app.RefusalWithFrameError]. A gateway delivers frames
+// only to an accepted socket. A session gets none, because it would take the accept for a new session.
+func (r *room) sendRefusalFrame(event *app.Event, cause error) {
+	refusal, hasFrame := errors.AsType[*app.RefusalWithFrameError](cause)
+	if !hasFrame || !isInput(event, protocol.EventOpen) || event.Input.Request.Session != "" {
+		return
+	}
+	sender := getSenderAddress(event).SocketKey
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputAccept, Socket: sender})
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputSend, Socket: sender, Binary: true, Payload: refusal.Frame})
+}
+
+// newFailureOutput tells the sender of an open, a frame or a request that it failed.
+// Only a CloseError is disclosed to the client.
+func newFailureOutput(event *app.Event, cause error) protocol.Output {
+	sender := getSenderAddress(event).SocketKey
+	if event.Input.Kind == protocol.EventRequest {
+		if errors.Is(cause, errStorageFull) {
+			return NewErrorResponse(http.StatusInsufficientStorage).toOutput(sender)
+		}
+		return NewErrorResponse(http.StatusInternalServerError).toOutput(sender)
+	}
+	if status, found := findCloseStatus(cause); found {
+		return status.toOutput(sender)
+	}
+	output := handlerFailedStatus.toOutput(sender)
+	if event.Input.Kind == protocol.EventFrame {
+		output.EventSeq = event.Seq
+	}
+	return output
+}
+
+// findCloseStatus returns the status of the valid CloseError that err wraps, if any.
+// A failed migration has none, because it is a defect that must be logged, and a client should try again.
+func findCloseStatus(err error) (status CloseStatus, found bool) {
+	if _, isMigration := errors.AsType[*migrationError](err); isMigration {
+		return CloseStatus{}, false
+	}
+	if closeError, found := errors.AsType[*CloseError](err); found && closeError != nil && validateCloseCode(closeError.Code) == nil {
+		return CloseStatus(*closeError), true
+	}
+	return CloseStatus{}, false
+}
+
+func (r *room) reportFailure(err error, effects *app.Effects) {
+	if _, isDeliberate := findCloseStatus(err); !isDeliberate && r.loadError == nil {
+		r.newLogger().Error("turn failed and was rolled back", "error", app.TurnError{Cause: err})
+		effects.Failure = fmt.Sprint(err) // recovers if the Error method panics
+		effects.FailureCount++
+	}
+}
+
+func isInput(event *app.Event, kind protocol.EventKind) bool {
+	return event.Kind == app.EventInput && event.Input.Kind == kind
+}

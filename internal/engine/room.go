@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/keycache"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
+
+const (
+	// maxCacheSize bounds the cached keys of one room.
+	maxCacheSize = 32 << 20
+	// The approximate memory of a room, and of each loaded object and socket.
+	roomOverhead   = 2 << 10
+	objectOverhead = 512
+	socketOverhead = 256
+)
+
+// room implements [app.Room].
+type room struct {
+	definition *rootType
+	config     app.RoomConfig
+	cache      *keycache.Cache
+	codec      wire.Codec
+	// loadError is set once a load has failed, which ends the activation.
+	loadError error
+
+	turn turn
+	// hasCommittedOutput says that the current event has produced output.
+	hasCommittedOutput bool
+	// activeTurn is the number of the running turn, or zero. It is the only mutable
+	// field that a stale handle reads, possibly from another goroutine.
+	activeTurn atomic.Uint64
+	// runningTasks holds the IDs of the tasks that this value started and that have no result yet.
+	runningTasks []uint64
+	// closeRetryTimes has, by prefix, when to try again the stored close events of an object that could not be loaded.
+	// It belongs to one build, so it is not stored.
+	closeRetryTimes map[string]int64
+	meter           storageMeter
+	discards        discardTracker
+
+	decodedState
+}
+
+// decodedState is derived from the cache on demand. A rollback discards it.
+type decodedState struct {
+	isLoaded bool
+	record   roomRecord
+	objects  map[string]*objectState // by prefix; includes the ancestors of each element
+	sockets  map[socketAddress]*socketState
+	// instanceSize is the sum of the sizes given to [Object.SetMemorySize].
+	instanceSize int
+	// taskOwners is nil, or has every stored task and possibly some that have finished since.
+	taskOwners []taskOwner
+}
+
+func newRoom(definition *rootType, config app.RoomConfig) *room {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &room{definition: definition, config: config}
+	r.cache = keycache.New(r.loadPage, maxCacheSize, config.IsEmpty)
+	r.discards.room = r
+	return r
+}
+
+// loadPage unwinds the turn if the load fails, because no handler can act on the
+// loss of its room. loadError ends the turn even if a handler recovers the panic.
+func (r *room) loadPage(keyRange protocol.KeyRange) (page protocol.Page) {
+	if r.turn.isSpeculative {
+		panic(r.failTurn(errNotOwner))
+	}
+	if r.loadError == nil {
+		page, r.loadError = r.config.Load(keyRange)
+	}
+	if r.loadError != nil {
+		panic(r.loadError)
+	}
+	return page
+}
+
+func (r *room) loadRoomRecord() error {
+	if r.isLoaded {
+		return nil
+	}
+	r.record.layoutVersion = layoutVersion
+	// An earlier release omits this field when it rewrites the record, but retains the postponed closes.
+	r.record.latestCloseTime = r.turn.getMigrationRetryTime()
+	if !r.readRecord(roomKey, &r.record) {
+		r.record.latestCloseTime = 0
+	}
+	if r.record.layoutVersion != layoutVersion {
+		return fmt.Errorf("roomd: stored layout version is %d, this build supports %d", r.record.layoutVersion, layoutVersion)
+	}
+	if !r.meter.isExact {
+		r.meter.size = r.record.sizeBound
+	}
+	r.objects = map[string]*objectState{}
+	r.sockets = map[socketAddress]*socketState{}
+	r.isLoaded = true
+	return nil
+}
+
+// allocateID returns an object or task ID that the room has never used.
+func (r *room) allocateID() uint64 {
+	r.record.lastID++
+	return r.record.lastID
+}
+
+func (r *room) MemorySize() int {
+	return roomOverhead + r.cache.Size() + len(r.objects)*objectOverhead + len(r.sockets)*socketOverhead + r.instanceSize
+}
+
+func (r *room) newLogger() *slog.Logger { return r.config.Logger.With("room", r.config.ID) }
+
+func (r *room) discardDecodedState() {
+	r.decodedState = decodedState{}
+	r.discards.discardAll()
+}
+
+func (r *room) Close() { r.discards.close() }
+
+func (r *room) EvictIdle() {
+	if root := r.objects[rootPrefix]; root != nil {
+		root.evictIdleChildren()
+	}
+}

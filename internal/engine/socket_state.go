@@ -1,0 +1,245 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// socketIDFormat parses the result of [protocol.AppendSocketName].
+const socketIDFormat = "%x-%x-%x"
+
+const socketKeySize = len(socketPrefix) + 3*8
+
+// socketAddress identifies a socket. Its key groups sockets by gateway and stream,
+// so the end of a stream finds them without a scan.
+type socketAddress struct {
+	protocol.SocketKey
+	stream protocol.StreamID
+}
+
+func getSenderAddress(event *app.Event) socketAddress {
+	return socketAddress{protocol.SocketKey{Gateway: event.Gateway, ID: event.Input.Socket}, event.Stream}
+}
+
+func (a socketAddress) toKey() string {
+	return socketPrefix + encodeUint64(uint64(a.Gateway)) + encodeUint64(uint64(a.stream)) + encodeUint64(uint64(a.ID))
+}
+
+func parseSocketKey(key string) (address socketAddress) {
+	fields := key[len(socketPrefix):]
+	address.Gateway = protocol.Incarnation(decodeUint64(fields))
+	address.stream = protocol.StreamID(decodeUint64(fields[8:]))
+	address.ID = protocol.SocketID(decodeUint64(fields[16:]))
+	return address
+}
+
+func parseSocketID(id string) (address socketAddress, err error) {
+	_, err = fmt.Sscanf(id, socketIDFormat, &address.Gateway, &address.stream, &address.ID)
+	return address, err
+}
+
+// socketState is a loaded socket. A socket is open exactly while its record exists,
+// which is what limits it to one close event.
+type socketState struct {
+	room     *room
+	address  socketAddress
+	id       string
+	record   socketRecord
+	isClosed bool
+	// isUnindexedByDelete says that closeSocketsBeforeDelete removes the socket's index entries.
+	isUnindexedByDelete bool
+	// closeEvent is set for a closed socket that Migrate sees. It behaves like an open one whose
+	// client has left: its record can change, and its output is discarded.
+	closeEvent *closeEvent
+}
+
+func (r *room) newSocketState(address socketAddress, record socketRecord) *socketState {
+	id := string(protocol.AppendSocketName(make([]byte, 0, 64), address.SocketKey, address.stream))
+	return &socketState{room: r, address: address, id: id, record: record}
+}
+
+func (s *socketState) newHandle() Socket { return Socket{s, s.room.turn.number} }
+
+// isConvertible reports whether the socket is a closed one that a running Migrate may modify.
+func (s *socketState) isConvertible() bool {
+	return s.closeEvent != nil && s.room.turn.migrationDepth > 0
+}
+
+func (s *socketState) saveRecord() {
+	if s.closeEvent != nil {
+		s.closeEvent.saveSocket(s.room, s.record)
+	} else {
+		s.room.writeRecord(s.address.toKey(), &s.record)
+	}
+}
+
+// emitOutput addresses output to the socket, unless that has closed.
+func (s *socketState) emitOutput(output protocol.Output) {
+	if !s.isClosed {
+		output.Socket = s.address.SocketKey
+		s.room.turn.emitOutput(output)
+	}
+}
+
+// findSocket returns the open socket at address, or nil.
+func (r *room) findSocket(address socketAddress) *socketState {
+	if socket := r.sockets[address]; socket != nil {
+		return socket
+	}
+	var record socketRecord
+	if r.readRecord(address.toKey(), &record) {
+		r.sockets[address] = r.newSocketState(address, record)
+	}
+	return r.sockets[address]
+}
+
+func (r *room) handleOpen(event *app.Event) error {
+	address, source := getSenderAddress(event), event.Input.Request
+	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: address.SocketKey}
+	record := socketRecord{subject: source.Subject}
+	if source.Session != "" {
+		record.sessionKey = r.chooseSessionKey(source)
+		accept.FrameCount, accept.Resumed = r.attachSession(record.sessionKey, address)
+		if len(r.turn.pendingCloses) == 0 {
+			r.turn.senderEffectSize = r.turn.size
+		}
+		if err := r.runPreviousCloseHandlers(); err != nil {
+			return err
+		}
+	}
+	request := newRequest(&event.Input)
+	object, err := r.routeOpen(request)
+	if err != nil {
+		return err
+	}
+	record.objectPrefix = object.prefix
+	socket := r.newSocketState(address, record)
+	r.sockets[address], r.turn.sender = socket, socket
+	initialTurnSize := r.turn.size
+	socket.saveRecord()
+	acceptIndex := len(r.turn.outputs)
+	r.turn.emitOutput(accept)
+	if object.parent != nil {
+		socket.publishTags()
+	}
+	r.turn.senderEffectSize += r.turn.size - initialTurnSize
+	err = object.handler.OnOpen(object.newHandle(), socket.newHandle(), request)
+	isReply := func(output protocol.Output) bool {
+		return output.Kind == protocol.OutputSend && output.Socket == accept.Socket
+	}
+	if !r.turn.hasSharedWrite && !socket.isClosed && slices.ContainsFunc(r.turn.outputs, isReply) {
+		r.turn.outputs[acceptIndex].MarkRepeatable(len(r.turn.outputs)-acceptIndex-1, object.definition.OpenSendsSnapshot)
+	}
+	return err
+}
+
+// routeOpen activates the object at request.Path, with the consent of each ancestor.
+func (r *room) routeOpen(request *Request) (*objectState, error) {
+	object, err := r.activateRoot()
+	if err != nil || request.Path == "" {
+		return object, err
+	}
+	for name := range strings.SplitSeq(request.Path, "/") {
+		notFound := NewRefusal(&CloseError{r.definition.refusalCode, fmt.Sprintf("child %q does not exist", name)})
+		if ValidateChildName(name) != nil || object.depth >= MaxChildDepth {
+			return nil, notFound
+		}
+		initialTurnSize := r.turn.size
+		if err := object.handler.OnChildOpen(object.newHandle(), name, request); err != nil {
+			return nil, err
+		}
+		r.turn.hasSharedWrite = r.turn.hasSharedWrite || r.turn.size > initialTurnSize
+		prefix, found := object.findChildPrefix(name)
+		if !found {
+			return nil, notFound
+		}
+		if object, err = r.activateObject(prefix); err != nil {
+			return nil, err
+		}
+	}
+	return object, nil
+}
+
+func (r *room) handleFrame(event *app.Event) error {
+	socket := r.findSocket(getSenderAddress(event))
+	if socket == nil {
+		return nil // The room closed or refused the socket while this frame was in flight.
+	}
+	return r.callObject(socket.record.objectPrefix, func(handler Handler, object Object) error {
+		if socket.isClosed {
+			return nil // New or Migrate closed it.
+		}
+		r.turn.sender = socket
+		isCounted := socket.record.sessionKey != "" && !event.Input.IsVolatile
+		if isCounted {
+			r.countSessionFrame(socket.record.sessionKey)
+		}
+		// The handler may modify the payload, and the event may run again.
+		err := handler.OnFrame(object, socket.newHandle(), Frame{Data: event.Input.CopyPayload(), Binary: event.Input.Binary})
+		if !errors.Is(err, app.ErrContinueFrame) {
+			return err
+		}
+		r.turn.isFrameContinued = true
+		if isCounted {
+			r.uncountSessionFrame(socket.record.sessionKey)
+		}
+		return nil
+	})
+}
+
+// handleDisconnect removes the socket of a close event, or one socket of an ended stream.
+func (r *room) handleDisconnect(event *app.Event) {
+	if event.Kind == app.EventInput {
+		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
+			socket.removeRecord(CloseStatus{Code: int(event.Input.Code), Reason: string(event.Input.Payload)})
+		}
+		return
+	}
+	gatewayPrefix := socketPrefix + encodeUint64(uint64(event.Gateway))
+	for key := range r.cache.Ascend(gatewayPrefix, getPrefixEnd(gatewayPrefix+encodeUint64(uint64(event.Stream)))) {
+		r.findSocket(parseSocketKey(key)).removeRecord(CloseStatus{Code: CloseAbnormal})
+		break
+	}
+}
+
+func (s *socketState) closeWithStatus(status CloseStatus) {
+	s.closeWithOutput(status.toOutput(s.address.SocketKey))
+}
+
+// closeWithOutput closes the socket from the room's side.
+func (s *socketState) closeWithOutput(output protocol.Output) {
+	s.emitClose(output)
+	s.removeRecord(CloseStatus{Code: int(output.Code), Reason: string(output.Payload)})
+}
+
+// emitClose adds the session's frame count to output, and emits it.
+func (s *socketState) emitClose(output protocol.Output) {
+	if s.record.sessionKey != "" {
+		session, _ := s.room.readSession(s.record.sessionKey)
+		output.FrameCount = session.frameCount
+	}
+	s.room.turn.emitOutput(output)
+}
+
+// removeRecord deletes the socket's stored state and queues its close event.
+func (s *socketState) removeRecord(status CloseStatus) {
+	r, key := s.room, s.address.toKey()
+	s.isClosed = true
+	delete(r.sockets, s.address)
+	r.deleteKey(key)
+	s.unindexTags()
+	if s.record.sessionKey != "" {
+		r.detachSession(s.record.sessionKey)
+	}
+	s.clearPresence()
+	closed := &closeRecord{key, s.record, status, r.record.lastID, r.turn.outermostMigration}
+	r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
+	if r.turn.migrationDepth > 0 { // Migrate may have a handle, and may not have converted the socket yet.
+		s.bindCloseEvent(&closeEvent{record: closed})
+	}
+}

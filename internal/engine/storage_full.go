@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// storageFullRetryDelay postpones the timers of a room after one of them could not store its writes.
+const storageFullRetryDelay = 5 * time.Second
+
+var errStorageFull = &CloseError{Code: CloseTryAgainLater, Reason: "storage full: only reads and deletes are accepted"}
+
+// migrationPut is a key and a value that a migration, writeAsMigration or the OnClose before a resume has put on full storage.
+type migrationPut struct{ key, value string }
+
+// checkSpace fails a turn whose commit the store would refuse, together with all later commits of the room.
+//
+// An object cannot be read, or a key of it deleted, before it is migrated. A store therefore accepts the writes
+// of migrations from a budget, which only events with a waiting client use. The others can be postponed.
+// A session cannot resume before its previous socket's OnClose has committed, so those writes use the budget too.
+func (r *room) checkSpace(event *app.Event) error {
+	if !event.IsStorageFull {
+		return nil
+	}
+	writes := r.cache.AppendWrites(nil)
+	if !app.NeedsSpace(writes) {
+		return nil
+	}
+	handlerWrites := slices.DeleteFunc(writes, func(write protocol.Write) bool {
+		return write.Kind == protocol.WritePut && r.turn.migrationPuts[migrationPut{string(write.Key), string(write.Value)}]
+	})
+	hasClient := event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose
+	if !event.AcceptsMigrations || !hasClient || app.NeedsSpace(handlerWrites) {
+		return errStorageFull
+	}
+	r.cache.Delete(app.MigrationMarkerKey)
+	return nil
+}
+
+// recordPut remembers the puts that checkSpace exempts.
+func (t *turn) recordPut(key, value string) {
+	if t.migrationPuts != nil && (t.migrationDepth > 0 || t.exemptWriteDepth > 0 || t.isClosingPreviousSocket) {
+		t.migrationPuts[migrationPut{key, value}] = true
+	}
+}
+
+// handleFullStorage follows a turn that failed with errStorageFull. A client can repeat its
+// event, so it is refused. The runtime's own events stay stored until a later timer.
+func (r *room) handleFullStorage(event *app.Event, effects *app.Effects) error {
+	switch event.Kind {
+	case app.EventAlarm:
+		postponeTimers(event, effects, storageFullRetryDelay)
+		return nil
+	case app.EventTaskResult:
+		return nil // timerTaskCheck reports the task as interrupted
+	default:
+		return r.runTransaction(event, effects, func() error {
+			r.consumeEvent(event, errStorageFull)
+			r.deferCloseHandlers()
+			return nil
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+)
+
+// unreadableRoomRetryDelay postpones the timers of a room whose stored state this build cannot read.
+const unreadableRoomRetryDelay = time.Minute
+
+// alwaysDue is the time of a timer that no clock can delay.
+const alwaysDue = 1
+
+// timerKind is part of the key layout.
+type timerKind byte
+
+const (
+	timerNone          timerKind = iota
+	timerAlarm                   // the subject is an object's prefix
+	timerSessionExpiry           // the subject is a session's key
+	timerTaskCheck               // no subject
+	timerClose                   // the subject is a socket's key, and the value a closeRecord
+	timerAlarmSweep              // the subject is the key at which deleteOrphanedAlarms continues
+)
+
+// timer is stored work that needs a turn without any input. Timers sort by time,
+// and the host and the store know only the earliest.
+type timer struct {
+	time    int64 // Unix milliseconds, above zero
+	kind    timerKind
+	subject string
+}
+
+func (t timer) toKey() string {
+	return timerPrefix + encodeUint64(uint64(t.time)) + string([]byte{byte(t.kind)}) + t.subject
+}
+
+func parseTimerKey(key string) timer {
+	fields := key[len(timerPrefix):]
+	return timer{int64(decodeUint64(fields)), timerKind(fields[8]), fields[9:]}
+}
+
+func (r *room) addTimer(t timer) {
+	r.putKey(t.toKey(), "")
+	r.turn.timersChanged = true
+}
+
+func (r *room) deleteTimer(t timer) {
+	r.deleteKey(t.toKey())
+	r.turn.timersChanged = true
+}
+
+// findEarliestTimer returns the zero timer if none exists.
+func (r *room) findEarliestTimer() timer {
+	for key := range r.scanPrefix(timerPrefix) {
+		return parseTimerKey(key)
+	}
+	return timer{}
+}
+
+// takeDueTimer expires sessions, and then deletes and returns the earliest timer if it is due, with its value.
+func (r *room) takeDueTimer() (due timer, value string) {
+	r.expireDueSessions()
+	due = r.findEarliestTimer()
+	if due.kind == timerNone || due.kind == timerSessionExpiry || due.time > r.turn.getUnixMilli() {
+		return timer{}, ""
+	}
+	value, _ = r.cache.Get(due.toKey())
+	r.deleteTimer(due)
+	return due, value
+}
+
+func (r *room) runDueTimer() error {
+	switch due, value := r.takeDueTimer(); due.kind {
+	case timerAlarm:
+		return r.runAlarm(due)
+	case timerTaskCheck:
+		if id, found := r.checkTasks(); found {
+			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
+		}
+	case timerClose:
+		r.queueDueClose(r.decodeClose(value))
+	case timerAlarmSweep:
+		r.deleteOrphanedAlarms(due.subject)
+	}
+	return nil
+}
+
+// consumeDueTimer handles the timer for which runDueTimer failed with cause.
+func (r *room) consumeDueTimer(event *app.Event, cause error) {
+	switch due, value := r.takeDueTimer(); due.kind {
+	case timerAlarm:
+		r.retryAlarm(due, r.isBlockedByMigration(event, cause, due.subject))
+	case timerTaskCheck:
+		if id, found := r.checkTasks(); found {
+			r.consumeTaskResult(event, cause, id)
+		}
+	case timerClose:
+		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
+	}
+}
+
+// postponeTimers delays all timers of a room without a write.
+func postponeTimers(event *app.Event, effects *app.Effects, delay time.Duration) {
+	effects.AlarmTime = event.Time.Add(delay).UnixMilli()
+	effects.AlarmChanged = true
+}

@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"io/fs"
+)
+
+// Type is the counterpart of roomd.Type, which documents it.
+type Type struct {
+	Name              string
+	New               func(object Object) (Handler, error)
+	Migrate           func(object Object, fromSchema uint32) error
+	Tasks             map[string]TaskFunc
+	Departure         func(last Frame) (Frame, error)
+	OpenSendsSnapshot bool
+	HasDeletedData    func(entries []Entry) (bool, error)
+	TypeOptions
+	ChildTypes          []*Type
+	Schema              uint32
+	AutoResponses       map[string]string
+	Subprotocols        []string
+	RefusalCode         int
+	AcceptsTokenMessage bool
+	AcceptsIDMessage    bool
+	MaxMessageSize      int
+	MaxStorageSize      int64
+	DevPage             fs.FS
+}
+
+// Handler is the counterpart of roomd.Handler, which documents it.
+type Handler interface {
+	// GetInstance returns the application's own value, which the other methods call.
+	GetInstance() any
+	OnOpen(object Object, socket Socket, request *Request) error
+	OnFrame(object Object, socket Socket, frame Frame) error
+	OnClose(object Object, socket Socket, status CloseStatus) error
+	OnChildOpen(object Object, name string, request *Request) error
+	OnRequest(object Object, request *Request) (Response, error)
+	OnAlarm(object Object, alarm Alarm) error
+	OnTaskResult(object Object, result TaskResult) error
+}
+
+// TypeOptions holds the settings of a [Type] that only the packages of this module use.
+type TypeOptions struct {
+	// NeedsDeletionRecords makes the rooms that can have an object of the type record their deletions: see deletion_record.go.
+	NeedsDeletionRecords bool
+}

@@ -1,0 +1,111 @@
+package deadline
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// TickInterval is the resolution of the streams' deadlines and retries.
+const TickInterval = 10 * time.Millisecond
+
+const (
+	// MaxHandoffLimit leaves time for a late tick of a busy loop.
+	MaxHandoffLimit = protocol.HandoffDeadline - 100*time.Millisecond
+	// MinHandoffLimit leaves time for a takeover, however many sockets wait for it.
+	MinHandoffLimit = protocol.HandoffDeadline / 2
+	// CloseDuration is what a loop that gets half of a core needs to close one socket. See journal/handoff-deadline.md.
+	CloseDuration = 40 * time.Microsecond
+	// spreadShare is the part of the slack over which the closes are spread. The
+	// rest is for retransmissions, and for the reconnections that compete with the last closes.
+	spreadShare = 0.75
+	// MaxHandoffLimit covers tick delays below minTickDelay. Allowing for more than maxTickDelay would leave too little time for a takeover.
+	minTickDelay = (protocol.HandoffDeadline-MaxHandoffLimit)/2 - TickInterval
+	maxTickDelay = 200 * time.Millisecond
+)
+
+// CloseSlack decides how long before [protocol.HandoffDeadline] a loop closes sockets, so that its last Close
+// frame arrives in time. Its invariant is that every limit lies between MinHandoffLimit and MaxHandoffLimit.
+//
+// Only sockets that may have to close count. Of a loop's 19,000 sockets, the failure of one host in 300 affects 63, so
+// the takeover has 1.9 s. If the gateway is cut off from all hosts, the rooms with waiting frames close after 1 s. The idle
+// ones follow until 1.7 s, because a burst would overflow the network's queue, and TCP repeats a lost frame only after 0.2 s.
+type CloseSlack struct {
+	// MachineLoopCount is the number of gateway loops on this machine.
+	MachineLoopCount int
+	// waitingCount is the number of open sockets whose handoff deadline is running.
+	waitingCount int
+	// plannedCount determines the slack. It follows waitingCount, but does not fall before closingEnd.
+	plannedCount int
+	// closingEnd is the handoff deadline of the first stream that the latest series of closes included.
+	closingEnd env.Instant
+	// isCutOff says that most of the loop's sockets wait. The fault is then probably that of its machine
+	// or zone, so the machine's other loops close as many sockets, through the same network interface.
+	isCutOff bool
+	// lastDelay is that of the last late tick. recurringDelay is the longest that two consecutive late ticks have recently had.
+	lastDelay, recurringDelay tickDelay
+}
+
+// tickDelay says that a tick ran late by duration, at time.
+type tickDelay struct {
+	duration time.Duration
+	time     env.Instant
+}
+
+func (d tickDelay) getRecentDuration(now env.Instant) time.Duration {
+	if now.Sub(d.time) >= protocol.HandoffDeadline {
+		return 0
+	}
+	return d.duration
+}
+
+// RecordTickDelay takes the time by which a tick is late. A single pause predicts no other, so it adds no slack.
+func (c *CloseSlack) RecordTickDelay(delay time.Duration, now env.Instant) {
+	if delay <= minTickDelay {
+		return
+	}
+	if recurring := min(delay, c.lastDelay.getRecentDuration(now), maxTickDelay); recurring >= c.recurringDelay.getRecentDuration(now) {
+		c.recurringDelay = tickDelay{recurring, now}
+	}
+	c.lastDelay = tickDelay{delay, now}
+}
+
+// getMaxLimit allows for two delays of the loop: before it reads a frame, and before it notices that frame's deadline.
+func (c *CloseSlack) getMaxLimit() time.Duration {
+	return min(MaxHandoffLimit, protocol.HandoffDeadline-2*(c.recurringDelay.duration+TickInterval))
+}
+
+// RecordWaitingSockets takes the number of sockets whose handoff deadline is running, out of totalCount.
+func (c *CloseSlack) RecordWaitingSockets(socketCount, totalCount int, now env.Instant) {
+	c.waitingCount = socketCount
+	c.recurringDelay.duration = c.recurringDelay.getRecentDuration(now)
+	if now >= c.closingEnd || socketCount > c.plannedCount {
+		c.plannedCount = socketCount
+		c.isCutOff = 2*socketCount > totalCount
+	}
+}
+
+// RecordTimeout notes that a stream with socketCount sockets has reached its limit.
+func (c *CloseSlack) RecordTimeout(socketCount int, now env.Instant) {
+	c.waitingCount = max(c.waitingCount-socketCount, 0)
+	if now >= c.closingEnd {
+		c.closingEnd = now.Add(protocol.HandoffDeadline - c.GetHandoffLimit())
+	}
+}
+
+// GetHandoffLimit returns how long a handoff may delay a frame before the loop closes its socket.
+func (c *CloseSlack) GetHandoffLimit() time.Duration {
+	slack := time.Duration(c.plannedCount) * CloseDuration
+	if c.isCutOff {
+		slack *= time.Duration(max(c.MachineLoopCount, 1))
+	}
+	return max(MinHandoffLimit, c.getMaxLimit()-slack)
+}
+
+// GetIdleLimit returns how long a stream without waiting events may lack an owner. It rises as sockets close.
+func (c *CloseSlack) GetIdleLimit() time.Duration {
+	limit := c.GetHandoffLimit()
+	closedShare := float64(c.plannedCount-c.waitingCount) / float64(max(c.plannedCount, 1))
+	return limit + time.Duration(spreadShare*closedShare*float64(c.getMaxLimit()-limit))
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
+)
+
+// session marks a socket that speaks roomd.v1. The room stores the session's frame
+// count, so a gateway needs only the IDs, and only until it has sent the welcome.
+//
+// The client and the room must count the same frames. Every data message therefore
+// goes to the room, also one that matches an auto-response.
+type session struct {
+	id, fallbackID string
+	isNew          bool // an open that was repeated has created it
+}
+
+// buildRepeatedRequest returns a request for the session that accept has attached.
+func (s *session) buildRepeatedRequest(request *protocol.Request, accept *protocol.Output) *protocol.Request {
+	s.recordAccept(accept)
+	repeated := *request
+	repeated.Session, repeated.FallbackSession, repeated.Resume = s.id, "", false
+	return &repeated
+}
+
+func (s *session) recordAccept(accept *protocol.Output) {
+	if !accept.Resumed {
+		s.id, s.isNew = cmp.Or(s.fallbackID, s.id), true
+	}
+	s.fallbackID = ""
+}
+
+func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accepted acceptance) {
+	message, err := subprotocol.Decode(data, isBinary)
+	switch {
+	case err != nil:
+	case message.Kind == subprotocol.KindPing:
+		s.handleEpochEcho(message.Payload)
+		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindPong}.Append(nil))
+	case message.Kind != subprotocol.KindData && message.Kind != subprotocol.KindVolatile:
+		err = fmt.Errorf("%s: unexpected message of kind %q", subprotocol.Name, message.Kind)
+	case s.isOpenPending():
+		err = fmt.Errorf("%s: data before the welcome", subprotocol.Name)
+	default:
+		s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: tail, Binary: isBinary, IsVolatile: message.Kind == subprotocol.KindVolatile}, accepted)
+	}
+	if err != nil {
+		s.beginClose(closure{protocol.CloseProtocolError, causeProtocolError, fmt.Sprintf("%.*s", websocket.MaxCloseReasonSize, err)})
+	}
+}
+
+func (s *socket) queueWelcome(accept *protocol.Output) {
+	s.session.recordAccept(accept)
+	welcome := &subprotocol.Welcome{
+		Session: s.session.id, Resumed: !s.session.isNew, Committed: accept.FrameCount,
+		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1,
+	}
+	s.frameCount = accept.FrameCount
+	if !s.download.hasRepeatableOpen() {
+		*s.session = session{}
+	}
+	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindWelcome, Welcome: welcome}.Append(nil))
+}
+
+// acknowledgeFrames queues an acknowledgment behind all the output of the frames up to
+// number. Once the room has closed the socket, the watermark also passes frames that
+// the room discarded, so none is acknowledged any more.
+func (s *socket) acknowledgeFrames(number uint64) {
+	if s.session == nil || s.hasQueuedClose() || !s.isSubscribed() || number == 0 {
+		return
+	}
+	s.replyTime = s.stream.worker.loop.Now()
+	if last := s.lastUnicast; last != nil && last.ackNumber != 0 && last.logIndex == s.stream.log.GetEndIndex() {
+		last.ackNumber = number
+	} else {
+		s.queueUnicast(&unicast{ackNumber: number})
+	}
+}
+
+func (s *socket) appendAck(number uint64) {
+	var buffer [24]byte
+	payload := subprotocol.Message{Kind: subprotocol.KindAck, Number: number}.Append(buffer[:0])
+	s.appendFragment(&frame{opcode: websocket.OpText}, payload, true)
+}
