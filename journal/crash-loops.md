@@ -108,7 +108,7 @@ after 1.4 to 1.7 s. That turn makes system calls, and a goroutine that is preemp
 ## Not covered
 
 - A real group out-of-memory kill and systemd were not run. The tests use `--max-memory-bytes` and a PID namespace.
-- A task's loop that often blocks is not detected. See [the loops outside turns](loop-on-a-handlers-goroutine.md).
+- A task's loop that often blocks is not detected. See [the loops outside turns](bugs/loop-on-a-handlers-goroutine.md).
 - A crash that is not in the application makes suspects of whichever rooms were running, and of those that ran last.
 
 ## The first design: attempt markers

@@ -82,7 +82,7 @@ A gateway now resends in one batch what an earlier window had admitted, and 800 
 ## The last leave
 
 It costs the close commit and the release. The close carries the stream's end and empties the stored outbox. Deferring the end to
-the commit at hibernation would have cost a third write. A closed session [sets an alarm](closed-session-stays-resumable.md) for its expiry.
+the commit at hibernation would have cost a third write. A closed session [sets an alarm](bugs/closed-session-stays-resumable.md) for its expiry.
 
 ## Not done
 

@@ -26,7 +26,7 @@ The rejected options were again reasoned, not built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Was a migration at fault? | A turn tells its host before it runs a child's `Migrate`, also from a child process. After a timeout or a crash, the event runs again and that type's `Migrate` fails at once, so one path handles errors, panics, timeouts and crashes. | Keeping the event if any object is unmigrated: a dormant child would keep a hanging alarm alive for months. Failing one object per attempt: a hundred children would take a hundred timeouts. |
-| How does `Delete` get past the child? | The whole turn is rolled back and runs again without that object's closes. After eight objects it postpones all closes. [`Delete` discards only those that failed.](delete-discards-unrelated-close-handlers.md) | Never migrating what is deleted: a healthy child would lose its `OnClose` after every deploy. A savepoint: `Migrate` may have changed its parent's instance. |
+| How does `Delete` get past the child? | The whole turn is rolled back and runs again without that object's closes. After eight objects it postpones all closes. [`Delete` discards only those that failed.](bugs/delete-discards-unrelated-close-handlers.md) | Never migrating what is deleted: a healthy child would lose its `OnClose` after every deploy. A savepoint: `Migrate` may have changed its parent's instance. |
 
 A handler that always hangs after a migration cannot be told from a slow migration. Its event is tried once per minute until another turn migrates that object.
 
@@ -45,7 +45,7 @@ inside `Migrate` came first, so the turn did not count as a failed migration. An
 On a local cluster, a request, three pipelined frames and an alarm each needed four migrations of 9 MiB. Each committed once, the request in 0.52 s and the frames
 in order in 0.30 s. An isolated room took 0.47 and 0.31 s. That was one run. The price: on low disks, a `Delete` with over 16 MiB of migrations is refused, where it used to discard `OnClose` calls.
 
-Time is still shared. If the migrations of one `Delete` time out only together, the `OnClose` calls that need their type are discarded. [A fix was reverted.](migrations-time-out-only-together.md)
+Time is still shared. If the migrations of one `Delete` time out only together, the `OnClose` calls that need their type are discarded. [A fix was reverted.](bugs/migrations-time-out-only-together.md)
 
 ## Missing types and postponed closes
 

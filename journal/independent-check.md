@@ -188,7 +188,7 @@ The only check of **0ec5333** had 30 runs and took 6 minutes, with 488,000 ackno
 | 17 | **When a store returned from 7 to 10 s of isolation, healthy hosts were evicted and sockets closed,** also at 36ae850. | Fixed. Side by side, 24 returns caused 5 evictions and 4 closes before, and none after. |
 | 18 | `delete` can take 5.4 s while a host is stopped, although that host is evicted after 0.5 s. Sockets that join meanwhile close with 1013. | Left |
 | 19 | A gateway that was cut off from all hosts needed 1.3 to 1.9 s to relay its links. Four sockets closed with 1013, in two rooms that were moved meanwhile. This was one of three runs over three commits. | Left |
-| 20 | During an upgrade, a socket that opened on a new host lost its cursors to the other gateway after its room moved to an old host. Seen once; the cause is inferred. | [Fixed](relayed-presence-stops-on-a-host-of-0.2.0.md) |
+| 20 | During an upgrade, a socket that opened on a new host lost its cursors to the other gateway after its room moved to an old host. Seen once; the cause is inferred. | [Fixed](bugs/relayed-presence-stops-on-a-host-of-0.2.0.md) |
 
 The checker first took finding 17 for a stall of 10 s during the partition, because of the close reason `overload`. The record showed
 2 s, after the partition. It also counted an `e` directly before a close as a handoff's end, and now exempts one within 50 ms of the close.

@@ -55,7 +55,7 @@ ahead of its mark, and a crash loop added one per start. That disk then passed f
 Now a disk is at most one batch ahead, and a process starts Raft only after it has marked its second.
 
 **Other changes of membership.** The model also has a sole voter that gains two voters at once, one that gains them in turn, and the removal of a fourth voter.
-None has a violation with two restarts. Without the [growth record](old-disk-of-grown-cluster-serves-alone.md), the first two lose an entry after one restart, in 1,120 and 239 states.
+None has a violation with two restarts. Without the [growth record](bugs/old-disk-of-grown-cluster-serves-alone.md), the first two lose an entry after one restart, in 1,120 and 239 states.
 
 The search excuses an old disk of the only voter that has ever committed. That excuse was first wider than the open case: it also applied if a learner that answered, or the growth record,
 knew of a later commit. A build that ignored its learners' commits passed the search. The excuse now requires that neither knows one; that build fails, and the production rules pass.

@@ -115,7 +115,7 @@ A limit that connections share fairly leaves heartbeats fast and the typical del
 | A deploy does not prefer a host that has just returned to service | The slice: a quarantine ended under a lasting cap | 1,660 rooms in 1.7 s, and 21 closes | A unit test only |
 
 - Both remaining closes with real processes awaited a reply of 315 KB; see [Output in transfer](#output-in-transfer).
-- At 25 and 50 KB/s, flow control kept the store links below the reported lag for seconds, while edits waited at the gateways. That now [needs 100 KB/s](faults-that-still-close-sockets.md), and closes no socket.
+- At 25 and 50 KB/s, flow control kept the store links below the reported lag for seconds, while edits waited at the gateways. That now [needs 100 KB/s](bugs/faults-that-still-close-sockets.md), and closes no socket.
 - Holding all hosts of a machine until the last has recovered was not tried. Any loss counts against a degraded host, so six of them might never return.
 
 ## A second slow store

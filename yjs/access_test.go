@@ -150,7 +150,7 @@ func TestUnverifiedTokenIsNotConfirmed(t *testing.T) {
 	assert.Equal(t, roomd.CloseTryAgainLater, socket.CloseStatus().Code)
 }
 
-// See journal/yjs-subject-receives-root-tag-broadcasts.md.
+// See journal/bugs/yjs-subject-receives-root-tag-broadcasts.md.
 func TestSubjectOfASocketOfAnEarlierReleaseDoesNotMatchTheTagOfABroadcast(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the viewer received the root's broadcast") {
 		return

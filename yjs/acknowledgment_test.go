@@ -92,7 +92,7 @@ func TestNewDeletionAfterAHandshakeWithOfflineEditsIsAcknowledged(t *testing.T) 
 	})
 }
 
-// journal/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
+// journal/bugs/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
 func TestForceSyncDoesNotConfirmAnUpdateInFlight(t *testing.T) {
 	const failure = "the provider's count is zero while an update is in flight"
 	if knownissue.ExpectFailure(t, failure) {

@@ -16,7 +16,7 @@ import (
 )
 
 // The blocks that one turn can rewrite free less than the log records of the deletion need.
-// See journal/yjs-full-document-refuses-large-deletion.md.
+// See journal/bugs/yjs-full-document-refuses-large-deletion.md.
 func TestFullDocumentAcceptsADeletionThatShrinksEachBlockSlightly(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the full document refused a deletion that shrinks it") {
 		return

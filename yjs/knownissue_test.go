@@ -16,7 +16,7 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// journal/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
+// journal/bugs/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
 func TestHandshakeDoesNotConfirmAnUnsentBatch(t *testing.T) {
 	const failure = "the provider's count is zero while it holds a batch"
 	if knownissue.ExpectFailure(t, failure) {
@@ -28,7 +28,7 @@ func TestHandshakeDoesNotConfirmAnUnsentBatch(t *testing.T) {
 	assert.Positive(t, countAfterReset-len(author.handleMessages()), failure)
 }
 
-// journal/hocuspocus-deletions-cause-endless-reconnects.md shows why no server can prevent this.
+// journal/bugs/hocuspocus-deletions-cause-endless-reconnects.md shows why no server can prevent this.
 func TestCountedDeletionInASecondHandshakeIsAcknowledged(t *testing.T) {
 	const failure = "the provider's count stays above zero until the next recount"
 	if knownissue.ExpectFailure(t, failure) {
@@ -46,7 +46,7 @@ func TestCountedDeletionInASecondHandshakeIsAcknowledged(t *testing.T) {
 	assert.Equal(t, 2, statusCount+len(author.handleMessages()), failure)
 }
 
-// journal/hocuspocus-deletions-cause-endless-reconnects.md shows why no server can prevent this.
+// journal/bugs/hocuspocus-deletions-cause-endless-reconnects.md shows why no server can prevent this.
 func TestBatchThatSpansASecondHandshakeIsNotAcknowledged(t *testing.T) {
 	const failure = "the uncounted batch got a surplus acknowledgment"
 	if knownissue.ExpectFailure(t, failure) {
@@ -83,7 +83,7 @@ func (h *documentHost) loseNewDocument(offset time.Duration) (localCopy update.U
 func TestCurrentCopyIsNotStale(t *testing.T) {
 	const failure = "a current copy was refused as stale"
 	for name, prepareCopy := range map[string]func(*testing.T) (*documentHost, update.Update){
-		// journal/yjs-children-of-two-root-types-share-a-marker.md
+		// journal/bugs/yjs-children-of-two-root-types-share-a-marker.md
 		"namesake before format 5": func(t *testing.T) (*documentHost, update.Update) {
 			draftType := *projectType
 			draftType.Name = "draft"
@@ -91,14 +91,14 @@ func TestCurrentCopyIsNotStale(t *testing.T) {
 			draft.Format = protocol.FormatRollouts
 			return newDocumentHost(t, projectType, "body"), draft.createCopy(1)
 		},
-		// journal/yjs-document-created-in-lost-history-discards-copies.md
+		// journal/bugs/yjs-document-created-in-lost-history-discards-copies.md
 		"lost before format 5": func(t *testing.T) (host *documentHost, localCopy update.Update) {
 			host = newDocumentHost(t, documentType, "")
 			host.Format = protocol.FormatRollouts
 			host.loseWrites(func() { localCopy = host.createCopy(1) })
 			return host, localCopy
 		},
-		// journal/aborted-restore-discards-yjs-copies.md. The history equals that of a restore that 697cb97 completed, and an aborted one.
+		// journal/bugs/aborted-restore-discards-yjs-copies.md. The history equals that of a restore that 697cb97 completed, and an aborted one.
 		"abort of two restores by 697cb97": func(t *testing.T) (host *documentHost, localCopy update.Update) {
 			host = newDocumentHost(t, documentType, "")
 			host.Format = protocol.FormatRollouts
@@ -109,7 +109,7 @@ func TestCurrentCopyIsNotStale(t *testing.T) {
 			host.CrashRoom()
 			return host, localCopy
 		},
-		// journal/yjs-lost-copy-undoes-a-stored-deletion.md
+		// journal/bugs/yjs-lost-copy-undoes-a-stored-deletion.md
 		"lost just after a deletion": func(t *testing.T) (host *documentHost, localCopy update.Update) {
 			host = newDocumentHost(t, documentType, "")
 			host.createCopy(1)
@@ -133,7 +133,7 @@ func TestCurrentCopyIsNotStale(t *testing.T) {
 	}
 }
 
-// journal/yjs-update-that-fits-gets-4413.md
+// journal/bugs/yjs-update-that-fits-gets-4413.md
 func TestReplacementThatFitsIsStored(t *testing.T) {
 	const failure = "a replacement that shrinks the document was refused"
 	if knownissue.ExpectFailure(t, failure) {

@@ -138,7 +138,7 @@ func TestFullDocumentAcceptsADeletionThatExceedsItsFreeSpace(t *testing.T) {
 	}
 }
 
-// journal/yjs-update-that-fits-gets-4413.md
+// journal/bugs/yjs-update-that-fits-gets-4413.md
 func TestStoredContentNeedsNoSpace(t *testing.T) {
 	const failure = "an update was refused for content that the document has"
 	for name, size := range map[string]int{"held early": 600_000, "one turn": 2_200_000, "upload": yjs.MaxApplySize + 1000} {
@@ -184,7 +184,7 @@ func TestStoredContentNeedsNoSpace(t *testing.T) {
 	}
 }
 
-// journal/refused-updates-stalled-a-full-document.md
+// journal/bugs/refused-updates-stalled-a-full-document.md
 func TestRefusalDoesNotReadTheDocument(t *testing.T) {
 	const valueSize, valueCount = 500_000, 32
 	const documentSize = valueSize * valueCount

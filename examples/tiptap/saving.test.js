@@ -205,7 +205,7 @@ test("undoing a list keeps the list that another page has nested in it", async (
   for (const page of [local, remote]) await waitForLines(page, ["one", "nested", "two"]);
 });
 
-// This is an expected failure: see journal/tiptap-page-loses-or-hides-text.md. A fix replaces assert.throws with its callback.
+// This is an expected failure: see journal/bugs/tiptap-page-loses-or-hides-text.md. A fix replaces assert.throws with its callback.
 for (const [name, shortcut, expected, doubled] of [
   ["join", "Backspace", "onetwo", "onetwotwo"],
   ["change the type of", TYPE_SHORTCUTS.heading, "one\ntwo", "one\ntwo\ntwo"],

@@ -234,7 +234,7 @@ func TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets(t *testing.T) {
 	require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
 }
 
-// journal/delete-with-many-tags-exceeds-the-turn-size.md. With 2,000 sockets, whose entries are deleted as ranges, the same OnClose fits.
+// journal/bugs/delete-with-many-tags-exceeds-the-turn-size.md. With 2,000 sockets, whose entries are deleted as ranges, the same OnClose fits.
 func TestDeleteSucceedsWithManyTagsIfItsCloseHandlersWriteMuch(t *testing.T) {
 	for _, socketCount := range []protocol.SocketID{1500, 2000} {
 		t.Run(fmt.Sprint(socketCount, " sockets"), func(t *testing.T) {

@@ -99,7 +99,7 @@ func TestRecoveriesAreSentOnlyToNodesOfTheCluster(t *testing.T) {
 	require.Nil(t, viewsAtDelivery[0].FindByID("host-1"), "the recoveries precede the admission")
 }
 
-// See journal/restarted-controller-adopts-foreign-store.md.
+// See journal/bugs/restarted-controller-adopts-foreign-store.md.
 func TestForeignQuorumWithTheMostNodesIsNotAdopted(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the controller has adopted the foreign cluster") {
 		return

@@ -10,7 +10,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// See journal/one-slow-client-throttles-its-room.md.
+// See journal/bugs/one-slow-client-throttles-its-room.md.
 func TestOneAddressCannotTakeAllSocketsOfARoom(t *testing.T) {
 	const failure = "the room has no open from the second address"
 	if knownissue.ExpectFailure(t, failure) {

@@ -73,7 +73,7 @@ func TestPartlyReceivedReplyOfAFailingHostClosesWithinTheHandoffDeadline(t *test
 	require.True(t, alice.isClosed(), "no close within 2 s of the last part")
 }
 
-// For its first 2 s, this reply cannot be told from one whose host fails later. See journal/partly-received-reply-closes-late.md.
+// For its first 2 s, this reply cannot be told from one whose host fails later. See journal/bugs/partly-received-reply-closes-late.md.
 func TestReplyThatKeepsArrivingAfterAHandoffClosesNoSocket(t *testing.T) {
 	for name, isEvicted := range map[string]bool{"from the new owner": false, "from the evicted owner": true} {
 		t.Run(name, func(t *testing.T) {

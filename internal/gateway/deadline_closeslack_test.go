@@ -97,7 +97,7 @@ func checkCloseOnDelayedLoop(t *testing.T, delay time.Duration) {
 	assert.LessOrEqual(t, c.Now().Sub(sendTime), protocol.HandoffDeadline, "delay=%v", delay)
 }
 
-// The ratio is that of 24,000 sockets at 30,000 packets/s. See journal/late-close-on-a-delayed-gateway.md.
+// The ratio is that of 24,000 sockets at 30,000 packets/s. See journal/bugs/late-close-on-a-delayed-gateway.md.
 func TestMassCloseThroughASlowInterfaceMeetsTheHandoffDeadline(t *testing.T) {
 	if knownissue.ExpectFailure(t, `sockets that have received their Close frame`) {
 		return

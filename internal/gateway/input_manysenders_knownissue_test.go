@@ -17,7 +17,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// Each sender writes 10,000 frames of 1 ms in one burst. See journal/disconnected-backlogs-fill-the-input-limit.md.
+// Each sender writes 10,000 frames of 1 ms in one burst. See journal/bugs/disconnected-backlogs-fill-the-input-limit.md.
 func TestManyFastSendersNeitherDelayNorCloseAnEditor(t *testing.T) {
 	const delayFailure, closeFailure = "the editor waited behind the senders", "the editor was closed with 1013"
 	for name, test := range map[string]struct {

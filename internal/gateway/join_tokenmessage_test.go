@@ -153,7 +153,7 @@ func TestTokenMessageDoesNotReplaceARefusedQueryToken(t *testing.T) {
 	assert.Empty(t, host.attachments)
 }
 
-// journal/tokenless-hocuspocus-2-never-connects.md
+// journal/bugs/tokenless-hocuspocus-2-never-connects.md
 func TestProviderWithoutATokenMessageIsAdmitted(t *testing.T) {
 	const failure = "an anonymous Hocuspocus 2 provider was closed"
 	if knownissue.ExpectFailure(t, failure) {

@@ -58,7 +58,7 @@ func TestSocketSurvivesTheLossOfALargeReplyThatPrecedesAnEdit(t *testing.T) {
 	require.Subset(t, q.client.messages, []string{"mnew large", "msaved"})
 }
 
-// journal/fin-discards-a-withheld-room-close.md
+// journal/bugs/fin-discards-a-withheld-room-close.md
 func TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose(t *testing.T) {
 	for name, isHalfClosed := range map[string]bool{"without FIN": false, "with FIN": true} {
 		t.Run(name, func(t *testing.T) {
@@ -86,7 +86,7 @@ func TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose(t *testing.T) 
 	}
 }
 
-// journal/yjs-upgrade-drops-interrupted-upload.md
+// journal/bugs/yjs-upgrade-drops-interrupted-upload.md
 func TestStoredYjsUploadGetsTheEchoBelowFormat5(t *testing.T) {
 	if knownissue.ExpectFailure(t, closeUploadUnconfirmed.reason) {
 		return

@@ -25,7 +25,7 @@ const (
 // has left the Close frame in the kernel. The gateway then reads until that frame, or until the client is silent.
 // It sends no ping, because a client whose pong waits behind an upload may never read the Close frame.
 //
-// No gateway can detect a Close frame that is in transit while it writes its own: see journal/room-close-looks-like-a-confirmation.md.
+// No gateway can detect a Close frame that is in transit while it writes its own: see journal/bugs/room-close-looks-like-a-confirmation.md.
 type closeWatch struct {
 	scanner            websocket.FrameScanner
 	code               protocol.CloseCode

@@ -39,7 +39,7 @@ func (c *cluster) restoreRoom(sendRequest func()) {
 	c.RunFor(settleTime)
 }
 
-// journal/request-after-restore-gets-504.md
+// journal/bugs/request-after-restore-gets-504.md
 func TestRequestAfterARestoreIsServed(t *testing.T) {
 	for name, hasSocket := range map[string]bool{"idle stream": false, "stream with a socket": true} {
 		t.Run(name, func(t *testing.T) {

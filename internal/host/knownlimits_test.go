@@ -10,7 +10,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// One reader has two client hashes if it has two addresses or subjects. See journal/one-slow-client-throttles-its-room.md.
+// One reader has two client hashes if it has two addresses or subjects. See journal/bugs/one-slow-client-throttles-its-room.md.
 func TestSlowReaderWithTwoAddressesThrottlesNoSender(t *testing.T) {
 	const failure = "the sender's events are limited"
 	if knownissue.ExpectFailure(t, failure) {
@@ -34,7 +34,7 @@ func TestSlowReaderWithTwoAddressesThrottlesNoSender(t *testing.T) {
 	require.Zero(t, sender.eventIntervalMilliseconds, failure)
 }
 
-// See journal/host-deploy-closes-downloading-socket.md.
+// See journal/bugs/host-deploy-closes-downloading-socket.md.
 func TestShutdownWaitsForADownloadOfOverTenMinutes(t *testing.T) {
 	const failure = "the host has exited during a download that makes progress"
 	if knownissue.ExpectFailure(t, failure) {

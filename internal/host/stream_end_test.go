@@ -78,7 +78,7 @@ func TestTimeSliceOfAStreamEndIsExtendedWithinLimits(t *testing.T) {
 }
 
 // After a move, each answer lets gateway 2 send one more frame of its replay. A batch after a slow close handler has one event.
-// See journal/slow-closes-throttle-editors-of-another-gateway.md.
+// See journal/bugs/slow-closes-throttle-editors-of-another-gateway.md.
 func TestReplayedFramesOvertakeAPreemptedStreamEnd(t *testing.T) {
 	const frameCount = 150
 	const closeDuration = 2 * streamEndTimeSlice

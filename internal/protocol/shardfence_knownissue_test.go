@@ -9,7 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// journal/two-owners-acknowledge-after-forced-recovery.md says why hosts of 697cb97 allow no larger increment.
+// journal/bugs/two-owners-acknowledge-after-forced-recovery.md says why hosts of 697cb97 allow no larger increment.
 func TestFenceBelowFormat5ExceedsTheEpochOfALostRestore(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the epoch must exceed that of the lost restore`) {
 		return
@@ -20,7 +20,7 @@ func TestFenceBelowFormat5ExceedsTheEpochOfALostRestore(t *testing.T) {
 	require.Greater(t, fenced.Epoch, storedEpoch+protocol.RestoreEpochGap, "the epoch must exceed that of the lost restore")
 }
 
-// The lost restore brought the prefix of a cluster with three forced recoveries. See journal/two-owners-acknowledge-after-forced-recovery.md.
+// The lost restore brought the prefix of a cluster with three forced recoveries. See journal/bugs/two-owners-acknowledge-after-forced-recovery.md.
 func TestFenceExceedsTheEpochOfALostRestoreFromAnotherCluster(t *testing.T) {
 	const failure = "the epoch must exceed that of the lost restore"
 	if knownissue.ExpectFailure(t, failure) {

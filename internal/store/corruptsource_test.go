@@ -190,7 +190,7 @@ func TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy(t *testing.T) {
 	c.waitUntilReady()
 }
 
-// See journal/corrupt-store-misjudges-its-redundancy.md.
+// See journal/bugs/corrupt-store-misjudges-its-redundancy.md.
 func TestCorruptStoreKeepsItsDatabaseIfAPeerStopsSyncingLateInTheDelay(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the store replaced a database that the quorum needs`) {
 		return
@@ -209,7 +209,7 @@ func TestCorruptStoreKeepsItsDatabaseIfAPeerStopsSyncingLateInTheDelay(t *testin
 	require.False(t, c.hasQuarantinedDatabase(corrupt), "the store replaced a database that the quorum needs")
 }
 
-// See journal/corruption-with-two-voters-stops-all-shards.md.
+// See journal/bugs/corruption-with-two-voters-stops-all-shards.md.
 func TestShardOfTwoVotersCommitsToARoomWhoseHeaderIsCorruptOnOne(t *testing.T) {
 	if knownissue.ExpectFailure(t, `its state is corrupt: apply a log entry`) {
 		return

@@ -10,7 +10,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
-// See journal/corrupt-store-over-half-full-never-repairs.md.
+// See journal/bugs/corrupt-store-over-half-full-never-repairs.md.
 func TestRepairOfADiskThatIsOverHalfFullNeedsNoOperator(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the repair does not complete`) {
 		return

@@ -12,7 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// See journal/goroutine-fault-on-busy-host-ends-every-host.md.
+// See journal/bugs/goroutine-fault-on-busy-host-ends-every-host.md.
 func TestFaultyRoomAmongHundredsOfBusyRoomsIsSuspectedAfterTwoFailures(t *testing.T) {
 	const failure = "the faulty room can end a third host"
 	if knownissue.ExpectFailure(t, failure) {

@@ -29,7 +29,7 @@ func expectFailure(t *testing.T, pattern string) bool {
 	return knownissue.ExpectFailure(t, pattern)
 }
 
-// See journal/half-written-jwt-secret-is-loaded.md.
+// See journal/bugs/half-written-jwt-secret-is-loaded.md.
 func TestLinksCloseWhenTheirAuthorityIsRemoved(t *testing.T) {
 	const failure = "the gateway of the removed authority is still active"
 	if expectFailure(t, failure) {
@@ -53,7 +53,7 @@ func TestLinksCloseWhenTheirAuthorityIsRemoved(t *testing.T) {
 	require.NotEqual(t, "active", cluster.getStatus().findNode("gateway-0").State, failure)
 }
 
-// See journal/hosts-cannot-be-rolled-back-to-0.2.0.md.
+// See journal/bugs/hosts-cannot-be-rolled-back-to-0.2.0.md.
 func TestRoomsSurviveARollbackOfHostsToVersion1(t *testing.T) {
 	oldBinary := os.Getenv(version1BinaryVariable)
 	if oldBinary == "" {
@@ -100,7 +100,7 @@ func TestRoomsSurviveARollbackOfHostsToVersion1(t *testing.T) {
 	require.NoError(t, err, failure)
 }
 
-// See journal/erase-leaves-backups-and-room-ids.md.
+// See journal/bugs/erase-leaves-backups-and-room-ids.md.
 func TestEraseRemovesTheRoomIDFromEveryFile(t *testing.T) {
 	const failure, roomName = "files still have the room's ID", "x7Qm2Lp9Vt4Rk8Zc"
 	if expectFailure(t, failure) {

@@ -8,7 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
-// A frame that reaches its gateway up to 0.5 s after a handoff has 2 s. See journal/checker-excuses-two-kinds-of-wait.md.
+// A frame that reaches its gateway up to 0.5 s after a handoff has 2 s. See journal/bugs/checker-excuses-two-kinds-of-wait.md.
 func TestEditJustAfterTheEpochMessageHasTheHandoffLimit(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the checker accepts a wait of 3 s`) {
 		return

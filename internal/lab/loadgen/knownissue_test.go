@@ -11,7 +11,7 @@ import (
 )
 
 // The edit of time zero has the acknowledged 100 bytes, and a later cursor is lost. The gateway's data
-// is arriving, so the kernel reports no unresponsive time. See journal/checker-excuses-two-kinds-of-wait.md.
+// is arriving, so the kernel reports no unresponsive time. See journal/bugs/checker-excuses-two-kinds-of-wait.md.
 func TestInputDelayOmitsAnAcknowledgedEditWhileDataArrives(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the input delay includes the acknowledged edit`) {
 		return

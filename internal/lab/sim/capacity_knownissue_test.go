@@ -10,7 +10,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// journal/limited-interfaces-close-sockets.md describes the bugs in this file.
+// journal/bugs/limited-interfaces-close-sockets.md describes the bugs in this file.
 
 func TestZoneHealOverSlowerHostInterfacesClosesNoOtherSocket(t *testing.T) {
 	t.Parallel()

@@ -11,7 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// journal/faults-that-still-close-sockets.md has the causes of the bugs in this file.
+// journal/bugs/faults-that-still-close-sockets.md has the causes of the bugs in this file.
 
 const (
 	lightEditClass = "rooms: 40, sockets: 4, edit_rate: 100, edit_size: 100"

@@ -31,7 +31,7 @@ func TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect(t *testi
 	require.Contains(t, s.readStoredKeys(), "missed by the source")
 }
 
-// journal/late-order-forces-a-recovery.md shows why an accepted order cannot be withdrawn.
+// journal/bugs/late-order-forces-a-recovery.md shows why an accepted order cannot be withdrawn.
 func TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect(t *testing.T) {
 	const failure = "the recovery took effect after its command had failed"
 	if knownissue.ExpectFailure(t, failure) {

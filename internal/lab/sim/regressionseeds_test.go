@@ -21,13 +21,13 @@ func runWithSeeds(t *testing.T, regressionSeeds []uint64, scenario func(t *testi
 	}
 }
 
-// With these seeds, one link of the degraded host waited for repeated retransmissions. See journal/lossy-host-evicted-during-its-drain.md.
+// With these seeds, one link of the degraded host waited for repeated retransmissions. See journal/bugs/lossy-host-evicted-during-its-drain.md.
 func TestLossyHostIsNotEvictedDuringItsDrain(t *testing.T) {
 	t.Parallel()
 	runWithSeeds(t, []uint64{43, 49, 51, 154, 171}, checkReliefOfLossyHost)
 }
 
-// Which seeds fail depends on the schedule. See journal/lossy-host-evicted-during-its-drain.md.
+// Which seeds fail depends on the schedule. See journal/bugs/lossy-host-evicted-during-its-drain.md.
 func TestLossyHostIsDrainedWithinFiveSeconds(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)

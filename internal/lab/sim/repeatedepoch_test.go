@@ -9,7 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// journal/two-owners-acknowledge-after-forced-recovery.md shows that the running processes have no evidence.
+// journal/bugs/two-owners-acknowledge-after-forced-recovery.md shows that the running processes have no evidence.
 func TestRecoveryExceedsTheEpochsOfOneThatNoProcessRemembers(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the epoch must exceed that of the first recovery`) {
 		return

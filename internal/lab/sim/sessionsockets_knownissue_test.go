@@ -14,7 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd/yjs"
 )
 
-// See journal/stale-resume-closes-the-later-socket.md.
+// See journal/bugs/stale-resume-closes-the-later-socket.md.
 func TestAbandonedResumeDoesNotCloseTheLaterSocket(t *testing.T) {
 	t.Parallel()
 	if knownissue.ExpectFailure(t, `session resumed on another socket`) {
@@ -45,7 +45,7 @@ func appendLib0Bytes(data, content []byte) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(content))), content...)
 }
 
-// The copies for 200 providers exceed 16 MiB. See journal/yjs-small-update-refused-with-many-session-sockets.md.
+// The copies for 200 providers exceed 16 MiB. See journal/bugs/yjs-small-update-refused-with-many-session-sockets.md.
 func TestUpdateForManySessionSocketsSurvivesACrashOfItsHost(t *testing.T) {
 	t.Parallel()
 	for _, readerCount := range []int{160, 200} {

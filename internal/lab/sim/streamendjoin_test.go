@@ -9,7 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
-// The close handlers need 12 s. See journal/busy-room-blocks-joins-of-a-live-gateway.md.
+// The close handlers need 12 s. See journal/bugs/busy-room-blocks-joins-of-a-live-gateway.md.
 func TestJoinBehindALongStreamEndSucceeds(t *testing.T) {
 	t.Parallel()
 	if knownissue.ExpectFailure(t, "the join was closed with 1013") {

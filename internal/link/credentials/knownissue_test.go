@@ -15,7 +15,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
-// See journal/half-written-jwt-secret-is-loaded.md.
+// See journal/bugs/half-written-jwt-secret-is-loaded.md.
 func TestHalfWrittenAuthorityBundleIsNotLoaded(t *testing.T) {
 	const failure = "the second authority is no longer trusted"
 	if knownissue.ExpectFailure(t, failure) {

@@ -86,7 +86,7 @@ func TestLeaderThatHasCompactedAnAcknowledgedIndexStopsItsShard(t *testing.T) {
 	cluster.requireUnavailable(0)
 }
 
-// journal/two-old-disks-lose-writes.md says what a leader would have to store.
+// journal/bugs/two-old-disks-lose-writes.md says what a leader would have to store.
 func TestLeaderThatHasRestartedSinceAnAcknowledgedIndexStopsItsShard(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the second history still serves") {
 		return

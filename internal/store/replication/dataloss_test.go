@@ -179,7 +179,7 @@ func TestCommitThatAWitnessKnowsOverrulesRestoredMemory(t *testing.T) {
 	cluster.waitUntilSettled()
 }
 
-// journal/restored-memory-passes-old-disk.md shows that the reachable processes have no evidence.
+// journal/bugs/restored-memory-passes-old-disk.md shows that the reachable processes have no evidence.
 func TestRestoredMemoryBesideACutOffWitnessLosesNoWrite(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the leader lacks acknowledged values") {
 		return
@@ -187,7 +187,7 @@ func TestRestoredMemoryBesideACutOffWitnessLosesNoWrite(t *testing.T) {
 	restoreMemorySnapshot(t, true).requireNoStaleLeader()
 }
 
-// journal/two-old-disks-lose-writes.md shows that no process has evidence.
+// journal/bugs/two-old-disks-lose-writes.md shows that no process has evidence.
 func TestTwoOldDisksAfterAPowerLossOfAllMachinesLoseNoWrite(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the leader lacks acknowledged values") {
 		return

@@ -56,7 +56,7 @@ func TestReportsOfAJointConfigurationDoNotMakeItsOnlyOutgoingVoterRedundant(t *t
 	require.False(t, g.recovery.newest.isJoint())
 }
 
-// See journal/corrupt-store-misjudges-its-redundancy.md.
+// See journal/bugs/corrupt-store-misjudges-its-redundancy.md.
 func TestCorruptStoreDoesNotCountAnIdlePeerOfAnEarlierReleaseThatCannotReachTheLeader(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the peer without a leader counts toward the quorum") {
 		return

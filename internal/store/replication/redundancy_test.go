@@ -244,7 +244,7 @@ func TestCorruptStoreStaysRedundantUnderLoad(t *testing.T) {
 	}
 }
 
-// See journal/two-corrupt-stores-wait-for-each-other.md.
+// See journal/bugs/two-corrupt-stores-wait-for-each-other.md.
 func TestOneOfTwoCorruptStoresWithDamagedReplicasOfOneShardIsRepaired(t *testing.T) {
 	if knownissue.ExpectFailure(t, "both corrupt stores still wait") {
 		return
@@ -259,7 +259,7 @@ func TestOneOfTwoCorruptStoresWithDamagedReplicasOfOneShardIsRepaired(t *testing
 	require.True(t, cluster.world.RunUntil(time.Minute, isEitherRedundant), "both corrupt stores still wait")
 }
 
-// See journal/slow-peer-blocks-repair-of-damaged-store.md.
+// See journal/bugs/slow-peer-blocks-repair-of-damaged-store.md.
 func TestPeerWithSyncsOfFiveSecondsDoesNotPreventARepair(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the corrupt store was never redundant for 5s") {
 		return

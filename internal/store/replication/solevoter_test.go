@@ -199,7 +199,7 @@ func TestPrefixesConflictOnlyIfNoLogCanHaveBoth(t *testing.T) {
 	}
 }
 
-// journal/old-disk-of-grown-cluster-serves-alone.md shows that the running processes have no evidence.
+// journal/bugs/old-disk-of-grown-cluster-serves-alone.md shows that the running processes have no evidence.
 func TestImageOfTheWholeMachineFromBeforeTheGrowthDoesNotServe(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the leader lacks acknowledged values") {
 		return

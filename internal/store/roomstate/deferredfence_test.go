@@ -85,7 +85,7 @@ func TestFenceCoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
 	requireEpoch(f, room, protocol.NewEpoch(2, 1))
 }
 
-// journal/force-recover-discards-last-replica-for-one-corrupt-block.md
+// journal/bugs/force-recover-discards-last-replica-for-one-corrupt-block.md
 func TestFenceBelowFormat5CoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
 	const failure = "the earlier owner has committed"
 	if knownissue.ExpectFailure(t, failure) {

@@ -137,7 +137,7 @@ func TestPrunedRoomKeepsItsEpochFencedOnAReplicaFromASnapshot(t *testing.T) {
 	}
 }
 
-// journal/yjs-lost-copy-undoes-a-stored-deletion.md has the reason why the record stays.
+// journal/bugs/yjs-lost-copy-undoes-a-stored-deletion.md has the reason why the record stays.
 func TestDeletedYjsRoomIsPrunedAfterAForcedRecovery(t *testing.T) {
 	const failure = "the deleted room was not pruned"
 	if knownissue.ExpectFailure(t, failure) {

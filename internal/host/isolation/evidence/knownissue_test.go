@@ -28,7 +28,7 @@ func TestTaskLoopThatOftenBlocksIsCanceled(t *testing.T) {
 	require.True(t, isCanceled, "the task is still running")
 }
 
-// Only a restart of the host ends such a goroutine. See journal/loop-on-a-handlers-goroutine.md.
+// Only a restart of the host ends such a goroutine. See journal/bugs/loop-on-a-handlers-goroutine.md.
 func TestGoroutineThatLoopsForAnHourRestartsItsHost(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the goroutine is still running") {
 		return

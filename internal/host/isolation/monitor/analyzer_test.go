@@ -205,7 +205,7 @@ func TestOnlyAFailureOfTheHostsOwnCodeWithoutARoomReportsRecentRooms(t *testing.
 	require.Len(t, a.recentRooms, protocol.MaxIsolatedRooms)
 }
 
-// A starved host allocates 20 MiB/s, and is evicted below its memory limit. See journal/growing-slice-ends-two-hosts.md.
+// A starved host allocates 20 MiB/s, and is evicted below its memory limit. See journal/bugs/growing-slice-ends-two-hosts.md.
 func TestSlowEndlessAllocationMakesSuspectsBeforeTheEviction(t *testing.T) {
 	if knownissue.ExpectFailure(t, "the monitor has no suspect at the eviction") {
 		return

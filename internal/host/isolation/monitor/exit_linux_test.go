@@ -26,7 +26,7 @@ func TestOnlyAnExitOfTheHostsOwnCodeIsACrash(t *testing.T) {
 	}
 }
 
-// Before Linux 6.15 a pidfd has no exit status, like the invalid one here. See journal/exit-on-another-goroutine-is-not-attributed.md.
+// Before Linux 6.15 a pidfd has no exit status, like the invalid one here. See journal/bugs/exit-on-another-goroutine-is-not-attributed.md.
 func TestExitOfAReapedHostIsACrashWithoutAPidfdStatus(t *testing.T) {
 	const failure = "the exit looks like a kill"
 	if knownissue.ExpectFailure(t, failure) {

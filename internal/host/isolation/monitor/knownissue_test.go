@@ -42,7 +42,7 @@ func TestGoroutineThatLeaksDuringAnotherRoomsTurnIsSuspected(t *testing.T) {
 	require.Contains(t, suspects, protocol.RoomID("a/leak"), "the goroutine's room is no suspect")
 }
 
-// The controller finds such a room only among the rooms that two hosts report. See journal/goroutine-fault-on-busy-host-ends-every-host.md.
+// The controller finds such a room only among the rooms that two hosts report. See journal/bugs/goroutine-fault-on-busy-host-ends-every-host.md.
 func TestTimerThatFiresAfterThousandsOfOtherRoomsIsReported(t *testing.T) {
 	const failure = "the timer's room is not reported"
 	if knownissue.ExpectFailure(t, failure) {

@@ -12,7 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// These hosts have memory for one child process. See journal/busy-room-keeps-the-only-isolated-process.md.
+// These hosts have memory for one child process. See journal/bugs/busy-room-keeps-the-only-isolated-process.md.
 
 func TestFaultyEventOfASuspectRunsAtMostTwiceIfOneProcessFits(t *testing.T) {
 	const failure = "runs of the faulty event"

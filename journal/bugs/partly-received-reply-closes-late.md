@@ -1,6 +1,6 @@
 # A partly received reply closed only after 2.6 s
 
-**Found by.** A model's [search with two failing hosts](independent-check.md#fc256ae-no-duplicate-or-dropped-frame-was-found), in the simulator. Its seed was not recorded.
+**Found by.** A model's [search with two failing hosts](../independent-check.md#fc256ae-no-duplicate-or-dropped-frame-was-found), in the simulator. Its seed was not recorded.
 
 **Symptom.** A socket got the first bytes of a large reply after 1.55 s, more after 2.08 s, and 1013 after 2.6 s.
 

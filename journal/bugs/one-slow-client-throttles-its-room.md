@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A review by a model; see the [independent check](independent-check.md).
+A review by a model; see the [independent check](../independent-check.md).
 
 ## How it showed
 

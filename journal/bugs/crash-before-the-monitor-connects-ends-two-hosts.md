@@ -20,7 +20,7 @@ while the two processes of the isolated room started.
 5 s plus twice the duration of its own `main`, and logs an error.
 
 **Not covered.** As before, a controller does not wait for a monitor that is being restarted or is redialing, nor for longer than the host timeout.
-A leaking room that leaves a starved host before that host reaches its memory limit can also [end a second host](test-suite.md#two-cpus).
+A leaking room that leaves a starved host before that host reaches its memory limit can also [end a second host](../test-suite.md#two-cpus).
 
 **Test.** `TestCrashRightAfterTheJoinEndsOneHostIfTheMonitorStartsSlowly` on real processes, `TestMonitorIsAwaitedBeforeItKnowsTheIncarnationOfItsHost`,
 `TestMonitorWithAnotherIDIsAwaitedOnceItKnowsTheIncarnationOfItsHost`, and those of `internal/host/monitor/start_test.go`.

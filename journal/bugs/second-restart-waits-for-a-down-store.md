@@ -15,7 +15,7 @@ that has kept running. In these cases one of them is gone, and an old disk looks
 ## Why it is not changed
 
 Earlier releases also accepted a peer's notice of a clean shutdown. That notice vouched for an old copy, and the simulator
-[lost an acknowledged edit](restart-model.md). Waiting costs availability, but never a confirmed write.
+[lost an acknowledged edit](../restart-model.md). Waiting costs availability, but never a confirmed write.
 
 ## Cost
 

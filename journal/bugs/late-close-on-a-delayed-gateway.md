@@ -10,7 +10,7 @@ On real processes, a gateway was stopped for 190 of every 200 ms while a host wa
 
 **Cost.** Such a gateway waits for a takeover for as little as 1.58 s, instead of 1.9 s.
 
-**Open.** A gateway does not know the packet rate of its interface. [24,000 closes at 30,000 packets/s](handoff-deadline.md#closing-24000-sockets-through-one-interface) need 1.6 s, so they would have to begin
+**Open.** A gateway does not know the packet rate of its interface. [24,000 closes at 30,000 packets/s](../handoff-deadline.md#closing-24000-sockets-through-one-interface) need 1.6 s, so they would have to begin
 before the takeover of a single host could end. Longer delays of the loop than 200 ms also make a close late. Without a limit on packets, 18,000 sockets closed within 2 s on four cores that also ran their clients (one run).
 
 **Tests.** `TestLoopThatIsRepeatedlyDelayedClosesWithinTheHandoffDeadline` and `TestOnlyRecentRecurringTickDelaysAddToTheSlack`. `TestMassCloseThroughASlowInterfaceMeetsTheHandoffDeadline` is an expected failure.

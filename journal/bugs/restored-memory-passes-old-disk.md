@@ -1,6 +1,6 @@
 # Restored memory can pass an old disk as current
 
-**Found by** a review ([restart-evidence.md](restart-evidence.md)).
+**Found by** a review ([restart-evidence.md](../restart-evidence.md)).
 
 **How it showed.** Store C stops, and its disk and shared memory are saved in a snapshot. Its next process acknowledges writes with A, and meets neither B nor controller X.
 C returns to the snapshot and reaches only B and X. Their tokens are valid, so B and C elect a leader without those writes. This was shown in process.

@@ -53,4 +53,4 @@ Two histories need an operator even if the image acknowledged nothing. The new f
 ## Tests
 
 `solevoter_test.go` in `internal/store/replication` has each source alone, the two histories, and the open case as an expected failure.
-`TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss` uses real processes, and `testGrowthRecord` the Kubernetes manifests. The [restart model](restart-model.md) finds the loss when the growth record is removed.
+`TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss` uses real processes, and `testGrowthRecord` the Kubernetes manifests. The [restart model](../restart-model.md) finds the loss when the growth record is removed.

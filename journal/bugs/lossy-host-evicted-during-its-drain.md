@@ -5,7 +5,7 @@
 **Symptom.** A host with 5% loss was degraded, and was evicted 0.3 to 0.55 s later. Its remaining rooms were taken over instead of moved.
 
 **Cause.** One lagging link made a degraded host stalled, and a stall of 250 ms evicted it. That rule is meant for a host with limited bandwidth, whose
-queue lasts ([measurements](stalled-hosts.md#hosts-whose-busy-links-lag)). Under loss, a link also lags while one segment waits for its retransmissions.
+queue lasts ([measurements](../stalled-hosts.md#hosts-whose-busy-links-lag)). Under loss, a link also lags while one segment waits for its retransmissions.
 
 **Fix.** If only one link lags, and the host's links lose under 10% and have no queue, the stall must last 750 ms. Every other stall is judged as before.
 
@@ -19,4 +19,4 @@ queue lasts ([measurements](stalled-hosts.md#hosts-whose-busy-links-lag)). Under
 **Tests.** `TestLossyHostIsNotEvictedDuringItsDrain` and `TestOneLaggingLinkOfALossyHostGetsTimeForRetransmissions`.
 
 **Open.** In 2 of those 200 seeds, before and after, the host still has rooms 5 s after the loss began. No socket closes. That is the
-[tail of loss detection](degraded-machines.md#the-tail-of-loss-detection), and `TestLossyHostIsDrainedWithinFiveSeconds` is its expected failure.
+[tail of loss detection](../degraded-machines.md#the-tail-of-loss-detection), and `TestLossyHostIsDrainedWithinFiveSeconds` is its expected failure.

@@ -1,6 +1,6 @@
 # A timeout counts a healthy migration as failed
 
-**Found by.** Reviews of [the handling of failed migrations](failed-migrations.md), by models.
+**Found by.** Reviews of [the handling of failed migrations](../failed-migrations.md), by models.
 
 **How it showed.** Twenty children each took 2 s to migrate. `Delete` of their parent timed out, ran again, and discarded all their `OnClose` calls.
 A handler that hung after a child's migration, or that timed out only together with it, was retried each minute without limit.

@@ -1,6 +1,6 @@
 # Hosts cannot be rolled back to 0.2.0
 
-**Found by** a model, as finding 16 of the [independent check](independent-check.md).
+**Found by** a model, as finding 16 of the [independent check](../independent-check.md).
 
 **Symptom.** After a rollback of the hosts to 36ae850, some rooms stayed unavailable, and `status` reported no problem. The same happens if the only upgraded host crashes.
 

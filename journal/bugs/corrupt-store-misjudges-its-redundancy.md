@@ -11,7 +11,7 @@ of the corrupt store during its 5 s of redundancy, in which a peer dies.
 added the second and third case, and made both stores replace their databases in the first. In the last, the pause counted toward the delay, and
 the heartbeats from before it looked recent, because their age is counted in ticks. Builds that replace the database at once also stop in the first four cases.
 
-**Fix.** A corrupt store sends the queries of a recovering replica every 400 ms, and [judges each voter by its report](../docs/storage.md#when-a-corrupt-database-is-replaced).
+**Fix.** A corrupt store sends the queries of a recovering replica every 400 ms, and [judges each voter by its report](../../docs/storage.md#when-a-corrupt-database-is-replaced).
 The reports name the current voters, and show a replica that is missing, lags or has no leader. They do not depend on the local replica, so the store no longer
 declines snapshots. A pause of over 400 ms invalidates them. Of two corrupt stores, one that cannot install its snapshot goes first, or neither would go.
 
