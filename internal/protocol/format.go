@@ -21,9 +21,11 @@ const (
 	FormatRollouts Format = 4
 	// FormatEpochPrefixes lets a forced recovery raise [Epoch.GetPrefix], which no host may take for a restore.
 	FormatEpochPrefixes Format = 5
+	// Format6 is the format of release 0.6.0. docs/storage.md lists what it adds.
+	Format6 Format = 6
 
 	// LatestFormat is the newest format that this build reads.
-	LatestFormat = FormatEpochPrefixes
+	LatestFormat = Format6
 )
 
 // VisitTrailingField visits f at the end of a top-level value. It stays zero if the encoder omitted it.
