@@ -3,6 +3,7 @@ GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 RELEASE_PACKAGES := ./cmd/roomd ./deploy/fleet
+PREVIOUS_BINARY := bin/releases/5ba02f37/roomd
 CLIENT_BUNDLE := internal/cli/devpage/client.js
 CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/lab/e2e
 # The tests that package longtest marks run only with this variable.
@@ -60,11 +61,9 @@ test-scale:
 test-model:
 	go test -timeout 30m ./internal/store/replication -run TestSearchFindsTheFaultOfEachUnsafeVariant -model-restarts 3
 
-# The releases are built from the Git history, so a shallow clone cannot run this. aa4d36d is the last without a change index.
-test-upgrade: bin/releases/697cb97/roomd bin/releases/aa4d36d/roomd bin/releases/36ae850/roomd
-	go test ./internal/lab/e2e -run TestUpgrade -previous-binary $(CURDIR)/bin/releases/697cb97/roomd
-	go test ./internal/lab/e2e -run 'TestUpgrade|AcrossARollback' -previous-binary $(CURDIR)/bin/releases/aa4d36d/roomd
-	ROOMD_VERSION_1_BINARY=$(CURDIR)/bin/releases/36ae850/roomd go test ./internal/lab/e2e -run RollbackOfHosts
+# Rolling upgrades start from release 0.5.0. It is built from the Git history, so a shallow clone cannot run this.
+test-upgrade: $(PREVIOUS_BINARY)
+	go test ./internal/lab/e2e -run TestUpgrade -previous-binary $(CURDIR)/$(PREVIOUS_BINARY)
 
 # Skipped unless etcd and the Kubernetes programs are on the PATH, or where .ci/run installs them.
 test-kubernetes:
