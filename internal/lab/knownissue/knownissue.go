@@ -1,6 +1,8 @@
-// Package knownissue marks the test of an open bug as an expected failure. The README lists those bugs.
+// Package knownissue marks the test of an open bug as an expected failure.
+// Each such bug also has one entry: in README.md if it loses data, gives a wrong answer or weakens security,
+// and otherwise in docs/known-issues.md.
 //
-// A marked test begins with the marker, and the fix of the bug only removes it:
+// A marked test begins with the marker, and the fix of the bug removes only the marker and the entry:
 //
 //	if knownissue.ExpectFailure(t, `socket closed with 1013`) {
 //		return
@@ -22,7 +24,7 @@ import (
 // childVariable is set in the environment of the child process that runs the body of a marked test.
 const childVariable = "ROOMD_RUN_KNOWN_ISSUE"
 
-var errPassed = errors.New("the test passed; if its bug is fixed, remove the marker and the README's known issue")
+var errPassed = errors.New("the test passed; if its bug is fixed, remove the marker and its known-issues entry")
 
 // ExpectFailure fails t unless the test fails with output that matches the regular expression pattern.
 // The test must return at once if the result is true.
