@@ -162,7 +162,7 @@ func TestSubjectOfASocketOfAnEarlierReleaseDoesNotMatchTheTagOfABroadcast(t *tes
 			require.NoError(t, err)
 			tags, err := socket.GetTags()
 			require.NoError(t, err)
-			// 697cb97 stored the same tags without SubjectLookupTag.
+			// 0.4.0 stored the same tags without SubjectLookupTag.
 			require.NoError(t, socket.SetTags(slices.DeleteFunc(slices.Clone(tags), func(tag string) bool { return tag == app.SubjectLookupTag })...))
 		}
 	})

@@ -17,7 +17,7 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// version1Document has the keys and values that release aa4d36d stored, and the copy that it sent to a
+// version1Document has the keys and values that release 0.3.0 stored, and the copy that it sent to a
 // client. Deleted map keys in its blocks, and deleted text in its log, contain the word "secret".
 //
 //go:embed testdata/version1.json.gz

@@ -98,8 +98,8 @@ func TestCurrentCopyIsNotStale(t *testing.T) {
 			host.loseWrites(func() { localCopy = host.createCopy(1) })
 			return host, localCopy
 		},
-		// journal/bugs/aborted-restore-discards-yjs-copies.md. The history equals that of a restore that 697cb97 completed, and an aborted one.
-		"abort of two restores by 697cb97": func(t *testing.T) (host *documentHost, localCopy update.Update) {
+		// journal/bugs/aborted-restore-discards-yjs-copies.md. The history equals that of a restore that 0.4.0 completed, and an aborted one.
+		"abort of two restores by 0.4.0": func(t *testing.T) (host *documentHost, localCopy update.Update) {
 			host = newDocumentHost(t, documentType, "")
 			host.Format = protocol.FormatRollouts
 			localCopy = host.createCopy(1)

@@ -21,7 +21,7 @@ import (
 const (
 	// markerKey holds the marker's client ID, a recent epoch, and then its Length, timestampLength and followsRestore, which older documents lack.
 	markerKey = "m"
-	// revocationGuard precedes that value in a document with revocations. Release aa4d36d would ignore them, and this
+	// revocationGuard precedes that value in a document with revocations. Release 0.3.0 would ignore them, and this
 	// integer above 53 bits makes it fail to open the document instead, as after a restore into a cluster of that release.
 	revocationGuard = "\xff\xff\xff\xff\xff\xff\xff\x7f"
 	// restoreEpochGap is the least by which a restore from a backup advances the epoch.
@@ -112,7 +112,7 @@ func measureAbortedGap(history protocol.RoomHistory) uint32 {
 // isRestoredBetween reports whether a restore has completed since storedEpoch. One that was aborted advanced the epoch too.
 func (m *marker) isRestoredBetween(storedEpoch, epoch protocol.Epoch, history protocol.RoomHistory) bool {
 	if history.AbortEpoch > storedEpoch && history.RestoreEpoch <= storedEpoch {
-		// Releases up to 697cb97 record no restore, so a gap that no abort accounts for may be a completed one.
+		// Releases up to 0.4.0 record no restore, so a gap that no abort accounts for may be a completed one.
 		mayHideRestore := m.timestampLength == 0 && history.RestoreEpoch == 0
 		if mayHideRestore && measureEpochGap(storedEpoch, epoch) >= measureAbortedGap(history)+restoreEpochGap {
 			return true

@@ -106,7 +106,7 @@ func extendMarkers(content update.Update, excess uint64) (extension update.Updat
 	return extension
 }
 
-// Release 697cb97 stored the longer form from a POST.
+// Release 0.4.0 stored the longer form from a POST.
 func TestDocumentThatStoresALongerFormOfItsMarkerRecovers(t *testing.T) {
 	for _, excess := range []uint64{1, 2} {
 		var storedChanges update.Update

@@ -11,7 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// earlierRoomRecord has the fields that aa4d36d retains when it rewrites a room's record.
+// earlierRoomRecord has the fields that 0.3.0 retains when it rewrites a room's record.
 type earlierRoomRecord struct {
 	layoutVersion         uint32
 	lastID, taskCheckTime uint64

@@ -42,7 +42,7 @@ func (c *testCluster) replaceController(index int, view protocol.View) *fixedVie
 	return replacement
 }
 
-// truncateView returns view as release aa4d36d passes it on.
+// truncateView returns view as release 0.3.0 passes it on.
 func truncateView(view *protocol.View) protocol.View {
 	return protocol.View{Cluster: view.Cluster, Version: view.Version, Members: view.Members, Shards: view.Shards}
 }

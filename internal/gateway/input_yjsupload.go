@@ -7,7 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// A host of release 697cb97 reports the frame of a large Yjs update as committed before its later turns have stored that update,
+// A host of release 0.4.0 reports the frame of a large Yjs update as committed before its later turns have stored that update,
 // and a stop of the host discards it. Such a host can run while the stored format is below 5, and no link tells it
 // from a later one. A socket that has sent such a frame then gets 1013 instead of a Close frame that would confirm it.
 

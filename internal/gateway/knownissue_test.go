@@ -102,7 +102,7 @@ func TestStoredYjsUploadGetsTheEchoBelowFormat5(t *testing.T) {
 	require.Equal(t, protocol.CloseNormal, author.code, author.reason)
 }
 
-// journal/mass-wakes.md. A client of 697cb97 does not echo the epoch message.
+// journal/mass-wakes.md. A client of 0.4.0 does not echo the epoch message.
 func TestSessionWithoutEchoesSurvivesASlowWakeJustAfterAMove(t *testing.T) {
 	if knownissue.ExpectFailure(t, closeHandoffTimeout.reason) {
 		return

@@ -19,7 +19,7 @@ type ForcedRecovery struct {
 	// Generation identifies the history, and is above that of every history that the store knew of.
 	Generation uint64
 	// Number is above that of every recovery of Shard that the store knew of. It is zero
-	// for a recovery by release 697cb97 or an earlier one, which applied no [ShardFence], and if only Generation is known.
+	// for a recovery by release 0.4.0 or an earlier one, which applied no [ShardFence], and if only Generation is known.
 	Number uint32
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// journal/bugs/two-owners-acknowledge-after-forced-recovery.md says why hosts of 697cb97 allow no larger increment.
+// journal/bugs/two-owners-acknowledge-after-forced-recovery.md says why hosts of 0.4.0 allow no larger increment.
 func TestFenceBelowFormat5ExceedsTheEpochOfALostRestore(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the epoch must exceed that of the lost restore`) {
 		return

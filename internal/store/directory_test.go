@@ -78,7 +78,7 @@ func readFormatVersion(t *testing.T, n *storeNode) int {
 	return int(version[0])
 }
 
-// Releases up to aa4d36d skip the cluster's format, and open every directory of version 1 or 2.
+// Releases up to 0.3.0 skip the cluster's format, and open every directory of version 1 or 2.
 func TestDirectoryVersionRisesWithTheClusterFormat(t *testing.T) {
 	c := startCluster(t, 1, store.Config{})
 	n := c.nodes[0]

@@ -81,7 +81,7 @@ func TestUnknownRecordFormatIsRefused(t *testing.T) {
 	require.ErrorContains(t, DecodeEntries([]protocol.Entry{entry}, new(protocol.View)), "format 3")
 }
 
-// Releases up to aa4d36d skip the cluster's format, and accept every record of version 1.
+// Releases up to 0.3.0 skip the cluster's format, and accept every record of version 1.
 func TestRecordVersionRisesWithTheClusterFormat(t *testing.T) {
 	for format, expectedVersion := range map[protocol.Format]uint32{protocol.FormatRollouts: 1, protocol.FormatEpochPrefixes: 2} {
 		write := encodeDelta(&protocol.ViewDelta{Format: format})[0]

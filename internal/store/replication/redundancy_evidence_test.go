@@ -67,7 +67,7 @@ func TestCorruptStoreDoesNotCountAnIdlePeerOfAnEarlierReleaseThatCannotReachTheL
 	cluster.world.RunFor(time.Second)
 	corrupt.node.SetStateCorrupt(true)
 	cluster.world.RunFor(10 * time.Second)
-	// The reports of 697cb97 lack this field.
+	// The reports of 0.4.0 lack this field.
 	corrupt.node.groups[0].redundancy.samples[follower.id].report.IsLeaderless = false
 	require.False(t, corrupt.node.AreAllReplicasRedundant(), "the peer without a leader counts toward the quorum")
 }

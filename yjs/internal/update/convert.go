@@ -16,7 +16,7 @@ func (b *runBuilder) addConvertedItem(it item) {
 	}
 }
 
-// IsPortable reports whether every release can read u from storage. Releases up to 697cb97
+// IsPortable reports whether every release can read u from storage. Releases up to 0.4.0
 // cannot if u has a value that is nested more than 256 deep and is not JSON.
 func (u Update) IsPortable() bool {
 	for _, run := range u.Runs {
