@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/mabrook-studio/roomd/internal/env/durablefile"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
@@ -29,9 +26,6 @@ const (
 
 // identityFiles are equal copies, because the rest of the directory is unusable without one.
 var identityFiles = []string{"IDENTITY", "IDENTITY.copy"}
-
-// checksumSize is the size of the XXH64 checksum that starts an identity file.
-const checksumSize = 8
 
 // clusterFormatVersion is the format version of a directory whose cluster has [protocol.FormatEpochPrefixes] or later.
 // Builds that know no [protocol.Format] check only this number. It includes [roomstate.PrunedFormatVersion].
@@ -70,7 +64,7 @@ type dataDirectory struct {
 
 // openDataDirectory locks the directory, checks that it is this node's, and returns its view, if any.
 func openDataDirectory(config *Config) (*dataDirectory, *protocol.View, error) {
-	if err := createDirectory(config.FS, config.DataDir); err != nil {
+	if err := durablefile.CreateDirectory(config.FS, config.DataDir); err != nil {
 		return nil, nil, err
 	}
 	d := &dataDirectory{config: config, saved: identity{formatVersion: roomstate.FormatVersion, node: config.ID}}
@@ -149,30 +143,8 @@ func (d *dataDirectory) initialize() error {
 }
 
 func (d *dataDirectory) readIdentity(name string) (stored identity, err error) {
-	err = readChecksummedFile(d.config.FS, d.getPath(name), &stored)
+	err = durablefile.ReadValue(d.config.FS, d.getPath(name), &stored)
 	return stored, err
-}
-
-// readChecksummedFile decodes a file whose content is from encodeWithChecksum.
-func readChecksummedFile(fileSystem vfs.FS, path string, value wire.Value) error {
-	file, err := fileSystem.Open(path)
-	if err != nil {
-		return err
-	}
-	data, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if len(data) < checksumSize || binary.LittleEndian.Uint64(data) != xxhash.Sum64(data[checksumSize:]) {
-		return wire.ErrMalformed
-	}
-	return wire.Decode(data[checksumSize:], value)
-}
-
-func encodeWithChecksum(value wire.Value) string {
-	data := wire.Append(make([]byte, checksumSize), value)
-	binary.LittleEndian.PutUint64(data, xxhash.Sum64(data[checksumSize:]))
-	return string(data)
 }
 
 func (d *dataDirectory) isListedIn(view *protocol.View) bool {
@@ -205,52 +177,9 @@ func (d *dataDirectory) savePrunedFormat() error {
 
 // saveIdentity replaces the identity files atomically and durably. It blocks.
 func (d *dataDirectory) saveIdentity(next identity) error {
-	content := encodeWithChecksum(&next)
-	for _, name := range identityFiles {
-		if err := replaceFile(d.config.FS, d.getPath(name), content); err != nil {
-			return err
-		}
-	}
-	if err := syncDirectory(d.config.FS, d.config.DataDir); err != nil {
+	if err := durablefile.ReplaceFiles(d.config.FS, d.config.DataDir, durablefile.EncodeValue(&next), identityFiles...); err != nil {
 		return err
 	}
 	d.saved = next
 	return nil
-}
-
-// replaceFile takes a string because [vfs.File.Write] may modify its argument.
-func replaceFile(fileSystem vfs.FS, path, content string) error {
-	temporaryPath := path + ".tmp"
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write([]byte(content))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return fileSystem.Rename(temporaryPath, path)
-}
-
-// createDirectory durably creates path and its missing ancestors.
-func createDirectory(fileSystem vfs.FS, path string) error {
-	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := createDirectory(fileSystem, parent); err != nil {
-		return err
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/mabrook-studio/roomd/internal/env/durablefile"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/store/continuity"
@@ -44,7 +45,7 @@ func (s *Store) loadGrowthRecord() error {
 		return nil
 	}
 	path := s.getGrowthRecordPath()
-	switch err := readChecksummedFile(s.config.FS, path, &s.growth.commits); {
+	switch err := durablefile.ReadValue(s.config.FS, path, &s.growth.commits); {
 	case errors.Is(err, wire.ErrMalformed):
 		return fmt.Errorf("%s is corrupt; delete it if data directory %s is not an old copy: %w", path, s.config.DataDir, err)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -88,13 +89,10 @@ func (s *Store) writeGrowthRecord(path string, commits protocol.CommitPositions)
 	if s.config.StateDirectory == "" {
 		return errors.New("the store has no state directory")
 	}
-	if err := createDirectory(s.config.FS, s.config.StateDirectory); err != nil {
+	if err := durablefile.CreateDirectory(s.config.FS, s.config.StateDirectory); err != nil {
 		return err
 	}
-	if err := replaceFile(s.config.FS, path, encodeWithChecksum(&commits)); err != nil {
-		return err
-	}
-	return syncDirectory(s.config.FS, s.config.StateDirectory)
+	return durablefile.ReplaceFiles(s.config.FS, s.config.StateDirectory, durablefile.EncodeValue(&commits), s.config.FS.PathBase(path))
 }
 
 // DiscardMachineEvidence deletes the shared memory and the growth record of the stopped store whose data is in dataDirectory.
@@ -121,7 +119,7 @@ func DiscardMachineEvidence(dataDirectory string) error {
 func ReadStoredIdentity(dataDirectory string) (protocol.ClusterID, protocol.NodeID) {
 	for _, name := range identityFiles {
 		var stored identity
-		if readChecksummedFile(vfs.Default, filepath.Join(dataDirectory, name), &stored) == nil && stored.view != nil {
+		if durablefile.ReadValue(vfs.Default, filepath.Join(dataDirectory, name), &stored) == nil && stored.view != nil {
 			return stored.view.Cluster, stored.node
 		}
 	}
