@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/mabrook-studio/roomd/internal/controller/diagnosis"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -47,14 +46,6 @@ func (d *draft) admitPeers(removals *removalLog) {
 			p.notice = fmt.Sprintf("node ID %q is in use by the %s at %s; every node needs its own ID", p.ID, holder.Role, holder.Address)
 			continue
 		}
-		if p.Role == protocol.RoleHost && d.cluster.isAwaitingGatewayVersions() {
-			continue
-		}
-		if other := d.cluster.findIncompatibleMember(p); other != nil {
-			p.notice = fmt.Sprintf("%s %q has protocol version %d, and %s %q has %d; upgrade gateways before hosts",
-				p.Role, p.ID, p.protocolVersion, other.Role, other.ID, other.protocolVersion)
-			continue
-		}
 		if p.readableFormat < d.Format {
 			p.notice = p.describeUnreadableFormat(d.Format)
 			continue
@@ -79,26 +70,6 @@ func (d *draft) admitPeers(removals *removalLog) {
 		}
 		d.config.Logger.Info("admitting a node", "node_id", p.ID, "incarnation", p.Incarnation, "view", d.Version)
 	}
-}
-
-// isAwaitingGatewayVersions reports whether a listed gateway may be about to connect for the first time.
-func (c *clusterState) isAwaitingGatewayVersions() bool {
-	return slices.ContainsFunc(c.peers.members[protocol.RoleGateway], func(gateway *peer) bool {
-		return gateway.protocolVersion == 0 && !c.isTimedOut(gateway, diagnosis.ReconnectTimeout)
-	})
-}
-
-// findIncompatibleMember returns a live member that p could not work with, or nil.
-func (c *clusterState) findIncompatibleMember(p *peer) *peer {
-	isIncompatible := func(host, other *peer) bool {
-		return host.Role == protocol.RoleHost && !protocol.CanServeHost(other.Role, other.protocolVersion, host.protocolVersion)
-	}
-	for _, member := range c.peers.all {
-		if member.listing != nil && member.session != nil && (isIncompatible(p, member) || isIncompatible(member, p)) {
-			return member
-		}
-	}
-	return nil
 }
 
 // findLiveHolder returns the member that has p's ID and may still be running, or

@@ -37,8 +37,6 @@ type clusterState struct {
 	isClusterConfirmed bool
 	// acknowledgedCommits has the latest entries that any host has reported.
 	acknowledgedCommits protocol.AcknowledgedCommits
-	// hasSeenUpgradedHost says that a host of a protocol version above 1 has registered with this process.
-	hasSeenUpgradedHost bool
 }
 
 func newClusterState(config *Config) *clusterState {

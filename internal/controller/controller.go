@@ -205,7 +205,7 @@ func (c *Controller) onTick() {
 
 // learnView adopts a view that another controller created, if it is newer.
 func (c *Controller) learnView(view *membership.View) {
-	if view.Version <= c.cluster.getVersion() || c.cluster.view != nil && (view.Cluster != c.cluster.view.Cluster || view.IsTruncated(c.cluster.view.Format)) {
+	if view.Version <= c.cluster.getVersion() || c.cluster.view != nil && view.Cluster != c.cluster.view.Cluster {
 		return
 	}
 	c.endTerm(c.election.term, "another controller has published a view")

@@ -128,11 +128,8 @@ func chooseLatestReplica(shard protocol.ShardID, stores []*peer) (*peer, error) 
 	return latestIntact, nil
 }
 
-// getGeneration returns the generation of the store's replica of shard. An earlier release reports only the highest that it has heard of.
+// getGeneration returns the generation of the store's replica of shard.
 func (p *peer) getGeneration(shard protocol.ShardID) uint64 {
-	if p.readableFormat < protocol.FormatEpochPrefixes {
-		return p.diskHistory.Generations.Get(shard)
-	}
 	return p.histories.GetLatest(shard).Generation
 }
 

@@ -23,8 +23,7 @@ type peer struct {
 	// removalTime is when the peer left the view. It is zero again once its ID has rejoined.
 	removalTime env.Instant
 	// session is nil while the peer is disconnected.
-	session         *session
-	protocolVersion uint32 // of the last session
+	session *session
 	// readableFormat is the newest format that the node reads, or zero if it has never connected to this controller.
 	readableFormat protocol.Format
 	heartbeat      protocol.Heartbeat

@@ -48,13 +48,10 @@ func (c *Controller) RequestStop() error {
 }
 
 func (c *Controller) isStopAllowedBy(p *peer) bool {
-	switch {
-	case p.Role != protocol.RoleController || p.ID == c.config.ID || !p.isAlive() || c.cluster.isForeign(p) || !c.cluster.isFormatReadableBy(p):
+	if p.Role != protocol.RoleController || p.ID == c.config.ID || !p.isAlive() || c.cluster.isForeign(p) || !c.cluster.isFormatReadableBy(p) {
 		return false
-	case p.controller == nil: // An earlier release states only its readiness.
-		return !p.isUnready
 	}
-	return slices.Contains(p.controller.AllowedStops, c.agent.Incarnation())
+	return p.controller != nil && slices.Contains(p.controller.AllowedStops, c.agent.Incarnation())
 }
 
 func (c *clusterState) isFormatReadableBy(p *peer) bool {

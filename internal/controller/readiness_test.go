@@ -104,9 +104,9 @@ func TestControllerThatCannotReadTheFormatAllowsNoStop(t *testing.T) {
 	c.RunFor(time.Second)
 	for _, p := range active.cluster.peers.all {
 		if p.Role == protocol.RoleController && p.ID != active.config.ID {
-			p.controller, p.readableFormat = nil, protocol.FormatInitial
+			p.readableFormat = protocol.MinPeerFormat
 		}
 	}
 	require.ErrorContains(t, active.RequestStop(), "no other controller is ready")
-	require.Contains(t, strings.Join(active.GetStatus().Problems, "\n"), "reads only format 1")
+	require.Contains(t, strings.Join(active.GetStatus().Problems, "\n"), "reads only format 5")
 }

@@ -30,7 +30,7 @@ func (c *Controller) considerTakeover() {
 }
 
 func (c *Controller) beginTerm(ownership *systemroom.Ownership, stored *protocol.View) {
-	if stored.Version > c.cluster.view.Version || c.cluster.view.IsTruncated(stored.Format) {
+	if stored.Version > c.cluster.view.Version {
 		c.setView(membership.NewView(stored))
 	}
 	c.election.becomeActive(&term{Ownership: ownership, removals: removalLog{horizon: c.cluster.view.Version}})

@@ -97,12 +97,9 @@ func (s *session) handleRegistration(message protocol.Message) {
 		previous.link.Close()
 		previous.OnClose(previous.link, errors.New("the node has reconnected"))
 	}
-	s.peer, p.session, p.protocolVersion = p, s, s.link.Version()
+	s.peer, p.session = p, s
 	s.commitRelay.startTime = s.controller.cluster.uptime
-	p.readableFormat = registration.GetReadableFormat(p.protocolVersion)
-	if p.isUpgradedHost() {
-		s.controller.cluster.hasSeenUpgradedHost = true
-	}
+	p.readableFormat = registration.LatestFormat
 	if holder := s.controller.cluster.findLiveHolder(p); holder != nil && holder.session != nil {
 		holder.session.requestHeartbeat() // a machine that has rebooted answers with a reset
 	}

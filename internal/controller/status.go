@@ -51,7 +51,6 @@ func (c *clusterState) describeCluster(status *admin.Status) {
 		status.Cluster, status.Shards = formatCluster(c.view.Cluster), c.describeShards()
 		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards), c.listHistoryProblems())
 		status.Problems = append(status.Problems, c.listQuarantineProblems(status.Shards)...)
-		status.Problems = append(status.Problems, c.listHostRollbackProblems()...)
 		describeIsolation(status, c.view.IsolatedRooms)
 		c.describeBuilds(status)
 	}

@@ -63,15 +63,12 @@ func (st *stream) takeAttachPresence() (values []protocol.PresenceValue) {
 	if st.presence == nil {
 		return nil
 	}
-	byteCount, maxBytes := 0, maxAttachPresenceBytes
-	if st.host.ignoresRelayedPresence() {
-		maxBytes = maxOldHostPresenceBytes
-	}
+	byteCount := 0
 	for entry := range st.presence.scanAfter(0) {
 		if !st.isOwnPresence(&entry.PresenceValue) {
 			continue
 		}
-		if byteCount += len(entry.Payload) + len(entry.Scope) + queuedOverhead; byteCount > maxBytes {
+		if byteCount += len(entry.Payload) + len(entry.Scope) + queuedOverhead; byteCount > maxAttachPresenceBytes {
 			st.presence.markUnsentFrom(entry.serial)
 			break
 		}

@@ -95,12 +95,11 @@ func (st *stream) takeRelayedPresence(message *protocol.Events) {
 	if st.presence == nil || st.state != streamAttached || st.host.link.IsCongested() {
 		return
 	}
-	acceptsValues := !st.host.ignoresRelayedPresence() // Otherwise they stay unsent until reattachForPresence.
-	if acceptsValues && st.presence.hasUnsent() {
+	if st.presence.hasUnsent() {
 		message.Presence = st.presence.takeUnsent(st.isMissingOnHost, maxRelayedValues)
 	}
 	message.Departures = st.presence.departures.takeUnsent(maxRelayedValues)
-	if acceptsValues && st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
+	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
 		st.queueSend()
 	}
 }

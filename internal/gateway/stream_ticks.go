@@ -90,7 +90,6 @@ func (st *stream) handleTick(now env.Instant) {
 	if st.isIdle() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining) {
 		st.beginEnd()
 	}
-	st.reattachForPresence(now)
 	st.retryAttach(now)
 	if st.presence.isRoundPending() {
 		st.requestPresenceRound()

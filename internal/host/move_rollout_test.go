@@ -86,17 +86,7 @@ func TestRoomsThatNoCanaryAcceptsStayWhereTheyAre(t *testing.T) {
 }
 
 func TestTurnHealthCountsRoomsThatWakeForEachEvent(t *testing.T) {
-	require.EqualValues(t, 20, countTimedWakingRooms(t, protocol.LatestFormat), "rooms that are reported to have run a turn")
-}
-
-func TestFirstBatchesAreNotTimedWhileOlderHostsCanBeMembers(t *testing.T) {
-	require.Zero(t, countTimedWakingRooms(t, protocol.FormatRollouts))
-}
-
-// countTimedWakingRooms wakes 20 rooms for one event each, and returns how many of them the host reports.
-func countTimedWakingRooms(t *testing.T, format protocol.Format) uint64 {
 	c := newCluster(t)
-	c.controller.ApplyDelta(protocol.ViewDelta{Format: format})
 	h := c.addHost(Config{})
 	streams := c.addGateway().joinRooms(20, h)
 	c.RunFor(30 * time.Second)
@@ -107,7 +97,7 @@ func countTimedWakingRooms(t *testing.T, format protocol.Format) uint64 {
 	var summary buildhealth.Summary
 	summary.AddHost(*c.controller.Reports[h.config.ID].Turns)
 	require.EqualValues(t, len(streams), summary.TurnCount)
-	return summary.RoomCount
+	require.EqualValues(t, 20, summary.RoomCount, "rooms that are reported to have run a turn")
 }
 
 func TestAbortEmptiesACanaryWhoseHandlersHang(t *testing.T) {

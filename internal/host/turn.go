@@ -71,15 +71,6 @@ func (r *room) startBatch() {
 	})
 }
 
-// getComparableTurnDuration measures the last batch of instance as every other host does, because the rollout guard compares hosts.
-// Builds that read no format after [protocol.FormatRollouts] omit first batches, and can be members until the format rises.
-func (h *Host) getComparableTurnDuration(instance *executor.Instance) (duration time.Duration, isTimed bool) {
-	if view := h.agent.View(); view != nil && view.Format == protocol.FormatRollouts {
-		return instance.GetLastWarmTurnDuration()
-	}
-	return instance.GetLastTurnDuration()
-}
-
 // FinishBatch implements [executor.Owner].
 func (r *room) FinishBatch(duration time.Duration) {
 	a := r.activity
@@ -90,7 +81,7 @@ func (r *room) FinishBatch(duration time.Duration) {
 	a.queue.excludeStreamEndFromCredit(a.lastUsed, r.host.loop.Now())
 	a.queue.recordCloseShare(duration)
 	if a.instance != nil {
-		if turnTime, isTimed := r.host.getComparableTurnDuration(a.instance); isTimed {
+		if turnTime, isTimed := a.instance.GetLastTurnDuration(); isTimed {
 			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)
 		}
 	}

@@ -68,7 +68,7 @@ func (l *Link) completeHandshake(message protocol.Message) (relayRequest *protoc
 // identifies a store by its ID, so the controller's refusal to admit the process does not keep it from voting.
 func (e *Endpoint) isOutdatedReplicaPeer(hello *protocol.Hello) bool {
 	areStores := e.identity.Role == protocol.RoleStore && hello.Sender.Role == protocol.RoleStore
-	return areStores && !isTestClass(hello.Class) && e.clusterFormat >= protocol.FormatEpochPrefixes && hello.LatestFormat < e.clusterFormat
+	return areStores && !isTestClass(hello.Class) && hello.LatestFormat < e.clusterFormat
 }
 
 func (l *Link) answerHello(hello *protocol.Hello) {
@@ -102,12 +102,12 @@ func (l *Link) refuseHandshake(reason error) {
 func checkHello(hello *protocol.Hello, self protocol.Identity) error {
 	peer := hello.Sender
 	switch {
+	case hello.LatestFormat < protocol.MinPeerFormat:
+		return fmt.Errorf("%s %q runs a release before 0.5.0, which %s %q does not support; "+
+			"upgrade all nodes to 0.5.0 first, or stop them all before the upgrade", peer.Role, peer.Node, self.Role, self.Node)
 	case hello.MinVersion > protocol.Version || hello.MaxVersion < protocol.MinVersion:
 		return fmt.Errorf("node %q supports protocol versions %d to %d, and node %q supports %d to %d",
 			peer.Node, hello.MinVersion, hello.MaxVersion, self.Node, protocol.MinVersion, protocol.Version)
-	case self.Role == protocol.RoleHost && !protocol.CanServeHost(peer.Role, hello.MaxVersion, protocol.Version):
-		return fmt.Errorf("%s %q has protocol version %d, and host %q has %d; upgrade controllers and gateways before hosts",
-			peer.Role, peer.Node, hello.MaxVersion, self.Node, protocol.Version)
 	case peer.Cluster != 0 && self.Cluster != 0 && peer.Cluster != self.Cluster:
 		return fmt.Errorf("node %q belongs to cluster %016x, and node %q to cluster %016x",
 			peer.Node, peer.Cluster, self.Node, self.Cluster)

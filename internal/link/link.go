@@ -115,9 +115,6 @@ func (l *Link) Peer() protocol.Identity { return l.peer }
 // Class returns the class that the dialer chose.
 func (l *Link) Class() protocol.LinkClass { return l.class }
 
-// Version returns the protocol version, which is zero until the link has been established.
-func (l *Link) Version() uint32 { return l.version }
-
 // IsEstablished reports whether the handshake has completed.
 func (l *Link) IsEstablished() bool { return l.version != 0 }
 

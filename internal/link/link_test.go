@@ -183,10 +183,21 @@ func TestReincarnateFailsEveryLink(t *testing.T) {
 func TestIncompatibleVersionIsRefused(t *testing.T) {
 	world, gateway, _ := startPeers(t)
 	var reply replyRecorder
-	hello := &protocol.Hello{MinVersion: protocol.Version + 1, MaxVersion: protocol.Version + 2}
+	hello := &protocol.Hello{MinVersion: protocol.Version + 1, MaxVersion: protocol.Version + 2, LatestFormat: protocol.LatestFormat}
 	gateway.process.Dial(hostAddress, &reply).Write(appendFrame(nil, hello))
 	world.RunFor(time.Second)
 	assert.Contains(t, string(reply), "supports protocol versions")
+}
+
+func TestReleaseBefore050IsRefused(t *testing.T) {
+	for _, maxVersion := range []uint32{1, 2} { // 0.2.0 has version 1, and 0.4.0 has version 2. Neither states a format.
+		world, gateway, _ := startPeers(t)
+		var reply replyRecorder
+		hello := &protocol.Hello{MinVersion: 1, MaxVersion: maxVersion, Sender: protocol.Identity{Node: "old", Role: protocol.RoleGateway}}
+		gateway.process.Dial(hostAddress, &reply).Write(appendFrame(nil, hello))
+		world.RunFor(time.Second)
+		assert.Contains(t, string(reply), `gateway "old" runs a release before 0.5.0`)
+	}
 }
 
 type replyRecorder []byte

@@ -17,7 +17,7 @@ type receiptTracker struct {
 
 func (r *receiptTracker) recordWrite(now env.Instant) {
 	r.writtenCount, r.lastWriteTime = r.sentCount, now
-	if r.receivedCount != 0 { // A peer of protocol version 1 sends no probes.
+	if r.receivedCount != 0 { // The peer has sent a probe.
 		r.waitStartTime = cmp.Or(r.waitStartTime, now)
 		r.samples.recordWrite(r.writtenCount, now)
 	}

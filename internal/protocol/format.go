@@ -24,6 +24,9 @@ const (
 	// Format6 is the format of release 0.6.0. docs/storage.md lists what it adds.
 	Format6 Format = 6
 
+	// MinPeerFormat is the LatestFormat of release 0.5.0, the oldest whose nodes can link to this build.
+	// Stored data can have any earlier format.
+	MinPeerFormat = FormatEpochPrefixes
 	// LatestFormat is the newest format that this build reads.
 	LatestFormat = Format6
 )
@@ -33,20 +36,4 @@ func (f *Format) VisitTrailingField(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Uint(c, f)
 	}
-}
-
-// IsTruncated reports whether v, a view of a cluster that has reached clusterFormat, has passed through a build that
-// knows no [Format]. Such a build drops the format, the rollout and the other trailing fields, and keeps the version.
-// It cannot commit a view from [FormatEpochPrefixes] on, but a standby controller still offers its copy.
-func (v *View) IsTruncated(clusterFormat Format) bool {
-	return v.Format == 0 && v.Version > 1 && clusterFormat >= FormatEpochPrefixes
-}
-
-// GetReadableFormat returns the newest format that the sender of m reads. Builds that
-// state none had one format for each version of the link protocol.
-func (m *Registration) GetReadableFormat(protocolVersion uint32) Format {
-	if m.LatestFormat == 0 {
-		return min(Format(protocolVersion), FormatTombstones)
-	}
-	return m.LatestFormat
 }

@@ -53,7 +53,7 @@ type Hello struct {
 	// ExpectedNode is the node that the dialer intends to reach, or empty for any. Builds
 	// without the field ignore it, so the dialer also checks the answer.
 	ExpectedNode NodeID
-	// LatestFormat is the newest format that the sender reads. It is zero for builds from before [FormatEpochPrefixes].
+	// LatestFormat is the newest format that the sender reads. It is zero before release 0.5.0.
 	LatestFormat Format
 }
 

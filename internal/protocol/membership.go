@@ -39,7 +39,7 @@ func init() {
 // previous incarnation, so that an eviction does not cancel an operator's drain.
 type Registration struct {
 	Member Member
-	// LatestFormat is the sender's [LatestFormat]. Use [Registration.GetReadableFormat].
+	// LatestFormat is the sender's [LatestFormat].
 	LatestFormat Format
 }
 

@@ -11,14 +11,8 @@ import (
 // A link uses the highest protocol version that both ends support.
 const (
 	Version    = 2
-	MinVersion = 1
+	MinVersion = 2
 )
-
-// CanServeHost reports whether a node with role and version can work with a host of hostVersion. A gateway
-// of version 1 cannot decode a later host's output, and only a later controller keeps the two apart.
-func CanServeHost(role Role, version, hostVersion uint32) bool {
-	return version >= 2 || hostVersion < 2 || role != RoleGateway && role != RoleController
-}
 
 // MaxMessageSize is the largest encoded message that a link carries.
 const MaxMessageSize = 64 << 20

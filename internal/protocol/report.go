@@ -36,7 +36,7 @@ type Report struct {
 	Turns *TurnHealth
 	// Histories has the [ReplicaReport.History] of each replica of a store.
 	Histories ForcedRecoveries
-	// Controller is set by a controller, except by one of an earlier release.
+	// Controller is set by a controller.
 	Controller *ControllerReport
 	// LacksReplicaSpace says that a new replica recently filled a store's disk before it was complete.
 	LacksReplicaSpace bool

@@ -11,3 +11,5 @@
 **Open.** The rooms are still unavailable, because every later release has stored such output. `status` is silent while an upgraded host remains active, and on a controller that started after the rollback.
 
 **Tests.** `TestStatusReportsThatOnlyHostsOfVersionOneRemain`. `TestRoomsSurviveARollbackOfHostsToVersion1` is an expected failure, which first requires that problem from real processes. `make test-upgrade` runs it.
+
+**Closed in 0.6.0.** Nodes of releases before 0.5.0 are refused in the link handshake, so no such host can take a room. The problem in `status` and both tests are gone.

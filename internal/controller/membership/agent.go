@@ -306,10 +306,7 @@ func (a *Agent) updateReport() {
 
 // isTrusted reports whether a snapshot may become the node's view, if it is newer.
 func (a *Agent) isTrusted(view *protocol.View) bool {
-	if a.view != nil {
-		return !view.IsTruncated(a.view.Format)
-	}
-	return a.config.MayJoinCluster == nil || a.config.MayJoinCluster(view.Cluster)
+	return a.view != nil || a.config.MayJoinCluster == nil || a.config.MayJoinCluster(view.Cluster)
 }
 
 // acceptView installs view if it is a newer view of the node's cluster.

@@ -188,7 +188,7 @@ func (c *controllerLink) handleDelta(delta *protocol.ViewDelta) {
 	a := c.agent
 	switch {
 	case delta.Version <= a.getVersion():
-	case a.view == nil || delta.Version > a.view.Version+1 || a.view.IsTruncated(delta.Format):
+	case a.view == nil || delta.Version > a.view.Version+1:
 		c.requestView()
 	default:
 		if view, err := delta.ApplyTo(a.view.View); err != nil {

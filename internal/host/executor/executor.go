@@ -299,8 +299,7 @@ func (e *Executor) setConstructing(isConstructing bool) {
 // recordDuration gives the instance the cost of the turns of a finished batch.
 func (e *Executor) recordDuration() {
 	instance, turnCount := e.instance, time.Duration(max(e.turnCount, 1))
-	instance.isLastBatchWarm = !e.mayConstruct()
-	if instance.isLastBatchWarm {
+	if !e.mayConstruct() {
 		instance.previousTurnDuration = instance.turnDuration
 		instance.turnDuration = e.duration / turnCount
 	}

@@ -343,8 +343,6 @@ func TestFirstBatchIsTimedWithoutItsConstructorAndItsLoads(t *testing.T) {
 	duration, isTimed := f.instance.GetLastTurnDuration()
 	require.True(t, isTimed)
 	require.Equal(t, 50*time.Millisecond, duration)
-	_, isTimed = f.instance.GetLastWarmTurnDuration()
-	require.False(t, isTimed, "builds of the previous format do not time a first batch")
 }
 
 func TestOnlyABatchThatHasNotStartedCanBeWithdrawn(t *testing.T) {

@@ -27,8 +27,6 @@ type Instance struct {
 	hasRun   bool
 	// turnDuration is the mean of the last batch that constructed nothing, and previousTurnDuration of the one before.
 	turnDuration, previousTurnDuration time.Duration
-	// isLastBatchWarm says that turnDuration is that of the last batch.
-	isLastBatchWarm bool
 	// handlerDuration is the mean of the last batch without its constructors, if isLastBatchTimed is set.
 	handlerDuration  time.Duration
 	isLastBatchTimed bool
@@ -68,11 +66,6 @@ func (i *Instance) GetTurnDuration() time.Duration {
 // isTimed is false if that batch only constructed for a move, or may have waited for a child process to construct.
 func (i *Instance) GetLastTurnDuration() (duration time.Duration, isTimed bool) {
 	return i.handlerDuration, i.isLastBatchTimed
-}
-
-// GetLastWarmTurnDuration is like [Instance.GetLastTurnDuration], but isTimed is false for any batch that may have constructed the instance.
-func (i *Instance) GetLastWarmTurnDuration() (duration time.Duration, isTimed bool) {
-	return i.turnDuration, i.isLastBatchWarm
 }
 
 // HasBriefTurns reports whether the room's turns gain from sharing a worker and a commit.

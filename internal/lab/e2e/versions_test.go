@@ -23,7 +23,10 @@ const futureVersion = 99
 
 // encodeFutureHello returns the first message of a later release, which has an additional field.
 func encodeFutureHello(role protocol.Role, minVersion uint32) []byte {
-	body := wire.Append(nil, &protocol.Hello{MinVersion: minVersion, MaxVersion: futureVersion, Sender: protocol.Identity{Node: "future", Role: role}})
+	body := wire.Append(nil, &protocol.Hello{
+		MinVersion: minVersion, MaxVersion: futureVersion, LatestFormat: futureVersion,
+		Sender: protocol.Identity{Node: "future", Role: role},
+	})
 	body = append(body, "unknown field"...)
 	header := append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), byte(protocol.TypeHello))
 	return append(header, body...)
