@@ -69,6 +69,13 @@ func (o Object) ListSockets(tag string) iter.Seq2[Socket, error] {
 	return convertSequence(engine.Object(o).ListSockets(tag), func(socket engine.Socket) Socket { return Socket(socket) })
 }
 
+// ListSocketsOfSubject is like [Object.ListSockets], for the sockets whose [Socket.Subject] is subject.
+// It reads all sockets of the object.
+func (o Object) ListSocketsOfSubject(subject string) iter.Seq2[Socket, error] {
+	sockets := engine.Object(o).ListSocketsOfSubject(subject)
+	return convertSequence(sockets, func(socket engine.Socket) Socket { return Socket(socket) })
+}
+
 // Recipients narrows a broadcast. The zero value selects every socket of the object.
 type Recipients struct {
 	// Tags, unless empty, selects the sockets that have at least one of them.

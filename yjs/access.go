@@ -11,7 +11,6 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
 
 // Access is what a client may do with a document.
@@ -26,13 +25,6 @@ const (
 	ReadWrite
 	// Admin clients can also call [RevokeSubject] over HTTP.
 	Admin
-)
-
-const (
-	// revocationKeyPrefix precedes a subject. The value is the Unix time of its latest revocation.
-	revocationKeyPrefix = "x"
-	// reservedTagPrefix starts every tag that a document interprets.
-	reservedTagPrefix = "yjs:"
 )
 
 // ErrUpgradeUnfinished is the error of [RevokeSubject] while a host that ignores revocations can still join the cluster.
@@ -70,30 +62,9 @@ func (d *document) authorizeRequest(object roomd.Object, request *roomd.Request)
 	return d.options.Authorize(object, request), errForbidden, nil
 }
 
-func isTokenRevoked(object roomd.Object, request *roomd.Request) (bool, error) {
-	if request.Subject == "" {
-		return false, nil
-	}
-	value, err := object.Storage().Get(revocationKeyPrefix + request.Subject)
-	if value == nil {
-		return false, err
-	}
-	var issueTime float64
-	_ = json.Unmarshal(decodeClaims(request)["iat"], &issueTime) // A token without the claim counts as older.
-	reader := lib0.Reader{Data: value}
-	revocationTime := reader.ReadUint()
-	return issueTime < float64(revocationTime+1), reader.Err
-}
-
-func hasRevocation(object roomd.Object) (bool, error) {
-	for _, err := range object.Storage().List(roomd.Range{Prefix: revocationKeyPrefix, Limit: 1}) {
-		return true, err
-	}
-	return false, nil
-}
-
 // RevokeSubject closes the sockets that subject has on the document of object. Since providers reconnect,
 // the document then refuses the subject's tokens, except those whose claim "iat" is in a later second.
+// That holds for the document's address, also after a deletion or a restore.
 // If the sockets are too many for one turn, the next turns close the rest, whose frames are refused meanwhile.
 func RevokeSubject(object roomd.Object, subject string) error {
 	if subject == "" || len(subject) > roomd.MaxTagSize {
@@ -103,13 +74,11 @@ func RevokeSubject(object roomd.Object, subject string) error {
 	if err != nil {
 		return err
 	}
-	if format, err := object.StoredFormat(); err != nil || format < int(protocol.FormatRevocations) {
+	format, err := object.StoredFormat()
+	if err != nil || format < int(protocol.FormatRevocations) {
 		return cmp.Or(err, ErrUpgradeUnfinished)
 	}
-	if err := object.Storage().Put(revocationKeyPrefix+subject, lib0.AppendUints(nil, uint64(object.Now().Unix()))); err != nil {
-		return err
-	}
-	if err := errors.Join(d.ensureMarker(object), d.marker.saveClient(object)); err != nil { // adds revocationGuard
+	if err := d.revokeTokens(object, subject, protocol.Format(format)); err != nil {
 		return err
 	}
 	return d.closeRevokedSockets(object, subject)
@@ -134,14 +103,13 @@ func serveRevocation(object roomd.Object, request *roomd.Request, access Access)
 	return roomd.Response{Status: http.StatusNoContent}, err
 }
 
-// tagWithSubject lets an ancestor find the socket, which it never receives in an OnOpen of its own.
-func (c client) tagWithSubject() error {
-	if c.Subject() == "" || strings.HasPrefix(c.Subject(), reservedTagPrefix) {
+// tagWithSubject lets an ancestor on a host of release 0.5.0 find the socket, while such a host can still join.
+func (c client) tagWithSubject(object roomd.Object) error {
+	if c.Subject() == "" || strings.HasPrefix(c.Subject(), app.ReservedTagPrefix) {
 		return nil
 	}
-	tags, err := c.GetTags()
-	if err != nil {
+	if format, err := object.StoredFormat(); err != nil || format >= int(protocol.Format6) {
 		return err
 	}
-	return c.SetTags(append(tags, c.Subject(), app.SubjectLookupTag)...)
+	return c.addTag(app.SubjectLookupTag)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
@@ -53,35 +52,6 @@ func TestRevocationClosesSocketsAndRefusesEarlierTokens(t *testing.T) {
 	})
 }
 
-// tagCloser closes the sockets whose tag is the path of a request.
-type tagCloser struct{ project }
-
-func (tagCloser) OnRequest(room roomd.Object, request *roomd.Request) (roomd.Response, error) {
-	for socket, err := range room.ListSockets(request.Path) {
-		if err == nil {
-			err = socket.Close(yjs.CloseForbidden, "revoked")
-		}
-		if err != nil {
-			return roomd.Response{}, err
-		}
-	}
-	return roomd.Response{}, nil
-}
-
-func TestRevocationByTagClosesTheDocumentSocket(t *testing.T) {
-	closerType := *projectType
-	closerType.New = func(roomd.Object) (roomd.Handler, error) { return tagCloser{}, nil }
-	room := roomtest.New(t, &closerType)
-	connect := func(subject string) *roomtest.Client {
-		return room.ConnectWith(roomd.Request{Path: "a", Subject: subject})
-	}
-	silent, synced, other := connect("bob"), syncProvider(t, connect("bob"), yWebsocket), connect("yjs:y")
-	synced.sendUpdate(encodeInsertion(2, 0, "text"))
-	assert.Empty(t, other.Receive(), "a subject must not become one of the document's own tags")
-	room.SendRequest(roomd.Request{Path: "bob"})
-	assert.Equal(t, []bool{false, false, true}, []bool{silent.IsOpen(), synced.IsOpen(), other.IsOpen()})
-}
-
 func TestRevocationFailsUntilEveryHostEnforcesIt(t *testing.T) {
 	application, err := roomd.NewApplication(documentType)
 	require.NoError(t, err)
@@ -100,19 +70,16 @@ func TestRevocationFailsUntilEveryHostEnforcesIt(t *testing.T) {
 }
 
 func TestPreviousReleaseCannotReadMarkerOfDocumentWithRevocation(t *testing.T) {
-	w := newWorkspace(t, yjs.Options{}, 0)
-	w.postUpdate(encodeInsertion(1, 0, "text"))
-	original := fetchCopy(w.Room)
-	w.runTurn(func(document roomd.Object) {
-		require.NoError(t, yjs.RevokeSubject(document, "bob"))
-		value, err := document.Storage().Get("m")
-		require.NoError(t, err)
-		reader := lib0.Reader{Data: value}
-		reader.ReadUint()
-		assert.Error(t, reader.Err)
-	})
-	w.Crash()
-	assert.Equal(t, original, fetchCopy(w.Room))
+	host := newDocumentHost(t, documentType, "")
+	host.Format = protocol.FormatEpochPrefixes
+	host.createCopy(1)
+	original := host.fetchCopy()
+	host.revokeSubject("bob")
+	reader := lib0.Reader{Data: host.Store.Load(protocol.KeyRange{Start: []byte("odm"), End: []byte("odn"), MaxBytes: 1}).Entries[0].Value}
+	reader.ReadUint()
+	assert.Error(t, reader.Err)
+	host.CrashRoom()
+	assert.Equal(t, original, host.fetchCopy())
 }
 
 func TestRefusedHocuspocusClientCreatesNoDocument(t *testing.T) {
@@ -148,30 +115,4 @@ func TestUnverifiedTokenIsNotConfirmed(t *testing.T) {
 	socket.Send(roomd.Binary(hocuspocus.Encode(message.Token, []byte("forged"))))
 	require.Empty(t, socket.Receive())
 	assert.Equal(t, roomd.CloseTryAgainLater, socket.CloseStatus().Code)
-}
-
-// See journal/bugs/yjs-subject-receives-root-tag-broadcasts.md.
-func TestSubjectOfASocketOfAnEarlierReleaseDoesNotMatchTheTagOfABroadcast(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the viewer received the root's broadcast") {
-		return
-	}
-	w := newWorkspace(t, yjs.Options{}, 0)
-	viewer := syncProvider(t, w.ConnectWith(roomd.Request{Path: "test", Subject: "staff"}), yWebsocket)
-	w.runTurn(func(document roomd.Object) {
-		for socket, err := range document.ListSockets("staff") {
-			require.NoError(t, err)
-			tags, err := socket.GetTags()
-			require.NoError(t, err)
-			// 0.4.0 stored the same tags without SubjectLookupTag.
-			require.NoError(t, socket.SetTags(slices.DeleteFunc(slices.Clone(tags), func(tag string) bool { return tag == app.SubjectLookupTag })...))
-		}
-	})
-	w.Crash()
-	viewer.sendUpdate(encodeInsertion(1, 0, "text"))
-	w.runTurn(func(document roomd.Object) {
-		root, err := document.GetParent()
-		require.NoError(t, err)
-		require.NoError(t, root.BroadcastTo(roomd.Recipients{Tags: []string{"staff"}}, roomd.Text("confidential")))
-	})
-	assert.Empty(t, viewer.Receive(), "the viewer received the root's broadcast")
 }

@@ -58,6 +58,9 @@ func newDocument(object roomd.Object, options Options) (d *document, err error) 
 	if d.marker, err = loadMarker(object, d.store); err != nil {
 		return nil, err
 	}
+	if err = copyStoredRevocations(object); err != nil {
+		return nil, err
+	}
 	if d.pendingRevocations, err = loadPendingRevocations(object); err != nil {
 		return nil, err
 	}

@@ -45,12 +45,9 @@ func (d *document) closeRevokedSockets(object roomd.Object, subject string) erro
 		return err
 	}
 	batchSize := 0
-	for socket, err := range object.ListSockets("") {
+	for socket, err := range object.ListSocketsOfSubject(subject) {
 		if err != nil {
 			return err
-		}
-		if socket.Subject() != subject {
-			continue
 		}
 		if batchSize >= maxCloseBatchSize {
 			d.pendingRevocations[subject] = true

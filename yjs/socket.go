@@ -39,7 +39,7 @@ func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roo
 	if d.pendingRevocations[c.Subject()] {
 		return errRevocationPending
 	}
-	return errors.Join(c.setPhase(phaseOpen), c.tagWithSubject())
+	return errors.Join(c.setPhase(phaseOpen), c.tagWithSubject(object))
 }
 
 // refuseOpen rolls the turn back, with what the ancestors' OnChildOpen did.

@@ -87,6 +87,7 @@ func NewChildType(options Options) *roomd.Type {
 		Departure: encodeDeparture,
 	}
 	documentType.Internal.NeedsDeletionRecords = true
+	documentType.Internal.HasSubjectTags = true
 	if !options.KeepDeleted {
 		documentType.HasDeletedData = docstore.HasGarbage
 	}

@@ -63,9 +63,9 @@ const DeletionKeyPrefix = "a\x01"
 func IsDeletionKey(key []byte) bool { return bytes.HasPrefix(key, []byte(DeletionKeyPrefix)) }
 
 // IsVisitKey reports whether a room can have key merely because clients have opened it and left:
-// whether it is the record of the room, of the root, of a deletion or of a session, or the timer of a session's expiry.
+// whether it is the record of the room, of the root, of a deletion, a revocation or a session, or the timer of a session's expiry.
 func IsVisitKey(key []byte) bool {
 	const timerKindIndex, sessionExpiryKind = 9, 2
-	return string(key) == "a" || string(key) == RootRecordKey || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
+	return IsRevocationKey(key) || string(key) == "a" || string(key) == RootRecordKey || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
 		len(key) > timerKindIndex && key[0] == 'b' && key[timerKindIndex] == sessionExpiryKind
 }

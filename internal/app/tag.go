@@ -1,5 +1,9 @@
 package app
 
-// SubjectLookupTag marks a socket that a built-in room type has tagged with its subject, so that ancestors can list it.
-// No broadcast matches that subject's tag, because a user may have chosen a name that equals a tag of the application.
-const SubjectLookupTag = "yjs:lookup"
+const (
+	// ReservedTagPrefix starts every tag that a Yjs document interprets.
+	ReservedTagPrefix = "yjs:"
+	// SubjectLookupTag marks a socket whose stored tags include its subject only for hosts of release 0.5.0.
+	// The engine's subject_tag.go has the rules.
+	SubjectLookupTag = ReservedTagPrefix + "lookup"
+)

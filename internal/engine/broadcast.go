@@ -36,6 +36,7 @@ func (o Object) BroadcastTo(recipients Recipients, frame Frame) error {
 		}
 		output.Socket = except.state.address.SocketKey
 	}
+	o.state.room.markSubjectTags(recipients.Tags...)
 	for _, tag := range recipients.Tags {
 		output.Tags = append(output.Tags, getScopedTag(o.state.prefix, tag))
 	}
@@ -52,7 +53,11 @@ func (o Object) ListSockets(tag string) iter.Seq2[Socket, error] {
 			yield(Socket{}, err)
 			return
 		}
+		o.state.room.markSubjectTags(tag)
 		for socket := range o.state.scanVisibleSockets(tag) {
+			if socket.record.isSubjectTag(tag) {
+				continue
+			}
 			if !yield(socket.newHandle(), nil) {
 				return
 			}
@@ -123,7 +128,7 @@ func (s *socketState) publishTags() {
 		s.room.putKey(scopedTag+s.address.toKey(), "")
 	}
 	if slices.Contains(s.record.tags, app.SubjectLookupTag) {
-		scopedTags = s.listScopedTags(slices.DeleteFunc(slices.Clone(s.record.tags), func(tag string) bool { return tag == s.record.subject }))
+		scopedTags = s.listScopedTags(s.record.listVisibleTags())
 	}
 	if slices.Contains(s.record.tags, protocol.DeferredFrameTag) {
 		scopedTags = append(scopedTags, protocol.DeferredFrameTag) // The gateway interprets this tag, and knows no scopes.

@@ -57,6 +57,8 @@ type decodedState struct {
 	instanceSize int
 	// taskOwners is nil, or has every stored task and possibly some that have finished since.
 	taskOwners []taskOwner
+	// hasMarkedSubjectTags says that markSubjectTags has read the sockets.
+	hasMarkedSubjectTags bool
 }
 
 func newRoom(definition *rootType, config app.RoomConfig) *room {

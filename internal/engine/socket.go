@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/mabrook-studio/roomd/internal/app/keycache"
@@ -128,7 +127,7 @@ func (s Socket) GetTags() ([]string, error) {
 	if err := s.checkHandle(); err != nil {
 		return nil, err
 	}
-	return slices.Clone(s.state.record.tags), nil
+	return s.state.record.listVisibleTags(), nil
 }
 
 func (s Socket) SetTags(tags ...string) error {
@@ -136,7 +135,7 @@ func (s Socket) SetTags(tags ...string) error {
 		return err
 	}
 	s.state.unindexTags()
-	s.state.record.tags = slices.Compact(slices.Sorted(slices.Values(tags)))
+	s.state.record.setVisibleTags(tags)
 	s.state.saveRecord()
 	s.state.publishTags()
 	return s.state.room.turn.checkSize()

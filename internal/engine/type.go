@@ -41,6 +41,8 @@ type Handler interface {
 
 // TypeOptions holds the settings of a [Type] that only the packages of this module use.
 type TypeOptions struct {
+	// HasSubjectTags says that the type's sockets can have their subject as a stored tag: see subject_tag.go.
+	HasSubjectTags bool
 	// NeedsDeletionRecords makes the rooms that can have an object of the type record their deletions: see deletion_record.go.
 	NeedsDeletionRecords bool
 }

@@ -6,12 +6,17 @@
 
 **Cause.** Documents tag each socket with its subject, in the application's namespace. A name that a user chooses must not select what that user receives.
 
-**Fix.** The tag stays in the room's index, and is no longer sent to the gateway, which matches broadcasts. A reserved tag marks such sockets.
-A prefix was rejected: a root that closes a user's sockets with `ListSockets(subject)`, as documented, would silently close none.
+**First fix.** The tag stayed in the room's index, and was no longer sent to the gateway, which matches broadcasts. A prefix was rejected,
+because a root that closed a user's sockets with `ListSockets(subject)` would silently close none. That left the leak in place:
+`ListSockets("staff")` still returned the viewer, and the changelog recommended that call.
 
-**Remaining.** `ListSockets` returns both kinds of socket for such a tag. Sockets that 697cb97 opened match until they reconnect.
+**Fix.** A subject is no tag. `ListSocketsOfSubject` reads the subject in each socket's record, and so also finds sockets that are not a document's.
+Below stored format 6, a socket still stores the tag for hosts of 0.5.0, and the engine hides it from `ListSockets`, `GetTags` and gateways.
 
-**Cost.** One more tag per socket with a subject. A root that sent to a user's documents with `BroadcastTo` must use `ListSockets`.
+Sockets that 0.4.0 opened lack the mark of such a tag. Closing them when their document loads was rejected, because a root can broadcast without loading
+any child. Below format 6, the first selection by a tag in an activation instead reads the room's sockets, and marks those. None of them closes.
 
-**Tests.** `TestSubjectDoesNotMatchTheTagOfABroadcast`.
-`TestSubjectOfASocketOfAnEarlierReleaseDoesNotMatchTheTagOfABroadcast` is expected to fail.
+**Cost.** A root that called `ListSockets(subject)` must call `ListSocketsOfSubject`, which reads all of the object's sockets.
+From format 6 on, a socket with a subject has two tags fewer.
+
+**Tests.** `TestSubjectSelectsNoSocketByTag`, `TestRootClosesTheDocumentSocketsOfASubject`.

@@ -408,6 +408,30 @@ test("a page can read the refusal of an expired query token", async () => {
   assert.equal((await fetch(url, { method: "POST", headers })).status, 403);
 });
 
+test("a revoked token stays refused after an import, a DELETE and the delete command", async (t) => {
+  const name = randomUUID();
+  const [room, exportPath] = [`yjs/${name}`, join(cluster.directory, `${name}.export`)];
+  const token = signToken({ sub: "bob" });
+  const author = openClient(t, "Hocuspocus", name);
+  author.text.insert(0, "confidential");
+  await waitUntil(async () => (await fetchText(name)) === "confidential");
+  author.provider.destroy();
+  await cluster.runAdmin("export", room, exportPath);
+  await fetch(`${getHttpUrl(name)}?revoke=bob&token=${signToken({ sub: "ada", role: "admin" })}`, { method: "POST" });
+  for (const replaceDocument of [
+    () => cluster.runAdmin("import", room, exportPath, "--overwrite"),
+    () => fetch(getHttpUrl(name), { method: "DELETE" }),
+    () => cluster.runAdmin("delete", room),
+    () => cluster.runAdmin("import", room, exportPath, "--overwrite"),
+  ]) {
+    await replaceDocument();
+    const bob = openClient(t, "y-websocket", name, { token });
+    await waitUntil(() => bob.closeCodes.includes(4403) || bob.provider.synced);
+    assert.equal(bob.provider.synced, false);
+  }
+  assert.equal(await fetchText(name), "confidential");
+});
+
 test("a viewer's token gets a synced provider after concurrent writes to one key", async (t) => {
   for (const doc of [new Y.Doc(), new Y.Doc()]) {
     doc.getMap("map").set("key", doc.clientID);

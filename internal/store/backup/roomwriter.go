@@ -215,7 +215,7 @@ func isSessionKey(key []byte) bool { return bytes.HasPrefix(key, []byte(app.Sess
 func buildBatch(header *protocol.RoomHeader, part *protocol.RoomPart) protocol.Batch {
 	batch := protocol.Batch{ResetTakeovers: true}
 	if part.Index == 0 && header.CommitSeq > 0 {
-		batch.Writes = append(batch.Writes, contentDeletion)
+		batch.Writes = append(batch.Writes, replacedContentDeletions...)
 	}
 	for _, entry := range part.Page.Entries {
 		if !isSessionKey(entry.Key) {
@@ -254,4 +254,10 @@ func endStreams(current, saved []protocol.StreamState) []protocol.StreamState {
 		state.ID, state.Ended, state.TrimmedSeq = max(state.ID, stream.ID), false, protocol.RevokedSeq
 	}
 	return states
+}
+
+// replacedContentDeletions is like contentDeletion, and keeps the room's revocations.
+var replacedContentDeletions = []protocol.Write{
+	{Kind: protocol.WriteDeleteRange, Value: []byte(app.RevocationKeyPrefix)},
+	{Kind: protocol.WriteDeleteRange, Key: []byte(app.RevocationKeyEnd), Value: contentDeletion.Value},
 }

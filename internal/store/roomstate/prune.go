@@ -122,7 +122,7 @@ func (s *pruneSearch) examineRoom(room protocol.RoomID, tombstone *protocol.Tomb
 	prefix := newValueSpace(s.shard, room).encodeKey(nil)
 	for isValid := s.seekKey(prefix); isValid && bytes.HasPrefix(s.iterator.Key(), prefix); isValid = s.iterator.Next() {
 		key := s.iterator.Key()[len(prefix):]
-		if !app.IsVisitKey(key) || s.keepsDeletions && app.IsDeletionKey(key) {
+		if !app.IsVisitKey(key) || app.IsRevocationKey(key) || s.keepsDeletions && app.IsDeletionKey(key) {
 			return nil
 		}
 		prune.Batch.Writes = append(prune.Batch.Writes, protocol.Write{Kind: protocol.WriteDelete, Key: bytes.Clone(key)})
