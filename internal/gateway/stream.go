@@ -213,13 +213,6 @@ func (st *stream) releaseEvents(count int) {
 	}
 }
 
-// canSendEvent also holds events back while the room produces output faster than this gateway can
-// write it, which would otherwise close sockets that do read. The event that ends a pause needs no credit.
-func (st *stream) canSendEvent() bool {
-	return st.host != nil && st.hasEventInWindow(st.host.getStreamWindowBytes(st.shard)) && !st.hasSentFinalEvent() && !st.reordering.isRecalling &&
-		!st.isBlockedByLink() && !st.isRoundLate() && (st.creditBalance.CanSend(st.worker.loop.Now()) || st.handoff.IsAwaitingAnswer && st.sentCount == 0)
-}
-
 func (st *stream) scheduleAck(delay time.Duration) {
 	if st.acks.lowerDeadline(st.worker.loop.Now().Add(delay)) {
 		st.markBusy()
