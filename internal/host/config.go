@@ -65,8 +65,8 @@ type Config struct {
 	// SetIsolatedRooms tells Application which rooms must not run in this process, and
 	// whether each is confirmed. It may be nil.
 	SetIsolatedRooms func(isConfirmed map[protocol.RoomID]bool)
-	// SetRecentSuspects precedes each call of SetIsolatedRooms. It names the rooms for which
-	// [protocol.IsolatedRoom.IsRecentSuspect] is true. It may be nil.
+	// SetRecentSuspects precedes each call of SetIsolatedRooms. It names the rooms with
+	// [protocol.EvidenceRecentTurn]. It may be nil.
 	SetRecentSuspects func(isRecentSuspect map[protocol.RoomID]bool)
 	// RecordHeartbeat shows the host's monitor that the loop runs, and under which incarnation. It may be nil.
 	RecordHeartbeat func(protocol.Incarnation)

@@ -60,7 +60,7 @@ func (c *containment) applyView(view *protocol.View) {
 	isConfirmed := make(map[protocol.RoomID]bool)
 	isRecentSuspect := make(map[protocol.RoomID]bool)
 	for _, entry := range view.IsolatedRooms {
-		if entry.IsRecentSuspect() && c.unlistedCauses[entry.Room] == "" {
+		if entry.GetEvidence() == protocol.EvidenceRecentTurn && c.unlistedCauses[entry.Room] == "" {
 			isRecentSuspect[entry.Room] = true
 		}
 		isConfirmed[entry.Room] = entry.IsConfirmed

@@ -16,9 +16,26 @@ func init() { registerMessage[CrashEvidence]() }
 // MaxIsolatedRooms bounds [View.IsolatedRooms].
 const MaxIsolatedRooms = 4096
 
-// RecentSuspectCausePrefix begins the cause of a suspect that was not running when its host failed, but had run shortly before.
-// Hosts of all releases must agree on this text.
-const RecentSuspectCausePrefix = "it was among the last to run before host "
+// Evidence is the kind of evidence against an isolated room.
+type Evidence uint8
+
+const (
+	// EvidenceRunning makes a suspect of a room whose code was running, or had allocated much, when its host failed.
+	EvidenceRunning Evidence = iota
+	// EvidenceRecentTurn makes a suspect of a room that was idle when its host failed, but had run shortly before.
+	EvidenceRecentTurn
+	// EvidenceConfirmed says that the room caused the failure.
+	EvidenceConfirmed
+)
+
+// recentTurnPrefix encodes EvidenceRecentTurn in [IsolatedRoom.Cause]. Stored views and the
+// messages of 0.5.0 have no other field for it, so this text must not change.
+const recentTurnPrefix = "it was among the last to run before host "
+
+// DescribeRecentTurn returns the cause of a room with [EvidenceRecentTurn]. failure completes "host HOST ...".
+func DescribeRecentTurn(host NodeID, failure string) string {
+	return recentTurnPrefix + string(host) + " " + failure
+}
 
 // IsolatedRoom is a room whose code every host runs in a child process.
 type IsolatedRoom struct {
@@ -31,9 +48,16 @@ type IsolatedRoom struct {
 	Time int64
 }
 
-// IsRecentSuspect reports whether the only evidence against the room is that it ran shortly before a host failed.
-func (r *IsolatedRoom) IsRecentSuspect() bool {
-	return !r.IsConfirmed && strings.HasPrefix(r.Cause, RecentSuspectCausePrefix)
+// GetEvidence returns the kind of evidence that r.Cause describes.
+func (r *IsolatedRoom) GetEvidence() Evidence {
+	switch {
+	case r.IsConfirmed:
+		return EvidenceConfirmed
+	case strings.HasPrefix(r.Cause, recentTurnPrefix):
+		return EvidenceRecentTurn
+	default:
+		return EvidenceRunning
+	}
 }
 
 func (r *IsolatedRoom) VisitFields(c *wire.Codec) {

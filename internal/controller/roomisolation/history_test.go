@@ -36,7 +36,7 @@ func TestOnlyRoomsOfTwoUnexplainedFailuresAreSuspected(t *testing.T) {
 		history.pruneFailures(test.isolated, now)
 		suspects := history.addFailure(&protocol.CrashEvidence{
 			Host: test.secondHost, Rooms: first.Rooms, RecentRooms: []protocol.RoomID{"a/turn", "a/second", "a/both"},
-			RecentCause: protocol.RecentSuspectCausePrefix,
+			RecentCause: protocol.DescribeRecentTurn("host-1", "exited"),
 		}, test.isolated, now)
 		if !test.expectsSuspect {
 			require.Empty(t, suspects, name)
@@ -44,7 +44,7 @@ func TestOnlyRoomsOfTwoUnexplainedFailuresAreSuspected(t *testing.T) {
 		}
 		require.Len(t, suspects, 1, name)
 		require.Equal(t, protocol.RoomID("a/both"), suspects[0].Room, name)
-		require.True(t, suspects[0].IsRecentSuspect(), name)
+		require.Equal(t, protocol.EvidenceRecentTurn, suspects[0].GetEvidence(), name)
 	}
 }
 

@@ -127,7 +127,7 @@ func (a *analyzer) listSuspectsWithoutReport(failure string) []protocol.Isolated
 func (a *analyzer) recordRecentRooms(failure string) {
 	recent := a.listRecentRooms()
 	a.recentRooms = recent[:min(len(recent), protocol.MaxIsolatedRooms)]
-	a.recentCause = fmt.Sprintf("%s%s %s", protocol.RecentSuspectCausePrefix, a.host, failure)
+	a.recentCause = protocol.DescribeRecentTurn(a.host, failure)
 }
 
 // addRecentSuspects is the default for a failure that names no room: an exit, a lack of memory, or a crash on a goroutine

@@ -154,7 +154,7 @@ func TestExitAndMemoryLimitSuspectTheRoomsThatRanLastOnlyOutsideTurns(t *testing
 			a.addSample(time.Now(), evidence.Heartbeat{}, memoryLimit+1), a.analyzeExit(evidence.Crash{Cause: "exit status 3"}),
 		} {
 			require.Len(t, suspects, 1)
-			require.Equal(t, inTurn == nil, suspects[0].IsRecentSuspect())
+			require.Equal(t, inTurn == nil, suspects[0].GetEvidence() == protocol.EvidenceRecentTurn)
 		}
 	}
 }

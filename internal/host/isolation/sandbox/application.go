@@ -75,7 +75,7 @@ func (a *Application) SetIsolatedRooms(isConfirmed map[protocol.RoomID]bool) {
 	a.isolation.Store(&isConfirmed)
 }
 
-// SetRecentSuspects names the suspects for which [protocol.IsolatedRoom.IsRecentSuspect] is true.
+// SetRecentSuspects names the suspects with [protocol.EvidenceRecentTurn].
 // It must precede the call of SetIsolatedRooms that isolates them, and it retains the map.
 func (a *Application) SetRecentSuspects(isRecentSuspect map[protocol.RoomID]bool) {
 	a.recentSuspects.Store(&isRecentSuspect)
