@@ -62,8 +62,8 @@ type Loop struct {
 	hasBacklog bool
 
 	// The last wait lasted from waitStart to iterationStart.
-	waitStart, iterationStart env.Instant
-	lastYieldTime             env.Instant
+	waitStart, iterationStart     env.Instant
+	lastYieldTime, threadWakeTime env.Instant
 	// These are moving averages: of the fraction of the time in iterations, and of the waits per second that end with work.
 	utilization, activityRate float64
 	busyTime                  atomic.Int64

@@ -94,9 +94,8 @@ func (p *poller) parkForEvents(timeout time.Duration) []readiness {
 		count = p.pollEvents()
 		return count > 0
 	}
-	// Go's timers can be a millisecond late.
-	if timeout > time.Millisecond {
-		p.parker.waitUntil(hasEvents, timeout-time.Millisecond)
+	if timeout > minParkingTime {
+		p.parker.waitUntil(hasEvents, timeout-minParkingTime)
 	} else if !hasEvents() && timeout > 0 {
 		request, remainder := unix.PollFd{Fd: int32(p.fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(timeout))
 		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&remainder)), 0, 0, 0)

@@ -15,10 +15,20 @@ import (
 // keeps its Go processor. The runtime takes that away at the end of a 10 ms time slice, and its monitor thread then
 // polls about 60 times. An active loop therefore blocks, but yields before that end, and only an idle
 // loop parks. See journal/wake-ups.md.
+//
+// Go's timers need a thread that waits in Go's poller. That thread may be the one that resumes a parked loop, and the
+// runtime replaces it only when a goroutine is started, readied or preempted. An active loop causes none of those,
+// so it wakes a replacement itself. Otherwise a time.Sleep elsewhere in the process would last until the loop parks.
 const (
 	// The sum of yieldInterval and maxBlockingTime is below Go's time slice.
 	yieldInterval   = time.Millisecond
 	maxBlockingTime = 8 * time.Millisecond
+	// A loop wakes a thread for Go's timers if it has not parked for firstThreadWakeDelay. It repeats
+	// that after each threadWakeInterval, because a callback that blocks can also resume on the poller's thread.
+	firstThreadWakeDelay = 4 * time.Millisecond
+	threadWakeInterval   = 100 * time.Millisecond
+	// minParkingTime is the timeout up to which a loop does not park, because Go's timers can be that late.
+	minParkingTime = time.Millisecond
 	// minActiveRate is the number of waits per second that must end with work for a loop to count as active.
 	minActiveRate = 60
 	// maxPeriod is the least time between the starts of two iterations at full CPU pressure. A loop that wakes
@@ -32,6 +42,12 @@ const (
 //go:linkname yieldLocally runtime.goyield
 func yieldLocally()
 
+// wakeThread starts a thread for an idle Go processor, which then waits in Go's poller unless another thread does.
+// The runtime keeps this symbol available too.
+//
+//go:linkname wakeThread runtime.wakep
+func wakeThread()
+
 // waitForWork blocks until there is something to do, queues the ready descriptors, and returns the posted callbacks.
 func (l *Loop) waitForWork() (posted []func()) {
 	previousStart := l.iterationStart
@@ -44,12 +60,16 @@ func (l *Loop) waitForWork() (posted []func()) {
 	l.mutex.Unlock()
 
 	var events []readiness
-	if l.activityRate >= minActiveRate {
+	isActive := l.activityRate >= minActiveRate
+	if isActive {
 		events = l.poller.waitForEvents(min(timeout, maxBlockingTime))
 	} else {
 		events = l.poller.parkForEvents(timeout)
 	}
 	l.iterationStart = l.Now()
+	if !isActive && timeout > minParkingTime {
+		l.threadWakeTime = l.iterationStart.Add(firstThreadWakeDelay)
+	}
 	l.queueEvents(events)
 	l.readBatcher.queueDueReads()
 
@@ -60,11 +80,20 @@ func (l *Loop) waitForWork() (posted []func()) {
 
 	activeCount := time.Duration(min(len(events)+len(posted), 1))
 	l.activityRate = updateAverage(l.activityRate, activeCount*time.Second, l.iterationStart.Sub(previousStart))
+	l.yieldToRuntime()
+	return posted
+}
+
+// yieldToRuntime keeps other goroutines and Go's timers running beside a loop that does not park.
+func (l *Loop) yieldToRuntime() {
 	if l.iterationStart.Sub(l.lastYieldTime) >= yieldInterval {
 		l.lastYieldTime = l.iterationStart
 		yieldLocally()
 	}
-	return posted
+	if l.iterationStart >= l.threadWakeTime {
+		l.threadWakeTime = l.iterationStart.Add(threadWakeInterval)
+		wakeThread()
+	}
 }
 
 // finishIteration returns the iteration's duration.

@@ -22,7 +22,10 @@ import (
 
 const (
 	// eventTimeout is how long an event may continue after the load.
-	eventTimeout       = time.Minute
+	eventTimeout = time.Minute
+	// maxEventLateness is how late an event may start or a fault may end. A later one fails the run,
+	// whose figures would describe another schedule.
+	maxEventLateness   = time.Second
 	maxConcurrentMoves = 64
 )
 
@@ -96,7 +99,7 @@ func (s *schedule) runEvents(ctx context.Context, origin time.Time) []eventResul
 				err = s.performEvent(ctx, event)
 			}
 			result.End = time.Since(origin)
-			if err != nil {
+			if err = cmp.Or(err, checkLateness("started", result.Start-event.At)); err != nil {
 				result.Error = err.Error()
 			}
 			results[index] = result
@@ -105,6 +108,13 @@ func (s *schedule) runEvents(ctx context.Context, origin time.Time) []eventResul
 	group.Wait()
 	slices.SortFunc(results, func(a, b eventResult) int { return cmp.Compare(a.Start, b.Start) })
 	return results
+}
+
+func checkLateness(verb string, lateness time.Duration) error {
+	if lateness > maxEventLateness {
+		return fmt.Errorf("it %s %v after its scheduled time; the limit is %v", verb, lateness.Round(time.Millisecond), maxEventLateness)
+	}
+	return nil
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
@@ -158,10 +168,12 @@ func injectFault(ctx context.Context, event workload.Event, begin, end func(id s
 	if err := begin(event.Node); err != nil || event.Duration == 0 {
 		return err
 	}
-	if err := sleepUntil(ctx, time.Now().Add(event.Duration)); err != nil {
+	endTime := time.Now().Add(event.Duration)
+	if err := sleepUntil(ctx, endTime); err != nil {
 		return err
 	}
-	return end(event.Node)
+	lateness := time.Since(endTime)
+	return cmp.Or(end(event.Node), checkLateness("ended", lateness))
 }
 
 // deployHosts starts one deploy after another until the event's duration has passed.
