@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,26 +10,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
-
-func TestRoomCloseThatCrossesTheClientsCloseDiffersFromTheEcho(t *testing.T) {
-	if knownissue.ExpectFailure(t, `the close status equals the echo`) {
-		return
-	}
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	alice.Conn().SetReadPaused(true)
-	a.sendOutputs(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: protocol.CloseNormal})
-	c.RunFor(settleTime)
-	require.True(t, alice.isOpen)
-
-	alice.sendText("edit")
-	alice.Close(protocol.CloseNormal, "")
-	alice.Conn().SetReadPaused(false)
-	c.waitUntil(alice.isClosed)
-	require.NotContains(t, a.describeEvents(), "edit")
-	require.False(t, alice.code == protocol.CloseNormal && alice.reason == "", "the close status equals the echo, but the edit was discarded")
-}
 
 func TestSocketSurvivesTheLossOfALargeReplyThatPrecedesAnEdit(t *testing.T) {
 	if knownissue.ExpectFailure(t, closePayloadLost.reason) {
@@ -56,34 +35,6 @@ func TestSocketSurvivesTheLossOfALargeReplyThatPrecedesAnEdit(t *testing.T) {
 		require.False(t, q.client.isClosed(), q.client.reason)
 	}
 	require.Subset(t, q.client.messages, []string{"mnew large", "msaved"})
-}
-
-// journal/bugs/fin-discards-a-withheld-room-close.md
-func TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose(t *testing.T) {
-	for name, isHalfClosed := range map[string]bool{"without FIN": false, "with FIN": true} {
-		t.Run(name, func(t *testing.T) {
-			if isHalfClosed && knownissue.ExpectFailure(t, `the client got 0 messages and the code 1006`) {
-				return
-			}
-			c := startCluster(t, Config{})
-			alice := c.openSocket(testRoom)
-			a := c.host.getLastAttachment()
-			alice.Conn().SetReadPaused(true)
-			reply := strings.Repeat("x", 1<<20)
-			a.sendBlob(a.getSocket(0), []byte(reply))
-			a.sendOutputs(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 4001})
-			c.RunFor(settleTime)
-			alice.Close(protocol.CloseNormal, "")
-			if isHalfClosed {
-				alice.Conn().(interface{ CloseWrite() }).CloseWrite()
-			}
-			c.RunFor(settleTime)
-			alice.Conn().SetReadPaused(false)
-			c.waitUntil(alice.isClosed)
-			require.True(t, slices.Equal(alice.messages, []string{reply}) && alice.code == 4001,
-				"the client got %d messages and the code %d", len(alice.messages), alice.code)
-		})
-	}
 }
 
 // journal/bugs/yjs-upgrade-drops-interrupted-upload.md

@@ -9,9 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
 // newFailure returns the close that follows a failed handler of the frame at eventIndex.
@@ -65,7 +63,10 @@ func TestHandlerFailureDoesNotHideALostReply(t *testing.T) {
 }
 
 func TestApplicationReasonIsNotTakenForAFrameNumber(t *testing.T) {
-	for reason, expected := range map[string]string{"frame 7: no such shape": "room: frame 7: no such shape", "frame is locked": "frame is locked"} {
+	for reason, expected := range map[string]string{
+		"frame 7: no such shape": "room: frame 7: no such shape", "frame is locked": "frame is locked",
+		"fra\xffme 7:": "room: frame 7:",
+	} {
 		c := startCluster(t, Config{})
 		alice := c.openSession("")
 		a := c.host.getLastAttachment()
@@ -73,43 +74,6 @@ func TestApplicationReasonIsNotTakenForAFrameNumber(t *testing.T) {
 		c.expectClose(alice, protocol.CloseHandlerFailed, "")
 		assert.Equal(t, expected, alice.reason)
 	}
-}
-
-func TestRoomCloseConfirmsNoDiscardedFrame(t *testing.T) {
-	for name, test := range map[string]struct {
-		frameCount                         int
-		clientCode, roomCode, expectedCode protocol.CloseCode
-	}{
-		"equal to the echo":              {1, 1000, 1000, 1013},
-		"application code":               {1, 4000, 4000, 1013},
-		"Close frame in the backlog":     {50, 1000, 1000, 1013},
-		"equal to the code of a drain":   {1, 0, 1012, 1013},
-		"code of a drain without frames": {0, 0, 1012, 1012},
-		"different from the echo":        {50, 1000, 4000, 4000},
-		"client has not closed":          {50, 0, 1000, 1000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, Config{})
-			alice := c.openSocket(testRoom)
-			a := c.grantCredit(100, 1)
-			c.host.isHolding = true
-			input := encodeFrames(4, test.frameCount)
-			if test.clientCode != 0 {
-				input = websocket.AppendMaskedFrame(input, websocket.OpClose, true, 1, websocket.EncodeClose(test.clientCode, ""))
-			}
-			alice.Conn().Write(input)
-			c.RunFor(settleTime)
-			a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: test.roomCode})
-			c.expectClose(alice, test.expectedCode, "")
-		})
-	}
-}
-
-func TestEchoRepeatsTheReasonOfTheClient(t *testing.T) {
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	alice.Close(protocol.CloseNormal, "client done")
-	c.expectClose(alice, protocol.CloseNormal, "client done")
 }
 
 func TestEchoConfirmsNoHandledFrameThatFailsInItsReplay(t *testing.T) {
@@ -221,153 +185,4 @@ func TestTypeIsNotUnknownToAClientWhoseEventAHostMayHaveRun(t *testing.T) {
 			}), "the room must close the socket that it may have accepted")
 		})
 	}
-}
-
-func TestRoomCloseBehindOutputConfirmsNoLaterFrame(t *testing.T) {
-	for name, test := range map[string]struct {
-		frameCount               int
-		clientCode, expectedCode protocol.CloseCode
-	}{
-		"equal to the echo":       {1, 1000, 1013},
-		"different from the echo": {1, 4000, 1000},
-		"no discarded frame":      {0, 1000, 1000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, Config{})
-			alice := c.openSocket(testRoom)
-			a := c.host.getLastAttachment()
-			alice.Conn().SetReadPaused(true)
-			a.sendOutputs(newSend(a.getSocket(0), string(make([]byte, 1<<20))), protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
-			c.RunFor(5 * time.Second)
-			alice.Conn().Write(encodeFrames(4, test.frameCount))
-			alice.Close(test.clientCode, "")
-			c.RunFor(settleTime)
-			alice.Conn().SetReadPaused(false)
-			c.expectClose(alice, test.expectedCode, "")
-		})
-	}
-}
-
-func TestRoomCloseWaitsForTheInputThatBackpressureHasLeftUnread(t *testing.T) {
-	for name, test := range map[string]struct {
-		isClosing, isReading bool
-		expectedCode         protocol.CloseCode
-	}{
-		"client has closed":    {true, true, 1013},
-		"client is silent":     {false, true, 1000},
-		"client does not read": {false, false, 1000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, Config{})
-			alice := c.openSocket(testRoom)
-			a := c.host.getLastAttachment()
-			c.host.isHolding = true
-			alice.Conn().Write(encodeFrames(10_000, 200))
-			if test.isClosing {
-				alice.Close(1000, "")
-			}
-			c.RunFor(settleTime)
-			alice.Conn().SetReadPaused(!test.isReading)
-			a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
-			c.RunFor(500 * time.Millisecond)
-			require.Equal(t, test.isReading, alice.isClosed())
-			c.RunFor(time.Second)
-			require.Zero(t, c.gateway.connectionCount.Load())
-			alice.Conn().SetReadPaused(false)
-			c.expectClose(alice, test.expectedCode, "")
-		})
-	}
-}
-
-func TestRoomCloseWaitsForTheInputOfASocketThatIsNotPaused(t *testing.T) {
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	c.host.isHolding = true
-	alice.Conn().Write(encodeFrames(10_000, 200))
-	c.RunFor(settleTime)
-	var s *socket
-	for _, w := range c.gateway.workers {
-		if found := w.socketsByID[a.getSocket(0).ID]; found != nil {
-			s = found
-		}
-	}
-	require.True(t, s.isPaused)
-	for attempt := 0; s.isPaused; attempt++ {
-		require.Less(t, attempt, 200)
-		a.commitEvents()
-		c.RunFor(settleTime)
-	}
-	require.True(t, s.hasUncommittedInput())
-	// The gateway cannot tell this delay from a Close frame that waits in its kernel for the next read.
-	alice.Conn().SetReadPaused(true)
-	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
-	c.RunFor(100 * time.Millisecond)
-	alice.Close(1000, "")
-	alice.Conn().SetReadPaused(false)
-	c.expectClose(alice, protocol.CloseTryAgainLater, "")
-}
-
-// A client in the middle of a slow upload cannot write a pong, and may then never read the Close frame behind the ping.
-func TestRoomCloseSendsNoPingToAnUploadWithoutBackpressure(t *testing.T) {
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	alice.Conn().Write(encodeFrames(10_000, 1)[:5000])
-	c.RunFor(settleTime)
-	alice.Conn().SetReadPaused(true)
-	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 4001})
-	c.RunFor(unreadInputTimeout / 2)
-	require.Zero(t, c.gateway.connectionCount.Load(), "the Close frame waits for input")
-	alice.Conn().SetReadPaused(false)
-	c.expectClose(alice, 4001, "")
-}
-
-type writeRecordingConn struct {
-	env.Conn
-	written []byte
-}
-
-func (c *writeRecordingConn) Write(data []byte) {
-	c.written = append(c.written, data...)
-	c.Conn.Write(data)
-}
-
-func TestRoomCloseSendsNoPingToAnUploadUnderBackpressure(t *testing.T) {
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	c.host.isHolding = true
-	frames := encodeFrames(10_000, 200)
-	alice.Conn().Write(frames[:len(frames)-5000])
-	c.RunFor(settleTime)
-	s := c.getStream(testRoom).sockets.sockets[0]
-	require.True(t, s.isPaused)
-	conn := &writeRecordingConn{Conn: s.conn}
-	s.conn = conn
-	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 4001})
-	c.RunFor(unreadInputTimeout * 3 / 4)
-	require.Empty(t, conn.written, "the gateway sent a frame")
-	require.False(t, alice.isClosed(), "the Close frame must wait for the rest of the last frame")
-	c.RunFor(unreadInputTimeout / 2)
-	c.expectClose(alice, 4001, "")
-}
-
-// A busy gateway has unread input without any backpressure, because each read is limited.
-func TestRoomCloseWaitsForInputThatKeepsArrivingWithoutBackpressure(t *testing.T) {
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	c.host.isHolding = true
-	alice.Conn().Write(encodeFrames(4, 2))
-	c.RunFor(settleTime)
-	alice.Conn().SetReadPaused(true)
-	a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
-	for range 10 {
-		alice.Conn().Write(encodeFrames(4, 1))
-		c.RunFor(settleTime)
-	}
-	alice.Close(1000, "")
-	alice.Conn().SetReadPaused(false)
-	c.expectClose(alice, protocol.CloseTryAgainLater, "")
 }

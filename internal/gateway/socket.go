@@ -53,9 +53,8 @@ type socket struct {
 	isPaused, isResumed  bool
 	isListedAsUploading  bool // in worker.uploadingSockets
 	isPinged             bool
-	isHalfClosed         bool // its input has ended behind a Close frame
+	isHalfClosed         bool // its input has ended, and a Close frame is still due
 	hasEndedTransit      bool // its next frames follow the stream's last handoff
-	hasMetBackpressure   bool // it has been paused since a read last began without earlier input
 	hasDeferredFrame     bool // it has had protocol.DeferredFrameTag, and its close event has not committed
 	hasUnconfirmedUpload bool // one of its frames has passed mayBeUnstoredUpload
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
@@ -184,18 +183,18 @@ func (s *socket) queueClose(closeStatus closure) {
 	st.openSocketCount--
 	st.markUsed()
 	st.worker.gateway.metrics.closes.WithLabelValues(closeStatus.cause).Inc()
-	s.queueFrame(websocket.OpClose, websocket.EncodeClose(closeStatus.code, closeStatus.reason))
+	s.queueFrame(websocket.OpClose, closeStatus.encodePayload())
 }
 
 // abortOutput replaces the queued output with a Close frame. The accepted frames still commit.
 func (s *socket) abortOutput(closeStatus closure) {
-	if s.state == socketFlushing && !s.isSubscribed() && s.firstUnicast == s.lastUnicast && !s.getCloseWatch().isAwaitingInput() {
+	if s.state == socketFlushing && !s.isSubscribed() && s.firstUnicast == s.lastUnicast {
 		return // at most its Close frame is left, and the next flush writes it
 	}
 	s.appendCloseEvent(closeStatus)
 	s.queueClose(closeStatus)
 	s.discardOutput()
-	s.queueFrame(websocket.OpClose, websocket.EncodeClose(closeStatus.code, closeStatus.reason))
+	s.queueFrame(websocket.OpClose, closeStatus.encodePayload())
 }
 
 // releaseConn closes the connection of a socket in socketFlushing.
@@ -257,12 +256,10 @@ func (s *socket) OnDrained() {
 	s.markDirty()
 }
 
-// OnInputEnd implements env.InputEndHandler. A half-closed client can still read the room's Close frame, or the echo of its own.
+// OnInputEnd implements env.InputEndHandler. A half-closed client can still read the room's Close frame, or the answer to its own.
 func (s *socket) OnInputEnd() {
-	if watch := s.getCloseWatch(); watch != nil {
-		watch.stopTimer() // All input has been scanned.
-		s.flushOutput()
-	} else if s.backlog != nil && s.hasCloseFrameInBacklog() || s.pendingClose != nil && s.pendingClose.cause == causeClient {
+	hasSentClose := s.backlog != nil && s.hasCloseFrameInBacklog() || s.pendingClose != nil && s.pendingClose.cause == causeClient
+	if hasSentClose || s.hasQueuedClose() {
 		s.isHalfClosed = true
 		s.conn.SetReadPaused(true)
 	}

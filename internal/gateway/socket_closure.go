@@ -1,12 +1,31 @@
 package gateway
 
-import "github.com/mabrook-studio/roomd/internal/protocol"
+import (
+	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
+)
 
 // closure is the reason for closing a socket or failing an HTTP request.
 type closure struct {
 	code   protocol.CloseCode
 	cause  string // a metric label, from a fixed set
 	reason string // for the client
+}
+
+// roomReasonPrefix precedes a room's reason that a client would otherwise take for a statement of the gateway.
+const roomReasonPrefix = "room: "
+
+// encodePayload returns the payload of a socket's Close frame. Only causeClient yields the confirming reason.
+func (c closure) encodePayload() []byte {
+	reason := websocket.SanitizeCloseReason(c.reason)
+	if c.cause == causeClient {
+		reason = protocol.CloseReasonCommitted
+	} else if strings.HasPrefix(reason, protocol.CloseReasonCommitted) {
+		reason = roomReasonPrefix + reason
+	}
+	return websocket.EncodeClose(c.code, reason)
 }
 
 // Causes that several places report.

@@ -10,14 +10,16 @@ import (
 
 // Three kinds of Close frame tell a client what the store has:
 //
-//   - The echo of its own Close frame says that all its messages have committed.
+//   - The answer to its own Close frame, with protocol.CloseReasonCommitted, says that all its messages have committed.
 //   - Code 1012 says that of all messages that the gateway has read.
 //   - Code 1011 with "frame N:" says it of the messages below N, and that a session has not counted N.
 //
 // The gateway's own closes of the first two kinds wait in finishCloseIfCommitted. A room can close a socket with
-// any status, and then discards the socket's remaining frames. The invariant is that such a close reaches the
-// client as one of the three kinds only if the gateway knows it to be true. Otherwise the code is 1013, an unknown outcome.
-// A [closeWatch] keeps that invariant while the Close frame is queued.
+// any status, and then discards the socket's remaining frames. The invariant is that such a close is none of the
+// three kinds unless the gateway knows it to be true: a reserved reason gets a prefix, and 1012 becomes 1013.
+//
+// Suppose that a room closes with 1000 while the client sends an edit and its own Close frame with 1000. The frames
+// cross in the network, so no gateway can notice. The client sees the room's reason, and knows that nothing is confirmed.
 
 // frameNumberPrefix matches every reason from which a client could parse a frame number.
 var frameNumberPrefix = regexp.MustCompile(`^frame\W+\d+:`)
@@ -34,27 +36,22 @@ func (s *socket) applyClose(output *protocol.Output) {
 	}
 	s.acknowledgeFrames(output.FrameCount)
 	closeStatus := describeRoomClose(output, failedNumber)
-	isLikeEcho := s.pendingClose != nil && s.pendingClose.cause == causeClient && s.pendingClose.code == closeStatus.code
-	switch {
-	case s.hasUncommittedInput() && (closeStatus.code == protocol.CloseGatewayDraining || isLikeEcho):
-		s.queueClose(closeInputUnconfirmed)
-	case s.state == socketOpen && closeStatus.code != protocol.CloseTryAgainLater:
-		s.queueRoomClose(closeStatus)
-	default:
-		s.queueClose(closeStatus)
+	if closeStatus.code == protocol.CloseGatewayDraining && s.hasUncommittedInput() {
+		closeStatus = closeInputUnconfirmed
 	}
+	s.queueClose(closeStatus)
 }
 
 // describeRoomClose returns the status of an OutputClose. failedNumber is the frame whose handler failed, or zero.
 func describeRoomClose(output *protocol.Output, failedNumber uint64) closure {
-	closeStatus := closure{output.Code, causeRoom, string(output.Payload)}
+	closeStatus := closure{output.Code, causeRoom, websocket.SanitizeCloseReason(string(output.Payload))}
 	switch {
 	case !websocket.IsValidCloseCode(output.Code):
 		return closeStreamEnded
 	case failedNumber != 0:
 		closeStatus.reason = fmt.Sprintf("frame %d: %s", failedNumber, closeStatus.reason)
-	case output.Code == protocol.CloseHandlerFailed && frameNumberPrefix.Match(output.Payload):
-		closeStatus.reason = "room: " + closeStatus.reason
+	case output.Code == protocol.CloseHandlerFailed && frameNumberPrefix.MatchString(closeStatus.reason):
+		closeStatus.reason = roomReasonPrefix + closeStatus.reason
 	}
 	return closeStatus
 }

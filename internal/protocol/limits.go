@@ -65,3 +65,7 @@ const (
 	CloseGatewayDraining CloseCode = 1012
 	CloseTryAgainLater   CloseCode = 1013
 )
+
+// CloseReasonCommitted is the reason of a gateway's answer to a client's Close frame. It confirms that all earlier
+// messages of the socket have committed. No other Close frame has this reason.
+const CloseReasonCommitted = "roomd: committed"

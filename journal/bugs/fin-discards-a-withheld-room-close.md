@@ -11,8 +11,7 @@ The client saw 1006, and would reconnect.
 
 **Cost.** None.
 
-**Still open.** As in earlier releases, a FIN discards other queued output, and a close that the room decides afterwards. A client that half-closes while a large reply
-precedes its room's Close frame therefore gets a part of that reply, and 1006. No fix was attempted.
+**Second fix.** A FIN still discarded other queued output, so a client that half-closed behind a large reply got a part of it, and 1006. The wait is gone,
+and a socket whose Close frame is queued now keeps its connection after a FIN, until that frame is written or the peer timeout passes.
 
-**Tests.** `TestHalfClosedClientGetsAWithheldRoomClose` and `TestWriteAtTheEndOfInputReachesAHalfClosedPeer`.
-`TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose` is an expected failure.
+**Tests.** `TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose` and `TestWriteAtTheEndOfInputReachesAHalfClosedPeer`.

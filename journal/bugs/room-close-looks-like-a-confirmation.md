@@ -17,6 +17,16 @@ Some statuses tell a client what the store has. The gateway passed on a room's s
 
 ## Fix
 
+The gateway's answer to a Close frame has the reason `roomd: committed`. `closure.encodePayload` writes it for that cause alone, and prefixes any other reason
+that starts like it. It compares after the removal of invalid UTF-8, which had also let `fra\xffme 7:` pass as a frame number.
+A room's 1012 becomes 1013 if any input is uncommitted. A close that follows a replayed frame of its socket does not end the stream.
+
+Reserving a code instead would have changed the 1000 of `Delete` and of most applications. The reason changes only the clients that rely on the confirmation.
+
+## The first fix, in 0.5.0
+
+That release kept the rule that the client's own code confirms, and tried to notice the collision. All of this watching is deleted.
+
 `internal/gateway/roomclose.go` replaces a room's 1012, or a code equal to the client's, with 1013 if any input is uncommitted. It also looks for the client's Close frame in the undecoded backlog.
 An application's `frame N:` gets a prefix. A close that follows a replayed frame of its socket no longer ends the stream.
 
@@ -27,7 +37,7 @@ The pause alone was not enough: a socket under backpressure is read between its 
 A busy gateway has unread input without backpressure too, so any other plain socket with uncommitted input waits for 50 to 100 ms of silence.
 Waiting for the answer to a ping was wrong: a client on coder/websocket could not write its pong behind a slow upload, and never read the close code.
 
-## What cannot be fixed
+## Why the code cannot confirm
 
 The two Close frames can still cross in the network, or in a buffer between the two programs. No gateway can exclude that and keep three documented rules:
 
@@ -46,19 +56,14 @@ Each way out breaks a program that follows the manual:
 | A room's close always becomes 1013 | Rule 1. Clients reconnect to an object that was deleted, or that expelled them. |
 | Rooms and clients get disjoint codes | Rule 1 or 3. Both may use 1000 and 3000 to 4999, which are all that a browser can send. |
 | Messages run after the close | Rule 2, and the client has its code before they commit. |
-| A marker in the reason, or in an earlier frame | Nothing, but a client that follows rule 3 does not look at it. |
-
-A client avoids the case with a code that its room never uses, or with `roomd.v1`.
+| A marker in the reason, or in an earlier frame | Rule 3, which now names the reason. **Chosen.** |
 
 ## Cost
 
-When both sides close with the same code at once, the client can get 1013 although its last message has committed. After a replay, a last socket's close can need one more commit.
-A room's close of a plain socket under backpressure takes 0.4 to 1 s longer. With other uncommitted input, which includes a close in that socket's own `OnFrame`, it takes 0.1 to 1 s longer. A Close frame that the network delays beyond that wait counts as crossing.
+A client of 0.5.0 that compares only the code must change, and until then takes more closes of its room for confirmations than it did.
+In return, a room's close no longer waits 0.1 to 1 s for input.
 
 ## Tests
 
-`TestRoomCloseConfirmsNoDiscardedFrame`, `TestRoomCloseBehindOutputConfirmsNoLaterFrame`, `TestRoomCloseWaitsForTheInputThatBackpressureHasLeftUnread`,
-`TestRoomCloseWaitsForTheInputOfASocketThatIsNotPaused`, `TestRoomCloseSendsNoPingToAnUploadWithoutBackpressure`, `TestRoomCloseSendsNoPingToAnUploadUnderBackpressure`,
-`TestRoomCloseWaitsForInputThatKeepsArrivingWithoutBackpressure`,
-`TestApplicationReasonIsNotTakenForAFrameNumber`, `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay` and `TestEchoRepeatsTheReasonOfTheClient` in `internal/gateway`.
-`TestRoomCloseThatCrossesTheClientsCloseDiffersFromTheEcho` shows the remaining case as an expected failure.
+`internal/gateway/socket_roomclose_test.go`, `TestApplicationReasonIsNotTakenForAFrameNumber` and `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay`.
+The simulator's probe clients close with 1000, and check each confirmation against the room's record.

@@ -18,8 +18,8 @@ const (
 	maxConnectionAge = 5 * time.Second
 	// abortDelay is how long a connection stays open after its actor has left it.
 	abortDelay = time.Second
-	// clientCloseCode is used by nothing else, so a Close frame with it is an echo.
-	clientCloseCode = 4321
+	// clientCloseCode is also that of a deleted object, so only its reason distinguishes a confirmation.
+	clientCloseCode = protocol.CloseNormal
 )
 
 // connection is one WebSocket, with all that it sent and received.
@@ -29,7 +29,7 @@ type connection struct {
 	token                string
 	deadline             env.Instant
 	isWritable, hasEnded bool
-	isCloseEchoed        bool
+	isCloseConfirmed     bool
 
 	sent                                []Command
 	received                            []Event
@@ -115,7 +115,7 @@ func (c *connection) OnMessage(payload []byte, isBinary bool) {
 }
 
 func (c *connection) OnClose(code protocol.CloseCode, reason string, _ error) {
-	c.isCloseEchoed = code == clientCloseCode
+	c.isCloseConfirmed = reason == protocol.CloseReasonCommitted
 	if c.current == c {
 		c.current = nil
 		var number int
@@ -161,10 +161,10 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 
 // checkSocket compares the connection with the room's record of it.
 func (c *connection) checkSocket(socket *modelSocket) error {
-	if c.isCloseEchoed && len(socket.inputs) != len(c.sent) {
-		return fmt.Errorf("the Close frame was echoed, but the room applied only %d of %v", len(socket.inputs), c.sent)
+	if c.isCloseConfirmed && len(socket.inputs) != len(c.sent) {
+		return fmt.Errorf("the Close frame was confirmed, but the room applied only %d of %v", len(socket.inputs), c.sent)
 	}
-	if c.autoResponseCount > c.autoRequestCount || c.isCloseEchoed && c.autoResponseCount < c.autoRequestCount {
+	if c.autoResponseCount > c.autoRequestCount || c.isCloseConfirmed && c.autoResponseCount < c.autoRequestCount {
 		return fmt.Errorf("received %d auto-responses for %d requests", c.autoResponseCount, c.autoRequestCount)
 	}
 	return cmp.Or(checkPrefix("the applied frame", socket.inputs, c.sent), checkPrefix("the received frame", c.received, socket.outputs))

@@ -105,8 +105,12 @@ func EncodeClose(code protocol.CloseCode, reason string) []byte {
 	if code == protocol.CloseNoStatus {
 		return nil
 	}
-	reason = strings.ToValidUTF8(reason[:min(len(reason), MaxCloseReasonSize)], "")
-	return append(binary.BigEndian.AppendUint16(nil, uint16(code)), reason...)
+	return append(binary.BigEndian.AppendUint16(nil, uint16(code)), SanitizeCloseReason(reason)...)
+}
+
+// SanitizeCloseReason returns the valid UTF-8 in the first [MaxCloseReasonSize] bytes of reason.
+func SanitizeCloseReason(reason string) string {
+	return strings.ToValidUTF8(reason[:min(len(reason), MaxCloseReasonSize)], "")
 }
 
 // DecodeClose splits the payload of a Close frame that a [Decoder] has returned.
