@@ -28,6 +28,15 @@ It first looked like a noisy neighbor, and then like CPU pressure, but remained 
 | Three processors, alternated with the first three of those runs | 13, 13, 12 | 62, 29, 20 |
 | **One per loop and helper, and a spare,** alternated with the last two | 1.9, 2.0, 3.1 | 4.5, 9.1, 7.3 |
 
+**It also stopped Go's timers.** `bench` began faults up to 24 s late. Go serves the timers of idle processors from the one thread that waits in its poller. That thread can
+be the one that resumes a parked loop, and the runtime replaces it only when a goroutine is started, readied or preempted. An active loop avoids all three on purpose.
+The loop now wakes a thread once it has not parked for 4 ms, and then every 100 ms. `runtime.Gosched` would wake one too, but puts the loop behind the global run queue.
+Waking one at every yield would restore the cost that this design removed. A first test never failed, because it woke the loop with a Go timer, which itself wakes a thread.
+
+| Two server CPUs, `studio`, 7 s, alternated | Without the wake-up | With it |
+|---|---|---|
+| Lateness of a 400 ms sleep beside a loop with 800 messages/s, six times | 2.79 to 2.80 s | 0 to 1 ms |
+
 ## Where to wait
 
 A batch keeps its size on the later hops, so [one wait is enough](batching.md#where-to-wait). Each variant waits for the next multiple of a period on the wall clock.
