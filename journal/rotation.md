@@ -26,7 +26,25 @@ The error goes into the node's report, so `status` and the existing alert on its
 `status` describes separately. The end-to-end test, which expects a problem for every node, found that.
 
 A `tls.Config` has no callback for a client's authorities. Instead of `InsecureSkipVerify` with a custom check, an endpoint gets the whole current configuration for each link.
-Open links are not verified again, since all of them would close together at the last step. The manual says to restart after a leak.
+
+### Files that are still being written
+
+Two equal reads do not cover a writer that stalls, as `ssh vault cat secret > secret` can.
+
+| Option | Result |
+|---|---|
+| Require an end marker: a final newline, or `# end` in a bundle | Rejected. `printf`, `kubectl create secret --from-literal` and cert-manager write none, so rotations that work would stop. |
+| Wait longer before a reload | Rejected. It slows every rotation, and only moves the limit. |
+| A read lease, which fails while a writer has the file open | Rejected. It needs the file's owner, and the manual has root install the files. |
+| inotify, only to learn that a modified file has not been closed | Chosen. Polling still finds the changes, so renames and symbolic links need no case. It takes one inotify instance per node. |
+
+A program that sets only a file's modification time, without opening it, causes the event of a write and none of a close. The problem in `status` therefore suggests `touch`.
+
+### Open links
+
+0.5.0 never verified an open link again, because all links would close together at the last step, so a leak needed a restart. An endpoint now checks a tenth of its links
+per tick after each change. A listener's reset makes the dialer back off, whereas a dialer that replaces its own link redials at once. A dialer therefore also redials when its own
+certificate gets another issuer, and in the manual's rotation only dialers close links. A renewal by the same issuer redials nothing.
 
 ### Two secrets at once
 

@@ -45,6 +45,8 @@ type Endpoint struct {
 	codec        wire.Codec
 	writtenBytes uint64
 	isClosed     bool
+	// verifiedTLSConfig has admitted every open connection, or is nil.
+	verifiedTLSConfig *tls.Config
 	// clusterFormat is that of the last view.
 	clusterFormat protocol.Format
 	// previousIncarnation is zero before the first call of Reincarnate.
@@ -57,6 +59,7 @@ type Endpoint struct {
 }
 
 // NewEndpoint returns an endpoint that presents identity. Its links are plaintext if getTLSConfig is nil.
+// That function returns the same pointer until the credentials change.
 func NewEndpoint(loop env.Loop, identity protocol.Identity, getTLSConfig func() *tls.Config, logger *slog.Logger) *Endpoint {
 	e := &Endpoint{loop: loop, identity: identity, getTLSConfig: getTLSConfig, logger: logger, health: new(peerhealth.Monitor)}
 	e.router = newRouter(loop, identity.Node, e)
@@ -71,6 +74,7 @@ func NewEndpoint(loop env.Loop, identity protocol.Identity, getTLSConfig func() 
 			}
 			r.checkIdleTimeout()
 		}
+		e.reverifyPeers()
 		e.reportOverdueLinks()
 		e.router.maintainRoutes()
 		e.health.AddDetours(e.ListDetours())
@@ -116,7 +120,7 @@ func (e *Endpoint) Listen(address string, accept func(*Link) Handler) (env.Liste
 	listener, err := e.loop.Listen(address, func(conn env.Conn) env.ConnHandler {
 		l := e.newLink(protocol.ClassControl)
 		l.accept = accept
-		return l.setConn(conn, tlsconn.Server)
+		return l.setConn(conn)
 	})
 	if err != nil {
 		return nil, err
@@ -150,7 +154,7 @@ func (e *Endpoint) dialPath(address, path string, expected expectedPeer, class p
 	l.expectedNode = expected.node
 	l.setHandler(handler)
 	conn := e.loop.Dial(cmp.Or(path, address), nil)
-	conn.SetHandler(l.setConn(conn, tlsconn.Client))
+	conn.SetHandler(l.setConn(conn))
 	hello := l.newHello()
 	hello.Expected = expected.incarnation
 	hello.ExpectedNode = expected.node
@@ -215,15 +219,18 @@ func (e *Endpoint) appendMessage(output []byte, message protocol.Message) []byte
 	return output
 }
 
-// tlsStarter is [tlsconn.Client] or [tlsconn.Server].
-type tlsStarter func(env.Loop, env.Conn, *tls.Config, env.ConnHandler) *tlsconn.Conn
-
 // secureConn returns the connection that handler uses, through TLS if configured, and the handler for transport.
-func (e *Endpoint) secureConn(transport env.Conn, startTLS tlsStarter, handler env.ConnHandler) (env.Conn, env.ConnHandler) {
+// It sets the configuration of trust.
+func (e *Endpoint) secureConn(transport env.Conn, trust *connTrust, handler env.ConnHandler) (env.Conn, env.ConnHandler) {
 	if e.getTLSConfig == nil {
 		return transport, handler
 	}
-	secured := startTLS(e.loop, transport, e.getTLSConfig(), handler)
+	startTLS := tlsconn.Server
+	if trust.isDialer {
+		startTLS = tlsconn.Client
+	}
+	trust.config = e.getTLSConfig()
+	secured := startTLS(e.loop, transport, trust.config, handler)
 	secured.RetainBuffers()
 	return secured, secured.TransportHandler()
 }

@@ -66,6 +66,7 @@ type Link struct {
 	element   *list.Element // in endpoint.links; nil once closed
 	conn      env.Conn
 	transport env.Conn // conn without TLS
+	trust     connTrust
 	handler   Handler
 	accept    func(*Link) Handler // nil on the dialing side
 
@@ -214,9 +215,10 @@ func (l *Link) removeFromEndpoint() {
 }
 
 // setConn runs the link over conn, through TLS if configured, and returns the handler for conn.
-func (l *Link) setConn(conn env.Conn, startTLS tlsStarter) (handler env.ConnHandler) {
+func (l *Link) setConn(conn env.Conn) (handler env.ConnHandler) {
 	l.transport = conn
-	l.conn, handler = l.endpoint.secureConn(conn, startTLS, connHandler{l})
+	l.trust.isDialer = l.accept == nil
+	l.conn, handler = l.endpoint.secureConn(conn, &l.trust, connHandler{l})
 	return handler
 }
 

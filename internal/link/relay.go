@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -21,7 +20,8 @@ const (
 type relayedLink struct {
 	list              *list.List
 	element           *list.Element
-	conns             [2]env.Conn // to the dialer and to the listener
+	conns             [2]env.Conn  // to the dialer and to the listener
+	trusts            [2]connTrust // of conns
 	ticksSinceReceive int
 }
 
@@ -39,12 +39,12 @@ func (e *Endpoint) startRelay(l *Link, hello *protocol.Hello) {
 		e.answerConnectTest(l, address)
 		return
 	}
-	r := &relayedLink{list: &e.relayedLinks}
+	r := &relayedLink{list: &e.relayedLinks, trusts: [...]connTrust{l.trust, {isDialer: true}}}
 	r.element = r.list.PushBack(r)
 	l.removeFromEndpoint()
 	l.conn.SetHandler(relayHandler{r, 0})
 	transport := e.loop.Dial(address, nil)
-	secured, handler := e.secureConn(transport, tlsconn.Client, relayHandler{r, 1})
+	secured, handler := e.secureConn(transport, &r.trusts[1], relayHandler{r, 1})
 	transport.SetHandler(handler)
 	r.conns = [...]env.Conn{l.conn, secured}
 

@@ -13,10 +13,12 @@ the key identifiers show that none of the certificates behind the leaf is its is
 showed that it refused eight valid chains, whose algorithms or encodings `crypto/x509` does not support. A fifth showed that a chain without key identifiers
 then passed, so the names count as evidence too. Without those identifiers, a previous intermediate with the same name as the new one still passes.
 
-**Still open.** Certificates further up are not checked. An expired second intermediate is byte for byte an expired cross-signature of the first, as public
+**Certificates further up.** An expired second intermediate is byte for byte an expired cross-signature of the first, as public
 authorities have shipped. Clients that trust the first accept that file and others refuse it, and the gateway does not know which roots its clients trust.
+Refusing every such file would stop deployments that work. The gateway need not decide, though: it only has to choose between two chains. It keeps a chain without that doubt
+for as long as that is valid, unless the system's roots verify the new one. At its start, or if the previous chain is no better, it loads the file and warns.
 
 **Cost.** A gateway does not start with such a file either. It also refuses a leaf that a root has signed if only unused certificates follow it, because that file looks the same.
 
 **Test.** `TestServerCertificateNeedsServerAuthentication`, `TestServerCertificateNeedsAnIssuerForServers`, `TestServerCertificateNeedsItsOwnIntermediate`,
-`TestIntermediateWithAnotherNameIsRefusedWithoutKeyIdentifiers` and `TestServerCertificateNeedsAValidIssuer`. `TestExpiredSecondIntermediateIsRefused` is an expected failure.
+`TestIntermediateWithAnotherNameIsRefusedWithoutKeyIdentifiers` and `TestServerCertificateNeedsAValidIssuer`. `upperchain_test.go` covers the certificates further up.

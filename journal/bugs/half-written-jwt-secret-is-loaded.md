@@ -6,12 +6,13 @@
 
 **Cause.** A secret has no end marker, so any 32 bytes that two polls return counted as complete.
 
-**Fix.** A reload refuses a new secret with which a loaded one starts. **This stays open for other truncations:** the start of a secret that was never
-loaded, and a bundle of authorities that ends between two certificates, are byte for byte files that an operator may install on purpose. The same
-reload does not close links that a removed authority had admitted.
+**First fix.** A reload refuses a new secret with which a loaded one starts. The start of a secret that was never loaded, and a bundle that ends between
+two certificates, are byte for byte files that an operator may install on purpose, so they still loaded. Open links also outlived their authority.
 
-**Cost.** A secret cannot be replaced by its own prefix without a restart.
+**Second fix.** The content cannot say whether it is complete, but the kernel knows whether its writer has closed it. [Rotation](../rotation.md#files-that-are-still-being-written)
+has the options, and how [links are verified again](../rotation.md#open-links).
 
-**Test.** `TestTruncatedSecretIsNotReloaded`.
-`TestHalfWrittenNewSecretIsNotLoaded` and `TestHalfWrittenAuthorityBundleIsNotLoaded` show the truncations as expected failures.
-`TestLinksCloseWhenTheirAuthorityIsRemoved` does so for the open links.
+**Limits.** A secret cannot be replaced by its own prefix without a restart. A writer that dies leaves the same file and the same events as one that has finished.
+
+**Tests.** `TestTruncatedSecretIsNotReloaded`, `TestHalfWrittenNewSecretIsNotLoaded`, `TestHalfWrittenAuthorityBundleIsNotLoaded`, `internal/env/filewatch/writers_linux_test.go`,
+`TestLinkIsVerifiedAgainWhenCredentialsChange` and `TestLinksCloseWhenTheirAuthorityIsRemoved`.

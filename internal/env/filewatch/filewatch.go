@@ -7,6 +7,7 @@ package filewatch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,12 +77,14 @@ type Source[T any] struct {
 // Watcher polls the sources of one process. It is safe for concurrent use.
 //
 // Invariant: a value is only ever replaced by one that was parsed without error from content
-// that two consecutive reads returned. For example, if an operator has copied a certificate
+// that two consecutive reads returned, and that no writer still had open. For example, if an operator has copied a certificate
 // and not yet its key, the previous pair stays in use, and [Watcher.GetError] says why
 // until the key arrives.
 type Watcher struct {
 	done   <-chan struct{}
 	logger *slog.Logger
+	// getWriters creates the tracker at its first call, because most processes watch no file.
+	getWriters func() *writerTracker
 
 	mutex        sync.Mutex
 	errorsByName map[string]error
@@ -89,7 +92,15 @@ type Watcher struct {
 
 // NewWatcher returns a watcher that polls until ctx ends.
 func NewWatcher(ctx context.Context, logger *slog.Logger) *Watcher {
-	return &Watcher{done: ctx.Done(), logger: logger, errorsByName: map[string]error{}}
+	getWriters := sync.OnceValue(func() *writerTracker {
+		writers, err := newWriterTracker()
+		if err != nil {
+			logger.Warn("cannot tell whether a file is still being written; raise fs.inotify.max_user_instances", "error", err)
+		}
+		context.AfterFunc(ctx, writers.close)
+		return writers
+	})
+	return &Watcher{done: ctx.Done(), logger: logger, getWriters: getWriters, errorsByName: map[string]error{}}
 }
 
 // Watch loads source, and returns a function that gets its current value without blocking.
@@ -104,6 +115,7 @@ func Watch[T any](w *Watcher, source Source[T]) (getValue func() T, _ error) {
 	}
 	p := &poller[T]{watcher: w, source: source, loadedFiles: files, lastFiles: files}
 	p.value.Store(&value)
+	_ = w.checkWriters(files) // begins to track them
 	go func() {
 		for ticks := time.Tick(pollInterval); ; {
 			select {
@@ -132,6 +144,16 @@ func (w *Watcher) GetError() error {
 	return errors.New("keeps " + strings.Join(reasons, "; and "))
 }
 
+// checkWriters returns an error for the first of files that a writer has modified and not closed.
+func (w *Watcher) checkWriters(files []File) (err error) {
+	for _, file := range files {
+		if w.getWriters().isBeingWritten(file.Path) {
+			err = cmp.Or(err, fmt.Errorf("%s is still open for writing; end its writer, or touch the file if it is complete", file.Path))
+		}
+	}
+	return err
+}
+
 // recordResult logs an error once, and not at every poll.
 func (w *Watcher) recordResult(name string, err error) {
 	w.mutex.Lock()
@@ -157,6 +179,8 @@ type poller[T any] struct {
 }
 
 func (p *poller[T]) pollFiles() {
+	// In the other order, a writer could finish between a read of its partial content and the check.
+	writerErr := p.watcher.checkWriters(p.lastFiles)
 	files, err := p.source.Read()
 	if !areEqual(files, p.lastFiles) {
 		p.lastFiles = files
@@ -164,7 +188,9 @@ func (p *poller[T]) pollFiles() {
 	}
 	// Invalid content is parsed at every poll, because a certificate can become valid with time.
 	if err == nil && !areEqual(files, p.loadedFiles) {
-		err = p.loadFiles(files)
+		if err = writerErr; err == nil {
+			err = p.loadFiles(files)
+		}
 	}
 	p.watcher.recordResult(p.source.Name, err)
 }

@@ -8,6 +8,7 @@ package tlsconn
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -146,6 +147,14 @@ func (c *Conn) notifyInputEnd() {
 	if c.isEstablished && !c.isClosed {
 		env.NotifyInputEnd(c.handler)
 	}
+}
+
+// ListPeerCertificates returns the chain that the peer presented, or nil until the handshake has completed.
+func (c *Conn) ListPeerCertificates() []*x509.Certificate {
+	if !c.isEstablished {
+		return nil
+	}
+	return c.session.ConnectionState().PeerCertificates
 }
 
 // RetainBuffers keeps the input buffers from one read to the next, which saves a busy connection

@@ -28,7 +28,8 @@ func ReadSecret(path string) ([]byte, error) {
 
 // parseSecret returns content without the white space around it.
 func parseSecret(path string, content []byte) ([]byte, error) {
-	if err := checkByteOrderMark(path, content); err != nil {
+	// The issuer of the tokens may or may not count a byte order mark as a part of the secret.
+	if err := (filewatch.File{Path: path, Content: content}).CheckByteOrderMark(); err != nil {
 		return nil, err
 	}
 	if block, _ := pem.Decode(content); block != nil {
@@ -90,10 +91,11 @@ func isTruncatedSecret(key any, loaded jwt.VerificationKeySet) (isTruncated bool
 }
 
 func parsePublicKey(path string, content []byte) (any, error) {
-	if err := checkByteOrderMark(path, content); err != nil {
+	file, err := filewatch.File{Path: path, Content: content}.NormalizePEM()
+	if err != nil {
 		return nil, err
 	}
-	block, rest := pem.Decode(content)
+	block, rest := pem.Decode(file.Content)
 	if block == nil || block.Type != "PUBLIC KEY" || len(bytes.TrimSpace(rest)) > 0 {
 		return nil, fmt.Errorf(`%s is not one PEM PUBLIC KEY, as from "openssl pkey -pubout"`, path)
 	}
@@ -113,15 +115,4 @@ func isSignatureKey(key any) bool {
 		return true
 	}
 	return false
-}
-
-// checkByteOrderMark refuses a byte order mark, which some editors add invisibly. As part of a
-// secret, it would make the gateway refuse every token.
-func checkByteOrderMark(path string, content []byte) error {
-	for _, mark := range []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"} {
-		if bytes.HasPrefix(content, []byte(mark)) {
-			return fmt.Errorf("%s starts with a byte order mark (BOM); save it as UTF-8 without one", path)
-		}
-	}
-	return nil
 }

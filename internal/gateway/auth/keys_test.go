@@ -140,11 +140,17 @@ func TestKeySetSurvivesUnusableKeysAndRepliesWithoutKeys(t *testing.T) {
 	}
 }
 
-func TestByteOrderMarkIsRefusedByName(t *testing.T) {
-	for _, mark := range []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"} {
-		for _, loadFiles := range []func(*filewatch.Watcher, []string) (jwt.Keyfunc, error){WatchSecrets, WatchPublicKeys} {
-			_, err := loadFiles(newWatcher(t), writeFiles(t, append([]byte(mark), testSecret...)))
+func TestByteOrderMarkIsAcceptedOrRefusedByName(t *testing.T) {
+	publicKey := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(deriveKey("key").Public()))})
+	for mark, isUTF8 := range map[string]bool{"\xef\xbb\xbf": true, "\xff\xfe": false, "\xfe\xff": false} {
+		_, err := WatchSecrets(newWatcher(t), writeFiles(t, append([]byte(mark), testSecret...)))
+		assert.ErrorContains(t, err, "byte order mark")
+		findKey, err := WatchPublicKeys(newWatcher(t), writeFiles(t, append([]byte(mark), publicKey...)))
+		if !isUTF8 {
 			assert.ErrorContains(t, err, "byte order mark")
+		} else if assert.NoError(t, err) {
+			policy := Policy{FindKey: findKey}
+			assert.NoError(t, policy.checkToken(signWithKeyID("key")))
 		}
 	}
 }

@@ -14,9 +14,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
-	"github.com/mabrook-studio/roomd/internal/link/credentials"
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // version1BinaryVariable has the absolute path of cmd/roomd of 0.2.0. Unlike a flag, it reaches the marker's child process.
@@ -27,30 +25,6 @@ func expectFailure(t *testing.T, pattern string) bool {
 	t.Setenv(mainVariable, "")
 	defer t.Setenv(mainVariable, "1")
 	return knownissue.ExpectFailure(t, pattern)
-}
-
-// See journal/bugs/half-written-jwt-secret-is-loaded.md.
-func TestLinksCloseWhenTheirAuthorityIsRemoved(t *testing.T) {
-	const failure = "the gateway of the removed authority is still active"
-	if expectFailure(t, failure) {
-		return
-	}
-	previous, _ := createCredentials(t)
-	next, _ := createCredentials(t)
-	directory := t.TempDir()
-	installCredentials := func(source string) {
-		for _, name := range []string{credentials.AuthorityFile, credentials.CertificateFile, credentials.KeyFile} {
-			writeSecretFile(t, directory, name, []byte(readTextFile(t, filepath.Join(source, name))))
-		}
-	}
-	installCredentials(previous)
-	cluster := startCluster(t, func(config *devcluster.Config) { config.CredentialsDirectory = directory },
-		withFlags(flagsByRole{protocol.RoleGateway: "--credentials-dir " + previous}))
-
-	installCredentials(next)
-	cluster.waitForReloads(1, slicesx.Filter(cluster.GetManifest().Nodes, func(node devcluster.Node) bool { return node.Role != protocol.RoleGateway })...)
-	time.Sleep(3 * time.Second)
-	require.NotEqual(t, "active", cluster.getStatus().findNode("gateway-0").State, failure)
 }
 
 // See journal/bugs/hosts-cannot-be-rolled-back-to-0.2.0.md.

@@ -8,12 +8,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	gorilla "github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/link/credentials"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 func writeSecretFile(t *testing.T, directory, name string, content []byte) {
@@ -115,4 +118,24 @@ func TestLinkAuthorityRotatesWithoutClosingSockets(t *testing.T) {
 	// The new hosts have never had the previous credentials. They dial the other nodes, and the gateways dial them.
 	require.NoError(t, cluster.DeployHosts(newContext(t), devcluster.Deployment{}))
 	load.stopAndVerify()
+}
+
+func TestLinksCloseWhenTheirAuthorityIsRemoved(t *testing.T) {
+	const failure = "the gateway of the removed authority is still active"
+	previous, _ := createCredentials(t)
+	next, _ := createCredentials(t)
+	directory := t.TempDir()
+	installCredentials := func(source string) {
+		for _, name := range []string{credentials.AuthorityFile, credentials.CertificateFile, credentials.KeyFile} {
+			writeSecretFile(t, directory, name, []byte(readTextFile(t, filepath.Join(source, name))))
+		}
+	}
+	installCredentials(previous)
+	cluster := startCluster(t, func(config *devcluster.Config) { config.CredentialsDirectory = directory },
+		withFlags(flagsByRole{protocol.RoleGateway: "--credentials-dir " + previous}))
+
+	installCredentials(next)
+	cluster.waitForReloads(1, slicesx.Filter(cluster.GetManifest().Nodes, func(node devcluster.Node) bool { return node.Role != protocol.RoleGateway })...)
+	time.Sleep(3 * time.Second)
+	require.NotEqual(t, "active", cluster.getStatus().findNode("gateway-0").State, failure)
 }

@@ -8,6 +8,7 @@ package credentials
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -118,7 +119,7 @@ func Load(directory string) (*tls.Config, error) {
 }
 
 // Watch is like [Load], but returns a function that gets the configuration of the last
-// valid files. A change affects only later handshakes, so it closes no link.
+// valid files. It returns the same pointer until they change.
 func Watch(watcher *filewatch.Watcher, directory string) (getConfig func() *tls.Config, _ error) {
 	return filewatch.Watch(watcher, filewatch.Source[*tls.Config]{
 		Name:  "link credentials",
@@ -133,8 +134,9 @@ func readDirectory(directory string) ([]filewatch.File, error) {
 
 // parseDirectory takes the result of readDirectory.
 func parseDirectory(files []filewatch.File) (*tls.Config, error) {
-	authorityFile, certificateFile, keyFile := files[0], files[1], files[2]
-	if err := checkCompletePEM(authorityFile); err != nil {
+	certificateFile, keyFile := files[1], files[2]
+	authorityFile, err := preparePEM(files[0])
+	if err != nil {
 		return nil, err
 	}
 	authorities := x509.NewCertPool()
@@ -181,7 +183,9 @@ func verifyChain(certificate tls.Certificate, authorities *x509.CertPool) error 
 }
 
 func parseKeyPair(certificateFile, keyFile filewatch.File) (tls.Certificate, error) {
-	if err := checkCompletePEM(certificateFile); err != nil {
+	certificateFile, certificateErr := preparePEM(certificateFile)
+	keyFile, keyErr := keyFile.NormalizePEM()
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}
 	certificate, err := tls.X509KeyPair(certificateFile.Content, keyFile.Content)
@@ -191,16 +195,20 @@ func parseKeyPair(certificateFile, keyFile filewatch.File) (tls.Certificate, err
 	return certificate, nil
 }
 
-// checkCompletePEM refuses a truncated or damaged block. The standard library skips such
+// preparePEM normalizes file, and refuses a truncated or damaged block. The standard library skips such
 // a block, so a partial write would silently remove an authority or a part of a chain.
-func checkCompletePEM(file filewatch.File) error {
+func preparePEM(file filewatch.File) (filewatch.File, error) {
+	file, err := file.NormalizePEM()
+	if err != nil {
+		return file, err
+	}
 	blockCount := 0
 	block, rest := pem.Decode(file.Content)
 	for ; block != nil; block, rest = pem.Decode(rest) {
 		blockCount++
 	}
 	if blockCount < bytes.Count(file.Content, []byte("-----BEGIN ")) || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
-		return fmt.Errorf("%s has a truncated or malformed PEM block", file.Path)
+		return file, fmt.Errorf("%s has a truncated or malformed PEM block", file.Path)
 	}
-	return nil
+	return file, nil
 }

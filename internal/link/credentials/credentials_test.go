@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,5 +101,36 @@ func TestTruncatedAuthorityFileIsRefused(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, AuthorityFile), slices.Concat(first, second[:size]), 0o600))
 		_, err := Load(directory)
 		require.ErrorContains(t, err, "truncated or malformed", "size %d", size)
+	}
+}
+
+func TestFilesLoadAsEditorsSaveThem(t *testing.T) {
+	for name, convert := range map[string]func(string) string{
+		"byte order mark":     func(text string) string { return "\ufeff" + text },
+		"CRLF":                func(text string) string { return strings.ReplaceAll(text, "\n", "\r\n") },
+		"no trailing newline": strings.TrimSpace,
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, other := createDirectory(t), createDirectory(t)
+			convertFile := func(source, name string) string { return convert(string(readFile(t, source, name))) }
+			for name, content := range map[string]string{
+				AuthorityFile:   convertFile(other, AuthorityFile) + convertFile(directory, AuthorityFile),
+				CertificateFile: convertFile(directory, CertificateFile),
+				KeyFile:         convertFile(directory, KeyFile),
+			} {
+				require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+			}
+			config := loadConfig(t, directory)
+			require.NoError(t, runHandshake(t, config, config))
+		})
+	}
+}
+
+func TestUTF16IsRefusedByItsByteOrderMark(t *testing.T) {
+	for _, name := range []string{AuthorityFile, CertificateFile, KeyFile} {
+		directory := createDirectory(t)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("\xff\xfe-\x00-\x00"), 0o600))
+		_, err := Load(directory)
+		require.ErrorContains(t, err, name+" starts with a byte order mark")
 	}
 }

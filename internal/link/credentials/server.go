@@ -23,6 +23,7 @@ import (
 // WatchServer returns the configuration with which a gateway serves clients. Each
 // handshake uses the last valid pair of files.
 func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, logger *slog.Logger) (*tls.Config, error) {
+	var loaded *tls.Certificate
 	getCertificate, err := filewatch.Watch(watcher, filewatch.Source[*tls.Certificate]{
 		Name: "TLS certificate",
 		Read: func() ([]filewatch.File, error) { return filewatch.ReadFiles(certificatePath, keyPath) },
@@ -34,8 +35,15 @@ func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, lo
 			if err := checkServerChain(certificate); err != nil {
 				return nil, fmt.Errorf("%s: %w", certificatePath, err)
 			}
+			if err := checkUpperChain(certificate, nil); err != nil {
+				if loaded != nil && checkServerChain(*loaded) == nil && checkUpperChain(*loaded, nil) == nil {
+					return nil, fmt.Errorf("%s: %w; renew it, or remove it if clients do not need it", certificatePath, err)
+				}
+				logger.Warn("clients refuse this TLS certificate unless they trust one of its intermediates", "path", certificatePath, "error", err)
+			}
 			logger.Info("loaded a TLS certificate", "path", certificatePath, "not_after", certificate.Leaf.NotAfter)
-			return &certificate, nil
+			loaded = &certificate
+			return loaded, nil
 		},
 	})
 	if err != nil {
@@ -47,8 +55,8 @@ func WatchServer(watcher *filewatch.Watcher, certificatePath, keyPath string, lo
 	}, nil
 }
 
-// checkServerChain refuses a chain with an unusable leaf or issuer, or with the intermediates of another leaf. It ignores
-// the certificates above the leaf's issuer, because clients skip an expired cross-signature of a root that they trust.
+// checkServerChain refuses a chain with an unusable leaf or issuer, or with the intermediates of another leaf.
+// Every client would refuse those.
 func checkServerChain(certificate tls.Certificate) error {
 	leaf := certificate.Leaf
 	if err := checkServerCertificate(leaf); err != nil {

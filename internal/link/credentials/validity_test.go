@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // createChain writes credentials whose leaf has usages, and is signed by an intermediate authority.
@@ -176,27 +174,4 @@ func TestIssuerNamesMayDifferInTheCaseOfAnEmailAddress(t *testing.T) {
 	require.True(t, namesOtherIssuer(leaf, &x509.Certificate{Subject: buildName("other@example.com")}))
 	commonName := pkix.Name{Names: []pkix.AttributeTypeAndValue{{Type: []int{2, 5, 4, 3}, Value: "CA@example.com"}}}
 	require.True(t, namesOtherIssuer(leaf, &x509.Certificate{Subject: commonName}), "the attribute has another type")
-}
-
-func TestExpiredSecondIntermediateIsRefused(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the gateway accepts a chain that the root's clients refuse") {
-		return
-	}
-	var chain [][]byte
-	var parent *x509.Certificate
-	var key ed25519.PrivateKey
-	for index, validity := range []time.Duration{time.Hour, -time.Minute, time.Hour, time.Hour} {
-		parentKey := key
-		key = generateKey()
-		template := &x509.Certificate{Subject: pkix.Name{CommonName: strconv.Itoa(index)}, NotAfter: time.Now().Add(validity), BasicConstraintsValid: true, IsCA: index < 3}
-		if parent == nil {
-			parent, parentKey = template, key
-		}
-		der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
-		require.NoError(t, err)
-		parent, chain = template, slices.Insert(chain, 0, der)
-	}
-	leaf, err := x509.ParseCertificate(chain[0])
-	require.NoError(t, err)
-	require.Error(t, checkServerChain(tls.Certificate{Certificate: chain[:3], Leaf: leaf}), "the gateway accepts a chain that the root's clients refuse")
 }

@@ -12,15 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/filewatch"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
-// See journal/bugs/half-written-jwt-secret-is-loaded.md.
 func TestHalfWrittenAuthorityBundleIsNotLoaded(t *testing.T) {
 	const failure = "the second authority is no longer trusted"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		directory := createDirectory(t)
 		path := filepath.Join(directory, AuthorityFile)

@@ -9,14 +9,9 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
-
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 func TestHalfWrittenNewSecretIsNotLoaded(t *testing.T) {
-	if knownissue.ExpectFailure(t, `a prefix of the new secret verifies tokens`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		paths := writeFiles(t, testSecret)
 		policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), paths))}

@@ -1,0 +1,10 @@
+package filewatch
+
+// writerTracker reports no writer, because macOS has no event for the close of a file that was written.
+type writerTracker struct{}
+
+func newWriterTracker() (*writerTracker, error) { return &writerTracker{}, nil }
+
+func (*writerTracker) isBeingWritten(string) bool { return false }
+
+func (*writerTracker) close() {}

@@ -1,0 +1,81 @@
+package filewatch
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestContentAppliesOnlyAfterItsWriterHasClosedTheFile(t *testing.T) {
+	for name, getWrittenPath := range map[string]func(t *testing.T, path string) string{
+		"in place": func(_ *testing.T, path string) string { return path },
+		"after a removal, as by install": func(t *testing.T, path string) string {
+			require.NoError(t, os.Remove(path))
+			return path
+		},
+		"through another directory": func(t *testing.T, path string) string {
+			otherPath := filepath.Join(t.TempDir(), "link")
+			require.NoError(t, os.Link(path, otherPath))
+			return otherPath
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				watcher, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+				file, err := os.Create(getWrittenPath(t, path))
+				require.NoError(t, err)
+				_, err = file.WriteString("23")
+				require.NoError(t, err)
+				waitForPolls(1000)
+				require.Equal(t, 1, getNumber())
+				require.ErrorContains(t, watcher.GetError(), path+" is still open for writing")
+
+				_, err = file.WriteString("4")
+				require.NoError(t, err)
+				require.NoError(t, file.Close())
+				waitForPolls(2)
+				require.Equal(t, 234, getNumber())
+				require.NoError(t, watcher.GetError())
+			})
+		})
+	}
+}
+
+func TestRenameReplacesAFileWhoseWriterHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+		file, err := os.Create(path)
+		require.NoError(t, err)
+		defer file.Close()
+		waitForPolls(2)
+		writeFile(t, path+".new", "2")
+		require.NoError(t, os.Rename(path+".new", path))
+		_, err = file.WriteString("3")
+		require.NoError(t, err)
+		waitForPolls(2)
+		require.Equal(t, 2, getNumber())
+	})
+}
+
+func TestUpdatesOfAKubernetesVolumeApply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+		t.Chdir(filepath.Dir(path))
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Symlink("..data/number", path))
+		for index, content := range []string{"2", "3", "4"} {
+			previous, _ := os.Readlink("..data")
+			require.NoError(t, os.Mkdir(".."+content, 0o700))
+			writeFile(t, ".."+content+"/number", content)
+			require.NoError(t, os.Symlink(".."+content, "..data_tmp"))
+			require.NoError(t, os.Rename("..data_tmp", "..data"))
+			require.NoError(t, os.RemoveAll(previous))
+			waitForPolls(2)
+			require.Equal(t, 2+index, getNumber())
+		}
+	})
+}
