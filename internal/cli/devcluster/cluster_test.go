@@ -32,6 +32,14 @@ func TestReservedRangesAreDisjoint(t *testing.T) {
 	require.Less(t, max(first, second)+PortCount, reservablePortLimit)
 }
 
+func TestReservedRangesSkipTheDefaultPorts(t *testing.T) {
+	const defaultBasePort = 8080
+	for _, lockPort := range listLockPorts() {
+		require.True(t, lockPort+PortCount < defaultBasePort || lockPort >= defaultBasePort+PortCount, lockPort)
+	}
+	require.Contains(t, listLockPorts(), 8331, "the first lock of sdk/js/test/cluster.js")
+}
+
 func TestLargestClusterUsesEachPortOnce(t *testing.T) {
 	config := NewConfig("roomd", "data", 1000)
 	config.GatewayCount, config.ControllerCount, config.HostCount, config.StoreCount = 40, 4, 46, 9

@@ -22,11 +22,13 @@ const (
 	maxHostsAndStores    = 55
 	pagePortOffset       = 44
 
-	// Reserved ranges end below the default ports of "roomd dev", and below the
-	// ephemeral ports, which start at 16384 on some systems. No outgoing connection
-	// then takes the port of a node while it restarts.
+	// Reserved ranges end below the ephemeral ports, which start at 16384 on some systems.
+	// No outgoing connection then takes the port of a node while it restarts.
 	firstReservablePort = 2100
-	reservablePortLimit = 8000
+	reservablePortLimit = 16384
+	// They also avoid the default ports of "roomd dev" and of the roles.
+	firstDefaultPort = 8000
+	defaultPortLimit = 8300
 )
 
 // portLayouts makes a port depend only on the node's ID, so a node keeps its
@@ -53,7 +55,7 @@ func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1
 // process, gets them until release is called or the process ends: the lock is a
 // listener on the port before the range.
 func ReservePorts() (basePort int, release func(), err error) {
-	for lockPort := firstReservablePort; lockPort+PortCount < reservablePortLimit; lockPort += PortCount + 1 {
+	for _, lockPort := range listLockPorts() {
 		lock, err := net.Listen("tcp", formatLoopbackAddress(lockPort))
 		if err != nil {
 			continue
@@ -64,6 +66,16 @@ func ReservePorts() (basePort int, release func(), err error) {
 		lock.Close()
 	}
 	return 0, nil, fmt.Errorf("no %d consecutive ports are free between %d and %d", PortCount, firstReservablePort, reservablePortLimit)
+}
+
+// listLockPorts returns the port before each range that [ReservePorts] can reserve.
+func listLockPorts() (ports []int) {
+	for port := firstReservablePort; port+PortCount < reservablePortLimit; port += PortCount + 1 {
+		if port+PortCount < firstDefaultPort || port >= defaultPortLimit {
+			ports = append(ports, port)
+		}
+	}
+	return ports
 }
 
 func isRangeFree(basePort int) bool {

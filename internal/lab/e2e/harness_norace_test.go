@@ -2,8 +2,8 @@
 
 package e2e
 
-// parallelTestCount replaces the default of one test per core. The tests mostly
-// wait, and devcluster.ReservePorts has fewer ranges than a large machine has cores.
-const parallelTestCount = 3
+// parallelTestCount replaces the default of one test per CPU. A test mostly waits, and uses about half a CPU.
+// The remaining CPUs absorb bursts and the other packages' tests.
+var parallelTestCount = min(max(cpuCount/4, 3), 8)
 
 const largeRoomSize = 64 << 20

@@ -22,8 +22,11 @@ export async function waitUntil(condition) {
   }
 }
 
-/** Locks a range of ports until the process exits, by the convention of Go's devcluster.ReservePorts. */
-async function reservePorts(lockPort = 2100) {
+/**
+ * Locks a range of ports until the process exits, by the convention of Go's devcluster.ReservePorts.
+ * The search starts at the first range above the default ports.
+ */
+async function reservePorts(lockPort = 8331) {
   try {
     await once(createServer().listen(lockPort, "127.0.0.1").unref(), "listening");
     return lockPort + 1;
