@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +20,9 @@ import (
 const maxConcurrentRecoveries = 64
 
 func newForceRecoverCommand() *cobra.Command {
-	const consentFlag, stoppedFlag = "accept-data-loss", "stopped-controllers"
+	const consentFlag, controllersFlag, gatewaysFlag = "accept-data-loss", "stopped-controllers", "stopped-gateways"
 	var request admin.ForceRecoverRequest
+	var stoppedGateways []string
 	var acceptsDataLoss bool
 	c := newAdminCommand("force-recover SHARD|all", "Restart shards that lost their quorum from one replica; can lose writes", func(c *adminCommand, args []string) error {
 		isAll := args[0] == "all"
@@ -32,8 +34,13 @@ func newForceRecoverCommand() *cobra.Command {
 			return newUsageError("acknowledged writes that only the other replicas hold would be lost; "+
 				"restart those stores if possible, or else pass --%s", consentFlag)
 		}
-		if !isOnCommandLine(c.Flag(stoppedFlag)) {
+		if !isOnCommandLine(c.Flag(controllersFlag)) {
 			request.StoppedControllers = nil
+		}
+		if isOnCommandLine(c.Flag(gatewaysFlag)) {
+			for _, id := range stoppedGateways {
+				request.StoppedGateways = append(request.StoppedGateways, protocol.NodeID(id))
+			}
 		}
 		results := []admin.ForceRecoverResult{}
 		recoverListed := func(shards []protocol.ShardID) error {
@@ -49,8 +56,10 @@ func newForceRecoverCommand() *cobra.Command {
 		return errors.Join(err, printRecoveries(c, results))
 	})
 	c.Flags().StringVar((*string)(&request.Store), "from", "", "`store` whose replica to keep (default the reachable one with the most recent log)")
-	c.Flags().StringSliceVar(&request.StoppedControllers, stoppedFlag, nil,
+	c.Flags().StringSliceVar(&request.StoppedControllers, controllersFlag, nil,
 		"`addresses` of controllers that are stopped, not just unreachable; read only from the command line")
+	c.Flags().StringSliceVar(&stoppedGateways, gatewaysFlag, nil,
+		"`IDs` of gateways that are stopped, not just unreachable; read only from the command line")
 	c.Flags().BoolVar(&acceptsDataLoss, consentFlag, false, "confirm that acknowledged writes may be lost; read only from the command line")
 	return c.Command
 }
@@ -89,7 +98,7 @@ func recoverShards(c *adminCommand, shards []protocol.ShardID, template admin.Fo
 		group.Go(func() error {
 			request := template
 			request.Shard = shard
-			if results[index], failures[index] = callMethod(c, admin.ForceRecover, request); failures[index] != nil {
+			if results[index], failures[index] = recoverShard(c, request); failures[index] != nil {
 				failures[index] = fmt.Errorf("shard %d: %w", shard, failures[index])
 			}
 			return nil
@@ -98,6 +107,32 @@ func recoverShards(c *adminCommand, shards []protocol.ShardID, template admin.Fo
 	_ = group.Wait()
 	results = slices.DeleteFunc(results, func(result admin.ForceRecoverResult) bool { return result.Store == "" })
 	return results, errors.Join(failures...)
+}
+
+func recoverShard(c *adminCommand, request admin.ForceRecoverRequest) (result admin.ForceRecoverResult, err error) {
+	recovery := admin.ForcedRecovery{
+		Client: &c.client, Request: request, Timeout: c.timeout,
+		OnDecision: func(chosen admin.ForceRecoverResult) {
+			c.printProgress("Decided to recover shard %d from %s.", chosen.Shard, chosen.Store)
+		},
+		OnCommitDelay: func(cause error) {
+			c.printProgress("Shard %d: waiting for the store, which may be writing the recovery: %v", request.Shard, cause)
+		},
+	}
+	finished := make(chan struct{})
+	c.client.Loop.Post(func() {
+		recovery.Start(func(recovered admin.ForceRecoverResult, failure error) {
+			result, err = recovered, failure
+			close(finished)
+		})
+	})
+	select {
+	case <-finished:
+	case <-c.Context().Done():
+		c.client.Loop.Post(func() { recovery.Cancel(context.Cause(c.Context())) })
+		<-finished
+	}
+	return result, err
 }
 
 func printRecoveries(c *adminCommand, results []admin.ForceRecoverResult) error {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
-	"github.com/mabrook-studio/roomd/internal/controller/witness"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -30,7 +29,7 @@ type adminServer struct {
 	cluster   *clusterState
 	election  *election
 	store     *storeclient.Client
-	witness   *witness.Witness
+	endpoint  *link.Endpoint
 	getStatus func() admin.Status
 
 	isBootstrapping bool
@@ -105,8 +104,12 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		})
 	case admin.CheckStop.Name:
 		dispatchRequest(call, admin.CheckStop, request.Body, func(request admin.NodeRequest) { call.sendReply(call.cluster.checkStop(request.Node)) })
-	case admin.ForceRecover.Name:
-		dispatchRequest(call, admin.ForceRecover, request.Body, call.serveForceRecover)
+	case admin.PrepareRecovery.Name:
+		dispatchRequest(call, admin.PrepareRecovery, request.Body, call.servePrepareRecovery)
+	case admin.DecideRecovery.Name:
+		dispatchRequest(call, admin.DecideRecovery, request.Body, call.serveDecideRecovery)
+	case admin.CommitRecovery.Name:
+		dispatchRequest(call, admin.CommitRecovery, request.Body, call.serveCommitRecovery)
 	default:
 		call.sendReply(nil, fmt.Errorf("controller %q does not support method %q", call.config.ID, request.Method))
 	}

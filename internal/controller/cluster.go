@@ -31,7 +31,7 @@ type clusterState struct {
 	uptime    time.Duration
 	// listedControllerCount is the length of this controller's list, and controllerCount also covers the others that heartbeat.
 	listedControllerCount, controllerCount int
-	// recoveries are the completed forced recoveries that any node has stated.
+	// recoveries are the forced recoveries that any node has stated.
 	recoveries protocol.ForcedRecoveries
 	// isClusterConfirmed says that the cluster of view is final. See clusterchoice.go.
 	isClusterConfirmed bool

@@ -181,7 +181,9 @@ func (c *testCluster) startNode(role protocol.Role, id protocol.NodeID, options 
 			}
 			return report
 		}
-		n.onOrder = func(order *protocol.Order) ([]byte, error) { return nil, c.executeStoreOrder(id, order) }
+		n.onOrder = func(order *protocol.Order) ([]byte, error) {
+			return n.executeRecoveryOrder(order), c.executeStoreOrder(id, order)
+		}
 		var err error
 		n.server, err = storetest.Start(n.Process, id, config.AdvertiseAddress)
 		require.NoError(c.t, err)
@@ -208,8 +210,9 @@ func setDisk(view *protocol.View) func(*membership.Config) {
 
 func (c *testCluster) executeStoreOrder(id protocol.NodeID, order *protocol.Order) error {
 	switch n := c.nodes[id]; {
-	case order.Kind == protocol.OrderForceRecover:
-		c.shards[order.Shard] = protocol.ShardPlacement{Stores: []protocol.NodeID{id}}
+	case order.Kind == protocol.OrderPrepareRecovery || order.Kind == protocol.OrderDecideRecovery:
+	case order.Kind == protocol.OrderCommitRecovery:
+		c.shards[order.Recovery.Shard] = protocol.ShardPlacement{Stores: []protocol.NodeID{id}}
 	case n.disk == nil:
 		n.disk, c.shards = order.View, slices.Clone(order.View.Shards)
 		n.bootstrapCount++

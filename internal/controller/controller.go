@@ -124,7 +124,7 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 	c.systemRoom = systemroom.Client{Loop: loop, Store: c.store, Owner: identity.Incarnation}
 	c.admin = adminServer{
 		loop: loop, config: &c.config, cluster: c.cluster, election: &c.election,
-		store: c.store, witness: c.witness, getStatus: c.GetStatus,
+		store: c.store, endpoint: c.endpoint, getStatus: c.GetStatus,
 	}
 
 	agentConfig := membership.Config{Config: config.Config, OnView: c.learnControllerView}

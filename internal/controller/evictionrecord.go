@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -38,6 +39,12 @@ func (d *draft) updateEvictionRecords(wallTime time.Time) {
 }
 
 // isEvictionObsolete reports whether the evicted node's ID has rejoined, or the record has expired.
+// That of a gateway lasts while a shard has no leader, because a forced recovery must ask that gateway too.
 func (c *clusterState) isEvictionObsolete(record protocol.Eviction, wallTime time.Time) bool {
-	return c.view.FindByID(record.Member.ID) != nil || wallTime.Sub(time.UnixMilli(record.Time)) >= removalRetention
+	if c.view.FindByID(record.Member.ID) != nil {
+		return true
+	}
+	isLeaderless := func(shard admin.ShardStatus) bool { return shard.Leader == "" }
+	return wallTime.Sub(time.UnixMilli(record.Time)) >= removalRetention &&
+		(record.Member.Role != protocol.RoleGateway || !slices.ContainsFunc(c.describeShards(), isLeaderless))
 }

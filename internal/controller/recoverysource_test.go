@@ -76,37 +76,3 @@ func TestRaisedNumberOfAKnownRecoveryReachesEveryNode(t *testing.T) {
 		require.Equal(t, expected, known)
 	}
 }
-
-// A second order could go to another store, and lose what only the first source had.
-func TestForcedRecoveryWithoutAReplyIsReportedAsUnknownAndNotRepeated(t *testing.T) {
-	for name, interrupt := range map[string]func(*testCluster, *testNode){
-		"the store exits":      func(_ *testCluster, source *testNode) { source.Kill() },
-		"the store stalls":     func(_ *testCluster, source *testNode) { source.Pause() },
-		"the controller exits": func(c *testCluster, _ *testNode) { c.findActive().Kill() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startStoreCluster(t, 5)
-			stores := listIDs(protocol.RoleStore, 5)
-			c.shards[1] = protocol.ShardPlacement{Stores: stores}
-			for _, id := range stores[:3] {
-				c.nodes[id].Kill()
-			}
-			orderCount := 0
-			for _, id := range stores[3:] {
-				source := c.nodes[id]
-				source.holdOrder = func() {
-					orderCount++
-					c.AfterFunc(0, func() { interrupt(c, source) })
-				}
-			}
-			c.RunFor(time.Second)
-			var failure error
-			admin.Start(c.client, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1}, 10*time.Second,
-				func(_ admin.ForceRecoverResult, err error) { failure = err })
-			c.RunFor(11 * time.Second)
-			require.ErrorContains(t, failure, "the outcome is unknown")
-			require.ErrorContains(t, failure, "roomd status")
-			require.Equal(t, 1, orderCount)
-		})
-	}
-}

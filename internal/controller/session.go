@@ -130,6 +130,7 @@ func (s *session) sendAttestation() {
 	if c.cluster.view == nil || p.store.Cluster != c.cluster.view.Cluster {
 		return
 	}
+	c.cluster.sendRecoveries(p) // A replica must learn of its exclusion before an attestation lets it start.
 	attestation, last := c.witness.Attest(p.ID, p.diskHistory), &s.lastAttestation
 	s.relayAcknowledgedCommits()
 	if c.cluster.uptime < hostReportDelay { // An attestation ends the wait of a restarted replica for evidence.

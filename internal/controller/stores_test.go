@@ -164,7 +164,7 @@ func TestForcedRecoveryIsRefusedWhileAShardHasAQuorum(t *testing.T) {
 			hideLeader(c, c.view.Shards[1].PreferredLeader)
 			c.RunFor(time.Second)
 			require.Equal(t, admin.ShardUnavailable, c.findActive().GetStatus().Shards[1].State)
-			_, err := callMethod(c, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1})
+			_, err := c.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
 			require.ErrorContains(t, err, "shard 1 needs no recovery")
 		})
 	}
@@ -172,9 +172,9 @@ func TestForcedRecoveryIsRefusedWhileAShardHasAQuorum(t *testing.T) {
 
 func TestForcedRecoveryChoosesTheLongestLog(t *testing.T) {
 	c := startStoreCluster(t, 5)
-	_, err := callMethod(c, admin.ForceRecover, admin.ForceRecoverRequest{})
+	_, err := c.forceRecovery(admin.ForceRecoverRequest{})
 	require.ErrorContains(t, err, "shard 0 needs no recovery")
-	_, err = callMethod(c, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 99})
+	_, err = c.forceRecovery(admin.ForceRecoverRequest{Shard: 99})
 	require.ErrorContains(t, err, "shard 99 does not exist")
 
 	c.findActive().Kill()
@@ -184,6 +184,6 @@ func TestForcedRecoveryChoosesTheLongestLog(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	status := mustCall(c, admin.GetStatus, struct{}{})
 	assert.Contains(t, strings.Join(status.Problems, "\n"), "shard 0: store-3: no quorum")
-	assert.EqualValues(t, "store-4", mustCall(c, admin.ForceRecover, admin.ForceRecoverRequest{}).Store)
+	assert.EqualValues(t, "store-4", c.mustForceRecovery(admin.ForceRecoverRequest{}).Store)
 	c.waitUntil(2*time.Second, "takeover", func() bool { return c.findActive() != nil })
 }

@@ -9,6 +9,36 @@ import (
 
 var closeForcedRecovery = closure{protocol.CloseTryAgainLater, "forced_recovery", "forced recovery: the room may have lost its latest state"}
 
+// confirmRecovery replies once every worker has taken recovery, which may be zero. From then on, no acknowledgment of a
+// replica that it excludes reaches a client: the earlier streams have ended, and later ones follow a [protocol.RecoveryNotice].
+func (g *Gateway) confirmRecovery(recovery protocol.ForcedRecovery, reply func(body []byte, err error)) {
+	if recovery.Generation != 0 {
+		g.agent.AddRecoveries(protocol.ForcedRecoveries{recovery})
+	}
+	remainingCount := len(g.workers)
+	g.postToWorkers(func(*worker) {
+		g.workers[0].loop.Post(func() {
+			if remainingCount--; remainingCount == 0 {
+				reply(nil, nil)
+			}
+		})
+	})
+}
+
+func (w *worker) addRecoveries(added protocol.ForcedRecoveries) {
+	w.recoveries, _ = w.recoveries.Merge(added)
+	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
+		w.hosts[incarnation].sendRecoveries(added)
+	}
+	w.closeFencedShards(added)
+}
+
+func (h *hostLink) sendRecoveries(recoveries protocol.ForcedRecoveries) {
+	if h.link != nil && len(recoveries) > 0 {
+		h.link.Send(&protocol.RecoveryNotice{Recoveries: recoveries})
+	}
+}
+
 // closeFencedShards closes the clients that may have seen a room of a shard in recoveries before its recovery.
 // The room's next owner cannot end all of their streams, because the record of a stream may be lost too.
 func (w *worker) closeFencedShards(recoveries protocol.ForcedRecoveries) {
@@ -17,7 +47,7 @@ func (w *worker) closeFencedShards(recoveries protocol.ForcedRecoveries) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(w.streamsByID)) {
 		st := w.streamsByID[id]
-		if st.epoch != 0 && !st.isEnding && recoveries.HasFenced(st.room.Shard(max(w.view.DataShardCount(), 1))) {
+		if !st.isEnding && recoveries.HasFenced(st.room.Shard(max(w.view.DataShardCount(), 1))) {
 			st.closeClientsAndEnd(closeForcedRecovery)
 		}
 	}

@@ -85,7 +85,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 		OnView:      func(view *membership.View) { g.postToWorkers(func(w *worker) { w.setView(view) }) },
 		OnRemoved:   func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.changeIncarnation(next) }) },
 		OnForcedRecoveries: func(added protocol.ForcedRecoveries) {
-			g.postToWorkers(func(w *worker) { w.closeFencedShards(added) })
+			g.postToWorkers(func(w *worker) { w.addRecoveries(added) })
 		},
 	})
 	g.contact.startProbing(g.agent, g.endpoint)

@@ -77,6 +77,7 @@ func (w *worker) addHostLink(incarnation protocol.Incarnation, now env.Instant) 
 func (h *hostLink) dialHost(address string, now env.Instant) {
 	h.link = h.worker.endpoint.Dial(address, h.incarnation, protocol.ClassData, h)
 	h.sendClockSample(now)
+	h.sendRecoveries(h.worker.recoveries)
 }
 
 func (h *hostLink) isEstablished() bool { return h.link != nil && h.link.IsEstablished() }

@@ -11,6 +11,10 @@ import (
 // executeOrder serves [protocol.OrderCloseSockets]. It has no state: the administration
 // command paces a rebalance, which therefore ends when that command does.
 func (g *Gateway) executeOrder(order *protocol.Order, reply func(body []byte, err error)) {
+	if order.Kind == protocol.OrderConfirmRecovery {
+		g.confirmRecovery(order.Recovery, reply)
+		return
+	}
 	if order.Kind != protocol.OrderCloseSockets {
 		reply(nil, fmt.Errorf("gateway %q does not support orders of kind %d", g.config.ID, order.Kind))
 		return

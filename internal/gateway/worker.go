@@ -39,6 +39,9 @@ type worker struct {
 	isDraining  bool
 
 	streamsByRoom map[protocol.RoomID]*stream
+	// recoveries are the forced recoveries that every link to a host has been told of.
+	recoveries protocol.ForcedRecoveries
+
 	streamsByID   map[protocol.StreamID]*stream
 	socketsByID   map[protocol.SocketID]*socket // those that can still get output
 	sockets       socketRing

@@ -59,6 +59,8 @@ func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
 			g.sendConfirmation()
 		}
 		g.handleAttach(message)
+	case *protocol.RecoveryNotice:
+		g.host.agent.AddRecoveries(message.Recoveries)
 	case *protocol.ClockSample:
 		g.clock.addSample(env.Instant(message.Time), g.host.loop.Now())
 	}

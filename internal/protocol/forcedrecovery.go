@@ -10,10 +10,16 @@ import (
 // TypeRecoveryList is a message between a node and a controller, or from a client to a store.
 const TypeRecoveryList MessageType = 155
 
-func init() { registerMessage[RecoveryList]() }
+// TypeRecoveryNotice is a message from a gateway to a host.
+const TypeRecoveryNotice MessageType = 47
 
-// ForcedRecovery records that one replica of Shard has durably become its only voter. That starts a new history
-// of the shard. Unlike [Generations], which also count attempts, the record exists only after the fact.
+func init() {
+	registerMessage[RecoveryList]()
+	registerMessage[RecoveryNotice]()
+}
+
+// ForcedRecovery records an operator's decision to restart Shard from one replica. It excludes every replica of a lower
+// generation for good. The chosen store then starts a new history of the shard, unless it or the command fails first.
 type ForcedRecovery struct {
 	Shard ShardID
 	// Generation identifies the history, and is above that of every history that the store knew of.
@@ -108,3 +114,26 @@ type RecoveryList struct {
 func (*RecoveryList) Type() MessageType { return TypeRecoveryList }
 
 func (m *RecoveryList) VisitFields(c *wire.Codec) { VisitRecoveries(c, &m.Recoveries) }
+
+// RecoveryNotice has forced recoveries that a gateway knows of, and precedes its later events on a link.
+// The host passes them to each store before its next command, so no excluded replica acknowledges those events.
+type RecoveryNotice struct {
+	Recoveries ForcedRecoveries
+}
+
+func (*RecoveryNotice) Type() MessageType { return TypeRecoveryNotice }
+
+func (m *RecoveryNotice) VisitFields(c *wire.Codec) { VisitRecoveries(c, &m.Recoveries) }
+
+// PreparedRecovery is the JSON reply to [OrderPrepareRecovery].
+type PreparedRecovery struct {
+	Recovery ForcedRecovery `json:"recovery"`
+	// LastEntry is the end of the log that the staged replica has applied.
+	LastEntry EntryID `json:"last_entry"`
+}
+
+// RecoveryProgress is the JSON reply to [OrderCommitRecovery].
+type RecoveryProgress struct {
+	// IsComplete says that the new replica is durable. Otherwise the store is still writing it.
+	IsComplete bool `json:"complete"`
+}

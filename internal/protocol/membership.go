@@ -180,14 +180,24 @@ const (
 	// has version 1, as an initial voter of the shards that View places on it. It
 	// succeeds without effect on a store of that cluster, and fails on any other.
 	OrderBootstrap
-	// OrderForceRecover makes a store's replica of Shard the shard's only voter,
-	// accepting the loss of whatever only the other replicas had.
-	OrderForceRecover
+	_ // was the forced recovery in one phase
 	// OrderSurvey makes a host reply with a [Survey] of the rooms whose ID starts with Room.
 	OrderSurvey
 	// OrderCloseSockets makes a gateway close up to SocketCount of the sockets with an ID of
 	// at most LastSocket, so that their clients reconnect. It replies with [ClosedSockets].
 	OrderCloseSockets
+	// OrderPrepareRecovery makes a store stage its replica of Shard as the shard's only voter. It changes
+	// nothing durable, and the store replies with a [PreparedRecovery].
+	OrderPrepareRecovery
+	// OrderDecideRecovery makes the store that has prepared Recovery announce it, which stops every earlier replica
+	// of its shard for good. The store replies once all controllers have recorded it.
+	OrderDecideRecovery
+	// OrderCommitRecovery makes the store that has announced Recovery store the staged replica. It replies with a
+	// [RecoveryProgress], and the order may be repeated. An error means that the store will not complete Recovery.
+	OrderCommitRecovery
+	// OrderConfirmRecovery makes a gateway reply once it accepts no more output from the replicas that Recovery
+	// excludes. With a zero Recovery, it only tests that the gateway answers.
+	OrderConfirmRecovery
 )
 
 // Order is a controller's command to a node. Kind says which fields are used.
@@ -204,8 +214,7 @@ type Order struct {
 	StoppedControllers []string
 	SocketCount        uint32
 	LastSocket         SocketID
-	// Deadline, unless it is zero, is the reading of the receiver's clock after which it must not begin a forced recovery.
-	Deadline int64
+	Recovery           ForcedRecovery
 }
 
 // ClosedSockets is the JSON reply to [OrderCloseSockets].
@@ -234,7 +243,10 @@ func (m *Order) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.LastSocket)
 	}
 	if c.HasMore() {
-		wire.Int(c, &m.Deadline)
+		wire.Int(c, new(int64)) // reserved
+	}
+	if c.HasMore() {
+		m.Recovery.VisitFields(c)
 	}
 }
 

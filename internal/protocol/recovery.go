@@ -56,9 +56,6 @@ type ReplicaReport struct {
 	IsDiverged bool
 	// History is the replica's argument of [AreHistoriesOrdered].
 	History ForcedRecoveries
-	// FailedGeneration is that of the latest attempted forced recovery after which every voter has answered that it was not forced.
-	// It says nothing about an attempt with another generation, whether higher or lower.
-	FailedGeneration uint64
 	// IsLeaderless says that the replica neither leads nor follows a leader. Earlier releases never set it.
 	IsLeaderless bool
 }
@@ -92,7 +89,7 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 	}
 	VisitRecoveries(c, &m.History)
 	if c.HasMore() {
-		wire.Uint(c, &m.FailedGeneration)
+		wire.Uint(c, new(uint64)) // reserved
 	}
 	if c.HasMore() {
 		wire.Bool(c, &m.IsLeaderless)

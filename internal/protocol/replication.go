@@ -154,8 +154,6 @@ type PeerHeartbeat struct {
 	AcceptsEntries bool
 	// CanServeRooms says that at most low disk space keeps the sender from setting CanLead.
 	CanServeRooms bool
-	// FailedRecoveries has the nonzero [ReplicaReport.FailedGeneration] of each shard in which the sender leads the receiver.
-	FailedRecoveries ForcedRecoveries
 }
 
 func (*PeerHeartbeat) Type() MessageType { return TypePeerHeartbeat }
@@ -189,7 +187,7 @@ func (m *PeerHeartbeat) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.AcceptsEntries)
 		wire.Bool(c, &m.CanServeRooms)
 	}
-	VisitRecoveries(c, &m.FailedRecoveries)
+	VisitRecoveries(c, new(ForcedRecoveries)) // reserved
 }
 
 // Leadership states that the sender leads Follower in Term, or is Follower and follows the receiver.

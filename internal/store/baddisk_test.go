@@ -129,14 +129,14 @@ func TestForcedRecoveryRestartsAShardWhoseLogHasACommitOfARoomWithACorruptHeader
 	c.corruptHeader(n, rooms[500])
 	c.startNode(n)
 	c.world.RunFor(3 * time.Second)
-	order := protocol.Order{Kind: protocol.OrderForceRecover, Shard: 1}
-	require.Contains(t, c.sendOrder(n.config.ID, order), "restart the store first")
+	const shard = 1
+	require.Contains(t, c.forceRecovery(n.config.ID, shard), "restart the store first")
 
 	c.powerOff(n)
 	c.corruptHeader(n, rooms[500]) // The power loss has reverted the flipped byte, which was not synced.
 	c.startNode(n)
 	c.world.RunFor(3 * time.Second)
-	require.Empty(t, c.sendOrder(n.config.ID, order))
+	require.Empty(t, c.forceRecovery(n.config.ID, shard))
 	header := c.execute(protocol.Command{Operation: protocol.OpInspect, Room: rooms[999]}).Header
 	require.Len(t, c.execute(newLoad(rooms[999], header.Epoch, 1)).Page.Entries, 1)
 	c.client.Submit(newAcquire(rooms[500], hostB), func(result protocol.Result) { t.Errorf("the unreadable room has a result: %+v", result) })

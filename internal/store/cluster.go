@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -25,13 +24,11 @@ type clusterState struct {
 
 func (s *Store) joinCluster() {
 	s.agent = membership.StartAgent(s.endpoint, membership.Config{
-		Config:      s.config.Config,
-		InitialView: s.cluster.view,
-		BuildReport: s.buildReport,
-		OnView:      func(view *membership.View) { s.adoptView(view.View) },
-		OnOrder: func(order *protocol.Order, reply func([]byte, error)) {
-			s.executeOrder(order, func(err error) { reply(nil, err) })
-		},
+		Config:                s.config.Config,
+		InitialView:           s.cluster.view,
+		BuildReport:           s.buildReport,
+		OnView:                func(view *membership.View) { s.adoptView(view.View) },
+		OnOrder:               s.executeOrder,
 		OnAcknowledgedCommits: s.addAcknowledgedCommits,
 		OnAttestation:         s.replicas.OnAttestation,
 		OnForcedRecoveries:    s.replicas.AddForcedRecoveries,
@@ -122,44 +119,19 @@ func (s *Store) updateReplicaView() {
 	}
 }
 
-func (s *Store) executeOrder(order *protocol.Order, done func(error)) {
+func (s *Store) executeOrder(order *protocol.Order, reply func(body []byte, err error)) {
 	switch {
 	case order.Kind == protocol.OrderBootstrap && order.View != nil:
-		s.bootstrapCluster(order.View, done)
-	case order.Kind == protocol.OrderForceRecover:
-		if err := s.checkRecoveryOrder(order); err != nil {
-			done(err)
-			return
-		}
-		s.replicas.RequestForcedRecovery(order.Shard, order.StoppedControllers, func(err error) {
-			s.agent.ReportNow() // The controllers must have passed the recovery on before the command returns.
-			s.loop.Defer(func() { done(err) })
-		})
-		s.agent.ReportNow()
+		s.bootstrapCluster(order.View, func(err error) { reply(nil, err) })
+	case order.Kind == protocol.OrderPrepareRecovery:
+		s.prepareRecovery(order, reply)
+	case order.Kind == protocol.OrderDecideRecovery:
+		s.decideRecovery(order, reply)
+	case order.Kind == protocol.OrderCommitRecovery:
+		s.commitRecovery(order, reply)
 	default:
-		done(fmt.Errorf("store %q cannot execute an order of kind %d", s.config.ID, order.Kind))
+		reply(nil, fmt.Errorf("store %q cannot execute an order of kind %d", s.config.ID, order.Kind))
 	}
-}
-
-// checkRecoveryOrder refuses an order whose reasons may have ended on its way.
-func (s *Store) checkRecoveryOrder(order *protocol.Order) error {
-	if delay := s.loop.Now().Sub(env.Instant(order.Deadline)); order.Deadline != 0 && delay > 0 {
-		return fmt.Errorf("the order to recover shard %d expired %v before the store read it, and has no effect; repeat the command", order.Shard, delay)
-	}
-	if slices.ContainsFunc(s.replicas.GetStatus(), func(status protocol.ReplicaStatus) bool {
-		return status.Shard == order.Shard && status.WaitReason == ""
-	}) {
-		return fmt.Errorf("shard %d needs no recovery: it has a leader again", order.Shard)
-	}
-	if s.replicas.HasStoredState(order.Shard) {
-		return nil
-	}
-	paths, err := s.directory.listQuarantinedFiles()
-	if err == nil && len(paths) > 0 {
-		err = fmt.Errorf("store %q has no state of shard %d, so its rooms would restart empty, and the damaged files %q may have the last copy; "+
-			"recover from another store, or move those files out of the data directory to accept an empty shard", s.config.ID, order.Shard, paths)
-	}
-	return err
 }
 
 func (s *Store) bootstrapCluster(view *protocol.View, done func(error)) {

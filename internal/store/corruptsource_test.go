@@ -35,7 +35,7 @@ func TestCanceledForcedRecoveryKeepsACorruptDatabase(t *testing.T) {
 		}
 	}
 	c.corruptHeader(source, rooms[500])
-	require.Contains(t, c.sendOrder(source.config.ID, protocol.Order{Kind: protocol.OrderForceRecover, Shard: 1}), "has been canceled")
+	require.Contains(t, c.forceRecovery(source.config.ID, 1), "has been canceled")
 	isQuarantined := func() bool { return c.hasQuarantinedDatabase(source) }
 	c.world.RunFor(5 * time.Second)
 	require.False(t, isQuarantined())
@@ -106,7 +106,7 @@ func TestRestartKeepsTheCorruptDatabaseOfTheLastReplica(t *testing.T) {
 	c.world.RunFor(10 * time.Second)
 	require.False(t, c.hasQuarantinedDatabase(source), "the last replica has renamed its database")
 
-	require.Empty(t, c.sendOrder(source.config.ID, protocol.Order{Kind: protocol.OrderForceRecover, Shard: 1}))
+	require.Empty(t, c.forceRecovery(source.config.ID, 1))
 	header := c.execute(protocol.Command{Operation: protocol.OpInspect, Room: rooms[0]}).Header
 	require.Equal(t, protocol.FencedOwner, header.Owner)
 	require.Len(t, c.execute(newLoad(rooms[0], header.Epoch, header.CommitSeq)).Page.Entries, 1)
@@ -241,11 +241,11 @@ func TestStoreRefusesToRestartAShardEmptyBesideARenamedDatabase(t *testing.T) {
 	require.NoError(t, err)
 	c.startNode(source)
 	c.world.RunFor(3 * time.Second)
-	order := protocol.Order{Kind: protocol.OrderForceRecover, Shard: 1}
-	require.Contains(t, c.sendOrder(source.config.ID, order), renamed)
+	const shard = 1
+	require.Contains(t, c.forceRecovery(source.config.ID, shard), renamed)
 
 	require.NoError(t, source.disk.RemoveAll(renamed))
-	require.Empty(t, c.sendOrder(source.config.ID, order))
+	require.Empty(t, c.forceRecovery(source.config.ID, shard))
 }
 
 func (c *cluster) hasQuarantinedDatabase(n *storeNode) bool {

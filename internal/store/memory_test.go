@@ -48,7 +48,7 @@ func TestSupersededDataDirectoriesDoNotFormAQuorum(t *testing.T) {
 			if !isCopy {
 				c.world.RunFor(3 * time.Second) // A controller orders a recovery only for a shard that has had no leader for this long.
 				for shard := range protocol.ShardID(1 + dataShardCount) {
-					require.Empty(t, c.sendOrder("store-0", protocol.Order{Kind: protocol.OrderForceRecover, Shard: shard}))
+					require.Empty(t, c.forceRecovery("store-0", shard))
 				}
 			}
 			c.waitUntilReady()

@@ -98,8 +98,8 @@ func TestSoleVoterServesNothingAfterRenamingADatabaseThatItCannotOpen(t *testing
 				c.world.RunFor(15 * time.Second)
 				require.True(t, c.hasQuarantinedDatabase(n))
 				require.Error(t, n.CheckReady())
-				order := protocol.Order{Kind: protocol.OrderForceRecover, Shard: room.Shard(dataShardCount)}
-				require.Contains(t, c.sendOrder(n.config.ID, order), "may have the last copy")
+				shard := room.Shard(dataShardCount)
+				require.Contains(t, c.forceRecovery(n.config.ID, shard), "may have the last copy")
 				c.powerOff(n)
 			}
 		})

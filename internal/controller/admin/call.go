@@ -25,9 +25,7 @@ type call struct {
 	endpoint      *link.Endpoint
 	request       protocol.AdminRequest
 	allowsStandby bool
-	// unknownOutcome is [Method.UnknownOutcome].
-	unknownOutcome string
-	done           func(body []byte, err error) // nil once finished
+	done          func(body []byte, err error) // nil once finished
 
 	timer      env.Timer
 	candidates []*candidate
@@ -97,20 +95,10 @@ func (c *call) scheduleRetry(reason string) {
 }
 
 func (c *call) cancelRequest(cause error) {
-	if c.waitReason == "" || c.hasUnknownOutcome() {
+	if c.waitReason == "" {
 		c.waitReason = fmt.Sprintf("request %q has no reply", c.request.Method)
 	}
-	c.failWithoutReply(fmt.Errorf("%s: %w", c.waitReason, cause))
-}
-
-// hasUnknownOutcome reports whether a controller may be running a request that must not run twice.
-func (c *call) hasUnknownOutcome() bool { return c.unknownOutcome != "" && c.chosen != nil }
-
-func (c *call) failWithoutReply(cause error) {
-	if c.hasUnknownOutcome() {
-		cause = fmt.Errorf("%w; %s", cause, c.unknownOutcome)
-	}
-	c.deliverResult(nil, cause)
+	c.deliverResult(nil, fmt.Errorf("%s: %w", c.waitReason, cause))
 }
 
 func (c *call) deliverResult(body []byte, err error) {
@@ -164,8 +152,6 @@ func (c *candidate) markUnusable(reason string) {
 	c.reason = reason
 	isUndecided := func(other *candidate) bool { return other.reason == "" }
 	switch {
-	case c.call.chosen == c && c.call.hasUnknownOutcome():
-		c.call.failWithoutReply(errors.New(reason))
 	case c.call.chosen == c:
 		c.call.scheduleRetry(reason)
 	case c.call.chosen == nil && !slices.ContainsFunc(c.call.candidates, isUndecided):

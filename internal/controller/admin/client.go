@@ -26,9 +26,13 @@ type Client struct {
 }
 
 // Start calls method, and passes the outcome to done. It retries while no
-// suitable controller answers or the cluster is not ready, until timeout. It must
-// be called on the client's loop.
+// suitable controller answers or the cluster is not ready, until timeout, unless that is zero.
+// It must be called on the client's loop.
 func Start[Request, Result any](client *Client, method Method[Request, Result], request Request, timeout time.Duration, done func(Result, error)) {
+	if timeout == 0 {
+		startCall(client, method, request, done)
+		return
+	}
 	var timer env.Timer
 	c := startCall(client, method, request, func(result Result, err error) {
 		timer.Stop()
@@ -64,11 +68,10 @@ func startCall[Request, Result any](client *Client, method Method[Request, Resul
 	}
 	identity := protocol.Identity{Node: "admin", Role: protocol.RoleAdmin}
 	c := &call{
-		client:         client,
-		endpoint:       link.NewEndpoint(client.Loop, identity, client.LinkTLS, slog.New(slog.DiscardHandler)),
-		request:        protocol.AdminRequest{CallID: client.Loop.Rand().Uint32(), Method: method.Name, Body: body},
-		allowsStandby:  method.AllowsStandby,
-		unknownOutcome: method.UnknownOutcome,
+		client:        client,
+		endpoint:      link.NewEndpoint(client.Loop, identity, client.LinkTLS, slog.New(slog.DiscardHandler)),
+		request:       protocol.AdminRequest{CallID: client.Loop.Rand().Uint32(), Method: method.Name, Body: body},
+		allowsStandby: method.AllowsStandby,
 		done: func(body []byte, err error) {
 			var result Result
 			if err == nil {

@@ -15,9 +15,6 @@ type Method[Request, Result any] struct {
 	Name string
 	// AllowsStandby says that any controller serves the method if none is active.
 	AllowsStandby bool
-	// UnknownOutcome, unless it is empty, says that a request must not run twice. One that a controller
-	// may have received and has not answered is not repeated, and fails with this text after the cause.
-	UnknownOutcome string
 }
 
 var (
@@ -42,14 +39,6 @@ var (
 	Decommission = Method[NodeRequest, DecommissionProgress]{Name: "decommission"}
 	// CheckStop reports whether every shard would keep a writable quorum without a store.
 	CheckStop = Method[NodeRequest, StopCheck]{Name: "check-stop", AllowsStandby: true}
-	// ForceRecover restarts a shard that has lost its quorum from one replica. It
-	// can lose acknowledged writes, so it first watches the shard for 3 seconds, and
-	// is refused if the shard has a leader at any time.
-	ForceRecover = Method[ForceRecoverRequest, ForceRecoverResult]{
-		Name: "force-recover", AllowsStandby: true,
-		UnknownOutcome: "the outcome is unknown, and a store may still complete the recovery. Before you start other stores or repeat the command, " +
-			`run "roomd status" while the chosen store runs: the shard then has a leader if it was recovered, and its recovery "is pending" until that is decided`,
-	}
 )
 
 // The default and the limit of [InitRequest.ShardCount].
@@ -199,21 +188,4 @@ type StopCheck struct {
 	IsSafe bool            `json:"safe"`
 	// Reasons has an entry for each shard that needs the store, and then for each running store that cannot replace it.
 	Reasons []string `json:"reasons,omitempty"`
-}
-
-// ForceRecoverRequest is the request of [ForceRecover].
-type ForceRecoverRequest struct {
-	Shard protocol.ShardID `json:"shard"`
-	// Store is empty for the reachable replica with the most recent log.
-	Store protocol.NodeID `json:"store,omitempty"`
-	// StoppedControllers are addresses at which no controller runs. All others must record the recovery first.
-	StoppedControllers []string `json:"stopped_controllers,omitempty"`
-}
-
-// ForceRecoverResult identifies the replica that [ForceRecover] chose.
-type ForceRecoverResult struct {
-	Shard     protocol.ShardID `json:"shard"`
-	Store     protocol.NodeID  `json:"store"`
-	LastTerm  uint64           `json:"last_term"`
-	LastIndex uint64           `json:"last_index"`
 }

@@ -61,7 +61,8 @@ type Config struct {
 	OnAttestation func(address string, attestation *protocol.Attestation)
 	// OnAcknowledgedCommits gives a store what the hosts have reported to a controller.
 	OnAcknowledgedCommits func(*protocol.AcknowledgedCommits)
-	// OnForcedRecoveries delivers each completed forced recovery once, including those that preceded the process.
+	// OnForcedRecoveries delivers each forced recovery once, including those that preceded the process.
+	// It also runs within [Agent.AddRecoveries].
 	OnForcedRecoveries func(added protocol.ForcedRecoveries)
 }
 
@@ -350,14 +351,6 @@ func (a *Agent) acceptView(view *protocol.View) {
 func (a *Agent) isListedStore() bool {
 	identity := a.endpoint.Identity()
 	return identity.Role == protocol.RoleStore && a.view != nil && a.view.FindByID(identity.Node) != nil
-}
-
-func (a *Agent) acceptRecoveries(recoveries protocol.ForcedRecoveries) {
-	var added protocol.ForcedRecoveries
-	a.recoveries, added = a.recoveries.Merge(recoveries)
-	if len(added) > 0 && a.config.OnForcedRecoveries != nil {
-		a.config.OnForcedRecoveries(added)
-	}
 }
 
 func (a *Agent) setView(view *protocol.View) {

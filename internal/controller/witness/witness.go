@@ -55,8 +55,3 @@ func (w *Witness) Attest(store protocol.NodeID, history protocol.DiskHistory) pr
 func isAncestor(ancestor, sessions []uint64) bool {
 	return len(ancestor) > 0 && slices.Contains(sessions, ancestor[len(ancestor)-1])
 }
-
-// RecordForcedRecovery must precede the order, because the survivor may execute it and never report again.
-func (w *Witness) RecordForcedRecovery(shard protocol.ShardID, source protocol.DiskHistory) {
-	w.generations.Raise(shard, source.Generations.Get(shard)+1)
-}

@@ -99,7 +99,7 @@ func TestShardThatResumedFromOldDisksStopsOnceAHostReturns(t *testing.T) {
 				s.requireBoardUnavailable("two histories")
 
 				restoreCurrentDisk()
-				_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1, Store: "store-0"})
+				_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1, Store: "store-0"})
 				require.NoError(s.t, err)
 				s.world.RunFor(5 * time.Second)
 				require.Contains(s.t, s.joinBoard().Entries, "lost")

@@ -37,6 +37,18 @@ func callOperator[Request, Result any](s recoveryScenario, method admin.Method[R
 	return result, err
 }
 
+func (s recoveryScenario) forceRecovery(request admin.ForceRecoverRequest) (admin.ForceRecoverResult, error) {
+	return s.runRecovery(&admin.ForcedRecovery{Request: request})
+}
+
+func (s recoveryScenario) runRecovery(recovery *admin.ForcedRecovery) (result admin.ForceRecoverResult, err error) {
+	isDone := false
+	recovery.Client, recovery.Timeout = s.cluster.operator, 20*time.Second
+	recovery.Start(func(received admin.ForceRecoverResult, failure error) { result, err, isDone = received, failure, true })
+	require.True(s.t, s.world.RunUntil(time.Minute, func() bool { return isDone }))
+	return result, err
+}
+
 func (s recoveryScenario) killNodes(names ...string) {
 	for _, name := range names {
 		s.cluster.findMachine(name).killProcess()
@@ -69,7 +81,7 @@ func (s recoveryScenario) replaceDisks(names ...string) {
 func (s recoveryScenario) forceAllShards(expectedStore protocol.NodeID) {
 	s.t.Helper()
 	for _, shard := range []protocol.ShardID{protocol.SystemShard, 1} {
-		result, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: shard})
+		result, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: shard})
 		require.NoError(s.t, err)
 		require.Equal(s.t, expectedStore, result.Store)
 	}
@@ -239,9 +251,9 @@ func TestOperatorChoosesBetweenRecoveriesThatAWrongClockHasMisordered(t *testing
 			s := startRecoveryScenario(t)
 			s.forceUnrelatedRecoveries(-time.Hour)
 			for _, shard := range []protocol.ShardID{protocol.SystemShard, 1} {
-				_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: shard})
+				_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: shard})
 				require.ErrorContains(t, err, "choose one with --from")
-				_, err = callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: shard, Store: store})
+				_, err = s.forceRecovery(admin.ForceRecoverRequest{Shard: shard, Store: store})
 				require.NoError(t, err)
 			}
 			require.True(t, s.world.RunUntil(time.Minute, s.cluster.isHealthy), s.cluster.describeProblems())

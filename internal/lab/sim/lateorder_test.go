@@ -9,7 +9,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 func TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect(t *testing.T) {
@@ -22,7 +21,7 @@ func TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect(t *testi
 
 	source := s.cluster.findMachine("store-2").process
 	s.world.AfterFunc(2900*time.Millisecond, source.Pause) // The controller sends the order after 3 s.
-	_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1})
+	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
 	require.Error(t, err)
 
 	s.startNodes("store-0", "store-1")
@@ -31,12 +30,7 @@ func TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect(t *testi
 	require.Contains(t, s.readStoredKeys(), "missed by the source")
 }
 
-// journal/bugs/late-order-forces-a-recovery.md shows why an accepted order cannot be withdrawn.
 func TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect(t *testing.T) {
-	const failure = "the recovery took effect after its command had failed"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	s := startRecoveryScenario(t)
 	s.writeKey("kept")
 	s.killNodes("store-2")
@@ -55,14 +49,14 @@ func TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect(t *te
 		}, func([]byte) {}
 	}
 	s.startNodes("store-2")
-	_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1})
+	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
 	require.True(t, hasAccepted)
-	require.ErrorContains(t, err, "the outcome is unknown")
+	require.Error(t, err)
 
 	s.startNodes("store-0", "store-1")
 	source.process.Resume()
 	s.world.RunFor(5 * time.Second)
 	keys := s.readStoredKeys()
 	require.Contains(t, keys, "kept")
-	require.Contains(t, keys, "missed by the source", failure)
+	require.Contains(t, keys, "missed by the source", "the recovery took effect after its command had failed")
 }

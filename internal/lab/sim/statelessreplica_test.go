@@ -38,7 +38,7 @@ func TestForcedRecoveryDoesNotChooseAReplicaWithoutStateWhileTheIntactOneIsDown(
 	s.writeKey("kept")
 	s.killNodes("store-0", "store-2")
 	s.restartWithoutState("store-1")
-	_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: 1})
+	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
 	require.ErrorContains(t, err, "has lost its state")
 
 	s.startNodes("store-2")
@@ -60,7 +60,7 @@ func TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow(t *test
 	heal()
 	s.world.RunFor(10 * time.Second)
 	for _, shard := range []protocol.ShardID{protocol.SystemShard, 1} {
-		_, err := callOperator(s, admin.ForceRecover, admin.ForceRecoverRequest{Shard: shard, Store: "store-2"})
+		_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: shard, Store: "store-2"})
 		require.NoError(t, err)
 	}
 	s.world.RunFor(2 * time.Second)

@@ -45,8 +45,8 @@ type Tracker struct {
 	// witnesses are the addresses of all controllers, and attestations their latest answers to this process.
 	witnesses    []string
 	attestations map[string]protocol.Attestation
-	// generations are the distinct nonzero ones of all attestations in order of arrival, also of a controller that has restarted since.
-	generations map[protocol.ShardID][]uint64
+	// generations are the highest of all attestations, also of a controller that has restarted since.
+	generations protocol.Generations
 	// knownCommits are the highest that a source other than the disk has stated.
 	knownCommits   protocol.CommitPositions
 	pendingLogEnds deque.Deque[pendingLogEnd]
@@ -64,7 +64,7 @@ type peer struct {
 func Open(memory Memory, diskMark protocol.LogMark, session uint64, witnesses []string, random *rand.Rand, logger *slog.Logger) *Tracker {
 	t := &Tracker{
 		random: random, inherited: map[protocol.ShardID]shardEvidence{}, peers: map[protocol.NodeID]*peer{},
-		witnesses: witnesses, attestations: map[string]protocol.Attestation{}, generations: map[protocol.ShardID][]uint64{},
+		witnesses: witnesses, attestations: map[string]protocol.Attestation{},
 	}
 	t.record, t.startError = loadRecord(memory, logger)
 	var logEnds logEndTable

@@ -12,11 +12,7 @@ import (
 // OnAttestation takes the answer of the controller at address.
 func (t *Tracker) OnAttestation(address string, attestation *protocol.Attestation) {
 	t.attestations[address] = *attestation
-	for index, generation := range attestation.Generations {
-		if shard := protocol.ShardID(index); generation != 0 && !slices.Contains(t.generations[shard], generation) {
-			t.generations[shard] = append(t.generations[shard], generation)
-		}
-	}
+	t.generations.Merge(attestation.Generations)
 	if !MustIgnoreRemoteCommits() {
 		t.AddKnownCommits(attestation.Commits)
 	}
@@ -49,15 +45,7 @@ func (t *Tracker) HasUnlistedWitness() bool {
 
 // GetAttestedGeneration returns the highest generation of shard that a controller has stated.
 func (t *Tracker) GetAttestedGeneration(shard protocol.ShardID) uint64 {
-	if len(t.generations[shard]) == 0 {
-		return 0
-	}
-	return slices.Max(t.generations[shard])
-}
-
-// ListAttestedGenerations returns every generation of shard that a controller has stated, in order of arrival. The caller must not modify the result.
-func (t *Tracker) ListAttestedGenerations(shard protocol.ShardID) []uint64 {
-	return t.generations[shard]
+	return t.generations.Get(shard)
 }
 
 // ListWitnessesWithoutGeneration returns the addresses of the controllers that do not attest exactly generation for shard.

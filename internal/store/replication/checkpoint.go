@@ -73,11 +73,7 @@ func (n *Node) runCheckpoint(finish func()) {
 	positions := map[*group]position{}
 	for _, g := range n.sortedGroups {
 		if g.phase == phaseCreating || (g.phase == phaseRunning || g.phase == phaseRecovering) && g.applied != g.durable.applied {
-			stored := g.encode(g.shard)
-			if g.phase == phaseCreating {
-				stored.Fence = g.initialFence
-			}
-			positions[g], encoded = g.position, append(encoded, stored)
+			positions[g], encoded = g.position, append(encoded, g.encode(g.shard))
 		}
 	}
 	releaseLog := n.rewriteLogTails()

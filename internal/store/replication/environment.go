@@ -33,7 +33,7 @@ type environment struct {
 	pollingSince tick
 	// isLineageDurable says that the log has a startup record of this process.
 	isLineageDurable bool
-	// knownRecoveries are the completed forced recoveries that a controller or a peer has stated.
+	// knownRecoveries are the forced recoveries that a controller or a peer has stated.
 	knownRecoveries protocol.ForcedRecoveries
 	// acknowledgedCommits has the latest entries that were passed to [Node.AddAcknowledgedCommits].
 	acknowledgedCommits protocol.AcknowledgedCommits

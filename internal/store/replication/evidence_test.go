@@ -100,7 +100,7 @@ func (e *evidenceRun) applyEvent(event outageEvent) {
 		e.witness = witness.New(e.random)
 		e.machines[0].hasWitnessToken, e.machines[1].hasWitnessToken = false, false
 	case forcedRecovery:
-		e.witness.RecordForcedRecovery(0, protocol.DiskHistory{})
+		e.witness.Attest("survivor", protocol.DiskHistory{Generations: protocol.Generations{1}})
 		e.isForced = true
 	}
 }

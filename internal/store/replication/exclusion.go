@@ -11,11 +11,10 @@ import (
 
 // A forced recovery excludes every other replica of its shard. Whatever those acknowledge afterwards would be lost as well.
 //
-//   - A replica that learns of a completed recovery with a higher generation never runs again.
-//   - A voter that learns of an attempt stops, and recovers as after a restart. It runs again if all members answer and none was forced.
+//   - A replica that learns of a recovery with a higher generation never runs again, even if that recovery was not completed.
 //   - A replica deletes its data only for a recovery that knew of its history; see [protocol.AreHistoriesOrdered].
 
-// AddForcedRecoveries takes completed recoveries of any shards, and stops the replicas that they exclude.
+// AddForcedRecoveries takes recoveries of any shards, and stops the replicas that they exclude.
 func (n *Node) AddForcedRecoveries(recoveries protocol.ForcedRecoveries) {
 	n.knownRecoveries, _ = n.knownRecoveries.Merge(recoveries)
 	n.stopExcludedReplicas()
@@ -76,49 +75,10 @@ func (n *Node) stopExcludedReplicas() {
 }
 
 func (g *group) stopIfExcluded() {
-	uncheckedAttempts := g.listUncheckedAttempts()
-	switch {
-	case g.phase != phaseRunning:
-	case g.isExcluded():
+	if g.phase == phaseRunning && g.isExcluded() {
 		g.env.logger.Warn("stopping a replica that a forced recovery has excluded", "shard", g.shard)
 		g.stopRaft(phaseRecovering)
-	case len(uncheckedAttempts) == 0:
-	case isLearner(g.configuration.getReplica(g.id)):
-		g.checkedAttempts.addGenerations(uncheckedAttempts...) // The voters check.
-	default:
-		g.env.logger.Warn("stopping a replica until its peers show that a forced recovery has failed", "shard", g.shard)
-		g.env.continuity.DiscardEvidence(g.shard)
-		g.stopRaft(phaseRecovering)
-		g.recovery.resetProgress()
-		g.startRecovery()
 	}
-}
-
-// resetProgress discards the outcome of the previous recovery.
-func (r *recoveryState) resetProgress() {
-	r.fenceTerm = 0
-	r.isComplete = false
-	r.hasProof = false
-	r.isDurablyVerified = false
-	r.isAwaitingSync = false
-}
-
-// discardReportsBeforeAttempt makes a recovering replica ask again, because a voter that has answered may since have been forced.
-func (g *group) discardReportsBeforeAttempt() {
-	if uncheckedAttempts := g.listUncheckedAttempts(); len(uncheckedAttempts) > 0 && !g.recovery.isComplete {
-		g.checkedAttempts.addGenerations(uncheckedAttempts...)
-		clear(g.recovery.reports)
-	}
-}
-
-// listPossibleSources returns the stores that may still complete an attempted forced recovery, which would erase whatever the
-// replica acknowledged meanwhile. Any member can be the source, and a store answers no query while its recovery is pending.
-func (g *group) listPossibleSources() []protocol.NodeID {
-	r := &g.recovery
-	if r.isComplete || !r.hasUnresolvedAttempt(g.env.continuity, g.getGeneration()) {
-		return nil
-	}
-	return r.newest.listNodes(func(member protocol.Replica) bool { return r.isUnresponsive(member.Node) })
 }
 
 // listUnorderedStores returns the stores that report a history which cannot be ordered with the replica's.
@@ -143,14 +103,13 @@ func (g *group) explainExclusion() string {
 		return "the replica has stopped and keeps its data, because another forced recovery did not know of its own; " + remedy
 	case g.isExcluded():
 		const reason = "a later forced recovery has excluded the replica"
+		const hint = "if force-recover failed after its decision, repeat it"
 		if silent := g.recovery.filterUnanswered(g.getPlacement().Stores); len(silent) > 0 {
-			return fmt.Sprintf("%s: no answer from %v", reason, silent)
+			return fmt.Sprintf("%s: no answer from %v; %s", reason, silent, hint)
 		}
-		return reason
+		return reason + "; " + hint
 	case g.phase == phaseRecovering && len(g.listUnorderedStores()) > 0:
 		return fmt.Sprintf("the replicas on %v are from a forced recovery that may be later than that of this one; %s", g.listUnorderedStores(), remedy)
-	case g.phase == phaseRecovering && len(g.listPossibleSources()) > 0:
-		return fmt.Sprintf("a controller knows of a later forced recovery, whose outcome is unknown: no answer from %v", g.listPossibleSources())
 	}
 	return ""
 }

@@ -7,36 +7,36 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The chosen store may have executed the order and never reported it.
-func TestRunningReplicasWaitForTheOutcomeOfAnAttemptedRecovery(t *testing.T) {
-	cluster, a, b, _ := startTripleWithTokens(t)
-	history := a.node.GetDiskHistory()
+// The chosen store may have committed the recovery and never reported it.
+func TestRunningReplicasStopWhenARecoveryIsDecided(t *testing.T) {
+	cluster, a, b, c := startTripleWithTokens(t)
+	require.NoError(t, a.decideRecovery(a.mustPrepareRecovery()))
 	a.kill()
-	cluster.commitValues(0, 1)
-	cluster.witnesses[0].RecordForcedRecovery(0, history)
 	cluster.world.RunFor(time.Second)
-	cluster.requireUnavailable(0)
-	require.Contains(t, b.getStatus(0).WaitReason, "a later forced recovery")
+	cluster.requireWaitAcrossRestarts("a later forced recovery", b, c)
 
 	a.start()
+	cluster.world.RunFor(time.Second)
+	require.Contains(t, a.getStatus(0).WaitReason, "repeat it")
+	require.NoError(t, b.node.ForceRecover(0))
+	cluster.world.RunFor(time.Second)
 	cluster.waitUntilSettled()
 
-	// The failed attempt blocks no later failover or repair.
+	// The incomplete recovery blocks no later failover or repair.
 	a.kill()
 	cluster.commitValues(0, 1)
 	a.restartWithDisk(newTestDisk())
 	cluster.waitUntilSettled()
 }
 
-func TestAttemptThatAllVotersHaveDisprovedVoidsNoLaterProof(t *testing.T) {
+func TestCanceledRecoveryVoidsNoLaterProof(t *testing.T) {
 	cluster, a, b, c := startTripleWithTokens(t)
-	cluster.witnesses[0].RecordForcedRecovery(0, a.node.GetDiskHistory())
-	cluster.world.RunFor(time.Second)
+	a.abandonRecovery()
 	cluster.waitUntilSettled()
 	cluster.world.RunFor(time.Second)
 
 	c.powerOff()
-	for _, s := range []*testStore{a, b} { // b learns the outcome from a, which has learned it from b.
+	for _, s := range []*testStore{a, b} {
 		s.kill()
 		s.start()
 		cluster.waitUntil(2*time.Second, "the replica has a leader", func() bool { return s.getStatus(0).WaitReason == "" })
@@ -44,11 +44,8 @@ func TestAttemptThatAllVotersHaveDisprovedVoidsNoLaterProof(t *testing.T) {
 		cluster.world.RunFor(time.Second)
 	}
 
-	// The outcome of one attempt says nothing of the next.
-	history := a.node.GetDiskHistory()
-	history.Generations.Raise(0, a.node.continuity.GetAttestedGeneration(0))
+	require.NoError(t, a.decideRecovery(a.mustPrepareRecovery()))
 	a.kill()
-	cluster.witnesses[0].RecordForcedRecovery(0, history)
 	a.start()
 	cluster.world.RunFor(time.Second)
 	cluster.requireUnavailable(0)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -13,8 +14,53 @@ import (
 
 const missedValueCount = 3
 
-// failForcedRecovery stops two stores after a write that the third, which it returns, lacks. A recovery from that store then fails in its checkpoint.
-func failForcedRecovery(t *testing.T, isAmbiguous bool) (cluster *testCluster, source *testStore, failure error) {
+func (s *testStore) awaitStep(start func(done func(error))) (err error) {
+	isDone := false
+	start(func(result error) { isDone, err = true, result })
+	s.cluster.waitUntil(5*time.Second, "the step completes", func() bool { return isDone })
+	return err
+}
+
+func (s *testStore) prepareRecovery() (recovery protocol.ForcedRecovery, err error) {
+	err = s.awaitStep(func(done func(error)) {
+		s.node.PrepareRecovery(0, func(prepared protocol.PreparedRecovery, err error) {
+			recovery = prepared.Recovery
+			done(err)
+		})
+	})
+	return recovery, err
+}
+
+func (s *testStore) mustPrepareRecovery() protocol.ForcedRecovery {
+	recovery, err := s.prepareRecovery()
+	require.NoError(s.cluster.t, err)
+	return recovery
+}
+
+func (s *testStore) decideRecovery(recovery protocol.ForcedRecovery, stoppedWitnesses ...string) error {
+	if err := s.node.DecideRecovery(recovery); err != nil {
+		return err
+	}
+	return s.awaitStep(func(done func(error)) { s.node.AwaitWitnesses(recovery, stoppedWitnesses, done) })
+}
+
+func (s *testStore) commitRecovery(recovery protocol.ForcedRecovery) error {
+	return s.awaitStep(func(done func(error)) {
+		s.node.CommitRecovery(recovery, func(progress protocol.RecoveryProgress, err error) {
+			require.Equal(s.cluster.t, err == nil, progress.IsComplete)
+			done(err)
+		})
+	})
+}
+
+// abandonRecovery prepares a recovery, and sends no further order.
+func (s *testStore) abandonRecovery() {
+	s.mustPrepareRecovery()
+	s.cluster.world.RunFor(RecoveryLease + time.Second)
+}
+
+// startStaleSource stops two stores after a write that the third, which it returns, lacks.
+func startStaleSource(t *testing.T) (cluster *testCluster, source *testStore) {
 	cluster, a, b, source := startTripleWithTokens(t)
 	cluster.commitValues(0, 3)
 	cluster.world.RunFor(time.Second)
@@ -24,16 +70,75 @@ func failForcedRecovery(t *testing.T, isAmbiguous bool) (cluster *testCluster, s
 	b.kill()
 	source.start()
 	cluster.world.RunFor(time.Second)
+	return cluster, source
+}
 
-	source.isDiskFull, source.hasAmbiguousErrors = true, isAmbiguous
-	source.node.forceRecovery(0, source.node.chooseNextGeneration(0), func(err error) { failure = err })
+// failStaging makes a recovery from a stale source fail for lack of space.
+func failStaging(t *testing.T) (cluster *testCluster, source *testStore) {
+	cluster, source = startStaleSource(t)
+	source.isDiskFull = true
+	_, err := source.prepareRecovery()
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	return cluster, source
+}
+
+func TestPreparedRecoveryWithoutADecisionNeverTakesEffect(t *testing.T) {
+	cluster, source := startStaleSource(t)
+	recovery := source.mustPrepareRecovery()
+	require.ErrorContains(t, source.commitRecovery(recovery), "has not been decided")
+	source.node.RequestCheckpoint() // It must keep the log of the staged replica, and must not store the new one.
+	cluster.world.RunFor(RecoveryLease + time.Second)
+	require.ErrorIs(t, source.decideRecovery(recovery), errLeaseExpired)
+
+	cluster.healAll()
+	cluster.waitUntilSettled()
+	require.Zero(t, source.node.groups[0].getOwnGeneration())
+	require.Equal(t, cluster.history[0], source.machine.values[0])
+}
+
+func TestCrashAfterACheckpointKeepsTheLogOfAStagedReplica(t *testing.T) {
+	cluster, source := startStaleSource(t)
+	lastIndex := source.getStatus(0).LastIndex
+	source.mustPrepareRecovery()
+	require.NoError(t, source.awaitStep(source.node.requestCheckpoint))
 	cluster.world.RunFor(time.Second)
-	require.ErrorIs(t, failure, syscall.ENOSPC)
-	return cluster, source, failure
+	source.powerOff()
+	source.start()
+	require.Equal(t, protocol.ReplicaRecovering, source.getStatus(0).State)
+	require.Equal(t, lastIndex, source.getStatus(0).LastIndex)
+}
+
+func TestStoreThatWasPausedRefusesALateCommit(t *testing.T) {
+	cluster, source := startStaleSource(t)
+	recovery := source.mustPrepareRecovery()
+	require.NoError(t, source.decideRecovery(recovery))
+	source.process.Pause()
+	cluster.world.RunFor(RecoveryLease + time.Second)
+	source.process.Resume()
+	require.ErrorIs(t, source.commitRecovery(recovery), errLeaseExpired)
+
+	// The other replicas are excluded, but a repeated command can still choose one of them.
+	cluster.healAll()
+	cluster.requireUnavailable(0)
+	require.NoError(t, cluster.stores[slices.IndexFunc(cluster.stores, func(s *testStore) bool { return s != source })].node.ForceRecover(0))
+	cluster.world.RunFor(time.Second)
+	cluster.waitUntilSettled()
+	require.Equal(t, cluster.history[0], source.machine.values[0])
+}
+
+func TestOnlyTheFirstDecidedOfTwoPreparedRecoveriesCompletes(t *testing.T) {
+	cluster, a, b, _ := startTripleWithTokens(t)
+	first, second := a.mustPrepareRecovery(), b.mustPrepareRecovery()
+	require.NoError(t, a.decideRecovery(first))
+	cluster.world.RunFor(200 * time.Millisecond)
+	require.ErrorContains(t, b.decideRecovery(second), "another forced recovery")
+	require.NoError(t, a.commitRecovery(first))
+	require.NoError(t, a.commitRecovery(first), "a commit can be repeated")
+	cluster.waitUntilSettled()
 }
 
 func TestForcedRecoveryWhoseCheckpointFailsNeverTakesEffect(t *testing.T) {
-	cluster, source, _ := failForcedRecovery(t, false)
+	cluster, source := failStaging(t)
 	source.isDiskFull = false
 	cluster.world.RunFor(5 * time.Second)
 	require.Zero(t, source.node.groups[0].getOwnGeneration())
@@ -45,7 +150,7 @@ func TestForcedRecoveryWhoseCheckpointFailsNeverTakesEffect(t *testing.T) {
 }
 
 func TestCanceledForcedRecoveryCanBeRepeated(t *testing.T) {
-	cluster, source, _ := failForcedRecovery(t, false)
+	cluster, source := failStaging(t)
 	source.isDiskFull = false
 	cluster.world.RunFor(5 * time.Second)
 	require.NoError(t, source.node.ForceRecover(0))
@@ -53,36 +158,43 @@ func TestCanceledForcedRecoveryCanBeRepeated(t *testing.T) {
 	require.Len(t, source.machine.values[0], len(cluster.history[0])-missedValueCount, "each entry is applied once")
 }
 
-func TestForcedRecoveryWithAnUnknownOutcomeIsReportedAsPending(t *testing.T) {
-	_, source, failure := failForcedRecovery(t, true)
-	require.ErrorContains(t, failure, "is pending")
-	require.Contains(t, source.getStatus(0).WaitReason, "is pending")
-	require.ErrorContains(t, source.node.replaceBySoleVoter(0, source.node.chooseNextGeneration(0)), "is pending")
-}
-
-func TestStoreWithAPendingForcedRecoveryAnswersNoQuery(t *testing.T) {
-	cluster, source, _ := failForcedRecovery(t, true)
+func TestCommitWithAnUnknownOutcomeIsNotRetried(t *testing.T) {
+	cluster, source := startStaleSource(t)
+	cluster.beginPendingRecovery(source)
+	source.isDiskFull = false
 	for _, store := range cluster.stores {
 		if store != source {
 			store.start()
 		}
 	}
-	cluster.world.RunFor(5 * time.Second)
-	for _, store := range cluster.stores {
-		if store != source {
-			require.NotContains(t, store.node.groups[0].recovery.reports, source.node.id)
-		}
-	}
+	cluster.world.RunFor(10 * time.Second)
 	cluster.requireUnavailable(0)
+	require.Contains(t, source.node.GetStatus()[0].WaitReason, "restart store")
+	_, err := source.prepareRecovery()
+	require.ErrorContains(t, err, "restart store")
+
+	source.kill()
+	source.start()
+	require.Zero(t, source.node.groups[0].getOwnGeneration())
 }
 
-// beginPendingRecovery makes source accept a forced recovery whose checkpoint fails with an unknown outcome.
+// beginPendingRecovery makes the commit of a forced recovery from source fail with an unknown outcome.
 func (c *testCluster) beginPendingRecovery(source *testStore) {
+	recovery := source.mustPrepareRecovery()
+	require.NoError(c.t, source.decideRecovery(recovery))
 	source.isDiskFull, source.hasAmbiguousErrors = true, true
-	var failure error
-	source.node.RequestForcedRecovery(0, nil, func(err error) { failure = err })
-	c.world.RunFor(2 * time.Second)
-	require.ErrorContains(c.t, failure, "is pending")
+	require.ErrorContains(c.t, source.commitRecovery(recovery), "cannot tell whether it has stored")
+}
+
+// repeatRecovery follows the advice after beginPendingRecovery.
+func (c *testCluster) repeatRecovery(source *testStore) {
+	source.isDiskFull = false
+	source.kill()
+	source.start()
+	c.world.RunFor(time.Second)
+	require.NoError(c.t, source.node.ForceRecover(0))
+	c.world.RunFor(time.Second)
+	c.waitUntilSettled()
 }
 
 // Any three of the other voters intersect every quorum. The pending recovery would erase what they acknowledged.
@@ -99,10 +211,8 @@ func TestFourOfFiveVotersWaitForAPendingForcedRecovery(t *testing.T) {
 		cluster.world.RunFor(2 * time.Second)
 	}
 	cluster.requireUnavailable(0)
-	require.Contains(t, others[0].getStatus(0).WaitReason, "no answer from [store-0]")
-
-	source.isDiskFull = false
-	cluster.waitUntilSettled()
+	require.Contains(t, others[0].getStatus(0).WaitReason, "has excluded the replica")
+	cluster.repeatRecovery(source)
 }
 
 func TestVotersWaitForAPendingForcedRecoveryOfALearner(t *testing.T) {
@@ -121,15 +231,12 @@ func TestVotersWaitForAPendingForcedRecoveryOfALearner(t *testing.T) {
 	}
 	cluster.world.RunFor(5 * time.Second)
 	cluster.requireUnavailable(0)
-
-	source.isDiskFull = false
-	cluster.waitUntilSettled()
+	cluster.repeatRecovery(source)
 }
 
-func TestFiveVotersNeedOnlyAQuorumOnceAllHaveDisprovedAForcedRecovery(t *testing.T) {
+func TestFiveVotersNeedOnlyAQuorumAfterACanceledRecovery(t *testing.T) {
 	cluster := startCluster(t, 5, 1, 5)
-	cluster.witnesses[0].RecordForcedRecovery(0, cluster.stores[0].node.GetDiskHistory())
-	cluster.world.RunFor(time.Second)
+	cluster.stores[0].abandonRecovery()
 	cluster.waitUntilSettled()
 
 	restarted := cluster.stores[1]
@@ -139,10 +246,9 @@ func TestFiveVotersNeedOnlyAQuorumOnceAllHaveDisprovedAForcedRecovery(t *testing
 	cluster.waitUntil(5*time.Second, "the replica has a leader", func() bool { return restarted.getStatus(0).WaitReason == "" })
 }
 
-func TestReplacedReplicaReportsThatAForcedRecoveryHasFailed(t *testing.T) {
+func TestCanceledRecoveryBlocksNoRestartAfterAReplacement(t *testing.T) {
 	cluster, restarted, replaced, stopped := startTripleWithTokens(t)
-	cluster.witnesses[0].RecordForcedRecovery(0, restarted.node.GetDiskHistory())
-	cluster.world.RunFor(time.Second)
+	restarted.abandonRecovery()
 	cluster.waitUntilSettled()
 	replaced.node.ReportCorruption(0, errors.New("checksum mismatch"))
 	cluster.world.RunFor(5 * time.Second)
@@ -158,15 +264,14 @@ func TestReplacedReplicaReportsThatAForcedRecoveryHasFailed(t *testing.T) {
 	cluster.commitValues(0, 1)
 }
 
-// Restarted controllers have forgotten the first attempt, so a corrected clock gives the second one a lower generation.
+// A corrected clock gives the second recovery a lower generation.
 func TestFailedRecoveryWithAHigherGenerationDoesNotMaskAPendingOne(t *testing.T) {
 	for name, firstRestartedIndex := range map[string]int{"all stores restart": 0, "only the source restarts": 2} {
 		t.Run(name, func(t *testing.T) {
 			cluster, a, b, source := startTripleWithTokens(t)
-			for _, w := range cluster.witnesses {
-				w.RecordForcedRecovery(0, protocol.DiskHistory{Generations: protocol.Generations{maxClockGeneration}})
-			}
-			cluster.world.RunFor(time.Second)
+			source.process.ClockOffset = time.Hour
+			source.abandonRecovery()
+			canceled := source.node.forcedRecoveries[0].Generation
 			cluster.waitUntilSettled()
 			cluster.restartWitnesses()
 			for _, store := range cluster.stores[firstRestartedIndex:] {
@@ -177,21 +282,19 @@ func TestFailedRecoveryWithAHigherGenerationDoesNotMaskAPendingOne(t *testing.T)
 			}
 
 			cluster.beginPendingRecovery(source)
-			require.Less(t, source.node.groups[0].getOwnGeneration(), uint64(maxClockGeneration))
-			cluster.requireWaitAcrossRestarts("whose outcome is unknown", a, b)
-			source.isDiskFull = false
-			cluster.waitUntilSettled()
+			require.Less(t, source.node.forcedRecoveries[0].Generation, canceled)
+			cluster.requireWaitAcrossRestarts("has excluded the replica", a, b)
+			cluster.repeatRecovery(source)
 		})
 	}
 }
 
-// The replicas must pass on the attempt that the controllers remember, although an earlier one has a higher generation.
-func TestReplicasReportAFailedRecoveryWithALowerGeneration(t *testing.T) {
+func TestCanceledRecoveriesWithFallingGenerationsBlockNoRestart(t *testing.T) {
 	cluster, restarted, _, stopped := startTripleWithTokens(t)
-	for _, generation := range []uint64{2000, 1000} {
+	for _, offset := range []time.Duration{time.Hour, 0} {
 		cluster.restartWitnesses()
-		cluster.witnesses[0].RecordForcedRecovery(0, protocol.DiskHistory{Generations: protocol.Generations{generation}})
-		cluster.world.RunFor(time.Second)
+		restarted.process.ClockOffset = offset
+		restarted.abandonRecovery()
 		cluster.waitUntilSettled()
 		cluster.world.RunFor(time.Second)
 	}

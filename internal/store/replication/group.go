@@ -20,6 +20,7 @@ const (
 	phaseRecovering              // it waits for its peers' reports
 	phaseRunning
 	phaseInstalling // a snapshot is replacing its state
+	phaseStaged     // a forced recovery has applied its whole log, and may replace it
 	phaseDamaged    // it keeps its data until it is replaced or removed
 	phaseDropping   // it has ended
 )
@@ -62,10 +63,6 @@ type group struct {
 	// leader is nil unless the replica led when its last Ready was processed.
 	leader *leaderState
 
-	// initialFence is nil unless a forced recovery in this process has created the replica.
-	initialFence *protocol.ShardFence
-	// checkedAttempts are the attempted forced recoveries that preceded the replica's creation or its peers' reports.
-	checkedAttempts attemptSet
 	// excludingHistory is that of the peer with the highest generation above the replica's own.
 	excludingHistory protocol.ForcedRecoveries
 }

@@ -51,24 +51,12 @@ func (n *Node) sendHeartbeat(p *peer) {
 		DeniesStop:   !n.allowsStop(p),
 		AbsentStores: n.ListAbsentStores(),
 
-		HasCorruptState:  n.hasCorruptState,
-		AcceptsEntries:   n.disk.monitor.isAcceptingEntries(n.now),
-		CanServeRooms:    n.canServeRooms(),
-		FailedRecoveries: n.listFailedRecoveries(p.leaderships),
+		HasCorruptState: n.hasCorruptState,
+		AcceptsEntries:  n.disk.monitor.isAcceptingEntries(n.now),
+		CanServeRooms:   n.canServeRooms(),
 	}
 	n.continuity.FillHeartbeat(p.id, heartbeat)
 	p.control.Send(heartbeat)
-}
-
-// listFailedRecoveries returns the latest failed forced recovery of each shard of leaderships that this node leads.
-// A follower that was created after the attempt, or was a learner during it, has no other way to learn the outcome.
-func (n *Node) listFailedRecoveries(leaderships []protocol.Leadership) (recoveries protocol.ForcedRecoveries) {
-	for _, leadership := range leaderships {
-		if g := n.groups[leadership.Shard]; g.leader != nil && len(g.recovery.failedAttempts) > 0 {
-			recoveries = append(recoveries, protocol.ForcedRecovery{Shard: g.shard, Generation: g.chooseFailedGeneration()})
-		}
-	}
-	return recoveries
 }
 
 func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartbeat) {
@@ -93,7 +81,6 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 		} else if leadership.Follower == g.id {
 			g.election.leaderContactAt = n.now
 			g.commitLag.observeProgress(n.now, g.commit, leadership.Commit)
-			g.recovery.failedAttempts.addGenerations(heartbeat.FailedRecoveries.GetLatest(g.shard).Generation)
 		}
 	}
 }

@@ -60,14 +60,16 @@ func (n *Node) ReportCorruption(shard protocol.ShardID, cause error) {
 }
 
 func (g *group) markDamaged(cause error) {
-	if g.phase == phaseDamaged || g.phase == phaseDropping {
+	if g.phase == phaseDamaged || g.phase == phaseDropping || g.phase == phaseStaged && g.damage != nil {
 		return
 	}
 	g.env.logger.Error("a replica is damaged and waits to be replaced", "shard", g.shard, "replica", g.id, "cause", cause)
 	g.env.metrics.damagedReplicas.Inc()
 	g.damage = cause
 	g.env.continuity.DiscardEvidence(g.shard)
-	g.stopRaft(phaseDamaged)
+	if g.phase != phaseStaged { // Otherwise its forced recovery decides what becomes of it.
+		g.stopRaft(phaseDamaged)
+	}
 	g.persistState(func() {})
 }
 

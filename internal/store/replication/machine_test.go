@@ -102,6 +102,25 @@ func (m *testMachine) Checkpoint(positions []Position, done func(error)) {
 	})
 }
 
+// testStagedRecovery copies the values, so that it notices nothing that happens after the staging.
+type testStagedRecovery struct {
+	machine *testMachine
+	stored  storedShard
+}
+
+func (m *testMachine) StageRecovery(position Position, _ protocol.ShardFence, done func(StagedRecovery, error)) {
+	staged := &testStagedRecovery{m, storedShard{position, slices.Clip(m.values[position.Shard])}}
+	m.changeDisk(func() {}, func(err error) { done(staged, err) })
+}
+
+func (s *testStagedRecovery) Commit(done func(error)) {
+	m, position := s.machine, s.stored.position
+	m.check(slices.Equal(m.values[position.Shard], s.stored.values), position.Shard, "a staged shard has changed")
+	m.Checkpoint([]Position{position}, done)
+}
+
+func (*testStagedRecovery) Abort() {}
+
 func (m *testMachine) RevertShard(shard protocol.ShardID) {
 	m.values[shard] = slices.Clip(m.disk.shards[shard].values)
 }

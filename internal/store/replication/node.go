@@ -32,8 +32,8 @@ type Node struct {
 	sortedGroups []*group
 	// lastCreated is the highest replica ID that this session has created in each shard.
 	lastCreated map[protocol.ShardID]protocol.ReplicaID
-	// requestedGenerations are those of the forced recoveries that have not replaced their replica yet.
-	requestedGenerations map[protocol.ShardID]uint64
+	// forcedRecoveries has the latest forced recovery of each shard that this process has prepared.
+	forcedRecoveries map[protocol.ShardID]*recoveryAttempt
 
 	checkpointRequests checkpointRequests
 	// operations orders the changes of the state machine's durable state.
@@ -66,10 +66,10 @@ func Open(config Config) (*Node, error) {
 			peers:   peerTable{byID: map[protocol.NodeID]*peer{}},
 			ready:   readyQueue{deferCallback: loop.Defer},
 		},
-		config:               config,
-		groups:               map[protocol.ShardID]*group{},
-		lastCreated:          map[protocol.ShardID]protocol.ReplicaID{},
-		requestedGenerations: map[protocol.ShardID]uint64{},
+		config:           config,
+		groups:           map[protocol.ShardID]*group{},
+		lastCreated:      map[protocol.ShardID]protocol.ReplicaID{},
+		forcedRecoveries: map[protocol.ShardID]*recoveryAttempt{},
 	}
 	n.disk = disk{checkpointBytes: config.CheckpointBytes, onCheckpointDue: n.RequestCheckpoint}
 	n.operations.deferCallback = n.deferCallback
@@ -109,6 +109,7 @@ func (n *Node) onTick() {
 	n.now++
 	n.monitorDisk()
 	n.stopExcludedReplicas()
+	n.cancelExpiredRecoveries()
 	for _, g := range n.sortedGroups {
 		if g.leader != nil && g.raft != nil {
 			g.tickLeader()

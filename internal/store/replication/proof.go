@@ -19,7 +19,7 @@ const (
 type restartEvidence interface {
 	HasCurrentToken(replica protocol.ReplicaID, sender protocol.NodeID, report *protocol.ReplicaReport) bool
 	IsWitnessed(shard protocol.ShardID) bool
-	ListAttestedGenerations(shard protocol.ShardID) []uint64
+	GetAttestedGeneration(shard protocol.ShardID) uint64
 }
 
 // evaluateProof compares the reports with the store's evidence.
@@ -34,7 +34,7 @@ func (r *recoveryState) evaluateProof(evidence restartEvidence) proofVerdict {
 	switch {
 	case r.initial.isSoleVoter(r.self.ID): // it would be its own quorum
 		return proofAbsent
-	case r.hasUnresolvedAttempt(evidence, r.initial.Version>>generationShift):
+	case evidence.GetAttestedGeneration(r.shard) > r.initial.Version>>generationShift:
 		return proofSuperseded
 	case !r.isConfirmedByQuorum(hasToken):
 		return proofAbsent

@@ -17,8 +17,6 @@ type Position struct {
 	Shard protocol.ShardID
 	// Encoded is opaque. It holds the applied index and term and the Raft configuration.
 	Encoded []byte
-	// Fence, unless it is nil, must be applied to the shard by the checkpoint that stores the position, atomically.
-	Fence *protocol.ShardFence
 }
 
 // GetAppliedIndex returns the index of the last entry that p covers. It is zero if p is malformed, which [Open] reports.
@@ -123,10 +121,10 @@ func (g *group) appendRecord(after uint64) int {
 		lostLog: g.getLostLog(), isDiverged: g.isDiverged(),
 	}
 	r.isShort = r.lostLog == protocol.LogExtent{} && !r.isDiverged
-	switch g.phase {
-	case phaseDamaged:
+	switch {
+	case g.phase == phaseDamaged, g.phase == phaseStaged && g.damage != nil:
 		r.kind = recordDamaged
-	case phaseDropping:
+	case g.phase == phaseDropping:
 		r.kind = recordDropped
 	}
 	end := continuity.LogEnd{Shard: g.shard, Replica: g.id, Extent: g.log.getExtent()}

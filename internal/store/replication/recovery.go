@@ -24,7 +24,6 @@ func (g *group) advanceRecovery() {
 	if r.isComplete && g.isLogVerified() || !r.isComplete && g.phase != phaseRecovering {
 		return
 	}
-	g.discardReportsBeforeAttempt()
 	if g.explainExclusion() != "" {
 		return
 	}
@@ -67,11 +66,6 @@ func (g *group) advanceRecovery() {
 	if r.isRestartedSoleVoter() {
 		term = max(term, g.chooseSoleVoterTerm())
 	}
-	r.failedAttempts = r.listFailedAttempts()
-	if r.newest.hasAllVoters(r.hasAnswered) {
-		r.failedAttempts.addGenerations(g.checkedAttempts...)
-	}
-	g.checkedAttempts.addGenerations(r.failedAttempts...)
 	r.isComplete, r.votedTerm = true, term
 	g.raiseTerm(term)
 	g.startRaftAfterSecondBatch()
@@ -88,7 +82,7 @@ func (g *group) startRaftAfterSecondBatch() {
 		g.env.disk.wal.AfterSync(g.startRaftAfterSecondBatch)
 	default:
 		g.persistState(func() {
-			if g.phase == phaseRecovering && g.recovery.isComplete { // A canceled forced recovery restarts the recovery.
+			if g.phase == phaseRecovering {
 				g.startRaft()
 			}
 		})

@@ -33,8 +33,6 @@ type recoveryState struct {
 	lostLog protocol.LogExtent
 	// isOnOldDisk is the result of [group.detectOldDisk]. It stays set after the forced recovery of another shard.
 	isOnOldDisk bool
-	// failedAttempts are those after which every voter has answered, to any replica, that it was not forced.
-	failedAttempts attemptSet
 	// reportedVersion is that of the last configuration that [Node.reportGrowth] has examined.
 	reportedVersion uint64
 

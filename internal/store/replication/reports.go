@@ -32,7 +32,7 @@ func (g *group) sendQueries() {
 // listQueriedPeers returns the stores that may have a voter of the shard.
 func (g *group) listQueriedPeers() (peers []*peer) {
 	r := &g.recovery
-	stores := slices.Concat(r.newest.listNodes(isVoter), g.getPlacement().Stores, []protocol.NodeID{r.lastSender}, g.listPossibleSources())
+	stores := slices.Concat(r.newest.listNodes(isVoter), g.getPlacement().Stores, []protocol.NodeID{r.lastSender})
 	if r.newest.isSoleVoter(g.id) {
 		stores = append(stores, g.listKnownStores()...)
 	}
@@ -58,8 +58,6 @@ func (n *Node) onQuery(p *peer, query protocol.ReplicaQuery) {
 	}
 	switch {
 	case !n.isLineageDurable: // the memory of another machine could still match this disk, and would miss the query
-	case n.requestedGenerations[query.Shard] != 0: // an answer would tell the sender that the forced recovery has failed
-	case g != nil && g.isForcedRecoveryPending(): // the same holds until its checkpoint is durable
 	case g == nil || query.FenceTerm == 0 || g.phase == phaseDamaged:
 		p.sendMessage(n.answerQuery(p, query))
 	case (g.phase == phaseRunning || g.phase == phaseRecovering) && n.disk.isLogAvailable():
@@ -95,8 +93,6 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		LostLog:       g.getLostLog(),
 		IsDiverged:    g.isDiverged(),
 		IsLeaderless:  !g.election.hasLeader(),
-
-		FailedGeneration: g.chooseFailedGeneration(),
 	}
 }
 

@@ -20,8 +20,8 @@ func (n *Node) GetDiskHistory() protocol.DiskHistory {
 			history.RecoveringShards = append(history.RecoveringShards, g.shard)
 		}
 	}
-	for shard, generation := range n.requestedGenerations {
-		history.Generations.Raise(shard, generation)
+	for _, recovery := range n.knownRecoveries {
+		history.Generations.Raise(recovery.Shard, recovery.Generation)
 	}
 	return history
 }
@@ -32,7 +32,6 @@ func (n *Node) OnAttestation(address string, attestation *protocol.Attestation) 
 		n.logger.Error("--controllers omits a controller; restart the store with all", "reported_by", address)
 	}
 	n.continuity.OnAttestation(address, attestation)
-	n.stopExcludedReplicas()
 }
 
 // recordVerifiedReplicas keeps the evidence current with which the next process can recover.

@@ -331,5 +331,5 @@ func (e modelEvidence) HasCurrentToken(_ protocol.ReplicaID, sender protocol.Nod
 	return e.confirmers.hasStore(slices.Index(modelStoreIDs[:], sender))
 }
 
-func (e modelEvidence) IsWitnessed(protocol.ShardID) bool               { return e.isWitnessed }
-func (modelEvidence) ListAttestedGenerations(protocol.ShardID) []uint64 { return nil }
+func (e modelEvidence) IsWitnessed(protocol.ShardID) bool           { return e.isWitnessed }
+func (modelEvidence) GetAttestedGeneration(protocol.ShardID) uint64 { return 0 }

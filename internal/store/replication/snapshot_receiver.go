@@ -44,7 +44,7 @@ func (r *snapshotReceiver) evaluateOffer() offerVerdict {
 	n, g, offered := r.node, r.node.groups[r.shard], r.position
 	recipient := offered.configuration.getReplica(offered.id)
 	switch {
-	case recipient.Node != n.id, g != nil && g.mustKeepData(offered.configuration):
+	case recipient.Node != n.id, g != nil && (g.phase == phaseStaged || g.mustKeepData(offered.configuration)):
 		return offerPremature
 	case g == nil || g.id < offered.id:
 		if recipient.Session != n.session || offered.id <= n.lastCreated[r.shard] {
@@ -184,7 +184,6 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 			g.setDurablePosition(r.position)
 		} else {
 			g = n.addGroup(r.shard, r.position)
-			g.checkedAttempts.addGenerations(g.listUncheckedAttempts()...)
 		}
 		g.startRaft()
 		n.disk.countLogBytes(g.appendRecord(g.applied.Index))

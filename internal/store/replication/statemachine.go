@@ -10,8 +10,8 @@ import (
 // calls it on the loop. Each done callback must run on the loop, once, and after
 // the method that took it has returned.
 //
-// Durable state changes only through Checkpoint, Drop and [SnapshotWriter.Commit].
-// The node has at most one of those three in progress at a time. After a restart
+// Durable state changes only through Checkpoint, Drop, [SnapshotWriter.Commit] and [StagedRecovery.Commit].
+// The node has at most one of those in progress at a time. After a restart
 // it replays the log from the positions in [Config.Positions].
 type StateMachine interface {
 	// Apply applies the committed entry at index, deterministically. data is immutable and
@@ -37,6 +37,10 @@ type StateMachine interface {
 	// The error wraps [ErrStateUnchanged] if none of positions can have become durable.
 	Checkpoint(positions []Position, done func(error))
 
+	// StageRecovery writes what was applied to the shard of position, with fence applied to it, and changes no durable
+	// state. No such change is in progress until done. Nothing is applied to the shard until the result is committed or aborted.
+	StageRecovery(position Position, fence protocol.ShardFence, done func(StagedRecovery, error))
+
 	// RevertShard discards the entries that were applied to shard since its durable position, as a restart
 	// does. No change of durable state is in progress. If it cannot read that state, it calls [Node.ReportCorruption].
 	RevertShard(shard protocol.ShardID)
@@ -51,6 +55,15 @@ type StateMachine interface {
 
 	// Drop deletes the state and the position of shard, in memory and durably.
 	Drop(shard protocol.ShardID, done func(error))
+}
+
+// StagedRecovery is the result of [StateMachine.StageRecovery]. It ends with Commit or Abort, or with [Node.Close].
+type StagedRecovery interface {
+	// Commit makes the staged state and its position durable, atomically. An error wraps
+	// [ErrStateUnchanged] if the durable state is known to be the old one.
+	Commit(done func(error))
+	// Abort discards the staged files.
+	Abort()
 }
 
 // Proposal is the proposer's record of an entry. Either it is passed to

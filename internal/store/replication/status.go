@@ -72,8 +72,8 @@ func (n *Node) GetStatus() []protocol.ReplicaStatus {
 	for _, g := range n.sortedGroups {
 		if g.phase != phaseDropping {
 			status := g.getStatus()
-			if n.requestedGenerations[g.shard] != 0 && status.WaitReason != "" {
-				status.WaitReason = g.explainPendingRecovery()
+			if g.phase == phaseStaged {
+				status.WaitReason = n.forcedRecoveries[g.shard].explainWait()
 			}
 			statuses = append(statuses, status)
 		}
@@ -107,7 +107,7 @@ func (g *group) getState() protocol.ReplicaState {
 		return protocol.ReplicaDiverged
 	case g.damage != nil:
 		return protocol.ReplicaDamaged
-	case g.phase == phaseCreating || g.phase == phaseRecovering:
+	case g.phase == phaseCreating || g.phase == phaseRecovering || g.phase == phaseStaged:
 		return protocol.ReplicaRecovering
 	case g.leader != nil && g.leader.isAnnounced:
 		return protocol.ReplicaLeader
@@ -125,10 +125,6 @@ func (g *group) getWaitReason() string {
 			g.damage, g.getCommittedConfiguration().listNodes(isVoter), g.log.getLastIndex())
 	case g.damage != nil:
 		return fmt.Sprintf("the replica waits for a leader to replace it, because %v", g.damage)
-	case g.env.disk.checkpoints.err != nil && g.isForcedRecoveryPending():
-		return fmt.Sprintf("%s: %v", g.explainPendingRecovery(), g.env.disk.checkpoints.err)
-	case g.isForcedRecoveryPending():
-		return g.explainPendingRecovery()
 	case g.env.disk.wal.Err() != nil:
 		return fmt.Sprintf("the log cannot be written: %v", g.env.disk.wal.Err())
 	case g.env.disk.checkpoints.err != nil:

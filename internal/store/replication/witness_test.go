@@ -33,10 +33,10 @@ func (s *testStore) startReporting() {
 	env.Repeat(s.process, membership.HeartbeatInterval, func() {
 		for _, w := range s.cluster.witnesses {
 			if !w.isUnresponsive && w.unreachableStore != s && !s.isCutOffFromWitnesses {
+				w.exchangeRecoveries(s.node)
 				attestation := w.Attest(s.id, s.node.GetDiskHistory())
 				attestation.IsListIncomplete = w.knowsUnlistedWitness
 				s.node.OnAttestation(w.address, &attestation)
-				w.exchangeRecoveries(s.node)
 			}
 		}
 	})
@@ -44,16 +44,21 @@ func (s *testStore) startReporting() {
 
 func (w *testWitness) exchangeRecoveries(n *Node) {
 	known, _ := w.recoveries[w.Witness].Merge(n.ListHistories())
+	known, _ = known.Merge(n.knownRecoveries)
 	w.recoveries = map[*witness.Witness]protocol.ForcedRecoveries{w.Witness: known}
 	n.AddForcedRecoveries(known)
 }
 
-// ForceRecover is like [Node.RequestForcedRecovery], but does not wait for the witnesses.
+// ForceRecover runs every step of a forced recovery, but does not wait for the witnesses.
 func (n *Node) ForceRecover(shard protocol.ShardID) error {
 	if err := n.checkForcible(shard); err != nil {
 		return err
 	}
-	n.forceRecovery(shard, n.chooseNextGeneration(shard), func(error) {})
+	n.PrepareRecovery(shard, func(prepared protocol.PreparedRecovery, err error) {
+		if err == nil && n.DecideRecovery(prepared.Recovery) == nil {
+			n.CommitRecovery(prepared.Recovery, func(protocol.RecoveryProgress, error) {})
+		}
+	})
 	return nil
 }
 
@@ -294,7 +299,7 @@ func testRestartBesideExcludedStore(t *testing.T, reachesWitnesses bool) {
 				cluster.requireUnavailable(0)
 				require.Equal(t, reachesWitnesses, b.getStatus(0).State == protocol.ReplicaRecovering)
 				expectedReason := "forced recovery"
-				if reachesWitnesses && faultName != "answering" {
+				if reachesWitnesses && faultName == "silent" {
 					expectedReason = "too few peers have kept running"
 				}
 				require.Contains(t, c.getStatus(0).WaitReason, expectedReason)
@@ -310,11 +315,12 @@ func TestForcedRecoveryWaitsForEveryWitnessThatIsNotStopped(t *testing.T) {
 	cluster, a, b, c := startTripleWithTokens(t)
 	b.kill()
 	c.kill()
-	requestRecovery := func(stoppedWitnesses ...string) (err error) {
-		isDone := false
-		a.node.RequestForcedRecovery(0, stoppedWitnesses, func(result error) { isDone, err = true, result })
-		cluster.waitUntil(5*time.Second, "the request completes", func() bool { return isDone })
-		return err
+	requestRecovery := func(stoppedWitnesses ...string) error {
+		recovery := a.mustPrepareRecovery()
+		if err := a.decideRecovery(recovery, stoppedWitnesses...); err != nil {
+			return err
+		}
+		return a.commitRecovery(recovery)
 	}
 	cluster.witnesses[1].isUnresponsive = true
 	require.ErrorContains(t, requestRecovery(), "the controllers at [controller-1:7000] have not recorded")
@@ -329,10 +335,10 @@ func TestForcedRecoveryUsesTheGenerationThatTheWitnessesRecorded(t *testing.T) {
 	cluster, a, b, c := startTripleWithTokens(t)
 	b.kill()
 	c.kill()
-	a.node.RequestForcedRecovery(0, nil, func(err error) {
-		require.NoError(t, err)
-		cluster.setWitnessesUnresponsive(true)
-	})
+	recovery := a.mustPrepareRecovery()
+	require.NoError(t, a.decideRecovery(recovery))
+	cluster.setWitnessesUnresponsive(true)
+	require.NoError(t, a.commitRecovery(recovery))
 	cluster.commitValues(0, 1)
 	require.Equal(t, a.node.continuity.GetAttestedGeneration(0), a.node.groups[0].getGeneration())
 }

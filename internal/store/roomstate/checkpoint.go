@@ -27,7 +27,7 @@ type shardChanges struct {
 	coverage         changeCoverage
 	storedStartIndex uint64
 
-	// fence is [replication.Position.Fence]. The checkpoint then counts fencedOwners, which replace owners.
+	// fence is nil except in a forced recovery. The checkpoint then counts fencedOwners, which replace owners.
 	fence        *protocol.ShardFence
 	fencedOwners ownerCounts
 }
@@ -47,12 +47,22 @@ func (m *Machine) Checkpoint(positions []replication.Position, done func(error))
 		changes[index] = m.captureChanges(position)
 	}
 	slices.SortFunc(changes, func(a, b *shardChanges) int { return cmp.Compare(a.shard.id, b.shard.id) })
+	table := m.openCheckpointTable()
+	m.writeChanges(table, changes, m.dirtyBytes*3/2, func() { m.commitChanges(table, changes, done) })
+}
+
+func (m *Machine) openCheckpointTable() *tableWriter {
 	table := &tableWriter{db: m.db, reclaimsDeletes: m.reclaimsDeletes}
 	table.db.openTables[table] = struct{}{}
 	if m.wasCheckpointOutOfSpace {
 		table.requiredBytes = uint64(m.dirtyBytes)
 	}
-	m.writeChanges(table, changes, m.dirtyBytes*3/2, func(err error) {
+	return table
+}
+
+// commitChanges makes changes durable, which table has staged.
+func (m *Machine) commitChanges(table *tableWriter, changes []*shardChanges, done func(error)) {
+	m.runJob(table.db, func() error { return table.db.commitCheckpoint(table) }, func(err error) {
 		delete(table.db.openTables, table)
 		m.wasCheckpointOutOfSpace = errors.Is(err, syscall.ENOSPC)
 		if err != nil {
@@ -64,11 +74,11 @@ func (m *Machine) Checkpoint(positions []replication.Position, done func(error))
 	})
 }
 
-// writeChanges stages one shard per job, and then commits the checkpoint. It pauses between
+// writeChanges stages one shard per job, and leaves any error in table. It pauses between
 // jobs until the dirty bytes reach urgentBytes.
-func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urgentBytes int, done func(error)) {
+func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urgentBytes int, done func()) {
 	if len(changes) == 0 {
-		m.runJob(table.db, func() error { return table.db.commitCheckpoint(table) }, done)
+		done()
 		return
 	}
 	loop := m.config.Loop
@@ -83,7 +93,7 @@ func (m *Machine) writeChanges(table *tableWriter, changes []*shardChanges, urge
 			changes[0].writeTo(table)
 		}
 		return nil
-	}, func(error) { // the last job reports any error
+	}, func(error) { // the next job reports any error
 		var pause time.Duration
 		if m.dirtyBytes < urgentBytes {
 			pause = m.getCheckpointPause(loop.Now().Sub(start))
@@ -106,11 +116,6 @@ func (m *Machine) captureChanges(position replication.Position) *shardChanges {
 
 		coverage:         s.coverage,
 		storedStartIndex: s.storedStartIndex,
-	}
-	if position.Fence != nil {
-		changes.fence = position.Fence
-		changes.tombstone = position.Fence.FenceTombstone(s.tombstone)
-		changes.coverage.timeline.addForcedRecovery(m.config.Loop.WallTime(), position.Fence.EpochPrefix)
 	}
 	for index, r := range s.dirtyRooms {
 		r.isRecordShared = true

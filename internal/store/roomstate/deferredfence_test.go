@@ -21,8 +21,8 @@ func (f *fixture) writeFence(t *testing.T, number uint32) {
 
 func (f *fixture) writeFenceAtFormat(t *testing.T, number uint32, format protocol.Format) {
 	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: number}, protocol.ForcedRecovery{}, format)
-	position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
-	require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+	position := replication.Position{Shard: 1, Encoded: []byte("position")}
+	require.NoError(t, f.commitRecovery(position, fence))
 }
 
 // fenceUnreadableRoom fences shard 1 while the header and the values of room are unreadable, and returns a disk on which they are readable again.

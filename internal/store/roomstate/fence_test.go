@@ -90,8 +90,8 @@ func TestCheckpointFencesStoredChangedAndAbsentRooms(t *testing.T) {
 			f.applyCommands(1, protocol.Command{Room: "t/owned-stored", Epoch: 1, CommitSeq: 3})
 
 			fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, format)
-			position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
-			require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+			position := replication.Position{Shard: 1, Encoded: []byte("position")}
+			require.NoError(t, f.commitRecovery(position, fence))
 			f.requireFencedRooms(epochGap)
 			require.True(t, f.hasPrunedFormat)
 
@@ -114,8 +114,8 @@ func TestFenceRecordsTheLostPeriod(t *testing.T) {
 	f = openFixture(t, fileSystem, 1)
 
 	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
-	position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
-	require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+	position := replication.Position{Shard: 1, Encoded: []byte("position")}
+	require.NoError(t, f.commitRecovery(position, fence))
 	follower := openFixture(t, vfs.NewMem(), 1)
 	follower.restoreSnapshot(position, f.readSnapshot(1))
 	for _, replica := range []*fixture{openFixture(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), 1), follower, f} {

@@ -91,9 +91,10 @@ func TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecovery(t *testing.T) {
 			protocol.Command{Operation: protocol.OpRelease, Room: "t/command", Epoch: 1, CommitSeq: 1})
 		position := replication.Position{Shard: 1, Encoded: []byte("position")}
 		if isRecovered {
-			position.Fence = new(protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat))
+			f.writeFence(t, 1)
+		} else {
+			require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
 		}
-		require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
 		f.runPrunePass()
 		pruned, _ := f.runPrunePass()
 		require.Equal(t, expectedRooms, pruned)

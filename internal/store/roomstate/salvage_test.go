@@ -62,8 +62,8 @@ func TestFenceCoversEveryReadableRoomOfACorruptShard(t *testing.T) {
 	corruptBlocks(t, fileSystem, []byte(rooms[300][100:116]), []byte(rooms[700][100:116]))
 
 	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
-	position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
-	require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+	position := replication.Position{Shard: 1, Encoded: []byte("position")}
+	require.NoError(t, f.commitRecovery(position, fence))
 	for _, index := range []int{0, 301, 500, 999} {
 		header, err := f.machine.GetHeader(1, rooms[index])
 		require.NoError(t, err)
@@ -112,8 +112,8 @@ func TestFenceEndsSessionsBesideACorruptBlockOfValues(t *testing.T) {
 	corruptBlocks(t, fileSystem, values[5][100:116])
 
 	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
-	position := replication.Position{Shard: 1, Encoded: []byte("position"), Fence: &fence}
-	require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
+	position := replication.Position{Shard: 1, Encoded: []byte("position")}
+	require.NoError(t, f.commitRecovery(position, fence))
 	entries, err := f.loadRoom(1, "t/9")
 	require.NoError(t, err)
 	require.Equal(t, []protocol.Entry{{Key: []byte("key"), Value: values[9]}}, entries)

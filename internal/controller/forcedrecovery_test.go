@@ -1,0 +1,195 @@
+package controller
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// executeRecoveryOrder returns a store's reply to an order of a forced recovery.
+func (n *testNode) executeRecoveryOrder(order *protocol.Order) (body []byte) {
+	switch order.Kind {
+	case protocol.OrderPrepareRecovery:
+		body, _ = json.Marshal(protocol.PreparedRecovery{Recovery: protocol.ForcedRecovery{Shard: order.Shard, Generation: 7, Number: 1}})
+	case protocol.OrderDecideRecovery:
+		n.agent.AddRecoveries(protocol.ForcedRecoveries{order.Recovery})
+	case protocol.OrderCommitRecovery:
+		body, _ = json.Marshal(protocol.RecoveryProgress{IsComplete: true})
+	}
+	return body
+}
+
+// recoveryRun is a force-recover command.
+type recoveryRun struct {
+	admin.ForcedRecovery
+	isDone bool
+	result admin.ForceRecoverResult
+	err    error
+}
+
+func (c *testCluster) startRecovery(request admin.ForceRecoverRequest) *recoveryRun {
+	run := &recoveryRun{ForcedRecovery: admin.ForcedRecovery{Client: c.client, Request: request, Timeout: 10 * time.Second}}
+	run.Start(func(result admin.ForceRecoverResult, err error) { run.isDone, run.result, run.err = true, result, err })
+	return run
+}
+
+func (c *testCluster) forceRecovery(request admin.ForceRecoverRequest) (admin.ForceRecoverResult, error) {
+	run := c.startRecovery(request)
+	c.waitUntil(time.Minute, "the end of the recovery", func() bool { return run.isDone })
+	return run.result, run.err
+}
+
+func (c *testCluster) mustForceRecovery(request admin.ForceRecoverRequest) admin.ForceRecoverResult {
+	result, err := c.forceRecovery(request)
+	require.NoError(c.t, err)
+	return result
+}
+
+// startLeaderlessCluster returns a cluster in which store-3 and store-4 have the last replicas of shard 1.
+func startLeaderlessCluster(t *testing.T) *testCluster {
+	c := startStoreCluster(t, 5)
+	stores := listIDs(protocol.RoleStore, 5)
+	c.shards[1] = protocol.ShardPlacement{Stores: stores}
+	for _, id := range stores[:3] {
+		c.nodes[id].Kill()
+	}
+	c.RunFor(time.Second)
+	return c
+}
+
+func TestDecidedRecoveryIsKnownAlthoughTheSurvivorNeverReportsIt(t *testing.T) {
+	c := startStoreCluster(t, 3)
+	disk := c.nodes["store-0"].disk
+	for _, id := range listIDs(protocol.RoleStore, 2) {
+		c.nodes[id].Kill()
+	}
+	c.RunFor(time.Second)
+	c.mustForceRecovery(admin.ForceRecoverRequest{Shard: 1})
+	c.nodes["store-2"].Kill()
+
+	var known protocol.ForcedRecoveries
+	attestationCount := 0
+	c.startNode(protocol.RoleStore, "store-0", setDisk(disk), func(config *membership.Config) {
+		config.OnForcedRecoveries = func(added protocol.ForcedRecoveries) { known = added }
+		config.OnAttestation = func(string, *protocol.Attestation) {
+			attestationCount++
+			require.True(t, known.Contains(1, 7), "an attestation would let the excluded replica start")
+		}
+	})
+	c.RunFor(time.Second)
+	require.Positive(t, attestationCount)
+}
+
+// An order to a second store would lose what only the first source had.
+func TestForcedRecoveryFailsIfItsSourceDoesNotPrepareIt(t *testing.T) {
+	for name, interrupt := range map[string]func(*testNode){"the store exits": (*testNode).Kill, "the store stalls": (*testNode).Pause} {
+		t.Run(name, func(t *testing.T) {
+			c := startLeaderlessCluster(t)
+			orderCount := 0
+			for _, source := range []*testNode{c.nodes["store-3"], c.nodes["store-4"]} {
+				source.holdOrder = func() {
+					orderCount++
+					c.AfterFunc(0, func() { interrupt(source) })
+				}
+			}
+			_, err := c.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
+			require.Error(t, err)
+			require.NotContains(t, err.Error(), "may have stopped")
+			require.Equal(t, 1, orderCount)
+		})
+	}
+}
+
+// onRecoveryOrder calls callback before the source executes an order of kind.
+func (c *testCluster) onRecoveryOrder(kind protocol.OrderKind, callback func(source *testNode)) {
+	source := c.nodes["store-4"]
+	execute := source.onOrder
+	source.onOrder = func(order *protocol.Order) ([]byte, error) {
+		if order.Kind == kind {
+			callback(source)
+		}
+		return execute(order)
+	}
+}
+
+func TestForcedRecoveryContinuesWithAnotherController(t *testing.T) {
+	for _, kind := range []protocol.OrderKind{protocol.OrderPrepareRecovery, protocol.OrderDecideRecovery, protocol.OrderCommitRecovery} {
+		c := startLeaderlessCluster(t)
+		active := c.findActive()
+		c.onRecoveryOrder(kind, func(*testNode) { active.Kill() })
+		require.EqualValues(t, "store-4", c.mustForceRecovery(admin.ForceRecoverRequest{Shard: 1}).Store)
+	}
+}
+
+func TestForcedRecoveryDoesNotEndWhileItsStoreMayCommitIt(t *testing.T) {
+	for _, doesExit := range []bool{false, true} {
+		c := startLeaderlessCluster(t)
+		source := c.nodes["store-4"]
+		c.onRecoveryOrder(protocol.OrderDecideRecovery, func(*testNode) { c.AfterFunc(gatewayConfirmationPollInterval/2, source.Pause) })
+		run := c.startRecovery(admin.ForceRecoverRequest{Shard: 1})
+		c.RunFor(5 * time.Second)
+		run.Cancel(errors.New("interrupted"))
+		c.RunFor(2 * time.Minute)
+		require.False(t, run.isDone)
+
+		if doesExit {
+			source.Kill()
+		} else {
+			source.Resume()
+		}
+		c.waitUntil(15*time.Second, "the end of the recovery", func() bool { return run.isDone })
+		if doesExit {
+			require.ErrorContains(t, run.err, "has exited")
+		} else {
+			require.NoError(t, run.err)
+		}
+	}
+}
+
+func TestCanceledForcedRecoverySendsNoCommit(t *testing.T) {
+	for _, kind := range []protocol.OrderKind{protocol.OrderPrepareRecovery, protocol.OrderDecideRecovery} {
+		c := startLeaderlessCluster(t)
+		run := c.startRecovery(admin.ForceRecoverRequest{Shard: 1})
+		c.onRecoveryOrder(kind, func(*testNode) { run.Cancel(errors.New("interrupted")) })
+		c.onRecoveryOrder(protocol.OrderCommitRecovery, func(*testNode) { t.Error("the store got a commit") })
+		c.RunFor(20 * time.Second)
+		require.ErrorContains(t, run.err, "interrupted")
+	}
+}
+
+// An evicted gateway still serves if it is only cut off, together with a host and the shard's other stores.
+func TestForcedRecoveryNeedsAGatewayThatWasEvictedLongAgo(t *testing.T) {
+	c := startStoreCluster(t, 5)
+	c.startNode(protocol.RoleGateway, "gateway-8")
+	c.startNode(protocol.RoleGateway, "gateway-9")
+	c.RunFor(time.Second)
+	c.nodes["gateway-8"].onOrder = func(*protocol.Order) ([]byte, error) { return nil, nil }
+	for _, id := range listIDs(protocol.RoleStore, 5) {
+		c.nodes[id].editReport = func(report *protocol.Report) {
+			for index := range report.Store.Replicas {
+				if replica := &report.Store.Replicas[index]; replica.Shard == 1 {
+					replica.State, replica.Leader, replica.WaitReason = protocol.ReplicaFollower, "", "no quorum"
+				}
+			}
+		}
+	}
+	c.nodes["gateway-9"].Pause()
+	c.waitUntil(time.Minute, "the eviction", func() bool { return c.findActive().cluster.view.FindByID("gateway-9") == nil })
+	for index := range c.controllers {
+		c.controllers[index].Kill()
+		c.startController(index)
+		c.controllers[index].ClockOffset = 2 * removalRetention
+	}
+	c.RunFor(10 * time.Second)
+
+	_, err := c.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
+	require.ErrorContains(t, err, "the gateways [gateway-9] have not confirmed")
+	c.mustForceRecovery(admin.ForceRecoverRequest{Shard: 1, StoppedGateways: []protocol.NodeID{"gateway-9"}})
+}
