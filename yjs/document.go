@@ -14,13 +14,6 @@ import (
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// A deletion can need space before it frees any, so other updates must leave these fractions of the room's storage free.
-const (
-	insertionReserve = 1.0 / 32
-	// replacementReserve is for an update that inserts and deletes, as an editor's deletion of a paragraph can.
-	replacementReserve = insertionReserve / 2
-)
-
 // document is the instance of an object. It loads the content only for a client that needs it.
 type document struct {
 	roomd.BaseHandler
@@ -30,6 +23,8 @@ type document struct {
 	sender  *sender
 	// upload is nil unless this instance is storing an update over several turns.
 	upload *upload
+	// admission is nil unless a frame waits for the decision whether its update fits.
+	admission *admission
 	// decoding is zero unless a frame waits for the decoding of its update.
 	decoding decoding
 	// cacheSize is the size of the store's cache that was last reported to the runtime.
@@ -155,7 +150,7 @@ func (d *document) prepareImport(object roomd.Object, data []byte) (update.Updat
 		}
 		changes = changes.Subtract(content)
 	}
-	return changes, d.admitChanges(object, changes)
+	return d.admitChanges(object, changes)
 }
 
 var errValueNeedsUpgrade = errors.New("yjs: a non-JSON value that is nested more than 256 deep needs stored format 5; finish the upgrade")
@@ -166,29 +161,6 @@ func checkStoredFormat(object roomd.Object, changes update.Update) error {
 		return err
 	}
 	return errValueNeedsUpgrade
-}
-
-// admitChanges fails with [roomd.ErrLimitExceeded] or errValueNeedsUpgrade if the document cannot take changes. It writes nothing.
-func (d *document) admitChanges(object roomd.Object, changes update.Update) error {
-	if err := checkStoredFormat(object, changes); err != nil {
-		return err
-	}
-	if err := d.checkSpace(object, changes, changes.EstimateSize()); err != nil {
-		return err
-	}
-	return d.store.AdmitRanges(object.Storage(), changes)
-}
-
-// checkSpace fails unless the room can store size more bytes of changes.
-func (d *document) checkSpace(object roomd.Object, changes update.Update, size int) error {
-	switch {
-	case len(changes.Runs) == 0:
-		return d.store.AdmitDeletion(object, changes)
-	case len(changes.Deletions) > 0:
-		return object.CheckRoomSpace(size, replacementReserve)
-	default:
-		return object.CheckRoomSpace(size, insertionReserve)
-	}
 }
 
 // appendChanges stores and publishes admitted changes in the current turn. author may be zero.

@@ -11,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -87,7 +88,8 @@ func (d *document) saveEarlyUpdates(object roomd.Object, c client, early earlyUp
 		d.noteEarlyDueTime(early.dueTime)
 	}
 	value := append(lib0.AppendUints(nil, dueTime, early.messageCount), early.changes.Marshal()...)
-	if err := object.Storage().Put(earlyKeyPrefix+c.ID(), value); err != nil {
+	putValue := func() error { return object.Storage().Put(earlyKeyPrefix+c.ID(), value) }
+	if err := docstore.WriteAdmitted(object, early.changes, putValue); err != nil {
 		return err
 	}
 	return errors.Join(c.addTag(protocol.DeferredFrameTag), c.saveAttachment(), d.scheduleStep(object))
@@ -99,18 +101,20 @@ func (d *document) noteEarlyDueTime(dueTime time.Time) {
 	}
 }
 
-// receiveEarlyUpdate holds changes. If they are too large for that, the wait ends.
+// receiveEarlyUpdate holds changes. If they are too large for that or for the room's free space, the wait ends.
 func (d *document) receiveEarlyUpdate(object roomd.Object, c client, changes update.Update) error {
 	early, err := takeEarlyUpdates(object, c.ID())
 	if err != nil {
 		return err
 	}
-	next := earlyUpdates{early.dueTime, early.messageCount + 1, update.Merge(early.changes, changes)}
-	switch {
-	case next.changes.EstimateSize() <= maxEarlySize:
-		if err := d.admitChanges(object, changes); err != nil {
+	if changes.EstimateSize() <= maxEarlySize {
+		if changes, err = d.admitChanges(object, changes); err != nil {
 			return err
 		}
+	}
+	next := earlyUpdates{early.dueTime, early.messageCount + 1, update.Merge(early.changes, changes)}
+	switch {
+	case next.changes.EstimateSize() <= maxEarlySize && docstore.HasSpace(object, next.changes):
 		return d.saveEarlyUpdates(object, c, next)
 	case c.awaitsToken():
 		// The provider's handshake follows its token, and repeats the changes, which get no acknowledgment.
@@ -192,10 +196,8 @@ func (d *document) closeEarlyUpdates(object roomd.Object, c client, status roomd
 }
 
 func (d *document) admitAndAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
-	if changes.IsEmpty() {
-		return nil
-	}
-	if err := d.admitChanges(object, changes); err != nil {
+	changes, err := d.admitChanges(object, changes)
+	if err != nil || changes.IsEmpty() {
 		return err
 	}
 	return d.appendWithoutCompaction(object, author, changes)

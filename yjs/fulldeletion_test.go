@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
@@ -18,9 +17,6 @@ import (
 // The blocks that one turn can rewrite free less than the log records of the deletion need.
 // See journal/bugs/yjs-full-document-refuses-large-deletion.md.
 func TestFullDocumentAcceptsADeletionThatShrinksEachBlockSlightly(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the full document refused a deletion that shrinks it") {
-		return
-	}
 	const maxStorageSize, textLength, rangeDistance, rangeLength = 16 << 20, 12 << 20, 400, 28
 	deletion := lib0.AppendUints(nil, 0, 1, 1, textLength/rangeDistance)
 	for index := range uint64(textLength / rangeDistance) {

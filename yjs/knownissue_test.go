@@ -11,7 +11,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
-	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -131,17 +130,4 @@ func TestCurrentCopyIsNotStale(t *testing.T) {
 			host.requireCloseCode(0, localCopy, failure)
 		})
 	}
-}
-
-// journal/bugs/yjs-update-that-fits-gets-4413.md
-func TestReplacementThatFitsIsStored(t *testing.T) {
-	const failure = "a replacement that shrinks the document was refused"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	author := newWorkspace(t, yjs.Options{}, fullStorageSize).syncProvider()
-	author.sendUpdate(encodeBinaryValue(1, 600_000))
-	require.Zero(t, author.CloseStatus())
-	author.sendUpdate(update.Merge(decodeUpdate(t, encodeDeletion(1, 0, 1)), decodeUpdate(t, encodeBinaryValue(2, 500_000))).Encode())
-	assert.Zero(t, author.CloseStatus(), failure)
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
 // An update with countingUnknownBatch gets no acknowledgment, so its provider's number of unsynced changes may stay too high
@@ -56,7 +58,10 @@ func (d *document) scheduleRecount(object roomd.Object, author client) error {
 		return nil
 	}
 	d.recountTimes[author.ID()] = dueTime
-	return errors.Join(object.Storage().Put(recountKeyPrefix+author.ID(), lib0.AppendUints(nil, uint64(dueTime.UnixMilli()))), d.scheduleStep(object))
+	putDueTime := func() error {
+		return object.Storage().Put(recountKeyPrefix+author.ID(), lib0.AppendUints(nil, uint64(dueTime.UnixMilli())))
+	}
+	return errors.Join(docstore.WriteAdmitted(object, update.Update{}, putDueTime), d.scheduleStep(object))
 }
 
 // findNextRecount returns the ID of the socket that closes first, and when. The time is zero if there is none.

@@ -38,9 +38,7 @@ func ServeRequest(object roomd.Object, request *roomd.Request) (roomd.Response, 
 	case http.MethodGet:
 		content, err := d.readCopy(object, jobTimeout)
 		if errors.Is(err, docstore.ErrNotReady) {
-			response := newTextResponse(http.StatusServiceUnavailable, err.Error())
-			response.Header.Set("Retry-After", "1")
-			return response, nil
+			return newRetryResponse(err), nil
 		}
 		return roomd.Response{Header: http.Header{"Content-Type": {"application/octet-stream"}}, Parts: d.sender.encodeParts(content)}, err
 	case http.MethodPost:
@@ -55,10 +53,10 @@ func (d *document) servePost(object roomd.Object, body []byte) (roomd.Response, 
 	switch changes, err := d.prepareImport(object, body); {
 	case errors.Is(err, ErrMalformed):
 		return newTextResponse(http.StatusBadRequest, err.Error()), nil
-	case errors.Is(err, errValueNeedsUpgrade):
-		return newTextResponse(http.StatusServiceUnavailable, err.Error()), nil
-	case errors.Is(err, roomd.ErrLimitExceeded):
+	case isTemporaryRefusal(err):
 		// The log may hold a deletion whose alarm an earlier release has discarded.
+		return newRetryResponse(err), d.scheduleStep(object)
+	case errors.Is(err, roomd.ErrLimitExceeded):
 		return newTextResponse(http.StatusRequestEntityTooLarge, err.Error()), d.scheduleStep(object)
 	case err != nil:
 		return roomd.Response{}, err
@@ -69,4 +67,10 @@ func (d *document) servePost(object roomd.Object, body []byte) (roomd.Response, 
 
 func newTextResponse(status int, text string) roomd.Response {
 	return roomd.Response{Status: status, Header: http.Header{"Content-Type": {"text/plain; charset=utf-8"}}, Body: []byte(text + "\n")}
+}
+
+func newRetryResponse(cause error) roomd.Response {
+	response := newTextResponse(http.StatusServiceUnavailable, cause.Error())
+	response.Header.Set("Retry-After", "1")
+	return response
 }

@@ -76,7 +76,7 @@ func assignCloseCode(err error) error {
 	switch {
 	case errors.Is(err, ErrMalformed):
 		return roomd.Refuse(CloseMalformed, err.Error())
-	case errors.Is(err, errValueNeedsUpgrade):
+	case isTemporaryRefusal(err):
 		return &roomd.CloseError{Code: roomd.CloseTryAgainLater, Reason: err.Error()}
 	case errors.Is(err, roomd.ErrLimitExceeded):
 		return &roomd.CloseError{Code: CloseTooLarge, Reason: err.Error()}
@@ -121,6 +121,9 @@ func detectFraming(object roomd.Object, data []byte) (framing, message.Prefix, e
 func (d *document) handleMessage(object roomd.Object, c client, data []byte) error {
 	if d.pendingRevocations[c.Subject()] {
 		return c.denyAccess(CloseForbidden, errRevoked)
+	}
+	if d.admission != nil && d.admission.authorID == c.ID() {
+		return d.continueAdmission(object, c)
 	}
 	if d.upload != nil && d.upload.authorID == c.ID() {
 		return d.continueUpload(object, c)
@@ -276,18 +279,4 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		return err
 	}
 	return d.storeUpdate(object, c, changes, classification)
-}
-
-func (d *document) storeUpdate(object roomd.Object, c client, changes update.Update, classification counting) error {
-	c.counting = classification
-	if changes.EstimateSize() > MaxApplySize {
-		return d.beginUpload(object, c, changes)
-	}
-	if err := d.admitChanges(object, changes); err != nil {
-		return err
-	}
-	if err := d.appendChanges(object, c.Socket, changes); err != nil {
-		return err
-	}
-	return d.finishUpdate(object, c, changes)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
@@ -143,9 +142,6 @@ func TestStoredContentNeedsNoSpace(t *testing.T) {
 	const failure = "an update was refused for content that the document has"
 	for name, size := range map[string]int{"held early": 600_000, "one turn": 2_200_000, "upload": yjs.MaxApplySize + 1000} {
 		t.Run(name, func(t *testing.T) {
-			if knownissue.ExpectFailure(t, failure) {
-				return
-			}
 			w := newWorkspace(t, yjs.Options{}, int64(size)*3/2)
 			stored := encodeInsertion(1, 0, strings.Repeat("a", size))
 			w.syncProvider().sendUpdate(stored)
@@ -207,4 +203,14 @@ func TestRefusalDoesNotReadTheDocument(t *testing.T) {
 	t.Log("bytes allocated by each refusal:", allocatedSizes)
 	// The first refusal may use the cache, and discards it. The minimum excludes allocations by goroutines of earlier tests.
 	assert.Less(t, slices.Min(allocatedSizes[1:]), uint64(documentSize/2))
+}
+
+// journal/bugs/yjs-update-that-fits-gets-4413.md
+func TestReplacementThatFitsIsStored(t *testing.T) {
+	const failure = "a replacement that shrinks the document was refused"
+	author := newWorkspace(t, yjs.Options{}, fullStorageSize).syncProvider()
+	author.sendUpdate(encodeBinaryValue(1, 600_000))
+	require.Zero(t, author.CloseStatus())
+	author.sendUpdate(update.Merge(decodeUpdate(t, encodeDeletion(1, 0, 1)), decodeUpdate(t, encodeBinaryValue(2, 500_000))).Encode())
+	assert.Zero(t, author.CloseStatus(), failure)
 }

@@ -47,7 +47,8 @@ func TestSubjectSelectsNoSocketByTag(t *testing.T) {
 				require.NoError(t, root.BroadcastTo(roomd.Recipients{Tags: []string{"staff"}}, roomd.Text("confidential")))
 			},
 			"ListSockets": func(t *testing.T, root roomd.Object) {
-				for socket := range root.ListSockets("staff") {
+				for socket, err := range root.ListSockets("staff") {
+					require.NoError(t, err)
 					assert.Equal(t, "ada", socket.Subject())
 				}
 			},
@@ -74,7 +75,8 @@ func TestSubjectSelectsNoSocketByTag(t *testing.T) {
 					runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{Path: "a", Subject: subject}})
 				}
 				turn = func(root roomd.Object) {
-					for socket := range root.ListSockets("") {
+					for socket, err := range root.ListSockets("") {
+						require.NoError(t, err)
 						tags, err := socket.GetTags()
 						require.NoError(t, err)
 						require.NotContains(t, tags, socket.Subject())

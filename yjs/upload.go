@@ -5,6 +5,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -15,32 +16,22 @@ import (
 // crash. If a turn fails, the author closes as after any frame, and the alarm deletes what earlier turns wrote.
 type upload struct {
 	authorID string
-	changes  update.Update
-	counting counting
+	// received is the frame's update, and admitted is what the document stores of it.
+	received, admitted update.Update
+	counting           counting
 }
 
-// beginUpload handles the first turn that the frame with changes has on this instance.
-func (d *document) beginUpload(object roomd.Object, author client, changes update.Update) error {
-	if err := checkStoredFormat(object, changes); err != nil {
-		return err
-	}
-	if err := d.store.AdmitRanges(object.Storage(), changes); err != nil {
-		return err
-	}
+// beginUpload writes the first part of an admitted update.
+func (d *document) beginUpload(object roomd.Object, author client, received, admitted update.Update) error {
 	// BeginUpload overwrites the socket ID of an interrupted upload.
 	if closedID, err := d.closeLegacyAuthor(object); err != nil || closedID == author.ID() {
 		return err
 	}
-	unwrittenSize, err := d.store.BeginUpload(object.Storage(), changes)
-	if err != nil {
+	begin := func() error { return d.store.BeginUpload(object.Storage(), admitted) }
+	if err := docstore.WriteAdmitted(object, admitted, begin); err != nil {
 		return err
 	}
-	if unwrittenSize > 0 {
-		if err := d.checkSpace(object, changes, unwrittenSize); err != nil {
-			return err
-		}
-	}
-	d.upload = &upload{authorID: author.ID(), changes: changes, counting: author.counting}
+	d.upload = &upload{authorID: author.ID(), received: received, admitted: admitted, counting: author.counting}
 	if err := d.scheduleStep(object); err != nil {
 		return err
 	}
@@ -49,22 +40,23 @@ func (d *document) beginUpload(object roomd.Object, author client, changes updat
 
 // continueUpload stores nothing in the last turn, which leaves that turn's size limit to OnUpdate.
 func (d *document) continueUpload(object roomd.Object, author client) error {
+	received, admitted := d.upload.received, d.upload.admitted
 	if !d.store.IsUploadWritten() {
-		if err := d.store.ContinueUpload(object.Storage()); err != nil {
+		writePart := func() error { return d.store.ContinueUpload(object.Storage()) }
+		if err := docstore.WriteAdmitted(object, admitted, writePart); err != nil {
 			return err
 		}
 		return app.ErrContinueFrame
 	}
-	changes := d.upload.changes
 	author.counting = d.upload.counting
 	d.upload = nil
-	if err := d.store.FinishUpload(object.Storage()); err != nil {
+	if err := d.store.FinishUpload(object); err != nil {
 		return err
 	}
-	if err := d.finishAppend(object, author.Socket, changes); err != nil {
+	if err := d.finishAppend(object, author.Socket, admitted); err != nil {
 		return err
 	}
-	return d.finishUpdate(object, author, changes)
+	return d.finishUpdate(object, author, received)
 }
 
 // abortUpload follows a failed turn of an upload, or the loss of its instance.

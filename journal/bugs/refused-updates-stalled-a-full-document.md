@@ -10,6 +10,6 @@ A refusal discards the instance and its cache, so the next one read the document
 
 **Fix.** That fix is reverted.
 
-**Cost.** The other bug is open again.
+**Cost.** The other bug was open again, until a check that reads only the blocks of the update fixed it.
 
 **Test.** `TestRefusalDoesNotReadTheDocument`. The eviction has no test.

@@ -7,9 +7,9 @@
 **Cause.** Only a deletion of up to about 11,000 ranges is merged into the blocks in its own turn. A larger one needs log records first, and they exceeded the free space.
 The same held for any deletion during a compaction, or through `ApplyUpdate`.
 
-**Fix.** The turn first applies such a deletion to the blocks that it shrinks, until the log records fit. Admission selects those blocks without writing, so a refusal is still a 413 that stores nothing.
+**First fix.** The turn first applied such a deletion to the blocks that it shrinks, until the log records fit. It still refused a deletion
+if the 4 MiB of blocks that one turn can rewrite freed too little, and it read the whole document to decide.
 
-**Cost.** That turn reads up to 4 MiB of blocks twice. A deletion is still refused if those free too little, or if it has more than about 700,000 ranges and exceeds the free space.
+**Fix.** A deletion is [admitted by its net size](yjs-update-that-fits-gets-4413.md), and its log records may exceed the room's limit until compaction has run.
 
-**Test.** `TestFullDocumentAcceptsADeletionThatExceedsItsFreeSpace`.
-`TestFullDocumentAcceptsADeletionThatShrinksEachBlockSlightly` is expected to fail.
+**Tests.** `TestFullDocumentAcceptsADeletionThatExceedsItsFreeSpace`, `TestFullDocumentAcceptsADeletionThatShrinksEachBlockSlightly`.

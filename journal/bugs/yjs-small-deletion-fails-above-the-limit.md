@@ -6,8 +6,12 @@
 
 **Cause.** The document admitted the deletion because it shrinks its block, and then bisected that block. The second key and header exceeded the freed space.
 
-**Fix.** A block is bisected only if the room has 1 KiB of free space.
+**First fix.** A block was bisected only if the room had 1 KiB of free space. That missed the split of a block above 32 KiB, after which 5 of 12 deletions
+got 500. It also measured the space after the turn had deleted the log, whose content it had yet to write.
 
-**Cost.** Each deletion in a full room rewrites its whole block, of up to 32 KiB.
+**Fix.** No block below 512 KiB is split unless the room has space for the split and for the rest of the step. Each earlier fix had predicted the size of one
+kind of write, so the puts of an admitted update are now also [exempt from the limit](yjs-update-that-fits-gets-4413.md): only the admission refuses.
 
-**Test.** `TestSmallDeletionAboveTheRoomsLimitSucceedsOrGets413`.
+**Cost.** Each deletion in a full room rewrites its whole block.
+
+**Tests.** `TestSmallDeletionAboveTheRoomsLimitSucceedsOrGets413`, `TestDeletionThatShrinksASplitBlockSucceedsAboveTheLimit`.

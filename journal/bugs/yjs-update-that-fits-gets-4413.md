@@ -6,12 +6,20 @@
 
 **Cause.** The whole update counts as growth. Stored content is omitted only from a `SyncStep2` and from an imported copy.
 
-**Fix.** None. Omitting stored content before each refusal was reverted, because it read the whole document and [stalled a full room](refused-updates-stalled-a-full-document.md).
-Checking for an overlap with `ReadAround` first would not bound that cost: it reads the whole document for more than 16 ranges, and any overlap would still need the whole read.
+**Failed fix.** Omitting stored content before each refusal was reverted, because it read the whole document and [stalled a full room](refused-updates-stalled-a-full-document.md).
 
-A replacement is written to the log before compaction frees what it deletes, which can take several turns.
-Admitting it would let the room exceed `MaxStorageSize` meanwhile, which was not attempted.
+**Fix.** The rule: 4413 is permanent, so only the net size of an update may cause it. An update that exceeds the free space gets a `SpaceCheck`, which reads only the
+blocks that have its IDs. It omits the operations that they have, and then measures what the deletions free, until that is enough. Refusing a keystroke reads one block.
 
-**Workaround.** Load a local copy before connecting. Delete and insert in separate transactions.
+A frame takes a turn for each 4 MiB of blocks, so no turn is long. It first completes any pending compaction. Without that, the documented workaround failed too:
+an insertion that directly followed a large deletion got 4413. A `POST` has one turn, and gets 503 in that case.
 
-**Test.** `TestStoredContentNeedsNoSpace` and `TestReplacementThatFitsIsStored` are expected failures.
+The puts of an admitted update are exempt from `MaxStorageSize`. The same turn applies its deletions to the blocks, for up to 1 s or 2 MiB of rewritten blocks.
+With the exemption alone, a put in `OnUpdate` would fail, and cause the same 4413. Exempting `OnUpdate` too was rejected, because repeated
+replacements would then let an application grow without limit. Deleting first, in earlier turns, would lose the old content if the upload of the new one failed.
+
+**Cost.** An update that fits costs one more comparison. The room's other events wait for the turns of a check.
+If one turn cannot free enough, the room is above its limit for the following steps of compaction, and refuses other puts meanwhile.
+
+**Tests.** `TestStoredContentNeedsNoSpace`, `TestReplacementIsAdmittedByItsNetSize`, `TestInsertionIsNotRefusedWhileADeletionIsBeingCompacted`,
+`TestSpaceCheckOfAScatteredDeletionTakesBoundedTurns`, `TestRefusalDoesNotReadTheDocument`.

@@ -33,10 +33,20 @@ func (s *Store) canCompactAtOnce(u update.Update) bool {
 // AppendAndCompact is like Append, but removes the content that a small update deletes in the same
 // turn, as far as one step of compaction can. That step may write a value of MaxRunSize.
 func (s *Store) AppendAndCompact(object roomd.Object, u update.Update) error {
-	storage := object.Storage()
 	if !s.canCompactAtOnce(u) {
 		return s.AppendAdmitted(object, u)
 	}
+	return WriteAdmitted(object, u, func() error {
+		if err := s.compactWithLog(object, u); err != nil || !s.IsCompactionDue() {
+			return err
+		}
+		return s.shrinkBlocks(object, u)
+	})
+}
+
+// compactWithLog runs one step of compaction on u and the whole log.
+func (s *Store) compactWithLog(object roomd.Object, u update.Update) error {
+	storage := object.Storage()
 	s.cache.addChanges(u)
 	if s.tail.update.CanDeleteLocally(u) {
 		return s.deleteFromTail(storage, u)
@@ -131,13 +141,15 @@ func (s *Store) mergeIntoBlock(object roomd.Object, changes *update.Update) (cos
 	}
 	compacted := content.Compact(s.keepDeleted)
 	// The log records of both parts of the batch are already deleted.
-	if hasSpace, err := canGrow(object, compacted.EstimateSize()-content.EstimateSize(), blockChanges.EstimateSize()+changes.EstimateSize()); err != nil {
+	pendingSize := blockChanges.EstimateSize() + changes.EstimateSize()
+	if hasSpace, err := canGrow(object, compacted.EstimateSize()-content.EstimateSize(), pendingSize); err != nil {
 		return 0, err
 	} else if !hasSpace {
 		return s.retainContent(storage, block, content)
 	}
-	// A bisection is optional, and its second key and header can exceed what the deletion frees.
-	const maxBisectionOverhead = 1 << 10
-	shouldBisect := !s.keepDeleted && len(blockChanges.Deletions) > 0 && object.CheckRoomSpace(maxBisectionOverhead, 0) == nil
-	return replaceBlock(storage, block, compacted, shouldBisect)
+	// A split is optional, and its further keys and headers can exceed what a deletion frees.
+	if compacted.EstimateSize() > smallBlockSize && object.CheckRoomSpace(pendingSize+splitOverhead, 0) != nil {
+		return rewriteBlock(storage, block, compacted)
+	}
+	return replaceBlock(storage, block, compacted, !s.keepDeleted && len(blockChanges.Deletions) > 0)
 }

@@ -3,9 +3,10 @@ package docstore
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/yjs/internal/background"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -14,98 +15,96 @@ import (
 // A block without space to grow therefore takes the deleted ranges, and only overwrites their content with a constant.
 // Read omits that constant, and a sweep removes it once the room has space.
 
+// A deletion can need space before it frees any, so each kind of write must leave a fraction of the room's storage free.
 const (
-	// growthReserve is the fraction of the room's storage that a growing block leaves free, for later deletions.
+	insertionReserve = 1.0 / 32
+	// replacementReserve is for an update that inserts and deletes, as an editor's deletion of a paragraph can.
+	replacementReserve = insertionReserve / 2
+	// growthReserve is for a block that grows.
 	growthReserve = 1.0 / 128
-	// deletionReserve is the fraction that only a deletion which shrinks the document may use.
+	// deletionReserve is for a deletion that frees nothing.
 	deletionReserve = growthReserve / 4
 )
 
-// AdmitDeletion fails with [roomd.ErrLimitExceeded] if u, which only deletes, would use up the space for a deletion that frees more.
-func (s *Store) AdmitDeletion(object roomd.Object, u update.Update) error {
-	if u.IsEmpty() || object.CheckRoomSpace(2*u.EstimateSize(), deletionReserve) == nil {
+const (
+	// splitOverhead bounds the keys and headers that one step of compaction adds by splitting blocks.
+	splitOverhead = 4 << 10
+	// shrinkBlocks stops after writing maxShrunkSize bytes, or after shrinkTimeout.
+	maxShrunkSize = 2 << 20
+	shrinkTimeout = time.Second
+)
+
+func selectReserve(u update.Update) float64 {
+	switch {
+	case len(u.Runs) == 0:
+		return deletionReserve
+	case len(u.Deletions) > 0:
+		return replacementReserve
+	}
+	return insertionReserve
+}
+
+// boundStoredSize returns an upper bound on the size of the log records of u.
+func boundStoredSize(u update.Update) int { return 2 * u.EstimateSize() }
+
+// HasSpace reports whether the room can take all of u. It reads no block. Otherwise a [SpaceCheck] decides.
+func HasSpace(object roomd.Object, u update.Update) bool {
+	return u.IsEmpty() || object.CheckRoomSpace(u.EstimateSize(), selectReserve(u)) == nil
+}
+
+// WriteAdmitted calls write, which stores u or a part of it. The admission has counted the net size of u, so the room's
+// MaxStorageSize must not refuse a single put. The room can then exceed that limit until compaction has run.
+func WriteAdmitted(object roomd.Object, u update.Update, write func() error) error {
+	if object.CheckRoomSpace(boundStoredSize(u)+splitOverhead, 0) == nil {
+		return write()
+	}
+	return engine.Object(object).WriteAsMigration(write)
+}
+
+// AppendAdmitted is like Append, for an update that may fit only without the content that it deletes.
+func (s *Store) AppendAdmitted(object roomd.Object, u update.Update) error {
+	return WriteAdmitted(object, u, func() error {
+		if err := s.Append(object.Storage(), u); err != nil {
+			return err
+		}
+		return s.shrinkBlocks(object, u)
+	})
+}
+
+// shrinkBlocks follows the storing of u. It applies the deletions of u to the blocks that they shrink, until the room
+// has its reserve again, so that OnUpdate and other objects need not wait for compaction. That repeats them, which changes nothing.
+func (s *Store) shrinkBlocks(object roomd.Object, u update.Update) error {
+	reserve := insertionReserve
+	if len(u.Runs) == 0 {
+		reserve = 0
+	}
+	hasReserve := func() bool { return object.CheckRoomSpace(0, reserve) == nil }
+	if s.keepDeleted || len(u.Deletions) == 0 || hasReserve() {
 		return nil
 	}
-	size := len(u.Marshal())
-	refusal := object.CheckRoomSpace(size, deletionReserve)
-	if refusal == nil || s.keepDeleted {
-		return refusal
-	}
-	content, err := s.ReadWithGarbage(object.Storage())
-	if err != nil {
-		return err
-	}
-	if !content.CanFreeSize(u.Deletions, size, background.MaxInlineSize) {
-		return refusal
-	}
-	if s.canCompactAtOnce(u) {
-		return nil // It needs no log record.
-	}
-	_, err = s.selectShrinkingBlocks(object, u)
-	return err
-}
-
-// shrinkingBlock is a stored block, and its smaller content after a deletion.
-type shrinkingBlock struct {
-	block          record
-	content        update.Update
-	hasDeletedType bool
-}
-
-// selectShrinkingBlocks returns the blocks whose rewriting frees the space for the log records of u, which only deletes.
-// It writes nothing, and fails with [roomd.ErrLimitExceeded] if the first background.MaxInlineSize bytes of its blocks free too little.
-func (s *Store) selectShrinkingBlocks(object roomd.Object, u update.Update) (blocks []shrinkingBlock, err error) {
-	if object.CheckRoomSpace(2*u.EstimateSize(), 0) == nil {
-		return nil, nil
-	}
-	size := len(u.Marshal())
-	refusal := object.CheckRoomSpace(size, 0)
-	if refusal == nil || s.keepDeleted || s.IsUploading() || u.EstimateSize() > MaxAppendSize {
-		return nil, refusal
-	}
-	size += size/64 + 1<<10 // This bounds the keys and headers of the records.
-	remaining := update.Update{Deletions: slices.Clone(u.Deletions)}
-	for readSize := 0; !remaining.IsEmpty() && readSize < background.MaxInlineSize; {
+	remaining, startTime := update.Update{Deletions: slices.Clone(u.Deletions)}, time.Now()
+	for shrunkSize := 0; !remaining.IsEmpty() && !hasReserve() && time.Since(startTime) < shrinkTimeout; {
 		block, limit, err := findBlock(object.Storage(), remaining.FirstID())
 		if err != nil {
-			return nil, err
+			return err
 		}
-		readSize += block.size
 		content := update.Merge(block.update, remaining.CutBefore(limit))
 		compacted := content.Compact(false)
-		if freedSize := block.size - len(compacted.Marshal()); freedSize > 0 {
-			blocks = append(blocks, shrinkingBlock{block, compacted, content.HasDeletedType()})
-			size = max(size-freedSize, 0)
-			if object.CheckRoomSpace(size, 0) == nil {
-				return blocks, nil
-			}
+		size := len(compacted.Marshal())
+		if size >= block.size {
+			continue
 		}
-	}
-	return nil, refusal
-}
-
-// AppendAdmitted is like Append. If u only deletes and does not fit, it first applies u to as many blocks as free the space for it.
-// The log then gets all of u nevertheless, because repeating a deletion changes nothing.
-func (s *Store) AppendAdmitted(object roomd.Object, u update.Update) error {
-	if len(u.Runs) > 0 {
-		return s.Append(object.Storage(), u)
-	}
-	blocks, err := s.selectShrinkingBlocks(object, u)
-	if err != nil {
-		return err
-	}
-	for _, shrinking := range blocks {
-		if shrinking.hasDeletedType {
+		if shrunkSize += size; shrunkSize > maxShrunkSize {
+			return nil
+		}
+		if content.HasDeletedType() {
 			s.requestSweep()
 		}
-		if err := deleteRecord(object.Storage(), shrinking.block); err != nil {
-			return err
-		}
-		if _, err := putRecord(object.Storage(), shrinking.block.key, shrinking.content); err != nil {
+		if _, err := rewriteBlock(object.Storage(), block, compacted); err != nil {
 			return err
 		}
 	}
-	return s.Append(object.Storage(), u)
+	return nil
 }
 
 // canGrow reports whether a block may grow by growth bytes, in a turn that must also store pendingSize bytes.

@@ -41,7 +41,7 @@ func (s *Store) ReadLegacyAuthorID(storage roomd.Storage) (string, error) {
 
 // BeginUpload starts to store an update above MaxAppendSize, of which Read sees nothing until FinishUpload.
 // It resumes an interrupted upload of the same update, and aborts that of any other.
-func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) (unwrittenSize int, err error) {
+func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) error {
 	digest := computeDigest(u)
 	lastWrittenKey, err := s.findResumptionKey(storage, digest)
 	switch {
@@ -52,7 +52,7 @@ func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) (unwrittenSi
 		err = s.AbortUpload(storage)
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
 	s.tail = record{}
 	s.makeCompactionDue()
@@ -61,10 +61,7 @@ func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) (unwrittenSi
 	s.position++
 	hidden.End = formatKey(logPrefix, s.position)
 	s.upload = upload{hidden: hidden, changes: u, unwritten: records}
-	for _, r := range records {
-		unwrittenSize += r.update.EstimateSize()
-	}
-	return unwrittenSize, errors.Join(storage.Put(hiddenKey, []byte(hidden.Start+hidden.End)), storage.Put(digestKey, digest))
+	return errors.Join(storage.Put(hiddenKey, []byte(hidden.Start+hidden.End)), storage.Put(digestKey, digest))
 }
 
 // computeDigest covers the content of u, and its division into records.
@@ -105,9 +102,13 @@ func (s *Store) ContinueUpload(storage roomd.Storage) error {
 }
 
 // FinishUpload makes a completely written upload visible.
-func (s *Store) FinishUpload(storage roomd.Storage) error {
-	s.cache.addChanges(s.upload.changes)
-	return s.endUpload(storage)
+func (s *Store) FinishUpload(object roomd.Object) error {
+	changes := s.upload.changes
+	s.cache.addChanges(changes)
+	if err := s.endUpload(object.Storage()); err != nil {
+		return err
+	}
+	return WriteAdmitted(object, changes, func() error { return s.shrinkBlocks(object, changes) })
 }
 
 // AbortUpload deletes what the upload has written.

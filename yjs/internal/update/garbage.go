@@ -161,21 +161,6 @@ func (u Update) RemoveGarbage(garbage Garbage) Update {
 	return Update{runs, mergeRanges(slices.Concat(u.Deletions, orphaned))}
 }
 
-// CanFreeSize reports whether the runs that shrink without deletions lose size bytes. It gives up after parsing maxParsedSize bytes.
-func (u Update) CanFreeSize(deletions []Range, size, maxParsedSize int) bool {
-	for _, run := range u.Runs {
-		if size <= 0 || maxParsedSize <= 0 {
-			break
-		}
-		if overlapsRange(deletions, run.Range) {
-			part := Update{Runs: []Run{run}}
-			size -= max(part.EstimateSize()-part.RemoveGarbage(Garbage{Deleted: deletions}).EstimateSize(), 0)
-			maxParsedSize -= run.Size()
-		}
-	}
-	return size <= 0
-}
-
 func (b *runBuilder) addRunWithout(run Run, garbage Garbage) {
 	for it := range run.listItems {
 		for it.Length > 0 {
