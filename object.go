@@ -101,12 +101,17 @@ func (o Object) Abort() error { return engine.Object(o).Abort() }
 // Delete removes the object and its descendants, with their storage and alarms, and
 // discards the stored inputs and the results of their tasks, which are not canceled. Deleting the root deletes the room.
 //
-// It first closes their sockets with code 1000 and runs the pending
-// [Handler.OnClose] calls, except those that need a child that cannot be migrated.
+// It first closes their sockets with code 1000 and runs all pending [Handler.OnClose] calls.
+// If one of those needs an object that cannot be migrated, the turn fails without effect: see [Object.DiscardChild].
 // Within Migrate or [Type.New], it runs only the calls for the objects that it deletes.
 // The cost grows with the number of sockets, whose closes count against [MaxTurnSize], but not with the
 // amount of stored data. An object that is later created under the same name shares nothing with this one.
 func (o Object) Delete() error { return engine.Object(o).Delete() }
+
+// DiscardChild is like [Object.Delete] of the child with this name, except that it runs no function of that child or its
+// descendants: their sockets get no [Handler.OnClose]. It thus removes a child whose [Type.Migrate] fails, or whose
+// type is missing from [Type.ChildTypes]. It returns [ErrNotFound] if there is no such child.
+func (o Object) DiscardChild(name string) error { return engine.Object(o).DiscardChild(name) }
 
 // SetAlarm schedules [Handler.OnAlarm] for dueTime, rounded up to a millisecond, and
 // replaces the object's previous alarm. A time in the past is due at once.

@@ -22,11 +22,10 @@ type Type struct {
 	New func(object Object) (Handler, error)
 
 	// Migrate converts the storage of an object that last ran under fromSchema to
-	// the root type's Schema. It runs once per object, before New, as part of the
-	// first turn that uses the object, or just before that turn if both together
-	// would exceed [MaxTurnSize]. It may be nil.
+	// the root type's Schema. It runs once per object, before New, in a turn of its own.
+	// A turn that needs the object earlier is rolled back, and runs again afterwards. It may be nil.
 	//
-	// If it fails or panics, that turn fails, whatever its handler does. Closes, alarms and
+	// If it fails, panics or times out, the event that needs the object fails too. Closes, alarms and
 	// task results that need the object are kept, and tried again once per minute.
 	// Such a task is then reported with [ErrTaskInterrupted], even if it had finished.
 	// [Object.ListSockets] and [Object.GetSocket] also give it the closed sockets that await

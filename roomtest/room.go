@@ -162,7 +162,7 @@ func (r *Room) recordFailure(_ []string, attribute slog.Attr) slog.Attr {
 }
 
 func (r *Room) runTurn(event app.Event) *app.Effects {
-	effects := r.host.RunTurn(event)
+	effects := r.host.RunSingleTurn(event)
 	r.gateway.deliverEffects(effects)
 	for _, value := range effects.Presence {
 		r.storePresence(value)
@@ -186,6 +186,7 @@ func (r *Room) runEvent(event app.Event) {
 		}
 		effects := r.runTurn(event)
 		repeat = effects.Repeat
+		event.PrepareRepetition(effects)
 		canDiscard = len(effects.Writes) > 0 // An event whose progress is only in memory would never end.
 	}
 }

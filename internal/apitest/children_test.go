@@ -234,13 +234,10 @@ func TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets(t *testing.T) {
 	require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
 }
 
-// journal/bugs/delete-with-many-tags-exceeds-the-turn-size.md. With 2,000 sockets, whose entries are deleted as ranges, the same OnClose fits.
+// With 1,500 sockets, one deletion per index entry would fit in the turn, but not together with OnClose.
 func TestDeleteSucceedsWithManyTagsIfItsCloseHandlersWriteMuch(t *testing.T) {
 	for _, socketCount := range []protocol.SocketID{1500, 2000} {
 		t.Run(fmt.Sprint(socketCount, " sockets"), func(t *testing.T) {
-			if socketCount == 1500 && knownissue.ExpectFailure(t, `turn size is \d+, maximum is 16777216`) {
-				return
-			}
 			host, handler := newHostWithTaggedSockets(socketCount)
 			handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
 				return getRoot(object).Storage().Put(socket.ID(), make([]byte, 4<<10))

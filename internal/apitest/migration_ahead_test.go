@@ -53,13 +53,13 @@ func TestAlarmRunsIfItsMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
 	f.runTurn(func(root roomd.Object) { f.Zero(must(must(root.GetChild("crowded")).GetAlarm())) })
 }
 
-func TestDeleteSucceedsIfAMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
+func TestDeleteDiscardsNoCloseIfAMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
 	for name, test := range map[string]struct {
-		writesAttachment   bool
-		expectedCloseCount int
+		writesAttachment                   bool
+		expectedStatus, expectedCloseCount int
 	}{
-		"OnClose fits with Migrate":         {false, crowdedSocketCount},
-		"OnClose does not fit with Migrate": {true, 0},
+		"OnClose fits with Migrate":         {false, 200, crowdedSocketCount},
+		"OnClose does not fit with Migrate": {true, 500, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -74,11 +74,10 @@ func TestDeleteSucceedsIfAMigrationDoesNotFitWithItsStoredCloses(t *testing.T) {
 				return getRoot(object).Broadcast(roomd.Text(socket.Subject()))
 			}
 			f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
-				f.takeEvents() // The earlier attempts were rolled back.
 				return roomd.Response{}, root.Delete()
 			}
-			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-			f.Subset(f.takeEvents(), []string{"/ close cat 1000", "/healthy close bob 1000"})
+			f.Equal(test.expectedStatus, f.SendRequest(roomd.Request{}).Status)
+			f.Equal(test.expectedStatus == 500, observer.IsOpen())
 			f.Len(slices.DeleteFunc(observer.ReceiveText(), func(subject string) bool { return subject != "ann" }), test.expectedCloseCount)
 		})
 	}
@@ -134,11 +133,9 @@ func TestMigrationFailsIfItsClosesNeedALargeMigrationOfADescendant(t *testing.T)
 		}
 		return getError(object.GetChild("nested"))
 	}
-	f.ErrorContains(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }), `migrate object "crowded"`)
-	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
-		return roomd.Response{}, root.Delete()
-	}
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.ErrorContains(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }), `migrate object "crowded/nested"`)
+	f.Error(f.tryTurn(roomd.Object.Delete))
+	f.NoError(f.tryTurn(func(root roomd.Object) error { return cmp.Or(root.DiscardChild("crowded"), root.Delete()) }))
 }
 
 func TestAlarmRunsIfOnlySomeMigrationsOfItsClosesCanCommitFirst(t *testing.T) {

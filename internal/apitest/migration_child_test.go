@@ -3,7 +3,6 @@ package apitest_test
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"runtime"
 	"strconv"
 	"testing"
@@ -18,30 +17,6 @@ import (
 )
 
 func loadChild(object roomd.Object) error { return getError(object.GetChild("child")) }
-
-// findMigratedType returns what a host would know if the turn of event timed out, at its end or where it calls [runtime.Goexit]. It commits nothing.
-func findMigratedType(t *testing.T, host *apptest.Host, event app.Event) (migratedType string) {
-	room := host.Application.NewRoom(app.RoomConfig{
-		ID: "root/test", Epoch: host.Epoch, Logger: slog.New(slog.DiscardHandler),
-		Load:             func(keys protocol.KeyRange) (protocol.Page, error) { return host.Store.Load(keys), nil },
-		OnChildMigration: func(typeName string) { migratedType = typeName },
-	})
-	defer room.Close()
-	event.Time = host.Now
-	result := make(chan error, 1)
-	go func() {
-		defer close(result)
-		result <- room.RunTurn(&event, &app.Effects{})
-	}()
-	require.NoError(t, <-result)
-	return migratedType
-}
-
-// runInterruptedTurn runs event as a host does after its first attempt has timed out.
-func runInterruptedTurn(t *testing.T, host *apptest.Host, event app.Event) {
-	event.RecordInterruption(errInjected, findMigratedType(t, host, event))
-	host.RunTurn(event)
-}
 
 func succeedMigration(roomd.Object, uint32) error { return nil }
 
@@ -68,23 +43,26 @@ func TestTimeoutInAChildMigrationKeepsTheEventsOfItsParent(t *testing.T) {
 	handler.onAlarm = loadChild
 	handler.onClose = func(object roomd.Object, _ roomd.Socket) error { return loadChild(object) }
 	handler.onTaskResult = func(object roomd.Object, _ roomd.TaskResult) error { return loadChild(object) }
-	host.CrashRoom()
-	runInterruptedTurn(t, host, newCloseEvent(1))
+	h := newTimeoutHost(t, host)
+	h.runEvent(newCloseEvent(1))
 	for end := host.Now.Add(time.Hour); host.Now.Before(end); host.Now = time.UnixMilli(max(host.AlarmTime, host.Now.UnixMilli())) {
 		require.NotZero(t, host.AlarmTime, "the events were consumed")
-		runInterruptedTurn(t, host, app.Event{Kind: app.EventAlarm})
+		h.runEvent(app.Event{Kind: app.EventAlarm})
 	}
-	handler.takeEvents()
 
 	isHanging = false
+	require.NoError(t, runRequest(host, handler, loadChild))
+	handler.takeEvents() // Those were rolled back.
 	runTimers(t, host, 2*time.Minute)
 	taskEvent := fmt.Sprintf("/ task echo() = , %.23v", roomd.ErrTaskInterrupted)
 	require.ElementsMatch(t, []string{"/ close ann 1000", "/ alarm 0", taskEvent}, handler.takeEvents())
 }
 
 func TestTimeoutOutsideAMigrationConsumesTheCloseEvent(t *testing.T) {
-	host, _ := newHostWithUnmigratedChild(t, succeedMigration)
-	runInterruptedTurn(t, host, newCloseEvent(1))
+	host, handler := newHostWithUnmigratedChild(t, succeedMigration)
+	h := newTimeoutHost(t, host)
+	handler.onClose = func(roomd.Object, roomd.Socket) error { return h.addDuration(time.Hour) }
+	h.runEvent(newCloseEvent(1))
 	require.Zero(t, host.AlarmTime)
 }
 
@@ -114,14 +92,25 @@ func TestFailureOfAFunctionThatMigrateCallsKeepsTheCloseEvent(t *testing.T) {
 	}
 }
 
-// requireDeletion deletes the root in a request, and requires that nothing but the room's own record remains.
-func requireDeletion(t *testing.T, host *apptest.Host, handler *recorder, failedMigrations ...string) {
+// requireBlockedDeletion requires that Delete of the root fails without effect, and that it succeeds after DiscardChild of each
+// of names. Nothing but the room's own record may remain.
+func requireBlockedDeletion(t *testing.T, host *apptest.Host, handler *recorder, names ...string) {
+	var discardedNames []string
 	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		handler.takeEvents() // The earlier attempts were rolled back.
+		for _, name := range discardedNames {
+			require.NoError(t, root.DiscardChild(name))
+		}
 		return roomd.Response{}, root.Delete()
 	}
-	event := newRequestEvent()
-	event.FailedMigrations = failedMigrations
-	outputs := host.RunTurn(event).Outputs
+	h, expectedKeys := newTimeoutHost(t, host), host.Store.Keys.Keys()
+	outputs := h.runEvent(newRequestEvent()).Outputs
+	require.Len(t, outputs, 1)
+	require.EqualValues(t, 500, outputs[0].Status)
+	require.Equal(t, expectedKeys, host.Store.Keys.Keys())
+
+	discardedNames = names
+	outputs = h.runEvent(newRequestEvent()).Outputs
 	require.EqualValues(t, 200, outputs[len(outputs)-1].Status)
 	require.Equal(t, []string{"a"}, host.Store.Keys.Keys())
 	require.Zero(t, host.AlarmTime)
@@ -131,41 +120,46 @@ func newRequestEvent() app.Event {
 	return app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventRequest, Socket: 1000, Request: &protocol.Request{}}}
 }
 
-func TestDeleteSucceedsWhileAChildCannotBeMigrated(t *testing.T) {
-	for name, test := range map[string]struct {
-		migrate          migrateFunc
-		failedMigrations []string
-	}{
-		"error":   {migrate: failMigration},
-		"panic":   {migrate: func(roomd.Object, uint32) error { panic(errInjected) }},
-		"timeout": {migrate: succeedMigration, failedMigrations: []string{"node"}},
+func TestDiscardChildRemovesAChildThatCannotBeMigrated(t *testing.T) {
+	for name, migrate := range map[string]migrateFunc{
+		"error":   failMigration,
+		"panic":   func(roomd.Object, uint32) error { panic(errInjected) },
+		"timeout": func(roomd.Object, uint32) error { runtime.Goexit(); return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			host, handler := newHost()
 			openChildSockets(host, handler)
 			host.RunTurn(newOpenEvent(3, protocol.Request{Subject: "cat"}))
-			deploySchema(host, handler, 1, nil, test.migrate)
-			postponed := newCloseEvent(1)
-			postponed.FailedMigrations = test.failedMigrations
-			host.RunTurn(postponed)
+			deploySchema(host, handler, 1, nil, migrate)
+			newTimeoutHost(t, host).runEvent(newCloseEvent(1))
 			require.NotZero(t, host.AlarmTime)
-			requireDeletion(t, host, handler, test.failedMigrations...)
+			requireBlockedDeletion(t, host, handler, "child")
 			require.Equal(t, []string{"/ close cat 1000"}, handler.takeEvents())
 		})
 	}
 }
 
-func TestDeleteSucceedsIfTheRootsCloseHandlerNeedsAChildThatCannotBeMigrated(t *testing.T) {
+func TestDeleteFailsIfTheRootsCloseHandlerNeedsAChildThatCannotBeMigrated(t *testing.T) {
 	host, handler := newHostWithUnmigratedChild(t, failMigration)
-	handler.onClose = func(object roomd.Object, _ roomd.Socket) error { return loadChild(object) }
+	handler.onClose = loadChildIfItExists
 	host.RunTurn(newCloseEvent(1))
-	requireDeletion(t, host, handler)
+	requireBlockedDeletion(t, host, handler, "child")
+	require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents())
 }
 
-func TestDeleteMakesABoundedNumberOfAttemptsForManyChildren(t *testing.T) {
+func loadChildIfItExists(object roomd.Object, _ roomd.Socket) error {
+	if err := loadChild(object); !errors.Is(err, roomd.ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+func TestDeleteEndsAtTheFirstOfManyFailedMigrations(t *testing.T) {
 	host, handler := newHost()
 	openChildSockets(host, handler)
+	names := []string{"child"}
 	for index := range 100 {
+		names = append(names, strconv.Itoa(index))
 		host.RunTurn(newOpenEvent(protocol.SocketID(3+index), protocol.Request{Path: strconv.Itoa(index)}))
 	}
 	attemptCount := 0
@@ -173,11 +167,17 @@ func TestDeleteMakesABoundedNumberOfAttemptsForManyChildren(t *testing.T) {
 		attemptCount++
 		return errInjected
 	})
-	requireDeletion(t, host, handler)
-	require.Equal(t, 8, attemptCount)
+	requireBlockedDeletion(t, host, handler, names...)
+	require.Equal(t, 1, attemptCount)
 }
 
-func TestDeleteRunsTheCloseHandlersOfHealthySiblingsAndUndoesAFailedMigration(t *testing.T) {
+func TestDeleteNeedsNoMigrationOfAnObjectWithoutSockets(t *testing.T) {
+	host, handler := newHostWithUnmigratedChild(t, failMigration)
+	require.NoError(t, runRequest(host, handler, roomd.Object.Delete))
+	require.Equal(t, []string{"a"}, host.Store.Keys.Keys())
+}
+
+func TestDiscardChildKeepsTheCloseHandlersOfHealthySiblings(t *testing.T) {
 	host, handler := newHost()
 	openChildSockets(host, handler)
 	host.RunTurn(newOpenEvent(3, protocol.Request{Subject: "cat", Path: "parent/faulty"}))
@@ -188,13 +188,16 @@ func TestDeleteRunsTheCloseHandlersOfHealthySiblingsAndUndoesAFailedMigration(t 
 		}
 		return errors.Join(putValue(must(must(child.GetParent()).GetParent())), errInjected)
 	})
-	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
-		return roomd.Response{}, must(root.GetChild("parent")).Delete()
-	}
-	host.RunTurn(newRequestEvent())
+	require.Error(t, runRequest(host, handler, func(root roomd.Object) error { return ensurePath(root, "parent").Delete() }))
+	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
+		parent := ensurePath(root, "parent")
+		require.ErrorIs(t, parent.DiscardChild("absent"), roomd.ErrNotFound)
+		return errors.Join(parent.DiscardChild("faulty"), parent.Delete())
+	}))
 	require.Equal(t, []string{"/parent/healthy close dan 1000"}, handler.takeEvents())
 	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
 		require.Empty(t, listKeys(root, roomd.Range{}))
+		require.Empty(t, listSubjects(root, "old")[2:])
 		require.Equal(t, []string{"child"}, must(collectValues(root.ListChildren(roomd.Range{}))))
 		return nil
 	}))

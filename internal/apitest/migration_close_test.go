@@ -20,7 +20,8 @@ func closeOpenSockets(object roomd.Object, _ uint32) (err error) {
 	return err
 }
 
-func TestFailedCloseHandlerOfASocketThatMigrateClosesKeepsTheEvents(t *testing.T) {
+// Each such OnClose has a turn of its own, so its failure is neither that of the migration nor that of another event.
+func TestFailedCloseHandlerOfASocketThatMigrateClosesCostsNoOtherEvent(t *testing.T) {
 	for name, fail := range map[string]func(roomd.Object) error{
 		"error": func(roomd.Object) error { return errInjected },
 		"panic": func(roomd.Object) error { panic(errInjected) },
@@ -49,14 +50,13 @@ func TestFailedCloseHandlerOfASocketThatMigrateClosesKeepsTheEvents(t *testing.T
 				} else {
 					deploySchema(host, handler, 1, nil, closeOpenSockets)
 				}
-				require.Zero(t, host.RunTurn(newCloseEvent(1)).RequiredSchema)
+				require.Empty(t, host.RunTurn(newCloseEvent(1)).Failure)
 				runTimers(t, host, 4*time.Minute)
-
-				*handler = *newRecorder()
-				deploySchema(host, handler, 1, nil, nil)
-				runTimers(t, host, 2*time.Minute)
+				require.Zero(t, host.AlarmTime)
 				taskEvent := fmt.Sprintf("/%s task echo() = , %.23v", path, roomd.ErrTaskInterrupted)
-				require.ElementsMatch(t, []string{"/" + path + " close ann 1000", "/" + path + " alarm 0", taskEvent}, handler.takeEvents())
+				require.ElementsMatch(t, []string{
+					"/" + path + " close ann 1013", "/" + path + " close bob 1013", "/" + path + " alarm 0", taskEvent,
+				}, handler.takeEvents())
 			})
 		}
 	}
@@ -116,27 +116,14 @@ func TestChildWhoseTypeIsNotListedKeepsItsEvents(t *testing.T) {
 	f.ElementsMatch([]string{"/child close ann 1000", "/child alarm 0"}, f.takeEvents())
 }
 
-func TestDeleteSucceedsWhileTheTypeOfAChildIsNotListed(t *testing.T) {
+func TestDiscardChildRemovesAChildWhoseTypeIsNotListed(t *testing.T) {
 	host, handler := newHost()
 	openChildSockets(host, handler)
 	roomType := handler.newType()
 	roomType.ChildTypes = nil
 	host.Application = must(roomd.NewApplication(roomType))
 	host.CrashRoom()
-	requireDeletion(t, host, handler)
-}
-
-func TestDeleteRunsTheOtherCloseHandlersOfAnObjectWithABlockedOne(t *testing.T) {
-	host, handler := newHostWithUnmigratedChild(t, failMigration)
-	host.RunTurn(newOpenEvent(2, protocol.Request{Subject: "bob"}))
-	handler.onClose = func(root roomd.Object, socket roomd.Socket) error {
-		if socket.Subject() == "ann" {
-			return loadChild(root)
-		}
-		return nil
-	}
-	requireDeletion(t, host, handler)
-	require.Equal(t, []string{"/ close ann 1000", "/ close bob 1000"}, handler.takeEvents(), "the close of ann is from the attempt that was rolled back")
+	requireBlockedDeletion(t, host, handler, "child")
 }
 
 func TestPostponedClosePrecedesTheOpenThatResumesItsSession(t *testing.T) {
@@ -163,7 +150,7 @@ func TestResumeIsRefusedWhileAMigrationBlocksThePreviousClose(t *testing.T) {
 	require.Equal(t, protocol.CloseHandlerFailed, outputs[0].Code)
 }
 
-func TestDeleteSucceedsWithLargeAttachmentsOfAChildThatCannotBeMigrated(t *testing.T) {
+func TestDiscardChildSucceedsWithLargeAttachments(t *testing.T) {
 	host, handler := newHost()
 	openChildSockets(host, handler)
 	handler.onOpen = func(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
@@ -173,7 +160,7 @@ func TestDeleteSucceedsWithLargeAttachmentsOfAChildThatCannotBeMigrated(t *testi
 		host.RunTurn(newOpenEvent(2000+index, protocol.Request{Path: "child"}))
 	}
 	deploySchema(host, handler, 1, nil, failMigration)
-	requireDeletion(t, host, handler)
+	requireBlockedDeletion(t, host, handler, "child")
 }
 
 func TestCloseWithALargeAttachmentIsKeptOnFullStorage(t *testing.T) {

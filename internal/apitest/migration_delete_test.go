@@ -3,6 +3,7 @@ package apitest_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,25 +68,29 @@ func TestInstanceFromWithinMigrateHandlesNoLaterEvent(t *testing.T) {
 func TestDeleteWithinNewRunsNoCloseHandlerOfAnotherObject(t *testing.T) {
 	host, handler := newHost()
 	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "ann"}))
-	deploySchema(host, handler, 1, func(root roomd.Object, _ uint32) error {
-		return must(collectValues(root.ListSockets("")))[0].Close(roomd.CloseTryAgainLater, "reload")
-	}, nil)
-	handler.onNew = func(root roomd.Object) error { return ensurePath(root, "child").Delete() }
+	host.CrashRoom()
+	handler.onNew = func(root roomd.Object) error {
+		return errors.Join(closeOpenSockets(root, 0), ensurePath(root, "child").Delete())
+	}
 	require.Empty(t, host.RunTurn(newFrameEvent(1, "edit")).Failure)
 	require.Equal(t, []string{"/ close ann 1013"}, handler.takeEvents())
 }
 
-func TestDeleteWithinMigrateSucceedsWhileADescendantCannotBeMigrated(t *testing.T) {
-	for name, event := range map[string]app.Event{"frame": newFrameEvent(3, ""), "close": newCloseEvent(4), "alarm": {Kind: app.EventAlarm}} {
+func TestMigrateRemovesADescendantThatCannotBeMigratedOnlyWithDiscardChild(t *testing.T) {
+	for name, event := range map[string]app.Event{"frame": newFrameEvent(5, ""), "close": newCloseEvent(4), "alarm": {Kind: app.EventAlarm}} {
 		for _, path := range []string{"", "parent"} {
 			t.Run(name+"/"+path, func(t *testing.T) {
 				host, handler := newHost()
 				openChildSockets(host, handler)
 				host.RunTurn(newOpenEvent(4, protocol.Request{Path: strings.TrimPrefix(path+"/obsolete/faulty", "/")}))
+				host.RunTurn(newOpenEvent(5, protocol.Request{Path: strings.TrimPrefix(path+"/obsolete", "/")}))
 				handler.onOpen = func(object roomd.Object, _ roomd.Socket, _ *roomd.Request) error { return object.SetAlarm(host.Now) }
 				host.RunTurn(newOpenEvent(3, protocol.Request{Path: path}))
+				usesDiscard := false
 				migrate := func(object roomd.Object, _ uint32) error {
 					switch {
+					case object.Path() == path && usesDiscard:
+						return object.DiscardChild("obsolete")
 					case object.Path() == path:
 						return must(object.GetChild("obsolete")).Delete()
 					case object.Name() == "faulty":
@@ -94,7 +99,10 @@ func TestDeleteWithinMigrateSucceedsWhileADescendantCannotBeMigrated(t *testing.
 					return nil
 				}
 				deploySchema(host, handler, 1, migrate, migrate)
-				host.RunTurn(event)
+				require.Contains(t, host.RunTurn(event).Failure, `faulty": injected failure`)
+				handler.takeEvents()
+
+				usesDiscard = true
 				runTimers(t, host, 2*time.Minute)
 				host.RunTurn(newFrameEvent(3, "edit"))
 				require.Equal(t, []string{"/" + path + " alarm 0", "/" + path + " frame edit"}, handler.takeEvents())
@@ -144,103 +152,66 @@ func (f *fixture) listClosedSubjects() (subjects []string) {
 	return subjects
 }
 
-func TestDeleteRunsCloseHandlersThatNeedNoFailedMigration(t *testing.T) {
-	for _, teamCount := range []int{1, 7, 8, 64} {
-		t.Run(fmt.Sprint(teamCount), func(t *testing.T) {
-			f := newFixtureWithTeams(t, teamCount, 2)
-			f.deployLeafMigration(failMigration)
-			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-			expectedSubjects := []string{"guest"}
-			for team := range teamCount {
-				expectedSubjects = append(expectedSubjects, fmt.Sprint("reader", team))
-			}
-			f.ElementsMatch(expectedSubjects, f.listClosedSubjects())
+// requireLosslessDeletion requires that the fixture's request fails with no lost OnClose while leaves cannot be migrated,
+// and that every one of socketCount sockets has had its OnClose once the request has succeeded on a corrected build.
+func (f *fixture) requireLosslessDeletion(migrateNode migrateFunc, socketCount int) {
+	onRequest, attemptCount, hasFailed := f.onRequest, 0, map[string]bool{}
+	deployType := func(migrateLeaf migrateFunc) {
+		roomType := f.newType()
+		roomType.Schema, roomType.ChildTypes[0].Migrate, roomType.ChildTypes[1].Migrate = 1, migrateNode, migrateLeaf
+		f.Deploy(roomType)
+	}
+	f.onRequest = func(root roomd.Object, request *roomd.Request) (roomd.Response, error) {
+		attemptCount++
+		return onRequest(root, request)
+	}
+	deployType(func(leaf roomd.Object, _ uint32) error {
+		f.False(hasFailed[leaf.Path()], "the failed migration of %s was repeated", leaf.Path())
+		hasFailed[leaf.Path()] = true
+		return errInjected
+	})
+	f.Equal(500, f.SendRequest(roomd.Request{}).Status)
+	f.LessOrEqual(attemptCount, 5)
+
+	deployType(succeedMigration)
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.AdvanceClock(2 * time.Minute)
+	f.Len(f.listClosedSubjects(), socketCount)
+}
+
+func TestDeleteDiscardsNoCloseHandlerThatNeedsAFailedMigration(t *testing.T) {
+	for _, shape := range []struct{ teamCount, authorCount int }{{1, 2}, {7, 2}, {8, 2}, {64, 2}, {200, 2}, {1, 1000}} {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			newFixtureWithTeams(t, shape.teamCount, shape.authorCount).requireLosslessDeletion(nil, shape.teamCount*(shape.authorCount+1)+1)
 		})
 	}
 }
 
-func TestDeleteRepeatsNoFailedMigrationForManyCloseHandlers(t *testing.T) {
-	for name, test := range map[string]struct {
-		teamCount, authorCount, expectedMigrationCount int
-		shouldPanic                                    bool
-	}{
-		"one child":     {1, 1000, 1, false},
-		"panics":        {1, 200, 1, true},
-		"many children": {200, 2, 8, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixtureWithTeams(t, test.teamCount, test.authorCount)
-			onClose, onRequest := f.onClose, f.onRequest
-			f.onClose = func(object roomd.Object, socket roomd.Socket) error {
-				err := onClose(object, socket)
-				if err != nil && test.shouldPanic {
-					panic(err)
-				}
-				return err
+func TestDeleteDiscardsNoCloseHandlerThatRecoversFromAFailedMigration(t *testing.T) {
+	f := newFixtureWithTeams(t, 1, 200)
+	onClose := f.onClose
+	f.onClose = func(object roomd.Object, socket roomd.Socket) (err error) {
+		defer func() {
+			if recover() != nil {
+				err = getRoot(object).Storage().Put("partial", nil)
 			}
-			var attemptCount, migrationCount int
-			f.onRequest = func(root roomd.Object, request *roomd.Request) (roomd.Response, error) {
-				attemptCount++
-				return onRequest(root, request)
-			}
-			f.deployLeafMigration(func(roomd.Object, uint32) error {
-				migrationCount++
-				return errInjected
-			})
-			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-			f.Equal(test.expectedMigrationCount, migrationCount)
-			f.Equal(migrationCount+2, attemptCount)
-			f.Len(f.listClosedSubjects(), test.teamCount+1, "the readers and the guest")
-		})
+		}()
+		return onClose(object, socket)
 	}
+	f.requireLosslessDeletion(nil, 202)
 }
 
-// Each attempt reveals only one such close handler.
-func TestDeleteSucceedsIfAlwaysTheFirstCloseHandlerNeedsAFailedMigration(t *testing.T) {
-	for _, teamCount := range []int{1, 100} {
-		f := newFixtureWithTeams(t, teamCount, 30)
-		onClose, onRequest := f.onClose, f.onRequest
-		var attemptCount, lastLoadAttempt int
-		f.onRequest = func(root roomd.Object, request *roomd.Request) (roomd.Response, error) {
-			attemptCount++
-			return onRequest(root, request)
-		}
-		f.onClose = func(object roomd.Object, socket roomd.Socket) error {
-			if strings.HasPrefix(socket.Subject(), "author") {
-				if lastLoadAttempt == attemptCount {
-					return nil
-				}
-				lastLoadAttempt = attemptCount
-			}
-			return onClose(object, socket)
-		}
-		f.deployLeafMigration(failMigration)
-		f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-		f.LessOrEqual(attemptCount, 21)
-		if closedSubjects := f.listClosedSubjects(); teamCount == 1 {
-			f.Contains(closedSubjects, "guest")
-		}
-	}
-}
-
-func TestDeleteRunsUnrelatedCloseHandlersOfSocketsThatMigrateClosed(t *testing.T) {
+func TestDeleteDiscardsNoCloseHandlerOfASocketThatMigrateClosed(t *testing.T) {
 	f := newFixtureWithTeams(t, 5, 20)
-	roomType := f.newType()
-	roomType.Schema, roomType.ChildTypes[1].Migrate = 1, failMigration
-	roomType.ChildTypes[0].Migrate = func(object roomd.Object, _ uint32) error {
-		for socket, err := range object.ListSockets("") {
-			if err := must(socket, err).Close(4000, "migrated"); err != nil {
-				return err
-			}
+	f.requireLosslessDeletion(func(object roomd.Object, fromSchema uint32) error {
+		if object.Name() == "org" {
+			return closeOpenSockets(object, fromSchema)
 		}
 		return nil
-	}
-	f.Deploy(roomType)
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-	f.ElementsMatch([]string{"guest", "reader0", "reader1", "reader2", "reader3", "reader4"}, f.listClosedSubjects())
+	}, 5*21+1)
 }
 
-func TestDeleteRunsUnrelatedCloseHandlersIfManyMigrationsDelete(t *testing.T) {
+func TestDeleteDiscardsNoCloseHandlerIfManyMigrationsDelete(t *testing.T) {
 	f := newFixtureWithTeams(t, 0, 0)
 	deleteOrg := f.onRequest
 	for team := range 25 {
@@ -249,28 +220,16 @@ func TestDeleteRunsUnrelatedCloseHandlersIfManyMigrationsDelete(t *testing.T) {
 		f.connectAs(fmt.Sprint("author", team), "org/"+name+"/chat")
 		f.connectAs(fmt.Sprint("reader", team), "org/"+name)
 	}
-	roomType := f.newType()
-	roomType.Schema, roomType.ChildTypes[1].Migrate = 1, failMigration
-	roomType.ChildTypes[0].Migrate = func(object roomd.Object, _ uint32) error {
+	f.onRequest = deleteOrg
+	f.requireLosslessDeletion(func(object roomd.Object, _ uint32) error {
 		if !strings.HasPrefix(object.Name(), "team") {
 			return nil
 		}
-		chat, err := object.GetChild("chat")
-		if err != nil {
-			return err
-		}
-		return chat.Delete()
-	}
-	f.Deploy(roomType)
-	f.onRequest = deleteOrg
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-	subjects := f.listClosedSubjects()
-	for team := range 25 {
-		f.Contains(subjects, fmt.Sprint("reader", team))
-	}
+		return must(object.GetChild("chat")).Delete()
+	}, 25*2)
 }
 
-func TestManyDeletesInOneTurnRunUnrelatedCloseHandlers(t *testing.T) {
+func TestManyDeletesInOneTurnDiscardNoCloseHandler(t *testing.T) {
 	const teamCount = 25
 	f := newFixtureWithTeams(t, teamCount, 2)
 	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
@@ -281,82 +240,46 @@ func TestManyDeletesInOneTurnRunUnrelatedCloseHandlers(t *testing.T) {
 		}
 		return roomd.Response{}, nil
 	}
-	f.deployLeafMigration(failMigration)
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-	f.Len(f.listClosedSubjects(), teamCount, "the readers")
+	f.requireLosslessDeletion(nil, teamCount*3)
 }
 
-// Each author's OnClose leaves the key "partial" if GetChild fails. No attempt that sees this key may decide the outcome.
-func TestDeleteIgnoresFailuresThatAnInterruptedCloseHandlerCauses(t *testing.T) {
-	for _, caller := range []string{"Migrate", "handler"} {
-		t.Run(caller, func(t *testing.T) {
-			f := newFixtureWithTeams(t, 1, 2)
-			f.runTurn(func(root roomd.Object) { must(root.EnsureChild("leaf", "faulty")) })
-			onClose := f.onClose
-			f.onClose = func(object roomd.Object, socket roomd.Socket) error {
-				if err := onClose(object, socket); err != nil {
-					return errors.Join(err, getRoot(object).Storage().Put("partial", nil))
-				}
-				return nil
-			}
-			deleteTeam := func(org roomd.Object) (isPartial bool, err error) {
-				err = ensurePath(org, "team0").Delete()
-				return must(getRoot(org).Storage().Get("partial")) != nil, err
-			}
-			roomType := f.newType()
-			roomType.Schema, roomType.ChildTypes[1].Migrate = 1, failMigration
-			roomType.ChildTypes[0].Migrate = func(object roomd.Object, _ uint32) error {
-				if caller != "Migrate" || object.Name() != "org" {
-					return nil
-				}
-				isPartial, err := deleteTeam(object)
-				if err == nil && isPartial {
-					return errInjected
-				}
-				return err
-			}
-			f.Deploy(roomType)
-			f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
-				if caller == "Migrate" {
-					return roomd.Response{}, root.Delete()
-				}
-				isPartial, err := deleteTeam(ensurePath(root, "org"))
-				if err == nil && isPartial {
-					err = getError(root.GetChild("faulty"))
-				}
-				return roomd.Response{}, err
-			}
-			f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-			if caller == "Migrate" {
-				f.Contains(f.takeEvents(), "/org close guest 1000")
-			}
-		})
+func TestDeleteSucceedsAfterItsTurnClosedASocketOfAnotherChildThatCannotBeMigrated(t *testing.T) {
+	f := newFixtureWithTeams(t, 2, 1)
+	roomType := f.newType()
+	roomType.Schema = 1
+	roomType.ChildTypes[1].Migrate = func(notes roomd.Object, _ uint32) error {
+		if notes.Path() == "org/team0/notes" {
+			return errInjected
+		}
+		return nil
 	}
+	f.Deploy(roomType)
+	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, errors.Join(closeOpenSockets(ensurePath(root, "org", "team0"), 0), ensurePath(root, "org", "team1").Delete())
+	}
+	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
+	f.Equal([]string{"author1", "reader0", "reader1"}, f.listClosedSubjects())
+	f.deployLeafMigration(nil)
+	f.AdvanceClock(time.Minute)
+	f.Contains(f.listClosedSubjects(), "author0")
 }
 
-// The Delete in OnOpen blocks so many objects that the next attempt postpones the close events of all objects.
-func TestResumeRunsThePreviousCloseHandlerFirstIfOnOpenDeletes(t *testing.T) {
+// OnOpen closes sockets whose OnClose needs a failed migration, so the next attempt stores the close events that it causes.
+func TestResumeRunsThePreviousCloseHandlerFirstIfOtherClosesAreStored(t *testing.T) {
 	host, handler := newHost()
 	openChildSockets(host, handler)
-	for index := range protocol.SocketID(8) {
-		host.RunTurn(newOpenEvent(10+index, protocol.Request{Path: fmt.Sprint("org/", index)}))
-	}
 	host.RunTurn(newOpenEvent(3, protocol.Request{Subject: "eve", Session: "1"}))
-	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
-		if child.Name() == "org" {
-			return nil
-		}
-		return errInjected
-	})
+	deploySchema(host, handler, 1, nil, failMigration)
 	var keysBeforeOpen []string
 	handler.onClose = func(object roomd.Object, socket roomd.Socket) error {
 		return object.Storage().Put(socket.Subject(), nil)
 	}
 	handler.onOpen = func(root roomd.Object, _ roomd.Socket, _ *roomd.Request) error {
 		keysBeforeOpen = listKeys(root, roomd.Range{})
-		return ensurePath(root, "org").Delete()
+		return must(collectValues(root.ListSockets("old")))[0].Close(roomd.CloseNormal, "")
 	}
-	host.RunTurn(newOpenEvent(4, protocol.Request{Subject: "eve", Session: "1"}))
+	outputs := host.RunTurn(newOpenEvent(4, protocol.Request{Subject: "eve", Session: "1"})).Outputs
+	require.True(t, slices.ContainsFunc(outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputAccept }))
 	require.Equal(t, []string{"eve"}, keysBeforeOpen)
 }
 
@@ -387,23 +310,7 @@ func TestMigrateThatDeletesItsOwnObjectFailsWithoutEffect(t *testing.T) {
 			})
 			require.Error(t, runRequest(host, handler, loadChild))
 			require.Equal(t, expectedKeys, host.Store.Keys.Keys())
-			requireDeletion(t, host, handler)
+			requireBlockedDeletion(t, host, handler, "child")
 		})
 	}
-}
-
-// All attempts share one turn timeout.
-func TestCodeAfterDeleteRunsOnceIfCloseHandlersNeedAFailedMigration(t *testing.T) {
-	f := newFixtureWithTeams(t, 2, 2)
-	deleteOrg, callCount := f.onRequest, 0
-	f.onRequest = func(root roomd.Object, request *roomd.Request) (roomd.Response, error) {
-		response, err := deleteOrg(root, request)
-		if err == nil {
-			callCount++
-		}
-		return response, err
-	}
-	f.deployLeafMigration(failMigration)
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-	f.Equal(1, callCount)
 }

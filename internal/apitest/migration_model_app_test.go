@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,12 +23,8 @@ var (
 )
 
 const (
-	// migrationCloseCode marks a close that a migration caused. Its reason is a key of modelApp.closingCalls.
-	migrationCloseCode = 4001
-	// migrationClose is the modelCall.function of an OnClose for such a socket, in the turn that closed it.
+	// migrationClose is the modelCall.function of an OnClose that runs in the turn of a migration, after Migrate has returned.
 	migrationClose = "OnClose after Migrate"
-	// socketClose is the function of a modelCall whose path is the ID of the socket of a running OnClose.
-	socketClose = "close of socket"
 	// bulkSubject marks the sockets with a large attachment. They are numerous, so they cause no random operations.
 	bulkSubject = "bulk"
 )
@@ -53,34 +48,19 @@ type modelApp struct {
 	// closingPath has the object whose Migrate closes its bulk sockets and writes 10 MiB, or is empty.
 	closingPath string
 
-	callStack []modelCall
-	// failedCalls has the calls that were running at each of the current turn's failureCount faults.
-	failedCalls               []modelCall
+	callStack       []modelCall
+	isMigrationTurn bool
+	// failureCount is the number of the current turn's faults, and paddingSize what its functions have added.
 	failureCount, paddingSize int
-	// directlyFailedCalls has the calls that were running at a fault or a missing type, but not those that got only a rejection.
-	directlyFailedCalls []modelCall
 	// missingTypeCount counts the errors for the missing type that functions got in the current turn.
 	missingTypeCount int
-	// hasMissingType says that the running function got such an error, and hasOtherError that it got any other.
-	hasMissingType, hasOtherError bool
-	// hasOverflowed says that a function of the current turn saw it exceed MaxTurnSize together with its migrations.
-	hasOverflowed bool
 	// hasClosedBulkSocket says that a function of the current turn called Close on a bulk socket.
 	hasClosedBulkSocket bool
-	// closingCalls has the calls that were running when a migration of the current turn closed a socket.
-	closingCalls map[string][]modelCall
-	closeCount   int
-	// loadingCalls has, by path, the calls that last caused an object's migration in the current turn.
-	// They are not running when that migration is repeated in order to commit ahead of the event.
-	loadingCalls map[string][]modelCall
 }
 
-func (a *modelApp) beginTurn() {
-	a.failedCalls, a.failureCount, a.paddingSize, a.missingTypeCount = nil, 0, 0, 0
-	a.directlyFailedCalls = nil
-	a.hasOverflowed, a.hasClosedBulkSocket = false, false
-	a.closingCalls = map[string][]modelCall{}
-	a.loadingCalls = map[string][]modelCall{}
+func (a *modelApp) beginTurn(isMigrationTurn bool) {
+	a.isMigrationTurn, a.hasClosedBulkSocket = isMigrationTurn, false
+	a.failureCount, a.paddingSize, a.missingTypeCount = 0, 0, 0
 }
 
 func (a *modelApp) newType() *roomd.Type {
@@ -113,90 +93,15 @@ func (a *modelApp) isMigrating() bool {
 	return slices.ContainsFunc(a.callStack, func(call modelCall) bool { return call.function == "Migrate" })
 }
 
-func (a *modelApp) isCausedByMigration() bool {
-	return a.isMigrating() || slices.ContainsFunc(a.callStack, func(call modelCall) bool { return call.function == migrationClose })
-}
-
-// listCausingCalls returns the running calls, those that closed the sockets whose OnClose is running, and those that need a repeated migration.
-func (a *modelApp) listCausingCalls() (calls []modelCall) {
-	if len(a.callStack) > 0 && a.callStack[0].function == "Migrate" {
-		calls = slices.Clone(a.loadingCalls[a.callStack[0].path])
-	}
-	for _, call := range a.callStack {
-		if calls = append(calls, call); call.function == "Close" {
-			calls = append(calls, a.closingCalls[call.path]...)
-		}
-	}
-	return calls
-}
-
-func (a *modelApp) recordFailure() {
-	a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
-	a.directlyFailedCalls = append(a.directlyFailedCalls, a.listCausingCalls()...)
-	a.failureCount++
-}
-
-// recordError notes the failures that the runtime causes without an injected fault.
 func (a *modelApp) recordError(err error) {
-	a.hasOverflowed = a.hasOverflowed || strings.Contains(err.Error(), overflowText)
-	if strings.Contains(err.Error(), interruptedText) || a.isRejectionOfFailedMigration(err) {
-		a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
-	}
 	if strings.Contains(err.Error(), missingTypeText) {
-		a.directlyFailedCalls = append(a.directlyFailedCalls, a.listCausingCalls()...)
-		a.hasMissingType = true
 		a.missingTypeCount++
-	} else {
-		a.hasOtherError = true
 	}
-}
-
-// isRejectionOfFailedMigration reports whether err rejects the migration of an object whose own migration failed in the current turn.
-func (a *modelApp) isRejectionOfFailedMigration(err error) bool {
-	return slices.ContainsFunc(a.failedCalls, func(call modelCall) bool {
-		return call.function == "Migrate" && strings.Contains(err.Error(), fmt.Sprintf("%q: %s", strings.Trim(call.path, "/"), rejectedText))
-	})
-}
-
-// isCloseBlocked reports whether the close of socketID, for the object at path, needed a migration that failed in the current turn.
-func (a *modelApp) isCloseBlocked(path, socketID string) bool {
-	return a.isTypeMissing && strings.Contains(path, "/b/") || slices.ContainsFunc(a.failedCalls, func(call modelCall) bool {
-		return call.function == "Migrate" && strings.HasPrefix(path, call.path) || call == modelCall{"New", path} || call == modelCall{socketClose, socketID}
-	})
-}
-
-// isObjectBlocked reports whether the current turn had eight failures, or one that the object at path or one of its closes needed.
-// Unlike isCloseBlocked, it does not trust the runtime's rejections.
-func (a *modelApp) isObjectBlocked(path string) bool {
-	const maxBlockedObjects = 8
-	isTypeMissing := func(path string) bool { return a.isTypeMissing && strings.Contains(path, "/b/") }
-	failureCount := a.failureCount + a.missingTypeCount
-	for _, modelPath := range modelPaths {
-		if isTypeMissing(formatModelPath(modelPath)) {
-			failureCount++
-		}
-	}
-	return failureCount >= maxBlockedObjects || isTypeMissing(path) || slices.ContainsFunc(a.directlyFailedCalls, func(call modelCall) bool {
-		switch call.function {
-		case "Migrate":
-			return strings.HasPrefix(path, call.path)
-		case "New", "OnClose", migrationClose:
-			return call.path == path
-		default:
-			return false // The handler that called Delete is not needed for the closes of its own object.
-		}
-	})
 }
 
 func (a *modelApp) closeSocket(socket roomd.Socket) error {
 	a.hasClosedBulkSocket = a.hasClosedBulkSocket || socket.Subject() == bulkSubject
-	if !a.isCausedByMigration() {
-		return socket.Close(roomd.CloseNormal, "")
-	}
-	a.closeCount++
-	reason := strconv.Itoa(a.closeCount)
-	a.closingCalls[reason] = a.listCausingCalls()
-	return socket.Close(migrationCloseCode, reason)
+	return socket.Close(roomd.CloseNormal, "")
 }
 
 func getRoot(object roomd.Object) roomd.Object {
@@ -227,28 +132,25 @@ func (a *modelApp) addPadding(object roomd.Object, mebibytes int) (err error) {
 }
 
 // runFunction runs body among random operations, and then the function's fault.
-func (a *modelApp) runFunction(function string, object roomd.Object, body func() error) (err error) {
-	call, root, initialPaddingSize := modelCall{function, formatModelPath(object.Path())}, getRoot(object), a.paddingSize
+func (a *modelApp) runFunction(function string, object roomd.Object, body func() error) error {
+	call, root := modelCall{function, formatModelPath(object.Path())}, getRoot(object)
+	if a.isMigrationTurn {
+		assert.Contains(a.t, []string{"Migrate", "New", "OnClose", migrationClose}, function)
+	} else {
+		assert.NotEqual(a.t, "Migrate", function)
+	}
 	a.callStack = append(a.callStack, call)
-	outerHasMissingType, outerHasOtherError := a.hasMissingType, a.hasOtherError
-	a.hasMissingType, a.hasOtherError = false, false
-	err = errInjected // unless the function returns
 	defer func() {
-		// A missing type blocks nothing if the function ignores it and succeeds.
-		if a.hasMissingType && (err != nil || a.hasOtherError) {
-			a.failedCalls = append(a.failedCalls, a.listCausingCalls()...)
-		}
-		a.hasMissingType, a.hasOtherError = outerHasMissingType, outerHasOtherError
-		if function == "Migrate" && a.paddingSize-initialPaddingSize >= roomd.MaxTurnSize {
-			a.recordFailure()
+		if function == "Migrate" && a.paddingSize >= roomd.MaxTurnSize {
+			a.failureCount++
 		}
 		a.callStack = a.callStack[:len(a.callStack)-1]
 	}()
 	if err := cmp.Or(a.runOperations(root), body(), a.runOperations(root)); err != nil {
 		return err
 	}
-	if fault := a.faults[call]; fault != nil && a.isCausedByMigration() {
-		a.recordFailure()
+	if fault := a.faults[call]; fault != nil && a.isMigrationTurn {
+		a.failureCount++
 		return fault()
 	}
 	return nil
@@ -289,9 +191,18 @@ func (a *modelApp) runOperation(root roomd.Object) error {
 	}
 	// Migrate and New fail if their own object is deleted or aborted, and New cannot use its own instance.
 	path := formatModelPath(object.Path())
-	isRemovable := !slices.ContainsFunc(a.callStack, func(call modelCall) bool {
-		return (call.function == "Migrate" || call.function == "New") && strings.HasPrefix(call.path, path)
-	})
+	canRemove := func(path string) bool {
+		return !slices.ContainsFunc(a.callStack, func(call modelCall) bool {
+			return (call.function == "Migrate" || call.function == "New") && strings.HasPrefix(call.path, path)
+		})
+	}
+	isRemovable := canRemove(path)
+	if name := chooseElement(a.random, "a", "b"); a.random.IntN(25) == 0 && canRemove(path+name+"/") {
+		if err = object.DiscardChild(name); err == nil {
+			emitFact(root, "discard", object, name)
+		}
+		return err
+	}
 	switch choice := a.random.IntN(12); {
 	case choice < 3 && path == "/":
 		if isRemovable && choice == 0 {
@@ -353,9 +264,6 @@ func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
 	assert.Equal(a.t, formatVersion(object, fromSchema), getVersion(object))
 	root, version := getRoot(object), formatVersion(object, a.schema)
 	emitFact(root, "begin-migration", object, fromSchema)
-	if len(a.callStack) > 0 && !a.isMigrating() {
-		a.loadingCalls[formatModelPath(object.Path())] = a.listCausingCalls()
-	}
 	isClosing := formatModelPath(object.Path()) == a.closingPath
 	err := a.runFunction("Migrate", object, func() error {
 		for socket, err := range object.ListSockets(chooseElement(a.random, "", formatVersion(object, fromSchema))) {
@@ -376,7 +284,7 @@ func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
 		}
 		err := errors.Join(object.Storage().Put("version", []byte(version)), a.addPadding(object, mebibytes))
 		if isClosing && errors.Is(err, roomd.ErrLimitExceeded) {
-			a.recordFailure() // It has also rewritten stored closes.
+			a.failureCount++ // It has also rewritten stored closes.
 		}
 		return err
 	})
@@ -422,7 +330,7 @@ func (i *modelInstance) handleEvent(function string, object roomd.Object, fact, 
 			return nil
 		}
 		if err != nil && function == migrationClose {
-			a.recordFailure()
+			a.failureCount++
 		}
 		return err
 	})
@@ -460,14 +368,11 @@ func (i *modelInstance) OnClose(object roomd.Object, socket roomd.Socket, status
 		emitFact(getRoot(object), "handle", object, "close"+socket.ID())
 		return nil
 	}
-	a.callStack = append(a.callStack, modelCall{socketClose, socket.ID()})
-	defer func() { a.callStack = a.callStack[:len(a.callStack)-1] }()
-	if status.Code != migrationCloseCode || a.closingCalls[status.Reason] == nil {
-		return i.handleEvent("OnClose", object, "handle", "close"+socket.ID())
+	function := "OnClose"
+	if a.isMigrationTurn && !a.isMigrating() {
+		function = migrationClose
 	}
-	a.callStack = append(a.callStack, modelCall{"Close", status.Reason}) // for listCausingCalls
-	defer func() { a.callStack = a.callStack[:len(a.callStack)-1] }()
-	return i.handleEvent(migrationClose, object, "handle", "close"+socket.ID())
+	return i.handleEvent(function, object, "handle", "close"+socket.ID())
 }
 
 func (i *modelInstance) OnAlarm(object roomd.Object, alarm roomd.Alarm) error {

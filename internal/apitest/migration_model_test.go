@@ -27,11 +27,8 @@ var (
 )
 
 const (
-	// The texts identify four errors of the runtime whose types are not exported.
+	// missingTypeText identifies an error of the runtime whose type is not exported.
 	missingTypeText = "is not in ChildTypes"
-	overflowText    = "exceeds MaxTurnSize together"
-	interruptedText = "an earlier attempt at this turn timed out or ended its process"
-	rejectedText    = "this migration, or too many of its type, failed in earlier attempts at this turn"
 	// bulkSocketCount sockets with the largest attachment exceed MaxTurnSize if their closes are stored.
 	bulkSocketCount = roomd.MaxTurnSize / roomd.MaxAttachmentSize
 	// maxTurnsPerEvent allows a turn for each socket.
@@ -42,12 +39,12 @@ const (
 //
 //  1. A failed Migrate commits nothing, and only a committed creation or migration raises the schema.
 //  2. No handler sees unmigrated data or attachments of its object, and each object is migrated once.
-//  3. Each close, alarm and task result is handled once, and uses no retry. Delete discards a close
-//     only if that close itself needed a failed migration or a missing type.
+//  3. Each close, alarm and task result is handled once, and uses no retry. Only DiscardChild discards a close.
 //  4. Any build whose schema is at least the room's can run the room.
 //  5. A turn reports each failed migration, and otherwise only a missing type. It commits at most MaxTurnSize.
-//  6. An open or a request is answered once, also if its migrations commit first.
+//  6. An open or a request is answered once, after the turns of its migrations.
 //  7. A client gets no CloseError from a turn in which a migration failed.
+//  8. Migrate runs only in the turn of a migration, and that runs no handler but OnClose.
 func TestMigrationInvariants(t *testing.T) {
 	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runMigrationModel(t, seed) }) {
@@ -69,7 +66,7 @@ func TestMigrationInvariantsIfStoredClosesDoNotFit(t *testing.T) {
 			return
 		}
 	}
-	require.NotZero(t, inlineCloseCount, "no migration that committed ahead of its event ran its OnClose calls")
+	require.NotZero(t, inlineCloseCount, "no migration ran the OnClose calls of the sockets that it closed")
 }
 
 // migrationModel derives the expected state of a room from the facts that its handlers broadcast.
@@ -86,9 +83,7 @@ type migrationModel struct {
 	expectedEvents map[string]string
 	// omitsTypes lets deploys omit a child type.
 	omitsTypes bool
-	// hasTimedOut says that the current turn repeats one that timed out in a migration.
-	hasTimedOut bool
-	// inlineCloseCount counts the OnClose calls that committed in a turn that left its request unhandled.
+	// inlineCloseCount counts the OnClose calls that committed in the turn of the migration that closed their sockets.
 	inlineCloseCount int
 }
 
@@ -118,7 +113,6 @@ func chooseElement[T any](random *rand.Rand, elements ...T) T {
 }
 
 // runBulkEvents lets the root's handlers close or delete the bulk sockets while their child cannot be migrated.
-// It runs no timer, because each postponed close would repeat the migration of all those sockets.
 func (m *migrationModel) runBulkEvents() {
 	a, path := m.app, chooseElement(m.random, modelPaths[1:]...)
 	m.handleRemainingEvents()
@@ -214,28 +208,24 @@ func (m *migrationModel) advanceClock(duration time.Duration) {
 }
 
 func (m *migrationModel) runEvent(event app.Event) {
-	for turnCount := 0; m.runTurn(event); turnCount++ {
+	for turnCount := 0; m.runTurn(&event); turnCount++ {
 		require.Less(m.t, turnCount, maxTurnsPerEvent, "the event is repeated without progress")
 	}
 }
 
 // runTurn may add what a host reports after a timeout or on full storage.
-func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
-	m.app.beginTurn()
-	rootSchema, hasRoot := m.objectSchemas["/"]
+func (m *migrationModel) runTurn(event *app.Event) (repeat bool) {
+	m.app.beginTurn(event.Migrations != nil && len(event.Migrations.Pending) > 0)
+	event.IsStorageFull = false
 	switch choice := m.random.IntN(30); {
 	case m.app.isPassive:
-	case choice == 0 && hasRoot && rootSchema != m.app.schema:
-		event.Failure = errInjected // The root's Migrate timed out.
-	case choice == 1:
-		event.FailedMigrations = []string{"node", "optional"}
+	case choice < 2 && m.app.isMigrationTurn:
+		event.Failure = errInjected // The migration timed out.
+		m.app.failureCount++
 	case choice == 2:
 		event.IsStorageFull, event.AcceptsMigrations = true, m.random.IntN(2) == 0
 	}
-	if m.hasTimedOut = event.FailedMigrations != nil; m.hasTimedOut {
-		m.recordInterruptedMigrations()
-	}
-	effects := m.host.RunTurn(event)
+	effects := m.host.RunSingleTurn(*event)
 	m.checkFailure(event, effects)
 	// These functions assume more overhead per element than MaxTurnSize does.
 	require.LessOrEqual(m.t, app.MeasureWrites(effects.Writes)+app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
@@ -243,39 +233,35 @@ func (m *migrationModel) runTurn(event app.Event) (repeat bool) {
 		isAnswered := slices.ContainsFunc(effects.Outputs, func(output protocol.Output) bool { return output.Socket.ID == input.Socket })
 		require.NotEqual(m.t, isAnswered, effects.Repeat, "an open or a request must be either answered or repeated")
 	}
-	m.applyFacts(effects, event.Input.Kind == protocol.EventRequest && effects.Repeat)
+	m.applyFacts(effects)
+	event.PrepareRepetition(effects)
 	return effects.Repeat
 }
 
-// recordInterruptedMigrations fails each child's pending migration, as the runtime does after a timeout.
-func (m *migrationModel) recordInterruptedMigrations() {
-	for path, schema := range m.objectSchemas {
-		if path != "/" && schema != m.app.schema {
-			m.app.failedCalls = append(m.app.failedCalls, modelCall{"Migrate", path})
+func (m *migrationModel) checkFailure(event *app.Event, effects *app.Effects) {
+	a := m.app
+	// A handler may answer a missing type with an error of its own.
+	isPermitted := a.missingTypeCount > 0 || a.isTypeMissing && strings.Contains(effects.Failure, missingTypeText)
+	// The OnClose calls that a migration runs itself can need an object whose migration has failed, or fill the turn.
+	isPermitted = isPermitted || a.isMigrationTurn && a.hasClosedBulkSocket
+	if a.isMigrationTurn { // An object cannot be migrated if its ancestor has failed.
+		for _, failure := range event.Migrations.Failures {
+			isPermitted = isPermitted || failure.Cause == effects.Failure
 		}
 	}
-}
-
-func (m *migrationModel) checkFailure(event app.Event, effects *app.Effects) {
-	a := m.app
-	// A handler may answer a missing type with an error of its own. The stored closes of the bulk sockets fit no turn.
-	isPermitted := a.missingTypeCount > 0 || a.isTypeMissing && strings.Contains(effects.Failure, missingTypeText) ||
-		a.hasClosedBulkSocket && strings.Contains(effects.Failure, overflowText)
-	if a.failureCount == 0 && event.Failure == nil && event.FailedMigrations == nil && !isPermitted {
+	// A migration that must wait for another is rolled back, and its next turn reports what fails then.
+	isWaiting := effects.Migrations != nil && len(effects.Migrations.Pending) > 0
+	if a.failureCount == 0 && !isPermitted {
 		require.Empty(m.t, effects.Failure)
-	} else if a.failureCount > 0 && !a.hasOverflowed { // After an overflow, a close handler's failure is not its own.
+	} else if a.failureCount > 0 && (!isWaiting || !a.hasClosedBulkSocket) {
 		require.NotEmpty(m.t, effects.Failure, "a failed migration was not reported")
-	}
-	// After a frame has failed, the close of its sender is postponed instead of being repeated.
-	if isFrame := event.Kind == app.EventInput && event.Input.Kind == protocol.EventFrame; !isFrame && !a.hasClosedBulkSocket && a.missingTypeCount == 0 {
-		require.NotContains(m.t, effects.Failure, overflowText)
 	}
 	for _, output := range effects.Outputs {
 		require.False(m.t, output.Kind == protocol.OutputClose && output.Code == 4000 && a.missingTypeCount == 0, "a CloseError hid a failed migration")
 	}
 }
 
-func (m *migrationModel) applyFacts(effects *app.Effects, isRequestUnhandled bool) {
+func (m *migrationModel) applyFacts(effects *app.Effects) {
 	var expectedSchema uint32
 	migrationCount, isRoomDeleted := 0, false
 	for _, output := range effects.Outputs {
@@ -285,7 +271,7 @@ func (m *migrationModel) applyFacts(effects *app.Effects, isRequestUnhandled boo
 		fields := strings.Split(string(output.Payload), " ")
 		fact, path, argument := fields[0], fields[1], fields[2]
 		if isRoomDeleted && fact == "create" {
-			m.deleteSubtree("/")
+			m.deleteSubtree("/", false)
 			isRoomDeleted = false
 		}
 		switch fact {
@@ -302,34 +288,33 @@ func (m *migrationModel) applyFacts(effects *app.Effects, isRequestUnhandled boo
 			m.expectedEvents[argument] = path
 		case "handle":
 			require.Contains(m.t, m.expectedEvents, argument)
-			if isRequestUnhandled && m.expectedEvents[argument] == m.app.closingPath && m.app.hasClosedBulkSocket {
+			if m.app.isMigrationTurn && m.expectedEvents[argument] == m.app.closingPath && m.app.hasClosedBulkSocket {
 				m.inlineCloseCount++
 			}
 			delete(m.expectedEvents, argument)
 		case "delete":
-			m.deleteSubtree(path)
+			m.deleteSubtree(path, false)
+		case "discard":
+			m.deleteSubtree(path+argument+"/", true)
 		case "delete-room":
 			isRoomDeleted = true
 		}
 	}
 	if isRoomDeleted {
-		m.deleteSubtree("/")
+		m.deleteSubtree("/", false)
 	}
 	require.Zero(m.t, migrationCount, "a failed Migrate has committed")
 	require.Equal(m.t, expectedSchema, effects.RequiredSchema)
 	m.roomSchema = max(m.roomSchema, effects.RequiredSchema)
 }
 
-func (m *migrationModel) deleteSubtree(root string) {
+func (m *migrationModel) deleteSubtree(root string, mayDiscardCloses bool) {
 	maps.DeleteFunc(m.objectSchemas, func(path string, _ uint32) bool { return strings.HasPrefix(path, root) })
 	maps.DeleteFunc(m.expectedEvents, func(event, path string) bool {
 		if !strings.HasPrefix(path, root) {
 			return false
 		}
-		if socketID, isClose := strings.CutPrefix(event, "close"); isClose {
-			require.True(m.t, m.app.isCloseBlocked(path, socketID), "Delete of %s discarded %s of %s", root, event, path)
-			require.True(m.t, m.hasTimedOut || m.app.isObjectBlocked(path), "Delete of %s discarded %s of %s after only a rejection", root, event, path)
-		}
+		require.True(m.t, mayDiscardCloses || !strings.HasPrefix(event, "close"), "Delete of %s discarded %s of %s", root, event, path)
 		return true
 	})
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/app/apptest"
 )
 
 // deployWithoutChildTypes deploys a build that cannot load any stored child.
@@ -165,15 +163,6 @@ func TestEventIsKeptIfItsHandlerExceedsTheTurnSizeAfterAMissingType(t *testing.T
 	f.ElementsMatch(expectedEvents, f.takeEvents())
 }
 
-// runTimedOutEvent runs event as a host does if every attempt that runs application code times out.
-func runTimedOutEvent(t *testing.T, host *apptest.Host, event app.Event) {
-	for event.Failure == nil {
-		require.LessOrEqual(t, len(event.FailedMigrations), 1, "the event is repeated more than once for one type")
-		event.RecordInterruption(errInjected, findMigratedType(t, host, event))
-	}
-	host.RunTurn(event)
-}
-
 func TestEventIsKeptIfItsHandlerTimesOutAfterTheErrorOfGetChild(t *testing.T) {
 	for _, cause := range []string{"failed Migrate", "missing type"} {
 		t.Run(cause, func(t *testing.T) {
@@ -186,14 +175,15 @@ func TestEventIsKeptIfItsHandlerTimesOutAfterTheErrorOfGetChild(t *testing.T) {
 				roomType.Schema, roomType.ChildTypes = 1, nil
 				host.Application = must(roomd.NewApplication(roomType))
 			}
-			host.CrashRoom()
-			// The timeouts stand for a handler that repeats GetChild until it succeeds.
-			(&fixture{recorder: handler}).setRootHandlers(loadChild)
-			runTimedOutEvent(t, host, newCloseEvent(1))
-			for end := host.Now.Add(10 * time.Minute); host.AlarmTime != 0 && host.Now.Before(end); {
-				host.Now = time.UnixMilli(max(host.AlarmTime, host.Now.UnixMilli()))
-				runTimedOutEvent(t, host, app.Event{Kind: app.EventAlarm})
-			}
+			h := newTimeoutHost(t, host)
+			(&fixture{recorder: handler}).setRootHandlers(func(root roomd.Object) error {
+				for loadChild(root) != nil {
+					_ = h.addDuration(time.Second)
+				}
+				return nil
+			})
+			h.runEvent(newCloseEvent(1))
+			h.runTimers(10 * time.Minute)
 			handler.takeEvents()
 
 			deploySchema(host, handler, 1, nil, nil)
@@ -259,9 +249,8 @@ func TestEventIsKeptIfItsHandlerIgnoresAFailureOfTheTurnAfterAMissingType(t *tes
 	f.ElementsMatch(expectedEvents, f.takeEvents())
 }
 
-// Converting a closed socket writes nothing, so the Migrate of "crowded" exceeds MaxTurnSize only while its sockets are open.
-// They are open in the turn that commits that migration ahead of Delete.
-func TestDeleteSucceedsIfAMigrationFailsOnlyAheadOfItsEvent(t *testing.T) {
+// The Migrate of "crowded" exceeds MaxTurnSize only because it converts open sockets.
+func TestDiscardChildRemovesAChildWhoseMigrationExceedsTheTurnSize(t *testing.T) {
 	f := newFixture(t)
 	f.connectAs("cat", "")
 	f.runTurn(func(root roomd.Object) {
@@ -284,14 +273,12 @@ func TestDeleteSucceedsIfAMigrationFailsOnlyAheadOfItsEvent(t *testing.T) {
 	f.Deploy(roomType)
 	f.ErrorIs(f.tryTurn(func(root roomd.Object) error { return getError(root.GetChild("crowded")) }), roomd.ErrLimitExceeded)
 
-	// The root's OnClose needs that child too, so Delete discards it.
-	f.setRootHandlers(func(root roomd.Object) error { return getError(root.GetChild("crowded")) })
-	f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+	f.ErrorIs(f.tryTurn(roomd.Object.Delete), roomd.ErrLimitExceeded)
+	f.NoError(f.tryTurn(func(root roomd.Object) error {
 		f.takeEvents() // The earlier attempts were rolled back.
-		return roomd.Response{}, root.Delete()
-	}
-	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
-	f.requireEvents("/healthy close bob 1000")
+		return errors.Join(root.DiscardChild("crowded"), root.Delete())
+	}))
+	f.requireEvents("/ close cat 1000", "/healthy close bob 1000")
 }
 
 func TestPostponedTaskResultCausesNoTurnsBetweenItsRetries(t *testing.T) {

@@ -31,7 +31,11 @@ func TestCloseIsHandledIfItFitsTheTurnOnlyWithoutAMigration(t *testing.T) {
 		handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
 			return errors.Join(loadChild(root), fillMostOfTurn(root, 0))
 		}
-		effects := host.RunTurn(newCloseEvent(1))
+		event := newCloseEvent(1)
+		effects := host.RunSingleTurn(event)
+		require.Empty(t, effects.Writes)
+		event.PrepareRepetition(effects)
+		effects = host.RunSingleTurn(event)
 		require.True(t, effects.Repeat)
 		require.InDelta(t, migrationSize, app.MeasureWrites(effects.Writes), 64<<10, "only the migration commits")
 		handler.takeEvents()

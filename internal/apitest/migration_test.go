@@ -143,7 +143,9 @@ func TestFailedMigrationOfTheRootIsRetriedOncePerMinuteAndCanBeRolledBack(t *tes
 	openChildSockets(host, handler)
 	deploySchema(host, handler, 1, failMigration, nil)
 	require.Zero(t, host.RunTurn(newCloseEvent(1)).RequiredSchema)
+	host.CrashRoom()
 	timedOut := newCloseEvent(2)
+	timedOut.PrepareRepetition(host.RunSingleTurn(timedOut))
 	timedOut.Failure = errInjected
 	require.Zero(t, host.RunTurn(timedOut).RequiredSchema)
 	require.Equal(t, 9, runTimers(t, host, 10*time.Minute))
@@ -242,6 +244,7 @@ func TestMigrateListsEachSocketOnceIfSomeCloseDuringTheIteration(t *testing.T) {
 			return nil
 		}
 		require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
+		runTimers(t, host, time.Second)
 		require.Equal(t, []string{"converted", "converted"}, attachments)
 	}
 }

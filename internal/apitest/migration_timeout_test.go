@@ -3,7 +3,6 @@ package apitest_test
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"runtime"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -24,23 +22,12 @@ type timeoutHost struct {
 	*apptest.Host
 	t            *testing.T
 	turnDuration time.Duration
-	migratedType string
 	timeoutCount int
 }
 
 func newTimeoutHost(t *testing.T, host *apptest.Host) *timeoutHost {
-	h := &timeoutHost{Host: host, t: t}
-	h.replaceRoom()
-	return h
-}
-
-func (h *timeoutHost) replaceRoom() {
-	h.Room.Close()
-	h.Room = h.Application.NewRoom(app.RoomConfig{
-		ID: "root/test", Epoch: h.Epoch, Logger: slog.New(slog.DiscardHandler),
-		Load:             func(keys protocol.KeyRange) (protocol.Page, error) { return h.Store.Load(keys), nil },
-		OnChildMigration: func(typeName string) { h.migratedType = typeName },
-	})
+	host.ReloadRoom()
+	return &timeoutHost{Host: host, t: t}
 }
 
 func (h *timeoutHost) addDuration(duration time.Duration) error {
@@ -54,18 +41,20 @@ func (h *timeoutHost) addDuration(duration time.Duration) error {
 func (h *timeoutHost) runEvent(event app.Event) *app.Effects {
 	for turnCount := 0; ; turnCount++ {
 		require.Less(h.t, turnCount, 100, "the event is repeated without progress")
-		h.turnDuration, h.migratedType = 0, ""
+		h.turnDuration = 0
 		result := make(chan *app.Effects, 1)
 		go func() {
 			defer close(result)
-			result <- h.RunTurn(event)
+			result <- h.RunSingleTurn(event)
 		}()
 		switch effects := <-result; {
 		case effects == nil:
 			h.timeoutCount++
-			event.RecordInterruption(errInjected, h.migratedType)
-			h.replaceRoom()
-		case !effects.Repeat:
+			event.Failure = errInjected
+			h.ReloadRoom()
+		case effects.Repeat:
+			event.PrepareRepetition(effects)
+		default:
 			return effects
 		}
 	}
@@ -79,9 +68,6 @@ func (h *timeoutHost) runTimers(duration time.Duration) {
 }
 
 func TestDeleteRunsCloseHandlersIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
-	if knownissue.ExpectFailure(t, `extra elements in list A`) {
-		return
-	}
 	for name, event := range map[string]app.Event{"request": newRequestEvent(), "alarm": {Kind: app.EventAlarm}} {
 		t.Run(name, func(t *testing.T) {
 			host, handler := newHost()
@@ -109,7 +95,7 @@ func TestDeleteRunsCloseHandlersIfItsMigrationsTimeOutOnlyTogether(t *testing.T)
 				require.ErrorIs(t, getError(root.GetChild("org")), roomd.ErrNotFound)
 				return nil
 			}))
-			require.Equal(t, 1, h.timeoutCount)
+			require.Zero(t, h.timeoutCount)
 		})
 	}
 }
@@ -141,18 +127,12 @@ func startEventsThatLoadAChild(t *testing.T, isRootMigrated bool, migrationDurat
 }
 
 func TestHandlerThatHangsAfterAChildsMigrationIsNotRetriedWithoutLimit(t *testing.T) {
-	if knownissue.ExpectFailure(t, `Should be zero`) {
-		return
-	}
 	h, _ := startEventsThatLoadAChild(t, true, 0, time.Hour)
 	require.Zero(t, h.AlarmTime)
-	require.Equal(t, 2+1+1+roomd.MaxAlarmRetries, h.timeoutCount, "the close twice, the task result, and each attempt at the alarm")
+	require.Equal(t, 1+1+1+roomd.MaxAlarmRetries, h.timeoutCount, "the close, the task result, and each attempt at the alarm")
 }
 
 func TestEventsRunIfTheirHandlerTimesOutOnlyTogetherWithAMigration(t *testing.T) {
-	if knownissue.ExpectFailure(t, `Should be zero`) {
-		return
-	}
 	h, handler := startEventsThatLoadAChild(t, true, 3*time.Second, 3*time.Second)
 	require.Zero(t, h.AlarmTime)
 	require.NoError(t, runRequest(h.Host, handler, func(root roomd.Object) error {
@@ -161,13 +141,23 @@ func TestEventsRunIfTheirHandlerTimesOutOnlyTogetherWithAMigration(t *testing.T)
 	}))
 }
 
-// The older build can still run the room, so no migration commits ahead of its event.
-func TestHangingHandlerDoesNotRaiseTheSchemaOfItsRoom(t *testing.T) {
-	h, handler := startEventsThatLoadAChild(t, false, 0, time.Hour)
-	*handler = *newRecorder()
-	deploySchema(h.Host, handler, 0, nil, nil)
-	runTimers(t, h.Host, 2*time.Minute)
-	require.Len(t, handler.takeEvents(), 3)
+func TestHangingHandlerIsNotRetriedWithoutLimitIfTheRootIsUnmigrated(t *testing.T) {
+	h, _ := startEventsThatLoadAChild(t, false, 0, time.Hour)
+	require.Zero(t, h.AlarmTime, "the events are still stored")
+}
+
+func TestHangingMigrationOfTheRootDoesNotRaiseTheSchemaOfItsRoom(t *testing.T) {
+	host, handler := newHost()
+	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "ann"}))
+	var h *timeoutHost
+	deploySchema(host, handler, 1, func(roomd.Object, uint32) error { return h.addDuration(time.Hour) }, nil)
+	h = newTimeoutHost(t, host)
+	h.runEvent(newCloseEvent(1))
+	h.runTimers(10 * time.Minute)
+	require.Equal(t, 11, h.timeoutCount, "one attempt per minute")
+	deploySchema(host, handler, 0, nil, nil)
+	runTimers(t, host, 2*time.Minute)
+	require.Equal(t, []string{"/ close ann 1000"}, handler.takeEvents())
 }
 
 func TestEventsAreKeptIfAMigrationHangs(t *testing.T) {
@@ -195,10 +185,7 @@ func newHostWithSlowChildren(t *testing.T, childCount protocol.SocketID, finishM
 	return h, handler
 }
 
-func TestAlarmTimesOutOnceIfItsSeparateMigrationsCloseSockets(t *testing.T) {
-	if knownissue.ExpectFailure(t, `should have 20 item`) {
-		return
-	}
+func TestAlarmRunsIfItsSlowMigrationsCloseSockets(t *testing.T) {
 	const childCount = 20
 	h, handler := newHostWithSlowChildren(t, childCount, func(child roomd.Object) (err error) {
 		for _, socket := range must(collectValues(child.ListSockets(""))) {
@@ -214,7 +201,7 @@ func TestAlarmTimesOutOnceIfItsSeparateMigrationsCloseSockets(t *testing.T) {
 	}
 	handler.onAlarm = func(root roomd.Object) error { return ensurePath(root, "org").Delete() }
 	h.runTimers(time.Second)
-	require.Equal(t, 1, h.timeoutCount)
+	require.Zero(t, h.timeoutCount)
 	require.NoError(t, runRequest(h.Host, handler, func(root roomd.Object) error {
 		require.Len(t, listKeys(root, roomd.Range{}), childCount)
 		require.ErrorIs(t, getError(root.GetChild("org")), roomd.ErrNotFound)
@@ -223,9 +210,6 @@ func TestAlarmTimesOutOnceIfItsSeparateMigrationsCloseSockets(t *testing.T) {
 }
 
 func TestRequestSucceedsIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
-	if knownissue.ExpectFailure(t, `expected: int\(200\)`) {
-		return
-	}
 	const childCount = 20
 	h, handler := newHostWithSlowChildren(t, childCount, func(roomd.Object) error { return nil })
 	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (_ roomd.Response, err error) {
@@ -235,11 +219,11 @@ func TestRequestSucceedsIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
 		return roomd.Response{}, err
 	}
 	require.EqualValues(t, 200, h.runEvent(newRequestEvent()).Outputs[0].Status)
-	require.Equal(t, 1, h.timeoutCount)
+	require.Zero(t, h.timeoutCount)
 }
 
-func TestHandlerThatHangsAfterMigrationsIsNotRestartedForEachChild(t *testing.T) {
-	const childCount = 50
+func TestHandlerThatHangsAfterMigrationsTimesOutOnce(t *testing.T) {
+	const childCount = 30
 	host, handler := newHost()
 	loadChildren := func(root roomd.Object) (err error) {
 		for index := 0; index < childCount && err == nil; index++ {
@@ -249,16 +233,13 @@ func TestHandlerThatHangsAfterMigrationsIsNotRestartedForEachChild(t *testing.T)
 	}
 	require.NoError(t, runRequest(host, handler, loadChildren))
 	deploySchema(host, handler, 1, nil, succeedMigration)
-	require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
-	h, callCount := newTimeoutHost(t, host), 0
+	h := newTimeoutHost(t, host)
 	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
-		callCount++
 		if err := loadChildren(root); err != nil {
 			return roomd.Response{}, err
 		}
 		return roomd.Response{}, h.addDuration(time.Hour)
 	}
 	require.EqualValues(t, 500, h.runEvent(newRequestEvent()).Outputs[0].Status)
-	require.Equal(t, 2, callCount)
 	require.Equal(t, 1, h.timeoutCount)
 }

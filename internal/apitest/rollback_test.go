@@ -19,6 +19,7 @@ import (
 // runRequest runs body as a turn, and returns its error.
 func runRequest(host *apptest.Host, handler *recorder, body func(root roomd.Object) error) (err error) {
 	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		err = errors.New("the turn was unwound") // unless body returns
 		err = body(root)
 		return roomd.Response{}, err
 	}

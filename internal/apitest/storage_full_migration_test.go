@@ -2,6 +2,7 @@ package apitest_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,9 +47,9 @@ func TestMigrationThatOnlyRaisesTheSchemaNeedsNoSpace(t *testing.T) {
 
 func TestMigrationBudgetCoversMigrationsButNotHandlers(t *testing.T) {
 	host, handler := newHostWithOldSchema(t, putValueInMigration)
-	status, writes := requestOnFullStorage(host, handler, true, func(root roomd.Object) error { return root.Storage().Put("key", make([]byte, 1000)) })
+	status, writes := requestOnFullStorage(host, handler, true, func(root roomd.Object) error { return root.Storage().Put("other", make([]byte, 1000)) })
 	require.Equal(t, http.StatusInsufficientStorage, status)
-	require.Empty(t, writes)
+	require.False(t, slices.ContainsFunc(writes, func(write protocol.Write) bool { return string(write.Key) == "odother" }))
 
 	status, writes = requestOnFullStorage(host, handler, true, loadChild)
 	require.Equal(t, http.StatusOK, status)
@@ -72,9 +73,13 @@ func TestRefusedMigrationLosesNoEventAndNoData(t *testing.T) {
 	require.Equal(t, []string{"/child close ann 1000", "/child close bob 1013", "/ alarm 0"}, handler.takeEvents())
 }
 
-func TestDeleteNeedsNoSpaceForMigrations(t *testing.T) {
+func TestDeleteUsesTheBudgetForItsMigrations(t *testing.T) {
 	host, handler := newHostWithOldSchema(t, putValueInMigration)
 	status, writes := requestOnFullStorage(host, handler, false, roomd.Object.Delete)
+	require.Equal(t, http.StatusInsufficientStorage, status)
+	require.Empty(t, writes)
+
+	status, _ = requestOnFullStorage(host, handler, true, roomd.Object.Delete)
 	require.Equal(t, http.StatusOK, status)
-	require.False(t, app.NeedsSpace(writes))
+	require.Equal(t, []string{"a"}, host.Store.Keys.Keys())
 }

@@ -38,9 +38,6 @@ type RoomConfig struct {
 	// the current turn. The cache may therefore drop anything between turns. An
 	// error means that the activation has ended; RunTurn must return it.
 	Load func(protocol.KeyRange) (protocol.Page, error)
-	// OnChildMigration, unless it is nil, is called by a turn before it runs the Migrate
-	// function of a child's type, and when it finds a child whose type is missing. See [Event.RecordInterruption].
-	OnChildMigration func(typeName string)
 	// OnConstruction, unless it is nil, is called by a turn before and after the outermost call of a type's New function.
 	OnConstruction func(isRunning bool)
 	// StartGoroutine, unless it is nil, replaces the go statement for application code that is neither a turn nor a task.
@@ -145,8 +142,9 @@ type Event struct {
 	// error, without running application code. The host sets it for an event that
 	// timed out or that crashed the process of an isolated room.
 	Failure error
-	// FailedMigrations names the child types whose Migrate function fails in this turn without running.
-	FailedMigrations []string
+	// Migrations is nil, or the last [Effects.Migrations] of this event. If it has a pending
+	// object, Failure is that of the object's migration, and does not consume the event.
+	Migrations *MigrationPlan
 	// IsStorageFull makes the turn fail if [NeedsSpace] is true for its writes. The
 	// sender is refused, and an event without a sender is postponed.
 	IsStorageFull bool
@@ -156,20 +154,6 @@ type Event struct {
 	Format protocol.Format
 	// History is nil for most rooms.
 	History *protocol.RoomHistory
-}
-
-// RecordInterruption prepares the next attempt at an event whose turn timed out or ended its process.
-// migratedType is the last argument of [RoomConfig.OnChildMigration] in that turn, or empty.
-//
-// If the turn began a migration, the event runs again as if that Migrate had returned an error, so the
-// room keeps or completes the event as it does after such an error. Each further attempt adds a type
-// to FailedMigrations, which bounds their number. Any other turn fails with cause.
-func (e *Event) RecordInterruption(cause error, migratedType string) {
-	if migratedType == "" {
-		e.Failure = cause
-	} else {
-		e.FailedMigrations = append(slices.Clip(e.FailedMigrations), migratedType)
-	}
 }
 
 // NewDeparture returns the event that must follow an OutputClearPresence, if any, for a socket with the value last.
@@ -203,6 +187,9 @@ type Effects struct {
 	AlarmChanged bool
 	// Repeat says that the last event needs another turn.
 	Repeat bool
+	// Migrations, unless nil, is the plan for that turn: see [Event.PrepareRepetition]. The host
+	// takes these effects before it starts the turn, so that it knows the plan if the turn times out.
+	Migrations *MigrationPlan
 	// Failure is the error of the last turn that was rolled back, or empty.
 	Failure string
 	// FailureCount is the number of those turns.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -20,89 +19,46 @@ func (r *room) runCloseHandlers() error { return r.runCloseHandlersInSubtree(roo
 // New the others stay queued, because their handlers could use an object that is partly converted or has no instance yet.
 func (o *objectState) runCloseHandlersBeforeDelete() error {
 	r := o.room
-	outerPrefixes := r.turn.deletingPrefixes
-	defer func() { r.turn.deletingPrefixes = outerPrefixes }()
-	r.turn.deletingPrefixes = append(r.turn.deletingPrefixes, o.prefix)
-	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 {
+	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 || r.turn.defersCloses {
 		return r.runCloseHandlersInSubtree(o.prefix)
 	}
 	return r.runCloseHandlers()
 }
 
-func (r *room) runCloseHandlersInSubtree(objectPrefix string) (err error) {
-	outerScope := r.turn.closeScope // not zero if a close handler has called Delete
-	defer func() { r.turn.closeScope = outerScope }()
-	if !r.turn.blockedCloses.continuesAfterDelete() {
-		outerRejection := r.turn.rejection
-		r.turn.rejection = nil
-		defer func() {
-			err = r.turn.returnRejection(err)
-			r.turn.rejection = outerRejection
-		}()
-	}
+func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 	for {
 		index := slices.IndexFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(objectPrefix) })
 		if index < 0 {
 			return nil
 		}
-		closed := r.turn.pendingCloses[index]
-		isDeleted := r.turn.isDeleting(closed.socket.objectPrefix)
-		if isDeleted && r.turn.blockedCloses.containsClose(closed) {
-			r.turn.dequeueClose(closed) // Delete discards the event together with its object.
-			continue
-		}
-		// A close event that precedes a resuming open is never postponed, because that would reverse their order.
-		if !isDeleted && !r.turn.isClosingPreviousSocket && r.turn.blockedCloses.containsObject(closed.socket.objectPrefix) {
-			r.turn.dequeueClose(closed)
-			initialSize := r.turn.size
-			r.postponeClose(closed)
-			r.turn.exemptSize += r.turn.size - initialSize // A failed migration causes this write, and no handler does.
-			continue
-		}
-		if isDeleted {
-			err = r.tryCloseBeforeDelete(closed)
-		} else {
-			err = r.handleClose(closed)
-		}
-		if err != nil {
+		r.turn.hasCausedCloses = true
+		if err := r.handleClose(r.turn.pendingCloses[index]); err != nil {
 			return err
 		}
 	}
 }
 
+// handleOwnClose handles the close event that is the turn's event, if that has queued one.
+func (r *room) handleOwnClose() error {
+	if len(r.turn.pendingCloses) == 0 {
+		return nil
+	}
+	return r.handleClose(r.turn.pendingCloses[0])
+}
+
 // handleClose dequeues closed and runs its handler.
 func (r *room) handleClose(closed *closeRecord) error {
-	r.turn.closeScope = closeScope{objectPrefix: closed.socket.objectPrefix}
-	// The event stays queued while its object is migrated, so that Migrate converts its socket.
+	// The event stays queued while another Migrate causes that of its object, which then converts its socket.
 	if _, err := r.loadObject(closed.socket.objectPrefix); err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	if !r.turn.dequeueClose(closed) {
 		return nil // Migrate called Delete, which has handled the event.
 	}
-	return r.runCloseHandler(closed)
-}
-
-// runCloseHandler attributes a failure to the migration that closed the socket, if any,
-// because every later turn that needs that migration would fail in the same way.
-func (r *room) runCloseHandler(closed *closeRecord) error {
-	if closed.migration == nil || r.turn.migrationDepth > 0 {
-		return r.deliverClose(closed)
-	}
-	return r.runForMigration(closed.migration, true, func() error {
-		if err := r.deliverClose(closed); err != nil {
-			return err
-		}
-		return cmp.Or(r.turn.failure, r.turn.checkSize())
-	})
-}
-
-func (r *room) deliverClose(closed *closeRecord) error {
 	return r.callObject(closed.socket.objectPrefix, func(handler Handler, object Object) error {
 		if object.state.record.id > closed.lastID {
 			return nil
 		}
-		r.turn.closeScope.socketKey = closed.socketKey
 		socket := r.newClosedSocket(closed).newHandle()
 		return r.callAndTrackMissingType(func() error { return handler.OnClose(object, socket, closed.status) })
 	})
@@ -138,38 +94,23 @@ func (r *room) deferCloseHandlers() {
 	r.turn.pendingCloses = nil
 }
 
-// postponeBlockedCloses stores the queued close events whose handlers a migration kept from running.
-func (r *room) postponeBlockedCloses(event *app.Event, cause error) {
+// measureQueuedCloses returns what deferCloseHandlers would add to the turn's size.
+func (r *room) measureQueuedCloses() (size int) {
 	for _, closed := range r.turn.pendingCloses {
-		if r.isBlockedByMigration(event, cause, closed.socket.objectPrefix) {
+		size += effectOverhead + len(timer{alwaysDue, timerClose, closed.socketKey}.toKey()) + len(r.codec.Append(nil, closed))
+	}
+	return size
+}
+
+// postponeBlockedCloses stores the queued close events if a migration kept their handlers from running.
+func (r *room) postponeBlockedCloses(event *app.Event, cause error) {
+	if blocked := findBlockedError(cause); blocked != nil && blocked.reason == blockedByStaleObject {
+		r.deferCloseHandlers()
+	} else if isBlockedByMigration(event, cause) {
+		for _, closed := range r.turn.pendingCloses {
 			r.storeClose(closed, r.turn.getMigrationRetryTime())
 		}
 	}
-}
-
-// postponeClose stores a close event of an object in blockedCloses.
-func (r *room) postponeClose(closed *closeRecord) {
-	prefix, retryTime := closed.socket.objectPrefix, r.turn.getMigrationRetryTime()
-	r.storeClose(closed, retryTime)
-	if r.turn.blockedCloses.scopes[closeScope{objectPrefix: prefix}] {
-		if r.closeRetryTimes == nil {
-			r.closeRetryTimes = map[string]int64{}
-		}
-		r.closeRetryTimes[prefix] = retryTime
-	}
-}
-
-// queueDueClose queues a stored close event, unless its object could not be loaded within the last migrationRetryDelay.
-// Each close event would otherwise repeat a Migrate that visits all the others.
-func (r *room) queueDueClose(closed *closeRecord) {
-	prefix := closed.socket.objectPrefix
-	// A retryTime beyond the delay is from a clock that was ahead.
-	if retryTime := r.closeRetryTimes[prefix]; retryTime > r.turn.getUnixMilli() && retryTime <= r.turn.getMigrationRetryTime() {
-		r.storeClose(closed, retryTime)
-		return
-	}
-	delete(r.closeRetryTimes, prefix)
-	r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
 }
 
 func (r *room) storeClose(closed *closeRecord, dueTime int64) {

@@ -22,77 +22,73 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		}
 		return nil
 	}
+	if plan := event.Migrations; plan != nil {
+		r.rememberMigrationFailures(plan)
+		if len(plan.Pending) > 0 {
+			r.runMigrationTurn(event, effects)
+			return r.loadError
+		}
+	}
 	if event.Kind == app.EventTaskResult && !r.acceptTaskOutcome(event) {
 		return nil
 	}
 	r.hasCommittedOutput = false
-	isUnhandled, err := false, event.Failure
+	isContinued, err := false, event.Failure
 	if err == nil {
-		isUnhandled, err = r.dispatchInTransaction(event, effects)
+		isContinued, err = r.dispatchInTransaction(event, effects)
 	} else {
 		r.discardDecodedState()
 	}
-	if err != nil && (r.refuseDeferredFrame(event, effects, err) || r.consumePreviousClose(event, effects, err)) {
-		isUnhandled, err = true, nil
-	}
-	if errors.Is(err, errStorageFull) {
-		err = r.handleFullStorage(event, effects)
-	}
-	if err != nil && r.loadError == nil {
-		r.handleFailure(event, effects, err)
-	}
-	// A stream's sockets close one per turn, until a turn finds none.
-	effects.Repeat = event.Kind == app.EventStreamEnd && r.hasCommittedOutput
-	// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
-	if isUnhandled && event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult {
-		effects.Repeat = true
+	switch blocked := findBlockedError(err); {
+	case err == nil:
+		effects.Repeat = isContinued || r.isStreamEndIncomplete(event)
+	case r.loadError != nil:
+	case blocked != nil && r.planMigration(event, effects, blocked):
+	case r.refuseDeferredFrame(event, effects, err) || r.consumePreviousClose(event, effects, err):
+		// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
+		effects.Repeat = event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult
+	default:
+		r.consumeFailedEvent(event, effects, err)
 	}
 	return r.loadError
 }
 
-// dispatchInTransaction handles event, and the close events that it causes. If one of those needs a child that cannot be
-// migrated, the transaction runs again and postpones that close. A faulty child thus cannot keep its
-// parent from closing a socket or deleting a subtree. The rollback has undone what Migrate did to other objects.
-//
-// After a migrationSizeError, it instead commits the first half of the migrations, and leaves event unhandled.
-func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (isUnhandled bool, err error) {
-	var blocked blockedCloses
-	var migrations []*migration // to commit instead of handling event
-	runTransaction := func(body func() error) error {
-		return r.runTransaction(event, effects, func() error {
-			r.turn.blockedCloses = blocked
-			defer func() { blocked = r.turn.blockedCloses }()
-			return body()
-		})
-	}
-	for {
-		isUnhandled = migrations != nil
-		if migrations != nil {
-			err = r.commitMigrations(migrations, runTransaction)
-		} else {
-			err = runTransaction(func() error {
-				if err := r.dispatchEvent(event); err != nil {
-					return err
-				}
-				isUnhandled = r.turn.isFrameContinued
-				return r.runCloseHandlers()
-			})
-		}
-		if err == nil {
-			return isUnhandled, nil
-		}
-		if failure, isMigration := errors.AsType[*migrationError](err); isMigration && !isPreviousCloseFailure(err) && blocked.addFailure(failure) {
-			r.reportFailure(err, effects)
-			migrations = nil // Without those close events, event may need other migrations.
-		} else if overflow, isOverflow := errors.AsType[*migrationSizeError](err); isOverflow && len(overflow.migrations) > 0 && len(migrations) != 1 {
-			if migrations == nil {
-				migrations = overflow.migrations
+// isStreamEndIncomplete follows a turn of event. A stream's sockets close one per turn, until a turn finds none.
+func (r *room) isStreamEndIncomplete(event *app.Event) bool {
+	return event.Kind == app.EventStreamEnd && r.hasCommittedOutput
+}
+
+// dispatchInTransaction handles event, and the close events that it causes. If one of those needs an object that cannot be
+// loaded, the transaction runs again and stores them instead. A faulty child thus cannot keep its parent from closing a socket.
+func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (isContinued bool, err error) {
+	hasCausedCloses := false
+	runAttempt := func(defersCloses bool) error {
+		return r.applyMigrationFailures(event, r.runTransaction(event, effects, func() error {
+			r.turn.defersCloses, r.turn.mustRecordMissingType = defersCloses, mustRecordMissingType(event)
+			defer func() { hasCausedCloses = r.turn.hasCausedCloses }()
+			if err := r.dispatchEvent(event); err != nil {
+				return err
 			}
-			migrations = migrations[:(len(migrations)+1)/2]
-		} else {
-			return false, err
-		}
+			isContinued = r.turn.isFrameContinued
+			if defersCloses {
+				r.deferCloseHandlers()
+			}
+			return r.runCloseHandlers()
+		}))
 	}
+	err = runAttempt(false)
+	blocked := findBlockedError(err)
+	if blocked == nil || blocked.reason == blockedByStaleObject || !hasCausedCloses {
+		return isContinued, err
+	}
+	// If the stored closes exceed the turn size, the event waits for the object too.
+	if retryErr := runAttempt(true); !errors.Is(retryErr, ErrLimitExceeded) {
+		if retryErr == nil && blocked.reason == blockedByMissingType {
+			r.reportFailure(err, effects)
+		}
+		return isContinued, retryErr
+	}
+	return false, err
 }
 
 func (r *room) dispatchEvent(event *app.Event) error {
@@ -113,15 +109,27 @@ func (r *room) dispatchEvent(event *app.Event) error {
 		return r.handleRequest(event)
 	default:
 		r.handleDisconnect(event)
-		return nil
+		return r.handleOwnClose()
 	}
+}
+
+// consumeFailedEvent ends the turn of an event whose transaction was rolled back because of cause.
+func (r *room) consumeFailedEvent(event *app.Event, effects *app.Effects, cause error) {
+	r.hasCommittedOutput = false
+	if errors.Is(cause, errStorageFull) {
+		cause = r.handleFullStorage(event, effects)
+	}
+	if cause != nil && r.loadError == nil {
+		r.handleFailure(event, effects, cause)
+	}
+	effects.Repeat = r.isStreamEndIncomplete(event)
 }
 
 // handleFailure consumes an event whose turn was rolled back because of cause.
 func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error) {
 	r.reportFailure(cause, effects)
-	if event.Kind == app.EventAlarm && isRootMigrationFailure(cause) {
-		postponeTimers(event, effects, migrationRetryDelay)
+	if blocked := findBlockedError(cause); event.Kind == app.EventAlarm && blocked != nil && blocked.prefix == rootPrefix {
+		postponeTimers(event, effects, migrationRetryDelay) // Every other timer needs the root too.
 		return
 	}
 	// Closing the sender of a frame is a new event, whose handler is still owed a run.
@@ -136,6 +144,7 @@ func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error
 		if closeFailure == nil {
 			return
 		}
+		closeFailure = r.applyMigrationFailures(event, closeFailure)
 		r.reportFailure(closeFailure, effects)
 	}
 	err := r.runTransaction(event, effects, func() error {
@@ -215,9 +224,9 @@ func newFailureOutput(event *app.Event, cause error) protocol.Output {
 }
 
 // findCloseStatus returns the status of the valid CloseError that err wraps, if any.
-// A failed migration has none, because it is a defect that must be logged, and a client should try again.
+// A blocked turn has none, because a client should try again.
 func findCloseStatus(err error) (status CloseStatus, found bool) {
-	if _, isMigration := errors.AsType[*migrationError](err); isMigration {
+	if findBlockedError(err) != nil {
 		return CloseStatus{}, false
 	}
 	if closeError, found := errors.AsType[*CloseError](err); found && closeError != nil && validateCloseCode(closeError.Code) == nil {
@@ -226,12 +235,25 @@ func findCloseStatus(err error) (status CloseStatus, found bool) {
 	return CloseStatus{}, false
 }
 
+// reportFailure logs err, unless it is deliberate or the turn of a migration reports the cause.
 func (r *room) reportFailure(err error, effects *app.Effects) {
-	if _, isDeliberate := findCloseStatus(err); !isDeliberate && r.loadError == nil {
-		r.newLogger().Error("turn failed and was rolled back", "error", app.TurnError{Cause: err})
-		effects.Failure = fmt.Sprint(err) // recovers if the Error method panics
-		effects.FailureCount++
+	if blocked := findBlockedError(err); blocked != nil && blocked.reason != blockedByMissingType {
+		return
 	}
+	if _, isDeliberate := findCloseStatus(err); !isDeliberate && r.loadError == nil {
+		r.logFailure(err, effects)
+	}
+}
+
+func (r *room) logFailure(err error, effects *app.Effects) {
+	r.newLogger().Error("turn failed and was rolled back", "error", app.TurnError{Cause: err})
+	effects.Failure = fmt.Sprint(err) // recovers if the Error method panics
+	effects.FailureCount++
+}
+
+// hasWaitingClient reports whether event has a sender that learns of its failure, and can repeat it.
+func hasWaitingClient(event *app.Event) bool {
+	return event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose
 }
 
 func isInput(event *app.Event, kind protocol.EventKind) bool {

@@ -12,6 +12,7 @@
 //	dispatch.go      selects the handler of each event
 //	turn.go          runs it as a transaction, and rolls it back if it fails
 //	object_state.go  loads objects and constructs their instances
+//	migration.go     gives an object the current schema, in a turn that migration_turn.go plans
 //	storage.go       reads and writes the room's key cache, in the format of layout.go
 //	broadcast.go     records the outputs, which the host sends after the commit
 package engine

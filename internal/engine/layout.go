@@ -117,8 +117,6 @@ type closeRecord struct {
 	status    CloseStatus
 	// lastID is that of the room when the socket closed. A root with a higher ID is a successor.
 	lastID uint64
-	// migration is not stored. It is set if a migration of the current turn closed the socket.
-	migration *migration
 }
 
 func (r *closeRecord) VisitFields(c *wire.Codec) {

@@ -84,27 +84,50 @@ func (o Object) Delete() error {
 		return err
 	}
 	// A close handler may have aborted or deleted the object, and reused its name.
-	if _, exists := r.cache.Get(object.prefix + objectRecordInfix); !exists {
-		return nil
+	if _, exists := r.cache.Get(object.prefix + objectRecordInfix); exists {
+		object.deleteSubtree()
 	}
-	if loaded := r.objects[object.prefix]; loaded != nil {
+	return nil
+}
+
+func (o Object) DiscardChild(name string) error {
+	if err := o.checkHandle(); err != nil {
+		return err
+	}
+	prefix, found := o.state.findChildPrefix(name)
+	if !found {
+		return ErrNotFound
+	}
+	// The child is not loaded, because that is what may fail.
+	r := o.state.room
+	child := &objectState{room: r, prefix: prefix, parent: o.state, path: strings.TrimPrefix(o.Path()+"/"+name, "/")}
+	r.readRecord(prefix+objectRecordInfix, &child.record)
+	r.requeueCloseHandlers(prefix)
+	child.closeSocketsBeforeDelete()
+	r.turn.pendingCloses = slices.DeleteFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(prefix) })
+	child.deleteSubtree()
+	return nil
+}
+
+// deleteSubtree removes the keys and the instances of the object and its descendants, whose sockets are closed.
+func (o *objectState) deleteSubtree() {
+	r := o.room
+	if loaded := r.objects[o.prefix]; loaded != nil {
 		loaded.unloadSubtree()
 	}
-	if object.parent != nil {
-		r.deleteKey(object.parent.getChildNameKey(object.record.name))
+	if o.parent != nil {
+		r.deleteKey(o.parent.getChildNameKey(o.record.name))
 	}
-	r.deleteKeyRange(object.prefix, getPrefixEnd(object.prefix))
+	r.deleteKeyRange(o.prefix, getPrefixEnd(o.prefix))
 	r.deleteOrphanedAlarms(timerPrefix)
-	r.clearTaskInputs(object.prefix)
-	object.recordDeletion()
-	return nil
+	r.clearTaskInputs(o.prefix)
+	o.recordDeletion()
 }
 
 // closeSocketsBeforeDelete closes the sockets of the subtree. Each tag has an index entry in the socket's object and in
 // each ancestor, so a large turn deletes the indexes within the subtree as ranges. A small one deletes
 // single keys, because each of those lets OnClose put more on full storage.
 func (o *objectState) closeSocketsBeforeDelete() {
-	const minLargeTurnSize = MaxTurnSize / 16
 	r := o.room
 	isIndexDeleted := map[string]bool{} // by object prefix
 	var ancestorKeys []string

@@ -30,7 +30,7 @@ type objectState struct {
 }
 
 func (o *objectState) newHandle() Object {
-	o.isUsed = true
+	o.isUsed, o.room.turn.hasHandles = true, true
 	return Object{o, o.room.turn.turnStamp}
 }
 
@@ -93,7 +93,7 @@ func (r *room) callObject(prefix string, call func(Handler, Object) error) error
 	return err
 }
 
-// loadObject loads and migrates an existing object and its ancestors. It returns no object to a turn
+// loadObject loads an existing object and its ancestors, with the current schema. It returns no object to a turn
 // that has failed, because a handler could then read what an interrupted Migrate has partly converted.
 func (r *room) loadObject(prefix string) (*objectState, error) {
 	if r.turn.failure != nil {
@@ -115,9 +115,15 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 			}
 			return r.loadObject(prefix)
 		}
-		if err := parent.attachChild(object); err != nil {
-			return nil, err
+		object.parent, object.depth = parent, parent.depth+1
+		object.path = strings.TrimPrefix(parent.path+"/"+object.record.name, "/")
+		if object.definition = r.definition.childTypes[object.record.typeName]; object.definition == nil {
+			return nil, object.newMissingTypeError()
 		}
+	}
+	object.requireMigratable()
+	if object.parent != nil {
+		object.parent.attachChild(object)
 	}
 	r.objects[prefix] = object
 	if err := object.migrateSchema(); err != nil {
@@ -126,26 +132,11 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 	return object, nil
 }
 
-func (o *objectState) attachChild(child *objectState) error {
-	child.parent, child.depth = o, o.depth+1
-	child.path = strings.TrimPrefix(o.path+"/"+child.record.name, "/")
-	child.definition = o.room.definition.childTypes[child.record.typeName]
-	if child.definition == nil {
-		// The next deploy can list the type again, so the child's events wait as they do after a failed Migrate.
-		_ = o.room.beginChildMigration(child.record.typeName) // The child fails to load in every attempt.
-		t := &o.room.turn
-		cause := fmt.Errorf("its stored type %q is not in ChildTypes", child.record.typeName)
-		t.missingType = &migrationError{migration: *child.newMigration(), cause: cause, isRejected: true}
-		return t.missingType
-	}
-	if err := child.checkBlockedMigration(); err != nil {
-		return err
-	}
+func (o *objectState) attachChild(child *objectState) {
 	if o.children == nil {
 		o.children = map[string]*objectState{}
 	}
 	o.children[child.record.name] = child
-	return nil
 }
 
 func (o *objectState) ensureHandler() error {
@@ -162,7 +153,7 @@ func (o *objectState) ensureHandler() error {
 	})
 }
 
-// callConstructor also ends the construction after a panic, because tryCloseBeforeDelete can continue the turn.
+// callConstructor also ends the construction after a panic, which a handler can recover.
 func (o *objectState) callConstructor(handle Object) (Handler, error) {
 	o.isConstructing = true
 	o.room.turn.constructionDepth++

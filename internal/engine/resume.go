@@ -18,11 +18,6 @@ type previousCloseError struct{ error }
 
 func (e previousCloseError) Unwrap() error { return e.error }
 
-func isPreviousCloseFailure(err error) bool {
-	_, found := errors.AsType[previousCloseError](err)
-	return found
-}
-
 // closePreviousSocket closes the session's socket if it is open, and queues its close event even if that is stored.
 func (r *room) closePreviousSocket(sessionKey string) {
 	session, found := r.readSession(sessionKey)
@@ -64,7 +59,7 @@ func (r *room) runPreviousCloseHandlers() error {
 
 // consumePreviousClose reports whether cause is a failure of the previous socket's OnClose, and that socket is now removed.
 func (r *room) consumePreviousClose(event *app.Event, effects *app.Effects, cause error) bool {
-	if !isPreviousCloseFailure(cause) || isCausedByMigration(cause) {
+	if _, isPreviousClose := errors.AsType[previousCloseError](cause); !isPreviousClose || findBlockedError(cause) != nil {
 		return false
 	}
 	r.reportFailure(cause, effects)

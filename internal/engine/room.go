@@ -38,11 +38,10 @@ type room struct {
 	activeTurn atomic.Uint64
 	// runningTasks holds the IDs of the tasks that this value started and that have no result yet.
 	runningTasks []uint64
-	// closeRetryTimes has, by prefix, when to try again the stored close events of an object that could not be loaded.
-	// It belongs to one build, so it is not stored.
-	closeRetryTimes map[string]int64
-	meter           storageMeter
-	discards        discardTracker
+	// migrationFailures has the latest failure of each object's migration, by prefix. It belongs to one build, so it is not stored.
+	migrationFailures map[string]app.MigrationFailure
+	meter             storageMeter
+	discards          discardTracker
 
 	decodedState
 }

@@ -237,7 +237,7 @@ func (s *socketState) removeRecord(status CloseStatus) {
 		r.detachSession(s.record.sessionKey)
 	}
 	s.clearPresence()
-	closed := &closeRecord{key, s.record, status, r.record.lastID, r.turn.outermostMigration}
+	closed := &closeRecord{key, s.record, status, r.record.lastID}
 	r.turn.pendingCloses = append(r.turn.pendingCloses, closed)
 	if r.turn.migrationDepth > 0 { // Migrate may have a handle, and may not have converted the socket yet.
 		s.bindCloseEvent(&closeEvent{record: closed})

@@ -32,8 +32,7 @@ func (r *room) checkSpace(event *app.Event) error {
 	handlerWrites := slices.DeleteFunc(writes, func(write protocol.Write) bool {
 		return write.Kind == protocol.WritePut && r.turn.migrationPuts[migrationPut{string(write.Key), string(write.Value)}]
 	})
-	hasClient := event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose
-	if !event.AcceptsMigrations || !hasClient || app.NeedsSpace(handlerWrites) {
+	if !event.AcceptsMigrations || !hasWaitingClient(event) || app.NeedsSpace(handlerWrites) {
 		return errStorageFull
 	}
 	r.cache.Delete(app.MigrationMarkerKey)

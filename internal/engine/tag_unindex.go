@@ -6,14 +6,18 @@ import "slices"
 // It bounds the number of range deletions, which cost a store more than deletions of single keys.
 const minIndexRangeLength = 16
 
+// minLargeTurnSize is the size of a turn from which Delete removes index entries as ranges.
+const minLargeTurnSize = MaxTurnSize / 16
+
 // deleteIndexEntries deletes keys, which are entries of tag indexes that also have the entries of other sockets.
-// If one write per key would exceed MaxTurnSize, it reads those indexes and deletes adjacent keys as ranges.
+// If one write per key would make the turn large, it reads those indexes and deletes adjacent keys as ranges, which leaves the turn's
+// size to OnClose. On full storage it keeps the single writes while they fit, because each of them lets OnClose put more.
 func (r *room) deleteIndexEntries(keys []string) {
-	size := r.turn.size - r.turn.exemptSize
+	size := r.turn.size
 	for _, key := range keys {
 		size += effectOverhead + len(key)
 	}
-	if size <= MaxTurnSize {
+	if isStorageFull := r.turn.migrationPuts != nil; size < minLargeTurnSize || isStorageFull && size <= MaxTurnSize {
 		r.deleteKeys(keys)
 		return
 	}

@@ -161,7 +161,7 @@ func (r *room) markTaskFinished(id uint64) {
 // already be that of a retry. The result that timed out, and so discarded that value, is still consumed.
 func (r *room) acceptTaskOutcome(event *app.Event) bool {
 	outcome := event.TaskResult.(taskOutcome)
-	if outcome.room != r && event.Failure == nil && len(event.FailedMigrations) == 0 {
+	if outcome.room != r && event.Failure == nil {
 		return false
 	}
 	r.markTaskFinished(outcome.ID)
@@ -194,7 +194,7 @@ func (r *room) deliverTaskResult(result TaskResult) error {
 // task stays stored, a later check reports it as interrupted.
 func (r *room) consumeTaskResult(event *app.Event, cause error, id uint64) {
 	var task taskRecord
-	if !r.readRecord(getTaskKey(id), &task) || !r.isBlockedByMigration(event, cause, task.objectPrefix) {
+	if !r.readRecord(getTaskKey(id), &task) || !isBlockedByMigration(event, cause) {
 		r.deleteKey(getTaskKey(id))
 		return
 	}

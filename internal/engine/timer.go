@@ -80,7 +80,8 @@ func (r *room) runDueTimer() error {
 			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
 		}
 	case timerClose:
-		r.queueDueClose(r.decodeClose(value))
+		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
+		return r.handleOwnClose()
 	case timerAlarmSweep:
 		r.deleteOrphanedAlarms(due.subject)
 	}
@@ -91,7 +92,7 @@ func (r *room) runDueTimer() error {
 func (r *room) consumeDueTimer(event *app.Event, cause error) {
 	switch due, value := r.takeDueTimer(); due.kind {
 	case timerAlarm:
-		r.retryAlarm(due, r.isBlockedByMigration(event, cause, due.subject))
+		r.retryAlarm(due, isBlockedByMigration(event, cause))
 	case timerTaskCheck:
 		if id, found := r.checkTasks(); found {
 			r.consumeTaskResult(event, cause, id)

@@ -46,24 +46,18 @@ type turn struct {
 	size           int
 	// pendingCloses holds the sockets that were closed and whose OnClose has yet to run.
 	pendingCloses []*closeRecord
-	// closeScope is zero unless a close event is being handled.
-	closeScope closeScope
-	// deletingPrefixes has the objects whose running calls of Delete handle close events.
-	deletingPrefixes []string
-	// blockedCloses and failedMigrations say what failed in the earlier attempts at this event.
-	blockedCloses    blockedCloses
-	failedMigrations []string
-	// rejection, unless nil, is the last rejected migration that a close event within Delete needed. The transaction cannot commit.
-	rejection *migrationError
-	// exemptSize is the part of size that does not count for the running function. For Migrate it is
-	// the size at its start, and for a handler what the elements of migrations and the postponed closes added.
-	exemptSize int
-	// outermostMigration is the migration that caused the running function, or nil.
-	outermostMigration *migration
+	// hasCausedCloses says that the turn has begun to handle a close event other than its own.
+	hasCausedCloses bool
+	// defersCloses says that the turn stores those close events, except where Delete or a resume must handle them.
+	defersCloses bool
+	// pendingMigrations is [app.MigrationPlan.Pending] in the turn of a migration, and otherwise empty.
+	pendingMigrations []string
 	// missingType is the last error for a child of a missing type that the running function got, or nil.
-	missingType *migrationError
-	// migrations has those that the turn has begun, except within another migration.
-	migrations []*migration
+	missingType *blockedError
+	// mustRecordMissingType says that such a child unwinds the turn: see newMissingTypeError.
+	mustRecordMissingType bool
+	// hasHandles says that application code may have used an object, and so may have changed its instance.
+	hasHandles bool
 	// isClosingPreviousSocket says that the close handlers that precede a resuming open are running.
 	isClosingPreviousSocket bool
 	// exemptWriteDepth counts the running calls of writeAsMigration.
@@ -109,7 +103,7 @@ func (t *turn) recordWrite(key string, valueSize int) {
 
 func (t *turn) addEffectSize(dataSize int) { t.size += effectOverhead + dataSize }
 
-func (t *turn) checkSize() error { return checkLimit("turn size", t.size-t.exemptSize, MaxTurnSize) }
+func (t *turn) checkSize() error { return checkLimit("turn size", t.size, MaxTurnSize) }
 
 // joinFailure adds the turn's failure to err, which lacks it if application code panicked or returned an error of its own instead.
 func (t *turn) joinFailure(err error) error {
@@ -141,7 +135,6 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.format = event.Format
 	r.turn.history = event.History
 	r.turn.eventSeq = event.Seq
-	r.turn.failedMigrations = event.FailedMigrations
 	if event.IsStorageFull {
 		r.turn.migrationPuts = map[migrationPut]bool{}
 	}
@@ -150,9 +143,6 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.activeTurn.Store(r.turn.number)
 	err := replaceFaultyError(r.runProtected(body))
 	r.turn.failure = replaceFaultyError(r.turn.failure)
-	if r.turn.applyRejection() {
-		err = r.turn.failure
-	}
 	err = r.turn.joinFailure(err)
 	r.activeTurn.Store(0)
 
@@ -182,7 +172,7 @@ func (r *room) runProtected(body func() error) (err error) {
 	if err := body(); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.turn.failure, r.turn.checkCommitSize()); err != nil {
+	if err := cmp.Or(r.turn.failure, r.turn.checkSize()); err != nil {
 		return err
 	}
 	if r.turn.isSpeculative {
@@ -220,6 +210,9 @@ func replaceFaultyError(err error) (result error) {
 func (r *room) rollbackTurn(cause error) {
 	r.cache.Rollback()
 	r.rollbackMeter()
+	if !r.turn.hasHandles && r.turn.size == 0 && findBlockedError(cause) != nil {
+		return // Nothing has changed, so the migration of one object costs the others no construction.
+	}
 	_, isRefusal := errors.AsType[refusalError](cause)
 	if !isRefusal || r.turn.failure != nil || r.turn.size > r.turn.senderEffectSize {
 		r.discardDecodedState()

@@ -34,7 +34,7 @@ type queuedEvent struct {
 
 // hasBegun reports whether the event has had a turn, or an attempt at one, that its next turn depends on.
 func (event *queuedEvent) hasBegun() bool {
-	return event.isRepeated || event.Failure != nil || len(event.FailedMigrations) > 0
+	return event.isRepeated || event.Failure != nil
 }
 
 // getPriority ranks the wake and the loads of event.

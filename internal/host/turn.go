@@ -108,7 +108,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	}
 	if effects.Repeat {
 		event := &a.queue.events[eventCount]
-		event.Failure = nil // it applies to one turn of a repeated event
+		event.PrepareRepetition(effects)
 		if !event.isRepeated {
 			event.isRepeated = true
 			event.repetitionStartTime = a.lastUsed
@@ -196,7 +196,7 @@ func (h *Host) storeBlob(recipient blobstore.Recipient, payload *protocol.Blob) 
 
 // FailTurn implements [executor.Owner]. The turns before that of queue[index]
 // had no effect yet, so they run again, on a new instance.
-func (r *room) FailTurn(index int, cause error, migratedType string) {
+func (r *room) FailTurn(index int, cause error) {
 	h, a := r.host, r.activity
 	if errors.Is(cause, app.ErrGoexit) {
 		h.logger.Error("a turn ended its goroutine; discarding its instance", "room", r.id, "error", cause)
@@ -204,7 +204,7 @@ func (r *room) FailTurn(index int, cause error, migratedType string) {
 		h.logger.Error("a turn timed out; abandoning its goroutine", "room", r.id, "turn_timeout", h.config.TurnTimeout)
 		h.metrics.turnTimeouts.Inc()
 	}
-	a.queue.events[index].RecordInterruption(cause, migratedType)
+	a.queue.events[index].Failure = cause
 	a.executor = nil
 	r.discardInstance()
 	r.runTurns()

@@ -3,6 +3,7 @@
 package apptest
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -43,8 +44,23 @@ func NewHost(application app.Application, id protocol.RoomID, logger *slog.Logge
 	return host
 }
 
-// RunTurn runs event at h.Now and commits its effects. It panics if a load fails.
+// RunTurn is like [Host.RunSingleTurn], but it also runs the turns of the migrations that event needs.
+// It returns the effects of the last turn, with the writes, outputs, schema and failures of the others.
 func (h *Host) RunTurn(event app.Event) *app.Effects {
+	sum := h.RunSingleTurn(event)
+	for sum.Migrations != nil {
+		event.PrepareRepetition(sum)
+		next := h.RunSingleTurn(event)
+		next.Writes, next.Outputs = append(sum.Writes, next.Writes...), append(sum.Outputs, next.Outputs...)
+		next.RequiredSchema = max(next.RequiredSchema, sum.RequiredSchema)
+		next.Failure, next.FailureCount = cmp.Or(next.Failure, sum.Failure), next.FailureCount+sum.FailureCount
+		sum = next
+	}
+	return sum
+}
+
+// RunSingleTurn runs one turn of event at h.Now and commits its effects. It panics if a load fails.
+func (h *Host) RunSingleTurn(event app.Event) *app.Effects {
 	var effects app.Effects
 	event.Time, event.Instant = h.Now.Add(h.ClockOffset), env.Instant(h.Now.UnixNano())
 	event.Format = h.Format

@@ -5,7 +5,6 @@
 package executor
 
 import (
-	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -34,8 +33,8 @@ type Owner interface {
 	// FinishBatch ends a batch that computed for duration. Some events may not have been consumed.
 	FinishBatch(duration time.Duration)
 	// FailTurn ends a batch whose turn has timed out, or failed with [app.ErrGoexit]. index counts from the first event that was not consumed.
-	// cause and migratedType are for [app.Event.RecordInterruption]. cause is nil if that event must run again without a failure.
-	FailTurn(index int, cause error, migratedType string)
+	// cause is the [app.Event.Failure] of that event's next turn, and nil if it must run again without one.
+	FailTurn(index int, cause error)
 }
 
 // Executor runs one batch. Its methods must be called on the loop.
@@ -62,8 +61,6 @@ type Executor struct {
 	// isClaimed is set by whichever comes first: the batch's first worker, or Withdraw.
 	isClaimed   atomic.Bool
 	isRepeating atomic.Bool // the running turn's event has had another in this batch
-	// migratedType is the child type whose migration the running turn began last, or nil.
-	migratedType atomic.Pointer[string]
 }
 
 // batch is the input and output of an executor.
@@ -226,9 +223,6 @@ func (e *Executor) runBatch() {
 	defer e.currentTurn.Store(0)
 	for e.consumedCount < len(e.events) {
 		event := &e.events[e.consumedCount]
-		if e.migratedType.Load() != nil {
-			e.migratedType.Store(nil)
-		}
 		e.currentTurn.Store(int32(e.consumedCount) + 1)
 		e.lastTurnIndex.Store(int32(e.consumedCount))
 		err := e.runTurn(event)
@@ -241,7 +235,7 @@ func (e *Executor) runBatch() {
 		e.isRepeating.Store(e.effects.Repeat)
 		if !e.effects.Repeat {
 			e.consumedCount++
-		} else if e.turnCount >= e.repeatLimit {
+		} else if e.turnCount >= e.repeatLimit || e.effects.Migrations != nil {
 			return // the event stays at the head of the queue
 		}
 		turnOutputs := e.effects.Outputs[e.measuredOutputs:]
@@ -326,9 +320,9 @@ func (e *Executor) finishComputing() {
 		owner.RequestLoad(e.loadRange)
 	case e.exitError != nil:
 		e.deliverEffects()
-		cause, migratedType := e.exitError, e.getMigratedType()
+		cause := e.exitError
 		e.pool.returnExecutor(e)
-		owner.FailTurn(0, cause, migratedType)
+		owner.FailTurn(0, cause)
 	default:
 		e.deliverEffects()
 		duration := e.duration
@@ -340,8 +334,6 @@ func (e *Executor) finishComputing() {
 		owner.FinishBatch(duration)
 	}
 }
-
-func (e *Executor) getMigratedType() string { return *cmp.Or(e.migratedType.Load(), new("")) }
 
 func (e *Executor) deliverEffects() {
 	if e.hasEffects {

@@ -33,13 +33,12 @@ type fixture struct {
 	cpuSample                    app.CPUSample
 	isBlocked                    bool
 	failures                     []error
-	onChildMigration             func(string)
 	onConstruction               func(bool)
-	migratedTypes                []string
+	plan                         *app.MigrationPlan // of each repeated turn
 }
 
 func (f *fixture) NewRoom(config app.RoomConfig) app.Room {
-	f.load, f.onChildMigration = config.Load, config.OnChildMigration
+	f.load = config.Load
 	f.onConstruction = config.OnConstruction
 	return f
 }
@@ -48,6 +47,9 @@ func (f *fixture) RunTurn(_ *app.Event, effects *app.Effects) error {
 	err := f.runTurn()
 	effects.Outputs = append(effects.Outputs, f.outputs...)
 	effects.Repeat, f.repeatCount = f.repeatCount > 0, max(f.repeatCount-1, 0)
+	if effects.Repeat {
+		effects.Migrations = f.plan
+	}
 	return err
 }
 
@@ -58,9 +60,7 @@ func (*fixture) RequestLoad(protocol.KeyRange)                 {}
 func (f *fixture) SampleCPU() app.CPUSample         { return f.cpuSample }
 func (f *fixture) IsTurnBlocked(time.Duration) bool { return f.isBlocked }
 
-func (f *fixture) FailTurn(_ int, cause error, migratedType string) {
-	f.failures, f.migratedTypes = append(f.failures, cause), append(f.migratedTypes, migratedType)
-}
+func (f *fixture) FailTurn(_ int, cause error) { f.failures = append(f.failures, cause) }
 
 func newFixture(t *testing.T) *fixture { return newFixtureWithTimeout(t, 0) }
 
@@ -163,22 +163,20 @@ func TestTimeoutOfARepeatedEventFailsOnlyItsOwnTurn(t *testing.T) {
 	require.ErrorContains(t, f.failures[1], "turn timeout")
 }
 
-func TestTimeoutNamesOnlyAMigrationOfItsOwnTurn(t *testing.T) {
-	for migratingTurn, expectedType := range []string{"", "child"} {
-		f := newFixture(t)
-		turnIndex := 0
-		f.runTurn = func() error {
-			if turnIndex == migratingTurn {
-				f.onChildMigration("child")
-			}
-			if turnIndex++; turnIndex == 2 {
-				f.pool.CheckTimeouts(time.Second)
-			}
-			return nil
-		}
-		f.runBatch(2)
-		require.Equal(t, []string{expectedType}, f.migratedTypes)
-	}
+// A timeout discards the effects of its batch, so the owner must have the plan before the migration begins.
+func TestBatchEndsBeforeTheTurnOfAMigration(t *testing.T) {
+	f := newFixture(t)
+	turnCount := 0
+	f.runTurn = func() error { turnCount++; return nil }
+	f.repeatCount, f.plan = 3, &app.MigrationPlan{Pending: []string{"child"}}
+	f.runBatch(2)
+	require.Equal(t, 1, turnCount)
+	require.Zero(t, f.consumedCount)
+
+	f.runTurn = func() error { f.pool.CheckTimeouts(time.Second); return nil }
+	f.runBatch(2)
+	require.Len(t, f.failures, 1)
+	require.ErrorContains(t, f.failures[0], "turn timeout")
 }
 
 func TestTurnTimeoutSpansLoadsButOmitsTheirWaits(t *testing.T) {
@@ -212,7 +210,6 @@ func TestGoexitFailsOnlyItsTurn(t *testing.T) {
 	turnCount := 0
 	f.runTurn = func() error {
 		if turnCount++; turnCount == 2 {
-			f.onChildMigration("child")
 			runtime.LockOSThread()
 			runtime.Goexit()
 		}
@@ -223,7 +220,6 @@ func TestGoexitFailsOnlyItsTurn(t *testing.T) {
 	require.Len(t, f.failures, 1)
 	require.ErrorContains(t, f.failures[0], "runtime.Goexit")
 	require.ErrorContains(t, f.failures[0], t.Name())
-	require.Equal(t, []string{"child"}, f.migratedTypes)
 	require.False(t, f.isIsolated)
 
 	f.runBatch(2)

@@ -37,7 +37,6 @@ type Instance struct {
 func NewInstance(application app.Application, config app.RoomConfig) *Instance {
 	instance := &Instance{RoomID: config.ID}
 	config.Load = func(keys protocol.KeyRange) (protocol.Page, error) { return instance.executor.loadPage(keys) }
-	config.OnChildMigration = func(typeName string) { instance.executor.migratedType.Store(&typeName) }
 	config.OnConstruction = func(isRunning bool) { instance.executor.setConstructing(isRunning) }
 	instance.Room = application.NewRoom(config)
 	return instance

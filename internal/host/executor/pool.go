@@ -150,7 +150,7 @@ func (p *Pool) abandonTurn(e *Executor, index int) {
 		if e.isRepeating.Load() {
 			cause = nil // It would fail the event's first turn. The room is now isolated, so each turn gets its own batch.
 		}
-		owner.FailTurn(index-e.collectedCount, cause, e.getMigratedType())
+		owner.FailTurn(index-e.collectedCount, cause)
 	}
 }
 

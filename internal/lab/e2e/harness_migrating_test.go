@@ -26,6 +26,7 @@ import (
 const (
 	migratingBinaryPrefix = "roomd-migrating-"
 	computeLogMessage     = "computing in a turn"
+	slowMigrationDuration = 250 * time.Millisecond
 )
 
 // migratedValue is above what a full disk accepts without a delete.
@@ -36,6 +37,10 @@ var childMigrations = map[string]func(roomd.Object, uint32) error{
 	"correct": putMigratedValue,
 	"failing": func(roomd.Object, uint32) error { return errors.New("the migration failed") },
 	"hanging": func(roomd.Object, uint32) error { select {} },
+	"slow": func(object roomd.Object, fromSchema uint32) error {
+		time.Sleep(slowMigrationDuration)
+		return putMigratedValue(object, fromSchema)
+	},
 }
 
 func putMigratedValue(object roomd.Object, _ uint32) error {
@@ -62,6 +67,14 @@ func runMigratingMainIfNamed() {
 type migratingHandler struct{ treeHandler }
 
 func (migratingHandler) OnChildOpen(roomd.Object, string, *roomd.Request) error { return nil }
+
+// OnRequest calls DiscardChild if the query has the parameter "discard".
+func (h migratingHandler) OnRequest(object roomd.Object, request *roomd.Request) (roomd.Response, error) {
+	if name := request.Query.Get("discard"); name != "" {
+		return roomd.Response{}, object.DiscardChild(name)
+	}
+	return h.treeHandler.OnRequest(object, request)
+}
 
 func (migratingHandler) OnClose(object roomd.Object, _ roomd.Socket, status roomd.CloseStatus) error {
 	return putLogEntry(object, "close", status.Code)

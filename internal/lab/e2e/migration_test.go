@@ -53,7 +53,7 @@ func TestTimeoutInAChildMigrationKeepsTheCloseAndTheAlarmOfItsParent(t *testing.
 	client := dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "tree/room", nil)
 	client.requireEchoOf("alarm")
 	require.NoError(t, client.Close(websocket.StatusNormalClosure, ""))
-	cluster.waitForHostLogs("turn failed and was rolled back", 2)
+	cluster.waitForHostLogs("turn failed and was rolled back", 1)
 	cluster.deployBuild("correct")
 
 	expected := map[string]string{"key": "value", "migrated": migratedValue, "close": "1000", "retry_count": "0"}
@@ -66,7 +66,7 @@ func TestTimeoutInAChildMigrationKeepsTheCloseAndTheAlarmOfItsParent(t *testing.
 	})
 }
 
-func TestDeleteSucceedsWhileAChildCannotBeMigrated(t *testing.T) {
+func TestOnlyDiscardChildRemovesTheSocketsOfAChildThatCannotBeMigrated(t *testing.T) {
 	t.Parallel()
 	for _, build := range []string{"failing", "hanging"} {
 		t.Run(build, func(t *testing.T) {
@@ -82,11 +82,34 @@ func TestDeleteSucceedsWhileAChildCannotBeMigrated(t *testing.T) {
 
 			require.NoError(t, leaving.Close(websocket.StatusNormalClosure, ""))
 			cluster.waitForHostLogs("turn failed and was rolled back", 1)
-			cluster.sendTreeRequest(http.MethodDelete, "room", "")
+			_, err := cluster.tryTreeRequest(http.MethodDelete, "room", "")
+			require.ErrorContains(t, err, "status 500")
+			cluster.sendTreeRequest(http.MethodDelete, "room?discard=child", "")
 			staying.requireClose(websocket.StatusNormalClosure, "object deleted")
-			require.Zero(t, cluster.getTree("room"))
+			require.Empty(t, cluster.getTree("room").Children)
 		})
 	}
+}
+
+func TestRequestSucceedsIfItsMigrationsExceedTheTurnTimeoutOnlyTogether(t *testing.T) {
+	t.Parallel()
+	const childCount = 8
+	cluster := startMigratingCluster(t, childCount*slowMigrationDuration/2)
+	for _, room := range []string{"shared", "isolated"} {
+		for index := range childCount {
+			cluster.sendTreeRequest(http.MethodPut, fmt.Sprint(room, "/", index, "?key=key"), "value")
+		}
+	}
+	cluster.runAdmin("isolate", "tree/isolated").requireSuccess()
+	cluster.deployBuild("slow")
+	for _, room := range []string{"shared", "isolated"} {
+		children := cluster.getTree(room).Children
+		require.Len(t, children, childCount)
+		for _, child := range children {
+			require.Equal(t, map[string]string{"key": "value", "migrated": migratedValue}, child.Values)
+		}
+	}
+	require.Zero(t, cluster.countHostLogs("a turn timed out"))
 }
 
 func TestRoomsOfAnOlderSchemaCanBeReadAndDeletedOnLowDisks(t *testing.T) {

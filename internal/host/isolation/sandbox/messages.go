@@ -21,7 +21,7 @@ type TurnRequest struct {
 	EvictsIdle bool
 }
 
-// ResumeRequest answers [TurnReply.LoadRange] with a page, or [TurnReply.MigratedType] without one.
+// ResumeRequest answers [TurnReply.LoadRange] with a page.
 type ResumeRequest struct {
 	Instance uint64
 	Page     protocol.Page
@@ -38,10 +38,9 @@ type BlobRequest struct {
 	Size     int
 }
 
-// TurnReply has the range that the turn waits for, the child type that it is about to migrate, or the turn's [app.Effects].
+// TurnReply has the range that the turn waits for, or the turn's [app.Effects].
 type TurnReply struct {
-	LoadRange    *protocol.KeyRange
-	MigratedType string
+	LoadRange *protocol.KeyRange
 	// HasExited says that the turn called [runtime.Goexit].
 	HasExited bool
 	// MemorySize is that of the instance after the turn.
@@ -60,4 +59,5 @@ type TurnReply struct {
 	Failure        string
 	FailureCount   int
 	Repeat         bool
+	Migrations     *app.MigrationPlan
 }

@@ -1,11 +1,12 @@
 package sandbox_test
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +21,8 @@ import (
 // newParentType returns a type whose sockets load a child when they open and close. The child's migration ends the process.
 func newParentType(schema uint32) *roomd.Type {
 	construct := func(roomd.Object) (roomd.Handler, error) { return parentHandler{}, nil }
-	return &roomd.Type{Name: "parent", Schema: schema, New: construct, ChildTypes: []*roomd.Type{{
+	tasks := map[string]roomd.TaskFunc{"task": func(context.Context, roomd.Task) ([]byte, error) { return []byte("output"), nil }}
+	return &roomd.Type{Name: "parent", Schema: schema, New: construct, Tasks: tasks, ChildTypes: []*roomd.Type{{
 		Name: "child", New: construct,
 		Migrate: func(roomd.Object, uint32) error {
 			os.Exit(3)
@@ -43,6 +45,19 @@ func (parentHandler) OnClose(room roomd.Object, _ roomd.Socket, _ roomd.CloseSta
 	return err
 }
 
+func (parentHandler) OnFrame(room roomd.Object, _ roomd.Socket, frame roomd.Frame) (err error) {
+	if string(frame.Data) == "task" {
+		_, err = room.StartTask("task", nil)
+	}
+	return err
+}
+
+// OnTaskResult broadcasts the result after it has loaded the children of OnRequest.
+func (h parentHandler) OnTaskResult(room roomd.Object, result roomd.TaskResult) error {
+	_, err := h.OnRequest(room, &roomd.Request{})
+	return errors.Join(err, result.Err, room.Broadcast(roomd.Text(string(result.Output))))
+}
+
 const healthyChildCount = 5
 
 // OnRequest loads healthyChildCount children. If the body names a directory, it then adds a file to that and ends the process.
@@ -59,29 +74,17 @@ func (parentHandler) OnRequest(room roomd.Object, request *roomd.Request) (roomd
 	return roomd.Response{}, nil
 }
 
-// observedApplication counts the calls of [app.RoomConfig.OnChildMigration].
-type observedApplication struct {
-	app.Application
-	migrationCount atomic.Int32
-}
-
-func (a *observedApplication) NewRoom(config app.RoomConfig) app.Room {
-	config.OnChildMigration = func(string) { a.migrationCount.Add(1) }
-	return a.Application.NewRoom(config)
-}
-
 func TestCrashInAChildMigrationKeepsTheCloseEventOfItsParent(t *testing.T) {
 	host := apptest.NewHost(must(roomd.NewApplication(newParentType(0))), "parent/room", discardLogger)
 	host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventOpen, Socket: 1, Request: &protocol.Request{}}})
-	observed := &observedApplication{Application: newFixture(t, 1, "parent/room")}
-	host.Application = observed
+	host.Application = newFixture(t, 1, "parent/room")
 	host.CrashRoom()
 	defer host.Room.Close()
 	require.EqualValues(t, 1, host.RunTurn(newFrameEvent(1, "")).RequiredSchema, "the root is migrated")
 
-	host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventClose, Socket: 1, Code: 1000}})
+	effects := host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventClose, Socket: 1, Code: 1000}})
 	require.Equal(t, host.Now.Add(time.Minute).UnixMilli(), host.AlarmTime)
-	require.EqualValues(t, 2, observed.migrationCount.Load(), "the host learns of the migration in both attempts")
+	require.Contains(t, effects.Failure, `migrate object "child": the room's process ended`)
 }
 
 func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
@@ -96,12 +99,22 @@ func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
 
 	crashDirectory := t.TempDir()
 	event.Input.Payload = []byte(crashDirectory)
-	effects := app.Effects{Repeat: true}
-	for effects.Repeat {
-		effects = app.Effects{}
-		require.NoError(t, host.Room.RunTurn(&event, &effects))
-		host.Store.ApplyWrites(effects.Writes)
-	}
-	require.EqualValues(t, 500, effects.Outputs[0].Status)
-	require.Len(t, must(os.ReadDir(crashDirectory)), 2, "the attempt that counts the migration as failed does not crash")
+	require.EqualValues(t, 500, host.RunTurn(event).Outputs[0].Status)
+	require.Len(t, must(os.ReadDir(crashDirectory)), 2, "an event ends two processes before it fails")
+}
+
+func TestTaskResultSurvivesTheMigrationsOfItsHandler(t *testing.T) {
+	host := apptest.NewHost(must(roomd.NewApplication(newParentType(0))), "parent/room", discardLogger)
+	host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventRequest, Socket: 2, Request: &protocol.Request{}}})
+	host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventOpen, Socket: 1, Request: &protocol.Request{}}})
+	host.Application = newFixture(t, 1, "parent/room")
+	host.CrashRoom()
+	defer host.Room.Close()
+	task := host.RunTurn(newFrameEvent(1, "task")).Tasks[0]
+
+	effects := host.RunTurn(app.Event{Kind: app.EventTaskResult, TaskResult: task(t.Context())})
+	require.Empty(t, effects.Failure)
+	require.EqualValues(t, 1, effects.RequiredSchema, "the children are migrated")
+	require.Len(t, effects.Outputs, 1)
+	require.Equal(t, "output", string(effects.Outputs[0].Payload))
 }

@@ -23,8 +23,6 @@ type remoteInstance struct {
 	blobs         blobDecoder
 	// memorySize is the [app.Room.MemorySize] after the latest turn. The host's cache limit applies to it.
 	memorySize int
-	// migratedType is the child type whose migration the latest turn began last, or empty.
-	migratedType string
 	// isComputing says that the process runs a turn of this instance, and does not wait for a page.
 	isComputing atomic.Bool
 	// isReceivingBlobs says that the turn has ended in the process, and that the host copies its large sends.
@@ -53,12 +51,12 @@ func (i *remoteInstance) openInstance(config app.RoomConfig) error {
 // runTurn returns errProcessEnded, errClosed or an error of config.Load, and then leaves effects unchanged.
 func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config *app.RoomConfig) error {
 	request := TurnRequest{Instance: i.id, Event: *event, EvictsIdle: i.needsEviction}
-	if result, ok := event.TaskResult.(remoteResult); ok {
+	result, hasResult := event.TaskResult.(remoteResult)
+	if hasResult {
 		request.Event.TaskResult = result.taskID
 		i.taskCount--
 	}
 	i.needsEviction = false
-	i.migratedType = ""
 	i.pool.recordUse(i, useTurn)
 	defer func() {
 		if i.taskCount > 0 {
@@ -69,14 +67,9 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 	}()
 
 	reply, err := i.callTurnMethod("RunTurn", &request)
-	for err == nil && (reply.LoadRange != nil || reply.MigratedType != "") {
+	for err == nil && reply.LoadRange != nil {
 		var page protocol.Page
-		if reply.LoadRange != nil {
-			page, err = config.Load(*reply.LoadRange)
-		} else if i.migratedType = reply.MigratedType; config.OnChildMigration != nil {
-			config.OnChildMigration(i.migratedType)
-		}
-		if err == nil {
+		if page, err = config.Load(*reply.LoadRange); err == nil {
 			reply, err = i.callTurnMethod("ResumeTurn", &ResumeRequest{Instance: i.id, Page: page})
 		}
 	}
@@ -87,6 +80,9 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 		err = i.receiveBlobs(&reply)
 	}
 	if err == nil {
+		if hasResult && reply.Repeat {
+			i.taskCount++ // The process keeps the result for the event's next turn.
+		}
 		i.memorySize = reply.MemorySize
 		i.appendEffects(effects, &reply)
 		i.pool.finishTurn(i.process)
@@ -121,7 +117,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.QueryCount += reply.QueryCount
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)
-	effects.Repeat = reply.Repeat
+	effects.Repeat, effects.Migrations = reply.Repeat, reply.Migrations
 	if reply.Failure != "" {
 		effects.Failure = reply.Failure
 		effects.FailureCount += reply.FailureCount

@@ -99,7 +99,6 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 	for event.Failure == nil && !r.isLostResult(event) {
 		isNew := r.remote == nil
 		if isNew {
-			r.needsOwnProcess = r.needsOwnProcess || len(event.FailedMigrations) > 0
 			// Only a process of its own can fail the event. But that can make all other suspects wait, and one crash
 			// of the shared process interrupts many healthy turns.
 			mayReplaceShared := sharedCrashCount >= 2 || sharedCrashCount == 1 && (*r.isolation)[r.config.ID]
@@ -129,7 +128,7 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 				sharedCrashCount++
 			}
 		case isNew && isRetry:
-			event.RecordInterruption(errors.New("the room's process ended: "+crash.Cause), remote.migratedType)
+			event.Failure = errors.New("the room's process ended: " + crash.Cause)
 		default:
 			r.needsOwnProcess = true
 		}

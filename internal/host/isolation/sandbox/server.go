@@ -79,7 +79,7 @@ type servedInstance struct {
 	app.Room
 	context context.Context
 	cancel  context.CancelFunc
-	// The goroutine of a turn sends one reply per request, and receives a page after each LoadRange or MigratedType.
+	// The goroutine of a turn sends one reply per request, and receives a page after each LoadRange.
 	replies chan TurnReply
 	pages   chan protocol.Page
 	blobs   blobEncoder
@@ -101,7 +101,7 @@ func (s *server) Open(request *OpenRequest, _ *struct{}) error {
 	instance := &servedInstance{replies: make(chan TurnReply, 1), pages: make(chan protocol.Page, 1)}
 	instance.context, instance.cancel = context.WithCancel(context.Background())
 	instance.Room = s.application.NewRoom(app.RoomConfig{
-		ID: request.Room, Epoch: request.Epoch, Load: instance.loadPage, OnChildMigration: instance.reportMigration, Logger: s.logger,
+		ID: request.Room, Epoch: request.Epoch, Load: instance.loadPage, Logger: s.logger,
 		StartGoroutine: instance.startDiscard,
 	})
 	s.instances.Store(request.Instance, instance)
@@ -164,16 +164,21 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 	if request.EvictsIdle {
 		i.EvictIdle()
 	}
-	if event := &request.Event; event.Kind == app.EventTaskResult {
-		event.TaskResult, _ = i.results.LoadAndDelete(event.TaskResult)
+	event := request.Event
+	if event.Kind == app.EventTaskResult {
+		event.TaskResult, _ = i.results.Load(request.Event.TaskResult)
 	}
 	var effects app.Effects
-	_ = i.RunTurn(&request.Event, &effects) // a load fails only after Close
+	_ = i.RunTurn(&event, &effects) // a load fails only after Close
+	if event.Kind == app.EventTaskResult && !effects.Repeat {
+		i.results.Delete(request.Event.TaskResult)
+	}
 	reply = TurnReply{
 		Writes: effects.Writes, LazyWriteCount: effects.LazyWriteCount, QueryCount: effects.QueryCount,
 		Outputs: effects.Outputs, Blobs: i.blobs.extractParts(effects.Outputs),
 		Presence: effects.Presence, AlarmTime: effects.AlarmTime, AlarmChanged: effects.AlarmChanged, Repeat: effects.Repeat,
 		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema, MemorySize: i.MemorySize(),
+		Migrations: effects.Migrations,
 	}
 	for _, task := range effects.Tasks {
 		i.lastTaskID++
@@ -190,19 +195,10 @@ func (i *servedInstance) startDiscard(work func()) {
 	}()
 }
 
+// loadPage sends a reply with keys, and waits for ResumeTurn.
 func (i *servedInstance) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
-	return i.suspendTurn(TurnReply{LoadRange: &keys})
-}
-
-// reportMigration waits until the host knows of the migration, which may end this process.
-func (i *servedInstance) reportMigration(typeName string) {
-	_, _ = i.suspendTurn(TurnReply{MigratedType: typeName}) // after Close, the host ignores the turn
-}
-
-// suspendTurn sends reply, and waits for ResumeTurn.
-func (i *servedInstance) suspendTurn(reply TurnReply) (protocol.Page, error) {
 	select {
-	case i.replies <- reply:
+	case i.replies <- TurnReply{LoadRange: &keys}:
 	case <-i.context.Done():
 	}
 	select {
