@@ -17,6 +17,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Running turns on all cores](turn-scheduler.md)
 - [Splitting the host's room](room-parts.md)
 - [Failed migrations](failed-migrations.md)
+- [A turn for each migration](migration-turns.md)
 - [Counting mechanisms and time constants](mechanism-count.md)
 
 ## Moves and deploys

@@ -1,5 +1,8 @@
 # Failed migrations
 
+Up to 0.5.0, a migration ran inside the turn that needed it. This entry describes that design. [A turn for each migration](migration-turns.md) replaced its
+attribution of failures, its bisection and its discarded closes. What a failure may cost, and how events wait, still holds.
+
 **Problem.** A `Migrate` that fails is a bug that the next deploy can correct, but it did lasting harm. On a local cluster, a room with a socket and
 an alarm was deployed with a failing `Migrate`, and its client left.
 

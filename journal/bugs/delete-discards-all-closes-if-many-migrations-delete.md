@@ -25,3 +25,5 @@ share one turn timeout. `TestCodeAfterDeleteRunsOnceIfCloseHandlersNeedAFailedMi
 `TestDeleteIgnoresFailuresThatAnInterruptedCloseHandlerCauses` covers the later failures.
 The oracle of `TestMigrationInvariants` did not count a rejection as a need for the failed migration, and so failed at seed 4,349 with or without this fix.
 It now counts the rejection of an object whose own migration failed in that turn, and no other.
+
+**Superseded.** [`Delete` no longer discards any call](../migration-turns.md), so this mechanism is gone. The scenarios of its tests are in `internal/apitest/migration_delete_test.go`, which now requires every call.

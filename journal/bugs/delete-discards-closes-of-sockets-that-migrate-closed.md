@@ -12,3 +12,5 @@ rejected migration, so each attempt revealed one socket, until `Delete` gave up 
 **Fix.** The wrapper keeps that mark if `Migrate` has already returned.
 
 **Test.** `TestDeleteRunsUnrelatedCloseHandlersOfSocketsThatMigrateClosed`.
+
+**Superseded.** [`Delete` no longer discards any call](../migration-turns.md), so this mechanism is gone. The scenarios of its tests are in `internal/apitest/migration_delete_test.go`, which now requires every call.

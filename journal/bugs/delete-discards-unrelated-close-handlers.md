@@ -15,8 +15,7 @@
 
 **Cost.** Up to 21 attempts, where 9 sufficed.
 
-**Still open.** A call that itself needs the failed migration is discarded. It cannot run in this turn, and its object is gone afterwards, so either it or `Delete` must give way. After a timeout, every pending migration of the last child type counts as failed, [even if they were slow only together](migrations-time-out-only-together.md). So does every one of their types after eight have failed.
-Only running each `Migrate` can tell the healthy ones, and [that exceeded the turn timeout](delete-repeats-failing-migration.md). It would have to span turns.
+**The rest of the bug.** That fix still discarded a call that itself needed the failed migration, and after a timeout or eight failures those of healthy children too.
+Either the call or `Delete` had to give way. Now [`Delete` does](../migration-turns.md): it fails without effect, and `DiscardChild` removes such a child explicitly. The scopes are gone.
 
-**Tests.** `TestDeleteRunsCloseHandlersThatNeedNoFailedMigration`. `TestDeleteRunsACloseHandlerThatNeedsAFailedMigration` and `TestDeleteRunsTheCloseHandlerOfAHealthyChildAfterEightFailedMigrations` are expected failures.
-The oracle of `TestMigrationInvariants` had excused the same guess. It now excuses a close only if that close needed the migration, and fails without this fix at seeds 205, 354 and 1,095.
+**Tests.** `TestDeleteDiscardsNoCloseHandlerThatNeedsAFailedMigration`. The oracle of `TestMigrationInvariants` excuses no close that `Delete` discards.

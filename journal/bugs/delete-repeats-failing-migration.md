@@ -18,3 +18,5 @@ and the next discards those events. After eight failed migrations, all pending o
 After eight failures, a call is discarded if it needs an unmigrated child of those types, even one that could be migrated.
 
 **Tests.** `TestDeleteRepeatsNoFailedMigrationForManyCloseHandlers`, `TestDeleteSucceedsIfAlwaysTheFirstCloseHandlerNeedsAFailedMigration`, and `TestDeleteMakesABoundedNumberOfAttemptsForManyChildren`, which again allows eight calls of `Migrate`.
+
+**Superseded.** [`Delete` no longer discards any call](../migration-turns.md), so this mechanism is gone. The scenarios of its tests are in `internal/apitest/migration_delete_test.go`, which now requires every call.

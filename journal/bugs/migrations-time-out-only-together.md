@@ -9,7 +9,7 @@ A request that loads 20 children of 0.4 s each gets 500 every time.
 **Cause.** A host knows only that the turn has begun a migration, so the next attempt counts that type as failed. The broken rule: a function
 has failed only if it exceeds a limit by itself, as is already true of the turn size.
 
-**Still open.** Two forms of a fix were built and reverted. A turn also reported that a child's `Migrate` had returned. If it then timed out or ended its process, the event's
+**Failed attempts.** Two forms of a fix were built and reverted. A turn also reported that a child's `Migrate` had returned. If it then timed out or ended its process, the event's
 migrations committed one by one ahead of it, on the path that an excess of size takes. Independent testers, models, found these faults on real processes:
 
 | Form | Fault |
@@ -24,15 +24,8 @@ The last fault breaks another rule: the work that one failed event causes is bou
 A third form was reasoned, not built: separate the migrations only if the time spent in `Migrate` explains the timeout, and limit the restarts. Each restart repeats the handler's earlier work,
 so the limit must cover time as well as their number. An event above that limit still has this bug, and so does a handler that hangs after a fast migration.
 
-**Cost of the revert.** The cases under "How it showed" fail again. A close, an alarm or a task result outside `Delete` is kept, and tried each minute until other turns have migrated its children.
+**Fix.** [Each migration has a turn of its own](../migration-turns.md), and so its own timeout. The restarts that ended the second form are linear in the room's objects,
+because each also migrates other objects in proportion to the work that it wasted.
 
-**Tests.** `TestHandlerThatHangsAfterMigrationsIsNotRestartedForEachChild` fails with the second form, in which its handler starts 52 times for 50 children.
-`TestCrashAfterMigrationsIsNotRepeatedForEachChild` limits the crashes. These are expected failures:
-
-- `TestDeleteRunsCloseHandlersIfItsMigrationsTimeOutOnlyTogether`
-- `TestDeleteRunsTheCloseHandlerOfAHealthyChildAfterATimeoutOfItsType`
-- `TestAlarmTimesOutOnceIfItsSeparateMigrationsCloseSockets`
-- `TestRequestSucceedsIfItsMigrationsTimeOutOnlyTogether`
-- `TestEventsRunIfTheirHandlerTimesOutOnlyTogetherWithAMigration`
-- `TestHandlerThatHangsAfterAChildsMigrationIsNotRetriedWithoutLimit`
-- `TestHangingHandlerIsNotRetriedWithoutLimitIfTheRootIsUnmigrated`
+**Tests.** `internal/apitest/migration_timeout_test.go`, `TestRestartsOfAHandlerAreLinearInItsStaleChildren`, `TestCrashAfterMigrationsIsNotRepeatedForEachChild`, and on real processes
+`TestRequestSucceedsIfItsMigrationsExceedTheTurnTimeoutOnlyTogether`.
