@@ -34,7 +34,7 @@ func TestApplicationListsItsTypesAndAutoResponsesInOrder(t *testing.T) {
 	first, second, longest := newRecorder().newType(), newRecorder().newType(), strings.Repeat("x", roomd.MaxAutoResponseSize)
 	second.Name, second.Schema, second.AutoResponses = "other", 3, map[string]string{longest: longest, "ping": "pong"}
 	application := must(roomd.NewApplication(first, second))
-	defaults := (&protocol.TypeSettings{ChildTypes: []string{"leaf", "node"}, ListsChildTypes: true}).Encode()
+	defaults := (&protocol.TypeSettings{ChildTypes: []string{"leaf", "node"}}).Encode()
 	require.Equal(t, []protocol.RoomType{{Name: "root", Settings: defaults}, {Name: "other", Schema: 3, Settings: defaults}}, application.RoomTypes())
 	require.Equal(t, []protocol.AutoResponse{{Request: "ping", Response: "pong"}, {Request: longest, Response: longest}},
 		application.AutoResponses("other"))

@@ -186,11 +186,11 @@ func checkSchema(build string, offered protocol.RoomType, regularHosts []*peer) 
 	return nil
 }
 
-// findAddedChildType returns a child type that offered has and regular is known to lack, or "".
+// findAddedChildType returns a child type that offered has and regular lacks, or "".
 func findAddedChildType(offered, regular protocol.RoomType) string {
 	regularSettings := regular.Settings.Decode()
 	for _, name := range offered.Settings.Decode().ChildTypes {
-		if regularSettings.ListsChildTypes && !slices.Contains(regularSettings.ChildTypes, name) {
+		if !slices.Contains(regularSettings.ChildTypes, name) {
 			return name
 		}
 	}

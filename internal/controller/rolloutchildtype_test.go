@@ -20,8 +20,4 @@ func TestStartRefusesABuildThatAddsAChildType(t *testing.T) {
 	comment := &roomd.Type{Name: "comment", New: construct}
 	require.ErrorContains(t, controller.StartRolloutOfRoomTypes(t, listRoomTypes(), listRoomTypes(comment)), `"comment"`)
 	require.NoError(t, controller.StartRolloutOfRoomTypes(t, listRoomTypes(comment), listRoomTypes(comment)))
-
-	// A host of an earlier release announces no child types, although it may have them.
-	earlierTypes := []protocol.RoomType{{Name: "board", Schema: 1, Settings: "\x00\x00\x00\x00\x00"}}
-	require.NoError(t, controller.StartRolloutOfRoomTypes(t, earlierTypes, listRoomTypes(comment)))
 }

@@ -73,7 +73,6 @@ func (c *clusterState) checkStop(id protocol.NodeID) (admin.StopCheck, error) {
 }
 
 // isWritableVoter consults the running process of store id, because the leader's report may describe an earlier one.
-// Stores of earlier releases never report that they are unready, so their space and their replica are checked too.
 func (c *clusterState) isWritableVoter(id protocol.NodeID, shard protocol.ShardID) bool {
 	p := c.directory.findStore(id)
 	if p == nil || !p.isAlive() || p.isUnready || p.store.IsDiskFull {

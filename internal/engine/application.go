@@ -92,7 +92,7 @@ func newRootType(definition *Type) (*rootType, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings.ChildTypes, settings.ListsChildTypes = slices.Sorted(maps.Keys(childTypes)), true
+	settings.ChildTypes = slices.Sorted(maps.Keys(childTypes))
 	hasDeparture := func(t *Type) bool { return t.Departure != nil }
 	root := &rootType{
 		Type:           definition,

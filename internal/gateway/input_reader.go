@@ -253,7 +253,6 @@ func (s *socket) tryAutoResponse(payload []byte) bool {
 
 func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
 	event.Kind, event.Socket = protocol.EventFrame, s.id
-	s.hasUnconfirmedUpload = s.hasUnconfirmedUpload || s.stream.worker.mayBeUnstoredUpload(&event)
 	retained := retainedEvent{Event: event, socket: s, acceptance: accepted, isFirstFrame: s.inputBytes == 0, followsHandoff: s.hasEndedTransit}
 	if retained.isFirstFrame && accepted.isDeferred {
 		retained.oldestTime = cmp.Or(accepted.time, s.lastActive)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -127,4 +128,16 @@ func TestMessagesThatWaitForTheLargeBudgetDoNotBlockOtherRooms(t *testing.T) {
 	}
 	assert.Equal(t, mediumSize, medium.getLastPayloadSize())
 	assert.False(t, slow.isClosed())
+}
+
+func TestStoredYjsUploadGetsTheEchoBelowFormat5(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.controller.ApplyDelta(protocol.ViewDelta{Format: protocol.FormatRollouts})
+	author := c.openSocket("large/a")
+	author.Send(appendSizedString([]byte("\x00\x02"), strings.Repeat("x", 1400<<10)), true)
+	// The scripted host commits the frame without deferring it, as a host of this release does only if the update is stored.
+	c.waitUntil(func() bool { return c.host.getLastAttachment().committedCount == 2 })
+	author.Close(protocol.CloseNormal, "")
+	c.waitUntil(author.isClosed)
+	require.Equal(t, protocol.CloseNormal, author.code, author.reason)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -35,22 +34,6 @@ func TestSocketSurvivesTheLossOfALargeReplyThatPrecedesAnEdit(t *testing.T) {
 		require.False(t, q.client.isClosed(), q.client.reason)
 	}
 	require.Subset(t, q.client.messages, []string{"mnew large", "msaved"})
-}
-
-// journal/bugs/yjs-upgrade-drops-interrupted-upload.md
-func TestStoredYjsUploadGetsTheEchoBelowFormat5(t *testing.T) {
-	if knownissue.ExpectFailure(t, closeUploadUnconfirmed.reason) {
-		return
-	}
-	c := startCluster(t, Config{})
-	c.controller.ApplyDelta(protocol.ViewDelta{Format: protocol.FormatRollouts})
-	author := c.openSocket("large/a")
-	author.Send(appendSizedString([]byte("\x00\x02"), strings.Repeat("x", 1400<<10)), true)
-	// The scripted host commits the frame without deferring it, as a host of this release does only if the update is stored.
-	c.waitUntil(func() bool { return c.host.getLastAttachment().committedCount == 2 })
-	author.Close(protocol.CloseNormal, "")
-	c.waitUntil(author.isClosed)
-	require.Equal(t, protocol.CloseNormal, author.code, author.reason)
 }
 
 // journal/mass-wakes.md. A client of 0.4.0 does not echo the epoch message.

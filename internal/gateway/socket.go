@@ -50,13 +50,12 @@ type socket struct {
 	hasLeftRoom               bool // later broadcasts follow its close event
 
 	// Input. Its small fields are next to those above, which saves padding.
-	isPaused, isResumed  bool
-	isListedAsUploading  bool // in worker.uploadingSockets
-	isPinged             bool
-	isHalfClosed         bool // its input has ended, and a Close frame is still due
-	hasEndedTransit      bool // its next frames follow the stream's last handoff
-	hasDeferredFrame     bool // it has had protocol.DeferredFrameTag, and its close event has not committed
-	hasUnconfirmedUpload bool // one of its frames has passed mayBeUnstoredUpload
+	isPaused, isResumed bool
+	isListedAsUploading bool // in worker.uploadingSockets
+	isPinged            bool
+	isHalfClosed        bool // its input has ended, and a Close frame is still due
+	hasEndedTransit     bool // its next frames follow the stream's last handoff
+	hasDeferredFrame    bool // it has had protocol.DeferredFrameTag, and its close event has not committed
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
 	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
 	hasUnreadInput, isUnreadInputDeferred bool
@@ -163,11 +162,7 @@ func (s *socket) finishCloseIfCommitted() {
 	if s.state != socketCommitting || s.hasUncommittedInput() {
 		return
 	}
-	if confirmsInput := s.pendingClose.cause == causeClient || s.pendingClose.code == protocol.CloseGatewayDraining; confirmsInput && s.hasUnconfirmedUpload {
-		s.queueClose(closeUploadUnconfirmed)
-	} else {
-		s.queueClose(*s.pendingClose)
-	}
+	s.queueClose(*s.pendingClose)
 }
 
 // queueClose puts the Close frame behind the queued output, and admits no more.

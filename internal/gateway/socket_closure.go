@@ -40,24 +40,23 @@ const (
 )
 
 var (
-	closeDraining          = closure{protocol.CloseGatewayDraining, "draining", errDraining.Error()}
-	closeRebalancing       = closure{protocol.CloseGatewayDraining, "rebalancing", "gateway is rebalancing"}
-	closeDrainTimeout      = closure{protocol.CloseTryAgainLater, "drain_timeout", "overload: messages did not commit before the gateway's shutdown"}
-	closeInputUnconfirmed  = closure{protocol.CloseTryAgainLater, causeRoom, "the room closed the socket: its last messages may not have committed"}
-	closeUploadUnconfirmed = closure{protocol.CloseTryAgainLater, causeRoom, "a large Yjs update cannot be confirmed until the stored format is 5"}
-	closeNotMember         = closure{protocol.CloseTryAgainLater, "not_member", "gateway has not joined the cluster"}
-	closeGatewayRemoved    = closure{protocol.CloseTryAgainLater, "gateway_removed", "gateway was removed from the cluster"}
-	closeGatewaySuspended  = closure{protocol.CloseTryAgainLater, "gateway_suspended", "gateway was suspended: its process did not run"}
-	closeHandoffTimeout    = closure{protocol.CloseTryAgainLater, "handoff_timeout", "handoff timeout: the room has no reachable owner"}
-	closeStalled           = closure{protocol.CloseTryAgainLater, "stall_timeout", "overload: the room stopped committing in time"}
-	closeStreamEnded       = closure{protocol.CloseTryAgainLater, "stream_ended", "the room ended this gateway's stream"}
-	closeOutputLost        = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: the gateway fell behind the room"}
-	closePayloadLost       = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a message is no longer available"}
-	closeStorageFull       = closure{protocol.CloseTryAgainLater, "storage_full", "storage full: the stores accept no writes"}
-	closeSlowReader        = closure{protocol.CloseTryAgainLater, "slow_reader", "slow reader: too much output is queued"}
-	closePeerTimeout       = closure{protocol.CloseTryAgainLater, "peer_timeout", "ping timeout"}
-	closeMessageTimeout    = closure{protocol.CloseTryAgainLater, "peer_timeout", "timeout while receiving a message"}
-	closeUnknownType       = closure{protocol.ClosePolicyViolation, "unknown_type", "unknown room type"}
+	closeDraining         = closure{protocol.CloseGatewayDraining, "draining", errDraining.Error()}
+	closeRebalancing      = closure{protocol.CloseGatewayDraining, "rebalancing", "gateway is rebalancing"}
+	closeDrainTimeout     = closure{protocol.CloseTryAgainLater, "drain_timeout", "overload: messages did not commit before the gateway's shutdown"}
+	closeInputUnconfirmed = closure{protocol.CloseTryAgainLater, causeRoom, "the room closed the socket: its last messages may not have committed"}
+	closeNotMember        = closure{protocol.CloseTryAgainLater, "not_member", "gateway has not joined the cluster"}
+	closeGatewayRemoved   = closure{protocol.CloseTryAgainLater, "gateway_removed", "gateway was removed from the cluster"}
+	closeGatewaySuspended = closure{protocol.CloseTryAgainLater, "gateway_suspended", "gateway was suspended: its process did not run"}
+	closeHandoffTimeout   = closure{protocol.CloseTryAgainLater, "handoff_timeout", "handoff timeout: the room has no reachable owner"}
+	closeStalled          = closure{protocol.CloseTryAgainLater, "stall_timeout", "overload: the room stopped committing in time"}
+	closeStreamEnded      = closure{protocol.CloseTryAgainLater, "stream_ended", "the room ended this gateway's stream"}
+	closeOutputLost       = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: the gateway fell behind the room"}
+	closePayloadLost      = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a message is no longer available"}
+	closeStorageFull      = closure{protocol.CloseTryAgainLater, "storage_full", "storage full: the stores accept no writes"}
+	closeSlowReader       = closure{protocol.CloseTryAgainLater, "slow_reader", "slow reader: too much output is queued"}
+	closePeerTimeout      = closure{protocol.CloseTryAgainLater, "peer_timeout", "ping timeout"}
+	closeMessageTimeout   = closure{protocol.CloseTryAgainLater, "peer_timeout", "timeout while receiving a message"}
+	closeUnknownType      = closure{protocol.ClosePolicyViolation, "unknown_type", "unknown room type"}
 
 	refuseDraining       = closure{protocol.CloseTryAgainLater, closeDraining.cause, closeDraining.reason}
 	refuseGatewayFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the gateway is at its socket limit"}

@@ -3,7 +3,7 @@ package protocol
 import "github.com/mabrook-studio/roomd/internal/protocol/wire"
 
 // ClientDigest summarizes the clients of a set of sockets in constant space. Each socket
-// contributes the hash of its client, which is not zero. A gateway of an earlier build reports the zero value.
+// contributes the hash of its client, which is not zero.
 type ClientDigest struct {
 	// Sum covers all sockets, and the other fields those that lag. They wrap around.
 	Sum, LaggingSum, LaggingSquareSum uint64

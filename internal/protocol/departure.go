@@ -16,8 +16,7 @@ import (
 //  3. The departure's turn emits another OutputClearPresence with a DepartureDone notice, and then the broadcast.
 //     A gateway discards that broadcast if it awaits a newer departure, or if another gateway has requested it.
 //
-// Earlier releases ignore notices and requests. Their gateways deliver every broadcast, so
-// a socket's second departure is no broadcast, but the Replacement in its notice.
+// A socket's second departure is no broadcast, but the Replacement in its notice.
 
 // DepartureStage is the kind of a [DepartureNotice].
 type DepartureStage uint8

@@ -34,7 +34,7 @@ type Relay struct {
 	// first and last varints each state the size of the rest of the frame.
 	EndsWithJSON bool
 	// Repetition is a pattern whose last varint identifies an author. A frame that would be an event is discarded if
-	// a presence value in Scope has the same author. A gateway of an earlier release ignores the field.
+	// a presence value in Scope has the same author.
 	Repetition []string
 }
 

@@ -14,9 +14,8 @@ type TypeSettings struct {
 	MaxMessageSize uint32
 	// AcceptsIDMessage makes the gateway read the room's ID from the first message of a socket whose path has none.
 	AcceptsIDMessage bool
-	// ChildTypes has the sorted names of the child types, if ListsChildTypes is set. Hosts of earlier releases send neither.
-	ChildTypes      []string
-	ListsChildTypes bool
+	// ChildTypes has the sorted names of the child types.
+	ChildTypes []string
 }
 
 func (s *TypeSettings) VisitFields(c *wire.Codec) {
@@ -26,7 +25,7 @@ func (s *TypeSettings) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &s.MaxMessageSize)
 	wire.Bool(c, &s.AcceptsIDMessage)
 	wire.ListFunc(c, &s.ChildTypes, wire.String)
-	wire.Bool(c, &s.ListsChildTypes)
+	wire.Bool(c, new(true)) // Without this, a controller of 0.5.0 ignores ChildTypes.
 }
 
 // EncodedTypeSettings is stored and forwarded unchanged by controllers, so a new setting does not need their upgrade.

@@ -29,7 +29,6 @@ type View struct {
 	// Rollout is nil until the first rollout starts.
 	Rollout *Rollout
 	// KnownTypes has the names of the room types that a host has, or has had within [TypeRetention].
-	// An earlier controller leaves it incomplete.
 	KnownTypes []string
 }
 

@@ -24,8 +24,8 @@ A verdict in the leader's heartbeats was rejected: a leader of 697cb97 sends non
 Under load, a peer whose syncs take over 2 s can receive no entry for 4 s, which restarts the delay. A peer that stays over 4 s behind the load postpones the repair until it catches up.
 
 **Limit.** A peer that stops advancing or falls behind in the last 4 s of the delay, or dies in its last 400 ms, is not noticed in time. A peer of 697cb97 does not report that it has no leader,
-so in an idle shard it counts although it cannot reach the leader.
+so in an idle shard it counted although it could not reach the leader. Since 0.6.0, such a peer is refused.
 
 **Tests.** `redundancy_test.go` in `internal/store/replication`, from `TestCorruptStoreThatCannotCatchUpIsRepairedBeforeOneWithALowerID` on, and
-`TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy`. Also `redundancy_evidence_test.go`. Two expected failures show the limits:
-`TestCorruptStoreKeepsItsDatabaseIfAPeerStopsSyncingLateInTheDelay` and `TestCorruptStoreDoesNotCountAnIdlePeerOfAnEarlierReleaseThatCannotReachTheLeader`.
+`TestPauseOfACorruptStoreDoesNotCountTowardItsRedundancy`. Also `redundancy_evidence_test.go`. An expected failure shows the limit:
+`TestCorruptStoreKeepsItsDatabaseIfAPeerStopsSyncingLateInTheDelay`.

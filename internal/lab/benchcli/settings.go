@@ -39,7 +39,6 @@ type benchSettings struct {
 	nodeFlags                 map[protocol.Role]*[]string
 	serverCPUs, generatorCPUs string
 	deployBinary              string
-	tracesMoves               bool
 	usesTLS                   bool
 
 	loopCount, processCount        int
@@ -79,7 +78,6 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 	flags.IntVar(&s.cluster.ControllerCount, "controller-count", s.cluster.ControllerCount, "controllers of the temporary cluster")
 	flags.IntVar(&s.cluster.ShardCount, "shard-count", 0, `shards of the temporary cluster (default: that of "roomd init")`)
 	flags.StringVar(&s.cluster.Binary, "server-binary", "", "the executable of the temporary cluster (default: this one)")
-	flags.BoolVar(&s.tracesMoves, "trace-moves", true, "have the hosts record when rooms stop and resume; a --server-binary of v0.1.0 cannot")
 	flags.StringVar(&s.deployBinary, "deploy-binary", "", "the executable that a deploy installs; repeated deploys alternate with --server-binary")
 	flags.BoolVar(&s.usesTLS, "tls", false, "encrypt the client connections and the links of the temporary cluster")
 	s.nodeFlags = map[protocol.Role]*[]string{}
@@ -102,7 +100,7 @@ func (s *benchSettings) addFlags(command *cobra.Command) {
 
 	for _, name := range []string{
 		"store-count", "host-count", "gateway-count", "controller-count", "shard-count", "server-binary", "server-cpus",
-		"store-flag", "host-flag", "gateway-flag", "controller-flag", "tls", "deploy-binary", "trace-moves",
+		"store-flag", "host-flag", "gateway-flag", "controller-flag", "tls", "deploy-binary",
 	} {
 		command.MarkFlagsMutuallyExclusive("data-dir", "gateways", name)
 	}

@@ -106,10 +106,8 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 		return nil, err
 	}
 	t := &target{deployBinaries: [2]string{deployBinary, config.Binary}}
-	if b.settings.tracesMoves {
-		t.moveTracePath = filepath.Join(directory, "moves.jsonl")
-		addRoleArgs(&config, protocol.RoleHost, "--"+movetrace.Flag, t.moveTracePath)
-	}
+	t.moveTracePath = filepath.Join(directory, "moves.jsonl")
+	addRoleArgs(&config, protocol.RoleHost, "--"+movetrace.Flag, t.moveTracePath)
 	if slices.ContainsFunc(b.workload.Schedule, func(e workload.Event) bool { return e.Action == workload.ActionSlowDisk }) {
 		t.faultFilePath = filepath.Join(directory, "faults.json")
 		addRoleArgs(&config, protocol.RoleStore, "--"+faultfile.Flag, t.faultFilePath)

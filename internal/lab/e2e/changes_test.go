@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,35 +112,4 @@ func TestChangesContinueOnANewReplicaAndExpireAfterAForcedRecovery(t *testing.T)
 	result := cluster.runAdmin("changes", "--since", cursor)
 	result.requireFailure("the cursor is too old")
 	require.JSONEq(t, `{"expired":true}`, result.stdout)
-}
-
-// A store of the earlier release neither reads nor updates the change index.
-func TestChangesAreNotMissedAcrossARollback(t *testing.T) {
-	if *previousBinary == "" {
-		t.Skip("-previous-binary is not set")
-	}
-	cluster := startCluster(t, func(config *devcluster.Config) { config.Binary = *previousBinary }, withFlags(flagsByRole{protocol.RoleStore: "--checkpoint-interval 100ms"}))
-	manifest := cluster.GetManifest()
-	editRoom := func(room string) { joinRoom(t, manifest.ListGatewayURLs()[0], room).putEntry("key", "value") }
-	restartNodes := func(role protocol.Role, binary string) {
-		for _, node := range manifest.ListNodes(role) {
-			require.NoError(t, cluster.RestartNode(newContext(t), node.ID, binary))
-			cluster.waitUntilHealthy()
-		}
-	}
-	editRoom("whiteboard/old")
-	cluster.runAdmin("changes", "--timeout", "1s").requireFailure("upgrade all stores")
-	restartNodes(protocol.RoleController, binaryPath)
-	restartNodes(protocol.RoleStore, binaryPath)
-	var cursor string
-	require.Contains(t, cluster.readChanges(&cursor), "whiteboard/old")
-	editRoom("whiteboard/new")
-	require.Contains(t, cluster.readChanges(&cursor), "whiteboard/new")
-
-	restartNodes(protocol.RoleStore, *previousBinary)
-	editRoom("whiteboard/unindexed")
-	time.Sleep(time.Second) // every store writes a checkpoint
-	restartNodes(protocol.RoleStore, binaryPath)
-	cluster.runAdmin("changes", "--since", cursor).requireFailure("the cursor is too old")
-	require.Subset(t, cluster.readChanges(new(string)), map[string]bool{"whiteboard/old": false, "whiteboard/new": false, "whiteboard/unindexed": false})
 }

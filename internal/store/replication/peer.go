@@ -63,9 +63,7 @@ func (p *peer) recordHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat, 
 	isReturning := !p.isAlive(now) || heartbeat.Session != p.session
 	p.heartbeatLink, p.lastHeartbeatAt = l, now
 	p.session, p.viewVersion, p.canLead = heartbeat.Session, heartbeat.View, heartbeat.CanLead
-	// An earlier release sends only CanLead, which implies both.
-	p.canServeRooms = heartbeat.CanServeRooms || heartbeat.CanLead
-	p.acceptsEntries = heartbeat.AcceptsEntries || heartbeat.CanLead
+	p.canServeRooms, p.acceptsEntries = heartbeat.CanServeRooms, heartbeat.AcceptsEntries
 	p.hasCorruptState = heartbeat.HasCorruptState
 	p.spaceLevel = decodeSpaceLevel(heartbeat)
 	p.isStopping, p.deniesStop = heartbeat.IsStopping, heartbeat.DeniesStop

@@ -13,7 +13,7 @@ func (n *Node) SetStateCorrupt(isCorrupt bool) { n.hasCorruptState = isCorrupt }
 // redundancyState is what a store with corrupt state has learned by polling the other replicas of one shard.
 //
 // Heartbeats show only that a store runs, and the local replica may have missed changes of the configuration. Reports
-// show the current voters and their logs, whatever the phase of the local replica. Earlier releases send them too.
+// show the current voters and their logs, whatever the phase of the local replica.
 type redundancyState struct {
 	// knownCommits holds, for each poll of the last progressTimeout, the last entry that a member was known to have committed. The oldest is first.
 	knownCommits []protocol.EntryID

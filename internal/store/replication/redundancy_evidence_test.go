@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -54,20 +53,4 @@ func TestReportsOfAJointConfigurationDoNotMakeItsOnlyOutgoingVoterRedundant(t *t
 	require.False(t, first.node.AreAllReplicasRedundant())
 	cluster.waitUntil(10*time.Second, "the corrupt store is redundant", first.node.AreAllReplicasRedundant)
 	require.False(t, g.recovery.newest.isJoint())
-}
-
-// See journal/bugs/corrupt-store-misjudges-its-redundancy.md.
-func TestCorruptStoreDoesNotCountAnIdlePeerOfAnEarlierReleaseThatCannotReachTheLeader(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the peer without a leader counts toward the quorum") {
-		return
-	}
-	cluster, leader, follower, corrupt := startTriple(t)
-	cluster.blockRoute(leader, follower)
-	cluster.blockRoute(follower, leader)
-	cluster.world.RunFor(time.Second)
-	corrupt.node.SetStateCorrupt(true)
-	cluster.world.RunFor(10 * time.Second)
-	// The reports of 0.4.0 lack this field.
-	corrupt.node.groups[0].redundancy.samples[follower.id].report.IsLeaderless = false
-	require.False(t, corrupt.node.AreAllReplicasRedundant(), "the peer without a leader counts toward the quorum")
 }

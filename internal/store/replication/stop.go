@@ -90,7 +90,7 @@ func (g *group) checkQuorumWithoutSelf() error {
 	isOther := func(r protocol.Replica) bool { return r.ID != g.id }
 	hasAgreed := func(r protocol.Replica) bool {
 		p := g.env.peers.findPeer(r.Node)
-		// Earlier releases agree regardless of their space.
+		// The peer has agreed for the space level that it last heard of, which may have changed.
 		return p != nil && p.isAlive(g.env.now) && !p.deniesStop && p.spaceLevel <= g.env.disk.spaceLevel
 	}
 	c := g.configuration
