@@ -19,10 +19,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// Each testdata/data-directory-*.zip is a data directory that an earlier version wrote.
-// Never replace one. After a change of the disk format, add another:
+// Each testdata/data-directory-*.zip is a data directory that an earlier release wrote. v1 is that of the first format.
+// Never replace one. Add one for each release:
 //
-//	go test ./internal/lab/e2e -run TestWriteDataDirectoryFixture -fixture-output testdata/data-directory-v2.zip
+//	go test ./internal/lab/e2e -run TestWriteDataDirectoryFixture -fixture-output testdata/data-directory-0.6.0.zip
 var fixtureOutput = flag.String("fixture-output", "", "`path` at which to create a data directory fixture")
 
 const (

@@ -74,7 +74,7 @@ func (r *changeReader) readSnapshot(ctx context.Context, request protocol.Export
 		case err != nil:
 			err = cmp.Or(r.client.checkCluster(), err)
 		case reply.Changes == nil:
-			err = fmt.Errorf("store %s runs a release that has no index of changes; upgrade all stores", r.leader)
+			err = fmt.Errorf("store %s answered a request for changes without any", r.leader)
 		case reply.Changes.IsExpired:
 			err = ErrExpiredCursor
 		default:

@@ -69,9 +69,6 @@ func (c *Client) readShards(ctx context.Context, shards []admin.ShardStatus, req
 	for _, shard := range shards {
 		request.Shard = shard.Shard
 		if err := c.readShard(ctx, *request, func(reply *protocol.ExportReply) error {
-			if len(reply.Parts) > 0 {
-				return errors.New("a store runs a version that cannot list rooms; upgrade all stores first")
-			}
 			visit(reply)
 			return nil
 		}); err != nil {
