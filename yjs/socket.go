@@ -245,6 +245,12 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 			return d.storeUpdate(object, c, changes, countingExcluded)
 		}
 	}
+	var viewerStatus message.Type
+	if c.access != ReadWrite && c.isHocuspocus() { // This can need further turns, so it precedes the change of phase.
+		if viewerStatus, err = d.selectViewerStatus(object, messageType, changes); err != nil {
+			return err
+		}
+	}
 	if messageType == message.SyncStep2 && c.phase != phaseOpen {
 		if c.phase == phaseJoined {
 			if err := c.startAwarenessRelay(); err != nil {
@@ -262,16 +268,11 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 			return err
 		}
 	}
-	if c.access != ReadWrite && messageType == message.SyncStep2 && len(changes.Runs) == 0 {
-		// A viewer reports deletions that it derived from others' updates, such as the loser of two
-		// concurrent Map.set calls. They are not stored, and are no unsaved change.
-		return c.sendStatus(message.UpdateStored)
-	}
-	if c.access != ReadWrite && !changes.IsEmpty() {
-		return c.sendStatus(message.UpdateRejected)
+	if c.access != ReadWrite {
+		return c.sendStatus(viewerStatus)
 	}
 	// The acknowledgment of an empty update must wait too, because the state vector may reset the provider's count first.
-	if c.phase == phaseOpen && (!changes.IsEmpty() || c.isHocuspocus() && c.access == ReadWrite && messageType == message.Update) {
+	if c.phase == phaseOpen && (!changes.IsEmpty() || c.isHocuspocus() && messageType == message.Update) {
 		return d.receiveEarlyUpdate(object, c, changes)
 	}
 	classification, err := d.classifyMessage(object, c, messageType, changes)

@@ -133,6 +133,29 @@ for (const kind of Object.keys(providers)) {
     assert.notEqual(await departure, "timeout");
   });
 
+  test(`${kind} replaces and repeats the content of a nearly full document`, async (t) => {
+    const length = 3 << 20;
+    const [author, reader] = [0, 1].map((gatewayIndex) => openClient(t, kind, kind, { parent: "small", gatewayIndex }));
+    await waitUntil(() => author.provider.synced);
+    const replaceText = (letter) => {
+      author.text.delete(0, author.text.length);
+      author.text.insert(0, letter.repeat(length));
+    };
+    replaceText("a");
+    author.doc.transact(() => replaceText("b"));
+    replaceText("c");
+    await waitUntil(() => reader.text.toString() === "c".repeat(length) || author.closeCodes.length > 0);
+    const latecomer = openClient(t, kind, kind, { parent: "small" });
+    await new Promise((resolve) => latecomer.provider.on("status", ({ status }) => status === "connected" && resolve()));
+    Y.applyUpdate(latecomer.doc, Y.encodeStateAsUpdate(author.doc)); // as from IndexedDB, during the handshake
+    latecomer.text.insert(0, "!");
+    await waitUntil(() => reader.text.length > length || latecomer.closeCodes.includes(4413));
+    assert.deepEqual([author.closeCodes, reader.text.length], [[], length + 1]);
+
+    author.text.insert(0, "d".repeat(length));
+    await waitUntil(() => author.closeCodes.includes(4413));
+  });
+
   test(`${kind} edits the children of a room through a move`, async (t) => {
     const parent = `project/${kind}`;
     const clients = ["first", "first", "second"].map((name, index) => openClient(t, kind, name, { parent, gatewayIndex: index % 2 }));
@@ -411,13 +434,14 @@ test("a page can read the refusal of an expired query token", async () => {
 test("a revoked token stays refused after an import, a DELETE and the delete command", async (t) => {
   const name = randomUUID();
   const [room, exportPath] = [`yjs/${name}`, join(cluster.directory, `${name}.export`)];
-  const token = signToken({ sub: "bob" });
-  const author = openClient(t, "Hocuspocus", name);
+  const token = signToken({ rooms: [room], sub: "bob" });
+  const author = openClient(t, "Hocuspocus", name, { token });
   author.text.insert(0, "confidential");
   await waitUntil(async () => (await fetchText(name)) === "confidential");
   author.provider.destroy();
   await cluster.runAdmin("export", room, exportPath);
-  await fetch(`${getHttpUrl(name)}?revoke=bob&token=${signToken({ sub: "ada", role: "admin" })}`, { method: "POST" });
+  const adminToken = signToken({ rooms: [room], role: "admin" });
+  assert.equal((await fetch(`${getHttpUrl(name)}?revoke=bob&token=${adminToken}`, { method: "POST" })).status, 204);
   for (const replaceDocument of [
     () => cluster.runAdmin("import", room, exportPath, "--overwrite"),
     () => fetch(getHttpUrl(name), { method: "DELETE" }),
@@ -441,6 +465,25 @@ test("a viewer's token gets a synced provider after concurrent writes to one key
   await waitUntil(() => provider.synced && !provider.hasUnsyncedChanges);
   provider.forceSync(); // repeats the handshake, as a reconnection does
   await waitUntil(() => !provider.hasUnsyncedChanges);
+});
+
+test("a Hocuspocus viewer's offline deletion stays an unsynced change", async (t) => {
+  const name = randomUUID();
+  const author = openClient(t, "y-websocket", name);
+  author.text.insert(0, "retained");
+  const token = signToken({ rooms: [`yjs/${name}`], role: "viewer" });
+  const { doc, text, provider: firstProvider } = openClient(t, "Hocuspocus", name, { token });
+  await waitUntil(() => text.toString() === "retained");
+  firstProvider.destroy();
+  text.delete(0, 2);
+  const { provider } = openClient(t, "Hocuspocus", name, { token, doc });
+  await waitUntil(() => provider.synced);
+  const payloads = [];
+  provider.on("stateless", ({ payload }) => payloads.push(payload));
+  provider.sendStateless("ping"); // Its answer follows that of the handshake.
+  await waitUntil(() => payloads.length > 0);
+  assert.equal(provider.hasUnsyncedChanges, true);
+  assert.equal(await fetchText(name), "retained");
 });
 
 test("erase waits for the removal of a value that lost to a concurrent one", async () => {

@@ -60,11 +60,12 @@ type Store struct {
 	keepDeleted bool
 	position    uint64
 	// tail is the last record that Append wrote, until compaction starts. Its key is empty otherwise.
-	tail   record
-	upload upload
-	sweep  sweep
-	cache  contentCache
-	ranges rangeCounter
+	tail       record
+	upload     upload
+	sweep      sweep
+	cache      contentCache
+	ranges     rangeCounter
+	derivation derivation
 }
 
 // Open reads only the end of the log. An upload that another instance began is interrupted.

@@ -70,14 +70,14 @@ func (u Update) CanHaveMapEntry() bool {
 // possible winner needs, isUndecided is set, and any later update can produce further losers.
 func (u Update) FindConflictLosers() (losers []Range, isUndecided bool) {
 	forest := u.buildEntryForest()
-	possibleLosers := subtractRanges(forest.listReplacedValues(), u.Deletions)
+	possibleLosers := SubtractRanges(forest.listReplacedValues(), u.Deletions)
 	if len(possibleLosers) == 0 {
 		return nil, false
 	}
 	vector := u.computeIntegratedVector()
 	isPending := func(entry mapEntry) bool { return entry.End() > vector[entry.Client] }
 	forest = entryForest{slices.DeleteFunc(forest.roots, isPending), slices.DeleteFunc(forest.successors, isPending)}
-	losers = subtractRanges(forest.listReplacedValues(), u.Deletions)
+	losers = SubtractRanges(forest.listReplacedValues(), u.Deletions)
 	return losers, !slices.Equal(losers, possibleLosers)
 }
 
@@ -138,7 +138,7 @@ func (f entryForest) listReplacedValues() []Range {
 			values = append(values, successor.Range)
 		}
 	}
-	return subtractRanges(mergeRanges(values), mergeRanges(currentValues))
+	return SubtractRanges(mergeRanges(values), mergeRanges(currentValues))
 }
 
 // listSuccessors returns the entries whose origin is one of operations.

@@ -33,7 +33,7 @@ func (d Document) removeGarbage(garbage Garbage, collected []Range) Document {
 
 // AddChanges is like NewDocument, for the union of d and changes.
 func (d Document) AddChanges(changes Update) (Document, Garbage) {
-	changes = Update{subtractRuns(changes.Runs, d.Runs), subtractRanges(changes.Deletions, d.Deletions)}
+	changes = Update{subtractRuns(changes.Runs, d.Runs), SubtractRanges(changes.Deletions, d.Deletions)}
 	next := d
 	next.Update = Merge(d.Update, changes)
 	switch {
@@ -106,7 +106,7 @@ func (d Document) hasOnlyValues(ranges []Range) bool {
 		}
 		remaining = skipRangesBefore(remaining, runs[0].endID())
 	}
-	return len(subtractRanges(ranges, values)) == 0
+	return len(SubtractRanges(ranges, values)) == 0
 }
 
 // HasDeletedOperation reports whether d has deleted or collected any operation that u adds.

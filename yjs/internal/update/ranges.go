@@ -59,8 +59,8 @@ func overlapsRange(ranges []Range, operations Range) bool {
 	return isContained || length < operations.Length
 }
 
-// subtractRanges returns the operations of ranges that excluded lacks.
-func subtractRanges(ranges, excluded []Range) (rest []Range) {
+// SubtractRanges returns the operations of ranges that excluded lacks. Both must be sorted, and without overlaps.
+func SubtractRanges(ranges, excluded []Range) (rest []Range) {
 	for _, operations := range ranges {
 		for operations.Length > 0 {
 			excluded = skipRangesBefore(excluded, operations.ID)

@@ -118,7 +118,7 @@ func (u Update) HasDependenciesOf(changes Update) bool {
 			return false
 		}
 	}
-	return len(subtractRanges(changes.Deletions, operations)) == 0
+	return len(SubtractRanges(changes.Deletions, operations)) == 0
 }
 
 // Diff returns what a document with the given state vector may lack, which includes all deletions.

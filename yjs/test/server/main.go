@@ -20,7 +20,9 @@ func forwardStateless(document roomd.Object, sender roomd.Socket, _ yjs.Access, 
 }
 
 func main() {
-	roomd.Main(yjs.NewType(yjs.Options{OnStateless: forwardStateless}), &roomd.Type{
+	smallType := yjs.NewType(yjs.Options{Name: "small"})
+	smallType.MaxStorageSize = 4 << 20
+	roomd.Main(yjs.NewType(yjs.Options{OnStateless: forwardStateless}), smallType, &roomd.Type{
 		Name:       "project",
 		New:        func(roomd.Object) (roomd.Handler, error) { return project{}, nil },
 		ChildTypes: []*roomd.Type{yjs.NewChildType(yjs.Options{})},

@@ -1,0 +1,48 @@
+package yjs_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/roomtest"
+	"github.com/mabrook-studio/roomd/yjs/internal/background"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+func TestViewerGetsAnAcknowledgmentOnlyForDeletionsThatTheDocumentImplies(t *testing.T) {
+	const textClient, loserClient, winnerClient = 1, 2, 3
+	for _, textLength := range []int{10, background.MaxInlineSize + 1} {
+		room := roomtest.New(t, documentType)
+		for _, data := range [][]byte{
+			encodeInsertion(textClient, 0, strings.Repeat("a", textLength)), encodeDeletion(textClient, 0, 1),
+			encodeMapEntry(loserClient, 0, "loser"), encodeMapEntry(winnerClient, 0, "winner"),
+		} {
+			room.SendRequest(roomd.Request{Method: http.MethodPost, Body: data})
+		}
+		localCopy := decodeUpdate(t, fetchCopy(room))
+		for _, phase := range []string{"before the check", "after the check"} {
+			for _, test := range []struct {
+				name           string
+				deletion       []byte
+				expectedStatus message.Type
+			}{
+				{"the loser of a conflict", encodeDeletion(loserClient, 0, 1), message.UpdateStored},
+				{"deleted text", encodeDeletion(textClient, 0, 1), message.UpdateStored},
+				{"text", encodeDeletion(textClient, 0, 2), message.UpdateRejected},
+				{"the winner of a conflict", encodeDeletion(winnerClient, 0, 1), message.UpdateRejected},
+				{"the loser again", encodeDeletion(loserClient, 0, 1), message.UpdateStored},
+			} {
+				socket := room.ConnectWith(roomd.Request{Claims: []byte(`{"role":"viewer"}`)})
+				viewer := connectProvider(t, socket, hocuspocus, update.Merge(localCopy, decodeUpdate(t, test.deletion)))
+				assert.Equal(t, []message.Type{test.expectedStatus}, viewer.handleMessages(), "%s, %s, length %d", test.name, phase, textLength)
+			}
+			room.AdvanceClock(time.Minute)
+		}
+	}
+}
