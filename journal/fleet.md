@@ -139,3 +139,10 @@ The 38 s pause of the first run stays undecided. No gateway logged that socket.
 
 - The timetable on 250 and on 1,000 machines.
 - Full-size states on more than 27 machines.
+
+## Two errors of the tools
+
+Up to 0.5.0, `fleet report` took a machine's packet rate from its busiest device, which behind a tunnel is the loopback device. In the run of 0.5.0 that made the rates 1.5 to 2.1 times
+too high: 2,920,000/s instead of 1,963,000 for the gateways. The machines' packet rates above have the same error, and the counts per link do not.
+
+`fleet run` omitted the phases that were past, which is right after a reboot. A first run that began late did the same without a message, and wasted an attempt. It now fails.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -75,17 +76,24 @@ func (l *launcher) newRunCommand() *cobra.Command {
 			return err
 		}
 		startTime := time.Unix(*startSeconds, 0)
+		lateness := time.Since(startTime)
+		if err := l.recordRunStart(startTime, lateness); err != nil {
+			return err
+		}
 		var group errgroup.Group
 		// A machine that has rebooted omits what is past.
 		scheduleAt := func(offset time.Duration, action func() error) {
-			if delay := time.Until(startTime.Add(offset)); delay >= 0 {
+			if offset >= lateness {
 				group.Go(func() error {
-					time.Sleep(delay)
+					time.Sleep(time.Until(startTime.Add(offset)))
 					return action()
 				})
 			}
 		}
 		for _, p := range t.Phases {
+			if p.start < lateness {
+				command.PrintErrf("omitting the jobs of phase %s, which began before this repetition of the run\n", p.Name)
+			}
 			for index, j := range t.listJobs(p, startTime) {
 				scheduleAt(p.start, func() error { return l.runJob(j, fmt.Sprintf(".%s.%d%s", p.Name, index, jobSuffix)) })
 			}
@@ -100,6 +108,26 @@ func (l *launcher) newRunCommand() *cobra.Command {
 		return group.Wait()
 	}
 	return command
+}
+
+// recordRunStart refuses a first run that is late. Only a machine that began the run in time may repeat it, as after a reboot.
+func (l *launcher) recordRunStart(startTime time.Time, lateness time.Duration) error {
+	path := filepath.Join(l.outputDirectory, fmt.Sprintf("%s.%d.started", formatMachineID(l.machineIndex), startTime.Unix()))
+	if lateness > 0 {
+		if _, err := os.Stat(path); err != nil {
+			return fmt.Errorf("--start-at was %v ago, and this machine has not begun that run; choose a time at which run has started on every machine",
+				lateness.Round(time.Millisecond))
+		}
+		return nil
+	}
+	if err := os.MkdirAll(l.outputDirectory, 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close()) // The timetable may cut this machine's power.
 }
 
 // runJob writes the outcome of j to this machine's file with suffix.

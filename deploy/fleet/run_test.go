@@ -2,8 +2,11 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -98,4 +101,37 @@ func TestReportRejectsFailedAndMissingJobs(t *testing.T) {
 	err := r.writeJobs(new(bytes.Buffer))
 	require.ErrorContains(t, err, "probe failed in phase connect on 1 machines, such as machine 7: open missing.yaml")
 	require.ErrorContains(t, err, `no machine ran "wait`)
+}
+
+func TestOnlyARepeatedRunMayBeginLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		timetablePath := filepath.Join(directory, "timetable.yaml")
+		require.NoError(t, os.WriteFile(timetablePath, []byte(testTimetable), 0o600))
+		startTime := time.Now().Add(-time.Minute)
+		var output bytes.Buffer
+		runTimetable := func() error {
+			command := newRootCommand()
+			command.SetErr(&output)
+			command.SetArgs([]string{"run", "--machine=0", "--timetable", timetablePath, "--output-dir", directory, fmt.Sprint("--start-at=", startTime.Unix())})
+			return command.Execute()
+		}
+		require.ErrorContains(t, runTimetable(), "--start-at was 1m0s ago")
+
+		l := launcher{outputDirectory: directory}
+		require.NoError(t, l.recordRunStart(startTime.Add(-time.Hour), 0))
+		require.Error(t, runTimetable(), "the machine has begun only another run")
+
+		require.NoError(t, l.recordRunStart(startTime, 0))
+		require.NoError(t, runTimetable())
+		require.Contains(t, output.String(), "omitting the jobs of phase connect")
+	})
+}
+
+func TestPacketRateOmitsTheLoopbackDevice(t *testing.T) {
+	interval := roleInterval{series: map[string]distribution{}}
+	for device, rate := range map[string]float64{loopbackDevice: 1500, "eth0": 1000, "tun0": 900} {
+		interval.series[formatDeviceSeries(sentPacketsSeries, device)] = distribution{rate, rate}
+	}
+	require.InDelta(t, 2000, interval.getDeviceRate(sentPacketsSeries), 0)
 }

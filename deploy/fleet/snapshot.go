@@ -103,11 +103,11 @@ func (l *launcher) sampleMachine() (sample, error) {
 	}
 	devices, err := net.IOCounters(true)
 	for _, device := range devices {
-		series[fmt.Sprintf("%s{device=%q}", sentPacketsSeries, device.Name)] = float64(device.PacketsSent)
-		series[fmt.Sprintf("machine_received_packets_total{device=%q}", device.Name)] = float64(device.PacketsRecv)
+		series[formatDeviceSeries(sentPacketsSeries, device.Name)] = float64(device.PacketsSent)
+		series[formatDeviceSeries("machine_received_packets_total", device.Name)] = float64(device.PacketsRecv)
 		if device.Name != loopbackDevice {
-			series[fmt.Sprintf("%s{device=%q}", sentBytesSeries, device.Name)] = float64(device.BytesSent)
-			series[fmt.Sprintf("%s{device=%q}", receivedBytesSeries, device.Name)] = float64(device.BytesRecv)
+			series[formatDeviceSeries(sentBytesSeries, device.Name)] = float64(device.BytesSent)
+			series[formatDeviceSeries(receivedBytesSeries, device.Name)] = float64(device.BytesRecv)
 		}
 	}
 	return sample{ID: formatMachineID(l.machineIndex), Role: roleMachine, Time: time.Now(), Series: series}, err

@@ -82,9 +82,10 @@ func (r *report) formatUsage(role string, before, after map[string]sample) strin
 }
 
 // getDeviceRate returns the rate of series on the busiest network device, because a tunnel's traffic passes several.
+// It omits the loopback device, whose packets do not leave the machine. A tunnel can pass each one through it twice.
 func (r roleInterval) getDeviceRate(series string) (rate float64) {
 	for name, values := range r.series {
-		if strings.HasPrefix(name, series) {
+		if strings.HasPrefix(name, series) && name != formatDeviceSeries(series, loopbackDevice) {
 			rate = max(rate, values.getSum())
 		}
 	}
@@ -117,4 +118,8 @@ func (r *report) writeBandwidth(w io.Writer) {
 		}
 	}
 	fmt.Fprintln(w)
+}
+
+func formatDeviceSeries(series, device string) string {
+	return fmt.Sprintf("%s{device=%q}", series, device)
 }
