@@ -234,6 +234,7 @@ func (s *socket) handleMessage(message websocket.Message, accepted acceptance) {
 		s.handlePing(message.Payload)
 	case websocket.OpPong:
 		s.handleEpochEcho(message.Payload)
+		s.answerArrivalQuery(message.Payload, accepted)
 	case websocket.OpClose:
 		code, reason := websocket.DecodeClose(message.Payload)
 		s.beginClose(closure{code, causeClient, reason})

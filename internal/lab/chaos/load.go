@@ -42,6 +42,7 @@ classes:
     cursors_per_edit: 0.5
     handled_cursor_share: 0.5
     subprotocol_share: 0.5
+    no_echo_share: 0.25
     gets_per_edit: 0.02
     session_duration: %v
   - name: quiet

@@ -18,6 +18,8 @@ const (
 	editOverhead = 128
 	// handoffTimeoutReason begins the reason of a close by the handoff deadline.
 	handoffTimeoutReason = "handoff timeout"
+	// crossingTime is how long after a handoff's end a request without the echo of the epoch message still has the handoff's limit.
+	crossingTime = 500 * time.Millisecond
 	// maxPathEvents bounds the records about its path that a socket keeps.
 	maxPathEvents = 10
 )
@@ -49,11 +51,35 @@ func (r *Room) findSupersessionTime(epoch protocol.Epoch) time.Duration {
 type handoffEnd struct {
 	epoch protocol.Epoch
 	time  time.Duration
+	// crossingRequest is the record that shows a request to have arrived within crossingTime, or nil.
+	crossingRequest *Record
+	// hasLaterLeave says that delivery has resumed with a broadcast that has no version.
+	hasLaterLeave bool
 }
 
 func (s *socket) observeHandoffEnd(record *Record) {
 	s.handoffEnds = slices.DeleteFunc(s.handoffEnds, func(end handoffEnd) bool { return end.epoch <= s.last.Epoch })
-	s.handoffEnds = append(s.handoffEnds, handoffEnd{record.Epoch, record.Time})
+	s.handoffEnds = append(s.handoffEnds, handoffEnd{epoch: record.Epoch, time: record.Time})
+}
+
+func (s *socket) observeArrival(record *Record) {
+	for index := range s.handoffEnds {
+		if end := &s.handoffEnds[index]; end.epoch == record.Epoch && record.Age <= crossingTime {
+			end.crossingRequest = new(*record)
+		}
+	}
+}
+
+func (s *socket) observeLeave() {
+	for index := range s.handoffEnds {
+		s.handoffEnds[index].hasLaterLeave = true
+	}
+}
+
+// isCrossedBy reports whether the request that cause has sent still waits under the limit of this handoff.
+func (e handoffEnd) isCrossedBy(cause *Record) bool {
+	isRequest := cause.Kind == KindSendEdit || cause.Kind == KindSendGet
+	return isRequest && e.crossingRequest != nil && e.crossingRequest.ID == cause.ID && !e.hasLaterLeave
 }
 
 func (s *socket) observePathEvent(record *Record) {
@@ -76,6 +102,9 @@ func (s *socket) listWaitEvidence(waitStart time.Duration) (evidence []*Record) 
 	}
 	for _, end := range s.handoffEnds {
 		evidence = append(evidence, &Record{Time: end.time, Socket: s.number, Kind: KindHandoffEnd, Epoch: end.epoch})
+		if end.crossingRequest != nil {
+			evidence = append(evidence, end.crossingRequest)
+		}
 	}
 	return slices.DeleteFunc(evidence, func(record *Record) bool { return record.Time < waitStart })
 }
@@ -83,10 +112,11 @@ func (s *socket) listWaitEvidence(waitStart time.Duration) (evidence []*Record) 
 // findSettledEpoch returns the highest epoch whose handoff had provably ended for s at
 // waitStart, which must not precede s.last. A later message excuses no wait that was in progress,
 // and neither does one that a frame of an earlier epoch has followed, because the replay had not ended.
-func (s *socket) findSettledEpoch(waitStart time.Duration) protocol.Epoch {
+// Nor does one that the request of cause has crossed.
+func (s *socket) findSettledEpoch(cause *Record, waitStart time.Duration) protocol.Epoch {
 	epoch := s.last.Epoch
 	for _, end := range s.handoffEnds {
-		if s.last.Time <= end.time && end.time < waitStart {
+		if s.last.Time <= end.time && end.time < waitStart && !end.isCrossedBy(cause) {
 			epoch = max(epoch, end.epoch)
 		}
 	}
@@ -182,7 +212,7 @@ func (r *Room) checkPause(s *socket, record *Record) {
 
 	// The wait has the handoff's limit unless the socket knew its owner before the wait began.
 	handoffStart := pauseStart
-	settledEpoch := s.findSettledEpoch(pauseStart)
+	settledEpoch := s.findSettledEpoch(cause, pauseStart)
 	if record.Epoch <= settledEpoch && !strings.HasPrefix(record.Detail, handoffTimeoutReason) {
 		// The pause may have begun as a stall of the old owner, during which the socket need not close.
 		handoffStart = max(pauseStart, min(r.findSupersessionTime(settledEpoch), s.findNextHandoffEnd(settledEpoch)))

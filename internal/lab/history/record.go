@@ -83,12 +83,15 @@ const (
 	// sent at its end. The limits on all other waits of the socket apply as usual.
 	KindInputDelay
 	KindInputResume
+	// KindArrival is the gateway's statement that the request ID had arrived Age after the end of the handoff to Epoch.
+	// A recorder must omit it if the socket has echoed that epoch's message, which gives the request the longer limit.
+	KindArrival
 )
 
 var kindNames = []string{
 	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
 	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk", "gateway-pause", "gateway-resume",
-	"path-down", "path-up", "handoff-end", "path-sample", "input-delay", "input-resume",
+	"path-down", "path-up", "handoff-end", "path-sample", "input-delay", "input-resume", "arrival",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -97,6 +100,9 @@ func (k Kind) String() string { return kindNames[k] }
 func (k Kind) IsPathEvent() bool {
 	return k == KindPathDown || k == KindPathUp || k == KindPathSample || k == KindInputDelay || k == KindInputResume
 }
+
+// isHandoffTrace reports whether k is a message of the gateway, and no output of the room.
+func (k Kind) isHandoffTrace() bool { return k == KindHandoffEnd || k == KindArrival }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
@@ -177,4 +183,4 @@ type Record struct {
 }
 
 // HasVersion reports whether r is a received frame with the version and the epoch of a turn.
-func (r *Record) HasVersion() bool { return r.Epoch != 0 && r.Kind != KindHandoffEnd }
+func (r *Record) HasVersion() bool { return r.Epoch != 0 && !r.Kind.isHandoffTrace() }

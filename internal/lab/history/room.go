@@ -96,7 +96,7 @@ func (r *Room) Observe(record *Record) *Edit {
 		return nil
 	}
 	edit := r.dispatchRecord(record)
-	if !record.Kind.IsPathEvent() && record.Kind != KindHandoffEnd {
+	if !record.Kind.IsPathEvent() && !record.Kind.isHandoffTrace() {
 		r.lastTime = record.Time
 	}
 	return edit
@@ -135,12 +135,17 @@ func (r *Room) dispatchRecord(record *Record) *Edit {
 		r.observeClose(s, record)
 	case kind == KindHandoffEnd:
 		s.observeHandoffEnd(record)
+	case kind == KindArrival:
+		s.observeArrival(record)
 	case kind.IsPathEvent():
 		s.observePathEvent(record)
 	case kind >= KindSendEdit && kind <= KindSendCursor:
 		return r.observeSend(s, record)
 	case kind >= KindSnapshot && kind <= KindError:
 		r.addEvidence(Delivery)
+		if kind == KindLeave {
+			s.observeLeave()
+		}
 		return r.observeFrame(s, record)
 	default:
 		r.rejectRecord(record, "an open socket cannot have this kind")

@@ -83,6 +83,8 @@ func setField(t testing.TB, record *Record, field string) {
 		record.TransferDuration = time.Duration(number) * time.Second
 	case "gap_seconds":
 		record.MaxTransferGap = time.Duration(number) * time.Second
+	case "age_ms":
+		record.Age = time.Duration(number) * time.Millisecond
 	case "slow":
 		record.IsSlowReader = true
 	default:

@@ -40,6 +40,7 @@ type client struct {
 	isSetUp      bool
 	isSlowReader bool
 	isReadPaused bool
+	omitsEcho    bool
 	// isUnaffected says that socket leads to one of [Config.UnaffectedGateways].
 	isUnaffected bool
 	// sessionStart is the joinTime of the user's first socket. It survives
@@ -76,6 +77,7 @@ func newClient(w *worker, r *room, index int) *client {
 	if random.Float64() < r.plan.Class.HandledCursorShare {
 		c.cursorFields = []byte(`,"id":0`)
 	}
+	c.omitsEcho = random.Float64() < r.plan.Class.NoEchoShare
 	if index == 0 {
 		c.unloadedSize = r.plan.StateSize
 	}
@@ -101,7 +103,7 @@ func (c *client) dialGateway() {
 	c.isUnaffected = c.worker.generator.isUnaffected[gateway]
 	c.observeRecord(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
 	if whiteboard, ok := c.worker.dialect.(*whiteboardDialect); ok {
-		c.socket = whiteboard.dialSession(gateway, c.room.name, c.session, c.worker.getTimeWithoutStalls, c)
+		c.socket = whiteboard.dialSession(gateway, c.room.name, clientSettings{c.session, c.worker.getTimeWithoutStalls, c.omitsEcho}, c)
 	} else {
 		c.socket = c.worker.dialect.Dial(gateway, c.room.name, c)
 	}

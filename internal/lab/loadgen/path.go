@@ -71,9 +71,27 @@ type pathMonitor struct {
 	nextSampleTime               time.Duration
 	ackedBytes                   uint64 // at lastCheckTime
 	writtenBytes                 uint64 // at lastCheckTime
+	// requestWrites has the latest writes with requests, in order. They include every unanswered request.
+	requestWrites []requestWrite
 	// ackedSendTime is a time before which all that the socket sent counts as acknowledged.
 	ackedSendTime                         time.Duration
 	isPingPending, isDown, isInputDelayed bool
+}
+
+// requestWrite says that the requests that were sent before time end at endOffset of the TCP stream.
+type requestWrite struct {
+	time      time.Duration
+	endOffset uint64
+}
+
+// recordRequestWrite follows a write with at least one request, which unansweredCount includes.
+func (m *pathMonitor) recordRequestWrite(write requestWrite, unansweredCount int) {
+	if answeredCount := len(m.requestWrites) + 1 - max(unansweredCount, 1); answeredCount == len(m.requestWrites) {
+		m.requestWrites = m.requestWrites[:0] // keeps the array
+	} else if answeredCount > 0 {
+		m.requestWrites = m.requestWrites[answeredCount:]
+	}
+	m.requestWrites = append(m.requestWrites, write)
 }
 
 // checkPath is called every pathCheckInterval while the socket waits.
@@ -118,11 +136,16 @@ func (m *pathMonitor) recordProgress(status env.TCPStatus, now time.Duration) {
 	if status.AckedBytes >= status.WrittenBytes {
 		m.ackedSendTime = now
 	} else if status.AckedBytes >= m.writtenBytes {
-		m.ackedSendTime = m.lastCheckTime
+		m.ackedSendTime = max(m.ackedSendTime, m.lastCheckTime)
 	}
 	// The first check of a wait can find a failure that began after the awaited frame had arrived.
 	if status.AckedBytes > m.ackedBytes && status.UnresponsiveDuration > 0 {
 		m.ackedSendTime = max(m.ackedSendTime, now-status.UnresponsiveDuration-status.MinRoundTrip)
+	}
+	for _, write := range m.requestWrites {
+		if status.AckedBytes >= write.endOffset {
+			m.ackedSendTime = max(m.ackedSendTime, write.time)
+		}
 	}
 	m.ackedBytes = status.AckedBytes
 	m.writtenBytes = status.WrittenBytes

@@ -148,3 +148,23 @@ func TestInputDelayOmitsFramesThatWereAcknowledgedBeforeTheFirstCheck(t *testing
 	}
 	assert.Equal(t, "input-delay 80ms", s.events[len(s.events)-1])
 }
+
+// The edit of time zero is acknowledged, and a later one is lost. The gateway's data is arriving, so the kernel reports no unresponsive time.
+func TestInputDelayOmitsAnAcknowledgedEditWhileDataArrives(t *testing.T) {
+	for ackedBytes, expectedEvent := range map[uint64]string{99: "input-delay 0s", 100: "input-delay 1ms", 199: "input-delay 1ms"} {
+		s := newWaitingSocket(&route{lastFailureTime: time.Second, backoffEnd: time.Minute}, minProbedWait)
+		s.monitor.recordRequestWrite(requestWrite{time.Millisecond, 100}, 1)
+		s.monitor.recordRequestWrite(requestWrite{100 * time.Millisecond, 200}, 2)
+		s.conn.status = env.TCPStatus{WrittenBytes: 200, AckedBytes: ackedBytes, AwaitsRetransmission: true}
+		s.monitor.checkPath(0, s.now)
+		assert.Contains(t, s.events, expectedEvent)
+	}
+}
+
+func TestMonitorKeepsOnlyTheWritesOfUnansweredRequests(t *testing.T) {
+	var monitor pathMonitor
+	for index, unansweredCount := range []int{1, 2, 3, 3, 2} {
+		monitor.recordRequestWrite(requestWrite{endOffset: uint64(index)}, unansweredCount)
+	}
+	assert.Equal(t, []requestWrite{{endOffset: 3}, {endOffset: 4}}, monitor.requestWrites)
+}

@@ -72,6 +72,7 @@ func (c *client) canSend(window int) bool {
 
 // sendDueFrames continues the setup, sends the frames whose time has come, and sets the timer for the next.
 func (c *client) sendDueFrames() {
+	previousUnansweredCount := c.unansweredCount
 	if !c.isSetUp {
 		c.continueSetup()
 	}
@@ -85,6 +86,10 @@ func (c *client) sendDueFrames() {
 	}
 	if c.hasJoined() {
 		c.socket.Flush() // with a write per frame, a client that is far behind would stop reading
+	}
+	if socket, isWhiteboard := c.socket.(*whiteboardSocket); isWhiteboard && c.unansweredCount > previousUnansweredCount {
+		// The last request's record can have the current time.
+		c.path.recordRequestWrite(requestWrite{c.worker.getTime() + 1, socket.GetWriteOffset()}, c.unansweredCount)
 	}
 	delay := c.nextFrameTime - now
 	c.isBlocked = delay <= 0

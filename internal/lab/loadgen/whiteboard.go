@@ -46,12 +46,22 @@ func NewWhiteboardDialect(loop env.Loop, authorities *x509.CertPool) Dialect {
 }
 
 func (d *whiteboardDialect) Dial(gateway *url.URL, room string, handler SocketHandler) Socket {
-	return d.dialSession(gateway, room, nil, nil, handler)
+	return d.dialSession(gateway, room, clientSettings{}, handler)
 }
 
-// dialSession begins or resumes session, unless that is nil. getTime is set if the socket's pauses
-// are checked. The socket then times the transfer of each frame, and records the end of each handoff.
-func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, session *session, getTime func() time.Duration, handler SocketHandler) Socket {
+// clientSettings says how a socket behaves. The zero value is a plain WebSocket whose pauses are not checked.
+type clientSettings struct {
+	// session is begun or resumed, unless it is nil.
+	session *session
+	// getTime is set if the socket's pauses are checked. The socket then times
+	// the transfer of each frame, and records the end of each handoff.
+	getTime func() time.Duration
+	// omitsEcho replaces the echo of an epoch message by a query for the arrival of the next request.
+	omitsEcho bool
+}
+
+func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, settings clientSettings, handler SocketHandler) Socket {
+	session, getTime := settings.session, settings.getTime
 	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/" + string(workload.GetRoomID(room)), RawQuery: gateway.RawQuery}
 	options := websocket.DialOptions{Address: gateway.Host, GetTime: getTime}
 	if session != nil {
@@ -61,8 +71,8 @@ func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, session *
 	if gateway.Scheme == "wss" {
 		options.TLS = &tls.Config{ServerName: gateway.Hostname(), RootCAs: d.authorities}
 	}
-	s := &whiteboardSocket{dialect: d, session: session, handler: handler}
-	if session == nil && getTime != nil {
+	s := &whiteboardSocket{dialect: d, session: session, handler: handler, omitsEcho: settings.omitsEcho}
+	if getTime != nil && (session == nil || s.omitsEcho) {
 		options.Header = http.Header{subprotocol.TraceHeader: {"1"}}
 		options.OnUnsolicitedPong = s.handleTrace
 	}
@@ -77,6 +87,7 @@ type whiteboardSocket struct {
 	handler SocketHandler // nil after Close
 	// unechoedEpoch is that of the last epoch message, or zero once a frame has followed it.
 	unechoedEpoch uint64
+	omitsEcho     bool
 }
 
 // queueEpochEcho does what the Go and TypeScript clients do before a frame.
@@ -92,13 +103,19 @@ func (s *whiteboardSocket) queueEpochEcho() {
 }
 
 func (s *whiteboardSocket) Send(record *history.Record, value []byte) {
-	s.queueEpochEcho()
+	if !s.omitsEcho {
+		s.queueEpochEcho()
+	}
 	buffer := s.dialect.buffer[:0]
 	if s.session != nil {
 		buffer = append(buffer, byte(s.session.numberFrame(record.Kind)))
 	}
 	s.dialect.buffer = appendCommand(buffer, record, value)
 	s.Queue(s.dialect.buffer, false)
+	if s.unechoedEpoch != 0 && record.Kind != history.KindSendCursor {
+		s.QueuePong(subprotocol.ArrivalTrace{ID: record.ID}.Encode())
+		s.unechoedEpoch = 0
+	}
 }
 
 func (s *whiteboardSocket) Close() {
@@ -126,6 +143,8 @@ func (s *whiteboardSocket) OnMessage(payload []byte, isBinary bool) {
 func (s *whiteboardSocket) handleTrace(payload []byte) {
 	if message, err := subprotocol.Decode(payload, false); err == nil && message.Kind == subprotocol.KindEpoch {
 		s.recordHandoffEnd(message)
+	} else if trace, isTrace := subprotocol.DecodeArrivalTrace(payload); isTrace && s.handler != nil {
+		s.handler.OnFrame(&history.Record{Kind: history.KindArrival, ID: trace.ID, Epoch: protocol.Epoch(trace.Epoch), Age: trace.HandoffAge})
 	}
 }
 

@@ -71,6 +71,8 @@ type Class struct {
 
 	// A share SubprotocolShare of the clients speaks roomd.v1, as the SDKs do.
 	SubprotocolShare float64 `yaml:"subprotocol_share"`
+	// A share NoEchoShare of the clients never echoes the epoch message, like those that predate the echo.
+	NoEchoShare float64 `yaml:"no_echo_share"`
 	// SessionDuration is the mean time until a client leaves and another joins. Zero means never.
 	SessionDuration time.Duration `yaml:"session_duration"`
 	SlowReaders     SlowReaders   `yaml:"slow_readers"`

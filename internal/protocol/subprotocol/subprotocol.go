@@ -124,5 +124,5 @@ func CheckSessionID(id string) error {
 
 // TraceHeader, with any value in the upgrade of a plain socket, requests the messages of [KindEpoch]
 // as the payloads of unsolicited pongs. A checker needs them to tell a handoff from a slow owner.
-// The client's echo of such a message is the same pong.
+// The client's echo of such a message is the same pong. On any socket, the header also enables [ArrivalTrace].
 const TraceHeader = "Roomd-Trace-Epochs"

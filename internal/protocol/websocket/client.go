@@ -48,6 +48,7 @@ const maxQueuedSize = 16 << 10
 type Client struct {
 	loop              env.Loop
 	conn              env.Conn
+	transport         *countingConn    // conn without TLS
 	handler           ClientHandler    // nil once closed
 	handshake         *ClientHandshake // nil once open
 	decoder           Decoder
@@ -65,14 +66,41 @@ func Dial(loop env.Loop, options DialOptions, handler ClientHandler) *Client {
 	c.transfer.getTime = options.GetTime
 	c.onUnsolicitedPong = options.OnUnsolicitedPong
 	c.conn = loop.Dial(options.Address, clientConnHandler{c})
+	c.transport = &countingConn{Conn: c.conn}
 	if options.TLS != nil {
-		secured := tlsconn.Client(loop, c.conn, options.TLS, clientConnHandler{c})
+		secured := tlsconn.Client(loop, c.transport, options.TLS, clientConnHandler{c})
 		c.conn.SetHandler(secured.TransportHandler())
 		c.conn = secured
 	}
-	c.conn.Write(request)
+	c.writeBytes(request)
 	return c
 }
+
+// countingConn counts the bytes that are written to a TCP connection, including those that it still buffers.
+type countingConn struct {
+	env.Conn
+	writtenBytes uint64
+}
+
+func (c *countingConn) Write(data []byte) {
+	c.writtenBytes += uint64(len(data))
+	c.Conn.Write(data)
+}
+
+func (c *countingConn) GetTCPStatus() env.TCPStatus { return env.GetTCPStatus(c.Conn) }
+
+// writeBytes passes data through c.transport, with or without TLS.
+func (c *Client) writeBytes(data []byte) {
+	if c.conn == c.transport.Conn {
+		c.transport.Write(data)
+	} else {
+		c.conn.Write(data)
+	}
+}
+
+// GetWriteOffset returns the offset in the TCP stream at which the flushed frames end, for
+// comparison with [env.TCPStatus.AckedBytes]. It makes no system call.
+func (c *Client) GetWriteOffset() uint64 { return c.transport.writtenBytes }
 
 // Conn returns the connection, to pause reading, check its buffer or write raw frames.
 func (c *Client) Conn() env.Conn { return c.conn }
@@ -131,7 +159,7 @@ func (c *Client) queueFrame(opcode Opcode, payload []byte) {
 func (c *Client) Flush() {
 	if queued := c.queued; queued != nil {
 		c.queued = nil
-		c.conn.Write(queued)
+		c.writeBytes(queued)
 	}
 }
 
