@@ -40,5 +40,6 @@ The first run of 441f453 waited for its virtual CPUs.
 
 - The events in flight when a flood starts still run: the lag peaks at 4.4 MB. With large frames, 40 windows hold 20 MiB,
   which would exceed a socket's limit.
+- Since 0.6.0, a majority suffices only if all sockets have one address and subject, as in these runs. Otherwise [all must lag](bugs/one-slow-client-throttles-its-room.md).
 - A minority that stays slower than the majority is closed, as intended.
 - Throttling needs both the gateway and the host to have this change.

@@ -54,6 +54,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.Var(newCountValue(&config.MaxFrameRate), "max-frame-rate", "frames per second above which a socket is read more slowly")
 	flags.Var(newCountValue(&config.MaxSockets), "max-sockets", "most client connections (default 90% of the descriptor limit)")
 	flags.Var(newCountValue(&config.MaxRoomSockets), "max-room-sockets", "most sockets of one room on this gateway")
+	flags.Var(newCountValue(&config.MaxAddressSockets), "max-address-sockets",
+		"most sockets of one room on this gateway from one address or IPv6 /64 (default a quarter of --max-room-sockets, for public addresses only)")
 	flags.UintVar(&config.MaxSubjectSockets, "max-subject-sockets", 0, "most sockets of one token subject on this gateway; 0 means unlimited")
 	flags.Var(newCountValue(&config.MaxJoinRate), "max-join-rate", "most upgrades per second")
 	flags.Var(newCountValue(&config.MaxPendingJoins), "max-pending-joins", "most upgrades whose open event has not committed")

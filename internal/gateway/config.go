@@ -29,6 +29,9 @@ type Config struct {
 	MaxSockets int
 	// MaxRoomSockets bounds one room's sockets on this gateway.
 	MaxRoomSockets int
+	// MaxAddressSockets bounds those of one IPv4 address or IPv6 /64 network. Zero means a
+	// quarter of MaxRoomSockets for a public address, and no further limit for any other.
+	MaxAddressSockets int
 	// MaxSubjectSockets keeps one token subject from taking all of MaxSockets. It is zero, which means
 	// no limit, by default, because an application may give one subject to all its anonymous users.
 	MaxSubjectSockets uint
@@ -129,6 +132,7 @@ func (c *Config) applyDefaults() error {
 		node.ApplyDefault("MaxFrameRate", &c.MaxFrameRate, defaults.MaxFrameRate),
 		node.ApplyDefault("MaxSockets", &c.MaxSockets, socketLimit),
 		node.ApplyDefault("MaxRoomSockets", &c.MaxRoomSockets, defaults.MaxRoomSockets),
+		node.ApplyDefault("MaxAddressSockets", &c.MaxAddressSockets, 0),
 		node.ApplyDefault("MaxJoinRate", &c.MaxJoinRate, defaults.MaxJoinRate),
 		node.ApplyDefault("MaxPendingJoins", &c.MaxPendingJoins, defaults.MaxPendingJoins),
 		node.ApplyDefault("MaxHandshakeRate", &c.MaxHandshakeRate, defaults.MaxHandshakeRate),

@@ -34,12 +34,17 @@ func (c *httpConn) queueJoin() {
 		c.refuseRequest(refuseRoomFull)
 		return
 	}
+	if st.isAddressFull(c.forwarded) {
+		c.refuseRequest(refuseAddressFull)
+		return
+	}
 	if st.waitingJoins == nil {
 		st.waitingJoins = new(deque.Deque[*httpConn])
 	}
 	c.timer.Stop()
 	c.state, c.queuedAt = httpWaiting, w.loop.Now()
 	st.waitingJoins.PushBack(c)
+	st.addressCounts.addSockets(hashAddress(c.forwarded), 1)
 	g.pendingJoinCount.Add(1)
 	st.markBusy()
 	st.admitJoins(c.queuedAt)
@@ -86,6 +91,7 @@ func (st *stream) admitJoins(now env.Instant) {
 
 func (st *stream) popJoin() *httpConn {
 	c := st.waitingJoins.PopFront()
+	st.addressCounts.addSockets(hashAddress(c.forwarded), -1)
 	if st.worker.gateway.pendingJoinCount.Add(-1); st.waitingJoins.Len() == 0 {
 		st.waitingJoins = nil
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"hash/crc32"
-	"net/netip"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -13,11 +12,7 @@ const lagDivisor = 8
 
 // hashClient identifies the client of request by its subject and its address, since either can be shared by many users.
 func hashClient(request *protocol.Request) uint32 {
-	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // An invalid one counts as the zero address.
-	address := remote.Addr().As16()
-	if !remote.Addr().Unmap().Is4() {
-		clear(address[8:]) // One machine can use all addresses of a /64 network.
-	}
+	address := getClientAddress(request).As16()
 	return max(1, crc32.ChecksumIEEE(append(address[:], request.Subject...)))
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func TestStreamReportsWhetherOnlyOneClientLags(t *testing.T) {
+func TestStreamReportsWhetherItHasOnlyOneClient(t *testing.T) {
 	c := startCluster(t, Config{SocketOutputLimit: 1 << 20, TrustedProxies: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}})
 	openSocketFrom := func(address string) *rawClient {
 		return c.sendRaw("PROXY TCP4 " + address + " 192.0.2.100 1000 80\r\n" + upgradeHead)
@@ -22,22 +22,22 @@ func TestStreamReportsWhetherOnlyOneClientLags(t *testing.T) {
 	}
 	a := c.host.getLastAttachment()
 	a.sendOutputs(newBroadcast(strings.Repeat("x", 300<<10)))
-	hasSoleLaggingClient := func() bool {
+	hasOneClient := func() bool {
 		c.RunFor(time.Second)
 		report := a.messages[len(a.messages)-1]
 		require.Positive(t, report.LaggingSocketCount)
-		return report.Clients.HasSoleLaggingClient(report.SocketCount, report.LaggingSocketCount)
+		return report.Clients.HasOneClient(report.SocketCount, report.LaggingSocketCount)
 	}
-	assert.False(t, hasSoleLaggingClient(), "the room has no other client")
+	assert.True(t, hasOneClient())
 
 	other := openSocketFrom("192.0.2.2")
-	assert.True(t, hasSoleLaggingClient())
+	assert.False(t, hasOneClient())
 
 	other.SetReadPaused(true)
 	a.sendOutputs(newBroadcast(strings.Repeat("x", 300<<10)))
-	assert.False(t, hasSoleLaggingClient(), "both clients lag")
+	assert.False(t, hasOneClient(), "both clients lag")
 	other.Abort()
-	assert.False(t, hasSoleLaggingClient(), "the other client has left")
+	assert.True(t, hasOneClient(), "the other client has left")
 }
 
 func TestClientIsIdentifiedBySubjectAndNetworkAddress(t *testing.T) {

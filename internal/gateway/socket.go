@@ -59,7 +59,7 @@ type socket struct {
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
 	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
 	hasUnreadInput, isUnreadInputDeferred bool
-	clientHash                            uint32
+	clientHash, addressHash               uint32
 	unsentFrameCount                      int32
 	unreadAcceptTime                      env.Instant
 	relay                                 *protocol.Relay // or nil
@@ -103,7 +103,8 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	}
 	w.sockets.addSocket(s)
 	st.sockets.addSocket(s)
-	s.clientHash = hashClient(request)
+	s.clientHash, s.addressHash = hashClient(request), hashAddress(request)
+	st.addressCounts.addSockets(s.addressHash, 1)
 	st.clientDigest.AddSockets(s.clientHash, 1)
 	st.extendRound()
 	st.openSocketCount++
@@ -176,6 +177,7 @@ func (s *socket) queueClose(closeStatus closure) {
 	s.releasePermit()
 	delete(st.worker.socketsByID, s.id)
 	st.openSocketCount--
+	st.addressCounts.addSockets(s.addressHash, -1)
 	st.markUsed()
 	st.worker.gateway.metrics.closes.WithLabelValues(closeStatus.cause).Inc()
 	s.queueFrame(websocket.OpClose, closeStatus.encodePayload())

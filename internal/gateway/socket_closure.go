@@ -61,6 +61,7 @@ var (
 	refuseDraining       = closure{protocol.CloseTryAgainLater, closeDraining.cause, closeDraining.reason}
 	refuseGatewayFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the gateway is at its socket limit"}
 	refuseRoomFull       = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the room is at its socket limit"}
+	refuseAddressFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the client's address is at its socket limit in this room"}
 	refuseSubjectFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the token's subject is at its socket limit"}
 	refuseJoins          = closure{protocol.CloseTryAgainLater, causeOverload, "overload: too many joins"}
 	refuseKeyUnavailable = closure{protocol.CloseTryAgainLater, "key_unavailable", "the token's key is not in the key set, or cannot be fetched now"}

@@ -58,6 +58,7 @@ type stream struct {
 
 	openSocketCount  int // sockets that can still get output
 	waitingJoins     *deque.Deque[*httpConn]
+	addressCounts    addressCounts
 	pendingOpenCount int         // open events in events
 	permit           *permit     // or nil
 	shardPeers       *shardPeers // nil before its first permit

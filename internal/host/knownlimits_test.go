@@ -10,30 +10,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// One reader has two client hashes if it has two addresses or subjects. See journal/bugs/one-slow-client-throttles-its-room.md.
-func TestSlowReaderWithTwoAddressesThrottlesNoSender(t *testing.T) {
-	const failure = "the sender's events are limited"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	c := newCluster(t)
-	h := c.addHost(Config{})
-	sender, reader := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
-	c.RunFor(time.Second)
-	senderReport := &protocol.Events{Stream: sender.attach.Stream, SocketCount: 1}
-	senderReport.Clients.AddSockets(0xfffffff1, 1)
-	sender.link.Send(senderReport)
-	readerReport := &protocol.Events{Stream: reader.attach.Stream, SocketCount: 100, LaggingSocketCount: 100}
-	for _, clientHash := range []uint32{0xf0000001, 0xf0000003} {
-		readerReport.Clients.AddSockets(clientHash, 50)
-		readerReport.Clients.AddLaggingSockets(clientHash, 50)
-	}
-	reader.link.Send(readerReport)
-	c.RunFor(10 * time.Millisecond)
-	sender.commit("add")
-	require.Zero(t, sender.eventIntervalMilliseconds, failure)
-}
-
 // See journal/bugs/host-deploy-closes-downloading-socket.md.
 func TestShutdownWaitsForADownloadOfOverTenMinutes(t *testing.T) {
 	const failure = "the host has exited during a download that makes progress"

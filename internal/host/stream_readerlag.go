@@ -11,7 +11,7 @@ const (
 	maxEventIntervalMilliseconds  = 1000
 )
 
-// recordReaderLag decides whether the room's output outruns most of its sockets, in which case
+// recordReaderLag decides whether the room's output outruns all of its clients, in which case
 // closing the slow readers would not help. Only the host can decide: the input of one
 // gateway, whose own sockets may keep up, produces output for all of them.
 func (s *stream) recordReaderLag(message *protocol.Events) {
@@ -22,7 +22,7 @@ func (s *stream) recordReaderLag(message *protocol.Events) {
 		return
 	}
 	wasThrottled := r.isThrottled
-	r.isThrottled = r.streams.hasLaggingMajority()
+	r.isThrottled = r.streams.outrunsAllClients()
 	if r.isThrottled && !wasThrottled {
 		r.host.metrics.throttlings.Inc()
 	}

@@ -12,19 +12,27 @@ A client opened most sockets of a room and read them slowly. The room then took 
 
 One slow reader must not delay the others. The host required two lagging sockets and a majority, but counted sockets, which one client can open in any number.
 
-## Fix
+## First fix
 
 A client is a token subject together with an address, or an IPv6 /64 network. Gateways report sums of their sockets' client hashes, and of their squares.
-From those the host sees whether all lagging sockets belong to one client, on however many gateways. If the room has another client, it is not throttled, and those sockets close at their output limit.
+From those the host saw whether all lagging sockets belonged to one client, and then did not throttle. A reader with two addresses or subjects passed that test.
 
 A time limit on throttling was not built: a client could reconnect, and a long flood would close its readers.
 
+## Second fix
+
+Any count of sockets or identities can be outvoted, so the host now throttles only if every socket lags. If the sums show that the room has a single client, as behind a proxy
+without the PROXY protocol, a majority still suffices.
+
+One address could also take all sockets of a room. `--max-address-sockets` limits it. A default for every address would have capped a load balancer without the PROXY protocol,
+and the load generator, so the default applies only to public addresses. Closing a socket of the largest address to admit another would need no such distinction,
+but would close the clients of one load balancer for those of the next.
+
 ## Cost
 
-Three trailing fields in each message of events, usually 7 bytes, which earlier builds ignore. Slow readers that share one address and subject no longer slow a sender elsewhere.
-A client with two addresses or subjects still counts as two. Anonymous clients behind a proxy without the PROXY protocol cannot be told apart.
+In a flood, the lagging sockets close with 1013 if one other client keeps up. That includes a sender that does not receive its own broadcasts.
+Anonymous clients behind a proxy without the PROXY protocol cannot be told apart.
 
 ## Tests
 
-`TestLaggingSocketsOfOneClientThrottleNoOtherClient` in `internal/host`, and `internal/gateway/readerlag_test.go`.
-`TestSlowReaderWithTwoAddressesThrottlesNoSender` and `TestOneAddressCannotTakeAllSocketsOfARoom` are expected failures. They show a client that counts as two, and that no limit is per address.
+`internal/host/stream_readerlag_test.go`, `internal/gateway/output_readerlag_test.go` and `internal/gateway/join_addresslimit_test.go`.

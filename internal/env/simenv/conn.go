@@ -16,7 +16,8 @@ const (
 	splitOdds = 16
 )
 
-var remoteAddress = netip.MustParseAddrPort("192.0.2.1:1024")
+// remoteAddress is that of every peer, as behind a load balancer, so it is private.
+var remoteAddress = netip.MustParseAddrPort("10.10.0.1:1024")
 
 // segment is one write in flight, or with err set, the end of the stream.
 type segment struct {
