@@ -10,8 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/mabrook-studio/roomd/internal/env/durablefile"
 )
 
 const (
@@ -112,22 +115,16 @@ func (l *launcher) newRunCommand() *cobra.Command {
 
 // recordRunStart refuses a first run that is late. Only a machine that began the run in time may repeat it, as after a reboot.
 func (l *launcher) recordRunStart(startTime time.Time, lateness time.Duration) error {
-	path := filepath.Join(l.outputDirectory, fmt.Sprintf("%s.%d.started", formatMachineID(l.machineIndex), startTime.Unix()))
+	name := fmt.Sprintf("%s.%d.started", formatMachineID(l.machineIndex), startTime.Unix())
 	if lateness > 0 {
-		if _, err := os.Stat(path); err != nil {
+		if _, err := os.Stat(filepath.Join(l.outputDirectory, name)); err != nil {
 			return fmt.Errorf("--start-at was %v ago, and this machine has not begun that run; choose a time at which run has started on every machine",
 				lateness.Round(time.Millisecond))
 		}
 		return nil
 	}
-	if err := os.MkdirAll(l.outputDirectory, 0o755); err != nil {
-		return err
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close()) // The timetable may cut this machine's power.
+	// The timetable may cut this machine's power.
+	return errors.Join(durablefile.CreateDirectory(vfs.Default, l.outputDirectory), durablefile.ReplaceFiles(vfs.Default, l.outputDirectory, "", name))
 }
 
 // runJob writes the outcome of j to this machine's file with suffix.
