@@ -9,6 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/host/blobstore"
 	"github.com/mabrook-studio/roomd/internal/host/executor"
+	"github.com/mabrook-studio/roomd/internal/host/pipeline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -114,9 +115,6 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 			event.repetitionStartTime = a.lastUsed
 		}
 	}
-	// Turns without a durable effect need no commit. If they also count a session's presence, a late one suffices.
-	isLazy := len(effects.Writes) == effects.LazyWriteCount && len(effects.Outputs)+len(effects.Tasks) == 0 && !effects.AlarmChanged &&
-		(effects.LazyWriteCount == 0 || len(effects.Presence) >= eventCount)
 	r.addCreditSample(eventCount, effects.Repeat)
 	for index := range events {
 		event := &events[index]
@@ -125,13 +123,12 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		}
 		if s := event.stream; s != nil {
 			s.recordTurn(&event.Event)
-			// A gateway that lacks a close would acknowledge a session's discarded frame.
-			isLazy = isLazy && !r.outbox.HasUncommittedClose() && s.progress.CanPostponeCommit(&event.Event)
 		}
 	}
+	urgency := r.decideCommitUrgency(effects, events)
 	for index := range events {
 		if s := events[index].stream; s != nil {
-			s.finishTurns(!isLazy || effects.LazyWriteCount > 0)
+			s.finishTurns(urgency != pipeline.NotRequested)
 		}
 	}
 	a.work.addWork(h.tickCount, estimateWork(effects, eventCount, len(r.streams)))
@@ -167,9 +164,10 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		a.pipeline.EditMetadata(&r.header).AlarmTime = effects.AlarmTime
 		r.scheduleAlarm()
 	}
-	if !isLazy {
+	switch urgency {
+	case pipeline.Urgent:
 		r.requestCommit()
-	} else if effects.LazyWriteCount > 0 {
+	case pipeline.Lazy:
 		r.requestLazyCommit()
 	}
 }

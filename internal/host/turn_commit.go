@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/host/pipeline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
@@ -31,6 +32,40 @@ func (r *room) getMetadata() *protocol.RoomMetadata {
 		return &r.header.Metadata
 	}
 	return r.activity.pipeline.GetMetadata(&r.header)
+}
+
+// decideCommitUrgency says when the turns of events, which had effects, must commit. Their streams must have recorded them.
+//
+// For example, a frame that only moves a cursor needs no commit, because its gateway retains it and resends it after a crash.
+// If that frame belongs to a session, its count is a lazy write, and the client's acknowledgment can wait for lazyCommitDelay.
+func (r *room) decideCommitUrgency(effects *app.Effects, events []queuedEvent) pipeline.Urgency {
+	switch {
+	case len(effects.Writes) != effects.LazyWriteCount, len(effects.Outputs) > 0, len(effects.Tasks) > 0, effects.AlarmChanged:
+		return pipeline.Urgent
+	case !r.canGatewaysRetain(events):
+		return pipeline.Urgent
+	case effects.LazyWriteCount == 0:
+		return pipeline.NotRequested
+	case len(effects.Presence) < len(events): // A session may be waiting for a frame that is not presence.
+		return pipeline.Urgent
+	default:
+		return pipeline.Lazy
+	}
+}
+
+// canGatewaysRetain reports whether the gateways of events can keep them until a later commit.
+func (r *room) canGatewaysRetain(events []queuedEvent) bool {
+	for index := range events {
+		event := &events[index]
+		if event.stream == nil {
+			continue
+		}
+		// A gateway that lacks a close would acknowledge a session's discarded frame.
+		if r.outbox.HasUncommittedClose() || !event.stream.progress.CanPostponeCommit(&event.Event) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *room) requestCommit() {
