@@ -1,8 +1,6 @@
 package yjs
 
 import (
-	"errors"
-
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
@@ -23,10 +21,6 @@ type upload struct {
 
 // beginUpload writes the first part of an admitted update.
 func (d *document) beginUpload(object roomd.Object, author client, received, admitted update.Update) error {
-	// BeginUpload overwrites the socket ID of an interrupted upload.
-	if closedID, err := d.closeLegacyAuthor(object); err != nil || closedID == author.ID() {
-		return err
-	}
 	begin := func() error { return d.store.BeginUpload(object.Storage(), admitted) }
 	if err := docstore.WriteAdmitted(object, admitted, begin); err != nil {
 		return err
@@ -62,24 +56,5 @@ func (d *document) continueUpload(object roomd.Object, author client) error {
 // abortUpload follows a failed turn of an upload, or the loss of its instance.
 func (d *document) abortUpload(object roomd.Object) error {
 	d.upload = nil
-	if _, err := d.closeLegacyAuthor(object); err != nil {
-		return err
-	}
 	return d.store.AbortUpload(object.Storage())
-}
-
-// closeLegacyAuthor closes the author of an interrupted upload that an earlier release began, and returns its socket ID, or "".
-// That release counted the frame as handled, so no gateway resends it. The author's next handshake does.
-func (d *document) closeLegacyAuthor(object roomd.Object) (string, error) {
-	socketID, err := d.store.ReadLegacyAuthorID(object.Storage())
-	if socketID == "" || err != nil {
-		return "", err
-	}
-	socket, err := object.GetSocket(socketID)
-	if errors.Is(err, roomd.ErrNotFound) {
-		return "", nil
-	} else if err != nil {
-		return "", err
-	}
-	return socketID, ignoreClosedSocket(socket.Close(roomd.CloseTryAgainLater, "yjs: a large update was not stored; reconnect to resend it"))
 }

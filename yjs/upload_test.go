@@ -139,7 +139,8 @@ func TestRefusedUploadClosesItsAuthorAndStoresNothing(t *testing.T) {
 	}
 }
 
-func TestInterruptedUploadOfEarlierReleaseClosesItsAuthor(t *testing.T) {
+// Releases up to 0.4.0 stored the author's socket ID in place of the digest of an upload.
+func TestInterruptedUploadOfEarlierReleaseIsDiscarded(t *testing.T) {
 	for _, nextEvent := range []string{"alarm", "upload of the author", "upload of another client"} {
 		t.Run(nextEvent, func(t *testing.T) {
 			var authorID string
@@ -159,13 +160,19 @@ func TestInterruptedUploadOfEarlierReleaseClosesItsAuthor(t *testing.T) {
 			switch nextEvent {
 			case "upload of the author":
 				author.sendMessage(message.Update, encodeUpload("a"))
+				assert.Equal(t, uploadLength, w.syncProvider().getClock(1))
 			case "upload of another client":
 				other.sendMessage(message.Update, encodeUpload("a"))
 				assert.Equal(t, uploadLength, w.syncProvider().getClock(1))
 			}
 			w.AdvanceClock(time.Second)
-			require.NotZero(t, author.CloseStatus())
-			assert.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code)
+			w.runTurn(func(document roomd.Object) {
+				hiddenRange, err := document.Storage().Get("h")
+				require.NoError(t, err)
+				assert.Empty(t, hiddenRange)
+			})
+			assert.EqualValues(t, len("small"), w.syncProvider().getClock(2))
+			assert.Zero(t, author.CloseStatus())
 			assert.Zero(t, other.CloseStatus())
 			assert.Empty(t, w.TakeFailures())
 		})

@@ -22,4 +22,4 @@ A gateway of 697cb97 echoes as it always did.
 **Tests.** `TestInterruptedUploadOfEarlierReleaseClosesItsAuthor`, `TestEchoDoesNotConfirmAYjsUploadThatAnEarlierReleaseMayStore`.
 `TestStoredYjsUploadGetsTheEchoBelowFormat5` shows the missing echo as an expected failure.
 
-**Closed in 0.6.0.** A gateway refuses the links of a host of 0.4.0, so it no longer withholds the echo. `TestStoredYjsUploadGetsTheEchoBelowFormat5` passes.
+**Closed in 0.6.0.** A gateway refuses the links of a host of 0.4.0, so it no longer withholds the echo, and a document no longer closes the author. `TestInterruptedUploadOfEarlierReleaseIsDiscarded` covers the stored upload. `TestStoredYjsUploadGetsTheEchoBelowFormat5` passes.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"regexp"
 	"slices"
 
 	"github.com/mabrook-studio/roomd"
@@ -26,18 +25,6 @@ func (u *upload) isHidden(key string) bool { return key >= u.hidden.Start && key
 
 // IsUploading reports whether an upload has begun, and has neither completed nor been aborted.
 func (s *Store) IsUploading() bool { return s.upload.hidden.End != "" }
-
-// socketIDPattern distinguishes a socket ID in digestKey from a digest.
-var socketIDPattern = regexp.MustCompile("^[0-9a-f]+(-[0-9a-f]+){2}$")
-
-// ReadLegacyAuthorID returns the author's socket ID if an earlier release began the current upload, and otherwise "".
-func (s *Store) ReadLegacyAuthorID(storage roomd.Storage) (string, error) {
-	if !s.IsUploading() {
-		return "", nil
-	}
-	value, err := storage.Get(digestKey)
-	return string(socketIDPattern.Find(value)), err
-}
 
 // BeginUpload starts to store an update above MaxAppendSize, of which Read sees nothing until FinishUpload.
 // It resumes an interrupted upload of the same update, and aborts that of any other.
