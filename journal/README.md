@@ -32,6 +32,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Rollouts](rollouts.md)
 - [Rollouts on Kubernetes](kubernetes-rollouts.md)
 - [Writing only what every member reads](format-versions.md)
+- [Ending support for old releases](old-releases.md)
 
 ## Flow control and overload
 
