@@ -68,6 +68,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Does one slow disk delay commits?](slow-disk.md)
 - [Deleting from a full disk](full-disk.md)
 - [Recovering a replica whose disk may be old](replica-recovery.md)
+- [A forced recovery that only its command advances](forced-recovery.md)
 - [Proving that a restarted disk is current](restart-evidence.md)
 - [One proof that a disk is current, and a search over its model](restart-model.md)
 - [Empty rooms, and administration at scale](empty-rooms.md)

@@ -131,7 +131,7 @@ func (r *rebalance) runStep(gateways []admin.NodeStatus) (isComplete bool, _ err
 
 // listGateways returns the active gateways, or an error if sockets must not be closed now.
 func (r *rebalance) listGateways() ([]admin.NodeStatus, error) {
-	status, err := callMethod(r.command, admin.GetStatus, struct{}{})
+	status, err := callMethod(r.command, admin.GetClusterStatus, struct{}{})
 	gateways := slicesx.Filter(status.Nodes, func(node admin.NodeStatus) bool {
 		return node.Role == protocol.RoleGateway && node.State == admin.NodeActive
 	})

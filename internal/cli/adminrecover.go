@@ -49,7 +49,7 @@ func newForceRecoverCommand() *cobra.Command {
 			return err
 		}
 		if isAll {
-			err = recoverUnavailableShards(func() (admin.Status, error) { return callMethod(c, admin.GetStatus, struct{}{}) }, recoverListed)
+			err = recoverUnavailableShards(func() (admin.Status, error) { return callMethod(c, admin.GetClusterStatus, struct{}{}) }, recoverListed)
 		} else {
 			err = recoverListed([]protocol.ShardID{protocol.ShardID(shard)})
 		}

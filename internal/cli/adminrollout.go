@@ -61,7 +61,7 @@ type rolloutStatus struct {
 }
 
 func runRolloutStatus(c *adminCommand, _ []string) error {
-	status, err := callMethod(c, admin.GetStatus, struct{}{})
+	status, err := callMethod(c, admin.GetClusterStatus, struct{}{})
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func runSockets(c *listCommand, application app.Application, room string) error 
 	if err != nil {
 		return err
 	}
-	status, err := callMethod(c.adminCommand, admin.GetStatus, struct{}{})
+	status, err := callMethod(c.adminCommand, admin.GetClusterStatus, struct{}{})
 	if err != nil {
 		return err
 	}

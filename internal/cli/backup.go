@@ -125,6 +125,9 @@ func (c *backupCommand) writeFile(path string, write func(*backup.Client, io.Wri
 }
 
 func (c *backupCommand) checkOutputPath(path string) error {
+	if err := checkLocalPath(path); err != nil {
+		return err
+	}
 	switch info, err := os.Lstat(path); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil

@@ -51,6 +51,9 @@ func parseRestoreTime(text string, now time.Time) (time.Time, error) {
 // openBackupSource reads all that it selects before it returns. For a directory, room, unless it
 // is empty, selects one room, and at, unless it is zero, selects an earlier state than the latest.
 func openBackupSource(ctx context.Context, path string, room protocol.RoomID, at time.Time) (source backupSource, err error) {
+	if err := checkLocalPath(path); err != nil {
+		return source, err
+	}
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:

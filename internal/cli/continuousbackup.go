@@ -60,6 +60,9 @@ func (b *continuousBackup) runBackup(path string) error {
 	if b.retention <= 0 {
 		return newUsageError("invalid --retention %s: expected a positive duration", b.retention)
 	}
+	if err := checkLocalPath(path); err != nil {
+		return err
+	}
 	progress, err := backup.ReadProgress(path)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -69,6 +69,10 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		return
 	}
 	call.id = request.CallID
+	if request.Method != admin.Init.Name && call.cluster.isStarting() {
+		call.sendReply(nil, newRetryableError("controller %q has just started, and waits for its nodes", call.config.ID))
+		return
+	}
 	switch request.Method {
 	case admin.GetStatus.Name:
 		call.sendReply(call.getStatus(), nil)

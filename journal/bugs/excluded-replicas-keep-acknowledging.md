@@ -12,9 +12,8 @@ A voter that learns of an attempt therefore stops only until all voters have ans
 
 **Cost.** After a failed command, the shard needs all its voters or a repeated command, even if no store has restarted.
 
-**What stays open.** Let two excluded replicas, a host and a gateway be cut off from every process that knows of the recovery. No message reaches them after it, so they have the same state
-as if the controllers and the third store had merely stopped. In that history they must acknowledge writes, because edits continue without a controller and with two of three replicas.
-So they do in this one. The recovery cannot wait for them either, because it exists for replicas that never answer. Only a lease, and so the loss of the first promise, would close the case.
+**What stayed open until 0.6.0.** Two excluded replicas, a host and a gateway that were cut off together kept acknowledging. This report argued that only a lease could stop them,
+because the recovery cannot wait for replicas. It can wait for gateways, and [now does](../forced-recovery.md). That design also replaced the waiting after an attempt.
 
-**Tests.** `TestExcludedReplicasStopWhenTheyReachAController`, `TestExcludedReplicasServeNoHostThatKnowsOfTheRecovery`, `TestRunningReplicasWaitForTheOutcomeOfAnAttemptedRecovery`, `TestRecoveryFromARemovedReplicaStopsAllVoters`.
-`TestExcludedReplicasThatAreCutOffAcknowledgeNoWrite` shows the open case as an expected failure.
+**Tests.** `TestExcludedReplicasStopWhenTheyReachAController`, `TestExcludedReplicasServeNoHostThatKnowsOfTheRecovery`, `TestRunningReplicasStopWhenARecoveryIsDecided`, `TestRecoveryFromARemovedReplicaStopsAllVoters`,
+`TestExcludedReplicasThatAreCutOffAcknowledgeNoWrite` and `TestForcedRecoveryIsRefusedWhileAGatewayIsCutOffWithOtherReplicas`.

@@ -11,4 +11,6 @@ A store answers no query while its forced recovery is pending, so those answers 
 
 **Cost.** A trailing field in a replica's report.
 
-**Test.** `TestAttemptThatAllVotersHaveDisprovedVoidsNoLaterProof`.
+**Since 0.6.0** no other node learns of a [recovery that fails before its decision](../forced-recovery.md), so this mechanism is deleted.
+
+**Tests.** `TestCanceledRecoveryVoidsNoLaterProof`.

@@ -10,4 +10,6 @@
 
 **Cost.** The heartbeat has one more byte, and a few for each shard with a failed attempt. A leader of an earlier release does not send it.
 
-**Test.** `TestReplacedReplicaReportsThatAForcedRecoveryHasFailed`.
+**Since 0.6.0** no other node learns of a [recovery that fails before its decision](../forced-recovery.md), so this mechanism is deleted.
+
+**Tests.** `TestCanceledRecoveryBlocksNoRestartAfterAReplacement`.

@@ -13,4 +13,6 @@ Choosing a generation above the failed one was rejected, because an empty store 
 
 **Limit.** Two attempts are taken for one if their generations are equal. That needs a clock that was set back, and a match to 10 ms including each process's random offset.
 
-**Tests.** `TestFailedRecoveryWithAHigherGenerationDoesNotMaskAPendingOne` and `TestReplicasReportAFailedRecoveryWithALowerGeneration`.
+**Since 0.6.0** no other node learns of a [recovery that fails before its decision](../forced-recovery.md), so this mechanism is deleted.
+
+**Tests.** `TestFailedRecoveryWithAHigherGenerationDoesNotMaskAPendingOne` and `TestCanceledRecoveriesWithFallingGenerationsBlockNoRestart`.

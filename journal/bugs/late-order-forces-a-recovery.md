@@ -22,5 +22,9 @@ The store completes it, even if its disk stalls or the command ends meanwhile. T
 
 **Cost.** The command fails, and must be repeated, if the store needs over 2 s to read the order or the controller exits. After a failed attempt, a shard waits for all its members, or for another forced recovery.
 
-**Tests.** `TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect`, `TestStoreRefusesToForceAShardThatHasResumed`, `TestForcedRecoveryWithoutAReplyIsReportedAsUnknownAndNotRepeated`, `TestFourOfFiveVotersWaitForAPendingForcedRecovery` and `TestVotersWaitForAPendingForcedRecoveryOfALearner`.
-`TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect` is an expected failure.
+## The fix of 0.6.0
+
+The store now [stages the recovery, and needs two further orders](../forced-recovery.md) from the running command. That replaced the deadline and everything in the section above.
+
+**Tests.** `TestForcedRecoveryThatTimedOutBeforeItsStoreReadItNeverTakesEffect`, `TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect`, `TestStoreRefusesToForceAShardThatHasResumed`,
+`TestStoreThatWasPausedRefusesALateCommit`, `TestForcedRecoveryDoesNotEndWhileItsStoreMayCommitIt`, `TestFourOfFiveVotersWaitForAPendingForcedRecovery` and `TestVotersWaitForAPendingForcedRecoveryOfALearner`.

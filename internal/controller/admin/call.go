@@ -25,7 +25,9 @@ type call struct {
 	endpoint      *link.Endpoint
 	request       protocol.AdminRequest
 	allowsStandby bool
-	done          func(body []byte, err error) // nil once finished
+	// checkReply returns the reason for which the request must be repeated, or nil.
+	checkReply func(body []byte) error
+	done       func(body []byte, err error) // nil once finished
 
 	timer      env.Timer
 	candidates []*candidate
@@ -121,8 +123,16 @@ func (c *candidate) OnMessage(_ *link.Link, message protocol.Message) {
 		case message.Error != "":
 			c.call.deliverResult(nil, errors.New(message.Error))
 		default:
-			c.call.deliverResult(message.Body, nil)
+			c.call.handleResult(message.Body)
 		}
+	}
+}
+
+func (c *call) handleResult(body []byte) {
+	if err := c.checkReply(body); err != nil {
+		c.scheduleRetry(err.Error())
+	} else {
+		c.deliverResult(body, nil)
 	}
 }
 

@@ -72,6 +72,13 @@ func startCall[Request, Result any](client *Client, method Method[Request, Resul
 		endpoint:      link.NewEndpoint(client.Loop, identity, client.LinkTLS, slog.New(slog.DiscardHandler)),
 		request:       protocol.AdminRequest{CallID: client.Loop.Rand().Uint32(), Method: method.Name, Body: body},
 		allowsStandby: method.AllowsStandby,
+		checkReply: func(body []byte) error {
+			var result Result
+			if method.checkResult == nil || json.Unmarshal(body, &result) != nil {
+				return nil // done reports a malformed body
+			}
+			return method.checkResult(&result)
+		},
 		done: func(body []byte, err error) {
 			var result Result
 			if err == nil {

@@ -15,6 +15,8 @@ type Method[Request, Result any] struct {
 	Name string
 	// AllowsStandby says that any controller serves the method if none is active.
 	AllowsStandby bool
+	// checkResult, unless it is nil, returns the reason for which a request must be repeated.
+	checkResult func(*Result) error
 }
 
 var (
@@ -22,6 +24,8 @@ var (
 	Init = Method[InitRequest, InitResult]{Name: "init", AllowsStandby: true}
 	// GetStatus describes the cluster.
 	GetStatus = Method[struct{}, Status]{Name: "status", AllowsStandby: true}
+	// GetClusterStatus is like GetStatus, but waits for a controller that has the view of an initialized cluster.
+	GetClusterStatus = Method[struct{}, Status]{Name: GetStatus.Name, AllowsStandby: true, checkResult: checkHasView}
 	// Drain starts to move every room off a host. Repeat it to follow the progress.
 	Drain = Method[DrainRequest, DrainProgress]{Name: "drain"}
 	// Undrain cancels the drain of a host or the decommissioning of a store.
@@ -40,6 +44,13 @@ var (
 	// CheckStop reports whether every shard would keep a writable quorum without a store.
 	CheckStop = Method[NodeRequest, StopCheck]{Name: "check-stop", AllowsStandby: true}
 )
+
+func checkHasView(status *Status) error {
+	if len(status.Shards) == 0 {
+		return fmt.Errorf(`the cluster is not initialized, or controller %q has not loaded the view; see "status"`, status.Controller)
+	}
+	return nil
+}
 
 // The default and the limit of [InitRequest.ShardCount].
 const (

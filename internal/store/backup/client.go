@@ -71,8 +71,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	cluster, err := strconv.ParseUint(status.Cluster, 16, 64)
-	if err != nil || !hasDataShards(status) {
-		return nil, errors.New(`the cluster is not initialized, or its controllers have not loaded the view; see "status"`)
+	if err != nil {
+		return nil, fmt.Errorf("the status has an invalid cluster ID: %w", err)
 	}
 	identity := protocol.Identity{Cluster: protocol.ClusterID(cluster), Node: "admin", Role: protocol.RoleAdmin}
 	c.runOnLoop(func() {
@@ -111,19 +111,17 @@ func (c *Client) withTimeout(ctx context.Context) (context.Context, context.Canc
 	return context.WithTimeout(ctx, c.config.Timeout)
 }
 
-func hasDataShards(status *admin.Status) bool { return len(status.Shards) > 1 }
-
 func (c *Client) fetchStatus(ctx context.Context) (*admin.Status, error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	status, err := admin.Call(ctx, c.config.Admin, admin.GetStatus, struct{}{})
+	status, err := admin.Call(ctx, c.config.Admin, admin.GetClusterStatus, struct{}{})
 	return &status, err
 }
 
 // pollStatus ignores failures, because the last status may still be accurate.
 func (c *Client) pollStatus(ctx context.Context) {
 	for waitFor(ctx, statusInterval) == nil {
-		if status, err := c.fetchStatus(ctx); err == nil && hasDataShards(status) {
+		if status, err := c.fetchStatus(ctx); err == nil {
 			c.adoptStatus(status)
 		}
 	}

@@ -1,0 +1,24 @@
+package cli_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestURLIsRefusedAsThePathOfABackup(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const message, cluster = "expected a local file or directory", "--controllers=127.0.0.1:1"
+	for _, url := range []string{"s3://bucket/rooms", "HTTPS://user:secret@backups.invalid/rooms", "file:///rooms"} {
+		requireUsageError(t, message, "backup", url, cluster)
+		requireUsageError(t, message, "backup", url, "--continuous", cluster)
+		requireUsageError(t, message, "restore", url, cluster)
+		requireUsageError(t, message, "export", "whiteboard/a", url, cluster)
+		requireUsageError(t, message, "import", "whiteboard/a", url, cluster)
+		requireUsageError(t, message, "check-backup", url)
+	}
+	entries, err := os.ReadDir(".")
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}

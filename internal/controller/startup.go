@@ -1,0 +1,20 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// startupTimeout is how long a new controller process expects its nodes to reconnect. They redial every 100 ms.
+const startupTimeout = time.Second
+
+// isStarting reports whether an answer could take a node for absent only because it has not reconnected yet.
+func (c *clusterState) isStarting() bool {
+	if c.uptime >= startupTimeout {
+		return false
+	}
+	isUnheard := func(p *peer) bool { return p.listing != nil && !p.hasState(protocol.MemberDown) && !p.HasHeartbeat }
+	return c.view == nil || slices.ContainsFunc(c.peers.all, isUnheard)
+}
