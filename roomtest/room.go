@@ -57,9 +57,13 @@ func New(t testing.TB, roomType *roomd.Type) *Room {
 
 // Run runs test four times, as subtests with a new room each: once undisturbed, and
 // once each with [Room.Hibernate], [Room.Move] and [Room.Crash] before every turn.
-// Where one event takes several turns, that skips those that follow a turn without writes.
-// A room is left undisturbed while it has a pending task. The epoch differs between
-// the runs; nothing else that a client observes should.
+// The epoch differs between the runs; nothing else that a client observes should.
+//
+// Those three would interrupt a pending task, so a room that has one instead loses its instances,
+// as it does after a failed turn. To test the interruption itself, call [Room.Crash].
+//
+// An event whose progress is only in memory starts again after each disturbance,
+// and gets one turn further each time. It is thus disturbed once after each of its turns.
 func Run(t *testing.T, roomType *roomd.Type, test func(t *testing.T, room *Room)) {
 	t.Helper()
 	for _, mode := range []struct {
@@ -180,14 +184,31 @@ func (r *Room) runTurn(event app.Event) *app.Effects {
 
 // runEvent runs turns until event is consumed.
 func (r *Room) runEvent(event app.Event) {
-	for repeat, canDiscard := true, true; repeat; {
-		if canDiscard && r.beforeTurn != nil && len(r.host.Tasks) == 0 {
-			r.beforeTurn(r)
+	// undisturbedCount counts the turns since the last disturbance, and the next one follows after turnLimit.
+	undisturbedCount, turnLimit := 0, 0
+	for {
+		if undisturbedCount >= turnLimit {
+			r.disturbRoom()
+			undisturbedCount, turnLimit = 0, turnLimit+1
 		}
 		effects := r.runTurn(event)
-		repeat = effects.Repeat
+		if !effects.Repeat {
+			return
+		}
 		event.PrepareRepetition(effects)
-		canDiscard = len(effects.Writes) > 0 // An event whose progress is only in memory would never end.
+		if undisturbedCount++; len(effects.Writes) > 0 || effects.Migrations != nil {
+			turnLimit = 0 // The turn's progress outlives the instances.
+		}
+	}
+}
+
+func (r *Room) disturbRoom() {
+	switch {
+	case r.beforeTurn == nil:
+	case len(r.host.Tasks) > 0:
+		r.host.DiscardInstances()
+	default:
+		r.beforeTurn(r)
 	}
 }
 

@@ -86,6 +86,12 @@ func (h *Host) ReloadRoom() {
 	h.Tasks = nil
 }
 
+// DiscardInstances keeps the cached keys and the running tasks, like a failed turn.
+func (h *Host) DiscardInstances() {
+	// The room takes this write for a change of its objects. No key is in its range.
+	h.Room.ImportWrites([]protocol.Write{{Kind: protocol.WriteDeleteRange, Key: []byte{0}, Value: []byte{1}}})
+}
+
 // CrashRoom activates the room under the next epoch with an empty cache.
 func (h *Host) CrashRoom() {
 	h.Epoch++
