@@ -150,6 +150,8 @@ type Event struct {
 	IsStorageFull bool
 	// AcceptsMigrations exempts the writes of migrations from that rule, if a client waits for the turn.
 	AcceptsMigrations bool
+	// MeasuresCPU asks for [Effects.CPUTime].
+	MeasuresCPU bool
 	// Format is that of the host's view. The turn writes nothing newer.
 	Format protocol.Format
 	// History is nil for most rooms.
@@ -194,6 +196,8 @@ type Effects struct {
 	Failure string
 	// FailureCount is the number of those turns.
 	FailureCount int
+	// CPUTime is what the goroutines of the turns with [Event.MeasuresCPU] used. It is zero in virtual time.
+	CPUTime time.Duration
 }
 
 // Task is blocking work. Its context is canceled when the activation ends, and

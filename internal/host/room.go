@@ -67,8 +67,10 @@ type activity struct {
 	lastUsed     env.Instant
 	lastEviction env.Instant
 	work         workMeter
-	turnTimes    turnmeter.Room
-	lockstep     lockstepDetector
+	// waitTime is the part of work in which turns held a worker and used no CPU.
+	waitTime  workMeter
+	turnTimes turnmeter.Room
+	lockstep  lockstepDetector
 
 	queue        eventQueue
 	executor     *executor.Executor // nil between batches

@@ -31,6 +31,7 @@ type Instance struct {
 	handlerDuration  time.Duration
 	isLastBatchTimed bool
 	virtualTime      time.Duration
+	waitMeter        waitMeter
 }
 
 // NewInstance sets the callbacks of config, and returns a new room of application.
@@ -66,6 +67,9 @@ func (i *Instance) GetTurnDuration() time.Duration {
 func (i *Instance) GetLastTurnDuration() (duration time.Duration, isTimed bool) {
 	return i.handlerDuration, i.isLastBatchTimed
 }
+
+// GetLastWaitTime estimates the part of the last batch's duration in which it used no CPU.
+func (i *Instance) GetLastWaitTime() time.Duration { return i.waitMeter.lastWaitTime }
 
 // HasBriefTurns reports whether the room's turns gain from sharing a worker and a commit.
 func (i *Instance) HasBriefTurns() bool { return i.GetTurnDuration() <= maxBriefDuration }

@@ -63,7 +63,8 @@ func runMigratingMainIfNamed() {
 }
 
 // migratingHandler is a treeHandler whose OnClose and OnAlarm store their results in the child "log", if that exists.
-// It echoes the frames "compute MILLISECONDS" and "alarm" after it has used that CPU time or set its alarm, and never returns from "block".
+// It echoes the frames "compute MILLISECONDS", "sleep MILLISECONDS" and "alarm" after it has spent that time or set its alarm,
+// and never returns from "block".
 type migratingHandler struct{ treeHandler }
 
 func (migratingHandler) OnChildOpen(roomd.Object, string, *roomd.Request) error { return nil }
@@ -100,6 +101,9 @@ func (migratingHandler) OnFrame(object roomd.Object, socket roomd.Socket, frame 
 		err = object.SetAlarm(object.Now())
 	case "block":
 		select {}
+	case "sleep":
+		milliseconds, _ := strconv.Atoi(string(argument))
+		time.Sleep(time.Duration(milliseconds) * time.Millisecond)
 	case "compute":
 		milliseconds, _ := strconv.Atoi(string(argument))
 		slog.Info(computeLogMessage, "pid", os.Getpid())

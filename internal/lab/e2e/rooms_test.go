@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -90,6 +91,38 @@ func TestKeysSocketsAndLoadOfARoomArePrintedAsText(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Each room that sleeps holds a worker four times as long as one that computes needs a CPU.
+func TestBusiestDoesNotCountSleepingAsCPUTime(t *testing.T) {
+	t.Parallel()
+	cluster := startMigratingCluster(t, waitTimeout, func(config *devcluster.Config) { config.HostCount = 1 })
+	modes := []string{"shared", "isolated"}
+	clients := map[string]*whiteboardClient{}
+	for _, mode := range modes {
+		for _, frame := range []string{"sleep 40", "compute 10"} {
+			room := "tree/" + mode + "-" + strings.Fields(frame)[0]
+			if mode == "isolated" {
+				cluster.runAdmin("isolate", room).requireSuccess()
+			}
+			clients[mode+":"+frame] = dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], room, nil)
+		}
+	}
+	for range 15 {
+		for key, client := range clients {
+			_, frame, _ := strings.Cut(key, ":")
+			client.requireEchoOf(frame)
+		}
+	}
+	var busiest []protocol.RoomLoad
+	cluster.queryAdmin(&busiest, "busiest")
+	percents := map[string]float64{}
+	for _, load := range busiest {
+		percents[load.Room.Name()] = load.CPUPercent
+	}
+	for _, mode := range modes {
+		require.Less(t, percents[mode+"-sleep"], percents[mode+"-compute"]/3, "%v", percents)
+	}
 }
 
 func TestDeleteClosesSocketsAndLeavesAnEmptyRoomWithALaterEpoch(t *testing.T) {

@@ -53,6 +53,9 @@ type recordedRoom struct {
 	// effects is the argument of the running turn, which appends its tasks at firstTaskIndex.
 	effects        *app.Effects
 	firstTaskIndex int
+	// clock runs while the code of a turn with measuresCPU does.
+	clock       threadClock
+	measuresCPU bool
 
 	id       protocol.RoomID
 	tasks    *taskRegistry
@@ -61,11 +64,13 @@ type recordedRoom struct {
 }
 
 func (r *recordedRoom) RunTurn(event *app.Event, effects *app.Effects) error {
-	r.effects = effects
+	r.effects, r.measuresCPU = effects, event.MeasuresCPU
 	r.enterTurn()
-	defer r.leaveTurn() // A turn can end by runtime.Goexit.
+	defer func() { // A turn can end by runtime.Goexit.
+		r.leaveTurn()
+		r.effects = nil
+	}()
 	err := r.Room.RunTurn(event, effects)
-	r.effects = nil
 	for index := r.firstTaskIndex; index < len(effects.Tasks); index++ {
 		task := effects.Tasks[index]
 		effects.Tasks[index] = func(ctx context.Context) any { return r.tasks.runTask(ctx, r, task) }
@@ -84,9 +89,15 @@ func (r *recordedRoom) enterTurn() {
 	r.firstTaskIndex = len(r.effects.Tasks)
 	r.slot.isInTurn.Store(true)
 	pprof.SetGoroutineLabels(r.labels)
+	if r.measuresCPU {
+		r.clock.start()
+	}
 }
 
 func (r *recordedRoom) leaveTurn() {
+	if r.measuresCPU {
+		r.effects.CPUTime += r.clock.stop()
+	}
 	r.table.recordRun(r.slot)
 	r.slot.isInTurn.Store(false)
 	pprof.SetGoroutineLabels(context.Background())

@@ -62,7 +62,7 @@ func TestTableListsRunningCodeButNotLoads(t *testing.T) {
 		requireRunning(nil, nil)
 		effects = app.Effects{} // the host takes the effects of earlier turns
 		return protocol.Page{}, nil
-	}}).RunTurn(nil, &effects))
+	}}).RunTurn(&app.Event{}, &effects))
 	require.Equal(t, "result", effects.Tasks[0](t.Context()))
 	requireRunning(nil, nil)
 }
@@ -73,7 +73,7 @@ func TestTableListsBackgroundWorkAndTheRoomsThatRanLast(t *testing.T) {
 	rooms := []app.Room{recorder.NewRoom(app.RoomConfig{ID: "a/unused"})}
 	for _, id := range []protocol.RoomID{"a/1", "a/2", "a/3", "a/2"} {
 		rooms = append(rooms, recorder.NewRoom(app.RoomConfig{ID: id, StartGoroutine: app.RunOnNewGoroutine}))
-		require.NoError(t, rooms[len(rooms)-1].RunTurn(nil, new(app.Effects)))
+		require.NoError(t, rooms[len(rooms)-1].RunTurn(&app.Event{}, new(app.Effects)))
 	}
 	require.Equal(t, []protocol.RoomID{"a/2", "a/3", "a/1"}, recorder.table.ListRecentRooms())
 	var inTask []protocol.RoomID
@@ -116,7 +116,7 @@ func TestOnlyTasksThatComputeExceedTheTimeout(t *testing.T) {
 	})
 	for id := range bodies {
 		var effects app.Effects
-		require.NoError(t, recorder.NewRoom(app.RoomConfig{ID: id}).RunTurn(nil, &effects))
+		require.NoError(t, recorder.NewRoom(app.RoomConfig{ID: id}).RunTurn(&app.Event{}, &effects))
 		go effects.Tasks[0](context.Background())
 	}
 	started.Wait()

@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"time"
+
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -58,6 +60,7 @@ type TurnReply struct {
 	AlarmChanged   bool
 	Failure        string
 	FailureCount   int
+	CPUTime        time.Duration
 	Repeat         bool
 	Migrations     *app.MigrationPlan
 }
