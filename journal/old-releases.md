@@ -29,6 +29,6 @@ A review estimated that five libraries could replace about 500 lines. Those file
 |---|---|---|
 | `prometheus/procfs` | `evidence/cpu_linux.go` | Built. It saved 5 lines, but parses all fields of each thread's `stat`. A sample took 190 to 197 µs instead of 84 to 89 µs (three runs each, in a test process). A host takes one every 20 ms during a slow turn, and the cost grows with its threads. |
 | `google/pprof/profile` | `evidence/profile.go` | Built. The file grew by 10 lines. Taking and parsing a profile of 200 labeled goroutines was faster, 2.8 to 3.1 ms instead of 4.5 ms, but allocated 1.7 MB instead of 0.4 MB (two runs each). |
-| `x/time/rate` | `admission.TokenBucket` | Not built. The bucket has 20 lines of code. It allows a debt, takes a new rate at each refill, and refills only every 4 ms so that work starts together. A wrapper would need all three again. |
+| `x/time/rate` | `admission.TokenBucket` | Not built. The bucket has about 20 lines of code. It allows a debt, takes a new rate at each refill, and refills only every 4 ms so that work starts together. A wrapper would need all three again. |
 | `gobwas/ws` | `websocket/handshake.go` | Not built. Its handshakes read from and write to a connection themselves. The gateway has already parsed the request and answers it later, and the simulator's client must not block. |
 | `keyfunc` | `auth/keyset.go` | Not built. The file already uses `jwkset` to parse keys. The rest is the fixes for [a new key under a known ID](bugs/new-key-under-existing-kid-is-refused-permanently.md), [redirects](bugs/jwks-https-url-follows-redirect-to-http.md) and [dead connections](bugs/key-set-fetches-reuse-a-dead-connection.md), which any wrapper would have to keep. |
