@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -112,7 +111,6 @@ func (d *document) readContent(object roomd.Object) (update.Update, error) {
 // The turn may commit after [docstore.ErrNotReady].
 func (d *document) readCopy(object roomd.Object, timeout time.Duration) (update.Update, error) {
 	content, err := d.store.Read(object.Storage(), timeout)
-	d.marker.extendTimestamp(object)
 	// Reading may have found garbage, whose alarm must not make full storage refuse the read.
 	scheduleErr := engine.Object(object).WriteAsMigration(func() error { return d.scheduleStep(object) })
 	return d.marker.addTo(d.marker.omitOwnRanges(content)), cmp.Or(d.reportMemorySize(object), scheduleErr, err)
@@ -219,6 +217,11 @@ func (d *document) publishChanges(object roomd.Object, author roomd.Socket, chan
 	if err := d.ensureMarker(object); err != nil {
 		return err
 	}
+	if d.marker.isVisit {
+		if err := engine.Object(object).WriteAsMigration(func() error { return d.marker.saveClient(object) }); err != nil {
+			return err
+		}
+	}
 	return d.sender.broadcastUpdate(object, author, changes)
 }
 
@@ -227,7 +230,7 @@ func (d *document) ensureMarker(object roomd.Object) error {
 	if d.marker.Client != 0 {
 		return nil
 	}
-	if err := d.marker.assignClient(object, rand.Uint32()); err != nil {
+	if err := d.marker.createClient(object); err != nil {
 		return err
 	}
 	return d.sender.broadcastUpdate(object, roomd.Socket{}, d.marker.addTo(update.Update{}))

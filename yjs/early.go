@@ -178,7 +178,7 @@ func (d *document) appendEarlyUpdates(object roomd.Object, c client) error {
 // closeEarlyUpdates follows a close of c during its handshake. A refusal replaces the echo of the client's close code.
 func (d *document) closeEarlyUpdates(object roomd.Object, c client, status roomd.CloseStatus) error {
 	early, err := takeEarlyUpdates(object, c.ID())
-	isRefused := status.Code == CloseStale || status.Code == CloseForbidden
+	isRefused := status.Code == CloseStale || status.Code == CloseUnordered || status.Code == CloseForbidden
 	// The handler runs again after errHandshakeRequired, whose code confirms nothing.
 	lacksUpdate := c.requirement == requiresSyncStep2 && status.Code != errHandshakeRequired.Code
 	if err != nil || isRefused || early.changes.IsEmpty() && !lacksUpdate {

@@ -1,7 +1,6 @@
 package yjs_test
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
-	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -66,68 +64,4 @@ func TestBatchThatSpansASecondHandshakeIsNotAcknowledged(t *testing.T) {
 	require.Len(t, reconnectWithBatch(0), countAfterReset)
 	require.False(t, author.IsOpen(), "the first handshake must end with a recount")
 	assert.Len(t, reconnectWithBatch(1), countAfterReset, failure)
-}
-
-// loseNewDocument creates a document at offset from the start of a period that a forced recovery then loses, and returns its copy.
-func (h *documentHost) loseNewDocument(offset time.Duration) (localCopy update.Update) {
-	startTime := h.Now
-	h.loseWrites(func() {
-		h.Now = startTime.Add(offset)
-		localCopy = h.createCopy(2)
-	})
-	return localCopy
-}
-
-// Each of these copies is current, and gets the code of a stale one.
-func TestCurrentCopyIsNotStale(t *testing.T) {
-	const failure = "a current copy was refused as stale"
-	for name, prepareCopy := range map[string]func(*testing.T) (*documentHost, update.Update){
-		// journal/bugs/yjs-children-of-two-root-types-share-a-marker.md
-		"namesake before format 5": func(t *testing.T) (*documentHost, update.Update) {
-			draftType := *projectType
-			draftType.Name = "draft"
-			draft := newDocumentHost(t, &draftType, "body")
-			draft.Format = protocol.FormatRollouts
-			return newDocumentHost(t, projectType, "body"), draft.createCopy(1)
-		},
-		// journal/bugs/yjs-document-created-in-lost-history-discards-copies.md
-		"lost before format 5": func(t *testing.T) (host *documentHost, localCopy update.Update) {
-			host = newDocumentHost(t, documentType, "")
-			host.Format = protocol.FormatRollouts
-			host.loseWrites(func() { localCopy = host.createCopy(1) })
-			return host, localCopy
-		},
-		// journal/bugs/aborted-restore-discards-yjs-copies.md. The history equals that of a restore that 0.4.0 completed, and an aborted one.
-		"abort of two restores by 0.4.0": func(t *testing.T) (host *documentHost, localCopy update.Update) {
-			host = newDocumentHost(t, documentType, "")
-			host.Format = protocol.FormatRollouts
-			localCopy = host.createCopy(1)
-			abortEpoch := host.Epoch + 2*protocol.RestoreEpochGap + 1
-			host.History = &protocol.RoomHistory{AbortEpoch: abortEpoch}
-			host.Epoch = abortEpoch + 1
-			host.CrashRoom()
-			return host, localCopy
-		},
-		// journal/bugs/yjs-lost-copy-undoes-a-stored-deletion.md
-		"lost just after a deletion": func(t *testing.T) (host *documentHost, localCopy update.Update) {
-			host = newDocumentHost(t, documentType, "")
-			host.createCopy(1)
-			host.sendRequest(http.MethodDelete, nil)
-			return host, host.loseNewDocument(500 * time.Millisecond)
-		},
-		"lost long after a delete command": func(t *testing.T) (host *documentHost, localCopy update.Update) {
-			host = newDocumentHost(t, documentType, "")
-			host.runDeleteCommand()
-			host.Now = host.Now.Add(time.Hour)
-			return host, host.loseNewDocument(500 * time.Millisecond)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if knownissue.ExpectFailure(t, failure) {
-				return
-			}
-			host, localCopy := prepareCopy(t)
-			host.requireCloseCode(0, localCopy, failure)
-		})
-	}
 }

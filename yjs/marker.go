@@ -2,8 +2,6 @@ package yjs
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -19,13 +17,11 @@ import (
 )
 
 const (
-	// markerKey holds the marker's client ID, a recent epoch, and then its Length, timestampLength and followsRestore, which older documents lack.
+	// markerKey holds the marker's client ID, a recent epoch, and then its Length, timestampLength, origin and position, which older documents lack.
 	markerKey = "m"
 	// revocationGuard precedes that value in a document with revocations. Release 0.3.0 would ignore them, and this
 	// integer above 53 bits makes it fail to open the document instead, as after a restore into a cluster of that release.
 	revocationGuard = "\xff\xff\xff\xff\xff\xff\xff\x7f"
-	// restoreEpochGap is the least by which a restore from a backup advances the epoch.
-	restoreEpochGap = 1_000_000
 	// minMarkerLength exceeds the clock of any real client. Twice it fits the 32-bit clocks of Yjs ports.
 	minMarkerLength = 1 << 30
 	// retiredMarkerRoot names the root type that holds the placeholders of retired markers.
@@ -37,7 +33,7 @@ const (
 // Every copy of the document has it, as garbage-collected operations, which are invisible to applications.
 // A client reports it in its state vector. Its Client is random, or derived from a restore's random ID. Its Length is a hash of the
 // document's address, so content that was copied from another document is not considered stale.
-// Client is zero while the document is empty.
+// Client is zero until an editor has opened the document.
 //
 // A Y.snapshot also records the marker, and Y.createDocFromSnapshot throws on a document that lacks
 // those operations. A document that takes content from an earlier lifetime therefore stores
@@ -47,12 +43,13 @@ type marker struct {
 	// addressLengths has the Length of a marker from before stored format 5, and that of a later one. Only a child's
 	// differ, because the earlier hash omits the type of its root. Copies with either can be stale.
 	addressLengths [2]uint64
-	// timestampLength is the length of the marker's timestamp, or zero if it has none: see timestamp.go.
+	// position is zero before stored format 6: see position.go.
+	position protocol.RoomPosition
+	// timestampLength is zero unless the marker is from stored format 5: see timestamp.go.
 	timestampLength uint64
-	// survivalLength, unless zero, replaces timestampLength in copies, because the marker has survived a lost period. It is not stored.
-	survivalLength uint64
-	// followsRestore says that a restore began the lifetime.
-	followsRestore bool
+	origin          markerOrigin
+	// isVisit says that the document has no content, and that the marker is a [protocol.Visit] instead of markerKey.
+	isVisit bool
 	// hasRootTag says that the content has the marker's root tag: see namesake.go. It is stored as a timestampLength of zero.
 	hasRootTag bool
 }
@@ -72,6 +69,7 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	}
 	value, err := object.Storage().Get(markerKey)
 	if value == nil {
+		m.loadVisit(object)
 		return m, err
 	}
 	reader := lib0.Reader{Data: bytes.TrimPrefix(value, []byte(revocationGuard))}
@@ -82,15 +80,18 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	}
 	if len(reader.Data) > 0 {
 		m.timestampLength = reader.ReadUint()
-		m.followsRestore = reader.ReadUint8() != 0
-		m.hasRootTag = m.timestampLength == 0
+		m.origin = markerOrigin(reader.ReadUint8())
+		m.hasRootTag = m.timestampLength == 0 && len(reader.Data) == 0
 	}
-	switch {
+	if len(reader.Data) > 0 {
+		m.position = protocol.RoomPosition{Epoch: protocol.Epoch(reader.ReadUint()), DeletionCount: reader.ReadUint()}
+	}
+	switch origin := m.findRestore(storedEpoch, epoch, &history); {
 	case reader.Err != nil:
 		err = reader.Err
-	case !m.hasAddressLength(m.Length) || m.isRestoredBetween(storedEpoch, epoch, history):
-		err = engine.Object(object).WriteAsMigration(func() error { return m.replaceAfterRestore(object, store, m) })
-	case measureEpochGap(storedEpoch, epoch) >= restoreEpochGap/2: // Moves must not add up to a restore.
+	case origin != originCreation:
+		err = engine.Object(object).WriteAsMigration(func() error { return m.replaceAfterRestore(object, store, origin) })
+	case measureEpochGap(storedEpoch, epoch, &history) >= protocol.RestoreEpochGap/2: // Moves must not add up to a restore.
 		err = engine.Object(object).WriteAsMigration(func() error { return m.saveClient(object) })
 	}
 	if err == nil {
@@ -99,78 +100,46 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	return m, err
 }
 
-// measureEpochGap ignores what a forced recovery raises. The clients' copies must survive that, because only they have the lost edits.
-func measureEpochGap(earlier, later protocol.Epoch) uint32 {
-	return later.GetCounter() - earlier.GetCounter()
-}
-
-// measureAbortedGap returns the least by which the aborted restores that end at history.AbortEpoch have advanced the epoch.
-func measureAbortedGap(history protocol.RoomHistory) uint32 {
-	return (1 + history.ExtraAbortedGaps) * restoreEpochGap
-}
-
-// isRestoredBetween reports whether a restore has completed since storedEpoch. One that was aborted advanced the epoch too.
-func (m *marker) isRestoredBetween(storedEpoch, epoch protocol.Epoch, history protocol.RoomHistory) bool {
-	if history.AbortEpoch > storedEpoch && history.RestoreEpoch <= storedEpoch {
-		// Releases up to 0.4.0 record no restore, so a gap that no abort accounts for may be a completed one.
-		mayHideRestore := m.timestampLength == 0 && history.RestoreEpoch == 0
-		if mayHideRestore && measureEpochGap(storedEpoch, epoch) >= measureAbortedGap(history)+restoreEpochGap {
-			return true
-		}
-		storedEpoch = history.AbortEpoch
+// loadVisit takes the marker of a root that editors have opened and not changed.
+func (m *marker) loadVisit(object roomd.Object) {
+	if object.Path() != "" {
+		return
 	}
-	return measureEpochGap(storedEpoch, epoch) >= restoreEpochGap
+	if record, _ := engine.Object(object).FindLifetimeRecord(); record.Visit.Client != 0 {
+		m.Client, m.position, m.isVisit = uint64(record.Visit.Client), record.Visit.Position, true
+	}
 }
 
-// replaceAfterRestore starts a new lifetime, and makes the backup's marker a part of the content.
-func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store, previous marker) error {
-	previous.extendTimestamp(object)
-	m.followsRestore = true
-	if err := m.assignClient(object, selectRestoredClient(object, previous.Client)); err != nil {
+// createClient starts the lifetime of an empty document. A root stores no key for that, so its room can be pruned.
+func (m *marker) createClient(object roomd.Object) error {
+	if err := m.assignClient(object, rand.Uint32(), engine.Object(object).GetPosition()); err != nil {
 		return err
 	}
-	// A backup from another address can contain a copy of this document, with an earlier marker.
-	content, err := store.ReadWithGarbage(object.Storage())
-	if err != nil {
-		return err
+	if object.Path() != "" || !m.hasPosition() {
+		return m.saveClient(object)
 	}
-	retired := update.Merge(buildRetiredMarkers(m.findStaleMarkers(previous.addTo(previous.omitOwnRanges(content)))), previous.buildTimestamp())
-	if isFromOtherAddress := !m.hasAddressLength(previous.Length); isFromOtherAddress {
-		retired = previous.addTo(retired)
-	}
-	return store.Append(object.Storage(), retired)
+	m.isVisit = true
+	engine.Object(object).SaveVisit(protocol.Visit{Position: m.position, Client: uint32(m.Client)})
+	return nil
 }
 
-// selectRestoredClient returns the client ID of the marker that replaces that of previousClient. A forced recovery can lose
-// the replacement and keep the restore, so the result is the same for each load after one restore, if the room has its record.
-func selectRestoredClient(object roomd.Object, previousClient uint64) uint32 {
-	_, history := engine.Object(object).DescribeRoom()
-	maxGap := uint32(restoreEpochGap)
-	if history.AbortEpoch > history.RestoreEpoch {
-		maxGap += measureAbortedGap(history)
-	}
-	if history.RestoreEpoch == 0 || measureEpochGap(history.RestoreEpoch, protocol.Epoch(object.Epoch())) >= maxGap {
-		return rand.Uint32() // A restore without a record may have followed.
-	}
-	digest := sha256.Sum256(fmt.Appendln(nil, uint64(history.RestoreWriter), uint64(history.RestoreEpoch), previousClient))
-	return binary.BigEndian.Uint32(digest[:])
-}
-
-func (m *marker) assignClient(object roomd.Object, client uint32) error {
+// assignClient uses the newest kind of marker that every host knows.
+func (m *marker) assignClient(object roomd.Object, client uint32, position protocol.RoomPosition) error {
 	format, err := object.StoredFormat()
 	if err != nil {
 		return err
 	}
-	m.Client = uint64(max(client, 1))
-	m.Length = m.addressLengths[0]
-	m.timestampLength = 0
-	m.survivalLength = 0
-	m.hasRootTag = false
-	if format >= int(protocol.FormatEpochPrefixes) {
-		m.Length = m.addressLengths[1]
+	*m = marker{addressLengths: m.addressLengths, origin: m.origin}
+	m.Client, m.Length = uint64(max(client, 1)), m.addressLengths[1]
+	switch {
+	case format >= int(protocol.Format6):
+		m.position = position
+	case format >= int(protocol.FormatEpochPrefixes):
 		m.assignTimestamp(object)
+	default:
+		m.Length = m.addressLengths[0]
 	}
-	return m.saveClient(object)
+	return nil
 }
 
 func (m *marker) saveClient(object roomd.Object) error {
@@ -181,9 +150,13 @@ func (m *marker) saveClient(object roomd.Object) error {
 		value = []byte(revocationGuard)
 	}
 	value = lib0.AppendUints(value, m.Client, object.Epoch(), m.Length)
-	if m.timestampLength != 0 || m.hasRootTag {
-		value = append(lib0.AppendUints(value, m.timestampLength), encodeFlag(m.followsRestore))
+	if m.timestampLength != 0 || m.hasRootTag || m.hasPosition() || m.origin == originPossibleRestore {
+		value = append(lib0.AppendUints(value, m.timestampLength), byte(m.origin))
 	}
+	if m.hasPosition() {
+		value = lib0.AppendUints(value, uint64(m.position.Epoch), m.position.DeletionCount)
+	}
+	m.isVisit = false
 	return object.Storage().Put(markerKey, value)
 }
 
@@ -201,7 +174,15 @@ func (m *marker) addTo(u update.Update) update.Update {
 	if m.Client == 0 {
 		return u
 	}
-	return update.Merge(u, newCollectedUpdate(m.Range), m.buildTimestamp())
+	return update.Merge(u, newCollectedUpdate(m.Range), m.buildOrderRanges())
+}
+
+// buildOrderRanges returns the ranges from which another lifetime of the document orders m.
+func (m *marker) buildOrderRanges() update.Update {
+	if m.hasPosition() {
+		return m.buildPositionRanges()
+	}
+	return m.buildTimestamp()
 }
 
 func newCollectedUpdate(operations update.Range) update.Update {
@@ -243,15 +224,14 @@ func (m *marker) findStaleMarkers(u update.Update) (markers update.StateVector) 
 	return markers
 }
 
-// removeFrom removes the markers of every lifetime, and every form of the current one and its timestamp. It reports whether a marker was of an earlier lifetime.
-func (m *marker) removeFrom(u *update.Update) (isStale bool) {
+// removeFrom removes the markers of every lifetime, and every form of the current one and its order ranges.
+func (m *marker) removeFrom(u *update.Update) {
 	staleMarkers := m.findStaleMarkers(*u)
 	isMarker := func(operations update.Range) bool {
 		return staleMarkers[operations.Client] != 0 || m.hasAddressLength(operations.End()) || m.isOwnRange(operations)
 	}
 	u.Runs = slices.DeleteFunc(u.Runs, func(run update.Run) bool { return isMarker(run.Range) })
 	u.Deletions = slices.DeleteFunc(u.Deletions, isMarker)
-	return len(staleMarkers) > 0
 }
 
 // isCopy reports whether u has the marker of any lifetime, as a copy of the whole document does.

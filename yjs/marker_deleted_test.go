@@ -3,7 +3,6 @@ package yjs_test
 import (
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,30 +11,6 @@ import (
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
-
-// runDeleteCommand has the effect of "roomd delete", which replaces all keys and runs no handler.
-func (h *documentHost) runDeleteCommand() {
-	var history protocol.RoomHistory
-	if h.History != nil {
-		history = *h.History
-	}
-	h.Epoch++
-	history.RestoreEpoch = h.Epoch
-	h.History = &history
-	h.Store.ApplyWrites([]protocol.Write{{Kind: protocol.WriteDeleteRange, Value: []byte{0xff}}})
-	h.CrashRoom()
-}
-
-// loseWrites runs write in a period that a forced recovery then loses.
-func (h *documentHost) loseWrites(write func()) {
-	keys, history, startTime := h.Store.Keys.Copy(), h.History, h.Now
-	h.Now = h.Now.Add(time.Minute)
-	write()
-	h.Store.Keys = *keys
-	h.History = history
-	h.Now = startTime
-	h.addLostPeriod()
-}
 
 func (h *documentHost) createCopy(client uint64) update.Update {
 	return h.requireCloseCode(0, decodeUpdate(h.t, encodeInsertion(client, 0, "a")))
@@ -120,10 +95,8 @@ func loseRestore(t *testing.T) (host *documentHost, restoredCopy update.Update) 
 	host = newDocumentHost(t, documentType, "")
 	host.createCopy(1)
 	host.loseWrites(func() {
-		host.Epoch += protocol.RestoreEpochGap
-		host.CrashRoom()
+		host.runRestoreCommand(host.Store.Keys.Copy())
 		restoredCopy = host.fetchCopy()
-		host.Epoch -= protocol.RestoreEpochGap
 	})
 	return host, restoredCopy
 }
@@ -154,9 +127,11 @@ func (treeRoot) OnRequest(object roomd.Object, request *roomd.Request) (_ roomd.
 	return roomd.Response{}, object.Delete()
 }
 
+func newTreeRoot(roomd.Object) (roomd.Handler, error) { return treeRoot{}, nil }
+
+var treeType = &roomd.Type{Name: "tree", New: newTreeRoot, ChildTypes: []*roomd.Type{{Name: "directory", New: newTreeRoot}, yjs.NewChildType(yjs.Options{})}}
+
 func TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor(t *testing.T) {
-	newInstance := func(roomd.Object) (roomd.Handler, error) { return treeRoot{}, nil }
-	treeType := &roomd.Type{Name: "tree", New: newInstance, ChildTypes: []*roomd.Type{{Name: "directory", New: newInstance}, yjs.NewChildType(yjs.Options{})}}
 	for deletedPath, expectedCode := range map[string]int{"": yjs.CloseStale, "parent": yjs.CloseStale, "other": 0} {
 		host := newDocumentHost(t, treeType, "parent/body")
 		var localCopy update.Update
@@ -168,31 +143,21 @@ func TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor(t *testing.T) {
 	}
 }
 
-// An import can give a room any epoch prefix, and a shard's recoveries can skip numbers.
-func TestDeleteCommandIsOrderedAmongRecoveriesWhateverTheEpochPrefix(t *testing.T) {
-	for _, importedPrefix := range []uint32{0, 5} {
-		for _, fencePrefixes := range [][]uint32{{1, 2}, {1, 3}, {2, 3, 4}} {
-			for _, followsFirstRecovery := range []bool{false, true} {
-				host := newDocumentHost(t, documentType, "")
-				host.Epoch += protocol.NewEpoch(importedPrefix, 0)
+func TestDeleteCommandIsOrderedAmongRecoveriesWhateverTheEpoch(t *testing.T) {
+	for _, firstEpoch := range []protocol.Epoch{1, protocol.NewEpoch(5, 1), protocol.MaxRestorableEpoch} {
+		for _, followsFirstRecovery := range []bool{false, true} {
+			host := newDocumentHost(t, documentType, "")
+			host.Epoch = firstEpoch
+			host.runDeleteCommand()
+			var localCopy update.Update
+			host.loseWrites(func() { localCopy = host.createCopy(1) })
+			if followsFirstRecovery {
 				host.runDeleteCommand()
-				var localCopy update.Update
-				for index, fencePrefix := range fencePrefixes {
-					host.loseWrites(func() {
-						if index == 0 {
-							localCopy = host.createCopy(1)
-						}
-					})
-					host.History.LostPeriods[index].EpochPrefix = fencePrefix
-					host.Epoch = protocol.NewEpoch(max(fencePrefix, host.Epoch.GetPrefix()), host.Epoch.GetCounter())
-					if index == 0 && followsFirstRecovery {
-						host.runDeleteCommand()
-					}
-				}
-				host.CrashRoom()
-				expectedCode := map[bool]int{true: yjs.CloseStale}[followsFirstRecovery]
-				host.requireCloseCode(expectedCode, localCopy, "importedPrefix %d, fencePrefixes %v", importedPrefix, fencePrefixes)
 			}
+			host.addLostPeriod()
+			host.addLostPeriod()
+			expectedCode := map[bool]int{true: yjs.CloseStale}[followsFirstRecovery]
+			host.requireCloseCode(expectedCode, localCopy, "firstEpoch %d", firstEpoch)
 		}
 	}
 }

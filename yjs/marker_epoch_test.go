@@ -32,8 +32,10 @@ func TestMarkerSurvivesAForcedRecoveryButNotARestore(t *testing.T) {
 	sendRequest(http.MethodPost, encodeInsertion(1, 0, "a"))
 	original := fetchCopyAfterGap(0)
 
-	require.Equal(t, original, fetchCopyAfterGap(protocol.RecoveryEpochGap))
+	require.Equal(t, original, fetchCopyAfterGap(10_000))
 	require.Equal(t, original, fetchCopyAfterGap(protocol.NewEpoch(1, 0)))
 	require.Equal(t, original, fetchCopyAfterGap(protocol.NewEpoch(1000, 0)))
 	require.NotEqual(t, original, fetchCopyAfterGap(protocol.NewEpoch(1, protocol.RestoreEpochGap)))
+	original = fetchCopyAfterGap(0)
+	require.Equal(t, original, fetchCopyAfterGap(protocol.MinClockEpoch+protocol.RestoreEpochGap))
 }

@@ -16,17 +16,17 @@ import (
 )
 
 // loseDocument returns a client's copy, and a host after a forced recovery from a replica without the document.
-// That replica's last entry follows the creation of the document by lastEntryDelay.
-func loseDocument(t *testing.T, lastEntryDelay time.Duration) (*documentHost, update.Update) {
-	host := newDocumentHost(t, documentType, "")
-	localCopy, _ := host.syncCopy(decodeUpdate(t, encodeInsertion(1, 0, "a")))
-
+// If wasPruned, that replica has deleted and pruned it, and otherwise it has never had it.
+func loseDocument(t *testing.T, wasPruned bool) (host *documentHost, localCopy update.Update) {
 	host = newDocumentHost(t, documentType, "")
-	period := protocol.LostPeriod{StartTime: host.Now.Add(lastEntryDelay).UnixMilli(), EndTime: host.Now.Add(time.Hour).UnixMilli()}
-	host.Now = time.UnixMilli(period.EndTime)
-	host.History = &protocol.RoomHistory{LostPeriods: []protocol.LostPeriod{period}}
-	host.Epoch += protocol.NewEpoch(1, 0)
-	host.ReloadRoom()
+	if !wasPruned {
+		host.loseWrites(func() { localCopy = host.createCopy(1) })
+		return host, localCopy
+	}
+	localCopy = host.createCopy(1)
+	host.Store.Keys.Clear()
+	host.Epoch++
+	host.addLostPeriod()
 	return host, localCopy
 }
 
@@ -44,7 +44,7 @@ func TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale(t *testing.T) {
 		"POST":       func(host *documentHost, content update.Update) { host.sendRequest(http.MethodPost, content.Encode()) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			host, localCopy := loseDocument(t, -time.Minute)
+			host, localCopy := loseDocument(t, false)
 			runFirstEvent(host, localCopy)
 			synced := host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
 			host.CrashRoom()
@@ -59,30 +59,15 @@ func TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale(t *testing.T) {
 }
 
 func TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale(t *testing.T) {
-	host, localCopy := loseDocument(t, 2*time.Second)
+	host, localCopy := loseDocument(t, true)
 	host.requireCloseCode(yjs.CloseStale, localCopy)
 }
 
 func TestLostCopyIsStaleAfterARestore(t *testing.T) {
-	host, localCopy := loseDocument(t, -time.Minute)
+	host, localCopy := loseDocument(t, false)
 	host.syncCopy(update.Update{})
-	host.Epoch += protocol.RestoreEpochGap
-	host.CrashRoom()
+	host.runRestoreCommand(host.Store.Keys.Copy())
 	host.requireCloseCode(yjs.CloseStale, localCopy)
-}
-
-// addLostPeriod simulates a forced recovery that ends after an hour, from a replica whose last entry is of the current time.
-func (h *documentHost) addLostPeriod() {
-	var history protocol.RoomHistory
-	if h.History != nil {
-		history = *h.History
-	}
-	period := protocol.LostPeriod{StartTime: h.Now.UnixMilli(), EndTime: h.Now.Add(time.Hour).UnixMilli()}
-	history.LostPeriods = append(history.LostPeriods, period)
-	h.History = &history
-	h.Now = time.UnixMilli(period.EndTime)
-	h.Epoch += protocol.NewEpoch(1, 0)
-	h.CrashRoom()
 }
 
 func TestCopyOfADocumentThatSurvivedAForcedRecoveryIsStaleAfterADeletion(t *testing.T) {
@@ -107,7 +92,7 @@ func TestCopyOfADocumentThatSurvivedAForcedRecoveryIsStaleAfterADeletion(t *test
 func newRestoredHost(t *testing.T, backup *documentHost, writer protocol.Incarnation) *documentHost {
 	host := newDocumentHost(t, documentType, "")
 	host.Store.Keys = *backup.Store.Keys.Copy()
-	host.Epoch = backup.Epoch + protocol.RestoreEpochGap
+	host.Epoch = backup.Epoch + protocol.RestoreEpochGap + 10*protocol.Epoch(writer) // A later restore has a higher epoch.
 	host.History = &protocol.RoomHistory{RestoreEpoch: host.Epoch, RestoreWriter: writer}
 	host.CrashRoom()
 	return host
@@ -150,7 +135,7 @@ func TestRestoredDocumentIsReadableOnFullStorage(t *testing.T) {
 
 func TestLostCopyThatWasOfflineIsStaleAfterADeletion(t *testing.T) {
 	const failure = "the lost copy undid a deletion"
-	host, localCopy := loseDocument(t, -time.Minute)
+	host, localCopy := loseDocument(t, false)
 	host.syncCopy(localCopy)
 	host.sendRequest(http.MethodDelete, nil)
 	host.requireCloseCode(yjs.CloseStale, localCopy, failure)
@@ -167,9 +152,9 @@ func TestOnlyACompletedRestoreMakesACopyStale(t *testing.T) {
 		"abort":                                    {protocol.RoomHistory{AbortEpoch: gap + 2}, gap + 3, protocol.FormatRollouts, 0},
 		"two interruptions and an abort":           {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, 0},
 		"two counted interruptions and an abort":   {protocol.RoomHistory{AbortEpoch: 2*gap + 2, ExtraAbortedGaps: 1}, 2*gap + 3, protocol.FormatRollouts, 0},
-		"unrecorded restore and two interruptions": {protocol.RoomHistory{AbortEpoch: 3*gap + 2, ExtraAbortedGaps: 1}, 3*gap + 3, protocol.FormatRollouts, yjs.CloseStale},
+		"unrecorded restore and two interruptions": {protocol.RoomHistory{AbortEpoch: 3*gap + 2, ExtraAbortedGaps: 1}, 3*gap + 3, protocol.FormatRollouts, yjs.CloseUnordered},
 		"restore and abort":                        {protocol.RoomHistory{RestoreEpoch: gap + 1, AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
-		"unrecorded restore and abort":             {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.FormatRollouts, yjs.CloseStale},
+		"unrecorded restore and abort":             {protocol.RoomHistory{AbortEpoch: 2*gap + 2}, 2*gap + 3, protocol.FormatRollouts, yjs.CloseUnordered},
 		"abort and unrecorded restore":             {protocol.RoomHistory{AbortEpoch: gap + 2}, 2*gap + 3, protocol.LatestFormat, yjs.CloseStale},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -187,7 +172,7 @@ func TestOnlyACompletedRestoreMakesACopyStale(t *testing.T) {
 }
 
 func TestLostCopyIsAcceptedByAHostWhoseClockIsBehind(t *testing.T) {
-	host, localCopy := loseDocument(t, -time.Minute)
+	host, localCopy := loseDocument(t, false)
 	host.ClockOffset = -time.Minute
 	newCopy := host.requireCloseCode(0, update.Update{})
 	host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
@@ -230,11 +215,11 @@ func TestForcedRecoveryThatLosesTheFirstLoadAfterTwoInterruptedRestoresKeepsCopi
 	host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
 }
 
-// buildQueuedAnswer returns the answer of content to a state vector that had all of it, except for half of one range of the marker.
+// buildQueuedAnswer returns the answer of content to a state vector that had all of it, except for half of two ranges of the marker.
 func buildQueuedAnswer(content update.Update) update.Update {
 	vector := content.ComputeStateVector()
 	for client, clock := range vector {
-		if _, hasTimestamp := vector[client^1<<31]; hasTimestamp && client < 1<<31 {
+		if clock >= 1<<30 && client < 1<<31 {
 			vector[client] = clock / 2
 		}
 	}
@@ -242,13 +227,10 @@ func buildQueuedAnswer(content update.Update) update.Update {
 }
 
 func TestQueuedSyncStep2OfALostCopyIsNotStale(t *testing.T) {
-	for name, test := range map[string]struct {
-		lastEntryDelay time.Duration
-		isStale        bool
-	}{"lost": {-time.Minute, false}, "deleted before the lost period": {2 * time.Second, true}} {
+	for name, isStale := range map[string]bool{"lost": false, "deleted before the lost period": true} {
 		for _, followsVector := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s, followsVector=%t", name, followsVector), func(t *testing.T) {
-				host, localCopy := loseDocument(t, test.lastEntryDelay)
+				host, localCopy := loseDocument(t, isStale)
 				sendMessage := func(messageType message.Type, payload []byte) (isClosed bool) {
 					outputs := host.runEvent(protocol.Event{Binary: true, Payload: message.Prefix("\x01a").Encode(messageType, payload)})
 					return slices.ContainsFunc(outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClose })
@@ -257,8 +239,8 @@ func TestQueuedSyncStep2OfALostCopyIsNotStale(t *testing.T) {
 				host.runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{}})
 				isClosed := followsVector && sendMessage(message.SyncStep1, localCopy.ComputeStateVector().Encode())
 				isClosed = isClosed || sendMessage(message.SyncStep2, buildQueuedAnswer(localCopy).Encode())
-				require.Equal(t, test.isStale, isClosed)
-				if test.isStale {
+				require.Equal(t, isStale, isClosed)
+				if isStale {
 					return
 				}
 				if !followsVector {

@@ -41,6 +41,11 @@ func (m *marker) ensureRootTag(object roomd.Object, store *docstore.Store) error
 	})
 }
 
+// mayBeFromNamesake reports whether a marker with length can be that of a namesake, because it lacks this document's root tag.
+func (m *marker) mayBeFromNamesake(length, tagLength uint64) bool {
+	return length != m.addressLengths[1] && tagLength != m.computeRootTagLength()
+}
+
 // isFromNamesake reports whether the entry of client in vector is the marker of a namesake, or the root tag of that marker.
 func (m *marker) isFromNamesake(vector update.StateVector, client uint64) bool {
 	markerLength, tagLength := vector[client], vector[getTimestampClient(client)]

@@ -99,6 +99,6 @@ func TestChildKeepsAndRecognizesAMarkerOfAnEarlierFormat(t *testing.T) {
 
 	host.sendRequest(http.MethodDelete, nil)
 	host.syncCopy(update.Update{})
-	_, closeCode = host.syncCopy(original)
-	require.Equal(t, yjs.CloseStale, closeCode)
+	host.requireCloseCode(yjs.CloseStale, synced)
+	host.requireCloseCode(yjs.CloseUnordered, original, "without the root tag, the copy can be that of a namesake")
 }

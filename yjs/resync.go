@@ -89,7 +89,7 @@ func (d *document) lookUpDependencies(object roomd.Object, changes update.Update
 // The edit that lacks its dependencies may stay invisible, so the client must not get the echo of its close code.
 func refuseUnansweredClose(c client, status roomd.CloseStatus) error {
 	switch status.Code {
-	case errDependenciesMissing.Code, roomd.CloseAbnormal, CloseStale, CloseForbidden: // These confirm nothing.
+	case errDependenciesMissing.Code, roomd.CloseAbnormal, CloseStale, CloseUnordered, CloseForbidden: // These confirm nothing.
 		return nil
 	}
 	return runEarlyUpdates(c, func() error { return errDependenciesMissing })

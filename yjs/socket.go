@@ -21,8 +21,6 @@ const maxSessionIDSize = 64
 // maxViewerUpdateSize bounds the operations of a viewer that are decoded, which can only show that its copy is stale.
 const maxViewerUpdateSize = 1 << 20
 
-var errStale = errors.New("yjs: the document was deleted or restored; discard the local copy")
-
 // hocuspocusScopes names each Access in a message.Authenticated.
 var hocuspocusScopes = map[Access]string{ReadOnly: "readonly", ReadWrite: "read-write"}
 
@@ -169,8 +167,8 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if err != nil {
 		return wrapMalformed(err)
 	}
-	if d.marker.hasStaleEntry(object, vector) {
-		return c.denyAccess(CloseStale, errStale)
+	if result := d.marker.orderVector(object, vector); result != verdictAccepted {
+		return c.refuseCopy(result)
 	}
 	// An editor gets the marker before its first edit, which it may make offline, or whose reply it may miss.
 	if c.access == ReadWrite {
@@ -230,14 +228,15 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	}
 	isChallenged := messageType == message.SyncStep2 && c.awaitsSyncStep2
 	matchesChallenge := isChallenged && d.matchesChallenge(c, changes)
-	if err := d.sendSubstitute(object, c, changes); err != nil {
+	if err := d.sendSubstitute(c, changes); err != nil {
 		return err
 	}
 	d.marker.removeNamesakeMarkers(&changes)
 	changes = d.marker.adoptLostMarkers(object, changes)
-	if isStale := d.marker.removeFrom(&changes); isStale {
-		return c.denyAccess(CloseStale, errStale)
+	if result := d.marker.orderUpdate(object, changes); result != verdictAccepted {
+		return c.refuseCopy(result)
 	}
+	d.marker.removeFrom(&changes)
 	if isChallenged {
 		if isAnswer, err := d.coversAheadVector(object, c, changes); err != nil {
 			return err

@@ -3,7 +3,6 @@ package yjs
 import (
 	"slices"
 
-	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -12,7 +11,7 @@ import (
 // are current, but have the marker in a longer form. Yjs cannot shorten it, and no deletion would make that form stale.
 //
 // The document therefore never stores or passes on the ranges of its own marker, whatever their length. It gives such a copy
-// a substitute: a marker with the same length and timestamp, whose client ID is derived from the original's. A substitute is
+// a substitute: a marker with the same length and position, whose client ID is derived from the original's. A substitute is
 // current exactly as long as the original. If another lost period extends it too, the copy gets the next one.
 const (
 	// maxMarkerIndex bounds the substitutes of one marker. The original has index 0.
@@ -35,10 +34,15 @@ func (m *marker) findIndex(client uint64) int {
 	return -1
 }
 
-// isOwnRange reports whether operations belong to any form of m, of a substitute, or of their timestamps.
+// isOwnRange reports whether operations belong to any form of m, of a substitute, or of their order ranges.
 func (m *marker) isOwnRange(operations update.Range) bool {
 	if operations.End() < minMarkerLength-1 { // The first range of a retired form ends before its placeholder.
 		return false
+	}
+	for index := 0; m.hasPosition() && index < positionRangeCount; index++ {
+		if m.findIndex(getPositionClient(operations.Client, index)) >= 0 {
+			return true
+		}
 	}
 	return m.findIndex(operations.Client) >= 0 || m.timestampLength != 0 && m.findIndex(getTimestampClient(operations.Client)) >= 0
 }
@@ -55,7 +59,7 @@ func (m *marker) omitOwnRanges(content update.Update) update.Update {
 	}
 }
 
-// omitUnstoredEntries returns vector without the entries of m, of its substitutes, of their timestamps, and of namesakes.
+// omitUnstoredEntries returns vector without the entries of m, of its substitutes, of their order ranges, and of namesakes.
 func (m *marker) omitUnstoredEntries(vector update.StateVector) update.StateVector {
 	result := make(update.StateVector, len(vector))
 	for client, clock := range vector {
@@ -85,13 +89,12 @@ func (m *marker) buildSubstitute(vector update.StateVector) update.Update {
 }
 
 // sendSubstitute gives c a substitute if its changes extend the marker, as when it loads a stored copy after its handshake.
-func (d *document) sendSubstitute(object roomd.Object, c client, changes update.Update) error {
+func (d *document) sendSubstitute(c client, changes update.Update) error {
 	if c.phase == phaseOpen || !slices.ContainsFunc(changes.Runs, func(run update.Run) bool {
 		return run.End() > d.marker.Length && d.marker.findIndex(run.Client) >= 0
 	}) {
 		return nil
 	}
-	d.marker.extendTimestamp(object)
 	return c.sendMessage(message.Update, d.marker.buildSubstitute(computeEndClocks(changes)).Encode())
 }
 

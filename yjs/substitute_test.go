@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
@@ -35,15 +34,13 @@ var extendedCopyCases = map[string]func(*testing.T) (*documentHost, update.Updat
 	},
 	"lost adoption": func(t *testing.T) (host *documentHost, localCopy update.Update) {
 		host = newDocumentHost(t, documentType, "")
-		firstKeys, firstTime := host.Store.Keys.Copy(), host.Now
+		firstKeys := host.Store.Keys.Copy()
 		host.loseWrites(func() {
 			localCopy = host.createCopy(1)
 			firstKeys = host.Store.Keys.Copy()
-			firstTime = host.Now
 		})
 		localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
 		host.Store.Keys = *firstKeys
-		host.Now = firstTime
 		host.History = nil
 		host.addLostPeriod()
 		return host, localCopy
@@ -90,8 +87,7 @@ func TestSubstituteThatALostPeriodRetiredGetsASubstitute(t *testing.T) {
 		localCopy = host.loseUndeletion(host.requireCloseCode(0, host.requireCloseCode(0, localCopy)))
 	}
 	localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
-	host.Epoch += protocol.RestoreEpochGap
-	host.CrashRoom()
+	host.runRestoreCommand(host.Store.Keys.Copy())
 	host.requireCloseCode(yjs.CloseStale, localCopy, "the copy undid a restore")
 	host.requireStaleOnlyAfterDeletion(host.fetchCopy())
 }

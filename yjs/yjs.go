@@ -24,6 +24,7 @@ import (
 const (
 	CloseMalformed = 4400
 	CloseForbidden = 4403
+	CloseUnordered = 4409 // the client's copy may be stale, or the only one of lost edits; keep it
 	CloseStale     = 4410 // the client's copy is from before a deletion or a restore
 	CloseTooLarge  = 4413
 )

@@ -2,6 +2,7 @@ package apitest_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,19 +10,28 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func TestTaskIDsRiseAndFitJavaScriptAfterForcedRecoveries(t *testing.T) {
+func TestTaskIDsRiseAndFitJavaScriptAfterRestoresAndForcedRecoveries(t *testing.T) {
+	clockEpoch := protocol.NewClockEpoch(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
 	var ids []uint64
-	for _, epoch := range []protocol.Epoch{100, protocol.NewEpoch(1, 5), protocol.NewEpoch(100, 5)} {
+	for _, epoch := range []protocol.Epoch{
+		100, protocol.NewEpoch(1, 5), protocol.NewEpoch(100, 5), protocol.NewEpoch(100, 24*protocol.RestoreEpochGap),
+		clockEpoch, clockEpoch + 1000, protocol.MaxRestorableEpoch,
+	} {
 		host, handler := newHost()
 		host.Epoch = epoch
-		host.CrashRoom()
 		handler.onFrame = func(root roomd.Object, _ roomd.Socket) error {
-			ids = append(ids, must(root.StartTask("echo", nil)))
-			return nil
+			for range 3 {
+				ids = append(ids, must(root.StartTask("echo", nil)))
+			}
+			return root.Delete()
 		}
-		host.RunTurn(newOpenEvent(1, protocol.Request{}))
-		host.RunTurn(newFrameEvent(1, ""))
+		for socket := range protocol.SocketID(2) { // A change of owner adds less to the epoch than the tasks have.
+			host.CrashRoom()
+			host.RunTurn(newOpenEvent(1+socket, protocol.Request{}))
+			host.RunTurn(newFrameEvent(1+socket, ""))
+		}
 	}
+	require.Len(t, ids, 7*6)
 	require.IsIncreasing(t, ids)
-	require.Less(t, ids[2], uint64(1)<<53)
+	require.Less(t, ids[len(ids)-1], uint64(1)<<53)
 }

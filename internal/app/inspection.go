@@ -56,16 +56,21 @@ type ErasureCheck struct {
 // RootRecordKey exists from the creation of a room's root until its deletion.
 const RootRecordKey = "oa"
 
-// DeletionKeyPrefix starts the keys that record when objects of a room were deleted.
+// DeletionKeyPrefix starts the keys of the [protocol.LifetimeRecord] values of a room.
 const DeletionKeyPrefix = "a\x01"
+
+// LastTaskIDKey has the highest task ID under a clock epoch, as a varint.
+const LastTaskIDKey = "a\x02"
 
 // IsDeletionKey reports whether key starts with [DeletionKeyPrefix].
 func IsDeletionKey(key []byte) bool { return bytes.HasPrefix(key, []byte(DeletionKeyPrefix)) }
 
 // IsVisitKey reports whether a room can have key merely because clients have opened it and left:
-// whether it is the record of the room, of the root, of a deletion, a revocation or a session, or the timer of a session's expiry.
+// whether it is the record of the room, of the root, of a deletion, a revocation or a session,
+// the last task ID, or the timer of a session's expiry.
 func IsVisitKey(key []byte) bool {
 	const timerKindIndex, sessionExpiryKind = 9, 2
-	return IsRevocationKey(key) || string(key) == "a" || string(key) == RootRecordKey || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
+	return string(key) == "a" || string(key) == RootRecordKey || string(key) == LastTaskIDKey ||
+		IsRevocationKey(key) || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
 		len(key) > timerKindIndex && key[0] == 'b' && key[timerKindIndex] == sessionExpiryKind
 }

@@ -48,6 +48,7 @@ func (c *clusterState) describeCluster(status *admin.Status) {
 	c.describeProblems(status, peers, evictions)
 	slices.SortStableFunc(status.Nodes, func(a, b admin.NodeStatus) int { return cmp.Compare(a.ID, b.ID) })
 	if c.view != nil {
+		status.Format = c.view.Format
 		status.Cluster, status.Shards = formatCluster(c.view.Cluster), c.describeShards()
 		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards), c.listHistoryProblems())
 		status.Problems = append(status.Problems, c.listQuarantineProblems(status.Shards)...)

@@ -27,7 +27,7 @@ const (
 
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
 
-	deletionPrefix = app.DeletionKeyPrefix // + hash of a child's path, or nothing: Unix milliseconds
+	deletionPrefix = app.DeletionKeyPrefix // + hash of a child's path, or nothing: protocol.LifetimeRecord
 )
 
 // The keys below an object's prefix. A child's prefix extends its parent's, so one
@@ -43,7 +43,7 @@ const (
 
 type roomRecord struct {
 	layoutVersion uint32
-	// lastID is the highest ID given to an object or a task.
+	// lastID is the highest ID given to an object, or to a task under a counted epoch.
 	lastID uint64
 	// sizeBound is an upper bound of the storage size: see storageMeter.
 	sizeBound int64

@@ -20,9 +20,6 @@ const taskCheckInterval = 2 * time.Second
 // nextReportTime is the retry time of the interrupted task that is reported next. It is below that of any other task.
 const nextReportTime = -1
 
-// taskIDsPerEpoch keeps task IDs below 2^53, which JavaScript represents exactly, for 2^25 epochs.
-const taskIDsPerEpoch = 1 << 28
-
 // TaskFunc is the counterpart of roomd.TaskFunc, which documents it.
 type TaskFunc func(ctx context.Context, task Task) (output []byte, err error)
 
@@ -96,9 +93,7 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 func (s *objectState) chooseTaskID(name string, input []byte) uint64 {
 	failed := s.failedTask
 	if failed == nil || failed.Name != name || !bytes.Equal(failed.Input, input) {
-		// A pruned, restored or force-recovered room has lost its lastID, but its epoch has grown.
-		s.room.record.lastID = max(s.room.record.lastID, (s.room.config.Epoch.Compact()-1)*taskIDsPerEpoch)
-		return s.room.allocateID()
+		return s.room.allocateTaskID()
 	}
 	s.failedTask = nil
 	return failed.ID

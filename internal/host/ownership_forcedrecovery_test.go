@@ -20,7 +20,7 @@ func TestIdleRoomIsDroppedAfterAForcedRecoveryOfItsShard(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Empty(t, viewer.detaches)
 
-	*c.getHeader() = protocol.NewShardFence(recovery, protocol.ForcedRecovery{}, protocol.LatestFormat).FenceHeader(*c.getHeader())
+	*c.getHeader() = protocol.NewShardFence(recovery, protocol.LatestFormat, time.Now(), time.Time{}).FenceHeader(*c.getHeader())
 	c.controller.PublishRecoveries(recovery)
 	viewer.waitForFinalDetach(protocol.DetachEnded)
 	require.Equal(t, "1", c.getStoredValue(testRoom, "closes"))

@@ -65,14 +65,11 @@ func (r *room) saveLostPeriods(periods []protocol.LostPeriod) {
 	}
 }
 
-// getHistory returns nil if the room has had no restore or abort of one, and its shard no forced recovery.
+// getHistory returns nil if the room has had no restore or abort of one, no provenance, and its shard no lost period.
 func (r *room) getHistory() *protocol.RoomHistory {
 	state, periods := r.getHostState(), r.host.lostPeriods[r.getShard()]
-	if state.LastRestore.Epoch == 0 && state.AbortEpoch == 0 && len(periods) == 0 {
+	if state.LastRestore.Epoch == 0 && state.AbortEpoch == 0 && len(periods) == 0 && state.Provenance == (protocol.Provenance{}) {
 		return nil
 	}
-	return &protocol.RoomHistory{
-		LostPeriods: periods, RestoreEpoch: state.LastRestore.Epoch, AbortEpoch: state.AbortEpoch, RestoreWriter: state.LastRestore.Writer,
-		ExtraAbortedGaps: state.ExtraAbortedGaps,
-	}
+	return new(state.GetHistory(periods))
 }

@@ -5,7 +5,7 @@ import (
 )
 
 // A [protocol.ShardFence] normally takes a room past every epoch that a forced recovery has lost. It cannot pass a lost
-// restore below [protocol.FormatEpochPrefixes], and stores of earlier releases apply none. A gateway that has seen such an epoch refuses
+// restore if the clock is behind, or one from another cluster below [protocol.Format6]. A gateway that has seen such an epoch refuses
 // every owner with a lower one, because its clients must see no epoch decrease. The host that acquires the room repairs that.
 //
 // The invariant is that only committed epochs reach a gateway. An acquisition therefore takes a higher epoch than any
@@ -49,7 +49,11 @@ func (r *room) skipLostEpochs(header *protocol.RoomHeader, lostEpoch protocol.Ep
 			r.dropFenced()
 			return
 		}
-		r.submitCommand(protocol.Command{Operation: protocol.OpRestore, NextEpoch: lostEpoch + 1}, func(protocol.Result) {
+		nextEpoch := lostEpoch + 1
+		if !lostEpoch.IsCounted() { // The lost task IDs have continued from it.
+			nextEpoch = lostEpoch + protocol.LostEpochGap
+		}
+		r.submitCommand(protocol.Command{Operation: protocol.OpRestore, NextEpoch: nextEpoch}, func(protocol.Result) {
 			r.restartActivation()
 			r.host.activateInBackground(r.id, 0) // The close events need an owner, even if no attach waits any longer.
 		})

@@ -51,6 +51,7 @@ func (l *Link) completeHandshake(message protocol.Message) (relayRequest *protoc
 		l.refuseHandshake(fmt.Errorf("the cluster stores data in format %d, which store %q cannot read; upgrade it", l.endpoint.clusterFormat, hello.Sender.Node))
 	default:
 		l.peer, l.version = hello.Sender, min(hello.MaxVersion, protocol.Version)
+		l.peerFormat = hello.LatestFormat
 		if l.accept != nil {
 			l.answerHello(hello)
 		}

@@ -75,9 +75,11 @@ type Link struct {
 	// expectedNode is the node of [Endpoint.DialNode], or empty.
 	expectedNode protocol.NodeID
 
-	class   protocol.LinkClass
-	peer    protocol.Identity
-	version uint32 // zero until the peer's Hello
+	class protocol.LinkClass
+	peer  protocol.Identity
+	// peerFormat is the [protocol.Hello.LatestFormat] of the peer.
+	peerFormat protocol.Format
+	version    uint32 // zero until the peer's Hello
 
 	output         []byte
 	flushCallback  func()
@@ -112,6 +114,9 @@ type Link struct {
 
 // Peer returns the identity of the other end, which is zero until it has been established.
 func (l *Link) Peer() protocol.Identity { return l.peer }
+
+// GetPeerFormat returns the newest stored format that the other end reads, or zero until the link has been established.
+func (l *Link) GetPeerFormat() protocol.Format { return l.peerFormat }
 
 // Class returns the class that the dialer chose.
 func (l *Link) Class() protocol.LinkClass { return l.class }

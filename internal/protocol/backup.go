@@ -30,8 +30,7 @@ const (
 	restoreView ViewVersion = math.MaxUint64
 	// RevokedSeq is the TrimmedSeq of a stream that the room's next owner must end.
 	RevokedSeq = math.MaxUint64
-	// RestoreEpochGap takes a restored room past the epochs that it had after the backup. The
-	// cluster may have lost the record of those, but gateways and clients have seen them.
+	// RestoreEpochGap is the least by which a restore below [Format6] takes a room past the epoch of its backup.
 	RestoreEpochGap = 1_000_000
 )
 

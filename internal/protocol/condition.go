@@ -6,7 +6,7 @@ import "github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 // hasEffect is false for a refusal, a read and a retry.
 func (h *RoomHeader) CheckCommand(command *Command) (status Status, hasEffect bool) {
 	switch command.Operation {
-	case OpInspect, OpSweep:
+	case OpInspect, OpSweep, OpRaiseTombstone:
 		return StatusOK, false
 	case OpAcquire:
 		return h.checkAcquire(command)
@@ -91,7 +91,8 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 		h.Epoch++
 		h.Owner, h.OwnerView, h.Activation = command.Owner, command.View, command.Activation
 	case OpRestore:
-		h.Epoch, h.Owner, h.OwnerView, h.Activation = command.NextEpoch, command.Owner, restoreView, 0
+		h.raiseEpoch(command.NextEpoch)
+		h.Owner, h.OwnerView, h.Activation = command.Owner, restoreView, 0
 	case OpRelease:
 		h.Owner = 0
 		if h.OwnerView == restoreView {
@@ -99,6 +100,6 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 		}
 	case OpPrune:
 		*h = RoomHeader{}
-	case OpLoad, OpInspect, OpSweep:
+	case OpLoad, OpInspect, OpSweep, OpRaiseTombstone:
 	}
 }

@@ -2,13 +2,13 @@ package protocol
 
 import "github.com/mabrook-studio/roomd/internal/protocol/wire"
 
-// LostPeriod is the time whose writes a forced recovery of a shard may have lost, in Unix milliseconds by the stores' clocks.
+// LostPeriod is the time whose writes a forced recovery of a shard below [Format6] may have lost, in Unix milliseconds by the stores' clocks.
 type LostPeriod struct {
 	// StartTime is when the recovered replica's last log entry was proposed, or zero if that is unknown.
 	StartTime int64
 	// EndTime is that of the recovery.
 	EndTime int64
-	// EpochPrefix is that of the recovery's [ShardFence].
+	// EpochPrefix is the recovery's [ShardFence.Number], or zero below [FormatEpochPrefixes].
 	EpochPrefix uint32
 }
 
@@ -35,4 +35,15 @@ type RoomHistory struct {
 	ExtraAbortedGaps uint32
 	// RestoreWriter is the Writer of [HostState.LastRestore], which is random.
 	RestoreWriter Incarnation
+	Provenance    Provenance
+}
+
+// HasForcedRecovery reports whether the room's shard has had one.
+func (h *RoomHistory) HasForcedRecovery() bool {
+	return len(h.LostPeriods) > 0 || h.Provenance.RecordedEpoch != 0
+}
+
+// GetRootRecord returns the part of the root's record that is outside the room's keys. A restore counts as a deletion.
+func (h *RoomHistory) GetRootRecord() LifetimeRecord {
+	return h.Provenance.Pruned.Merge(LifetimeRecord{Deletion: RoomPosition{Epoch: h.RestoreEpoch}})
 }

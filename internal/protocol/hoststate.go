@@ -12,10 +12,12 @@ type HostState struct {
 	PrunedView ViewVersion
 	// LastRestore is zero unless a restore or a deletion has replaced the room. Hosts only preserve it.
 	LastRestore RestoreRecord
-	// AbortEpoch is zero, or the epoch under which the last abort of a restore returned the room's previous content. Hosts only preserve it.
+	// AbortEpoch is zero, or the counted epoch under which the last abort of a restore returned the room's previous content. Hosts only preserve it.
 	AbortEpoch Epoch
 	// ExtraAbortedGaps is how often, beyond once, aborted restores have added [RestoreEpochGap] in the run of such gaps that ends at AbortEpoch.
+	// Only release 0.5.0 counts them.
 	ExtraAbortedGaps uint32
+	Provenance       Provenance
 }
 
 // RestoreRecord is committed with the last part of a restored room. It tells a later command what this one has done.
@@ -44,14 +46,19 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &s.PrunedView)
 	var unusedCount uint32 // the length of an unused list, whose elements are skipped as trailing fields
 	wire.Uint(c, &unusedCount)
-	if unusedCount == 0 && c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0) {
-		s.LastRestore.VisitFields(c)
-		if c.HasMoreIf(s.AbortEpoch != 0) {
-			wire.Uint(c, &s.AbortEpoch)
-			if c.HasMoreIf(s.ExtraAbortedGaps != 0) {
-				wire.Uint(c, &s.ExtraAbortedGaps)
-			}
-		}
+	hasProvenance := s.Provenance != Provenance{}
+	if unusedCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || hasProvenance) {
+		return
+	}
+	s.LastRestore.VisitFields(c)
+	if c.HasMoreIf(s.AbortEpoch != 0 || hasProvenance) {
+		wire.Uint(c, &s.AbortEpoch)
+	}
+	if c.HasMoreIf(s.ExtraAbortedGaps != 0 || hasProvenance) {
+		wire.Uint(c, &s.ExtraAbortedGaps)
+	}
+	if c.HasMoreIf(hasProvenance) {
+		s.Provenance.VisitFields(c)
 	}
 }
 
@@ -63,4 +70,12 @@ func (m *RoomMetadata) DecodeHostState() (state HostState, err error) {
 		state = *decoded
 	}
 	return state, err
+}
+
+// GetHistory returns the history of a room with s, in a shard with periods.
+func (s *HostState) GetHistory(periods []LostPeriod) RoomHistory {
+	return RoomHistory{
+		LostPeriods: periods, Provenance: s.Provenance, RestoreEpoch: s.LastRestore.Epoch, RestoreWriter: s.LastRestore.Writer,
+		AbortEpoch: s.AbortEpoch, ExtraAbortedGaps: s.ExtraAbortedGaps,
+	}
 }

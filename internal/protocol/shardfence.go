@@ -1,6 +1,12 @@
 package protocol
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
 
 // FencedOwner owns the rooms whose owner a forced recovery has fenced. [NewIncarnation] never draws it, so
 // every view counts it as removed, and the shard's leader has a host acquire the room and run its close events.
@@ -13,40 +19,63 @@ const FencedOwner Incarnation = 2
 // For example, host A holds epoch 6 of a room that the replica has at epoch 5. Without the fence, host B
 // would acquire epoch 6 too, and the store would acknowledge A's commits as retries of B's.
 type ShardFence struct {
-	// EpochPrefix, unless it is zero, is the lowest prefix of a fenced epoch. Otherwise epochs rise by EpochIncrement.
-	EpochPrefix    uint32
-	EpochIncrement Epoch
-	// AllowsTombstone says that every store reads [FormatTombstones].
-	AllowsTombstone bool
-	// AllowsDeferral says that every store applies the fence to a header that is unreadable now, if it reads that later.
-	AllowsDeferral bool
+	// Number is [ForcedRecovery.Number].
+	Number uint32
+	// ClockEpoch is the lowest fenced epoch. If it is zero, epochs stay counted, and Number is their lowest prefix.
+	ClockEpoch Epoch
 }
 
-// NewShardFence returns the fence of recovery, for a replica whose history began with previous, in a cluster with format.
+// NewShardFence returns the fence of recovery at now, in a cluster with format.
+// missedTime is zero, or not before any earlier recovery that the recovered replica lacks.
 //
-// Below [FormatEpochPrefixes], a host may run whose Yjs documents would take a raised prefix for a restore. The counter
-// then rises instead, by too little for that. A host skips a higher lost epoch when a gateway names it.
-func NewShardFence(recovery, previous ForcedRecovery, format Format) ShardFence {
-	fence := ShardFence{AllowsTombstone: format >= FormatTombstones, AllowsDeferral: format >= FormatEpochPrefixes}
-	if format >= FormatEpochPrefixes || recovery.Shard == SystemShard {
-		fence.EpochPrefix = recovery.Number
-	} else {
-		fence.EpochIncrement = Epoch(recovery.Number-previous.Number) * RecoveryEpochGap
+// Below [Format6], a host may run whose Yjs documents would take a clock epoch for a restore.
+// The system room is never restored, and its prefix is also that of view versions.
+func NewShardFence(recovery ForcedRecovery, format Format, now, missedTime time.Time) ShardFence {
+	fence := ShardFence{Number: recovery.Number}
+	if format < Format6 || recovery.Shard == SystemShard {
+		return fence
+	}
+	fence.ClockEpoch = NewClockEpoch(now)
+	if missedEpoch := NewClockEpoch(missedTime); !missedTime.IsZero() && missedEpoch >= fence.ClockEpoch {
+		fence.ClockEpoch = missedEpoch + fence.getGap()
 	}
 	return fence
 }
 
-func (f ShardFence) raiseEpoch(epoch Epoch) Epoch {
-	if f.EpochPrefix == 0 {
-		return epoch + f.EpochIncrement
+// VisitFields encodes a fence without a clock epoch as its Number alone, which is the encoding below [Format6].
+func (f *ShardFence) VisitFields(c *wire.Codec) {
+	const clockTag = math.MaxUint32
+	tag := f.Number
+	if f.ClockEpoch != 0 {
+		tag = clockTag
 	}
-	// An imported room can have the prefix of another shard.
-	return NewEpoch(max(f.EpochPrefix, epoch.GetPrefix()+1), epoch.GetCounter())
+	if wire.Uint(c, &tag); tag == clockTag {
+		wire.Uint(c, &f.Number)
+		wire.Uint(c, &f.ClockEpoch)
+	} else if f.Number != tag { // A checkpoint encodes f while the loop reads it.
+		f.Number = tag
+	}
+}
+
+// getGap grows with each recovery, so that two recoveries from one replica differ without a clock.
+func (f ShardFence) getGap() Epoch { return Epoch(f.Number) * LostEpochGap }
+
+func (f ShardFence) raiseEpoch(epoch Epoch) Epoch {
+	switch {
+	case f.ClockEpoch == 0: // An imported room can have the prefix of another shard.
+		return NewEpoch(max(f.Number, epoch.GetPrefix()+1), epoch.GetCounter())
+	case epoch < f.ClockEpoch:
+		return f.ClockEpoch
+	}
+	return epoch + f.getGap()
 }
 
 // FenceHeader returns the header of an existing room after the fence. An interrupted restore keeps its room unavailable.
 func (f ShardFence) FenceHeader(header RoomHeader) RoomHeader {
-	header.Epoch = f.raiseEpoch(header.Epoch)
+	if f.ClockEpoch != 0 {
+		header.EditProvenance(func(provenance *Provenance) { provenance.addForcedRecovery(header.Epoch) })
+	}
+	header.raiseEpoch(f.raiseEpoch(header.Epoch))
 	header.Streams = slices.Clone(header.Streams)
 	needsOwner := header.Owner != 0
 	for index := range header.Streams {
@@ -64,10 +93,10 @@ func (f ShardFence) FenceHeader(header RoomHeader) RoomHeader {
 
 // FenceTombstone returns the shard's tombstone after the fence. It covers the rooms that only the lost replicas had.
 func (f ShardFence) FenceTombstone(tombstone *Tombstone) *Tombstone {
-	if tombstone == nil && !f.AllowsTombstone {
-		return nil
-	}
 	next := tombstone.newRevision()
+	if f.ClockEpoch != 0 {
+		next.Provenance.addForcedRecovery(next.Epoch + 1)
+	}
 	next.Epoch = f.raiseEpoch(next.Epoch)
 	return next
 }

@@ -56,10 +56,14 @@ const (
 	OpRestore
 	// OpPrune applies Batch, which deletes all keys, and merges the header into the
 	// shard's [Tombstone], if Epoch is current and released. Only a leader submits it.
+	// From [Format6] on, it also raises the tombstone to NextEpoch, and keeps Remnant for the room's successor.
 	OpPrune
 	// OpSweep starts the next generation of the shard's [Tombstone], if CommitSeq is the
 	// current one. It has no Room. View lists Gateways. Only a leader submits it.
 	OpSweep
+	// OpRaiseTombstone raises the shard's [Tombstone] to NextEpoch, before the restore of a whole backup.
+	// Room only selects the shard. It needs [Format6].
+	OpRaiseTombstone
 )
 
 // IsRead reports whether o never changes a room.
@@ -82,6 +86,9 @@ type Command struct {
 	Replace    Incarnation
 	NextEpoch  Epoch
 	Gateways   []Incarnation
+	Remnant    *Provenance
+	// Format is the cluster's, in an OpSweep from [Format6] on.
+	Format Format
 }
 
 func (m *Command) VisitFields(c *wire.Codec) {
@@ -90,8 +97,16 @@ func (m *Command) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.Epoch)
 	wire.Uint(c, &m.CommitSeq)
 	switch m.Operation {
-	case OpCommit, OpPrune:
+	case OpCommit:
 		m.Batch.VisitFields(c)
+	case OpPrune:
+		m.Batch.VisitFields(c)
+		if c.HasMoreIf(m.NextEpoch != 0 || m.Remnant != nil) {
+			wire.Uint(c, &m.NextEpoch)
+			wire.Optional(c, &m.Remnant)
+		}
+	case OpRaiseTombstone:
+		wire.Uint(c, &m.NextEpoch)
 	case OpAcquire, OpTransfer:
 		wire.Fixed64(c, &m.Owner)
 		wire.Uint(c, &m.View)
@@ -105,6 +120,9 @@ func (m *Command) VisitFields(c *wire.Codec) {
 	case OpSweep:
 		wire.Uint(c, &m.View)
 		wire.ListFunc(c, &m.Gateways, wire.Fixed64)
+		if c.HasMoreIf(m.Format != 0) {
+			wire.Uint(c, &m.Format)
+		}
 	case OpRelease, OpInspect:
 	default:
 		c.Fail()

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/link"
@@ -23,6 +24,8 @@ type adminHandler struct {
 	clientHandler
 	export    *roomstate.Export
 	isReading bool
+	// outdatedWarning logs the first refusal of serveCommand.
+	outdatedWarning sync.Once
 }
 
 func (h *adminHandler) OnMessage(l *link.Link, message protocol.Message) {
@@ -31,9 +34,26 @@ func (h *adminHandler) OnMessage(l *link.Link, message protocol.Message) {
 		h.serveExport(l, request)
 	case *protocol.EraseRequest:
 		h.eraseRoom(l, request)
+	case *protocol.StoreRequest:
+		h.serveCommand(l, request)
 	default:
 		h.clientHandler.OnMessage(l, message)
 	}
+}
+
+// serveCommand lets no command of an earlier format take a room. It would choose the epoch by an outdated rule,
+// and drop the fields of the header that it does not know. It knows no final refusal, so it retries until its timeout.
+func (h *adminHandler) serveCommand(l *link.Link, request *protocol.StoreRequest) {
+	view := h.cluster.view
+	if request.Command.Operation != protocol.OpRestore || view == nil || l.GetPeerFormat() >= view.Format {
+		h.handleRequest(l, request)
+		return
+	}
+	h.outdatedWarning.Do(func() {
+		h.config.Logger.Warn("refusing a restore, an import or a deletion by a command of an earlier release; repeat it with this release",
+			"room", request.Command.Room, "command_format", l.GetPeerFormat(), "cluster_format", view.Format)
+	})
+	l.Send(&protocol.StoreReply{ID: request.ID, Result: protocol.Result{Status: protocol.StatusBusy}})
 }
 
 func (h *adminHandler) serveExport(l *link.Link, request *protocol.ExportRequest) {

@@ -10,7 +10,7 @@ import (
 var operationLabels = [...]string{
 	protocol.OpCommit: "commit", protocol.OpAcquire: "acquire", protocol.OpTransfer: "transfer",
 	protocol.OpRelease: "release", protocol.OpLoad: "load", protocol.OpInspect: "inspect", protocol.OpRestore: "restore",
-	protocol.OpPrune: "prune", protocol.OpSweep: "sweep",
+	protocol.OpPrune: "prune", protocol.OpSweep: "sweep", protocol.OpRaiseTombstone: "raise_tombstone",
 }
 
 var statusLabels = [...]string{

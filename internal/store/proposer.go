@@ -96,7 +96,10 @@ func (p *proposer) proposeRound(l *leader) {
 	if !l.hasProposedMark {
 		entry = roomstate.AppendLeadershipMark(entry, &p.codec, l.computeLeadershipID())
 	}
-	next, entry := l.dequeueRound(roomstate.AppendTimeMark(entry, &p.codec, p.store.loop.WallTime()))
+	if p.store.cluster.view.Format < protocol.Format6 {
+		entry = roomstate.AppendTimeMark(entry, &p.codec, p.store.loop.WallTime())
+	}
+	next, entry := l.dequeueRound(entry)
 	next.flush, p.entry = p.lastFlush, entry
 	p.store.metrics.roundCommands.Observe(float64(len(next.requests)))
 	if err := p.store.replicas.Propose(l.shard, entry, next); err != nil {

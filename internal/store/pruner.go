@@ -55,6 +55,9 @@ func (p *pruner) submitCommands(commands []protocol.Command, nextCursor roomstat
 	for _, command := range commands {
 		if command.Operation == protocol.OpSweep {
 			command.View = s.agent.View().Version
+			if format := s.cluster.view.Format; format >= protocol.Format6 {
+				command.Format = format
+			}
 			for _, gateway := range s.agent.View().ListMembers(protocol.RoleGateway) {
 				command.Gateways = append(command.Gateways, gateway.Incarnation)
 			}

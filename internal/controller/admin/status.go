@@ -14,6 +14,8 @@ type Status struct {
 	// Cluster is empty if the controller knows of no initialized cluster.
 	Cluster string               `json:"cluster"`
 	View    protocol.ViewVersion `json:"view"`
+	// Format is the stored format, or zero if the controller's release does not report it.
+	Format protocol.Format `json:"format,omitempty"`
 	// Controller is the controller that answered.
 	Controller protocol.NodeID `json:"controller"`
 	IsActive   bool            `json:"active"`

@@ -5,15 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// journal/bugs/two-owners-acknowledge-after-forced-recovery.md shows that the running processes have no evidence.
 func TestRecoveryExceedsTheEpochsOfOneThatNoProcessRemembers(t *testing.T) {
-	if knownissue.ExpectFailure(t, `the epoch must exceed that of the first recovery`) {
-		return
-	}
 	s := startRecoveryScenario(t)
 	s.killNodes("store-1", "store-2")
 	s.forceAllShards("store-0")

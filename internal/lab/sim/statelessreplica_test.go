@@ -30,7 +30,7 @@ func TestForcedRecoveryPrefersAnExcludedReplicaToOneWithoutState(t *testing.T) {
 	s.startNodes("store-1")
 	require.True(t, s.world.RunUntil(time.Minute, s.cluster.isHealthy), s.cluster.describeProblems())
 	require.Contains(t, s.readStoredKeys(), "kept")
-	require.Greater(t, s.joinBoard().Epoch.GetPrefix(), lostEpoch.GetPrefix())
+	require.Greater(t, s.joinBoard().Epoch, lostEpoch+minRecoveryGap)
 }
 
 func TestForcedRecoveryDoesNotChooseAReplicaWithoutStateWhileTheIntactOneIsDown(t *testing.T) {
@@ -64,5 +64,8 @@ func TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow(t *test
 		require.NoError(t, err)
 	}
 	s.world.RunFor(2 * time.Second)
-	require.Greater(t, s.joinBoard().Epoch.GetPrefix(), lostEpoch.GetPrefix())
+	require.Greater(t, s.joinBoard().Epoch, lostEpoch+minRecoveryGap)
 }
+
+// minRecoveryGap is less than the clock adds between two recoveries, and more than changes of owner add.
+const minRecoveryGap = 100_000

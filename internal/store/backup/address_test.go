@@ -52,6 +52,6 @@ func TestBackupDoesNotReadTheNodeThatTookTheLeadersAddress(t *testing.T) {
 
 func TestFenceIsNotConfirmedByTheNodeThatTookAHostsAddress(t *testing.T) {
 	client := connectWithReusedAddress(t, protocol.RoleHost)
-	writer := roomWriter{restorer: client.newRestorer(RestoreOptions{}, 1), id: "board/a"}
+	writer := roomWriter{restorer: client.newRestorer(RestoreOptions{}, chooseAbortEpoch), id: "board/a"}
 	require.ErrorContains(t, writer.fenceHosts(t.Context(), 0, 2, func(admin.NodeStatus) bool { return true }), reusedAddressError)
 }

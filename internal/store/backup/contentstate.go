@@ -19,36 +19,11 @@ const (
 )
 
 // A restore can be killed right after OpRestore, which stores nothing of its choice but the owner. The owner
-// therefore has the contentState at the acquisition: its upper half is ownerTag plus that state, and the rest is random, except for the lowest bits.
-// Those have the number of gaps in the epoch at which the room was last available, modulo gapModulus.
+// therefore has the contentState at the acquisition: its upper half is ownerTag plus that state, and the rest is random.
 const (
 	ownerTag      = 0x72737400
 	ownerTagShift = 32
-	gapModulus    = 64
 )
-
-// countEpochGaps returns how often the counter of epoch contains [protocol.RestoreEpochGap].
-func countEpochGaps(epoch protocol.Epoch) uint32 {
-	return epoch.GetCounter() / protocol.RestoreEpochGap
-}
-
-// countAvailableGaps returns countEpochGaps of the epoch at which the room was last available. If that is
-// not known, the result is too high, so that no completed restore passes for an interrupted one.
-func countAvailableGaps(header *protocol.RoomHeader) uint32 {
-	gapCount := countEpochGaps(header.Epoch)
-	switch {
-	case !header.IsRestoring():
-		return gapCount
-	case header.Owner>>ownerTagShift-ownerTag > protocol.Incarnation(contentReplaced): // An earlier release began the restore.
-		return gapCount - min(gapCount, 1)
-	}
-	return gapCount - min(gapCount, (gapCount-uint32(header.Owner))%gapModulus)
-}
-
-// buildOwner returns the owner under which w acquires the room of w.header.
-func (w *roomWriter) buildOwner(state contentState) protocol.Incarnation {
-	return encodeOwner(w.runID-w.runID%gapModulus+countAvailableGaps(w.header)%gapModulus, state)
-}
 
 func encodeOwner(runID uint32, state contentState) protocol.Incarnation {
 	return (ownerTag+protocol.Incarnation(state))<<ownerTagShift | protocol.Incarnation(runID)

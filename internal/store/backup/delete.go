@@ -24,7 +24,7 @@ func (c *Client) DeleteRoom(ctx context.Context, room protocol.RoomID) (Deletion
 	if !exists {
 		return Deletion{}, newMissingRoomError(room)
 	}
-	writer := roomWriter{restorer: c.newRestorer(RestoreOptions{Overwrite: true}, 1), id: room}
+	writer := roomWriter{restorer: c.newRestorer(RestoreOptions{Overwrite: true}, c.startEpochClock().chooseDeletionEpoch), id: room}
 	if err := writer.writePart(context.WithoutCancel(ctx), &protocol.RoomPart{}); err != nil {
 		return Deletion{}, fmt.Errorf("room %q may be unavailable until the command is repeated: %w", room, err)
 	}

@@ -36,7 +36,7 @@ func TestRepeatedCommandTreatsAnUnlistedHostAsRemovedOnlyInTheCommittedView(t *t
 				return &protocol.StoreReply{ID: message.(*protocol.StoreRequest).ID, Result: result}
 			})
 			client.config.Timeout = 2 * time.Second
-			writer := roomWriter{restorer: client.newRestorer(RestoreOptions{}, 1), id: "board/a", header: header}
+			writer := roomWriter{restorer: client.newRestorer(RestoreOptions{}, chooseAbortEpoch), id: "board/a", header: header}
 			client.status.Load().View = committedView - 1
 			require.ErrorContains(t, writer.fenceEarlierOwners(t.Context()), "no controller reports view 7")
 			client.status.Load().View = committedView

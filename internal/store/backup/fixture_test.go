@@ -30,8 +30,20 @@ func connectToMock(t *testing.T, startStore func(env.Loop) (address string, err 
 	require.NoError(t, err)
 	stores := []protocol.NodeID{"store"}
 	client.adoptStatus(&admin.Status{
+		Format: protocol.LatestFormat,
 		Nodes:  []admin.NodeStatus{{ID: "store", Role: protocol.RoleStore, Address: address}},
 		Shards: []admin.ShardStatus{{Leader: "store", Stores: stores}, {Shard: 1, Leader: "store", Stores: stores}},
 	})
 	return client
+}
+
+// editStatus applies edit to what the controllers report.
+func (c *Client) editStatus(edit func(*admin.Status)) {
+	status := *c.status.Load()
+	edit(&status)
+	c.adoptStatus(&status)
+}
+
+func (c *Client) setFormat(format protocol.Format) {
+	c.editStatus(func(status *admin.Status) { status.Format = format })
 }

@@ -4,14 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 func TestRestoreIntoANewClusterExceedsTheEpochOfAnEarlierRestore(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the epoch must exceed that of the lost cluster") {
-		return
-	}
 	lost, successor, file := startInterruptibleStore(t), startInterruptibleStore(t), encodeFile(t, newPart(restoredRoom, 0, false))
 	lost.setValues(nil)
 	for _, store := range []interruptibleStore{lost, successor} {

@@ -50,8 +50,10 @@ type RestoreReport struct {
 // restorer is one run of [Client.RestoreRooms], with a goroutine per room in progress.
 type restorer struct {
 	*Client
-	options        RestoreOptions
-	epochIncrement protocol.Epoch
+	options     RestoreOptions
+	chooseEpoch epochRule
+	// absentHeader is the expected header of a room that does not exist.
+	absentHeader protocol.RoomHeader
 	// runID identifies the run in the headers of its rooms; see encodeOwner.
 	runID         uint32
 	bufferedBytes *semaphore.Weighted
@@ -60,8 +62,8 @@ type restorer struct {
 	report RestoreReport
 }
 
-func (c *Client) newRestorer(options RestoreOptions, epochIncrement protocol.Epoch) *restorer {
-	r := &restorer{Client: c, options: options, epochIncrement: epochIncrement, bufferedBytes: semaphore.NewWeighted(maxBufferedBytes)}
+func (c *Client) newRestorer(options RestoreOptions, chooseEpoch epochRule) *restorer {
+	r := &restorer{Client: c, options: options, chooseEpoch: chooseEpoch, bufferedBytes: semaphore.NewWeighted(maxBufferedBytes)}
 	c.runOnLoop(func() { r.runID = c.config.Admin.Loop.Rand().Uint32() })
 	return r
 }
@@ -70,7 +72,10 @@ func (c *Client) newRestorer(options RestoreOptions, epochIncrement protocol.Epo
 // After a failure or the end of ctx it starts no further room, but tries to finish those
 // that it has started, because they are unavailable until then.
 func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options RestoreOptions) (RestoreReport, error) {
-	r := c.newRestorer(options, protocol.RestoreEpochGap)
+	r, err := c.beginRestore(ctx, options)
+	if err != nil {
+		return RestoreReport{}, err
+	}
 	rooms, ctx := errgroup.WithContext(ctx)
 	rooms.SetLimit(maxConcurrentRooms)
 	uncanceled := context.WithoutCancel(ctx)
@@ -98,7 +103,7 @@ func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options Rest
 	if parts != nil {
 		close(parts)
 	}
-	err := cmp.Or(rooms.Wait(), readError)
+	err = cmp.Or(rooms.Wait(), readError)
 	return r.report, err
 }
 

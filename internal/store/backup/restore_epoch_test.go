@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -45,6 +47,7 @@ func TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch(t *testing.T) {
 		}
 		return listener.Addr(), nil
 	})
+	client.setFormat(protocol.FormatEpochPrefixes)
 	var file bytes.Buffer
 	_, err := client.WriteBackup(t.Context(), &file)
 	require.NoError(t, err)
@@ -65,6 +68,7 @@ func TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch(t *testing.T) {
 	part := newPart("board/source", 0, false)
 	part.Epoch = protocol.NewEpoch(3, 500)
 	store := startInterruptibleStore(t)
+	store.client.setFormat(protocol.FormatEpochPrefixes)
 	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), RestoreOptions{Source: part.Room, Target: restoredRoom})
 	require.NoError(t, err)
 	epoch := store.copyRoom().Header.Epoch
@@ -72,20 +76,63 @@ func TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch(t *testing.T) {
 	require.GreaterOrEqual(t, epoch.Compact(), part.Epoch.Compact()+protocol.RestoreEpochGap, "task IDs rise, and Yjs sees a restore")
 }
 
-func TestRestoreNeverCarriesTheEpochCounterIntoThePrefix(t *testing.T) {
-	restoreEpoch := func(store interruptibleStore, savedEpoch protocol.Epoch) error {
-		part := newPart(restoredRoom, 0, false)
-		part.Epoch = savedEpoch
-		_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), RestoreOptions{Overwrite: true})
-		return err
-	}
-	store := startInterruptibleStore(t)
-	require.ErrorContains(t, restoreEpoch(store, 1<<32-10), "epoch counter")
-	require.Zero(t, store.copyRoom().Header.Epoch)
+// restoreEpoch overwrites the room with a backup from savedEpoch, and returns its new epoch.
+func (s interruptibleStore) restoreEpoch(t *testing.T, savedEpoch protocol.Epoch) (protocol.Epoch, error) {
+	part := newPart(restoredRoom, 0, false)
+	part.Epoch = savedEpoch
+	_, err := s.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), RestoreOptions{Overwrite: true})
+	return s.copyRoom().Header.Epoch, err
+}
 
-	require.NoError(t, restoreEpoch(store, 3_999_000_001))
-	last := store.copyRoom()
-	require.ErrorContains(t, restoreEpoch(store, 1), "epoch counter")
-	require.Equal(t, last, store.copyRoom(), "a refusal changes nothing")
-	require.NoError(t, restoreEpoch(startInterruptibleStore(t), last.Header.Epoch), "a backup of the room remains usable")
+func TestRoomCanBeRestoredMoreThan4000Times(t *testing.T) {
+	store := startInterruptibleStore(t)
+	epoch, clock := protocol.Epoch(1<<32-10), store.client.startEpochClock()
+	for range 3 {
+		next, err := store.restoreEpoch(t, epoch)
+		require.NoError(t, err)
+		require.Greater(t, next, epoch)
+		require.LessOrEqual(t, next, protocol.NewClockEpoch(time.Now().Add(time.Second)))
+		epoch = next
+	}
+	for range 1_000_000 { // Most of these are ahead of the clock.
+		next, err := clock.chooseRestoreEpoch(restoredRoom, epoch, &protocol.RoomPart{Epoch: epoch})
+		if err != nil || next <= epoch || next >= 1<<53 {
+			t.Fatalf("epoch %d is followed by %d and error %v", epoch, next, err)
+		}
+		epoch = next
+	}
+}
+
+func TestRestoreAndDeletionPassTaskIDsIfTheClockIsBehind(t *testing.T) {
+	const taskCount = 1_000_000
+	store := startInterruptibleStore(t)
+	first, err := store.restoreEpoch(t, 1)
+	require.NoError(t, err)
+	store.client.editStatus(func(status *admin.Status) { status.Time = time.Now().Add(-time.Hour) })
+	second, err := store.restoreEpoch(t, 1)
+	require.NoError(t, err)
+	require.Greater(t, second, first+taskCount)
+	deletion, err := store.client.DeleteRoom(t.Context(), restoredRoom)
+	require.NoError(t, err)
+	require.Greater(t, deletion.Epoch, second+taskCount)
+}
+
+func TestDeletionKeepsASmallEpoch(t *testing.T) {
+	store := startInterruptibleStore(t)
+	store.setValues(nil)
+	deletion, err := store.client.DeleteRoom(t.Context(), restoredRoom)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, deletion.Epoch)
+}
+
+func TestRestoreRefusesAnEpochThatItCannotPass(t *testing.T) {
+	store := startInterruptibleStore(t)
+	epoch, err := store.restoreEpoch(t, 1<<53-1)
+	require.ErrorContains(t, err, "the limit is")
+	require.Zero(t, epoch)
+
+	store.client.setFormat(protocol.FormatEpochPrefixes)
+	epoch, err = store.restoreEpoch(t, protocol.NewClockEpoch(time.Now()))
+	require.ErrorIs(t, err, errFileNeedsUpgrade)
+	require.Zero(t, epoch)
 }

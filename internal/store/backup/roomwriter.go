@@ -32,7 +32,7 @@ type roomWriter struct {
 
 func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) error {
 	if w.header == nil {
-		if err := w.acquireRoom(ctx, w.getSavedEpoch(part)); err != nil {
+		if err := w.acquireRoom(ctx, part); err != nil {
 			return err
 		}
 	}
@@ -48,15 +48,6 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 		}
 	}
 	return w.commitBatch(ctx, buildBatch(w.header, part))
-}
-
-// getSavedEpoch returns the epoch of part that the room must exceed. Another room's prefix counts the recoveries of another
-// shard. A forced recovery of this room's shard that lost the import would stay below it, so it is added to the counter instead.
-func (w *roomWriter) getSavedEpoch(part *protocol.RoomPart) protocol.Epoch {
-	if part.Room != w.id {
-		return protocol.Epoch(part.Epoch.Compact())
-	}
-	return part.Epoch
 }
 
 // hashPart adds what a restore writes of part to the digest, which does not depend on where parts end.
@@ -131,17 +122,18 @@ func (w *roomWriter) addCondition(command protocol.Command) protocol.Command {
 }
 
 // acquireRoom first assumes that the room does not exist. A refusal returns the actual header.
-func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch) error {
-	for w.header = new(protocol.RoomHeader); !w.isSkipped; w.isSkipped = !w.options.Overwrite && w.header.Exists() && !w.header.IsRestoring() {
+func (w *roomWriter) acquireRoom(ctx context.Context, firstPart *protocol.RoomPart) error {
+	for w.header = new(w.absentHeader); !w.isSkipped; w.isSkipped = !w.options.Overwrite && w.header.Exists() && !w.header.IsRestoring() {
 		state, err := w.readContentState(ctx)
 		if err != nil {
 			return err
 		}
-		if err := w.checkEpochCounter(savedEpoch); err != nil {
+		previous := w.header
+		nextEpoch, err := w.chooseEpoch(w.id, previous.Epoch, firstPart)
+		if err != nil {
 			return err
 		}
-		previous := w.header
-		command := protocol.Command{Operation: protocol.OpRestore, Owner: w.buildOwner(state), NextEpoch: previous.Epoch.Merge(savedEpoch) + w.epochIncrement}
+		command := protocol.Command{Operation: protocol.OpRestore, Owner: encodeOwner(w.runID, state), NextEpoch: nextEpoch}
 		result, err := w.submitAcquisition(ctx, command)
 		if err != nil {
 			return err
@@ -159,25 +151,6 @@ func (w *roomWriter) acquireRoom(ctx context.Context, savedEpoch protocol.Epoch)
 		if err := w.fenceEarlierOwners(ctx); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// A restore must not carry the epoch's counter into its prefix, which belongs to forced recoveries. Overwrites end
-// first, so that the room's backups can still be restored elsewhere. The remaining counters are for changes of owner.
-const (
-	maxOverwrittenCounter uint32 = 4000 * protocol.RestoreEpochGap
-	maxRestoredCounter    uint32 = 4200 * protocol.RestoreEpochGap
-)
-
-// checkEpochCounter fails if the room or its backup has been restored too often. Deletions and aborts always pass.
-func (w *roomWriter) checkEpochCounter(savedEpoch protocol.Epoch) error {
-	switch current := w.header.Epoch.GetCounter(); {
-	case w.epochIncrement < protocol.RestoreEpochGap:
-	case current > maxOverwrittenCounter && !w.header.IsRestoring():
-		return fmt.Errorf("the epoch counter is %d, and a restore needs at most %d; import the room under another ID", current, maxOverwrittenCounter)
-	case w.header.Epoch.Merge(savedEpoch).GetCounter() > maxRestoredCounter:
-		return fmt.Errorf("the epoch counter is %d in the cluster and %d in the file, and a restore needs at most %d", current, savedEpoch.GetCounter(), maxRestoredCounter)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ type AbortReport struct {
 // AbortRestore makes the rooms of input available again that an interrupted [Client.RestoreRooms] has left
 // unavailable. Each has its previous content, unless the report names it.
 func (c *Client) AbortRestore(ctx context.Context, input io.Reader, options RestoreOptions) (report AbortReport, err error) {
-	r := c.newRestorer(RestoreOptions{}, 1)
+	r := c.newRestorer(RestoreOptions{}, chooseAbortEpoch)
 	rooms, ctx := errgroup.WithContext(ctx)
 	rooms.SetLimit(maxConcurrentRooms)
 	readError := readParts(input, func(part *protocol.RoomPart) error {
@@ -78,7 +78,7 @@ func (w *roomWriter) abortRestore(ctx context.Context, report *AbortReport) erro
 	if w.header = result.Header; !w.header.IsRestoring() {
 		return w.fenceEarlierOwners(ctx)
 	}
-	if err := w.acquireRoom(ctx, 0); err != nil || w.isSkipped {
+	if err := w.acquireRoom(ctx, nil); err != nil || w.isSkipped {
 		return err
 	}
 	state, isReleased := decodeContentState(w.header), false
@@ -120,19 +120,17 @@ func (w *roomWriter) revertAndRelease(ctx context.Context, state contentState) (
 	return err == nil, err
 }
 
-// recordAbort lets the room's Yjs documents tell the advanced epoch from that of a completed restore.
+// recordAbort lets the room's Yjs documents tell a counted epoch from that of a completed restore by an earlier release.
 func (w *roomWriter) recordAbort(ctx context.Context) error {
+	if !w.header.Epoch.IsCounted() {
+		return nil
+	}
 	metadata := w.header.Metadata
 	state, err := metadata.DecodeHostState()
 	if err != nil {
 		return fmt.Errorf("the room's host state is not in format %d", protocol.HostStateFormat)
 	}
-	startCount := countAvailableGaps(w.header)
-	if earlierCount := countEpochGaps(state.AbortEpoch); state.AbortEpoch != 0 && earlierCount >= startCount { // No restore has completed since that abort.
-		startCount = min(startCount, earlierCount-min(earlierCount, state.ExtraAbortedGaps+1))
-	}
 	state.AbortEpoch = w.header.Epoch
-	state.ExtraAbortedGaps = max(countEpochGaps(state.AbortEpoch)-startCount, 1) - 1
 	metadata.HostState = wire.Append(nil, &state)
 	return w.commitBatch(ctx, protocol.Batch{Metadata: &metadata})
 }

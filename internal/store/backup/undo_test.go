@@ -40,7 +40,7 @@ func startInterruptibleStore(t *testing.T) (s interruptibleStore) {
 func (s interruptibleStore) interruptAfter(requestCount int) {
 	s.client.runOnLoop(func() {
 		s.Intercept = func(request *protocol.StoreRequest) storetest.Action {
-			if request.Command.Room == protocol.SystemRoom {
+			if request.Command.Room != restoredRoom {
 				return storetest.Execute
 			}
 			if requestCount--; requestCount == -1 {
@@ -157,11 +157,13 @@ func TestAbortRecordsItsEpoch(t *testing.T) {
 	require.Equal(t, protocol.HostState{AbortEpoch: header.Epoch}, state)
 }
 
-func TestAbortCountsTheGapsOfConsecutiveInterruptedRestores(t *testing.T) {
+// A Yjs document takes a second gap for a restore that an earlier release has completed.
+func TestInterruptedRestoresBelowFormat6AddOneGapTogether(t *testing.T) {
 	file := encodeFile(t, newPart(restoredRoom, 0, true), newPart(restoredRoom, 1, false))
 	store := startInterruptibleStore(t)
+	store.client.setFormat(protocol.FormatEpochPrefixes)
 	store.setValues(map[string][]byte{"key": []byte("previous")})
-	interruptAndAbort := func(attemptCount int) (extraGaps uint32) {
+	for _, attemptCount := range []int{3, 1} {
 		for range attemptCount {
 			store.interruptAfter(3)
 			_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{Overwrite: true})
@@ -173,11 +175,7 @@ func TestAbortCountsTheGapsOfConsecutiveInterruptedRestores(t *testing.T) {
 		header := store.copyRoom().Header
 		state, err := header.Metadata.DecodeHostState()
 		require.NoError(t, err)
-		return state.ExtraAbortedGaps
+		require.Equal(t, protocol.HostState{AbortEpoch: header.Epoch}, state)
+		require.EqualValues(t, 1, header.Epoch/protocol.RestoreEpochGap)
 	}
-	require.EqualValues(t, 2, interruptAndAbort(3))
-	require.EqualValues(t, 3, interruptAndAbort(1))
-	// A release that records no restore completes one.
-	store.client.runOnLoop(func() { store.GetRoom(restoredRoom).Header.Epoch += 63 * protocol.RestoreEpochGap })
-	require.EqualValues(t, 1, interruptAndAbort(2))
 }

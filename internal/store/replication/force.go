@@ -44,7 +44,11 @@ func (n *Node) planHistory(shard protocol.ShardID, generation uint64) (protocol.
 		recovery.Number = max(recovery.Number, earlier.Number+1)
 	}
 	history, _ := known.Merge(protocol.ForcedRecoveries{recovery})
-	return history, protocol.NewShardFence(recovery, previous.GetLatest(shard), n.view.Format)
+	var missedTime time.Time
+	if latest := known.GetLatest(shard); latest.Generation > previous.GetLatest(shard).Generation {
+		missedTime = time.UnixMilli(int64(latest.Generation) * generationPeriod.Milliseconds())
+	}
+	return history, protocol.NewShardFence(recovery, n.view.Format, n.loop.WallTime(), missedTime)
 }
 
 // applyWholeLog applies the entries after the applied one to the state machine, whether or not they are committed.

@@ -82,6 +82,9 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		if command.Operation == protocol.OpSweep {
 			s.applySweep(command) // its empty Room does not exist, and is unaffected
 		}
+		if command.Operation == protocol.OpRaiseTombstone {
+			s.tombstone = s.tombstone.ApplyRaise(command)
+		}
 		if m.shouldSkipRoom(s, command.Room) {
 			continue
 		}
@@ -119,9 +122,13 @@ func (m *Machine) applyCommand(r *room, command *protocol.Command, encoded []byt
 	oldOwner, oldAlarmTime, oldIndexWriteCount := r.header.Owner, r.header.Metadata.AlarmTime, len(s.indexWrites)
 	r.unshareRecord()
 	if command.Operation == protocol.OpPrune {
-		s.tombstone, r.outbox = s.tombstone.ApplyPrune(&r.header), nil
+		s.tombstone, r.outbox, r.remnant = s.tombstone.ApplyPrune(command, &r.header), nil, command.Remnant
 	}
+	isNew := !r.header.Exists()
 	r.header.ApplyCommand(command)
+	if isNew {
+		r.inheritProvenance()
+	}
 	s.updateIndexes(r, oldOwner, oldAlarmTime)
 	if command.Operation == protocol.OpCommit || command.Operation == protocol.OpPrune {
 		r.applyBatch(&command.Batch, encoded)

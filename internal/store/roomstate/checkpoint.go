@@ -131,6 +131,7 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 	newOverlay(newIndexSpace(id), c.indexWrites, protocol.KeyRange{}).writeTo(table)
 	c.writeChangeIndex(table)
 	table.setKey(encodeSectionKey(id, sectionOwners), c.owners)
+	c.writeRemnants(table)
 	slices.SortFunc(c.rooms, func(a, b roomChanges) int { return cmp.Compare(a.room.id, b.room.id) })
 	var buffer []byte
 	for index := range c.rooms {
@@ -157,7 +158,7 @@ func (c *shardChanges) writeTo(table *tableWriter) {
 
 func (c *shardChanges) writeTombstone(table *tableWriter) {
 	if c.tombstone != nil {
-		table.setKey(encodeSectionKey(c.shard.id, sectionTombstone), wire.Append(nil, c.tombstone))
+		table.setKey(encodeSectionKey(c.shard.id, sectionTombstone), wire.Append(nil, (*protocol.StoredTombstone)(c.tombstone)))
 	}
 }
 

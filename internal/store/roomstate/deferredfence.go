@@ -6,24 +6,24 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// deferredFences lists the [protocol.ShardFence.EpochPrefix] of a shard's fences, from the first that could not read every header.
+// deferredFences lists a shard's fences, from the first that could not read every header.
 // It is normally empty. Its elements never change, because a checkpoint may be reading them.
 //
 // A header in a corrupt block cannot be rewritten, and the block can become readable again, as after a read error that
 // ends. Each record therefore counts the listed fences that it includes, and a read applies the others. The list
 // and the counts are part of a snapshot, so all replicas read the same header.
-type deferredFences []uint32
+type deferredFences []protocol.ShardFence
 
 func (d *deferredFences) VisitFields(c *wire.Codec) {
-	wire.ListFunc(c, (*[]uint32)(d), func(c *wire.Codec, prefix *uint32) { wire.Uint(c, prefix) })
+	wire.List(c, (*[]protocol.ShardFence)(d))
 }
 
 // fenceRecord applies the fences that stored lacks, and reports whether that has changed its header.
 func (d deferredFences) fenceRecord(stored *record) (isChanged bool) {
 	isChanged = stored.header.Exists() && stored.fenceCount < len(d)
 	if isChanged {
-		for _, prefix := range d[stored.fenceCount:] {
-			stored.header = protocol.ShardFence{EpochPrefix: prefix}.FenceHeader(stored.header)
+		for _, fence := range d[stored.fenceCount:] {
+			stored.header = fence.FenceHeader(stored.header)
 		}
 	}
 	stored.fenceCount = len(d)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
@@ -20,7 +19,7 @@ func (f *fixture) writeFence(t *testing.T, number uint32) {
 }
 
 func (f *fixture) writeFenceAtFormat(t *testing.T, number uint32, format protocol.Format) {
-	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: number}, protocol.ForcedRecovery{}, format)
+	fence := newFence(number, format)
 	position := replication.Position{Shard: 1, Encoded: []byte("position")}
 	require.NoError(t, f.commitRecovery(position, fence))
 }
@@ -54,7 +53,14 @@ func fenceUnreadableRoom(t *testing.T, format protocol.Format) (fileSystem *vfs.
 }
 
 func TestFenceCoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
-	fileSystem, room := fenceUnreadableRoom(t, protocol.LatestFormat)
+	clockEpoch := protocol.NewClockEpoch(fenceTime)
+	testDeferredFence(t, protocol.Format6, clockEpoch, clockEpoch, clockEpoch+2*protocol.LostEpochGap)
+	testDeferredFence(t, protocol.FormatEpochPrefixes, protocol.NewEpoch(1, 1), protocol.NewEpoch(1, 0), protocol.NewEpoch(2, 1))
+}
+
+// testDeferredFence expects roomEpoch and absentEpoch after one fence, and secondEpoch after another.
+func testDeferredFence(t *testing.T, format protocol.Format, roomEpoch, absentEpoch, secondEpoch protocol.Epoch) {
+	fileSystem, room := fenceUnreadableRoom(t, format)
 	requireEpoch := func(f *fixture, id protocol.RoomID, expected protocol.Epoch) {
 		t.Helper()
 		header, err := f.machine.GetHeader(1, id)
@@ -76,22 +82,17 @@ func TestFenceCoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
 		require.Equal(t, []protocol.Entry{{Key: []byte("key"), Value: []byte("value")}}, entries)
 
 		f.machine.RevertShard(1) // The stored headers are not fenced twice.
-		requireEpoch(f, room, protocol.NewEpoch(1, 2))
-		requireEpoch(f, "t/new", protocol.NewEpoch(1, 1))
+		requireEpoch(f, room, roomEpoch+1)
+		requireEpoch(f, "t/new", absentEpoch+1)
 	}
 
 	f := openFixture(t, fileSystem, 1)
-	f.writeFence(t, 2)
-	requireEpoch(f, room, protocol.NewEpoch(2, 1))
+	f.writeFenceAtFormat(t, 2, format)
+	requireEpoch(f, room, secondEpoch)
 }
 
-// journal/bugs/force-recover-discards-last-replica-for-one-corrupt-block.md
 func TestFenceBelowFormat5CoversARoomWhoseCorruptBlockBecomesReadable(t *testing.T) {
-	const failure = "the earlier owner has committed"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	fileSystem, room := fenceUnreadableRoom(t, protocol.FormatRollouts)
 	results := openFixture(t, fileSystem, 1).applyCommands(1, protocol.Command{Room: room, Epoch: 1, CommitSeq: 2})
-	require.Equal(t, protocol.StatusFenced, results[0].Status, failure)
+	require.Equal(t, protocol.StatusFenced, results[0].Status, "the earlier owner has committed")
 }

@@ -44,14 +44,15 @@ func (c *shardChanges) writeFencedShard(table *tableWriter) {
 		w.readableRooms, err = table.db.listReadableRooms(id)
 	}
 	w.recordError(err)
-	if w.hasCorruptRecords && w.fence.AllowsDeferral || len(w.earlierFences) > 0 {
-		c.coverage.fences = append(slices.Clip(w.earlierFences), w.fence.EpochPrefix)
+	if w.hasCorruptRecords || len(w.earlierFences) > 0 {
+		c.coverage.fences = append(slices.Clip(w.earlierFences), w.fence)
 	}
 	slices.SortFunc(c.rooms, func(a, b roomChanges) int { return cmp.Compare(a.room.id, b.room.id) })
 	c.writeTombstone(table)
 	w.writeIndexes()
 	c.writeChangeIndex(table)
 	table.setKey(encodeSectionKey(id, sectionOwners), wire.Append(nil, &c.fencedOwners))
+	c.writeRemnants(table)
 	w.visitFencedRecords(func(room protocol.RoomID, fenced *record) {
 		if fenced.header.Exists() {
 			table.setKey(encodeRecordKey(id, room), wire.Append(nil, fenced))

@@ -17,6 +17,13 @@ import (
 
 const restoreOwner protocol.Incarnation = 9
 
+// fenceTime is that of every forced recovery.
+var fenceTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func newFence(number uint32, format protocol.Format) protocol.ShardFence {
+	return protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: number}, format, fenceTime, time.Time{})
+}
+
 // createRoomsToFence creates an owned, a released and a restoring room in shard 1, whose IDs end with suffix.
 func (f *fixture) createRoomsToFence(suffix protocol.RoomID) {
 	writes := []protocol.Write{{Key: []byte(app.SessionKeyPrefix + "1")}, {Key: []byte("key"), Value: []byte("value")}}
@@ -44,7 +51,7 @@ func (f *fixture) listRoomsOfOwner(owner protocol.Incarnation) (rooms []protocol
 	return rooms
 }
 
-func (f *fixture) requireFencedRooms(epochGap protocol.Epoch) {
+func (f *fixture) requireFencedRooms(roomEpoch, absentEpoch protocol.Epoch) {
 	getHeader := func(shard protocol.ShardID, room protocol.RoomID) *protocol.RoomHeader {
 		header, err := f.machine.GetHeader(shard, room)
 		require.NoError(f, err)
@@ -52,7 +59,7 @@ func (f *fixture) requireFencedRooms(epochGap protocol.Epoch) {
 	}
 	for _, suffix := range []protocol.RoomID{"-dirty", "-stored"} {
 		for _, room := range []protocol.RoomID{"t/owned" + suffix, "t/released" + suffix} {
-			require.Equal(f, 1+epochGap, getHeader(1, room).Epoch)
+			require.Equal(f, roomEpoch, getHeader(1, room).Epoch)
 			entries, err := f.loadRoom(1, room)
 			require.NoError(f, err)
 			require.Equal(f, []protocol.Entry{{Key: []byte("key"), Value: []byte("value")}}, entries)
@@ -60,9 +67,9 @@ func (f *fixture) requireFencedRooms(epochGap protocol.Epoch) {
 		require.EqualValues(f, uint64(protocol.RevokedSeq), getHeader(1, "t/owned"+suffix).Streams[0].TrimmedSeq)
 		require.Zero(f, getHeader(1, "t/released"+suffix).Owner)
 		require.True(f, getHeader(1, "t/restoring"+suffix).IsRestoring())
-		require.Equal(f, 1+epochGap, getHeader(1, "t/restoring"+suffix).Epoch)
+		require.Equal(f, roomEpoch, getHeader(1, "t/restoring"+suffix).Epoch)
 	}
-	require.Equal(f, epochGap, getHeader(1, "t/absent").Epoch)
+	require.Equal(f, absentEpoch, getHeader(1, "t/absent").Epoch)
 	require.False(f, getHeader(1, "t/absent").Exists())
 	require.Zero(f, getHeader(2, "t/absent").Epoch)
 	require.Empty(f, f.listRoomsOfOwner(1))
@@ -77,9 +84,10 @@ func (f *fixture) requireFencedRooms(epochGap protocol.Epoch) {
 }
 
 func TestCheckpointFencesStoredChangedAndAbsentRooms(t *testing.T) {
-	for format, epochGap := range map[protocol.Format]protocol.Epoch{
-		protocol.FormatRollouts:      protocol.RecoveryEpochGap,
-		protocol.FormatEpochPrefixes: protocol.NewEpoch(1, 0),
+	for format, epochs := range map[protocol.Format]struct{ room, absent protocol.Epoch }{
+		protocol.FormatRollouts:      {protocol.NewEpoch(1, 1), protocol.NewEpoch(1, 0)},
+		protocol.FormatEpochPrefixes: {protocol.NewEpoch(1, 1), protocol.NewEpoch(1, 0)},
+		protocol.Format6:             {protocol.NewClockEpoch(fenceTime), protocol.NewClockEpoch(fenceTime)},
 	} {
 		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
 			fileSystem := vfs.NewCrashableMem()
@@ -89,21 +97,21 @@ func TestCheckpointFencesStoredChangedAndAbsentRooms(t *testing.T) {
 			f.createRoomsToFence("-dirty")
 			f.applyCommands(1, protocol.Command{Room: "t/owned-stored", Epoch: 1, CommitSeq: 3})
 
-			fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, format)
+			fence := newFence(1, format)
 			position := replication.Position{Shard: 1, Encoded: []byte("position")}
 			require.NoError(t, f.commitRecovery(position, fence))
-			f.requireFencedRooms(epochGap)
+			f.requireFencedRooms(epochs.room, epochs.absent)
 			require.True(t, f.hasPrunedFormat)
 
-			openFixture(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), 1).requireFencedRooms(epochGap)
+			openFixture(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), 1).requireFencedRooms(epochs.room, epochs.absent)
 			follower := openFixture(t, vfs.NewMem(), 1)
 			follower.restoreSnapshot(position, f.readSnapshot(1))
-			follower.requireFencedRooms(epochGap)
+			follower.requireFencedRooms(epochs.room, epochs.absent)
 		})
 	}
 }
 
-func TestFenceRecordsTheLostPeriod(t *testing.T) {
+func TestFenceBelowFormat6RecordsTheLostPeriod(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	f := openFixture(t, fileSystem, 1)
 	const lastEntryTime = 1234
@@ -113,7 +121,7 @@ func TestFenceRecordsTheLostPeriod(t *testing.T) {
 	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	f = openFixture(t, fileSystem, 1)
 
-	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
+	fence := newFence(1, protocol.FormatEpochPrefixes)
 	position := replication.Position{Shard: 1, Encoded: []byte("position")}
 	require.NoError(t, f.commitRecovery(position, fence))
 	follower := openFixture(t, vfs.NewMem(), 1)
@@ -125,6 +133,6 @@ func TestFenceRecordsTheLostPeriod(t *testing.T) {
 		require.Len(t, periods, 1)
 		require.EqualValues(t, lastEntryTime, periods[0].StartTime)
 		require.Greater(t, periods[0].EndTime, periods[0].StartTime)
-		require.Equal(t, fence.EpochPrefix, periods[0].EpochPrefix)
+		require.Equal(t, fence.Number, periods[0].EpochPrefix)
 	}
 }

@@ -15,11 +15,12 @@ const FormatVersion = 1
 
 // A Pebble key is the shard (4 bytes, big-endian), a section and the suffix given here.
 const (
-	sectionTombstone = 'f' // none; the value is a protocol.Tombstone. It sorts first, so it starts a snapshot.
+	sectionTombstone = 'f' // none; the value is a protocol.StoredTombstone. It sorts first, so it starts a snapshot.
 	sectionIndex     = 'i' // an index key; the value is empty
 	sectionChanges   = 'l' // a zero byte, the log index of a room's latest change (8 bytes) and the room ID; the value is empty
 	sectionCoverage  = 'm' // none; the value is changeCoverage
 	sectionOwners    = 'o' // none; the value is ownerCounts
+	sectionRemnants  = 'p' // a hash of the room ID; the value is a protocol.Provenance
 	sectionRecords   = 'r' // the room ID; the value is a record
 	sectionValues    = 'v' // the room ID with its length, a zero byte and the room's key
 	sectionPosition  = 'z' // none; it sorts last, so that a restore can append it
@@ -87,6 +88,8 @@ type record struct {
 	changeIndex uint64
 	// fenceCount is the number of the shard's [deferredFences] that header includes.
 	fenceCount int
+	// remnant is nil unless the room was pruned and has left one. It is immutable, and has its own key.
+	remnant *protocol.Provenance
 }
 
 func (r *record) VisitFields(c *wire.Codec) {

@@ -200,7 +200,7 @@ func (m *Machine) loadShard(position replication.Position) error {
 		return err
 	}
 	var tombstone protocol.Tombstone
-	if err := m.db.readValue(encodeSectionKey(s.id, sectionTombstone), &tombstone); err != nil {
+	if err := m.db.readValue(encodeSectionKey(s.id, sectionTombstone), (*protocol.StoredTombstone)(&tombstone)); err != nil {
 		return err
 	}
 	if tombstone.Revision != 0 {

@@ -46,7 +46,7 @@ func (m *Machine) PlanPruning(id protocol.ShardID, cursor PruneCursor, limit int
 	}
 	db := m.db
 	search := pruneSearch{iterator: db.openIterator(span{encodeShardPrefix(id), encodeShardPrefix(id + 1)}), shard: id, cursor: cursor}
-	search.keepsDeletions = len(m.getShard(id).coverage.timeline.lostPeriods) > 0
+	search.lostPeriods = m.getShard(id).coverage.timeline.lostPeriods
 	m.runJob(db, func() error { return cmp.Or(search.examineRooms(limit), search.err) }, func(err error) {
 		db.closeIterator(search.iterator)
 		if err != nil {
@@ -63,15 +63,16 @@ type pruneSearch struct {
 	shard    protocol.ShardID
 	cursor   PruneCursor
 	commands []protocol.Command
-	// keepsDeletions says that the shard has had a forced recovery. A Yjs document without the record of its deletion would then seem lost.
-	keepsDeletions bool
+	// lostPeriods and tombstone are the shard's.
+	lostPeriods []protocol.LostPeriod
+	tombstone   protocol.Tombstone
 	// err keeps the first error of a seek, which the iterator forgets at the next.
 	err error
 }
 
 func (s *pruneSearch) examineRooms(limit int) error {
-	var tombstone protocol.Tombstone
-	if err := s.readValue(encodeSectionKey(s.shard, sectionTombstone), &tombstone); err != nil || tombstone.Generation != s.cursor.generation {
+	err := s.readValue(encodeSectionKey(s.shard, sectionTombstone), (*protocol.StoredTombstone)(&s.tombstone))
+	if err != nil || s.tombstone.Generation != s.cursor.generation {
 		return err
 	}
 	room, isFound := s.takeNextRoom()
@@ -79,7 +80,7 @@ func (s *pruneSearch) examineRooms(limit int) error {
 		s.commands = []protocol.Command{{Operation: protocol.OpSweep, CommitSeq: s.cursor.generation}}
 	}
 	for roomCount := 1; isFound; roomCount++ {
-		if err := s.examineRoom(room, &tombstone); err != nil || roomCount == limit {
+		if err := s.examineRoom(room); err != nil || roomCount == limit {
 			return err
 		}
 		room, isFound = s.takeNextRoom()
@@ -92,7 +93,7 @@ func (s *pruneSearch) takeNextRoom() (room protocol.RoomID, isFound bool) {
 	switch s.cursor.generation {
 	case 0:
 		return "", false
-	case 1: // generation 0 has no index, because replicas of an earlier release would lack it
+	case 1, s.tombstone.UpgradeGeneration: // generation 0 has no index, because replicas of an earlier release would lack it
 		prefix = encodeRecordKey(s.shard, "")
 	default:
 		prefix = s.encodeReleaseKey(s.cursor.generation-1, "")
@@ -105,29 +106,31 @@ func (s *pruneSearch) takeNextRoom() (room protocol.RoomID, isFound bool) {
 	return room, true
 }
 
-// examineRoom keeps a restored room, whose epoch would make every later room of the shard seem restored.
-func (s *pruneSearch) examineRoom(room protocol.RoomID, tombstone *protocol.Tombstone) error {
+// examineRoom adds an OpPrune if room is released and stores nothing.
+func (s *pruneSearch) examineRoom(room protocol.RoomID) error {
 	if s.findKey(s.encodeReleaseKey(s.cursor.generation, room)) {
 		return nil
 	}
 	var header protocol.RoomHeader // a record starts with it
 	err := s.readValue(encodeRecordKey(s.shard, room), &header)
-	if err != nil || !header.Exists() || header.Owner != 0 || header.Metadata.AlarmTime != 0 || header.Epoch >= tombstone.Epoch+protocol.RestoreEpochGap/2 {
+	if err != nil || !header.Exists() || header.Owner != 0 || header.Metadata.AlarmTime != 0 {
 		return err
 	}
-	if state, _ := header.Metadata.DecodeHostState(); s.keepsDeletions && state.LastRestore.Epoch != 0 {
-		return nil
-	}
-	prune := protocol.Command{Operation: protocol.OpPrune, Room: room, Epoch: header.Epoch}
+	plan := newPrunePlan(room, &header, s.lostPeriods)
 	prefix := newValueSpace(s.shard, room).encodeKey(nil)
 	for isValid := s.seekKey(prefix); isValid && bytes.HasPrefix(s.iterator.Key(), prefix); isValid = s.iterator.Next() {
 		key := s.iterator.Key()[len(prefix):]
-		if !app.IsVisitKey(key) || app.IsRevocationKey(key) || s.keepsDeletions && app.IsDeletionKey(key) {
+		if !app.IsVisitKey(key) || app.IsRevocationKey(key) {
 			return nil
 		}
-		prune.Batch.Writes = append(prune.Batch.Writes, protocol.Write{Kind: protocol.WriteDelete, Key: bytes.Clone(key)})
+		value, err := s.iterator.ValueAndErr()
+		if err = cmp.Or(err, plan.addKey(key, value)); err != nil {
+			return err
+		}
 	}
-	s.commands = append(s.commands, prune)
+	if prune, isAllowed := plan.buildCommand(&s.tombstone); isAllowed {
+		s.commands = append(s.commands, prune)
+	}
 	return s.iterator.Error()
 }
 

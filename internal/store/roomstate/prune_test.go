@@ -6,8 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
@@ -16,17 +14,27 @@ import (
 
 // visitRoom acquires and releases room, and returns its epoch.
 func (f *fixture) visitRoom(room protocol.RoomID, keys ...string) protocol.Epoch {
-	header := f.applyCommands(1, protocol.Command{Operation: protocol.OpAcquire, Room: room, Owner: 1})[0].Header
-	commit := protocol.Command{Room: room, Epoch: header.Epoch, CommitSeq: header.CommitSeq + 1}
+	var writes []protocol.Write
 	for _, key := range keys {
-		commit.Batch.Writes = append(commit.Batch.Writes, protocol.Write{Key: []byte(key)})
+		writes = append(writes, protocol.Write{Key: []byte(key)})
 	}
+	return f.writeValues(room, writes...)
+}
+
+// writeValues is like visitRoom, with values.
+func (f *fixture) writeValues(room protocol.RoomID, writes ...protocol.Write) protocol.Epoch {
+	header := f.applyCommands(1, protocol.Command{Operation: protocol.OpAcquire, Room: room, Owner: 1})[0].Header
+	commit := protocol.Command{Room: room, Epoch: header.Epoch, CommitSeq: header.CommitSeq + 1, Batch: protocol.Batch{Writes: writes}}
 	f.applyCommands(1, commit, protocol.Command{Operation: protocol.OpRelease, Room: room, Epoch: header.Epoch, CommitSeq: commit.CommitSeq})
 	return header.Epoch
 }
 
-// runPrunePass examines one room per step, up to the sweep.
+// runPrunePass examines one room per step, up to the sweep, in a cluster below format 6.
 func (f *fixture) runPrunePass() (pruned []protocol.RoomID, examinedCount int) {
+	return f.runPrunePassAtFormat(0)
+}
+
+func (f *fixture) runPrunePassAtFormat(format protocol.Format) (pruned []protocol.RoomID, examinedCount int) {
 	var cursor roomstate.PruneCursor
 	for ; ; examinedCount++ {
 		require.Less(f, examinedCount, 100)
@@ -37,6 +45,9 @@ func (f *fixture) runPrunePass() (pruned []protocol.RoomID, examinedCount int) {
 				done(err)
 			})
 		}))
+		for index := range commands {
+			commands[index].Format = format
+		}
 		for index, result := range f.applyCommands(1, commands...) {
 			if commands[index].Operation == protocol.OpSweep {
 				require.NoError(f, f.writeCheckpoint(1))
@@ -79,25 +90,32 @@ func TestPruningExaminesEachReleasedRoomOnceAfterAWholeGeneration(t *testing.T) 
 	require.EqualValues(t, 3, f.visitRoom("t/revisited"))
 }
 
-func TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecovery(t *testing.T) {
+func TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecoveryUntilFormat6(t *testing.T) {
 	for isRecovered, expectedRooms := range map[bool][]protocol.RoomID{false: {"t/command", "t/empty", "t/handler"}, true: {"t/empty"}} {
 		f := openFixture(t, vfs.NewMem(), 1)
 		f.runPrunePass()
 		f.visitRoom("t/empty", "a", "oa")
-		f.visitRoom("t/handler", "a", app.DeletionKeyPrefix)
+		f.writeValues("t/handler", newRecordWrite("", protocol.LifetimeRecord{LegacyDeletionTime: 1234}))
 		metadata := protocol.RoomMetadata{HostState: wire.Append(nil, &protocol.HostState{LastRestore: protocol.RestoreRecord{Writer: 1, Epoch: 1}})}
 		f.applyCommands(1, protocol.Command{Operation: protocol.OpRestore, Room: "t/command", Owner: 1, NextEpoch: 1},
 			protocol.Command{Room: "t/command", Epoch: 1, CommitSeq: 1, Batch: protocol.Batch{Metadata: &metadata}},
 			protocol.Command{Operation: protocol.OpRelease, Room: "t/command", Epoch: 1, CommitSeq: 1})
 		position := replication.Position{Shard: 1, Encoded: []byte("position")}
 		if isRecovered {
-			f.writeFence(t, 1)
+			f.writeFenceAtFormat(t, 1, protocol.FormatEpochPrefixes)
 		} else {
 			require.NoError(t, f.runOperation(func(done func(error)) { f.machine.Checkpoint([]replication.Position{position}, done) }))
 		}
 		f.runPrunePass()
 		pruned, _ := f.runPrunePass()
 		require.Equal(t, expectedRooms, pruned)
+		if isRecovered {
+			f.runPrunePassAtFormat(protocol.Format6)
+			pruned, _ = f.runPrunePassAtFormat(protocol.Format6)
+			require.Equal(t, []protocol.RoomID{"t/command", "t/handler"}, pruned)
+			require.EqualValues(t, 1, f.readProvenance("t/command").Pruned.Deletion.Epoch)
+			require.EqualValues(t, 1234, f.readProvenance("t/handler").Pruned.LegacyDeletionTime)
+		}
 	}
 }
 
@@ -136,21 +154,4 @@ func TestPrunedRoomKeepsItsEpochFencedOnAReplicaFromASnapshot(t *testing.T) {
 		require.Equal(t, streams, results[1].Tombstone.Streams)
 		require.Equal(t, protocol.StatusFenced, results[3].Status, "a delayed prune")
 	}
-}
-
-// journal/bugs/yjs-lost-copy-undoes-a-stored-deletion.md has the reason why the record stays.
-func TestDeletedYjsRoomIsPrunedAfterAForcedRecovery(t *testing.T) {
-	const failure = "the deleted room was not pruned"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	f := openFixture(t, vfs.NewMem(), 1)
-	f.writeFence(t, 1)
-	f.runPrunePass()
-	f.visitRoom("t/deleted", "a", app.DeletionKeyPrefix)
-	f.visitRoom("t/empty", "a", "oa")
-	f.runPrunePass()
-	pruned, _ := f.runPrunePass()
-	require.Contains(t, pruned, protocol.RoomID("t/empty"))
-	require.Contains(t, pruned, protocol.RoomID("t/deleted"), failure)
 }

@@ -1,6 +1,7 @@
 package roomstate
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"unsafe"
@@ -36,6 +37,9 @@ func (r *room) unshareRecord() {
 }
 
 func (r *room) estimateSize() int {
+	if r.remnant != nil {
+		return roomOverheadBytes + len(r.id) + int(unsafe.Sizeof(*r.remnant))
+	}
 	if !r.header.Exists() { // it shares the HostState of the tombstone
 		return roomOverheadBytes + len(r.id)
 	}
@@ -71,7 +75,9 @@ func (m *Machine) getRoom(s *shard, id protocol.RoomID) (*room, error) {
 		return nil, errDamaged
 	}
 	r := &room{id: id, shard: s}
-	if err := m.db.runJob(func() error { return m.db.readValue(encodeRecordKey(s.id, id), &r.record) }); err != nil {
+	if err := m.db.runJob(func() error {
+		return cmp.Or(m.db.readValue(encodeRecordKey(s.id, id), &r.record), m.readRemnant(r))
+	}); err != nil {
 		if isCorruption(err) {
 			m.handleCorruption(err)
 		}

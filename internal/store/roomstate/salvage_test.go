@@ -61,13 +61,13 @@ func TestFenceCoversEveryReadableRoomOfACorruptShard(t *testing.T) {
 	f.isOnlyCopy = true
 	corruptBlocks(t, fileSystem, []byte(rooms[300][100:116]), []byte(rooms[700][100:116]))
 
-	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
+	fence := newFence(1, protocol.LatestFormat)
 	position := replication.Position{Shard: 1, Encoded: []byte("position")}
 	require.NoError(t, f.commitRecovery(position, fence))
 	for _, index := range []int{0, 301, 500, 999} {
 		header, err := f.machine.GetHeader(1, rooms[index])
 		require.NoError(t, err)
-		require.Equal(t, protocol.NewEpoch(1, 1), header.Epoch, "room %d", index)
+		require.Equal(t, fence.ClockEpoch, header.Epoch, "room %d", index)
 	}
 	for _, index := range []int{300, 700} {
 		_, err := f.machine.GetHeader(1, rooms[index])
@@ -111,7 +111,7 @@ func TestFenceEndsSessionsBesideACorruptBlockOfValues(t *testing.T) {
 	require.NoError(t, f.writeCheckpoint(1))
 	corruptBlocks(t, fileSystem, values[5][100:116])
 
-	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
+	fence := newFence(1, protocol.LatestFormat)
 	position := replication.Position{Shard: 1, Encoded: []byte("position")}
 	require.NoError(t, f.commitRecovery(position, fence))
 	entries, err := f.loadRoom(1, "t/9")

@@ -135,7 +135,7 @@ func (w *snapshotWriter) stageChunk(chunk []byte) error {
 		}
 		if bytes.Equal(entry.Key, tombstoneKey) {
 			w.tombstone = new(protocol.Tombstone)
-			if err := wire.Decode(entry.Value, w.tombstone); err != nil {
+			if err := wire.Decode(entry.Value, (*protocol.StoredTombstone)(w.tombstone)); err != nil {
 				return err
 			}
 			w.table.err = cmp.Or(w.table.err, w.machine.config.SavePrunedFormat())

@@ -21,7 +21,7 @@ func (m *Machine) StageRecovery(position replication.Position, fence protocol.Sh
 	changes := m.captureChanges(position)
 	changes.fence = &fence
 	changes.tombstone = fence.FenceTombstone(changes.tombstone)
-	changes.coverage.timeline.addForcedRecovery(m.config.Loop.WallTime(), fence.EpochPrefix)
+	changes.coverage.timeline.addForcedRecovery(m.config.Loop.WallTime(), fence)
 
 	staged := &stagedRecovery{machine: m, table: m.openCheckpointTable(), changes: []*shardChanges{changes}}
 	m.writeChanges(staged.table, staged.changes, 0, func() {

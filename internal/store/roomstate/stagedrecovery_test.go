@@ -39,7 +39,7 @@ func TestStagedRecoveryChangesNothingUntilItsCommit(t *testing.T) {
 		return header.Owner
 	}
 
-	fence := protocol.NewShardFence(protocol.ForcedRecovery{Shard: 1, Number: 1}, protocol.ForcedRecovery{}, protocol.LatestFormat)
+	fence := newFence(1, protocol.LatestFormat)
 	staged, err := f.stageRecovery(replication.Position{Shard: 1, Encoded: []byte("position")}, fence)
 	require.NoError(t, err)
 	f.applyCommands(2, protocol.Command{Operation: protocol.OpAcquire, Room: "t/b", Owner: 7})

@@ -8,10 +8,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// timeline says for which times a shard has its writes. No command's result depends on it. It lets a Yjs document
-// tell a client's copy that a forced recovery has lost from one that was deleted, although neither has left a key.
+// timeline says for which times a shard has its writes, up to [protocol.Format6]. No command's result depends on it.
+// It lets a Yjs document recognize a lost copy whose marker has a time instead of a position.
 //
-// Each log entry has a mark with its leader's time, which is a command without an effect for earlier releases.
+// Below that format, each log entry has a mark with its leader's time.
 type timeline struct {
 	// lastEntryTime, in Unix milliseconds, is that of the last applied mark.
 	lastEntryTime int64
@@ -34,6 +34,9 @@ func parseTimeMark(command *protocol.Command) (unixMilli int64, isMark bool) {
 	return int64(command.Epoch), command.Operation == protocol.OpInspect && command.Room == "" && command.Epoch != 0
 }
 
-func (t *timeline) addForcedRecovery(now time.Time, epochPrefix uint32) {
-	t.lostPeriods = append(slices.Clip(t.lostPeriods), protocol.LostPeriod{StartTime: t.lastEntryTime, EndTime: now.UnixMilli(), EpochPrefix: epochPrefix})
+func (t *timeline) addForcedRecovery(now time.Time, fence protocol.ShardFence) {
+	if fence.ClockEpoch == 0 {
+		period := protocol.LostPeriod{StartTime: t.lastEntryTime, EndTime: now.UnixMilli(), EpochPrefix: fence.Number}
+		t.lostPeriods = append(slices.Clip(t.lostPeriods), period)
+	}
 }

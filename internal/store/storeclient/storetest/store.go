@@ -90,7 +90,7 @@ func (s *Store) GetRoom(id protocol.RoomID) *Room {
 
 // PruneRoom replaces the room id with Tombstone, whatever it stores.
 func (s *Store) PruneRoom(id protocol.RoomID) {
-	s.Tombstone = s.Tombstone.ApplyPrune(&s.GetRoom(id).Header)
+	s.Tombstone = s.Tombstone.ApplyPrune(&protocol.Command{}, &s.GetRoom(id).Header)
 	s.Rooms[id] = &Room{Header: protocol.RoomHeader{Epoch: s.Tombstone.Epoch}}
 }
 

@@ -1,0 +1,159 @@
+package yjs
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/engine"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs/internal/update"
+)
+
+// A copy can have a marker of this address that the document lacks. Either a deletion or a restore has ended that lifetime,
+// or a forced recovery has lost it, and the clients have the only copies. The room's records tell which, by positions.
+//
+// Invariant: a copy is stale only if stored state proves that its lifetime has ended, and is accepted only if the room
+// would have a record of that end. Any other copy is refused with [CloseUnordered], and its client keeps it.
+//
+// For example, a marker has epoch 5 and deletion count 1. After a forced recovery, the room has a deletion with the same
+// position, which therefore preceded the marker, so the copy is accepted. A deletion after the recovery has a higher epoch.
+//
+// The document stores a lost marker in an adopted form, which is two operations longer. That form is ordinary content.
+// The client also gets the document's new marker, so a later deletion or restore makes its copy stale.
+
+// adoptedMarkerExcess distinguishes an adopted marker from a stale and a retired one.
+const adoptedMarkerExcess = 2
+
+// verdict is the result of ordering a marker. Of a copy's markers, the one with the highest verdict decides.
+type verdict uint8
+
+const (
+	verdictAccepted verdict = iota
+	verdictStale
+	// verdictUnordered outranks verdictStale, because the copy may be the only one of that lifetime.
+	verdictUnordered
+)
+
+var (
+	errStale     = errors.New("yjs: the document was deleted or restored; discard the local copy")
+	errUnordered = errors.New("yjs: the local copy may be from before a deletion or a restore; keep it, and POST it to merge it")
+)
+
+// refuseCopy closes the socket whose current frame has shown a copy that is not accepted.
+func (c client) refuseCopy(result verdict) error {
+	if result == verdictUnordered {
+		return c.denyAccess(CloseUnordered, errUnordered)
+	}
+	return c.denyAccess(CloseStale, errStale)
+}
+
+// documentPast is what the room has stored about the earlier lifetimes of a document.
+type documentPast struct {
+	protocol.RoomHistory
+	record    protocol.LifetimeRecord
+	rootEpoch protocol.Epoch
+}
+
+func (m *marker) readPast(object roomd.Object) (past documentPast) {
+	_, past.RoomHistory = engine.Object(object).DescribeRoom()
+	past.record, past.rootEpoch = engine.Object(object).FindLifetimeRecord()
+	if m.origin == originRestore { // Releases up to 0.4.0 record no restore.
+		past.record.Deletion = past.record.Deletion.Merge(m.position)
+	}
+	return past
+}
+
+// orderPosition returns the verdict on a marker from position that the document lacks.
+func (p *documentPast) orderPosition(position protocol.RoomPosition) verdict {
+	provenance := &p.Provenance
+	// A deletion that was stored before the first forced recovery shows that all earlier markers were stored too.
+	wasStored := position.Precedes(p.record.ChildDeletion)
+	mayBeLost := provenance.RecordedEpoch != 0 && position.Epoch >= provenance.RecordedEpoch && !wasStored
+	switch {
+	case position.Precedes(p.record.Deletion):
+		return verdictStale
+	case mayBeLost && position.Precedes(provenance.Pruned.LastDeletion): // Pruning has dropped the path of a deleted child.
+		return verdictUnordered
+	case mayBeLost:
+		return verdictAccepted
+	case position.Epoch < provenance.ClusterRestoreEpoch: // The backup may have lacked the document.
+		return verdictUnordered
+	case wasStored, position.Epoch < p.rootEpoch: // A deleted room was pruned.
+		return verdictStale
+	}
+	return verdictUnordered // This cluster has not issued the marker.
+}
+
+// orderMarker returns the verdict on the marker with client and length, which the document lacks, in a copy with vector.
+func (m *marker) orderMarker(past *documentPast, vector update.StateVector, client, length uint64) verdict {
+	if position, isFound := decodePosition(vector, client); isFound {
+		return past.orderPosition(position)
+	}
+	return m.orderLegacyMarker(past, length, vector[getTimestampClient(client)])
+}
+
+// orderVector returns the verdict on a copy with vector.
+func (m *marker) orderVector(object roomd.Object, vector update.StateVector) verdict {
+	markers := update.StateVector{}
+	for client, clock := range vector {
+		if m.isStale(client, clock) && !m.isFromNamesake(vector, client) {
+			markers[client] = clock
+		}
+	}
+	return m.orderMarkers(object, vector, markers)
+}
+
+// orderUpdate returns the verdict on the copy that has sent u, which has passed adoptLostMarkers.
+func (m *marker) orderUpdate(object roomd.Object, u update.Update) verdict {
+	markers := m.findStaleMarkers(u)
+	if len(markers) == 0 {
+		return verdictAccepted
+	}
+	// A remaining marker is in a retired form, which only a stale copy can have changed, or it was not lost.
+	return max(m.orderMarkers(object, computeEndClocks(u), markers), verdictStale)
+}
+
+func (m *marker) orderMarkers(object roomd.Object, vector, markers update.StateVector) (result verdict) {
+	if len(markers) == 0 {
+		return verdictAccepted
+	}
+	past := m.readPast(object)
+	for client, length := range markers {
+		result = max(result, m.orderMarker(&past, vector, client, length))
+	}
+	return result
+}
+
+// computeEndClocks returns the end of each client's last run or deletion in u. An answer to a state vector can omit
+// the runs of a marker and of its position, but it has all deletions of its copy, which include both.
+func computeEndClocks(u update.Update) update.StateVector {
+	endClocks := update.StateVector{}
+	for _, run := range u.Runs {
+		endClocks[run.Client] = max(endClocks[run.Client], run.End())
+	}
+	for _, deletion := range u.Deletions {
+		endClocks[deletion.Client] = max(endClocks[deletion.Client], deletion.End())
+	}
+	return endClocks
+}
+
+// adoptLostMarkers returns u with each lost marker in its adopted form.
+func (m *marker) adoptLostMarkers(object roomd.Object, u update.Update) update.Update {
+	if len(m.findStaleMarkers(u)) == 0 {
+		return u
+	}
+	past, vector, adoptedEnds := m.readPast(object), computeEndClocks(u), update.StateVector{}
+	var adopted []update.Update
+	for client, clock := range vector {
+		if m.isStale(client, clock) && m.orderMarker(&past, vector, client, clock) == verdictAccepted {
+			adoptedEnds[client] = clock + adoptedMarkerExcess
+			adopted = append(adopted, newCollectedUpdate(update.Range{ID: update.ID{Client: client}, Length: adoptedEnds[client]}))
+		}
+	}
+	if len(adopted) == 0 {
+		return u
+	}
+	u.Runs = slices.DeleteFunc(slices.Clone(u.Runs), func(run update.Run) bool { return adoptedEnds[run.Client] != 0 })
+	return update.Merge(append(adopted, u)...)
+}
