@@ -69,6 +69,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Deleting from a full disk](full-disk.md)
 - [Recovering a replica whose disk may be old](replica-recovery.md)
 - [A forced recovery that only its command advances](forced-recovery.md)
+- [Epochs and task IDs that exceed a lost history](epochs.md)
 - [Proving that a restarted disk is current](restart-evidence.md)
 - [One proof that a disk is current, and a search over its model](restart-model.md)
 - [Empty rooms, and administration at scale](empty-rooms.md)
@@ -80,6 +81,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The clients and the dev page](clients.md)
 - [What other protocols' clients need from a gateway](third-party-protocols.md)
 - [Yjs documents](yjs.md)
+- [Ordering Yjs markers without clocks](marker-order.md)
 - [Concurrent edits on the whiteboard page](whiteboard-text.md)
 - [The cost of a whiteboard edit and join](whiteboard-encoding.md)
 - [Client TLS, and memory under bad clients](client-tls.md)

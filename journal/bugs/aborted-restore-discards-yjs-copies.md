@@ -18,3 +18,5 @@ from before stored format 5 therefore get 4410. A host of 697cb97 replaces the m
 
 **Tests.** `TestOnlyACompletedRestoreMakesACopyStale`, `TestAbortRecordsItsEpoch`, `TestAbortCountsTheGapsOfConsecutiveInterruptedRestores`.
 `TestCurrentCopyIsNotStale` shows the abort of two as an expected failure.
+
+**Since 0.6.0.** The open case gets [4409](../marker-order.md), which keeps the copy. Interrupted restores no longer add a gap each, so the owner ID no longer counts gaps. See `TestCopyWhoseOrderIsUnknownIsKept` and `TestInterruptedRestoresBelowFormat6AddOneGapTogether`.

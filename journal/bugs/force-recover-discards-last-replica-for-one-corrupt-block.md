@@ -19,3 +19,5 @@ A recovery can still fail, as with a corrupt index block. The database then [sta
 
 **Tests.** `salvage_test.go` and `deferredfence_test.go` in `internal/store/roomstate`, and `TestCanceledForcedRecoveryKeepsACorruptDatabase`.
 `TestFenceBelowFormat5CoversARoomWhoseCorruptBlockBecomesReadable` is an expected failure.
+
+**Since 0.6.0.** A recovery defers its fence at every format, because no node from before 0.5.0 can join. `TestFenceBelowFormat5CoversARoomWhoseCorruptBlockBecomesReadable` passes.

@@ -6,7 +6,9 @@
 
 **Cause.** A restore adds a constant to the file's epoch, and an earlier restore has used that up. No client may see an epoch decrease.
 
-**Fix.** None; the bug is open. The inputs of the restore are the file and an empty cluster. They are the same whether the lost cluster restored that file never, once or a thousand times,
+**Fix in 0.6.0.** A restore takes its epoch [from the clock](../epochs.md), and raises the tombstones for the rooms that the file lacks. Task IDs, which repeated in the same way, continue from that epoch.
+
+**Why 0.5.0 left it open.** The inputs of the restore are the file and an empty cluster. They are the same whether the lost cluster restored that file never, once or a thousand times,
 and whatever it recovered by force. So for any epoch that depends only on them, some history has shown a client a higher one. These options were reasoned, not built:
 
 | Option | Verdict |
@@ -19,4 +21,4 @@ A backup that is taken after each restore or forced recovery has the raised epoc
 
 **Cost.** None.
 
-**Tests.** `TestRestoreIntoANewClusterExceedsTheEpochOfAnEarlierRestore`, an expected failure.
+**Tests.** `TestRestoreIntoANewClusterExceedsTheEpochOfAnEarlierRestore`, `TestNewClusterContinuesAboveTheEpochsAndTaskIDsOfALostOne`.

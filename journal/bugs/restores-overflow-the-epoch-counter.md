@@ -12,3 +12,5 @@ That leaves over 90 million changes of owner. An interrupted restore can always 
 **Cost.** A room must move to another ID after 4,000 restores.
 
 **Test.** `TestRestoreNeverCarriesTheEpochCounterIntoThePrefix`.
+
+**Since 0.6.0.** The limit is gone, because a restore takes its epoch [from the clock](../epochs.md). `TestRoomCanBeRestoredMoreThan4000Times` replaces the test.

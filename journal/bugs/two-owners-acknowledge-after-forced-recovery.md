@@ -42,3 +42,5 @@ Neither can order recoveries that are minutes apart for years.
 **Tests.** `TestForcedRecoveryEndsEveryEarlierOwnershipAndSocket`, `TestCheckpointFencesStoredChangedAndAbsentRooms`, `TestMarkerSurvivesAForcedRecoveryButNotARestore`,
 `TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch`, `TestTaskIDsRiseAndFitJavaScriptAfterForcedRecoveries`, `TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch`.
 `TestRecoveryExceedsTheEpochsOfOneThatNoProcessRemembers`, `TestFenceExceedsTheEpochOfALostRestoreFromAnotherCluster` and `TestFenceBelowFormat5ExceedsTheEpochOfALostRestore` are expected failures.
+
+**Since 0.6.0.** The three open cases are fixed: a recovery takes its epoch [from the clock](../epochs.md), and raises the prefix at every earlier format. Their three tests pass.

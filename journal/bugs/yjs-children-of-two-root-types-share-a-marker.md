@@ -18,3 +18,5 @@ Adopting that marker was rejected, because the client's copy would get the longe
 Both markers have a random client ID and the same length, and a deletion by an earlier release has left no record of its marker.
 
 **Tests.** `TestCopyFromChildOfAnotherRootTypeIsAccepted`, `TestChildKeepsAndRecognizesAMarkerOfAnEarlierFormat`, `TestCopyOfAnUpgradedChildIsAcceptedByItsNamesake`. `TestCurrentCopyIsNotStale` is an expected failure.
+
+**Since 0.6.0.** A copy without a root tag gets [4409](../marker-order.md), which keeps it, both at its namesake and after a deletion. See `TestCopyWhoseOrderIsUnknownIsKept`.

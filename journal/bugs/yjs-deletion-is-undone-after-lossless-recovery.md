@@ -20,3 +20,5 @@ A new marker also gets a time after every known period, so a host whose clock is
 A copy that stays offline from the recovery until after the deletion keeps the creation time. [The record of the deletion](yjs-lost-copy-undoes-a-stored-deletion.md) makes it stale.
 
 **Tests.** `TestCopyOfADocumentThatSurvivedAForcedRecoveryIsStaleAfterADeletion`, `TestLostCopyIsAcceptedByAHostWhoseClockIsBehind`.
+
+**Since 0.6.0.** The extended timestamp is gone. The record of the deletion suffices, and new markers have [positions](../marker-order.md), which this entry had rejected.

@@ -30,3 +30,5 @@ A copy from a restore that the period lost [is accepted](yjs-post-stores-a-longe
 
 **Tests.** `TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale`, `TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale`, `TestLostCopyIsStaleAfterARestore`, `TestFenceRecordsTheLostPeriod`,
 `TestCopyOfADocumentThatWasDeletedAndCreatedInTheLostPeriodIsNotStale`. `TestCurrentCopyIsNotStale` is an expected failure.
+
+**Since 0.6.0.** Markers have [positions instead of times](../marker-order.md). A lost copy with an older marker is accepted or gets 4409, which keeps it. See `TestCopyWhoseOrderIsUnknownIsKept`.

@@ -27,3 +27,5 @@ just before, or an earlier `delete` or restore, because their order is unknown.
 **Tests.** `TestStoredDeletionMakesEveryEarlierCopyStale`, `TestLostCopyThatWasOfflineIsStaleAfterADeletion`, `TestLostCopyThatFollowsADeletionIsNotStale`,
 `TestDeleteCommandIsOrderedAmongRecoveriesWhateverTheEpochPrefix`, `TestLostCopyOfAChildIsStaleOnlyAfterTheDeletionOfAnAncestor`, `TestPruningKeepsTheRecordsOfDeletionsAfterAForcedRecovery`.
 `TestDeletedYjsRoomIsPrunedAfterAForcedRecovery` and `TestCurrentCopyIsNotStale` show both costs of a forced recovery as expected failures.
+
+**Since 0.6.0.** Both costs are gone. Deletions have [positions instead of times](../marker-order.md), and pruning keeps them under a hash of the room's ID. See `TestDeletedYjsRoomIsPrunedAfterAForcedRecovery` and `TestCopiesAreOrderedWhateverTheClocks`.

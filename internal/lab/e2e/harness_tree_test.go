@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,12 +22,14 @@ import (
 //	PUT PATH?key=KEY           stores the body
 //	DELETE PATH?key=KEY        deletes the key, or without one the object
 //	POST PATH?alarm=UNIX_MS    sets the alarm, which stores "alarm" = "fired"
+//	PATCH                      starts a task, and returns its ID
 //	GET PATH                   returns the treeNode
 //
 // A frame is stored under "frame". A socket with ?record_close=SUFFIX stores its close code under "closeSUFFIX".
 var treeType = &roomd.Type{
 	Name: "tree", Schema: 2, New: newTreeHandler,
 	ChildTypes: []*roomd.Type{{Name: "node", New: newTreeHandler}},
+	Tasks:      map[string]roomd.TaskFunc{"nothing": func(context.Context, roomd.Task) ([]byte, error) { return nil, nil }},
 }
 
 type treeNode struct {
@@ -75,6 +78,9 @@ func (treeHandler) OnRequest(object roomd.Object, request *roomd.Request) (respo
 		return response, object.Storage().Delete(key)
 	case request.Method == http.MethodDelete:
 		return response, object.Delete()
+	case request.Method == http.MethodPatch:
+		id, err := object.StartTask("nothing", nil)
+		return roomd.Response{Body: strconv.AppendUint(nil, id, 10)}, err
 	case request.Method == http.MethodPost:
 		alarmTime, err := strconv.ParseInt(request.Query.Get("alarm"), 10, 64)
 		if err != nil {

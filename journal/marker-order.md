@@ -1,0 +1,51 @@
+# Ordering Yjs markers without clocks
+
+## The problem
+
+A client can show a marker that its document lacks. If a deletion or a restore ended that lifetime, the copy must be refused. If a forced recovery lost it, the copy is the only one.
+0.5.0 decided by the marker's creation time. That needed clocks within 1 s, misjudged the first 2 s of a lost period, and answered every doubt with 4410, which tells the client to discard its copy.
+It also stopped pruning deleted rooms in a recovered shard, because a room without its record looked lost.
+
+## The design
+
+A marker and each deletion have a **position**: the room's epoch, and the number of deletions under that epoch. Whatever follows a restore or a recovery has a higher epoch.
+A lost marker is therefore after every stored deletion from before the recovery, and before every later one. The rule is in `yjs/ordering.go`:
+
+1. A deletion or a restore follows the marker: 4410.
+2. The marker is from an epoch since which all deletions have records: it was lost, and is accepted.
+3. The marker precedes a restore of the whole cluster, whose backup may have lacked it: 4409.
+4. The marker precedes the room's creation, so its room was deleted and pruned: 4410.
+5. Otherwise this cluster has not issued it: 4409.
+
+My first version had one bound per shard for step 2, the tombstone's epoch before the recovery. That is wrong for an old room with a low epoch, whose lost children lie below the tombstone.
+The fence therefore writes each room's own epoch into its header, and new rooms inherit the shard's bound there. Hosts need no state per shard, and no message changed.
+
+The position takes three ranges of collected operations, because a length has 27 free bits. Two would leave 1 bit for the count. A copy grows by about 50 bytes over the timestamp.
+Log entries lose their time mark of about 15 bytes.
+
+## Pruning after a recovery
+
+| Option | Verdict |
+|---|---|
+| Prune, and answer 4409 once any deleted room was pruned | Lost documents would stop returning by themselves 10 minutes after the first deletion |
+| A Bloom filter in the tombstone | Bounded, but it turns each 4410 into 4409, and hosts get the tombstone with every room |
+| **A remnant under a hash of the ID** | Exact, and read only when a room is created in a shard that has remnants. It grows by under 100 bytes per deleted room. |
+
+The hash has no key, because a key would be on the same disk. A remnant does not keep the paths of deleted children, so their order is unknown afterwards.
+
+## Documents that were only opened
+
+An editor needs the marker before its first edit, or a [lost reply could undo a deletion](bugs/yjs-copy-without-marker-undoes-deletion.md). Storing it kept the room from being pruned.
+After pruning, two clients look the same: one that typed offline into the empty document, and one whose edit was stored, unanswered and then deleted.
+
+| Option | Verdict |
+|---|---|
+| Accept a marker that never had content | Undoes the second client's deletion |
+| Answer 4409 | The first client, which is ordinary use, needs a decision |
+| **Keep the marker in a remnant** | Both are right. It costs a remnant per opened ID, instead of a header and three keys. |
+
+## Older markers
+
+Offline copies outlive every migration. A marker of format 5 is still accepted if its time lies within a lost period of that format. Time no longer shows that a copy is stale:
+in a recovered shard, only a deletion or a restore at format 6 does, because it follows every older marker. The rest gets 4409.
+That removed the extended timestamps, and the reconstruction of epoch prefixes that placed `roomd delete` among recoveries.
