@@ -5,6 +5,9 @@ import (
 	"context"
 	"slices"
 	"syscall"
+	"time"
+
+	psprocess "github.com/shirou/gopsutil/v4/process"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -31,10 +34,28 @@ func (c *Cluster) signalNode(id string, signal syscall.Signal) (*process, error)
 	})
 }
 
-// PauseNode sends SIGSTOP.
+// PauseNode sends SIGSTOP, and waits until the node has stopped.
 func (c *Cluster) PauseNode(id string) error {
-	_, err := c.signalNode(id, syscall.SIGSTOP)
+	_, err := c.updateMember(id, func(m *member) error { // The mutex delays ResumeNode, which could hide the stop.
+		if m.process.command.Process.Signal(syscall.SIGSTOP) == nil { // It fails if the process has exited.
+			WaitUntilStopped(m.process.command.Process.Pid)
+		}
+		return nil
+	})
 	return err
+}
+
+// WaitUntilStopped waits until a SIGSTOP has taken effect, or the process has ended. The kernel hands the signal
+// to one thread, and the others keep running until that thread gets a CPU.
+func WaitUntilStopped(pid int) {
+	target := psprocess.Process{Pid: int32(pid)}
+	for {
+		status, err := target.Status()
+		if err != nil || slices.Contains(status, psprocess.Stop) || slices.Contains(status, psprocess.Zombie) {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // ResumeNode sends SIGCONT.

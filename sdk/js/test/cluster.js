@@ -22,6 +22,12 @@ export async function waitUntil(condition) {
   }
 }
 
+/** SIGSTOP goes to one thread, and the others keep running until that thread gets a CPU. */
+export async function pauseProcess(pid) {
+  process.kill(pid, "SIGSTOP");
+  await waitUntil(async () => (await runCommand("ps", ["-o", "state=", "-p", pid])).stdout.startsWith("T"));
+}
+
 /**
  * Locks a range of ports until the process exits, by the convention of Go's devcluster.ReservePorts.
  * The search starts at the first range above the default ports.

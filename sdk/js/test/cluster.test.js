@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { RoomSocket } from "@roomd/client";
 import { WebSocket } from "ws";
-import { Cluster, waitUntil } from "./cluster.js";
+import { Cluster, pauseProcess, waitUntil } from "./cluster.js";
 import { openSocket } from "./socket.js";
 
 const cluster = new Cluster();
@@ -183,7 +183,7 @@ test("messages apply exactly once across gateway crashes", async (t) => {
 test("a paused gateway is abandoned, and its late copy of a message does not apply", async (t) => {
   const client = await joinRoom(t, { livenessTimeoutMs: 1000, connectTimeoutMs: 3000 });
   const { pid } = findGateway(client);
-  process.kill(pid, "SIGSTOP");
+  await pauseProcess(pid);
   await client.socket.send("record 1").finally(() => process.kill(pid, "SIGCONT"));
   assert.ok(client.events.reconnecting.some((event) => event.reason === "liveness timeout"));
   await client.socket.send("record 2");
