@@ -83,12 +83,10 @@ func TestExportIsOneSnapshotWhileTheRoomChanges(t *testing.T) {
 	t.Parallel()
 	cluster := startTreeCluster(t, withFlags(flagsByRole{protocol.RoleStore: "--checkpoint-bytes 1MiB"}))
 	for _, killsLeader := range []bool{false, true} {
-		name, path := fmt.Sprint("large-", killsLeader), newBackupPath(t)
+		name := fmt.Sprint("large-", killsLeader)
 		expected := cluster.fillLargeTree(name, "a")
-		leader := cluster.getStatus().Shards[cluster.inspectRoom("tree/"+name).Shard].Leader
-		export := cluster.startAdmin("export", "tree/"+name, path, slowRateFlag)
-		waitForPartialFile(t, path)
-		require.NoError(t, export.Process.Signal(syscall.SIGSTOP))
+		export, path := cluster.startPausedExport("export", "tree/"+name)
+		leader := cluster.findConnectedStore(export)
 		if changed := cluster.fillLargeTree(name, "b"); killsLeader {
 			require.NoError(t, cluster.KillNode(leader))
 			expected = changed
@@ -97,19 +95,6 @@ func TestExportIsOneSnapshotWhileTheRoomChanges(t *testing.T) {
 		cluster.runAdmin("import", "tree/copy-"+name, path).requireSuccess()
 		cluster.requireLargeTree("copy-"+name, expected)
 	}
-}
-
-func waitForPartialFile(t *testing.T, path string) {
-	waitUntil(t, func() error {
-		entries, _ := os.ReadDir(filepath.Dir(path))
-		for _, entry := range entries {
-			if info, err := entry.Info(); err == nil && info.Size() > 0 {
-				return nil
-			}
-		}
-		return fmt.Errorf("the directory of %s has no data", path)
-	})
-	require.NoFileExists(t, path)
 }
 
 func TestRestoreAdvancesEpochsAndEndsStreamsAndSessions(t *testing.T) {

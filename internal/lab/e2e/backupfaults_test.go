@@ -20,14 +20,11 @@ func TestBackupRestoresAfterAPartlyWrittenRoomWasPruned(t *testing.T) {
 	source := startTreeCluster(t, func(config *devcluster.Config) { config.ShardCount = 1 }, withFlags(flagsByRole{
 		protocol.RoleHost: "--idle-timeout 100ms", protocol.RoleStore: "--prune-interval 2s --checkpoint-interval 500ms",
 	}))
-	path := newBackupPath(t)
 	source.fillLargeTree("a-pruned", "a")
 	source.sendTreeRequest(http.MethodPut, "b-retained?key=key", "value")
-	leader := source.getStatus().Shards[source.inspectRoom("tree/a-pruned").Shard].Leader
 
-	backup := source.startAdmin("backup", path, slowRateFlag)
-	waitForPartialFile(t, path)
-	require.NoError(t, backup.Process.Signal(syscall.SIGSTOP))
+	backup, path := source.startPausedExport("backup")
+	leader := source.findConnectedStore(backup)
 	source.runAdmin("delete", "tree/a-pruned").requireSuccess()
 	waitUntil(t, func() error { // "list" omits an empty room before it is pruned
 		if result := source.runAdmin("inspect", "tree/a-pruned"); !strings.Contains(result.stderr, "does not exist") {
