@@ -19,6 +19,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // childVariable is set in the environment of the child process that runs the body of a marked test.
@@ -57,7 +58,10 @@ func checkFailure(t *testing.T, testName, pattern string) error {
 		return err
 	}
 	filter := "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
-	command := exec.CommandContext(t.Context(), executable, "-test.run="+filter, "-test.timeout=5m")
+	command := exec.CommandContext(t.Context(), executable, "-test.run="+filter)
+	if deadline, ok := t.Deadline(); ok { // The child times out first, so that its goroutine dump is reported.
+		command.Args = append(command.Args, "-test.timeout="+(time.Until(deadline)*9/10).String())
+	}
 	command.Env = append(os.Environ(), childVariable+"=1")
 	output, err := command.CombinedOutput()
 	switch {
