@@ -6,10 +6,16 @@ RELEASE_PACKAGES := ./cmd/roomd ./deploy/fleet
 PREVIOUS_BINARY := bin/releases/5ba02f37/roomd
 CLIENT_BUNDLE := internal/cli/devpage/client.js
 CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/lab/e2e
+# The tests of these packages drive a role in virtual time.
+ROLE_PACKAGES := ./internal/controller ./internal/gateway ./internal/store ./internal/store/replication
+SIM_PACKAGE := ./internal/lab/sim
+# .ci/run sets this, to spread the tests of the packages above over processes.
+SHARD_FLAGS ?=
 # The tests that package longtest marks run only with this variable.
 export ROOMD_LONG_TESTS := 1
 
-.PHONY: build release dev test race race-packages race-clusters race-large safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes
+.PHONY: build release dev test race race-packages race-roles race-sim race-clusters race-large
+.PHONY: safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes
 .PHONY: lint format check-peers build-js bundle lint-js test-alerts test-js test-browser screenshot check clean
 
 build:
@@ -35,19 +41,25 @@ dev:
 test:
 	go test -timeout 1h ./...
 
-# Under the race detector, the simulator exceeds the default timeout on a few cores, and
-# leaves clusters of real processes too little CPU to meet the handoff deadline. They run apart.
-race: race-packages race-clusters
+# Under the race detector, the other packages would leave clusters of real processes too little CPU time to meet
+# the handoff deadline. The groups therefore run apart.
+race: race-packages race-roles race-sim race-clusters
 
 race-packages:
-	go test -race -timeout 1h $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
+	go test -race -timeout 1h $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(ROLE_PACKAGES) $(SIM_PACKAGE)),$(shell go list ./...))
+
+race-roles:
+	go test -race -timeout 1h $(SHARD_FLAGS) $(ROLE_PACKAGES)
+
+race-sim:
+	go test -race -timeout 2h $(SHARD_FLAGS) $(SIM_PACKAGE)
 
 race-clusters:
 	go test -race -timeout 1h $(CLUSTER_PACKAGES)
 
-# The whole simulator under the race detector, including the large scenarios that race-packages omits.
+# The whole simulator under the race detector, including the large scenarios that race-sim omits.
 race-large:
-	go test -race -timeout 2h ./internal/lab/sim -race-large
+	go test -race -timeout 2h $(SIM_PACKAGE) -race-large
 
 # These remove each safeguard in turn, and expect a violation of the promise that it protects.
 safeguards-sim safeguards-e2e: safeguards-%:
@@ -94,7 +106,7 @@ lint-js: build-js
 	npm run --silent bundle | cmp - $(CLIENT_BUNDLE) || { echo "$(CLIENT_BUNDLE) is stale; run make bundle" >&2; exit 1; }
 
 test-alerts:
-	promtool test rules deploy/monitoring/alerts_test.yaml
+	PATH="$$PATH:$(CURDIR)/bin/tools/prometheus/usr/bin" promtool test rules deploy/monitoring/alerts_test.yaml
 
 test-js: build-js
 	npm test

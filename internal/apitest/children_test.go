@@ -169,6 +169,7 @@ func newHostWithTaggedSockets(socketCount protocol.SocketID) (*apptest.Host, *re
 }
 
 func TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize(t *testing.T) {
+	t.Parallel()
 	const socketCount = 2000
 	for _, path := range [][]string{nil, {"a"}} {
 		host, handler := newHostWithTaggedSockets(socketCount)
@@ -186,6 +187,7 @@ func TestDeleteDoesNotCountTheTagsOfItsSubtreeAgainstTheTurnSize(t *testing.T) {
 
 // The index entries of the deleted sockets lie around those of three others. No later turn has work left.
 func TestDeleteSucceedsWithManyTagsInItsAncestors(t *testing.T) {
+	t.Parallel()
 	const socketCount = 2000
 	host, handler := newHostWithTaggedSockets(0)
 	for subject, socket := range map[string]protocol.SocketID{"first": 1, "middle": 2011, "last": 9000} {
@@ -217,6 +219,7 @@ func TestDeleteOfManyTagsKeepsItsPutAllowanceOnFullStorage(t *testing.T) {
 }
 
 func TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets(t *testing.T) {
+	t.Parallel()
 	if knownissue.ExpectFailure(t, `turn size is \d+, maximum is 16777216`) {
 		return
 	}
@@ -236,6 +239,7 @@ func TestDeleteSucceedsIfItsTagsAlternateWithThoseOfOtherSockets(t *testing.T) {
 
 // With 1,500 sockets, one deletion per index entry would fit in the turn, but not together with OnClose.
 func TestDeleteSucceedsWithManyTagsIfItsCloseHandlersWriteMuch(t *testing.T) {
+	t.Parallel()
 	for _, socketCount := range []protocol.SocketID{1500, 2000} {
 		t.Run(fmt.Sprint(socketCount, " sockets"), func(t *testing.T) {
 			host, handler := newHostWithTaggedSockets(socketCount)

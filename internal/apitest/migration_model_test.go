@@ -46,6 +46,7 @@ const (
 //  7. A client gets no CloseError from a turn in which a migration failed.
 //  8. Migrate runs only in the turn of a migration, and that runs no handler but OnClose.
 func TestMigrationInvariants(t *testing.T) {
+	t.Parallel()
 	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runMigrationModel(t, seed) }) {
 			return
@@ -55,6 +56,7 @@ func TestMigrationInvariants(t *testing.T) {
 
 // TestMigrationInvariantsIfStoredClosesDoNotFit adds a Migrate that exceeds MaxTurnSize together with its stored closes.
 func TestMigrationInvariantsIfStoredClosesDoNotFit(t *testing.T) {
+	t.Parallel()
 	inlineCloseCount := 0
 	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount/20; seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) {

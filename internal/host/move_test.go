@@ -215,6 +215,7 @@ func TestFailureAtAnyStepOfMoveLosesNothing(t *testing.T) {
 }
 
 func TestRandomMovesAndFaultsLoseNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			const editCount = 300

@@ -129,6 +129,7 @@ func TestHeldOutputIsSentBeforeFullOutboxIsTrimmed(t *testing.T) {
 
 // A gateway that is cut off fills the outbox. Writes to all the others at every edit would then saturate their machines.
 func TestGatewayThatAcknowledgesNothingDoesNotEndPacing(t *testing.T) {
+	t.Parallel()
 	for _, maxOutboxBytes := range []int{1 << 20, 8 << 20} {
 		const editCount = 90
 		r := startLargeRoom(t)

@@ -75,6 +75,7 @@ func TestRepeatedFailoversBarelySlowABusyRoom(t *testing.T) {
 }
 
 func TestEvictionsDuringSlowCommitsFailNoEvent(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		c := newSeededCluster(t, seed)
 		h := c.addHost(Config{})

@@ -37,6 +37,7 @@ func (r endlessEndRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 }
 
 func TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		closeDuration time.Duration
 		hasJoins      bool
