@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,15 +15,47 @@ import (
 
 var previousBinary = flag.String("previous-binary", "", "absolute path of an earlier release of cmd/roomd, from which to test the upgrade")
 
-// The test follows the upgrade steps of the changelog.
-func TestUpgradeSurvivesACrashOfTheFirstUpgradedHost(t *testing.T) {
+// buildUpgradeBinary builds cmd/roomd. The test binary lacks room types of a release, so the last old host could not drain to it.
+func buildUpgradeBinary(t *testing.T) string {
 	if *previousBinary == "" {
 		t.Skip("-previous-binary is not set")
 	}
-	// The test binary lacks room types of a release, so the last old host could not drain.
-	newBinary := filepath.Join(t.TempDir(), "roomd")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", newBinary, "../../../cmd/roomd").CombinedOutput()
+	path := filepath.Join(t.TempDir(), "roomd")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "../../../cmd/roomd").CombinedOutput()
 	require.NoError(t, err, string(output))
+	return path
+}
+
+// One gateway of each release serves the load throughout, so each meets hosts of both.
+func TestUpgradeCanBeRolledBackUnderLoad(t *testing.T) {
+	newBinary := buildUpgradeBinary(t)
+	cluster := startCluster(t, func(config *devcluster.Config) { config.Binary = *previousBinary })
+	manifest := cluster.GetManifest()
+	restartNodes := func(binary string, nodes ...devcluster.Node) {
+		for _, node := range nodes {
+			require.NoError(t, cluster.RestartNode(newContext(t), node.ID, binary))
+			cluster.waitUntilHealthy()
+		}
+	}
+	gateways := manifest.ListNodes(protocol.RoleGateway)
+	require.Greater(t, len(gateways), 1)
+	restartNodes(newBinary, gateways[0])
+	load := startLoad(t, manifest)
+
+	roles := []protocol.Role{protocol.RoleController, protocol.RoleStore, protocol.RoleHost}
+	for _, binary := range []string{newBinary, *previousBinary} {
+		for _, role := range roles {
+			restartNodes(binary, manifest.ListNodes(role)...)
+			load.waitForProgress()
+		}
+		slices.Reverse(roles)
+	}
+	load.stopAndVerify()
+}
+
+// The test follows the upgrade steps of the changelog.
+func TestUpgradeSurvivesACrashOfTheFirstUpgradedHost(t *testing.T) {
+	newBinary := buildUpgradeBinary(t)
 	cluster := startCluster(t, func(config *devcluster.Config) { config.Binary = *previousBinary })
 	manifest := cluster.GetManifest()
 	for _, role := range []protocol.Role{protocol.RoleController, protocol.RoleStore, protocol.RoleGateway} {
@@ -39,7 +72,7 @@ func TestUpgradeSurvivesACrashOfTheFirstUpgradedHost(t *testing.T) {
 		upgradedHosts = append(upgradedHosts, host)
 	}
 
-	// The reply to a frame that writes nothing is stored in a format that 0.2.0 refuses.
+	// A frame that writes nothing has its own encoding in the outbox, which the next owner must read.
 	var readers []*whiteboardClient
 	for _, room := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
 		reader := joinRoom(t, load.gatewayURLs[0], "whiteboard/"+room)
