@@ -5,8 +5,8 @@ import { addUpdateListener, type SaveTracker } from "./save-tracker.js";
 /** The `text` that one transaction has deleted in a deleted element, and the IDs of its units that concern this page. */
 type DeletedParagraph = { text: string; ids: Y.ID[] };
 
-function listDeletedParagraphs(transaction: Y.Transaction): DeletedParagraph[] {
-  const { doc, deleteSet } = transaction;
+function listDeletedParagraphs(transaction: Y.Transaction, tracker: SaveTracker): DeletedParagraph[] {
+  const { deleteSet } = transaction;
   const parents = new Set<Y.XmlText>();
   Y.iterateDeletedStructs(transaction, deleteSet, (struct) => {
     if (struct instanceof Y.Item && struct.parent instanceof Y.XmlText && struct.parent._item?.deleted) parents.add(struct.parent);
@@ -20,7 +20,7 @@ function listDeletedParagraphs(transaction: Y.Transaction): DeletedParagraph[] {
       const { client, clock } = item.id;
       if (Y.isDeleted(deleteSet, item.id)) {
         paragraph.text += item.content.str;
-        if (!isDeletedLocally && client !== doc.clientID) continue;
+        if (!isDeletedLocally && !tracker.isOwn(item.id)) continue;
         for (let offset = 0; offset < item.length; offset++) paragraph.ids.push(Y.createID(client, clock + offset));
       } else if (isDeletedLocally && !paragraph.text.endsWith("…")) {
         paragraph.text += "…";
@@ -45,14 +45,13 @@ export function watchDroppedText(provider: WebsocketProvider, tracker: SaveTrack
   provider.on("connection-close", () => (isHandshake = true));
   // Yjs discards deleted content right after this event.
   doc.on("afterTransaction", (transaction) => {
-    if (transaction.origin === provider) listDeletedParagraphs(transaction).forEach((paragraph) => paragraphs.push(paragraph));
+    if (transaction.origin === provider) listDeletedParagraphs(transaction, tracker).forEach((paragraph) => paragraphs.push(paragraph));
   });
   addUpdateListener(provider, (update, isSyncStep2) => {
     if (paragraphs.length > 0) {
       const listedDeletions = Y.decodeUpdate(update).ds;
       // A handshake also lists the deletions that the server derived for text whose confirmation was lost.
-      const isUnconfirmed = ({ client, clock }: Y.ID) => isHandshake && client === doc.clientID && clock >= tracker.savedClock;
-      const isDropped = (id: Y.ID) => isUnconfirmed(id) || !Y.isDeleted(listedDeletions, id);
+      const isDropped = (id: Y.ID) => (isHandshake && tracker.isUnconfirmed(id)) || !Y.isDeleted(listedDeletions, id);
       const affected = paragraphs.splice(0).filter(({ ids }) => ids.some(isDropped));
       if (affected.length > 0) onDropped(affected.map(({ text }) => text).join("\n"));
     }

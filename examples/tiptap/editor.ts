@@ -6,6 +6,8 @@ import { yUndoPluginKey } from "@tiptap/y-tiptap";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { watchDroppedText } from "./dropped-text.js";
+import { shareEmptyParagraphs } from "./empty-text.js";
+import { LocalCopy } from "./local-copy.js";
 import { SaveTracker } from "./save-tracker.js";
 import { canUndoInsertion } from "./undo-filter.js";
 
@@ -14,15 +16,19 @@ const COLORS = ["#b91c1c", "#b45309", "#15803d", "#1d4ed8", "#7e22ce"];
 const RESPONSE_TIMEOUT_MS = 3000;
 /** The close code for a copy from before a deletion or a restore. */
 const CLOSE_STALE = 4410;
+/** The close code for a copy that may be stale, or may be the only one with its content. */
+const CLOSE_UNORDERED = 4409;
 
 const parameters = new URLSearchParams(location.search);
 const gatewayUrl = parameters.get("gateway") ?? "ws://127.0.0.1:8080";
 const documentName = parameters.get("document") ?? "notes";
+const documentUrl = `${gatewayUrl}/rooms/yjs/${encodeURIComponent(documentName)}`;
 
 const OFFLINE_NOTICE = `Offline: no connection to ${gatewayUrl}. Keep this page open to save your edits.`;
 const UNSAVED_NOTICE = "Not saved yet: the server does not answer. Keep this page open to save your edits.";
 const DROPPED_NOTICE = "This paragraph was joined, changed or deleted while it was being edited, so the document lacks some of its text:";
 const REPLACED_NOTICE = "The document was deleted or restored, and this page shows its new state.";
+const UNORDERED_NOTICE = "This browser's copy may be from before a deletion or a restore of the document. It is kept until you decide.";
 
 /** The tracker of the document that is open. */
 let tracker: SaveTracker | undefined;
@@ -32,17 +38,29 @@ function showStatus(text: string) {
   if (status.textContent !== text) status.textContent = text;
 }
 
-/** Shows `message` until it is dismissed, with `unsavedText` for the user to copy. */
-function showNotice(message: string, unsavedText?: string) {
-  const notice = document.querySelector("template")!.content.firstElementChild!.cloneNode(true) as HTMLElement;
-  notice.querySelector("p")!.textContent = message;
+/** Shows `message` with `unsavedText` for the user to copy, until the action of one of its buttons has succeeded. */
+function showNotice(message: string, unsavedText = "", actions: Record<string, () => unknown> = { Dismiss: () => undefined }) {
+  const notice = document.createElement("div");
+  for (const [label, runAction] of Object.entries(actions)) {
+    const button = notice.appendChild(document.createElement("button"));
+    button.textContent = label;
+    const showFailure = (error: Error) => showStatus(`${label} failed: ${error.message}`);
+    button.addEventListener("click", () => void Promise.resolve(runAction()).then(() => notice.remove(), showFailure));
+  }
+  notice.appendChild(document.createElement("p")).textContent = message;
   if (unsavedText) notice.appendChild(document.createElement("blockquote")).textContent = unsavedText;
-  notice.querySelector("button")!.addEventListener("click", () => notice.remove());
   document.querySelector("#notices")!.prepend(notice);
 }
 
+/** Adds the content of `doc` to the document, even if that was deleted or restored. */
+async function postCopy(doc: Y.Doc) {
+  const body = new Uint8Array(Y.encodeStateAsUpdate(doc));
+  const response = await fetch(documentUrl.replace(/^ws/, "http"), { method: "POST", body });
+  if (!response.ok) throw new Error(await response.text());
+}
+
 /** Keeps the status up to date until `provider` closes permanently, and returns the tracker of its edits. */
-function trackStatus(provider: WebsocketProvider) {
+function trackStatus(provider: WebsocketProvider, localCopy: LocalCopy) {
   let isOverdue = false;
   let responseTimer: number | undefined;
 
@@ -68,7 +86,7 @@ function trackStatus(provider: WebsocketProvider) {
     renderStatus();
   }
 
-  const saveTracker = new SaveTracker(provider, (event) => updateStatus(event === "confirmation"));
+  const saveTracker = new SaveTracker(provider, localCopy, (event) => updateStatus(event === "confirmation"));
   provider.on("sync", updateStatus);
   provider.on("status", () => updateStatus(false));
   return saveTracker;
@@ -80,9 +98,10 @@ function openDocument() {
     connect: false, // The listeners below must see the first connection.
     disableBc: true, // Tabs of one browser would otherwise also sync directly.
   });
-  tracker = trackStatus(provider);
+  const localCopy = new LocalCopy(documentUrl, doc);
+  tracker = trackStatus(provider, localCopy);
   watchDroppedText(provider, tracker, (text) => showNotice(DROPPED_NOTICE, text));
-  provider.connect();
+  void localCopy.loaded.then(() => provider.connect()); // The handshake must show whether the copy is stale.
 
   const user = { name: parameters.get("user") ?? "Guest", color: COLORS[doc.clientID % COLORS.length] };
   const editor = new Editor({
@@ -97,21 +116,30 @@ function openDocument() {
     ],
   });
   yUndoPluginKey.getState(editor.state)!.undoManager.deleteFilter = canUndoInsertion;
+  shareEmptyParagraphs(doc, editor.schema);
 
-  provider.on("closed", ({ code, reason }) => {
-    if (code !== CLOSE_STALE) {
-      editor.setEditable(false);
-      showStatus(`Closed: ${reason}`);
-      return;
-    }
-    const unsavedText = tracker?.hasUnsavedEdits ? editor.getText({ blockSeparator: "\n" }) : "";
-    showNotice(unsavedText ? `${REPLACED_NOTICE} Your copy had unsaved edits:` : REPLACED_NOTICE, unsavedText);
+  function discardAndReopen() {
     const hadFocus = editor.view.hasFocus();
+    localCopy.discard();
     editor.destroy();
     provider.destroy();
     doc.destroy();
     const newEditor = openDocument();
     if (hadFocus) newEditor.view.focus();
+  }
+
+  provider.on("closed", ({ code, reason }) => {
+    if (code === CLOSE_STALE) {
+      const unsavedText = tracker?.hasUnsavedEdits ? editor.getText({ blockSeparator: "\n" }) : "";
+      showNotice(unsavedText ? `${REPLACED_NOTICE} Your copy had unsaved edits:` : REPLACED_NOTICE, unsavedText);
+      discardAndReopen();
+      return;
+    }
+    editor.setEditable(false);
+    showStatus(code === CLOSE_UNORDERED ? "Not connected" : `Closed: ${reason}`);
+    if (code === CLOSE_UNORDERED) {
+      showNotice(UNORDERED_NOTICE, "", { "Discard the copy": discardAndReopen, "Merge the copy": () => postCopy(doc).then(discardAndReopen) });
+    }
   });
   return editor;
 }

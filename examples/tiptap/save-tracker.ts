@@ -3,6 +3,7 @@ import * as encoding from "lib0/encoding";
 import { messageYjsSyncStep1, messageYjsSyncStep2, writeSyncStep1 } from "y-protocols/sync";
 import { messageSync, type WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
+import type { LocalCopy } from "./local-copy.js";
 
 /** The minimum time between two requests. Each makes both sides send the document's deleted ranges. */
 const REQUEST_INTERVAL_MS = 1000;
@@ -22,15 +23,17 @@ export function addUpdateListener(provider: WebsocketProvider, listener: (update
 }
 
 /**
- * Finds out which edits of this page are committed. y-websocket has no acknowledgments, and an open socket proves
+ * Finds out which edits of this page and of its local copy are committed. y-websocket has no acknowledgments, and an open socket proves
  * nothing. However, a room handles a socket's messages in order and answers only after its commit, so its answer to a
  * state vector (SyncStep1) confirms every edit that was sent before that request.
  */
 export class SaveTracker {
   /** The insertions of this page whose clock is below this one are committed. */
-  savedClock = 0;
+  #savedClock = 0;
   #provider: WebsocketProvider;
-  #editCount = 0;
+  #localCopy: LocalCopy;
+  /** The unconfirmed edits of earlier pages count as the first edit. */
+  #editCount: number;
   #savedEditCount = 0;
   /** What the answer to the outstanding request will confirm. */
   #request?: { editCount: number; clock: number };
@@ -38,11 +41,14 @@ export class SaveTracker {
   #hasCompletedHandshake = false;
 
   /** Calls `onChange` after each edit and each confirmation. */
-  constructor(provider: WebsocketProvider, onChange: (event: "edit" | "confirmation") => void) {
+  constructor(provider: WebsocketProvider, localCopy: LocalCopy, onChange: (event: "edit" | "confirmation") => void) {
     this.#provider = provider;
+    this.#localCopy = localCopy;
+    this.#editCount = Math.min(localCopy.unsavedClocks.size, 1);
     provider.doc.on("update", (_update, origin) => {
-      if (origin === provider) return;
+      if (origin === provider || localCopy.isOrigin(origin)) return;
       this.#editCount++;
+      this.#updateLocalCopy();
       this.#requestConfirmation();
       onChange("edit");
     });
@@ -55,9 +61,11 @@ export class SaveTracker {
       if (!isSyncStep2) return;
       this.#hasCompletedHandshake = true;
       if (this.#request) {
+        if (this.#savedEditCount === 0) localCopy.unsavedClocks.forEach((_clock, clientId) => localCopy.markSaved(clientId));
         this.#savedEditCount = this.#request.editCount;
-        this.savedClock = this.#request.clock;
+        this.#savedClock = this.#request.clock;
         this.#request = undefined;
+        this.#updateLocalCopy();
         onChange("confirmation");
       }
       this.#requestConfirmation();
@@ -66,6 +74,22 @@ export class SaveTracker {
 
   get hasUnsavedEdits() {
     return this.#savedEditCount < this.#editCount;
+  }
+
+  /** Reports whether this page has typed the operation with `id`, or has found it unconfirmed in its local copy. */
+  isOwn({ client }: Y.ID) {
+    return client === this.#provider.doc.clientID || this.#localCopy.unsavedClocks.has(client);
+  }
+
+  isUnconfirmed({ client, clock }: Y.ID) {
+    if (client === this.#provider.doc.clientID) return clock >= this.#savedClock;
+    return this.#savedEditCount === 0 && clock >= (this.#localCopy.unsavedClocks.get(client) ?? Infinity);
+  }
+
+  #updateLocalCopy() {
+    const { clientID } = this.#provider.doc;
+    if (this.hasUnsavedEdits) this.#localCopy.markUnsaved(clientID, this.#savedClock);
+    else this.#localCopy.markSaved(clientID);
   }
 
   #requestConfirmation() {

@@ -10,9 +10,10 @@ import { readText, servePage } from "./page-harness.js";
 
 const cluster = new Cluster();
 const pageErrors = [];
-let browser;
+let browser, pageUrl, stopServing;
 
 before(async () => {
+  pageUrl = await servePage({ after: (stop) => (stopServing = stop) });
   await cluster.startNodes({ mainPackage: "./cmd/roomd" });
   browser = await launchChromium();
 });
@@ -21,6 +22,7 @@ afterEach(() => assert.deepEqual(pageErrors.splice(0), []));
 
 after(async () => {
   await browser?.close();
+  await stopServing?.();
   await cluster.stopNodes();
 });
 
@@ -28,11 +30,14 @@ after(async () => {
 class SocketRelay {
   dropsInput = false;
   dropsOutput = false;
+  /** Unless it is zero, each new socket closes with this code. */
+  closeCode = 0;
   #isDisconnected = false;
   #routes = [];
 
   forwardSocket(client) {
     if (this.#isDisconnected) return client.close();
+    if (this.closeCode) return client.close({ code: this.closeCode });
     const server = client.connectToServer();
     client.onMessage((message) => this.dropsInput || server.send(message));
     server.onMessage((message) => this.dropsOutput || client.send(message));
@@ -49,12 +54,12 @@ class SocketRelay {
   }
 }
 
-async function openPage(t, parameters, { relay = new SocketRelay(), viewport } = {}) {
-  const page = await browser.newPage({ viewport });
+async function openPage(t, parameters, { relay = new SocketRelay(), viewport, context } = {}) {
+  const page = await (context?.newPage() ?? browser.newPage({ viewport }));
   t.after(() => page.close());
   page.on("pageerror", (error) => pageErrors.push(error));
   await page.routeWebSocket(/rooms/, (client) => relay.forwardSocket(client));
-  await page.goto(`${await servePage(t)}?${new URLSearchParams({ gateway: cluster.listNodes("gateway")[0].url, ...parameters })}`);
+  await page.goto(`${pageUrl}?${new URLSearchParams({ gateway: cluster.listNodes("gateway")[0].url, ...parameters })}`);
   return page;
 }
 
@@ -79,16 +84,16 @@ async function moveCaret(page, position) {
 }
 
 /** Opens two pages on a document with the paragraphs "one" and "two". `relay` serves the page `local`. */
-async function openDocument(t) {
+async function openDocument(t, context) {
   const document = randomUUID();
   const relay = new SocketRelay();
-  const [local, remote] = [await openPage(t, { document }, { relay }), await openPage(t, { document })];
+  const [local, remote] = [await openPage(t, { document }, { relay, context }), await openPage(t, { document })];
   for (const page of [local, remote]) await waitForStatus(page, "Connected");
   await moveCaret(remote, 1);
   await remote.keyboard.type("one\ntwo");
   await waitForText(local, "one\ntwo");
   await waitUntilSaved(remote);
-  return { room: `yjs/${document}`, local, remote, relay };
+  return { document, room: `yjs/${document}`, local, remote, relay };
 }
 
 const SECOND_PARAGRAPH_START = 6;
@@ -205,43 +210,6 @@ test("undoing a list keeps the list that another page has nested in it", async (
   for (const page of [local, remote]) await waitForLines(page, ["one", "nested", "two"]);
 });
 
-// This is an expected failure: see journal/bugs/tiptap-page-loses-or-hides-text.md. A fix replaces assert.throws with its callback.
-for (const [name, shortcut, expected, doubled] of [
-  ["join", "Backspace", "onetwo", "onetwotwo"],
-  ["change the type of", TYPE_SHORTCUTS.heading, "one\ntwo", "one\ntwo\ntwo"],
-]) {
-  test(`known issue: two pages that concurrently ${name} a paragraph keep one copy of its text`, async (t) => {
-    const { local, remote, relay } = await openDocument(t);
-    await relay.startOutage();
-    for (const page of [local, remote]) await pressInSecondParagraph(page, shortcut);
-    await waitUntilSaved(remote);
-    relay.endOutage();
-    await waitForStatus(local, "Connected");
-    await waitUntil(async () => (await readText(local)) === (await readText(remote)));
-    const text = await readText(local);
-    assert.throws(() => assert.equal(text, expected), { actual: doubled });
-  });
-}
-
-// This is an expected failure of the same form, for the text that the binding drops.
-for (const [name, shortcut, withoutText] of [
-  ["joins", "Backspace", "onetwo"],
-  ["changes the type of", TYPE_SHORTCUTS.heading, "one\ntwo"],
-]) {
-  test(`known issue: text typed offline stays in the document if another page ${name} its paragraph`, async (t) => {
-    const { local, remote, relay } = await openDocument(t);
-    await relay.startOutage();
-    await appendText(local, " offline");
-    await pressInSecondParagraph(remote, shortcut);
-    await waitUntilSaved(remote);
-    relay.endOutage();
-    await local.locator("#notices blockquote").waitFor({ timeout: 10_000 });
-    await waitUntil(async () => (await readText(local)) === (await readText(remote)));
-    const text = await readText(local);
-    assert.throws(() => assert.equal(text, `${withoutText} offline`), { actual: withoutText });
-  });
-}
-
 test("a page that joins paragraphs offline shows the text that this removes", async (t) => {
   const { local, remote, relay } = await openDocument(t);
   await relay.startOutage();
@@ -304,6 +272,131 @@ test("open pages show a restored or deleted document, and the text that was not 
   await waitForText(remote, "one\ntwo!");
   await cluster.runAdmin("delete", room);
   for (const page of [local, remote]) await waitForText(page, "");
+});
+
+async function reloadPage(page) {
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.reload();
+}
+
+const listDatabases = (page) => page.evaluate(async () => (await globalThis.indexedDB.databases()).map(({ name }) => name));
+
+test("text typed offline survives a reload, and is saved after it", async (t) => {
+  const { local, remote, relay } = await openDocument(t);
+  await relay.startOutage();
+  await appendText(local, " offline");
+  await reloadPage(local);
+  await waitForText(local, "one\ntwo offline");
+  assert.ok(await blocksUnload(local));
+  relay.endOutage();
+  await waitForText(remote, "one\ntwo offline");
+  await waitUntilSaved(local);
+  await relay.startOutage();
+  await reloadPage(local);
+  await waitForText(local, "one\ntwo offline");
+  assert.ok(!(await blocksUnload(local)), "the copy has no unsaved edits");
+});
+
+test("text typed before a reload is shown if another page joins its paragraph", async (t) => {
+  const { local, remote, relay } = await openDocument(t);
+  await relay.startOutage();
+  await appendText(local, " offline");
+  await reloadPage(local);
+  await pressInSecondParagraph(remote, "Backspace");
+  await waitUntilSaved(remote);
+  relay.endOutage();
+  await waitForText(local, "onetwo");
+  assert.deepEqual(await listNoticeTexts(local), ["two offline"]);
+});
+
+for (const offlineText of ["", " offline"]) {
+  test(`4410 discards a local copy ${offlineText ? "with" : "without"} unsaved edits`, async (t) => {
+    const { room, local, remote, relay } = await openDocument(t);
+    const [staleName] = await listDatabases(local);
+    await relay.startOutage();
+    await appendText(local, offlineText);
+    await reloadPage(local);
+    await cluster.runAdmin("delete", room);
+    relay.endOutage();
+    await local.locator("#notices", { hasText: "deleted or restored" }).waitFor();
+    assert.deepEqual(await listNoticeTexts(local), offlineText ? ["one\ntwo offline"] : []);
+    await waitUntil(async () => !(await listDatabases(local)).includes(staleName));
+    await reloadPage(local);
+    await waitForStatus(local, "Connected");
+    assert.equal(await local.locator("#notices div").count(), 0);
+    for (const page of [local, remote]) await waitForText(page, "");
+  });
+}
+
+test("a stale tab neither spoils nor discards the new copy of another tab", async (t) => {
+  const context = await browser.newContext();
+  t.after(() => context.close());
+  const { document, room, local, remote, relay } = await openDocument(t, context);
+  const staleRelay = new SocketRelay();
+  const stale = await openPage(t, { document }, { relay: staleRelay, context });
+  await waitForStatus(stale, "Connected");
+  await staleRelay.startOutage();
+  await cluster.runAdmin("delete", room);
+  await local.locator("#notices", { hasText: "deleted or restored" }).waitFor();
+  await waitForStatus(local, "Connected");
+  await relay.startOutage();
+  await moveCaret(local, 1);
+  await local.keyboard.type("new");
+  await appendText(stale, " stale");
+  staleRelay.endOutage();
+  await stale.locator("#notices blockquote", { hasText: "two stale" }).waitFor();
+  await reloadPage(local);
+  relay.endOutage();
+  for (const page of [local, remote, stale]) await waitForText(page, "new");
+});
+
+for (const [action, expected] of [["Merge the copy", "one\ntwo offline"], ["Discard the copy", ""]]) {
+  test(`4409 keeps a local copy through a reload, until "${action}"`, async (t) => {
+    const { room, local, remote, relay } = await openDocument(t);
+    await relay.startOutage();
+    await appendText(local, " offline");
+    await cluster.runAdmin("delete", room);
+    relay.closeCode = 4409;
+    relay.endOutage();
+    await local.getByText(action).waitFor();
+    await reloadPage(local);
+    await local.getByText(action).waitFor();
+    await waitForText(local, "one\ntwo offline");
+    relay.closeCode = 0;
+    await local.getByText(action).click();
+    await waitForStatus(local, /^Connected/);
+    for (const page of [local, remote]) await waitForText(page, expected);
+  });
+}
+
+for (const [name, createLine] of [["a new paragraph", "\n"], ["a new list item", "\n- "]]) {
+  test(`two pages that start to type in ${name} each continue their own text`, async (t) => {
+    const { local, remote, relay } = await openDocument(t);
+    await appendText(remote, createLine);
+    await waitUntil(async () => (await readHtml(local)) === (await readHtml(remote)));
+    await local.locator(".tiptap").evaluate(({ editor }) => editor.commands.focus("end"));
+    await relay.startOutage();
+    await local.keyboard.type("abc");
+    await remote.keyboard.type("123");
+    relay.endOutage();
+    for (const page of [local, remote]) await waitUntil(async () => /abc123|123abc/.test(await readText(page)));
+    await Promise.all([local.keyboard.type("defgh", { delay: 10 }), remote.keyboard.type("45678", { delay: 10 })]);
+    const lastLine = /a.*1/.test(await readText(local)) ? "abcdefgh12345678" : "12345678abcdefgh";
+    for (const page of [local, remote]) await waitForLines(page, ["one", "two", lastLine]);
+  });
+}
+
+test("two pages that start to type in a new document each continue their own text", async (t) => {
+  const [document, relay] = [randomUUID(), new SocketRelay()];
+  const pages = [await openPage(t, { document }, { relay }), await openPage(t, { document })];
+  for (const page of pages) await waitForStatus(page, "Connected").then(() => moveCaret(page, 1));
+  await relay.startOutage();
+  await Promise.all([pages[0].keyboard.type("abc"), pages[1].keyboard.type("123")]);
+  relay.endOutage();
+  for (const page of pages) await waitUntil(async () => (await readText(page)).includes("\n"));
+  await Promise.all([pages[0].keyboard.type("defgh", { delay: 10 }), pages[1].keyboard.type("45678", { delay: 10 })]);
+  const lines = (await readText(pages[0])).startsWith("a") ? ["abcdefgh", "12345678"] : ["12345678", "abcdefgh"];
+  for (const page of pages) await waitForLines(page, lines);
 });
 
 test("typing continues in the editor after the document is deleted", async (t) => {
