@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -90,19 +89,6 @@ func TestNewDeletionAfterAHandshakeWithOfflineEditsIsAcknowledged(t *testing.T) 
 		room.AdvanceClock(time.Minute)
 		assert.True(t, author.IsOpen())
 	})
-}
-
-// journal/bugs/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
-func TestForceSyncDoesNotConfirmAnUpdateInFlight(t *testing.T) {
-	const failure = "the provider's count is zero while an update is in flight"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	author := syncProvider(t, roomtest.New(t, documentType).Connect(), hocuspocus)
-	author.sendUpdate(encodeInsertion(1, 0, "a"))
-	// The provider has sent a second update and called forceSync, and neither message has arrived.
-	const countAfterReset = 1
-	assert.Positive(t, countAfterReset-len(author.handleMessages()), failure)
 }
 
 func TestQueuedCopyOfAnEmptyDocumentIsNotAcknowledged(t *testing.T) {

@@ -24,9 +24,10 @@ const (
 type requirement uint8
 
 const (
-	requiresNothing   requirement = iota
-	requiresSyncStep1             // they may be from a stale copy
-	requiresSyncStep2             // one was too large to hold, and that message repeats it
+	requiresNothing    requirement = iota
+	requiresSyncStep1              // they may be from a stale copy
+	requiresSyncStep2              // one was too large to hold, and that message repeats it
+	requiresPageVector             // like requiresSyncStep1, from the open on, because the client is a browser
 )
 
 // client is a socket with its decoded attachment.

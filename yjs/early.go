@@ -10,6 +10,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
@@ -83,6 +84,9 @@ func (d *document) saveEarlyUpdates(object roomd.Object, c client, early earlyUp
 	if !c.awaitsToken() {
 		if early.dueTime.IsZero() {
 			early.dueTime = object.Now().Add(stateVectorTimeout)
+			if c.requirement == requiresPageVector {
+				early.dueTime = early.dueTime.Add(requiredVectorTimeout)
+			}
 		}
 		dueTime = uint64(early.dueTime.UnixMilli())
 		d.noteEarlyDueTime(early.dueTime)
@@ -137,10 +141,19 @@ func runEarlyUpdates(c client, store func() error) error {
 	return app.RunDeferredFrame(c.ID(), earlyKeyPrefix+c.ID(), func() error { return assignCloseCode(store()) })
 }
 
-// isVectorRequired reports whether anything suggests that changes are from a stale copy. A restore leaves the backup's
-// marker in the content. A deletion leaves nothing, but an edit of the deleted content depends on operations that are gone.
+// isFromBrowser reports whether a page has opened the socket of request. Some libraries send one of these headers too.
+func isFromBrowser(request *roomd.Request) bool {
+	return request.Header.Get("Origin") != "" && strings.HasPrefix(request.Header.Get("User-Agent"), "Mozilla/")
+}
+
+// isVectorRequired reports whether anything suggests that changes are from a stale copy: the room knows of a deletion, a
+// restore has left the backup's marker in the content, or changes depend on operations that are gone. A room forgets a
+// deletion when it is pruned, and a page keeps its copy for longer, so a page must always send its vector.
 func (d *document) isVectorRequired(object roomd.Object, c client, changes update.Update) (bool, error) {
-	if c.requirement == requiresSyncStep2 || c.awaitsToken() {
+	if c.requirement == requiresSyncStep2 || c.requirement == requiresPageVector || c.awaitsToken() {
+		return true, nil
+	}
+	if engine.Object(object).HasKnownDeletion() {
 		return true, nil
 	}
 	content, err := d.readContent(object)
@@ -159,7 +172,7 @@ func (d *document) endEarlyWait(object roomd.Object, c client, early earlyUpdate
 // startEarlyTimeout follows the first token of c.
 func (d *document) startEarlyTimeout(object roomd.Object, c client) error {
 	early, err := takeEarlyUpdates(object, c.ID())
-	if err != nil || early.messageCount == 0 && c.requirement == requiresNothing {
+	if err != nil || early.messageCount == 0 && c.requirement != requiresSyncStep2 {
 		return err
 	}
 	return d.saveEarlyUpdates(object, c, early)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
@@ -175,18 +174,55 @@ func TestStaleEditWithoutStateVectorChangesNothing(t *testing.T) {
 	}
 }
 
-// A deleted document is like one that never existed, and this edit is like the first one of a client that only writes.
+// This edit depends on nothing, so it equals the first one of a client that only writes.
 func TestIndependentStaleEditWithoutStateVectorChangesNothing(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the deleted document has content") {
-		return
+	pageHeader := http.Header{"Origin": {"https://example.com"}, "User-Agent": {"Mozilla/5.0"}}
+	for name, test := range map[string]struct {
+		rootType *roomd.Type
+		request  roomd.Request
+		// isPruned replaces the room with one that has no record of the deletion.
+		isPruned bool
+	}{
+		"room":                 {rootType: documentType},
+		"child":                {rootType: projectType, request: roomd.Request{Path: "a"}},
+		"page, in pruned room": {rootType: documentType, request: roomd.Request{Header: pageHeader}, isPruned: true},
+	} {
+		for ending, endWait := range waitEndings {
+			t.Run(name+"/"+ending, func(t *testing.T) {
+				room := roomtest.New(t, test.rootType)
+				if !test.isPruned {
+					syncProvider(t, room.ConnectWith(test.request), yWebsocket).sendUpdate(encodeInsertion(1, 0, "old"))
+					room.SendRequest(roomd.Request{Method: http.MethodDelete, Path: test.request.Path})
+				}
+				stale := &provider{Client: room.ConnectWith(test.request), t: t}
+				expected := room.SendRequest(roomd.Request{Path: test.request.Path}).Body
+				stale.sendUpdate(encodeMapEntry(2, 0, "value"))
+				room.Crash()
+				endWait(room, stale)
+				assert.Equal(t, roomd.CloseTryAgainLater, stale.CloseStatus().Code)
+				content := room.SendRequest(roomd.Request{Path: test.request.Path}).Body
+				assert.True(t, bytes.Equal(expected, content), "the stale edit was stored")
+
+				writer := &provider{Client: room.ConnectWith(test.request), t: t}
+				writer.sendUpdate(encodeMapEntry(3, 0, "value"))
+				room.AdvanceClock(5 * time.Second)
+				writer.sendMessage(message.SyncStep1, []byte{0})
+				assert.Equal(t, 1, syncProvider(t, room.ConnectWith(test.request), yWebsocket).getClock(3))
+			})
+		}
 	}
-	room := roomtest.New(t, documentType)
-	syncProvider(t, room.Connect(), yWebsocket).sendUpdate(encodeInsertion(1, 0, "old"))
-	room.SendRequest(roomd.Request{Method: http.MethodDelete})
-	stale := connectSilently(t, room, yWebsocket)
-	stale.sendUpdate(encodeMapEntry(2, 0, "value"))
-	stale.Close(roomd.CloseNormal, "")
-	assert.Equal(t, emptyUpdate, string(fetchDocument(room)), "the deleted document has content")
+}
+
+func TestJobWritesWithoutStateVectorBesideADeletedChild(t *testing.T) {
+	room := roomtest.New(t, projectType)
+	syncProvider(t, room.ConnectWith(roomd.Request{Path: "deleted"}), yWebsocket).sendUpdate(encodeInsertion(1, 0, "old"))
+	room.SendRequest(roomd.Request{Method: http.MethodDelete, Path: "deleted"})
+	// An Origin alone does not show a browser.
+	writer := &provider{Client: room.ConnectWith(roomd.Request{Path: "new", Header: http.Header{"Origin": {"http://gateway"}}}), t: t}
+	writer.sendUpdate(encodeMapEntry(2, 0, "value"))
+	writer.Close(roomd.CloseNormal, "")
+	assert.Equal(t, roomd.CloseNormal, writer.CloseStatus().Code)
+	assert.Equal(t, 1, syncProvider(t, room.ConnectWith(roomd.Request{Path: "new"}), yWebsocket).getClock(2))
 }
 
 func TestEditAfterOfflineEditsWaitsForALateStateVector(t *testing.T) {

@@ -37,6 +37,9 @@ func (d *document) OnOpen(object roomd.Object, socket roomd.Socket, request *roo
 	if d.pendingRevocations[c.Subject()] {
 		return errRevocationPending
 	}
+	if isFromBrowser(request) {
+		c.requirement = requiresPageVector
+	}
 	return errors.Join(c.setPhase(phaseOpen), c.tagWithSubject(object))
 }
 

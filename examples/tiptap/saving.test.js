@@ -4,6 +4,7 @@ import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
+import * as Y from "yjs";
 import { launchChromium } from "../../sdk/js/test/browser/chromium.js";
 import { Cluster, waitUntil } from "../../sdk/js/test/cluster.js";
 import { readText, servePage } from "./page-harness.js";
@@ -409,6 +410,26 @@ test("typing continues in the editor after the document is deleted", async (t) =
   assert.equal(await local.locator(".tiptap:focus").count(), 0, "an editor without the focus must not take it");
   await remote.keyboard.type("new");
   await waitForText(local, "new");
+});
+
+test("a page's edit is not stored without a state vector, even if the room knows of no deletion", async (t) => {
+  const url = `${cluster.listNodes("gateway")[0].url}/rooms/yjs/${randomUUID()}`;
+  const doc = new Y.Doc();
+  doc.getMap("map").set("key", "value");
+  const update = Y.encodeStateAsUpdate(doc);
+  const page = await browser.newPage();
+  t.after(() => page.close());
+  await page.goto(`${pageUrl}?document=a/b`); // The editor opens no socket for this name.
+  const closeCode = await page.evaluate(([url, message]) => new Promise((resolve) => {
+    const socket = new globalThis.WebSocket(url);
+    socket.onopen = () => {
+      socket.send(Uint8Array.from(message));
+      socket.close(1000);
+    };
+    socket.onclose = ({ code }) => resolve(code);
+  }), [url, [0, 2, update.length, ...update]]);
+  assert.equal(closeCode, 1013);
+  assert.deepEqual([...new Uint8Array(await (await fetch(url.replace("ws", "http"))).arrayBuffer())], [0, 0]);
 });
 
 test("a name with a slash is refused, and the page accepts no text", async (t) => {

@@ -65,12 +65,16 @@ const LastTaskIDKey = "a\x02"
 // IsDeletionKey reports whether key starts with [DeletionKeyPrefix].
 func IsDeletionKey(key []byte) bool { return bytes.HasPrefix(key, []byte(DeletionKeyPrefix)) }
 
+// DeletedChildKeyPrefix starts the keys of the table of a room's deleted children.
+const DeletedChildKeyPrefix = "a\x0f"
+
 // IsVisitKey reports whether a room can have key merely because clients have opened it and left:
 // whether it is the record of the room, of the root, of a deletion, a revocation or a session,
 // the last task ID, or the timer of a session's expiry.
 func IsVisitKey(key []byte) bool {
 	const timerKindIndex, sessionExpiryKind = 9, 2
 	return string(key) == "a" || string(key) == RootRecordKey || string(key) == LastTaskIDKey ||
-		IsRevocationKey(key) || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
+		IsRevocationKey(key) || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(DeletedChildKeyPrefix)) ||
+		bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
 		len(key) > timerKindIndex && key[0] == 'b' && key[timerKindIndex] == sessionExpiryKind
 }

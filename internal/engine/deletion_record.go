@@ -10,7 +10,7 @@ import (
 // clients' copies in the first case and refuse them in the second, so a room that can have one records each deletion.
 //
 // The record of a path covers its descendants. Until a shard's first forced recovery, every absent object was deleted, so a child
-// needs no record of its own, and a room does not grow with its deleted children. Afterwards each path has one.
+// needs no record of its own, and only the bounded table of deleted_children.go notes it. Afterwards each path has one.
 
 // deletionKeyHashSize is the size of the hash that replaces a path in a key, so that a deleted child's name is not stored.
 const deletionKeyHashSize = 16
@@ -45,6 +45,7 @@ func (o *objectState) recordDeletion() {
 		r.writeRecord(getDeletionKey(o.path), &protocol.LifetimeRecord{Deletion: position})
 	default:
 		root.ChildDeletion = position
+		o.noteDeletedChild()
 	}
 	r.writeRecord(getDeletionKey(""), &root)
 }

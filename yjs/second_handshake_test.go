@@ -7,30 +7,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
-// journal/bugs/hocuspocus-queued-edits-confirm-unsent-edits.md shows why no server can prevent this.
-func TestHandshakeDoesNotConfirmAnUnsentBatch(t *testing.T) {
-	const failure = "the provider's count is zero while it holds a batch"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	// A flushDelay batch began before the handshake. An edit joins it after the SyncStep2, and the provider neither counts nor sends it.
-	const countAfterReset = 1
-	author := connectProvider(t, roomtest.New(t, documentType).Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "a")))
-	assert.Positive(t, countAfterReset-len(author.handleMessages()), failure)
-}
+// The provider sends the same bytes whether or not it has counted these updates: see test/provider-limits.test.js.
+// A second close within a minute could keep it from ever staying connected, so the room gives the likelier answer.
 
-// journal/bugs/hocuspocus-deletions-cause-endless-reconnects.md shows why no server can prevent this.
-func TestCountedDeletionInASecondHandshakeIsAcknowledged(t *testing.T) {
-	const failure = "the provider's count stays above zero until the next recount"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
+func TestDeletionInASecondHandshakeIsNotAcknowledged(t *testing.T) {
 	room := roomtest.New(t, documentType)
 	author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
 	var statusCount int
@@ -40,15 +25,11 @@ func TestCountedDeletionInASecondHandshakeIsAcknowledged(t *testing.T) {
 		statusCount = len(author.handleMessages())
 	}
 	room.AdvanceClock(10 * time.Second)
-	assert.Equal(t, 2, statusCount+len(author.handleMessages()), failure)
+	assert.Equal(t, 1, statusCount+len(author.handleMessages()), "only the SyncStep2 is acknowledged")
+	assert.True(t, author.IsOpen())
 }
 
-// journal/bugs/hocuspocus-deletions-cause-endless-reconnects.md shows why no server can prevent this.
-func TestBatchThatSpansASecondHandshakeIsNotAcknowledged(t *testing.T) {
-	const failure = "the uncounted batch got a surplus acknowledgment"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
+func TestReplacementInASecondHandshakeIsAcknowledged(t *testing.T) {
 	room := roomtest.New(t, documentType)
 	author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
 	// The flushDelay batch begins with a deletion before the state vector resets the count, and gets an insertion after it.
@@ -63,5 +44,5 @@ func TestBatchThatSpansASecondHandshakeIsNotAcknowledged(t *testing.T) {
 	const countAfterReset = 1
 	require.Len(t, reconnectWithBatch(0), countAfterReset)
 	require.False(t, author.IsOpen(), "the first handshake must end with a recount")
-	assert.Len(t, reconnectWithBatch(1), countAfterReset, failure)
+	assert.Len(t, reconnectWithBatch(1), countAfterReset+1)
 }
