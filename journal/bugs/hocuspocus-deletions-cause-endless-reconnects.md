@@ -16,10 +16,10 @@ If the omitted acknowledgment was due, the count stayed too high until the clien
 
 **Cost.** A client that deletes in every handshake, and pauses for 1 s, reconnects once a minute. A move or a crash within the minute allows one more close.
 
-**Still open, and not in a server's power.** Until that close the count can be too high. With provider 4.11.0, a deletion from a listener of `close` and one from a listener of `connect`
+**The provider's limit.** Until that close the count can be too high. With provider 4.11.0, a deletion from a listener of `close` and one from a listener of `connect`
 sent `@hocuspocus/server` the same four messages, byte for byte: the token, the state vector, the deletion and the `SyncStep2`. The provider's count was then 1 in the first run, and 2 in the second.
 So two acknowledgments, which that server sends, confirm an edit in flight in the first run. One leaves the count at 1 in the second, and closing each time never lets such a client stay connected.
 Likewise, a `flushDelay` batch that spans the second handshake, begins with a deletion and precedes the `SyncStep2` can equal a counted `Y.Map.set`, and gets a surplus acknowledgment.
 
-**Tests.** `TestClientThatEditsInEveryHandshakeStaysConnected`, `TestOmittedAcknowledgmentIsFollowedByARecount`. `TestCountedDeletionInASecondHandshakeIsAcknowledged` and
-`TestBatchThatSpansASecondHandshakeIsNotAcknowledged` are expected failures.
+**Tests.** `TestClientThatEditsInEveryHandshakeStaysConnected`, `TestOmittedAcknowledgmentIsFollowedByARecount`. `TestDeletionInASecondHandshakeIsNotAcknowledged` and
+`TestReplacementInASecondHandshakeIsAcknowledged` pin the room's answers, and `yjs/test/provider-limits.test.js` shows the ambiguity without a server.

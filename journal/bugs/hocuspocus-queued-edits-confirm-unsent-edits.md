@@ -18,7 +18,7 @@ The room therefore also classifies the first update after a `SyncStep2` with cha
 repeats a stored deletion, or precedes the `SyncStep2` and looks like any `Y.Map.set`. It gets no acknowledgment, and its socket closes with 1013 after 1 s without an update.
 Closing at once would have kept a client that edits continuously from staying connected. Until that close, the count can be too high by one.
 
-**Still open.** In each case the server receives the same bytes as from a provider that has no other edit, whose count must reach 0.
+**The provider's limit.** In each case the server receives the same bytes as from a provider that has no other edit, whose count must reach 0.
 Both were run with provider 4.11.0, against roomd and against `@hocuspocus/server` 4.11.0. All four runs ended with a count of 0, the text `AB` in the client, and `A` on the server.
 
 | Case | Steps | What the server has received |
@@ -35,4 +35,4 @@ That fixed the case for a `flushDelay` below about 2 s. It was reverted, because
 Acknowledging after 1 s instead of closing would confirm a batch that is still on a slow uplink.
 
 **Tests.** `TestQueuedEditOfHocuspocusDoesNotConfirmTheNext`, `TestQueuedDeletionOfHocuspocusIsConfirmedByTheNextHandshake`, `TestBatchThatSpansTheHandshakeIsNotAcknowledged`.
-`TestForceSyncDoesNotConfirmAnUpdateInFlight` and `TestHandshakeDoesNotConfirmAnUnsentBatch` are expected failures.
+`yjs/test/provider-limits.test.js` shows both cases without a server.

@@ -9,18 +9,24 @@
 **Fix.** Without the vector, updates are refused with 1013 if the content has another marker, as after any restore, or if they follow, refer to or delete
 an operation that the document lacks, as any edit of deleted content does. Such updates wait 10 s longer, for a busy page.
 
-**Still open.** An edit that depends on nothing, from a client ID without earlier operations, reaches a deleted document if no vector follows it in time.
-It brings no deleted content back, and no server can refuse it and keep the documented order of messages. Take two runs that begin with the same deletion:
+**Edits that depend on nothing.** Such an edit still reached a deleted document, and the server cannot tell these two runs apart by their messages:
 
 1. A page with a stale copy sets its first key in a root map, from a listener of `status`. Its connection ends before the state vector that y-websocket sends next.
 2. A new client that only writes sets that key in an empty `Y.Doc`, sends the update, and its connection ends.
 
-An update names only its author's random ID, its clock and the operations on which it depends, so the server has the same state and gets the same bytes in both.
-The manuals of 697cb97 and of today promise to store the second. A [record of the deletion](yjs-lost-copy-undoes-a-stored-deletion.md) does not help, because both runs have it.
-Requiring a state vector after a deletion would make a job fail for good that deletes a document and writes it anew.
+| Option | Result |
+|---|---|
+| Always require the vector | Rejected. Every job that only writes would fail. |
+| Refuse after an abnormal close | Rejected. A job that sends and exits ends that way too, and a busy page does not. |
+| Delete the edit once its author shows a stale marker | Rejected. A map entry has by then replaced another value, which would stay lost. |
+| Require it if the room knows of a deletion | Chosen. It matches the rule for restores. A room notes deleted children in a table of 4,096 slots, so that a sibling's deletion affects no job, and the room's growth is bounded. |
+| Require it from browsers | Chosen too. Pruning forgets a deletion after 10 to 20 minutes, and the copies that outlast that are nearly all in pages, whose providers always send a vector. `Origin` alone would also match some libraries. |
 
-**Cost.** A client that only writes must send a state vector to a restored document, and for updates that are out of order.
-A wait that ends without a vector reads the document.
+What remains needs a provider outside a browser, a forgotten deletion, and a connection that ends between its first two messages. The room then has neither a record nor a header
+by which run 1 differs from run 2. Keeping a record of every deleted room for ever would undo pruning and `erase`. Such an edit brings no deleted content back.
 
-**Tests.** `TestStaleEditWithoutStateVectorChangesNothing`, `TestEditAfterOfflineEditsWaitsForALateStateVector`.
-`TestIndependentStaleEditWithoutStateVectorChangesNothing` is an expected failure.
+**Cost.** A client that only writes must send a state vector to a deleted or restored document, from a browser, and for updates that are out of order.
+A wait that ends without a vector can read the document.
+
+**Tests.** `TestStaleEditWithoutStateVectorChangesNothing`, `TestIndependentStaleEditWithoutStateVectorChangesNothing`,
+`TestJobWritesWithoutStateVectorBesideADeletedChild`, `TestEditAfterOfflineEditsWaitsForALateStateVector`.
