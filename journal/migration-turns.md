@@ -47,6 +47,8 @@ One request after a deploy, on `dev` with one host on three cores. The times are
 So a trivial migration costs about 0.1 ms instead of 0.02 ms, once per object. A handler's own work before its last stale object, and the `New` of the objects that it uses, repeat with each restart.
 If the sum exceeds a client's time limit, the migrations so far stay committed.
 
+With three hosts, a request also got status 200, and each child was migrated once, when its room was moved during ten slow migrations, and when its host was killed during those or during 10,000 trivial ones. That was one run each.
+
 ## What else it costs
 
 - A migration commits even if its event fails, so a hanging handler now raises its room's schema.

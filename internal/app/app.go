@@ -220,6 +220,9 @@ type Fault struct {
 // SessionKeyPrefix starts the keys of a room's roomd.v1 sessions, which a restore omits.
 const SessionKeyPrefix = "d"
 
+// TaskKeyPrefix starts the keys of a room's unfinished tasks, which an import under another ID omits.
+const TaskKeyPrefix = "e"
+
 // InvalidatesInstances reports whether an instance that was constructed before writes can
 // differ from one constructed after them. Application code cannot read sessions.
 func InvalidatesInstances(writes []protocol.Write) bool {

@@ -22,9 +22,9 @@ const (
 	roomKey      = "a" // roomRecord
 	timerPrefix  = "b" // + time + kind + subject: see timer
 	socketPrefix = "c" // + gateway + stream + socket ID: socketRecord
-	taskPrefix   = "e" // + task ID: taskRecord
 	rootPrefix   = "o" // the prefix of the root object
 
+	taskPrefix    = app.TaskKeyPrefix    // + task ID: taskRecord
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
 
 	deletionPrefix = app.DeletionKeyPrefix // + hash of a child's path, or nothing: protocol.LifetimeRecord

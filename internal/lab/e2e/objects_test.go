@@ -159,3 +159,29 @@ func TestRollingDeployMigratesOnceAndNeverRunsOlderSchema(t *testing.T) {
 		require.Len(t, cluster.auditProbeRoom(strconv.Itoa(index))[probe.KindMigrate], 2, "the root and its child")
 	}
 }
+
+func TestImportReportsASavedTaskOnlyUnderTheSameID(t *testing.T) {
+	t.Parallel()
+	cluster := startProbeCluster(t, nil)
+	source := cluster.openProbeSocket(0, "source", "client")
+	source.commitCommand(probe.Command{Kind: probe.KindStartEndlessTask, Token: "endless"})
+	path := newBackupPath(t)
+	cluster.runAdmin("export", "probe/source", path).requireSuccess()
+	cluster.runAdmin("import", "probe/copy", path).requireSuccess()
+	cluster.runAdmin("import", "probe/source", path, "--overwrite").requireSuccess()
+	require.Equal(t, websocket.StatusTryAgainLater, source.waitForClose())
+	waitUntil(t, func() error {
+		if len(cluster.auditProbeRoom("source")[probe.KindTaskInterrupted]) != 1 {
+			return errors.New("the restored room has not reported its task")
+		}
+		return nil
+	})
+
+	// The copy's timers run in order, so this alarm follows the check of its tasks.
+	socket := cluster.openProbeSocket(0, "copy", "other")
+	socket.commitCommand(probe.Command{Kind: probe.KindSetAlarm, Token: "alarm", DueTime: time.Now().Add(2 * time.Second).UnixMilli()})
+	socket.waitForEvent(probe.KindAlarm)
+	events := cluster.auditProbeRoom("copy")
+	require.Len(t, events[probe.KindStartEndlessTask], 1, "the copy has the source's data")
+	require.Empty(t, events[probe.KindTaskInterrupted])
+}

@@ -36,6 +36,9 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 			return err
 		}
 	}
+	if part.Room != w.id {
+		part = omitTasks(part)
+	}
 	w.hashPart(part)
 	switch {
 	case w.isSkipped:
@@ -180,6 +183,16 @@ func (w *roomWriter) buildRelease() protocol.Command {
 		return protocol.Command{Operation: protocol.OpTransfer, Owner: w.header.Owner}
 	}
 	return protocol.Command{Operation: protocol.OpRelease}
+}
+
+// omitTasks returns part as a room with another ID gets it. That room would report each saved task as interrupted,
+// and its retry would repeat the source's external effect under another idempotency key, which includes the room's ID.
+func omitTasks(part *protocol.RoomPart) *protocol.RoomPart {
+	result := *part
+	result.Page.Entries = slices.DeleteFunc(slices.Clone(part.Page.Entries), func(entry protocol.Entry) bool {
+		return bytes.HasPrefix(entry.Key, []byte(app.TaskKeyPrefix))
+	})
+	return &result
 }
 
 func isSessionKey(key []byte) bool { return bytes.HasPrefix(key, []byte(app.SessionKeyPrefix)) }
