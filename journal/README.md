@@ -72,6 +72,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Epochs and task IDs that exceed a lost history](epochs.md)
 - [Proving that a restarted disk is current](restart-evidence.md)
 - [One proof that a disk is current, and a search over its model](restart-model.md)
+- [The controllers' durable record](controller-record.md)
 - [Empty rooms, and administration at scale](empty-rooms.md)
 - [An index of changed rooms, for a feed and for continuous backups](changed-rooms.md)
 - [Backing up and restoring a live cluster](backups.md)

@@ -28,6 +28,8 @@ In return, stores need no controller after a power loss.
 
 Another copy of the disk can have acknowledged something only after a recovery, whose answers came from voters that intersect every quorum. One of those in 3 has therefore replaced its token.
 
+[The controllers' record](controller-record.md) later raised rule 4 to a majority, made stores wait for one after a power loss, and extended the search.
+
 ## The search
 
 `restartmodel_test.go` has four stores and the history that replaces one voter. Any subset of the stores takes part in each step, and a store restarts on

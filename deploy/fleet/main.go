@@ -38,7 +38,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&l.inventoryPath, "inventory", "inventory.yaml", "inventory `file`")
 	flags.IntVar(&l.machineIndex, "machine", -1, "`index` of this machine in the inventory")
 	flags.StringVar(&l.binary, "binary", "bin/roomd", "`path` of the roomd executable")
-	flags.StringVar(&l.dataDirectory, "data-dir", ".roomd/fleet/data", "`directory` of the stores' data")
+	flags.StringVar(&l.dataDirectory, "data-dir", ".roomd/fleet/data", "`directory` of the data of the stores and controllers")
 	flags.StringVar(&l.outputDirectory, "output-dir", ".roomd/fleet/output", "`directory` of logs, PID files, results and snapshots")
 	flags.StringVar(&l.timetablePath, "timetable", "timetable.yaml", "timetable `file`")
 	flags.StringToStringVar(&l.variables, "set", nil, "`NAME=VALUE` pairs that override the timetable's variables")

@@ -64,6 +64,9 @@ func (l *launcher) startProcess(p process, args []string) error {
 	defer log.Close()
 
 	child := exec.Command(l.binary, args...)
+	if p.role == roleController { // A controller of release 0.5.0 ignores the variable, and would refuse the flag.
+		child.Env = append(os.Environ(), "ROOMD_DATA_DIR="+filepath.Join(l.dataDirectory, p.getID()))
+	}
 	child.Stdout, child.Stderr, child.ExtraFiles = log, log, []*os.File{pidFile}
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := child.Start(); err != nil {

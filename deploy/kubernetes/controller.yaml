@@ -26,9 +26,20 @@ spec:
         - name: roomd
           image: roomd-controller
           args: [controller, "--advertise=$(ROOMD_ID).controller:8120", --safe-shutdown]
+          env:
+            # Release 0.5.0 ignores this variable and would refuse the flag, so a rollback needs only the image's tag.
+            - {name: ROOMD_DATA_DIR, value: /var/lib/roomd/controller}
           resources:
             requests: {cpu: "1", memory: 512Mi}
             limits: {memory: 1Gi}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/roomd}
+  volumeClaimTemplates:
+    # The record, by which the cluster detects old copies of the stores' volumes. Never restore this volume.
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 1Gi}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -50,14 +50,11 @@ spec:
             - --data-dir=/var/lib/roomd/store
             - --zone-file=/etc/roomd/topology/zone
             - --safe-shutdown
-          env:
-            - {name: XDG_STATE_HOME, value: /var/lib/roomd-state}
           resources:
             requests: {cpu: "4", memory: 6Gi}
             limits: {memory: 8Gi}
           volumeMounts:
             - {name: data, mountPath: /var/lib/roomd}
-            - {name: state, mountPath: /var/lib/roomd-state}
             - {name: topology, mountPath: /etc/roomd/topology}
       volumes:
         - {name: topology, emptyDir: {}}
@@ -71,11 +68,6 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 100Gi}}
-    # The growth record, by which a store detects an old copy of its data volume. Never restore this volume.
-    - metadata: {name: state}
-      spec:
-        accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: 1Gi}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -6,6 +6,7 @@ zone: ZONE
 controller:
   listen: ADDRESS:8120
   monitoring-listen: ADDRESS:8220
+  data-dir: /var/lib/roomd-state/controller
 store:
   listen: ADDRESS:8179
   monitoring-listen: ADDRESS:8279

@@ -130,7 +130,8 @@ func newRootCommand(name string, application app.Application, extraCommands []*c
 	addGroup("Administration",
 		newCredentialsCommand(), newTokenCommand(), newKubernetesZoneCommand(), newInitCommand(), newStatusCommand(),
 		newDrainCommand(), newUndrainCommand(), newMoveCommand(application), newInspectCommand(application),
-		newIsolateCommand(application), newReleaseCommand(application), newDecommissionCommand(), newCheckStopCommand(), newForceRecoverCommand(),
+		newIsolateCommand(application), newReleaseCommand(application), newDecommissionCommand(), newCheckStopCommand(),
+		newConfirmDisksCommand(), newForceRecoverCommand(),
 		newRebalanceCommand(), newRolloutCommand())
 	addGroup("Rooms", newRoomCommands(application)...)
 	addGroup("Backups", newBackupCommands(application)...)

@@ -153,8 +153,17 @@ func newStoreCommand() *cobra.Command {
 func newControllerCommand() *cobra.Command {
 	config := controller.DefaultConfig()
 	c := newNodeCommand(protocol.RoleController, "Run a controller, which tracks membership and places shards", &config.Config)
-	c.start = func(loops []env.Loop) (node.Node, error) { return controller.Start(loops[0], config) }
+	c.start = func(loops []env.Loop) (_ node.Node, err error) {
+		if config.DataDir == "" {
+			if config.DataDir, err = findControllerDirectory(&config.Config); err != nil {
+				return nil, err
+			}
+		}
+		return controller.Start(loops[0], config)
+	}
 	flags := c.Flags()
+	flags.StringVar(&config.DataDir, "data-dir", "",
+		"`directory` of this controller's record (default one in $XDG_STATE_HOME/roomd for this ID, address and working directory)")
 	flags.Var(newDurationValue(&config.HostTimeout), "host-timeout", "silence after which a host's rooms go to other hosts")
 	flags.Var(newDurationValue(&config.GatewayTimeout), "gateway-timeout", "silence after which a gateway's sockets count as closed")
 	flags.Var(newDurationValue(&config.StoreReplaceDelay), "store-replace-delay", "silence after which a store's replicas are rebuilt elsewhere")

@@ -1,11 +1,9 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
-	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const (
@@ -18,7 +16,7 @@ const (
 
 // commitRelay is what a session has last sent of the hosts' acknowledged commits, and when in the controller's uptime.
 type commitRelay struct {
-	sentEntries             []protocol.CommittedEntry
+	sentRevision            uint64
 	startTime, lastSendTime time.Duration
 }
 
@@ -29,19 +27,15 @@ func (s *session) mergeAcknowledgedCommits() {
 		return
 	}
 	s.peer.unmergedCommits = nil
-	c.acknowledgedCommits.Cluster = reported.Cluster
-	for shard, entry := range reported.Entries {
-		c.acknowledgedCommits.RaiseEntry(protocol.ShardID(shard), entry)
-	}
+	c.acknowledgedCommits.AddCommits(reported)
 }
 
 // relayAcknowledgedCommits tells the session's store what the hosts know. A new link gets every change, because its store may be recovering.
 func (s *session) relayAcknowledgedCommits() {
 	c, relay := s.controller.cluster, &s.commitRelay
 	isDue := c.uptime-relay.startTime < commitRelayInterval || c.uptime-relay.lastSendTime >= commitRelayInterval
-	if isDue && !slices.Equal(relay.sentEntries, c.acknowledgedCommits.Entries) {
-		relay.sentEntries = append(relay.sentEntries[:0], c.acknowledgedCommits.Entries...)
-		relay.lastSendTime = c.uptime
-		s.link.Send(&c.acknowledgedCommits)
+	if revision := c.acknowledgedCommits.GetRevision(); isDue && revision != relay.sentRevision {
+		s.link.Send(c.acknowledgedCommits.ListChanges(c.view.Cluster, relay.sentRevision))
+		relay.sentRevision, relay.lastSendTime = revision, c.uptime
 	}
 }

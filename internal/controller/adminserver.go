@@ -31,6 +31,8 @@ type adminServer struct {
 	store     *storeclient.Client
 	endpoint  *link.Endpoint
 	getStatus func() admin.Status
+	// retireCluster is [Controller.retireCluster].
+	retireCluster func() error
 
 	isBootstrapping bool
 }
@@ -106,6 +108,8 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		dispatchEdit(call, admin.Decommission, request.Body, func(d *draft, request admin.NodeRequest) (admin.DecommissionProgress, error) {
 			return d.decommissionStore(request, call.election.term.decommissioned)
 		})
+	case admin.ConfirmDisks.Name:
+		dispatchRequest(call, admin.ConfirmDisks, request.Body, call.serveConfirmDisks)
 	case admin.CheckStop.Name:
 		dispatchRequest(call, admin.CheckStop, request.Body, func(request admin.NodeRequest) { call.sendReply(call.cluster.checkStop(request.Node)) })
 	case admin.PrepareRecovery.Name:

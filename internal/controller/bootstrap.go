@@ -37,6 +37,9 @@ func (call *adminCall) serveInit(request admin.InitRequest) {
 		call.sendReply(nil, errInitializing)
 	default:
 		plan, stores, err := call.cluster.planBootstrap(request, call.id, call.loop.Rand())
+		if err == nil && call.cluster.view == nil {
+			err = call.retireCluster()
+		}
 		if err != nil {
 			call.sendReply(nil, err)
 			return

@@ -33,10 +33,13 @@ type clusterState struct {
 	listedControllerCount, controllerCount int
 	// recoveries are the forced recoveries that any node has stated.
 	recoveries protocol.ForcedRecoveries
+	// recorded is what the controller stores about its cluster, and expectedCluster the cluster that any controller's record names, or zero.
+	recorded        protocol.ClusterRecord
+	expectedCluster protocol.ClusterID
 	// isClusterConfirmed says that the cluster of view is final. See clusterchoice.go.
 	isClusterConfirmed bool
 	// acknowledgedCommits has the latest entries that any host has reported.
-	acknowledgedCommits protocol.AcknowledgedCommits
+	acknowledgedCommits protocol.CommitSet
 }
 
 func newClusterState(config *Config) *clusterState {
@@ -56,9 +59,7 @@ func (c *clusterState) getVersion() protocol.ViewVersion {
 }
 
 // isForeign reports whether p belongs to another cluster.
-func (c *clusterState) isForeign(p *peer) bool {
-	return c.view != nil && p.heartbeat.Cluster != 0 && p.heartbeat.Cluster != c.view.Cluster
-}
+func (c *clusterState) isForeign(p *peer) bool { return c.isForeignCluster(p.heartbeat.Cluster) }
 
 // findMember returns the peer that the view lists under id, or nil.
 func (c *clusterState) findMember(id protocol.NodeID) *peer {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
@@ -49,6 +50,7 @@ type testCluster struct {
 type testController struct {
 	*Controller
 	*simenv.Process
+	disk *vfs.MemFS
 }
 
 type testNode struct {
@@ -133,9 +135,14 @@ func (c *testCluster) startController(index int) {
 	config := c.config
 	config.Config = c.buildNodeConfig(listIDs(protocol.RoleController, index+1)[index])
 	process := c.NewProcess(config.Machine)
+	disk := vfs.NewCrashableMem()
+	if previous := c.controllers[index]; previous != nil {
+		disk = previous.disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+	config.FS, config.DataDir = disk, "/data"
 	controller, err := Start(process, config)
 	require.NoError(c.t, err)
-	c.controllers[index] = &testController{controller, process}
+	c.controllers[index] = &testController{controller, process, disk}
 }
 
 func (c *testCluster) startNodes(role protocol.Role, count int) {

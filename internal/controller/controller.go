@@ -1,6 +1,6 @@
 // Package controller implements the role that maintains the cluster's view.
 //
-// Several controllers run, and none has a disk. Every node heartbeats to all of
+// Several controllers run. Each stores only a small [record.Record], as evidence against old disks. Every node heartbeats to all of
 // them, so each has a current failure detector and learns from the stores where
 // the system shard is. The controller that owns [protocol.SystemRoom] is active.
 // It commits each view to that room before it publishes it, so the store fences a
@@ -25,8 +25,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/mabrook-studio/roomd/internal/controller/diagnosis"
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/controller/record"
 	"github.com/mabrook-studio/roomd/internal/controller/systemroom"
 	"github.com/mabrook-studio/roomd/internal/controller/witness"
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -42,6 +45,10 @@ const tickInterval = diagnosis.TickInterval
 // Config configures a controller. Zero values mean the defaults.
 type Config struct {
 	node.Config
+	// FS holds DataDir. Nil means the operating system's file system.
+	FS vfs.FS
+	// DataDir has the controller's record. It is created if it is missing.
+	DataDir string
 	// HostTimeout is the heartbeat age at which a host is removed. It grows to at
 	// most twice this value while heartbeats or the controller itself run late, or nodes look for relays.
 	HostTimeout time.Duration
@@ -63,6 +70,9 @@ func (c *Config) applyDefaults() error {
 	c.HostTimeout = cmp.Or(c.HostTimeout, defaults.HostTimeout)
 	c.GatewayTimeout = cmp.Or(c.GatewayTimeout, defaults.GatewayTimeout)
 	c.StoreReplaceDelay = cmp.Or(c.StoreReplaceDelay, defaults.StoreReplaceDelay)
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
 	checkTimeout := func(name string, timeout time.Duration) error {
 		if timeout < diagnosis.SuspicionTimeout {
 			return fmt.Errorf("%s is %v, below the minimum of %v", name, timeout, diagnosis.SuspicionTimeout)
@@ -84,14 +94,15 @@ type Controller struct {
 	// agentConfig lists only the other controllers.
 	agentConfig node.Config
 	// agent shows the other controllers that this one is alive, and receives their views.
-	agent     *membership.Agent
-	store     *storeclient.Client
-	witness   *witness.Witness
-	metrics   *metrics
-	ticker    env.Timer
-	lastTick  env.Instant
-	isClosed  bool
-	stopState node.StopState
+	agent      *membership.Agent
+	store      *storeclient.Client
+	witness    *witness.Witness
+	recordFile *record.File
+	metrics    *metrics
+	ticker     env.Timer
+	lastTick   env.Instant
+	isClosed   bool
+	stopState  node.StopState
 
 	cluster    *clusterState
 	election   election
@@ -111,11 +122,14 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 		loop:     loop,
 		config:   config,
 		endpoint: link.NewEndpoint(loop, identity, config.LinkTLS, config.Logger),
-		witness:  witness.New(loop.Rand()),
 		lastTick: loop.Now(),
 		cluster:  newClusterState(&config),
 	}
 	if _, err := c.endpoint.Listen(config.ListenAddress, c.acceptLink); err != nil {
+		c.endpoint.Close()
+		return nil, err
+	}
+	if err := c.loadRecord(); err != nil {
 		c.endpoint.Close()
 		return nil, err
 	}
@@ -124,7 +138,7 @@ func Start(loop env.Loop, config Config) (*Controller, error) {
 	c.systemRoom = systemroom.Client{Loop: loop, Store: c.store, Owner: identity.Incarnation}
 	c.admin = adminServer{
 		loop: loop, config: &c.config, cluster: c.cluster, election: &c.election,
-		store: c.store, endpoint: c.endpoint, getStatus: c.GetStatus,
+		store: c.store, endpoint: c.endpoint, getStatus: c.GetStatus, retireCluster: c.retireCluster,
 	}
 
 	agentConfig := membership.Config{Config: config.Config, OnView: c.learnControllerView}
@@ -155,6 +169,7 @@ func (c *Controller) Close() {
 	c.agent.Close()
 	c.store.Close()
 	c.endpoint.Close()
+	c.recordFile.Close()
 	for _, p := range c.cluster.peers.all {
 		p.exit.resetProbe()
 	}
@@ -180,7 +195,8 @@ func (c *Controller) onTick() {
 	if c.cluster.updateDirectory() && c.cluster.view != nil {
 		c.store.SetView(c.cluster.buildStoreRoutes())
 	}
-	c.confirmClusterIfDue()
+	c.updateClusterChoice()
+	c.saveRecord()
 	for _, store := range c.cluster.directory.stores {
 		store.session.sendDirectory(&c.cluster.directory)
 	}
@@ -205,7 +221,7 @@ func (c *Controller) onTick() {
 
 // learnView adopts a view that another controller created, if it is newer.
 func (c *Controller) learnView(view *membership.View) {
-	if view.Version <= c.cluster.getVersion() || c.cluster.view != nil && view.Cluster != c.cluster.view.Cluster {
+	if view.Version <= c.cluster.getVersion() || c.cluster.isForeignCluster(view.Cluster) {
 		return
 	}
 	c.endTerm(c.election.term, "another controller has published a view")

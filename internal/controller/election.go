@@ -82,6 +82,10 @@ func (e *election) anticipateTakeover(hosts []*peer) []*peer {
 // describeStandby says why the controller is not active.
 func (e *election) describeStandby(c *clusterState) string {
 	switch {
+	case c.view == nil && c.expectedCluster != 0:
+		return fmt.Sprintf("no store of cluster %s, which the controllers' records name, has connected "+
+			"(a new cluster needs the init command, and another existing one needs controllers with an empty --data-dir)",
+			formatCluster(c.expectedCluster))
 	case c.view == nil:
 		return "no store of an initialized cluster has connected (a new cluster needs the init command)"
 	case c.view.Version == 1:
@@ -91,7 +95,7 @@ func (e *election) describeStandby(c *clusterState) string {
 			formatCluster(c.findLargerCluster(c.view.Cluster)), formatCluster(c.view.Cluster))
 	case e.lastError != nil:
 		return e.lastError.Error()
-	case e.term != nil || e.isInProgress || !c.hasSystemMajority((*peer).isAlive):
+	case e.term != nil, e.isInProgress, !c.hasSystemMajority((*peer).isAlive), c.isClusterChoiceDue():
 		return fmt.Sprintf("waiting for the system shard on stores %v", c.view.Shards[protocol.SystemShard].Stores)
 	}
 	return "it is a standby"

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -27,10 +27,18 @@ func (c *testCluster) killControllers() {
 	}
 }
 
+// eraseControllers kills the controllers, and empties their disks.
+func (c *testCluster) eraseControllers() {
+	c.killControllers()
+	for _, controller := range c.controllers {
+		controller.disk = vfs.NewCrashableMem()
+	}
+}
+
 func TestForeignQuorumIsNotAdoptedWhileMoreNodesNameAnotherCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startCluster(t, seed, 2)
-		c.killControllers()
+		c.eraseControllers()
 		c.startNode(protocol.RoleStore, "foreign", setDisk(newForeignView("foreign")))
 		for index, controller := range c.controllers {
 			c.partitionMachine(controller.Machine(), listIDs(protocol.RoleStore, 3)...)
@@ -49,7 +57,7 @@ func TestForeignQuorumIsNotAdoptedWhileMoreNodesNameAnotherCluster(t *testing.T)
 func TestRestartedControllerIgnoresAForeignControllerAtAListedAddress(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startCluster(t, seed, 2)
-		c.killControllers()
+		c.eraseControllers()
 		c.replaceController(2, *newForeignView("foreign"))
 		c.startController(0)
 		c.waitUntil(3*time.Second, "the controller takes over", func() bool { return c.findActive() != nil })
@@ -60,7 +68,7 @@ func TestRestartedControllerIgnoresAForeignControllerAtAListedAddress(t *testing
 func TestStoresNeverGetTheAddressOfAForeignStoreWithTheIDOfAPeer(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startCluster(t, seed, 1)
-		c.killControllers()
+		c.eraseControllers()
 		own := c.nodes["store-0"]
 		c.startNode(protocol.RoleStore, "store-0", setMachine("foreign"), setDisk(newForeignView("store-0")))
 		c.nodes["store-0"] = own
@@ -99,11 +107,7 @@ func TestRecoveriesAreSentOnlyToNodesOfTheCluster(t *testing.T) {
 	require.Nil(t, viewsAtDelivery[0].FindByID("host-1"), "the recoveries precede the admission")
 }
 
-// See journal/bugs/restarted-controller-adopts-foreign-store.md.
 func TestForeignQuorumWithTheMostNodesIsNotAdopted(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the controller has adopted the foreign cluster") {
-		return
-	}
 	c := startCluster(t, 1, 1)
 	c.killControllers()
 	foreignView := newForeignView("foreign")

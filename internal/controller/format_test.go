@@ -48,6 +48,7 @@ func TestFormatRisesAfterEveryMemberHasReadItForTheDelay(t *testing.T) {
 func TestNodeThatCannotReadTheFormatIsNotAdmitted(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	c.findActive().cluster.view.Format = protocol.LatestFormat + 1
+	clear(c.encodedViews) // The host may get the altered view under its previous version.
 	host := c.startNode(protocol.RoleHost, "host-1")
 	c.assertViewIsStable(time.Second)
 	require.ErrorContains(t, host.agent.CheckReady(), `host "host-1" reads only format`)

@@ -32,6 +32,8 @@ type peer struct {
 	gateway            protocol.GatewayReport
 	store              protocol.StoreReport
 	controller         *protocol.ControllerReport
+	clusterRecord      *protocol.ClusterRecord
+	recordError        string
 	unmergedCommits    *protocol.AcknowledgedCommits
 	diskHistory        protocol.DiskHistory
 	histories          protocol.ForcedRecoveries

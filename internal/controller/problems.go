@@ -28,8 +28,10 @@ func (c *clusterState) describeProblems(status *admin.Status, peers []*peer, evi
 		}
 	}
 	for _, p := range c.peers.all { // Unlike peers, these include the other controllers.
-		if p.reloadError != "" && p.isAlive() {
-			problems = append(problems, newNodeFinding(p.Machine, "%s %q %s", p.Role, p.ID, p.reloadError))
+		for _, reason := range []string{p.reloadError, p.recordError} {
+			if reason != "" && p.isAlive() {
+				problems = append(problems, newNodeFinding(p.Machine, "%s %q %s", p.Role, p.ID, reason))
+			}
 		}
 		if p.Role == protocol.RoleController && p.isAlive() && !c.isForeign(p) && !c.isFormatReadableBy(p) {
 			problems = append(problems, newNodeFinding(p.Machine, "%s", p.describeUnreadableFormat(c.view.Format)))

@@ -66,7 +66,10 @@ func (c *Controller) buildReport() protocol.Report {
 			report.AllowedStops = append(report.AllowedStops, p.Incarnation)
 		}
 	}
-	return protocol.Report{IsUnready: !isReady || report.IsStopping, Controller: report}
+	return protocol.Report{
+		IsUnready: !isReady || report.IsStopping, Controller: report,
+		ClusterRecord: new(c.cluster.recorded), RecordError: c.describeRecordError(),
+	}
 }
 
 // areAllStoresStopping reports whether every store with replicas has announced its stop. An announcement outlasts its process.

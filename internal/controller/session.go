@@ -136,10 +136,11 @@ func (s *session) sendAttestation() {
 	if c.cluster.uptime < hostReportDelay { // An attestation ends the wait of a restarted replica for evidence.
 		return
 	}
+	if c.isSyncingRecoveries() { // An attestation also tells the source of a forced recovery that it is recorded.
+		return
+	}
 	attestation.IsListIncomplete = c.cluster.omitsController(p)
-	hasChanged := attestation.LineageToken != last.LineageToken || attestation.IsListIncomplete != last.IsListIncomplete ||
-		!slices.Equal(attestation.Generations, last.Generations) || !last.Commits.HasAllShards(attestation.Commits)
-	if hasChanged && len(p.diskHistory.Sessions) > 0 {
+	if attestation.HasChangedSince(last) && len(p.diskHistory.Sessions) > 0 {
 		*last = attestation
 		s.link.Send(last)
 	}
@@ -167,10 +168,6 @@ func (s *session) requestHeartbeat() {
 	s.link.Send(ack)
 }
 
-func (c *clusterState) describeForeign(p *peer) string {
-	return fmt.Sprintf("%s %q belongs to cluster %016x, not to cluster %016x", p.Role, p.ID, p.heartbeat.Cluster, c.view.Cluster)
-}
-
 func (s *session) recordReport(report *protocol.Report) {
 	s.peer.links, s.peer.workDelay, s.peer.unrunnableRooms = report.Links, report.WorkDelay, report.UnrunnableRooms
 	s.peer.isUnready, s.peer.diskHistory, s.peer.hasRecentLoss = report.IsUnready, report.DiskHistory, report.HasRecentLoss
@@ -181,6 +178,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.quarantinedPaths = report.QuarantinedPaths
 	s.peer.absentStores = report.AbsentStores
 	s.peer.controller = report.Controller
+	s.peer.clusterRecord, s.peer.recordError = report.ClusterRecord, report.RecordError
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.reloadError = report.ReloadError
 	s.peer.outputKiBPerSecond = report.OutputKiBPerSecond

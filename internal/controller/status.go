@@ -29,8 +29,10 @@ func (c *Controller) GetStatus() admin.Status {
 			fmt.Sprintf("controller %q is not active and reaches no active one: %s", self.ID, c.election.describeStandby(c.cluster)))
 	}
 	c.cluster.describeCluster(&status)
-	if reason := c.config.DescribeReloadError(); reason != "" {
-		status.Problems = append(status.Problems, fmt.Sprintf("controller %q %s", self.ID, reason))
+	for _, reason := range []string{c.config.DescribeReloadError(), c.describeRecordError()} {
+		if reason != "" {
+			status.Problems = append(status.Problems, fmt.Sprintf("controller %q %s", self.ID, reason))
+		}
 	}
 	return status
 }

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
 
 // Generations has, for each shard, a number that every forced recovery raises. Trailing zeros are omitted.
 type Generations []uint64
@@ -40,8 +44,12 @@ type DiskHistory struct {
 	WitnessCount uint32
 	// Commits are what the store's replicas know to be committed.
 	Commits CommitPositions
-	// RecoveringShards are those whose replicas need [Attestation.Commits].
+	// RecoveringShards are those whose replicas need [Attestation.Commits] and [Attestation.Shards], in order.
 	RecoveringShards []ShardID
+	// LedShards has a record of each shard that the store leads.
+	LedShards []ShardRecord
+	// GrowingShards are those for which the store needs [Attestation.SyncedCommits].
+	GrowingShards []ShardID
 }
 
 // visitTrailingFields visits the fields that are at the end of a [Report].
@@ -50,6 +58,12 @@ func (h *DiskHistory) visitTrailingFields(c *wire.Codec) {
 		h.Commits.VisitFields(c)
 		wire.ListFunc(c, &h.RecoveringShards, wire.Uint)
 	}
+}
+
+// visitRecordFields visits the fields that only a controller with a disk uses.
+func (h *DiskHistory) visitRecordFields(c *wire.Codec) {
+	wire.List(c, &h.LedShards)
+	wire.ListFunc(c, &h.GrowingShards, wire.Uint)
 }
 
 func (h *DiskHistory) VisitFields(c *wire.Codec) {
@@ -70,6 +84,20 @@ type Attestation struct {
 	// Commits are the highest that any store has reported for [DiskHistory.RecoveringShards], where
 	// those exceed the receiver's own. A commit that merely rises causes no further attestation.
 	Commits CommitPositions
+	// Shards are the controller's records of [DiskHistory.RecoveringShards], in order. It may have none of a shard.
+	Shards []ShardRecord
+	// SyncedCommits are those on the controller's disk, for [DiskHistory.GrowingShards].
+	SyncedCommits CommitPositions
+}
+
+// HasChangedSince reports whether m must be sent on a link whose last attestation was previous.
+func (m *Attestation) HasChangedSince(previous *Attestation) bool {
+	return m.LineageToken != previous.LineageToken ||
+		m.IsListIncomplete != previous.IsListIncomplete ||
+		!slices.Equal(m.Generations, previous.Generations) ||
+		!previous.Commits.HasAllShards(m.Commits) ||
+		!AreSameRecords(m.Shards, previous.Shards) ||
+		!slices.Equal(m.SyncedCommits, previous.SyncedCommits)
 }
 
 func (*Attestation) Type() MessageType { return TypeAttestation }
@@ -81,5 +109,9 @@ func (m *Attestation) VisitFields(c *wire.Codec) {
 	wire.Bool(c, &m.IsListIncomplete)
 	if c.HasMore() {
 		m.Commits.VisitFields(c)
+	}
+	if c.HasMore() {
+		wire.List(c, &m.Shards)
+		m.SyncedCommits.VisitFields(c)
 	}
 }

@@ -106,7 +106,7 @@ func AreHistoriesOrdered(shard ShardID, first, second ForcedRecoveries) bool {
 }
 
 // RecoveryList has forced recoveries that its sender knows of. A controller sends all to every node whenever it learns
-// of one. A node sends them after its [Registration], because a controller has no disk. An empty list is not sent.
+// of one. A node sends them after its [Registration], because a controller may have missed or lost them. An empty list is not sent.
 type RecoveryList struct {
 	Recoveries ForcedRecoveries
 }

@@ -126,7 +126,7 @@ func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
 }
 
 // ViewRequest asks for a [ViewSnapshot]. Either end sends it when the other has a
-// newer view, which is how a controller without a disk finds the system shard.
+// newer view, which is how a restarted controller finds the system shard.
 type ViewRequest struct{}
 
 func (*ViewRequest) Type() MessageType { return TypeViewRequest }
@@ -198,6 +198,8 @@ const (
 	// OrderConfirmRecovery makes a gateway reply once it accepts no more output from the replicas that Recovery
 	// excludes. With a zero Recovery, it only tests that the gateway answers.
 	OrderConfirmRecovery
+	// OrderConfirmDisk gives a store an operator's word that it has not started from an earlier copy of its disk.
+	OrderConfirmDisk
 )
 
 // Order is a controller's command to a node. Kind says which fields are used.

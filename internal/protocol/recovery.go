@@ -58,6 +58,8 @@ type ReplicaReport struct {
 	History ForcedRecoveries
 	// IsLeaderless says that the replica neither leads nor follows a leader. Earlier releases never set it.
 	IsLeaderless bool
+	// HasContinuousLog says that the replica was verified before its process restarted on the same boot, and has the log of that time.
+	HasContinuousLog bool
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -93,6 +95,9 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Bool(c, &m.IsLeaderless)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.HasContinuousLog)
 	}
 }
 

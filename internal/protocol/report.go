@@ -48,6 +48,9 @@ type Report struct {
 	AcknowledgedCommits *AcknowledgedCommits
 	// QuarantinedPaths lists the files that a store has renamed as damaged, while it lacks disk space.
 	QuarantinedPaths []string
+	// ClusterRecord is set by a controller that has a data directory, and RecordError says why it cannot write there.
+	ClusterRecord *ClusterRecord
+	RecordError   string
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -94,10 +97,20 @@ func (m *Report) VisitFields(c *wire.Codec) {
 		wire.List(c, &m.AbsentStores)
 	}
 	if c.HasMore() {
-		wire.Optional(c, &m.AcknowledgedCommits)
+		commits := (*reportedCommits)(m.AcknowledgedCommits)
+		wire.Optional(c, &commits)
+		m.AcknowledgedCommits = (*AcknowledgedCommits)(commits)
 	}
 	if c.HasMore() {
 		wire.ListFunc(c, &m.QuarantinedPaths, wire.String)
+	}
+	if c.HasMore() {
+		m.DiskHistory.visitRecordFields(c)
+		wire.Optional(c, &m.ClusterRecord)
+		wire.String(c, &m.RecordError)
+		if m.AcknowledgedCommits != nil {
+			m.AcknowledgedCommits.visitTrailingFields(c)
+		}
 	}
 }
 

@@ -218,6 +218,9 @@ func (m *StoreReply) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		m.Commit.VisitFields(c)
 	}
+	if c.HasMore() {
+		m.Commit.Leadership.VisitFields(c)
+	}
 }
 
 // Activate asks a host to acquire a room that has a due alarm or a removed owner.

@@ -129,6 +129,9 @@ func (s *Store) executeOrder(order *protocol.Order, reply func(body []byte, err 
 		s.decideRecovery(order, reply)
 	case order.Kind == protocol.OrderCommitRecovery:
 		s.commitRecovery(order, reply)
+	case order.Kind == protocol.OrderConfirmDisk:
+		s.replicas.ConfirmDisk()
+		reply(nil, nil)
 	default:
 		reply(nil, fmt.Errorf("store %q cannot execute an order of kind %d", s.config.ID, order.Kind))
 	}

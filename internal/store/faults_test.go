@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/membership/membershiptest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -43,7 +44,7 @@ func TestShutdownHandsOverLeaderships(t *testing.T) {
 	require.True(t, isDone)
 }
 
-func TestStoresNeedNoControllerAfterAPowerLoss(t *testing.T) {
+func TestStoresResumeAfterAPowerLossOnceAControllerAnswers(t *testing.T) {
 	c := startCluster(t, 1, frequentCheckpoints)
 	c.executeAll(newAcquire(room, hostA))
 	for _, commit := range newCommits(1, 300) {
@@ -54,6 +55,9 @@ func TestStoresNeedNoControllerAfterAPowerLoss(t *testing.T) {
 		c.powerOff(n)
 		c.startNode(n)
 	}
+	c.world.RunFor(5 * time.Second)
+	require.ErrorContains(t, c.nodes[0].CheckReady(), "0 of the 1 controllers have answered")
+	c.controller = membershiptest.Start(c.world.NewProcess("controller"), "controller:1", c.controller.View().View)
 	c.requireCommits(room, 300)
 	c.executeAll(newCommit(room, 1, 301))
 	c.waitUntilReady()

@@ -22,9 +22,9 @@ import (
 // growthRetryInterval follows a failed write of the growth record.
 const growthRetryInterval = time.Minute
 
-// growthRecord is a file in [Config.StateDirectory]. For each shard that has grown from a sole voter on this store, it
-// has a commit that includes the other replicas. A copy of the data directory from before that names no other store,
-// and no process remembers one after a power loss, so only this file tells such a copy from a current disk.
+// growthRecord is a file in [Config.StateDirectory]. For each shard that has grown from a sole voter on this store below
+// [protocol.Format6], it has a commit that includes the other replicas. A copy of the data directory from before that names no
+// other store, and controllers of release 0.5.0 have no disk. The file is deleted once the controllers have synced its commits.
 type growthRecord struct {
 	commits protocol.CommitPositions
 	// isSaving says that a write is scheduled or in progress, and hasFailed that the last one has failed.
@@ -54,8 +54,8 @@ func (s *Store) loadGrowthRecord() error {
 	return nil
 }
 
-func (s *Store) recordGrowth(shard protocol.ShardID, commit protocol.LogPosition) {
-	if s.growth.commits.Raise(shard, commit) && !s.growth.isSaving {
+func (s *Store) setGrowthRecord(commits protocol.CommitPositions) {
+	if s.growth.commits = commits; !s.growth.isSaving {
 		s.growth.isSaving = true
 		s.loop.Defer(s.saveGrowthRecord)
 	}
@@ -65,7 +65,7 @@ func (s *Store) saveGrowthRecord() {
 	if s.isClosed() {
 		return
 	}
-	commits, path := slices.Clone(s.growth.commits), s.getGrowthRecordPath()
+	commits, path := s.growth.commits, s.getGrowthRecordPath()
 	var err error
 	s.loop.Go(func() { err = s.writeGrowthRecord(path, commits) }, func() {
 		if err != nil && !s.growth.hasFailed {
@@ -84,8 +84,12 @@ func (s *Store) saveGrowthRecord() {
 	})
 }
 
-// writeGrowthRecord replaces the file atomically and durably. It blocks.
+// writeGrowthRecord replaces the file atomically and durably, or deletes it if commits is empty. It blocks.
 func (s *Store) writeGrowthRecord(path string, commits protocol.CommitPositions) error {
+	if len(commits) == 0 {
+		_ = s.config.FS.Remove(path) // If the file remains, the next process repeats this.
+		return nil
+	}
 	if s.config.StateDirectory == "" {
 		return errors.New("the store has no state directory")
 	}

@@ -62,7 +62,7 @@ func (h clientHandler) OnMessage(l *link.Link, message protocol.Message) {
 
 func (s *Store) addAcknowledgedCommits(commits *protocol.AcknowledgedCommits) {
 	if view := s.cluster.view; view != nil && view.Cluster == commits.Cluster {
-		s.replicas.AddAcknowledgedCommits(commits.Entries)
+		s.replicas.AddAcknowledgedCommits(commits)
 	}
 }
 

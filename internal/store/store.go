@@ -63,7 +63,7 @@ type Store struct {
 }
 
 // Start opens the data directory and starts to serve. A store that has been part of
-// a cluster finds its peers and serves without a controller, except in shards that have no other voter.
+// a cluster finds its peers and serves without a controller, except in shards of which a whole quorum has restarted.
 func Start(loop env.Loop, config Config) (*Store, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -190,7 +190,7 @@ func (s *Store) openReplicas() (err error) {
 		Directory:        s.directory.getPath(logDirectory),
 		Memory:           s.config.Memory,
 		Witnesses:        s.config.Controllers,
-		OnGrowth:         s.recordGrowth,
+		OnGrowth:         s.setGrowthRecord,
 		KnownCommits:     s.growth.commits,
 		StateMachine:     stateMachine{s.rooms, s},
 		Positions:        positions,

@@ -39,18 +39,18 @@ These options were reasoned, not measured:
 The systemd unit and the Kubernetes manifests first left the store no writable state directory, so they had no growth record. The unit now has `/var/lib/roomd-state`, and each pod a second volume.
 An `emptyDir` would be lost with the pod, which restoring the data volume requires, and the `restricted` policy forbids a `hostPath`.
 
-## What stays open
+## Images of whole machines
 
-Let the growth record be absent, because the image covers the whole machine or the store has no durable state directory. Let every process that knew of the growth be
-stopped or unreachable. Each byte that the running processes can read is then the same as after a power loss at the moment of the image, and that cluster must serve.
-So the image serves old state until another store returns. If the image's process also restarts before that, with a clock from before the growth, the conflict can go unnoticed.
+An image that covered the whole machine had an old growth record too, and served if every process that knew of the growth had stopped. From format 6 on, a shard grows only once
+[the controllers have synced that](../controller-record.md), and a sole voter waits for a majority of them. Stores delete their growth records once the controllers have those commits, and the Kubernetes volume is gone.
+The image still serves if it includes the only controller, which is the limit on that page.
 
 ## Cost
 
-A sole voter resumes 400 ms later, and only with a controller and all stores of its view. Its terms take six bytes instead of one in each entry and message.
+A sole voter resumes 400 ms later, and only with a majority of the controllers and all stores of its view. Its terms take six bytes instead of one in each entry and message.
 Two histories need an operator even if the image acknowledged nothing. The new fields of messages and log records are trailing, and earlier releases ignore them.
 
 ## Tests
 
-`solevoter_test.go` in `internal/store/replication` has each source alone, the two histories, and the open case as an expected failure.
-`TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss` uses real processes, and `testGrowthRecord` the Kubernetes manifests. The [restart model](../restart-model.md) finds the loss when the growth record is removed.
+`solevoter_test.go` in `internal/store/replication` has each source alone, the two histories, and the image of a whole machine.
+`TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss` uses real processes, and `testGrowthRecord` the Kubernetes manifests. The [restart model](../restart-model.md) finds the loss when the wait for the controllers' sync is removed.

@@ -5,7 +5,7 @@
 **Symptom.** One store ran with the directory of a deleted cluster. After a restart of all controllers, they followed that cluster and refused every
 other node, even once that store had stopped.
 
-**Cause.** A controller has no disk, and the first store to connect determined its cluster for good.
+**Cause.** A controller had no disk, and the first store to connect determined its cluster for good.
 
 **Fix.** That choice is now provisional. The controller changes to the cluster with the most live nodes, and then discards all that it has learned.
 The choice becomes final when running nodes have had 350 ms to connect and a majority of that cluster's system shard is alive, or when another
@@ -23,11 +23,12 @@ A second review, also by a model, led to four more ways in which another cluster
 
 The removal of decommissioned stores was read too, and uses no report of a foreign node.
 
-A foreign cluster with a quorum of its own is still adopted if it has the most running nodes. Nothing distinguishes it from the right one then.
+A foreign cluster with a quorum of its own was still adopted if it had the most running nodes. That was listed as an outage, but it gave wrong answers: after a power loss, the stores of a replaced cluster
+served their old data and acknowledged writes. Controllers now [record their cluster](../controller-record.md), and count nodes only if no record names one. The shards of such a cluster then wait for an operator after a power loss.
 A node without a disk joins the cluster of the first listed controller that answers with a view.
 
-**Cost.** A restarted controller is not ready, and does not take over, in its first 350 ms. If all restart while the leftover nodes of a deleted cluster outnumber
+**Cost.** A restarted controller is not ready, and does not take over, in its first 350 ms. If all restart without their records while the leftover nodes of a deleted cluster outnumber
 those of the current one, none takes over until the leftovers stop.
 
 **Tests.** `TestRestartedControllersIgnoreTheClusterOfAForeignStore`, and `foreigncluster_test.go` in `internal/controller`.
-`TestForeignQuorumWithTheMostNodesIsNotAdopted` is expected to fail.
+`replacedcluster_test.go` there has the records.

@@ -1,4 +1,4 @@
-# Restored memory can pass an old disk as current
+# Restored memory passed an old disk as current
 
 **Found by** a review ([restart-evidence.md](../restart-evidence.md)).
 
@@ -10,10 +10,10 @@ C returns to the snapshot and reaches only B and X. Their tokens are valid, so B
 **Fix.** X now also states the highest commit that any store has reported ([two-old-disks-lose-writes.md](two-old-disks-lose-writes.md)), so A's reports suffice.
 A replica with proof does not start below that commit, and votes for no shorter log. Without the second rule, C started when A answered, and then elected B.
 
-**What stays open.** Let B and X also be cut off from A during those writes, and the hosts that made them have stopped. B, X and the restored C then have the same state as if C had merely crashed while A was lost.
-That shard must resume, and no reachable process has any evidence to the contrary. Only deleting the proof would close this case, and one crash beside a lost store would then stop its shards.
-If one of those hosts still runs and reaches B, C or X, the shard [waits or stops](two-old-disks-lose-writes.md#fix).
+**If X is cut off too.** Let B and X also be cut off from A during those writes. B, X and the restored C then had the same state as if C had merely crashed while A was lost, and the shard resumed.
+A proof now needs the tokens of a majority of the controllers. The later process of C needed such a majority too, so one of them has replaced its token. [The controllers' record](../controller-record.md#what-cannot-be-had)
+has the case that remains, for which the failure model assumes that memory is never restored.
 
 **Cost.** A restarted replica that is behind a known commit confirms no other disk until it has caught up.
 
-**Tests.** `TestCommitThatAWitnessKnowsOverrulesRestoredMemory`, and `TestRestoredMemoryBesideACutOffWitnessLosesNoWrite` as an expected failure.
+**Tests.** `TestCommitThatAWitnessKnowsOverrulesRestoredMemory`, and `TestRestoredMemoryBesideACutOffWitnessLosesNoWrite`.

@@ -25,26 +25,31 @@ Marking every store with another log as damaged was simpler. It would need an op
 The first version compared only the ends of the logs, and `TestTwoDisksRestoredOnTheSameBootWaitForTheThird` then waited for the empty entry of an election.
 Trailing empty entries no longer count.
 
-## What stays open
+## After reboots
 
-Let both stores reboot, and all controllers and hosts restart. Every disk and memory can then be the same as after a power loss at the moment of the images, because the third store
-has been down since. That cluster must resume, so this one does. The same holds for one old disk beside a corrupt one whose last entries are not known to be committed, and for a single replica.
+All of that was in memory. If both stores rebooted, and all controllers and hosts restarted, the cluster looked as after a power loss, and resumed. Controllers now [sync their commits](../controller-record.md),
+and those of the hosts, and such a start waits for a majority of them. That page also has the case that no algorithm can detect.
 
-That proof does not cover a host that keeps running but reaches no store or controller until the shard has resumed. Other hosts are served old state until then. Afterwards the shard stops, with three exceptions:
+A host that reached no store or controller until the shard had resumed was also missed in three cases:
 
-- The leader has compacted the entry's index, and has since restarted or installed a snapshot. It keeps the first index of each term only in memory.
-- The second history has reached that index in the same term.
-- The host stays idle, and the controllers already have a later entry of the second history from another host.
+| Case | Fix |
+|---|---|
+| The leader had compacted the entry's index, and had since restarted or installed a snapshot. It kept the first index of each term only in memory | Each reply names its leadership: a random ID, its first index, and its number of entries. The leader checks that against the durable lineage that change cursors already used, which covers seven days |
+| The second history had reached that index in the same term | The same, because the ID differs in every process |
+| The host stayed idle, and the controllers had a later entry of the second history | Controllers and stores keep one entry per leadership, up to 16 per shard |
+
+The leadership has its own first index, because a leader's commit index can be ahead of what it has applied. With the commit index, its own mark would have looked like another history.
 
 A corrupt table is still found only by a read or the scrubber. That delays a repair, but checksums keep the table from being served.
 
 ## Cost
 
-Each sync needs one more write to shared memory; its time was not measured. A replica that restarts together with another voter waits for all controllers, for at most 400 ms.
-Each reply of a store has three more integers, and each report of a host has three per shard. Controllers pass those to each store once a second.
-Returning all stores to a cold copy on purpose now needs `force-recover`, unless their machines reboot and the controllers and hosts restart. `roomd dev` deletes the evidence when it starts and stops,
+Each sync needs one more write to shared memory; its time was not measured. A replica that restarts together with another voter waits for a majority of the controllers, and up to 400 ms for all.
+Each reply of a store has six more integers, and each report of a host has six per shard. Controllers pass those to each store once a second.
+Returning all stores to a cold copy on purpose needs `force-recover`. `roomd dev` keeps the controllers' records in its directory, and deletes the other evidence when it starts and stops,
 so a copy of its directory still starts by itself.
 
 ## Tests
 
-`dataloss_test.go` in `internal/store/replication`, with the open case as an expected failure, `acknowledged_test.go` there and in `internal/lab/sim`, and `TestControllerThatKeptRunningDetectsTheOldDiskOfTheOnlyStore` on real processes.
+`dataloss_test.go` and `coldstart_test.go` in `internal/store/replication`, `acknowledged_test.go` there and in `internal/lab/sim`, and on real processes
+`TestControllerThatKeptRunningDetectsTheOldDiskOfTheOnlyStore` and `TestControllersRecordExposesTwoOldDisksAfterAPowerLoss`.

@@ -18,7 +18,7 @@ type Config struct {
 	// IsBinaryTemporary makes the nodes run a copy of Binary in the data directory,
 	// so that their command lines still work after Binary has been deleted.
 	IsBinaryTemporary bool
-	// DataDirectory holds the manifest, the logs and the stores' data.
+	// DataDirectory holds the manifest, the logs, and the data of the stores and controllers.
 	DataDirectory string
 	// BasePort is the first of the [PortCount] ports that the cluster may use.
 	BasePort int

@@ -71,7 +71,7 @@ func (c *Cluster) describeNode(role protocol.Role, index int) Node {
 		LogFile:           filepath.Join(c.config.DataDirectory, logDirectoryName, id+".log"),
 	}
 	switch role {
-	case protocol.RoleStore:
+	case protocol.RoleStore, protocol.RoleController:
 		node.DataDirectory = filepath.Join(c.config.DataDirectory, id)
 	case protocol.RoleGateway:
 		node.URL = "ws://" + address
@@ -97,7 +97,7 @@ func (c *Cluster) buildArgs(binary string, node Node) []string {
 		args = append(args, "--advertise", node.AdvertiseAddress)
 	}
 	args = append(args, c.buildManifest().buildConnectionArgs()...)
-	if node.DataDirectory != "" {
+	if node.Role == protocol.RoleStore {
 		args = append(args, "--data-dir", node.DataDirectory)
 	}
 	if node.Role == protocol.RoleGateway {

@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // maxLogTailBytes bounds the part of a log that an error quotes.
@@ -35,6 +37,9 @@ func startProcess(node Node) (*process, error) {
 		return nil, err
 	}
 	command := exec.Command(node.Args[0], node.Args[1:]...)
+	if node.Role == protocol.RoleController { // A controller of release 0.5.0 ignores the variable, and would refuse the flag.
+		command.Env = append(os.Environ(), "ROOMD_DATA_DIR="+node.DataDirectory)
+	}
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = newProcessAttributes()
 	p := &process{node: node, command: command, logOffset: logOffset, exited: make(chan struct{})}

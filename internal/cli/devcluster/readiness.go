@@ -8,7 +8,9 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,6 +20,9 @@ import (
 )
 
 const readinessPollInterval = 20 * time.Millisecond
+
+// confirmationDelay lets every store start and answer its peers, so that most starts need no confirmation.
+const confirmationDelay = 2 * time.Second
 
 // readinessClient keeps no connections, because nodes restart, and uses no proxy.
 var readinessClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
@@ -58,7 +63,31 @@ func (c *Cluster) runInit(ctx context.Context) error {
 		return err
 	}
 	// The output of init is not parsed, because the application's main may write to it too.
-	return c.GetManifest().CallControllers(func(client *admin.Client) error { return c.recordID(ctx, client) })
+	return c.GetManifest().CallControllers(func(client *admin.Client) error {
+		if err := c.recordID(ctx, client); err != nil {
+			return err
+		}
+		return confirmDisks(ctx, client)
+	})
+}
+
+// confirmDisks resumes the shards that wait for an operator, as after a stop while one store was down.
+// All disks are in one directory, so none is older than the others. It returns once no shard is unavailable.
+func confirmDisks(ctx context.Context, client *admin.Client) error {
+	isUnavailable := func(shard admin.ShardStatus) bool { return shard.State == admin.ShardUnavailable }
+	needsConfirmation := func(shard admin.ShardStatus) bool {
+		return strings.Contains(strings.Join(shard.WaitReasons, ""), admin.ConfirmDisks.Name)
+	}
+	confirmationTime := time.Now().Add(confirmationDelay)
+	for ; ; time.Sleep(readinessPollInterval) {
+		status, err := admin.Call(ctx, client, admin.GetStatus, struct{}{})
+		if err == nil && time.Now().After(confirmationTime) && slices.ContainsFunc(status.Shards, needsConfirmation) {
+			_, err = admin.Call(ctx, client, admin.ConfirmDisks, admin.ConfirmDisksRequest{})
+		}
+		if err != nil || !slices.ContainsFunc(status.Shards, isUnavailable) {
+			return err
+		}
+	}
 }
 
 // recordID retries, because a standby can answer before it knows of the cluster.

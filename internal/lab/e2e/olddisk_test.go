@@ -3,9 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,12 +55,6 @@ func (c *testCluster) launchNodes(ids ...string) *errgroup.Group {
 	return &starts
 }
 
-func (c *testCluster) waitForOldDiskProblem() {
-	c.waitForStatus(func(status clusterStatus) bool {
-		return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, "a disk is old") })
-	})
-}
-
 func TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, withOneStore)
@@ -87,7 +79,7 @@ func TestImageFromBeforeTheGrowthWaitsAfterAPowerLoss(t *testing.T) {
 	cluster.powerOffNodes("gateway-0", "host-0", "controller-0", "store-0", "store-1", "store-2")
 	restoreImage()
 	earlyStarts := cluster.launchNodes("gateway-0", "host-0", "controller-0", "store-0")
-	cluster.waitForOldDiskProblem()
+	cluster.waitForProblem("a disk is old")
 
 	require.NoError(t, cluster.launchNodes("store-1", "store-2").Wait())
 	require.NoError(t, earlyStarts.Wait())
@@ -109,7 +101,7 @@ func TestControllerThatKeptRunningDetectsTheOldDiskOfTheOnlyStore(t *testing.T) 
 	cluster.powerOffNodes("store-0")
 	restoreImage()
 	starts := cluster.launchNodes("store-0")
-	cluster.waitForOldDiskProblem()
+	cluster.waitForProblem("a disk is old")
 
 	cluster.runAdmin("force-recover", "all", "--accept-data-loss") // It fails for a shard that lost nothing, and was still electing.
 	require.NoError(t, starts.Wait())

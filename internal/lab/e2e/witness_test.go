@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/continuity"
 )
@@ -83,7 +84,7 @@ func TestLostControllerBlocksAForcedRecoveryButNotARestart(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("a restart leaves no evidence without /dev/shm")
 	}
-	cluster := startCluster(t)
+	cluster := startCluster(t, func(config *devcluster.Config) { config.ControllerCount = 3 })
 	gatewayURL := cluster.GetManifest().ListGatewayURLs()[0]
 	lostAddress := cluster.GetManifest().ListControllerAddresses()[1]
 	cluster.waitUntilHealthy()

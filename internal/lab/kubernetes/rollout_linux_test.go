@@ -3,7 +3,6 @@ package kubernetes
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -31,7 +30,7 @@ func TestIPv4(t *testing.T) {
 	t.Run("store rollout keeps every quorum", d.testStoreRollout)
 	t.Run("controller rollout waits for DNS", d.testControllerRolloutWithStaleDNS)
 	t.Run("controller rollout keeps the last controller", d.testControllerRolloutWithoutStandby)
-	t.Run("store writes its growth record", d.testGrowthRecord)
+	t.Run("controllers record the growth of a shard", d.testGrowthRecord)
 	t.Run("whole cluster can stop", d.testClusterShutdown)
 }
 
@@ -103,7 +102,7 @@ func (d deployment) testControllerRolloutWithoutStandby(t *testing.T) {
 	d.waitForRollout(t, "statefulset/controller")
 }
 
-// A forced recovery leaves one voter, which records the shard's growth outside its data volume.
+// A forced recovery leaves one voter, which adds others only after the controllers have written their volumes.
 func (d deployment) testGrowthRecord(t *testing.T) {
 	stores := d.getStatus(t).Shards[protocol.SystemShard].Stores
 	source := string(stores[0])
@@ -114,13 +113,9 @@ func (d deployment) testGrowthRecord(t *testing.T) {
 	for _, store := range stores[1:] {
 		d.restartContainer(string(store))
 	}
-	waitUntil(t, func() error {
-		paths, err := filepath.Glob(d.getPath("claims", "state-"+source, "roomd", "store-*"))
-		if err == nil && len(paths) == 0 {
-			err = fmt.Errorf("the state volume of %s has no growth record", source)
-		}
-		return err
-	})
+	for index := range 3 {
+		require.FileExists(t, d.getPath("claims", fmt.Sprint("data-controller-", index), "controller", "controller-record"))
+	}
 	waitUntil(t, func() error {
 		if problems := d.getStatus(t).Problems; len(problems) > 0 {
 			return fmt.Errorf("the cluster has problems: %q", problems)

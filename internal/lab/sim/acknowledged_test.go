@@ -21,6 +21,7 @@ func (s recoveryScenario) rollBackTwoDisks() (author *boardClient, restoreCurren
 	first, second := s.cluster.findMachine("store-0"), s.cluster.findMachine("store-1")
 	first.disk.takeBackup()
 	second.disk.takeBackup()
+	s.takeBackups(s.listNodes(protocol.RoleController)...)
 	s.killNodes("store-2")
 	author = s.writeKey("lost")
 	for _, m := range s.cluster.listMachines(protocol.RoleStore, protocol.RoleController) {
@@ -30,6 +31,7 @@ func (s recoveryScenario) rollBackTwoDisks() (author *boardClient, restoreCurren
 	currentFiles := first.disk.cloneSyncedState()
 	first.disk.restoreBackup()
 	second.disk.restoreBackup()
+	s.restoreBackups(s.listNodes(protocol.RoleController)...)
 	s.world.RunFor(time.Second)
 	return author, func() {
 		first.killProcess()
@@ -85,7 +87,7 @@ func TestShardThatResumedFromOldDisksStopsOnceAHostReturns(t *testing.T) {
 				author, restoreCurrentDisk := s.rollBackTwoDisks()
 				heal := s.blockHostRoutes(protocol.RoleStore, protocol.RoleController)
 				stores := s.listNodes(protocol.RoleStore)
-				s.startNodes(stores...)
+				s.startNodes(s.listNodes(protocol.RoleStore, protocol.RoleController)...)
 				for range restartCount {
 					s.killNodes(stores...)
 					s.startNodes(stores...)
@@ -93,7 +95,7 @@ func TestShardThatResumedFromOldDisksStopsOnceAHostReturns(t *testing.T) {
 				heal()
 				heal = s.blockHostRoutes(blockedRole)
 				author.Send([]byte(unacknowledgedPut), false)
-				s.startNodes(s.listNodes(protocol.RoleController)...)
+				s.world.RunFor(3 * time.Second)
 				s.killNodes(s.listNodes(protocol.RoleHost)...)
 				heal()
 				s.requireBoardUnavailable("two histories")

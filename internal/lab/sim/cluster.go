@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
@@ -86,7 +87,27 @@ func (c *cluster) pollStatus() {
 	admin.Start(c.operator, admin.GetStatus, struct{}{}, time.Second, func(status admin.Status, err error) {
 		c.status, c.statusError, c.statusTime = status, err, requestTime
 		c.operator.Loop.AfterFunc(statusPollInterval, c.pollStatus)
+		if c.sim.faults.haveEnded {
+			c.confirmDisksIfNeeded()
+		}
 	})
+}
+
+// confirmDisksIfNeeded acts as the operator after a quorum has rebooted while a voter was missing. It vouches for every disk that is current.
+func (c *cluster) confirmDisksIfNeeded() {
+	if !slices.ContainsFunc(c.status.Shards, func(shard admin.ShardStatus) bool {
+		return strings.Contains(strings.Join(shard.WaitReasons, ""), "had been missing")
+	}) {
+		return
+	}
+	var request admin.ConfirmDisksRequest
+	for _, m := range c.listMachines(protocol.RoleStore) {
+		if m != c.sim.faults.staleStore && m.isRunning() {
+			request.Stores = append(request.Stores, protocol.NodeID(m.name))
+		}
+	}
+	c.sim.logger.Info("confirming disks", "stores", request.Stores)
+	admin.Start(c.operator, admin.ConfirmDisks, request, time.Second, func(admin.ConfirmDisksResult, error) {}) // The next status repeats it.
 }
 
 // recordChange makes isHealthy wait for a status that reflects what has just happened.

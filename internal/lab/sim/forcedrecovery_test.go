@@ -224,6 +224,7 @@ func (s recoveryScenario) forceUnrelatedRecoveries(secondClockOffset time.Durati
 	s.forceAllShards("store-0")
 	s.writeKey("first")
 	s.cluster.killMachines()
+	s.injectRecordFaults([]recordFault{recordEmpty, recordEmpty, recordEmpty})
 	s.startNodes(append(s.listNodes(protocol.RoleController, protocol.RoleHost, protocol.RoleGateway), "store-1")...)
 	s.cluster.findMachine("store-1").process.ClockOffset = secondClockOffset
 	s.forceAllShards("store-1")

@@ -114,7 +114,8 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 	switch m.role {
 	case protocol.RoleController:
 		return controller.Start(m.process, controller.Config{
-			Config: config, GatewayTimeout: shape.gatewayTimeout, StoreReplaceDelay: shape.storeReplaceDelay,
+			Config: config, FS: m.disk.mountFileSystem(), DataDir: dataDirectory,
+			GatewayTimeout: shape.gatewayTimeout, StoreReplaceDelay: shape.storeReplaceDelay,
 		})
 	case protocol.RoleStore:
 		return store.Start(m.process, store.Config{

@@ -17,6 +17,7 @@ func TestRecoveryExceedsTheEpochsOfOneThatNoProcessRemembers(t *testing.T) {
 	firstEpoch := s.joinBoard().Epoch
 
 	s.cluster.killMachines()
+	s.injectRecordFaults([]recordFault{recordEmpty, recordEmpty, recordEmpty})
 	s.startNodes(append(s.listNodes(protocol.RoleController, protocol.RoleHost, protocol.RoleGateway), "store-1")...)
 	s.forceAllShards("store-1")
 	require.Greater(t, s.joinBoard().Epoch, firstEpoch, "the epoch must exceed that of the first recovery")

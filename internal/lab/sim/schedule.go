@@ -67,9 +67,9 @@ var handoffSteps = []protocol.MessageType{
 }
 
 type faultState struct {
-	isEnabled          bool
-	count, activeCount int
-	repairs            []func()
+	isEnabled, haveEnded bool
+	count, activeCount   int
+	repairs              []func()
 	// trigger is the type of the message whose sender or receiver gets the next fault, or zero.
 	trigger protocol.MessageType
 	// staleStore may still lack data that it had acknowledged. Until it has been
@@ -100,7 +100,7 @@ func (s *simulation) beginFaults() {
 
 func (s *simulation) endFaults() {
 	s.logger.Info("ending all faults")
-	s.faults.isEnabled = false
+	s.faults.isEnabled, s.faults.haveEnded = false, true
 	for _, repair := range s.faults.repairs {
 		repair()
 	}

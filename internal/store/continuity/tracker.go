@@ -9,7 +9,7 @@
 //   - A token from each peer's process, because a copy of the disk may have run elsewhere since.
 //     A peer replaces the token when it meets a process that did not use this memory, and forgets it when it restarts.
 //   - A token from each controller's process, because the peers may have missed a forced
-//     recovery. A controller that has run ever since would know of that.
+//     recovery, or a process between a snapshot of this memory and its restoration. A majority that has run ever since would know of that.
 //
 // It also holds the evidence that a disk is old: the end of each replica's synced log, and the commits that are known elsewhere.
 //

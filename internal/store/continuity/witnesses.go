@@ -32,12 +32,6 @@ func (t *Tracker) GetKnownCommit(shard protocol.ShardID) protocol.LogPosition {
 	return t.knownCommits.Get(shard)
 }
 
-// HaveAllWitnessesAnswered reports whether every controller has answered this process.
-func (t *Tracker) HaveAllWitnessesAnswered() bool { return len(t.attestations) >= len(t.witnesses) }
-
-// HasAnyWitnessAnswered reports whether a controller has answered this process.
-func (t *Tracker) HasAnyWitnessAnswered() bool { return len(t.attestations) > 0 }
-
 // HasUnlistedWitness reports whether a controller knows of more controllers than this store.
 func (t *Tracker) HasUnlistedWitness() bool {
 	return slices.ContainsFunc(t.witnesses, func(address string) bool { return t.attestations[address].IsListIncomplete })
@@ -56,12 +50,12 @@ func (t *Tracker) ListWitnessesWithoutGeneration(shard protocol.ShardID, generat
 	})
 }
 
-// IsWitnessed reports whether a controller confirms that it has run, and has met no other lineage
-// of this store, since an earlier process last recorded the replica of shard as verified.
+// IsWitnessed reports whether a majority of the controllers confirm that they have run, and have met no other process of this
+// store, since an earlier one last recorded the replica of shard as verified. Any two proofs therefore share a controller.
 func (t *Tracker) IsWitnessed(shard protocol.ShardID) bool {
-	return slices.ContainsFunc(t.inherited[shard].witnessTokens, func(held witnessToken) bool {
+	return 2*slicesx.Count(t.inherited[shard].witnessTokens, func(held witnessToken) bool {
 		return held.token != 0 && held.token == t.attestations[held.address].LineageToken
-	})
+	}) > len(t.witnesses)
 }
 
 // appendWitnessTokens appends each controller's latest token. That is the one in evidence if it has been silent since the restart.

@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func (c *testCluster) getLastCommits() []protocol.CommittedEntry {
-	return []protocol.CommittedEntry{c.findLeader(0).node.GetLastCommit(0)}
+func (c *testCluster) getLastCommits() *protocol.AcknowledgedCommits {
+	return &protocol.AcknowledgedCommits{Entries: []protocol.CommittedEntry{c.findLeader(0).node.GetLastCommit(0)}}
 }
 
 func (c *testCluster) checkpointStores() {
@@ -46,15 +45,15 @@ func TestAcknowledgedCommitOfALaterTermOnlyDeposesALeader(t *testing.T) {
 	cluster.commitValues(0, 1)
 	leader, commits := cluster.findLeader(0), cluster.getLastCommits()
 	cluster.switchIsolation(leader)
-	commits[0].Term++
-	commits[0].Index += 2
+	commits.Entries[0].Term++
+	commits.Entries[0].Index += 2
 	leader.node.AddAcknowledgedCommits(commits)
 	require.False(t, leader.node.IsLeader(0))
 	require.NoError(t, leader.node.groups[0].damage)
 }
 
 // resumeFromOldDisks returns a shard that has overwritten the index of a lost commit before it learns of that.
-func resumeFromOldDisks(t *testing.T) (cluster *testCluster, lostCommits []protocol.CommittedEntry) {
+func resumeFromOldDisks(t *testing.T) (cluster *testCluster, lostCommits *protocol.AcknowledgedCommits) {
 	cluster, a, b, c := startTripleWithTokens(t)
 	imageA, imageB, keptCount := a.disk.clone(), b.disk.clone(), len(cluster.history[0])
 	c.kill()
@@ -63,7 +62,7 @@ func resumeFromOldDisks(t *testing.T) (cluster *testCluster, lostCommits []proto
 	a.kill()
 	b.kill()
 	a.disk, b.disk, cluster.history[0] = imageA, imageB, cluster.history[0][:keptCount]
-	cluster.restartWitnesses()
+	cluster.rollBackWitnesses()
 	cluster.cycleAllPower()
 	cluster.waitUntilSettled()
 	cluster.commitValues(0, 3)
@@ -86,11 +85,7 @@ func TestLeaderThatHasCompactedAnAcknowledgedIndexStopsItsShard(t *testing.T) {
 	cluster.requireUnavailable(0)
 }
 
-// journal/bugs/two-old-disks-lose-writes.md says what a leader would have to store.
 func TestLeaderThatHasRestartedSinceAnAcknowledgedIndexStopsItsShard(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the second history still serves") {
-		return
-	}
 	cluster, lostCommits := resumeFromOldDisks(t)
 	cluster.checkpointStores()
 	cluster.cycleAllPower()

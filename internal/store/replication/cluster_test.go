@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/controller/witness"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -33,6 +31,8 @@ type testCluster struct {
 	stores    []*testStore
 	view      *protocol.View
 	witnesses []*testWitness
+	// rollBackWitnesses restarts every witness from a copy of its disk as of the bootstrap, which has no later commit.
+	rollBackWitnesses func()
 	// history holds, for each shard, every value that any replica has applied.
 	history         map[protocol.ShardID][]uint64
 	lastValue       uint64
@@ -69,11 +69,11 @@ type testStore struct {
 // consecutive stores, and prefers the first of them, which is store i.
 func newCluster(t testing.TB, seed uint64, storeCount, shardCount, replicaCount int) *testCluster {
 	c := &testCluster{
-		t: t, world: simenv.NewWorld(seed), view: &protocol.View{Version: 1},
+		t: t, world: simenv.NewWorld(seed), view: &protocol.View{Version: 1, Format: protocol.Format6},
 		history: map[protocol.ShardID][]uint64{}, checkpointBytes: 16 << 10,
 	}
-	for index, address := range witnessAddresses {
-		c.witnesses = append(c.witnesses, &testWitness{Witness: witness.New(rand.New(rand.NewPCG(seed, uint64(index)))), address: address})
+	for range witnessAddresses {
+		c.addWitness(seed)
 	}
 	for index := range storeCount {
 		s := &testStore{cluster: c, id: protocol.NodeID(fmt.Sprintf("store-%d", index)), disk: newTestDisk()}
@@ -115,6 +115,10 @@ func (c *testCluster) bootstrap() {
 		s.node.Bootstrap(c.view, func(err error) { require.NoError(c.t, err) })
 	}
 	c.waitUntilSettled()
+	for _, s := range c.stores {
+		s.reportToWitnesses()
+	}
+	c.rollBackWitnesses = c.saveWitnessImages()
 }
 
 // changePlacement makes the next view, which prefers the first of stores, without publishing it.
@@ -263,8 +267,8 @@ func (s *testStore) start() {
 		FS:               errorfs.Wrap(s.disk.log, errorfs.InjectorFunc(s.injectDiskError)),
 		Directory:        logDirectory,
 		Memory:           s.memory,
-		Witnesses:        witnessAddresses,
-		OnGrowth:         func(shard protocol.ShardID, commit protocol.LogPosition) { s.growthRecord.Raise(shard, commit) },
+		Witnesses:        c.listWitnessAddresses(),
+		OnGrowth:         func(commits protocol.CommitPositions) { s.growthRecord = commits },
 		KnownCommits:     s.growthRecord,
 		StateMachine:     s.machine,
 		SegmentSize:      4 << 10,

@@ -26,11 +26,12 @@ type Config struct {
 	// Memory lets the next process prove that the log is complete. It may be nil.
 	Memory continuity.Memory
 	// Witnesses are the addresses of all controllers. Their answers go to [Node.OnAttestation].
-	// Until the first one, no sole voter starts from disk.
+	// A quorum that restarts without proof waits for a majority of them.
 	Witnesses []string
-	// OnGrowth, unless it is nil, receives a commit of each shard that has grown from a sole voter on this
-	// node. The caller stores those apart from the disk, and passes them to the next process as KnownCommits.
-	OnGrowth     func(protocol.ShardID, protocol.LogPosition)
+	// OnGrowth, unless it is nil, receives a commit of each shard that has grown from a sole voter on this node below
+	// [protocol.Format6], and then nil once the controllers have synced those. The caller stores its last argument
+	// apart from the disk, and passes that to the next process as KnownCommits.
+	OnGrowth     func(protocol.CommitPositions)
 	KnownCommits protocol.CommitPositions
 
 	StateMachine StateMachine
@@ -51,6 +52,9 @@ type Config struct {
 func (c *Config) applyDefaults() error {
 	if c.SegmentSize < 0 || c.CheckpointBytes < 0 {
 		return fmt.Errorf("replication: SegmentSize (%d) and CheckpointBytes (%d) must not be negative", c.SegmentSize, c.CheckpointBytes)
+	}
+	if c.OnGrowth == nil {
+		c.OnGrowth = func(protocol.CommitPositions) {}
 	}
 	c.SegmentSize = cmp.Or(c.SegmentSize, 8<<20)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 64<<20)

@@ -71,11 +71,8 @@ func (r *recoveryState) listStoresWithLoss(best bestLog) []protocol.NodeID {
 // explainLoss describes the verdict for an operator. It returns "" if that does not delay the recovery, or a voter that has not answered may have the entries.
 func (g *group) explainLoss() string {
 	r, knownCommit := &g.recovery, g.env.continuity.GetKnownCommit(g.shard)
-	if !r.newest.hasAllVoters(r.hasAnswered) {
+	if !r.newest.hasAllVoters(r.hasAnswered) && !r.isDiskConfirmed {
 		return ""
-	}
-	if g.isAwaitingWitnesses() {
-		return "not all controllers have answered yet"
 	}
 	best := g.findBestLog()
 	switch r.evaluateLoss(best, knownCommit) {
@@ -113,16 +110,4 @@ func (g *group) getLostLog() protocol.LogExtent {
 		return protocol.LogExtent{}
 	}
 	return g.recovery.lostLog
-}
-
-// isAwaitingWitnesses gives the controllers peerTimeout to state what the shard had committed, if another voter's disk may be old too.
-func (g *group) isAwaitingWitnesses() bool {
-	r := &g.recovery
-	if !r.isFromDisk || r.isComplete || g.env.now-r.startedAt >= peerTimeout || g.env.continuity.HaveAllWitnessesAnswered() {
-		return false
-	}
-	return !r.newest.hasAllVoters(func(member protocol.Replica) bool {
-		report := r.getReport(member)
-		return member.ID == r.self.ID || isReportedIntact(member, report) && !report.IsUnverified
-	})
 }

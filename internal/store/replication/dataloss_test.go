@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/witness"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/store/continuity"
 )
 
-func (c *testCluster) restartWitnesses() {
+// eraseWitnesses restarts every witness on an empty disk.
+func (c *testCluster) eraseWitnesses() {
 	for _, w := range c.witnesses {
 		w.Witness = witness.New(c.world.Rand())
 	}
@@ -48,9 +48,9 @@ func prepareRollback(t *testing.T) rollback {
 
 func TestTwoOldDisksWaitForACurrentOne(t *testing.T) {
 	for name, removeOtherEvidence := range map[string]func(rollback){
-		"the memories know": func(r rollback) { r.restartWitnesses() },
+		"the memories know": func(r rollback) { r.rollBackWitnesses() },
 		"the memories knew before a reboot": func(r rollback) {
-			r.restartWitnesses()
+			r.rollBackWitnesses()
 			r.healAll()
 			r.world.RunFor(100 * time.Millisecond)
 			r.cycleAllPower()
@@ -90,7 +90,7 @@ func TestForcedRecoveryEndsTheWaitOfTwoOldDisks(t *testing.T) {
 // The follower b is damaged before it learns that the last value is committed.
 func TestOldDiskWaitsBesideACorruptOne(t *testing.T) {
 	r := prepareRollback(t)
-	r.restartWitnesses()
+	r.rollBackWitnesses()
 	r.a.disk = r.imageA
 	r.healAll()
 	r.b.node.ReportCorruption(0, errors.New("checksum mismatch"))
@@ -112,7 +112,7 @@ func TestOldDiskThatLostOnlyUncommittedEntriesNeedsNoOperator(t *testing.T) {
 
 func TestSoleVoterDetectsAnOldDisk(t *testing.T) {
 	for name, removeOtherEvidence := range map[string]func(*testStore){
-		"the memory knows": func(s *testStore) { s.cluster.restartWitnesses() },
+		"the memory knows": func(s *testStore) { s.cluster.rollBackWitnesses() },
 		"a witness knows":  (*testStore).powerOff,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -148,17 +148,40 @@ func TestSoleVoterUnderLoadRestartsWithoutAnOperator(t *testing.T) {
 	}
 }
 
-// restoreMemorySnapshot returns c to a snapshot of its disk and memory. It then reaches only b and the first
-// witness, which have not met its later process. isWitnessCutOff says that a did not reach that witness either.
-func restoreMemorySnapshot(t *testing.T, isWitnessCutOff bool) *testCluster {
-	cluster, a, b, c := startTripleWithTokens(t)
-	c.kill()
-	snapshot := machineState{c.disk.clone(), &continuity.Buffer{}}
-	_, err := io.Copy(io.NewOffsetWriter(snapshot.memory, 0), io.NewSectionReader(c.memory, 0, math.MaxInt64))
-	require.NoError(t, err)
+// saveMemorySnapshot kills s, and returns a copy of its disk and memory.
+func (s *testStore) saveMemorySnapshot() machineState {
+	s.kill()
+	snapshot := machineState{s.disk.clone(), &continuity.Buffer{}}
+	_, err := io.Copy(io.NewOffsetWriter(snapshot.memory, 0), io.NewSectionReader(s.memory, 0, math.MaxInt64))
+	require.NoError(s.cluster.t, err)
+	return snapshot
+}
 
-	first, second := cluster.witnesses[0], cluster.witnesses[1]
-	first.unreachableStore, first.isUnresponsive = c, isWitnessCutOff
+// No witness meets the process of c that follows the snapshot, so all tokens in the snapshot stay valid.
+func TestCommitThatAWitnessKnowsOverrulesRestoredMemory(t *testing.T) {
+	cluster, a, b, c := startTripleWithTokens(t)
+	snapshot := c.saveMemorySnapshot()
+	c.isCutOffFromWitnesses = true
+	c.start()
+	cluster.waitUntilSettled()
+	cluster.switchIsolation(b)
+	cluster.commitValues(0, 3)
+	cluster.world.RunFor(time.Second)
+
+	c.kill()
+	cluster.switchIsolation(a)
+	a.isCutOffFromWitnesses, c.isCutOffFromWitnesses = true, false
+	c.restartOn(snapshot)
+	cluster.requireUnavailable(0)
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}
+
+// The restored c reaches b and the first witness, which know nothing of its later process, and one witness that has lost its disk.
+func TestRestoredMemoryBesideACutOffWitnessLosesNoWrite(t *testing.T) {
+	cluster, a, b, c := startTripleWithThreeWitnesses(t)
+	snapshot := c.saveMemorySnapshot()
+	cluster.witnesses[0].isUnresponsive = true
 	cluster.switchIsolation(b)
 	c.start()
 	cluster.commitValues(0, 3)
@@ -166,37 +189,27 @@ func restoreMemorySnapshot(t *testing.T, isWitnessCutOff bool) *testCluster {
 
 	c.kill()
 	cluster.switchIsolation(a)
-	first.unreachableStore, first.isUnresponsive = a, false
-	second.isUnresponsive = true
+	a.isCutOffFromWitnesses = true
+	cluster.witnesses[0].isUnresponsive = false
+	cluster.witnesses[1].isUnresponsive = true
+	cluster.witnesses[2].Witness = witness.New(cluster.world.Rand())
 	c.restartOn(snapshot)
-	return cluster
+	cluster.requireNoStaleLeader()
 }
 
-func TestCommitThatAWitnessKnowsOverrulesRestoredMemory(t *testing.T) {
-	cluster := restoreMemorySnapshot(t, false)
-	cluster.requireUnavailable(0)
-	cluster.healAll()
-	cluster.waitUntilSettled()
-}
-
-// journal/bugs/restored-memory-passes-old-disk.md shows that the reachable processes have no evidence.
-func TestRestoredMemoryBesideACutOffWitnessLosesNoWrite(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the leader lacks acknowledged values") {
-		return
-	}
-	restoreMemorySnapshot(t, true).requireNoStaleLeader()
-}
-
-// journal/bugs/two-old-disks-lose-writes.md shows that no process has evidence.
 func TestTwoOldDisksAfterAPowerLossOfAllMachinesLoseNoWrite(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the leader lacks acknowledged values") {
-		return
+	for name, restart := range map[string]func(*testCluster){
+		"the records remain":   (*testCluster).restartWitnesses,
+		"the records are lost": (*testCluster).eraseWitnesses,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := prepareRollback(t)
+			r.a.disk, r.b.disk = r.imageA, r.imageB
+			restart(r.testCluster)
+			r.cycleAllPower()
+			r.requireNoStaleLeader()
+		})
 	}
-	r := prepareRollback(t)
-	r.a.disk, r.b.disk = r.imageA, r.imageB
-	r.restartWitnesses()
-	r.cycleAllPower()
-	r.requireNoStaleLeader()
 }
 
 func TestStartOnEmptyDisksKeepsTheEvidenceThatLaterOnesAreOld(t *testing.T) {
@@ -212,7 +225,7 @@ func TestStartOnEmptyDisksKeepsTheEvidenceThatLaterOnesAreOld(t *testing.T) {
 	r.a.kill()
 	r.b.kill()
 	r.a.disk, r.b.disk = r.imageA, r.imageB
-	r.restartWitnesses()
+	r.rollBackWitnesses()
 	r.healAll()
 	r.requireWaitAcrossRestarts("a disk is old", r.a, r.b)
 }

@@ -36,7 +36,7 @@ type environment struct {
 	// knownRecoveries are the forced recoveries that a controller or a peer has stated.
 	knownRecoveries protocol.ForcedRecoveries
 	// acknowledgedCommits has the latest entries that were passed to [Node.AddAcknowledgedCommits].
-	acknowledgedCommits protocol.AcknowledgedCommits
+	acknowledgedCommits protocol.CommitSet
 	// listGroups returns all replicas on the disk, in shard order.
 	listGroups func() []*group
 

@@ -87,7 +87,7 @@ func TestEverySequenceOfThreeRestartsHasProofExactlyAsInTheModel(t *testing.T) {
 }
 
 func (e *evidenceRun) openTracker(memory continuity.Memory, disk protocol.LogMark) *continuity.Tracker {
-	return continuity.Open(memory, disk, e.random.Uint64(), witnessAddresses, e.random, slog.New(slog.DiscardHandler))
+	return continuity.Open(memory, disk, e.random.Uint64(), witnessAddresses[:1], e.random, slog.New(slog.DiscardHandler))
 }
 
 func (e *evidenceRun) applyEvent(event outageEvent) {

@@ -273,7 +273,7 @@ func TestFailedRecoveryWithAHigherGenerationDoesNotMaskAPendingOne(t *testing.T)
 			source.abandonRecovery()
 			canceled := source.node.forcedRecoveries[0].Generation
 			cluster.waitUntilSettled()
-			cluster.restartWitnesses()
+			cluster.rollBackWitnesses()
 			for _, store := range cluster.stores[firstRestartedIndex:] {
 				store.kill()
 				store.start()
@@ -292,7 +292,7 @@ func TestFailedRecoveryWithAHigherGenerationDoesNotMaskAPendingOne(t *testing.T)
 func TestCanceledRecoveriesWithFallingGenerationsBlockNoRestart(t *testing.T) {
 	cluster, restarted, _, stopped := startTripleWithTokens(t)
 	for _, offset := range []time.Duration{time.Hour, 0} {
-		cluster.restartWitnesses()
+		cluster.rollBackWitnesses()
 		restarted.process.ClockOffset = offset
 		restarted.abandonRecovery()
 		cluster.waitUntilSettled()

@@ -80,6 +80,7 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 		}
 		c.healAll()
 		round.recoverBlockedShards()
+		round.confirmIntactDisks()
 		c.waitUntilSettled()
 	}
 	return c
@@ -230,7 +231,7 @@ func (r *faultRound) recoverBlockedShards() {
 		var isBlocked bool
 		for _, s := range r.stores {
 			if g := s.node.groups[shard]; g != nil && s != r.faultTarget {
-				isBlocked = isBlocked || strings.HasSuffix(g.getWaitReason(), fmt.Sprintf("no data on [%s]", r.faultTarget.id))
+				isBlocked = isBlocked || strings.Contains(g.getWaitReason(), fmt.Sprintf("no data on [%s]", r.faultTarget.id))
 				if best == nil || best.node.groups[shard].log.getEnd().IsBehind(g.log.getEnd()) {
 					best = s
 				}
@@ -241,6 +242,23 @@ func (r *faultRound) recoverBlockedShards() {
 			require.True(r.t, r.isBlockJustified(shard), "shard %d is blocked needlessly", shard)
 			require.NoError(r.t, best.node.ForceRecover(shard))
 		}
+	}
+}
+
+// confirmIntactDisks acts as the operator if a quorum has rebooted while a voter was missing. It vouches for every disk but that of faultTarget.
+func (r *faultRound) confirmIntactDisks() {
+	hasWaitReason := func(text string) bool { return strings.Contains(r.formatStatus(), text) }
+	for range 100 {
+		if !hasWaitReason("cannot verify") {
+			return
+		}
+		if hasWaitReason("had been missing") {
+			r.t.Logf("%v: confirming the disks", r.world.Elapsed())
+			for _, s := range cloneWithout(r.stores, r.faultTarget) {
+				s.node.ConfirmDisk()
+			}
+		}
+		r.world.RunFor(50 * time.Millisecond)
 	}
 }
 

@@ -44,8 +44,6 @@ type group struct {
 	durable position
 	hardState
 	log entryLog
-	// termStarts has the first entry of each term among those applied since the last start or snapshot. It gives the terms of compacted entries.
-	termStarts []protocol.EntryID
 	// syncedVersion is the last configuration whose commitment is recorded on disk.
 	syncedVersion uint64
 
@@ -81,7 +79,6 @@ func newGroup(shared *environment, shard protocol.ShardID, initial position) *gr
 func (g *group) setDurablePosition(p position) {
 	g.position, g.durable, g.syncedVersion = p, p, p.configuration.Version
 	g.log.setBase(p.applied)
-	g.termStarts = nil
 	g.commit = max(g.commit, p.applied.Index)
 	g.raiseTerm(p.applied.Term)
 	g.setConfiguration(p.configuration)

@@ -21,6 +21,10 @@ type leaderState struct {
 	reads       readBatcher
 	// These are the results of [Node.GetSpaceLevels] as of the last tick.
 	currentSpaceLevel, lastingSpaceLevel SpaceLevel
+	// record is what the controllers were last told, and recordedVersion that of its configuration.
+	record          protocol.ShardRecord
+	recordedVersion uint64
+	growth          growthBarrier
 
 	transferTarget    *follower
 	transferStartedAt tick
@@ -33,6 +37,8 @@ type follower struct {
 
 	// confirmedAt is when the replica last showed that it follows this leader.
 	addedAt, confirmedAt tick
+	// currentAt is the last tick at which the replica was reachable and caught up, or zero.
+	currentAt tick
 	// match is Raft's match index at the last tick, and commit the replica's reported commit index.
 	match, commit uint64
 	lag           lagMeter
@@ -84,7 +90,7 @@ func (g *group) onLeaderProgress() {
 		return
 	}
 	if !g.leader.isAnnounced {
-		if g.verifyLeaderLog(g.env.acknowledgedCommits.GetEntry(g.shard)) {
+		if g.verifyNewLeaderLog() {
 			g.leader.isAnnounced = true
 			g.env.machine.OnLeadershipChange(g.shard, true)
 		}
@@ -171,6 +177,9 @@ func (g *group) measureFollowers() (needsHeartbeat bool) {
 		f.needsSnapshot = f.needsSnapshot || progress.State == tracker.StateSnapshot
 		f.match = progress.Match
 		f.lag.observeProgress(now, f.match, g.commit)
+		if f.isWithinLag(now, peerTimeout) {
+			f.currentAt = now
+		}
 	})
 	return needsHeartbeat
 }

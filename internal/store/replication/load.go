@@ -48,6 +48,7 @@ func (n *Node) loadGroups() (err error) {
 	}
 	n.continuity = continuity.Open(n.config.Memory, diskMark, n.session, n.config.Witnesses, n.loop.Rand(), n.logger)
 	n.continuity.AddKnownCommits(n.config.KnownCommits)
+	n.growthCommits = slices.Clone(n.config.KnownCommits)
 	n.appendStartupRecord()
 	n.disk.wal.AfterSync(func() { n.isLineageDurable = true })
 	for _, g := range n.sortedGroups {

@@ -50,6 +50,19 @@ func (m *testMachine) check(condition bool, shard protocol.ShardID, violation st
 	}
 }
 
+// GetLeadership treats each value as a leadership of its own, because no two histories share a value.
+func (m *testMachine) GetLeadership(shard protocol.ShardID) (leadership protocol.LeadershipPrefix) {
+	if values := m.values[shard]; len(values) > 0 {
+		leadership.ID, leadership.FirstIndex = uint32(values[len(values)-1]), uint64(len(values))
+	}
+	return leadership
+}
+
+func (m *testMachine) HasDiverged(shard protocol.ShardID, leadership protocol.LeadershipPrefix) bool {
+	values := m.values[shard]
+	return leadership.ID != 0 && (uint64(len(values)) < leadership.FirstIndex || uint32(values[leadership.FirstIndex-1]) != leadership.ID)
+}
+
 func (m *testMachine) SalvageEntry(shard protocol.ShardID, index uint64, data []byte) {
 	m.Apply(shard, index, data, nil)
 }

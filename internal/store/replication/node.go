@@ -34,6 +34,8 @@ type Node struct {
 	lastCreated map[protocol.ShardID]protocol.ReplicaID
 	// forcedRecoveries has the latest forced recovery of each shard that this process has prepared.
 	forcedRecoveries map[protocol.ShardID]*recoveryAttempt
+	// growthCommits is the last argument of [Config.OnGrowth], or else [Config.KnownCommits].
+	growthCommits protocol.CommitPositions
 
 	checkpointRequests checkpointRequests
 	// operations orders the changes of the state machine's durable state.
@@ -120,6 +122,7 @@ func (n *Node) onTick() {
 		n.announceDivergence(g)
 		n.reportGrowth(g)
 	}
+	n.releaseGrowthCommits()
 	n.pollRedundancy()
 	n.recordVerifiedReplicas()
 	n.tickSnapshots()

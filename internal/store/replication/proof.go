@@ -26,7 +26,7 @@ type restartEvidence interface {
 //
 // Another copy of the disk can have sent a vote or an acknowledgment only after a recovery of its own.
 // That invalidated this process's tokens on voters that intersect every quorum. A forced recovery
-// invalidates nothing on the excluded voters, but all witnesses record it, so a proof also needs one witness.
+// invalidates nothing on the excluded voters, but all witnesses record it, so a proof also needs witnesses.
 func (r *recoveryState) evaluateProof(evidence restartEvidence) proofVerdict {
 	hasToken := func(member protocol.Replica, report *protocol.ReplicaReport) bool {
 		return evidence.HasCurrentToken(r.self.ID, member.Node, report)
@@ -65,7 +65,7 @@ func (r *recoveryState) explainMissingProof(tracker *continuity.Tracker) string 
 	case proofSuperseded:
 		return "a controller knows of a later forced recovery"
 	case proofNeedsWitness:
-		return "no controller that has run since before the restart rules out a forced recovery or a restored snapshot"
+		return "too few controllers have run since before the restart to rule out a forced recovery or a restored snapshot"
 	}
 	return tracker.ExplainMissingProof(r.shard)
 }

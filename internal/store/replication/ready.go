@@ -81,7 +81,6 @@ func (g *group) applyEntries(message *raftpb.Message) {
 			return // the state machine reported corruption
 		}
 		g.applied = getEntryID(entry)
-		g.recordTermStart(g.applied)
 	}
 	g.env.metrics.appliedEntries.Add(float64(len(message.Entries)))
 	for _, response := range message.Responses {

@@ -15,6 +15,9 @@ func (g *group) reconcilePlacement() {
 		isLost: g.isLost, isCaughtUp: g.isCurrent, getSession: g.getLearnerSession,
 	}
 	next, hasChange := planner.planChange()
+	if next.isJoint() && g.isAwaitingGrowthRecord() {
+		return
+	}
 	// An outgoing leader first transfers its leadership, which avoids an election timeout.
 	mustTransfer := !g.configuration.getReplica(g.id).IsVoter && g.env.now-g.leader.transferStartedAt >= retryInterval
 	if !hasChange || mustTransfer || g.env.disk.checkWritable() != nil {

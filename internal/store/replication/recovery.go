@@ -35,7 +35,7 @@ func (g *group) advanceRecovery() {
 		return
 	}
 	g.detectOldDisk()
-	if g.isAwaitingWitnesses() || g.explainSoleVoterWait() != "" {
+	if g.explainColdStartWait() != "" || g.explainSoleVoterWait() != "" {
 		return
 	}
 	switch r.chooseStep(g.env.now) {
@@ -63,6 +63,7 @@ func (g *group) advanceRecovery() {
 	if r.isFromDisk && knownCommit == r.initial.toLogPosition(knownCommit.Index) {
 		r.minLastIndex = knownCommit.Index
 	}
+	term = max(term, g.getRecordedTerm())
 	if r.isRestartedSoleVoter() {
 		term = max(term, g.chooseSoleVoterTerm())
 	}

@@ -47,6 +47,8 @@ type recoveryState struct {
 	minLastIndex uint64
 	// hasProof says that the replica had forgotten nothing when it started.
 	hasProof bool
+	// isDiskConfirmed is set by [Node.ConfirmDisk].
+	isDiskConfirmed bool
 	// isDurablyVerified says that the log on disk has everything that the replica ever
 	// acknowledged. isAwaitingSync says that the log in memory has.
 	isDurablyVerified, isAwaitingSync bool
@@ -76,6 +78,8 @@ func (r *recoveryState) chooseStep(now tick) recoveryStep {
 		return stepStartWithProof
 	case r.newest.hasAllVoters(r.hasAnswered), r.fenceTerm != 0 && r.intersectsEveryQuorum():
 		return stepStartWithReports
+	case hasTimedOut && r.isDiskConfirmed && r.newest.hasQuorum(r.hasAnswered):
+		return stepStartWithReports // They limit the replica's votes, in case the operator was wrong.
 	case hasTimedOut && !r.isComplete && r.intersectsEveryQuorum():
 		return stepFence
 	}

@@ -93,6 +93,8 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		LostLog:       g.getLostLog(),
 		IsDiverged:    g.isDiverged(),
 		IsLeaderless:  !g.election.hasLeader(),
+
+		HasContinuousLog: n.continuity.HasContinuousLog(g.shard, g.id),
 	}
 }
 

@@ -20,6 +20,7 @@ func (n *Node) GetDiskHistory() protocol.DiskHistory {
 			history.RecoveringShards = append(history.RecoveringShards, g.shard)
 		}
 	}
+	n.addShardRecords(&history)
 	for _, recovery := range n.knownRecoveries {
 		history.Generations.Raise(recovery.Shard, recovery.Generation)
 	}

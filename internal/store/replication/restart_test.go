@@ -95,7 +95,7 @@ func TestIntactDisksWithoutProofWaitForTheThird(t *testing.T) {
 			b.heal()
 			cluster.requireUnavailable(0)
 			require.Contains(t, a.getStatus(0).WaitReason, "no answer from [store-2]")
-			cluster.setWitnessesUnresponsive(true) // three answers need no controller
+			cluster.setWitnessesUnresponsive(true) // Their earlier answers suffice.
 			cluster.healAll()
 			cluster.waitUntilSettled()
 		})
@@ -540,6 +540,7 @@ func (c *testCluster) runRoundWithCopiedDisk() {
 	}
 	c.healAll()
 	round.recoverBlockedShards()
+	round.confirmIntactDisks()
 	c.waitUntilSettled()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
+	"github.com/mabrook-studio/roomd/internal/store/continuity"
 )
 
 // The model has one shard and four stores. Its log has the changes of configuration of one
@@ -13,6 +14,8 @@ import (
 //
 //   - Each step involves any subset of the stores, which covers every partition and every stopped process.
 //   - A store restarts on either of two machines, with a copy of its disk from any earlier time.
+//   - The controllers' records have only the commit that a growth waits for, or with [withCurrentRecords] every commit.
+//   - An operator may confirm any disk that is current.
 //   - Production code decides whether a restarted replica starts, and for which logs it votes.
 //
 // The model has no terms, uncommitted entries or damaged replicas, and the answers to one round of
@@ -107,9 +110,9 @@ func (s modelStore) mayVoteFor(candidate modelStore) bool {
 type modelState struct {
 	variant modelVariant
 	history modelHistory
-	// growthIndex is the growth record of a, which no restart changes.
-	growthIndex uint8
-	stores      [modelStoreCount]modelStore
+	// recordedIndex is the commit in the controllers' records, or with [withGrowthRecord] in that of a. No restart changes it.
+	recordedIndex uint8
+	stores        [modelStoreCount]modelStore
 	// lastIndex is that of the last committed entry.
 	lastIndex                     uint8
 	restartCount, maxRestartCount uint8
@@ -164,8 +167,13 @@ func (m modelState) selectStores(matches func(modelStore) bool) (selected storeS
 // normalizeState clears the fields that no longer matter, and lets each verified replica record every token that
 // it can get without invalidating another. That hides no execution, because a process need not use its tokens.
 func (m modelState) normalizeState() modelState {
-	if m.variant != withoutGrowthRecord && m.hasSoleVoterAt(0) {
-		m.growthIndex = max(m.growthIndex, min(m.stores[0].commitIndex, m.getEntryCount()-1))
+	switch {
+	case m.variant.hasCurrentRecords():
+		m.recordedIndex = m.lastIndex
+	case m.variant == withGrowthRecord:
+		m.recordedIndex = max(m.recordedIndex, min(m.stores[0].commitIndex, m.getEntryCount()-1))
+	case m.variant != withoutGrowthBarrier && m.lastIndex > 0 && m.hasSoleVoterAt(m.lastIndex-1) && !m.hasSoleVoterAt(m.lastIndex):
+		m.recordedIndex = m.lastIndex - 1
 	}
 	for index := range m.stores {
 		s := &m.stores[index]
@@ -251,9 +259,10 @@ func (m modelState) restartStore(index int, changesMachine bool, lastIndex, comm
 }
 
 // recoverReplica gives a recovering replica the answers of peers, and takes the steps of [group.advanceRecovery].
-func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed bool) (modelState, recoveryStep) {
+func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed, isConfirmed bool) (modelState, recoveryStep) {
 	s := &m.stores[index]
 	r := m.collectReports(index, peers)
+	r.isDiskConfirmed = isConfirmed
 	r.hasProof = r.evaluateProof(modelEvidence{s.tokens, isWitnessed}) == proofComplete ||
 		s.notice.isRepeatedByAllHolders(&r, peers) && r.evaluateProof(modelEvidence{s.notice.listConfirmers(s.lastIndex), isWitnessed}) == proofComplete
 	step := r.chooseStep(peerTimeout)
@@ -264,14 +273,11 @@ func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed bool) 
 		}
 		step = r.chooseStep(peerTimeout)
 	}
-	var knownCommit protocol.LogPosition
-	if index == 0 {
-		knownCommit.Index = uint64(m.growthIndex)
-	}
+	knownCommit := m.getKnownCommit(index, &r)
 	_, logEnd, commit := r.summarizeReports(0, s.getLogEnd())
-	// The view on a disk names at least the members of its configuration.
+	// The view on a disk names at least the members of the last configuration in its log.
 	if logEnd.Index < commit || r.evaluateLoss(bestLog{logEnd, commit}, knownCommit) != lossNotEvident ||
-		r.isRestartedSoleVoter() && r.isUnconfirmedSoleVoter(r.initial.listNodes(isLearner)) {
+		!isConfirmed && r.isUnconfirmedSoleVoter(m.getConfiguration(s.lastIndex).listNodes(func(protocol.Replica) bool { return true })) {
 		step = stepWait
 	}
 	if step == stepStartWithReports {
@@ -280,8 +286,24 @@ func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed bool) 
 			s.tokens = 0
 		}
 	}
+	if isConfirmed && r.isColdStart() && m.variant != withConfirmationWithoutControllers {
+		s.otherTokens = 0 // A majority of the controllers has replaced its tokens, and a proof needs those of a majority.
+	}
 	s.isRecovering = step == stepWait
 	return m.contactPeers(index, peers), step
+}
+
+// getKnownCommit lets no controller answer unless the replica waits for one.
+func (m modelState) getKnownCommit(index int, r *recoveryState) protocol.LogPosition {
+	withoutAnswers := coldStartEvidence{records: continuity.RecordSummary{WitnessCount: 3}, areRecordsKept: true}
+	isKnown := r.evaluateColdStart(withoutAnswers) == coldStartNeedsMajority && m.variant != withoutWaitForControllers
+	if m.variant == withGrowthRecord {
+		isKnown = index == 0
+	}
+	if !isKnown {
+		return protocol.LogPosition{}
+	}
+	return protocol.LogPosition{Index: uint64(m.recordedIndex)}
 }
 
 func (m modelState) collectReports(index int, peers storeSet) recoveryState {

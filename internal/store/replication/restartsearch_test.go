@@ -12,11 +12,15 @@ import (
 
 var modelRestartCount = flag.Uint("model-restarts", 2, "most restarts in one execution of the restart model")
 
-// modelVariant selects the production rules, or a change to them that is unsafe.
+// modelVariant selects the production rules under some assumption, or a change to them that is unsafe.
 type modelVariant uint8
 
 const (
 	withProductionRules modelVariant = iota
+	// withCurrentRecords assumes that the controllers have synced every commit. No loss is then excused.
+	withCurrentRecords
+	// withGrowthRecord has the rules below format 6.
+	withGrowthRecord
 	// withShutdownNotices lets a store that stops cleanly leave the end of its log with its
 	// peers. Each confirms a disk that reaches it to the first later process that it meets.
 	withShutdownNotices
@@ -25,26 +29,40 @@ const (
 	withUnverifiedPeers
 	// withRetainedTokens lets a replica that starts without proof keep its tokens.
 	withRetainedTokens
-	withoutGrowthRecord
+	withoutGrowthBarrier
+	// withoutWaitForControllers is like withCurrentRecords, but a quorum without proof need not ask for them.
+	withoutWaitForControllers
+	// withConfirmationWithoutControllers lets an operator's confirmation also replace the controllers' answers.
+	withConfirmationWithoutControllers
 )
+
+func (v modelVariant) hasCurrentRecords() bool {
+	return v == withCurrentRecords || v == withoutWaitForControllers
+}
 
 func TestNoExecutionOfTheRestartModelForgetsAnAcknowledgment(t *testing.T) {
 	t.Parallel()
 	for name, history := range map[string]modelHistory{
 		"replacement": replacementHistory, "growth": growthHistory, "stepwise growth": stepwiseGrowthHistory, "removal": removalHistory,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			counterexample, stateCount := searchModel(newModelStateWithHistory(history, withProductionRules, uint8(*modelRestartCount)))
-			t.Logf("searched %d states", stateCount)
-			require.Empty(t, counterexample, counterexample)
-		})
+		variants := map[string]modelVariant{"old records": withProductionRules, "current records": withCurrentRecords}
+		if history == growthHistory || history == stepwiseGrowthHistory {
+			variants["format 5"] = withGrowthRecord
+		}
+		for variantName, variant := range variants {
+			t.Run(name+", "+variantName, func(t *testing.T) {
+				t.Parallel()
+				counterexample, stateCount := searchModel(newModelStateWithHistory(history, variant, uint8(*modelRestartCount)))
+				t.Logf("searched %d states", stateCount)
+				require.Empty(t, counterexample, counterexample)
+			})
+		}
 	}
 }
 
-func TestSearchFindsTheOldSoleVoterWithoutTheGrowthRecord(t *testing.T) {
+func TestSearchFindsTheOldSoleVoterWithoutTheGrowthBarrier(t *testing.T) {
 	for _, history := range []modelHistory{growthHistory, stepwiseGrowthHistory} {
-		counterexample, stateCount := searchModel(newModelStateWithHistory(history, withoutGrowthRecord, 1))
+		counterexample, stateCount := searchModel(newModelStateWithHistory(history, withoutGrowthBarrier, 1))
 		t.Logf("found after %d states:\n%s", stateCount, counterexample)
 		require.NotEmpty(t, counterexample)
 	}
@@ -55,11 +73,13 @@ func TestSearchFindsTheFaultOfEachUnsafeVariant(t *testing.T) {
 		variant      modelVariant
 		restartCount uint8
 	}{
-		"shutdown notices":     {withShutdownNotices, 2},
-		"no log mark":          {withoutLogMark, 1},
-		"no token replacement": {withoutTokenReplacement, 2},
-		"unverified peers":     {withUnverifiedPeers, 3},
-		"retained tokens":      {withRetainedTokens, 3},
+		"shutdown notices":                 {withShutdownNotices, 2},
+		"no wait for controllers":          {withoutWaitForControllers, 2},
+		"confirmation without controllers": {withConfirmationWithoutControllers, 2},
+		"no log mark":                      {withoutLogMark, 1},
+		"no token replacement":             {withoutTokenReplacement, 2},
+		"unverified peers":                 {withUnverifiedPeers, 3},
+		"retained tokens":                  {withRetainedTokens, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -184,26 +204,31 @@ func (m modelState) visitRestarts(index int, visit func(modelState)) {
 	}
 }
 
-// visitRecoveries omits the two losses that docs/replication.md admits: a replica without proof is misled by the answer of a
-// second old disk, or the only voter that has ever committed an entry is old, and neither its growth record nor a peer that
-// answers knows of a later commit. A proof must be right with any number of old disks.
+// visitRecoveries omits the losses that docs/guarantees.md admits if the records are old: a replica without proof is misled by
+// the answer of a second old disk, or the only voter that has ever committed an entry is old, and neither a record nor a peer that
+// answers knows of a later commit. A proof must be right with any number of old disks, and so must an operator's confirmation.
 func (m modelState) visitRecoveries(index int, visit func(modelState)) {
 	oldDisks := m.selectStores(modelStore.hasOldDisk)
 	for peers := range allModelStores + 1 {
 		if peers.hasStore(index) {
 			continue
 		}
-		next, step := m.recoverReplica(index, peers, true)
+		if !m.stores[index].hasOldDisk() {
+			if next, step := m.recoverReplica(index, peers, false, true); step != stepWait {
+				visit(next)
+			}
+		}
+		next, step := m.recoverReplica(index, peers, true, false)
 		if step == stepStartWithProof {
 			visit(next)
-			next, step = m.recoverReplica(index, peers, false)
+			next, step = m.recoverReplica(index, peers, false, false)
 		}
 		s := next.stores[index]
 		isOnlyVoter := index == 0 && m.hasSoleVoterAt(max(m.lastIndex, 1)-1)
 		informedPeers := peers & m.selectStores(func(peer modelStore) bool { return peer.commitIndex > s.lastIndex })
-		lacksEvidence := informedPeers == 0 && m.growthIndex <= s.lastIndex
+		lacksEvidence := informedPeers == 0 && m.recordedIndex <= s.lastIndex
 		isMisled := (peers&oldDisks != 0 || isOnlyVoter && lacksEvidence) && s.minLastIndex < s.acknowledgedIndex
-		if step == stepStartWithReports && !isMisled {
+		if step == stepStartWithReports && (!isMisled || m.variant.hasCurrentRecords()) {
 			visit(next)
 		}
 	}

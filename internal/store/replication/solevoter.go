@@ -8,8 +8,8 @@ import (
 )
 
 // A sole voter has no other voter to ask, and its disk may predate the addition of voters on stores that it has
-// never heard of. It therefore asks every process that could know of those. If none of them runs, only
-// [Config.KnownCommits] tells its disk from a current one. Without that it serves, and divergence.go applies later.
+// never heard of. It therefore asks every process that could know of those. The controllers do, because a shard grows
+// only once they have synced that; see [growthBarrier]. If their disks are as old, it serves, and divergence.go applies later.
 
 // listKnownStores returns the stores of the placement, those that send heartbeats, and those of the view that could take a replica.
 // Any other store of the view may never return. It can have a replica only if it has joined again, like a store that was added later.
@@ -34,10 +34,8 @@ func (g *group) explainSoleVoterWait() string {
 		return ""
 	case len(g.getPlacement().Stores) == 0:
 		return "the store has no view"
-	case r.isUnconfirmedSoleVoter(g.listKnownStores()):
+	case !r.isDiskConfirmed && r.isUnconfirmedSoleVoter(g.listKnownStores()):
 		return fmt.Sprintf("no answer from %v", r.filterUnanswered(g.listKnownStores()))
-	case !g.env.continuity.HasAnyWitnessAnswered():
-		return "no answer from a controller, which may know of replicas that were added later"
 	case g.env.now-r.startedAt < peerTimeout:
 		return "stores that were added later may still connect"
 	case r.isOnOldDisk && g.explainLoss() == "":
@@ -81,14 +79,30 @@ func (g *group) getLearnerSession(store protocol.NodeID) uint64 {
 }
 
 // reportGrowth calls [Config.OnGrowth] once for each configuration in which all other members were added after g.
+// From [protocol.Format6] on, the controllers record that instead.
 func (n *Node) reportGrowth(g *group) {
 	c := g.configuration
-	if n.config.OnGrowth == nil || g.phase != phaseRunning || g.recovery.reportedVersion == c.Version {
+	if n.view.Format >= protocol.Format6 || g.phase != phaseRunning || g.recovery.reportedVersion == c.Version {
 		return
 	}
 	g.recovery.reportedVersion = c.Version
 	isInitial := func(member protocol.Replica) bool { return member.Session == 0 }
 	if len(c.Replicas) > 1 && c.Replicas[0].ID == g.id && !slices.ContainsFunc(c.Replicas[1:], isInitial) {
-		n.config.OnGrowth(g.shard, c.toLogPosition(g.applied.Index))
+		n.growthCommits.Raise(g.shard, c.toLogPosition(g.applied.Index))
+		n.config.OnGrowth(slices.Clone(n.growthCommits))
 	}
+}
+
+// releaseGrowthCommits ends the growth record once the controllers have synced all of it.
+func (n *Node) releaseGrowthCommits() {
+	if len(n.growthCommits) == 0 || n.view.Format < protocol.Format6 {
+		return
+	}
+	for shard, commit := range n.growthCommits {
+		if !n.continuity.IsCommitRecorded(protocol.ShardID(shard), commit) {
+			return
+		}
+	}
+	n.growthCommits = nil
+	n.config.OnGrowth(nil)
 }

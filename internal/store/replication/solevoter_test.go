@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -24,7 +23,12 @@ type grownCluster struct {
 
 // startGrownCluster moves the shard to the last three of storeCount stores.
 func startGrownCluster(t *testing.T, seed uint64, storeCount int) grownCluster {
+	return startGrownClusterWithFormat(t, seed, storeCount, protocol.Format6)
+}
+
+func startGrownClusterWithFormat(t *testing.T, seed uint64, storeCount int, format protocol.Format) grownCluster {
 	cluster := newCluster(t, seed, storeCount, 1, 1)
+	cluster.view.Format = format
 	cluster.bootstrap()
 	imageView := *cluster.view
 	imageView.Members = imageView.Members[:1]
@@ -49,9 +53,15 @@ func (c grownCluster) powerOffStores() {
 	}
 }
 
+func (c grownCluster) reconnectWitnesses() {
+	for _, s := range c.stores {
+		s.isCutOffFromWitnesses = false
+	}
+}
+
 func TestImageFromBeforeTheGrowthWaitsAndCatchesUp(t *testing.T) {
 	for name, removeOtherEvidence := range map[string]func(grownCluster){
-		"the growth record knows": func(c grownCluster) { c.powerOffStores(); c.restartWitnesses() },
+		"the growth record knows": func(c grownCluster) { c.powerOffStores(); c.rollBackWitnesses() },
 		"a witness knows":         func(c grownCluster) { c.powerOffStores(); c.first.growthRecord = nil },
 		"the witnesses are silent": func(c grownCluster) {
 			c.powerOffStores()
@@ -60,10 +70,11 @@ func TestImageFromBeforeTheGrowthWaitsAndCatchesUp(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startGrownCluster(t, 1, 3)
+			c := startGrownClusterWithFormat(t, 1, 3, protocol.FormatEpochPrefixes) // which has a growth record
 			removeOtherEvidence(c)
 			c.startImage()
 			c.requireWaitAcrossRestarts("cannot verify", c.first)
+			c.setWitnessesUnresponsive(false)
 			c.healAll()
 			c.waitUntilSettled()
 		})
@@ -74,7 +85,7 @@ func TestImageFromBeforeTheGrowthAsksTheStoresThatConnect(t *testing.T) {
 	for _, storeCount := range []int{3, 4} {
 		c := startGrownCluster(t, 1, storeCount)
 		c.powerOffStores()
-		c.restartWitnesses()
+		c.rollBackWitnesses()
 		c.first.growthRecord = nil
 		for _, s := range c.stores[1:] {
 			s.isCutOffFromWitnesses = true
@@ -84,6 +95,7 @@ func TestImageFromBeforeTheGrowthAsksTheStoresThatConnect(t *testing.T) {
 		require.False(t, c.world.RunUntil(3*time.Second, func() bool {
 			return c.first.node.IsLeader(0) && len(c.first.machine.values[0]) < len(c.history[0])
 		}))
+		c.reconnectWitnesses()
 		c.healAll()
 		c.waitUntilSettled()
 	}
@@ -106,7 +118,7 @@ func TestImageFromAfterAForcedRecoveryWaitsForEveryStoreOfItsView(t *testing.T) 
 	for _, s := range added {
 		s.powerOff()
 	}
-	cluster.restartWitnesses()
+	cluster.rollBackWitnesses()
 	a.savedView, a.growthRecord = imageView, nil
 	a.restartWithDisk(image)
 	cluster.requireUnavailable(0)
@@ -122,7 +134,7 @@ func (c grownCluster) serveFromImage(valueCount int) []uint64 {
 	for _, s := range c.stores[1:] {
 		s.isCutOffFromWitnesses = true
 	}
-	c.restartWitnesses()
+	c.rollBackWitnesses()
 	c.first.growthRecord = nil
 	c.startImage()
 
@@ -167,6 +179,7 @@ func TestTwoHistoriesStopUntilAForcedRecoveryChoosesOne(t *testing.T) {
 					source, c.history[0] = c.first, imageHistory
 				}
 				require.NoError(t, source.node.ForceRecover(0))
+				c.reconnectWitnesses()
 				c.healAll()
 				c.waitUntilSettled()
 			})
@@ -199,17 +212,20 @@ func TestPrefixesConflictOnlyIfNoLogCanHaveBoth(t *testing.T) {
 	}
 }
 
-// journal/bugs/old-disk-of-grown-cluster-serves-alone.md shows that the running processes have no evidence.
 func TestImageOfTheWholeMachineFromBeforeTheGrowthDoesNotServe(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the leader lacks acknowledged values") {
-		return
+	for name, restart := range map[string]func(*testCluster){
+		"the records remain":   (*testCluster).restartWitnesses,
+		"the records are lost": (*testCluster).eraseWitnesses,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startGrownCluster(t, 1, 3)
+			c.powerOffStores()
+			restart(c.testCluster)
+			c.first.growthRecord = nil
+			c.startImage()
+			c.requireNoStaleLeader()
+		})
 	}
-	c := startGrownCluster(t, 1, 3)
-	c.powerOffStores()
-	c.restartWitnesses()
-	c.first.growthRecord = nil
-	c.startImage()
-	c.requireNoStaleLeader()
 }
 
 func TestSoleVoterWaitsForADepartedStoreOnlyIfThatIsInThePlacement(t *testing.T) {

@@ -25,6 +25,12 @@ type StateMachine interface {
 	// whose stored state is corrupt, and everything later that depends on those, until the fence is stored.
 	SalvageEntry(shard protocol.ShardID, index uint64, data []byte)
 
+	// GetLeadership identifies the applied entries of shard, including one that is being applied. It may return zero.
+	GetLeadership(shard protocol.ShardID) protocol.LeadershipPrefix
+
+	// HasDiverged reports whether the applied entries of shard are known to lack one that leadership identifies.
+	HasDiverged(shard protocol.ShardID, leadership protocol.LeadershipPrefix) bool
+
 	// OnLeadershipChange reports that this node leads shard and has applied every
 	// entry of earlier terms, or that it has stopped leading. In the second case the
 	// shard's outstanding proposals and read barriers have already failed.

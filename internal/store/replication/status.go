@@ -148,7 +148,17 @@ func (g *group) getWaitReason() string {
 }
 
 func (g *group) explainRecovery() string {
-	cause := cmp.Or(g.explainSoleVoterWait(), g.explainLoss(), g.recovery.explainWait())
+	r := &g.recovery
+	cause := cmp.Or(g.explainSoleVoterWait(), g.explainLoss())
+	switch {
+	case cause != "":
+	case r.newest.hasAllVoters(r.hasAnswered) || r.isDiskConfirmed:
+		cause = cmp.Or(g.explainColdStartWait(), r.explainWait())
+	case r.isFromDisk && !r.isComplete && r.newest.hasQuorum(r.hasAnswered):
+		cause = fmt.Sprintf("%s; start those stores with their disks, or %s", r.explainWait(), confirmationRemedy)
+	default:
+		cause = r.explainWait()
+	}
 	if len(g.getPlacement().Stores) == 0 {
 		cause = "the store has no view"
 	}

@@ -2,6 +2,8 @@ package replication
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,23 +25,53 @@ type testWitness struct {
 	isUnresponsive bool
 	// unreachableStore gets no answer.
 	unreachableStore *testStore
+	// isDiskStalled keeps the witness from syncing its record, which otherwise follows each report.
+	isDiskStalled bool
 	// knowsUnlistedWitness simulates a controller that the stores do not list.
 	knowsUnlistedWitness bool
 	// recoveries are those that each process of the controller has learned.
 	recoveries map[*witness.Witness]protocol.ForcedRecoveries
 }
 
+// addWitness must precede the start of the stores.
+func (c *testCluster) addWitness(seed uint64) {
+	index := len(c.witnesses)
+	random := rand.New(rand.NewPCG(seed, uint64(index)))
+	c.witnesses = append(c.witnesses, &testWitness{Witness: witness.New(random), address: fmt.Sprintf("controller-%d:7000", index)})
+}
+
+func (c *testCluster) listWitnessAddresses() (addresses []string) {
+	for _, w := range c.witnesses {
+		addresses = append(addresses, w.address)
+	}
+	return addresses
+}
+
+// startTripleWithThreeWitnesses is like startTripleWithTokens, for tests in which a majority of the witnesses is not all.
+func startTripleWithThreeWitnesses(t *testing.T) (cluster *testCluster, a, b, c *testStore) {
+	cluster = newCluster(t, 1, 3, 1, 3)
+	cluster.addWitness(1)
+	cluster.bootstrap()
+	cluster.world.RunFor(time.Second)
+	return cluster, cluster.stores[0], cluster.stores[1], cluster.stores[2]
+}
+
 func (s *testStore) startReporting() {
-	env.Repeat(s.process, membership.HeartbeatInterval, func() {
-		for _, w := range s.cluster.witnesses {
-			if !w.isUnresponsive && w.unreachableStore != s && !s.isCutOffFromWitnesses {
-				w.exchangeRecoveries(s.node)
-				attestation := w.Attest(s.id, s.node.GetDiskHistory())
-				attestation.IsListIncomplete = w.knowsUnlistedWitness
-				s.node.OnAttestation(w.address, &attestation)
+	env.Repeat(s.process, membership.HeartbeatInterval, s.reportToWitnesses)
+}
+
+func (s *testStore) reportToWitnesses() {
+	for _, w := range s.cluster.witnesses {
+		if !w.isUnresponsive && w.unreachableStore != s && !s.isCutOffFromWitnesses {
+			w.exchangeRecoveries(s.node)
+			attestation := w.Attest(s.id, s.node.GetDiskHistory())
+			attestation.IsListIncomplete = w.knowsUnlistedWitness
+			s.node.OnAttestation(w.address, &attestation)
+			if _, commits := w.GetDurableState(); !w.isDiskStalled {
+				w.SetSyncedCommits(slices.Clone(commits))
 			}
 		}
-	})
+	}
 }
 
 func (w *testWitness) exchangeRecoveries(n *Node) {
@@ -85,7 +117,7 @@ func (c *testCluster) requireWaitAcrossRestarts(expectedReason string, stores ..
 func TestTwoStoresThatRanElsewhereDoNotConfirmEachOther(t *testing.T) {
 	for name, injectFault := range witnessFaults {
 		t.Run(name, func(t *testing.T) {
-			cluster, a, b, c := startTripleWithTokens(t)
+			cluster, a, b, c := startTripleWithThreeWitnesses(t)
 			cluster.witnesses[1].isUnresponsive = true
 			b.kill()
 			c.kill()
@@ -96,10 +128,12 @@ func TestTwoStoresThatRanElsewhereDoNotConfirmEachOther(t *testing.T) {
 
 			a.kill()
 			cluster.witnesses[1].isUnresponsive = false
+			cluster.witnesses[2].isUnresponsive = true
 			injectFault(cluster)
 			b.restartOn(oldB)
 			c.restartOn(oldC)
 			cluster.requireWaitAcrossRestarts("too few peers have kept running", b, c)
+			cluster.witnesses[2].isUnresponsive = false
 			cluster.healAll()
 			cluster.waitUntilSettled()
 		})
@@ -109,7 +143,7 @@ func TestTwoStoresThatRanElsewhereDoNotConfirmEachOther(t *testing.T) {
 func TestStoresExcludedByForcedRecoveryDoNotConfirmEachOther(t *testing.T) {
 	for name, injectFault := range witnessFaults {
 		t.Run(name, func(t *testing.T) {
-			cluster, a, b, c := startTripleWithTokens(t)
+			cluster, a, b, c := startTripleWithThreeWitnesses(t)
 			cluster.witnesses[1].isUnresponsive = true
 			b.kill()
 			c.kill()
@@ -119,10 +153,12 @@ func TestStoresExcludedByForcedRecoveryDoNotConfirmEachOther(t *testing.T) {
 
 			a.kill()
 			cluster.witnesses[1].isUnresponsive = false
+			cluster.witnesses[2].isUnresponsive = true
 			injectFault(cluster)
 			b.start()
 			c.start()
 			cluster.requireWaitAcrossRestarts("no answer from [store-0]", b, c)
+			cluster.witnesses[2].isUnresponsive = false
 			cluster.healAll()
 			cluster.waitUntilSettled()
 		})
@@ -152,8 +188,8 @@ func TestForcedRecoveryVoidsOnlyEarlierEvidence(t *testing.T) {
 	}
 }
 
-func TestProofNeedsOneWitness(t *testing.T) {
-	cluster, a, b, lost := startTripleWithTokens(t)
+func TestProofNeedsAMajorityOfWitnesses(t *testing.T) {
+	cluster, a, b, lost := startTripleWithThreeWitnesses(t)
 	remaining := []*testStore{a, b}
 	lost.powerOff()
 	cluster.witnesses[0].isUnresponsive = true
@@ -176,7 +212,7 @@ func TestIncompleteListOfWitnessesNeverCountsAsAll(t *testing.T) {
 	lost.powerOff()
 	cluster.witnesses[0].knowsUnlistedWitness = true
 	a.kill()
-	cluster.requireServiceFrom(remaining) // one witness suffices
+	cluster.requireServiceFrom(remaining)
 
 	require.ErrorContains(t, a.node.ForceRecover(0), "all controllers in --controllers")
 }
@@ -256,11 +292,11 @@ func TestOriginalsWaitAfterCopiesThatReachedNoWitness(t *testing.T) {
 
 // No witness meets the copy of b, and only that copy has met the copy of c.
 func TestPeerWhoseCopyAnsweredAQueryDoesNotOverruleAWitness(t *testing.T) {
-	cluster, a, b, c := startTripleWithTokens(t)
+	cluster, a, b, c := startTripleWithThreeWitnesses(t)
 	b.kill()
 	c.kill()
 	originalB, originalC := b.copyToNewMachine(), c.copyToNewMachine()
-	cluster.witnesses[0].unreachableStore, cluster.witnesses[1].isUnresponsive = b, true
+	b.isCutOffFromWitnesses, cluster.witnesses[1].isUnresponsive = true, true
 	b.start()
 	c.start()
 	cluster.commitValues(0, 3)
@@ -268,7 +304,7 @@ func TestPeerWhoseCopyAnsweredAQueryDoesNotOverruleAWitness(t *testing.T) {
 	a.kill()
 	b.restartOn(originalB)
 	c.restartOn(originalC)
-	cluster.witnesses[0].unreachableStore, cluster.witnesses[1].isUnresponsive = nil, false
+	b.isCutOffFromWitnesses, cluster.witnesses[1].isUnresponsive = false, false
 	cluster.requireWaitAcrossRestarts("cannot verify", c)
 	cluster.healAll()
 	cluster.waitUntilSettled()
@@ -399,7 +435,7 @@ func TestLateWitnessCompletesAProofAfterAnotherShardHasRecovered(t *testing.T) {
 	cluster.setWitnessesUnresponsive(true)
 	cluster.stores[1].start()
 	cluster.world.RunFor(250 * time.Millisecond)
-	cluster.witnesses[1].isUnresponsive = false
+	cluster.setWitnessesUnresponsive(false)
 	cluster.requireServiceFrom(remaining)
 }
 

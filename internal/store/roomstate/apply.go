@@ -62,6 +62,8 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 	m.addDirtyBytes(s, len(data))
 	entrySize := len(data)
 	prefetchBytes(data, prefetchedEntryBytes)
+	// An entry counts for the leadership whose mark it begins with, and before any of its results is reported.
+	isCounted := false
 	for command := &m.command; len(data) > 0; {
 		var encoded []byte
 		if encoded, data, err = cutCommand(data); err != nil {
@@ -78,6 +80,10 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		if id, isMark := parseLeadershipMark(command); isMark {
 			s.coverage.lineage.beginLeadership(id, index)
 			continue
+		}
+		if !isCounted {
+			s.coverage.lineage.countEntry()
+			isCounted = true
 		}
 		if command.Operation == protocol.OpSweep {
 			s.applySweep(command) // its empty Room does not exist, and is unaffected
@@ -103,7 +109,9 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		}
 	}
 	s.appliedIndex = index
-	s.coverage.lineage.countEntry()
+	if !isCounted {
+		s.coverage.lineage.countEntry()
+	}
 	m.countRetainedEntry(s, index, entrySize)
 	return nil
 }

@@ -16,19 +16,9 @@ import (
 // so it has every leadership since its first one, and says nothing about the positions before that.
 type lineage struct {
 	// ended is in log order. Elements never change, because a checkpoint may be reading them.
-	ended []leadership
+	ended []protocol.LeadershipPrefix
 	// current has a zero ID until the replica applies a mark.
-	current leadership
-}
-
-type leadership struct {
-	protocol.EntryOrigin
-	firstIndex uint64
-}
-
-func (l *leadership) VisitFields(c *wire.Codec) {
-	l.EntryOrigin.VisitFields(c)
-	wire.Uint(c, &l.firstIndex)
+	current protocol.LeadershipPrefix
 }
 
 func (l *lineage) VisitFields(c *wire.Codec) {
@@ -50,7 +40,7 @@ func (l *lineage) beginLeadership(id uint32, index uint64) {
 	if l.current.ID != 0 {
 		l.ended = append(slices.Clip(l.ended), l.current)
 	}
-	l.current = leadership{EntryOrigin: protocol.EntryOrigin{ID: id}, firstIndex: index}
+	l.current = protocol.LeadershipPrefix{EntryOrigin: protocol.EntryOrigin{ID: id}, FirstIndex: index}
 }
 
 func (l *lineage) countEntry() {
@@ -62,10 +52,10 @@ func (l *lineage) countEntry() {
 // hasDivergedFrom reports whether position follows an entry that this log does not have.
 func (l *lineage) hasDivergedFrom(position *protocol.LogPosition) bool {
 	writer := l.current
-	for index := len(l.ended) - 1; index >= 0 && writer.firstIndex > position.Index; index-- {
+	for index := len(l.ended) - 1; index >= 0 && writer.FirstIndex > position.Index; index-- {
 		writer = l.ended[index]
 	}
-	if position.Origin.ID == 0 || writer.ID == 0 || writer.firstIndex > position.Index {
+	if position.Origin.ID == 0 || writer.ID == 0 || writer.FirstIndex > position.Index {
 		return false // An earlier release has issued the position, or has applied its entries here.
 	}
 	return writer.ID != position.Origin.ID || writer.EntryCount < position.Origin.EntryCount
@@ -73,7 +63,18 @@ func (l *lineage) hasDivergedFrom(position *protocol.LogPosition) bool {
 
 // forgetBefore drops the leaderships that only positions below startIndex can name.
 func (l *lineage) forgetBefore(startIndex uint64) {
-	for len(l.ended) > 1 && l.ended[1].firstIndex <= startIndex {
+	for len(l.ended) > 1 && l.ended[1].FirstIndex <= startIndex {
 		l.ended = l.ended[1:]
 	}
+}
+
+// GetLeadership identifies the applied entries of shard. During [Machine.Apply] it includes the entry that is being applied.
+func (m *Machine) GetLeadership(shard protocol.ShardID) protocol.LeadershipPrefix {
+	return m.getShard(shard).coverage.lineage.current
+}
+
+// HasDiverged reports whether the applied entries of shard are known to lack one of leadership, which is from [Machine.GetLeadership].
+func (m *Machine) HasDiverged(shard protocol.ShardID, leadership protocol.LeadershipPrefix) bool {
+	position := protocol.LogPosition{Index: leadership.FirstIndex, Origin: leadership.EntryOrigin}
+	return m.getShard(shard).coverage.lineage.hasDivergedFrom(&position)
 }

@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/controller/record"
+	"github.com/mabrook-studio/roomd/internal/controller/witness"
+)
+
+// loadRecord opens the data directory, and restores what the previous process had synced.
+func (c *Controller) loadRecord() (err error) {
+	if c.recordFile, err = record.Open(c.loop, c.config.FS, c.config.DataDir, c.config.Logger); err != nil {
+		return fmt.Errorf("data directory %s: %w", c.config.DataDir, err)
+	}
+	stored := c.recordFile.GetSynced()
+	c.cluster.recorded, c.cluster.expectedCluster = stored.ClusterRecord, stored.Cluster
+	c.cluster.recoveries = stored.Recoveries
+	c.cluster.acknowledgedCommits.AddCommits(&stored.Acknowledged)
+	c.witness = witness.Restore(c.loop.Rand(), stored.Shards, stored.Commits)
+	c.config.Logger.Info("opened the record", "directory", c.config.DataDir, "cluster", formatCluster(stored.Cluster))
+	return nil
+}
+
+// saveRecord is called in each tick. What the controller has learned under a provisional choice of its cluster is not saved.
+func (c *Controller) saveRecord() {
+	current := record.Record{ClusterRecord: c.cluster.recorded}
+	if current.Cluster != 0 {
+		current.Recoveries = c.cluster.recoveries
+		current.Shards, current.Commits = c.witness.GetDurableState()
+		current.Acknowledged = *c.cluster.acknowledgedCommits.ListChanges(current.Cluster, math.MaxUint64)
+	}
+	c.recordFile.SaveIfDue(&current)
+	if synced := c.recordFile.GetSynced(); synced.Cluster == current.Cluster {
+		c.witness.SetSyncedCommits(synced.Commits)
+	}
+}
+
+// isSyncingRecoveries reports whether a forced recovery is not in the record yet, and will be soon.
+func (c *Controller) isSyncingRecoveries() bool {
+	return c.cluster.recorded.Cluster != 0 && c.recordFile.GetWriteError() == nil &&
+		!slices.Equal(c.recordFile.GetSynced().Recoveries, c.cluster.recoveries)
+}
+
+// describeRecordError returns "" unless the last write of the record has failed.
+func (c *Controller) describeRecordError() string {
+	if err := c.recordFile.GetWriteError(); err != nil {
+		return fmt.Sprintf("cannot write its record, so it would not detect old disks after a restart: %v", err)
+	}
+	return ""
+}

@@ -1,0 +1,62 @@
+package record
+
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
+
+// formatVersion is that of the file. No other node reads the file, so it is independent of [protocol.Format].
+const formatVersion = 1
+
+// Record is the content of the file. All fields but ClusterRecord are empty while that names no cluster.
+type Record struct {
+	protocol.ClusterRecord
+	// Recoveries are the completed forced recoveries.
+	Recoveries protocol.ForcedRecoveries
+	// Shards is indexed by shard. An element is zero until a leader of that shard has reported.
+	Shards []protocol.ShardRecord
+	// Commits are the highest that a store has reported, and Acknowledged the latest that a host has.
+	Commits      protocol.CommitPositions
+	Acknowledged protocol.AcknowledgedCommits
+}
+
+// versionedRecord is the encoding of a [Record]. Every format keeps formatVersion first.
+type versionedRecord struct {
+	formatVersion uint32
+	Record
+}
+
+func (r *versionedRecord) VisitFields(c *wire.Codec) {
+	if wire.Uint(c, &r.formatVersion); r.formatVersion != formatVersion {
+		return
+	}
+	r.ClusterRecord.VisitFields(c)
+	protocol.VisitRecoveries(c, &r.Recoveries)
+	wire.List(c, &r.Shards)
+	r.Commits.VisitFields(c)
+	r.Acknowledged.VisitFields(c)
+}
+
+// hasSameMembership compares everything except the commits.
+func (r *Record) hasSameMembership(other *Record) bool {
+	return r.Cluster == other.Cluster &&
+		slices.Equal(r.ReplacedClusters, other.ReplacedClusters) &&
+		slices.Equal(r.Recoveries, other.Recoveries) &&
+		protocol.AreSameRecords(r.Shards, other.Shards)
+}
+
+func (r *Record) hasSameCommits(other *Record) bool {
+	return slices.Equal(r.Commits, other.Commits) && slices.Equal(r.Acknowledged.Entries, other.Acknowledged.Entries)
+}
+
+// clone shares only Recoveries and the lists of voters, which are immutable.
+func (r *Record) clone() Record {
+	cloned := *r
+	cloned.ReplacedClusters = slices.Clone(r.ReplacedClusters)
+	cloned.Shards = slices.Clone(r.Shards)
+	cloned.Commits = slices.Clone(r.Commits)
+	cloned.Acknowledged.Entries = slices.Clone(r.Acknowledged.Entries)
+	return cloned
+}

@@ -1,0 +1,96 @@
+# The controllers' durable record
+
+**Problem.** Controllers had no disk, so a power loss erased every fact that was not on the stores' own disks. Four known bugs followed from that one choice, and each had a proof that no fix existed:
+
+| Bug | How it showed |
+|---|---|
+| [A replaced cluster was adopted](bugs/restarted-controller-adopts-foreign-store.md) | Its stores started 2 s before the current ones. Clients read its data and got acknowledgments there, and `status` had no problem. Shown on real processes |
+| [Two old disks lost writes](bugs/two-old-disks-lose-writes.md) | After reboots, the shard resumed without acknowledged writes |
+| [An image of a former sole replica served](bugs/old-disk-of-grown-cluster-serves-alone.md) | The image included the store's growth record |
+| [Restored memory passed as a proof](bugs/restored-memory-passes-old-disk.md) | The one controller that a proof needed had not met the store's later process |
+
+The proofs were right about diskless controllers. We had treated that as a law, and it was a choice.
+
+## Options
+
+These were reasoned, not measured.
+
+| Option | Verdict |
+|---|---|
+| A required `--cluster-id` | Fixes only the first bug, and every node's configuration would have to change after `init` |
+| Controllers sync each commit before its acknowledgment | Closes the record's lag, but adds a second quorum to every edit, and edits would stop without controllers |
+| A consensus group among the controllers | Not needed. Every field only rises, so a reader can take the maximum of a majority |
+| An operator confirms every cold start | The only complete rule; see [the limit](#what-cannot-be-had). A power loss at night would then last until someone wakes |
+| **An asynchronous record, and an operator only where the record cannot decide** | Chosen |
+
+## The rules
+
+A **cold start** is a recovery in which some quorum has no verified voter. `internal/store/replication/coldstart.go` has rules 2 to 4.
+
+1. Each controller syncs its cluster, the forced recoveries, and each shard's voters and highest commit. Commits are synced once a second, and everything else in the next 50 ms tick.
+2. A cold start waits for answers from a majority of the controllers, and 400 ms for the others. It never completes below a commit that they state.
+3. It needs a record of the shard from a majority, or from one controller if all have answered. Otherwise it needs an operator.
+4. It also needs an operator if the latest record has a voter that was missing for a second, and none of the other voters is verified or continues its log on the same boot.
+5. A sole voter promotes no learner until every majority includes a controller that has synced the learner's addition. This replaces the growth record.
+6. A proof needs the tokens of a majority of the controllers, instead of one.
+7. A controller leaves its cluster only if `init` has replaced that, or a majority of the controllers has another.
+
+**Why rule 4.** In the documented deployment, a machine image has a store and a controller. Two images therefore roll back a majority of the records too. The third store exposes that
+unless it was down, and if it was down when the images were taken, the restored records say so.
+
+**Why a second in rule 4.** Machines do not lose power at the same instant. Without the delay, the last reports of an ordinary power loss would name a missing voter.
+
+**Why the exception in rule 4.** The first design had none. Two store processes that crash during an outage, or a script that stops the stores in turn, would then need an operator, although shared memory
+shows that their logs are complete.
+
+**An empty controller copies nothing.** The plan was that it counts only after it has copied a majority's records. But a leader's next report is fresher than any copy. So "has a record of this shard" is
+the whole state, controllers exchange only their cluster's ID, and a corrupt file is simply an empty one.
+
+**`init` needs no new flag.** It already required that no connected node belongs to a cluster. It now also needs a majority of the controllers if they have a record. They list the old cluster as replaced, so that two
+old controller disks cannot outvote a current one. Making view 1 the signal was rejected: the stores of an abandoned `init` would then replace a working cluster after a power loss.
+
+**The default directory** depends on the controller's ID, its address and the working directory. The address alone would confuse two projects that take turns on the default ports. A directory inside the
+working directory would fail under the systemd unit of 0.5.0, whose working directory is read-only.
+
+## What the search found
+
+The [restart model](restart-model.md) now has the records and the operator. With two restarts:
+
+| Assumption or change | States | Result |
+|---|---|---|
+| The records have only the commit of rule 5 | 374,667 in four histories | No violation beyond the limit below |
+| The records have every commit, and no loss is excused | 374,209 | No violation, with any number of old disks |
+| The same, but a cold start need not ask | 4,472 | A forgotten acknowledgment |
+| Without rule 5 | 1,117 and 237 | The same |
+| A confirmation replaces the controllers' answers | 47,362 | The same |
+
+**A truthful confirmation is unsafe without the controllers.** Store A moves to another machine, is confirmed, and serves with B while C is cut off. Its old disk then returns on the first machine, whose memory still has C's token.
+No peer that it reaches has met the later process. Only rules 2 and 6 stop it, because their majorities intersect. So `confirm-disks` cannot stand in for a majority of the controllers.
+
+**A confirmation was first a proof**, which lets a replica vote by Raft's own rule. Reading showed that a replica which knows of its own lost entries would then vote without them.
+It now only lowers the number of answers to a quorum, and those answers still limit its votes.
+
+## What cannot be had
+
+**An acknowledged write is lost if every replica that stored it returns to an earlier state, and no record or running host that is reached retains it.** Compare two runs:
+
+1. All machines lose power at time t.
+2. The third replica stops at t. The other two acknowledge a write. Then they, and every record of that write, return to their state at t.
+
+Afterwards every disk and memory has the same content in both runs, so no algorithm can act differently. The first run must resume unattended, so the second resumes too. Only an operator's confirmation of every
+cold start avoids that. The record's lag gives the second run a variant that needs no old controller disk: the power fails within about a second of t, before any controller has synced the write or the missing voter.
+
+The same argument covers a store whose memory returns to a snapshot, if its later process and that process's writes reached none of the nodes that the snapshot then reaches. It equals a crash beside a lost store, which must resume.
+
+## Cost
+
+- Each controller needs a volume, and syncs one file about once a second while rooms change. No edit waits for it.
+- Stores need a majority of the controllers after a power loss, where they needed none. With two controllers that is both, and so is a proof.
+- A power loss during an outage needs an operator. So does a reboot of the whole cluster in which one store stopped over a second before the others.
+- A shard stays at one voter while a majority of the controllers is down.
+- Each reply of a store has three more integers, for the [late host's commit](bugs/two-old-disks-lose-writes.md).
+
+## Tests
+
+`coldstart_test.go` exists in `internal/store/replication`, `internal/lab/sim` and `internal/lab/e2e`. The simulator's has all 20 combinations of intact, empty, corrupt and old disks of three controllers.
+`replacedcluster_test.go` in `internal/controller` has rule 7. The random faults have an operator, who confirms only disks that are current.
