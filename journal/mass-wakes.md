@@ -189,3 +189,8 @@ TypeScript equivalent, and `TestDrainDuringAMassWakeClosesNoSocket`, which has e
 Large edits reach that limit too early. In the simulator, one host with eight cores wakes 1,500 rooms with a `New` of 40 ms. In the first seconds it answers about 550 edits per second if they have 128 bytes, and 250 if they have 24 KiB.
 By reading, the gateway's window takes the 40 ms for queueing, and so holds fewer rooms than the host has cores. The case `larger, slower edits/-600ms` of `TestDrainDuringAMassWakeClosesNoSocket` shows it in four of six seeds,
 and is marked as an expected failure. A larger minimum window was not tried, because it would delay the steady rooms of an overload. Hosts could instead report the time of a wake.
+
+## A rare handoff timeout
+
+**Open.** The case `larger, slower edits/-300ms` of the same test occasionally closes one socket with `handoff timeout`. The controllers' disk writes changed the simulator's schedule, and the default seed then showed it.
+It is older than they are: 1 of 60 seeds failed without them (seed 34), and 1 of 12 with them. The cause was not examined.
