@@ -36,6 +36,10 @@ Waking one at every yield would restore the cost that this design removed. A fir
 | Two server CPUs, `studio`, 7 s, alternated | Without the wake-up | With it |
 |---|---|---|
 | Lateness of a 400 ms sleep beside a loop with 800 messages/s, six times | 2.79 to 2.80 s | 0 to 1 ms |
+| Server CPU per edit at 250 edits/s (µs) | 2,336, 2,320, 2,188 | 2,631, 2,309, 2,249 |
+| The same at 2,000 edits/s | 747, 774, 785 | 774, 783, 761 |
+
+The medians differ by under 1%, which is less than the runs do on this shared machine.
 
 ## Where to wait
 

@@ -3,6 +3,7 @@ package filewatch
 import (
 	"bytes"
 	"fmt"
+	"strings"
 )
 
 const utf8Mark, utf16LittleEndianMark, utf16BigEndianMark = "\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"
@@ -17,10 +18,12 @@ func (f File) CheckByteOrderMark() error {
 	return nil
 }
 
-// NormalizePEM returns f without what makes [encoding/pem] skip a block: the byte order mark of UTF-8, and a
-// missing line break between blocks. Both can occur anywhere in a concatenation of files. It refuses UTF-16.
+// pemNormalizer removes what makes [encoding/pem] skip a block. All of it can occur anywhere in a concatenation of files.
+var pemNormalizer = strings.NewReplacer(utf8Mark, "", "\r\n", "\n", "\r", "\n")
+
+// NormalizePEM returns f without the byte order mark of UTF-8, with LF line ends, and with a line break between its blocks. It refuses UTF-16.
 func (f File) NormalizePEM() (File, error) {
-	f.Content = bytes.ReplaceAll(f.Content, []byte(utf8Mark), nil)
-	f.Content = bytes.ReplaceAll(f.Content, []byte("----------BEGIN "), []byte("-----\n-----BEGIN "))
+	text := pemNormalizer.Replace(string(f.Content))
+	f.Content = []byte(strings.ReplaceAll(text, "----------BEGIN ", "-----\n-----BEGIN "))
 	return f, f.CheckByteOrderMark()
 }

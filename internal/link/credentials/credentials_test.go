@@ -108,6 +108,7 @@ func TestFilesLoadAsEditorsSaveThem(t *testing.T) {
 	for name, convert := range map[string]func(string) string{
 		"byte order mark":     func(text string) string { return "\ufeff" + text },
 		"CRLF":                func(text string) string { return strings.ReplaceAll(text, "\n", "\r\n") },
+		"CR":                  func(text string) string { return strings.ReplaceAll(text, "\n", "\r") },
 		"no trailing newline": strings.TrimSpace,
 	} {
 		t.Run(name, func(t *testing.T) {
