@@ -1,11 +1,11 @@
 #!/bin/sh
 # Usage: bench/pauses.sh [FLAG...]
-# Moves one room 40 times for each size of its state, children and sockets, with its cache and
-# without. $ROOMD selects the binary. It needs jq.
+# Moves one room 40 times for each size of its state, children and sockets.
+# $ROOMD selects the binary. It needs jq.
 set -eu
 workload=$(mktemp)
 trap 'rm -f "$workload"' EXIT
-echo "state children sockets cold: p50 and maximum in ms of the pause | edits that met a move | snapshots for joins"
+echo "state children sockets: p50 and maximum in ms of the pause | edits that met a move | snapshots for joins"
 while read -r state_size child_count socket_count; do
 	cat >"$workload" <<-EOF
 		name: pauses
@@ -17,12 +17,9 @@ while read -r state_size child_count socket_count; do
 		schedule:
 		  - {at: 0s, action: move, rooms: 40, rate: 4}
 	EOF
-	for is_cold in false true; do
-		report=$("${ROOMD:-roomd}" bench --workload "$workload" --host-count 2 --controller-flag=--disable-load-shedding \
-			--host-flag=--cold-handoff=$is_cold --json "$@" </dev/null)
-		printf '%s' "$report" | jq --raw-output --arg row "$state_size $child_count $socket_count $is_cold" \
-			'.figures | "\($row): " + ([.move_pauses, .edits_that_met_a_move, .joins | "\(.p50_ms) \(.max_ms)"] | join(" | "))'
-	done
+	report=$("${ROOMD:-roomd}" bench --workload "$workload" --host-count 2 --controller-flag=--disable-load-shedding --json "$@" </dev/null)
+	printf '%s' "$report" | jq --raw-output --arg row "$state_size $child_count $socket_count" \
+		'.figures | "\($row): " + ([.move_pauses, .edits_that_met_a_move, .joins | "\(.p50_ms) \(.max_ms)"] | join(" | "))'
 done <<-EOF
 	1KiB 1 2
 	1MiB 1 2

@@ -20,6 +20,8 @@ transfer and its own.
 
 ## Warm handoff against reloading (`--cold-handoff`)
 
+Only these comparisons used that flag, and 0.5.0 is the last release that has it.
+
 Real processes on one machine at a load average of 35 to 80 on 32 cores, so the figures are noisy.
 One whiteboard with 2 sockets at 500 edits/s moved 4 times per run; the two modes ran alternately.
 Each figure is a run's longest pause as `roomd bench` saw it. The median edit took 2.0 to 2.6 ms.

@@ -96,7 +96,6 @@ func newHostCommand(application app.Application) *cobra.Command {
 	flags.Var(newCountValue(&config.MoveRate), "move-rate", "most moves per second")
 	flags.BoolVar(&config.IsCanary, "canary", false, "take only the rooms that \"rollout start\" assigns to this build, until \"rollout finish\"")
 	addMoveTraceFlag(c.Command, &config)
-	flags.BoolVar(&config.ColdHandoff, "cold-handoff", false, "reload moved rooms from the store, for comparison in benchmarks")
 	return c.Command
 }
 

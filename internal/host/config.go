@@ -49,11 +49,6 @@ type Config struct {
 	MoveRate int
 	// IsCanary makes the host take only the rooms that a rollout assigns to its build, until that rollout has finished.
 	IsCanary bool
-	// ColdHandoff makes the target of a move reload state from the store instead of
-	// receiving the cache. It saves traffic between hosts, and is off because the
-	// first edit after a move then waits for the loads. Use it only for comparison;
-	// see journal/planned-moves.md.
-	ColdHandoff bool
 
 	// MeasureUsage returns the process's use of resources since the previous call. It
 	// runs off the loop, once per second. If it is nil, the host is never asked to shed.

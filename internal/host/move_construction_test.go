@@ -40,8 +40,9 @@ func TestTargetConstructsTheInstanceWhileTheSourceServes(t *testing.T) {
 
 func TestInstanceIsConstructedAfterAMoveWithoutCache(t *testing.T) {
 	c := newCluster(t)
-	source, target := c.addHost(Config{ColdHandoff: true}), c.addHost(Config{})
-	c.addGateway().join(testRoom, source)
+	source, target := c.addHost(Config{}), c.addHost(Config{})
+	c.addGateway().join(testRoom, source).commit("grow 4")
+	c.RunFor(2 * maxCopiedIdleTime) // An idle room leaves its large cache behind.
 	commitSeq := c.getHeader().CommitSeq
 	require.NoError(t, c.startMove(source, target).wait())
 	c.RunFor(10 * time.Millisecond)

@@ -22,7 +22,7 @@ const (
 // shouldCopyCache is false on a degraded host, whose network may be what is slow. The target then reads from the store.
 func (r *room) shouldCopyCache() bool {
 	h, a := r.host, r.activity
-	return a != nil && a.instance != nil && !h.config.ColdHandoff && !h.agent.IsDegraded() &&
+	return a != nil && a.instance != nil && !h.agent.IsDegraded() &&
 		(a.cacheBytes <= maxIdleCopyBytes || h.loop.Now().Sub(a.lastUsed) < maxCopiedIdleTime)
 }
 

@@ -54,18 +54,6 @@ func TestWarmMoveReadsNothingAndPausesIndependentlyOfSize(t *testing.T) {
 	}
 }
 
-func TestColdMoveReloadsFromStore(t *testing.T) {
-	c := newCluster(t)
-	source, target := c.addHost(Config{ColdHandoff: true}), c.addHost(Config{})
-	s := c.addGateway().join(testRoom, source)
-	s.commit("add")
-	loadCount := c.interceptOperation(protocol.OpLoad, storetest.Execute)
-	require.NoError(t, c.startMove(source, target).wait())
-	s.commit("add")
-	s.requireCounts(2)
-	require.Equal(t, 1, *loadCount)
-}
-
 func TestIdleRoomMovesWithoutLargeCache(t *testing.T) {
 	for chunkCount, expectedLoadCount := range map[int]int{0: 0, 4: 1} {
 		c := newCluster(t)
