@@ -28,6 +28,7 @@ type TaskFunc func(ctx context.Context, task Task) (output []byte, err error)
 // Task describes one run of a [TaskFunc].
 type Task struct {
 	// ID is unique within the room, and a retry keeps it (see [Object.StartTask]).
+	// It is not reused after a restore or a forced recovery, and is below 2^53.
 	// With RoomType and RoomID it can serve as an idempotency key.
 	ID uint64
 	// RoomType and RoomID are the parts of the room's URL, /rooms/TYPE/ID. Rooms of two root types can have the same ID.
