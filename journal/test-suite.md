@@ -74,3 +74,51 @@ The three tests failed again when three test processes and six busy loops shared
 The end-to-end tests still need their CPUs: they check limits in real time.
 So does the JavaScript test "a paste of 20 MB survives a move", whose frame overlaps the move and so has the handoff deadline.
 On two CPUs, its author was closed with 1013 in 3 of 16 runs beside three busy loops, and in none of 6 without them.
+
+## The schedule of CI
+
+`.ci/run` took 32 minutes on 32 cores, in seven serial stages. These are its jobs, each measured once on four to eight
+shared CPUs. Most include the compilation of their tests.
+
+| Job | CPU time | Wall time, if waits or one thread bound it |
+|---|---|---|
+| Unit tests | 570 s | |
+| Simulator | 840 s | |
+| End-to-end tests, five at a time | 540 s | 260 s |
+| Unit tests under the race detector | about 3,200 s | over 550 s (store), 375 s (controller) |
+| Simulator under the race detector | over 2,400 s; stopped after two thirds of its tests | |
+| End-to-end tests under the race detector, three at a time | 1,310 s | 465 s |
+| Browser tests | 280 s | 380 s |
+| Kubernetes tests | 250 s | 210 s |
+| Removed safeguards, on real processes | 280 s | 200 s |
+| Removed safeguards, in the simulator | 200 s | |
+| JavaScript tests | 160 s | 100 s |
+
+The tests in real time need a fifth of the CPU time, and took most of the wall time. Four of those jobs passed together on
+eight CPUs that were 90% busy, beside the simulator under `SCHED_IDLE`. So all jobs now start at once, and priorities replace the
+stages: clusters first, then unit tests and linters, then the simulator. The run is then bound by its CPU time.
+
+| Option | Result |
+|---|---|
+| Two fixed sets of CPUs, for clusters and for the rest | Not built. The clusters need about 3,000 s of CPU time, so half of their set would be idle. |
+| Priorities, with one process per package | 13 minutes with empty caches, the last two of them on eight CPUs. 16,200 s of CPU time. The hypervisor took up to 25% of the CPUs. |
+| `t.Parallel` in the slowest tests of the store, the controller and the gateway | The store still took 600 s under the race detector. Replaced by the next row. |
+| A process per test, for those packages and the simulator under the race detector | In one process, the simulator used 13 to 20 of 30 free CPUs, and threads waited in `mmap`. The runs below include this. |
+| The linter's installation before the first test | It delayed every job by 45 s with empty caches. It is now part of the lint job. |
+| `GOGC=400` for the simulator under the race detector | No gain: 58 s against 57 s for eight seeds. Over 60% of the time is in the detector's checks. |
+| No instrumentation of Pebble, Raft and the compression libraries | The test binaries crashed at their start. |
+
+Some tests of corrupt stores take 35 times as long under the race detector. That build tag also enables Pebble's invariants,
+which record a stack trace for each table iterator.
+
+All jobs together need more CPU time than two CPUs have in 90 minutes. With under four CPUs, CI therefore runs the simulator and the
+packages of `ROLE_PACKAGES` only without the race detector. Their tests drive a role in virtual time, and the end-to-end
+tests run the same code on real goroutines under the detector.
+
+### Failures under the new schedule
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A gateway acknowledged a message after the test had sent it SIGSTOP. | The kernel hands the signal to one thread. The others run until that thread gets a CPU. | `PauseNode` and the JavaScript test wait for the state "stopped". |
+| A backup contained a room that was pruned before the test killed the backup's source. | Probably the test killed another store, which an earlier status had named as the leader. The backup ended 2.4 s after the kill, which is the rest of its first snapshot at its rate. The first guess was a late SIGSTOP. Twelve runs on quiet CPUs reproduced neither. | The test finds the store by the backup's connections, and checks how much was written before the pause. |
+| None yet. | The child process of an expected failure had a fixed timeout of 5 minutes. The simulator can get almost no CPU time for that long. | The child gets the rest of its parent's `-timeout`. |
