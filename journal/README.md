@@ -75,6 +75,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The controllers' durable record](controller-record.md)
 - [Empty rooms, and administration at scale](empty-rooms.md)
 - [An index of changed rooms, for a feed and for continuous backups](changed-rooms.md)
+- [Erasing a room from every file](erasure.md)
 - [Backing up and restoring a live cluster](backups.md)
 
 ## Clients, security and commands

@@ -179,29 +179,26 @@ func newDeleteCommand(application app.Application) *cobra.Command {
 }
 
 func newEraseCommand(application app.Application) *cobra.Command {
-	return newAdminCommand("erase ROOM", "Remove the deleted data of the room TYPE/ID from every store's files", func(c *adminCommand, args []string) error {
+	return newAdminCommand("erase ROOM", "Remove the deleted data of the room TYPE/ID from the stores and the continuous backups", func(c *adminCommand, args []string) error {
 		room, err := parseRoom(application, args[0])
 		if err != nil {
 			return err
 		}
 		var exists bool
-		stores, err := callStores(c, func(client *backup.Client) (_ []protocol.NodeID, err error) {
+		erasure, err := callStores(c, func(client *backup.Client) (none backup.Erasure, err error) {
 			if exists, err = checkErasable(c.Context(), client, application, room); err != nil {
-				return nil, err
+				return none, err
 			}
 			if inspector, isInspector := application.(app.Inspector); isInspector {
 				if err := awaitCleanups(c, client, inspector, room); err != nil {
-					return nil, err
+					return none, err
 				}
 			}
-			return client.EraseRoom(c.Context(), room)
+			return client.EraseRoom(c.Context(), room, func(reason string) { c.printProgress("Waiting for %s.", reason) })
 		})
 		if err != nil {
 			return err
 		}
-		if !exists {
-			return c.printSummary(stores, "No room %s exists, so check the ID. If it was pruned, its data has been erased from %s.", room, joinNodeIDs(stores))
-		}
-		return c.printSummary(stores, "Erased the deleted data of %s from %s.", room, joinNodeIDs(stores))
+		return printErasure(c, room, exists, erasure)
 	}).Command
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,8 +27,38 @@ func newDecommissionCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return c.printSummary(progress, "%s holds no replica. Stop it to remove it from the cluster.", progress.Store)
+		isErased, err := eraseStore(c, request)
+		if err != nil {
+			return fmt.Errorf("%s holds no replica, but its disk may still have their data: %w", progress.Store, err)
+		}
+		result := struct {
+			admin.DecommissionProgress
+			IsErased bool `json:"erased"`
+		}{progress, isErased}
+		if !isErased {
+			return c.printSummary(result, "%s holds no replica. It is not running, so its disk may still have their data.", progress.Store)
+		}
+		return c.printSummary(result, "%s holds no replica, and has deleted their data. Stop it to remove it from the cluster.", progress.Store)
 	}).Command
+}
+
+// minStoreErasureTimeout replaces a shorter --timeout, because one request covers the deletion of all files.
+const minStoreErasureTimeout = time.Minute
+
+// eraseStore waits until the store has deleted the data of its former replicas. It reports false if the store is down.
+func eraseStore(c *adminCommand, request admin.NodeRequest) (isErased bool, err error) {
+	if c.timeout != 0 {
+		c.timeout = max(c.timeout, minStoreErasureTimeout)
+	}
+	err = pollUntilComplete(func() (bool, error) {
+		erasure, err := callMethod(c, admin.EraseStore, request)
+		if erasure.WaitReason != "" {
+			c.printProgress("Waiting for %s to delete its data: %s", request.Node, erasure.WaitReason)
+		}
+		isErased = !erasure.IsDown
+		return erasure.WaitReason == "", err
+	})
+	return isErased, err
 }
 
 func newCheckStopCommand() *cobra.Command {

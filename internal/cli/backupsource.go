@@ -27,7 +27,7 @@ type backupSource struct {
 // checkOmittedRooms fails if the source lacks a recent state of any room.
 func (s *backupSource) checkOmittedRooms() error {
 	if len(s.excludedRooms) > 0 {
-		return newRoomListError(s.excludedRooms, "were not restored, because an unfinished restore kept them out of the backup at that time; see check-backup")
+		return newRoomListError(s.excludedRooms, "were not restored, because an unfinished restore or an erase keeps their state at that time out of the backup; see check-backup")
 	}
 	return newRoomListError(s.omittedRooms, "are missing from the backup or may lack their last edits in it, because their restore had not finished")
 }

@@ -150,3 +150,28 @@ func (s *cleanupScan) finishCheck() error {
 	}
 	return nil
 }
+
+// printErasure says what has been erased, and what stays. Its JSON is the list of stores, so the remainders go to standard error.
+func printErasure(c *adminCommand, room protocol.RoomID, existed bool, erasure backup.Erasure) error {
+	locations := joinNodeIDs(erasure.Stores)
+	if erasure.Backups == nil {
+		c.printProgress("Continuous backups and the room's ID are erased only from stored format %d on; repeat the command then.", protocol.Format6)
+	} else {
+		if count := erasure.Backups.ErasedCount; count > 0 {
+			locations += fmt.Sprintf(", and from %d of the continuous backups", count)
+		}
+		if count := erasure.Backups.StoppedCount; count > 0 {
+			c.printProgress("Stopped continuous backups: %d. Each keeps the data until it runs again.", count)
+		}
+		if !erasure.IsIDErased {
+			c.printProgress("The room still exists, so its ID stays.")
+		}
+	}
+	switch {
+	case !existed:
+		return c.printSummary(erasure.Stores, "No room %s exists, so check the ID. If it was pruned, its data has been erased from %s.", room, locations)
+	case erasure.IsIDErased:
+		return c.printSummary(erasure.Stores, "Erased the deleted data of %s and its ID from %s.", room, locations)
+	}
+	return c.printSummary(erasure.Stores, "Erased the deleted data of %s from %s.", room, locations)
+}

@@ -110,6 +110,8 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		})
 	case admin.ConfirmDisks.Name:
 		dispatchRequest(call, admin.ConfirmDisks, request.Body, call.serveConfirmDisks)
+	case admin.EraseStore.Name:
+		dispatchRequest(call, admin.EraseStore, request.Body, call.serveEraseStore)
 	case admin.CheckStop.Name:
 		dispatchRequest(call, admin.CheckStop, request.Body, func(request admin.NodeRequest) { call.sendReply(call.cluster.checkStop(request.Node)) })
 	case admin.PrepareRecovery.Name:

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -39,6 +40,18 @@ func (d *draft) decommissionStore(request admin.NodeRequest, decommissioned []pr
 	}
 	d.startDrain(store)
 	return progress, nil
+}
+
+// serveEraseStore needs no check of the store's state, because a store erases only what it has already dropped.
+func (call *adminCall) serveEraseStore(request admin.NodeRequest) {
+	store := call.cluster.directory.findStore(request.Node)
+	if store == nil || !store.isAlive() {
+		call.sendReply(admin.StoreErasure{IsDown: true}, nil)
+		return
+	}
+	store.sendOrder(protocol.Order{Kind: protocol.OrderEraseStore}, func(body []byte, err error) {
+		call.sendReply(json.RawMessage(body), err)
+	})
 }
 
 // checkStop says whether every shard would keep a writable quorum without a store.

@@ -206,6 +206,8 @@ func (a activateHandler) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.EraseRequest:
 		if r := a.host.roomsByID[message.Room]; r != nil && r.phase == phaseServing && r.outbox.GetStaleBytes() > 0 {
 			r.requestCommit()
+		} else if r != nil && message.Step == protocol.ErasePlanPruning && len(r.streams) == 0 && r.activity != nil && r.isQuiescent() {
+			r.enterHibernation() // It releases the room.
 		}
 		l.Send(&protocol.EraseReply{})
 	}

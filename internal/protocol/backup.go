@@ -58,6 +58,8 @@ type ExportRequest struct {
 	// RenewedLeases, unless it is empty, asks any replica to retain the commits after these positions, instead of an export.
 	// Earlier releases ignore it, so the request should select no room.
 	RenewedLeases []ShardPosition
+	// NextErasure, in a renewal, is the [BackupState.NextErasure] of Reader.
+	NextErasure Epoch
 }
 
 // ContainsRoom reports whether room is in [Start, End).
@@ -115,6 +117,9 @@ func (m *ExportRequest) VisitFields(c *wire.Codec) {
 		}
 		wire.Uint(c, &m.Reader)
 		wire.List(c, &m.RenewedLeases)
+	}
+	if c.HasMoreIf(m.NextErasure != 0) {
+		wire.Uint(c, &m.NextErasure)
 	}
 }
 
@@ -185,41 +190,4 @@ func (*Fence) Type() MessageType { return TypeFence }
 func (m *Fence) VisitFields(c *wire.Codec) {
 	wire.String(c, &m.Room)
 	wire.Uint(c, &m.Epoch)
-}
-
-// EraseRequest asks any store to remove from its files what Room had deleted or overwritten by Epoch and CommitSeq.
-type EraseRequest struct {
-	Shard     ShardID
-	Room      RoomID
-	Epoch     Epoch
-	CommitSeq uint64
-	// OutputSeq is the last output that must have left the stored outbox, since frames can contain
-	// deleted values. A host that receives the request commits the trim of what it has delivered.
-	OutputSeq uint64
-}
-
-func (*EraseRequest) Type() MessageType { return TypeEraseRequest }
-
-func (m *EraseRequest) VisitFields(c *wire.Codec) {
-	wire.Uint(c, &m.Shard)
-	wire.String(c, &m.Room)
-	wire.Uint(c, &m.Epoch)
-	wire.Uint(c, &m.CommitSeq)
-	wire.Uint(c, &m.OutputSeq)
-}
-
-// EraseReply answers an EraseRequest. After an Error, the request may be repeated.
-type EraseReply struct {
-	Error string
-	// CopyCount is the number of copies of the shard that the store's process had received when the erasure began.
-	CopyCount uint64
-}
-
-func (*EraseReply) Type() MessageType { return TypeEraseReply }
-
-func (m *EraseReply) VisitFields(c *wire.Codec) {
-	wire.String(c, &m.Error)
-	if c.HasMoreIf(m.CopyCount != 0) {
-		wire.Uint(c, &m.CopyCount)
-	}
 }

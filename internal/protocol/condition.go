@@ -6,7 +6,7 @@ import "github.com/mabrook-studio/roomd/internal/protocol/safeguard"
 // hasEffect is false for a refusal, a read and a retry.
 func (h *RoomHeader) CheckCommand(command *Command) (status Status, hasEffect bool) {
 	switch command.Operation {
-	case OpInspect, OpSweep, OpRaiseTombstone:
+	case OpInspect, OpSweep, OpRaiseTombstone, OpExpireChanges:
 		return StatusOK, false
 	case OpAcquire:
 		return h.checkAcquire(command)
@@ -100,6 +100,6 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 		}
 	case OpPrune:
 		*h = RoomHeader{}
-	case OpLoad, OpInspect, OpSweep, OpRaiseTombstone:
+	case OpLoad, OpInspect, OpSweep, OpRaiseTombstone, OpExpireChanges:
 	}
 }

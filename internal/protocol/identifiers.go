@@ -49,6 +49,9 @@ type RoomID string
 // controller. It has no slash, so no client can name it.
 const SystemRoom RoomID = "system"
 
+// ErasureRoom lists the erasures that continuous backups must apply. It is in the system shard, and needs [Format6].
+const ErasureRoom RoomID = "erasures"
+
 // MemberKeyPrefix and a node's ID form the key of its [Registration] in [SystemRoom].
 const MemberKeyPrefix = "member/"
 
@@ -75,7 +78,7 @@ const SystemShard ShardID = 0
 
 // Shard returns the shard that stores r in a cluster with dataShardCount data shards.
 func (r RoomID) Shard(dataShardCount int) ShardID {
-	if r == SystemRoom {
+	if r == SystemRoom || r == ErasureRoom {
 		return SystemShard
 	}
 	return 1 + ShardID(r.Hash()%uint64(dataShardCount))

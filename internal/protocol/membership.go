@@ -200,6 +200,8 @@ const (
 	OrderConfirmRecovery
 	// OrderConfirmDisk gives a store an operator's word that it has not started from an earlier copy of its disk.
 	OrderConfirmDisk
+	// OrderEraseStore makes a store without replicas delete every file that has their data. It replies with a [StoreErasure].
+	OrderEraseStore
 )
 
 // Order is a controller's command to a node. Kind says which fields are used.

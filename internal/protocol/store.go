@@ -64,6 +64,9 @@ const (
 	// OpRaiseTombstone raises the shard's [Tombstone] to NextEpoch, before the restore of a whole backup.
 	// Room only selects the shard. It needs [Format6].
 	OpRaiseTombstone
+	// OpExpireChanges drops the entries of the shard's change index up to the log index CommitSeq, so earlier
+	// cursors expire. Room only selects the shard. It needs [Format6].
+	OpExpireChanges
 )
 
 // IsRead reports whether o never changes a room.
@@ -123,7 +126,7 @@ func (m *Command) VisitFields(c *wire.Codec) {
 		if c.HasMoreIf(m.Format != 0) {
 			wire.Uint(c, &m.Format)
 		}
-	case OpRelease, OpInspect:
+	case OpRelease, OpInspect, OpExpireChanges:
 	default:
 		c.Fail()
 	}

@@ -132,6 +132,8 @@ func (s *Store) executeOrder(order *protocol.Order, reply func(body []byte, err 
 	case order.Kind == protocol.OrderConfirmDisk:
 		s.replicas.ConfirmDisk()
 		reply(nil, nil)
+	case order.Kind == protocol.OrderEraseStore:
+		s.eraseStore(reply)
 	default:
 		reply(nil, fmt.Errorf("store %q cannot execute an order of kind %d", s.config.ID, order.Kind))
 	}

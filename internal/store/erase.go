@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,8 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/store/wal"
 )
 
-// eraseRoom checkpoints the room's last commit, and then rewrites the files that precede it.
-func (s *Store) eraseRoom(l *link.Link, request *protocol.EraseRequest) {
+func (s *Store) serveErasure(l *link.Link, request *protocol.EraseRequest) {
 	reply := protocol.EraseReply{CopyCount: s.rooms.GetCopyCount(request.Shard)}
 	sendReply := func(err error) {
 		if err != nil {
@@ -19,21 +20,72 @@ func (s *Store) eraseRoom(l *link.Link, request *protocol.EraseRequest) {
 		}
 		l.Send(&reply)
 	}
+	if request.Step == protocol.EraseListBackups {
+		reply.Backups = s.backups.listBackups(s.loop.Now())
+		sendReply(nil)
+		return
+	}
 	if err := s.rooms.CheckApplied(request); err != nil {
 		sendReply(err)
 		return
 	}
+	// Every later step reads the checkpoint that this writes.
 	s.replicas.EraseLog(request.Shard, func(err error) {
+		switch {
+		case err != nil:
+			sendReply(err)
+		case request.Step == protocol.ErasePlanPruning:
+			s.rooms.PlanRoomPruning(request.Shard, request.Room, func(plan protocol.PrunePlan, err error) {
+				reply.PrunePlan = plan
+				sendReply(err)
+			})
+		case request.Step == protocol.EraseValuesAndID:
+			s.rooms.FindPrunedChange(request.Shard, request.Room, func(logIndex uint64, exists bool, err error) {
+				if reply.ChangeIndex = logIndex; err != nil || logIndex != 0 {
+					sendReply(err)
+				} else {
+					s.eraseRoom(request, !exists, sendReply)
+				}
+			})
+		default:
+			s.eraseRoom(request, false, sendReply)
+		}
+	})
+}
+
+func (s *Store) eraseRoom(request *protocol.EraseRequest, includesIndexes bool, done func(error)) {
+	s.rooms.EraseRoom(request.Shard, request.Room, includesIndexes, func(err error) { s.finishErasure(err, done) })
+}
+
+func (s *Store) finishErasure(err error, done func(error)) {
+	if err != nil {
+		done(err)
+	} else {
+		s.loop.Go(func() { err = s.directory.checkQuarantine() }, func() { done(err) })
+	}
+}
+
+// eraseStore deletes the files that still have data of the replicas which a decommissioned store has dropped.
+func (s *Store) eraseStore(reply func(body []byte, err error)) {
+	if count := s.replicas.CountReplicas(); count > 0 {
+		reply(json.Marshal(protocol.StoreErasure{WaitReason: fmt.Sprintf("it has not deleted %d removed replicas yet", count)}))
+		return
+	}
+	sendReply := func(err error) {
+		switch {
+		case err == nil:
+			reply(json.Marshal(protocol.StoreErasure{}))
+		case errors.Is(err, roomstate.ErrTablesInUse):
+			reply(json.Marshal(protocol.StoreErasure{WaitReason: err.Error()}))
+		default:
+			reply(nil, err)
+		}
+	}
+	s.replicas.EraseLog(protocol.SystemShard, func(err error) {
 		if err != nil {
 			sendReply(err)
 		} else {
-			s.rooms.EraseRoom(request.Shard, request.Room, func(err error) {
-				if err != nil {
-					sendReply(err)
-				} else {
-					s.loop.Go(func() { err = s.directory.checkQuarantine() }, func() { sendReply(err) })
-				}
-			})
+			s.rooms.EraseDroppedShards(func(err error) { s.finishErasure(err, sendReply) })
 		}
 	})
 }

@@ -33,7 +33,7 @@ func (h *adminHandler) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.ExportRequest:
 		h.serveExport(l, request)
 	case *protocol.EraseRequest:
-		h.eraseRoom(l, request)
+		h.serveErasure(l, request)
 	case *protocol.StoreRequest:
 		h.serveCommand(l, request)
 	default:
@@ -63,6 +63,7 @@ func (h *adminHandler) serveExport(l *link.Link, request *protocol.ExportRequest
 	case h.export != nil:
 		h.readExport(l)
 	case len(request.RenewedLeases) > 0:
+		h.backups.recordRenewal(request, h.loop.Now())
 		for _, position := range request.RenewedLeases {
 			h.rooms.RenewHistoryLease(request.Reader, position, h.leaders[position.Shard] != nil)
 		}

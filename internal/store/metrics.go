@@ -11,6 +11,7 @@ var operationLabels = [...]string{
 	protocol.OpCommit: "commit", protocol.OpAcquire: "acquire", protocol.OpTransfer: "transfer",
 	protocol.OpRelease: "release", protocol.OpLoad: "load", protocol.OpInspect: "inspect", protocol.OpRestore: "restore",
 	protocol.OpPrune: "prune", protocol.OpSweep: "sweep", protocol.OpRaiseTombstone: "raise_tombstone",
+	protocol.OpExpireChanges: "expire_changes",
 }
 
 var statusLabels = [...]string{

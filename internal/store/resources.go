@@ -145,7 +145,7 @@ func (s *Store) isRefusedForSpace(level replication.SpaceLevel, command *protoco
 	}
 	writes := command.Batch.Writes
 	isBudgeted := s.hasMigrationBudget() && app.HasMigrationMarker(writes)
-	return command.Room != protocol.SystemRoom && app.NeedsSpace(writes) && !isBudgeted
+	return command.Room != protocol.SystemRoom && command.Room != protocol.ErasureRoom && app.NeedsSpace(writes) && !isBudgeted
 }
 
 // checkMemory runs after every entry. It starts a checkpoint, and applies backpressure if that lags.

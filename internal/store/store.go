@@ -51,6 +51,7 @@ type Store struct {
 	pruner    pruner
 	// exportCount is the number of snapshots that backups are reading.
 	exportCount int
+	backups     backupTable
 	// keptDatabaseDeadline is when a kept corrupt database may be replaced. It is zero while a shard depends on it.
 	keptDatabaseDeadline env.Instant
 	// These messages are reused for every command.

@@ -41,6 +41,8 @@ var (
 	// Decommission starts to move every replica off a store. Repeat it to follow the
 	// progress. The store leaves the view once it has no replica and has stopped.
 	Decommission = Method[NodeRequest, DecommissionProgress]{Name: "decommission"}
+	// EraseStore makes a store that has been decommissioned delete its data. Repeat it while the result has a WaitReason.
+	EraseStore = Method[NodeRequest, StoreErasure]{Name: "erase-store"}
 	// CheckStop reports whether every shard would keep a writable quorum without a store.
 	CheckStop = Method[NodeRequest, StopCheck]{Name: "check-stop", AllowsStandby: true}
 )
@@ -191,6 +193,13 @@ type DecommissionProgress struct {
 	// ReplicaCount is the number of shards that may still depend on the store.
 	ReplicaCount int  `json:"replica_count"`
 	IsComplete   bool `json:"complete"`
+}
+
+// StoreErasure is the result of [EraseStore].
+type StoreErasure struct {
+	protocol.StoreErasure
+	// IsDown says that the store does not run, so its disk keeps whatever it has.
+	IsDown bool `json:"down,omitempty"`
 }
 
 // StopCheck is the result of [CheckStop].

@@ -38,7 +38,7 @@ const reusedAddressError = `this node is "store", not "stopped"`
 
 func TestErasureIsNotConfirmedByTheNodeThatTookAStoresAddress(t *testing.T) {
 	client := connectWithReusedAddress(t, protocol.RoleStore)
-	_, err := client.EraseRoom(t.Context(), "board/a")
+	_, err := client.EraseRoom(t.Context(), "board/a", nil)
 	require.ErrorContains(t, err, "store stopped may still have the data")
 	require.ErrorContains(t, err, reusedAddressError)
 }

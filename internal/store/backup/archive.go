@@ -101,7 +101,8 @@ func (c Coverage) ConvertToWallTimes() Coverage {
 		converted.Gaps = append(converted.Gaps, Gap{Start: convertTime(gap.Start), End: convertTime(gap.End)})
 	}
 	for _, omission := range c.Omissions {
-		converted.Omissions = append(converted.Omissions, Omission{Room: omission.Room, Start: convertTime(omission.Start), End: convertTime(omission.End)})
+		omission.Start, omission.End = convertTime(omission.Start), convertTime(omission.End)
+		converted.Omissions = append(converted.Omissions, omission)
 	}
 	return converted
 }

@@ -79,6 +79,7 @@ func (c *Client) WriteContinuously(ctx context.Context, path string, options Con
 	workers.Go(func() error {
 		return r.runMerges(ctx, func() *mergePlan { return directory.planExpiry(directory.readTimeline(), options.Retention) })
 	})
+	workers.Go(func() error { return r.runErasures(ctx) })
 	workers.Go(func() error { return directory.runScrubs(ctx) })
 	workers.Go(func() error { return r.runSaves(ctx) })
 	r.renewLeases(ctx)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -89,16 +88,11 @@ func (c *Client) checkInitialFormat(context.Context) error {
 func (c *Client) raiseTombstones(ctx context.Context, epoch protocol.Epoch) error {
 	commands, ctx := errgroup.WithContext(ctx)
 	commands.SetLimit(maxConcurrentRooms)
-	shardCount, isSelected := len(c.status.Load().Shards)-1, map[protocol.ShardID]bool{}
-	for index := 0; len(isSelected) < shardCount; index++ {
-		room := protocol.RoomID("shard/" + strconv.Itoa(index))
-		if shard := room.Shard(shardCount); !isSelected[shard] {
-			isSelected[shard] = true
-			commands.Go(func() error {
-				_, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpRaiseTombstone, Room: room, NextEpoch: epoch})
-				return err
-			})
-		}
+	for _, room := range c.listRoutingRooms() {
+		commands.Go(func() error {
+			_, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpRaiseTombstone, Room: room, NextEpoch: epoch})
+			return err
+		})
 	}
 	return commands.Wait()
 }

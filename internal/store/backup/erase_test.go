@@ -57,9 +57,9 @@ func TestErasureIsRepeatedForAStoreThatHasSinceReceivedACopy(t *testing.T) {
 			return nil
 		}
 	})
-	stores, err := client.EraseRoom(t.Context(), "board/a")
+	erasure, err := client.EraseRoom(t.Context(), "board/a", nil)
 	require.NoError(t, err)
-	require.Equal(t, []protocol.NodeID{"store"}, stores)
+	require.Equal(t, []protocol.NodeID{"store"}, erasure.Stores)
 	require.False(t, hasData)
 }
 
@@ -89,13 +89,13 @@ func connectWithStaleStatus(t *testing.T, loadStatus protocol.Status) (client *C
 
 func TestErasureAsksAStoreThatAStaleStatusLacks(t *testing.T) {
 	t.Parallel()
-	_, err := connectWithStaleStatus(t, protocol.StatusOK).EraseRoom(t.Context(), "board/a")
+	_, err := connectWithStaleStatus(t, protocol.StatusOK).EraseRoom(t.Context(), "board/a", nil)
 	require.ErrorContains(t, err, "store joined may still have the data")
 	require.NotContains(t, err.Error(), "store host")
 }
 
 func TestErasureFailsWithoutTheCommittedView(t *testing.T) {
 	t.Parallel()
-	_, err := connectWithStaleStatus(t, protocol.StatusFenced).EraseRoom(t.Context(), "board/a")
+	_, err := connectWithStaleStatus(t, protocol.StatusFenced).EraseRoom(t.Context(), "board/a", nil)
 	require.ErrorContains(t, err, "read the list of stores from the system shard")
 }

@@ -68,5 +68,7 @@ func (r *recorder) buildRenewal(store protocol.NodeID) *protocol.ExportRequest {
 	if len(leases) == 0 {
 		return nil
 	}
-	return &protocol.ExportRequest{Shard: leases[0].Shard, Start: getPrefixEnd(""), Reader: saved.Reader, RenewedLeases: leases}
+	return &protocol.ExportRequest{
+		Shard: leases[0].Shard, Start: getPrefixEnd(""), Reader: saved.Reader, RenewedLeases: leases, NextErasure: max(saved.NextErasure, 1),
+	}
 }

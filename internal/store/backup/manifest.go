@@ -44,6 +44,8 @@ type manifest struct {
 	DamagedSegment uint64 `json:"damaged_segment,omitempty"`
 	// Reader is the [protocol.ExportRequest.Reader] of the backup.
 	Reader uint64 `json:"reader,omitempty"`
+	// NextErasure is above the number of every erasure that the segments reflect, or zero if they reflect none.
+	NextErasure protocol.Epoch `json:"next_erasure,omitempty"`
 	timeline
 }
 

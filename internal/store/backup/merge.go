@@ -27,6 +27,8 @@ type mergePlan struct {
 	startTime time.Time
 	// manifest is from the same moment as inputs, so it has no base that they lack.
 	manifest *manifest
+	// erasure is nil unless the merge erases rooms.
+	erasure *erasurePlan
 }
 
 func getSizeClass(size int64) (class int) {
@@ -120,6 +122,9 @@ func (d *backupDirectory) mergeSegments(ctx context.Context, plan *mergePlan) er
 	output := d.newSegmentWriter()
 	// With the zero time, every version is a later one, and is copied.
 	versions := replay{manifest: plan.manifest, time: plan.startTime, onState: output.writePart, onLater: output.writePart}
+	if plan.erasure != nil {
+		plan.erasure.configureReplay(&versions)
+	}
 	if err := output.finishFile(versions.readSegments(ctx, inputs, "")); err != nil {
 		return err
 	}
@@ -128,6 +133,9 @@ func (d *backupDirectory) mergeSegments(ctx context.Context, plan *mergePlan) er
 			return slices.ContainsFunc(plan.inputs, func(input segmentInfo) bool { return input.Number == segment.Number })
 		})
 		d.replacedSegments = append(d.replacedSegments, plan.inputs...)
+		if plan.erasure != nil {
+			plan.erasure.updateManifest(m)
+		}
 		if !plan.startTime.IsZero() {
 			m.StartTime = plan.startTime
 			m.Steps = m.Steps.forgetBefore(plan.startTime)

@@ -5,18 +5,21 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // maxShardOmissions bounds a shard's omissions, unless more are unfinished.
 const maxShardOmissions = 2 * maxConcurrentRooms
 
-// Omission is a period in which the snapshots of a continuous backup lack a room, because its restore had not finished.
+// Omission is a period in which the snapshots of a continuous backup lack a room, because its restore had not finished
+// or its versions have been erased.
 type Omission struct {
 	Room protocol.RoomID `json:"room"`
 	// Start is the time up to which the backup has the room's acknowledged commits. It is zero if the backup has no state of the room.
 	Start time.Time `json:"start,omitzero"`
 	// End is the time of the room's next version, and zero until there is one.
-	End time.Time `json:"end,omitzero"`
+	End      time.Time `json:"end,omitzero"`
+	IsErased bool      `json:"erased,omitempty"`
 }
 
 // containsTime reports whether the room's state at that time may be more than maxStateAge older.
@@ -78,13 +81,13 @@ func (p *shardProgress) updateOmissions(rooms snapshotRooms, versionTime time.Ti
 // limitOmissions replaces the oldest finished omissions with a gap, which refuses their times for every room of the shard.
 // That bounds the manifest during a large restore that the backup does not keep up with.
 func (p *shardProgress) limitOmissions() {
-	excessCount := len(p.Omissions) - maxShardOmissions
+	excessCount := slicesx.Count(p.Omissions, func(omission Omission) bool { return !omission.IsErased }) - maxShardOmissions
 	if excessCount <= 0 {
 		return
 	}
 	var gaps []Gap
 	p.Omissions = slices.DeleteFunc(slices.Clone(p.Omissions), func(omission Omission) bool {
-		isReplaced := len(gaps) < excessCount && !omission.End.IsZero()
+		isReplaced := len(gaps) < excessCount && !omission.End.IsZero() && !omission.IsErased
 		if isReplaced {
 			gaps = append(gaps, Gap{Start: omission.Start.Add(maxStateAge), End: omission.End})
 		}

@@ -16,6 +16,8 @@ const partBytes = 256 << 10
 type replay struct {
 	manifest *manifest
 	time     time.Time
+	// getRoomTime, unless it is nil, replaces time for each room.
+	getRoomTime func(protocol.RoomID) time.Time
 	// onState gets the parts of each room that exists at time, with the time of its last version.
 	onState func(time.Time, *protocol.IncrementPart) error
 	// onLater, unless it is nil, gets the parts of the room's later versions after that.
@@ -34,8 +36,15 @@ func (r *replay) readSegments(ctx context.Context, segments segmentSet, room pro
 	return r.finishRoom()
 }
 
+func (r *replay) getTime(room protocol.RoomID) time.Time {
+	if r.getRoomTime != nil {
+		return r.getRoomTime(room)
+	}
+	return r.time
+}
+
 func (r *replay) addPart(versionTime time.Time, part *protocol.IncrementPart) error {
-	isLater := versionTime.After(r.time)
+	isLater := versionTime.After(r.getTime(part.Room))
 	if isLater || part.Room != r.header.Room {
 		if err := r.finishRoom(); err != nil {
 			return err
@@ -96,7 +105,8 @@ func (r *replay) clearRoom() {
 // finishRoom passes the current room to onState, unless it was pruned or a later base lacks it.
 func (r *replay) finishRoom() (err error) {
 	defer r.clearRoom()
-	if r.header.Epoch == 0 || r.manifest.getShardProgress(r.header.Room).hasBaseBetween(r.versionTime, r.time.Add(time.Nanosecond)) {
+	room := r.header.Room
+	if r.header.Epoch == 0 || r.manifest.getShardProgress(room).hasBaseBetween(r.versionTime, r.getTime(room).Add(time.Nanosecond)) {
 		return nil
 	}
 	part, size := protocol.IncrementPart{RoomPart: r.header}, 0

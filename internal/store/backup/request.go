@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/gammazero/deque"
 
@@ -99,4 +100,17 @@ func (c *Client) submitCommands(ctx context.Context, commands ...protocol.Comman
 
 func (c *Client) getShard(room protocol.RoomID) protocol.ShardID {
 	return room.Shard(len(c.status.Load().Shards) - 1)
+}
+
+// listRoutingRooms returns an ID for each data shard, in order, with which a command for the whole shard reaches it.
+func (c *Client) listRoutingRooms() []protocol.RoomID {
+	rooms := make([]protocol.RoomID, len(c.status.Load().Shards)-1)
+	for index, foundCount := 0, 0; foundCount < len(rooms); index++ {
+		room := protocol.RoomID("shard/" + strconv.Itoa(index))
+		if found := &rooms[room.Shard(len(rooms))-1]; *found == "" {
+			*found = room
+			foundCount++
+		}
+	}
+	return rooms
 }

@@ -40,7 +40,14 @@ func startIdleStore(t *testing.T) *idleStore {
 }
 
 func (s *idleStore) OnMessage(l *link.Link, message protocol.Message) {
-	request := message.(*protocol.ExportRequest)
+	if inspection, ok := message.(*protocol.StoreRequest); ok { // of the erasure log, which is empty
+		l.Send(&protocol.StoreReply{ID: inspection.ID, Result: protocol.Result{Status: protocol.StatusOK, Header: &protocol.RoomHeader{}}})
+		return
+	}
+	request, ok := message.(*protocol.ExportRequest)
+	if !ok {
+		return
+	}
 	reply := &protocol.ExportReply{IsLast: true, Changes: &protocol.ChangeReply{Position: protocol.LogPosition{Index: idleStoreIndex}}}
 	switch {
 	case s.isFailing:

@@ -31,3 +31,6 @@ func (n *Node) EraseLog(shard protocol.ShardID, done func(error)) {
 		})
 	})
 }
+
+// CountReplicas includes the removed replicas whose state is still on the disk.
+func (n *Node) CountReplicas() int { return len(n.groups) }

@@ -91,6 +91,9 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		if command.Operation == protocol.OpRaiseTombstone {
 			s.tombstone = s.tombstone.ApplyRaise(command)
 		}
+		if command.Operation == protocol.OpExpireChanges {
+			s.coverage.expireThrough(min(command.CommitSeq, index))
+		}
 		if m.shouldSkipRoom(s, command.Room) {
 			continue
 		}
@@ -131,6 +134,7 @@ func (m *Machine) applyCommand(r *room, command *protocol.Command, encoded []byt
 	r.unshareRecord()
 	if command.Operation == protocol.OpPrune {
 		s.tombstone, r.outbox, r.remnant = s.tombstone.ApplyPrune(command, &r.header), nil, command.Remnant
+		s.deleteReleaseEntries(r.id)
 	}
 	isNew := !r.header.Exists()
 	r.header.ApplyCommand(command)

@@ -77,7 +77,7 @@ func (v *changeCoverage) advanceTo(appliedIndex uint64, now time.Time, retention
 	getAge := func(mark changeMark) time.Duration { return now.Sub(time.UnixMilli(mark.unixMilli)) }
 	v.endIndex = appliedIndex
 	for len(v.marks) > 0 && getAge(v.marks[0]) > retention {
-		v.startIndex = v.marks[0].index
+		v.expireThrough(v.marks[0].index)
 		v.marks = v.marks[1:]
 	}
 	v.lineage.forgetBefore(v.startIndex)
@@ -85,6 +85,9 @@ func (v *changeCoverage) advanceTo(appliedIndex uint64, now time.Time, retention
 		v.marks = append(slices.Clip(v.marks), changeMark{now.UnixMilli(), appliedIndex}) // a checkpoint may be reading marks
 	}
 }
+
+// expireThrough makes the next checkpoint delete the entries up to logIndex.
+func (v *changeCoverage) expireThrough(logIndex uint64) { v.startIndex = max(v.startIndex, logIndex) }
 
 // headerContent is the part of a header whose change is a change of the room.
 type headerContent struct {
@@ -134,7 +137,9 @@ func (c *shardChanges) writeChangeIndex(table *tableWriter) {
 		if r.storedChangeIndex > c.coverage.startIndex {
 			writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: encodeChangeKey(r.storedChangeIndex, r.room.id)})
 		}
-		writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: encodeChangeKey(r.record.changeIndex, r.room.id)})
+		if r.record.changeIndex > c.coverage.startIndex {
+			writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: encodeChangeKey(r.record.changeIndex, r.room.id)})
+		}
 	}
 	newOverlay(newChangeSpace(c.shard.id), writes, protocol.KeyRange{}).writeTo(table)
 	table.setKey(encodeSectionKey(c.shard.id, sectionCoverage), wire.Append(nil, &c.coverage))

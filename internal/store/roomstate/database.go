@@ -87,6 +87,7 @@ func openDatabase(config *Config) (*database, error) {
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		CacheSize:             int64(config.CacheBytes),
 		DisableWAL:            true,
+		MaxManifestFileSize:   maxManifestBytes,
 		MemTableSize:          memTableSize,
 		L0CompactionThreshold: l0CompactionThreshold,
 		L0StopWritesThreshold: l0StopWritesThreshold,

@@ -1,6 +1,7 @@
 package roomstate
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -19,9 +20,11 @@ const (
 var (
 	errReplicaBehind = errors.New("its replica has not yet applied the room's last commit")
 	errOutputStored  = errors.New("the room still stores earlier frames for a gateway that has not acknowledged them")
-	errTablesInUse   = errors.New("old tables are still in use, by a backup or a copy of a shard")
 	errReceivingCopy = errors.New("it is still receiving a copy of the room's shard")
 )
+
+// ErrTablesInUse is an error of an erasure that can be repeated.
+var ErrTablesInUse = errors.New("old tables are still in use, by a backup or a copy of a shard")
 
 // copyCounts counts the received snapshots of one shard. An aborted one is finished too.
 type copyCounts struct{ startedCount, finishedCount uint64 }
@@ -63,11 +66,29 @@ func (m *Machine) CheckApplied(request *protocol.EraseRequest) error {
 	return nil
 }
 
-// EraseRoom calls done once no table has a value of room that was deleted or overwritten before the last checkpoint.
-func (m *Machine) EraseRoom(id protocol.ShardID, room protocol.RoomID, done func(error)) {
-	db := m.db
+// EraseRoom calls done once no file of the database has a key or a value of room that was deleted or overwritten before
+// the last checkpoint. With includesIndexes, that covers the deleted entries of the shard's indexes, which have room IDs.
+func (m *Machine) EraseRoom(id protocol.ShardID, room protocol.RoomID, includesIndexes bool, done func(error)) {
 	spans := []span{newValueSpace(id, room).encodeSpan(nil, nil), {encodeRecordKey(id, room), encodeRecordKey(id, room+"\x00")}}
-	m.runJob(db, func() error { return db.rewriteTables(spans) }, func(err error) {
+	if includesIndexes {
+		spans = append(spans, newIndexSpace(id).encodeSpan(nil, nil), newChangeSpace(id).encodeSpan(nil, nil))
+	}
+	m.eraseSpans(spans, done)
+}
+
+// EraseDroppedShards is like EraseRoom, for every shard of a store that has dropped them all.
+func (m *Machine) EraseDroppedShards(done func(error)) {
+	m.eraseSpans([]span{{encodeShardPrefix(0), checkpointNumberKey}}, done)
+}
+
+func (m *Machine) eraseSpans(spans []span, done func(error)) {
+	db := m.db
+	m.runJob(db, func() error {
+		if err := db.rewriteTables(spans); err != nil {
+			return err
+		}
+		return db.replaceManifest()
+	}, func(err error) {
 		if err != nil {
 			done(err)
 		} else {
@@ -76,25 +97,52 @@ func (m *Machine) EraseRoom(id protocol.ShardID, room protocol.RoomID, done func
 	})
 }
 
-// rewriteTables compacts spans and all virtual tables. The file of a virtual table also has
+// rewriteTables rewrites the tables that overlap spans, and all virtual tables. The file of a virtual table also has
 // the keys of a shard that was dropped or replaced, which no compaction of that shard reaches.
+//
+// A compaction can move a table to the last level unchanged, and its deletions then keep the names of their keys.
+// Only a rewrite within that level drops those, so the spans are compacted twice.
 func (d *database) rewriteTables(spans []span) error {
+	if err := d.compactSpans(spans); err != nil {
+		return err
+	}
 	levels, err := d.pebble.SSTables()
 	if err != nil {
 		return err
 	}
+	var tableSpans []span
 	for _, table := range slices.Concat(levels...) {
-		if !table.Virtual {
+		bounds := span{table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0})}
+		if !table.Virtual && !slices.ContainsFunc(spans, bounds.overlapsSpan) {
 			continue
 		}
 		// A table is rewritten only if a newer one overlaps it.
 		overlap := tableWriter{db: d}
-		overlap.deleteKey(slices.Concat(table.Smallest.UserKey, make([]byte, unusedKeyPadding)))
+		overlap.deleteKey(precedeKey(bounds.start))
+		overlap.deleteKey(slices.Concat(bounds.start, make([]byte, unusedKeyPadding)))
 		if err := overlap.ingestTables(); err != nil {
 			return err
 		}
-		spans = append(spans, span{table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0})})
+		tableSpans = append(tableSpans, bounds)
 	}
+	return d.compactSpans(tableSpans)
+}
+
+// precedeKey returns an unused key that sorts shortly before key. With it, a table of one key can be overlapped too.
+func precedeKey(key []byte) []byte {
+	preceding := bytes.TrimRight(key, "\x00")
+	if len(preceding) == 0 { // key is the bound of the first shard
+		return []byte{0}
+	}
+	preceding = slices.Concat(preceding[:len(preceding)-1], []byte{preceding[len(preceding)-1] - 1})
+	return append(preceding, bytes.Repeat([]byte{0xff}, unusedKeyPadding)...)
+}
+
+func (s span) overlapsSpan(other span) bool {
+	return bytes.Compare(s.start, other.end) < 0 && bytes.Compare(other.start, s.end) < 0
+}
+
+func (d *database) compactSpans(spans []span) error {
 	for _, keys := range spans {
 		if err := d.pebble.Compact(d.jobContext, keys.start, keys.end, false); err != nil {
 			return err
@@ -106,11 +154,11 @@ func (d *database) rewriteTables(spans []span) error {
 func (m *Machine) awaitTableDeletion(db *database, pollCount int, done func(error)) {
 	m.runJob(db, func() error {
 		if tables := db.pebble.Metrics().Table; tables.ObsoleteCount+tables.ZombieCount > 0 || tables.BackingTableCount > 0 {
-			return errTablesInUse
+			return ErrTablesInUse
 		}
 		return nil
 	}, func(err error) {
-		if errors.Is(err, errTablesInUse) && pollCount > 0 {
+		if errors.Is(err, ErrTablesInUse) && pollCount > 0 {
 			m.config.Loop.AfterFunc(deletionPollInterval, func() { m.awaitTableDeletion(db, pollCount-1, done) })
 		} else {
 			done(err)

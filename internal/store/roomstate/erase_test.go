@@ -37,7 +37,7 @@ func TestErasureReachesTheKeysOfADroppedShard(t *testing.T) {
 	eraseRoom := func() { // Pebble deletes files in real time, and the fixture polls in virtual time.
 		require.Eventually(t, func() bool {
 			var results []error
-			f.machine.EraseRoom(2, "t/a", func(err error) { results = append(results, err) })
+			f.machine.EraseRoom(2, "t/a", false, func(err error) { results = append(results, err) })
 			return f.world.RunUntil(time.Minute, func() bool { return len(results) > 0 }) && results[0] == nil
 		}, 20*time.Second, time.Millisecond)
 	}

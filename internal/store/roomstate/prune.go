@@ -44,16 +44,32 @@ func (m *Machine) PlanPruning(id protocol.ShardID, cursor PruneCursor, limit int
 	if generation := m.getShard(id).tombstone.GetGeneration(); cursor.generation != generation {
 		cursor = PruneCursor{generation: generation}
 	}
-	db := m.db
-	search := pruneSearch{iterator: db.openIterator(span{encodeShardPrefix(id), encodeShardPrefix(id + 1)}), shard: id, cursor: cursor}
-	search.lostPeriods = m.getShard(id).coverage.timeline.lostPeriods
-	m.runJob(db, func() error { return cmp.Or(search.examineRooms(limit), search.err) }, func(err error) {
-		db.closeIterator(search.iterator)
+	var commands []protocol.Command
+	var nextCursor PruneCursor
+	m.searchShard(id, func(search *pruneSearch) error {
+		search.cursor = cursor
+		err := search.examineRooms(limit)
+		commands, nextCursor = search.commands, search.cursor
+		return err
+	}, func(err error) {
 		if err != nil {
 			done(nil, cursor, err)
 		} else {
-			done(search.commands, search.cursor, nil)
+			done(commands, nextCursor, nil)
 		}
+	})
+}
+
+// searchShard runs work on the last checkpoint of a shard, of which the store need not have a replica.
+func (m *Machine) searchShard(id protocol.ShardID, work func(*pruneSearch) error, done func(error)) {
+	db := m.db
+	search := &pruneSearch{iterator: db.openIterator(span{encodeShardPrefix(id), encodeShardPrefix(id + 1)}), shard: id}
+	if s := m.shards[id]; s != nil {
+		search.lostPeriods = s.coverage.timeline.lostPeriods
+	}
+	m.runJob(db, func() error { return cmp.Or(work(search), search.err) }, func(err error) {
+		db.closeIterator(search.iterator)
+		done(err)
 	})
 }
 
@@ -116,22 +132,30 @@ func (s *pruneSearch) examineRoom(room protocol.RoomID) error {
 	if err != nil || !header.Exists() || header.Owner != 0 || header.Metadata.AlarmTime != 0 {
 		return err
 	}
-	plan := newPrunePlan(room, &header, s.lostPeriods)
+	plan, err := s.planPruning(room, &header)
+	if plan != nil {
+		if prune, isAllowed := plan.buildCommand(&s.tombstone); isAllowed {
+			s.commands = append(s.commands, prune)
+		}
+	}
+	return err
+}
+
+// planPruning returns nil if room has a key that must stay.
+func (s *pruneSearch) planPruning(room protocol.RoomID, header *protocol.RoomHeader) (*prunePlan, error) {
+	plan := newPrunePlan(room, header, s.lostPeriods)
 	prefix := newValueSpace(s.shard, room).encodeKey(nil)
 	for isValid := s.seekKey(prefix); isValid && bytes.HasPrefix(s.iterator.Key(), prefix); isValid = s.iterator.Next() {
 		key := s.iterator.Key()[len(prefix):]
 		if !app.IsVisitKey(key) || app.IsRevocationKey(key) {
-			return nil
+			return nil, nil
 		}
 		value, err := s.iterator.ValueAndErr()
 		if err = cmp.Or(err, plan.addKey(key, value)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if prune, isAllowed := plan.buildCommand(&s.tombstone); isAllowed {
-		s.commands = append(s.commands, prune)
-	}
-	return s.iterator.Error()
+	return &plan, s.iterator.Error()
 }
 
 func (s *pruneSearch) encodeReleaseKey(generation uint64, room protocol.RoomID) []byte {

@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// backupSilenceTimeout is the time without a renewal of its leases after which a continuous backup counts as stopped.
+const backupSilenceTimeout = 10 * leaseRenewalInterval
+
+var errOldBackup = errors.New("a continuous backup of release 0.5.0 is running, and keeps the data; upgrade it, and repeat the command")
+
+// BackupCounts counts the continuous backups that the stores know of.
+type BackupCounts struct {
+	// ErasedCount have applied an erasure. StoppedCount apply it when they start again.
+	ErasedCount, StoppedCount int
+}
+
+// awaitBackups returns once every running backup has applied the erasure with number. A rewrite may outlast Config.Timeout.
+func (c *Client) awaitBackups(ctx context.Context, number protocol.Epoch, onWait func(reason string)) (BackupCounts, error) {
+	for {
+		var counts BackupCounts
+		var pendingCount int
+		for _, backup := range c.listBackups(ctx) {
+			switch {
+			case backup.NextErasure > number:
+				counts.ErasedCount++
+			case backup.Silence >= backupSilenceTimeout:
+				counts.StoppedCount++
+			case backup.NextErasure == 0:
+				return counts, errOldBackup
+			default:
+				pendingCount++
+			}
+		}
+		if pendingCount == 0 {
+			return counts, nil
+		}
+		onWait(fmt.Sprintf("%d of the continuous backups to rewrite their files", pendingCount))
+		if err := waitFor(ctx, erasurePollInterval); err != nil {
+			return counts, fmt.Errorf("a continuous backup still has the data: %w", err)
+		}
+	}
+}
+
+// listBackups combines the answers of all stores. It ignores a silent store, for which the erasure fails in any case.
+func (c *Client) listBackups(ctx context.Context) map[uint64]protocol.BackupState {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	backups := map[uint64]protocol.BackupState{}
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, node := range c.status.Load().Nodes {
+		if node.Role != protocol.RoleStore {
+			continue
+		}
+		requests.Go(func() {
+			reply, _, err := c.sendEraseRequest(ctx, node, &protocol.EraseRequest{Step: protocol.EraseListBackups})
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, backup := range reply.Backups {
+				if other, isKnown := backups[backup.Reader]; !isKnown || backup.Silence < other.Silence {
+					backups[backup.Reader] = backup
+				}
+			}
+		})
+	}
+	requests.Wait()
+	return backups
+}
