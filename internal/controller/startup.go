@@ -15,6 +15,9 @@ func (c *clusterState) isStarting() bool {
 	if c.uptime >= startupTimeout {
 		return false
 	}
-	isUnheard := func(p *peer) bool { return p.listing != nil && !p.hasState(protocol.MemberDown) && !p.HasHeartbeat }
+	isUnheard := func(p *peer) bool {
+		isInDirectory := p.Role != protocol.RoleStore || slices.Contains(c.directory.stores, p) // It follows a tick later.
+		return p.listing != nil && !p.hasState(protocol.MemberDown) && (!p.HasHeartbeat || !isInDirectory)
+	}
 	return c.view == nil || slices.ContainsFunc(c.peers.all, isUnheard)
 }

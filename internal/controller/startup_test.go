@@ -20,7 +20,7 @@ func (c *testCluster) restartAllControllers() {
 func TestRestartedControllerAnswersOnlyOnceItKnowsItsCluster(t *testing.T) {
 	c := startStoreCluster(t, 3)
 	c.startNodes(protocol.RoleHost, 3)
-	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 20 * time.Millisecond {
+	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 5 * time.Millisecond {
 		c.RunFor(2 * time.Second)
 		c.restartAllControllers()
 		c.RunFor(delay)
