@@ -14,19 +14,30 @@ import (
 // spaceCheckTimeout bounds a [docstore.SpaceCheck] that must end within one turn.
 const spaceCheckTimeout = time.Second
 
+// A frame waits for minCompactionSteps, and for one more per sizePerCompactionStep of its update, up to
+// maxCompactionSteps. A scattered deletion rewrites the whole document, for which the room's other events cannot wait.
+const (
+	minCompactionSteps    = 4
+	maxCompactionSteps    = 64
+	sizePerCompactionStep = 64 << 10
+)
+
 var errSpaceCheckTimeout = errors.New(
 	"yjs: the room is full, and finding what the update frees took over 1 s; send it on a socket, after a state vector")
 
 // admission is the frame of a socket whose update exceeds the room's free space.
 //
-// A provider never repeats an update after 4413, so that refusal must be certain. The frame therefore takes as many
-// bounded turns as the decision needs: first those of any pending compaction, which may free space, and then those of
-// a check. It is unhandled meanwhile, like that of an upload, so no other event changes the document.
+// A provider never repeats an update after 4413, so that refusal must be certain. The frame therefore takes several
+// bounded turns: first some of any pending compaction, which may free space, and then those of a check. If only further
+// compaction can decide, its socket closes with 1013. The frame is unhandled meanwhile, like that of an upload, so no
+// other event changes the document.
 type admission struct {
 	authorID string
 	received update.Update
 	counting counting
-	// check is nil while compaction is pending.
+	// remainingStepCount is the number of compaction steps for which the frame may still wait.
+	remainingStepCount int
+	// check is nil during those steps.
 	check *docstore.SpaceCheck
 }
 
@@ -69,7 +80,8 @@ func (d *document) storeUpdate(object roomd.Object, author client, received upda
 	if docstore.HasSpace(object, received) {
 		return d.storeAdmitted(object, author, received, received)
 	}
-	d.admission = &admission{authorID: author.ID(), received: received, counting: classification}
+	stepCount := min(minCompactionSteps+received.EstimateSize()/sizePerCompactionStep, maxCompactionSteps)
+	d.admission = &admission{authorID: author.ID(), received: received, counting: classification, remainingStepCount: stepCount}
 	return d.continueAdmission(object, author)
 }
 
@@ -79,7 +91,8 @@ func (d *document) continueAdmission(object roomd.Object, author client) (err er
 	switch {
 	case d.store.IsUploading(): // It was interrupted, since no other frame runs between the turns of one.
 		return cmp.Or(d.abortUpload(object), app.ErrContinueFrame)
-	case d.store.IsCompactionDue():
+	case d.store.IsCompactionDue() && a.remainingStepCount > 0:
+		a.remainingStepCount--
 		err = runCleanupStep(object, func() error { return d.store.Compact(object) })
 		return cmp.Or(err, d.scheduleStep(object), app.ErrContinueFrame)
 	case a.check == nil:

@@ -148,6 +148,32 @@ func TestInsertionIsNotRefusedWhileADeletionIsBeingCompacted(t *testing.T) {
 	assert.Equal(t, []message.Type{message.UpdateStored, message.UpdateStored}, author.handleMessages())
 }
 
+func TestFrameDoesNotWaitForTheCompactionOfAWholeDocument(t *testing.T) {
+	const textLength, rangeDistance = 8 << 20, 16 << 10
+	w := newWorkspace(t, yjs.Options{}, textLength+textLength/16)
+	authors := []*provider{w.syncProvider(), w.syncProvider()}
+	for clock := uint64(0); clock < textLength; clock += textLength / 2 {
+		require.True(t, sendInPost(w, encodeInsertion(1, clock, strings.Repeat("a", textLength/2))))
+	}
+	w.AdvanceClock(time.Minute)
+	require.True(t, sendInPost(w, encodeScatteredDeletion(textLength, rangeDistance)))
+	insertion := encodeInsertion(2, 0, strings.Repeat("b", 300<<10))
+	authors[0].sendUpdate(insertion)
+	assert.Equal(t, roomd.CloseTryAgainLater, authors[0].CloseStatus().Code)
+	w.AdvanceClock(time.Minute)
+	authors[1].sendUpdate(insertion)
+	assert.Equal(t, yjs.CloseTooLarge, authors[1].CloseStatus().Code)
+}
+
+// encodeScatteredDeletion deletes one letter of client 1 per rangeDistance.
+func encodeScatteredDeletion(textLength, rangeDistance uint64) []byte {
+	deletion := lib0.AppendUints(nil, 0, 1, 1, textLength/rangeDistance)
+	for clock := uint64(100); clock < textLength; clock += rangeDistance {
+		deletion = lib0.AppendUints(deletion, clock, 1)
+	}
+	return deletion
+}
+
 // A turn that reads the whole document stalls the room, and can get its host evicted.
 func TestSpaceCheckOfAScatteredDeletionTakesBoundedTurns(t *testing.T) {
 	const textLength, partLength, rangeDistance = 12 << 20, 4 << 20, 16 << 10
@@ -169,10 +195,7 @@ func TestSpaceCheckOfAScatteredDeletionTakesBoundedTurns(t *testing.T) {
 	require.NoError(t, err)
 	host.CrashRoom()
 
-	deletion := lib0.AppendUints(nil, 0, 1, 1, textLength/rangeDistance)
-	for clock := uint64(100); clock < textLength; clock += rangeDistance {
-		deletion = lib0.AppendUints(deletion, clock, 1)
-	}
+	deletion := encodeScatteredDeletion(textLength, rangeDistance)
 	frame := protocol.Event{Binary: true, Payload: yWebsocket.Encode(message.Update, deletion)}
 	for range textLength/partLength - 1 {
 		require.Empty(t, host.runEvent(frame), "the check has ended early")

@@ -11,8 +11,12 @@
 **Fix.** The rule: 4413 is permanent, so only the net size of an update may cause it. An update that exceeds the free space gets a `SpaceCheck`, which reads only the
 blocks that have its IDs. It omits the operations that they have, and then measures what the deletions free, until that is enough. Refusing a keystroke reads one block.
 
-A frame takes a turn for each 4 MiB of blocks, so no turn is long. It first completes any pending compaction. Without that, the documented workaround failed too:
-an insertion that directly followed a large deletion got 4413. A `POST` has one turn, and gets 503 in that case.
+A frame takes a turn for each 4 MiB of blocks, so no turn is long. It first runs 4 to 64 steps of any pending compaction, by its size. Without that, the documented workaround failed too:
+an insertion that directly followed a large deletion got 4413. If only further compaction can decide, the socket closes with 1013, and a `POST` gets 503.
+
+The first version completed the compaction instead. After a deletion of one letter per 16 KiB of a 247 MiB document, that rewrote every block, and the next frame held
+the room for 9 s, until its gateway gave up. In the same document, on three cores, 40 insertions at once now get 4413 within 0.7 s in all.
+Refusing an update whose deletions touch every block took 5.4 s of short turns, and storing a replacement of 48 MiB took 4.3 s. No host was evicted. Each was run once.
 
 The puts of an admitted update are exempt from `MaxStorageSize`. The same turn applies its deletions to the blocks, for up to 1 s or 2 MiB of rewritten blocks.
 With the exemption alone, a put in `OnUpdate` would fail, and cause the same 4413. Exempting `OnUpdate` too was rejected, because repeated
@@ -22,4 +26,4 @@ replacements would then let an application grow without limit. Deleting first, i
 If one turn cannot free enough, the room is above its limit for the following steps of compaction, and refuses other puts meanwhile.
 
 **Tests.** `TestStoredContentNeedsNoSpace`, `TestReplacementIsAdmittedByItsNetSize`, `TestInsertionIsNotRefusedWhileADeletionIsBeingCompacted`,
-`TestSpaceCheckOfAScatteredDeletionTakesBoundedTurns`, `TestRefusalDoesNotReadTheDocument`.
+`TestFrameDoesNotWaitForTheCompactionOfAWholeDocument`, `TestSpaceCheckOfAScatteredDeletionTakesBoundedTurns`, `TestRefusalDoesNotReadTheDocument`.

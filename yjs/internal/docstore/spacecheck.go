@@ -32,6 +32,8 @@ type SpaceCheck struct {
 	log update.Update
 	// pendingLog is the same for checkPendingLog, which precedes a refusal. It is empty unless compaction is due.
 	pendingLog update.Update
+	// pendingCost is what checkPendingLog has read.
+	pendingCost int
 	// uncheckedRuns is processed first, so that the check can end as soon as the deletions have freed enough.
 	uncheckedRuns, uncheckedDeletions update.Update
 	// missing has the checked parts that the document lacks, and netSize is by how much they change the room's size.
@@ -129,22 +131,25 @@ func (c *SpaceCheck) checkDeletions(storage roomd.Storage) (cost int, err error)
 	if err != nil {
 		return 0, err
 	}
-	stored := update.Merge(block.update, c.log.CutBefore(limit))
+	logged := c.log.CutBefore(limit)
+	stored := update.Merge(block.update, logged)
 	if deletions := c.uncheckedDeletions.CutBefore(limit).Subtract(stored); !deletions.IsEmpty() {
 		c.missing = append(c.missing, deletions)
-		c.netSize += c.measureGrowth(stored, deletions)
+		c.netSize += c.measureGrowth(stored, deletions, !logged.IsEmpty())
 	}
 	return stored.EstimateSize(), nil
 }
 
 // checkPendingLog is like checkRuns, and fails with ErrCompacting if the deletions in the log shrink the block.
+// It does the same after the cost of one step, because each refusal would otherwise read all blocks of a scattered deletion.
 func (c *SpaceCheck) checkPendingLog(storage roomd.Storage) (cost int, err error) {
 	block, limit, err := findBlock(storage, c.pendingLog.Deletions[0].ID)
 	if err != nil {
 		return 0, err
 	}
 	stored := update.Merge(block.update, c.pendingLog.CutBefore(limit))
-	if measureWithoutDeleted(stored) < len(stored.Marshal()) {
+	c.pendingCost += stored.EstimateSize() + blockLookupCost
+	if c.pendingCost > background.MaxInlineSize || measureWithoutDeleted(stored) < len(stored.Marshal()) {
 		return 0, ErrCompacting
 	}
 	return stored.EstimateSize(), nil
@@ -154,13 +159,17 @@ func measureWithoutDeleted(u update.Update) int {
 	return len(u.RemoveGarbage(update.Garbage{Deleted: u.Deletions}).Marshal())
 }
 
-// measureGrowth returns by how much deletions change the size of stored, apart from what its own deletions free.
-func (c *SpaceCheck) measureGrowth(stored, deletions update.Update) int {
+// measureGrowth returns by how much deletions change the size of stored, apart from what compaction frees
+// anyway if stored includes a part of the log.
+func (c *SpaceCheck) measureGrowth(stored, deletions update.Update, includesLog bool) int {
 	rangeListSize := len(deletions.Marshal())
 	if c.store.keepDeleted {
 		return rangeListSize
 	}
-	previousSize := min(len(stored.Marshal()), measureWithoutDeleted(stored))
+	previousSize := len(stored.Marshal())
+	if includesLog {
+		previousSize = min(previousSize, measureWithoutDeleted(stored))
+	}
 	// A block without space to grow only takes the ranges: see retainContent.
 	return min(measureWithoutDeleted(update.Merge(stored, deletions))-previousSize, rangeListSize)
 }
