@@ -89,7 +89,6 @@ func writeRoomDescription(w io.Writer, room admin.RoomDescription) {
 	writeRow(w, "commit_seq", room.CommitSeq)
 	writeRow(w, "output_seq", room.OutputSeq)
 	writeRow(w, "schema", room.Schema)
-	writeRow(w, "takeover_count", room.TakeoverCount)
 	if room.IsRestoring {
 		writeRow(w, "restoring", "the room is unavailable until a restore or an import of it finishes")
 	}

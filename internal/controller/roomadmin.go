@@ -108,7 +108,7 @@ func (c *clusterState) describeRoom(room protocol.RoomID, header *protocol.RoomH
 	description := admin.RoomDescription{
 		Room: room, Shard: room.Shard(c.view.DataShardCount()), Epoch: header.Epoch,
 		CommitSeq: header.CommitSeq, OutputSeq: header.OutputSeq,
-		Schema: header.Metadata.Schema, TakeoverCount: header.TakeoverCount, IsRestoring: header.IsRestoring(),
+		Schema: header.Metadata.Schema, IsRestoring: header.IsRestoring(),
 	}
 	if header.Metadata.AlarmTime != 0 {
 		description.AlarmTime = time.UnixMilli(header.Metadata.AlarmTime).UTC()

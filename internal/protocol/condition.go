@@ -85,9 +85,6 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 	case OpCommit:
 		h.ApplyBatch(&command.Batch)
 	case OpAcquire, OpTransfer:
-		if command.Operation == OpAcquire && h.Owner != 0 && h.Owner != command.Owner {
-			h.TakeoverCount++
-		}
 		h.Epoch++
 		h.Owner, h.OwnerView, h.Activation = command.Owner, command.View, command.Activation
 	case OpRestore:

@@ -44,10 +44,11 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 		c.Fail()
 	}
 	wire.Uint(c, &s.PrunedView)
-	var unusedCount uint32 // the length of an unused list, whose elements are skipped as trailing fields
-	wire.Uint(c, &unusedCount)
+	// Release 0.2.0 stored a list of crash markers here. If it has any, they are the rest of the record, and are skipped.
+	var markerCount uint32
+	wire.Uint(c, &markerCount)
 	hasProvenance := s.Provenance != Provenance{}
-	if unusedCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || hasProvenance) {
+	if markerCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || hasProvenance) {
 		return
 	}
 	s.LastRestore.VisitFields(c)

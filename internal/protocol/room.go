@@ -21,9 +21,6 @@ type RoomHeader struct {
 	Activation uint64
 	// CommitSeq is the number of the last applied commit. It continues across epochs.
 	CommitSeq uint64
-	// TakeoverCount is the number of times that a removed owner was replaced since
-	// the last batch with ResetTakeovers, which a restore sets. It is only displayed.
-	TakeoverCount uint32
 	// OutputSeq is the Seq of the last committed output.
 	OutputSeq uint64
 	// Streams has at most one element per gateway incarnation.
@@ -37,7 +34,7 @@ func (h *RoomHeader) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &h.OwnerView)
 	wire.Uint(c, &h.Activation)
 	wire.Uint(c, &h.CommitSeq)
-	wire.Uint(c, &h.TakeoverCount)
+	wire.Uint(c, new(uint32)) // Releases up to 0.5.0 store a count of takeovers here.
 	wire.Uint(c, &h.OutputSeq)
 	wire.List(c, &h.Streams)
 	h.Metadata.VisitFields(c)
@@ -53,9 +50,6 @@ const AbsentActivation = math.MaxUint64
 func (h *RoomHeader) ApplyBatch(batch *Batch) {
 	h.CommitSeq++
 	h.OutputSeq = max(h.OutputSeq, batch.Outbox.LastSeq)
-	if batch.ResetTakeovers {
-		h.TakeoverCount = 0
-	}
 	if batch.Metadata != nil {
 		h.Metadata = *batch.Metadata
 		h.Metadata.HostState = bytes.Clone(h.Metadata.HostState)
@@ -125,8 +119,7 @@ type Batch struct {
 	// Outbox is then appended, unless its LastSeq is zero.
 	Outbox OutboxSegment
 	// Metadata replaces the header's, unless it is nil.
-	Metadata       *RoomMetadata
-	ResetTakeovers bool
+	Metadata *RoomMetadata
 }
 
 func (b *Batch) VisitFields(c *wire.Codec) {
@@ -135,7 +128,7 @@ func (b *Batch) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &b.TrimSeq)
 	b.Outbox.VisitFields(c)
 	wire.Optional(c, &b.Metadata)
-	wire.Bool(c, &b.ResetTakeovers)
+	wire.Bool(c, new(bool)) // Releases up to 0.5.0 reset their count of takeovers if this is set.
 }
 
 // OutboxSegment holds the outputs of one commit.

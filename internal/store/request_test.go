@@ -47,7 +47,7 @@ func TestOnlyANewerViewReplacesAnOwner(t *testing.T) {
 	c.requireStatus(protocol.StatusOwned, newTakeover(hostB, hostA, 1))
 	require.Equal(t, roundCount, c.nodes[0].readMetric("roomd_store_round_commands"), "a refusal is not logged")
 
-	require.EqualValues(t, 1, c.execute(newTakeover(hostB, hostA, 3)).Header.TakeoverCount)
+	require.Equal(t, hostB, c.execute(newTakeover(hostB, hostA, 3)).Header.Owner)
 	c.requireStatus(protocol.StatusOwned, newTakeover(hostA, hostB, 2))
 }
 

@@ -172,12 +172,11 @@ type RoomDescription struct {
 	Shard protocol.ShardID `json:"shard"`
 	Epoch protocol.Epoch   `json:"epoch"`
 	// Owner is empty if the room is released or its owner has been removed.
-	Owner         protocol.NodeID `json:"owner"`
-	CommitSeq     uint64          `json:"commit_seq"`
-	OutputSeq     uint64          `json:"output_seq"`
-	Schema        uint32          `json:"schema"`
-	TakeoverCount uint32          `json:"takeover_count"`
-	AlarmTime     time.Time       `json:"alarm_time,omitzero"`
+	Owner     protocol.NodeID `json:"owner"`
+	CommitSeq uint64          `json:"commit_seq"`
+	OutputSeq uint64          `json:"output_seq"`
+	Schema    uint32          `json:"schema"`
+	AlarmTime time.Time       `json:"alarm_time,omitzero"`
 	// IsRestoring says that a restore or an import of the room has started and not finished.
 	IsRestoring bool `json:"restoring,omitempty"`
 	// Gateways lists the gateways with an open stream to the room.

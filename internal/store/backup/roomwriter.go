@@ -199,7 +199,7 @@ func isSessionKey(key []byte) bool { return bytes.HasPrefix(key, []byte(app.Sess
 
 // buildBatch omits sessions: their clients have been told of frames that the room no longer has.
 func buildBatch(header *protocol.RoomHeader, part *protocol.RoomPart) protocol.Batch {
-	batch := protocol.Batch{ResetTakeovers: true}
+	var batch protocol.Batch
 	if part.Index == 0 && header.CommitSeq > 0 {
 		batch.Writes = append(batch.Writes, replacedContentDeletions...)
 	}
