@@ -7,7 +7,7 @@ import { waitUntil } from "../../sdk/js/test/cluster.js";
 import { openSocket } from "../../sdk/js/test/socket.js";
 import { GatewayProxy, cluster, createPage, dragPointer, openPage, pageUrl, selectTools, submitText } from "./page-harness.js";
 
-const ITEM = ".item [type=text]";
+const ITEM = ".item textarea";
 const NOTE = ".box textarea";
 
 async function waitUntilEqual(getActual, expected) {
@@ -303,6 +303,42 @@ test("the page is reached from the index, and works by touch at a width of 390 p
   }
   for (const selector of [ITEM, "#chat input"]) assert.ok((await page.locator(selector).boundingBox()).width > 280, selector);
   assert.ok((await page.locator("#toolbar").boundingBox()).height < 50, "the toolbar wraps");
+});
+
+test("a message on a silently stalled connection is reported as unsaved", async (t) => {
+  const { local, proxy } = await openBoard(t, "");
+  proxy.pauseOutput();
+  await submitText(local, "#chat", "stalled");
+  await local.getByText("The server does not answer").waitFor({ timeout: 10_000 });
+  proxy.resumeOutput();
+  await local.locator("#unsaved").waitFor({ state: "hidden" });
+});
+
+test("a message of spaces is not sent, and a long item wraps", async (t) => {
+  const { local, listChatTexts, waitForText } = await openBoard(t, "short");
+  for (const text of ["   ", "sent"]) await submitText(local, "#chat", text);
+  await waitUntilEqual(listChatTexts, ["sent"]);
+  const lineHeight = (await local.locator(ITEM).boundingBox()).height;
+  const text = "A long item. ".repeat(10);
+  await local.fill(ITEM, text);
+  await local.keyboard.press("Enter");
+  await waitForText(ITEM, text);
+  assert.ok((await local.locator(ITEM).boundingBox()).height > 2 * lineHeight);
+});
+
+// This is an expected failure: see journal/bugs/whiteboard-page-loses-or-doubles-text.md. A fix expects "keep word".
+test("known issue: two pages that delete one word concurrently and both undo restore it twice", async (t) => {
+  const { local, remote, proxy, startOutage, waitForText } = await openBoard(t, "keep word");
+  await startOutage();
+  for (const page of [local, remote]) {
+    await selectRange(page, NOTE, 5, 9);
+    await page.keyboard.press("Backspace");
+  }
+  proxy.endOutage();
+  await local.getByText("Saved", { exact: true }).waitFor();
+  await waitForText(NOTE, "keep ");
+  for (const page of [local, remote]) await page.keyboard.press("ControlOrMeta+z");
+  await waitForText(NOTE, "keep wordword");
 });
 
 test("undo changes only the focused text", async (t) => {

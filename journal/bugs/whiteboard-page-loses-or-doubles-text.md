@@ -9,6 +9,11 @@
 | A new entry that another user had deleted returned in the same way. | The same, but a deleted entry can hold no record. | The page keeps the entry as unsaved, says why, and sends it again only on Retry or on a further edit. |
 | A double click on a checklist item's delete button deleted two items. | The next item moved under the pointer. | Only the first click of a series counts. |
 | A note was cut off after five lines, without a sign. | Its height was fixed. | A box grows to 20 lines, and the end of a longer text fades out. |
+| On a silently stalled connection, the page gave no warning for 30 s. | Only a closed socket counted as a reason. | It warns once changes have had no answer for 3 s. |
+| A message of spaces was sent, and a long checklist item was one cut line. | Only an empty input was refused, and an item was an `input`. | Blank text is dropped, and an item is a `textarea` that grows to 10 lines. |
+
+**Open.** If two pages delete one word concurrently and both undo, it returns twice. Each restores it with new IDs, and the entry does not say which characters those replace.
+A fix would store that, or tell a page that its deletion had no effect. The test named "known issue" shows it.
 
 A restored character gets a new ID. With its old one, a committed text that preceded its deletion would have confirmed the restoration.
 `savedIdRanges` is part of `expected`, because an insertion and its deletion leave `text` and `textIds` as they were.
@@ -17,5 +22,4 @@ A restored character gets a new ID. With its old one, a committed text that prec
 saves its unconfirmed insertion again. The browser's Redo menu item stays disabled, since its own stack is empty; the shortcuts work.
 Deleting several items without moving the pointer needs a pause between the clicks.
 
-**Test.** The last twelve tests of `examples/whiteboard/editing.test.js`. Eleven failed before the fix. The other checks that an insertion
-whose refusal was lost is still saved.
+**Test.** `examples/whiteboard/editing.test.js`.

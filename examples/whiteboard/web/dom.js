@@ -20,7 +20,7 @@ export function handleSubmit(form, onText) {
   editor.resetHistory();
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    onText(input.value);
+    if (input.value.trim()) onText(input.value);
     form.reset();
     editor.resetHistory();
   });

@@ -31,6 +31,9 @@ export function showDocument(items) {
   list.addEventListener("input", ({ target }) => {
     if (target.type === "checkbox") items.mergeFields(findEntryKey(target), { isDone: target.checked });
   });
+  list.addEventListener("keydown", (event) => {
+    if (event.key === "Enter" && !event.isComposing && event.target.matches("textarea")) event.preventDefault(); // An item only wraps.
+  });
   list.addEventListener("click", ({ target, detail: clickCount }) => {
     // The second click of a double click would hit the next item, which has moved under the pointer.
     if (target.matches("button") && clickCount <= 1) items.deleteEntry(findEntryKey(target));

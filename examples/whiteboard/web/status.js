@@ -1,15 +1,32 @@
 import { cloneTemplate, findElement } from "./dom.js";
 
+/** How long changes may wait for an answer before the page reports that. */
+const RESPONSE_TIMEOUT_MS = 3000;
+const OVERDUE_REASON = "The server does not answer. Keep this page open until it does.";
+
 /** Shows whether the changes in `replicas` are saved and why not, and warns before the page unloads with any. */
-export function showSaveStatus({ socket }, replicas) {
+export function showSaveStatus(room, replicas) {
+  const { socket } = room;
   const listDrafts = () => replicas.flatMap((replica) => replica.listDrafts());
   let connectionError = "There is no connection yet.";
   let closeError;
+  /** Runs while there are drafts, from the last answer. A connection that stalls silently stays open for 30 s. */
+  let responseTimer;
+  let isOverdue = false;
+
+  const stopResponseTimer = () => {
+    clearTimeout(responseTimer);
+    responseTimer = undefined;
+    isOverdue = false;
+  };
 
   const renderStatus = () => {
     const drafts = listDrafts();
+    if (drafts.length === 0) stopResponseTimer();
+    else responseTimer ??= setTimeout(reportOverdue, RESPONSE_TIMEOUT_MS);
+    const waitReason = connectionError ?? (isOverdue ? OVERDUE_REASON : undefined);
     const draftError = drafts.find(({ error }) => error)?.error;
-    const reason = closeError ?? draftError ?? (drafts.length > 0 ? connectionError : undefined);
+    const reason = closeError ?? draftError ?? (drafts.length > 0 ? waitReason : undefined);
     const summary = reason ? `${drafts.length} unsaved` : "Saving…";
     findElement("#save-status").textContent = drafts.length > 0 ? summary : closeError ? "" : "Saved";
     findElement("#unsaved").hidden = !reason;
@@ -17,7 +34,16 @@ export function showSaveStatus({ socket }, replicas) {
     findElement("#unsaved button").hidden = reason !== draftError;
   };
 
-  socket.addEventListener("open", () => (connectionError = undefined));
+  const reportOverdue = () => {
+    isOverdue = true;
+    renderStatus();
+  };
+
+  for (const type of ["ack", "error", "snapshot"]) room.addFrameListener(type, stopResponseTimer);
+  socket.addEventListener("open", () => {
+    connectionError = undefined;
+    stopResponseTimer();
+  });
   socket.addEventListener("reconnecting", ({ reason }) => {
     connectionError = `There is no connection (${reason || "no gateway answers"}). Keep this page open until it returns.`;
   });

@@ -2,7 +2,10 @@
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 6000;
 
-const describeHealth = (status) => [...status.querySelectorAll("div.problem, div.degraded")].map((line) => line.textContent).join();
+/** Selects the problems, the notes, and the ID and the state of each node. */
+const HEALTH_SELECTOR = "div.problem, div.degraded, .nodes td:nth-child(-n+2)";
+
+const describeHealth = (status) => [...status.querySelectorAll(HEALTH_SELECTOR)].map((element) => element.textContent).join();
 
 /** Replacing the content clears the selection, so while text is selected only a change of health does so. */
 function showStatus(content) {

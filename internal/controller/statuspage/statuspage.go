@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 //go:embed page.html
@@ -26,11 +27,20 @@ var securityPolicy = func() string {
 }()
 
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"formatBytes": humanize.IBytes,
-	"formatCount": func(count uint64) string { return humanize.Comma(int64(count)) },
-	"getPercent":  func(permille uint32) uint32 { return permille / 10 },
-	"getScript":   func() template.JS { return template.JS(script) },
+	"describeState": describeState,
+	"formatBytes":   humanize.IBytes,
+	"formatCount":   func(count uint64) string { return humanize.Comma(int64(count)) },
+	"getPercent":    func(permille uint32) uint32 { return permille / 10 },
+	"getScript":     func() template.JS { return template.JS(script) },
 }).Parse(pageSource))
+
+// describeState tells a host whose drain has ended from one that still has rooms.
+func describeState(node admin.NodeStatus) string {
+	if node.Role == protocol.RoleHost && node.State == admin.NodeDraining && node.RoomCount == 0 {
+		return "drained"
+	}
+	return string(node.State)
+}
 
 type page struct {
 	admin.Status

@@ -60,6 +60,16 @@ test("a stopped node has no figures, and a stale page is marked at any scroll po
     }),
   );
 
+  await context.test("drained host whose name is selected", async () => {
+    const [host] = cluster.listNodes("host");
+    const row = page.locator(".nodes tr", { hasText: host.id });
+    await page.getByText("No problems.").waitFor();
+    await row.getByText(host.id).selectText();
+    await page.getByText("Figures are paused").waitFor();
+    await cluster.runAdmin("drain", host.id);
+    await row.getByText("drained").waitFor({ timeout: 10_000 });
+  });
+
   await context.test("stopped controller", () =>
     runWhileStopped(controller, async () => {
       await page.getByRole("alert").waitFor();
