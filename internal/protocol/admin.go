@@ -20,7 +20,7 @@ func init() {
 type AdminGreeting struct {
 	// StandbyReason says why the controller is not active. It is empty if it is.
 	StandbyReason string
-	// Cluster is that of the controller's view. It is zero without a view, and from an earlier release.
+	// Cluster is that of the controller's view. It is zero without a view.
 	Cluster ClusterID
 }
 

@@ -56,7 +56,6 @@ type ExportRequest struct {
 	// Reader identifies a continuous backup, for which the store retains recent commits under a lease.
 	Reader uint64
 	// RenewedLeases, unless it is empty, asks any replica to retain the commits after these positions, instead of an export.
-	// Earlier releases ignore it, so the request should select no room.
 	RenewedLeases []ShardPosition
 	// NextErasure, in a renewal, is the [BackupState.NextErasure] of Reader.
 	NextErasure Epoch

@@ -56,7 +56,7 @@ type ReplicaReport struct {
 	IsDiverged bool
 	// History is the replica's argument of [AreHistoriesOrdered].
 	History ForcedRecoveries
-	// IsLeaderless says that the replica neither leads nor follows a leader. Earlier releases never set it.
+	// IsLeaderless says that the replica neither leads nor follows a leader.
 	IsLeaderless bool
 	// HasContinuousLog says that the replica was verified before its process restarted on the same boot, and has the log of that time.
 	HasContinuousLog bool

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -137,7 +136,7 @@ func (c *call) handleResult(body []byte) {
 }
 
 func (c *candidate) handleGreeting(greeting *protocol.AdminGreeting) {
-	cluster := cmp.Or(greeting.Cluster, c.link.Peer().Cluster) // An earlier release names it only in its handshake.
+	cluster := greeting.Cluster
 	expected, actual := c.call.client.Cluster, fmt.Sprintf("%016x", cluster)
 	switch {
 	case expected != "" && cluster == 0:
