@@ -3,7 +3,7 @@
 ## The problem
 
 In 0.5.0, `erase` removed values from the stores. A search of the files afterwards still found the room's ID and the names of deleted keys, and continuous backups and decommissioned disks had everything.
-IDs and key names often are the personal data, such as an email address. All options below were reasoned, not measured.
+IDs and key names often are the personal data, such as an email address. The rejected options below were reasoned, not measured.
 
 ## The ID
 
@@ -48,6 +48,15 @@ A backup takes a snapshot after it has read an erasure, and replaces all version
 That is the same order of cost as the rewrite, because an expiry has merged most data into one segment. A surviving room gets an omission for the dropped period. Without one, a restore to that time would silently lack it.
 
 Backups already renew leases with every store, so the renewal states the last erasure that is durable in the directory, and `erase` waits for that.
+
+## Cost
+
+Each figure is from three runs on one shared machine, with three stores that each had 369 MB in 1,500 rooms. The releases ran one after the other.
+
+| `erase` of | 0.5.0 | Now | Now, with a running backup of 367 MB |
+|---|---|---|---|
+| A room that exists | 0.5-1.2 s | 0.8-0.9 s | 3.7-5.0 s |
+| A room after `delete` | 0.6-1.6 s | 2.9-4.1 s, of which 2 s wait for readers of the changes | 3.1-4.9 s |
 
 ## What no design can do
 

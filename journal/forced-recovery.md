@@ -50,3 +50,8 @@ A firewall that refuses connections to a running gateway gives the same two runs
 
 **The last message.** Whichever message makes the store write, the command can be killed after sending it and before the write. The command therefore does not end by itself in that interval, and the store refuses a commit that it reads 3 s late.
 By then all other replicas have stopped, so a late write discards nothing that was acknowledged after the decision.
+
+## Checks on real processes
+
+With 17 shards, the source was paused, the source was killed, the command was interrupted, or all controllers were restarted, within 120 ms of the first decision.
+In four runs of each, no shard that the command had not printed had a leader 5 s after its end, and a repeated command recovered the rest. Without a fault, 513 shards took 29 s, mostly for the 3 s of watching per 64 shards.

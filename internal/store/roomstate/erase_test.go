@@ -72,3 +72,42 @@ func TestErasureWaitsForAnIncomingSnapshot(t *testing.T) {
 	require.True(t, f.world.RunUntil(time.Minute, func() bool { return f.machine.CheckApplied(request) == nil }))
 	require.EqualValues(t, 1, f.machine.GetCopyCount(request.Shard))
 }
+
+// An owner can commit and release under its epoch, so a pruning that was planned before would remove a room with data.
+func TestOnlyAReleasedEmptyRoomIsPrunedAtOnceAndThenLeavesTheChangeIndex(t *testing.T) {
+	const room = "t/a"
+	f := openFixture(t, vfs.NewMem(), 1)
+	planPruning := func(commands ...protocol.Command) (plan protocol.PrunePlan) {
+		f.applyCommands(1, commands...)
+		require.NoError(t, f.writeCheckpoint(1))
+		require.NoError(t, f.runOperation(func(done func(error)) {
+			f.machine.PlanRoomPruning(1, room, func(result protocol.PrunePlan, err error) {
+				plan = result
+				done(err)
+			})
+		}))
+		return plan
+	}
+	findChange := func() (logIndex uint64) {
+		require.NoError(t, f.runOperation(func(done func(error)) {
+			f.machine.FindPrunedChange(1, room, func(result uint64, _ bool, err error) {
+				logIndex = result
+				done(err)
+			})
+		}))
+		return logIndex
+	}
+	newCommit := func(commitSeq uint64, kind protocol.WriteKind) protocol.Command {
+		writes := []protocol.Write{{Kind: kind, Key: []byte("key")}}
+		return protocol.Command{Room: room, Epoch: 1, CommitSeq: commitSeq, Batch: protocol.Batch{Writes: writes}}
+	}
+	require.Zero(t, planPruning(protocol.Command{Operation: protocol.OpAcquire, Room: room, Owner: 7}, newCommit(1, protocol.WritePut)))
+	require.Equal(t, protocol.PrunePlan{NeedsRelease: true}, planPruning(newCommit(2, protocol.WriteDelete)))
+	plan := planPruning(protocol.Command{Operation: protocol.OpRelease, Room: room, Epoch: 1, CommitSeq: 2})
+	require.Zero(t, findChange(), "the room still exists")
+
+	require.Zero(t, planPruning(*plan.Prune))
+	require.Equal(t, f.appliedIndex, findChange())
+	planPruning(protocol.Command{Operation: protocol.OpExpireChanges, Room: "t/other", CommitSeq: findChange()})
+	require.Zero(t, findChange())
+}
