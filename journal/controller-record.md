@@ -70,6 +70,9 @@ No peer that it reaches has met the later process. Only rules 2 and 6 stop it, b
 **A confirmation was first a proof**, which lets a replica vote by Raft's own rule. Reading showed that a replica which knows of its own lost entries would then vote without them.
 It now only lowers the number of answers to a quorum, and those answers still limit its votes.
 
+**Random seeds found a deadlock.** If the operator confirmed only A, and B had the longer log, A waited for B's entries, and B for A to become verified. The 40 default seeds missed that, and 500 more showed it.
+A replica's report now says that its disk is confirmed.
+
 ## What cannot be had
 
 **An acknowledged write is lost if every replica that stored it returns to an earlier state, and no record or running host that is reached retains it.** Compare two runs:

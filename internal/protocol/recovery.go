@@ -58,8 +58,9 @@ type ReplicaReport struct {
 	History ForcedRecoveries
 	// IsLeaderless says that the replica neither leads nor follows a leader.
 	IsLeaderless bool
-	// HasContinuousLog says that the replica was verified before its process restarted on the same boot, and has the log of that time.
-	HasContinuousLog bool
+	// HasDiskEvidence says that an operator has confirmed the disk, or that the replica was verified
+	// before its process restarted on the same boot, and has the log of that time.
+	HasDiskEvidence bool
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -97,7 +98,7 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.IsLeaderless)
 	}
 	if c.HasMore() {
-		wire.Bool(c, &m.HasContinuousLog)
+		wire.Bool(c, &m.HasDiskEvidence)
 	}
 }
 

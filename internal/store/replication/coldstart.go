@@ -62,7 +62,7 @@ func (r *recoveryState) evaluateColdStart(evidence coldStartEvidence) coldStartV
 			return evidence.hasContinuousLog
 		}
 		report := r.getReport(member)
-		return r.isVerifiedPeer(member) || isReportedIntact(member, report) && report.HasContinuousLog
+		return r.isVerifiedPeer(member) || isReportedIntact(member, report) && report.HasDiskEvidence
 	}
 	records, latest := evidence.records, &evidence.records.Latest
 	hasLastWrites := func(member protocol.Replica) bool {

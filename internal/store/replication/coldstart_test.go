@@ -149,6 +149,18 @@ func TestConfirmationResumesAShardWhoseThirdDiskIsLost(t *testing.T) {
 	}
 }
 
+// Only b has the last entry, so a cannot catch up until b has started.
+func TestConfirmationOfOneDiskWithTheLastWritesSuffices(t *testing.T) {
+	cluster, b, a, _ := startDegradedTriple(t)
+	a.powerOff()
+	require.NoError(t, b.propose(0).err)
+	cluster.world.RunFor(100 * time.Millisecond)
+	cluster.cycleAllPower()
+	cluster.requireWait(a, "had been missing")
+	a.node.ConfirmDisk()
+	cluster.waitUntilSettled()
+}
+
 func TestConfirmationDoesNotOverruleEvidenceOfOldDisks(t *testing.T) {
 	for _, isThirdRunning := range []bool{false, true} {
 		r := prepareRollback(t)

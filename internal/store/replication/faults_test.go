@@ -231,7 +231,7 @@ func (r *faultRound) recoverBlockedShards() {
 		var isBlocked bool
 		for _, s := range r.stores {
 			if g := s.node.groups[shard]; g != nil && s != r.faultTarget {
-				isBlocked = isBlocked || strings.Contains(g.getWaitReason(), fmt.Sprintf("no data on [%s]", r.faultTarget.id))
+				isBlocked = isBlocked || strings.Contains(g.getWaitReason(), fmt.Sprintf("no data on [%s]; start", r.faultTarget.id))
 				if best == nil || best.node.groups[shard].log.getEnd().IsBehind(g.log.getEnd()) {
 					best = s
 				}

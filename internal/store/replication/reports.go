@@ -94,7 +94,7 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		IsDiverged:    g.isDiverged(),
 		IsLeaderless:  !g.election.hasLeader(),
 
-		HasContinuousLog: n.continuity.HasContinuousLog(g.shard, g.id),
+		HasDiskEvidence: g.recovery.isDiskConfirmed || n.continuity.HasContinuousLog(g.shard, g.id),
 	}
 }
 

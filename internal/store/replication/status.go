@@ -155,7 +155,7 @@ func (g *group) explainRecovery() string {
 	case r.newest.hasAllVoters(r.hasAnswered) || r.isDiskConfirmed:
 		cause = cmp.Or(g.explainColdStartWait(), r.explainWait())
 	case r.isFromDisk && !r.isComplete && r.newest.hasQuorum(r.hasAnswered):
-		cause = fmt.Sprintf("%s; start those stores with their disks, or %s", r.explainWait(), confirmationRemedy)
+		cause = r.explainWait() + "; " + cmp.Or(g.explainColdStartWait(), "start those stores with their disks, or "+confirmationRemedy)
 	default:
 		cause = r.explainWait()
 	}
