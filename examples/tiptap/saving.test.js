@@ -375,7 +375,10 @@ for (const [name, createLine] of [["a new paragraph", "\n"], ["a new list item",
     const { local, remote, relay } = await openDocument(t);
     await appendText(remote, createLine);
     await waitUntil(async () => (await readHtml(local)) === (await readHtml(remote)));
-    await local.locator(".tiptap").evaluate(({ editor }) => editor.commands.focus("end"));
+    await local.locator(".tiptap").evaluate(({ editor }) => {
+      editor.commands.focus("end");
+      editor.view.focus(); // The command takes the focus only in the next animation frame.
+    });
     await relay.startOutage();
     await local.keyboard.type("abc");
     await remote.keyboard.type("123");
