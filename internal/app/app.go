@@ -150,8 +150,8 @@ type Event struct {
 	IsStorageFull bool
 	// AcceptsMigrations exempts the writes of migrations from that rule, if a client waits for the turn.
 	AcceptsMigrations bool
-	// MeasuresCPU asks for [Effects.CPUTime].
-	MeasuresCPU bool
+	// MeasuresWait asks for [Effects.WaitShare].
+	MeasuresWait bool
 	// Format is that of the host's view. The turn writes nothing newer.
 	Format protocol.Format
 	// History is nil for most rooms.
@@ -196,8 +196,9 @@ type Effects struct {
 	Failure string
 	// FailureCount is the number of those turns.
 	FailureCount int
-	// CPUTime is what the goroutines of the turns with [Event.MeasuresCPU] used. It is zero in virtual time.
-	CPUTime time.Duration
+	// WaitShare, from 0 to 1, estimates the share of the room's recent turn time in which its code was blocked.
+	// It is zero without [Event.MeasuresWait], and in virtual time.
+	WaitShare float64
 }
 
 // Task is blocking work. Its context is canceled when the activation ends, and

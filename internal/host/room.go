@@ -67,10 +67,8 @@ type activity struct {
 	lastUsed     env.Instant
 	lastEviction env.Instant
 	work         workMeter
-	// waitTime is the part of work in which turns held a worker and used no CPU.
-	waitTime  workMeter
-	turnTimes turnmeter.Room
-	lockstep  lockstepDetector
+	turnTimes    turnmeter.Room
+	lockstep     lockstepDetector
 
 	queue        eventQueue
 	executor     *executor.Executor // nil between batches

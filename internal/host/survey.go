@@ -53,9 +53,12 @@ func (h *Host) surveyRooms(prefix string) protocol.Survey {
 	meteredTime := time.Duration(workPeriodTicks+h.tickCount%workPeriodTicks) * time.Second / time.Duration(ticksPerSecond)
 	for _, r := range h.awakeRooms.Items {
 		if work := r.measureLoad(protocol.ResourceCPU); work > 0 && strings.HasPrefix(string(r.id), prefix) {
-			cpuTime := max(work-r.activity.waitTime.getWork(h.tickCount), 0)
+			cpuTime := float64(work)
+			if instance := r.activity.instance; instance != nil {
+				cpuTime *= 1 - instance.GetWaitShare()
+			}
 			survey.Busiest = append(survey.Busiest, protocol.RoomLoad{
-				Room: r.id, Host: h.config.ID, CPUPercent: 100 * float64(cpuTime) / float64(meteredTime),
+				Room: r.id, Host: h.config.ID, CPUPercent: 100 * cpuTime / float64(meteredTime),
 				QueuedEventCount: r.activity.queue.Len(), CacheBytes: r.activity.cacheBytes,
 			})
 		}

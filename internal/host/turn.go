@@ -82,9 +82,6 @@ func (r *room) FinishBatch(duration time.Duration) {
 	a.queue.excludeStreamEndFromCredit(a.lastUsed, r.host.loop.Now())
 	a.queue.recordCloseShare(duration)
 	if a.instance != nil {
-		if waitTime := a.instance.GetLastWaitTime(); waitTime > 0 {
-			a.waitTime.addWork(r.host.tickCount, int(waitTime))
-		}
 		if turnTime, isTimed := a.instance.GetLastTurnDuration(); isTimed {
 			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)
 		}

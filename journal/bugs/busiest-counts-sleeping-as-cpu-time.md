@@ -6,15 +6,20 @@
 
 **Cause.** A host knew only how long a batch had held a worker. Go has no CPU clock per goroutine.
 
-**Fix.** A measured turn is locked to its thread, and reads that thread's CPU clock before and after, in the host or in an isolated room's process. Brief turns must not pay for those system calls, so a room
-is measured only after a batch whose turns took over 125 µs each, for one turn per 125 µs of that batch. An unmeasured batch counts for at most 4 ms. Load shedding still uses the workers' time.
+**Fix.** For 10,000 turns after a slow batch, a room's turns register with a sampler, in the host or in an isolated room's process. That takes a goroutine profile at random times, 50 ms apart on average,
+if such a turn has run for 125 µs. `busiest` subtracts the share of a room's latest samples in which it was blocked. Unsampled time counts as CPU time. Load shedding still uses the workers' time.
+
+**The first fix was wrong twice.** It locked a measured turn to its thread, and read that thread's CPU clock. The guess was that a handler cannot observe the lock. But Go ends the process if the locks differ
+between two switches of an `iter.Pull` iterator, so a handler that used one crashed its host in 5 of 5 runs. It also measured only 800 turns after one of 100 ms, and counted an unmeasured batch for at most 4 ms.
+A room that computed for 100 ms in every 1,000th frame then had 2.8% instead of 34%.
 
 | Rejected (reasoned, not built) | Why |
 |---|---|
+| The thread's clock without the lock | The thread runs other goroutines while a handler sleeps, so a busy host would count those. |
 | Renaming the column | An operator who looks for the room that uses a host's CPU would still get the wrong one. |
 | Scaling the rooms to the process's CPU time | A room that sleeps would still outrank one that computes. |
 | A CPU profile during the command | It delays the command, conflicts with an operator's own profile, and needs one in each isolated process. |
 
-**Limit.** Goroutines that a handler starts are not counted, like tasks.
+**Limit.** A blocking system call or C function counts as computing, because its stack looks the same.
 
-**Tests.** `TestBusiestDoesNotCountSleepingAsCPUTime`: before the fix, rooms that slept for 40 ms per frame had 16-17%, and those that computed for 10 ms had 4-5%. `TestBriefTurnsAreMeasuredOnlyAfterASlowOne`.
+**Tests.** `TestBusiestDoesNotCountSleepingAsCPUTime`: before the fix, rooms that slept for 40 ms per frame had 16-17%, and those that computed for 10 ms had 4-5%. `TestBriefTurnsAreMeasuredOnlyAfterASlowOne`, `TestMeasuredTurnsCanUsePullIterators` and `TestWaitShareDistinguishesSleepingFromComputing`.

@@ -68,8 +68,8 @@ type batch struct {
 	instance *Instance
 	events   []app.Event
 	duration time.Duration
-	// cpuTime is the [app.Effects.CPUTime] of the effects that have been reset.
-	cpuTime time.Duration
+	// waitShare is the [app.Effects.WaitShare] of the effects that were reset last.
+	waitShare float64
 	// constructionDuration is the part of duration that constructors took, without a running one since constructionStartTime.
 	constructionDuration  time.Duration
 	constructionStartTime env.Instant
@@ -98,7 +98,7 @@ type batch struct {
 
 // AddEvent must precede [Executor.Start].
 func (e *Executor) AddEvent(event app.Event) {
-	event.MeasuresCPU = e.instance.waitMeter.needsCPUTime()
+	event.MeasuresWait = e.instance.waitMeter.needsMeasurement()
 	e.events = append(e.events, event)
 }
 
@@ -298,7 +298,7 @@ func (e *Executor) setConstructing(isConstructing bool) {
 // recordDuration gives the instance the cost of the turns of a finished batch.
 func (e *Executor) recordDuration() {
 	instance, turnCount := e.instance, time.Duration(max(e.turnCount, 1))
-	instance.waitMeter.recordBatch(e.duration, e.cpuTime, int(turnCount))
+	instance.waitMeter.recordBatch(e.duration, e.waitShare, int(turnCount))
 	if !e.mayConstruct() {
 		instance.previousTurnDuration = instance.turnDuration
 		instance.turnDuration = e.duration / turnCount
@@ -350,7 +350,7 @@ func (e *Executor) deliverEffects() {
 }
 
 func (b *batch) resetEffects() {
-	b.cpuTime += b.effects.CPUTime
+	b.waitShare = b.effects.WaitShare
 	b.effects = app.Effects{
 		Writes: slicesx.Truncate(b.effects.Writes), Outputs: slicesx.Truncate(b.effects.Outputs), Presence: slicesx.Truncate(b.effects.Presence),
 	}

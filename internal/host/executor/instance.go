@@ -68,8 +68,8 @@ func (i *Instance) GetLastTurnDuration() (duration time.Duration, isTimed bool) 
 	return i.handlerDuration, i.isLastBatchTimed
 }
 
-// GetLastWaitTime estimates the part of the last batch's duration in which it used no CPU.
-func (i *Instance) GetLastWaitTime() time.Duration { return i.waitMeter.lastWaitTime }
+// GetWaitShare estimates the share of the room's recent turn time that used no CPU, from 0 to 1.
+func (i *Instance) GetWaitShare() float64 { return i.waitMeter.waitShare }
 
 // HasBriefTurns reports whether the room's turns gain from sharing a worker and a commit.
 func (i *Instance) HasBriefTurns() bool { return i.GetTurnDuration() <= maxBriefDuration }

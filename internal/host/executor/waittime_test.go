@@ -10,17 +10,16 @@ import (
 func TestBriefTurnsAreMeasuredOnlyAfterASlowOne(t *testing.T) {
 	var meter waitMeter
 	meter.recordBatch(2*time.Millisecond, 0, MaxBatchEvents)
-	require.False(t, meter.needsCPUTime())
-	require.Zero(t, meter.lastWaitTime)
+	require.False(t, meter.needsMeasurement())
 
 	meter.recordBatch(100*time.Millisecond, 0, 1)
-	require.Equal(t, 100*time.Millisecond-maxBatchDuration, meter.lastWaitTime)
-	meter.recordBatch(100*time.Millisecond, 30*time.Millisecond, 1)
-	require.Equal(t, 70*time.Millisecond, meter.lastWaitTime)
+	require.Zero(t, meter.waitShare, "an unmeasured slow turn counts as computing")
+	meter.recordBatch(100*time.Millisecond, 0.7, 1)
+	require.Equal(t, 0.7, meter.waitShare)
 
 	measuredCount := 0
-	for ; meter.needsCPUTime(); measuredCount++ {
-		meter.recordBatch(10*time.Microsecond, 10*time.Microsecond, 1)
+	for ; meter.needsMeasurement(); measuredCount++ {
+		meter.recordBatch(10*time.Microsecond, 0, 1)
 	}
-	require.Equal(t, 800, measuredCount)
+	require.Equal(t, measuredTurnCount, measuredCount)
 }

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"sync/atomic"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -17,20 +18,25 @@ const roomLabel = "roomd_room"
 // Recorder is an [app.Application] that records the turns and tasks of another.
 type Recorder struct {
 	app.Application
-	table *Table
-	tasks taskRegistry
+	table       *Table
+	tasks       taskRegistry
+	waitSampler waitSampler
 }
 
 // NewRecorder returns a recorder that writes to table.
 func NewRecorder(application app.Application, table *Table) *Recorder {
-	return &Recorder{Application: application, table: table, tasks: taskRegistry{byLabel: map[string]*runningTask{}}}
+	return &Recorder{
+		Application: application, table: table, tasks: taskRegistry{byLabel: map[string]*runningTask{}},
+		waitSampler: waitSampler{turns: map[*waitEstimate]time.Time{}},
+	}
 }
 
 // NewRoom implements [app.Application].
 func (r *Recorder) NewRoom(config app.RoomConfig) app.Room {
 	room := &recordedRoom{
 		id: config.ID, table: r.table, slot: r.table.allocateSlot(config.ID), tasks: &r.tasks, load: config.Load,
-		labels: pprof.WithLabels(context.Background(), pprof.Labels(roomLabel, string(config.ID))),
+		labels:      pprof.WithLabels(context.Background(), pprof.Labels(roomLabel, string(config.ID))),
+		waitSampler: &r.waitSampler, waitEstimate: waitEstimate{room: config.ID},
 	}
 	if room.slot == nil {
 		room.slot = new(slot)
@@ -53,9 +59,10 @@ type recordedRoom struct {
 	// effects is the argument of the running turn, which appends its tasks at firstTaskIndex.
 	effects        *app.Effects
 	firstTaskIndex int
-	// clock runs while the code of a turn with measuresCPU does.
-	clock       threadClock
-	measuresCPU bool
+	// measuresWait is that of the running turn's event.
+	measuresWait bool
+	waitEstimate waitEstimate
+	waitSampler  *waitSampler
 
 	id       protocol.RoomID
 	tasks    *taskRegistry
@@ -64,7 +71,7 @@ type recordedRoom struct {
 }
 
 func (r *recordedRoom) RunTurn(event *app.Event, effects *app.Effects) error {
-	r.effects, r.measuresCPU = effects, event.MeasuresCPU
+	r.effects, r.measuresWait = effects, event.MeasuresWait
 	r.enterTurn()
 	defer func() { // A turn can end by runtime.Goexit.
 		r.leaveTurn()
@@ -88,15 +95,15 @@ func (r *recordedRoom) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 func (r *recordedRoom) enterTurn() {
 	r.firstTaskIndex = len(r.effects.Tasks)
 	r.slot.isInTurn.Store(true)
-	pprof.SetGoroutineLabels(r.labels)
-	if r.measuresCPU {
-		r.clock.start()
+	if r.measuresWait {
+		r.waitSampler.enterTurn(&r.waitEstimate)
 	}
+	pprof.SetGoroutineLabels(r.labels)
 }
 
 func (r *recordedRoom) leaveTurn() {
-	if r.measuresCPU {
-		r.effects.CPUTime += r.clock.stop()
+	if r.measuresWait {
+		r.effects.WaitShare = r.waitSampler.leaveTurn(&r.waitEstimate)
 	}
 	r.table.recordRun(r.slot)
 	r.slot.isInTurn.Store(false)

@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"time"
-
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -60,7 +58,7 @@ type TurnReply struct {
 	AlarmChanged   bool
 	Failure        string
 	FailureCount   int
-	CPUTime        time.Duration
+	WaitShare      float64
 	Repeat         bool
 	Migrations     *app.MigrationPlan
 }

@@ -115,7 +115,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.LazyWriteCount += reply.LazyWriteCount
 	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)
 	effects.QueryCount += reply.QueryCount
-	effects.CPUTime += reply.CPUTime
+	effects.WaitShare = reply.WaitShare
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)
 	effects.Repeat, effects.Migrations = reply.Repeat, reply.Migrations

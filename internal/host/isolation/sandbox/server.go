@@ -178,7 +178,7 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		Outputs: effects.Outputs, Blobs: i.blobs.extractParts(effects.Outputs),
 		Presence: effects.Presence, AlarmTime: effects.AlarmTime, AlarmChanged: effects.AlarmChanged, Repeat: effects.Repeat,
 		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema, MemorySize: i.MemorySize(),
-		Migrations: effects.Migrations, CPUTime: effects.CPUTime,
+		Migrations: effects.Migrations, WaitShare: effects.WaitShare,
 	}
 	for _, task := range effects.Tasks {
 		i.lastTaskID++

@@ -1,0 +1,111 @@
+package evidence
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// meanWaitSampleInterval applies to a process with few goroutines.
+	meanWaitSampleInterval = 50 * time.Millisecond
+	// A turn that is younger than minProfiledTurnAge counts as computing, so brief turns cause no profile.
+	minProfiledTurnAge = 125 * time.Microsecond
+	// waitSampleWindow is about the number of a room's latest samples that its estimate covers.
+	waitSampleWindow = 16
+)
+
+// waitSampler estimates the share of a room's turn time in which its code is blocked, as when it sleeps.
+//
+// Go has no CPU clock per goroutine, and that of a thread is useless unless the turn is locked to it, which would make
+// [iter.Pull] in application code a fatal error. So the sampler takes goroutine profiles at random times, while measured
+// turns run. The intervals are exponential, so each moment of a turn is equally likely to be sampled.
+//
+// For example, a room whose turns sleep for 30 ms and compute for 10 ms is blocked in three of four samples.
+type waitSampler struct {
+	mutex sync.Mutex
+	// turns has the start time of each measured turn that runs code.
+	turns      map[*waitEstimate]time.Time
+	isSampling bool
+}
+
+// waitEstimate is the result for one room. The sampler's mutex guards it.
+type waitEstimate struct {
+	room        protocol.RoomID
+	share       float64
+	sampleCount int
+}
+
+func (e *waitEstimate) addSample(isBlocked bool) {
+	sample := 0.0
+	if isBlocked {
+		sample = 1
+	}
+	e.sampleCount = min(e.sampleCount+1, waitSampleWindow)
+	e.share += (sample - e.share) / float64(e.sampleCount)
+}
+
+// enterTurn must precede the room's goroutine labels, which the sampler's goroutine would inherit.
+func (s *waitSampler) enterTurn(estimate *waitEstimate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.turns[estimate] = time.Now()
+	if !s.isSampling {
+		s.isSampling = true
+		go s.sampleUntilIdle()
+	}
+}
+
+// leaveTurn returns the room's estimate, from 0 to 1.
+func (s *waitSampler) leaveTurn(estimate *waitEstimate) (share float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.turns, estimate)
+	return estimate.share
+}
+
+func (s *waitSampler) sampleUntilIdle() {
+	for {
+		time.Sleep(time.Duration(rand.ExpFloat64() * float64(computeProfileInterval(meanWaitSampleInterval))))
+		estimates, isIdle := s.sampleBriefTurns()
+		if isIdle {
+			return
+		}
+		if len(estimates) > 0 {
+			s.sampleProfile(estimates)
+		}
+	}
+}
+
+// sampleBriefTurns returns the estimates of the other turns. If no turn runs, the next one starts a new goroutine.
+func (s *waitSampler) sampleBriefTurns() (estimates []*waitEstimate, isIdle bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for estimate, startTime := range s.turns {
+		if time.Since(startTime) < minProfiledTurnAge {
+			estimate.addSample(false)
+		} else {
+			estimates = append(estimates, estimate)
+		}
+	}
+	s.isSampling = len(s.turns) > 0
+	return estimates, !s.isSampling
+}
+
+func (s *waitSampler) sampleProfile(estimates []*waitEstimate) {
+	isComputing := map[protocol.RoomID]bool{}
+	for _, group := range listGoroutines() {
+		if group.task == "" {
+			isComputing[group.room] = isComputing[group.room] || group.state != stateParked
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, estimate := range estimates {
+		if isRoomComputing, isInTurn := isComputing[estimate.room]; isInTurn {
+			estimate.addSample(!isRoomComputing)
+		}
+	}
+}
