@@ -31,9 +31,13 @@ func TestRepeatedCommandTreatsAnUnlistedHostAsRemovedOnlyInTheCommittedView(t *t
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			client := connectToReplyFunc(t, func(message protocol.Message) protocol.Message {
+				request, isCommand := message.(*protocol.StoreRequest)
+				if !isCommand { // The client sends a LeaderQuery if a reply is slow.
+					return nil
+				}
 				result := protocol.Result{Status: protocol.StatusOK, Header: &protocol.RoomHeader{Epoch: 1}}
 				result.Page.Entries = []protocol.Entry{{Key: []byte(systemroom.HeaderKey), Value: wire.Append(nil, &systemRoomHeader{committedView})}}
-				return &protocol.StoreReply{ID: message.(*protocol.StoreRequest).ID, Result: result}
+				return &protocol.StoreReply{ID: request.ID, Result: result}
 			})
 			client.config.Timeout = 2 * time.Second
 			writer := roomWriter{restorer: client.newRestorer(RestoreOptions{}, chooseAbortEpoch), id: "board/a", header: header}
