@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -79,7 +80,7 @@ func TestReplacementIsAdmittedByItsNetSize(t *testing.T) {
 		"POST":                  {length: 2 << 20, applyUpdate: sendInPost},
 		"before a state vector": {length: 600_000, applyUpdate: sendEarly},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runWithoutTimeouts(t, name, func(t *testing.T) {
 			// The application's write shows that the room is within its limit in the turn of the replacement.
 			options := yjs.Options{OnUpdate: func(document roomd.Object, _ roomd.Socket, _ []byte) error {
 				value, err := document.Storage().Get("updates")
@@ -108,6 +109,12 @@ func TestReplacementIsAdmittedByItsNetSize(t *testing.T) {
 			assert.True(t, storage == w.readStorage(), "a refused replacement has changed the document")
 		})
 	}
+}
+
+// runWithoutTimeouts runs a subtest in which computation takes no time. The document bounds some work of a turn in real
+// time, so the outcome would otherwise depend on the machine's load.
+func runWithoutTimeouts(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
 }
 
 func sendOnSocket(w *workspace, data []byte) (isStored bool) {
@@ -149,6 +156,10 @@ func TestInsertionIsNotRefusedWhileADeletionIsBeingCompacted(t *testing.T) {
 }
 
 func TestFrameDoesNotWaitForTheCompactionOfAWholeDocument(t *testing.T) {
+	runWithoutTimeouts(t, "scattered deletion", checkFrameAfterAScatteredDeletion)
+}
+
+func checkFrameAfterAScatteredDeletion(t *testing.T) {
 	const textLength, rangeDistance = 8 << 20, 16 << 10
 	w := newWorkspace(t, yjs.Options{}, textLength+textLength/16)
 	authors := []*provider{w.syncProvider(), w.syncProvider()}
