@@ -9,8 +9,9 @@ CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/
 # The tests of these packages drive a role in virtual time.
 ROLE_PACKAGES := ./internal/controller ./internal/gateway ./internal/store ./internal/store/replication
 SIM_PACKAGE := ./internal/lab/sim
-# .ci/run sets this, to spread the tests of the packages above over processes.
+# .ci/run sets these, to spread the tests of the packages above over processes, and to give other packages their priorities.
 SHARD_FLAGS ?=
+PRIORITY_FLAGS ?=
 # The tests that package longtest marks run only with this variable.
 export ROOMD_LONG_TESTS := 1
 
@@ -46,7 +47,7 @@ test:
 race: race-packages race-roles race-sim race-clusters
 
 race-packages:
-	go test -race -timeout 1h $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(ROLE_PACKAGES) $(SIM_PACKAGE)),$(shell go list ./...))
+	go test -race -timeout 1h $(PRIORITY_FLAGS) $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(ROLE_PACKAGES) $(SIM_PACKAGE)),$(shell go list ./...))
 
 race-roles:
 	go test -race -timeout 1h $(SHARD_FLAGS) $(ROLE_PACKAGES)

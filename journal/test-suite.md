@@ -103,13 +103,17 @@ stages: clusters first, then unit tests and linters, then the simulator. The run
 | Two fixed sets of CPUs, for clusters and for the rest | Not built. The clusters need about 3,000 s of CPU time, so half of their set would be idle. |
 | Priorities, with one process per package | 13 minutes with empty caches, the last two of them on eight CPUs. 16,200 s of CPU time. The hypervisor took up to 25% of the CPUs. |
 | `t.Parallel` in the slowest tests of the store, the controller and the gateway | The store still took 600 s under the race detector. Replaced by the next row. |
-| A process per test, for those packages and the simulator under the race detector | In one process, the simulator used 13 to 20 of 30 free CPUs, and threads waited in `mmap`. The runs below include this. |
+| A process per test, for those packages and the simulator under the race detector | In one process, the simulator used 13 to 20 of 30 free CPUs, and threads waited in `mmap`. With this, and the dependencies in the build cache, a clean clone took 9 min 47 s and 14,500 s of CPU time. The CPUs were 99% busy for most of it. |
 | The linter's installation before the first test | It delayed every job by 45 s with empty caches. It is now part of the lint job. |
 | `GOGC=400` for the simulator under the race detector | No gain: 58 s against 57 s for eight seeds. Over 60% of the time is in the detector's checks. |
 | No instrumentation of Pebble, Raft and the compression libraries | The test binaries crashed at their start. |
 
 Some tests of corrupt stores take 35 times as long under the race detector. That build tag also enables Pebble's invariants,
 which record a stack trace for each table iterator.
+
+On two CPUs, `go test ./...` took 12 minutes as an unprivileged user with an empty build cache. The other jobs were timed
+separately on pairs of CPUs: 10 minutes for `race-packages`, 21 for `race-clusters` beside the idle jobs, and 16 for the remaining
+cluster jobs. All passed. That suggests about 70 minutes for the whole run, which has not been timed.
 
 All jobs together need more CPU time than two CPUs have in 90 minutes. With under four CPUs, CI therefore runs the simulator and the
 packages of `ROLE_PACKAGES` only without the race detector. Their tests drive a role in virtual time, and the end-to-end
@@ -121,4 +125,6 @@ tests run the same code on real goroutines under the detector.
 |---|---|---|
 | A gateway acknowledged a message after the test had sent it SIGSTOP. | The kernel hands the signal to one thread. The others run until that thread gets a CPU. | `PauseNode` and the JavaScript test wait for the state "stopped". |
 | A backup contained a room that was pruned before the test killed the backup's source. | Probably the test killed another store, which an earlier status had named as the leader. The backup ended 2.4 s after the kill, which is the rest of its first snapshot at its rate. The first guess was a late SIGSTOP. Twelve runs on quiet CPUs reproduced neither. | The test finds the store by the backup's connections, and checks how much was written before the pause. |
+| A mock store of package `backup` panicked on a `LeaderQuery`. | The client sends one when a reply is slow. The package ran at nice 10, at a load average over 100. | The mock ignores it. Small packages that use real sockets or processes run at normal priority; the times above precede that. |
+| Under the race detector, a Yjs room exceeded its limit after a replacement. | A turn stops shrinking blocks after 1 s of real time, and the test expected it to finish. | The test runs under `synctest`, where computation takes no time. |
 | None yet. | The child process of an expected failure had a fixed timeout of 5 minutes. The simulator can get almost no CPU time for that long. | The child gets the rest of its parent's `-timeout`. |
