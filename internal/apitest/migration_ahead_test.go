@@ -74,9 +74,13 @@ func TestDeleteDiscardsNoCloseIfAMigrationDoesNotFitWithItsStoredCloses(t *testi
 				return getRoot(object).Broadcast(roomd.Text(socket.Subject()))
 			}
 			f.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+				f.takeEvents() // The earlier attempts were rolled back.
 				return roomd.Response{}, root.Delete()
 			}
 			f.Equal(test.expectedStatus, f.SendRequest(roomd.Request{}).Status)
+			if test.expectedStatus == 200 {
+				f.Subset(f.takeEvents(), []string{"/ close cat 1000", "/healthy close bob 1013"}) // Its Migrate closed bob.
+			}
 			f.Equal(test.expectedStatus == 500, observer.IsOpen())
 			f.Len(slices.DeleteFunc(observer.ReceiveText(), func(subject string) bool { return subject != "ann" }), test.expectedCloseCount)
 		})

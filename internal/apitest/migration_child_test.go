@@ -51,11 +51,21 @@ func TestTimeoutInAChildMigrationKeepsTheEventsOfItsParent(t *testing.T) {
 	}
 
 	isHanging = false
-	require.NoError(t, runRequest(host, handler, loadChild))
-	handler.takeEvents() // Those were rolled back.
-	runTimers(t, host, 2*time.Minute)
+	var committedEvents []string
+	for end := host.Now.Add(2 * time.Minute); host.AlarmTime != 0 && host.AlarmTime <= end.UnixMilli(); {
+		host.Now = time.UnixMilli(max(host.AlarmTime, host.Now.UnixMilli()))
+		for event, isRepeated := (app.Event{Kind: app.EventAlarm}), true; isRepeated; {
+			handler.takeEvents()
+			effects := host.RunSingleTurn(event)
+			if event.PrepareRepetition(effects); !effects.Repeat {
+				committedEvents = append(committedEvents, handler.takeEvents()...)
+			}
+			isRepeated = effects.Repeat
+		}
+	}
 	taskEvent := fmt.Sprintf("/ task echo() = , %.23v", roomd.ErrTaskInterrupted)
-	require.ElementsMatch(t, []string{"/ close ann 1000", "/ alarm 0", taskEvent}, handler.takeEvents())
+	require.ElementsMatch(t, []string{"/ close ann 1000", "/ alarm 0", taskEvent}, committedEvents)
+	require.Zero(t, host.AlarmTime)
 }
 
 func TestTimeoutOutsideAMigrationConsumesTheCloseEvent(t *testing.T) {

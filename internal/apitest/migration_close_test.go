@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -51,11 +52,16 @@ func TestFailedCloseHandlerOfASocketThatMigrateClosesCostsNoOtherEvent(t *testin
 					deploySchema(host, handler, 1, nil, closeOpenSockets)
 				}
 				require.Empty(t, host.RunTurn(newCloseEvent(1)).Failure)
-				runTimers(t, host, 4*time.Minute)
+				failureCount := 0
+				for end := host.Now.Add(4 * time.Minute); host.AlarmTime != 0 && host.AlarmTime <= end.UnixMilli(); {
+					host.Now = time.UnixMilli(max(host.AlarmTime, host.Now.UnixMilli()))
+					failureCount += host.RunTurn(app.Event{Kind: app.EventAlarm}).FailureCount
+				}
 				require.Zero(t, host.AlarmTime)
+				require.Equal(t, 1, failureCount, "the failed OnClose is reported")
 				taskEvent := fmt.Sprintf("/%s task echo() = , %.23v", path, roomd.ErrTaskInterrupted)
 				require.ElementsMatch(t, []string{
-					"/" + path + " close ann 1013", "/" + path + " close bob 1013", "/" + path + " alarm 0", taskEvent,
+					"/" + path + " close ann 1000", "/" + path + " close bob 1013", "/" + path + " alarm 0", taskEvent,
 				}, handler.takeEvents())
 			})
 		}

@@ -153,8 +153,8 @@ func (f *fixture) listClosedSubjects() (subjects []string) {
 }
 
 // requireLosslessDeletion requires that the fixture's request fails with no lost OnClose while leaves cannot be migrated,
-// and that every one of socketCount sockets has had its OnClose once the request has succeeded on a corrected build.
-func (f *fixture) requireLosslessDeletion(migrateNode migrateFunc, socketCount int) {
+// and that exactly expectedSubjects have had their OnClose once the request has succeeded on a corrected build.
+func (f *fixture) requireLosslessDeletion(migrateNode migrateFunc, expectedAttemptCount int, expectedSubjects []string) {
 	onRequest, attemptCount, hasFailed := f.onRequest, 0, map[string]bool{}
 	deployType := func(migrateLeaf migrateFunc) {
 		roomType := f.newType()
@@ -171,18 +171,31 @@ func (f *fixture) requireLosslessDeletion(migrateNode migrateFunc, socketCount i
 		return errInjected
 	})
 	f.Equal(500, f.SendRequest(roomd.Request{}).Status)
-	f.LessOrEqual(attemptCount, 5)
+	f.Equal(expectedAttemptCount, attemptCount)
 
 	deployType(succeedMigration)
 	f.Equal(200, f.SendRequest(roomd.Request{}).Status)
 	f.AdvanceClock(2 * time.Minute)
-	f.Len(f.listClosedSubjects(), socketCount)
+	f.ElementsMatch(expectedSubjects, f.listClosedSubjects())
+}
+
+// listTeamSubjects returns the subjects of newFixtureWithTeams. The guest is first.
+func listTeamSubjects(teamCount, authorCount int) []string {
+	subjects := []string{"guest"}
+	for team := range teamCount {
+		subjects = append(subjects, fmt.Sprint("reader", team))
+	}
+	for author := range teamCount * authorCount {
+		subjects = append(subjects, fmt.Sprint("author", author))
+	}
+	return subjects
 }
 
 func TestDeleteDiscardsNoCloseHandlerThatNeedsAFailedMigration(t *testing.T) {
 	for _, shape := range []struct{ teamCount, authorCount int }{{1, 2}, {7, 2}, {8, 2}, {64, 2}, {200, 2}, {1, 1000}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
-			newFixtureWithTeams(t, shape.teamCount, shape.authorCount).requireLosslessDeletion(nil, shape.teamCount*(shape.authorCount+1)+1)
+			f := newFixtureWithTeams(t, shape.teamCount, shape.authorCount)
+			f.requireLosslessDeletion(nil, 3, listTeamSubjects(shape.teamCount, shape.authorCount))
 		})
 	}
 }
@@ -198,7 +211,7 @@ func TestDeleteDiscardsNoCloseHandlerThatRecoversFromAFailedMigration(t *testing
 		}()
 		return onClose(object, socket)
 	}
-	f.requireLosslessDeletion(nil, 202)
+	f.requireLosslessDeletion(nil, 3, listTeamSubjects(1, 200))
 }
 
 func TestDeleteDiscardsNoCloseHandlerOfASocketThatMigrateClosed(t *testing.T) {
@@ -208,7 +221,7 @@ func TestDeleteDiscardsNoCloseHandlerOfASocketThatMigrateClosed(t *testing.T) {
 			return closeOpenSockets(object, fromSchema)
 		}
 		return nil
-	}, 5*21+1)
+	}, 5, listTeamSubjects(5, 20))
 }
 
 func TestDeleteDiscardsNoCloseHandlerIfManyMigrationsDelete(t *testing.T) {
@@ -226,7 +239,7 @@ func TestDeleteDiscardsNoCloseHandlerIfManyMigrationsDelete(t *testing.T) {
 			return nil
 		}
 		return must(object.GetChild("chat")).Delete()
-	}, 25*2)
+	}, 4, listTeamSubjects(25, 1)[1:])
 }
 
 func TestManyDeletesInOneTurnDiscardNoCloseHandler(t *testing.T) {
@@ -240,7 +253,7 @@ func TestManyDeletesInOneTurnDiscardNoCloseHandler(t *testing.T) {
 		}
 		return roomd.Response{}, nil
 	}
-	f.requireLosslessDeletion(nil, teamCount*3)
+	f.requireLosslessDeletion(nil, 3, listTeamSubjects(teamCount, 2)[1:])
 }
 
 func TestDeleteSucceedsAfterItsTurnClosedASocketOfAnotherChildThatCannotBeMigrated(t *testing.T) {

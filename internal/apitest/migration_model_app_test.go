@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/app/apptest"
 )
 
 var (
@@ -37,8 +39,11 @@ type modelCall struct{ function, path string }
 type modelApp struct {
 	t      *testing.T
 	random *rand.Rand
-	schema uint32
-	faults map[modelCall]func() error
+	host   *apptest.Host
+	// hasSlowHandlers makes restarts costly, which causes dry runs.
+	hasSlowHandlers bool
+	schema          uint32
+	faults          map[modelCall]func() error
 	// usesPadding lets functions fill much of a turn, and isPassive disables the random operations.
 	usesPadding, isPassive bool
 	// targetPaths has the objects of the random operations.
@@ -136,12 +141,14 @@ func (a *modelApp) runFunction(function string, object roomd.Object, body func()
 	call, root := modelCall{function, formatModelPath(object.Path())}, getRoot(object)
 	if a.isMigrationTurn {
 		assert.Contains(a.t, []string{"Migrate", "New", "OnClose", migrationClose}, function)
-	} else {
-		assert.NotEqual(a.t, "Migrate", function)
+	} else if function == "Migrate" {
+		assert.True(a.t, slices.ContainsFunc(a.host.Needs, func(need app.MigrationNeed) bool { return need.Kind == app.NeedInDryRun }))
+	} else if a.hasSlowHandlers {
+		a.host.Elapsed += 10 * time.Millisecond
 	}
 	a.callStack = append(a.callStack, call)
 	defer func() {
-		if function == "Migrate" && a.paddingSize >= roomd.MaxTurnSize {
+		if function == "Migrate" && a.isMigrationTurn && a.paddingSize >= roomd.MaxTurnSize {
 			a.failureCount++
 		}
 		a.callStack = a.callStack[:len(a.callStack)-1]
@@ -283,7 +290,7 @@ func (a *modelApp) migrateObject(object roomd.Object, fromSchema uint32) error {
 			mebibytes = 10
 		}
 		err := errors.Join(object.Storage().Put("version", []byte(version)), a.addPadding(object, mebibytes))
-		if isClosing && errors.Is(err, roomd.ErrLimitExceeded) {
+		if isClosing && a.isMigrationTurn && errors.Is(err, roomd.ErrLimitExceeded) {
 			a.failureCount++ // It has also rewritten stored closes.
 		}
 		return err

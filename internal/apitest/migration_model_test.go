@@ -44,7 +44,8 @@ const (
 //  5. A turn reports each failed migration, and otherwise only a missing type. It commits at most MaxTurnSize.
 //  6. An open or a request is answered once, after the turns of its migrations.
 //  7. A client gets no CloseError from a turn in which a migration failed.
-//  8. Migrate runs only in the turn of a migration, and that runs no handler but OnClose.
+//  8. Migrate commits only in the turn of a migration or on full storage, and that turn runs no handler but OnClose.
+//  9. A client is refused only after a reported failure in the turns of its event, or an error for a missing type.
 func TestMigrationInvariants(t *testing.T) {
 	t.Parallel()
 	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
@@ -96,6 +97,7 @@ func newMigrationModel(t *testing.T, seed uint64) *migrationModel {
 	m.app = &modelApp{t: t, random: random, usesPadding: seed%10 == 0, targetPaths: modelPaths}
 	m.host = apptest.NewHost(must(roomd.NewApplication(m.app.newType())), "root/test", slog.New(slog.DiscardHandler))
 	m.omitsTypes = seed%3 == 0
+	m.app.host, m.app.hasSlowHandlers = m.host, seed%2 == 1
 	for socket := range protocol.SocketID(40) {
 		m.runRandomEvents(socket + 1)
 	}
@@ -229,13 +231,14 @@ func (m *migrationModel) runTurn(event *app.Event) (repeat bool) {
 	}
 	effects := m.host.RunSingleTurn(*event)
 	m.checkFailure(event, effects)
+	m.checkRefusal(event, effects)
 	// These functions assume more overhead per element than MaxTurnSize does.
 	require.LessOrEqual(m.t, app.MeasureWrites(effects.Writes)+app.MeasureOutputs(effects.Outputs), roomd.MaxTurnSize+64<<10)
 	if input := event.Input; event.Kind == app.EventInput && (input.Kind == protocol.EventOpen || input.Kind == protocol.EventRequest) {
 		isAnswered := slices.ContainsFunc(effects.Outputs, func(output protocol.Output) bool { return output.Socket.ID == input.Socket })
 		require.NotEqual(m.t, isAnswered, effects.Repeat, "an open or a request must be either answered or repeated")
 	}
-	m.applyFacts(effects)
+	m.applyFacts(event, effects)
 	event.PrepareRepetition(effects)
 	return effects.Repeat
 }
@@ -244,15 +247,15 @@ func (m *migrationModel) checkFailure(event *app.Event, effects *app.Effects) {
 	a := m.app
 	// A handler may answer a missing type with an error of its own.
 	isPermitted := a.missingTypeCount > 0 || a.isTypeMissing && strings.Contains(effects.Failure, missingTypeText)
-	// The OnClose calls that a migration runs itself can need an object whose migration has failed, or fill the turn.
-	isPermitted = isPermitted || a.isMigrationTurn && a.hasClosedBulkSocket
+	// The OnClose calls that a migration runs itself can fill the turn.
+	isPermitted = isPermitted || a.isMigrationTurn && a.hasClosedBulkSocket && strings.Contains(effects.Failure, roomd.ErrLimitExceeded.Error())
 	if a.isMigrationTurn { // An object cannot be migrated if its ancestor has failed.
 		for _, failure := range event.Migrations.Failures {
 			isPermitted = isPermitted || failure.Cause == effects.Failure
 		}
 	}
 	// A migration that must wait for another is rolled back, and its next turn reports what fails then.
-	isWaiting := effects.Migrations != nil && len(effects.Migrations.Pending) > 0
+	isWaiting := a.isMigrationTurn && effects.Migrations != nil && len(effects.Migrations.Pending) > len(event.Migrations.Pending)
 	if a.failureCount == 0 && !isPermitted {
 		require.Empty(m.t, effects.Failure)
 	} else if a.failureCount > 0 && (!isWaiting || !a.hasClosedBulkSocket) {
@@ -263,7 +266,16 @@ func (m *migrationModel) checkFailure(event *app.Event, effects *app.Effects) {
 	}
 }
 
-func (m *migrationModel) applyFacts(effects *app.Effects) {
+// checkRefusal relies on checkFailure, which has validated each reported failure.
+func (m *migrationModel) checkRefusal(event *app.Event, effects *app.Effects) {
+	hasFault := effects.Failure != "" || m.app.missingTypeCount > 0 || event.Migrations != nil && len(event.Migrations.Failures) > 0
+	for _, output := range effects.Outputs {
+		isRefusal := output.Status == 500 || output.Kind == protocol.OutputClose && output.Code == protocol.CloseHandlerFailed
+		require.False(m.t, isRefusal && !hasFault, "a client was refused without a fault")
+	}
+}
+
+func (m *migrationModel) applyFacts(event *app.Event, effects *app.Effects) {
 	var expectedSchema uint32
 	migrationCount, isRoomDeleted := 0, false
 	for _, output := range effects.Outputs {
@@ -278,6 +290,7 @@ func (m *migrationModel) applyFacts(effects *app.Effects) {
 		}
 		switch fact {
 		case "begin-migration":
+			require.True(m.t, m.app.isMigrationTurn || event.IsStorageFull && !app.NeedsSpace(effects.Writes), "a dry run has committed")
 			require.Equal(m.t, strconv.Itoa(int(m.objectSchemas[path])), argument, "fromSchema of %s", path)
 			require.Less(m.t, m.objectSchemas[path], m.app.schema, "%s is migrated twice", path)
 			migrationCount++

@@ -1,11 +1,13 @@
 package apitest_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
+
+// cheapRestartCount is the number of restarts after which a fast handler gets a dry run.
+const cheapRestartCount = 16
 
 // newHostWithStaleChildren returns a room whose children "0" to childCount-1 need migrate, and their names in the order of creation.
 func newHostWithStaleChildren(t *testing.T, childCount int, migrate migrateFunc) (*apptest.Host, *recorder, []string) {
@@ -55,8 +60,8 @@ func TestRestartsOfAHandlerAreLinearInItsStaleChildren(t *testing.T) {
 				}
 				return nil
 			}))
-			require.Equal(t, childCount, migrationCount)
-			require.Less(t, loadCount, 20*childCount)
+			require.Equal(t, 2*childCount-cheapRestartCount, migrationCount, "each dry run, and each turn")
+			require.Less(t, loadCount, 3*childCount)
 		})
 	}
 }
@@ -76,22 +81,107 @@ func TestEventThatNeedsFewChildrenMigratesNoOthers(t *testing.T) {
 	require.Equal(t, names[500:515], migratedNames)
 }
 
-func TestFailedMigrationsThatAnEventDoesNotNeedAreFewAndDoNotFailIt(t *testing.T) {
-	failureCount := 0
-	host, handler, names := newHostWithStaleChildren(t, 200, func(child roomd.Object, _ uint32) error {
-		if must(strconv.Atoi(child.Name())) >= 100 {
-			return nil
+// visitChildren returns a request handler that loads the children of names.
+func visitChildren(names []string) func(roomd.Object, *roomd.Request) (roomd.Response, error) {
+	return func(root roomd.Object, _ *roomd.Request) (_ roomd.Response, err error) {
+		for index := 0; index < len(names) && err == nil; index++ {
+			_, err = root.GetChild(names[index])
 		}
-		failureCount++
-		return errInjected
+		return roomd.Response{}, err
+	}
+}
+
+func TestEventRunsNoMigrationThatItDoesNotNeed(t *testing.T) {
+	host, handler, names := newHostWithStaleChildren(t, 200, func(child roomd.Object, _ uint32) error {
+		require.GreaterOrEqual(t, must(strconv.Atoi(child.Name())), 100)
+		return nil
 	})
-	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
-		for _, name := range names[100:] {
-			must(root.GetChild(name))
+	handler.onRequest = visitChildren(names[100:])
+	require.EqualValues(t, 200, host.RunTurn(newRequestEvent()).Outputs[0].Status)
+}
+
+// The request closes the sockets of all children, whose OnClose calls are stored if one of them cannot be migrated.
+func TestTimeoutOfOneMigrationFailsNoSibling(t *testing.T) {
+	host, handler := newHost()
+	handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
+	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "ann", Path: "faulty"}))
+	host.RunTurn(newOpenEvent(2, protocol.Request{Subject: "bob", Path: "healthy"}))
+	var h *timeoutHost
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		if child.Name() == "faulty" {
+			return h.addDuration(time.Hour)
 		}
 		return nil
-	}))
-	require.Equal(t, 4, failureCount)
+	})
+	h = newTimeoutHost(t, host)
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		return roomd.Response{}, closeOpenSockets(root, 0)
+	}
+	handler.takeEvents()
+	outputs := h.runEvent(newRequestEvent()).Outputs
+	require.EqualValues(t, 200, outputs[len(outputs)-1].Status)
+	h.runTimers(time.Second)
+	require.Equal(t, []string{"/healthy close bob 1013"}, handler.takeEvents())
+	require.Equal(t, 1, h.timeoutCount)
+}
+
+func TestSlowNewIsNotRepeatedForEachStaleChild(t *testing.T) {
+	host, handler, names := newHostWithStaleChildren(t, 100, succeedMigration)
+	handler.onNew = func(roomd.Object) error {
+		host.Elapsed += 300 * time.Millisecond
+		return nil
+	}
+	handler.onRequest = visitChildren(names)
+	clear(handler.constructionCount)
+	require.EqualValues(t, 200, host.RunTurn(newRequestEvent()).Outputs[0].Status)
+	require.Equal(t, 3, handler.constructionCount[""], "for the first error, the dry run, and the commit")
+}
+
+func TestOpensAndClosesOfStaleChildrenKeepTheInstanceOfTheRoot(t *testing.T) {
+	host, handler := newHost()
+	handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
+	for index := range protocol.SocketID(10) {
+		host.RunTurn(newOpenEvent(1+index, protocol.Request{Path: fmt.Sprint(index)}))
+	}
+	handler.onChildOpen = func(roomd.Object, string) error { return nil }
+	deploySchema(host, handler, 1, succeedMigration, succeedMigration)
+	clear(handler.constructionCount)
+	for index := range protocol.SocketID(5) {
+		require.Empty(t, host.RunTurn(newOpenEvent(100+index, protocol.Request{Path: fmt.Sprint(index)})).Failure)
+		require.Empty(t, host.RunTurn(newCloseEvent(6+index)).Failure)
+	}
+	require.Equal(t, 1, handler.constructionCount[""])
+}
+
+func TestDryRunEndsBeforeItsMigrationsTimeOutTogether(t *testing.T) {
+	var h *timeoutHost
+	host, handler, names := newHostWithStaleChildren(t, 40, func(child roomd.Object, _ uint32) error {
+		if must(strconv.Atoi(child.Name())) < 20 {
+			return nil
+		}
+		return h.addDuration(400 * time.Millisecond)
+	})
+	h = newTimeoutHost(t, host)
+	handler.onRequest = visitChildren(names)
+	require.EqualValues(t, 200, h.runEvent(newRequestEvent()).Outputs[0].Status)
+	require.Zero(t, h.timeoutCount)
+	require.Equal(t, 23*400*time.Millisecond, host.Elapsed, "only three slow migrations had a dry run")
+}
+
+func TestMigrationThatHangsInADryRunTimesOutOnce(t *testing.T) {
+	var h *timeoutHost
+	host, handler, names := newHostWithStaleChildren(t, 40, func(child roomd.Object, _ uint32) error {
+		if child.Name() == "30" {
+			return h.addDuration(time.Hour)
+		}
+		return nil
+	})
+	h = newTimeoutHost(t, host)
+	handler.onRequest = visitChildren(names)
+	require.EqualValues(t, 500, h.runEvent(newRequestEvent()).Outputs[0].Status)
+	require.Equal(t, 1, h.timeoutCount)
+	handler.onRequest = visitChildren(names[:30])
+	require.False(t, host.RunSingleTurn(newRequestEvent()).Repeat, "the earlier migrations have committed")
 }
 
 func TestChildWithoutMigrateRestartsNoHandler(t *testing.T) {
@@ -107,15 +197,53 @@ func TestChildWithoutMigrateRestartsNoHandler(t *testing.T) {
 	require.Equal(t, 1, callCount)
 }
 
-func TestHandlerGetsNoErrorForAStaleChild(t *testing.T) {
-	host, handler := newHostWithUnmigratedChild(t, succeedMigration)
-	var results []error
-	handler.onFrame = func(root roomd.Object, _ roomd.Socket) error {
-		results = append(results, loadChild(root))
-		return nil
+func TestHandlerIsNotUnwoundForAChildThatItCannotLoad(t *testing.T) {
+	for _, cause := range []string{"stale child", "missing type"} {
+		t.Run(cause, func(t *testing.T) {
+			host, handler := newHostWithUnmigratedChild(t, succeedMigration)
+			if cause == "missing type" {
+				roomType := handler.newType()
+				roomType.Schema, roomType.ChildTypes = 1, nil
+				host.Application = must(roomd.NewApplication(roomType))
+				host.CrashRoom()
+			}
+			var mutex sync.Mutex
+			handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
+				require.True(t, mutex.TryLock())
+				err := loadChild(root)
+				mutex.Unlock()
+				return root.Storage().Put(fmt.Sprint("loaded ", err == nil), nil)
+			}
+			require.Empty(t, host.RunTurn(newCloseEvent(1)).Failure)
+			require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
+				require.Equal(t, []string{fmt.Sprint("loaded ", cause == "stale child")}, listKeys(root, roomd.Range{}))
+				return nil
+			}))
+		})
 	}
-	require.Empty(t, host.RunTurn(newFrameEvent(1, "")).Failure)
-	require.Equal(t, []error{nil}, results)
+}
+
+func TestCloseRunsAgainIfItsHandlerHangsAfterTheErrorForAStaleChild(t *testing.T) {
+	host, handler := newHostWithUnmigratedChild(t, succeedMigration)
+	h := newTimeoutHost(t, host)
+	handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
+		for loadChild(root) != nil {
+			_ = h.addDuration(time.Second)
+		}
+		return root.Storage().Put("closed", nil)
+	}
+	h.runEvent(newCloseEvent(1))
+	require.Contains(t, host.Store.Keys.Keys(), "odclosed")
+}
+
+func TestRetainedErrorForAStaleChildRestartsNoLaterTurn(t *testing.T) {
+	host, handler := newHostWithUnmigratedChild(t, succeedMigration)
+	var firstError error
+	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		firstError = cmp.Or(firstError, loadChild(root))
+		return roomd.Response{}, firstError
+	}
+	require.EqualValues(t, 500, newTimeoutHost(t, host).runEvent(newRequestEvent()).Outputs[0].Status)
 }
 
 func TestConstructionsAfterAMoveSurviveEachOthersMigrations(t *testing.T) {

@@ -23,14 +23,17 @@ type timeoutHost struct {
 	t            *testing.T
 	turnDuration time.Duration
 	timeoutCount int
+	// maxTurnCount bounds the turns of one event.
+	maxTurnCount int
 }
 
 func newTimeoutHost(t *testing.T, host *apptest.Host) *timeoutHost {
 	host.ReloadRoom()
-	return &timeoutHost{Host: host, t: t}
+	return &timeoutHost{Host: host, t: t, maxTurnCount: 100}
 }
 
 func (h *timeoutHost) addDuration(duration time.Duration) error {
+	h.Elapsed += duration
 	if h.turnDuration += duration; h.turnDuration > virtualTurnTimeout {
 		runtime.Goexit()
 	}
@@ -40,7 +43,7 @@ func (h *timeoutHost) addDuration(duration time.Duration) error {
 // runEvent returns the effects of the event's last turn.
 func (h *timeoutHost) runEvent(event app.Event) *app.Effects {
 	for turnCount := 0; ; turnCount++ {
-		require.Less(h.t, turnCount, 100, "the event is repeated without progress")
+		require.Less(h.t, turnCount, h.maxTurnCount, "the event is repeated without progress")
 		h.turnDuration = 0
 		result := make(chan *app.Effects, 1)
 		go func() {
@@ -50,7 +53,7 @@ func (h *timeoutHost) runEvent(event app.Event) *app.Effects {
 		switch effects := <-result; {
 		case effects == nil:
 			h.timeoutCount++
-			event.Failure = errInjected
+			event.Failure = app.NewInterruptionError(errInjected, h.Needs)
 			h.ReloadRoom()
 		case effects.Repeat:
 			event.PrepareRepetition(effects)
@@ -223,7 +226,7 @@ func TestRequestSucceedsIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
 }
 
 func TestHandlerThatHangsAfterMigrationsTimesOutOnce(t *testing.T) {
-	const childCount = 30
+	const childCount = 50
 	host, handler := newHost()
 	loadChildren := func(root roomd.Object) (err error) {
 		for index := 0; index < childCount && err == nil; index++ {
@@ -233,8 +236,12 @@ func TestHandlerThatHangsAfterMigrationsTimesOutOnce(t *testing.T) {
 	}
 	require.NoError(t, runRequest(host, handler, loadChildren))
 	deploySchema(host, handler, 1, nil, succeedMigration)
-	h := newTimeoutHost(t, host)
+	// The runs that get an error, the dry run that times out, and the one that is refused.
+	const expectedCallCount = cheapRestartCount + 2
+	h, callCount := newTimeoutHost(t, host), 0
+	h.maxTurnCount = childCount + expectedCallCount
 	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
+		callCount++
 		if err := loadChildren(root); err != nil {
 			return roomd.Response{}, err
 		}
@@ -242,4 +249,5 @@ func TestHandlerThatHangsAfterMigrationsTimesOutOnce(t *testing.T) {
 	}
 	require.EqualValues(t, 500, h.runEvent(newRequestEvent()).Outputs[0].Status)
 	require.Equal(t, 1, h.timeoutCount)
+	require.Equal(t, expectedCallCount, callCount)
 }

@@ -73,13 +73,17 @@ func TestRefusedMigrationLosesNoEventAndNoData(t *testing.T) {
 	require.Equal(t, []string{"/child close ann 1000", "/child close bob 1013", "/ alarm 0"}, handler.takeEvents())
 }
 
-func TestDeleteUsesTheBudgetForItsMigrations(t *testing.T) {
+func TestDeleteNeedsNoSpaceForMigrations(t *testing.T) {
 	host, handler := newHostWithOldSchema(t, putValueInMigration)
 	status, writes := requestOnFullStorage(host, handler, false, roomd.Object.Delete)
-	require.Equal(t, http.StatusInsufficientStorage, status)
-	require.Empty(t, writes)
+	require.Equal(t, http.StatusOK, status)
+	require.False(t, app.NeedsSpace(writes))
+	require.Equal(t, []string{"a"}, host.Store.Keys.Keys())
+}
 
-	status, _ = requestOnFullStorage(host, handler, true, roomd.Object.Delete)
+func TestDeleteUsesTheBudgetForItsMigrations(t *testing.T) {
+	host, handler := newHostWithOldSchema(t, putValueInMigration)
+	status, _ := requestOnFullStorage(host, handler, true, roomd.Object.Delete)
 	require.Equal(t, http.StatusOK, status)
 	require.Equal(t, []string{"a"}, host.Store.Keys.Keys())
 }

@@ -38,6 +38,11 @@ type RoomConfig struct {
 	// the current turn. The cache may therefore drop anything between turns. An
 	// error means that the activation has ended; RunTurn must return it.
 	Load func(protocol.KeyRange) (protocol.Page, error)
+	// OnMigrationNeed, unless it is nil, is called by a turn that needs an object that it cannot use yet.
+	// If that turn is interrupted, the host must pass the arguments to [NewInterruptionError].
+	OnMigrationNeed func(MigrationNeed)
+	// ReadClock, unless it is nil, replaces the monotonic clock with which turns measure the cost of migrations.
+	ReadClock func() env.Instant
 	// OnConstruction, unless it is nil, is called by a turn before and after the outermost call of a type's New function.
 	OnConstruction func(isRunning bool)
 	// StartGoroutine, unless it is nil, replaces the go statement for application code that is neither a turn nor a task.
@@ -140,7 +145,8 @@ type Event struct {
 	IsReplacement bool
 	// Failure makes the turn consume the event as if its handler had returned this
 	// error, without running application code. The host sets it for an event that
-	// timed out or that crashed the process of an isolated room.
+	// timed out or that crashed the process of an isolated room. If the event needed a
+	// stale object then, it runs again instead: see [NewInterruptionError].
 	Failure error
 	// Migrations is nil, or the last [Effects.Migrations] of this event. If it has a pending
 	// object, Failure is that of the object's migration, and does not consume the event.

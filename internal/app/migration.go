@@ -1,5 +1,10 @@
 package app
 
+import (
+	"errors"
+	"time"
+)
+
 // MigrationPlan is the progress of one event through the migrations that it needs, each of which takes a turn.
 //
 // A room returns it in [Effects.Migrations], and gets it back in [Event.Migrations] for the event's next turn. The plan thus
@@ -12,10 +17,10 @@ type MigrationPlan struct {
 	Failures map[string]MigrationFailure
 	// RestartCount is the number of times that the event's handlers were rolled back for a migration.
 	RestartCount int
-	// SearchKey is where the search for other objects to migrate continues, or empty before it has begun.
-	SearchKey string
-	// HasMissingType says that the event's handlers use a child whose type this build lacks.
-	HasMissingType bool
+	// LastMigrationDuration is how long the latest turn of a migration took.
+	LastMigrationDuration time.Duration
+	// LacksSpace says that full storage has refused the turn of a migration.
+	LacksSpace bool
 }
 
 // MigrationFailure describes a migration that was rolled back.
@@ -23,6 +28,48 @@ type MigrationFailure struct {
 	Cause string
 	// RetryTime, in Unix milliseconds, is when an event without a client may try the migration again.
 	RetryTime int64
+}
+
+// MigrationNeed says that the running turn needs an object that it cannot use yet. Only a room interprets it.
+type MigrationNeed struct {
+	Kind   NeedKind
+	Object string
+}
+
+// NeedKind is what a turn does about a [MigrationNeed].
+type NeedKind uint8
+
+const (
+	// NeedStale gives application code an error, because the object must be migrated first.
+	NeedStale NeedKind = iota
+	// NeedInDryRun calls the object's Migrate within the turn, which will be rolled back.
+	NeedInDryRun
+	// NeedUnloadable gives application code an error for a failed migration or a missing type. It has no Object.
+	NeedUnloadable
+)
+
+type interruptionError struct {
+	error
+	needs []MigrationNeed
+}
+
+func (e interruptionError) Unwrap() error { return e.error }
+
+// NewInterruptionError returns the [Event.Failure] after a turn that timed out or ended its goroutine or process with cause.
+// needs has that turn's arguments of [RoomConfig.OnMigrationNeed], in order.
+func NewInterruptionError(cause error, needs []MigrationNeed) error {
+	if len(needs) == 0 {
+		return cause
+	}
+	return &interruptionError{cause, needs}
+}
+
+// ListMigrationNeeds returns the needs of a result of [NewInterruptionError], and nil for any other failure.
+func ListMigrationNeeds(failure error) []MigrationNeed {
+	if interruption, found := errors.AsType[*interruptionError](failure); found {
+		return interruption.needs
+	}
+	return nil
 }
 
 // PrepareRepetition updates the event for its next turn, after one whose effects have Repeat set.

@@ -20,6 +20,7 @@ func (o Object) GetChild(name string) (Object, error) {
 	}
 	child, err := o.state.room.loadObject(prefix)
 	if err != nil {
+		o.state.room.turn.instanceUse = instancesInterrupted
 		return Object{}, err
 	}
 	if safeguard.IsRemoved(safeguard.ChildOwnership) {

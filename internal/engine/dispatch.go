@@ -38,12 +38,16 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		isContinued, err = r.dispatchInTransaction(event, effects)
 	} else {
 		r.discardDecodedState()
+		if r.planMigrationsAfterInterruption(event, effects) {
+			return r.loadError
+		}
 	}
 	switch blocked := findBlockedError(err); {
 	case err == nil:
 		effects.Repeat = isContinued || r.isStreamEndIncomplete(event)
 	case r.loadError != nil:
-	case blocked != nil && r.planMigration(event, effects, blocked):
+	case blocked != nil && blocked.reason == blockedByStaleObject:
+		planMigrations(event, effects, blocked)
 	case r.refuseDeferredFrame(event, effects, err) || r.consumePreviousClose(event, effects, err):
 		// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
 		effects.Repeat = event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult
@@ -64,7 +68,7 @@ func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (is
 	hasCausedCloses := false
 	runAttempt := func(defersCloses bool) error {
 		return r.applyMigrationFailures(event, r.runTransaction(event, effects, func() error {
-			r.turn.defersCloses, r.turn.mustRecordMissingType = defersCloses, mustRecordMissingType(event)
+			r.turn.defersCloses = defersCloses
 			defer func() { hasCausedCloses = r.turn.hasCausedCloses }()
 			if err := r.dispatchEvent(event); err != nil {
 				return err

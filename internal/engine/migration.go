@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 )
 
 // This file migrates one object within a transaction. migration_turn.go decides which transaction that is.
@@ -17,8 +15,8 @@ type blockedError struct {
 	reason       blockReason
 	// detail is the failure of the migration, or the name of the missing type.
 	detail string
-	// loadCount estimates the work that the turn had done, in loads of objects.
-	loadCount int
+	// laterPrefixes has the other stale objects that a dry run has found, in order.
+	laterPrefixes []string
 }
 
 type blockReason uint8
@@ -34,7 +32,7 @@ const (
 func (e *blockedError) Error() string {
 	switch e.reason {
 	case blockedByStaleObject:
-		return fmt.Sprintf("roomd: object %q must be migrated first, so this turn is rolled back and runs again", e.path)
+		return fmt.Sprintf("roomd: object %q must be migrated first", e.path)
 	case blockedByMissingType:
 		return fmt.Sprintf("roomd: load object %q: its stored type %q is not in ChildTypes", e.path, e.detail)
 	default:
@@ -46,26 +44,6 @@ func (e *blockedError) Error() string {
 func findBlockedError(err error) *blockedError {
 	blocked, _ := errors.AsType[*blockedError](err)
 	return blocked
-}
-
-// maxSchemaRaiseSize is the size of a turn up to which it raises the schema of objects that have no Migrate.
-const maxSchemaRaiseSize = MaxTurnSize / 16
-
-// requireMigratable unwinds the turn if the object o, which is not loaded yet, is stale and needs a turn of its own.
-// A returned error would reach application code, which could log it or retry, although nothing has gone wrong.
-func (o *objectState) requireMigratable() {
-	r, t := o.room, &o.room.turn
-	switch {
-	case o.record.schema == r.definition.Schema:
-	case o.definition.Migrate == nil && o.record.schema < r.definition.Schema && t.size < maxSchemaRaiseSize:
-	case t.migrationDepth > 0:
-		// Another Migrate uses the object, so this migration is a part of that one.
-	case slices.ContainsFunc(t.pendingMigrations, func(prefix string) bool { return strings.HasPrefix(o.prefix, prefix) }):
-		// The object is the one that this turn migrates, or cannot be migrated before one that waits.
-	default:
-		loadCount := len(r.objects) + len(t.pendingCloses)
-		panic(r.failTurn(&blockedError{prefix: o.prefix, path: o.path, reason: blockedByStaleObject, loadCount: loadCount}))
-	}
 }
 
 // migrateSchema fails the turn unless the object has the current schema afterwards.
@@ -115,13 +93,11 @@ func (r *room) assignSchema(record *objectRecord) {
 }
 
 // newMissingTypeError returns the error for the child o, whose type this build lacks. It does not fail the turn, because a
-// parent may skip such a child. If the handler then times out, its event must be kept, so the event's plan records this first.
+// parent may skip such a child. If the handler then times out, its event must be kept, so the host learns of the child first.
 func (o *objectState) newMissingTypeError() error {
 	t := &o.room.turn
 	t.missingType = &blockedError{prefix: o.prefix, path: o.path, reason: blockedByMissingType, detail: o.record.typeName}
-	if t.mustRecordMissingType {
-		panic(o.room.failTurn(t.missingType))
-	}
+	o.room.reportUnloadable()
 	return t.missingType
 }
 

@@ -17,8 +17,9 @@ import (
 //	stale    A handler that needs it is rolled back. The event's next turn migrates it, and then the event runs again.
 //	failed   That turn was rolled back. The event is refused if it has a client, and otherwise stays stored.
 //
-// Invariant: a transaction runs either one migration, with the functions that it causes, or the handlers of an event.
+// Invariant: a transaction commits either one migration, with the functions that it causes, or the handlers of an event.
 // So whatever fails, times out or exceeds MaxTurnSize is itself at fault, and no event is consumed for a migration.
+// migration_need.go has the one exception, on full storage.
 //
 // For example, a request deletes a parent whose stale children a and b have a socket each:
 //
@@ -27,14 +28,9 @@ import (
 //  3. The request runs again, and is rolled back for b.
 //  4. The migration of b times out. The host repeats the turn with [app.Event.Failure], which marks b as failed.
 //  5. The request runs again, needs b, and gets status 500. Both sockets stay open.
-const (
-	// migrationRetryDelay is how long events without a client wait after a failed migration.
-	migrationRetryDelay = time.Minute
-	// loadsPerExtraMigration is how many loads of objects a rolled back turn wastes for each extra migration of planMigration.
-	loadsPerExtraMigration = 16
-	// maxFailuresForExtraMigrations is the number of an event's failed migrations from which it gets no extra ones.
-	maxFailuresForExtraMigrations = 4
-)
+
+// migrationRetryDelay is how long events without a client wait after a failed migration.
+const migrationRetryDelay = time.Minute
 
 // getMigrationPlan returns a copy of the event's plan, which shares its slice and map.
 func getMigrationPlan(event *app.Event) app.MigrationPlan {
@@ -52,31 +48,38 @@ func repeatWithPlan(effects *app.Effects, plan app.MigrationPlan) {
 func (r *room) runMigrationTurn(event *app.Event, effects *app.Effects) {
 	plan := getMigrationPlan(event)
 	prefix := plan.Pending[len(plan.Pending)-1]
+	startTime := r.config.ReadClock()
 	err := r.runTransaction(event, effects, func() error {
 		if event.Failure != nil {
 			return fmt.Errorf("roomd: migrate object %q: %w", r.readObjectPath(prefix), event.Failure)
 		}
-		r.turn.pendingMigrations = plan.Pending
 		return r.migrateObject(prefix)
 	})
+	plan.LastMigrationDuration = r.config.ReadClock().Sub(startTime)
 	err = r.applyMigrationFailures(event, err)
 	switch blocked := findBlockedError(err); {
 	case r.loadError != nil:
 		return
 	case err == nil:
 		plan.Pending = plan.Pending[:len(plan.Pending)-1]
+	case errors.Is(err, errStorageFull) && !plan.LacksSpace:
+		plan.Pending, plan.LacksSpace = nil, true
 	case errors.Is(err, errStorageFull):
 		r.consumeFailedEvent(event, effects, err)
 		return
 	case blocked != nil && blocked.reason == blockedByStaleObject:
 		plan.Pending = append(slices.Clip(plan.Pending), blocked.prefix)
 	default:
-		r.logFailure(err, effects)
 		plan.Pending = nil // The event's next turn finds those that it still needs.
-		plan.Failures = maps.Collect(maps.All(plan.Failures))
-		plan.Failures[prefix] = app.MigrationFailure{Cause: fmt.Sprint(err), RetryTime: r.turn.getMigrationRetryTime()}
+		r.recordMigrationFailure(&plan, prefix, err, effects)
 	}
 	repeatWithPlan(effects, plan)
+}
+
+func (r *room) recordMigrationFailure(plan *app.MigrationPlan, prefix string, cause error, effects *app.Effects) {
+	r.logFailure(cause, effects)
+	plan.Failures = maps.Collect(maps.All(plan.Failures))
+	plan.Failures[prefix] = app.MigrationFailure{Cause: fmt.Sprint(cause), RetryTime: r.turn.getMigrationRetryTime()}
 }
 
 // migrateObject stores the close events that the migration causes, so that each gets a turn of its own.
@@ -100,61 +103,45 @@ func (r *room) readObjectPath(prefix string) string {
 	return strings.TrimPrefix(r.readObjectPath(record.parentPrefix)+"/"+record.name, "/")
 }
 
-// planMigration follows a turn that was rolled back for blocked. It reports whether the event runs again, with a new plan.
-func (r *room) planMigration(event *app.Event, effects *app.Effects, blocked *blockedError) bool {
+// planMigrations follows a turn that was rolled back for the stale objects of blocked.
+func planMigrations(event *app.Event, effects *app.Effects, blocked *blockedError) {
 	plan := getMigrationPlan(event)
-	switch {
-	case blocked.reason == blockedByStaleObject:
-		plan.RestartCount++
-		plan.Pending = append(r.findExtraMigrations(event, effects, &plan, blocked.loadCount), blocked.prefix)
-	case blocked.reason == blockedByMissingType && mustRecordMissingType(event):
-		plan.HasMissingType = true
-	default:
+	plan.RestartCount++
+	plan.Pending = append([]string{blocked.prefix}, blocked.laterPrefixes...)
+	slices.Reverse(plan.Pending)
+	repeatWithPlan(effects, plan)
+}
+
+// planMigrationsAfterInterruption follows a turn that timed out or ended its process. It reports whether that turn
+// needed stale objects. Its handlers may then be without fault, so the event runs again after the migrations.
+//
+// If the turn ended during or after the dry run of an object, that migration counts as failed for this event, because a
+// second timeout would stall the room for too long. The others commit, so the next attempt gives it a turn of its own.
+func (r *room) planMigrationsAfterInterruption(event *app.Event, effects *app.Effects) bool {
+	plan := getMigrationPlan(event)
+	plan.Pending = nil
+	needs := app.ListMigrationNeeds(event.Failure)
+	for _, need := range slices.Backward(needs) {
+		if need.Kind != app.NeedUnloadable {
+			plan.Pending = append(plan.Pending, need.Object)
+		}
+	}
+	if len(plan.Pending) == 0 {
 		return false
 	}
+	if last := needs[len(needs)-1]; last.Kind == app.NeedInDryRun {
+		cause := r.runTransaction(event, effects, func() error {
+			return fmt.Errorf("roomd: during or after a dry run of the migration of object %q: %w", r.readObjectPath(last.Object), event.Failure)
+		})
+		if r.loadError != nil {
+			return true
+		}
+		plan.Pending = slices.DeleteFunc(plan.Pending, func(prefix string) bool { return prefix == last.Object })
+		r.recordMigrationFailure(&plan, last.Object, cause, effects)
+	}
+	plan.RestartCount += maxCheapRestarts
 	repeatWithPlan(effects, plan)
 	return true
-}
-
-// findExtraMigrations returns a stack of stale objects to migrate before the event runs again, and advances plan.SearchKey.
-//
-// Handlers that need n stale objects would otherwise run n times, and load n²/2 objects. So each restart also pays for a part of
-// one pass over the room's objects, in proportion to the loadCount that it wasted. The cost of all restarts is thus linear in the
-// room's objects, whatever the order of their use. An event that needs only a few objects migrates no others.
-func (r *room) findExtraMigrations(event *app.Event, effects *app.Effects, plan *app.MigrationPlan, loadCount int) (prefixes []string) {
-	visitCount := min(loadCount, 1<<min(plan.RestartCount, 30)) / loadsPerExtraMigration
-	if visitCount == 0 || len(plan.Failures) >= maxFailuresForExtraMigrations {
-		return nil
-	}
-	// If this fails, the event migrates only what it needs.
-	_ = r.runTransaction(event, effects, func() error {
-		for range visitCount {
-			prefix, record, found := r.findNextObject(max(plan.SearchKey, rootPrefix+descendantInfix))
-			if !found {
-				break
-			}
-			plan.SearchKey = prefix + descendantInfix
-			_, hasFailed := r.findMigrationFailure(event, prefix)
-			if hasFailed || r.definition.childTypes[record.typeName] == nil {
-				plan.SearchKey = getPrefixEnd(plan.SearchKey) // Its descendants cannot be loaded either.
-			} else if record.schema != r.definition.Schema {
-				prefixes = append(prefixes, prefix)
-			}
-		}
-		return nil
-	})
-	slices.Reverse(prefixes) // A parent is migrated before its children.
-	return prefixes
-}
-
-// findNextObject returns the first object from startKey, which is the start or the end of the range of an object's descendants.
-// It relies on the layout: those are the last keys of an object, and its record is the first.
-func (r *room) findNextObject(startKey string) (prefix string, record objectRecord, found bool) {
-	for key, value := range r.cache.Ascend(startKey, getPrefixEnd(rootPrefix)) {
-		r.decodeRecord(value, &record)
-		return strings.Clone(strings.TrimSuffix(key, objectRecordInfix)), record, true
-	}
-	return "", record, false
 }
 
 // rememberMigrationFailures lets later events know the failures of plan. The plan is their
@@ -187,15 +174,10 @@ func (r *room) applyMigrationFailures(event *app.Event, err error) error {
 	return err
 }
 
-// mustRecordMissingType reports whether a timeout of the event's handler would consume an event that nobody can repeat.
-func mustRecordMissingType(event *app.Event) bool {
-	return !hasWaitingClient(event) && !getMigrationPlan(event).HasMissingType
-}
-
 // isBlockedByMigration reports whether an object that cannot be loaded, and not the handler, may have made event fail with cause.
 func isBlockedByMigration(event *app.Event, cause error) bool {
-	// A handler may have timed out or ended its process because of the error that it got for a missing type.
-	return findBlockedError(cause) != nil || event.Failure != nil && getMigrationPlan(event).HasMissingType
+	// A handler may have timed out or ended its process because of the error that it got for such an object.
+	return findBlockedError(cause) != nil || len(app.ListMigrationNeeds(event.Failure)) > 0
 }
 
 func (t *turn) getMigrationRetryTime() int64 {

@@ -30,7 +30,8 @@ type objectState struct {
 }
 
 func (o *objectState) newHandle() Object {
-	o.isUsed, o.room.turn.hasHandles = true, true
+	o.isUsed = true
+	o.room.turn.instanceUse = max(o.room.turn.instanceUse, instancesUsed)
 	return Object{o, o.room.turn.turnStamp}
 }
 
@@ -121,7 +122,9 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 			return nil, object.newMissingTypeError()
 		}
 	}
-	object.requireMigratable()
+	if err := object.checkMigratable(); err != nil {
+		return nil, err
+	}
 	if object.parent != nil {
 		object.parent.attachChild(object)
 	}

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/keycache"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
@@ -62,6 +64,10 @@ type decodedState struct {
 
 func newRoom(definition *rootType, config app.RoomConfig) *room {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.ReadClock == nil {
+		startTime := time.Now()
+		config.ReadClock = func() env.Instant { return env.Instant(time.Since(startTime)) }
+	}
 	r := &room{definition: definition, config: config}
 	r.cache = keycache.New(r.loadPage, maxCacheSize, config.IsEmpty)
 	r.discards.room = r
@@ -120,6 +126,15 @@ func (r *room) newLogger() *slog.Logger { return r.config.Logger.With("room", r.
 func (r *room) discardDecodedState() {
 	r.decodedState = decodedState{}
 	r.discards.discardAll()
+}
+
+// restoreRuntimeState follows a rollback, and discards all decoded state except for the objects.
+func (r *room) restoreRuntimeState() {
+	if r.turn.size > 0 {
+		r.taskOwners, r.hasMarkedSubjectTags = nil, false
+		clear(r.sockets)
+	}
+	r.record = r.turn.initialRecord
 }
 
 func (r *room) Close() { r.discards.close() }

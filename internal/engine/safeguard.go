@@ -26,7 +26,7 @@ func getRetainedChild(child *objectState) *objectState {
 	}
 	retained.isUnloaded = false
 	retained.room.config.Load = current.config.Load
-	retained.room.turn = turn{turnStamp: current.turn.turnStamp}
+	retained.room.turn = turn{turnStamp: current.turn.turnStamp, event: current.turn.event}
 	retained.room.activeTurn.Store(current.turn.number)
 	return retained
 }

@@ -196,7 +196,7 @@ func (r *room) handleFrame(event *app.Event) error {
 func (r *room) handleDisconnect(event *app.Event) {
 	if event.Kind == app.EventInput {
 		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
-			socket.removeRecord(CloseStatus{Code: int(event.Input.Code), Reason: string(event.Input.Payload)})
+			socket.removeRecord(getClientStatus(event))
 		}
 		return
 	}
@@ -213,8 +213,29 @@ func (s *socketState) closeWithStatus(status CloseStatus) {
 
 // closeWithOutput closes the socket from the room's side.
 func (s *socketState) closeWithOutput(output protocol.Output) {
+	if status, hasDisconnected := s.findPendingDisconnect(); hasDisconnected {
+		s.removeRecord(status)
+		return
+	}
 	s.emitClose(output)
 	s.removeRecord(CloseStatus{Code: int(output.Code), Reason: string(output.Payload)})
+}
+
+// findPendingDisconnect returns the status with which the turn's event closes the socket, if that event waits for this
+// turn's migration. The client closed first, so its status takes precedence over that of Migrate.
+func (s *socketState) findPendingDisconnect() (status CloseStatus, found bool) {
+	switch event := s.room.turn.event; {
+	case len(s.room.turn.getPendingMigrations()) == 0:
+		return CloseStatus{}, false
+	case event.Kind == app.EventStreamEnd:
+		return CloseStatus{Code: CloseAbnormal}, s.address.Gateway == event.Gateway && s.address.stream <= event.Stream
+	default:
+		return getClientStatus(event), isInput(event, protocol.EventClose) && s.address == getSenderAddress(event)
+	}
+}
+
+func getClientStatus(event *app.Event) CloseStatus {
+	return CloseStatus{Code: int(event.Input.Code), Reason: string(event.Input.Payload)}
 }
 
 // emitClose adds the session's frame count to output, and emits it.

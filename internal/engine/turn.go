@@ -25,12 +25,26 @@ type turnStamp struct {
 	unixNano int64
 }
 
+// instanceUse only rises during a turn.
+type instanceUse uint8
+
+const (
+	instancesUnused instanceUse = iota
+	// instancesUsed says that application code has had a handle. If it wrote nothing, its instance still matches the storage.
+	instancesUsed
+	// instancesInterrupted says that such code could not load an object, and may have stopped midway.
+	instancesInterrupted
+)
+
 // turn holds the uncommitted effects of a transaction, apart from its writes, which the cache logs.
 type turn struct {
 	turnStamp
-	instant env.Instant
-	format  protocol.Format
-	history *protocol.RoomHistory
+	event *app.Event
+	// initialRecord is the room's record before the transaction.
+	initialRecord roomRecord
+	instant       env.Instant
+	format        protocol.Format
+	history       *protocol.RoomHistory
 	// sender is the socket whose open or frame is being handled, and eventSeq that event's number.
 	sender   *socketState
 	eventSeq uint64
@@ -50,14 +64,11 @@ type turn struct {
 	hasCausedCloses bool
 	// defersCloses says that the turn stores those close events, except where Delete or a resume must handle them.
 	defersCloses bool
-	// pendingMigrations is [app.MigrationPlan.Pending] in the turn of a migration, and otherwise empty.
-	pendingMigrations []string
+	needs        migrationNeeds
 	// missingType is the last error for a child of a missing type that the running function got, or nil.
 	missingType *blockedError
-	// mustRecordMissingType says that such a child unwinds the turn: see newMissingTypeError.
-	mustRecordMissingType bool
-	// hasHandles says that application code may have used an object, and so may have changed its instance.
-	hasHandles bool
+	// instanceUse says what application code may have done to the room's instances.
+	instanceUse instanceUse
 	// isClosingPreviousSocket says that the close handlers that precede a resuming open are running.
 	isClosingPreviousSocket bool
 	// exemptWriteDepth counts the running calls of writeAsMigration.
@@ -131,6 +142,10 @@ func (t *turn) emitOutput(output protocol.Output) {
 // error and leaves the stored state unchanged.
 func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func() error) error {
 	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
+	r.turn.event = event
+	if event.Migrations != nil {
+		r.turn.needs.startTime = r.config.ReadClock()
+	}
 	r.turn.instant = event.Instant
 	r.turn.format = event.Format
 	r.turn.history = event.History
@@ -145,6 +160,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.failure = replaceFaultyError(r.turn.failure)
 	err = r.turn.joinFailure(err)
 	r.activeTurn.Store(0)
+	if len(r.turn.needs.prefixes) > 0 {
+		err = r.resolveNeeds(err)
+	}
 
 	if err = cmp.Or(r.loadError, err); err == nil {
 		err = r.checkSpace(event)
@@ -168,7 +186,7 @@ func (r *room) runProtected(body func() error) (err error) {
 	if err := r.loadRoomRecord(); err != nil {
 		return err
 	}
-	initialRecord := r.record
+	r.turn.initialRecord = r.record
 	if err := body(); err != nil {
 		return err
 	}
@@ -179,7 +197,7 @@ func (r *room) runProtected(body func() error) (err error) {
 		return nil
 	}
 	r.correctTaskCheck()
-	if r.updateSizeBound(); r.record != initialRecord {
+	if r.updateSizeBound(); r.record != r.turn.initialRecord {
 		r.writeRecord(roomKey, &r.record)
 	}
 	if r.turn.timersChanged {
@@ -210,8 +228,9 @@ func replaceFaultyError(err error) (result error) {
 func (r *room) rollbackTurn(cause error) {
 	r.cache.Rollback()
 	r.rollbackMeter()
-	if !r.turn.hasHandles && r.turn.size == 0 && findBlockedError(cause) != nil {
-		return // Nothing has changed, so the migration of one object costs the others no construction.
+	if findBlockedError(cause) != nil && r.turn.areInstancesUnchanged() {
+		r.restoreRuntimeState() // The migration of one object thus costs the others no construction.
+		return
 	}
 	_, isRefusal := errors.AsType[refusalError](cause)
 	if !isRefusal || r.turn.failure != nil || r.turn.size > r.turn.senderEffectSize {
@@ -219,6 +238,14 @@ func (r *room) rollbackTurn(cause error) {
 	} else if r.turn.sender != nil {
 		delete(r.sockets, r.turn.sender.address)
 	}
+}
+
+// areInstancesUnchanged reports whether every loaded object and its instance still match the state before the turn.
+func (t *turn) areInstancesUnchanged() bool {
+	if t.requiredSchema != 0 {
+		return false
+	}
+	return t.instanceUse == instancesUnused || t.instanceUse == instancesUsed && t.size == t.senderEffectSize
 }
 
 // isQuery reports whether the turn of event, which made writeCount writes, only replied to the sender of a frame.

@@ -32,6 +32,10 @@ type Host struct {
 	History *protocol.RoomHistory
 	// LoadError, unless nil, fails every load.
 	LoadError error
+	// Needs has the latest turn's arguments of [app.RoomConfig.OnMigrationNeed].
+	Needs []app.MigrationNeed
+	// Elapsed is the time of [app.RoomConfig.ReadClock]. A handler can advance it.
+	Elapsed time.Duration
 
 	id     protocol.RoomID
 	logger *slog.Logger
@@ -63,6 +67,7 @@ func (h *Host) RunTurn(event app.Event) *app.Effects {
 func (h *Host) RunSingleTurn(event app.Event) *app.Effects {
 	var effects app.Effects
 	event.Time, event.Instant = h.Now.Add(h.ClockOffset), env.Instant(h.Now.UnixNano())
+	h.Needs = nil
 	event.Format = h.Format
 	event.History = h.History
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
@@ -82,7 +87,11 @@ func (h *Host) ReloadRoom() {
 		h.Room.Close()
 	}
 	load := func(keys protocol.KeyRange) (protocol.Page, error) { return h.Store.Load(keys), h.LoadError }
-	h.Room = h.Application.NewRoom(app.RoomConfig{ID: h.id, Epoch: h.Epoch, IsEmpty: h.Store.Keys.Len() == 0, Load: load, Logger: h.logger})
+	h.Room = h.Application.NewRoom(app.RoomConfig{
+		ID: h.id, Epoch: h.Epoch, IsEmpty: h.Store.Keys.Len() == 0, Load: load, Logger: h.logger,
+		OnMigrationNeed: func(need app.MigrationNeed) { h.Needs = append(h.Needs, need) },
+		ReadClock:       func() env.Instant { return env.Instant(h.Elapsed) },
+	})
 	h.Tasks = nil
 }
 

@@ -61,6 +61,8 @@ type Executor struct {
 	// isClaimed is set by whichever comes first: the batch's first worker, or Withdraw.
 	isClaimed   atomic.Bool
 	isRepeating atomic.Bool // the running turn's event has had another in this batch
+	// migrationNeeds has those of the running turn, or is nil. Its elements never change.
+	migrationNeeds atomic.Pointer[[]app.MigrationNeed]
 }
 
 // batch is the input and output of an executor.
@@ -228,6 +230,9 @@ func (e *Executor) runBatch() {
 	defer e.currentTurn.Store(0)
 	for e.consumedCount < len(e.events) {
 		event := &e.events[e.consumedCount]
+		if e.migrationNeeds.Load() != nil {
+			e.migrationNeeds.Store(nil)
+		}
 		e.currentTurn.Store(int32(e.consumedCount) + 1)
 		e.lastTurnIndex.Store(int32(e.consumedCount))
 		err := e.runTurn(event)
@@ -286,6 +291,18 @@ func (e *Executor) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 	return e.page, e.loadError
 }
 
+// addMigrationNeed implements [app.RoomConfig.OnMigrationNeed]. It runs on the coroutine.
+func (e *Executor) addMigrationNeed(need app.MigrationNeed) {
+	e.migrationNeeds.Store(new(append(e.listMigrationNeeds(), need)))
+}
+
+func (e *Executor) listMigrationNeeds() []app.MigrationNeed {
+	if needs := e.migrationNeeds.Load(); needs != nil {
+		return *needs
+	}
+	return nil
+}
+
 // setConstructing implements [app.RoomConfig.OnConstruction]. It runs on the coroutine.
 func (e *Executor) setConstructing(isConstructing bool) {
 	now := e.pool.loop.Now()
@@ -326,7 +343,7 @@ func (e *Executor) finishComputing() {
 		owner.RequestLoad(e.loadRange)
 	case e.exitError != nil:
 		e.deliverEffects()
-		cause := e.exitError
+		cause := app.NewInterruptionError(e.exitError, e.listMigrationNeeds())
 		e.pool.returnExecutor(e)
 		owner.FailTurn(0, cause)
 	default:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -38,6 +39,8 @@ type Instance struct {
 func NewInstance(application app.Application, config app.RoomConfig) *Instance {
 	instance := &Instance{RoomID: config.ID}
 	config.Load = func(keys protocol.KeyRange) (protocol.Page, error) { return instance.executor.loadPage(keys) }
+	config.OnMigrationNeed = func(need app.MigrationNeed) { instance.executor.addMigrationNeed(need) }
+	config.ReadClock = func() env.Instant { return instance.executor.pool.loop.Now() }
 	config.OnConstruction = func(isRunning bool) { instance.executor.setConstructing(isRunning) }
 	instance.Room = application.NewRoom(config)
 	return instance

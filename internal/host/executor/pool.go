@@ -146,6 +146,7 @@ func (p *Pool) abandonTurn(e *Executor, index int) {
 	cause := fmt.Errorf("the handler exceeded the turn timeout of %v", p.config.TurnTimeout)
 	p.config.OnTimeout(app.Fault{Room: e.instance.RoomID, Cause: cause.Error()})
 	if owner := e.owner; owner != nil {
+		cause = app.NewInterruptionError(cause, e.listMigrationNeeds())
 		e.Cancel()
 		if e.isRepeating.Load() {
 			cause = nil // It would fail the event's first turn. The room is now isolated, so each turn gets its own batch.

@@ -54,6 +54,14 @@ func TestTimeoutInAChildMigrationKeepsTheCloseAndTheAlarmOfItsParent(t *testing.
 	client.requireEchoOf("alarm")
 	require.NoError(t, client.Close(websocket.StatusNormalClosure, ""))
 	cluster.waitForHostLogs("turn failed and was rolled back", 1)
+	// The room's last socket is removed in the commit that stores its close.
+	waitUntil(t, func() error {
+		var sockets []map[string]any
+		if cluster.queryAdmin(&sockets, "sockets", "tree/room"); len(sockets) > 0 {
+			return fmt.Errorf("the room still has the sockets %v", sockets)
+		}
+		return nil
+	})
 	cluster.deployBuild("correct")
 
 	expected := map[string]string{"key": "value", "migrated": migratedValue, "close": "1000", "retry_count": "0"}
@@ -87,6 +95,8 @@ func TestOnlyDiscardChildRemovesTheSocketsOfAChildThatCannotBeMigrated(t *testin
 			cluster.sendTreeRequest(http.MethodDelete, "room?discard=child", "")
 			staying.requireClose(websocket.StatusNormalClosure, "object deleted")
 			require.Empty(t, cluster.getTree("room").Children)
+			cluster.sendTreeRequest(http.MethodDelete, "room", "")
+			require.Zero(t, cluster.getTree("room"))
 		})
 	}
 }

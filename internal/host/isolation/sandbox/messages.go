@@ -38,9 +38,10 @@ type BlobRequest struct {
 	Size     int
 }
 
-// TurnReply has the range that the turn waits for, or the turn's [app.Effects].
+// TurnReply has the range that the turn waits for, a need that the host must know before it continues, or the turn's [app.Effects].
 type TurnReply struct {
 	LoadRange *protocol.KeyRange
+	Need      *app.MigrationNeed
 	// HasExited says that the turn called [runtime.Goexit].
 	HasExited bool
 	// MemorySize is that of the instance after the turn.

@@ -23,6 +23,8 @@ type remoteInstance struct {
 	blobs         blobDecoder
 	// memorySize is the [app.Room.MemorySize] after the latest turn. The host's cache limit applies to it.
 	memorySize int
+	// migrationNeeds has those of the latest turn.
+	migrationNeeds []app.MigrationNeed
 	// isComputing says that the process runs a turn of this instance, and does not wait for a page.
 	isComputing atomic.Bool
 	// isReceivingBlobs says that the turn has ended in the process, and that the host copies its large sends.
@@ -56,7 +58,7 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 		request.Event.TaskResult = result.taskID
 		i.taskCount--
 	}
-	i.needsEviction = false
+	i.needsEviction, i.migrationNeeds = false, nil
 	i.pool.recordUse(i, useTurn)
 	defer func() {
 		if i.taskCount > 0 {
@@ -67,9 +69,14 @@ func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config 
 	}()
 
 	reply, err := i.callTurnMethod("RunTurn", &request)
-	for err == nil && reply.LoadRange != nil {
+	for err == nil && (reply.LoadRange != nil || reply.Need != nil) {
 		var page protocol.Page
-		if page, err = config.Load(*reply.LoadRange); err == nil {
+		if reply.LoadRange != nil {
+			page, err = config.Load(*reply.LoadRange)
+		} else if i.migrationNeeds = append(i.migrationNeeds, *reply.Need); config.OnMigrationNeed != nil {
+			config.OnMigrationNeed(*reply.Need)
+		}
+		if err == nil {
 			reply, err = i.callTurnMethod("ResumeTurn", &ResumeRequest{Instance: i.id, Page: page})
 		}
 	}

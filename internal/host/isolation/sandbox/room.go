@@ -128,7 +128,7 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 				sharedCrashCount++
 			}
 		case isNew && isRetry:
-			event.Failure = errors.New("the room's process ended: " + crash.Cause)
+			event.Failure = app.NewInterruptionError(errors.New("the room's process ended: "+crash.Cause), remote.migrationNeeds)
 		default:
 			r.needsOwnProcess = true
 		}

@@ -79,7 +79,7 @@ type servedInstance struct {
 	app.Room
 	context context.Context
 	cancel  context.CancelFunc
-	// The goroutine of a turn sends one reply per request, and receives a page after each LoadRange.
+	// The goroutine of a turn sends one reply per request, and receives a page after each LoadRange or Need.
 	replies chan TurnReply
 	pages   chan protocol.Page
 	blobs   blobEncoder
@@ -102,7 +102,7 @@ func (s *server) Open(request *OpenRequest, _ *struct{}) error {
 	instance.context, instance.cancel = context.WithCancel(context.Background())
 	instance.Room = s.application.NewRoom(app.RoomConfig{
 		ID: request.Room, Epoch: request.Epoch, Load: instance.loadPage, Logger: s.logger,
-		StartGoroutine: instance.startDiscard,
+		StartGoroutine: instance.startDiscard, OnMigrationNeed: instance.reportNeed,
 	})
 	s.instances.Store(request.Instance, instance)
 	return nil
@@ -195,10 +195,19 @@ func (i *servedInstance) startDiscard(work func()) {
 	}()
 }
 
-// loadPage sends a reply with keys, and waits for ResumeTurn.
 func (i *servedInstance) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
+	return i.suspendTurn(TurnReply{LoadRange: &keys})
+}
+
+// reportNeed waits until the host knows of need, because the turn may end this process.
+func (i *servedInstance) reportNeed(need app.MigrationNeed) {
+	_, _ = i.suspendTurn(TurnReply{Need: &need}) // after Close, the host ignores the turn
+}
+
+// suspendTurn sends reply, and waits for ResumeTurn.
+func (i *servedInstance) suspendTurn(reply TurnReply) (protocol.Page, error) {
 	select {
-	case i.replies <- TurnReply{LoadRange: &keys}:
+	case i.replies <- reply:
 	case <-i.context.Done():
 	}
 	select {
