@@ -22,8 +22,9 @@ type Type struct {
 	New func(object Object) (Handler, error)
 
 	// Migrate converts the storage of an object that last ran under fromSchema to
-	// the root type's Schema. It runs once per object, before New, in a turn of its own.
-	// A turn that needs the object earlier is rolled back, and runs again afterwards. It may be nil.
+	// the root type's Schema. It commits once per object, before New, in a turn of its own. It may be nil.
+	// A turn that needs the object earlier gets an error, or calls Migrate as a dry run. That turn is
+	// rolled back, and runs again afterwards.
 	//
 	// If it fails, panics or times out, the event that needs the object fails too. Closes, alarms and
 	// task results that need the object are kept, and tried again once per minute.

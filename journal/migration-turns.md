@@ -5,34 +5,47 @@ fault it was: with a size limit per function, a bisection over migrations, up to
 [Each fix added a case](failed-migrations.md), and two bugs remained. [`Delete` discarded `OnClose` calls](bugs/delete-discards-unrelated-close-handlers.md), and
 [migrations that were slow only together](bugs/migrations-time-out-only-together.md) failed forever. The manual needed sentences such as "After 12 attempts, one finds those of all remaining calls".
 
-**Design.** A transaction runs either one migration or the handlers of an event, so whatever fails is itself at fault. A handler that needs a stale object is rolled back,
+**Design.** A transaction commits either one migration or the handlers of an event, so whatever fails is itself at fault. A handler that needs a stale object is rolled back,
 the event's next turn migrates the object, and the event runs again. `internal/engine/migration_turn.go` has the states and a scenario. No stored format changed.
 
-The rejected options were reasoned, not built.
+The rejected options were reasoned, not built, unless a later section has their numbers.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | Who remembers the next migration? | The host, as a plan in the queued event. A batch ends with the turn that returns a plan, so the host has it if the migration hangs. | The room's instance: a timeout or a crash discards it. A second kind of event: the queue, the credit and moves would all need to know it, while they already know a repeated event. |
-| How does a handler stop? | By a panic, as after a failed load. | An error from `GetChild`: correct programs would log it, retry it in a loop or exit, after every healthy deploy. The price is a lock that is held without `defer`. |
-| May a handler ignore a failed migration? | No. It never sees the failure. | Treating it like a missing type, which is less code: an `OnClose` that skips a child on any error would commit without its work, where 0.5.0 kept the event. |
+| How does a handler stop? | By an error from the call. The turn is rolled back whatever it does. The host learns of the object first, so a handler that hangs or exits on the error loses no event. | A panic, which was built first: see below. Suspending it, as for a load: its uncommitted writes would have to be set aside, and merged with those of the migration. |
+| May a handler ignore a failed migration? | No. Its turn is rolled back. | Treating it like a missing type, which is less code: an `OnClose` that skips a child on any error would commit without its work, where 0.5.0 kept the event. |
 | What if `Delete` needs a failed migration? | It fails without effect. `DiscardChild` removes a subtree without running its code. | Deleting, and running `OnClose` later: its object is gone by then. |
 | What if a handler closes a socket of a failed child? | The turn runs once more, and stores all closes that it causes. Each then has its own turn. | Storing only the blocked ones: finding them was the 20 attempts. |
 | What about a type without `Migrate`? | Its record is rewritten in the handler's turn, while that is below 1 MiB. | A turn for it too: each rollback discards the room's instances, so one schema change of a root would reload every Yjs document once per child. |
 | What if `Migrate` uses another stale object? | That migration is a part of the first. | Migrating it first: a child cannot precede its parent, and siblings can use each other. |
 | Where do the closes of `Migrate` run? | In later turns. If storing them does not fit, they run with it, and what they need is migrated first where possible. | Always storing them: a `Migrate` that closes 1,024 sockets with the largest attachments worked in 0.5.0. |
 
-A turn that is rolled back before it has used any object keeps the room's instances. Otherwise each construction after a move would discard the earlier ones.
+A turn that is rolled back before it has used any object keeps the room's instances, and so does one whose handlers completed without a write. Otherwise each construction after a move, and each first open or close of a child, would discard all others.
+For that, `OnChildOpen` gets a handle instead of an error for the stale child on its path, and only using that handle fails.
 
 ## The cost of restarts
 
 A handler that visits n stale children runs n times, and loads n²/2 objects. An earlier attempt at separate migrations failed on that, with 248 s for 10,000 children.
 
-Doubling the migrations per restart was the first idea, but the engine knows only the one object that stopped the handler. Guessing its next siblings does nothing for a handler that visits in reverse,
-and with a random order 20 restarts would migrate a million objects. Instead each restart advances one pass over the room's objects by 1/16 of the loads that it wasted.
-All restarts together then load at most about 16 times the room's objects, in any order, and an event that needs 15 objects migrates no other.
-The pass ends after four failures, so that an event does not wait for the timeouts of many objects that it does not need.
+The error reveals one object per restart. After 16 restarts, or if one takes 10 ms, the handler therefore gets a dry run: each stale object is migrated within its turn, for up to a second, and the turn is then rolled back.
+That finds exactly the objects that the event needs, in any order. It is skipped while a migration takes longer than a restart. `internal/engine/migration_need.go` has the rules.
 
-One request after a deploy, on `dev` with one host on three cores. The times are the ranges of three alternating runs. `Migrate` reads and writes one key.
+## Wrong guesses of the first version
+
+A model that had not written the code tested it against 0.5.0, with real processes.
+
+| Guess | What happened |
+|---|---|
+| A panic is harmless, because a failed load panics too. | A failed load is rare, and a deploy is not. A package-level mutex without `defer` stayed locked, and other rooms timed out until the host restarted. A missing type did the same in alarms. |
+| Restarts cost only loads, so each may pay for migrating other objects of the room, 1/16 per wasted load. | With a `New` of 300 ms, a request for 100 children got 504 after 9.3 s. A hanging child that the request did not use stalled it for 5.1 s and isolated the room. |
+| A close can wait for its migration like any event. | The socket was open again in that turn, so `Migrate` replaced the client's status with its own. |
+| `Delete` can use the budget for migrations. | Beyond the budget, the application could no longer free space. |
+| The model's oracle sees each refusal as a reported failure. | A blocked event reports none. A mutant that refused every open of a stale child passed all tests. |
+
+## Measurements
+
+The first version, with its guessed migrations. One request after a deploy, on `dev` with one host on three cores. The times are the ranges of three alternating runs. `Migrate` reads and writes one key.
 
 | Stale children that the request visits | 0.5.0 | A turn each |
 |---|---|---|
@@ -52,8 +65,10 @@ With three hosts, a request also got status 200, and each child was migrated onc
 ## What else it costs
 
 - A migration commits even if its event fails, so a hanging handler now raises its room's schema.
-- On low disks, `Delete` needs the budget for its migrations, whose writes used to vanish in the same commit.
-- A host no longer knows that a turn met a missing type. So the first such child restarts an event without a client once, to record that in its plan, and a later timeout keeps the event.
+- Each event whose handler gets the error discards the instances, because the handler may have changed them. So 100 events that each need another stale child run `New` 100 times. This is a known issue.
+- A handler that exits or retries on the error costs a crash or a timeout in a healthy deploy. A dry run from the first stale object would avoid that, but would double every slow `Migrate`.
+- A turn that times out during or after a dry run is blamed on its last migration, for that event. Finding out would take a second timeout, and sockets close after 9 s. The other migrations commit, so a repeated event gives that one its own turn.
+- If full storage refuses a migration, the event makes a dry run, which commits if it needs no space. That is the one transaction with both, and it keeps `Delete` of the root working.
 
 ## Longer and reverse migrations
 

@@ -143,13 +143,22 @@ func TestOpensAndClosesOfStaleChildrenKeepTheInstanceOfTheRoot(t *testing.T) {
 	for index := range protocol.SocketID(10) {
 		host.RunTurn(newOpenEvent(1+index, protocol.Request{Path: fmt.Sprint(index)}))
 	}
-	handler.onChildOpen = func(roomd.Object, string) error { return nil }
 	deploySchema(host, handler, 1, succeedMigration, succeedMigration)
 	clear(handler.constructionCount)
 	for index := range protocol.SocketID(5) {
 		require.Empty(t, host.RunTurn(newOpenEvent(100+index, protocol.Request{Path: fmt.Sprint(index)})).Failure)
 		require.Empty(t, host.RunTurn(newCloseEvent(6+index)).Failure)
 	}
+	require.Equal(t, 1, handler.constructionCount[""])
+}
+
+func TestInstanceIsDiscardedIfOnChildOpenUsesItsStaleChild(t *testing.T) {
+	host, handler := newHostWithUnmigratedChild(t, succeedMigration)
+	handler.onChildOpen = func(root roomd.Object, name string) error {
+		return getError(must(root.GetChild(name)).Storage().Get("key"))
+	}
+	clear(handler.constructionCount)
+	require.Equal(t, protocol.OutputAccept, host.RunTurn(newOpenEvent(2, protocol.Request{Path: "child"})).Outputs[0].Kind)
 	require.Equal(t, 1, handler.constructionCount[""])
 }
 

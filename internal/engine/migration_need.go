@@ -9,6 +9,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // This file finds the stale objects that a transaction needs. migration_turn.go then migrates each in a turn of its own.
@@ -81,6 +82,22 @@ func (o *objectState) recordNeed() error {
 		r.reportNeed(app.MigrationNeed{Kind: app.NeedStale, Object: o.prefix})
 		return r.failTurn(fmt.Errorf("roomd: object %q must be migrated first, so this turn is rolled back and runs again", o.path))
 	}
+}
+
+// findRoutedStaleChild returns an unloaded state for the child at prefix if it is stale and on the path of the turn's open, or nil.
+//
+// OnChildOpen usually calls EnsureChild and ignores the handle. Without an error it completes, so the rollback can keep
+// the instances. Otherwise the first open of each stale child would repeat the New of its ancestors.
+func (o *objectState) findRoutedStaleChild(prefix string) *objectState {
+	r, needs := o.room, &o.room.turn.needs
+	if !isInput(r.turn.event, protocol.EventOpen) || needs.hasDryRun || !slices.Equal(needs.prefixes, []string{prefix}) ||
+		!strings.HasPrefix(r.turn.event.Input.Request.Path+"/", needs.firstPath+"/") {
+		return nil
+	}
+	child := &objectState{room: r, prefix: prefix, path: needs.firstPath, parent: o, isUnloaded: true}
+	r.readRecord(prefix+objectRecordInfix, &child.record)
+	child.definition = r.definition.childTypes[child.record.typeName]
+	return child
 }
 
 // admitDryRun reports whether the next stale object gets a dry run. The first one starts their time limit.

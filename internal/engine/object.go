@@ -15,7 +15,11 @@ type Object struct {
 }
 
 func (o Object) checkHandle() error {
-	if o.state == nil || o.state.room.activeTurn.Load() != o.stamp.number || o.state.isUnloaded {
+	if o.state == nil || o.state.room.activeTurn.Load() != o.stamp.number {
+		return ErrStaleHandle
+	}
+	if o.state.isUnloaded {
+		o.state.room.turn.instanceUse = instancesInterrupted
 		return ErrStaleHandle
 	}
 	return nil

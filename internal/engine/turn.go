@@ -32,7 +32,7 @@ const (
 	instancesUnused instanceUse = iota
 	// instancesUsed says that application code has had a handle. If it wrote nothing, its instance still matches the storage.
 	instancesUsed
-	// instancesInterrupted says that such code could not load an object, and may have stopped midway.
+	// instancesInterrupted says that such code could not load or use an object, and may have stopped midway.
 	instancesInterrupted
 )
 

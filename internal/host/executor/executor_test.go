@@ -34,12 +34,13 @@ type fixture struct {
 	isBlocked                    bool
 	failures                     []error
 	onConstruction               func(bool)
+	onMigrationNeed              func(app.MigrationNeed)
 	plan                         *app.MigrationPlan // of each repeated turn
 }
 
 func (f *fixture) NewRoom(config app.RoomConfig) app.Room {
 	f.load = config.Load
-	f.onConstruction = config.OnConstruction
+	f.onConstruction, f.onMigrationNeed = config.OnConstruction, config.OnMigrationNeed
 	return f
 }
 
@@ -225,6 +226,20 @@ func TestGoexitFailsOnlyItsTurn(t *testing.T) {
 	f.runBatch(2)
 	require.Equal(t, 3, f.consumedCount)
 	require.Zero(t, f.pool.CountBatches())
+}
+
+func TestInterruptedTurnReportsOnlyItsOwnMigrationNeeds(t *testing.T) {
+	f := newFixture(t)
+	objects := []string{"first", "second"}
+	f.runTurn = func() error {
+		f.onMigrationNeed(app.MigrationNeed{Object: objects[0]})
+		if objects = objects[1:]; len(objects) == 0 {
+			runtime.Goexit()
+		}
+		return nil
+	}
+	f.runBatch(2)
+	require.Equal(t, []app.MigrationNeed{{Object: "second"}}, app.ListMigrationNeeds(f.failures[0]))
 }
 
 func TestTurnMayLoadAndReturnOnALockedThread(t *testing.T) {

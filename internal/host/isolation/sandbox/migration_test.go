@@ -61,9 +61,13 @@ func (h parentHandler) OnTaskResult(room roomd.Object, result roomd.TaskResult) 
 const healthyChildCount = 5
 
 // OnRequest loads healthyChildCount children. If the body names a directory, it then adds a file to that and ends the process.
+// With the method EXIT, it ends the process if a child cannot be loaded.
 func (parentHandler) OnRequest(room roomd.Object, request *roomd.Request) (roomd.Response, error) {
 	for index := range healthyChildCount {
 		if _, err := room.EnsureChild("healthy", strconv.Itoa(index)); err != nil {
+			if request.Method == "EXIT" {
+				os.Exit(3)
+			}
 			return roomd.Response{}, err
 		}
 	}
@@ -101,6 +105,16 @@ func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
 	event.Input.Payload = []byte(crashDirectory)
 	require.EqualValues(t, 500, host.RunTurn(event).Outputs[0].Status)
 	require.Len(t, must(os.ReadDir(crashDirectory)), 2, "an event ends two processes before it fails")
+}
+
+func TestRequestSucceedsIfItsHandlerExitsAfterTheErrorForAStaleChild(t *testing.T) {
+	host := apptest.NewHost(must(roomd.NewApplication(newParentType(0))), "parent/room", discardLogger)
+	input := protocol.Event{Kind: protocol.EventRequest, Socket: 2, Request: &protocol.Request{Method: "EXIT"}}
+	host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: input})
+	host.Application = newFixture(t, 1, "parent/room")
+	host.CrashRoom()
+	defer host.Room.Close()
+	require.EqualValues(t, 200, host.RunTurn(app.Event{Gateway: 1, Stream: 1, Input: input}).Outputs[0].Status)
 }
 
 func TestTaskResultSurvivesTheMigrationsOfItsHandler(t *testing.T) {
