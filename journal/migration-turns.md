@@ -45,7 +45,17 @@ A model that had not written the code tested it against 0.5.0, with real process
 
 ## Measurements
 
-The first version, with its guessed migrations. One request after a deploy, on `dev` with one host on three cores. The times are the ranges of three alternating runs. `Migrate` reads and writes one key.
+One request that visits 10,000 stale children with a trivial `Migrate`, with one host on three cores. The times are the ranges of three runs, alternating with the first version.
+
+| Room | 0.5.0 | First version | Dry runs |
+|---|---|---|---|
+| In the host | 0.13-0.17 s | 0.90-0.99 s | 0.81-0.87 s |
+| Isolated | 0.62-0.71 s | 2.8-3.2 s | 3.1-3.4 s |
+
+An isolated room pays a round trip per dry run, to tell the host its object. At first it got 504 after 9.3 s, because each of 10,000 turns sent the plan's whole stack to the process and back. Now the stack is sent once.
+The request with a `New` of 300 ms and 100 children takes 0.61 s, and the one beside a hanging child 0.01 s (one run each).
+
+The remaining figures are those of the first version. One request after a deploy, on `dev` with one host on three cores. The times are the ranges of three alternating runs. `Migrate` reads and writes one key.
 
 | Stale children that the request visits | 0.5.0 | A turn each |
 |---|---|---|

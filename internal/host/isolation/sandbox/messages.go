@@ -16,9 +16,11 @@ type OpenRequest struct {
 
 // TurnRequest starts a turn. Event.TaskResult holds an element of [TurnReply.TaskIDs], or is nil.
 type TurnRequest struct {
-	Instance   uint64
-	Event      app.Event
-	EvictsIdle bool
+	// SharedPendingCount is the result of planCodec.encodePlan for Event.Migrations.
+	SharedPendingCount int
+	Instance           uint64
+	Event              app.Event
+	EvictsIdle         bool
 }
 
 // ResumeRequest answers [TurnReply.LoadRange] with a page.
@@ -62,4 +64,6 @@ type TurnReply struct {
 	WaitShare      float64
 	Repeat         bool
 	Migrations     *app.MigrationPlan
+	// SharedPendingCount is the result of planCodec.encodePlan for Migrations.
+	SharedPendingCount int
 }

@@ -23,6 +23,7 @@ type remoteInstance struct {
 	blobs         blobDecoder
 	// memorySize is the [app.Room.MemorySize] after the latest turn. The host's cache limit applies to it.
 	memorySize int
+	plans      planCodec
 	// migrationNeeds has those of the latest turn.
 	migrationNeeds []app.MigrationNeed
 	// isComputing says that the process runs a turn of this instance, and does not wait for a page.
@@ -53,6 +54,7 @@ func (i *remoteInstance) openInstance(config app.RoomConfig) error {
 // runTurn returns errProcessEnded, errClosed or an error of config.Load, and then leaves effects unchanged.
 func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config *app.RoomConfig) error {
 	request := TurnRequest{Instance: i.id, Event: *event, EvictsIdle: i.needsEviction}
+	request.Event.Migrations, request.SharedPendingCount = i.plans.encodePlan(event.Migrations)
 	result, hasResult := event.TaskResult.(remoteResult)
 	if hasResult {
 		request.Event.TaskResult = result.taskID
@@ -125,7 +127,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.WaitShare = reply.WaitShare
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)
-	effects.Repeat, effects.Migrations = reply.Repeat, reply.Migrations
+	effects.Repeat, effects.Migrations = reply.Repeat, i.plans.decodePlan(reply.Migrations, reply.SharedPendingCount)
 	if reply.Failure != "" {
 		effects.Failure = reply.Failure
 		effects.FailureCount += reply.FailureCount

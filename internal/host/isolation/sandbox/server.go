@@ -83,6 +83,7 @@ type servedInstance struct {
 	replies chan TurnReply
 	pages   chan protocol.Page
 	blobs   blobEncoder
+	plans   planCodec
 
 	discardCount   atomic.Int32 // the running calls of OnDiscard
 	lastTaskID     uint64
@@ -165,6 +166,7 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		i.EvictIdle()
 	}
 	event := request.Event
+	event.Migrations = i.plans.decodePlan(event.Migrations, request.SharedPendingCount)
 	if event.Kind == app.EventTaskResult {
 		event.TaskResult, _ = i.results.Load(request.Event.TaskResult)
 	}
@@ -178,8 +180,9 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		Outputs: effects.Outputs, Blobs: i.blobs.extractParts(effects.Outputs),
 		Presence: effects.Presence, AlarmTime: effects.AlarmTime, AlarmChanged: effects.AlarmChanged, Repeat: effects.Repeat,
 		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema, MemorySize: i.MemorySize(),
-		Migrations: effects.Migrations, WaitShare: effects.WaitShare,
+		WaitShare: effects.WaitShare,
 	}
+	reply.Migrations, reply.SharedPendingCount = i.plans.encodePlan(effects.Migrations)
 	for _, task := range effects.Tasks {
 		i.lastTaskID++
 		i.tasks.Store(i.lastTaskID, task)
