@@ -100,12 +100,12 @@ func TestEventRunsNoMigrationThatItDoesNotNeed(t *testing.T) {
 	require.EqualValues(t, 200, host.RunTurn(newRequestEvent()).Outputs[0].Status)
 }
 
-// The request closes the sockets of all children, whose OnClose calls are stored if one of them cannot be migrated.
+// Delete first needs "faulty" for a queued close. That is stored after the timeout, and the same event then needs "org/healthy".
 func TestTimeoutOfOneMigrationFailsNoSibling(t *testing.T) {
 	host, handler := newHost()
 	handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
 	host.RunTurn(newOpenEvent(1, protocol.Request{Subject: "ann", Path: "faulty"}))
-	host.RunTurn(newOpenEvent(2, protocol.Request{Subject: "bob", Path: "healthy"}))
+	host.RunTurn(newOpenEvent(2, protocol.Request{Subject: "bob", Path: "org/healthy"}))
 	var h *timeoutHost
 	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
 		if child.Name() == "faulty" {
@@ -115,13 +115,16 @@ func TestTimeoutOfOneMigrationFailsNoSibling(t *testing.T) {
 	})
 	h = newTimeoutHost(t, host)
 	handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
-		return roomd.Response{}, closeOpenSockets(root, 0)
+		org, err := root.GetChild("org")
+		if err != nil {
+			return roomd.Response{}, err
+		}
+		return roomd.Response{}, errors.Join(closeOpenSockets(root, 0), org.Delete())
 	}
 	handler.takeEvents()
 	outputs := h.runEvent(newRequestEvent()).Outputs
 	require.EqualValues(t, 200, outputs[len(outputs)-1].Status)
-	h.runTimers(time.Second)
-	require.Equal(t, []string{"/healthy close bob 1013"}, handler.takeEvents())
+	require.Equal(t, []string{"/org/healthy close bob 1013"}, handler.takeEvents())
 	require.Equal(t, 1, h.timeoutCount)
 }
 
