@@ -58,6 +58,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Recovering from the loss of a zone](zone-failure.md)
 - [Recovering from a zone's cut on saturated machines](zone-heal.md)
 - [Rooms that crash or hang hosts](crash-loops.md)
+- [Log pipes, signals and descriptor limits](process-environment.md)
 
 ## Storage and replication
 

@@ -11,11 +11,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,10 +25,6 @@ const (
 	// exitSignalBase plus a signal's number is the status by which shells report that signal.
 	exitSignalBase = 128
 )
-
-// duplicateSignalWindow is the time within which two signals count as one. Wrappers
-// such as timeout(1) signal both the process and its group.
-const duplicateSignalWindow = 100 * time.Millisecond
 
 // usageError is an error in a command's arguments or settings.
 type usageError struct{ error }
@@ -75,36 +68,16 @@ func Run(application app.Application, args []string, stdout, stderr io.Writer, e
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
+	defer flushLogQueue(command)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(stderr, "%s: %s\n", command.CommandPath(), strings.TrimSpace(err.Error()))
+	fmt.Fprintf(command.ErrOrStderr(), "%s: %s\n", command.CommandPath(), strings.TrimSpace(err.Error()))
 	if !hasValidSettings || errors.As(err, &usageError{}) {
-		fmt.Fprintf(stderr, "Run \"%s --help\" for usage.\n", command.CommandPath())
+		fmt.Fprintf(command.ErrOrStderr(), "Run \"%s --help\" for usage.\n", command.CommandPath())
 		return exitUsage
 	}
 	return exitFailure
-}
-
-// handleSignals calls cancel at the first SIGINT or SIGTERM, and exits at the second.
-func handleSignals(cancel context.CancelCauseFunc) (stop func()) {
-	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
-	go func() {
-		if first, ok := <-signals; ok {
-			cancel(fmt.Errorf("received signal: %s", first))
-		}
-		firstTime := time.Now()
-		for next := range signals {
-			if time.Since(firstTime) > duplicateSignalWindow {
-				os.Exit(exitSignalBase + int(next.(syscall.Signal)))
-			}
-		}
-	}()
-	return func() {
-		signal.Stop(signals)
-		close(signals)
-	}
 }
 
 func newRootCommand(name string, application app.Application, extraCommands []*cobra.Command) (*cobra.Command, error) {

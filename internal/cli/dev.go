@@ -73,6 +73,7 @@ func (c *devCommand) runCluster(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	handleHangups(cancel) // The terminal has closed.
 	// "go run" deletes the executable when it exits, and exits on SIGTERM without forwarding it.
 	if parentPID := os.Getppid(); isGoCommand(parentPID) {
 		c.config.IsBinaryTemporary = true
@@ -113,7 +114,8 @@ func (c *devCommand) completeConfig() (err error) {
 	*hostFlags = append(*hostFlags, c.applicationArgs...)
 	c.config.ExtraArgs = func(node devcluster.Node) []string { return slices.Concat(sharedFlags, *c.roleFlags[node.Role]) }
 	c.config.RestartOnExit = !c.isRestartDisabled
-	c.config.Logger = slog.New(slog.NewTextHandler(c.ErrOrStderr(), nil))
+	newLogger := func(output io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(output, nil)) }
+	c.config.Logger = newLogger(startLogQueue(c.Command, newLogger))
 	c.config.Binary, err = os.Executable()
 	return err
 }

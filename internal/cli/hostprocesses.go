@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -157,25 +159,29 @@ func (p *hostProcesses) startHost(loop env.Loop) (started *host.Host, err error)
 	return started, nil
 }
 
-// runChild ignores the first SIGTERM, which systemd sends to every process of a host that is about to drain.
+// runChild ignores the first SIGTERM, which systemd sends to every process of a host that is about to drain,
+// and SIGHUP, which a terminal sends to all of them.
 func (p *hostProcesses) runChild(name string) error {
+	discardSignal(syscall.SIGHUP)
+	settings := &p.command.settings
+	newLogger := func(output io.Writer) *slog.Logger { return settings.newLogger(output).With("process", name) }
+	logQueue := startLogQueue(p.command.Command, newLogger)
 	_ = os.WriteFile("/proc/self/comm", []byte(name), 0) // for ps and top on Linux
 	if err := cmp.Or(os.Unsetenv(childVariable), p.applyDefaults()); err != nil {
 		return err
 	}
 	if name == sandboxName {
-		settings := &p.command.settings
 		if err := cmp.Or(settings.resolveAddresses(), settings.resolveID()); err != nil {
 			return err
 		}
-		slog.SetDefault(settings.newLogger(os.Stderr).With("process", name))
+		slog.SetDefault(newLogger(logQueue))
 		return sandbox.Serve(p.config.Application, p.taskComputeTimeout, slog.Default())
 	}
-	if err := p.command.settings.completeConfig(os.Stderr); err != nil {
+	if err := settings.completeConfig(logQueue); err != nil {
 		return err
 	}
 	// The host logs the same reloads.
-	if err := p.command.settings.watchCredentials(context.Background(), slog.New(slog.DiscardHandler)); err != nil {
+	if err := settings.watchCredentials(context.Background(), slog.New(slog.DiscardHandler)); err != nil {
 		return err
 	}
 	return monitor.Run(p.config.Config, p.maxMemoryBytes)

@@ -70,11 +70,17 @@ var faults = map[string]func(){
 		<-retainedBlocks
 	},
 	"slow-timer": func() { time.AfterFunc(slowTimerDelay, func() { panic("in a timer") }) },
-	"block":      func() { select {} },
-	"goexit":     runtime.Goexit,
-	"sleep":      func() { time.Sleep(time.Second) },
-	"late-exit":  func() { time.AfterFunc(200*time.Millisecond, func() { os.Exit(3) }) },
-	"timer":      func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
+	// This fault logs more than a pipe and the log queue hold.
+	"log-flood": func() {
+		for range 2000 {
+			slog.Info(strings.Repeat("x", 1000))
+		}
+	},
+	"block":     func() { select {} },
+	"goexit":    runtime.Goexit,
+	"sleep":     func() { time.Sleep(time.Second) },
+	"late-exit": func() { time.AfterFunc(200*time.Millisecond, func() { os.Exit(3) }) },
+	"timer":     func() { time.AfterFunc(50*time.Millisecond, func() { panic("in a timer") }) },
 }
 
 // cpuCount is read before any test, because the first event loop in this process raises GOMAXPROCS by two.

@@ -33,11 +33,19 @@ type Crash struct {
 	Cause string
 }
 
-// quitCause is that of a report which an operator has requested.
-const quitCause = "SIGQUIT"
+// The causes of a report that an operator or a supervisor has requested.
+const (
+	quitCause  = "SIGQUIT"
+	abortCause = "SIGABRT"
+)
+
+// killSignalCode ends the second line of a report if kill(2) sent the signal. On Linux, abort(3) has another code.
+const killSignalCode = " sigcode=0"
 
 // IsUnattributed reports whether code has crashed the process on a goroutine without a room's label.
-func (c Crash) IsUnattributed() bool { return c.Room == "" && c.Cause != "" && c.Cause != quitCause }
+func (c Crash) IsUnattributed() bool {
+	return c.Room == "" && c.Cause != "" && c.Cause != quitCause && c.Cause != abortCause
+}
 
 var (
 	roomLabelPattern = regexp.MustCompile(`"` + roomLabel + `": ?("(?:[^"\\]|\\.)*")`)
@@ -61,6 +69,8 @@ func ReadCrash(report io.Reader) (crash Crash) {
 			}
 		case strings.HasPrefix(line, quitCause):
 			return Crash{Cause: quitCause} // the first goroutine is whichever the signal interrupted
+		case strings.HasPrefix(crash.Cause, abortCause) && strings.HasSuffix(line, killSignalCode):
+			return Crash{Cause: abortCause}
 		case strings.HasPrefix(line, "runtime.newstack("):
 			crash.Cause = "stack overflow"
 		case strings.HasPrefix(line, "panic: "), strings.HasPrefix(line, "fatal error: "), strings.HasPrefix(line, "SIG"):

@@ -16,3 +16,14 @@ func TestTextOfAPanicCannotNameOrHideARoom(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAbortOfTheProcessItselfNamesARoom(t *testing.T) {
+	readAbort := func(signalCode string) Crash {
+		return ReadCrash(strings.NewReader("SIGABRT: abort\nPC=0x48f3a1 m=0 sigcode=" + signalCode +
+			"\n\ngoroutine 7 [running labels:{\"roomd_room\": \"a/running\"}]:\nmain.parse()\n"))
+	}
+	require.EqualValues(t, "a/running", readAbort("18446744073709551610").Room)
+	requested := readAbort("0")
+	require.Empty(t, requested.Room)
+	require.False(t, requested.IsUnattributed())
+}

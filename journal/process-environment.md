@@ -1,0 +1,32 @@
+# Log pipes, signals and descriptor limits
+
+A model tried situations from other projects' bug reports on 5ba02f37, with real processes.
+
+## A blocked log pipe
+
+Event loops wrote their log lines themselves. With a full pipe as its standard error, a gateway kept its sockets open without replies for over 80 s.
+
+The difficulty is the other requirement: the line before an `os.Exit`, a panic or a kill is the most valuable one, and no code of ours runs after those.
+
+| Option | Result |
+|---|---|
+| A queue that callers never wait for | Not built. A line that is followed by `os.Exit` races with the writing goroutine. |
+| `O_NONBLOCK` on standard error | Not built. The flag belongs to the open file, so it also reaches the shell, the host's children and Go's crash report. It has no effect on files. |
+| `poll`, and then a write by the caller | Not built. A host and its children share the pipe, so two can see the same free page, and one then blocks for good. |
+| A queue whose callers wait up to a timeout | Not built alone. A reader that is slow, but faster than the timeout, would still set the loop's pace. |
+| A relay process | Not built. Each child of an application runs its `main` again. |
+| A queue whose callers wait only while `poll` finds space, and for at most 50 ms | Chosen: `internal/cli/logqueue` |
+
+A line to a file takes 5.8 to 6.5 µs instead of 1.7 to 2.3 µs (`BenchmarkWrite`, three runs on three shared cores). An ordinary edit logs nothing.
+The queue drops its oldest lines, because the latest explain an exit.
+
+## Signals
+
+Go ends a process that writes to a closed standard error, unless it has subscribed to SIGPIPE. Only the commands that serve subscribe, so `roomd list | head` still ends.
+`signal.Ignore` would be inherited by the programs that an application starts.
+
+SIGHUP has two meanings. Supervisors and log rotation send it for a reload, often to every node at once, where a handover would be an outage. Nodes therefore ignore it.
+`dev` belongs to a terminal, so it stops.
+
+Go's report for SIGABRT, which a watchdog sends, looks like a crash of whichever goroutine was running. The monitor confirmed that goroutine's room as faulty,
+or suspected the rooms that had run last. It now reads the signal's code, which on Linux tells `kill` from a C library's `abort`.
