@@ -30,3 +30,18 @@ SIGHUP has two meanings. Supervisors and log rotation send it for a reload, ofte
 
 Go's report for SIGABRT, which a watchdog sends, looks like a crash of whichever goroutine was running. The monitor confirmed that goroutine's room as faulty,
 or suspected the rooms that had run last. It now reads the signal's code, which on Linux tells `kill` from a C library's `abort`.
+
+## Few descriptors
+
+With a limit of 100, a gateway admitted 90 connections by its own count, but its loops, links and listeners already had more than the other 10.
+`accept` failed, so 140 of 200 upgrades waited in the listen queue, and the link to a restarted host could not be dialed.
+
+| Option | Result |
+|---|---|
+| A lower `--max-sockets` | Not built. The number of links depends on the view, and the count omits connections that are still closing. |
+| Counting the open descriptors | Not built. It needs a scan of `/proc`, or a counter in every library that opens a file. |
+| Comparing each accepted descriptor's number with the limit | Chosen. The kernel assigns the lowest free number, so clients can be kept out of the highest ones. |
+
+The reserve covers all links, and not only those still to be dialed, because a client can take the number of a link that closes. That is wasteful at tiny limits:
+with 100 descriptors, two loops and three hosts, the gateway held 19 sockets. With 1,024, the same reserve is 5%, so `--max-sockets` and its 503 come first.
+Each accept costs one `getrlimit`, by which the gateway follows a change of its limit.

@@ -25,7 +25,7 @@ type Config struct {
 	// MaxFrameRate is the frames per second above which a socket is read more slowly.
 	MaxFrameRate int
 	// MaxSockets bounds client connections. The default and maximum is 90% of the
-	// descriptor limit, which leaves the rest for links.
+	// descriptor limit, which leaves the rest for links. If they need more, linkReserve refuses clients earlier.
 	MaxSockets int
 	// MaxRoomSockets bounds one room's sockets on this gateway.
 	MaxRoomSockets int

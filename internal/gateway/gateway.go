@@ -73,6 +73,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 		g.workers = append(g.workers, newWorker(g, loop, len(loops)))
 	}
 	g.metrics = newMetrics(config.Metrics, g)
+	reserve := g.startLinkReserve()
 	g.endpoint = link.NewEndpoint(loops[0], identity, config.LinkTLS, config.Logger)
 	g.postToWorkers(func(w *worker) {
 		w.startEndpointAndTimers(identity)
@@ -82,8 +83,11 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 		Config:      config.Config,
 		BuildReport: g.buildReport,
 		OnOrder:     g.executeOrder,
-		OnView:      func(view *membership.View) { g.postToWorkers(func(w *worker) { w.setView(view) }) },
-		OnRemoved:   func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.changeIncarnation(next) }) },
+		OnView: func(view *membership.View) {
+			reserve.setView(view)
+			g.postToWorkers(func(w *worker) { w.setView(view) })
+		},
+		OnRemoved: func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.changeIncarnation(next) }) },
 		OnForcedRecoveries: func(added protocol.ForcedRecoveries) {
 			g.postToWorkers(func(w *worker) { w.addRecoveries(added) })
 		},

@@ -28,6 +28,8 @@ type listener struct {
 	address  string
 	accept   func(env.Conn) env.ConnHandler
 	isClosed bool
+	// guard is nil unless descriptors are reserved.
+	guard *descriptorGuard
 }
 
 // Listen implements [env.Loop].
@@ -56,12 +58,22 @@ func (s *listener) Close() {
 		s.isClosed = true
 		s.loop.unregisterDescriptor(s.loop.poller, s.fd)
 		_ = unix.Close(s.fd)
+		if s.guard != nil {
+			s.guard.closeSpare()
+		}
 	}
 }
 
 func (s *listener) onReady(readiness) {
+	accept := acceptSocket
+	if s.guard != nil {
+		accept = s.guard.acceptSocket
+	}
 	for count := 0; count < maxAcceptsPerIteration && !s.isClosed; count++ {
-		fd, address, err := acceptSocket(s.fd)
+		fd, address, err := accept(s.fd)
+		if errors.Is(err, errNoDescriptor) {
+			continue
+		}
 		if isTransient(err) || errors.Is(err, unix.ECONNABORTED) {
 			return
 		}

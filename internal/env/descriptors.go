@@ -1,0 +1,17 @@
+package env
+
+// DescriptorReserve keeps the connections of a [Listener] from taking the last file descriptors of the process.
+// Its functions run on the listener's loop.
+type DescriptorReserve struct {
+	// GetSize returns how many of the process's limit descriptors to keep for other uses.
+	GetSize func(limit int) int
+	// OnRefusal is called for each connection that was reset for lack of descriptors.
+	OnRefusal func(limit int)
+}
+
+// ReserveDescriptors applies reserve to listener. It has no effect in virtual time, which has no descriptors.
+func ReserveDescriptors(listener Listener, reserve DescriptorReserve) {
+	if reserver, ok := listener.(interface{ ReserveDescriptors(DescriptorReserve) }); ok {
+		reserver.ReserveDescriptors(reserve)
+	}
+}

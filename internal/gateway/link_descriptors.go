@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// processDescriptors covers the links to controllers, monitoring, name lookups and reloaded files.
+	processDescriptors = 16
+	// relayDescriptors covers one loop's search for a relay.
+	relayDescriptors = 8
+	// hostDescriptors covers one loop's data link and blob link to a host, and a path test or a replacement.
+	hostDescriptors = 3
+
+	descriptorWarningInterval = time.Minute
+)
+
+// linkReserve keeps descriptors for the gateway's links. Without them, the open sockets could not
+// follow their rooms to a restarted host. MaxSockets alone leaves too few if the limit is low.
+type linkReserve struct {
+	loop      env.Loop
+	loopCount int
+	// maxHostCount is the highest number of hosts in any view, because those that are down will return.
+	maxHostCount int
+
+	refusals       prometheus.Counter
+	logger         *slog.Logger
+	warningLimiter *rate.Limiter
+}
+
+func (g *Gateway) startLinkReserve() *linkReserve {
+	r := &linkReserve{
+		loop: g.workers[0].loop, loopCount: len(g.workers),
+		refusals: g.metrics.refusals.WithLabelValues("descriptor_limit"), logger: g.config.Logger,
+		warningLimiter: rate.NewLimiter(rate.Every(descriptorWarningInterval), 1),
+	}
+	env.ReserveDescriptors(g.listener, env.DescriptorReserve{GetSize: r.getSize, OnRefusal: r.recordRefusal})
+	return r
+}
+
+func (r *linkReserve) setView(view *membership.View) {
+	r.maxHostCount = max(r.maxHostCount, len(view.ListMembers(protocol.RoleHost)))
+}
+
+// getSize is at most half of limit, because its terms are worst cases that rarely coincide.
+func (r *linkReserve) getSize(limit int) int {
+	return min(processDescriptors+r.loopCount*(relayDescriptors+hostDescriptors*r.maxHostCount), limit/2)
+}
+
+func (r *linkReserve) recordRefusal(limit int) {
+	r.refusals.Inc()
+	if takeToken(r.warningLimiter, r.loop) {
+		r.logger.Warn("refusing connections for lack of file descriptors; raise the open-file limit, or lower --loops",
+			"descriptor_limit", limit, "reserved_for_links", r.getSize(limit))
+	}
+}
