@@ -97,3 +97,17 @@ The same argument covers a store whose memory returns to a snapshot, if its late
 
 `coldstart_test.go` exists in `internal/store/replication`, `internal/lab/sim` and `internal/lab/e2e`. The simulator's has all 20 combinations of intact, empty, corrupt and old disks of three controllers.
 `replacedcluster_test.go` in `internal/controller` has rule 7. The random faults have an operator, who confirms only disks that are current.
+
+## What tests on real processes then found
+
+| Bug | Wrong guess | Fix |
+|---|---|---|
+| A truthful `confirm-disks` restarted two replicas that a forced recovery had excluded. Their writes were deleted when its source returned (3 of 3 runs) | That a majority of the controllers intersects everything that they record. With `--stopped-controllers`, one controller records a recovery. The answer of the third store had covered that, and a confirmation replaces it | A confirmation that replaces a store's answer needs every controller's record, or `--no-forced-recovery` |
+| A replaced cluster served beside a controller that listed it as replaced (5 of 5) | That a choice could be final, and that all controllers start together, as in the test | A controller leaves a confirmed cluster that any other lists as replaced, and orders its stores to stop. Leaving alone would not suffice, because edits need no controller |
+| The same with only one bad disk: a controller that had missed `init`, an empty one, and stores that had not rebooted | That continuous logs make the records unnecessary. They show that the disks are current, not that the cluster is | Continuous logs replace the records only once every controller has answered |
+| A controller that had missed `init` gave the replaced cluster's ID to hosts and gateways (3 of 3) | That one record confirms a cluster | It takes a leader of the system shard, the records of a majority, or the answers of all |
+
+The first fix of the second bug started a new agent, which registered its metrics twice and panicked. The unit tests have no registry, and the script only checked that the cluster had stopped serving.
+
+Requiring a majority for `force-recover` would also fix the first bug, but the command exists for the loss of two of three machines. Keeping the data of a replica that served after a false `--no-forced-recovery`
+needs a durable mark of the confirmation in its log, and was not built.

@@ -18,8 +18,8 @@ const resumeTimeout = 5 * time.Second
 
 func newConfirmDisksCommand() *cobra.Command {
 	const description = "Resume waiting shards, on your word that no running store's disk was restored from an earlier copy"
+	var request admin.ConfirmDisksRequest
 	c := newAdminCommand("confirm-disks [STORE...]", description, func(c *adminCommand, args []string) error {
-		var request admin.ConfirmDisksRequest
 		for _, store := range args {
 			request.Stores = append(request.Stores, protocol.NodeID(store))
 		}
@@ -35,6 +35,8 @@ func newConfirmDisksCommand() *cobra.Command {
 		return errors.Join(err, waitUntilShardsResume(c))
 	})
 	c.Args = cobra.ArbitraryArgs
+	c.Flags().BoolVar(&request.IsRecoveryRuledOut, "no-forced-recovery", false,
+		"also confirm that force-recover has not run on an absent store, so that absent controllers need not answer")
 	return c.Command
 }
 

@@ -218,6 +218,7 @@ func setDisk(view *protocol.View) func(*membership.Config) {
 func (c *testCluster) executeStoreOrder(id protocol.NodeID, order *protocol.Order) error {
 	switch n := c.nodes[id]; {
 	case order.Kind == protocol.OrderPrepareRecovery || order.Kind == protocol.OrderDecideRecovery:
+	case order.Kind == protocol.OrderStopReplicas:
 	case order.Kind == protocol.OrderCommitRecovery:
 		c.shards[order.Recovery.Shard] = protocol.ShardPlacement{Stores: []protocol.NodeID{id}}
 	case n.disk == nil:

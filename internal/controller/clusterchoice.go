@@ -11,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/record"
 	"github.com/mabrook-studio/roomd/internal/controller/witness"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient"
 )
 
@@ -19,6 +20,7 @@ import (
 // cluster, so the controller then follows the cluster with the most nodes, and waits until that one's system shard has a leader.
 //
 // Until the choice is confirmed, the controller does not take over, and tells nothing to a node without a cluster, which would keep it for good.
+// A confirmed choice ends only if a controller lists the cluster as replaced; see replacedcluster.go.
 
 var errClusterChanged = errors.New("the controller now follows another cluster")
 
@@ -38,7 +40,7 @@ func (c *clusterState) getCluster() protocol.ClusterID {
 
 func (c *clusterState) describeForeign(p *peer) string {
 	description := fmt.Sprintf("%s %q belongs to cluster %016x", p.Role, p.ID, p.heartbeat.Cluster)
-	if c.getCluster() == 0 {
+	if slices.Contains(c.recorded.ReplacedClusters, p.heartbeat.Cluster) {
 		return description + ", which the init command has replaced"
 	}
 	return fmt.Sprintf("%s, not to cluster %016x", description, c.getCluster())
@@ -134,6 +136,9 @@ func (c *clusterState) mayInform(p *peer) bool {
 // updateClusterChoice applies the other controllers' records to a provisional choice, and confirms that once it is due.
 func (c *Controller) updateClusterChoice() {
 	state := c.cluster
+	if state.view != nil && state.isReplacedAtOtherController(state.view.Cluster) {
+		c.leaveReplacedCluster()
+	}
 	if state.isClusterConfirmed {
 		return
 	}
@@ -151,7 +156,15 @@ func (c *clusterState) canConfirmCluster() bool {
 		return p.isAlive() && replica != nil && replica.State == protocol.ReplicaLeader
 	}
 	return c.hasSystemMajority((*peer).isAlive) && c.findLargerCluster(c.view.Cluster) == 0 &&
-		(c.expectedCluster != 0 || slices.ContainsFunc(c.directory.stores, leadsSystemShard))
+		(c.areRecordsConclusive() || slices.ContainsFunc(c.directory.stores, leadsSystemShard))
+}
+
+// areRecordsConclusive reports whether no absent controller can have taken part in an init that replaced the expected cluster.
+// That init needed a majority, so the records of a majority exclude it, and so do the answers of all.
+func (c *clusterState) areRecordsConclusive() bool {
+	records := append(c.listOtherRecords(), c.recorded)
+	holderCount := slicesx.Count(records, func(r protocol.ClusterRecord) bool { return r.Cluster == c.expectedCluster })
+	return c.expectedCluster != 0 && (2*holderCount > c.controllerCount || len(records) >= c.controllerCount)
 }
 
 func (c *Controller) confirmCluster() {

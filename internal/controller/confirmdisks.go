@@ -17,12 +17,13 @@ func (call *adminCall) serveConfirmDisks(request admin.ConfirmDisksRequest) {
 		call.sendReply(result, err)
 		return
 	}
+	order := protocol.Order{Kind: protocol.OrderConfirmDisk, IsRecoveryRuledOut: request.IsRecoveryRuledOut}
 	var failure error
 	unansweredCount := len(stores)
 	for _, store := range stores {
 		call.config.Logger.Warn("an operator has confirmed that a store's disk is current", "node_id", store.ID)
 		result.Stores = append(result.Stores, store.ID)
-		store.sendOrder(protocol.Order{Kind: protocol.OrderConfirmDisk}, func(_ []byte, err error) {
+		store.sendOrder(order, func(_ []byte, err error) {
 			if err != nil { // A retry could reach a process that has started on another disk.
 				failure = errors.Join(failure, errors.New(err.Error()))
 			}

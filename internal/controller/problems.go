@@ -28,7 +28,7 @@ func (c *clusterState) describeProblems(status *admin.Status, peers []*peer, evi
 		}
 	}
 	for _, p := range c.peers.all { // Unlike peers, these include the other controllers.
-		for _, reason := range []string{p.reloadError, p.recordError} {
+		for _, reason := range []string{p.reloadError, p.recordError, c.describeRecordConflict(p)} {
 			if reason != "" && p.isAlive() {
 				problems = append(problems, newNodeFinding(p.Machine, "%s %q %s", p.Role, p.ID, reason))
 			}

@@ -25,6 +25,7 @@ type session struct {
 	peer       *peer // nil until the registration
 
 	isViewRequested  bool
+	isStopOrdered    bool
 	directoryVersion uint64
 	lastAttestation  protocol.Attestation
 	sentRecoveries   protocol.ForcedRecoveries
@@ -45,6 +46,7 @@ func (s *session) OnMessage(l *link.Link, message protocol.Message) {
 		s.peer.RecordHeartbeat(message.ExtraDelay)
 		s.peer.exit.resetProbe()
 		c.cluster.recordStoreIntent(s.peer)
+		s.stopReplacedStore()
 		s.shareRecoveries()
 		s.mergeAcknowledgedCommits()
 		c.cluster.sendRecoveries(s.peer)

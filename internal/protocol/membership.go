@@ -202,6 +202,8 @@ const (
 	OrderConfirmDisk
 	// OrderEraseStore makes a store without replicas delete every file that has their data. It replies with a [StoreErasure].
 	OrderEraseStore
+	// OrderStopReplicas tells a store that init has replaced its cluster. Its replicas stop until its process ends.
+	OrderStopReplicas
 )
 
 // Order is a controller's command to a node. Kind says which fields are used.
@@ -219,6 +221,8 @@ type Order struct {
 	SocketCount        uint32
 	LastSocket         SocketID
 	Recovery           ForcedRecovery
+	// IsRecoveryRuledOut adds to [OrderConfirmDisk] that no absent store was the source of a forced recovery.
+	IsRecoveryRuledOut bool
 }
 
 // ClosedSockets is the JSON reply to [OrderCloseSockets].
@@ -251,6 +255,9 @@ func (m *Order) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		m.Recovery.VisitFields(c)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.IsRecoveryRuledOut)
 	}
 }
 

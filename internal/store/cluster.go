@@ -131,6 +131,12 @@ func (s *Store) executeOrder(order *protocol.Order, reply func(body []byte, err 
 		s.commitRecovery(order, reply)
 	case order.Kind == protocol.OrderConfirmDisk:
 		s.replicas.ConfirmDisk()
+		if order.IsRecoveryRuledOut {
+			s.replicas.RuleOutRecovery()
+		}
+		reply(nil, nil)
+	case order.Kind == protocol.OrderStopReplicas:
+		s.replicas.StopReplacedCluster()
 		reply(nil, nil)
 	case order.Kind == protocol.OrderEraseStore:
 		s.eraseStore(reply)

@@ -82,7 +82,7 @@ func confirmDisks(ctx context.Context, client *admin.Client) error {
 	for ; ; time.Sleep(readinessPollInterval) {
 		status, err := admin.Call(ctx, client, admin.GetStatus, struct{}{})
 		if err == nil && time.Now().After(confirmationTime) && slices.ContainsFunc(status.Shards, needsConfirmation) {
-			_, err = admin.Call(ctx, client, admin.ConfirmDisks, admin.ConfirmDisksRequest{})
+			_, err = admin.Call(ctx, client, admin.ConfirmDisks, admin.ConfirmDisksRequest{IsRecoveryRuledOut: true})
 		}
 		if err != nil || !slices.ContainsFunc(status.Shards, isUnavailable) {
 			return err

@@ -9,6 +9,8 @@ var ConfirmDisks = Method[ConfirmDisksRequest, ConfirmDisksResult]{Name: "confir
 type ConfirmDisksRequest struct {
 	// Stores is empty for all running stores.
 	Stores []protocol.NodeID `json:"stores,omitempty"`
+	// IsRecoveryRuledOut is the operator's word that no absent store was the source of a forced recovery.
+	IsRecoveryRuledOut bool `json:"no_forced_recovery,omitempty"`
 }
 
 // ConfirmDisksResult is the result of [ConfirmDisks].

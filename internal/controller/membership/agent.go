@@ -226,6 +226,16 @@ func (a *Agent) NoteVersion(version protocol.ViewVersion) {
 	}
 }
 
+// ForgetCluster lets a controller's agent join another cluster. It takes a new incarnation, which ends every link of the endpoint.
+func (a *Agent) ForgetCluster() {
+	for _, controller := range a.controllers {
+		controller.closeLink()
+	}
+	a.view, a.recoveries, a.activeController = nil, nil, nil
+	a.endpoint.SetView(&protocol.View{}, &a.config.Config)
+	a.endpoint.Reincarnate(protocol.NewIncarnation(a.loop.Rand()))
+}
+
 // Close stops the agent. It leaves the endpoint open.
 func (a *Agent) Close() {
 	a.ticker.Stop()

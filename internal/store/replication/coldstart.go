@@ -46,6 +46,22 @@ func (n *Node) ConfirmDisk() {
 	}
 }
 
+// RuleOutRecovery takes an operator's word that no absent store was the source of a forced recovery.
+// A confirmed replica then needs no record from every controller. It does not overrule a recovery that is known.
+func (n *Node) RuleOutRecovery() {
+	for _, g := range n.sortedGroups {
+		g.recovery.isRecoveryRuledOut = true
+	}
+}
+
+// mayMissForcedRecovery reports whether a confirmation would replace the answer of a store that may have been recovered.
+// With --stopped-controllers, a single controller can have the only record of that, so a majority does not suffice.
+func (g *group) mayMissForcedRecovery(records continuity.RecordSummary) bool {
+	r := &g.recovery
+	hasAbsentStore := !r.newest.hasAllVoters(r.hasAnswered) || r.isUnconfirmedSoleVoter(g.listKnownStores())
+	return r.isDiskConfirmed && !r.hasProof && !r.isRecoveryRuledOut && hasAbsentStore && records.HolderCount < records.WitnessCount
+}
+
 // isColdStart reports whether some quorum has no voter that is verified.
 func (r *recoveryState) isColdStart() bool {
 	return r.isFromDisk && !r.newest.intersectsEveryQuorum(r.isVerifiedPeer)
@@ -69,13 +85,15 @@ func (r *recoveryState) evaluateColdStart(evidence coldStartEvidence) coldStartV
 		return slices.Contains(latest.Voters, member.Node) && !slices.Contains(latest.MissingVoters, member.Node) && hasEvidence(member)
 	}
 	hasEnoughRecords := records.HolderCount >= records.GetMajority() || records.HolderCount > 0 && records.AnswerCount == records.WitnessCount
+	// An empty controller cannot tell that init has replaced the cluster, so it must not complete a majority while another is silent.
+	mayBeReplaced := evidence.areRecordsKept && !hasEnoughRecords && records.AnswerCount < records.WitnessCount
 	isOfThisGeneration := latest.Generation == r.newest.toLogPosition(0).Generation
 	switch {
 	case r.hasProof || !r.isColdStart():
 		return coldStartAllowed
 	case records.AnswerCount < records.GetMajority(): // Despite a confirmation, since only their answers void the proofs of other copies.
 		return coldStartNeedsMajority
-	case r.isDiskConfirmed || r.newest.intersectsEveryQuorum(hasEvidence):
+	case r.isDiskConfirmed || r.newest.intersectsEveryQuorum(hasEvidence) && !mayBeReplaced:
 		return coldStartAllowed
 	case evidence.areRecordsKept && !hasEnoughRecords:
 		return coldStartLacksRecords
@@ -109,6 +127,10 @@ func (g *group) explainColdStartWait() string {
 	case verdict == coldStartHadMissingVoter:
 		return fmt.Sprintf("%v had been missing before the other voters restarted, so only their disks have the last writes; %s",
 			records.Latest.MissingVoters, confirmationRemedy)
+	case g.mayMissForcedRecovery(records):
+		return fmt.Sprintf("only %d of the %d controllers have answered with a record of the shard, and another may know of a forced recovery; "+
+			`start the others with their disks, or if force-recover has not run on an absent store, run "roomd confirm-disks --no-forced-recovery"`,
+			records.HolderCount, records.WitnessCount)
 	}
 	return ""
 }

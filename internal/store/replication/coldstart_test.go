@@ -248,3 +248,62 @@ func TestGrowthRecordEndsOnceTheWitnessesHaveSyncedIt(t *testing.T) {
 	cluster.witnesses[0].isDiskStalled = false
 	cluster.waitUntil(time.Second, "the growth record ends", func() bool { return first.growthRecord == nil })
 }
+
+func TestConfirmationDoesNotResumeReplicasThatAnAbsentWitnessKnowsAsExcluded(t *testing.T) {
+	cluster, a, b, source := startTripleWithThreeWitnesses(t)
+	a.powerOff()
+	b.powerOff()
+	cluster.witnesses[0].isUnresponsive, cluster.witnesses[1].isUnresponsive = true, true
+	require.NoError(t, source.node.ForceRecover(0))
+	cluster.commitValues(0, 3)
+	cluster.world.RunFor(time.Second)
+
+	source.powerOff()
+	cluster.setWitnessesUnresponsive(false)
+	cluster.witnesses[2].isUnresponsive = true
+	a.start()
+	b.start()
+	cluster.confirmDisks()
+	cluster.requireWait(a, "another may know of a forced recovery")
+	cluster.witnesses[2].isUnresponsive = false
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}
+
+func TestOperatorRulesOutAForcedRecoveryOnALostMachine(t *testing.T) {
+	cluster, a, b, lost := startTripleWithThreeWitnesses(t)
+	cluster.witnesses[2].Witness = witness.New(cluster.world.Rand())
+	cluster.cycleAllPower()
+	lost.powerOff()
+	cluster.confirmDisks()
+	cluster.requireWait(a, "--no-forced-recovery")
+	a.node.RuleOutRecovery()
+	b.node.RuleOutRecovery()
+	cluster.commitValues(0, 3)
+}
+
+// The silent witness may know that init has replaced the cluster, and the empty one may have forgotten that.
+func TestContinuousLogsDoNotLetAnEmptyWitnessCompleteAMajority(t *testing.T) {
+	cluster, a, _, _ := startTripleWithThreeWitnesses(t)
+	for _, s := range cluster.stores {
+		s.kill()
+	}
+	cluster.restartWitnesses()
+	cluster.witnesses[0].isUnresponsive = true
+	cluster.witnesses[1].Witness = witness.New(cluster.world.Rand())
+	cluster.healAll()
+	cluster.requireWait(a, "only 1 of the 3 controllers have answered with a record")
+	cluster.witnesses[0].isUnresponsive = false
+	cluster.waitUntilSettled()
+}
+
+func TestReplicasOfAReplacedClusterStopAndKeepTheirData(t *testing.T) {
+	cluster, a, _, _ := startTripleWithTokens(t)
+	cluster.commitValues(0, 3)
+	for _, s := range cluster.stores {
+		s.node.StopReplacedCluster()
+	}
+	cluster.requireWait(a, "has replaced its cluster")
+	cluster.cycleAllPower()
+	cluster.waitUntilSettled()
+}

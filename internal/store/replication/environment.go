@@ -35,6 +35,8 @@ type environment struct {
 	isLineageDurable bool
 	// knownRecoveries are the forced recoveries that a controller or a peer has stated.
 	knownRecoveries protocol.ForcedRecoveries
+	// isClusterReplaced is set by [Node.StopReplacedCluster].
+	isClusterReplaced bool
 	// acknowledgedCommits has the latest entries that were passed to [Node.AddAcknowledgedCommits].
 	acknowledgedCommits protocol.CommitSet
 	// listGroups returns all replicas on the disk, in shard order.

@@ -20,6 +20,12 @@ func (n *Node) AddForcedRecoveries(recoveries protocol.ForcedRecoveries) {
 	n.stopExcludedReplicas()
 }
 
+// StopReplacedCluster excludes every replica until the process ends, because init has replaced the cluster. They keep their data.
+func (n *Node) StopReplacedCluster() {
+	n.isClusterReplaced = true
+	n.stopExcludedReplicas()
+}
+
 // ListHistories returns, for each replica, the forced recovery that began its history and the earlier ones that this knew of.
 // The controller ranks the sources of a forced recovery by this, so it describes the stored state, which can be older than the replica's ID, or missing.
 func (n *Node) ListHistories() (recoveries protocol.ForcedRecoveries) {
@@ -60,7 +66,7 @@ func (g *group) observeHistory(id protocol.ReplicaID, history protocol.ForcedRec
 }
 
 func (g *group) isExcluded() bool {
-	return g.env.knownRecoveries.GetLatest(g.shard).Generation > g.getOwnGeneration()
+	return g.env.isClusterReplaced || g.env.knownRecoveries.GetLatest(g.shard).Generation > g.getOwnGeneration()
 }
 
 // isExcludedWithoutOrder reports whether the recovery that excludes the replica may have preceded the replica's own.
@@ -76,7 +82,7 @@ func (n *Node) stopExcludedReplicas() {
 
 func (g *group) stopIfExcluded() {
 	if g.phase == phaseRunning && g.isExcluded() {
-		g.env.logger.Warn("stopping a replica that a forced recovery has excluded", "shard", g.shard)
+		g.env.logger.Warn("stopping an excluded replica", "shard", g.shard, "reason", g.explainExclusion())
 		g.stopRaft(phaseRecovering)
 	}
 }
@@ -95,10 +101,12 @@ func (g *group) listUnorderedStores() (stores []protocol.NodeID) {
 	return stores
 }
 
-// explainExclusion says why a forced recovery keeps the replica from starting, or returns "".
+// explainExclusion says why a forced recovery or a new cluster keeps the replica from starting, or returns "".
 func (g *group) explainExclusion() string {
 	const remedy = "empty the stores with the unwanted history, or choose one with force-recover --from"
 	switch {
+	case g.env.isClusterReplaced:
+		return "the replica has stopped and keeps its data, because the init command has replaced its cluster"
 	case g.isExcludedWithoutOrder():
 		return "the replica has stopped and keeps its data, because another forced recovery did not know of its own; " + remedy
 	case g.isExcluded():

@@ -47,8 +47,8 @@ type recoveryState struct {
 	minLastIndex uint64
 	// hasProof says that the replica had forgotten nothing when it started.
 	hasProof bool
-	// isDiskConfirmed is set by [Node.ConfirmDisk].
-	isDiskConfirmed bool
+	// isDiskConfirmed is set by [Node.ConfirmDisk], and isRecoveryRuledOut by [Node.RuleOutRecovery].
+	isDiskConfirmed, isRecoveryRuledOut bool
 	// isDurablyVerified says that the log on disk has everything that the replica ever
 	// acknowledged. isAwaitingSync says that the log in memory has.
 	isDurablyVerified, isAwaitingSync bool
