@@ -180,17 +180,17 @@ func TestIndependentStaleEditWithoutStateVectorChangesNothing(t *testing.T) {
 	for name, test := range map[string]struct {
 		rootType *roomd.Type
 		request  roomd.Request
-		// isPruned replaces the room with one that has no record of the deletion.
-		isPruned bool
+		// lacksRecord omits the deletion. writer_test.go has the cases with a pruned room.
+		lacksRecord bool
 	}{
-		"room":                 {rootType: documentType},
-		"child":                {rootType: projectType, request: roomd.Request{Path: "a"}},
-		"page, in pruned room": {rootType: documentType, request: roomd.Request{Header: pageHeader}, isPruned: true},
+		"room":                   {rootType: documentType},
+		"child":                  {rootType: projectType, request: roomd.Request{Path: "a"}},
+		"page, without a record": {rootType: documentType, request: roomd.Request{Header: pageHeader}, lacksRecord: true},
 	} {
 		for ending, endWait := range waitEndings {
 			t.Run(name+"/"+ending, func(t *testing.T) {
 				room := roomtest.New(t, test.rootType)
-				if !test.isPruned {
+				if !test.lacksRecord {
 					syncProvider(t, room.ConnectWith(test.request), yWebsocket).sendUpdate(encodeInsertion(1, 0, "old"))
 					room.SendRequest(roomd.Request{Method: http.MethodDelete, Path: test.request.Path})
 				}

@@ -6,16 +6,18 @@ import (
 	"strings"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
 
 // The runtime records each revocation, so that it outlives the document's deletion or restore.
-// Stored formats 3 to 5 have it in the document's own storage, from where the first load copies it.
+// Stored formats 3 to 5 have it in the document's own storage, from where the first load copies it,
+// or else whatever removes the document: see [app.DocumentScan].
 const (
 	// revocationKeyPrefix precedes a subject in those formats. The value is the Unix time of its latest revocation.
-	revocationKeyPrefix = "x"
+	revocationKeyPrefix = app.DocumentRevocationPrefix
 	// maxCopiedRevocations bounds the writes of one load. The next load copies further ones.
 	maxCopiedRevocations = 50_000
 )
@@ -26,23 +28,13 @@ func isTokenRevoked(object roomd.Object, request *roomd.Request) (bool, error) {
 	}
 	revocationTime, recordError := engine.Object(object).FindRevocationTime(request.Subject)
 	value, err := object.Storage().Get(revocationKeyPrefix + request.Subject)
-	revocationTime = max(revocationTime, decodeRevocationTime(value))
+	revocationTime = max(revocationTime, app.DecodeRevocationTime(value))
 	if err := errors.Join(recordError, err); err != nil || revocationTime == 0 {
 		return false, err
 	}
 	var issueTime float64
 	_ = json.Unmarshal(decodeClaims(request)["iat"], &issueTime) // A token without the claim counts as older.
 	return issueTime < float64(revocationTime+1), nil
-}
-
-// decodeRevocationTime returns zero unless value is one integer. Any other is the application's.
-func decodeRevocationTime(value []byte) uint64 {
-	reader := lib0.Reader{Data: value}
-	revocationTime := reader.ReadUint()
-	if reader.Finish() != nil {
-		return 0
-	}
-	return revocationTime
 }
 
 // revokeTokens makes isTokenRevoked true for the tokens that subject has now.
@@ -72,7 +64,7 @@ func copyStoredRevocations(object roomd.Object) error {
 			return err
 		}
 		subject := strings.TrimPrefix(entry.Key, revocationKeyPrefix)
-		isWritten, err := engine.Object(object).RecordRevocation(subject, decodeRevocationTime(entry.Value))
+		isWritten, err := engine.Object(object).RecordRevocation(subject, app.DecodeRevocationTime(entry.Value))
 		if err != nil {
 			return err
 		}

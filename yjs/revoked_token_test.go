@@ -85,3 +85,42 @@ func TestHostOfTheEarlierFormatEnforcesARevocation(t *testing.T) {
 	assert.Contains(t, host.Store.Keys.Keys(), "odxbob")
 	assert.True(t, host.isTokenRefused("bob", host.Now))
 }
+
+func TestRevocationOfAnEarlierFormatOutlivesTheDeletionOfAnUnloadedChild(t *testing.T) {
+	for name, deleteDocument := range map[string]func(root roomd.Object) error{
+		"root":         roomd.Object.Delete,
+		"DiscardChild": func(root roomd.Object) error { return root.DiscardChild("body") },
+		"child": func(root roomd.Object) error {
+			child, err := root.GetChild("body")
+			require.NoError(t, err)
+			return child.Delete()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := newDocumentHost(t, projectType, "body")
+			host.Format = protocol.FormatEpochPrefixes
+			host.createCopy(1)
+			host.revokeSubject("bob")
+			host.Store.ApplyWrites([]protocol.Write{
+				{Kind: protocol.WriteDeleteRange, Key: []byte(app.RevocationKeyPrefix), Value: []byte(app.RevocationKeyEnd)},
+			})
+			host.Format = protocol.Format6
+			host.runRootTurn(func(root roomd.Object) { require.NoError(t, deleteDocument(root)) })
+			host.createCopy(2)
+			assert.True(t, host.isTokenRefused("bob", host.Now))
+			assert.False(t, host.isTokenRefused("ada", host.Now))
+		})
+	}
+}
+
+// runRootTurn calls turn in a new activation of a project, which has loaded no child.
+func (h *documentHost) runRootTurn(turn func(root roomd.Object)) {
+	original := h.Application
+	var err error
+	h.Application, err = roomd.NewApplication(newScriptedProjectType(&turn))
+	require.NoError(h.t, err)
+	h.CrashRoom()
+	require.EqualValues(h.t, http.StatusOK, h.sendRequest(http.MethodGet, nil).Status)
+	h.Application = original
+	h.CrashRoom()
+}

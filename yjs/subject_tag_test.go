@@ -47,10 +47,12 @@ func TestSubjectSelectsNoSocketByTag(t *testing.T) {
 				require.NoError(t, root.BroadcastTo(roomd.Recipients{Tags: []string{"staff"}}, roomd.Text("confidential")))
 			},
 			"ListSockets": func(t *testing.T, root roomd.Object) {
+				var subjects []string
 				for socket, err := range root.ListSockets("staff") {
 					require.NoError(t, err)
-					assert.Equal(t, "ada", socket.Subject())
+					subjects = append(subjects, socket.Subject())
 				}
+				assert.Equal(t, []string{"ada"}, subjects)
 			},
 		} {
 			t.Run(name+"/"+selection, func(t *testing.T) {
@@ -58,6 +60,7 @@ func TestSubjectSelectsNoSocketByTag(t *testing.T) {
 				host := newDocumentHost(t, newScriptedProjectType(&turn), "")
 				host.Format = test.format
 				gatewayTags := map[protocol.SocketID][]string{}
+				broadcastCount := 0
 				runEvent := func(event protocol.Event) {
 					host.lastSocket++
 					for _, output := range host.runEvent(event) {
@@ -65,6 +68,7 @@ func TestSubjectSelectsNoSocketByTag(t *testing.T) {
 						case protocol.OutputSetTags:
 							gatewayTags[output.Socket.ID] = output.Tags
 						case protocol.OutputBroadcast:
+							broadcastCount++
 							assert.NotContains(t, gatewayTags[1], output.Tags[0], "the gateway sends the broadcast to the viewer")
 							assert.Contains(t, gatewayTags[2], output.Tags[0])
 						}
@@ -96,6 +100,7 @@ func TestSubjectSelectsNoSocketByTag(t *testing.T) {
 				}
 				runEvent(request)
 				require.True(t, isSelected)
+				require.Equal(t, selection == "BroadcastTo", broadcastCount > 0)
 			})
 		}
 	}
@@ -139,4 +144,21 @@ func TestRootClosesTheDocumentSocketsOfASubject(t *testing.T) {
 	assert.Empty(t, other.Receive(), "a subject must not become one of the document's own tags")
 	room.SendRequest(roomd.Request{})
 	assert.Equal(t, []bool{false, false, true}, []bool{silent.IsOpen(), synced.IsOpen(), other.IsOpen()})
+}
+
+func TestSyncedViewerGetsNoBroadcastForTheTagThatEqualsItsSubject(t *testing.T) {
+	turn := func(root roomd.Object) {
+		for socket, err := range root.ListSocketsOfSubject("ada") {
+			require.NoError(t, err)
+			require.NoError(t, socket.SetTags("staff"))
+		}
+		require.NoError(t, root.BroadcastTo(roomd.Recipients{Tags: []string{"staff"}}, roomd.Text("confidential")))
+	}
+	room := roomtest.New(t, newScriptedProjectType(&turn))
+	viewer := syncProvider(t, room.ConnectWith(roomd.Request{Path: "a", Subject: "staff", Claims: []byte(`{"role":"viewer"}`)}), yWebsocket)
+	member := room.ConnectWith(roomd.Request{Path: "a", Subject: "ada"})
+	viewer.Receive()
+	room.SendRequest(roomd.Request{})
+	assert.Equal(t, []roomd.Frame{roomd.Text("confidential")}, member.Receive())
+	assert.Empty(t, viewer.Receive())
 }

@@ -1,35 +1,40 @@
 package engine
 
 import (
-	"crypto/sha256"
+	"maps"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// A child without a deletion record of its own is noted in a table of 4,096 slots, by a hash of its path. The table never
-// names a child that was not deleted, and it bounds the room's growth: a later deletion in the same slot replaces the entry.
+// A deleted or replaced child document is noted in a table of 4,096 slots, by a hash of its path. The table never
+// names a child that did not exist, and it bounds the room's growth: a later deletion in the same slot replaces the entry.
 
-// getDeletedChildEntry returns the key of the slot of path, and the value that identifies path.
-func getDeletedChildEntry(path string) (key, value string) {
-	hash := sha256.Sum256([]byte(path))
-	return app.DeletedChildKeyPrefix + string([]byte{hash[0] & 0x0f, hash[1]}), string(hash[2:10])
-}
-
-func (o *objectState) noteDeletedChild() { o.room.putKey(getDeletedChildEntry(o.path)) }
-
-// HasKnownDeletion reports whether the room still knows of a deletion or a restore that covers the object's path.
-func (o Object) HasKnownDeletion() bool {
-	record, _ := o.FindLifetimeRecord()
-	// Below format 6, the time in the root's record can be that of any child.
-	if record.Deletion != (protocol.RoomPosition{}) || o.state.parent == nil && record.LegacyDeletionTime != 0 {
-		return true
+// saveDocumentRecords precedes the removal of the keys of o and its descendants: see [app.DocumentScan].
+func (o *objectState) saveDocumentRecords() {
+	r := o.room
+	if !r.definition.hasDeletionRecords {
+		return
 	}
-	for child := o.state; child.parent != nil; child = child.parent {
-		key, expected := getDeletedChildEntry(child.path)
-		if value, _ := child.room.cache.Get(key); value == expected {
-			return true
+	scan := app.DocumentScan{ScanPrefix: r.scanPrefix, NotesChildren: r.turn.format >= protocol.Format6}
+	records := scan.CollectRecords(o.prefix, o.path)
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		if value, found := r.cache.Get(key); !found || value != records[key] {
+			r.putKey(key, records[key])
 		}
 	}
-	return false
+}
+
+// HasKnownDeletion reports whether the room still knows that an object at this path was deleted or replaced.
+// The record of an ancestor or of a restore does not show that for a child, which may never have existed.
+func (o Object) HasKnownDeletion() bool {
+	if o.state.parent == nil {
+		record, _ := o.FindLifetimeRecord()
+		return record.Deletion != (protocol.RoomPosition{}) || record.LegacyDeletionTime != 0
+	}
+	r := o.state.room
+	key, expected := app.GetDeletedChildEntry(o.state.path)
+	value, _ := r.cache.Get(key)
+	return value == expected || r.readLifetimeRecord(o.state.path).Deletion != (protocol.RoomPosition{})
 }

@@ -45,7 +45,6 @@ func (o *objectState) recordDeletion() {
 		r.writeRecord(getDeletionKey(o.path), &protocol.LifetimeRecord{Deletion: position})
 	default:
 		root.ChildDeletion = position
-		o.noteDeletedChild()
 	}
 	r.writeRecord(getDeletionKey(""), &root)
 }

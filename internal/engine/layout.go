@@ -19,10 +19,10 @@ const layoutVersion = 1
 // The key space of a room. The room record sorts first and is read first, so its
 // read-ahead loads the whole of a small room. [app.IsObjectKey] and [app.IsVisitKey] depend on these prefixes.
 const (
-	roomKey      = "a" // roomRecord
-	timerPrefix  = "b" // + time + kind + subject: see timer
-	socketPrefix = "c" // + gateway + stream + socket ID: socketRecord
-	rootPrefix   = "o" // the prefix of the root object
+	roomKey      = "a"            // roomRecord
+	timerPrefix  = "b"            // + time + kind + subject: see timer
+	socketPrefix = "c"            // + gateway + stream + socket ID: socketRecord
+	rootPrefix   = app.RootPrefix // the prefix of the root object
 
 	taskPrefix    = app.TaskKeyPrefix    // + task ID: taskRecord
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
@@ -34,11 +34,11 @@ const (
 // range deletion removes a subtree. It contains an ID that is never reused, so a
 // stored prefix cannot refer to a later child with the same name.
 const (
-	objectRecordInfix = "a" // objectRecord
-	childNameInfix    = "b" // + name: the child's ID, as a varint
-	tagInfix          = "c" // + tag length + tag + socket key: empty
-	dataInfix         = "d" // + application key: application value
-	descendantInfix   = "e" // + child ID: the prefix of a child
+	objectRecordInfix = "a"                 // objectRecord
+	childNameInfix    = app.ChildNameInfix  // + name: the child's ID, as a varint
+	tagInfix          = "c"                 // + tag length + tag + socket key: empty
+	dataInfix         = app.DataInfix       // + application key: application value
+	descendantInfix   = app.DescendantInfix // + child ID: the prefix of a child
 )
 
 type roomRecord struct {

@@ -122,6 +122,7 @@ func (o *objectState) deleteSubtree() {
 	if o.parent != nil {
 		r.deleteKey(o.parent.getChildNameKey(o.record.name))
 	}
+	o.saveDocumentRecords()
 	r.deleteKeyRange(o.prefix, getPrefixEnd(o.prefix))
 	r.deleteOrphanedAlarms(timerPrefix)
 	r.clearTaskInputs(o.prefix)

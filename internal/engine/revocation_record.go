@@ -1,11 +1,6 @@
 package engine
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-
-	"github.com/mabrook-studio/roomd/internal/app"
-)
+import "github.com/mabrook-studio/roomd/internal/app"
 
 // A revocation record says until when the tokens of a subject are refused at an object's path. The invariant: that
 // time never falls. Otherwise an editor could readmit a revoked user by deleting the document, and so could a restore.
@@ -13,20 +8,12 @@ import (
 // The records are therefore outside the keys of any object, and a restore keeps them beside those of its file. The time
 // is the end of the key, so that this union needs no comparison, and the last key of a path and subject counts.
 
-// revocationHashSize is the size of the hash that replaces both names, which must not outlive a deletion.
-const revocationHashSize = 16
-
-func getRevocationPrefix(path, subject string) string {
-	hash := sha256.Sum256(append(binary.AppendUvarint(nil, uint64(len(path))), path+subject...))
-	return app.RevocationKeyPrefix + string(hash[:revocationHashSize])
-}
-
 // FindRevocationTime returns the time of the last revocation of subject at the object's path, or zero.
 func (o Object) FindRevocationTime(subject string) (unixSeconds uint64, err error) {
 	if err := o.checkHandle(); err != nil {
 		return 0, err
 	}
-	prefix := getRevocationPrefix(o.state.path, subject)
+	prefix := app.GetRevocationPrefix(o.state.path, subject)
 	for key := range o.state.room.scanPrefix(prefix) {
 		unixSeconds = decodeUint64(key[len(prefix):])
 	}
@@ -39,10 +26,10 @@ func (o Object) RecordRevocation(subject string, unixSeconds uint64) (isWritten 
 	if err != nil || previousTime >= unixSeconds {
 		return false, err
 	}
-	r, prefix := o.state.room, getRevocationPrefix(o.state.path, subject)
+	r, path := o.state.room, o.state.path
 	if previousTime != 0 {
-		r.deleteKey(prefix + encodeUint64(previousTime))
+		r.deleteKey(app.GetRevocationKey(path, subject, previousTime))
 	}
-	r.putKey(prefix+encodeUint64(unixSeconds), "")
+	r.putKey(app.GetRevocationKey(path, subject, unixSeconds), "")
 	return true, r.turn.checkSize()
 }

@@ -22,11 +22,15 @@ an operation that the document lacks, as any edit of deleted content does. Such 
 | Require it if the room knows of a deletion | Chosen. It matches the rule for restores. A room notes deleted children in a table of 4,096 slots, so that a sibling's deletion affects no job, and the room's growth is bounded. |
 | Require it from browsers | Chosen too. Pruning forgets a deletion after 10 to 20 minutes, and the copies that outlast that are nearly all in pages, whose providers always send a vector. `Origin` alone would also match some libraries. |
 
-What remains needs a provider outside a browser, a forgotten deletion, and a connection that ends between its first two messages. The room then has neither a record nor a header
-by which run 1 differs from run 2. Keeping a record of every deleted room for ever would undo pruning and `erase`. Such an edit brings no deleted content back.
+The first version also counted the deletion of an ancestor and any restore of the room, and so refused jobs in children that had never existed. Each removal now notes
+the child documents that it really removes, and only that note counts. A deleted document that has new content still needs the vector: runs 1 and 2 are the same there.
+
+**Open.** What remains needs a provider outside a browser, a forgotten deletion, and a connection that ends between its first two messages. The room then has neither a record nor a header
+by which run 1 differs from run 2. Keeping a record of every deleted room for ever would undo pruning and `erase`. A server that kept one could refuse the edit, so this is a known issue and no limit of Yjs. Remnants do not help: a deleted document leaves one only in a shard that has had a forced recovery.
+Such an edit brings no deleted content back.
 
 **Cost.** A client that only writes must send a state vector to a deleted or restored document, from a browser, and for updates that are out of order.
 A wait that ends without a vector can read the document.
 
 **Tests.** `TestStaleEditWithoutStateVectorChangesNothing`, `TestIndependentStaleEditWithoutStateVectorChangesNothing`,
-`TestJobWritesWithoutStateVectorBesideADeletedChild`, `TestEditAfterOfflineEditsWaitsForALateStateVector`.
+`TestJobWritesWithoutStateVectorBesideADeletedChild`, `TestEditAfterOfflineEditsWaitsForALateStateVector`, and those in `yjs/writer_test.go`, of which one is the expected failure.

@@ -13,10 +13,16 @@ The time is part of the key. With the time as the value, a restore would have ha
 would have replaced a later one. As it is, the restore only writes, and a reader takes the last key.
 
 Formats 3 to 5 have revocations in the document. Its first load copies them, and they stay, because the application may have keys with the same prefix.
-A restore does not search for them: it knows no room's type, and would have to read every room that it replaces. The upgrade step is therefore to load such a document once.
+
+The first fix stopped there, with the upgrade step to load each such document once. An independent tester (a model) showed that no step suffices: an export of 0.5.0 can be imported
+at any later time, and a root's `Delete` loads no child. The wrong guess was that a restore cannot recognize a document without its type. Since 0.4.0, the marker of a
+document with revocations starts with a guard value. `app.DocumentScan` walks the objects of a subtree, finds that guard, and returns the records. `Delete`, `DiscardChild`,
+a restore and `roomd delete` commit them together with the removal.
 
 **Cost.** 26 bytes per revoked subject and document, for ever, since the room does not know when the subject's tokens expire. The room's ID stays too.
+Deleting a subtree in a room with Yjs types reads the child names and one key of each object. A restore that replaces a room does so too, with at least one more request to its store.
 A cluster that is restored from a backup has only the revocations of that backup.
 
 **Tests.** `TestRevocationOutlivesTheDeletionOfItsDocument`, `TestRevocationOfAnEarlierFormatOutlivesADeletion`, `TestRestoreAndDeletionKeepRevocations`,
+`TestRevocationOfAnEarlierFormatOutlivesTheDeletionOfAnUnloadedChild`, `TestRestoreAndDeletionKeepWhatOutlivesUnloadedDocuments`,
 `TestPruningKeepsARoomWithARevocation`, and "a revoked token stays refused" in `yjs/test/cluster.test.js`.

@@ -50,7 +50,11 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 			return err
 		}
 	}
-	return w.commitBatch(ctx, buildBatch(w.header, part))
+	batch, err := w.buildContentBatch(ctx, part)
+	if err != nil {
+		return err
+	}
+	return w.commitBatch(ctx, batch)
 }
 
 // hashPart adds what a restore writes of part to the digest, which does not depend on where parts end.
@@ -79,7 +83,11 @@ func (w *roomWriter) writeLastPart(ctx context.Context, part *protocol.RoomPart)
 		return fmt.Errorf("the room's host state is not in format %d", protocol.HostStateFormat)
 	}
 	state.LastRestore = protocol.RestoreRecord{Writer: w.header.Owner, Epoch: w.header.Epoch, Digest: w.digest.Sum64(), ReplacedOwner: w.replacedOwner}
-	commit := protocol.Command{Operation: protocol.OpCommit, Batch: buildBatch(w.header, part)}
+	batch, err := w.buildContentBatch(ctx, part)
+	if err != nil {
+		return err
+	}
+	commit := protocol.Command{Operation: protocol.OpCommit, Batch: batch}
 	commit.Batch.Metadata.HostState = wire.Append(nil, &state)
 	w.header.ApplyBatch(&commit.Batch)
 	results, err := w.submitCommands(ctx, w.addCondition(commit), w.addCondition(w.buildRelease()))
@@ -242,8 +250,8 @@ func endStreams(current, saved []protocol.StreamState) []protocol.StreamState {
 	return states
 }
 
-// replacedContentDeletions is like contentDeletion, and keeps the room's revocations.
+// replacedContentDeletions is like contentDeletion, and keeps two adjacent ranges: the room's deleted children and its revocations.
 var replacedContentDeletions = []protocol.Write{
-	{Kind: protocol.WriteDeleteRange, Value: []byte(app.RevocationKeyPrefix)},
+	{Kind: protocol.WriteDeleteRange, Value: []byte(app.DeletedChildKeyPrefix)},
 	{Kind: protocol.WriteDeleteRange, Key: []byte(app.RevocationKeyEnd), Value: contentDeletion.Value},
 }
