@@ -33,6 +33,9 @@ func (s *socket) GetReadLimit() int {
 	hasBudget := hasTurn && st.getFreeInputBytes() > 0 || s.inputBytes == 0 && st.admitsIdleSockets()
 	if !s.isResumed {
 		s.hasUnreadInput = false
+		if s.inputBytes == 0 && s.decoder.IsBetweenFrames() {
+			s.hasMetBackpressure = false
+		}
 	}
 	s.isResumed = false
 	switch {
@@ -52,6 +55,7 @@ func (s *socket) GetReadLimit() int {
 		return max(st.input.getReadSize(min(maxReadSize, st.input.getUnreservedBytes()), st.sockets.Len()), s.reservation.GetGrantedSize()-s.decoder.Buffered())
 	}
 	s.isPaused = true
+	s.hasMetBackpressure = true
 	s.conn.SetReadPaused(true)
 	st.pausedSockets = append(st.pausedSockets, s)
 	st.startTicking()
@@ -175,6 +179,7 @@ func (st *stream) resumeSockets(now env.Instant) {
 // OnData implements env.ConnHandler.
 func (s *socket) OnData(data []byte) {
 	if s.state != socketOpen {
+		s.scanDiscardedInput(data)
 		return
 	}
 	s.lastActive, s.isPinged = s.stream.worker.loop.Now(), false

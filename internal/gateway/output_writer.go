@@ -42,6 +42,8 @@ type unicast struct {
 	next     *unicast
 	// querySeq is the number in the stream of the query that the frame answers, or zero.
 	querySeq uint64
+	// closeWatch is nil except for the Close frame of a room.
+	closeWatch *closeWatch
 }
 
 func (s *socket) queueUnicast(u *unicast) {
@@ -118,6 +120,7 @@ func (s *socket) popUnicast() {
 
 func (s *socket) releaseUnicast(u *unicast) {
 	s.addUnicastBytes(-len(u.payload) - queuedOverhead)
+	u.closeWatch.stopTimer()
 	if u.blob != nil {
 		s.stream.worker.releaseBlob(u.blob)
 		s.download.recordBlobEnd(u.blob)
@@ -239,6 +242,9 @@ func (s *socket) fillWriteBuffer() (hasMore bool) {
 		case u != nil && u.logIndex <= s.logIndex:
 			switch {
 			case s.download.isWithheld(u):
+				return false
+			case u.closeWatch.isAwaitingInput():
+				s.unsubscribeFromBroadcasts() // Later broadcasts are not its output, so they must not make it a slow reader.
 				return false
 			case u.prefetch.hasChunk():
 				s.appendBlobFragment(u.prefetch.takeFragment(f.worker.getFragmentSize()))

@@ -55,6 +55,7 @@ type socket struct {
 	isPinged            bool
 	isHalfClosed        bool // its input has ended, and a Close frame is still due
 	hasEndedTransit     bool // its next frames follow the stream's last handoff
+	hasMetBackpressure  bool // it has been paused since a read last began without earlier input
 	hasDeferredFrame    bool // it has had protocol.DeferredFrameTag, and its close event has not committed
 	// If hasUnreadInput is set, a pause has left input in the kernel. isUnreadInputDeferred and unreadAcceptTime are
 	// then the [acceptance] of the next read. A field of that type would move the socket to a larger size class.
@@ -185,7 +186,7 @@ func (s *socket) queueClose(closeStatus closure) {
 
 // abortOutput replaces the queued output with a Close frame. The accepted frames still commit.
 func (s *socket) abortOutput(closeStatus closure) {
-	if s.state == socketFlushing && !s.isSubscribed() && s.firstUnicast == s.lastUnicast {
+	if s.state == socketFlushing && !s.isSubscribed() && s.firstUnicast == s.lastUnicast && !s.getCloseWatch().isAwaitingInput() {
 		return // at most its Close frame is left, and the next flush writes it
 	}
 	s.appendCloseEvent(closeStatus)
@@ -260,6 +261,7 @@ func (s *socket) OnInputEnd() {
 		s.isHalfClosed = true
 		s.conn.SetReadPaused(true)
 	}
+	s.endInputWait(s.getCloseWatch()) // All input has been scanned.
 }
 
 // OnClose implements env.ConnHandler.

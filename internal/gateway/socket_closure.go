@@ -17,12 +17,10 @@ type closure struct {
 // roomReasonPrefix precedes a room's reason that a client would otherwise take for a statement of the gateway.
 const roomReasonPrefix = "room: "
 
-// encodePayload returns the payload of a socket's Close frame. Only causeClient yields the confirming reason.
+// encodePayload returns the payload of a socket's Close frame. Only an echo can have the reserved reason.
 func (c closure) encodePayload() []byte {
 	reason := websocket.SanitizeCloseReason(c.reason)
-	if c.cause == causeClient {
-		reason = protocol.CloseReasonCommitted
-	} else if strings.HasPrefix(reason, protocol.CloseReasonCommitted) {
+	if c.cause != causeClient && strings.HasPrefix(reason, protocol.CloseReasonCommitted) {
 		reason = roomReasonPrefix + reason
 	}
 	return websocket.EncodeClose(c.code, reason)

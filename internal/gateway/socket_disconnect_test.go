@@ -103,7 +103,7 @@ func TestHalfClosedClientGetsTheEchoAfterABacklogThatOutlastsThePeerTimeout(t *t
 	c.grantCredit(100, 1)
 	conn := &writeRecordingConn{Conn: c.getStream(testRoom).sockets.sockets[0].conn}
 	c.getStream(testRoom).sockets.sockets[0].conn = conn
-	closeStatus := websocket.EncodeClose(protocol.CloseNormal, protocol.CloseReasonCommitted)
+	closeStatus := websocket.EncodeClose(protocol.CloseNormal, "done")
 	sender.Conn().Write(websocket.AppendMaskedFrame(encodeFrames(0, frameCount), websocket.OpClose, true, 1, closeStatus))
 	sender.Conn().(interface{ CloseWrite() }).CloseWrite()
 	c.RunFor(protocol.StallTimeout)

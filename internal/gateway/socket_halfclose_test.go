@@ -24,7 +24,7 @@ func TestHalfClosedClientGetsTheEchoAfterItsMessagesCommit(t *testing.T) {
 
 			c.host.isHolding = false
 			a.commitEvents()
-			c.expectClose(alice, protocol.CloseNormal, protocol.CloseReasonCommitted)
+			c.expectClose(alice, protocol.CloseNormal, "done")
 		})
 	}
 }

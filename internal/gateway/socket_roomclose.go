@@ -10,16 +10,18 @@ import (
 
 // Three kinds of Close frame tell a client what the store has:
 //
-//   - The answer to its own Close frame, with protocol.CloseReasonCommitted, says that all its messages have committed.
+//   - The echo of its own Close frame says that all its messages have committed.
 //   - Code 1012 says that of all messages that the gateway has read.
 //   - Code 1011 with "frame N:" says it of the messages below N, and that a session has not counted N.
 //
 // The gateway's own closes of the first two kinds wait in finishCloseIfCommitted. A room can close a socket with
 // any status, and then discards the socket's remaining frames. The invariant is that such a close is none of the
-// three kinds unless the gateway knows it to be true: a reserved reason gets a prefix, and 1012 becomes 1013.
+// three kinds unless the gateway knows it to be true: otherwise the code is 1013, an unknown outcome.
+// A [closeWatch] keeps that invariant while the Close frame is queued.
 //
 // Suppose that a room closes with 1000 while the client sends an edit and its own Close frame with 1000. The frames
-// cross in the network, so no gateway can notice. The client sees the room's reason, and knows that nothing is confirmed.
+// cross in the network, so no gateway can notice. A client that closes with protocol.CloseReasonCommitted
+// can still tell, because no room can send that reason.
 
 // frameNumberPrefix matches every reason from which a client could parse a frame number.
 var frameNumberPrefix = regexp.MustCompile(`^frame\W+\d+:`)
@@ -36,10 +38,15 @@ func (s *socket) applyClose(output *protocol.Output) {
 	}
 	s.acknowledgeFrames(output.FrameCount)
 	closeStatus := describeRoomClose(output, failedNumber)
-	if closeStatus.code == protocol.CloseGatewayDraining && s.hasUncommittedInput() {
-		closeStatus = closeInputUnconfirmed
+	isLikeEcho := s.pendingClose != nil && s.pendingClose.cause == causeClient && s.pendingClose.code == closeStatus.code
+	switch {
+	case s.hasUncommittedInput() && (closeStatus.code == protocol.CloseGatewayDraining || isLikeEcho):
+		s.queueClose(closeInputUnconfirmed)
+	case s.state == socketOpen && closeStatus.code != protocol.CloseTryAgainLater:
+		s.queueRoomClose(closeStatus)
+	default:
+		s.queueClose(closeStatus)
 	}
-	s.queueClose(closeStatus)
 }
 
 // describeRoomClose returns the status of an OutputClose. failedNumber is the frame whose handler failed, or zero.

@@ -24,15 +24,16 @@ func (c *cluster) expectUnconfirmedClose(client *client, code protocol.CloseCode
 	assert.False(c.t, strings.HasPrefix(client.reason, protocol.CloseReasonCommitted), "the room's close looks like a confirmation")
 }
 
-func TestAnswerToACloseFrameHasTheConfirmingReason(t *testing.T) {
-	for code, expectedReason := range map[protocol.CloseCode]string{
-		1000: protocol.CloseReasonCommitted, 4000: protocol.CloseReasonCommitted, protocol.CloseNoStatus: "",
-	} {
+func TestEchoRepeatsTheCodeAndReasonOfTheClient(t *testing.T) {
+	for _, test := range []struct {
+		code   protocol.CloseCode
+		reason string
+	}{{1000, "client done"}, {4000, ""}, {1000, protocol.CloseReasonCommitted}, {protocol.CloseNoStatus, ""}} {
 		c := startCluster(t, Config{})
 		alice := c.openSocket(testRoom)
-		alice.Close(code, "client done")
-		c.expectClose(alice, code, "")
-		assert.Equal(t, expectedReason, alice.reason)
+		alice.Close(test.code, test.reason)
+		c.expectClose(alice, test.code, "")
+		assert.Equal(t, test.reason, alice.reason)
 	}
 }
 
@@ -67,7 +68,7 @@ func TestRoomCloseThatCrossesTheClientsCloseConfirmsNothing(t *testing.T) {
 	require.True(t, alice.isOpen)
 
 	alice.sendText("edit")
-	alice.Close(1000, "")
+	alice.Close(1000, protocol.CloseReasonCommitted)
 	alice.Conn().SetReadPaused(false)
 	c.expectUnconfirmedClose(alice, 1000)
 	require.NotContains(t, a.describeEvents(), "edit")
@@ -78,10 +79,10 @@ func TestRoomCloseConfirmsNoDiscardedFrame(t *testing.T) {
 		frameSize, frameCount              int
 		clientCode, roomCode, expectedCode protocol.CloseCode
 	}{
-		"equal to the client's code":       {4, 1, 1000, 1000, 1000},
-		"application code":                 {4, 1, 4000, 4000, 4000},
-		"Close frame in the backlog":       {4, 50, 1000, 1000, 1000},
-		"Close frame unread":               {10_000, 200, 1000, 1000, 1000},
+		"equal to the client's code":       {4, 1, 1000, 1000, 1013},
+		"application code":                 {4, 1, 4000, 4000, 1013},
+		"Close frame in the backlog":       {4, 50, 1000, 1000, 1013},
+		"Close frame unread":               {10_000, 200, 1000, 1000, 1013},
 		"equal to the code of a drain":     {4, 1, 0, 1012, 1013},
 		"code of a drain without frames":   {4, 0, 0, 1012, 1012},
 		"different from the client's code": {4, 50, 1000, 4000, 4000},
@@ -104,20 +105,6 @@ func TestRoomCloseConfirmsNoDiscardedFrame(t *testing.T) {
 	}
 }
 
-func TestRoomCloseBehindOutputConfirmsNoLaterFrame(t *testing.T) {
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	alice.Conn().SetReadPaused(true)
-	a.sendOutputs(newSend(a.getSocket(0), string(make([]byte, 1<<20))), a.newRoomClose(1000))
-	c.RunFor(5 * time.Second)
-	alice.Conn().Write(encodeFrames(4, 1))
-	alice.Close(1000, "")
-	c.RunFor(settleTime)
-	alice.Conn().SetReadPaused(false)
-	c.expectUnconfirmedClose(alice, 1000)
-}
-
 type writeRecordingConn struct {
 	env.Conn
 	written []byte
@@ -126,29 +113,6 @@ type writeRecordingConn struct {
 func (c *writeRecordingConn) Write(data []byte) {
 	c.written = append(c.written, data...)
 	c.Conn.Write(data)
-}
-
-// A client in the middle of a slow upload cannot write a pong, and may then never read a Close frame behind a ping.
-func TestRoomCloseReachesAnUploadAtOnceAndWithoutAPing(t *testing.T) {
-	for name, frameCount := range map[string]int{"without backpressure": 1, "under backpressure": 200} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, Config{})
-			alice := c.openSocket(testRoom)
-			a := c.host.getLastAttachment()
-			c.host.isHolding = true
-			frames := encodeFrames(10_000, frameCount)
-			alice.Conn().Write(frames[:len(frames)-5000])
-			c.RunFor(settleTime)
-			s := c.getStream(testRoom).sockets.sockets[0]
-			require.Equal(t, frameCount > 1, s.isPaused)
-			conn := &writeRecordingConn{Conn: s.conn}
-			s.conn = conn
-			a.commitEvents(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 4001})
-			c.RunFor(settleTime)
-			require.Equal(t, websocket.AppendFrame(nil, websocket.OpClose, websocket.EncodeClose(4001, "")), conn.written)
-			c.expectClose(alice, 4001, "")
-		})
-	}
 }
 
 func TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose(t *testing.T) {
@@ -171,6 +135,31 @@ func TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose(t *testing.T) 
 			c.waitUntil(alice.isClosed)
 			require.True(t, slices.Equal(alice.messages, []string{reply}) && alice.code == 4001,
 				"the client got %d messages and the code %d", len(alice.messages), alice.code)
+		})
+	}
+}
+
+func TestRoomCloseBehindOutputConfirmsNoLaterFrame(t *testing.T) {
+	for name, test := range map[string]struct {
+		frameCount               int
+		clientCode, expectedCode protocol.CloseCode
+	}{
+		"equal to the echo":       {1, 1000, 1013},
+		"different from the echo": {1, 4000, 1000},
+		"no discarded frame":      {0, 1000, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			alice := c.openSocket(testRoom)
+			a := c.host.getLastAttachment()
+			alice.Conn().SetReadPaused(true)
+			a.sendOutputs(newSend(a.getSocket(0), string(make([]byte, 1<<20))), protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: 1000})
+			c.RunFor(5 * time.Second)
+			alice.Conn().Write(encodeFrames(4, test.frameCount))
+			alice.Close(test.clientCode, "")
+			c.RunFor(settleTime)
+			alice.Conn().SetReadPaused(false)
+			c.expectClose(alice, test.expectedCode, "")
 		})
 	}
 }

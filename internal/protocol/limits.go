@@ -66,6 +66,6 @@ const (
 	CloseTryAgainLater   CloseCode = 1013
 )
 
-// CloseReasonCommitted is the reason of a gateway's answer to a client's Close frame. It confirms that all earlier
-// messages of the socket have committed. No other Close frame has this reason.
+// CloseReasonCommitted is a reason that a client can put in its Close frame, and that no room can send. Its echo
+// therefore confirms that all earlier messages of the socket have committed.
 const CloseReasonCommitted = "roomd: committed"

@@ -57,7 +57,6 @@ var PING = "p";
 var CLOSE_NORMAL = 1e3;
 var CLOSE_PROTOCOL_ERROR = 1002;
 var CLOSE_ABNORMAL = 1006;
-var CLOSE_REASON_COMMITTED = "roomd: committed";
 var CLOSE_HANDLER_FAILED = 1011;
 var RETRYABLE_CLOSE_CODES = [1001, 1005, CLOSE_ABNORMAL, CLOSE_HANDLER_FAILED, 1012, 1013, 1014, 1015];
 var MAX_CLOSE_REASON_SIZE = 123;
@@ -564,8 +563,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     if (failedNumber !== void 0) this.#buffer.failMessage(failedNumber, status.reason);
     const isRetryable = isApplicationCode(status.code) ? this.#settings.shouldReconnect?.(status) : isRetryableCode(status.code);
     if (!isRetryable || this.#requestedClose) {
-      const isAnswer = status.reason === CLOSE_REASON_COMMITTED;
-      this.#finishClose(isAnswer && this.#requestedClose || status);
+      this.#finishClose(status);
       return;
     }
     const delayMs = this.#backoff.drawDelayMs(accepted ? performance.now() - accepted.time : 0);

@@ -75,7 +75,7 @@ func (c *connection) beginClose() {
 		c.endConnection()
 	case 1:
 		if c.isWritable {
-			c.socket.Close(clientCloseCode, "")
+			c.socket.Close(clientCloseCode, protocol.CloseReasonCommitted)
 		}
 	}
 	c.loop.AfterFunc(abortDelay, c.endConnection)
@@ -115,7 +115,12 @@ func (c *connection) OnMessage(payload []byte, isBinary bool) {
 }
 
 func (c *connection) OnClose(code protocol.CloseCode, reason string, _ error) {
-	c.isCloseConfirmed = reason == protocol.CloseReasonCommitted
+	if c.isCloseConfirmed = reason == protocol.CloseReasonCommitted; c.isCloseConfirmed {
+		c.confirmedCloseCount++
+		if code != clientCloseCode {
+			c.reportViolation(fmt.Errorf("the echo has the code %d, expected %d", code, clientCloseCode))
+		}
+	}
 	if c.current == c {
 		c.current = nil
 		var number int

@@ -33,7 +33,7 @@ type Client struct {
 	eventCounts      map[Kind]int
 	violations       []error
 
-	expiredSessionCount int
+	expiredSessionCount, confirmedCloseCount int
 }
 
 // Start begins the load against the gateways at gatewayAddresses, each a host:port.
@@ -56,6 +56,9 @@ func (c *Client) IsDone() bool { return c.isFinishing && len(c.rounds) == 0 }
 
 // GetEventCounts returns how many events of each kind were verified.
 func (c *Client) GetEventCounts() map[Kind]int { return maps.Clone(c.eventCounts) }
+
+// GetConfirmedCloseCount returns how many Close frames the gateways have echoed.
+func (c *Client) GetConfirmedCloseCount() int { return c.confirmedCloseCount }
 
 // Verify returns the violations. After [Client.Finish], an unfinished round is one.
 func (c *Client) Verify() error {

@@ -30,6 +30,9 @@ func (d *Decoder) NewFrameScanner() FrameScanner {
 	}
 }
 
+// IsBetweenFrames reports whether the input so far ends with a complete frame.
+func (s *FrameScanner) IsBetweenFrames() bool { return len(s.pending) == 0 && s.skippedSize == 0 }
+
 // ScanData calls onFrame for each control frame that data completes, and with OpContinuation and no payload
 // for each header of another frame. It does not modify data, and validates nothing.
 func (s *FrameScanner) ScanData(data []byte, onFrame func(opcode Opcode, payload []byte)) {

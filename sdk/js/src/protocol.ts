@@ -10,8 +10,6 @@ export const PING = "p";
 export const CLOSE_NORMAL = 1000;
 export const CLOSE_PROTOCOL_ERROR = 1002;
 export const CLOSE_ABNORMAL = 1006;
-/** The reason of a gateway's answer to a Close frame, which no room can send. */
-export const CLOSE_REASON_COMMITTED = "roomd: committed";
 const CLOSE_HANDLER_FAILED = 1011;
 const RETRYABLE_CLOSE_CODES = [1001, 1005, CLOSE_ABNORMAL, CLOSE_HANDLER_FAILED, 1012, 1013, 1014, 1015];
 const MAX_CLOSE_REASON_SIZE = 123;

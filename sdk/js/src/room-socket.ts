@@ -270,8 +270,7 @@ export class RoomSocket extends RoomEventTarget {
       ? this.#settings.shouldReconnect?.(status)
       : protocol.isRetryableCode(status.code);
     if (!isRetryable || this.#requestedClose) {
-      const isAnswer = status.reason === protocol.CLOSE_REASON_COMMITTED;
-      this.#finishClose((isAnswer && this.#requestedClose) || status);
+      this.#finishClose(status);
       return;
     }
     const delayMs = this.#backoff.drawDelayMs(accepted ? performance.now() - accepted.time : 0);

@@ -40,17 +40,6 @@ async function openFakeSocket(t, { url = ROOM_URL, ...options } = {}) {
   return client;
 }
 
-test("the close event has the caller's reason if the gateway confirms the Close frame", async (t) => {
-  for (const [reason, expectedReason] of [["roomd: committed", "done"], ["deleted", "deleted"]]) {
-    const client = await openFakeSocket(t);
-    client.receiveWelcome();
-    client.socket.close(1000, "done");
-    client.transports.at(-1).onclose({ code: 1000, reason });
-    assert.deepEqual(client.events.close.map((event) => event.reason), [expectedReason]);
-    t.mock.timers.reset();
-  }
-});
-
 test("backoff grows with jitter, and resets only after a stable connection", async (t) => {
   const client = await openFakeSocket(t);
   const steps = [[0, 100], [0, 200], [9900, 400], [0, 800], [0, 800], [10_000, 100]];

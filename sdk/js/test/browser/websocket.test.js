@@ -59,7 +59,7 @@ function exchangeMessages(page, url, messages) {
 test("fragmented text returns unchanged, and the close is clean", async () => {
   const messages = [0, 41, 22_000, 349_000].map((characterCount) => "echo" + "€".repeat(characterCount));
   const result = await exchangeMessages(allowedPage, createRoomUrl(), messages);
-  assert.deepEqual(result, { replies: messages, code: 1000, reason: "roomd: committed", wasClean: true });
+  assert.deepEqual(result, { replies: messages, code: 1000, reason: "", wasClean: true });
 });
 
 test("an oversized message closes with 1009", async () => {
