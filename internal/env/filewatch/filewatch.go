@@ -115,7 +115,7 @@ func Watch[T any](w *Watcher, source Source[T]) (getValue func() T, _ error) {
 	}
 	p := &poller[T]{watcher: w, source: source, loadedFiles: files, lastFiles: files}
 	p.value.Store(&value)
-	_ = w.checkWriters(files) // begins to track them
+	_ = p.checkWriters() // begins to track them
 	go func() {
 		for ticks := time.Tick(pollInterval); ; {
 			select {
@@ -144,16 +144,6 @@ func (w *Watcher) GetError() error {
 	return errors.New("keeps " + strings.Join(reasons, "; and "))
 }
 
-// checkWriters returns an error for the first of files that a writer has modified and not closed.
-func (w *Watcher) checkWriters(files []File) (err error) {
-	for _, file := range files {
-		if w.getWriters().isBeingWritten(file.Path) {
-			err = cmp.Or(err, fmt.Errorf("%s is still open for writing; end its writer, or touch the file if it is complete", file.Path))
-		}
-	}
-	return err
-}
-
 // recordResult logs an error once, and not at every poll.
 func (w *Watcher) recordResult(name string, err error) {
 	w.mutex.Lock()
@@ -180,7 +170,7 @@ type poller[T any] struct {
 
 func (p *poller[T]) pollFiles() {
 	// In the other order, a writer could finish between a read of its partial content and the check.
-	writerErr := p.watcher.checkWriters(p.lastFiles)
+	writerErr := p.checkWriters()
 	files, err := p.source.Read()
 	if !areEqual(files, p.lastFiles) {
 		p.lastFiles = files
@@ -195,6 +185,18 @@ func (p *poller[T]) pollFiles() {
 	p.watcher.recordResult(p.source.Name, err)
 }
 
+// checkWriters returns an error for the first changed file of the last read that a writer has not closed.
+func (p *poller[T]) checkWriters() (err error) {
+	for _, file := range p.lastFiles {
+		writers := p.watcher.getWriters()
+		writers.trackFile(file.Path)
+		if !slices.ContainsFunc(p.loadedFiles, file.isEqual) && writers.isBeingWritten(file.Path) {
+			err = cmp.Or(err, fmt.Errorf("%s is still open for writing; end its writer, or rename a complete file to that path", file.Path))
+		}
+	}
+	return err
+}
+
 func (p *poller[T]) loadFiles(files []File) error {
 	value, err := p.source.Parse(files)
 	if err != nil {
@@ -206,6 +208,8 @@ func (p *poller[T]) loadFiles(files []File) error {
 	return nil
 }
 
-func areEqual(a, b []File) bool {
-	return slices.EqualFunc(a, b, func(a, b File) bool { return a.Path == b.Path && bytes.Equal(a.Content, b.Content) })
+func (f File) isEqual(other File) bool {
+	return f.Path == other.Path && bytes.Equal(f.Content, other.Content)
 }
+
+func areEqual(a, b []File) bool { return slices.EqualFunc(a, b, File.isEqual) }

@@ -5,6 +5,8 @@ type writerTracker struct{}
 
 func newWriterTracker() (*writerTracker, error) { return &writerTracker{}, nil }
 
+func (*writerTracker) trackFile(string) {}
+
 func (*writerTracker) isBeingWritten(string) bool { return false }
 
 func (*writerTracker) close() {}

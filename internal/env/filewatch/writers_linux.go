@@ -12,23 +12,29 @@ import (
 )
 
 const (
-	// completionEvents end the write to a name. A file that is renamed into place is complete by convention.
-	completionEvents = unix.IN_CLOSE_WRITE | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO
-	watchedEvents    = unix.IN_MODIFY | completionEvents | unix.IN_EXCL_UNLINK
+	// replacementEvents end the writes to a name. A file that is renamed into place is complete by convention.
+	replacementEvents = unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO
+	watchedEvents     = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE | replacementEvents | unix.IN_EXCL_UNLINK
 )
 
-// writerTracker knows from inotify which files have been modified and not closed since. It is safe for concurrent use.
+// writerTracker knows which files are being written. It is safe for concurrent use.
 //
 // The start of a secret or of a bundle is a valid file, so only its writer knows whether it is complete.
 // Suppose that "ssh vault cat secret > secret" stalls after 40 of 64 bytes. The shell has not closed the file,
 // so isBeingWritten reports it for as long as the stall lasts.
 //
-// It watches each file's directory, which shows a new file from its first byte, and the file
-// itself, which shows a writer that uses another path, as with a bind mount.
+// If the kernel does not answer [probeWriters], the tracker relies on the events of inotify. It watches each file's directory, which
+// shows a new file from its first byte, and the file itself, which shows a writer that uses another path, as with a bind mount.
 type writerTracker struct {
 	mutex     sync.Mutex
 	fd        int // negative once closed
-	openFiles map[watchedFile]bool
+	openFiles map[watchedFile]fileUse
+}
+
+// fileUse describes a file that is open. A modification of any other, such as a new timestamp, has no close to wait for.
+type fileUse struct {
+	openCount  int
+	isModified bool // since a writer last closed it
 }
 
 // watchedFile is a name in a watched directory, or with an empty name, a watched file.
@@ -39,11 +45,21 @@ type watchedFile struct {
 
 func newWriterTracker() (*writerTracker, error) {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	return &writerTracker{fd: fd, openFiles: map[watchedFile]bool{}}, os.NewSyscallError("inotify_init1", err)
+	return &writerTracker{fd: fd, openFiles: map[watchedFile]fileUse{}}, os.NewSyscallError("inotify_init1", err)
 }
 
-// isBeingWritten covers the writes since the first call for path, or for another file in its directory.
+// trackFile makes the events of path, and of the other files in its directory, count from now on. Call it at every poll.
+func (t *writerTracker) trackFile(path string) { t.hasUnfinishedWrite(path) }
+
 func (t *writerTracker) isBeingWritten(path string) bool {
+	if hasWriter, isKnown := probeWriters(path); isKnown {
+		return hasWriter
+	}
+	return t.hasUnfinishedWrite(path)
+}
+
+// hasUnfinishedWrite watches path, and reports whether its events show a modification and no close after it.
+func (t *writerTracker) hasUnfinishedWrite(path string) bool {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return false // The next read reports it.
@@ -54,7 +70,7 @@ func (t *writerTracker) isBeingWritten(path string) bool {
 	directoryWatch, _ := unix.InotifyAddWatch(t.fd, filepath.Dir(path), watchedEvents)
 	fileWatch, _ := unix.InotifyAddWatch(t.fd, path, watchedEvents)
 	t.readEvents()
-	return t.openFiles[watchedFile{directoryWatch, filepath.Base(path)}] || t.openFiles[watchedFile{fileWatch, ""}]
+	return t.openFiles[watchedFile{directoryWatch, filepath.Base(path)}].isModified || t.openFiles[watchedFile{fileWatch, ""}].isModified
 }
 
 func (t *writerTracker) readEvents() {
@@ -77,15 +93,28 @@ func (t *writerTracker) readEvents() {
 }
 
 func (t *writerTracker) applyEvent(file watchedFile, mask uint32) {
+	use := t.openFiles[file]
 	switch {
+	case mask&unix.IN_OPEN != 0:
+		use.openCount++
 	case mask&unix.IN_MODIFY != 0:
-		t.openFiles[file] = true
-	case mask&completionEvents != 0:
-		delete(t.openFiles, file)
+		use.isModified = true
+	case mask&unix.IN_CLOSE_WRITE != 0:
+		use = fileUse{openCount: use.openCount - 1}
+	case mask&unix.IN_CLOSE_NOWRITE != 0:
+		use.openCount--
+	case mask&replacementEvents != 0:
+		use = fileUse{}
 	case mask&unix.IN_IGNORED != 0: // The watched file or directory is gone.
-		maps.DeleteFunc(t.openFiles, func(other watchedFile, _ bool) bool { return other.watch == file.watch })
+		maps.DeleteFunc(t.openFiles, func(other watchedFile, _ fileUse) bool { return other.watch == file.watch })
+		return
 	case mask&unix.IN_Q_OVERFLOW != 0: // A lost close must not block a file forever.
 		clear(t.openFiles)
+	}
+	if use.openCount > 0 {
+		t.openFiles[file] = use
+	} else {
+		delete(t.openFiles, file)
 	}
 }
 

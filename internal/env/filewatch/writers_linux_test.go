@@ -6,9 +6,27 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
+
+// denyLeases makes the process act as a user that does not own the files.
+func denyLeases(t *testing.T) {
+	original := probeWriters
+	probeWriters = func(string) (bool, bool) { return false, false }
+	t.Cleanup(func() { probeWriters = original })
+}
+
+func runAsEachUser(t *testing.T, runTest func(*testing.T)) {
+	t.Run("owner", func(t *testing.T) { synctest.Test(t, runTest) })
+	t.Run("other user", func(t *testing.T) {
+		denyLeases(t)
+		synctest.Test(t, runTest)
+	})
+}
 
 func TestContentAppliesOnlyAfterItsWriterHasClosedTheFile(t *testing.T) {
 	for name, getWrittenPath := range map[string]func(t *testing.T, path string) string{
@@ -24,7 +42,7 @@ func TestContentAppliesOnlyAfterItsWriterHasClosedTheFile(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runAsEachUser(t, func(t *testing.T) {
 				watcher, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
 				file, err := os.Create(getWrittenPath(t, path))
 				require.NoError(t, err)
@@ -46,7 +64,7 @@ func TestContentAppliesOnlyAfterItsWriterHasClosedTheFile(t *testing.T) {
 }
 
 func TestRenameReplacesAFileWhoseWriterHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runAsEachUser(t, func(t *testing.T) {
 		_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
 		file, err := os.Create(path)
 		require.NoError(t, err)
@@ -62,7 +80,7 @@ func TestRenameReplacesAFileWhoseWriterHangs(t *testing.T) {
 }
 
 func TestUpdatesOfAKubernetesVolumeApply(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runAsEachUser(t, func(t *testing.T) {
 		_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
 		t.Chdir(filepath.Dir(path))
 		require.NoError(t, os.Remove(path))
@@ -78,4 +96,50 @@ func TestUpdatesOfAKubernetesVolumeApply(t *testing.T) {
 			require.Equal(t, 2+index, getNumber())
 		}
 	})
+}
+
+func TestModificationWithoutAnOpenFileDelaysNoReload(t *testing.T) {
+	for name, modifyFile := range map[string]func(path string) error{
+		"timestamp": func(path string) error { return os.Chtimes(path, time.Time{}, time.Now()) },
+		"truncate":  func(path string) error { return os.Truncate(path, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAsEachUser(t, func(t *testing.T) {
+				watcher, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+				writeFile(t, path, "2")
+				require.NoError(t, modifyFile(path))
+				waitForPolls(2)
+				require.NoError(t, watcher.GetError())
+				require.Equal(t, 2, getNumber())
+			})
+		})
+	}
+}
+
+func TestPartialFileInANewDirectoryIsNotLoaded(t *testing.T) {
+	synctest.Test(t, checkPartialFileInNewDirectory)
+}
+
+// See journal/bugs/half-written-jwt-secret-is-loaded.md.
+func TestPartialFileOfAnotherUserInANewDirectoryIsNotLoaded(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the partial file was loaded") {
+		return
+	}
+	denyLeases(t)
+	synctest.Test(t, checkPartialFileInNewDirectory)
+}
+
+func checkPartialFileInNewDirectory(t *testing.T) {
+	_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+	require.NoError(t, os.RemoveAll(filepath.Dir(path)))
+	require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	_, err = file.WriteString("23")
+	require.NoError(t, err)
+	waitForPolls(10)
+	require.Equal(t, 1, getNumber(), "the partial file was loaded")
+	require.NoError(t, file.Close())
+	waitForPolls(2)
+	require.Equal(t, 23, getNumber())
 }
