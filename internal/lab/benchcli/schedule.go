@@ -14,7 +14,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
-	"github.com/mabrook-studio/roomd/internal/env/faultfile"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -34,6 +33,9 @@ type schedule struct {
 	target *target
 	config *loadgen.Config
 	events []workload.Event
+
+	diskDelays diskDelays
+	nodeFaults sync.Map // from nodeFaultKey to *nodeFault
 }
 
 // eventResult is an event as it happened. Times count from the start of the measurement.
@@ -145,27 +147,43 @@ func (s *schedule) performEvent(ctx context.Context, event workload.Event) error
 	case workload.ActionMove:
 		return s.callControllers(func(client *admin.Client) error { return s.moveRooms(ctx, client, event) })
 	case workload.ActionDrain:
-		return injectFault(ctx, event, func(id string) error { return cluster.StopNode(ctx, id) }, startNode)
+		return s.injectNodeFault(ctx, event, faultDown, func(id string) error { return cluster.StopNode(ctx, id) }, startNode)
 	case workload.ActionRestart:
 		return cluster.RestartNode(ctx, event.Node, "")
 	case workload.ActionDeploy:
 		return s.deployHosts(ctx, event)
 	case workload.ActionSlowDisk:
 		return injectFault(ctx, event,
-			func(string) error {
-				return faultfile.Write(s.target.faultFilePath, faultfile.Settings{SyncDelay: event.Delay})
-			},
-			func(string) error { return faultfile.Write(s.target.faultFilePath, faultfile.Settings{}) })
+			func() error { return s.diskDelays.addDelay(s.target.faultFilePath, event.Delay) },
+			func() error { return s.diskDelays.addDelay(s.target.faultFilePath, -event.Delay) })
 	case workload.ActionKill:
-		return injectFault(ctx, event, cluster.KillNode, startNode)
+		return s.injectNodeFault(ctx, event, faultDown, cluster.KillNode, startNode)
 	default:
-		return injectFault(ctx, event, cluster.PauseNode, cluster.ResumeNode)
+		return s.injectNodeFault(ctx, event, faultPaused, cluster.PauseNode, cluster.ResumeNode)
 	}
 }
 
-// injectFault applies begin to the event's node, and end after its duration, if it has one.
-func injectFault(ctx context.Context, event workload.Event, begin, end func(id string) error) error {
-	if err := begin(event.Node); err != nil || event.Duration == 0 {
+// injectNodeFault applies begin to the event's node. The last of the overlapping events of that kind applies end.
+func (s *schedule) injectNodeFault(ctx context.Context, event workload.Event, kind faultKind, begin, end func(id string) error) error {
+	getPID := func() int {
+		nodes := s.target.getManifest().Nodes
+		return nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.ID == event.Node })].PID
+	}
+	key := nodeFaultKey{event.Node, kind}
+	value, _ := s.nodeFaults.LoadOrStore(key, &nodeFault{key: key, getPID: getPID})
+	fault := value.(*nodeFault)
+	start := time.Now()
+	pid := fault.addEvent() // It waits for the restart at the end of an earlier event.
+	lateness := time.Since(start)
+	err := injectFault(ctx, event,
+		func() error { return begin(event.Node) },
+		func() error { return fault.removeEvent(pid, func() error { return end(event.Node) }) })
+	return cmp.Or(err, checkLateness("started", lateness))
+}
+
+// injectFault calls begin, and end after the event's duration, if it has one.
+func injectFault(ctx context.Context, event workload.Event, begin, end func() error) error {
+	if err := begin(); err != nil || event.Duration == 0 {
 		return err
 	}
 	endTime := time.Now().Add(event.Duration)
@@ -173,7 +191,7 @@ func injectFault(ctx context.Context, event workload.Event, begin, end func(id s
 		return err
 	}
 	lateness := time.Since(endTime)
-	return cmp.Or(end(event.Node), checkLateness("ended", lateness))
+	return cmp.Or(end(), checkLateness("ended", lateness))
 }
 
 // deployHosts starts one deploy after another until the event's duration has passed.
