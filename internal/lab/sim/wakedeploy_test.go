@@ -7,9 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/history"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
+	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -70,7 +73,7 @@ func TestSlowWakeJustAfterAMoveClosesNoSocket(t *testing.T) {
 	for name, subprotocolShare := range map[string]int{"plain sockets": 0, "sessions": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runSlowWakeAfterMove(t, fmt.Sprint("subprotocol_share: ", subprotocolShare))
+			result, _ := runSlowWakeAfterMove(t, fmt.Sprint("subprotocol_share: ", subprotocolShare))
 			require.NoError(t, result.Report.Err())
 			require.Empty(t, result.Closes)
 		})
@@ -80,15 +83,24 @@ func TestSlowWakeJustAfterAMoveClosesNoSocket(t *testing.T) {
 // The checker learns when each frame arrived, so it reports a gateway that gives these frames more than the handoff's 2 s.
 func TestFrameWithoutAnEchoJustAfterAMoveHasTheHandoffLimit(t *testing.T) {
 	t.Parallel()
-	result := runSlowWakeAfterMove(t, "subprotocol_share: 0.5, no_echo_share: 1")
+	result, arrivalCount := runSlowWakeAfterMove(t, "subprotocol_share: 0.5, no_echo_share: 1")
+	require.Positive(t, arrivalCount)
 	require.NoError(t, result.Report.Err())
 	require.Contains(t, result.Closes[protocol.CloseTryAgainLater].ExampleReason, "handoff timeout")
 }
 
-func runSlowWakeAfterMove(t *testing.T, clientFields string) *loadgen.Result {
+func runSlowWakeAfterMove(t *testing.T, clientFields string) (_ *loadgen.Result, arrivalCount int) {
 	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 2, gatewayCount: 1, idleTimeout: 100 * time.Millisecond, hasNoDiskFaults: true})
-	generator := c.startLoad("", fmt.Sprintf(`{warmup: 0s, duration: 10s, classes: [{rooms: 60, sockets: 1, state_size: 60KiB, gets_per_edit: 1,
-				edit_size: 128, edit_rate: 300, rate_steps: [0, 0, 1, 0, 0, 0, 0, 0, 0, 0], %s}]}`, clientFields))
+	definition := fmt.Sprintf(`{warmup: 0s, duration: 10s, classes: [{rooms: 60, sockets: 1, state_size: 60KiB, gets_per_edit: 1,
+				edit_size: 128, edit_rate: 300, rate_steps: [0, 0, 1, 0, 0, 0, 0, 0, 0, 0], %s}]}`, clientFields)
+	generator := must(loadgen.Start([]env.Loop{c.world.NewProcess("clients")}, loadgen.Config{
+		Workload: must(workload.Parse([]byte(definition))), Gateways: c.listGatewayURLs(),
+		OnRecord: func(record *history.Record) {
+			if record.Kind == history.KindArrival {
+				arrivalCount++
+			}
+		},
+	}))
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
 	generator.BeginLoad(0)
 	c.world.RunFor(1700 * time.Millisecond)
@@ -96,5 +108,5 @@ func runSlowWakeAfterMove(t *testing.T, clientFields string) *loadgen.Result {
 	c.world.RunFor(290 * time.Millisecond)
 	c.world.Network.SetRouteBandwidth("store-0", "host-1", simenv.Bandwidth{BytesPerSecond: 700 << 10})
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
-	return generator.GetResult()
+	return generator.GetResult(), arrivalCount
 }
