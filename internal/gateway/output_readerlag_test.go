@@ -12,7 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func TestStreamReportsWhetherItHasOnlyOneClient(t *testing.T) {
+func TestStreamReportsWhetherOnlyOneClientLags(t *testing.T) {
 	c := startCluster(t, Config{SocketOutputLimit: 1 << 20, TrustedProxies: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}})
 	openSocketFrom := func(address string) *rawClient {
 		return c.sendRaw("PROXY TCP4 " + address + " 192.0.2.100 1000 80\r\n" + upgradeHead)
@@ -22,22 +22,22 @@ func TestStreamReportsWhetherItHasOnlyOneClient(t *testing.T) {
 	}
 	a := c.host.getLastAttachment()
 	a.sendOutputs(newBroadcast(strings.Repeat("x", 300<<10)))
-	hasOneClient := func() bool {
+	hasSoleLaggingClient := func() bool {
 		c.RunFor(time.Second)
 		report := a.messages[len(a.messages)-1]
 		require.Positive(t, report.LaggingSocketCount)
-		return report.Clients.HasOneClient(report.SocketCount, report.LaggingSocketCount)
+		return report.Clients.HasSoleLaggingClient(report.SocketCount, report.LaggingSocketCount)
 	}
-	assert.True(t, hasOneClient())
+	assert.False(t, hasSoleLaggingClient(), "the room has no other client")
 
 	other := openSocketFrom("192.0.2.2")
-	assert.False(t, hasOneClient())
+	assert.True(t, hasSoleLaggingClient())
 
 	other.SetReadPaused(true)
 	a.sendOutputs(newBroadcast(strings.Repeat("x", 300<<10)))
-	assert.False(t, hasOneClient(), "both clients lag")
+	assert.False(t, hasSoleLaggingClient(), "both clients lag")
 	other.Abort()
-	assert.True(t, hasOneClient(), "the other client has left")
+	assert.False(t, hasSoleLaggingClient(), "the other client has left")
 }
 
 func TestClientIsIdentifiedBySubjectAndNetworkAddress(t *testing.T) {

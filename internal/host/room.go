@@ -39,12 +39,12 @@ type room struct {
 	id                  protocol.RoomID
 	phase               phase
 	isMaintenanceQueued bool
-	isThrottled         bool // most of its sockets are lagging
 	isDelayed           bool // it is in host.turnDelayer
 
 	// header is what the store will hold once the submitted commits have applied.
 	header   protocol.RoomHeader
 	streams  streamSet
+	throttle floodThrottle
 	outbox   outbox.Outbox
 	presence presence.Table
 	// displaced is nil unless the outbox has overflowed during a handoff.

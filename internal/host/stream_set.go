@@ -61,10 +61,9 @@ func (set streamSet) hasAcknowledgedPresence(value *protocol.PresenceValue) bool
 	})
 }
 
-// outrunsAllClients reports whether at least minLaggingSockets of the attached streams lag, and no client keeps up.
-// One socket that keeps up decides, because a slow reader can open any number of sockets, with any number of identities.
-// Clients behind a proxy can have the same identity. If the room has only one, a majority of its sockets decides.
-func (set streamSet) outrunsAllClients() bool {
+// hasLaggingMajority reports whether most sockets of the attached streams lag, and at least minLaggingSockets.
+// The sockets of one client are no majority over other clients, however many it has opened.
+func (set streamSet) hasLaggingMajority() bool {
 	var socketCount, laggingCount uint32
 	var clients protocol.ClientDigest
 	for _, s := range set {
@@ -73,8 +72,5 @@ func (set streamSet) outrunsAllClients() bool {
 			clients.AddDigest(s.clientDigest)
 		}
 	}
-	if laggingCount < minLaggingSockets {
-		return false
-	}
-	return laggingCount == socketCount || 2*laggingCount > socketCount && clients.HasOneClient(socketCount, laggingCount)
+	return laggingCount >= minLaggingSockets && 2*laggingCount > socketCount && !clients.HasSoleLaggingClient(socketCount, laggingCount)
 }

@@ -34,10 +34,10 @@ func (d *ClientDigest) AddDigest(other ClientDigest) {
 	d.LaggingSquareSum += other.LaggingSquareSum
 }
 
-// HasOneClient reports whether all sockets of the set, of which at least one lags, belong to one client.
-func (d *ClientDigest) HasOneClient(socketCount, laggingCount uint32) bool {
+// HasSoleLaggingClient reports whether the set has several clients, of which exactly one has lagging sockets.
+func (d *ClientDigest) HasSoleLaggingClient(socketCount, laggingCount uint32) bool {
 	// The lagging sockets' hashes all equal their mean if their variance is zero.
 	mean := d.LaggingSum / uint64(max(laggingCount, 1))
-	hasOneLaggingHash := d.LaggingSum == mean*uint64(laggingCount) && d.LaggingSquareSum == mean*d.LaggingSum
-	return hasOneLaggingHash && d.Sum == mean*uint64(socketCount)
+	hasOneHash := mean != 0 && d.LaggingSum == mean*uint64(laggingCount) && d.LaggingSquareSum == mean*d.LaggingSum
+	return hasOneHash && d.Sum != mean*uint64(socketCount)
 }

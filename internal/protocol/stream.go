@@ -264,7 +264,7 @@ type Outputs struct {
 	// and that all their outputs are in this message or an earlier one.
 	Watermark uint64
 	// EventIntervalMilliseconds is the stream's credit until the next Outputs, as the least mean time
-	// between its events. It is zero unless the room's events queue or most of its sockets are lagging.
+	// between its events. It is zero unless the room's events queue or its output floods most of its sockets.
 	EventIntervalMilliseconds uint32
 	// HandledSeq, if it exceeds Watermark, says that the events between them are frames that
 	// have run without a durable effect. No client waits for them, but the gateway resends
