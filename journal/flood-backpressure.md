@@ -36,10 +36,33 @@ gateway would pass its stall timeout.
 
 The first run of 441f453 waited for its virtual CPUs.
 
+## Floods and slow readers
+
+A majority is not enough evidence: two sockets that had stopped reading held a third client at 100 round trips/s, although it sent them nothing.
+
+| Rule | Result |
+|---|---|
+| Throttle only if every socket lags | Built, and wrong. We guessed that all sockets lag in a flood, but one that has just reconnected does not, so the first close ended the throttling for good. The stock `flood` has one identity, which kept the majority rule and hid that. |
+| Ignore sockets that have just opened | Not built. One fast client would still close all other readers of a flood. |
+| Count only the sockets that read at some minimum rate | Not built. The readers of a large flood get about 50 KB/s each, and a gateway sees their progress only when the kernel's buffer drains. |
+| Require more lagging sockets | Not built. A flood would close the readers of every small room. |
+| **A majority, and over 1 MiB/s of output for the lagging sockets together** | Chosen. A few slow readers leave the room a high rate, and the readers of a large room are protected at almost any. The rate is a judgment, and was not tuned. |
+
+An independent tester, a model, wrote both workloads. The flood has 300 sockets of two subjects and edits of 1 KiB, for 8 s on 3 CPUs. Its first and last rows ran alternately.
+The other figures for 0.5.0 and for "every socket" are the tester's.
+
+| Rule | Readers closed by the flood | Round trips/s beside two stalled sockets (HTTP, WebSocket) |
+|---|---|---|
+| A majority (0.5.0) | 0, 0, 0 | 100, 100 |
+| Every socket | 1,068, 1,250, 1,472 | 100, 100 |
+| A majority and a rate | 0, 0, 0 | 863, 1,799 |
+
+With six sockets and edits of 4 KiB, one run each closed 3 readers under 0.5.0 and 5 under the chosen rule.
+
 ## Limits
 
 - The events in flight when a flood starts still run: the lag peaks at 4.4 MB. With large frames, 40 windows hold 20 MiB,
   which would exceed a socket's limit.
-- Since 0.6.0, a majority suffices only if all sockets have one address and subject, as in these runs. Otherwise [all must lag](bugs/one-slow-client-throttles-its-room.md).
+- A few readers whose connections carry under 1 MiB/s together count as slow readers, and a flood can close them.
 - A minority that stays slower than the majority is closed, as intended.
 - Throttling needs both the gateway and the host to have this change.

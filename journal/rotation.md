@@ -35,10 +35,12 @@ Two equal reads do not cover a writer that stalls, as `ssh vault cat secret > se
 |---|---|
 | Require an end marker: a final newline, or `# end` in a bundle | Rejected. `printf`, `kubectl create secret --from-literal` and cert-manager write none, so rotations that work would stop. |
 | Wait longer before a reload | Rejected. It slows every rotation, and only moves the limit. |
-| A read lease, which fails while a writer has the file open | Rejected. It needs the file's owner, and the manual has root install the files. |
-| inotify, only to learn that a modified file has not been closed | Chosen. Polling still finds the changes, so renames and symbolic links need no case. It takes one inotify instance per node. |
+| A read lease, which fails while a writer has the file open | Chosen where the kernel grants it, because it needs no history. It needs the file's owner or `CAP_LEASE`, and the manual has root install the files, so it does not suffice. |
+| inotify, only to learn that a modified file has not been closed | Chosen for the other files. Polling still finds the changes, so renames and symbolic links need no case. It takes one inotify instance per node. |
 
-A program that sets only a file's modification time, without opening it, causes the event of a write and none of a close. The problem in `status` therefore suggests `touch`.
+We first used inotify alone, and guessed that a close follows every modification. A new timestamp or a `truncate` has none, so an independent tester, a model, kept an old secret valid indefinitely
+with `touch -m`. A modification now counts only while the file is open. inotify also misses the writes in a new directory before its watch, and those of an overflowed queue. The lease covers both.
+Delaying every file without a history was rejected: each update of a Kubernetes volume is a new directory.
 
 ### Open links
 

@@ -30,7 +30,7 @@ func startLagScenario(t *testing.T) lagScenario {
 }
 
 func (s lagScenario) reportSockets(stream *testStream, clientHash uint32, socketCount, laggingCount int) {
-	stream.isManual = true // Its automatic acknowledgments would report no sockets.
+	stream.attach.End = true // This stops its automatic acknowledgments, which report no sockets.
 	report := &protocol.Events{Stream: stream.attach.Stream, SocketCount: uint32(socketCount), LaggingSocketCount: uint32(laggingCount)}
 	report.OutputAck = stream.attach.OutputAck
 	report.Clients.AddSockets(clientHash, socketCount)

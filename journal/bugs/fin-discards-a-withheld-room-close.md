@@ -11,7 +11,7 @@ The client saw 1006, and would reconnect.
 
 **Cost.** None.
 
-**Second fix.** A FIN still discarded other queued output, so a client that half-closed behind a large reply got a part of it, and 1006. The wait is gone,
-and a socket whose Close frame is queued now keeps its connection after a FIN, until that frame is written or the peer timeout passes.
+**Second fix.** A FIN still discarded other queued output, so a client that half-closed behind a large reply got a part of it, and 1006.
+A socket whose Close frame is queued now keeps its connection after a FIN, until that frame is written or the peer timeout passes.
 
-**Tests.** `TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose` and `TestWriteAtTheEndOfInputReachesAHalfClosedPeer`.
+**Tests.** `TestHalfClosedClientGetsAWithheldRoomClose`, `TestHalfClosedClientGetsALargeReplyThatPrecedesTheRoomsClose` and `TestWriteAtTheEndOfInputReachesAHalfClosedPeer`.

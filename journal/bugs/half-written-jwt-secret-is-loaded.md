@@ -14,5 +14,8 @@ has the options, and how [links are verified again](../rotation.md#open-links).
 
 **Limits.** A secret cannot be replaced by its own prefix without a restart. A writer that dies leaves the same file and the same events as one that has finished.
 
+**Still open.** A node that may not lease the file, because another user owns it, misses a writer that began before the node watched its directory, or whose events overflowed the queue.
+`TestPartialFileOfAnotherUserInANewDirectoryIsNotLoaded` is an expected failure.
+
 **Tests.** `TestTruncatedSecretIsNotReloaded`, `TestHalfWrittenNewSecretIsNotLoaded`, `TestHalfWrittenAuthorityBundleIsNotLoaded`, `internal/env/filewatch/writers_linux_test.go`,
 `TestLinkIsVerifiedAgainWhenCredentialsChange` and `TestLinksCloseWhenTheirAuthorityIsRemoved`.

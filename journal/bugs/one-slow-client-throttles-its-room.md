@@ -21,18 +21,17 @@ A time limit on throttling was not built: a client could reconnect, and a long f
 
 ## Second fix
 
-Any count of sockets or identities can be outvoted, so the host now throttles only if every socket lags. If the sums show that the room has a single client, as behind a proxy
-without the PROXY protocol, a majority still suffices.
+The host also requires a flood: output of over 1 MiB/s for the lagging sockets together. [Backpressure](../flood-backpressure.md#floods-and-slow-readers) has the options, and a rule that failed.
 
 One address could also take all sockets of a room. `--max-address-sockets` limits it. A default for every address would have capped a load balancer without the PROXY protocol,
 and the load generator, so the default applies only to public addresses. Closing a socket of the largest address to admit another would need no such distinction,
 but would close the clients of one load balancer for those of the next.
 
-## Cost
+## Still open
 
-In a flood, the lagging sockets close with 1013 if one other client keeps up. That includes a sender that does not receive its own broadcasts.
-Anonymous clients behind a proxy without the PROXY protocol cannot be told apart.
+Many slow sockets with two identities look like the ordinary readers of a flood. If they are most of a room's sockets, a hundred slow it once it broadcasts about 10 KiB/s.
 
 ## Tests
 
 `internal/host/stream_readerlag_test.go`, `internal/gateway/output_readerlag_test.go` and `internal/gateway/join_addresslimit_test.go`.
+`TestManySlowSocketsWithTwoIdentitiesThrottleNoSender` is an expected failure.

@@ -17,21 +17,11 @@ Some statuses tell a client what the store has. The gateway passed on a room's s
 
 ## Fix
 
-The gateway's answer to a Close frame has the reason `roomd: committed`. `closure.encodePayload` writes it for that cause alone, and prefixes any other reason
-that starts like it. It compares after the removal of invalid UTF-8, which had also let `fra\xffme 7:` pass as a frame number.
-A room's 1012 becomes 1013 if any input is uncommitted. A close that follows a replayed frame of its socket does not end the stream.
-
-Reserving a code instead would have changed the 1000 of `Delete` and of most applications. The reason changes only the clients that rely on the confirmation.
-
-## The first fix, in 0.5.0
-
-That release kept the rule that the client's own code confirms, and tried to notice the collision. All of this watching is deleted.
-
-`internal/gateway/roomclose.go` replaces a room's 1012, or a code equal to the client's, with 1013 if any input is uncommitted. It also looks for the client's Close frame in the undecoded backlog.
+`internal/gateway/socket_roomclose.go` replaces a room's 1012, or a code equal to the client's, with 1013 if any input is uncommitted. It also looks for the client's Close frame in the undecoded backlog.
 An application's `frame N:` gets a prefix. A close that follows a replayed frame of its socket no longer ends the stream.
 
 That left every Close frame of a client that arrived after the room's close had been queued, which behind a slow reader's output can be seconds,
-and one that backpressure had left unread. `internal/gateway/closewatch.go` now scans the discarded input until the room's Close frame is written, and replaces its code then.
+and one that backpressure had left unread. `internal/gateway/socket_closewatch.go` now scans the discarded input until the room's Close frame is written, and replaces its code then.
 If a plain socket's current input has met backpressure, the frame also waits until the client has been silent for 0.4 s after a complete frame, for at most 1 s.
 The pause alone was not enough: a socket under backpressure is read between its pauses, and a tester still got the false echo for 6% of such sockets.
 A busy gateway has unread input without backpressure too, so any other plain socket with uncommitted input waits for 50 to 100 ms of silence.
@@ -56,14 +46,26 @@ Each way out breaks a program that follows the manual:
 | A room's close always becomes 1013 | Rule 1. Clients reconnect to an object that was deleted, or that expelled them. |
 | Rooms and clients get disjoint codes | Rule 1 or 3. Both may use 1000 and 3000 to 4999, which are all that a browser can send. |
 | Messages run after the close | Rule 2, and the client has its code before they commit. |
-| A marker in the reason, or in an earlier frame | Rule 3, which now names the reason. **Chosen.** |
+| A marker in the reason, or in an earlier frame | Nothing if the client chooses the marker, but a client that follows rule 3 does not look at it. |
+
+## A reserved reason
+
+No room can send `roomd: committed`: `closure.encodePayload` prefixes it in every frame but an echo. A client that closes with that reason can therefore trust its echo.
+The comparison follows the removal of invalid UTF-8, which had also let `fra\xffme 7:` pass as a frame number.
+
+**A wrong guess.** The first version answered every Close frame with that reason and deleted the watch, assuming that an upgrade step would do. An independent tester, a model, ran clients
+written from the manual of 0.5.0. One that compared the code was told that discarded edits were saved in 30 of 30 trials, and in none under 0.5.0. One that compared its own reason was never confirmed.
+Replacing only an empty reason was rejected too, because a client can compare an empty one. The watch is back, and the echo is exact.
+
+**Still open.** A client that compares only the code cannot tell a crossing close from the echo, as shown above.
 
 ## Cost
 
-A client of 0.5.0 that compares only the code must change, and until then takes more closes of its room for confirmations than it did.
-In return, a room's close no longer waits 0.1 to 1 s for input.
+When both sides close with the same code at once, the client can get 1013 although its last message has committed. After a replay, a last socket's close can need one more commit.
+A room's close of a plain socket under backpressure takes 0.4 to 1 s longer. With other uncommitted input, which includes a close in that socket's own `OnFrame`, it takes 0.1 to 1 s longer.
 
 ## Tests
 
-`internal/gateway/socket_roomclose_test.go`, `TestApplicationReasonIsNotTakenForAFrameNumber` and `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay`.
-The simulator's probe clients close with 1000, and check each confirmation against the room's record.
+`internal/gateway/socket_roomclose_test.go`, `internal/gateway/socket_closewatch_test.go`, `TestApplicationReasonIsNotTakenForAFrameNumber` and `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay`.
+The simulator's probe clients close with 1000 and the reserved reason, and check each echo against the room's record.
+`TestRoomCloseThatCrossesTheClientsCloseHasAnotherCode` is an expected failure.
