@@ -106,6 +106,13 @@ The same argument covers a store whose memory returns to a snapshot, if its late
 | A replaced cluster served beside a controller that listed it as replaced (5 of 5) | That a choice could be final, and that all controllers start together, as in the test | A controller leaves a confirmed cluster that any other lists as replaced, and orders its stores to stop. Leaving alone would not suffice, because edits need no controller |
 | The same with only one bad disk: a controller that had missed `init`, an empty one, and stores that had not rebooted | That continuous logs make the records unnecessary. They show that the disks are current, not that the cluster is | Continuous logs replace the records only once every controller has answered |
 | A controller that had missed `init` gave the replaced cluster's ID to hosts and gateways (3 of 3) | That one record confirms a cluster | It takes a leader of the system shard, the records of a majority, or the answers of all |
+| After a return to 0.5.0 from disk snapshots, the next upgrade of a controller stopped the shards (2 of 2) | That a record which never leads cannot be wrong. 0.5.0 resumes from old disks without reading it | A controller discards its stored commits if stores of 0.5.0 already serve. If those wait instead, they may be old images, and it keeps the commits |
+| `dev` hung on a copy whose controllers were newer than its stores, or on another cluster's stores | That all disks in one directory are equally old | `dev` restarts once without the records. Discarding them at every start would add the 2 s before a confirmation to each |
+| The `args` of `dev`'s controllers lacked their directory | That the variable sufficed. It is not in the manifest | `dev` passes the flag |
+| A shard stayed at one voter without a reason | That the silent controllers in `status` explain it | `status` names the cause. The controller computes it, because a leader's wait reason would make its store unready in every growth |
+
+Two reports led only to messages and documents. Clusters that take turns with one default directory look exactly like a replaced cluster and its successor, so the first is refused; `init` now names it, and `status` the directory.
+A stop of the cluster machine by machine leaves the same records as an outage before a power loss. A mark of the clean stop would not help, because an image of the stopped machine has it too.
 
 The first fix of the second bug started a new agent, which registered its metrics twice and panicked. The unit tests have no registry, and the script only checked that the cluster had stopped serving.
 

@@ -27,7 +27,11 @@ func newInitCommand() *cobra.Command {
 		if result.AlreadyInitialized {
 			return c.printSummary(result, "Cluster %s already exists, with %d shards. Nothing changed.", result.Cluster, result.ShardCount)
 		}
-		return c.printSummary(result, "Created cluster %s with %d shards on %d stores.", result.Cluster, result.ShardCount, result.StoreCount)
+		summary := fmt.Sprintf("Created cluster %s with %d shards on %d stores.", result.Cluster, result.ShardCount, result.StoreCount)
+		if result.ReplacedCluster != "" {
+			summary += fmt.Sprintf(" It replaces cluster %s, whose stores now need controllers with another --data-dir.", result.ReplacedCluster)
+		}
+		return c.printSummary(result, "%s", summary)
 	})
 	c.Flags().Var(newCountValue(&request.StoreCount), "stores", "number of stores to wait for")
 	c.Flags().Var(newCountValue(&request.ShardCount), "shards", "number of shards, which cannot change later")

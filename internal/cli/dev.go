@@ -112,7 +112,13 @@ func (c *devCommand) completeConfig() (err error) {
 	}
 	hostFlags := c.roleFlags[protocol.RoleHost]
 	*hostFlags = append(*hostFlags, c.applicationArgs...)
-	c.config.ExtraArgs = func(node devcluster.Node) []string { return slices.Concat(sharedFlags, *c.roleFlags[node.Role]) }
+	c.config.ExtraArgs = func(node devcluster.Node) []string {
+		var directoryFlags []string
+		if node.Role == protocol.RoleController { // devcluster also runs release 0.5.0, which would refuse the flag.
+			directoryFlags = []string{"--data-dir", node.DataDirectory}
+		}
+		return slices.Concat(directoryFlags, sharedFlags, *c.roleFlags[node.Role])
+	}
 	c.config.RestartOnExit = !c.isRestartDisabled
 	newLogger := func(output io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(output, nil)) }
 	c.config.Logger = newLogger(startLogQueue(c.Command, newLogger))

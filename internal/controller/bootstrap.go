@@ -32,6 +32,7 @@ func (call *adminCall) serveInit(request admin.InitRequest) {
 		call.sendReply(admin.InitResult{
 			Cluster: formatCluster(call.cluster.view.Cluster), AlreadyInitialized: uint32(call.cluster.view.Cluster>>32) != call.id,
 			StoreCount: len(call.cluster.view.ListMembers(protocol.RoleStore)), ShardCount: call.cluster.view.DataShardCount(),
+			ReplacedCluster: call.cluster.formatLastReplacedCluster(),
 		}, nil)
 	case call.isBootstrapping || call.cluster.view != nil && call.cluster.isBootstrapComplete():
 		call.sendReply(nil, errInitializing)

@@ -20,6 +20,8 @@ const rejoinTimeout = 5 * time.Second
 // maintain it too, so that a takeover overlaps the detection of failures.
 type clusterState struct {
 	self protocol.NodeID
+	// dataDirectory is the controller's own, for messages.
+	dataDirectory string
 	// view is the newest known view, or nil. Version 1 is the plan of an
 	// initialization, and is never published. Every later version is committed.
 	view      *membership.View
@@ -44,7 +46,7 @@ type clusterState struct {
 
 func newClusterState(config *Config) *clusterState {
 	c := &clusterState{
-		self: config.ID, listedControllerCount: len(config.Controllers), peers: newPeerTable(),
+		self: config.ID, dataDirectory: config.DataDir, listedControllerCount: len(config.Controllers), peers: newPeerTable(),
 		observer: diagnosis.Observer{HostTimeout: config.HostTimeout, GatewayTimeout: config.GatewayTimeout},
 	}
 	c.countControllers()

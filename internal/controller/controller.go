@@ -224,6 +224,9 @@ func (c *Controller) learnView(view *membership.View) {
 	if view.Version <= c.cluster.getVersion() || c.cluster.isForeignCluster(view.Cluster) {
 		return
 	}
+	if c.cluster.view == nil {
+		c.discardUnmaintainedEvidence(view.Cluster)
+	}
 	c.endTerm(c.election.term, "another controller has published a view")
 	c.setView(view)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/controller/record"
 	"github.com/mabrook-studio/roomd/internal/controller/witness"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // loadRecord opens the data directory, and restores what the previous process had synced.
@@ -49,4 +50,17 @@ func (c *Controller) describeRecordError() string {
 		return fmt.Sprintf("cannot write its record, so it would not detect old disks after a restart: %v", err)
 	}
 	return ""
+}
+
+// discardUnmaintainedEvidence precedes the first view. It discards the stored commits and voters if a store of release 0.5.0 already serves.
+// That release keeps no record, so the cluster may have returned to a copy of its disks, and have continued from there, since the record was written.
+func (c *Controller) discardUnmaintainedEvidence(cluster protocol.ClusterID) {
+	hasLeader := func(replica protocol.ReplicaStatus) bool { return replica.Leader != "" }
+	if slices.ContainsFunc(c.cluster.peers.all, func(p *peer) bool {
+		return p.store.Cluster == cluster && p.readableFormat < protocol.Format6 && slices.ContainsFunc(p.store.Replicas, hasLeader)
+	}) {
+		recoveries := c.cluster.recoveries // They exclude replicas for good, under any release.
+		c.forgetEvidence()
+		c.cluster.recoveries = recoveries
+	}
 }

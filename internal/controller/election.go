@@ -84,8 +84,8 @@ func (e *election) describeStandby(c *clusterState) string {
 	switch {
 	case c.view == nil && c.expectedCluster != 0:
 		return fmt.Sprintf("no store of cluster %s, which the controllers' records name, has connected "+
-			"(a new cluster needs the init command, and another existing one needs controllers with an empty --data-dir)",
-			formatCluster(c.expectedCluster))
+			"(a new cluster needs the init command, and another existing one needs controllers with an empty --data-dir; that of %q is %s)",
+			formatCluster(c.expectedCluster), c.self, c.dataDirectory)
 	case c.view == nil:
 		return "no store of an initialized cluster has connected (a new cluster needs the init command)"
 	case c.view.Version == 1:

@@ -41,6 +41,14 @@ func (s *session) stopReplacedStore() {
 	}
 }
 
+// formatLastReplacedCluster returns "" if the record lists none.
+func (c *clusterState) formatLastReplacedCluster() string {
+	if replaced := c.recorded.ReplacedClusters; len(replaced) > 0 {
+		return formatCluster(replaced[len(replaced)-1])
+	}
+	return ""
+}
+
 // describeRecordConflict returns "" unless p is a controller whose record names another cluster than this one follows.
 func (c *clusterState) describeRecordConflict(p *peer) string {
 	if p.clusterRecord == nil || !c.isForeignCluster(p.clusterRecord.Cluster) {

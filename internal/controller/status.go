@@ -53,6 +53,7 @@ func (c *clusterState) describeCluster(status *admin.Status) {
 		status.Format = c.view.Format
 		status.Cluster, status.Shards = formatCluster(c.view.Cluster), c.describeShards()
 		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards), c.listHistoryProblems())
+		status.Problems = append(status.Problems, c.listGrowthProblems(status.Shards)...)
 		status.Problems = append(status.Problems, c.listQuarantineProblems(status.Shards)...)
 		describeIsolation(status, c.view.IsolatedRooms)
 		c.describeBuilds(status)

@@ -134,6 +134,7 @@ func (c *clusterState) describeShards() []admin.ShardStatus {
 			}
 		}
 	}
+	c.explainGrowthWaits(shards)
 	return shards
 }
 

@@ -7,6 +7,7 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -54,7 +55,12 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{config: config, lockFile: lockFile, idLocks: map[protocol.ClusterID]io.Closer{}}
-	if err := c.startNodes(ctx); err != nil {
+	err = c.startNodes(ctx)
+	if errors.Is(err, errRecordsAhead) || errors.Is(err, errRecordsForeign) {
+		config.Logger.Warn("starting with empty controllers, and the data that the stores have", "reason", err)
+		err = c.restartWithoutRecords(ctx)
+	}
+	if err != nil {
 		c.Stop()
 		return nil, err
 	}

@@ -52,6 +52,9 @@ func (c *Cluster) prepareDataDirectory() error {
 	if err := c.excludeOtherCopies(); err != nil {
 		return err
 	}
+	if err := c.checkRecordedClusters(); err != nil {
+		return err
+	}
 	if c.config.IsBinaryTemporary {
 		return c.copyBinary()
 	}

@@ -30,7 +30,7 @@ type Node struct {
 	PID int `json:"pid"`
 	// Args is the complete command line, which works from any directory.
 	Args []string `json:"args"`
-	// DataDirectory is set for a store, and for a controller, which gets it in $ROOMD_DATA_DIR.
+	// DataDirectory is set for a store, and for a controller, which also gets it in $ROOMD_DATA_DIR.
 	DataDirectory string `json:"data_dir,omitempty"`
 	// Cluster is set for a controller, to the cluster's ID. The manifest can outlast the nodes, whose addresses another cluster may then have.
 	Cluster string `json:"cluster,omitempty"`

@@ -81,6 +81,9 @@ func confirmDisks(ctx context.Context, client *admin.Client) error {
 	confirmationTime := time.Now().Add(confirmationDelay)
 	for ; ; time.Sleep(readinessPollInterval) {
 		status, err := admin.Call(ctx, client, admin.GetStatus, struct{}{})
+		if err == nil && time.Now().After(confirmationTime) && slices.ContainsFunc(status.Shards, lacksRecordedCommit) {
+			return errRecordsAhead
+		}
 		if err == nil && time.Now().After(confirmationTime) && slices.ContainsFunc(status.Shards, needsConfirmation) {
 			_, err = admin.Call(ctx, client, admin.ConfirmDisks, admin.ConfirmDisksRequest{IsRecoveryRuledOut: true})
 		}

@@ -86,6 +86,8 @@ type InitResult struct {
 	ShardCount int    `json:"shard_count"`
 	// AlreadyInitialized says that the cluster existed before the request.
 	AlreadyInitialized bool `json:"already_initialized"`
+	// ReplacedCluster is the last cluster that the controllers had before this one, or "". They refuse its stores.
+	ReplacedCluster string `json:"replaced_cluster,omitempty"`
 }
 
 // NodeRequest names the node that a method applies to.

@@ -85,6 +85,15 @@ func (f *File) readRecord() error {
 	return nil
 }
 
+// ReadRecord returns the record in directory, even while a controller uses that. It is empty if there is no readable one.
+func ReadRecord(fileSystem vfs.FS, directory string) Record {
+	var stored versionedRecord
+	if durablefile.ReadValue(fileSystem, fileSystem.PathJoin(directory, fileName), &stored) != nil {
+		return Record{}
+	}
+	return stored.Record
+}
+
 // Close releases the directory.
 func (f *File) Close() {
 	if f.lock != nil {

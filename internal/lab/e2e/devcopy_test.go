@@ -2,11 +2,16 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func TestCopiesOfADevClusterRunOnlyOneAtATime(t *testing.T) {
@@ -48,4 +53,46 @@ func TestCopiesOfADevClusterRunOnlyOneAtATime(t *testing.T) {
 
 	_, gatewayURL = startWithConfig(original)
 	require.Equal(t, map[string]string{"shared": "1", "original": "2"}, joinRoom(t, gatewayURL, "whiteboard/a").snapshot.Entries)
+}
+
+func TestDevClusterStartsWithStoresThatItsControllersDisagreeWith(t *testing.T) {
+	t.Parallel()
+	directory := newDataDirectory(t)
+	startInDirectory := func(directory string) (*testCluster, string) {
+		cluster := startCluster(t, withThreeStores, func(config *devcluster.Config) { config.DataDirectory = directory })
+		return cluster, cluster.GetManifest().ListGatewayURLs()[0]
+	}
+	copyStores := func(source, target string) {
+		for _, id := range []string{"store-0", "store-1", "store-2"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(target, id)))
+			require.NoError(t, os.CopyFS(filepath.Join(target, id), os.DirFS(filepath.Join(source, id))))
+		}
+	}
+	cluster, gatewayURL := startInDirectory(directory)
+	joinRoom(t, gatewayURL, "whiteboard/a").putEntry("key", "copied")
+	cluster.Stop()
+	image := t.TempDir()
+	copyStores(directory, image)
+	cluster, gatewayURL = startInDirectory(directory)
+	joinRoom(t, gatewayURL, "whiteboard/a").putEntry("key", "later")
+	time.Sleep(recordDelay)
+	cluster.Stop()
+	otherDirectory := newDataDirectory(t)
+	cluster, _ = startInDirectory(otherDirectory)
+	cluster.Stop()
+
+	for _, target := range []string{directory, otherDirectory} { // The records are ahead, and then of another cluster.
+		copyStores(image, target)
+		cluster, gatewayURL = startInDirectory(target)
+		require.Equal(t, map[string]string{"key": "copied"}, joinRoom(t, gatewayURL, "whiteboard/a").snapshot.Entries)
+		cluster.Stop()
+	}
+}
+
+func TestArgumentsOfDevNameEveryDataDirectory(t *testing.T) {
+	t.Parallel()
+	_, manifest := newDevFixture(t).startDev()
+	for _, node := range slices.Concat(manifest.ListNodes(protocol.RoleStore), manifest.ListNodes(protocol.RoleController)) {
+		require.Contains(t, strings.Join(node.Args, " "), "--data-dir "+node.DataDirectory)
+	}
 }
