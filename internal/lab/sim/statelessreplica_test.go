@@ -26,6 +26,7 @@ func TestForcedRecoveryPrefersAnExcludedReplicaToOneWithoutState(t *testing.T) {
 
 	s.restartWithoutState("store-2")
 	s.startNodes("store-0")
+	s.cluster.findMachine("store-0").process.ClockOffset = -time.Hour // The clock must not order the recoveries.
 	s.forceAllShards("store-0")
 	s.startNodes("store-1")
 	require.True(t, s.world.RunUntil(time.Minute, s.cluster.isHealthy), s.cluster.describeProblems())
@@ -52,20 +53,24 @@ func TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow(t *test
 	s.killNodes("store-0", "store-1")
 	s.forceAllShards("store-2")
 	lostEpoch := s.writeKey("lost").Epoch
+	lostNumber := protocol.Epoch(s.cluster.status.View).GetPrefix()
 
 	s.killNodes(s.listNodes(protocol.RoleController, protocol.RoleGateway)...)
+	s.injectRecordFaults([]recordFault{recordEmpty, recordEmpty, recordEmpty})
 	heal := s.partitionMachines(s.listNodes(protocol.RoleHost)...)
 	s.restartWithoutState("store-2")
 	s.startNodes(s.listNodes(protocol.RoleController, protocol.RoleGateway)...)
 	heal()
 	s.world.RunFor(10 * time.Second)
+	s.cluster.findMachine("store-2").process.ClockOffset = -time.Hour // The clock must not order the recoveries.
 	for _, shard := range []protocol.ShardID{protocol.SystemShard, 1} {
 		_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: shard, Store: "store-2"})
 		require.NoError(t, err)
 	}
 	s.world.RunFor(2 * time.Second)
 	require.Greater(t, s.joinBoard().Epoch, lostEpoch+minRecoveryGap)
+	require.Equal(t, lostNumber+1, protocol.Epoch(s.cluster.status.View).GetPrefix(), "view versions start with the number")
 }
 
-// minRecoveryGap is less than the clock adds between two recoveries, and more than changes of owner add.
+// minRecoveryGap is more than changes of owner add.
 const minRecoveryGap = 100_000

@@ -34,9 +34,10 @@ func (n *Node) chooseNextGeneration(shard protocol.ShardID) uint64 {
 
 // planHistory returns the history that a forced recovery of shard begins, and its fence.
 func (n *Node) planHistory(shard protocol.ShardID, generation uint64) (protocol.ForcedRecoveries, protocol.ShardFence) {
-	var previous protocol.ForcedRecoveries
+	// A replica that has lost its state still knows its own recovery by its ID, but no longer has the epochs of that fence.
+	var previous, applied protocol.ForcedRecoveries
 	if g := n.groups[shard]; g != nil {
-		previous = g.getHistory()
+		previous, applied = g.getHistory(), g.history
 	}
 	known, _ := previous.Merge(n.knownRecoveries.SelectShard(shard))
 	recovery := protocol.ForcedRecovery{Shard: shard, Generation: generation, Number: 1}
@@ -45,7 +46,7 @@ func (n *Node) planHistory(shard protocol.ShardID, generation uint64) (protocol.
 	}
 	history, _ := known.Merge(protocol.ForcedRecoveries{recovery})
 	var missedTime time.Time
-	if latest := known.GetLatest(shard); latest.Generation > previous.GetLatest(shard).Generation {
+	if latest := known.GetLatest(shard); latest.Generation > applied.GetLatest(shard).Generation {
 		missedTime = time.UnixMilli(int64(latest.Generation) * generationPeriod.Milliseconds())
 	}
 	return history, protocol.NewShardFence(recovery, n.view.Format, n.loop.WallTime(), missedTime)
