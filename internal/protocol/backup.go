@@ -76,6 +76,8 @@ const (
 	ExportSizes                   // reports the largest rooms, in the last reply
 	ExportChanges                 // fills ChangeReply.Rooms
 	ExportIncrement               // fills ChangeReply.Parts
+	// ExportCountedIDs has Summaries of the rooms with a counted epoch, with or without keys. It needs [Format6].
+	ExportCountedIDs
 )
 
 // RoomSummary is a room with the number and the size of its stored keys and values.

@@ -90,6 +90,9 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 	case OpRestore:
 		h.raiseEpoch(command.NextEpoch)
 		h.Owner, h.OwnerView, h.Activation = command.Owner, restoreView, 0
+		if command.Owner == FencedOwner {
+			h.OwnerView = 0
+		}
 	case OpRelease:
 		h.Owner = 0
 		if h.OwnerView == restoreView {

@@ -8,8 +8,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// FencedOwner owns the rooms whose owner a forced recovery has fenced. [NewIncarnation] never draws it, so
-// every view counts it as removed, and the shard's leader has a host acquire the room and run its close events.
+// FencedOwner owns the rooms whose owner a forced recovery or a restore has fenced. [NewIncarnation] never draws it,
+// so every view counts it as removed, and the shard's leader has a host acquire the room and run its close events.
 const FencedOwner Incarnation = 2
 
 // ShardFence is what a forced recovery does to every room of its shard, before the shard serves again.

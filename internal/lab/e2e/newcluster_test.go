@@ -31,11 +31,16 @@ func TestNewClusterContinuesAboveTheEpochsAndTaskIDsOfALostOne(t *testing.T) {
 	startTask(lost, "later")
 	lost.runAdmin("delete", "tree/later").requireSuccess()
 	startTask(lost, "later")
+	startTask(lost, "early")
 	lost.Stop()
 
 	successor := startTreeCluster(t)
+	waitUntil(t, func() error {
+		_, err := successor.tryTreeRequest(http.MethodPatch, "early", "")
+		return err
+	})
 	successor.runAdmin("restore", path).requireSuccess()
-	for _, name := range []string{"saved", "later"} {
+	for _, name := range []string{"saved", "later", "early"} {
 		startTask(successor, name)
 		require.IsIncreasing(t, taskIDs[name], name)
 		require.IsIncreasing(t, epochs[name], name)

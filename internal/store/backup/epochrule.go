@@ -46,6 +46,9 @@ func chooseAbortEpoch(_ protocol.RoomID, current protocol.Epoch, _ *protocol.Roo
 
 var errFileNeedsUpgrade = errors.New("the file needs stored format 6, which starts 10 minutes after the last node is upgraded")
 
+// maxRestoredCounter keeps a restore from carrying the counter of an epoch into its prefix. The higher counters are for changes of owner.
+const maxRestoredCounter uint32 = 4200 * protocol.RestoreEpochGap
+
 // chooseCountedEpoch is for a restore below [protocol.Format6], where a host recognizes it by the gap after the saved epoch.
 func chooseCountedEpoch(room protocol.RoomID, current protocol.Epoch, part *protocol.RoomPart) (protocol.Epoch, error) {
 	savedEpoch := part.Epoch
@@ -55,6 +58,9 @@ func chooseCountedEpoch(room protocol.RoomID, current protocol.Epoch, part *prot
 	// Another room's prefix counts the recoveries of another shard. A recovery that lost the import would stay below it.
 	if part.Room != room {
 		savedEpoch = protocol.Epoch(savedEpoch.Compact())
+	}
+	if counter := savedEpoch.GetCounter(); counter > maxRestoredCounter {
+		return 0, fmt.Errorf("the epoch counter is %d, and a restore needs at most %d until stored format 6", counter, maxRestoredCounter)
 	}
 	return (current + 1).Merge(savedEpoch + protocol.RestoreEpochGap), nil
 }
@@ -73,7 +79,10 @@ func (c *Client) beginRestore(ctx context.Context, options RestoreOptions) (*res
 		return r, nil
 	}
 	r.absentHeader = protocol.RoomHeader{Epoch: clock.readEpoch(), Activation: protocol.AbsentActivation}
-	return r, c.raiseTombstones(ctx, r.absentHeader.Epoch)
+	if err := c.raiseTombstones(ctx, r.absentHeader.Epoch); err != nil {
+		return nil, err
+	}
+	return r, r.listCountedRooms(ctx)
 }
 
 // checkInitialFormat fails until a new cluster has chosen its format, which its second view does.

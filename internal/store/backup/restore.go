@@ -54,6 +54,8 @@ type restorer struct {
 	chooseEpoch epochRule
 	// absentHeader is the expected header of a room that does not exist.
 	absentHeader protocol.RoomHeader
+	// countedRooms has the rooms with a counted epoch that the file has not had so far; see countedrooms.go.
+	countedRooms map[protocol.RoomID]struct{}
 	// runID identifies the run in the headers of its rooms; see encodeOwner.
 	runID         uint32
 	bufferedBytes *semaphore.Weighted
@@ -76,22 +78,31 @@ func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options Rest
 	if err != nil {
 		return RestoreReport{}, err
 	}
+	err = r.restoreParts(ctx, input)
+	if err == nil {
+		err = r.raiseCountedRooms(ctx)
+	}
+	return r.report, err
+}
+
+func (r *restorer) restoreParts(ctx context.Context, input io.Reader) error {
 	rooms, ctx := errgroup.WithContext(ctx)
 	rooms.SetLimit(maxConcurrentRooms)
 	uncanceled := context.WithoutCancel(ctx)
 
 	var parts chan *protocol.RoomPart // nil between rooms
 	readError := readParts(input, func(part *protocol.RoomPart) error {
-		if !options.isSelected(part.Room) {
+		if !r.options.isSelected(part.Room) {
 			return context.Cause(ctx)
 		}
-		if err := c.limitRate(ctx, part); err != nil && parts == nil {
+		delete(r.countedRooms, part.Room)
+		if err := r.limitRate(ctx, part); err != nil && parts == nil {
 			return err
 		}
 		_ = r.bufferedBytes.Acquire(uncanceled, getBufferShare(part)) // fails only if its context ends
 		if parts == nil {
 			roomParts := make(chan *protocol.RoomPart, 1)
-			rooms.Go(func() error { return r.restoreRoom(uncanceled, cmp.Or(options.Target, part.Room), roomParts) })
+			rooms.Go(func() error { return r.restoreRoom(uncanceled, cmp.Or(r.options.Target, part.Room), roomParts) })
 			parts = roomParts
 		}
 		if parts <- part; !part.Page.More {
@@ -103,8 +114,7 @@ func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options Rest
 	if parts != nil {
 		close(parts)
 	}
-	err = cmp.Or(rooms.Wait(), readError)
-	return r.report, err
+	return cmp.Or(rooms.Wait(), readError)
 }
 
 func getBufferShare(part *protocol.RoomPart) int64 {

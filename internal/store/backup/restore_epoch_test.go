@@ -136,3 +136,23 @@ func TestRestoreRefusesAnEpochThatItCannotPass(t *testing.T) {
 	require.ErrorIs(t, err, errFileNeedsUpgrade)
 	require.Zero(t, epoch)
 }
+
+func TestRestoreBelowFormat6NeverCarriesTheEpochCounterIntoThePrefix(t *testing.T) {
+	store := startInterruptibleStore(t)
+	store.client.setFormat(protocol.FormatEpochPrefixes)
+	epoch, err := store.restoreEpoch(t, 1<<32-10)
+	require.ErrorContains(t, err, "epoch counter")
+	require.Zero(t, epoch)
+
+	lastEpoch, err := store.restoreEpoch(t, protocol.Epoch(maxRestoredCounter))
+	require.NoError(t, err)
+	require.Zero(t, lastEpoch.GetPrefix())
+	last := store.copyRoom()
+	_, err = store.restoreEpoch(t, lastEpoch)
+	require.ErrorContains(t, err, "epoch counter")
+	require.Equal(t, last, store.copyRoom(), "a refusal changes nothing")
+
+	store.client.setFormat(protocol.LatestFormat)
+	_, err = store.restoreEpoch(t, lastEpoch)
+	require.NoError(t, err, "a backup of the room remains usable")
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient/storetest"
 )
 
@@ -178,4 +179,29 @@ func TestInterruptedRestoresBelowFormat6AddOneGapTogether(t *testing.T) {
 		require.Equal(t, protocol.HostState{AbortEpoch: header.Epoch}, state)
 		require.EqualValues(t, 1, header.Epoch/protocol.RestoreEpochGap)
 	}
+}
+
+// A Yjs document that has not been loaded since needs both to tell the aborted restores from a completed one.
+func TestAbortKeepsTheGapsOfEarlierReleases(t *testing.T) {
+	const gapCount = 63
+	file := encodeFile(t, newPart(restoredRoom, 0, true), newPart(restoredRoom, 1, false))
+	store := startInterruptibleStore(t)
+	store.client.setFormat(protocol.FormatEpochPrefixes)
+	store.setValues(map[string][]byte{"key": []byte("previous")})
+	store.client.runOnLoop(func() {
+		header := &store.GetRoom(restoredRoom).Header
+		header.Epoch += gapCount * protocol.RestoreEpochGap
+		header.Metadata.HostState = wire.Append(nil, &protocol.HostState{AbortEpoch: 3 * protocol.RestoreEpochGap, ExtraAbortedGaps: 2})
+	})
+	store.interruptAfter(3)
+	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{Overwrite: true})
+	require.ErrorIs(t, err, errSuperseded)
+	store.interruptAfter(-1)
+	_, err = store.client.AbortRestore(t.Context(), bytes.NewReader(file), RestoreOptions{})
+	require.NoError(t, err)
+	header := store.copyRoom().Header
+	state, err := header.Metadata.DecodeHostState()
+	require.NoError(t, err)
+	require.Equal(t, protocol.HostState{AbortEpoch: header.Epoch, ExtraAbortedGaps: 2}, state)
+	require.EqualValues(t, gapCount, header.Epoch/protocol.RestoreEpochGap)
 }

@@ -138,6 +138,12 @@ func (e *Export) fillReply(reply *protocol.ExportReply) error {
 			if !stored.header.Exists() {
 				continue // it was pruned after the last checkpoint
 			}
+			if e.request.Content == protocol.ExportCountedIDs {
+				if stored.header.Epoch.IsCounted() {
+					reply.Summaries = append(reply.Summaries, protocol.RoomSummary{Room: room.id})
+				}
+				continue
+			}
 			if e.request.Content == protocol.ExportIDs {
 				if err := e.listRoom(room, reply); err != nil {
 					return err
