@@ -50,3 +50,9 @@ There the gap is added only to the saved epoch, so repeated attempts no longer a
 
 I expected the record of a restore to replace the gap entirely. But 0.4.0 recorded none, and a document may not have been loaded since. Its first clock epoch would erase the only trace.
 The store therefore keeps the last counted epoch in the header, if its counter can include a restore.
+
+I also expected the tombstones to cover every room that a backup lacks. They cover only those that do not exist, and a client can [open one before the restore](bugs/room-opened-before-a-restore-repeats-task-ids.md).
+And I removed the limit on the counter at every format, although [format 5 still needs it](bugs/restores-overflow-the-epoch-counter.md).
+
+The test of a replica without state passed only because the clock had advanced. With the store's clock an hour behind, the epoch fell: such a replica still knows its last recovery from its ID,
+so it seemed to have that recovery's epochs. Only the history in its stored position counts now. See `TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow`.

@@ -1,6 +1,7 @@
 package yjs_test
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -68,4 +70,32 @@ func (h *documentHost) syncCopy(content update.Update) (result update.Update, cl
 		}
 	}
 	return content, 0
+}
+
+// runAtEachFormat runs test with markers that have a timestamp, and with markers that have a position.
+func runAtEachFormat(t *testing.T, test func(*testing.T, protocol.Format)) {
+	t.Helper()
+	for _, format := range []protocol.Format{protocol.FormatEpochPrefixes, protocol.LatestFormat} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { test(t, format) })
+	}
+}
+
+func newHostAtFormat(t *testing.T, format protocol.Format, rootType *roomd.Type, path string) *documentHost {
+	host := newDocumentHost(t, rootType, path)
+	host.Format = format
+	return host
+}
+
+// getRefusalCode returns the close code of a stale copy in a shard that has had a forced recovery at format.
+func getRefusalCode(format protocol.Format) int {
+	if format < protocol.Format6 {
+		return yjs.CloseUnordered
+	}
+	return yjs.CloseStale
+}
+
+// requireRefusal is for a stale copy in a shard that has had a forced recovery.
+func (h *documentHost) requireRefusal(content update.Update, message ...any) {
+	h.t.Helper()
+	h.requireCloseCode(getRefusalCode(h.Format), content, message...)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// markerKey holds the marker's client ID, a recent epoch, and then its Length, timestampLength, origin and position, which older documents lack.
+	// markerKey holds the marker's client ID, a recent epoch, and then its Length, timestampLength, origin, position and clusterTag, which older documents lack.
 	markerKey = "m"
 	// revocationGuard precedes that value in a document with revocations. Release 0.3.0 would ignore them, and this
 	// integer above 53 bits makes it fail to open the document instead, as after a restore into a cluster of that release.
@@ -43,8 +43,9 @@ type marker struct {
 	// addressLengths has the Length of a marker from before stored format 5, and that of a later one. Only a child's
 	// differ, because the earlier hash omits the type of its root. Copies with either can be stale.
 	addressLengths [2]uint64
-	// position is zero before stored format 6: see position.go.
-	position protocol.RoomPosition
+	// position and clusterTag are zero before stored format 6: see position.go.
+	position   protocol.RoomPosition
+	clusterTag uint64
 	// timestampLength is zero unless the marker is from stored format 5: see timestamp.go.
 	timestampLength uint64
 	origin          markerOrigin
@@ -85,6 +86,7 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	}
 	if len(reader.Data) > 0 {
 		m.position = protocol.RoomPosition{Epoch: protocol.Epoch(reader.ReadUint()), DeletionCount: reader.ReadUint()}
+		m.clusterTag = reader.ReadUint()
 	}
 	switch origin := m.findRestore(storedEpoch, epoch, &history); {
 	case reader.Err != nil:
@@ -107,6 +109,7 @@ func (m *marker) loadVisit(object roomd.Object) {
 	}
 	if record, _ := engine.Object(object).FindLifetimeRecord(); record.Visit.Client != 0 {
 		m.Client, m.position, m.isVisit = uint64(record.Visit.Client), record.Visit.Position, true
+		m.clusterTag = getClusterTag(object)
 	}
 }
 
@@ -133,7 +136,7 @@ func (m *marker) assignClient(object roomd.Object, client uint32, position proto
 	m.Client, m.Length = uint64(max(client, 1)), m.addressLengths[1]
 	switch {
 	case format >= int(protocol.Format6):
-		m.position = position
+		m.position, m.clusterTag = position, getClusterTag(object)
 	case format >= int(protocol.FormatEpochPrefixes):
 		m.assignTimestamp(object)
 	default:
@@ -154,7 +157,7 @@ func (m *marker) saveClient(object roomd.Object) error {
 		value = append(lib0.AppendUints(value, m.timestampLength), byte(m.origin))
 	}
 	if m.hasPosition() {
-		value = lib0.AppendUints(value, uint64(m.position.Epoch), m.position.DeletionCount)
+		value = lib0.AppendUints(value, uint64(m.position.Epoch), m.position.DeletionCount, m.clusterTag)
 	}
 	m.isVisit = false
 	return object.Storage().Put(markerKey, value)

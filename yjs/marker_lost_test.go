@@ -17,8 +17,8 @@ import (
 
 // loseDocument returns a client's copy, and a host after a forced recovery from a replica without the document.
 // If wasPruned, that replica has deleted and pruned it, and otherwise it has never had it.
-func loseDocument(t *testing.T, wasPruned bool) (host *documentHost, localCopy update.Update) {
-	host = newDocumentHost(t, documentType, "")
+func loseDocument(t *testing.T, format protocol.Format, wasPruned bool) (host *documentHost, localCopy update.Update) {
+	host = newHostAtFormat(t, format, documentType, "")
 	if !wasPruned {
 		host.loseWrites(func() { localCopy = host.createCopy(1) })
 		return host, localCopy
@@ -26,6 +26,7 @@ func loseDocument(t *testing.T, wasPruned bool) (host *documentHost, localCopy u
 	localCopy = host.createCopy(1)
 	host.Store.Keys.Clear()
 	host.Epoch++
+	host.Now = host.Now.Add(2 * time.Second)
 	host.addLostPeriod()
 	return host, localCopy
 }
@@ -38,59 +39,76 @@ func (h *documentHost) requireCloseCode(expectedCode int, content update.Update,
 }
 
 func TestCopyOfADocumentThatAForcedRecoveryLostIsNotStale(t *testing.T) {
-	for name, runFirstEvent := range map[string]func(*documentHost, update.Update){
-		"none":       func(*documentHost, update.Update) {},
-		"new client": func(host *documentHost, _ update.Update) { host.syncCopy(update.Update{}) },
-		"POST":       func(host *documentHost, content update.Update) { host.sendRequest(http.MethodPost, content.Encode()) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			host, localCopy := loseDocument(t, false)
-			runFirstEvent(host, localCopy)
-			synced := host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
-			host.CrashRoom()
-			host.requireCloseCode(0, update.Merge(localCopy, decodeUpdate(t, encodeInsertion(1, 1, "b"))))
-			host.requireCloseCode(0, host.requireCloseCode(0, synced))
-			require.EqualValues(t, 2, host.fetchCopy().ComputeStateVector()[1])
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		for name, runFirstEvent := range map[string]func(*documentHost, update.Update){
+			"none":       func(*documentHost, update.Update) {},
+			"new client": func(host *documentHost, _ update.Update) { host.syncCopy(update.Update{}) },
+			"POST":       func(host *documentHost, content update.Update) { host.sendRequest(http.MethodPost, content.Encode()) },
+		} {
+			t.Run(name, func(t *testing.T) {
+				host, localCopy := loseDocument(t, format, false)
+				runFirstEvent(host, localCopy)
+				synced := host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
+				host.CrashRoom()
+				host.requireCloseCode(0, update.Merge(localCopy, decodeUpdate(t, encodeInsertion(1, 1, "b"))))
+				host.requireCloseCode(0, host.requireCloseCode(0, synced))
+				require.EqualValues(t, 2, host.fetchCopy().ComputeStateVector()[1])
 
-			host.sendRequest(http.MethodDelete, nil)
-			host.requireCloseCode(yjs.CloseStale, synced)
-		})
-	}
+				host.sendRequest(http.MethodDelete, nil)
+				host.requireRefusal(synced)
+			})
+		}
+	})
 }
 
 func TestCopyOfADocumentThatWasDeletedBeforeTheLostPeriodIsStale(t *testing.T) {
-	host, localCopy := loseDocument(t, true)
-	host.requireCloseCode(yjs.CloseStale, localCopy)
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		host, localCopy := loseDocument(t, format, true)
+		host.requireRefusal(localCopy)
+	})
 }
 
 func TestLostCopyIsStaleAfterARestore(t *testing.T) {
-	host, localCopy := loseDocument(t, false)
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		host, localCopy := loseDocument(t, format, false)
+		host.syncCopy(update.Update{})
+		host.runRestoreCommand(host.Store.Keys.Copy())
+		host.requireRefusal(localCopy)
+	})
+}
+
+// The command of release 0.4.0 leaves only a gap in the epoch.
+func TestLostCopyIsRefusedAfterARestoreWithoutARecord(t *testing.T) {
+	host, localCopy := loseDocument(t, protocol.FormatEpochPrefixes, false)
 	host.syncCopy(update.Update{})
-	host.runRestoreCommand(host.Store.Keys.Copy())
-	host.requireCloseCode(yjs.CloseStale, localCopy)
+	host.Epoch += protocol.RestoreEpochGap
+	host.CrashRoom()
+	host.requireRefusal(localCopy, "the copy undid a restore")
 }
 
 func TestCopyOfADocumentThatSurvivedAForcedRecoveryIsStaleAfterADeletion(t *testing.T) {
-	for recoveryCount := 1; recoveryCount <= 2; recoveryCount++ {
-		host := newDocumentHost(t, documentType, "")
-		offlineCopy := host.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
-		for range recoveryCount {
-			host.addLostPeriod()
-		}
-		synced := host.requireCloseCode(0, offlineCopy)
-		host.requireCloseCode(0, offlineCopy)
-		fetched := host.fetchCopy()
-		require.Equal(t, fetched.ComputeStateVector(), host.requireCloseCode(0, synced).ComputeStateVector())
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		for recoveryCount := 1; recoveryCount <= 2; recoveryCount++ {
+			host := newHostAtFormat(t, format, documentType, "")
+			offlineCopy := host.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+			for range recoveryCount {
+				host.addLostPeriod()
+			}
+			synced := host.requireCloseCode(0, offlineCopy)
+			host.requireCloseCode(0, offlineCopy)
+			fetched := host.fetchCopy()
+			require.Equal(t, fetched.ComputeStateVector(), host.requireCloseCode(0, synced).ComputeStateVector())
 
-		host.sendRequest(http.MethodDelete, nil)
-		host.requireCloseCode(yjs.CloseStale, synced, "the copy undid a deletion")
-		host.requireCloseCode(yjs.CloseStale, fetched)
-	}
+			host.sendRequest(http.MethodDelete, nil)
+			host.requireRefusal(synced, "the copy undid a deletion")
+			host.requireRefusal(fetched)
+		}
+	})
 }
 
 // newRestoredHost returns a host whose document has not been loaded since its restore from backup by writer.
 func newRestoredHost(t *testing.T, backup *documentHost, writer protocol.Incarnation) *documentHost {
-	host := newDocumentHost(t, documentType, "")
+	host := newHostAtFormat(t, backup.Format, documentType, "")
 	host.Store.Keys = *backup.Store.Keys.Copy()
 	host.Epoch = backup.Epoch + protocol.RestoreEpochGap + 10*protocol.Epoch(writer) // A later restore has a higher epoch.
 	host.History = &protocol.RoomHistory{RestoreEpoch: host.Epoch, RestoreWriter: writer}
@@ -99,19 +117,21 @@ func newRestoredHost(t *testing.T, backup *documentHost, writer protocol.Incarna
 }
 
 func TestForcedRecoveryThatLosesTheFirstLoadAfterARestoreKeepsCopies(t *testing.T) {
-	backup := newDocumentHost(t, documentType, "")
-	staleCopy := backup.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
-	currentCopy := newRestoredHost(t, backup, 1).requireCloseCode(0, decodeUpdate(t, encodeInsertion(2, 0, "b")))
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		backup := newHostAtFormat(t, format, documentType, "")
+		staleCopy := backup.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+		currentCopy := newRestoredHost(t, backup, 1).requireCloseCode(0, decodeUpdate(t, encodeInsertion(2, 0, "b")))
 
-	host := newRestoredHost(t, backup, 1)
-	host.addLostPeriod()
-	synced := host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
-	require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])
-	host.requireCloseCode(yjs.CloseStale, staleCopy)
-	host.sendRequest(http.MethodDelete, nil)
-	host.requireCloseCode(yjs.CloseStale, synced)
+		host := newRestoredHost(t, backup, 1)
+		host.addLostPeriod()
+		synced := host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
+		require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])
+		host.requireRefusal(staleCopy)
+		host.sendRequest(http.MethodDelete, nil)
+		host.requireRefusal(synced)
 
-	newRestoredHost(t, backup, 2).requireCloseCode(yjs.CloseStale, currentCopy, "another restore of the same backup")
+		newRestoredHost(t, backup, 2).requireCloseCode(yjs.CloseStale, currentCopy, "another restore of the same backup")
+	})
 }
 
 func TestRestoredDocumentIsReadableOnFullStorage(t *testing.T) {
@@ -134,11 +154,13 @@ func TestRestoredDocumentIsReadableOnFullStorage(t *testing.T) {
 }
 
 func TestLostCopyThatWasOfflineIsStaleAfterADeletion(t *testing.T) {
-	const failure = "the lost copy undid a deletion"
-	host, localCopy := loseDocument(t, false)
-	host.syncCopy(localCopy)
-	host.sendRequest(http.MethodDelete, nil)
-	host.requireCloseCode(yjs.CloseStale, localCopy, failure)
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		const failure = "the lost copy undid a deletion"
+		host, localCopy := loseDocument(t, format, false)
+		host.syncCopy(localCopy)
+		host.sendRequest(http.MethodDelete, nil)
+		host.requireRefusal(localCopy, failure)
+	})
 }
 
 func TestOnlyACompletedRestoreMakesACopyStale(t *testing.T) {
@@ -172,47 +194,53 @@ func TestOnlyACompletedRestoreMakesACopyStale(t *testing.T) {
 }
 
 func TestLostCopyIsAcceptedByAHostWhoseClockIsBehind(t *testing.T) {
-	host, localCopy := loseDocument(t, false)
-	host.ClockOffset = -time.Minute
-	newCopy := host.requireCloseCode(0, update.Update{})
-	host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
-	host.sendRequest(http.MethodDelete, nil)
-	host.requireCloseCode(yjs.CloseStale, newCopy)
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		host, localCopy := loseDocument(t, format, false)
+		host.ClockOffset = -time.Minute
+		newCopy := host.requireCloseCode(0, update.Update{})
+		host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
+		host.sendRequest(http.MethodDelete, nil)
+		host.requireRefusal(newCopy)
+	})
 }
 
 func TestForcedRecoveryThatLosesTheFirstLoadAfterARestoreAndAnAbortKeepsCopies(t *testing.T) {
-	backup := newDocumentHost(t, documentType, "")
-	backup.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
-	newAbortedHost := func(gapCount protocol.Epoch) *documentHost {
-		host := newRestoredHost(t, backup, 1)
-		host.Epoch += gapCount * protocol.RestoreEpochGap
-		host.History.AbortEpoch = host.Epoch
-		host.CrashRoom()
-		return host
-	}
-	currentCopy := newAbortedHost(1).requireCloseCode(0, decodeUpdate(t, encodeInsertion(2, 0, "b")))
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		backup := newHostAtFormat(t, format, documentType, "")
+		backup.requireCloseCode(0, decodeUpdate(t, encodeInsertion(1, 0, "a")))
+		newAbortedHost := func(gapCount protocol.Epoch) *documentHost {
+			host := newRestoredHost(t, backup, 1)
+			host.Epoch += gapCount * protocol.RestoreEpochGap
+			host.History.AbortEpoch = host.Epoch
+			host.CrashRoom()
+			return host
+		}
+		currentCopy := newAbortedHost(1).requireCloseCode(0, decodeUpdate(t, encodeInsertion(2, 0, "b")))
 
-	host := newAbortedHost(1)
-	host.addLostPeriod()
-	host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
-	newAbortedHost(2).requireCloseCode(yjs.CloseStale, currentCopy, "a restore without a record may precede the abort")
+		host := newAbortedHost(1)
+		host.addLostPeriod()
+		host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
+		newAbortedHost(2).requireCloseCode(yjs.CloseStale, currentCopy, "a restore without a record may precede the abort")
+	})
 }
 
 func TestForcedRecoveryThatLosesTheFirstLoadAfterTwoInterruptedRestoresKeepsCopies(t *testing.T) {
-	backup := newDocumentHost(t, documentType, "")
-	backup.createCopy(1)
-	newAbortedHost := func() *documentHost {
-		host := newRestoredHost(t, backup, 1)
-		host.Epoch += 2 * protocol.RestoreEpochGap
-		host.History.AbortEpoch = host.Epoch
-		host.History.ExtraAbortedGaps = 1
-		host.CrashRoom()
-		return host
-	}
-	currentCopy := newAbortedHost().createCopy(2)
-	host := newAbortedHost()
-	host.addLostPeriod()
-	host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		backup := newHostAtFormat(t, format, documentType, "")
+		backup.createCopy(1)
+		newAbortedHost := func() *documentHost {
+			host := newRestoredHost(t, backup, 1)
+			host.Epoch += 2 * protocol.RestoreEpochGap
+			host.History.AbortEpoch = host.Epoch
+			host.History.ExtraAbortedGaps = 1
+			host.CrashRoom()
+			return host
+		}
+		currentCopy := newAbortedHost().createCopy(2)
+		host := newAbortedHost()
+		host.addLostPeriod()
+		host.requireCloseCode(0, currentCopy, "the only copy of an edit was refused as stale")
+	})
 }
 
 // buildQueuedAnswer returns the answer of content to a state vector that had all of it, except for half of two ranges of the marker.
@@ -227,31 +255,33 @@ func buildQueuedAnswer(content update.Update) update.Update {
 }
 
 func TestQueuedSyncStep2OfALostCopyIsNotStale(t *testing.T) {
-	for name, isStale := range map[string]bool{"lost": false, "deleted before the lost period": true} {
-		for _, followsVector := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s, followsVector=%t", name, followsVector), func(t *testing.T) {
-				host, localCopy := loseDocument(t, isStale)
-				sendMessage := func(messageType message.Type, payload []byte) (isClosed bool) {
-					outputs := host.runEvent(protocol.Event{Binary: true, Payload: message.Prefix("\x01a").Encode(messageType, payload)})
-					return slices.ContainsFunc(outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClose })
-				}
-				host.lastSocket++
-				host.runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{}})
-				isClosed := followsVector && sendMessage(message.SyncStep1, localCopy.ComputeStateVector().Encode())
-				isClosed = isClosed || sendMessage(message.SyncStep2, buildQueuedAnswer(localCopy).Encode())
-				require.Equal(t, isStale, isClosed)
-				if isStale {
-					return
-				}
-				if !followsVector {
-					require.False(t, sendMessage(message.SyncStep1, localCopy.ComputeStateVector().Encode()))
-				}
-				require.False(t, sendMessage(message.SyncStep2, localCopy.Encode()))
-				require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[1])
-				synced := host.requireCloseCode(0, localCopy)
-				host.sendRequest(http.MethodDelete, nil)
-				host.requireCloseCode(yjs.CloseStale, synced)
-			})
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		for name, isStale := range map[string]bool{"lost": false, "deleted before the lost period": true} {
+			for _, followsVector := range []bool{true, false} {
+				t.Run(fmt.Sprintf("%s, followsVector=%t", name, followsVector), func(t *testing.T) {
+					host, localCopy := loseDocument(t, format, isStale)
+					sendMessage := func(messageType message.Type, payload []byte) (isClosed bool) {
+						outputs := host.runEvent(protocol.Event{Binary: true, Payload: message.Prefix("\x01a").Encode(messageType, payload)})
+						return slices.ContainsFunc(outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClose })
+					}
+					host.lastSocket++
+					host.runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{}})
+					isClosed := followsVector && sendMessage(message.SyncStep1, localCopy.ComputeStateVector().Encode())
+					isClosed = isClosed || sendMessage(message.SyncStep2, buildQueuedAnswer(localCopy).Encode())
+					require.Equal(t, isStale, isClosed)
+					if isStale {
+						return
+					}
+					if !followsVector {
+						require.False(t, sendMessage(message.SyncStep1, localCopy.ComputeStateVector().Encode()))
+					}
+					require.False(t, sendMessage(message.SyncStep2, localCopy.Encode()))
+					require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[1])
+					synced := host.requireCloseCode(0, localCopy)
+					host.sendRequest(http.MethodDelete, nil)
+					host.requireRefusal(synced)
+				})
+			}
 		}
-	}
+	})
 }

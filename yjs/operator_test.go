@@ -45,9 +45,18 @@ func (h *documentHost) replaceKeys(keys *btree.Map[string, string], nextEpoch pr
 // runDeleteCommand has the effect of "roomd delete", which replaces all keys and runs no handler.
 func (h *documentHost) runDeleteCommand() { h.replaceKeys(new(btree.Map[string, string]), h.Epoch+1) }
 
+// runRestoreCommand restores keys from a backup of the current epoch.
 func (h *documentHost) runRestoreCommand(keys *btree.Map[string, string]) {
+	h.restoreKeys(keys, h.Epoch)
+}
+
+func (h *documentHost) restoreKeys(keys *btree.Map[string, string], savedEpoch protocol.Epoch) {
 	h.Now = h.Now.Add(time.Second)
-	h.replaceKeys(keys, h.Epoch.SkipLostHistory(protocol.NewClockEpoch(h.Now)))
+	if h.Format < protocol.Format6 {
+		h.replaceKeys(keys, (h.Epoch + 1).Merge(savedEpoch+protocol.RestoreEpochGap))
+	} else {
+		h.replaceKeys(keys, h.Epoch.SkipLostHistory(protocol.NewClockEpoch(h.Now)))
+	}
 }
 
 // addLostPeriod simulates a forced recovery that ends after an hour, from a replica whose last entry is of the current time.

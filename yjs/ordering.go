@@ -15,6 +15,7 @@ import (
 //
 // Invariant: a copy is stale only if stored state proves that its lifetime has ended, and is accepted only if the room
 // would have a record of that end. Any other copy is refused with [CloseUnordered], and its client keeps it.
+// [markerEvidence.decideVerdict] is that rule, for markers of every format.
 //
 // For example, a marker has epoch 5 and deletion count 1. After a forced recovery, the room has a deletion with the same
 // position, which therefore preceded the marker, so the copy is accepted. A deletion after the recovery has a higher epoch.
@@ -51,46 +52,76 @@ func (c client) refuseCopy(result verdict) error {
 // documentPast is what the room has stored about the earlier lifetimes of a document.
 type documentPast struct {
 	protocol.RoomHistory
-	record    protocol.LifetimeRecord
-	rootEpoch protocol.Epoch
+	record     protocol.LifetimeRecord
+	rootEpoch  protocol.Epoch
+	clusterTag uint64
+	// hasLegacyMarkers says that the cluster can have issued markers without a position.
+	hasLegacyMarkers bool
 }
 
 func (m *marker) readPast(object roomd.Object) (past documentPast) {
 	_, past.RoomHistory = engine.Object(object).DescribeRoom()
 	past.record, past.rootEpoch = engine.Object(object).FindLifetimeRecord()
+	format, _ := object.StoredFormat() // It fails only for a stale handle.
+	past.clusterTag = getClusterTag(object)
+	past.hasLegacyMarkers = past.Cluster.PredatesFormat6() || format < int(protocol.Format6)
 	if m.origin == originRestore { // Releases up to 0.4.0 record no restore.
 		past.record.Deletion = past.record.Deletion.Merge(m.position)
 	}
 	return past
 }
 
-// orderPosition returns the verdict on a marker from position that the document lacks.
-func (p *documentPast) orderPosition(position protocol.RoomPosition) verdict {
-	provenance := &p.Provenance
-	// A deletion that was stored before the first forced recovery shows that all earlier markers were stored too.
-	wasStored := position.Precedes(p.record.ChildDeletion)
-	mayBeLost := provenance.RecordedEpoch != 0 && position.Epoch >= provenance.RecordedEpoch && !wasStored
+// markerEvidence is what a room's stored state shows about a marker that its document lacks.
+type markerEvidence struct {
+	// hasRecordedEnd says that a recorded deletion or restore of the document follows the marker.
+	hasRecordedEnd bool
+	// mayBeForeign says that the marker can be from a history that this cluster does not continue: that of another cluster,
+	// or that before the restore of a whole backup, which may have lacked the document.
+	mayBeForeign bool
+	// isLost says that the marker can be absent only because a forced recovery has lost it, or because of an end that has a record.
+	isLost bool
+	// mayHavePrunedEnd says that a deletion of a child follows the marker, and that pruning has dropped the path of that child.
+	mayHavePrunedEnd bool
+	// wasStored says that no recovery can have lost the marker, so an end that has left no record has removed it.
+	wasStored bool
+}
+
+func (e markerEvidence) decideVerdict() verdict {
 	switch {
-	case position.Precedes(p.record.Deletion):
+	case e.hasRecordedEnd:
 		return verdictStale
-	case mayBeLost && position.Precedes(provenance.Pruned.LastDeletion): // Pruning has dropped the path of a deleted child.
+	case e.mayBeForeign:
 		return verdictUnordered
-	case mayBeLost:
+	case e.isLost && !e.mayHavePrunedEnd:
 		return verdictAccepted
-	case position.Epoch < provenance.ClusterRestoreEpoch: // The backup may have lacked the document.
-		return verdictUnordered
-	case wasStored, position.Epoch < p.rootEpoch: // A deleted room was pruned.
+	case e.wasStored:
 		return verdictStale
 	}
-	return verdictUnordered // This cluster has not issued the marker.
+	return verdictUnordered
+}
+
+// examinePosition returns the evidence on a marker from position, in the cluster with clusterTag.
+func (p *documentPast) examinePosition(position protocol.RoomPosition, clusterTag uint64) markerEvidence {
+	provenance, deletion := &p.Provenance, p.record.Deletion
+	isOwn := clusterTag == p.clusterTag
+	// A deletion that was stored before the first forced recovery shows that all earlier markers were stored too.
+	precedesChildDeletion := position.Precedes(p.record.ChildDeletion)
+	isLost := provenance.RecordedEpoch != 0 && position.Epoch >= provenance.RecordedEpoch && !precedesChildDeletion
+	return markerEvidence{
+		hasRecordedEnd:   position.Precedes(deletion) && (isOwn || !deletion.Epoch.IsCounted()), // Clusters share only the clock.
+		mayBeForeign:     !isOwn || position.Epoch < provenance.ClusterRestoreEpoch,
+		isLost:           isLost,
+		mayHavePrunedEnd: position.Precedes(provenance.Pruned.LastDeletion),
+		wasStored:        !isLost && (precedesChildDeletion || position.Epoch < p.rootEpoch),
+	}
 }
 
 // orderMarker returns the verdict on the marker with client and length, which the document lacks, in a copy with vector.
 func (m *marker) orderMarker(past *documentPast, vector update.StateVector, client, length uint64) verdict {
-	if position, isFound := decodePosition(vector, client); isFound {
-		return past.orderPosition(position)
+	if position, clusterTag, isFound := decodePosition(vector, client); isFound {
+		return past.examinePosition(position, clusterTag).decideVerdict()
 	}
-	return m.orderLegacyMarker(past, length, vector[getTimestampClient(client)])
+	return m.examineLegacyMarker(past, length, vector[getTimestampClient(client)]).decideVerdict()
 }
 
 // orderVector returns the verdict on a copy with vector.

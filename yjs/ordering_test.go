@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -80,7 +81,10 @@ func TestCopyWhoseOrderIsUnknownIsKept(t *testing.T) {
 			return host, localCopy
 		},
 		"another cluster": func(t *testing.T) (*documentHost, update.Update) {
-			return newDocumentHost(t, documentType, ""), newDocumentHost(t, documentType, "").createCopy(1)
+			host := newDocumentHost(t, documentType, "")
+			host.Epoch, host.History = 5, &protocol.RoomHistory{Cluster: protocol.NewClusterID(1, 1<<10, host.Format)}
+			host.CrashRoom()
+			return host, newDocumentHost(t, documentType, "").createCopy(1)
 		},
 		"absent from the backup of a lost cluster": func(t *testing.T) (*documentHost, update.Update) {
 			return newHostAfterClusterRestore(t), newDocumentHost(t, documentType, "").createCopy(1)
@@ -210,4 +214,14 @@ func TestCopyOfAVisitedDocumentIsStaleAfterADeletion(t *testing.T) {
 		host.requireCloseCode(yjs.CloseStale, localCopy, method)
 		host.requireCloseCode(0, host.requireCloseCode(0, update.Update{}), method)
 	}
+}
+
+func TestOlderCopyOfAnotherClusterIsKeptByAnUpgradedOne(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the only copy was refused as stale") {
+		return
+	}
+	localCopy := newHostAtFormat(t, protocol.FormatEpochPrefixes, documentType, "").createCopy(1)
+	host := newDocumentHost(t, documentType, "")
+	host.History = &protocol.RoomHistory{Cluster: protocol.NewClusterID(2, 0, protocol.FormatEpochPrefixes)}
+	host.requireCloseCode(yjs.CloseUnordered, localCopy, "the only copy was refused as stale")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
@@ -26,14 +27,14 @@ func (h *documentHost) loseUndeletion(earlierCopy update.Update) (localCopy upda
 }
 
 // extendedCopyCases each return a host after a forced recovery, and a current copy that has its marker in a longer form.
-var extendedCopyCases = map[string]func(*testing.T) (*documentHost, update.Update){
+var extendedCopyCases = map[string]func(*testing.T, protocol.Format) (*documentHost, update.Update){
 	"lost restore": loseRestore,
-	"lost deletion and POST": func(t *testing.T) (*documentHost, update.Update) {
-		host := newDocumentHost(t, documentType, "")
+	"lost deletion and POST": func(t *testing.T, format protocol.Format) (*documentHost, update.Update) {
+		host := newHostAtFormat(t, format, documentType, "")
 		return host, host.loseUndeletion(host.createCopy(1))
 	},
-	"lost adoption": func(t *testing.T) (host *documentHost, localCopy update.Update) {
-		host = newDocumentHost(t, documentType, "")
+	"lost adoption": func(t *testing.T, format protocol.Format) (host *documentHost, localCopy update.Update) {
+		host = newHostAtFormat(t, format, documentType, "")
 		firstKeys := host.Store.Keys.Copy()
 		host.loseWrites(func() {
 			localCopy = host.createCopy(1)
@@ -54,42 +55,46 @@ func (h *documentHost) requireStaleOnlyAfterDeletion(copies ...update.Update) {
 	}
 	h.sendRequest(http.MethodDelete, nil)
 	for _, localCopy := range copies {
-		h.requireCloseCode(yjs.CloseStale, localCopy, "the copy undid a deletion")
+		h.requireRefusal(localCopy, "the copy undid a deletion")
 	}
 }
 
 func TestCopyWithALongerFormOfTheMarkerIsCurrentUntilADeletion(t *testing.T) {
-	for name, prepareCopy := range extendedCopyCases {
-		for _, isPosted := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, isPosted=%t", name, isPosted), func(t *testing.T) {
-				host, localCopy := prepareCopy(t)
-				localCopy = update.Merge(localCopy, decodeUpdate(t, encodeInsertion(2, 0, "b")))
-				copies := []update.Update{host.fetchCopy()}
-				if isPosted {
-					host.sendRequest(http.MethodPost, localCopy.Encode())
-					copies = append(copies, host.requireCloseCode(0, host.createCopy(3), "a new client was refused"))
-				}
-				for range 3 {
-					copies = append(copies, localCopy, host.fetchCopy())
-					localCopy = host.requireCloseCode(0, localCopy, "a current copy was refused as stale")
-					host.CrashRoom()
-				}
-				require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])
-				host.requireStaleOnlyAfterDeletion(copies...)
-			})
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		for name, prepareCopy := range extendedCopyCases {
+			for _, isPosted := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, isPosted=%t", name, isPosted), func(t *testing.T) {
+					host, localCopy := prepareCopy(t, format)
+					localCopy = update.Merge(localCopy, decodeUpdate(t, encodeInsertion(2, 0, "b")))
+					copies := []update.Update{host.fetchCopy()}
+					if isPosted {
+						host.sendRequest(http.MethodPost, localCopy.Encode())
+						copies = append(copies, host.requireCloseCode(0, host.createCopy(3), "a new client was refused"))
+					}
+					for range 3 {
+						copies = append(copies, localCopy, host.fetchCopy())
+						localCopy = host.requireCloseCode(0, localCopy, "a current copy was refused as stale")
+						host.CrashRoom()
+					}
+					require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])
+					host.requireStaleOnlyAfterDeletion(copies...)
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestSubstituteThatALostPeriodRetiredGetsASubstitute(t *testing.T) {
-	host, localCopy := loseRestore(t)
-	for range 3 {
-		localCopy = host.loseUndeletion(host.requireCloseCode(0, host.requireCloseCode(0, localCopy)))
-	}
-	localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
-	host.runRestoreCommand(host.Store.Keys.Copy())
-	host.requireCloseCode(yjs.CloseStale, localCopy, "the copy undid a restore")
-	host.requireStaleOnlyAfterDeletion(host.fetchCopy())
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		host, localCopy := loseRestore(t, format)
+		for range 3 {
+			localCopy = host.loseUndeletion(host.requireCloseCode(0, host.requireCloseCode(0, localCopy)))
+		}
+		localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
+		host.runRestoreCommand(host.Store.Keys.Copy())
+		host.requireRefusal(localCopy, "the copy undid a restore")
+		host.requireStaleOnlyAfterDeletion(host.fetchCopy())
+	})
 }
 
 // extendMarkers returns excess collected operations after each range of the marker in content.

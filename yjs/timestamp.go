@@ -48,22 +48,20 @@ func (m *marker) buildTimestamp() update.Update {
 	return newCollectedUpdate(update.Range{ID: update.ID{Client: getTimestampClient(m.Client)}, Length: m.timestampLength})
 }
 
-// orderLegacyMarker is like orderPosition, for a marker with length whose timestamp or root tag has tagLength.
-func (m *marker) orderLegacyMarker(past *documentPast, length, tagLength uint64) verdict {
-	deletion := past.record.Deletion
-	hasDeletionAtFormat6 := deletion.DeletionCount > 0 || !deletion.Epoch.IsCounted()
-	hasRecord := deletion.Epoch != 0 || past.record.LegacyDeletionTime != 0
-	switch {
-	case m.mayBeFromNamesake(length, tagLength):
-		return verdictUnordered
-	case hasDeletionAtFormat6:
-		return verdictStale
-	case slices.ContainsFunc(past.LostPeriods, func(period protocol.LostPeriod) bool { return m.isLostIn(period, past, tagLength) }):
-		return verdictAccepted
-	case past.HasForcedRecovery(), m.origin == originPossibleRestore, past.Provenance.ClusterRestoreEpoch != 0 && !hasRecord:
-		return verdictUnordered
+// examineLegacyMarker is like examinePosition, for a marker with length whose timestamp or root tag has tagLength.
+// Such a marker does not name its cluster. It precedes whatever this cluster has done at format 6.
+func (m *marker) examineLegacyMarker(past *documentPast, length, tagLength uint64) markerEvidence {
+	if m.mayBeFromNamesake(length, tagLength) {
+		return markerEvidence{}
 	}
-	return verdictStale
+	deletion, isOwn := past.record.Deletion, past.hasLegacyMarkers
+	return markerEvidence{
+		hasRecordedEnd:   isOwn && deletion.DeletionCount > 0 || !deletion.Epoch.IsCounted(),
+		mayBeForeign:     !isOwn || past.Provenance.ClusterRestoreEpoch != 0,
+		isLost:           slices.ContainsFunc(past.LostPeriods, func(period protocol.LostPeriod) bool { return m.isLostIn(period, past, tagLength) }),
+		mayHavePrunedEnd: past.Provenance.Pruned.LastDeletion != protocol.RoomPosition{},
+		wasStored:        !past.HasForcedRecovery() && m.origin != originPossibleRestore,
+	}
 }
 
 // isLostIn reports whether the marker with timestampLength is from period, and no deletion or restore can have followed it.

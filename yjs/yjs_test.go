@@ -215,7 +215,7 @@ func TestValueLimit(t *testing.T) {
 	room.AdvanceClock(time.Second)
 	author.sendUpdate(encodeBinaryValue(4, yjs.MaxValueSize+1))
 	assert.Equal(t, yjs.CloseTooLarge, author.CloseStatus().Code)
-	assert.Len(t, syncProvider(t, room.Connect(), yWebsocket).content.Runs, 7, "three values, the marker and the three ranges of its position")
+	assert.Len(t, syncProvider(t, room.Connect(), yWebsocket).content.Runs, 8, "three values, the marker and the four ranges of its position")
 	assert.Empty(t, room.TakeFailures())
 }
 

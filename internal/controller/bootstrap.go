@@ -82,9 +82,15 @@ func (c *clusterState) planBootstrap(request admin.InitRequest, callID uint32, r
 	if c.uptime < diagnosis.SuspicionTimeout {
 		return nil, nil, newRetryableError("waiting for the nodes of any existing cluster to connect")
 	}
+	format := protocol.LatestFormat
+	for _, p := range c.peers.all {
+		if p.isAlive() {
+			format = min(format, p.readableFormat)
+		}
+	}
 	// The high half tells a retry of this call, at any controller, that it created the
 	// cluster. The low half distinguishes the plans of one call.
-	plan := &protocol.View{Cluster: protocol.ClusterID(callID)<<32 | protocol.ClusterID(random.Uint32()|1), Version: 1}
+	plan := &protocol.View{Cluster: protocol.NewClusterID(callID, random.Uint32(), format), Version: 1}
 	for _, p := range stores {
 		member := p.Member
 		member.JoinedView = 1

@@ -52,8 +52,9 @@ type Host struct {
 	rooms          slicesx.OrderedSet[*room]
 	awakeRooms     slicesx.OrderedSet[*room]
 	lastActivation uint64
-	storedFormat   protocol.Format // of the latest view
-	viewWaiters    []func()        // activations that continue at the next view or tick
+	storedFormat   protocol.Format       // of the latest view
+	emptyHistory   *protocol.RoomHistory // has only the cluster of the latest view
+	viewWaiters    []func()              // activations that continue at the next view or tick
 	cacheBytes     int
 	outboxBytes    int
 	displacedBytes int // of all displacedOutputs
@@ -197,6 +198,7 @@ func (h *Host) applyView(view *membership.View) {
 	h.containment.applyView(view.View)
 	h.store.SetView(view.View)
 	h.storedFormat = view.Format
+	h.emptyHistory = &protocol.RoomHistory{Cluster: view.Cluster}
 	h.resumeViewWaiters()
 	h.checkGateways(view)
 	h.mover.applyView(view)

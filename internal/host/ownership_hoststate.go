@@ -65,11 +65,13 @@ func (r *room) saveLostPeriods(periods []protocol.LostPeriod) {
 	}
 }
 
-// getHistory returns nil if the room has had no restore or abort of one, no provenance, and its shard no lost period.
+// getHistory allocates nothing if the room has had no restore or abort of one, no provenance, and its shard no lost period.
 func (r *room) getHistory() *protocol.RoomHistory {
 	state, periods := r.getHostState(), r.host.lostPeriods[r.getShard()]
 	if state.LastRestore.Epoch == 0 && state.AbortEpoch == 0 && len(periods) == 0 && state.Provenance == (protocol.Provenance{}) {
-		return nil
+		return r.host.emptyHistory
 	}
-	return new(state.GetHistory(periods))
+	history := state.GetHistory(periods)
+	history.Cluster = r.host.emptyHistory.Cluster
+	return &history
 }

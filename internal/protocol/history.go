@@ -27,6 +27,8 @@ func VisitLostPeriods(c *wire.Codec, periods *[]LostPeriod) {
 
 // RoomHistory has the operator's actions that a room's epoch and keys do not show. It is immutable.
 type RoomHistory struct {
+	// Cluster is the one that runs the room.
+	Cluster ClusterID
 	// LostPeriods are those of the room's shard.
 	LostPeriods []LostPeriod
 	// RestoreEpoch is that of [HostState.LastRestore], and AbortEpoch is [HostState.AbortEpoch].

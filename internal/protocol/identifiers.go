@@ -14,6 +14,18 @@ import (
 // ClusterID is drawn at random when a cluster is initialized. Zero means unknown.
 type ClusterID uint64
 
+// NewClusterID returns a nonzero ID for a cluster whose first nodes all read format. Its high half is prefix.
+func NewClusterID(prefix, random uint32, format Format) ClusterID {
+	id := ClusterID(prefix)<<32 | ClusterID(random) | 0b11
+	if format >= Format6 {
+		id &^= 1
+	}
+	return id
+}
+
+// PredatesFormat6 reports whether the cluster can have run below [Format6]. Releases up to 0.5.0 drew only odd IDs.
+func (id ClusterID) PredatesFormat6() bool { return id == 0 || id&1 != 0 }
+
 // NodeID is the operator's name for a node, such as "host-0". It survives restarts.
 type NodeID string
 

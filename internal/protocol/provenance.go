@@ -136,3 +136,38 @@ func (h *RoomHeader) raiseEpoch(next Epoch) {
 	}
 	h.Epoch = next
 }
+
+// MergePruned is like Merge, for a record of a room that is pruned. A child's deletion remains only in the root's LastDeletion.
+func (r LifetimeRecord) MergePruned(other LifetimeRecord, isRoot bool) LifetimeRecord {
+	if !isRoot {
+		other.Deletion = RoomPosition{}
+	}
+	return r.Merge(other)
+}
+
+// SelectRemnant returns what must outlast the pruning of a room with history, or nil. record combines all records of the room.
+func (t *Tombstone) SelectRemnant(history *RoomHistory, record LifetimeRecord) *Provenance {
+	var remnant Provenance
+	if history.Provenance.RecordedEpoch < t.Provenance.RecordedEpoch {
+		remnant.RecordedEpoch = history.Provenance.RecordedEpoch
+	}
+	if history.HasForcedRecovery() || record.Visit != (Visit{}) {
+		remnant.Pruned = record
+	}
+	if remnant == (Provenance{}) {
+		return nil
+	}
+	return &remnant
+}
+
+// BuildProvenance returns the provenance of a new room of the shard. Both t and the room's remnant can be nil.
+func (t *Tombstone) BuildProvenance(remnant *Provenance) (provenance Provenance) {
+	if t != nil {
+		provenance = t.Provenance
+	}
+	if remnant != nil {
+		provenance.RecordedEpoch = cmp.Or(remnant.RecordedEpoch, provenance.RecordedEpoch)
+		provenance.Pruned = remnant.Pruned
+	}
+	return provenance
+}

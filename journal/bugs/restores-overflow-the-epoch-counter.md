@@ -14,3 +14,4 @@ That leaves over 90 million changes of owner. An interrupted restore can always 
 **Test.** `TestRestoreNeverCarriesTheEpochCounterIntoThePrefix`.
 
 **Since 0.6.0.** The limit is gone, because a restore takes its epoch [from the clock](../epochs.md). `TestRoomCanBeRestoredMoreThan4000Times` replaces the test.
+Below format 6, a restore still refuses a saved counter above 4,200,000,000. See `TestRestoreBelowFormat6NeverCarriesTheEpochCounterIntoThePrefix`.

@@ -40,10 +40,7 @@ func (p *prunePlan) addKey(key, value []byte) error {
 		if err := wire.Decode(value, &record); err != nil {
 			return fmt.Errorf("decode key %q of room %q: %w", key, p.command.Room, err)
 		}
-		if string(key) != app.DeletionKeyPrefix { // The root's LastDeletion includes this child's.
-			record.Deletion = protocol.RoomPosition{}
-		}
-		p.record = p.record.Merge(record)
+		p.record = p.record.MergePruned(record, string(key) == app.DeletionKeyPrefix)
 	}
 	return nil
 }
@@ -54,8 +51,6 @@ func (p *prunePlan) buildCommand(tombstone *protocol.Tombstone) (_ protocol.Comm
 	if epoch := p.command.Epoch; epoch.IsCounted() && epoch >= tombstone.Epoch+protocol.RestoreEpochGap/2 {
 		p.command.NextEpoch = protocol.MinClockEpoch
 	}
-	provenance := p.history.Provenance
-	provenance.Pruned = p.record
-	p.command.Remnant = selectRemnant(provenance, tombstone, p.history.HasForcedRecovery())
+	p.command.Remnant = tombstone.SelectRemnant(&p.history, p.record)
 	return p.command, tombstone.UpgradeGeneration != 0 || p.command.NextEpoch == 0 && p.command.Remnant == nil
 }

@@ -2,7 +2,6 @@ package roomstate
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -27,21 +26,6 @@ func encodeRemnantKey(shard protocol.ShardID, room protocol.RoomID) []byte {
 	return append(encodeSectionKey(shard, sectionRemnants), hash[:remnantHashSize]...)
 }
 
-// selectRemnant returns what must outlast the pruning of a room with provenance, whose Pruned includes its own records, or nil.
-func selectRemnant(provenance protocol.Provenance, tombstone *protocol.Tombstone, hasForcedRecovery bool) *protocol.Provenance {
-	var remnant protocol.Provenance
-	if provenance.RecordedEpoch < tombstone.Provenance.RecordedEpoch {
-		remnant.RecordedEpoch = provenance.RecordedEpoch
-	}
-	if hasForcedRecovery || provenance.Pruned.Visit != (protocol.Visit{}) {
-		remnant.Pruned = provenance.Pruned
-	}
-	if remnant == (protocol.Provenance{}) {
-		return nil
-	}
-	return &remnant
-}
-
 // readRemnant follows the reading of the record of r.
 func (m *Machine) readRemnant(r *room) error {
 	if r.header.Exists() || r.shard.tombstone == nil || !r.shard.tombstone.HasRemnants {
@@ -57,15 +41,8 @@ func (m *Machine) readRemnant(r *room) error {
 
 // inheritProvenance follows the command that has created r.
 func (r *room) inheritProvenance() {
-	var inherited protocol.Provenance
-	if tombstone := r.shard.tombstone; tombstone != nil {
-		inherited = tombstone.Provenance
-	}
-	if r.remnant != nil {
-		inherited.RecordedEpoch = cmp.Or(r.remnant.RecordedEpoch, inherited.RecordedEpoch)
-		inherited.Pruned = r.remnant.Pruned
-		r.remnant = nil
-	}
+	inherited := r.shard.tombstone.BuildProvenance(r.remnant)
+	r.remnant = nil
 	if inherited != (protocol.Provenance{}) {
 		r.header.EditProvenance(func(provenance *protocol.Provenance) { *provenance = inherited })
 	}

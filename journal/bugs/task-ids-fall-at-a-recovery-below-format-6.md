@@ -1,0 +1,17 @@
+# Task IDs fall if a recovery below format 6 loses a restore
+
+**Found by** an independent tester (a model), on real processes.
+
+**Symptom.** At format 5, `force-recover` lost an `import`. The room's epoch rose, and its task IDs fell from 268,435,992,870,932 to 2,684,891,430,913.
+
+**Cause.** A counted epoch gives its task IDs 10,000 ranges per recovery, and a restore adds 1,000,000. 0.5.0 has the same formula.
+
+**Why it is open.** Hosts of 0.5.0 can run until the format rises, which takes 10 minutes after an upgrade. These options were reasoned, not built:
+
+| Option | Verdict |
+|---|---|
+| Raise the counter, or take a clock epoch | The Yjs documents of such a host take that for a restore, and discard current copies |
+| Raise the prefix by 101 | Passes only one lost restore, and each recovery uses up one of the 25 that fit below the clock epochs |
+| Refuse restores or recoveries until format 6 | Removes them while an upgrade can be rolled back. A shard without a quorum may never get the format. |
+
+**Test.** `TestFenceBelowFormat6ExceedsTheTaskIDsOfALostRestore` is an expected failure.
