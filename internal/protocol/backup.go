@@ -59,6 +59,8 @@ type ExportRequest struct {
 	RenewedLeases []ShardPosition
 	// NextErasure, in a renewal, is the [BackupState.NextErasure] of Reader.
 	NextErasure Epoch
+	// Process, in a renewal, distinguishes the processes of Reader, which the copies of a directory share.
+	Process uint64
 }
 
 // ContainsRoom reports whether room is in [Start, End).
@@ -121,6 +123,7 @@ func (m *ExportRequest) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMoreIf(m.NextErasure != 0) {
 		wire.Uint(c, &m.NextErasure)
+		wire.Fixed64(c, &m.Process)
 	}
 }
 

@@ -82,8 +82,8 @@ func (m *EraseReply) VisitFields(c *wire.Codec) {
 
 // BackupState is what a store knows of one continuous backup.
 type BackupState struct {
-	// Reader is the backup's [ExportRequest.Reader].
-	Reader uint64
+	// Reader and Process are those of the backup's [ExportRequest].
+	Reader, Process uint64
 	// NextErasure is above the number of every erasure that the backup has applied, and not above that of any
 	// other. It is zero for a backup of release 0.5.0, which applies none.
 	NextErasure Epoch
@@ -93,6 +93,7 @@ type BackupState struct {
 
 func (s *BackupState) VisitFields(c *wire.Codec) {
 	wire.Fixed64(c, &s.Reader)
+	wire.Fixed64(c, &s.Process)
 	wire.Uint(c, &s.NextErasure)
 	wire.Int(c, &s.Silence)
 }

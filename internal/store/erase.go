@@ -21,7 +21,7 @@ func (s *Store) serveErasure(l *link.Link, request *protocol.EraseRequest) {
 		l.Send(&reply)
 	}
 	if request.Step == protocol.EraseListBackups {
-		reply.Backups = s.backups.listBackups(s.loop.Now())
+		reply.Backups = s.backups.ListBackups()
 		sendReply(nil)
 		return
 	}

@@ -63,7 +63,7 @@ func (h *adminHandler) serveExport(l *link.Link, request *protocol.ExportRequest
 	case h.export != nil:
 		h.readExport(l)
 	case len(request.RenewedLeases) > 0:
-		h.backups.recordRenewal(request, h.loop.Now())
+		h.backups.RecordRenewal(request)
 		for _, position := range request.RenewedLeases {
 			h.rooms.RenewHistoryLease(request.Reader, position, h.leaders[position.Shard] != nil)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backuptable"
 	"github.com/mabrook-studio/roomd/internal/store/continuity"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
@@ -51,7 +52,7 @@ type Store struct {
 	pruner    pruner
 	// exportCount is the number of snapshots that backups are reading.
 	exportCount int
-	backups     backupTable
+	backups     *backuptable.Table
 	// keptDatabaseDeadline is when a kept corrupt database may be replaced. It is zero while a shard depends on it.
 	keptDatabaseDeadline env.Instant
 	// These messages are reused for every command.
@@ -136,6 +137,9 @@ func (s *Store) openResources() (err error) {
 	if s.directory, s.cluster.view, err = openDataDirectory(&s.config); err != nil {
 		return fmt.Errorf("data directory %s: %w", s.config.DataDir, err)
 	}
+	s.backups = backuptable.Open(backuptable.Config{
+		Loop: s.loop, FS: s.config.FS, Directory: s.config.DataDir, Logger: s.config.Logger, Retention: changeRetention,
+	})
 	self := protocol.Identity{Node: s.config.ID, Role: protocol.RoleStore, Incarnation: protocol.NewIncarnation(s.loop.Rand())}
 	s.endpoint = link.NewEndpoint(s.loop, self, s.config.LinkTLS, s.config.Logger)
 	s.closers = append(s.closers, s.directory.close, s.endpoint.Close)

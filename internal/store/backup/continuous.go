@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type recorder struct {
 	*Client
 	options   ContinuousOptions
 	directory *backupDirectory
+	// process is the [protocol.ExportRequest.Process] of this run.
+	process uint64
 	// storeSlots has a *storeSlots for each store's ID.
 	storeSlots sync.Map
 	// expiredShards has the IDs of the shards whose position in the manifest is being replaced by a base.
@@ -87,7 +90,7 @@ func (c *Client) WriteContinuously(ctx context.Context, path string, options Con
 }
 
 func (c *Client) newRecorder(directory *backupDirectory, options ContinuousOptions) *recorder {
-	r := &recorder{Client: c, options: options, directory: directory}
+	r := &recorder{Client: c, options: options, directory: directory, process: rand.Uint64()}
 	r.savedManifest.Store(directory.copyManifest())
 	return r
 }

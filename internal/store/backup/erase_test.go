@@ -99,3 +99,15 @@ func TestErasureFailsWithoutTheCommittedView(t *testing.T) {
 	_, err := connectWithStaleStatus(t, protocol.StatusFenced).EraseRoom(t.Context(), "board/a", nil)
 	require.ErrorContains(t, err, "read the list of stores from the system shard")
 }
+
+func TestErasureCountsEachProcessOfACopiedBackupDirectory(t *testing.T) {
+	client := connectToReplyFunc(t, func(protocol.Message) protocol.Message {
+		return &protocol.EraseReply{Backups: []protocol.BackupState{
+			{Reader: 7, Process: 1, NextErasure: 1, Silence: backupSilenceTimeout},
+			{Reader: 7, Process: 2, NextErasure: 6},
+		}}
+	})
+	counts, err := client.awaitBackups(t.Context(), 5, nil)
+	require.NoError(t, err)
+	require.Equal(t, BackupCounts{ErasedCount: 1, StoppedCount: 1}, counts)
+}

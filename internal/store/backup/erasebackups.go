@@ -47,11 +47,13 @@ func (c *Client) awaitBackups(ctx context.Context, number protocol.Epoch, onWait
 	}
 }
 
+type backupProcess struct{ reader, process uint64 }
+
 // listBackups combines the answers of all stores. It ignores a silent store, for which the erasure fails in any case.
-func (c *Client) listBackups(ctx context.Context) map[uint64]protocol.BackupState {
+func (c *Client) listBackups(ctx context.Context) map[backupProcess]protocol.BackupState {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	backups := map[uint64]protocol.BackupState{}
+	backups := map[backupProcess]protocol.BackupState{}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, node := range c.status.Load().Nodes {
@@ -66,8 +68,9 @@ func (c *Client) listBackups(ctx context.Context) map[uint64]protocol.BackupStat
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, backup := range reply.Backups {
-				if other, isKnown := backups[backup.Reader]; !isKnown || backup.Silence < other.Silence {
-					backups[backup.Reader] = backup
+				key := backupProcess{backup.Reader, backup.Process}
+				if other, isKnown := backups[key]; !isKnown || backup.Silence < other.Silence {
+					backups[key] = backup
 				}
 			}
 		})

@@ -69,6 +69,7 @@ func (r *recorder) buildRenewal(store protocol.NodeID) *protocol.ExportRequest {
 		return nil
 	}
 	return &protocol.ExportRequest{
-		Shard: leases[0].Shard, Start: getPrefixEnd(""), Reader: saved.Reader, RenewedLeases: leases, NextErasure: max(saved.NextErasure, 1),
+		Shard: leases[0].Shard, Start: getPrefixEnd(""), RenewedLeases: leases,
+		Reader: saved.Reader, Process: r.process, NextErasure: max(saved.NextErasure, 1),
 	}
 }
