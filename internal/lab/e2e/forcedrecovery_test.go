@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,9 +53,11 @@ func TestForcedRecoveryThatTimedOutNeverCompletes(t *testing.T) {
 	// The controller watches the shard for 3 s, and suspects a store only after it has sent the order.
 	defer time.AfterFunc(2950*time.Millisecond, func() { _ = cluster.PauseNode("store-2") }).Stop()
 	shard := protocol.RoomID("whiteboard/a").Shard(testShardCount)
-	if cluster.runAdmin("force-recover", fmt.Sprint(shard), "--accept-data-loss", "--timeout=5s").exitCode == 0 {
-		t.Skip("the store was paused only after it had completed the recovery")
+	result := cluster.runAdmin("force-recover", fmt.Sprint(shard), "--accept-data-loss", "--timeout=5s")
+	if result.exitCode == 0 || strings.Contains(result.stderr, "no running store") {
+		t.Skip("the pause did not fall between the controller's choice of the store and the commit")
 	}
+	result.requireFailure("has no reply")
 	launchNodes(cluster, "store-0", "store-1")
 	require.NoError(t, cluster.ResumeNode("store-2"))
 	requireMissedKey(cluster, gatewayURL)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect(t *te
 	s.writeKey("missed by the source")
 	s.killNodes("store-0", "store-1")
 
-	// The source is paused as soon as it reports that it has accepted the order.
+	// The source is paused as soon as it reports that it has accepted the order to prepare.
 	source := s.cluster.findMachine("store-2")
 	hasAccepted := false
 	s.world.Network.Tap = func(dialer, _ *simenv.Process) (toListener, toDialer func([]byte)) {
@@ -51,7 +52,7 @@ func TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect(t *te
 	s.startNodes("store-2")
 	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
 	require.True(t, hasAccepted)
-	require.Error(t, err)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	s.startNodes("store-0", "store-1")
 	source.process.Resume()
@@ -59,4 +60,37 @@ func TestForcedRecoveryThatTimedOutAfterItsStoreAcceptedItNeverTakesEffect(t *te
 	keys := s.readStoredKeys()
 	require.Contains(t, keys, "kept")
 	require.Contains(t, keys, "missed by the source", "the recovery took effect after its command had failed")
+}
+
+// The source reads the commit only after its lease has ended.
+func TestForcedRecoveryWhoseSourceIsPausedBeforeTheCommitNeverTakesEffect(t *testing.T) {
+	s := startRecoveryScenario(t)
+	s.writeKey("kept")
+	s.killNodes("store-2")
+	s.writeKey("missed by the source")
+	s.killNodes("store-0", "store-1")
+
+	source := s.cluster.findMachine("store-2")
+	isPaused := false
+	s.world.Network.Tap = func(_, _ *simenv.Process) (toListener, toDialer func([]byte)) {
+		return func(data []byte) {
+			if !isPaused && bytes.Contains(data, []byte(admin.CommitRecovery.Name)) {
+				isPaused = true
+				source.process.Pause()
+				s.world.AfterFunc(5*time.Second, source.process.Resume)
+			}
+		}, nil
+	}
+	s.startNodes("store-2")
+	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
+	require.True(t, isPaused)
+	require.ErrorContains(t, err, "has been canceled")
+
+	s.startNodes("store-0", "store-1")
+	s.world.RunFor(5 * time.Second)
+	result, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
+	require.NoError(t, err)
+	require.NotEqualValues(t, "store-2", result.Store)
+	s.world.RunFor(5 * time.Second)
+	require.Contains(t, s.readStoredKeys(), "missed by the source")
 }

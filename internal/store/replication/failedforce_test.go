@@ -178,6 +178,57 @@ func TestCommitWithAnUnknownOutcomeIsNotRetried(t *testing.T) {
 	require.Zero(t, source.node.groups[0].getOwnGeneration())
 }
 
+// The source has applied uncommitted entries, and may yet replace the shard, so it must not take part in its peers' restart.
+func TestStoreWithAPreparedRecoveryAnswersNoFencingQuery(t *testing.T) {
+	cluster, source := startStaleSource(t)
+	source.mustPrepareRecovery()
+	peers := slices.DeleteFunc(slices.Clone(cluster.stores), func(store *testStore) bool { return store == source })
+	for _, store := range peers {
+		store.start()
+	}
+	cluster.world.RunFor(time.Second)
+	staged := source.node.groups[0]
+	expectedTerm, fenceTerm := staged.term, staged.term+10
+	for _, store := range peers {
+		link := store.node.groups[0].env.peers.findPeer(source.node.id)
+		link.sendMessage(&protocol.ReplicaQuery{Nonce: store.node.session, FenceTerm: fenceTerm})
+	}
+	cluster.world.RunFor(time.Second)
+	require.Equal(t, phaseStaged, staged.phase)
+	require.Equal(t, expectedTerm, staged.term)
+	for _, store := range peers {
+		if report := store.node.groups[0].recovery.reports[source.node.id]; report != nil {
+			require.Zero(t, report.Query.FenceTerm)
+		}
+	}
+}
+
+func TestCommitThatWasStoredDespiteItsErrorTakesEffectAtTheRestart(t *testing.T) {
+	cluster, source := startStaleSource(t)
+	recovery := source.mustPrepareRecovery()
+	require.NoError(t, source.decideRecovery(recovery))
+	attempt := source.node.forcedRecoveries[0]
+	attempt.staged = lateFailingRecovery{attempt.staged}
+	require.ErrorContains(t, source.commitRecovery(recovery), "cannot tell whether it has stored")
+	cluster.world.RunFor(10 * time.Second)
+	cluster.requireUnavailable(0)
+
+	source.kill()
+	source.start()
+	require.Equal(t, recovery.Generation, source.node.groups[0].getOwnGeneration())
+	cluster.world.RunFor(time.Second)
+	require.NoError(t, source.node.ForceRecover(0))
+	cluster.waitUntil(5*time.Second, "the source leads", func() bool { return source.node.IsLeader(0) })
+	require.Len(t, source.machine.values[0], len(cluster.history[0])-missedValueCount, "each entry is applied once")
+}
+
+// lateFailingRecovery reports an error after its commit is durable.
+type lateFailingRecovery struct{ StagedRecovery }
+
+func (r lateFailingRecovery) Commit(done func(error)) {
+	r.StagedRecovery.Commit(func(error) { done(syscall.EIO) })
+}
+
 // beginPendingRecovery makes the commit of a forced recovery from source fail with an unknown outcome.
 func (c *testCluster) beginPendingRecovery(source *testStore) {
 	recovery := source.mustPrepareRecovery()
