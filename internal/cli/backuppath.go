@@ -2,8 +2,8 @@ package cli
 
 import "regexp"
 
-// urlPattern needs two characters in a scheme, so that it matches no drive letter.
-var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://`)
+// urlPattern needs two characters in a scheme, so that it matches no drive letter. Joining paths leaves a URL with one slash.
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://?`)
 
 // checkLocalPath refuses a URL, which the file system would take for a relative path.
 // The error omits the rest of the URL, because that can have credentials.
