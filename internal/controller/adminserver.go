@@ -71,7 +71,7 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		return
 	}
 	call.id = request.CallID
-	if request.Method != admin.Init.Name && call.cluster.isStarting() {
+	if request.Method != admin.Init.Name && call.cluster.isStarting() || call.isStatusPremature(request.Method) {
 		call.sendReply(nil, newRetryableError("controller %q has just started, and waits for its nodes", call.config.ID))
 		return
 	}

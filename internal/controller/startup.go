@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -20,4 +21,14 @@ func (c *clusterState) isStarting() bool {
 		return p.listing != nil && !p.hasState(protocol.MemberDown) && (!p.HasHeartbeat || !isInDirectory)
 	}
 	return c.view == nil || slices.ContainsFunc(c.peers.all, isUnheard)
+}
+
+// isStatusPremature reports whether method would report the first election after a restart of all controllers as a problem.
+func (call *adminCall) isStatusPremature(method string) bool {
+	if call.cluster.uptime >= startupTimeout || method != admin.GetStatus.Name {
+		return false
+	}
+	return !slices.ContainsFunc(call.getStatus().Nodes, func(node admin.NodeStatus) bool {
+		return node.Role == protocol.RoleController && node.State == admin.NodeActive
+	})
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ func TestRestartedControllerAnswersOnlyOnceItKnowsItsCluster(t *testing.T) {
 		c.RunFor(delay)
 		status := mustCall(c, admin.GetStatus, struct{}{})
 		require.NotEmpty(t, status.Shards, "after %v", delay)
+		require.NotContains(t, fmt.Sprint(status.Problems), "is not active", "after %v", delay)
 		for _, shard := range status.Shards {
 			require.NotEmpty(t, shard.Leader, "after %v", delay)
 		}
