@@ -40,13 +40,42 @@ before later commands, and an excluded replica stops on reading it. So it suffic
 - The first plan held the store's queue of checkpoints from the prepare to the commit. With 64 concurrent shards, a killed command would have blocked checkpoints for 64 leases. The old replica now stays in place
   while its successor is staged, so checkpoints continue and keep its log.
 - A controller sent a restarted store its attestation before the recoveries, because the store's report precedes the heartbeat that names its cluster. A new test of that order found it.
-- The gateways to ask were first those of the view. With five stores, a partition can leave the system shard on the controllers' side, which then evicts the very gateway that matters. Evicted gateways now count, and their records last while a shard has no leader.
+- The gateways to ask were first those of the view. With five stores, a partition can leave the system shard on the controllers' side, which then evicts the very gateway that matters. Evicted gateways now count.
+
+## Which gateways to ask
+
+An independent tester (a model) then got 314 to 480 writes acknowledged after the command, and lost, in each of three ways. Each time, the first design had guessed that a node was harmless.
+
+| Wrong guess | How it failed | Now |
+|---|---|---|
+| The controller's view lists every gateway | After a restart of all reachable nodes, that view came from a store's identity file, which was saved only when stores or shards changed | Stores save a view that changes the gateways' IDs. Controllers record those IDs with the view's version, and take the latest among their records |
+| A refused connection proves an exit | A gateway may advertise `0.0.0.0`, which led the controller to its own machine | A refusal counts for nothing |
+| A line in the upgrade notes covers old hosts | A host of 0.5.0 ignores the gateway's notice, and every upgrade passes that state | The prepare fails for one that heartbeats. A gateway that has confirmed a decision accepts no message from any |
+
+The record of an evicted gateway also expired after 15 minutes. It now lasts until its ID rejoins or the operator decommissions it.
+We also suspected gateways that have a view and were never admitted, but those serve no client.
+
+These options were reasoned, not measured.
+
+| Option | Verdict |
+|---|---|
+| Count a refusal only from a specific address | A firewall or a reassigned address refuses too. Asking the operator costs one flag, and deleted the probe |
+| Only the stores save the gateways | The surviving store is often the one that was down when a gateway joined |
+| Only the controllers do | Their disks may be empty, which needs no repair otherwise |
+| Controllers record every gateway that they have met, and merge the sets | A controller that missed a departure would list that gateway forever. The view's version orders the lists without tombstones |
+| A gateway refuses to confirm while it has a link to an old host | It can get that link after it has confirmed |
+| A gateway refuses old hosts whenever it knows of a recovery | A cluster that had a recovery under 0.5.0 would lose all hosts during its upgrade |
+
+**Cost.** A gateway that crashed, or stopped during the outage, must be listed. If crashed gateways never reuse their IDs, the view keeps a record of each until `decommission`.
+Hosts can be rolled back to 0.5.0 after a recovery only once the gateways have restarted.
 
 ## What no design can do
 
 **A node that is listed as stopped.** In one run, the listed gateway is stopped. In the other, it runs behind a partition with a host and two replicas. The command, the controllers and the chosen store receive the same messages in both, and must complete in the first,
 because the command exists for nodes that never answer. The cut-off side receives the same messages as if the controllers and one store had crashed, and must then acknowledge edits. So in the second run it acknowledges writes that are lost.
-A firewall that refuses connections to a running gateway gives the same two runs. So does a gateway that was evicted over 15 minutes before the shard lost its leader, and has reached no controller since.
+Starting a gateway under the ID of an earlier one is such a declaration too.
+
+**A gateway that no reachable disk lists.** If it joined while the reachable stores were down, and every controller's record of that is lost too, the reachable nodes have the same state as if it had never started.
 
 **The last message.** Whichever message makes the store write, the command can be killed after sending it and before the write. The command therefore does not end by itself in that interval, and the store refuses a commit that it reads 3 s late.
 By then all other replicas have stopped, so a late write discards nothing that was acknowledged after the decision.

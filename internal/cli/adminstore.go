@@ -13,7 +13,7 @@ import (
 )
 
 func newDecommissionCommand() *cobra.Command {
-	return newAdminCommand("decommission STORE", "Move every replica off a store, so that it can be removed", func(c *adminCommand, args []string) error {
+	return newAdminCommand("decommission NODE", "Move every replica off a store, or declare an evicted gateway stopped", func(c *adminCommand, args []string) error {
 		var progress admin.DecommissionProgress
 		request := admin.NodeRequest{Node: protocol.NodeID(args[0])}
 		err := pollUntilComplete(func() (_ bool, err error) {
@@ -26,6 +26,9 @@ func newDecommissionCommand() *cobra.Command {
 		})
 		if err != nil {
 			return err
+		}
+		if progress.IsGateway {
+			return c.printSummary(progress, "Gateway %s now counts as stopped.", progress.Store)
 		}
 		isErased, err := eraseStore(c, request)
 		if err != nil {

@@ -35,6 +35,8 @@ type clusterState struct {
 	listedControllerCount, controllerCount int
 	// recoveries are the forced recoveries that any node has stated.
 	recoveries protocol.ForcedRecoveries
+	// gatewayRoster is the latest that the controller has seen, also before its restart.
+	gatewayRoster protocol.GatewayRoster
 	// recorded is what the controller stores about its cluster, and expectedCluster the cluster that any controller's record names, or zero.
 	recorded        protocol.ClusterRecord
 	expectedCluster protocol.ClusterID

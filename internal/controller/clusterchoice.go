@@ -247,4 +247,5 @@ func (c *Controller) forgetCluster() {
 func (c *Controller) forgetEvidence() {
 	*c.witness = *witness.New(c.loop.Rand())
 	c.cluster.recoveries, c.cluster.acknowledgedCommits = nil, protocol.CommitSet{}
+	c.cluster.gatewayRoster = protocol.GatewayRoster{}
 }

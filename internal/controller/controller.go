@@ -196,6 +196,7 @@ func (c *Controller) onTick() {
 		c.store.SetView(c.cluster.buildStoreRoutes())
 	}
 	c.updateClusterChoice()
+	c.cluster.updateGatewayRoster()
 	c.saveRecord()
 	for _, store := range c.cluster.directory.stores {
 		store.session.sendDirectory(&c.cluster.directory)

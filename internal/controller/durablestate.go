@@ -17,7 +17,7 @@ func (c *Controller) loadRecord() (err error) {
 	}
 	stored := c.recordFile.GetSynced()
 	c.cluster.recorded, c.cluster.expectedCluster = stored.ClusterRecord, stored.Cluster
-	c.cluster.recoveries = stored.Recoveries
+	c.cluster.recoveries, c.cluster.gatewayRoster = stored.Recoveries, stored.GatewayRoster
 	c.cluster.acknowledgedCommits.AddCommits(&stored.Acknowledged)
 	c.witness = witness.Restore(c.loop.Rand(), stored.Shards, stored.Commits)
 	c.config.Logger.Info("opened the record", "directory", c.config.DataDir, "cluster", formatCluster(stored.Cluster))
@@ -28,7 +28,7 @@ func (c *Controller) loadRecord() (err error) {
 func (c *Controller) saveRecord() {
 	current := record.Record{ClusterRecord: c.cluster.recorded}
 	if current.Cluster != 0 {
-		current.Recoveries = c.cluster.recoveries
+		current.Recoveries, current.GatewayRoster = c.cluster.recoveries, c.cluster.gatewayRoster
 		current.Shards, current.Commits = c.witness.GetDurableState()
 		current.Acknowledged = *c.cluster.acknowledgedCommits.ListChanges(current.Cluster, math.MaxUint64)
 	}

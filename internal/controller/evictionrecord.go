@@ -4,47 +4,60 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
-// maxEvictionRecords bounds [protocol.View.Evictions] when failing nodes keep taking new IDs.
-const maxEvictionRecords = 1024
+// maxHostEvictionRecords bounds the hosts in [protocol.View.Evictions] when failing ones keep taking new IDs.
+const maxHostEvictionRecords = 1024
 
 // updateEvictionRecords records the members that d removes against their intent, and clears
 // the records that are obsolete. The delta's changes to the members must be final.
+//
+// The record of a gateway never expires: the gateway may only be cut off, so a forced recovery must ask it.
 func (d *draft) updateEvictionRecords(wallTime time.Time) {
 	isJoining := func(id protocol.NodeID) bool {
 		return slices.ContainsFunc(d.Members, func(m protocol.Member) bool { return m.ID == id })
 	}
 	records := d.cluster.view.Evictions
 	for _, record := range records {
-		if isJoining(record.Member.ID) || d.cluster.isEvictionObsolete(record, wallTime) {
-			d.ClearedEvictions = append(d.ClearedEvictions, record.Member.ID)
+		id := record.Member.ID
+		if isJoining(id) || d.cluster.view.FindByID(id) != nil || isHostEviction(record) && !isEvictionRecent(record, wallTime) {
+			d.ClearedEvictions = append(d.ClearedEvictions, id)
 		}
 	}
-	capacity := maxEvictionRecords - len(records) + len(d.ClearedEvictions)
+	hostCount := slicesx.Count(records, func(record protocol.Eviction) bool {
+		return isHostEviction(record) && !slices.Contains(d.ClearedEvictions, record.Member.ID)
+	})
 	for _, id := range d.Removed {
-		if len(d.Evictions) >= capacity {
-			return
-		}
 		p := d.cluster.findMember(id)
 		if p == nil || p.Role == protocol.RoleStore || p.heartbeat.Intent == protocol.IntentLeave || isJoining(id) {
 			continue
 		}
 		record := protocol.Eviction{Member: p.Member, Time: wallTime.UnixMilli()}
 		record.Member.RoomTypes = nil
+		if isHostEviction(record) {
+			if hostCount++; hostCount > maxHostEvictionRecords {
+				continue
+			}
+		}
 		d.Evictions = append(d.Evictions, record)
 	}
 }
 
-// isEvictionObsolete reports whether the evicted node's ID has rejoined, or the record has expired.
-// That of a gateway lasts while a shard has no leader, because a forced recovery must ask that gateway too.
-func (c *clusterState) isEvictionObsolete(record protocol.Eviction, wallTime time.Time) bool {
-	if c.view.FindByID(record.Member.ID) != nil {
-		return true
+// forgetEvictedGateway clears the record of id on the operator's word that it is stopped. It reports whether one existed.
+func (d *draft) forgetEvictedGateway(id protocol.NodeID) bool {
+	isRecorded := slices.ContainsFunc(d.cluster.view.Evictions, func(record protocol.Eviction) bool {
+		return record.Member.ID == id && !isHostEviction(record)
+	})
+	if isRecorded {
+		d.ClearedEvictions = append(d.ClearedEvictions, id)
 	}
-	isLeaderless := func(shard admin.ShardStatus) bool { return shard.Leader == "" }
-	return wallTime.Sub(time.UnixMilli(record.Time)) >= removalRetention &&
-		(record.Member.Role != protocol.RoleGateway || !slices.ContainsFunc(c.describeShards(), isLeaderless))
+	return isRecorded
+}
+
+func isHostEviction(record protocol.Eviction) bool { return record.Member.Role == protocol.RoleHost }
+
+func isEvictionRecent(record protocol.Eviction, wallTime time.Time) bool {
+	return wallTime.Sub(time.UnixMilli(record.Time)) < removalRetention
 }

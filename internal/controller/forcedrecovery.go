@@ -67,6 +67,14 @@ func (call *adminCall) prepareRecovery(request admin.ForceRecoverRequest) {
 		call.sendReply(nil, err)
 		return
 	}
+	// Gateways refuse a host of release 0.5.0 after the decision, so its rooms would stay unavailable.
+	hosts := slicesx.Filter(call.cluster.peers.members[protocol.RoleHost], (*peer).isAlive)
+	for _, p := range append(hosts, store) {
+		if err := p.checkUpgraded("take part in a forced recovery"); err != nil {
+			call.sendReply(nil, err)
+			return
+		}
+	}
 	order := protocol.Order{Kind: protocol.OrderPrepareRecovery, Shard: request.Shard, StoppedControllers: request.StoppedControllers}
 	store.sendOrder(order, func(body []byte, err error) {
 		plan := admin.RecoveryPlan{Request: request, Store: store.ID}

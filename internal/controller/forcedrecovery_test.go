@@ -3,9 +3,11 @@ package controller
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
@@ -192,4 +194,93 @@ func TestForcedRecoveryNeedsAGatewayThatWasEvictedLongAgo(t *testing.T) {
 	_, err := c.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
 	require.ErrorContains(t, err, "the gateways [gateway-9] have not confirmed")
 	c.mustForceRecovery(admin.ForceRecoverRequest{Shard: 1, StoppedGateways: []protocol.NodeID{"gateway-9"}})
+}
+
+// startClusterWithGateway returns a cluster with three stores and "gateway-9", which confirms every recovery.
+func startClusterWithGateway(t *testing.T) *testCluster {
+	c := startStoreCluster(t, 3)
+	c.startNode(protocol.RoleGateway, "gateway-9").onOrder = func(*protocol.Order) ([]byte, error) { return nil, nil }
+	c.RunFor(time.Second)
+	return c
+}
+
+func (c *testCluster) killStoreMajority() {
+	c.nodes["store-0"].Kill()
+	c.nodes["store-1"].Kill()
+	c.RunFor(time.Second)
+}
+
+func (c *testCluster) requireRecoveryNeedsGateway() {
+	_, err := c.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
+	require.ErrorContains(c.t, err, "the gateways [gateway-9] have not confirmed")
+	c.mustForceRecovery(admin.ForceRecoverRequest{Shard: 1, StoppedGateways: []protocol.NodeID{"gateway-9"}})
+}
+
+// A controller cannot tell an exit from a firewall, or from a wildcard address that leads to its own machine.
+func TestForcedRecoveryNeedsAGatewayWhoseAddressRefusesConnections(t *testing.T) {
+	c := startClusterWithGateway(t)
+	c.killStoreMajority()
+	c.nodes["gateway-9"].Kill()
+	c.requireRecoveryNeedsGateway()
+}
+
+func TestEvictedGatewayIsNeededUntilItIsDecommissioned(t *testing.T) {
+	for _, isDecommissioned := range []bool{false, true} {
+		c := startClusterWithGateway(t)
+		c.nodes["gateway-9"].Pause()
+		c.waitUntil(time.Minute, "the eviction", func() bool { return c.findActive().cluster.view.FindByID("gateway-9") == nil })
+		c.restartAllControllers()
+		for _, controller := range c.controllers {
+			controller.ClockOffset = 2 * removalRetention
+		}
+		c.RunFor(10 * time.Second)
+		for _, node := range mustCall(c, admin.GetStatus, struct{}{}).Nodes {
+			require.NotEqualValues(t, "gateway-9", node.ID, "the status lists an old eviction")
+		}
+		if isDecommissioned {
+			require.True(t, mustCall(c, admin.Decommission, admin.NodeRequest{Node: "gateway-9"}).IsGateway)
+			c.killStoreMajority()
+			c.mustForceRecovery(admin.ForceRecoverRequest{Shard: 1})
+		} else {
+			c.killStoreMajority()
+			c.requireRecoveryNeedsGateway()
+		}
+	}
+}
+
+// The surviving store's view precedes the gateway, and only one controller has kept its disk.
+func TestForcedRecoveryNeedsAGatewayThatOnlyOneRecordLists(t *testing.T) {
+	for keptIndex := range 2 {
+		c := startStoreCluster(t, 3)
+		oldView := c.nodes["store-2"].agent.View().View
+		c.startNode(protocol.RoleGateway, "gateway-9")
+		c.RunFor(time.Second)
+		c.killNodes()
+		for index, controller := range c.controllers {
+			if index != keptIndex {
+				controller.disk = vfs.NewCrashableMem()
+			}
+		}
+		c.startControllers()
+		c.startNode(protocol.RoleStore, "store-2", setDisk(oldView))
+		c.RunFor(2 * time.Second)
+		for _, controller := range c.controllers {
+			require.Nil(t, controller.cluster.view.FindByID("gateway-9"))
+		}
+		c.requireRecoveryNeedsGateway()
+	}
+}
+
+func TestForcedRecoveryNamesAHostOrSourceOfTheEarlierRelease(t *testing.T) {
+	for _, id := range []protocol.NodeID{"host-9", "store-2"} {
+		c := startStoreCluster(t, 3)
+		c.startNode(protocol.RoleHost, "host-9")
+		c.RunFor(time.Second)
+		c.killStoreMajority()
+		for _, controller := range c.controllers {
+			controller.cluster.findMember(id).readableFormat = protocol.MinPeerFormat
+		}
+		_, err := c.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
+		require.ErrorContains(t, err, fmt.Sprintf("%q is of release 0.5.0", id))
+	}
 }

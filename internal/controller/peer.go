@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ type peer struct {
 	store              protocol.StoreReport
 	controller         *protocol.ControllerReport
 	clusterRecord      *protocol.ClusterRecord
+	gatewayRoster      protocol.GatewayRoster
 	recordError        string
 	unmergedCommits    *protocol.AcknowledgedCommits
 	diskHistory        protocol.DiskHistory
@@ -99,6 +101,14 @@ func (p *peer) canRun(needed protocol.RoomType) bool {
 	return slices.ContainsFunc(p.RoomTypes, func(offered protocol.RoomType) bool {
 		return offered.Name == needed.Name && offered.Schema >= needed.Schema
 	})
+}
+
+// checkUpgraded fails if p, which must have connected, is of release 0.5.0. That release cannot do operation.
+func (p *peer) checkUpgraded(operation string) error {
+	if p.readableFormat < protocol.Format6 {
+		return fmt.Errorf("%s %q is of release 0.5.0, which cannot %s; upgrade it, and repeat the command", p.Role, p.ID, operation)
+	}
+	return nil
 }
 
 // peerTable holds the peers in a deterministic order.

@@ -68,7 +68,7 @@ func (c *Controller) buildReport() protocol.Report {
 	}
 	return protocol.Report{
 		IsUnready: !isReady || report.IsStopping, Controller: report,
-		ClusterRecord: new(c.cluster.recorded), RecordError: c.describeRecordError(),
+		ClusterRecord: new(c.cluster.recorded), RecordError: c.describeRecordError(), GatewayRoster: c.cluster.gatewayRoster,
 	}
 }
 

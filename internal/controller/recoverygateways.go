@@ -2,8 +2,8 @@ package controller
 
 import (
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -16,82 +16,78 @@ const (
 	gatewayConfirmationPollInterval = 10 * time.Millisecond
 )
 
-// gatewayConfirmation waits for one gateway to confirm a forced recovery, or to refuse connections.
+// gatewayConfirmation waits for one gateway to confirm a forced recovery.
 type gatewayConfirmation struct {
-	address string
+	id protocol.NodeID
 	// session has been sent the order, or is nil.
 	session     *session
 	isConfirmed bool
-	exit        exitProbe
 }
 
-// confirmAtGateways calls onConfirmed once every gateway has confirmed recovery, has exited or is among stoppedIDs.
-// Otherwise it fails the call. Every acknowledgment passes a gateway, so that stops replicas which no node can reach.
+// confirmAtGateways calls onConfirmed once every gateway has confirmed recovery or is among stoppedIDs. Otherwise it
+// fails the call. Every acknowledgment passes a gateway, so that stops replicas which no node can reach.
+//
+// A refused connection counts for nothing, because a firewall, a proxy or a wildcard address refuses for a running gateway.
 func (call *adminCall) confirmAtGateways(recovery protocol.ForcedRecovery, stoppedIDs []protocol.NodeID, onConfirmed func()) {
 	if call.link.IsClosed() {
 		return
 	}
-	pending := map[protocol.NodeID]*gatewayConfirmation{}
-	for _, gateway := range call.cluster.listKnownGateways() {
-		pending[gateway.ID] = &gatewayConfirmation{address: gateway.Address}
+	var pending []*gatewayConfirmation
+	for _, id := range call.cluster.listPossibleGateways() {
+		pending = append(pending, &gatewayConfirmation{id: id})
 	}
 	deadline := call.loop.Now().Add(gatewayConfirmationTimeout)
 	var timer env.Timer
-	call.cancel = func() {
-		timer.Stop()
-		for _, id := range slices.Sorted(maps.Keys(pending)) {
-			pending[id].exit.resetProbe()
-		}
-	}
 	timer = env.Repeat(call.loop, gatewayConfirmationPollInterval, func() {
-		var silentIDs []protocol.NodeID
-		for _, id := range slices.Sorted(maps.Keys(pending)) {
-			p := call.cluster.findLiveGateway(id)
-			if p == nil && slices.Contains(stoppedIDs, id) {
-				continue
+		var silentIDs []string
+		for _, g := range pending {
+			live := call.cluster.findLiveGateway(g.id)
+			if live != nil {
+				g.sendOrderOnce(live, recovery)
 			}
-			if !call.pollGateway(pending[id], p, recovery) {
-				silentIDs = append(silentIDs, id)
+			if !g.isConfirmed && (live != nil || !slices.Contains(stoppedIDs, g.id)) {
+				silentIDs = append(silentIDs, string(g.id))
 			}
 		}
 		switch {
 		case len(silentIDs) == 0:
-			call.cancel()
+			timer.Stop()
 			onConfirmed()
 		case call.loop.Now() >= deadline:
-			call.cancel()
-			call.sendReply(nil, fmt.Errorf("the gateways %v have not confirmed the recovery, so they could acknowledge writes that it loses; "+
-				"reconnect or upgrade them, or make sure that they are stopped and list them in --stopped-gateways", silentIDs))
+			timer.Stop()
+			call.sendReply(nil, fmt.Errorf("the gateways [%s] have not confirmed the recovery, so they could acknowledge writes that it loses; "+
+				"reconnect or upgrade them, or make sure that they are stopped and list them in --stopped-gateways", strings.Join(silentIDs, ",")))
 		}
 	})
+	call.cancel = timer.Stop
 }
 
-// pollGateway reports whether the gateway has confirmed recovery or has exited. live is nil unless it heartbeats.
-func (call *adminCall) pollGateway(g *gatewayConfirmation, live *peer, recovery protocol.ForcedRecovery) bool {
-	switch {
-	case g.isConfirmed:
-	case live == nil:
-		g.exit.dialIfDue(call.endpoint, g.address)
-		return g.exit.isRefused
-	case live.session != g.session:
+func (g *gatewayConfirmation) sendOrderOnce(live *peer, recovery protocol.ForcedRecovery) {
+	if !g.isConfirmed && live.session != g.session {
 		g.session = live.session
 		order := protocol.Order{Kind: protocol.OrderConfirmRecovery, Recovery: recovery}
 		live.sendOrder(order, func(_ []byte, err error) { g.isConfirmed = g.isConfirmed || err == nil })
 	}
-	return g.isConfirmed
 }
 
-// listKnownGateways includes evicted gateways, which still serve if they are only cut off. Later elements are newer.
-func (c *clusterState) listKnownGateways() (gateways []protocol.Member) {
-	for _, eviction := range c.view.Evictions {
-		gateways = append(gateways, eviction.Member)
+// listPossibleGateways returns the sorted IDs of the gateways that may be serving.
+func (c *clusterState) listPossibleGateways() []protocol.NodeID {
+	ids := slices.Concat(c.view.BuildGatewayRoster().IDs, c.gatewayRoster.IDs)
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// updateGatewayRoster adopts the latest roster among the view and the other controllers' reports.
+// After a restart, the view can come from a store that missed the admission of a gateway.
+func (c *clusterState) updateGatewayRoster() {
+	if c.getVersion() > c.gatewayRoster.View {
+		c.gatewayRoster = c.view.BuildGatewayRoster()
 	}
 	for _, p := range c.peers.all {
-		if p.listing != nil || p.wasEvicted() || p.session != nil && c.isOwnNode(p) {
-			gateways = append(gateways, p.Member)
+		if p.gatewayRoster.View > c.gatewayRoster.View && c.view != nil && p.clusterRecord != nil && p.clusterRecord.Cluster == c.view.Cluster {
+			c.gatewayRoster = p.gatewayRoster
 		}
 	}
-	return slices.DeleteFunc(gateways, func(member protocol.Member) bool { return member.Role != protocol.RoleGateway })
 }
 
 // findLiveGateway returns the latest process with id that heartbeats, or nil.

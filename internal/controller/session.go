@@ -181,6 +181,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.absentStores = report.AbsentStores
 	s.peer.controller = report.Controller
 	s.peer.clusterRecord, s.peer.recordError = report.ClusterRecord, report.RecordError
+	s.peer.gatewayRoster = report.GatewayRoster
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.reloadError = report.ReloadError
 	s.peer.outputKiBPerSecond = report.OutputKiBPerSecond

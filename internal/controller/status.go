@@ -107,7 +107,7 @@ func (c *clusterState) listAbsentNodes(peers []*peer, wallTime time.Time) []prot
 		return nil
 	}
 	return slicesx.Filter(c.view.Evictions, func(record protocol.Eviction) bool {
-		return !c.isEvictionObsolete(record, wallTime) && !slices.ContainsFunc(peers, func(p *peer) bool { return p.ID == record.Member.ID })
+		return isEvictionRecent(record, wallTime) && !slices.ContainsFunc(peers, func(p *peer) bool { return p.ID == record.Member.ID })
 	})
 }
 

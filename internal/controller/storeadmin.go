@@ -17,6 +17,9 @@ func (d *draft) decommissionStore(request admin.NodeRequest, decommissioned []pr
 	progress := admin.DecommissionProgress{Store: request.Node}
 	store, err := d.cluster.findMemberWithRole(request.Node, protocol.RoleStore)
 	switch {
+	case err != nil && d.forgetEvictedGateway(request.Node):
+		progress.IsComplete, progress.IsGateway = true, true
+		return progress, nil
 	case err != nil && slices.Contains(decommissioned, request.Node):
 		progress.IsComplete = true
 		return progress, nil
@@ -47,6 +50,10 @@ func (call *adminCall) serveEraseStore(request admin.NodeRequest) {
 	store := call.cluster.directory.findStore(request.Node)
 	if store == nil || !store.isAlive() {
 		call.sendReply(admin.StoreErasure{IsDown: true}, nil)
+		return
+	}
+	if err := store.checkUpgraded("delete its data"); err != nil {
+		call.sendReply(nil, err)
 		return
 	}
 	store.sendOrder(protocol.Order{Kind: protocol.OrderEraseStore}, func(body []byte, err error) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -9,14 +10,20 @@ import (
 
 var closeForcedRecovery = closure{protocol.CloseTryAgainLater, "forced_recovery", "forced recovery: the room may have lost its latest state"}
 
+var errHostIgnoresRecovery = errors.New("the host is of release 0.5.0, and could use replicas that a forced recovery has excluded; upgrade it")
+
 // confirmRecovery replies once every worker has taken recovery, which may be zero. From then on, no acknowledgment of a
 // replica that it excludes reaches a client: the earlier streams have ended, and later ones follow a [protocol.RecoveryNotice].
+// A host of release 0.5.0 ignores that message, so the gateway accepts nothing more from one.
 func (g *Gateway) confirmRecovery(recovery protocol.ForcedRecovery, reply func(body []byte, err error)) {
 	if recovery.Generation != 0 {
 		g.agent.AddRecoveries(protocol.ForcedRecoveries{recovery})
 	}
 	remainingCount := len(g.workers)
-	g.postToWorkers(func(*worker) {
+	g.postToWorkers(func(w *worker) {
+		if recovery.Generation != 0 {
+			w.minHostFormat = protocol.Format6
+		}
 		g.workers[0].loop.Post(func() {
 			if remainingCount--; remainingCount == 0 {
 				reply(nil, nil)

@@ -212,7 +212,11 @@ func (h *hostLink) GetScratchMessage(messageType protocol.MessageType) protocol.
 }
 
 // OnMessage implements link.Handler.
-func (h *hostLink) OnMessage(_ *link.Link, message protocol.Message) {
+func (h *hostLink) OnMessage(l *link.Link, message protocol.Message) {
+	if l.GetPeerFormat() < h.worker.minHostFormat {
+		l.Fail(errHostIgnoresRecovery)
+		return
+	}
 	h.worker.gateway.contact.recordHostMessage()
 	switch message := message.(type) {
 	case *protocol.Outputs:

@@ -41,6 +41,8 @@ type worker struct {
 	streamsByRoom map[protocol.RoomID]*stream
 	// recoveries are the forced recoveries that every link to a host has been told of.
 	recoveries protocol.ForcedRecoveries
+	// minHostFormat is the lowest [protocol.Hello.LatestFormat] of a host whose messages the worker accepts.
+	minHostFormat protocol.Format
 
 	streamsByID   map[protocol.StreamID]*stream
 	socketsByID   map[protocol.SocketID]*socket // those that can still get output

@@ -51,6 +51,8 @@ type Report struct {
 	// ClusterRecord is set by a controller that has a data directory, and RecordError says why it cannot write there.
 	ClusterRecord *ClusterRecord
 	RecordError   string
+	// GatewayRoster is the latest that a controller knows of.
+	GatewayRoster GatewayRoster
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -108,6 +110,7 @@ func (m *Report) VisitFields(c *wire.Codec) {
 		m.DiskHistory.visitRecordFields(c)
 		wire.Optional(c, &m.ClusterRecord)
 		wire.String(c, &m.RecordError)
+		m.GatewayRoster.VisitFields(c)
 		if m.AcknowledgedCommits != nil {
 			m.AcknowledgedCommits.visitTrailingFields(c)
 		}

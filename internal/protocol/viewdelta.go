@@ -57,7 +57,8 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 // IsEmpty reports whether d changes no member, shard, isolated room or rollout. Obsolete eviction records are no
 // reason for a view: ClearedEvictions waits for another change, and Evictions implies one.
 func (d *ViewDelta) IsEmpty() bool {
-	return len(d.Removed)+len(d.Members)+len(d.Shards)+len(d.ReleasedRooms)+len(d.IsolatedRooms) == 0 && d.Rollout == nil
+	changeCount := len(d.Removed) + len(d.Members) + len(d.Shards) + len(d.ReleasedRooms) + len(d.IsolatedRooms) + len(d.ClearedEvictions)
+	return changeCount == 0 && d.Rollout == nil
 }
 
 // ApplyTo returns the successor of base, with its members sorted by ID.

@@ -54,7 +54,7 @@ func (s *Store) adoptView(view *protocol.View) {
 func (s *Store) savePendingView() {
 	view := s.cluster.pendingView
 	// View 1 must not stay on disk, because it lets a controller bootstrap emptied stores.
-	if saved := s.cluster.view; saved != nil && (saved.Version > 1 || view.Version == 1) && hasSameStorage(saved, view) {
+	if saved := s.cluster.view; saved != nil && (saved.Version > 1 || view.Version == 1) && hasSameStorage(saved, view) && hasSameGateways(saved, view) {
 		s.finishSave(view, nil)
 		return
 	}
@@ -99,6 +99,11 @@ func hasSameStorage(a, b *protocol.View) bool {
 		return slices.DeleteFunc(slices.Clone(view.Members), func(member protocol.Member) bool { return member.Role != protocol.RoleStore })
 	}
 	return a.Format == b.Format && reflect.DeepEqual(a.Shards, b.Shards) && reflect.DeepEqual(listStores(a), listStores(b))
+}
+
+// hasSameGateways is a condition of skipping a save, because a forced recovery may have only this view to list the gateways.
+func hasSameGateways(a, b *protocol.View) bool {
+	return slices.Equal(a.BuildGatewayRoster().IDs, b.BuildGatewayRoster().IDs)
 }
 
 func (s *Store) updateReplicaView() {

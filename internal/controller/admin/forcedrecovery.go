@@ -27,7 +27,7 @@ type ForceRecoverRequest struct {
 	Store protocol.NodeID `json:"store,omitempty"`
 	// StoppedControllers are addresses at which no controller runs. All others must record the recovery first.
 	StoppedControllers []string `json:"stopped_controllers,omitempty"`
-	// StoppedGateways do not run. All other gateways must confirm the recovery first, or refuse connections.
+	// StoppedGateways do not run. All other gateways must confirm the recovery first.
 	StoppedGateways []protocol.NodeID `json:"stopped_gateways,omitempty"`
 }
 

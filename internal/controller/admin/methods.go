@@ -190,7 +190,9 @@ type RoomDescription struct {
 
 // DecommissionProgress is the result of [Decommission].
 type DecommissionProgress struct {
-	Store protocol.NodeID `json:"store"`
+	// IsGateway says that Store is an evicted gateway, which the cluster has now forgotten.
+	IsGateway bool            `json:"gateway,omitempty"`
+	Store     protocol.NodeID `json:"store"`
 	// ReplicaCount is the number of shards that may still depend on the store.
 	ReplicaCount int  `json:"replica_count"`
 	IsComplete   bool `json:"complete"`

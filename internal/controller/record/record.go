@@ -15,6 +15,8 @@ type Record struct {
 	protocol.ClusterRecord
 	// Recoveries are the completed forced recoveries.
 	Recoveries protocol.ForcedRecoveries
+	// GatewayRoster is that of the latest view that the controller has known of.
+	GatewayRoster protocol.GatewayRoster
 	// Shards is indexed by shard. An element is zero until a leader of that shard has reported.
 	Shards []protocol.ShardRecord
 	// Commits are the highest that a store has reported, and Acknowledged the latest that a host has.
@@ -34,24 +36,27 @@ func (r *versionedRecord) VisitFields(c *wire.Codec) {
 	}
 	r.ClusterRecord.VisitFields(c)
 	protocol.VisitRecoveries(c, &r.Recoveries)
+	r.GatewayRoster.VisitFields(c)
 	wire.List(c, &r.Shards)
 	r.Commits.VisitFields(c)
 	r.Acknowledged.VisitFields(c)
 }
 
-// hasSameMembership compares everything except the commits.
+// hasSameMembership compares everything except the commits and the roster's view.
 func (r *Record) hasSameMembership(other *Record) bool {
 	return r.Cluster == other.Cluster &&
 		slices.Equal(r.ReplacedClusters, other.ReplacedClusters) &&
 		slices.Equal(r.Recoveries, other.Recoveries) &&
+		slices.Equal(r.GatewayRoster.IDs, other.GatewayRoster.IDs) &&
 		protocol.AreSameRecords(r.Shards, other.Shards)
 }
 
 func (r *Record) hasSameCommits(other *Record) bool {
-	return slices.Equal(r.Commits, other.Commits) && slices.Equal(r.Acknowledged.Entries, other.Acknowledged.Entries)
+	return r.GatewayRoster.View == other.GatewayRoster.View &&
+		slices.Equal(r.Commits, other.Commits) && slices.Equal(r.Acknowledged.Entries, other.Acknowledged.Entries)
 }
 
-// clone shares only Recoveries and the lists of voters, which are immutable.
+// clone shares only Recoveries, GatewayRoster and the lists of voters, which are immutable.
 func (r *Record) clone() Record {
 	cloned := *r
 	cloned.ReplacedClusters = slices.Clone(r.ReplacedClusters)

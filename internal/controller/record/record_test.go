@@ -24,6 +24,7 @@ func newRecord() *Record {
 	return &Record{
 		ClusterRecord: protocol.ClusterRecord{Cluster: 7, ReplacedClusters: []protocol.ClusterID{5}},
 		Recoveries:    protocol.ForcedRecoveries{{Shard: 0, Generation: 4, Number: 1}},
+		GatewayRoster: protocol.GatewayRoster{View: 3, IDs: []protocol.NodeID{"g"}},
 		Shards:        []protocol.ShardRecord{{Term: 2, Revision: 1, Voters: []protocol.NodeID{"a", "b"}, MissingVoters: []protocol.NodeID{"b"}}},
 		Commits:       protocol.CommitPositions{{Generation: 4, Index: 10}},
 		Acknowledged:  protocol.AcknowledgedCommits{Cluster: 7, Entries: []protocol.CommittedEntry{{Term: 2, Index: 4, Leadership: leadership}}},

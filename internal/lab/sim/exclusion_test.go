@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func TestExcludedReplicasThatAreCutOffAcknowledgeNoWrite(t *testing.T) {
 	require.Empty(t, client.messages, "an excluded replica committed the join")
 }
 
-func TestForcedRecoveryNeedsNoGatewayThatHasExitedOrIsListedAsStopped(t *testing.T) {
+func TestForcedRecoveryNeedsNoGatewayThatIsListedAsStopped(t *testing.T) {
 	s := startRecoveryScenario(t)
 	s.writeKey("kept")
 	gateways := s.listNodes(protocol.RoleGateway)
@@ -57,9 +58,28 @@ func TestForcedRecoveryNeedsNoGatewayThatHasExitedOrIsListedAsStopped(t *testing
 	s.killNodes(gateways[0])
 	s.partitionMachines(gateways[1:]...)
 	var stopped []protocol.NodeID
-	for _, name := range gateways[1:] {
+	for _, name := range gateways {
 		stopped = append(stopped, protocol.NodeID(name))
 	}
-	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1, StoppedGateways: stopped})
+	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1, StoppedGateways: stopped[1:]})
+	require.ErrorContains(t, err, "the gateways ["+gateways[0]+"] have not confirmed")
+	_, err = s.forceRecovery(admin.ForceRecoverRequest{Shard: 1, StoppedGateways: stopped})
 	require.NoError(t, err)
+}
+
+// Without the controllers' records, only the store's identity file lists the gateways.
+func TestForcedRecoveryNeedsAGatewayAfterEveryReachableNodeHasRestarted(t *testing.T) {
+	s := startRecoveryScenario(t)
+	s.writeKey("kept")
+	s.cluster.addMachines(protocol.RoleGateway, 1)
+	gateways := s.listNodes(protocol.RoleGateway)
+	s.startNodes(gateways[len(gateways)-1])
+	s.world.RunFor(2 * time.Second)
+	s.partitionMachines(append(s.listNodes(protocol.RoleHost, protocol.RoleGateway), "store-1", "store-2")...)
+	s.killNodes("store-0")
+	s.replaceDisks(s.listNodes(protocol.RoleController)...)
+	s.startNodes("store-0")
+	s.world.RunFor(2 * time.Second)
+	_, err := s.forceRecovery(admin.ForceRecoverRequest{Shard: 1})
+	require.ErrorContains(t, err, "the gateways ["+strings.Join(gateways, ",")+"] have not confirmed")
 }
