@@ -47,7 +47,7 @@ func (d *document) classifyMessage(object roomd.Object, c client, messageType me
 	switch isRecounted, err := d.isRecentlyRecounted(object, c); {
 	case !isRecounted:
 		return result, err
-	case result == countingUnknownBatch:
+	case result == countingUnknownBatch && changes.DeletesOnlyReplacedValues():
 		return countingIncluded, nil
 	}
 	return countingUnknownAfterRecount, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/roomtest"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -111,13 +112,18 @@ func TestClientThatEditsInEveryHandshakeStaysConnected(t *testing.T) {
 		expectedCount int
 	}{
 		"queued deletion": {func(clock uint64) []byte { return encodeDeletion(1, clock, 1) }, 1},
-		"counted replacement": {func(clock uint64) []byte {
-			return update.Merge(decodeUpdate(t, encodeDeletion(1, clock, 1)), decodeUpdate(t, encodeInsertion(2, clock, "x"))).Encode()
+		"counted Y.Map.set": {func(clock uint64) []byte {
+			// The item has the previous value as its origin, and the update deletes that value.
+			data := append(lib0.AppendUints(nil, 1, 1, 2, clock), 0xa8)
+			return append(lib0.AppendUints(data, 3, clock), 1, 0x78, 1, 3, 1, byte(clock), 1)
 		}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			room := roomtest.New(t, documentType)
 			author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
+			for clock := range uint64(2) {
+				author.sendUpdate(encodeMapEntry(3, clock, "value"))
+			}
 			reconnect := func(clock uint64) (statuses []message.Type) {
 				author = connectProvider(t, room.Connect(), hocuspocus, author.content)
 				author.Receive()

@@ -37,6 +37,8 @@ type document struct {
 	recountTimes map[string]time.Time
 	// lastRecountTimes has the clients that this instance has recently closed for a recount.
 	lastRecountTimes map[recountedClient]time.Time
+	// viewerQueries has the unanswered SyncStep2 of each viewer that has one, by its socket ID.
+	viewerQueries map[string]*docstore.DeletionQuery
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
 	earlyDueTime time.Time
 	// pendingRevocations has the revoked subjects whose sockets are not all closed yet.
@@ -45,7 +47,11 @@ type document struct {
 }
 
 func newDocument(object roomd.Object, options Options) (d *document, err error) {
-	d = &document{options: options, lastRecountTimes: map[recountedClient]time.Time{}}
+	d = &document{
+		options:          options,
+		lastRecountTimes: map[recountedClient]time.Time{},
+		viewerQueries:    map[string]*docstore.DeletionQuery{},
+	}
 	if d.store, err = docstore.Open(object.Storage(), options.KeepDeleted); err != nil {
 		return nil, err
 	}
@@ -166,21 +172,24 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 	if changes.IsEmpty() {
 		return nil
 	}
+	wasCompacting := d.store.IsCompactionDue()
 	if err := d.store.AppendAndCompact(object, changes); err != nil {
 		return err
 	}
-	return d.finishAppend(object, author, changes)
+	return d.finishAppend(object, author, changes, wasCompacting)
 }
 
 // appendWithoutCompaction leaves compaction to the alarm, because the caller may need the rest of this turn's size limit.
 func (d *document) appendWithoutCompaction(object roomd.Object, author roomd.Socket, changes update.Update) error {
+	wasCompacting := d.store.IsCompactionDue()
 	if err := d.store.AppendAdmitted(object, changes); err != nil {
 		return err
 	}
-	return d.finishAppend(object, author, changes)
+	return d.finishAppend(object, author, changes, wasCompacting)
 }
 
-func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update) error {
+// finishAppend follows the storing of changes. wasCompacting says that compaction was due before that.
+func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update, wasCompacting bool) error {
 	d.store.ScheduleCheck(changes, object.Now())
 	if d.vector != nil {
 		d.vector.AddOperations(changes)
@@ -193,7 +202,7 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 		if err := d.scheduleStep(object); err != nil {
 			return err
 		}
-		if err := d.options.OnUpdate(object, author, changes.Encode()); err != nil {
+		if err := d.callOnUpdate(object, author, changes, wasCompacting); err != nil {
 			return err
 		}
 		if err := d.marker.checkStoredClient(object); err != nil {
@@ -204,6 +213,18 @@ func (d *document) finishAppend(object roomd.Object, author roomd.Socket, change
 		return nil
 	}
 	return errors.Join(d.reportMemorySize(object), d.scheduleStep(object))
+}
+
+// callOnUpdate keeps deleted content that awaits compaction from causing a permanent refusal. The application
+// can use the space that changes take until then. If an earlier update has yet to free its space, the author must retry.
+func (d *document) callOnUpdate(object roomd.Object, author roomd.Socket, changes update.Update, wasCompacting bool) error {
+	err := engine.Object(object).WriteWithAllowance(d.store.BoundTemporarySize(changes), func() error {
+		return d.options.OnUpdate(object, author, changes.Encode())
+	})
+	if wasCompacting && errors.Is(err, roomd.ErrLimitExceeded) && !docstore.HasSpace(object, changes) {
+		return fmt.Errorf("%w: %w", docstore.ErrCompacting, err)
+	}
+	return err
 }
 
 // isUnloaded reports whether an OnUpdate of the current turn has deleted or aborted object.
@@ -289,7 +310,7 @@ func (d *document) OnAlarm(object roomd.Object, alarm roomd.Alarm) (err error) {
 	case isRevoking:
 		err = d.continueRevocation(object)
 	case socketID != "" && !recountTime.After(object.Now()):
-		err = d.closeForRecount(object, socketID)
+		err = d.runRecount(object, socketID)
 	case d.store.IsUploading(): // No alarm runs between the turns of one frame.
 		err = d.abortUpload(object)
 	case d.store.IsCompactionDue():

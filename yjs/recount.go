@@ -18,8 +18,8 @@ import (
 // reconnect forever if its socket closed at once. The socket instead closes when the client has sent no update for recountDelay.
 //
 // A close can itself cause the next ambiguous update, because the provider queues edits until it has reconnected. A client is
-// therefore closed at most once per recountInterval. Meanwhile such a batch is acknowledged, and any other ambiguous update
-// postpones its close to the end of that interval.
+// therefore closed at most once per recountInterval. Meanwhile an update that only sets map entries is acknowledged, or a page that
+// sets one at each connection would never count as saved. Any other ambiguous update postpones its close to the end of that interval.
 const (
 	recountInterval = time.Minute
 	// recountKeyPrefix precedes the ID of such a socket. The value is the time of its close, in Unix milliseconds.
@@ -57,9 +57,13 @@ func (d *document) scheduleRecount(object roomd.Object, author client) error {
 	if dueTime = dueTime.Truncate(time.Millisecond); !dueTime.After(scheduledTime) {
 		return nil
 	}
-	d.recountTimes[author.ID()] = dueTime
+	return d.saveRecountTime(object, author.ID(), dueTime)
+}
+
+func (d *document) saveRecountTime(object roomd.Object, socketID string, dueTime time.Time) error {
+	d.recountTimes[socketID] = dueTime
 	putDueTime := func() error {
-		return object.Storage().Put(recountKeyPrefix+author.ID(), lib0.AppendUints(nil, uint64(dueTime.UnixMilli())))
+		return object.Storage().Put(recountKeyPrefix+socketID, lib0.AppendUints(nil, uint64(dueTime.UnixMilli())))
 	}
 	return errors.Join(docstore.WriteAdmitted(object, update.Update{}, putDueTime), d.scheduleStep(object))
 }
@@ -75,10 +79,16 @@ func (d *document) findNextRecount() (socketID string, dueTime time.Time) {
 	return socketID, dueTime
 }
 
-// closeForRecount also ends the recount of a socket that has closed meanwhile.
-func (d *document) closeForRecount(object roomd.Object, socketID string) error {
+func (d *document) cancelRecount(object roomd.Object, socketID string) error {
 	delete(d.recountTimes, socketID)
-	if err := object.Storage().Delete(recountKeyPrefix + socketID); err != nil {
+	delete(d.viewerQueries, socketID)
+	return object.Storage().Delete(recountKeyPrefix + socketID)
+}
+
+// runRecount also ends the recount of a socket that has closed meanwhile.
+func (d *document) runRecount(object roomd.Object, socketID string) error {
+	query := d.viewerQueries[socketID]
+	if err := d.cancelRecount(object, socketID); err != nil {
 		return err
 	}
 	socket, err := object.GetSocket(socketID)
@@ -86,6 +96,9 @@ func (d *document) closeForRecount(object roomd.Object, socketID string) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if query != nil {
+		return d.answerViewerQuery(object, socket, query)
 	}
 	return socket.Close(roomd.CloseTryAgainLater, recountReason)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -29,7 +30,7 @@ func TestDeletionInASecondHandshakeIsNotAcknowledged(t *testing.T) {
 	assert.True(t, author.IsOpen())
 }
 
-func TestReplacementInASecondHandshakeIsAcknowledged(t *testing.T) {
+func TestBatchThatSpansASecondHandshakeIsNotAcknowledged(t *testing.T) {
 	room := roomtest.New(t, documentType)
 	author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
 	// The flushDelay batch begins with a deletion before the state vector resets the count, and gets an insertion after it.
@@ -44,5 +45,7 @@ func TestReplacementInASecondHandshakeIsAcknowledged(t *testing.T) {
 	const countAfterReset = 1
 	require.Len(t, reconnectWithBatch(0), countAfterReset)
 	require.False(t, author.IsOpen(), "the first handshake must end with a recount")
-	assert.Len(t, reconnectWithBatch(1), countAfterReset+1)
+	assert.Len(t, reconnectWithBatch(1), countAfterReset)
+	room.AdvanceClock(time.Minute)
+	assert.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code, "a recount must follow the omitted acknowledgment")
 }

@@ -90,6 +90,7 @@ func (d *document) OnClose(object roomd.Object, socket roomd.Socket, status room
 	if err := d.departures.recordClose(object, socket); err != nil {
 		return err
 	}
+	delete(d.viewerQueries, socket.ID())
 	c, err := loadClient(socket)
 	if err == nil && (c.phase == phaseOpen || c.requirement == requiresSyncStep2) {
 		err = d.closeEarlyUpdates(object, c, status)
@@ -249,7 +250,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	}
 	var viewerStatus message.Type
 	if c.access != ReadWrite && c.isHocuspocus() { // This can need further turns, so it precedes the change of phase.
-		if viewerStatus, err = d.selectViewerStatus(object, messageType, changes); err != nil {
+		if viewerStatus, err = d.selectViewerStatus(object, c, messageType, changes); err != nil {
 			return err
 		}
 	}
@@ -271,7 +272,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		}
 	}
 	if c.access != ReadWrite {
-		return c.sendStatus(viewerStatus)
+		return c.sendViewerStatus(viewerStatus)
 	}
 	// The acknowledgment of an empty update must wait too, because the state vector may reset the provider's count first.
 	if c.phase == phaseOpen && (!changes.IsEmpty() || c.isHocuspocus() && messageType == message.Update) {

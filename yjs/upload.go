@@ -17,15 +17,18 @@ type upload struct {
 	// received is the frame's update, and admitted is what the document stores of it.
 	received, admitted update.Update
 	counting           counting
+	// wasCompacting says that compaction was due before the upload.
+	wasCompacting bool
 }
 
 // beginUpload writes the first part of an admitted update.
 func (d *document) beginUpload(object roomd.Object, author client, received, admitted update.Update) error {
+	wasCompacting := d.store.IsCompactionDue()
 	begin := func() error { return d.store.BeginUpload(object.Storage(), admitted) }
 	if err := docstore.WriteAdmitted(object, admitted, begin); err != nil {
 		return err
 	}
-	d.upload = &upload{authorID: author.ID(), received: received, admitted: admitted, counting: author.counting}
+	d.upload = &upload{authorID: author.ID(), received: received, admitted: admitted, counting: author.counting, wasCompacting: wasCompacting}
 	if err := d.scheduleStep(object); err != nil {
 		return err
 	}
@@ -34,7 +37,7 @@ func (d *document) beginUpload(object roomd.Object, author client, received, adm
 
 // continueUpload stores nothing in the last turn, which leaves that turn's size limit to OnUpdate.
 func (d *document) continueUpload(object roomd.Object, author client) error {
-	received, admitted := d.upload.received, d.upload.admitted
+	received, admitted, wasCompacting := d.upload.received, d.upload.admitted, d.upload.wasCompacting
 	if !d.store.IsUploadWritten() {
 		writePart := func() error { return d.store.ContinueUpload(object.Storage()) }
 		if err := docstore.WriteAdmitted(object, admitted, writePart); err != nil {
@@ -47,7 +50,7 @@ func (d *document) continueUpload(object roomd.Object, author client) error {
 	if err := d.store.FinishUpload(object); err != nil {
 		return err
 	}
-	if err := d.finishAppend(object, author.Socket, admitted); err != nil {
+	if err := d.finishAppend(object, author.Socket, admitted, wasCompacting); err != nil {
 		return err
 	}
 	return d.finishUpdate(object, author, received)

@@ -46,3 +46,34 @@ func TestViewerGetsAnAcknowledgmentOnlyForDeletionsThatTheDocumentImplies(t *tes
 		}
 	}
 }
+
+func TestViewersGetTheirAnswersWhenTheNextSearchMayStart(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		room := roomtest.New(t, documentType)
+		postUpdate := func(data []byte) { room.SendRequest(roomd.Request{Method: http.MethodPost, Body: data}) }
+		connectViewer := func(deletion []byte) *provider {
+			socket := room.ConnectWith(roomd.Request{Claims: []byte(`{"role":"viewer"}`)})
+			return connectProvider(t, socket, hocuspocus, decodeUpdate(t, fetchCopy(room)), decodeUpdate(t, deletion))
+		}
+		postUpdate(encodeInsertion(1, 0, strings.Repeat("a", 1<<20)))
+		postUpdate(encodeMapEntry(2, 0, "first"))
+		postUpdate(encodeMapEntry(3, 0, "second"))
+		assert.Equal(t, []message.Type{message.UpdateStored}, connectViewer(encodeDeletion(2, 0, 1)).handleMessages())
+
+		postUpdate(encodeMapEntry(4, 0, "third"))
+		withOwnEdit, withLoser := connectViewer(encodeDeletion(1, 0, 1)), connectViewer(encodeDeletion(3, 0, 1))
+		assert.Empty(t, append(withOwnEdit.handleMessages(), withLoser.handleMessages()...))
+		if isMoved {
+			room.Move()
+		}
+		room.AdvanceClock(2 * time.Second)
+		if isMoved {
+			assert.Equal(t, roomd.CloseTryAgainLater, withLoser.CloseStatus().Code)
+			continue
+		}
+		assert.Equal(t, []message.Type{message.UpdateRejected}, withOwnEdit.handleMessages())
+		assert.Equal(t, []message.Type{message.UpdateStored}, withLoser.handleMessages())
+		room.AdvanceClock(time.Hour)
+		assert.True(t, withOwnEdit.IsOpen() && withLoser.IsOpen())
+	}
+}

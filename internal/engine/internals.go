@@ -29,6 +29,14 @@ func (o Object) WriteAsMigration(write func() error) error {
 	return write()
 }
 
+// WriteWithAllowance calls write, whose puts can exceed the room's MaxStorageSize by size bytes.
+func (o Object) WriteWithAllowance(size int, write func() error) error {
+	t := &o.state.room.turn
+	t.storageAllowance += int64(size)
+	defer func() { t.storageAllowance -= int64(size) }()
+	return write()
+}
+
 // SendSharedParts is like SendParts, for parts that many sockets get in one turn.
 // If the frame does not fit in the turn's size, it is sent as a blob, whose data does not count.
 func (s Socket) SendSharedParts(parts []Part) error {

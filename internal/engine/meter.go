@@ -77,7 +77,7 @@ func (r *room) rollbackMeter() {
 // A room that is already above its limit accepts up to freedSize bytes if the turn does not grow it, so that a turn can rewrite a record.
 // The puts of writeAsMigration are exempt, because the object cannot be read, deleted or erased without them. Their caller bounds the excess.
 func (r *room) checkStorageLimit(key string, valueSize int, freedSize int64) error {
-	growth, limit := int64(len(key)+valueSize), r.definition.maxStorageSize
+	growth, limit := int64(len(key)+valueSize), r.definition.maxStorageSize+r.turn.storageAllowance
 	if r.meter.size+growth <= limit || r.turn.exemptWriteDepth > 0 {
 		return nil
 	}

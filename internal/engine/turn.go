@@ -73,6 +73,8 @@ type turn struct {
 	isClosingPreviousSocket bool
 	// exemptWriteDepth counts the running calls of writeAsMigration.
 	exemptWriteDepth int
+	// storageAllowance is the sum of the sizes of the running calls of WriteWithAllowance.
+	storageAllowance int64
 	// hasSharedBlobs says that outputs may have work for inlineSharedFrames.
 	hasSharedBlobs bool
 	// migrationPuts is nil unless the storage is full.

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { HocuspocusProvider, HocuspocusProviderWebsocket } from "@hocuspocus/provider";
 import WebSocket from "ws";
 import { WebsocketProvider } from "y-websocket";
@@ -51,6 +52,22 @@ test("a deletion sends the same messages before and after the start of a handsha
   after.text.delete(0, 1);
   assert.deepEqual(before.messages.toReversed(), after.messages); // A queued message follows the state vector.
   assert.deepEqual([before.provider.unsyncedChanges, after.provider.unsyncedChanges], [1, 2]);
+});
+
+// The room relies on this difference when it acknowledges a Y.Map.set in a second handshake.
+test("an uncounted flushDelay batch lacks the map key flag that a counted Y.Map.set has", async (t) => {
+  const [batch, single] = [createProvider(t, { flushDelay: 1 }), createProvider(t, { flushDelay: 1 })];
+  const [batchMap, singleMap] = [batch, single].map(({ text }) => text.doc.getMap("map"));
+  for (const map of [batchMap, singleMap]) map.set("key", 1);
+  await sleep(20);
+  batchMap.delete("key");
+  for (const { provider } of [batch, single]) provider.startSync();
+  for (const map of [batchMap, singleMap]) map.set("key", 2);
+  await sleep(20);
+  const [infoByteIndex, mapKeyFlag] = [9, 0x20];
+  const flags = [batch, single].map(({ messages }) => messages.at(-1)[infoByteIndex] & mapKeyFlag);
+  assert.deepEqual(flags, [0, mapKeyFlag]);
+  assert.deepEqual([batch.provider.unsyncedChanges, single.provider.unsyncedChanges], [1, 2]);
 });
 
 for (const disableBc of [false, true]) {

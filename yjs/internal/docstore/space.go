@@ -47,6 +47,14 @@ func selectReserve(u update.Update) float64 {
 // boundStoredSize returns an upper bound on the size of the log records of u.
 func boundStoredSize(u update.Update) int { return 2 * u.EstimateSize() }
 
+// BoundTemporarySize follows the storing of u. It bounds the space that u takes beside the content that it deletes.
+func (s *Store) BoundTemporarySize(u update.Update) int {
+	if s.keepDeleted || len(u.Deletions) == 0 || !s.IsCompactionDue() {
+		return 0
+	}
+	return boundStoredSize(u) + splitOverhead
+}
+
 // HasSpace reports whether the room can take all of u. It reads no block. Otherwise a [SpaceCheck] decides.
 func HasSpace(object roomd.Object, u update.Update) bool {
 	return u.IsEmpty() || object.CheckRoomSpace(u.EstimateSize(), selectReserve(u)) == nil

@@ -56,7 +56,7 @@ func (s *Store) BeginSpaceCheck(storage roomd.Storage, u update.Update) (*SpaceC
 		}
 	}
 	log := update.Merge(updates...)
-	unlogged := u.Subtract(log)
+	unlogged := s.omitDeletedContent(u).Subtract(log)
 	c := &SpaceCheck{
 		store:              s,
 		log:                log,
@@ -68,6 +68,18 @@ func (s *Store) BeginSpaceCheck(storage roomd.Storage, u update.Update) (*SpaceC
 		c.pendingLog = update.Merge(log)
 	}
 	return c, nil
+}
+
+// omitDeletedContent removes the content that u itself deletes, which a client retains for its UndoManager.
+// It does not if dividing the items would take more space.
+func (s *Store) omitDeletedContent(u update.Update) update.Update {
+	if s.keepDeleted || len(u.Runs) == 0 {
+		return u
+	}
+	if reduced := u.RemoveGarbage(update.Garbage{Deleted: u.Deletions}); reduced.EstimateSize() < u.EstimateSize() {
+		return reduced
+	}
+	return u
 }
 
 // RunStep reports whether the update is admitted. It fails with [roomd.ErrLimitExceeded] or ErrCompacting if the

@@ -58,6 +58,7 @@ func (s *Store) ResumeSweep(dueTime time.Time) {
 
 // ScheduleCheck must follow the storing of u.
 func (s *Store) ScheduleCheck(u update.Update, now time.Time) {
+	s.derivation.changeCount++
 	if s.keepDeleted {
 		return
 	}
