@@ -14,6 +14,8 @@ type peer struct {
 	address           string
 	advertisesAddress bool
 	isInView          bool
+	// listedIncarnation is the process that the view lists under id.
+	listedIncarnation protocol.Incarnation
 
 	control, data *link.Link // both nil while disconnected
 	// appendLink is the peer's own data link that carried its last append.
@@ -58,6 +60,14 @@ func (t *peerTable) findOrAdd(id protocol.NodeID) *peer {
 }
 
 func (p *peer) isAlive(now tick) bool { return now-p.lastHeartbeatAt < peerTimeout }
+
+// isFromDuplicate reports whether l leads to a second process with the peer's ID, such as one on a copy of its disk.
+// As at the controllers, the listed process keeps its ID while it runs. A restarted store
+// is no duplicate, because its predecessor's link has closed, or has been silent for peerTimeout.
+func (p *peer) isFromDuplicate(l *link.Link, now tick) bool {
+	return l.Peer().Incarnation != p.listedIncarnation &&
+		p.heartbeatLink != nil && p.heartbeatLink.Peer().Incarnation == p.listedIncarnation && p.isAlive(now)
+}
 
 func (p *peer) recordHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat, now tick) {
 	isReturning := !p.isAlive(now) || heartbeat.Session != p.session

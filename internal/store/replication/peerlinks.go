@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/mabrook-studio/roomd/internal/link"
@@ -8,10 +10,14 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
+var errDuplicateStore = errors.New("another running store has the peer's ID")
+
 // AcceptLink returns the handler for a link that another store has dialed.
 func (n *Node) AcceptLink(l *link.Link) link.Handler {
-	switch {
+	switch known := n.peers.findPeer(l.Peer().Node); {
 	case n.isClosed || l.Peer().Node == n.id:
+		return nil
+	case known != nil && known.isFromDuplicate(l, n.now):
 		return nil
 	case l.Class() == protocol.ClassBulk:
 		return &snapshotReceiver{node: n, link: l}
@@ -32,7 +38,7 @@ func (n *Node) updatePeers() {
 		}
 		if member.ID != n.id && member.Role == protocol.RoleStore {
 			p := n.peers.findOrAdd(member.ID)
-			p.isInView = true
+			p.isInView, p.listedIncarnation = true, member.Incarnation
 			if !p.isAlive(n.now) || !p.advertisesAddress {
 				p.setAddress(member.Address)
 			}
@@ -67,6 +73,10 @@ func (h *peerHandler) GetScratchMessage(messageType protocol.MessageType) protoc
 func (h *peerHandler) OnMessage(l *link.Link, message protocol.Message) {
 	n, p := h.node, h.peer
 	if n.isClosed {
+		return
+	}
+	if p.isFromDuplicate(l, n.now) { // It connected while the listed process was silent.
+		l.Fail(errDuplicateStore)
 		return
 	}
 	switch message := message.(type) {
