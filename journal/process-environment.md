@@ -20,6 +20,11 @@ The difficulty is the other requirement: the line before an `os.Exit`, a panic o
 A line to a file takes 5.8 to 6.5 µs instead of 1.7 to 2.3 µs (`BenchmarkWrite`, three runs on three shared cores). An ordinary edit logs nothing.
 The queue drops its oldest lines, because the latest explain an exit.
 
+The queue alone left a gap, which a trial showed: a host that panicked with a full pipe never exited, and no room was isolated. Go writes each piece of its report to
+descriptor 2 before it copies that piece to the monitor. The queue therefore writes to a duplicate, and descriptor 2 points at `/dev/null` while the pipe stays full.
+That loses the report's text, but not its cause, which `roomd status` shows. It begins only after 1 s, because an application's own logger may write to descriptor 2,
+and a pipe that is full for a moment should lose nothing. A process that starts with a full pipe does not wait, because an isolated room can crash at once.
+
 ## Signals
 
 Go ends a process that writes to a closed standard error, unless it has subscribed to SIGPIPE. Only the commands that serve subscribe, so `roomd list | head` still ends.

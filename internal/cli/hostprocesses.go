@@ -207,7 +207,7 @@ func (p *hostProcesses) newConfiguredCommand(name string) *exec.Cmd {
 }
 
 func newChildCommand(name string) *exec.Cmd {
-	command := &exec.Cmd{Args: originalArgs, Env: append(os.Environ(), childVariable+"="+name), Stdout: os.Stdout, Stderr: os.Stderr}
+	command := &exec.Cmd{Args: originalArgs, Env: append(os.Environ(), childVariable+"="+name), Stdout: os.Stdout, Stderr: getStandardError()}
 	command.Path, command.Err = getExecutablePath()
 	return command
 }

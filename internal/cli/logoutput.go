@@ -3,6 +3,8 @@ package cli
 import (
 	"io"
 	"log/slog"
+	"os"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,12 +14,19 @@ import (
 	"github.com/mabrook-studio/roomd/internal/cli/logqueue"
 )
 
+// getStandardError replaces os.Stderr for log lines and child processes.
+var getStandardError = sync.OnceValue(func() *os.File { return logqueue.GuardDescriptor(os.Stderr) })
+
 // startLogQueue makes command independent of the readers of its output: its standard error becomes a queue, and
 // a write to a closed pipe fails instead of ending the process. Only commands that serve use it. The others
 // should block and end with their reader, as in "roomd list | head".
 func startLogQueue(command *cobra.Command, newLogger func(io.Writer) *slog.Logger) *logqueue.Writer {
 	discardSignal(syscall.SIGPIPE)
-	queue := logqueue.NewWriter(command.ErrOrStderr(), newLogger)
+	output := command.ErrOrStderr()
+	if output == os.Stderr {
+		output = getStandardError()
+	}
+	queue := logqueue.NewWriter(output, newLogger)
 	command.SetErr(queue)
 	return queue
 }

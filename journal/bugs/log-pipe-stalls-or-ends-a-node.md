@@ -10,4 +10,5 @@ the next log line ended a node. SIGHUP ended any node without a handover.
 **Fix.** A [bounded queue and an effect for each signal](../process-environment.md).
 
 **Tests.** `TestNodesServeWhileTheirLogPipeIsBlocked`, `TestNodesServeAfterTheirLogPipeClosesAndAfterSignals`,
+`TestCrashWithABlockedLogPipeEndsTheHostAndNamesItsRoom`,
 `TestDevSurvivesAClosedPipeAndStopsAtSIGHUP`, `TestOnlyAnAbortOfTheProcessItselfNamesARoom`, and those of `internal/cli/logqueue`.

@@ -70,6 +70,8 @@ var faults = map[string]func(){
 		<-retainedBlocks
 	},
 	"slow-timer": func() { time.AfterFunc(slowTimerDelay, func() { panic("in a timer") }) },
+	// Unlike "panic", this fault writes its crash report to standard error.
+	"logged-panic": func() { go func() { time.Sleep(50 * time.Millisecond); panic("with a report") }() },
 	// This fault logs more than a pipe and the log queue hold.
 	"log-flood": func() {
 		for range 2000 {

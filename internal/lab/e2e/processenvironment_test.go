@@ -95,6 +95,21 @@ func TestNodesServeWhileTheirLogPipeIsBlocked(t *testing.T) {
 	}
 }
 
+func TestCrashWithABlockedLogPipeEndsTheHostAndNamesItsRoom(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, withOneFaultyHost(t))
+	_, output := newFullPipe(t)
+	_, host := cluster.restartWithOutput(protocol.RoleHost, output)
+	dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], "faulty/room", nil).sendText("handler logged-panic")
+	waitUntil(t, func() error {
+		if cause := cluster.findIsolatedRoom("faulty/room").Cause; !strings.Contains(cause, "panic: with a report") {
+			return fmt.Errorf("the cause of the room's isolation is %q", cause)
+		}
+		return nil
+	})
+	require.EqualError(t, host.Wait(), "exit status 2")
+}
+
 func TestNodesServeAfterTheirLogPipeClosesAndAfterSignals(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, withOneFaultyHost(t))

@@ -31,7 +31,9 @@ func TestCloneOfARunningStoreDoesNotAffectTheOriginal(t *testing.T) {
 	address := devcluster.GetAddress(reservePorts(t), protocol.RoleStore, 0)
 	startProcess(t, filepath.Join(cluster.dataDirectory, "logs", "clone.log"), slices.Concat(original.Args,
 		[]string{"--listen", address, "--advertise", address, "--monitoring-listen=", "--data-dir", cloneDirectory})...)
-	cluster.waitForStatus(func(status clusterStatus) bool { return status.hasProblem("is in use by the store at " + original.Address) })
+	cluster.waitForStatus(func(status clusterStatus) bool {
+		return status.hasProblem("is in use by the store at " + original.Address)
+	})
 	var failures []string
 	for start := time.Now(); time.Since(start) < observationDuration; time.Sleep(pollInterval) {
 		if _, err := getMonitoringPage(original, "/readyz"); err != nil {
