@@ -48,5 +48,12 @@ With a limit of 100, a gateway admitted 90 connections by its own count, but its
 | Comparing each accepted descriptor's number with the limit | Chosen. The kernel assigns the lowest free number, so clients can be kept out of the highest ones. |
 
 The reserve covers all links, and not only those still to be dialed, because a client can take the number of a link that closes. That is wasteful at tiny limits:
-with 100 descriptors, two loops and three hosts, the gateway held 19 sockets. With 1,024, the same reserve is 5%, so `--max-sockets` and its 503 come first.
+the table has one run each under `prlimit`, with three hosts and twice as many upgrades as descriptors. No upgrade waited.
+
+| Limit | Loops | Sockets | Resets | Time for all upgrades |
+|---|---|---|---|---|
+| 100 | 1 | 44 | 156 | 0.06 s |
+| 100 | 8 | 0 | 200 | 0.02 s |
+| 1,024 | 8 | 776 | 1,272 | 0.56 s |
+
 Each accept costs one `getrlimit`, by which the gateway follows a change of its limit.
