@@ -96,7 +96,8 @@ The same argument covers a store whose memory returns to a snapshot, if its late
 ## Tests
 
 `coldstart_test.go` exists in `internal/store/replication`, `internal/lab/sim` and `internal/lab/e2e`. The simulator's has all 20 combinations of intact, empty, corrupt and old disks of three controllers.
-`replacedcluster_test.go` in `internal/controller` has rule 7. The random faults have an operator, who confirms only disks that are current.
+`replacedcluster_test.go` in `internal/controller` has rule 7. The random faults have an operator, who confirms only disks that are current. Each run ends with a check that the records need no operator, because that operator would hide a missing voter that is never withdrawn.
+Further random runs have format 5, and restarted, old, empty, corrupt, slow and full disks of controllers.
 
 ## What tests on real processes then found
 

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/record"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -114,7 +116,14 @@ func (d deployment) testGrowthRecord(t *testing.T) {
 		d.restartContainer(string(store))
 	}
 	for index := range 3 {
-		require.FileExists(t, d.getPath("claims", fmt.Sprint("data-controller-", index), "controller", "controller-record"))
+		directory := d.getPath("claims", fmt.Sprint("data-controller-", index), "controller")
+		waitUntil(t, func() error {
+			shards := record.ReadRecord(vfs.Default, directory).Shards
+			if len(shards) == 0 || shards[0].Generation == 0 || len(shards[0].Voters) != len(stores) {
+				return fmt.Errorf("the record in %s lacks the growth of the recovered shard: %+v", directory, shards)
+			}
+			return nil
+		})
 	}
 	waitUntil(t, func() error {
 		if problems := d.getStatus(t).Problems; len(problems) > 0 {

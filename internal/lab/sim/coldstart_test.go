@@ -55,7 +55,7 @@ func (s recoveryScenario) injectRecordFaults(faults []recordFault) {
 		case recordEmpty:
 			m.disk.eraseFiles()
 		case recordCorrupt:
-			m.disk.flipBit(dataDirectory+"/controller-record", 0.5)
+			m.disk.flipBit(recordPath, 0.5)
 		case recordOld:
 			m.disk.restoreBackup()
 		}
@@ -181,4 +181,18 @@ func TestLateControllerStopsAShardThatResumedFromOldDisks(t *testing.T) {
 	s.startNodes("controller-2")
 	s.killNodes(s.listNodes(protocol.RoleHost)...)
 	s.requireBoardUnavailable("two histories")
+}
+
+func TestConfirmationAfterTheLossOfAWholeMachineMustRuleOutAForcedRecovery(t *testing.T) {
+	s := startRecoveryScenario(t)
+	s.writeKey("kept")
+	s.powerOffMachines()
+	s.startNodes(slices.DeleteFunc(s.listNodes(allRoles...), func(name string) bool { return name == "store-2" || name == "controller-2" })...)
+	s.confirmDisks()
+	s.requireBoardUnavailable("roomd confirm-disks --no-forced-recovery")
+
+	_, err := callOperator(s, admin.ConfirmDisks, admin.ConfirmDisksRequest{IsRecoveryRuledOut: true})
+	require.NoError(t, err)
+	s.world.RunFor(3 * time.Second)
+	require.Contains(t, s.writeKey("later").Entries, "kept")
 }

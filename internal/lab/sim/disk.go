@@ -41,7 +41,9 @@ func newDisk(size shape) *disk {
 func (d *disk) mountFileSystem() vfs.FS {
 	d.setFull(d.isFull.Load())
 	return errorfs.Wrap(extendingFS{d.files}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if d.isFull.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(operation.Path, logDirectory) {
+		isLogWrite := operation.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(operation.Path, logDirectory)
+		isRecordWrite := operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, recordPath)
+		if d.isFull.Load() && (isLogWrite || isRecordWrite) {
 			return syscall.ENOSPC
 		}
 		return nil

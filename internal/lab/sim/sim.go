@@ -138,6 +138,7 @@ func (s *simulation) runScenario() {
 	s.endFaults()
 	if s.waitUntil("the cluster is healthy again", s.cluster.isHealthy) {
 		s.waitUntil("the clients are done", s.allClients(client.isDone))
+		s.verifyRecords()
 	}
 	for _, c := range s.clients {
 		if err := c.verifyHistory(); err != nil {

@@ -307,3 +307,10 @@ func TestReplicasOfAReplacedClusterStopAndKeepTheirData(t *testing.T) {
 	cluster.cycleAllPower()
 	cluster.waitUntilSettled()
 }
+
+func TestPowerLossAfterAnOutageHasEndedNeedsNoOperator(t *testing.T) {
+	cluster, _, _, missing := startDegradedTriple(t)
+	missing.start()
+	cluster.waitUntilSettled()
+	cluster.requireUnattendedColdStart()
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/witness"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -26,6 +27,67 @@ func TestRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		require.NotPanics(t, func() { runRandomFaults(t, seed) })
 	})
+}
+
+// An upgraded cluster has format 5 for at least 10 minutes.
+func TestRandomFaultsAtFormat5(t *testing.T) {
+	runQuarterOfSeeds(t, func(c *testCluster) {
+		c.view.Format = protocol.FormatEpochPrefixes
+		c.runFaultRounds((*faultRound).injectFault)
+	})
+}
+
+func TestRandomFaultsOfWitnesses(t *testing.T) {
+	runQuarterOfSeeds(t, func(c *testCluster) {
+		c.addWitness(c.world.Rand().Uint64())
+		oldImage := testWitness{Witness: witness.New(nil)}
+		c.runFaultRounds(func(r *faultRound) {
+			r.injectWitnessFault(&oldImage)
+			r.injectFault()
+		})
+	})
+}
+
+// injectWitnessFault may restart, stall or disconnect any witness. Only the first loses its record, or returns to oldImage.
+func (r *faultRound) injectWitnessFault(oldImage *testWitness) {
+	random, first := r.world.Rand(), r.witnesses[0]
+	w, choice := r.witnesses[random.IntN(len(r.witnesses))], random.IntN(8)
+	r.t.Logf("%v: witness fault %d on %s", r.world.Elapsed(), choice, w.address)
+	switch choice {
+	case 0:
+		w.Witness = w.newProcess(random)
+	case 1:
+		r.restartWitnesses()
+		r.cycleAllPower()
+	case 2:
+		w.isDiskStalled = true
+	case 3:
+		w.isUnresponsive = true
+	case 4:
+		first.Witness = witness.New(random)
+	case 5:
+		oldImage.Witness = first.newProcess(nil)
+	case 6:
+		first.Witness = oldImage.newProcess(random)
+	default:
+		r.healWitnesses()
+	}
+}
+
+func (c *testCluster) healWitnesses() {
+	for _, w := range c.witnesses {
+		w.isDiskStalled, w.isUnresponsive = false, false
+	}
+}
+
+func runQuarterOfSeeds(t *testing.T, test func(*testCluster)) {
+	for offset := range (*seedCount + 3) / 4 {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NotPanics(t, func() { test(newRandomFaultCluster(t, seed)) })
+		})
+	}
 }
 
 func TestSeedDeterminesExecution(t *testing.T) {
@@ -60,9 +122,19 @@ type faultRound struct {
 	backup      testDisk
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *testCluster {
+func newRandomFaultCluster(t *testing.T, seed uint64) *testCluster {
 	c := newCluster(t, seed, 3+int(seed%4), 3, 3)
 	c.checkpointBytes = 4 << 10 << (seed / 4 % 5)
+	return c
+}
+
+func runRandomFaults(t *testing.T, seed uint64) *testCluster {
+	c := newRandomFaultCluster(t, seed)
+	c.runFaultRounds((*faultRound).injectFault)
+	return c
+}
+
+func (c *testCluster) runFaultRounds(injectFault func(*faultRound)) {
 	c.bootstrap()
 	random := c.world.Rand()
 	backups := map[*testStore]testDisk{}
@@ -75,15 +147,24 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 		faultTarget := c.chooseStore()
 		round := &faultRound{c, diskFault(random.IntN(int(diskFaultCount))), faultTarget, backups[faultTarget]}
 		for range 5 + random.IntN(20) {
-			round.injectFault()
+			injectFault(round)
 			c.runLoad(time.Duration(random.Int64N(int64(time.Millisecond) << random.IntN(12))))
 		}
 		c.healAll()
+		c.healWitnesses()
 		round.recoverBlockedShards()
 		round.confirmIntactDisks()
 		c.waitUntilSettled()
 	}
-	return c
+	c.requireUnattendedColdStart()
+}
+
+// requireUnattendedColdStart checks that past faults have left no need for an operator. The cluster must have settled.
+func (c *testCluster) requireUnattendedColdStart() {
+	c.runLoad(500 * time.Millisecond) // The leaders report to the witnesses.
+	c.restartWitnesses()
+	c.cycleAllPower()
+	c.waitUntilSettled()
 }
 
 func (c *testCluster) chooseStore() *testStore { return c.stores[c.world.Rand().IntN(len(c.stores))] }
@@ -254,12 +335,22 @@ func (r *faultRound) confirmIntactDisks() {
 		}
 		if hasWaitReason("had been missing") {
 			r.t.Logf("%v: confirming the disks", r.world.Elapsed())
+			require.GreaterOrEqual(r.t, r.view.Format, protocol.Format6, "an earlier format needs no operator")
 			for _, s := range cloneWithout(r.stores, r.faultTarget) {
 				s.node.ConfirmDisk()
+				if r.hasLostRecord() { // This operator knows of every forced recovery, and so do the stores.
+					s.node.RuleOutRecovery()
+				}
 			}
 		}
 		r.world.RunFor(50 * time.Millisecond)
 	}
+}
+
+// hasLostRecord reports whether the first witness lacks the record of a shard.
+func (c *testCluster) hasLostRecord() bool {
+	records, _ := c.witnesses[0].GetDurableState()
+	return len(records) < len(c.view.Shards) || slices.ContainsFunc(records, func(r protocol.ShardRecord) bool { return r.IsZero() })
 }
 
 // isBlockJustified does not rely on the wait reason. faultTarget must really lack a voter,

@@ -433,6 +433,7 @@ func TestRandomFaultsWithRestarts(t *testing.T) {
 			c.runRoundWithLostStore()
 			c.runRoundWithCopiedDisk()
 		}
+		c.requireUnattendedColdStart()
 	})
 }
 

@@ -96,9 +96,10 @@ func (n *Node) ForceRecover(shard protocol.ShardID) error {
 
 // witnessFaults are the states in which restarted stores can find the first witness.
 var witnessFaults = map[string]func(*testCluster){
-	"answering": func(*testCluster) {},
-	"silent":    func(c *testCluster) { c.witnesses[0].isUnresponsive = true },
-	"restarted": func(c *testCluster) { c.witnesses[0].Witness = witness.New(c.world.Rand()) },
+	"answering":                 func(*testCluster) {},
+	"silent":                    func(c *testCluster) { c.witnesses[0].isUnresponsive = true },
+	"restarted":                 func(c *testCluster) { c.witnesses[0].Witness = witness.New(c.world.Rand()) },
+	"restarted with its record": func(c *testCluster) { c.witnesses[0].Witness = c.witnesses[0].newProcess(c.world.Rand()) },
 }
 
 // requireWaitAcrossRestarts checks that stores do not serve shard 0, also after further restarts.
