@@ -50,7 +50,7 @@ An independent tester (a model) then got 314 to 480 writes acknowledged after th
 |---|---|---|
 | The controller's view lists every gateway | After a restart of all reachable nodes, that view came from a store's identity file, which was saved only when stores or shards changed | Stores save a view that changes the gateways' IDs. Controllers record those IDs with the view's version, and take the latest among their records |
 | A refused connection proves an exit | A gateway may advertise `0.0.0.0`, which led the controller to its own machine | A refusal counts for nothing |
-| A line in the upgrade notes covers old hosts | A host of 0.5.0 ignores the gateway's notice, and every upgrade passes that state | The prepare fails for one that heartbeats. A gateway that has confirmed a decision accepts no message from any |
+| A line in the upgrade notes covers old hosts | A host of 0.5.0 ignores the gateway's notice, and every upgrade passes that state | The prepare fails for one that heartbeats. A gateway that has confirmed a decision accepts no message from any. No further gateway is admitted while a silent one is listed |
 
 The record of an evicted gateway also expired after 15 minutes. It now lasts until its ID rejoins or the operator decommissions it.
 We also suspected gateways that have a view and were never admitted, but those serve no client.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -50,7 +51,7 @@ func (d *draft) admitPeers(removals *removalLog) {
 			p.notice = p.describeUnreadableFormat(d.Format)
 			continue
 		}
-		if p.notice = d.checkRolloutAdmission(p); p.notice != "" {
+		if p.notice = cmp.Or(d.checkRolloutAdmission(p), d.checkGatewayAdmission(p)); p.notice != "" {
 			continue
 		}
 		listing := p.Member

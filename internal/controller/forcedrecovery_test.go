@@ -284,3 +284,35 @@ func TestForcedRecoveryNamesAHostOrSourceOfTheEarlierRelease(t *testing.T) {
 		require.ErrorContains(t, err, fmt.Sprintf("%q is of release 0.5.0", id))
 	}
 }
+
+func TestGatewayIsNotAdmittedBesideASilentHostOfTheEarlierReleaseAfterARecovery(t *testing.T) {
+	c := startStoreCluster(t, 3)
+	c.startNode(protocol.RoleHost, "host-9")
+	c.RunFor(time.Second)
+	cluster, gateway := c.findActive().cluster, &peer{Member: protocol.Member{Role: protocol.RoleGateway}}
+	d := newDraft(cluster, &c.findActive().config)
+	d.Format = protocol.MinPeerFormat
+	host := cluster.findMember("host-9")
+	host.readableFormat, host.HasHeartbeat = protocol.MinPeerFormat, false
+	require.Empty(t, d.checkGatewayAdmission(gateway))
+
+	cluster.recoveries = protocol.ForcedRecoveries{{Shard: 1, Generation: 7, Number: 1}}
+	gateway.session, gateway.HasHeartbeat, gateway.readableFormat = &session{}, true, protocol.LatestFormat
+	cluster.peers.all = append(cluster.peers.all, gateway)
+	d.admitPeers(&removalLog{})
+	require.Nil(t, d.getListing(gateway))
+	require.Contains(t, gateway.notice, `host "host-9"`)
+
+	d.removeMember(host)
+	d.admitPeers(&removalLog{})
+	require.NotNil(t, d.getListing(gateway))
+}
+
+func TestErasureOfAStoreOfTheEarlierReleaseAsksForItsUpgrade(t *testing.T) {
+	c := startStoreCluster(t, 3)
+	for _, controller := range c.controllers {
+		controller.cluster.findMember("store-2").readableFormat = protocol.MinPeerFormat
+	}
+	_, err := callMethod(c, admin.EraseStore, admin.NodeRequest{Node: "store-2"})
+	require.ErrorContains(t, err, "upgrade it")
+}

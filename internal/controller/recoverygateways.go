@@ -90,6 +90,21 @@ func (c *clusterState) updateGatewayRoster() {
 	}
 }
 
+// checkGatewayAdmission returns why p may not join yet, or "". A gateway that has confirmed a recovery refuses hosts of
+// release 0.5.0, but a new process does not, and such a host learns of the recovery only from a controller.
+func (d *draft) checkGatewayAdmission(p *peer) string {
+	if p.Role != protocol.RoleGateway || len(d.cluster.recoveries) == 0 || d.Format >= protocol.Format6 {
+		return ""
+	}
+	for _, host := range d.cluster.peers.members[protocol.RoleHost] {
+		if !host.isAlive() && host.readableFormat < protocol.Format6 && d.getListing(host) != nil {
+			return fmt.Sprintf("waiting until host %q reconnects or is removed: if it is of release 0.5.0, "+
+				"it could use replicas that a forced recovery has excluded", host.ID)
+		}
+	}
+	return ""
+}
+
 // findLiveGateway returns the latest process with id that heartbeats, or nil.
 func (c *clusterState) findLiveGateway(id protocol.NodeID) *peer {
 	for _, p := range slices.Backward(c.peers.all) {

@@ -76,7 +76,7 @@ func TestForcedRecoveryNeedsAGatewayAfterEveryReachableNodeHasRestarted(t *testi
 	s.startNodes(gateways[len(gateways)-1])
 	s.world.RunFor(2 * time.Second)
 	s.partitionMachines(append(s.listNodes(protocol.RoleHost, protocol.RoleGateway), "store-1", "store-2")...)
-	s.killNodes("store-0")
+	s.killNodes(append(s.listNodes(protocol.RoleController), "store-0")...)
 	s.replaceDisks(s.listNodes(protocol.RoleController)...)
 	s.startNodes("store-0")
 	s.world.RunFor(2 * time.Second)
