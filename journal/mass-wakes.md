@@ -192,5 +192,37 @@ and is marked as an expected failure. A larger minimum window was not tried, bec
 
 ## A rare handoff timeout
 
-**Open.** The case `larger, slower edits/-300ms` of the same test occasionally closes one socket with `handoff timeout`. The controllers' disk writes changed the simulator's schedule, and the default seed then showed it.
-It is older than they are: 1 of 60 seeds failed without them (seed 34), and 1 of 12 with them. The cause was not examined.
+**Symptom.** The case `larger, slower edits/-300ms` of the same test closed one socket with `handoff timeout` in 2 of 48 seeds.
+
+**Cause.** A trace of the closed socket in seed 1, in milliseconds from the stop of its room:
+
+| Time | Event |
+|---|---|
+| 0 | The source stops the room, which is awake and has no input. |
+| 1 | A frame of 24 KiB reaches the gateway. It overlaps the handoff, and so has 2 s. |
+| 5 | The handoff ends. The target's link has its 16 MiB of unanswered bytes, and the stream waits behind 479 whose frames have 10 s. |
+| 1,091 | The gateway sends it. The room has hibernated again, and the 600 ms in which the host ranks its frames first are over. |
+| 1,905 | The gateway closes the socket. The frame still waits for a wake, which starts at 5,492. |
+
+The broken rule is that a frame with the shorter limit never waits behind frames with the longer one. The gateway's queues did not know of limits, and the host guessed them
+from the time of arrival. Seed 16 had the same wait, behind 389 streams. The failure was rare because a frame must arrive in the few milliseconds of a handoff.
+
+**Fix.** The gateway knows each frame's limit. A stream with an unsent frame in a handoff now goes first in both queues of its link: that for the 16 MiB, and that for the window. It exceeds neither, and its bytes count against its share.
+Its message has `Events.HasHandoffDeadline`, which restarts the host's 600 ms. The flag is encoded only if it is set.
+
+| Change | Seeds that close a socket |
+|---|---|
+| Before | 2 of 48 |
+| The order in the window, and the flag | 0 of 100 |
+| Also the order for the 16 MiB | 0 of 120 |
+
+The second row came from a wrong guess, that the frame had waited for the window. A unit test that passed without that change showed the error: a stream's first batch on a link bypasses the window.
+The flag alone had saved those frames, which still lost up to 1.1 s in the gateway. The order in the window stays for a room's second sender.
+
+Letting such frames exceed the limits was rejected without a run, because a takeover would send every waiting frame of a host at once.
+
+**Limit.** An event that is sent in parts is sent first too, but has no flag. It ranks first on the host only if it arrives within the 600 ms.
+
+The case `-600ms` has another cause, which the previous section describes: its closes are at the 10 s limit, and its drain has ended before the first edit.
+
+**Tests.** That case, `TestUrgentSendersAreGrantedFirst`, `TestFramesInAHandoffPrecedeTheFramesThatWaitForALink` and `TestFrameWithTheHandoffDeadlineWakesItsRoomFirst`.

@@ -27,7 +27,7 @@ const (
 
 // Window bounds the queues that many senders share, and divides their capacity by weighted fair
 // queueing. A sender within its fair share can always have one small batch in flight. The others wait here,
-// where their batches grow and so become cheaper.
+// where their batches grow and so become cheaper. Urgent senders precede the others, and are charged as usual.
 //
 // Bytes leave the window when they or any later ones are answered. A sender
 // whose own receiver is slow therefore holds nobody back. The zero value is ready for use.
@@ -56,6 +56,8 @@ type Window[T any] struct {
 type Demand struct {
 	PendingBytes, ClientCount int
 	HasBatchInFlight          bool
+	// IsUrgent says that pending bytes have a shorter deadline than usual. It must not last, because other senders wait meanwhile.
+	IsUrgent bool
 }
 
 // getWeight shares by client, so a room's share does not depend on how its sockets are spread over gateways. A sender
@@ -75,7 +77,17 @@ type Share[T any] struct {
 	usedBytes, finishBytes float64
 	heapIndex              int32
 	state                  shareState
-	weight                 uint8 // as of the last request
+	// Both are as of the last request.
+	weight   uint8
+	isUrgent bool
+}
+
+// precedes reports whether s is granted before other.
+func (s *Share[T]) precedes(other *Share[T]) bool {
+	if s.isUrgent != other.isUrgent {
+		return s.isUrgent
+	}
+	return s.finishBytes < other.finishBytes
 }
 
 // IsWaiting reports whether a later [Window.GrantBatch] returns the sender.
@@ -113,8 +125,8 @@ func (w *Window[T]) canBypassWindow(share *Share[T], demand Demand) bool {
 	return share.usedBytes <= w.fairBytes && !demand.HasBatchInFlight
 }
 
-func (w *Window[T]) hasEarlierSender(finishBytes float64) bool {
-	return w.HasWaitingSenders() && w.waiting[0].finishBytes < finishBytes
+func (w *Window[T]) hasEarlierSender(share *Share[T]) bool {
+	return w.HasWaitingSenders() && w.waiting[0].precedes(share)
 }
 
 // RequestBatch returns how many bytes sender may send now, which it may round
@@ -125,17 +137,20 @@ func (w *Window[T]) hasEarlierSender(finishBytes float64) bool {
 // The rank stops rising at quantumBytes, so no sender starves.
 func (w *Window[T]) RequestBatch(sender T, share *Share[T], demand Demand, now env.Instant) (maxBytes int) {
 	if share.state == shareWaiting {
-		if demand.PendingBytes > smallBatchBytes || !w.canBypassWindow(share, demand) {
+		// The small batches of other senders can keep the window full, and then no grant comes.
+		canBypass := demand.PendingBytes <= smallBatchBytes && w.canBypassWindow(share, demand)
+		if !canBypass && demand.IsUrgent == share.isUrgent {
 			return 0
 		}
-		w.removeWaitingShare(share) // The small batches of other senders can keep the window full, and then no grant comes.
+		w.removeWaitingShare(share)
 	}
 	share.weight = demand.getWeight()
-	finishBytes := share.usedBytes + float64(min(demand.PendingBytes, quantumBytes))/float64(share.weight)
+	share.isUrgent = demand.IsUrgent
+	share.finishBytes = share.usedBytes + float64(min(demand.PendingBytes, quantumBytes))/float64(share.weight)
 	switch {
 	case w.isUncontended():
 		return max(w.getFreeBytes(), quantumBytes)
-	case share.state == shareGranted && !w.hasEarlierSender(finishBytes):
+	case share.state == shareGranted && !w.hasEarlierSender(share):
 		return quantumBytes
 	case share.state == shareIdle && w.canBypassWindow(share, demand):
 		return smallBatchBytes
@@ -145,7 +160,6 @@ func (w *Window[T]) RequestBatch(sender T, share *Share[T], demand Demand, now e
 	}
 	share.sender = sender
 	share.state = shareWaiting
-	share.finishBytes = finishBytes
 	w.waitingWeight += int(share.weight)
 	heap.Push(&w.waiting, share)
 	return 0
@@ -219,7 +233,7 @@ func (w *Window[T]) removeWaitingShare(share *Share[T]) {
 type shareHeap[T any] []*Share[T]
 
 func (h shareHeap[T]) Len() int           { return len(h) }
-func (h shareHeap[T]) Less(i, j int) bool { return h[i].finishBytes < h[j].finishBytes }
+func (h shareHeap[T]) Less(i, j int) bool { return h[i].precedes(h[j]) }
 
 func (h shareHeap[T]) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

@@ -194,3 +194,31 @@ func TestBatchesThatGrowWhileTheyWaitDoNotDelayASmallOne(t *testing.T) {
 	require.Len(t, sendOrder, busyCount+1)
 	require.Equal(t, smallIndex, sendOrder[0])
 }
+
+func TestUrgentSendersAreGrantedFirst(t *testing.T) {
+	const urgentIndex, promotedIndex = 8, 9
+	var window Window[int]
+	shares, now := make([]Share[int], 10), env.Instant(1)
+	requestBatch := func(index int, isUrgent bool) int {
+		demand := Demand{PendingBytes: 4<<10 + index, HasBatchInFlight: true, IsUrgent: isUrgent}
+		return window.RequestBatch(index, &shares[index], demand, now)
+	}
+	var first Share[int]
+	window.RequestBatch(-1, &first, Demand{}, now)
+	window.RecordBatch(&first, minWindowBytes, now)
+	for index := range shares {
+		require.Zero(t, requestBatch(index, index == urgentIndex))
+	}
+	require.Zero(t, requestBatch(promotedIndex, true), "an urgent sender must not exceed the window")
+
+	var sendOrder []int
+	for window.HasWaitingSenders() {
+		now = now.Add(TargetDelay)
+		index, isGranted := window.GrantBatch(now)
+		require.True(t, isGranted)
+		require.Positive(t, requestBatch(index, index >= urgentIndex))
+		window.RecordBatch(&shares[index], 4<<10, now)
+		sendOrder = append(sendOrder, index)
+	}
+	require.Equal(t, []int{urgentIndex, promotedIndex, 0, 1, 2, 3, 4, 5, 6, 7}, sendOrder)
+}

@@ -73,6 +73,21 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 	return wait
 }
 
+// hasUnsentEventInHandoff reports whether an event that the host lacks has the handoff deadline.
+// That event must not wait behind those with the stall timeout, for the link's budget or window, or for its room's wake.
+func (st *stream) hasUnsentEventInHandoff() bool {
+	for index := st.sentCount; index < len(st.events); index++ {
+		event := &st.events[index]
+		if !st.handoff.OverlapsHandoff(st.getHandoffStart(event), 0) {
+			return false // The remaining events arrived later.
+		}
+		if st.classifyWait(event).cause == waitForHandoff {
+			return true
+		}
+	}
+	return false
+}
+
 // broadcastClock tells in constant space when each socket of a stream was last sent an untagged broadcast.
 // A broadcast omits at most one socket, so at most one socket's time differs from lastTime.
 //

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -182,4 +186,59 @@ func TestBroadcastClockOmitsTheBroadcastsThatExcludeASocket(t *testing.T) {
 	clock.recordBroadcast(1, 3*second)
 	assert.Equal(t, second, clock.getLastTime(1))
 	assert.Equal(t, 3*second, clock.getLastTime(2))
+}
+
+// openSocketsBesideTestRoom opens one socket in each of roomCount rooms that share a link to host with testRoom once that moves there.
+func (c *cluster) openSocketsBesideTestRoom(host *scriptedHost, roomCount int) (clients []*client) {
+	w := c.gateway.selectWorker(testRoom)
+	for index := 0; len(clients) < roomCount; index++ {
+		room := protocol.RoomID(fmt.Sprint("board/", index))
+		isInShard := room.Shard(testShardCount) == protocol.RoomID(testRoom).Shard(testShardCount)
+		if isInShard && c.gateway.selectWorker(room) == w && w.view.PlaceRoomEvenly(room).ID == host.ID {
+			clients = append(clients, c.dialSocket(string(room), ""))
+		}
+	}
+	c.RunFor(time.Second)
+	return clients
+}
+
+// In both cases, the target has held so many frames that further ones wait in the gateway. It then commits those of four rooms.
+func TestFramesInAHandoffPrecedeTheFramesThatWaitForALink(t *testing.T) {
+	for name, test := range map[string]struct{ senderCount, roomCount, frameCount, frameSize int }{
+		"budget": {senderCount: 1, roomCount: 200, frameCount: 1, frameSize: 100 << 10},
+		"window": {senderCount: 2, roomCount: 50, frameCount: 2, frameSize: 8 << 10}, // A stream's first batch bypasses it.
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			senders, target := c.openSockets(testRoom, test.senderCount), c.addHost()
+			source, others := c.host.getLastAttachment(), c.openSocketsBesideTestRoom(target, test.roomCount)
+			c.host.isHolding, target.isHolding = true, true
+			for range test.frameCount {
+				for _, other := range others {
+					other.sendText(strings.Repeat("e", test.frameSize))
+				}
+				c.RunFor(time.Second)
+			}
+			target.onAttach = ignoreAttach
+			source.sendRedirect(target)
+			c.RunFor(settleTime)
+			for _, sender := range senders {
+				sender.sendText(strings.Repeat("e", 24<<10))
+			}
+			c.RunFor(settleTime)
+			target.acceptAttach(target.getLastAttachment())
+			for _, a := range target.attachments[:4] {
+				a.commitEvents()
+				c.RunFor(flow.TargetDelay)
+			}
+
+			frameCount := len(target.getLastAttachment().events)
+			assert.Equal(t, len(senders), frameCount, "frames that the new owner has")
+			for _, a := range target.attachments {
+				hasFlag := slices.ContainsFunc(a.messages, func(m *protocol.Events) bool { return m.HasHandoffDeadline })
+				assert.Equal(t, a.Room == testRoom, hasFlag, "HasHandoffDeadline of room %s", a.Room)
+			}
+			c.host.isHolding, target.isHolding = false, false
+		})
+	}
 }

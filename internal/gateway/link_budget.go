@@ -1,6 +1,10 @@
 package gateway
 
-import "github.com/mabrook-studio/roomd/internal/protocol"
+import (
+	"github.com/gammazero/deque"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
 
 // minStreamWindowBytes is what a stream may have in flight, whatever the other streams of its link hold.
 const minStreamWindowBytes = 4 << 10
@@ -37,4 +41,40 @@ func (st *stream) isBlockedByLink() bool {
 		return false
 	}
 	return st.host.shardBytes[st.shard] >= protocol.StreamWindowBytes && st.sentBytes+st.events[st.sentCount].Size() > minStreamWindowBytes
+}
+
+// blockedRank says which queue of [blockedStreams] lists a stream. A higher rank sends first.
+type blockedRank uint8
+
+const (
+	blockedUnlisted blockedRank = iota
+	blockedOrdinary
+	// blockedInHandoff is for a stream with an unsent event that has the handoff deadline.
+	blockedInHandoff
+)
+
+// blockedStreams lists the streams that wait for a [linkBudget], by rank and then by arrival.
+// An entry remains if its stream leaves the link or rises in rank. That costs only an attempt to send.
+type blockedStreams struct {
+	ordinary, inHandoff deque.Deque[*stream]
+}
+
+func (b *blockedStreams) addStream(st *stream) {
+	rank, queue := blockedOrdinary, &b.ordinary
+	if st.hasUnsentEventInHandoff() {
+		rank, queue = blockedInHandoff, &b.inHandoff
+	}
+	if st.blockedRank < rank {
+		st.blockedRank = rank
+		queue.PushBack(st)
+	}
+}
+
+func (b *blockedStreams) isEmpty() bool { return b.inHandoff.Len()+b.ordinary.Len() == 0 }
+
+func (b *blockedStreams) popStream() *stream {
+	if b.inHandoff.Len() > 0 {
+		return b.inHandoff.PopFront()
+	}
+	return b.ordinary.PopFront()
 }

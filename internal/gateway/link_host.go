@@ -31,7 +31,7 @@ type hostLink struct {
 	sendJob   *env.BatchJob
 	window    flow.Window[*stream]
 	linkBudget
-	blockedStreams deque.Deque[*stream] // wait for linkBudget
+	blockedStreams blockedStreams
 
 	transfers   []eventTransfer
 	transferJob *env.BatchJob
@@ -131,9 +131,9 @@ func (h *hostLink) addSentBytes(st *stream, size int) {
 }
 
 func (h *hostLink) sendQueuedEvents() (hasMore bool) {
-	for h.blockedStreams.Len() > 0 && h.hasCredit() {
-		if st := h.blockedStreams.PopFront(); st.host == h {
-			st.isListedAsBlocked = false
+	for !h.blockedStreams.isEmpty() && h.hasCredit() {
+		if st := h.blockedStreams.popStream(); st.host == h {
+			st.blockedRank = blockedUnlisted
 			st.sendEvents()
 		}
 	}
@@ -166,7 +166,7 @@ func (h *hostLink) closeLink() {
 	}
 	h.link, h.confirmation = nil, confirmationTracker{}
 	h.sendQueue.Clear()
-	h.blockedStreams.Clear()
+	h.blockedStreams = blockedStreams{}
 	h.transfers = nil
 }
 

@@ -64,10 +64,10 @@ type stream struct {
 	shardPeers       *shardPeers // nil before its first permit
 	lastUsed         env.Instant
 
-	shard protocol.ShardID // valid while host is set
+	shard       protocol.ShardID // valid while host is set
+	blockedRank blockedRank      // in host.blockedStreams
 
 	hasUnansweredPermit             bool // the room has answered nothing since a permit that lasted for permitTimeout
-	isListedAsBlocked               bool // in host.blockedStreams
 	isTicking, isBusy, isSendQueued bool
 	holdsPresence                   bool // relayed values can wait for the stream's next message
 	hasLagChanged                   bool // the host does not have laggingCount
@@ -239,7 +239,7 @@ func (st *stream) sendEvents() {
 		SocketCount: uint32(st.sockets.Len()), LaggingSocketCount: uint32(st.laggingCount), Clients: st.clientDigest,
 		FirstSeq: st.getNextSeq(), Events: message.Events[:0],
 	}
-	message.Events = st.appendBatch(message.Events)
+	st.appendBatch(message)
 	st.takeRelayedPresence(message) // after appendBatch, which can decode values that overwrite these
 	message.IsFinal = len(message.Events) > 0 && st.markIfFinal()
 	message.FillsWindow = len(message.Events) > 0 && st.sentCount >= st.eventLimit.GetLimit()
@@ -251,9 +251,8 @@ func (st *stream) sendEvents() {
 	st.acks.recordEventsSent()
 	st.hasLagChanged = false
 	clear(message.Events)
-	if !st.isListedAsBlocked && st.isBlockedByLink() {
-		st.isListedAsBlocked = true
-		st.host.blockedStreams.PushBack(st)
+	if st.isBlockedByLink() {
+		st.host.blockedStreams.addStream(st)
 		st.startTicking() // Its shard can release bytes while the link stays full.
 	}
 	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
@@ -263,12 +262,15 @@ func (st *stream) sendEvents() {
 
 // appendBatch appends the events that the stream may send now, and counts them as sent. One batch takes all
 // that an earlier window had admitted, because an owner that lacks a query's reply answers none before that query.
-func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
+func (st *stream) appendBatch(message *protocol.Events) {
 	if !st.canSendEvent() {
-		return events
+		return
 	}
 	h, now, byteCount, needsInput := st.host, st.worker.loop.Now(), 0, false
-	demand := flow.Demand{PendingBytes: st.input.events.Used + st.input.requests.Used - st.sentBytes, ClientCount: st.openSocketCount, HasBatchInFlight: st.sentCount > 0}
+	demand := flow.Demand{
+		PendingBytes: st.input.events.Used + st.input.requests.Used - st.sentBytes, ClientCount: st.openSocketCount,
+		HasBatchInFlight: st.sentCount > 0, IsUrgent: st.hasUnsentEventInHandoff(),
+	}
 	maxBytes := h.window.RequestBatch(st, &st.windowShare, demand, now)
 	for maxBytes > 0 && st.canSendEvent() && (byteCount < maxBytes || st.events[st.sentCount].wasSent) {
 		if st.events[st.sentCount].IsLarge() {
@@ -277,18 +279,18 @@ func (st *stream) appendBatch(events []protocol.Event) []protocol.Event {
 		}
 		needsInput = st.markNextEventSent(now) || needsInput
 		event := st.takeNextEvent()
-		events = append(events, *event)
+		message.Events = append(message.Events, *event)
 		byteCount += event.Size()
 		h.addSentBytes(st, event.Size())
 		st.creditBalance.RecordEvent(now)
 	}
 	if byteCount > 0 {
 		st.events[st.sentCount-1].batch = h.window.RecordBatch(&st.windowShare, byteCount, now)
+		message.HasHandoffDeadline = demand.IsUrgent
 	}
 	if needsInput && !st.isContended {
 		st.resumeSockets(now)
 	}
-	return events
 }
 
 // markNextEventSent fixes the number of the next event to send, and admits the next request, or the next frame of its socket.

@@ -248,7 +248,7 @@ func (st *stream) leaveHost() {
 		st.host.addSentBytes(st, -st.restartSending())
 		st.reordering = reordering{}
 		st.isSendQueued = false
-		st.isListedAsBlocked = false
+		st.blockedRank = blockedUnlisted
 		st.host.window.RemoveShare(&st.windowShare)
 		st.host.removeStream(st)
 	}

@@ -40,6 +40,8 @@ type testStream struct {
 	isManual bool
 	// withholdsAcks makes the stream acknowledge neither outputs nor presence.
 	withholdsAcks bool
+	// hasHandoffDeadline is sent with the stream's events.
+	hasHandoffDeadline bool
 
 	eventIntervalMilliseconds uint32
 	outputsMessageCount       int
@@ -207,6 +209,7 @@ func (s *testStream) flush() {
 	}
 	lastSeq := min(uint64(len(s.events)), s.watermark+protocol.StreamWindowEvents)
 	message := protocol.Events{Stream: s.attach.Stream, FirstSeq: s.sentSeq + 1, Events: s.events[s.sentSeq:lastSeq]}
+	message.HasHandoffDeadline = s.hasHandoffDeadline
 	if !s.withholdsAcks {
 		message.OutputAck, message.PresenceAck = s.attach.OutputAck, s.presenceAck
 	}

@@ -52,3 +52,31 @@ func TestHungIsolatedRoomsDoNotBlockOtherWakes(t *testing.T) {
 	c.RunFor(tickInterval)
 	require.Less(t, c.measureDuration(func() { streams[0].commit("add") }), 2*tickInterval)
 }
+
+func TestFrameWithTheHandoffDeadlineWakesItsRoomFirst(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	streams := c.addGateway().joinRooms(16*workqueue.SlotCount, h)
+	c.RunFor(30 * time.Second)
+	require.Zero(t, len(h.awakeRooms.Items))
+
+	urgent := streams[len(streams)-1]
+	c.store.Intercept = func(request *protocol.StoreRequest) storetest.Action {
+		if request.Command.Operation == protocol.OpLoad && request.Command.Room != urgent.attach.Room {
+			return storetest.HoldRequest
+		}
+		return storetest.Execute
+	}
+	for _, s := range streams {
+		s.hasHandoffDeadline = s == urgent
+		s.send("add")
+	}
+	urgent.waitForCommit()
+	urgent.requireCounts(1)
+	require.LessOrEqual(t, h.executors.CountBatches(), 4*workqueue.SlotCount)
+
+	c.store.Resume()
+	for _, s := range streams {
+		s.waitForCommit()
+	}
+}

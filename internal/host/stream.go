@@ -14,6 +14,7 @@ import (
 
 // handoffOverlapDuration is the 500 ms after a handoff in which a gateway applies the handoff deadline to new frames, plus
 // their transit. Frames of that period rank first. A longer one would make them share that rank with frames that have 10 s.
+// Such a frame can wait in its gateway for longer, so [protocol.Events.HasHandoffDeadline] restarts the period.
 const handoffOverlapDuration = 600 * time.Millisecond
 
 // stream is one gateway incarnation's attachment to a room.
@@ -237,6 +238,9 @@ func (s *stream) queueInputs(message *protocol.Events) {
 	}
 	if !s.progress.IsReplaying() { // events that follow an attach may have waited for a move
 		r.host.turnDelayer.delayRoom(r)
+	}
+	if message.HasHandoffDeadline {
+		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)
 	}
 	// If an earlier owner committed the close alone, its watermark has told the gateway that the stream continues.
 	isFinal := message.IsFinal && !s.progress.HasReceived(message.FirstSeq+uint64(len(message.Events))-1)

@@ -220,6 +220,8 @@ type Events struct {
 	FillsWindow bool
 	// Departures lists the departures that the gateway awaits and the owner may not have queued.
 	Departures []DepartureRequest
+	// HasHandoffDeadline says that [HandoffDeadline] applies to one of Events, or to an event that waits behind them.
+	HasHandoffDeadline bool
 }
 
 func (*Events) Type() MessageType { return TypeEvents }
@@ -249,8 +251,11 @@ func (m *Events) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &m.FillsWindow)
 	}
-	if c.HasMoreIf(len(m.Departures) > 0) {
+	if c.HasMoreIf(len(m.Departures) > 0 || m.HasHandoffDeadline) {
 		wire.List(c, &m.Departures)
+	}
+	if c.HasMoreIf(m.HasHandoffDeadline) {
+		wire.Bool(c, &m.HasHandoffDeadline)
 	}
 }
 

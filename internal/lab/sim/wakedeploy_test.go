@@ -36,10 +36,6 @@ func TestDrainDuringAMassWakeClosesNoSocket(t *testing.T) {
 				if isWindowLimited && knownissue.ExpectIntermittentFailure(t, `map\[1013:\{\d+ overload: the room stopped committing`) {
 					return
 				}
-				mayMissDeadline := name == "larger, slower edits" && drainOffset == -300*millisecond
-				if mayMissDeadline && knownissue.ExpectIntermittentFailure(t, `map\[1013:\{1 handoff timeout`) {
-					return
-				}
 				runDrainDuringMassWake(t, class, drainOffset)
 			})
 		}
