@@ -256,3 +256,26 @@ func TestRandomEditsOfAFullRoomNeitherFailNorExceedItsLimit(t *testing.T) {
 		require.Equal(t, expected.Deletions, actual.Deletions, "seed %d", seed)
 	}
 }
+
+// The turn shrinks at most 2 MiB of blocks, so the room is still above its limit when OnUpdate writes.
+func TestLargeReplacementIsAdmittedAlthoughOnUpdateWrites(t *testing.T) {
+	const textLength, rangeDistance, rangeLength = 16 << 20, 16 << 10, 4 << 10
+	options := yjs.Options{OnUpdate: func(document roomd.Object, _ roomd.Socket, _ []byte) error {
+		value, err := document.Storage().Get("updates")
+		require.NoError(t, err)
+		return document.Storage().Put("updates", append(value, 1))
+	}}
+	w := newWorkspace(t, options, textLength+textLength/16)
+	for clock := uint64(0); clock < textLength; clock += textLength / 4 {
+		require.True(t, sendInPost(w, encodeInsertion(1, clock, strings.Repeat("a", textLength/4))))
+	}
+	w.AdvanceClock(time.Minute)
+
+	deletion := lib0.AppendUints(nil, 0, 1, 1, textLength/rangeDistance) // a quarter of the text
+	for clock := uint64(0); clock < textLength; clock += rangeDistance {
+		deletion = lib0.AppendUints(deletion, clock, rangeLength)
+	}
+	insertion := encodeInsertion(2, 0, strings.Repeat("b", textLength/5))
+	replacement := update.Merge(decodeUpdate(t, deletion), decodeUpdate(t, insertion)).Encode()
+	assert.True(t, sendOnSocket(w, replacement), "the replacement was refused with 4413")
+}
