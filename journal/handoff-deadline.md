@@ -109,3 +109,23 @@ Wrong guess: that this caused the report in the [search with two failing hosts](
 
 Zero and the largest instant stood for states in four places: an input's acceptance, a handoff's end, a link's confirmations and a suspension. With types for those,
 60 simulator seeds sent the same messages at the same times. A socket still has 288 bytes, and a retained event grew from 120 to 128.
+
+## A stopped gateway
+
+**Problem.** A gateway that resumed after SIGSTOP closed most of its sockets, although no room had moved and most were idle. It had one tick of 10 ms to read its confirmations.
+That cannot suffice: they wait behind output, and a host closes a link after 1.2 s of silence, so every stream must attach again. A stream without a link did not even get that tick.
+
+**Fix.** The owner's deadline counts only the time in which the gateway ran, as the checker already did. A gap of at least 1 s between a loop's timers is omitted, except for its first 100 ms.
+Only the last four gaps are, so that a loop that hardly runs still closes its sockets. Restarting the deadline at the resume was rejected without a run, because the time before the stop would be lost and the limit exceeded.
+
+One of two gateways was stopped, with 11,500 of 23,000 sockets. 10,000 rooms were idle, and 300 had 1,000 edits/s. Servers and generator shared four cores, and the builds alternated.
+
+| Stop | Closed sockets before | After |
+|---|---|---|
+| 8 s, three runs | 11,524; 7,668; 5,737 | 0; 0; 0 |
+| 10 s, one run | 9,522 | 5 |
+
+**Limits.** The deadlines of frames and downloads still count the stop. That probably explains the last five closes, as frames that were in flight for over 9.25 s.
+The gateway must attach all its streams within the rest of the 2 s, and a longer catch-up still closes sockets.
+
+Closes by a deadline had no log record, and their reason did not say which limit had passed. Each now has a label, in a metric and in a record that sums one second.

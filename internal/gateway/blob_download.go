@@ -244,8 +244,10 @@ func (d *download) checkProgress(now env.Instant) {
 	case s.conn.Buffered() > 0:
 		d.pauseStart = now // The client is not reading.
 	case isOverdue && isHostRemoved:
+		s.recordDeadlineClose(deadlineDownload)
 		s.flushClose(closePayloadLost)
 	case isOverdue && d.overlapsHandoff:
+		s.recordDeadlineClose(deadlineDownload)
 		s.flushClose(w.attributeTimeout(closeHandoffTimeout, d.pauseStart))
 	}
 }

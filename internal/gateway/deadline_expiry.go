@@ -64,13 +64,14 @@ func (st *stream) expireEvents(now env.Instant) {
 		if !event.canExpire() {
 			continue
 		}
-		reason, isOverdue := st.checkWait(st.classifyWait(&event), hasNewCause, now)
+		wait := st.classifyWait(&event)
+		reason, isOverdue := st.checkWait(wait, hasNewCause, now)
 		if !isOverdue {
 			continue
 		}
 		isExpired[event.Socket] = true
 		if s := event.socket; s != nil {
-			s.expireSocket(reason)
+			s.expireSocket(wait.getDeadlineKind(), reason)
 		} else if request := st.findRequest(protocol.SocketKey{Gateway: w.incarnation, ID: event.Socket}); request != nil {
 			request.failRequest(reason)
 		}
@@ -89,7 +90,7 @@ func (st *stream) expireUnreadFrames(hasNewCause bool, now env.Instant) {
 	for _, s := range slicesx.Filter(st.pausedSockets, (*socket).isFirstFrameUnread) {
 		wait := st.classifyWait(&retainedEvent{socket: s, acceptance: s.decideAcceptance(now), oldestTime: s.unreadAcceptTime, followsHandoff: s.hasEndedTransit})
 		if reason, isOverdue := st.checkWait(wait, hasNewCause, now); isOverdue {
-			s.expireSocket(reason)
+			s.expireSocket(wait.getDeadlineKind(), reason)
 		}
 	}
 }
@@ -114,7 +115,8 @@ func (e *retainedEvent) canExpire() bool {
 }
 
 // expireSocket closes the sender of an overdue event, unless its Close frame is already queued.
-func (s *socket) expireSocket(reason closure) {
+func (s *socket) expireSocket(kind deadlineKind, reason closure) {
+	s.recordDeadlineClose(kind)
 	if s.isDisconnected() {
 		reason = closeConnectionLost
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 type metrics struct {
-	closes, refusals                   *prometheus.CounterVec
+	closes, refusals, deadlineCloses   *prometheus.CounterVec
 	receivedFrames, sentFrames, writes prometheus.Counter
 	fencedMessages, pacingWaits        prometheus.Counter
 	commitLatency, deliveryPause       prometheus.Histogram
@@ -52,8 +52,11 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 	addGauge("large_message_bytes", "Memory reserved for messages above the frame size limit.", func(s workerStatistics) int { return s.largeMessageBytes })
 	addGauge("output_bytes", "Output that has not been written.", func(s workerStatistics) int { return s.outputBytes })
 	return &metrics{
-		closes:         newCounterByCause("closes_total", "Closed WebSockets."),
-		refusals:       newCounterByCause("refusals_total", "Connections and requests that did not reach a room."),
+		closes:   newCounterByCause("closes_total", "Closed WebSockets."),
+		refusals: newCounterByCause("refusals_total", "Connections and requests that did not reach a room."),
+		deadlineCloses: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "deadline_closes_total", Help: "WebSockets that a time limit has closed.",
+		}, []string{"deadline"}),
 		receivedFrames: newCounter("received_frames_total", "Messages and control frames from clients."),
 		sentFrames:     newCounter("sent_frames_total", "Messages and control frames to clients."),
 		writes:         newCounter("writes_total", "Writes to WebSockets."),

@@ -23,7 +23,7 @@ import (
 const (
 	// sweepInterval is the time between the steps of a sweep, which checks the
 	// liveness of every socket sweepsPerPeerTimeout times per Config.PeerTimeout.
-	sweepInterval        = 100 * time.Millisecond
+	sweepInterval        = deadline.MaxTimerInterval
 	sweepsPerPeerTimeout = 6
 )
 
@@ -75,8 +75,9 @@ type worker struct {
 	scheduler                   *pacing.Scheduler
 	delayEstimator              *pacing.DelayEstimator
 
-	closeSlack deadline.CloseSlack
-	suspension deadline.SuspensionDetector
+	closeSlack  deadline.CloseSlack
+	suspension  deadline.SuspensionDetector
+	deadlineLog deadlineLog
 
 	// Scratch space, valid during one call.
 	writeBuffer     []byte
@@ -200,6 +201,7 @@ func (w *worker) sweepSockets() {
 	w.flushSlowReaders()
 	w.sweepBlobLinks()
 	w.delayEstimator.LinkQueueDelay = w.findMedianQueueDelay()
+	w.logDeadlineCloses(now)
 	w.publishStatistics()
 }
 

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// deadlineLogInterval is the least time between a worker's log records for one deadline.
+const deadlineLogInterval = time.Second
+
+// deadlineKind names the time limit that has closed a socket. It is a metric label.
+// A close reason does not identify it: several limits share "handoff timeout", and a suspension replaces any reason.
+type deadlineKind string
+
+const (
+	deadlineOwner        deadlineKind = "owner"
+	deadlineRoomProgress deadlineKind = "room_progress"
+	deadlineFrame        deadlineKind = "frame"
+	deadlineHandoffFrame deadlineKind = "handoff_frame"
+	deadlineStoreOutage  deadlineKind = "store_outage"
+	deadlineDownload     deadlineKind = "download"
+)
+
+func (w eventWait) getDeadlineKind() deadlineKind {
+	switch w.cause {
+	case waitForHandoff:
+		return deadlineHandoffFrame
+	case waitForTakeover:
+		return deadlineStoreOutage
+	default:
+		return deadlineFrame
+	}
+}
+
+// deadlineLog sums the closes that a worker has not logged yet, so that each close is in exactly one record.
+//
+// Suppose that 5,000 sockets lose their owner within 300 ms. The next sweep logs those that
+// have closed by then, and one more record follows a second later, with the rest.
+type deadlineLog struct {
+	unlogged      map[deadlineKind]unloggedCloses
+	nextWriteTime env.Instant
+}
+
+type unloggedCloses struct {
+	socketCount int
+	lastRoom    protocol.RoomID
+}
+
+// recordDeadlineCloses must be called when the deadline kind closes socketCount open sockets of the stream.
+func (st *stream) recordDeadlineCloses(kind deadlineKind, socketCount int) {
+	if socketCount == 0 {
+		return
+	}
+	st.worker.gateway.metrics.deadlineCloses.WithLabelValues(string(kind)).Add(float64(socketCount))
+	log := &st.worker.deadlineLog
+	if log.unlogged == nil {
+		log.unlogged = map[deadlineKind]unloggedCloses{}
+	}
+	log.unlogged[kind] = unloggedCloses{socketCount: log.unlogged[kind].socketCount + socketCount, lastRoom: st.room}
+}
+
+// recordDeadlineClose must precede the close. It ignores a socket that has already closed for another reason.
+func (s *socket) recordDeadlineClose(kind deadlineKind) {
+	if !s.hasQueuedClose() && !s.isDisconnected() {
+		s.stream.recordDeadlineCloses(kind, 1)
+	}
+}
+
+func (w *worker) logDeadlineCloses(now env.Instant) {
+	log := &w.deadlineLog
+	if len(log.unlogged) == 0 || now < log.nextWriteTime {
+		return
+	}
+	for _, kind := range slices.Sorted(maps.Keys(log.unlogged)) {
+		closes := log.unlogged[kind]
+		w.config.Logger.Warn("closed sockets at a deadline",
+			"deadline", string(kind), "socket_count", closes.socketCount, "last_room", closes.lastRoom)
+	}
+	*log = deadlineLog{nextWriteTime: now.Add(deadlineLogInterval)}
+}
