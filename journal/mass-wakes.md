@@ -223,6 +223,7 @@ Letting such frames exceed the limits was rejected without a run, because a take
 
 **Limit.** An event that is sent in parts is sent first too, but has no flag. It ranks first on the host only if it arrives within the 600 ms.
 
-The case `-600ms` has another cause, which the previous section describes: its closes are at the 10 s limit, and its drain has ended before the first edit.
+The case `-600ms` has another cause: its closes are at the 10 s limit, and its drain has ended before the first edit. Seven of seeds 1 to 8 close the same 3 to 139 sockets before and after this fix.
+The previous section blames the window by reading. The link's 16 MiB may be the limit there too, which was not examined.
 
 **Tests.** That case, `TestUrgentSendersAreGrantedFirst`, `TestFramesInAHandoffPrecedeTheFramesThatWaitForALink` and `TestFrameWithTheHandoffDeadlineWakesItsRoomFirst`.
