@@ -97,15 +97,27 @@ func (d *document) continueAdmission(object roomd.Object, author client) (err er
 		return cmp.Or(err, d.scheduleStep(object), app.ErrContinueFrame)
 	case a.check == nil:
 		if a.check, err = d.store.BeginSpaceCheck(object.Storage(), a.received); err != nil {
-			return err
+			return d.refuseAdmission(author, err)
 		}
 	}
-	if isAdmitted, err := a.check.RunStep(object); !isAdmitted {
-		return cmp.Or(err, app.ErrContinueFrame)
+	if isAdmitted, err := a.check.RunStep(object); err != nil {
+		return d.refuseAdmission(author, err)
+	} else if !isAdmitted {
+		return app.ErrContinueFrame
 	}
 	d.admission = nil
 	author.counting = a.counting
 	return d.storeAdmitted(object, author, a.received, a.check.GetAdmitted())
+}
+
+// refuseAdmission closes author without failing the turn. A check has written nothing, and a failed
+// turn would discard the instance, so that each retry of the provider would load the whole document for its handshake.
+func (d *document) refuseAdmission(author client, cause error) error {
+	d.admission = nil
+	if refusal, isRefusal := errors.AsType[*roomd.CloseError](assignCloseCode(cause)); isRefusal {
+		return author.Close(refusal.Code, refusal.Reason)
+	}
+	return cause
 }
 
 // storeAdmitted stores admitted, which is what the document lacks of received, or more.

@@ -58,3 +58,32 @@ func TestContentThatTheUpdateItselfDeletesNeedsNoSpace(t *testing.T) {
 		assert.Equal(t, !keepDeleted, strings.Contains(string(fetchCopy(w.Room)), "kept"))
 	}
 }
+
+// A new instance loads the whole document for the handshake of the provider's retry, during which the room waits.
+func TestRefusalKeepsTheLoadedDocument(t *testing.T) {
+	const textLength, rangeDistance = 8 << 20, 16 << 10
+	runWithoutTimeouts(t, "scattered deletion", func(t *testing.T) {
+		w := newWorkspace(t, yjs.Options{}, textLength+textLength/16)
+		getInstance := func() (instance roomd.Handler) {
+			w.runTurn(func(document roomd.Object) {
+				var err error
+				instance, err = roomd.GetInstance[roomd.Handler](document)
+				require.NoError(t, err)
+			})
+			return instance
+		}
+		author, laterAuthor := w.syncProvider(), w.syncProvider()
+		require.True(t, sendOnSocket(w, encodeInsertion(1, 0, strings.Repeat("a", textLength))))
+		w.AdvanceClock(time.Minute)
+		require.True(t, sendInPost(w, encodeScatteredDeletion(textLength, rangeDistance)))
+		instance := getInstance()
+		author.sendUpdate(encodeInsertion(2, 0, strings.Repeat("b", 300<<10)))
+		require.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code)
+		assert.True(t, instance == getInstance(), "the refusal has discarded the instance")
+		w.AdvanceClock(time.Minute)
+		instance = getInstance()
+		laterAuthor.sendUpdate(encodeInsertion(2, 0, strings.Repeat("b", 300<<10)))
+		require.Equal(t, yjs.CloseTooLarge, laterAuthor.CloseStatus().Code)
+		assert.True(t, instance == getInstance(), "the permanent refusal has discarded the instance")
+	})
+}

@@ -7,7 +7,7 @@
 **Cause.** A deletion in a handshake may or may not be counted, so the room closed the socket to reset the count. That close made the provider queue the next deletion.
 
 **Fix.** The instance closes a client for that reason at most once a minute. It recognizes the client by its subject and awareness ID. Meanwhile it does not acknowledge
-an ambiguous deletion, which is right if that was queued, and confirms nothing otherwise. It does acknowledge an update that also has new insertions,
+an ambiguous deletion, which is right if that was queued, and confirms nothing otherwise. It does acknowledge an update that deletes only the map values that it replaces,
 because a page that sets a map key whenever it connects would otherwise never reach 0.
 
 No message makes a provider reset its count on an open socket. Sending the omitted acknowledgments later would confirm any edit that is then in flight.
@@ -19,7 +19,9 @@ If the omitted acknowledgment was due, the count stayed too high until the clien
 **The provider's limit.** Until that close the count can be too high. With provider 4.11.0, a deletion from a listener of `close` and one from a listener of `connect`
 sent `@hocuspocus/server` the same four messages, byte for byte: the token, the state vector, the deletion and the `SyncStep2`. The provider's count was then 1 in the first run, and 2 in the second.
 So two acknowledgments, which that server sends, confirm an edit in flight in the first run. One leaves the count at 1 in the second, and closing each time never lets such a client stay connected.
-Likewise, a `flushDelay` batch that spans the second handshake, begins with a deletion and precedes the `SyncStep2` can equal a counted `Y.Map.set`, and gets a surplus acknowledgment.
+
+**A wrong guess.** The room first acknowledged every update with insertions there, and a `flushDelay` batch that began with a deletion got a surplus acknowledgment. That counted as a limit of the provider,
+because deleting a key and setting it again seemed to equal a `Y.Map.set`. The test that was to prove this failed: `Y.mergeUpdates` drops the map key flag of an item with an origin, so the two differ in one bit.
 
 **Tests.** `TestClientThatEditsInEveryHandshakeStaysConnected`, `TestOmittedAcknowledgmentIsFollowedByARecount`. `TestDeletionInASecondHandshakeIsNotAcknowledged` and
-`TestReplacementInASecondHandshakeIsAcknowledged` pin the room's answers, and `yjs/test/provider-limits.test.js` shows the ambiguity without a server.
+`TestBatchThatSpansASecondHandshakeIsNotAcknowledged` pin the room's answers, and `yjs/test/provider-limits.test.js` shows the ambiguity without a server.

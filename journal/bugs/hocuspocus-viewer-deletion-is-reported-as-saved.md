@@ -11,6 +11,8 @@
 Accepting all deletions of map entries would need no search, and would still confirm a viewer's own `Y.Map.delete`.
 
 **Cost.** A viewer must not occupy the room with searches, so above 256 KiB they are 1 s apart per MB. A viewer that connects in between with the loser of a newer conflict
-gets no acknowledgment until its next handshake.
+gets its answer after the next search, which all waiting viewers share. After a move or a crash, or with over 4,096 undecided ranges, its socket closes with 1013 at that time instead.
 
-**Tests.** `TestViewerGetsAnAcknowledgmentOnlyForDeletionsThatTheDocumentImplies`, and "a Hocuspocus viewer's offline deletion" in `yjs/test/cluster.test.js`.
+**Failed first version.** It rejected such a viewer at once. A rejection is final for its handshake, so in a 3 MB document, viewers that had never edited stayed unsynced after 12 of 18 reconnects.
+
+**Tests.** `TestViewersGetTheirAnswersWhenTheNextSearchMayStart`, `TestViewerGetsAnAcknowledgmentOnlyForDeletionsThatTheDocumentImplies`, and "a Hocuspocus viewer's offline deletion" in `yjs/test/cluster.test.js`.

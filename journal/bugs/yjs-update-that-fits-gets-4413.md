@@ -22,8 +22,16 @@ The puts of an admitted update are exempt from `MaxStorageSize`. The same turn a
 With the exemption alone, a put in `OnUpdate` would fail, and cause the same 4413. Exempting `OnUpdate` too was rejected, because repeated
 replacements would then let an application grow without limit. Deleting first, in earlier turns, would lose the old content if the upload of the new one failed.
 
+**Three further bugs**, from a second independent tester (a model):
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A scattered replacement got 4413 if `OnUpdate` wrote. | The turn stopped shrinking blocks at its bound, so `OnUpdate` ran above the limit. | Its puts get an allowance for the update's own size while that awaits compaction. The allowance does not accumulate. If an earlier update has yet to free its space, the answer is 1013. Always answering 1013 would not work: the turn rolls back, and each retry fails alike. |
+| A client with an `UndoManager` got 4413 after deleting its refused paste. | It still sends the deleted content, which the check counted. | The check first removes what the update itself deletes. |
+| After a deletion of 650,000 ranges in 256 MiB, each retry of a keystroke stalled the room for 2 to 4 s. | The suspect was the wait for compaction, but timed apart, the keystroke took 0.34 s and the handshake before it 2.0 to 2.7 s. A refusal failed its turn, which discarded the instance, so each retry loaded the document again. | A refusal by the check closes the socket and commits. The first handshake after such a deletion still waits about 2 s for the document. |
+
 **Cost.** An update that fits costs one more comparison. The room's other events wait for the turns of a check.
 If one turn cannot free enough, the room is above its limit for the following steps of compaction, and refuses other puts meanwhile.
 
 **Tests.** `TestStoredContentNeedsNoSpace`, `TestReplacementIsAdmittedByItsNetSize`, `TestInsertionIsNotRefusedWhileADeletionIsBeingCompacted`,
-`TestFrameDoesNotWaitForTheCompactionOfAWholeDocument`, `TestSpaceCheckOfAScatteredDeletionTakesBoundedTurns`, `TestRefusalDoesNotReadTheDocument`.
+`TestFrameDoesNotWaitForTheCompactionOfAWholeDocument`, `TestSpaceCheckOfAScatteredDeletionTakesBoundedTurns`, `TestRefusalDoesNotReadTheDocument`, and those in `yjs/netsize_test.go`.
