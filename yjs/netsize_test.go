@@ -1,6 +1,7 @@
 package yjs_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -86,4 +89,23 @@ func TestRefusalKeepsTheLoadedDocument(t *testing.T) {
 		require.Equal(t, yjs.CloseTooLarge, laterAuthor.CloseStatus().Code)
 		assert.True(t, instance == getInstance(), "the permanent refusal has discarded the instance")
 	})
+}
+
+// The room's other events wait for this frame. Its allocations show its work, whatever the machine's speed.
+func TestHandshakeAfterAScatteredDeletionDoesNotRewriteTheDocument(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the handshake has copied the document") {
+		return
+	}
+	const textLength, rangeDistance = 8 << 20, 16 << 10
+	w := newWorkspace(t, yjs.Options{}, 0)
+	require.True(t, sendOnSocket(w, encodeInsertion(1, 0, strings.Repeat("a", textLength))))
+	w.AdvanceClock(time.Minute)
+	vector := w.syncProvider().content.ComputeStateVector().Encode()
+	require.True(t, sendInPost(w, encodeScatteredDeletion(textLength, rangeDistance)))
+	client := &provider{Client: w.ConnectWith(roomd.Request{Path: "test"}), t: t}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	client.sendMessage(message.SyncStep1, vector)
+	runtime.ReadMemStats(&after)
+	assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(textLength/2), "the handshake has copied the document")
 }

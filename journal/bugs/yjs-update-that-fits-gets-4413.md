@@ -28,7 +28,7 @@ replacements would then let an application grow without limit. Deleting first, i
 |---|---|---|
 | A scattered replacement got 4413 if `OnUpdate` wrote. | The turn stopped shrinking blocks at its bound, so `OnUpdate` ran above the limit. | Its puts get an allowance for the update's own size while that awaits compaction. The allowance does not accumulate. If an earlier update has yet to free its space, the answer is 1013. Always answering 1013 would not work: the turn rolls back, and each retry fails alike. |
 | A client with an `UndoManager` got 4413 after deleting its refused paste. | It still sends the deleted content, which the check counted. | The check first removes what the update itself deletes. |
-| After a deletion of 650,000 ranges in 256 MiB, each retry of a keystroke stalled the room for 2 to 4 s. | The suspect was the wait for compaction, but timed apart, the keystroke took 0.34 s and the handshake before it 2.0 to 2.7 s. A refusal failed its turn, which discarded the instance, so each retry loaded the document again. | A refusal by the check closes the socket and commits. The first handshake after such a deletion still waits about 2 s for the document. |
+| After a deletion of 650,000 ranges in 256 MiB, each retry of a keystroke stalled the room for 2 to 4 s. | The suspect was the wait for compaction, but timed apart, the keystroke took 0.34 s and the handshake before it 2.0 to 2.7 s. A refusal failed its turn, which discarded the instance, so each retry loaded the document again. | A refusal by the check closes the socket and commits. In one run on three cores, each retry then stalled the room for 0.25 to 0.37 s, and the update was stored after 11 s. **Open:** the first handshake after such a deletion still stalls it for 2.3 s, while the deleted content is omitted from the cached document. |
 
 **Cost.** An update that fits costs one more comparison. The room's other events wait for the turns of a check.
 If one turn cannot free enough, the room is above its limit for the following steps of compaction, and refuses other puts meanwhile.
