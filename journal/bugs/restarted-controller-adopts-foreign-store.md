@@ -32,3 +32,5 @@ those of the current one, none takes over until the leftovers stop.
 
 **Tests.** `TestRestartedControllersIgnoreTheClusterOfAForeignStore`, and `foreigncluster_test.go` in `internal/controller`.
 `replacedcluster_test.go` there has the records.
+
+The first fix missed a current controller that starts late. [The record](../controller-record.md#what-tests-on-real-processes-then-found) has those cases and their fixes.
