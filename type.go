@@ -22,9 +22,9 @@ type Type struct {
 	New func(object Object) (Handler, error)
 
 	// Migrate converts the storage of an object that last ran under fromSchema to
-	// the root type's Schema. It commits once per object, before New, in a turn of its own. It may be nil.
-	// A turn that needs the object earlier gets an error, or calls Migrate as a dry run. That turn is
-	// rolled back, and runs again afterwards.
+	// the root type's Schema. It commits once per object, before New. It may be nil.
+	// A handler that needs the object first gets an error, and runs again after the migration's own turn.
+	// Once such restarts have cost a room 10 ms, Migrate is tried within the handler's turn instead.
 	//
 	// If it fails, panics or times out, the event that needs the object fails too. Closes, alarms and
 	// task results that need the object are kept, and tried again once per minute.

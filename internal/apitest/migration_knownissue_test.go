@@ -63,16 +63,3 @@ func TestRoomRunsAfterARollbackOfItsSchema(t *testing.T) {
 		require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
 	}
 }
-
-func TestEventsThatEachNeedAStaleChildKeepTheInstanceOfTheRoot(t *testing.T) {
-	if knownissue.ExpectFailure(t, `calls of New`) {
-		return
-	}
-	host, handler, names := newHostWithStaleChildren(t, 10, succeedMigration)
-	clear(handler.constructionCount)
-	for index := range names {
-		handler.onRequest = visitChildren(names[index : index+1])
-		host.RunTurn(newRequestEvent())
-	}
-	require.LessOrEqual(t, handler.constructionCount[""], 3, "calls of New")
-}

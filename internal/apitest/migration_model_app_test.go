@@ -40,7 +40,7 @@ type modelApp struct {
 	t      *testing.T
 	random *rand.Rand
 	host   *apptest.Host
-	// hasSlowHandlers makes restarts costly, which causes dry runs.
+	// hasSlowHandlers makes restarts costly, which causes inline migrations.
 	hasSlowHandlers bool
 	schema          uint32
 	faults          map[modelCall]func() error
@@ -142,7 +142,7 @@ func (a *modelApp) runFunction(function string, object roomd.Object, body func()
 	if a.isMigrationTurn {
 		assert.Contains(a.t, []string{"Migrate", "New", "OnClose", migrationClose}, function)
 	} else if function == "Migrate" {
-		assert.True(a.t, slices.ContainsFunc(a.host.Needs, func(need app.MigrationNeed) bool { return need.Kind == app.NeedInDryRun }))
+		assert.True(a.t, slices.ContainsFunc(a.host.Needs, func(need app.MigrationNeed) bool { return need.Kind == app.NeedInline }))
 	} else if a.hasSlowHandlers {
 		a.host.Elapsed += 10 * time.Millisecond
 	}

@@ -44,7 +44,7 @@ const (
 //  5. A turn reports each failed migration, and otherwise only a missing type. It commits at most MaxTurnSize.
 //  6. An open or a request is answered once, after the turns of its migrations.
 //  7. A client gets no CloseError from a turn in which a migration failed.
-//  8. Migrate commits only in the turn of a migration or on full storage, and that turn runs no handler but OnClose.
+//  8. The turn of a migration runs no handler but OnClose. Any other Migrate is reported to the host, and takes no space from full storage.
 //  9. A client is refused only after a reported failure in the turns of its event, or an error for a missing type.
 func TestMigrationInvariants(t *testing.T) {
 	t.Parallel()
@@ -290,7 +290,7 @@ func (m *migrationModel) applyFacts(event *app.Event, effects *app.Effects) {
 		}
 		switch fact {
 		case "begin-migration":
-			require.True(m.t, m.app.isMigrationTurn || event.IsStorageFull && !app.NeedsSpace(effects.Writes), "a dry run has committed")
+			require.True(m.t, m.app.isMigrationTurn || !event.IsStorageFull || !app.NeedsSpace(effects.Writes), "an inline migration has used full storage")
 			require.Equal(m.t, strconv.Itoa(int(m.objectSchemas[path])), argument, "fromSchema of %s", path)
 			require.Less(m.t, m.objectSchemas[path], m.app.schema, "%s is migrated twice", path)
 			migrationCount++

@@ -19,7 +19,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// cheapRestartCount is the number of restarts after which a fast handler gets a dry run.
+// cheapRestartCount is the number of restarts after which a room with fast handlers migrates inline.
 const cheapRestartCount = 16
 
 // newHostWithStaleChildren returns a room whose children "0" to childCount-1 need migrate, and their names in the order of creation.
@@ -60,8 +60,8 @@ func TestRestartsOfAHandlerAreLinearInItsStaleChildren(t *testing.T) {
 				}
 				return nil
 			}))
-			require.Equal(t, 2*childCount-cheapRestartCount, migrationCount, "each dry run, and each turn")
-			require.Less(t, loadCount, 3*childCount)
+			require.Equal(t, childCount, migrationCount)
+			require.Less(t, loadCount, 2*childCount)
 		})
 	}
 }
@@ -137,22 +137,114 @@ func TestSlowNewIsNotRepeatedForEachStaleChild(t *testing.T) {
 	handler.onRequest = visitChildren(names)
 	clear(handler.constructionCount)
 	require.EqualValues(t, 200, host.RunTurn(newRequestEvent()).Outputs[0].Status)
-	require.Equal(t, 3, handler.constructionCount[""], "for the first error, the dry run, and the commit")
+	require.Equal(t, 2, handler.constructionCount[""], "for the first error, and the commit")
 }
 
-func TestOpensAndClosesOfStaleChildrenKeepTheInstanceOfTheRoot(t *testing.T) {
+func TestOpenOfAStaleChildChangesTheInstanceOfTheRootOnce(t *testing.T) {
+	host, handler, names := newHostWithStaleChildren(t, 2*cheapRestartCount, succeedMigration)
+	unsavedCount := 0 // the state of the root's instance
+	handler.onNew = func(object roomd.Object) error {
+		if object.Path() == "" {
+			unsavedCount = 0
+		}
+		return nil
+	}
+	handler.onChildOpen = func(root roomd.Object, name string) error {
+		unsavedCount++
+		return getError(root.EnsureChild("node", name))
+	}
+	for index, name := range names {
+		require.Empty(t, host.RunTurn(newOpenEvent(protocol.SocketID(1+index), protocol.Request{Path: name})).Failure)
+		require.Equal(t, 1, unsavedCount, "open of child %s", name)
+		unsavedCount = 0
+	}
+}
+
+func TestClosesOfStaleChildrenKeepTheInstanceOfTheRoot(t *testing.T) {
 	host, handler := newHost()
 	handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
-	for index := range protocol.SocketID(10) {
+	for index := range protocol.SocketID(5) {
 		host.RunTurn(newOpenEvent(1+index, protocol.Request{Path: fmt.Sprint(index)}))
 	}
 	deploySchema(host, handler, 1, succeedMigration, succeedMigration)
 	clear(handler.constructionCount)
+	require.NoError(t, runRequest(host, handler, func(roomd.Object) error { return nil }))
 	for index := range protocol.SocketID(5) {
-		require.Empty(t, host.RunTurn(newOpenEvent(100+index, protocol.Request{Path: fmt.Sprint(index)})).Failure)
-		require.Empty(t, host.RunTurn(newCloseEvent(6+index)).Failure)
+		require.Empty(t, host.RunTurn(newCloseEvent(1+index)).Failure)
 	}
 	require.Equal(t, 1, handler.constructionCount[""])
+}
+
+func TestEventsThatEachNeedAStaleChildShareOneRestartBudget(t *testing.T) {
+	for _, kind := range []string{"request", "open"} {
+		t.Run(kind, func(t *testing.T) {
+			host, handler, names := newHostWithStaleChildren(t, 100, succeedMigration)
+			handler.onNew = func(object roomd.Object) error {
+				if object.Path() == "" {
+					host.Elapsed += 300 * time.Millisecond
+				}
+				return nil
+			}
+			handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.GetChild(name)) }
+			clear(handler.constructionCount)
+			for index, name := range names {
+				event := newOpenEvent(protocol.SocketID(1+index), protocol.Request{Path: name})
+				if kind == "request" {
+					event, handler.onRequest = newRequestEvent(), visitChildren([]string{name})
+				}
+				require.Empty(t, host.RunTurn(event).Failure)
+			}
+			require.LessOrEqual(t, handler.constructionCount[""], 2, "calls of New")
+		})
+	}
+}
+
+func TestSlowHandlerDoesNotRepeatItsWorkForStaleChildren(t *testing.T) {
+	host, handler, names := newHostWithStaleChildren(t, 350, succeedMigration)
+	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
+		for _, name := range names {
+			must(root.GetChild(name))
+			host.Elapsed += 10 * time.Millisecond
+		}
+		return nil
+	}))
+	require.Equal(t, 3500*time.Millisecond, host.Elapsed)
+}
+
+func TestFailedInlineMigrationFailsNoOtherAndKeepsItsEvent(t *testing.T) {
+	host, handler, names := newHostWithStaleChildren(t, 40, func(child roomd.Object, _ uint32) error {
+		if child.Name() == "30" {
+			return errInjected
+		}
+		return nil
+	})
+	host.RunTurn(newOpenEvent(1, protocol.Request{}))
+	handler.onClose = func(root roomd.Object, _ roomd.Socket) error {
+		_, _ = visitChildren(names)(root, nil)
+		return root.Storage().Put("closed", nil)
+	}
+	require.Contains(t, host.RunTurn(newCloseEvent(1)).Failure, `migrate object "30"`)
+	require.NotContains(t, host.Store.Keys.Keys(), "odclosed")
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		require.GreaterOrEqual(t, must(strconv.Atoi(child.Name())), 30, "the earlier migrations have committed")
+		return nil
+	})
+	runTimers(t, host, 2*time.Minute)
+	require.Contains(t, host.Store.Keys.Keys(), "odclosed")
+}
+
+func TestDeleteOfTheRootNeedsNoSpaceForSlowMigrations(t *testing.T) {
+	host, handler := newHost()
+	handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
+	for index := range protocol.SocketID(30) {
+		host.RunTurn(newOpenEvent(100+index, protocol.Request{Path: fmt.Sprint(index)}))
+	}
+	deploySchema(host, handler, 1, nil, func(child roomd.Object, _ uint32) error {
+		host.Elapsed += 50 * time.Millisecond
+		return putValue(child)
+	})
+	status, _ := requestOnFullStorage(host, handler, false, roomd.Object.Delete)
+	require.EqualValues(t, 200, status)
 }
 
 func TestInstanceIsDiscardedIfOnChildOpenUsesItsStaleChild(t *testing.T) {
@@ -165,7 +257,7 @@ func TestInstanceIsDiscardedIfOnChildOpenUsesItsStaleChild(t *testing.T) {
 	require.Equal(t, 1, handler.constructionCount[""])
 }
 
-func TestDryRunEndsBeforeItsMigrationsTimeOutTogether(t *testing.T) {
+func TestInlineMigrationsEndBeforeTheyTimeOutTogether(t *testing.T) {
 	var h *timeoutHost
 	host, handler, names := newHostWithStaleChildren(t, 40, func(child roomd.Object, _ uint32) error {
 		if must(strconv.Atoi(child.Name())) < 20 {
@@ -177,10 +269,10 @@ func TestDryRunEndsBeforeItsMigrationsTimeOutTogether(t *testing.T) {
 	handler.onRequest = visitChildren(names)
 	require.EqualValues(t, 200, h.runEvent(newRequestEvent()).Outputs[0].Status)
 	require.Zero(t, h.timeoutCount)
-	require.Equal(t, 23*400*time.Millisecond, host.Elapsed, "only three slow migrations had a dry run")
+	require.Equal(t, 23*400*time.Millisecond, host.Elapsed, "only three slow migrations ran inline")
 }
 
-func TestMigrationThatHangsInADryRunTimesOutOnce(t *testing.T) {
+func TestMigrationThatHangsInlineTimesOutOnce(t *testing.T) {
 	var h *timeoutHost
 	host, handler, names := newHostWithStaleChildren(t, 40, func(child roomd.Object, _ uint32) error {
 		if child.Name() == "30" {

@@ -236,7 +236,7 @@ func TestHandlerThatHangsAfterMigrationsTimesOutOnce(t *testing.T) {
 	}
 	require.NoError(t, runRequest(host, handler, loadChildren))
 	deploySchema(host, handler, 1, nil, succeedMigration)
-	// The runs that get an error, the dry run that times out, and the one that is refused.
+	// The runs that get an error, the one with inline migrations that times out, and the one that is refused.
 	const expectedCallCount = cheapRestartCount + 2
 	h, callCount := newTimeoutHost(t, host), 0
 	h.maxTurnCount = childCount + expectedCallCount

@@ -15,8 +15,6 @@ type MigrationPlan struct {
 	Pending []string
 	// Failures has the migrations that failed for this event, by object.
 	Failures map[string]MigrationFailure
-	// RestartCount is the number of times that the event's handlers were rolled back for a migration.
-	RestartCount int
 	// LastMigrationDuration is how long the latest turn of a migration took.
 	LastMigrationDuration time.Duration
 	// LacksSpace says that full storage has refused the turn of a migration.
@@ -42,8 +40,8 @@ type NeedKind uint8
 const (
 	// NeedStale gives application code an error, because the object must be migrated first.
 	NeedStale NeedKind = iota
-	// NeedInDryRun calls the object's Migrate within the turn, which will be rolled back.
-	NeedInDryRun
+	// NeedInline calls the object's Migrate within the turn.
+	NeedInline
 	// NeedUnloadable gives application code an error for a failed migration or a missing type. It has no Object.
 	NeedUnloadable
 )

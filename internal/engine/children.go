@@ -20,10 +20,6 @@ func (o Object) GetChild(name string) (Object, error) {
 	}
 	child, err := o.state.room.loadObject(prefix)
 	if err != nil {
-		if routed := o.state.findRoutedStaleChild(prefix); routed != nil {
-			return routed.newHandle(), nil
-		}
-		o.state.room.turn.instanceUse = instancesInterrupted
 		return Object{}, err
 	}
 	if safeguard.IsRemoved(safeguard.ChildOwnership) {

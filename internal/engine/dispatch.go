@@ -47,7 +47,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		effects.Repeat = isContinued || r.isStreamEndIncomplete(event)
 	case r.loadError != nil:
 	case blocked != nil && blocked.reason == blockedByStaleObject:
-		planMigrations(event, effects, blocked)
+		r.planMigrations(event, effects, blocked)
 	case r.refuseDeferredFrame(event, effects, err) || r.consumePreviousClose(event, effects, err):
 		// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
 		effects.Repeat = event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult

@@ -15,7 +15,7 @@ type blockedError struct {
 	reason       blockReason
 	// detail is the failure of the migration, or the name of the missing type.
 	detail string
-	// laterPrefixes has the other stale objects that a dry run has found, in order.
+	// laterPrefixes has the other stale objects that the turn has needed, in order.
 	laterPrefixes []string
 }
 
@@ -51,6 +51,7 @@ func (o *objectState) migrateSchema() error {
 	if o.record.schema == o.room.definition.Schema {
 		return nil
 	}
+	defer o.recordInlineDuration()
 	return o.room.callOrFailTurn(o.runMigration, func(cause error) error {
 		return fmt.Errorf("roomd: migrate object %q: %w", o.path, cause)
 	})

@@ -9,25 +9,26 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // This file finds the stale objects that a transaction needs. migration_turn.go then migrates each in a turn of its own.
 //
-// Invariant: a transaction that needs a stale object is rolled back, whatever its handlers do, except as mayCommitDryRun says.
+// The call that needs a stale object normally returns an error, and the event restarts. That repeats the handler's work and
+// the New of its objects, so a room has one budget for all restarts. Beyond it, the call migrates the object inline,
+// within the handler's transaction. That commits if all of it succeeds, and otherwise each migration gets its own turn.
 //
-// The call that needs the object normally returns an error. That finds one object per restart, so a handler that visits
-// n children would run n times, and so would the New of its object. Once restarts are costly, the call therefore makes
-// a dry run instead: it migrates the object within the transaction, and the handler continues to the next one.
-// For example, a request that visits 10,000 children gets an error in 16 runs, finds all others in one, and commits in the next.
+// Invariant: beyond the budget, an event restarts only if its transaction fails, or its migrations are slow or need space.
+//
+// For example, 100 frames each need another child, and New takes 300 ms. The first frame restarts, which exhausts
+// the budget. Each of the others commits together with its child's migration.
 const (
 	// maxSchemaRaiseSize is the size of a turn up to which it raises the schema of objects that have no Migrate.
 	maxSchemaRaiseSize = MaxTurnSize / 16
-	// Restarts are costly after maxCheapRestarts, or if one takes maxCheapRestartDuration to reach a stale object.
-	maxCheapRestarts        = 16
-	maxCheapRestartDuration = 10 * time.Millisecond
-	// maxDryRunDuration keeps migrations that are slow only together from exceeding the turn timeout.
-	maxDryRunDuration = time.Second
+	// restartBudget is the limit of room.restartCost. A restart costs minRestartCost, and the duration of the next run.
+	restartBudget  = 10 * time.Millisecond
+	minRestartCost = restartBudget / 16
+	// maxInlineDuration keeps migrations that are slow only together from exceeding the turn timeout.
+	maxInlineDuration = time.Second
 )
 
 // migrationNeeds is the part of a turn that records the objects that it cannot use yet.
@@ -37,9 +38,11 @@ type migrationNeeds struct {
 	firstPath string
 	// startTime is when the transaction began, if its event has a plan.
 	startTime env.Instant
-	// dryRunStartTime is valid if hasDryRun is set.
-	dryRunStartTime env.Instant
-	hasDryRun       bool
+	// hasInlineMigration says that prefixes begins with an object that was migrated inline.
+	hasInlineMigration bool
+	// inlineStartTime is when the latest inline migration began, and inlineDuration is the sum of those that have ended.
+	inlineStartTime env.Instant
+	inlineDuration  time.Duration
 	// hasReportedUnloadable says that the host has an [app.NeedUnloadable] for this transaction.
 	hasReportedUnloadable bool
 }
@@ -60,7 +63,7 @@ func (o *objectState) checkMigratable() error {
 	return nil
 }
 
-// recordNeed returns nil if the stale object gets a dry run. Its errors are no blockedError, because application
+// recordNeed returns nil if the stale object is migrated inline. Its errors are no blockedError, because application
 // code may keep one, and return it from a turn that needs no migration.
 func (o *objectState) recordNeed() error {
 	r, needs := o.room, &o.room.turn.needs
@@ -75,8 +78,8 @@ func (o *objectState) recordNeed() error {
 	case hasFailed:
 		r.reportUnloadable()
 		return r.failTurn(errors.New(failure.Cause))
-	case r.admitDryRun():
-		r.reportNeed(app.MigrationNeed{Kind: app.NeedInDryRun, Object: o.prefix})
+	case r.admitInlineMigration():
+		r.reportNeed(app.MigrationNeed{Kind: app.NeedInline, Object: o.prefix})
 		return nil
 	default:
 		r.reportNeed(app.MigrationNeed{Kind: app.NeedStale, Object: o.prefix})
@@ -84,55 +87,49 @@ func (o *objectState) recordNeed() error {
 	}
 }
 
-// findRoutedStaleChild returns an unloaded state for the child at prefix if it is stale and on the path of the turn's open, or nil.
-//
-// OnChildOpen usually calls EnsureChild and ignores the handle. Without an error it completes, so the rollback can keep
-// the instances. Otherwise the first open of each stale child would repeat the New of its ancestors.
-func (o *objectState) findRoutedStaleChild(prefix string) *objectState {
-	r, needs := o.room, &o.room.turn.needs
-	if !isInput(r.turn.event, protocol.EventOpen) || needs.hasDryRun || !slices.Equal(needs.prefixes, []string{prefix}) ||
-		!strings.HasPrefix(r.turn.event.Input.Request.Path+"/", needs.firstPath+"/") {
-		return nil
-	}
-	child := &objectState{room: r, prefix: prefix, path: needs.firstPath, parent: o, isUnloaded: true}
-	r.readRecord(prefix+objectRecordInfix, &child.record)
-	child.definition = r.definition.childTypes[child.record.typeName]
-	return child
-}
-
-// admitDryRun reports whether the next stale object gets a dry run. The first one starts their time limit.
-func (r *room) admitDryRun() bool {
-	needs, plan := &r.turn.needs, r.turn.event.Migrations
-	if plan == nil || len(plan.Pending) > 0 {
+// admitInlineMigration reports whether the next stale object is migrated within the running transaction.
+func (r *room) admitInlineMigration() bool {
+	needs, plan := &r.turn.needs, getMigrationPlan(r.turn.event)
+	if r.turn.isSpeculative || len(plan.Pending) > 0 {
 		return false
 	}
 	now := r.config.ReadClock()
-	if needs.hasDryRun {
-		return now.Sub(needs.dryRunStartTime) < maxDryRunDuration
+	needs.inlineStartTime = now
+	switch {
+	case plan.LacksSpace: // No other transaction can commit.
+		needs.hasInlineMigration = true
+	case needs.hasInlineMigration:
+		return needs.inlineDuration < maxInlineDuration
+	case r.turn.event.Migrations == nil:
+		needs.hasInlineMigration = r.restartCost >= restartBudget
+	default:
+		// Migrations that take longer than a restart gain little, and would run twice if they exceeded maxInlineDuration.
+		runDuration := now.Sub(needs.startTime)
+		needs.hasInlineMigration = r.restartCost+runDuration >= restartBudget && runDuration >= plan.LastMigrationDuration
 	}
-	restartDuration := now.Sub(needs.startTime)
-	isRestartCostly := plan.RestartCount >= maxCheapRestarts || restartDuration >= maxCheapRestartDuration
-	// A dry run repeats each migration, so it gains nothing if those take longer than a restart.
-	needs.hasDryRun = plan.LacksSpace || isRestartCostly && restartDuration >= plan.LastMigrationDuration
-	needs.dryRunStartTime = now
-	return needs.hasDryRun
+	return needs.hasInlineMigration
+}
+
+// recordInlineDuration follows the migration of o. The handler's own time does not count against maxInlineDuration.
+func (o *objectState) recordInlineDuration() {
+	if needs := &o.room.turn.needs; needs.hasInlineMigration && needs.prefixes[len(needs.prefixes)-1] == o.prefix {
+		needs.inlineDuration += o.room.config.ReadClock().Sub(needs.inlineStartTime)
+	}
 }
 
 // resolveNeeds returns the result of a transaction that needed a stale object, and whose handlers ended with err.
+// On full storage, it commits only if its handlers have deleted whatever the migrations wrote.
 func (r *room) resolveNeeds(err error) error {
-	t := &r.turn
-	if !t.needs.hasDryRun || !t.event.Migrations.LacksSpace || !t.event.IsStorageFull {
-		return &blockedError{prefix: t.needs.prefixes[0], laterPrefixes: t.needs.prefixes[1:], path: t.needs.firstPath, reason: blockedByStaleObject}
-	}
-	if err == nil && r.mayCommitDryRun() {
+	needs, event := &r.turn.needs, r.turn.event
+	switch {
+	case !needs.hasInlineMigration:
+	case err == nil && (!event.IsStorageFull || !app.NeedsSpace(r.cache.AppendWrites(nil))):
 		return nil
+	case event.IsStorageFull && getMigrationPlan(event).LacksSpace:
+		return errStorageFull
 	}
-	return errStorageFull
+	return &blockedError{prefix: needs.prefixes[0], laterPrefixes: needs.prefixes[1:], path: needs.firstPath, reason: blockedByStaleObject}
 }
-
-// mayCommitDryRun applies if full storage has refused a migration's own turn. Deleting must still free space,
-// so the transaction commits if its handlers have deleted whatever the migrations wrote.
-func (r *room) mayCommitDryRun() bool { return !app.NeedsSpace(r.cache.AppendWrites(nil)) }
 
 // reportNeed lets the host know a need before application code can hang or exit because of it.
 // An interruption of a migration's turn is always that migration's failure.

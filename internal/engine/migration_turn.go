@@ -17,9 +17,9 @@ import (
 //	stale    A handler that needs it is rolled back. The event's next turn migrates it, and then the event runs again.
 //	failed   That turn was rolled back. The event is refused if it has a client, and otherwise stays stored.
 //
-// Invariant: a transaction commits either one migration, with the functions that it causes, or the handlers of an event.
-// So whatever fails, times out or exceeds MaxTurnSize is itself at fault, and no event is consumed for a migration.
-// migration_need.go has the one exception, on full storage.
+// Invariant: a transaction that has both a migration and the handlers of an event consumes that event only if it commits.
+// So whatever fails an event, or exceeds MaxTurnSize, is itself at fault, and no event is consumed for a migration.
+// migration_need.go says when a transaction has both.
 //
 // For example, a request deletes a parent whose stale children a and b have a socket each:
 //
@@ -104,9 +104,9 @@ func (r *room) readObjectPath(prefix string) string {
 }
 
 // planMigrations follows a turn that was rolled back for the stale objects of blocked.
-func planMigrations(event *app.Event, effects *app.Effects, blocked *blockedError) {
+func (r *room) planMigrations(event *app.Event, effects *app.Effects, blocked *blockedError) {
 	plan := getMigrationPlan(event)
-	plan.RestartCount++
+	r.restartCost += minRestartCost
 	plan.Pending = append([]string{blocked.prefix}, blocked.laterPrefixes...)
 	slices.Reverse(plan.Pending)
 	repeatWithPlan(effects, plan)
@@ -115,7 +115,7 @@ func planMigrations(event *app.Event, effects *app.Effects, blocked *blockedErro
 // planMigrationsAfterInterruption follows a turn that timed out or ended its process. It reports whether that turn
 // needed stale objects. Its handlers may then be without fault, so the event runs again after the migrations.
 //
-// If the turn ended during or after the dry run of an object, that migration counts as failed for this event, because a
+// If the turn ended during or after an inline migration, that one counts as failed for this event, because a
 // second timeout would stall the room for too long. The others commit, so the next attempt gives it a turn of its own.
 func (r *room) planMigrationsAfterInterruption(event *app.Event, effects *app.Effects) bool {
 	plan := getMigrationPlan(event)
@@ -129,9 +129,9 @@ func (r *room) planMigrationsAfterInterruption(event *app.Event, effects *app.Ef
 	if len(plan.Pending) == 0 {
 		return false
 	}
-	if last := needs[len(needs)-1]; last.Kind == app.NeedInDryRun {
+	if last := needs[len(needs)-1]; last.Kind == app.NeedInline {
 		cause := r.runTransaction(event, effects, func() error {
-			return fmt.Errorf("roomd: during or after a dry run of the migration of object %q: %w", r.readObjectPath(last.Object), event.Failure)
+			return fmt.Errorf("roomd: during or after the inline migration of object %q: %w", r.readObjectPath(last.Object), event.Failure)
 		})
 		if r.loadError != nil {
 			return true
@@ -139,7 +139,7 @@ func (r *room) planMigrationsAfterInterruption(event *app.Event, effects *app.Ef
 		plan.Pending = slices.DeleteFunc(plan.Pending, func(prefix string) bool { return prefix == last.Object })
 		r.recordMigrationFailure(&plan, last.Object, cause, effects)
 	}
-	plan.RestartCount += maxCheapRestarts
+	r.restartCost += restartBudget
 	repeatWithPlan(effects, plan)
 	return true
 }

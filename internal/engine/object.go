@@ -19,7 +19,6 @@ func (o Object) checkHandle() error {
 		return ErrStaleHandle
 	}
 	if o.state.isUnloaded {
-		o.state.room.turn.instanceUse = instancesInterrupted
 		return ErrStaleHandle
 	}
 	return nil

@@ -31,7 +31,7 @@ type objectState struct {
 
 func (o *objectState) newHandle() Object {
 	o.isUsed = true
-	o.room.turn.instanceUse = max(o.room.turn.instanceUse, instancesUsed)
+	o.room.turn.hasCreatedHandle = true
 	return Object{o, o.room.turn.turnStamp}
 }
 

@@ -42,8 +42,10 @@ type room struct {
 	runningTasks []uint64
 	// migrationFailures has the latest failure of each object's migration, by prefix. It belongs to one build, so it is not stored.
 	migrationFailures map[string]app.MigrationFailure
-	meter             storageMeter
-	discards          discardTracker
+	// restartCost is the time that events have spent in running again after migrations: see migration_need.go.
+	restartCost time.Duration
+	meter       storageMeter
+	discards    discardTracker
 
 	decodedState
 }

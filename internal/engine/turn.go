@@ -25,17 +25,6 @@ type turnStamp struct {
 	unixNano int64
 }
 
-// instanceUse only rises during a turn.
-type instanceUse uint8
-
-const (
-	instancesUnused instanceUse = iota
-	// instancesUsed says that application code has had a handle. If it wrote nothing, its instance still matches the storage.
-	instancesUsed
-	// instancesInterrupted says that such code could not load or use an object, and may have stopped midway.
-	instancesInterrupted
-)
-
 // turn holds the uncommitted effects of a transaction, apart from its writes, which the cache logs.
 type turn struct {
 	turnStamp
@@ -67,8 +56,8 @@ type turn struct {
 	needs        migrationNeeds
 	// missingType is the last error for a child of a missing type that the running function got, or nil.
 	missingType *blockedError
-	// instanceUse says what application code may have done to the room's instances.
-	instanceUse instanceUse
+	// hasCreatedHandle says that application code may have run, and changed any instance of the room.
+	hasCreatedHandle bool
 	// isClosingPreviousSocket says that the close handlers that precede a resuming open are running.
 	isClosingPreviousSocket bool
 	// exemptWriteDepth counts the running calls of writeAsMigration.
@@ -162,6 +151,9 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	r.turn.failure = replaceFaultyError(r.turn.failure)
 	err = r.turn.joinFailure(err)
 	r.activeTurn.Store(0)
+	if event.Migrations != nil && len(event.Migrations.Pending) == 0 {
+		r.restartCost += r.config.ReadClock().Sub(r.turn.needs.startTime)
+	}
 	if len(r.turn.needs.prefixes) > 0 {
 		err = r.resolveNeeds(err)
 	}
@@ -243,12 +235,7 @@ func (r *room) rollbackTurn(cause error) {
 }
 
 // areInstancesUnchanged reports whether every loaded object and its instance still match the state before the turn.
-func (t *turn) areInstancesUnchanged() bool {
-	if t.requiredSchema != 0 {
-		return false
-	}
-	return t.instanceUse == instancesUnused || t.instanceUse == instancesUsed && t.size == t.senderEffectSize
-}
+func (t *turn) areInstancesUnchanged() bool { return t.requiredSchema == 0 && !t.hasCreatedHandle }
 
 // isQuery reports whether the turn of event, which made writeCount writes, only replied to the sender of a frame.
 func (t *turn) isQuery(event *app.Event, writeCount int) bool {

@@ -229,17 +229,24 @@ func TestGoexitFailsOnlyItsTurn(t *testing.T) {
 }
 
 func TestInterruptedTurnReportsOnlyItsOwnMigrationNeeds(t *testing.T) {
-	f := newFixture(t)
-	objects := []string{"first", "second"}
-	f.runTurn = func() error {
-		f.onMigrationNeed(app.MigrationNeed{Object: objects[0]})
-		if objects = objects[1:]; len(objects) == 0 {
-			runtime.Goexit()
-		}
-		return nil
+	for name, interruptTurn := range map[string]func(*fixture){
+		"Goexit":  func(*fixture) { runtime.Goexit() },
+		"timeout": func(f *fixture) { f.pool.CheckTimeouts(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			objects := []string{"first", "second"}
+			f.runTurn = func() error {
+				f.onMigrationNeed(app.MigrationNeed{Object: objects[0]})
+				if objects = objects[1:]; len(objects) == 0 {
+					interruptTurn(f)
+				}
+				return nil
+			}
+			f.runBatch(2)
+			require.Equal(t, []app.MigrationNeed{{Object: "second"}}, app.ListMigrationNeeds(f.failures[0]))
+		})
 	}
-	f.runBatch(2)
-	require.Equal(t, []app.MigrationNeed{{Object: "second"}}, app.ListMigrationNeeds(f.failures[0]))
 }
 
 func TestTurnMayLoadAndReturnOnALockedThread(t *testing.T) {
