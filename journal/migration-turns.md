@@ -5,7 +5,7 @@ fault it was: with a size limit per function, a bisection over migrations, up to
 [Each fix added a case](failed-migrations.md), and two bugs remained. [`Delete` discarded `OnClose` calls](bugs/delete-discards-unrelated-close-handlers.md), and
 [migrations that were slow only together](bugs/migrations-time-out-only-together.md) failed forever. The manual needed sentences such as "After 12 attempts, one finds those of all remaining calls".
 
-**Design.** A transaction commits either one migration or the handlers of an event, so whatever fails is itself at fault. A handler that needs a stale object is rolled back,
+**Design.** An event fails only in a transaction without a migration, so whatever fails is itself at fault. A handler that needs a stale object is rolled back,
 the event's next turn migrates the object, and the event runs again. `internal/engine/migration_turn.go` has the states and a scenario. No stored format changed.
 
 The rejected options were reasoned, not built, unless a later section has their numbers.
@@ -21,15 +21,32 @@ The rejected options were reasoned, not built, unless a later section has their 
 | What if `Migrate` uses another stale object? | That migration is a part of the first. | Migrating it first: a child cannot precede its parent, and siblings can use each other. |
 | Where do the closes of `Migrate` run? | In later turns. If storing them does not fit, they run with it, and what they need is migrated first where possible. | Always storing them: a `Migrate` that closes 1,024 sockets with the largest attachments worked in 0.5.0. |
 
-A turn that is rolled back before it has used any object keeps the room's instances, and so does one whose handlers completed without a write. Otherwise each construction after a move, and each first open or close of a child, would discard all others.
-For that, `OnChildOpen` gets a handle instead of an error for the stale child on its path, and only using that handle fails.
+A turn that is rolled back before it has created any handle keeps the room's instances. Otherwise each construction after a move, and each first close of a child, would discard all others.
 
 ## The cost of restarts
 
 A handler that visits n stale children runs n times, and loads n²/2 objects. An earlier attempt at separate migrations failed on that, with 248 s for 10,000 children.
 
-The error reveals one object per restart. After 16 restarts, or if one takes 10 ms, the handler therefore gets a dry run: each stale object is migrated within its turn, for up to a second, and the turn is then rolled back.
-That finds exactly the objects that the event needs, in any order. It is skipped while a migration takes longer than a restart. `internal/engine/migration_need.go` has the rules.
+The error reveals one object per restart, and each restart discards the instances. So a room has one budget for all restarts: 16, or 10 ms in repeated runs, per activation.
+Beyond it, a stale object is migrated inline, within the handler's turn. If everything succeeds, that turn commits, as in 0.5.0. If anything fails, nobody has to find out whose fault it was:
+the turn is rolled back, each migration that it began gets its own turn, and the event runs again. The same happens after a second in `Migrate`. `internal/engine/migration_need.go` has the rules.
+
+| Rejected (reasoned, not built) | Why |
+|---|---|
+| Migrating all objects of the room beyond the budget | A hanging child would stall events that do not use it, as in the first version. |
+| Always rolling the inline migrations back, with a budget per room | Each event would still discard the instances, and a handler of 3.5 s would run twice. |
+| Migrating inline from the first object | A timeout during an inline migration has no certain cause, so small rooms would lose exact attribution for no gain. |
+
+## Wrong guesses of the second version
+
+It always rolled inline migrations back, as a "dry run", and counted restarts per event. A second model tested it against 0.5.0, with real processes. The last column is one run each.
+
+| Guess | What happened | Now |
+|---|---|---|
+| A handler that has written nothing has not changed its instance, so a rollback after `OnChildOpen` can keep it. | `OnChildOpen` counted in memory, and the child's `OnOpen` stored the count: five opens stored 9. One-time tickets were refused. | 5 |
+| A dry run may last a second. | That included the handler's own time, so a request of 3.5 s advanced by a second per run, and got 504 after 9.25 s. | 200 after 3.51 s |
+| The same limit suits full storage. | No other transaction can commit there, so `Delete` of a root with 30 migrations of 50 ms always got 507. | 200 |
+| Restarts need a bound only per event. | With a `New` of 300 ms, 100 frames for different children closed their socket after 30 replies and 9.3 s. | 100 replies after 0.3 s |
 
 ## Wrong guesses of the first version
 
@@ -47,13 +64,13 @@ A model that had not written the code tested it against 0.5.0, with real process
 
 One request that visits 10,000 stale children with a trivial `Migrate`, with one host on three cores. The times are the ranges of three runs, alternating with the first version.
 
-| Room | 0.5.0 | First version | Dry runs |
+| Room | 0.5.0 | First version | Second version |
 |---|---|---|---|
 | In the host | 0.13-0.17 s | 0.90-0.99 s | 0.81-0.87 s |
 | Isolated | 0.62-0.71 s | 2.8-3.2 s | 3.1-3.4 s |
 
-An isolated room pays a round trip per dry run, to tell the host its object. At first it got 504 after 9.3 s, because each of 10,000 turns sent the plan's whole stack to the process and back. Now the stack is sent once.
-The request with a `New` of 300 ms and 100 children takes 0.61 s, and the one beside a hanging child 0.01 s (one run each).
+An isolated room pays a round trip per inline migration, to tell the host its object. At first it got 504 after 9.3 s, because each of 10,000 turns sent the plan's whole stack to the process and back. Now the stack is sent once.
+In the second version, the request with a `New` of 300 ms and 100 children took 0.61 s, and the one beside a hanging child 0.01 s (one run each).
 
 The remaining figures are those of the first version. One request after a deploy, on `dev` with one host on three cores. The times are the ranges of three alternating runs. `Migrate` reads and writes one key.
 
@@ -75,10 +92,10 @@ With three hosts, a request also got status 200, and each child was migrated onc
 ## What else it costs
 
 - A migration commits even if its event fails, so a hanging handler now raises its room's schema.
-- Each event whose handler gets the error discards the instances, because the handler may have changed them. So 100 events that each need another stale child run `New` 100 times. This is a known issue.
-- A handler that exits or retries on the error costs a crash or a timeout in a healthy deploy. A dry run from the first stale object would avoid that, but would double every slow `Migrate`.
-- A turn that times out during or after a dry run is blamed on its last migration, for that event. Finding out would take a second timeout, and sockets close after 9 s. The other migrations commit, so a repeated event gives that one its own turn.
-- If full storage refuses a migration, the event makes a dry run, which commits if it needs no space. That is the one transaction with both, and it keeps `Delete` of the root working.
+- Within the budget, each event whose handler gets the error discards the instances, because the handler may have changed them. The first restart repeats the handler's work and `New`, however slow they are.
+- A handler that exits or retries on the error costs a crash or a timeout in a healthy deploy. The event's next run migrates inline.
+- A turn that times out during or after an inline migration is blamed on its last one, for that event. Finding out would take a second timeout, and sockets close after 9 s. The other migrations commit, so a repeated event gives that one its own turn.
+- If full storage refuses a migration, the event migrates inline without a time limit, and commits if it needs no space. That keeps `Delete` of the root working.
 
 ## Longer and reverse migrations
 

@@ -20,6 +20,13 @@ A room that computed for 100 ms in every 1,000th frame then had 2.8% instead of 
 | Scaling the rooms to the process's CPU time | A room that sleeps would still outrank one that computes. |
 | A CPU profile during the command | It delays the command, conflicts with an operator's own profile, and needs one in each isolated process. |
 
+**The second fix waited too long for its first sample.** Its mean interval was 200 µs per goroutine, so with 100,000 idle goroutines a sleeping room had 92% for 20 s on average.
+That interval did not bound the cost either, because a profile's cost also depends on its distinct labels, of which each task has one. The sampler now measures its profiles, and spends 4% of the time in them.
+It can save up 0.8 s, so it samples the first slow turns at once.
+
+**Still open.** After a profile that takes 2 s, the next one is up to 50 s away, and a room that begins to sleep meanwhile counts as computing (`TestSleepIsMeasuredAfterACostlyProfile`).
+Go's counts of running goroutines are cheap, but they name no room, and omit C code.
+
 **Limit.** A blocking system call or C function counts as computing, because its stack looks the same.
 
-**Tests.** `TestBusiestDoesNotCountSleepingAsCPUTime`: before the fix, rooms that slept for 40 ms per frame had 16-17%, and those that computed for 10 ms had 4-5%. `TestBriefTurnsAreMeasuredOnlyAfterASlowOne`, `TestMeasuredTurnsCanUsePullIterators` and `TestWaitShareDistinguishesSleepingFromComputing`.
+**Tests.** `TestBusiestDoesNotCountSleepingAsCPUTime`: before the fix, rooms that slept for 40 ms per frame had 16-17%, and those that computed for 10 ms had 4-5%. `TestBriefTurnsAreMeasuredOnlyAfterASlowOne`, `TestMeasuredTurnsCanUsePullIterators`, `TestProfilesStayWithinTheirBudget`, `TestFirstSampleIsNotDelayedByManyGoroutines` and `TestWaitShareDistinguishesSleepingFromComputing`.

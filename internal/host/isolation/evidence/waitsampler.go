@@ -9,7 +9,11 @@ import (
 )
 
 const (
-	// meanWaitSampleInterval applies to a process with few goroutines.
+	// The sampler spends 1/profileCostFactor of the time in profiles, whose cost grows with the number of goroutines.
+	// It can save that budget for profileBudgetWindow, so a room's first slow turns are sampled at once.
+	profileCostFactor   = 25
+	profileBudgetWindow = 20 * time.Second
+	// meanWaitSampleInterval applies while that budget lasts.
 	meanWaitSampleInterval = 50 * time.Millisecond
 	// A turn that is younger than minProfiledTurnAge counts as computing, so brief turns cause no profile.
 	minProfiledTurnAge = 125 * time.Microsecond
@@ -29,6 +33,8 @@ type waitSampler struct {
 	// turns has the start time of each measured turn that runs code.
 	turns      map[*waitEstimate]time.Time
 	isSampling bool
+	// resumeTime is when the budget permits the next profile. Only the sampling goroutine uses it.
+	resumeTime time.Time
 }
 
 // waitEstimate is the result for one room. The sampler's mutex guards it.
@@ -68,15 +74,25 @@ func (s *waitSampler) leaveTurn(estimate *waitEstimate) (share float64) {
 
 func (s *waitSampler) sampleUntilIdle() {
 	for {
-		time.Sleep(time.Duration(rand.ExpFloat64() * float64(computeProfileInterval(meanWaitSampleInterval))))
+		time.Sleep(time.Until(s.resumeTime))
+		time.Sleep(time.Duration(rand.ExpFloat64() * float64(meanWaitSampleInterval)))
 		estimates, isIdle := s.sampleBriefTurns()
 		if isIdle {
 			return
 		}
 		if len(estimates) > 0 {
+			startTime := time.Now()
 			s.sampleProfile(estimates)
+			s.chargeProfile(startTime, time.Since(startTime))
 		}
 	}
+}
+
+func (s *waitSampler) chargeProfile(startTime time.Time, duration time.Duration) {
+	if windowStart := startTime.Add(-profileBudgetWindow); s.resumeTime.Before(windowStart) {
+		s.resumeTime = windowStart
+	}
+	s.resumeTime = s.resumeTime.Add(duration * profileCostFactor)
 }
 
 // sampleBriefTurns returns the estimates of the other turns. If no turn runs, the next one starts a new goroutine.

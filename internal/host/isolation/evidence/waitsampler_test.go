@@ -3,6 +3,7 @@ package evidence
 import (
 	"iter"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,4 +53,41 @@ func TestWaitShareDistinguishesSleepingFromComputing(t *testing.T) {
 	runUntil(func(share float64) bool { return share > 0.8 })
 	isSleeping = false
 	runUntil(func(share float64) bool { return share < 0.3 })
+}
+
+func TestProfilesStayWithinTheirBudget(t *testing.T) {
+	for _, duration := range []time.Duration{10 * time.Millisecond, 2 * time.Second} {
+		var sampler waitSampler
+		var totalDuration time.Duration
+		startTime := time.Now()
+		for now := startTime; now.Sub(startTime) < time.Hour; totalDuration += duration {
+			sampler.chargeProfile(now, duration)
+			if now = now.Add(duration); sampler.resumeTime.After(now) {
+				now = sampler.resumeTime
+			}
+		}
+		require.InDelta(t, 0.04, totalDuration.Hours(), 0.001, "profiles of %v", duration)
+	}
+}
+
+// measureSleepingRoom returns the first WaitShare above zero of a room whose turns sleep, or zero after timeout.
+func measureSleepingRoom(t *testing.T, resumeTime time.Time, timeout time.Duration) float64 {
+	recorder := newTestRecorder(t, func(app.RoomConfig, *app.Effects) { time.Sleep(100 * time.Millisecond) })
+	recorder.waitSampler.resumeTime = resumeTime
+	room, effects := recorder.NewRoom(app.RoomConfig{ID: "a/1"}), new(app.Effects)
+	for deadline := time.Now().Add(timeout); effects.WaitShare == 0 && time.Now().Before(deadline); {
+		require.NoError(t, room.RunTurn(&app.Event{MeasuresWait: true}, effects))
+	}
+	return effects.WaitShare
+}
+
+func TestFirstSampleIsNotDelayedByManyGoroutines(t *testing.T) {
+	var goroutines sync.WaitGroup
+	done := make(chan struct{})
+	defer goroutines.Wait()
+	defer close(done)
+	for range 50_000 {
+		goroutines.Go(func() { <-done })
+	}
+	require.Positive(t, measureSleepingRoom(t, time.Time{}, 5*time.Second))
 }
