@@ -24,6 +24,13 @@ A room that computed for 100 ms in every 1,000th frame then had 2.8% instead of 
 That interval did not bound the cost either, because a profile's cost also depends on its distinct labels, of which each task has one. The sampler now measures its profiles, and spends 4% of the time in them.
 It can save up 0.8 s, so it samples the first slow turns at once.
 
+With 19,200 waiting tasks and three active rooms, a host used this much CPU time in 20 s (two runs each, on a shared machine). The budget alone cost more, because it permits the first profiles at once.
+Parsing a profile by lines instead of one regular expression, and classifying each distinct stack once, removed that.
+
+| 0.5.0 | Interval per goroutine | Budget | Budget and faster parsing |
+|---|---|---|---|
+| 10.6, 11.4 s | 11.2, 12.8 s | 14.3, 14.8 s | 10.6, 11.7 s |
+
 **Still open.** After a profile that takes 2 s, the next one is up to 50 s away, and a room that begins to sleep meanwhile counts as computing (`TestSleepIsMeasuredAfterACostlyProfile`).
 Go's counts of running goroutines are cheap, but they name no room, and omit C code.
 

@@ -16,8 +16,6 @@ import (
 const profileDelayPerGoroutine = 200 * time.Microsecond
 
 var (
-	// groupPattern matches the count, the program counters and the labels of a goroutine profile's entry.
-	groupPattern     = regexp.MustCompile(`(?m)^(\d+) @ (.*)\n(?:# labels: (.*))?`)
 	taskLabelPattern = regexp.MustCompile(`"` + taskLabel + `":"(\d+)"`)
 	// These match the innermost function of a goroutine in the state of the same name.
 	parkedPattern   = regexp.MustCompile(`^runtime\.(gopark|coroswitch)`)
@@ -58,17 +56,35 @@ func computeProfileInterval(minInterval time.Duration) time.Duration {
 func listGoroutines() (groups []goroutineGroup) {
 	var profile strings.Builder
 	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // a Builder does not fail
-	for _, match := range groupPattern.FindAllStringSubmatch(profile.String(), -1) {
-		stack := strings.Fields(match[2])
-		group := goroutineGroup{state: classifyStack(stack), room: findRoomLabel(match[3])}
-		group.isSynchronizing = slices.ContainsFunc(stack, func(text string) bool { return synchronizationPattern.MatchString(getFunctionName(text)) })
-		group.count, _ = strconv.Atoi(match[1])
-		if label := taskLabelPattern.FindStringSubmatch(match[3]); label != nil {
-			group.task = label[1]
+	// Each task has its own labels, and thus its own entry, so many entries have the same stack.
+	groupsByStack := map[string]goroutineGroup{}
+	for line := range strings.Lines(profile.String()) {
+		if labels, hasLabels := strings.CutPrefix(line, "# labels: "); hasLabels {
+			group := &groups[len(groups)-1]
+			group.room = findRoomLabel(labels)
+			if label := taskLabelPattern.FindStringSubmatch(labels); label != nil {
+				group.task = label[1]
+			}
+		} else if count, stack, isEntry := strings.Cut(line, " @ "); isEntry && line[0] != '#' {
+			group, isKnown := groupsByStack[stack]
+			if !isKnown {
+				group = describeStack(strings.Fields(stack))
+				groupsByStack[stack] = group
+			}
+			group.count, _ = strconv.Atoi(count)
+			groups = append(groups, group)
 		}
-		groups = append(groups, group)
 	}
 	return groups
+}
+
+func describeStack(programCounters []string) goroutineGroup {
+	return goroutineGroup{
+		state: classifyStack(programCounters),
+		isSynchronizing: slices.ContainsFunc(programCounters, func(text string) bool {
+			return synchronizationPattern.MatchString(getFunctionName(text))
+		}),
+	}
 }
 
 // countComputing omits the goroutine that listed groups.
