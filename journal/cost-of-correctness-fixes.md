@@ -95,3 +95,13 @@ This is the RSS growth per socket in KiB, with `roomd bench --rooms 3000 --rate 
 |---|---|---|---|---|
 | 697cb97 | 1.53, 1.54, 1.63 | 0.98, 1.03, 1.02 | 2.50, 2.57, 2.65 | 4.27, 4.48, 4.45 |
 | f4db27a | 1.62, 1.63, 1.73 | 1.04, 1.09, 1.08 | 2.65, 2.72, 2.81 | 4.50, 4.60, 4.51 |
+
+## The fixes after 0.5.0
+
+These add the controllers' record, clock epochs, and the split of the root package. `bench/moves.sh deploy` ran alternately, as above. No run closed a socket or violated a promise.
+The hypervisor disturbed the third run of each build, as the last column shows. CPU time is unchanged. The later build's p99 was higher in every pair, but so was that wait.
+
+| Build | Moves/s | p99 of edits that met a move (ms) | CPU time of the run (s) | Time for which the virtual CPUs waited (s) |
+|---|---|---|---|---|
+| 0.5.0 | 2,189, 2,206, 2,072 | 6.21, 10.62, 99.33 | 900, 885, 828 | 1, 12, 177 |
+| ad8fc06 | 2,199, 2,195, 2,064 | 7.68, 13.70, 190.46 | 887, 876, 843 | 7, 16, 241 |

@@ -160,7 +160,7 @@ type Event struct {
 	MeasuresWait bool
 	// Format is that of the host's view. The turn writes nothing newer.
 	Format protocol.Format
-	// History is nil for most rooms.
+	// History has the room's cluster, restores and recoveries. It may be nil.
 	History *protocol.RoomHistory
 }
 

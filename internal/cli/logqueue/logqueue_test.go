@@ -69,8 +69,11 @@ func TestFullPipeKeepsTheLatestLinesAndReportsTheOthers(t *testing.T) {
 	for index := range lineCount {
 		fmt.Fprintf(w, "%-*d\n", lineSize-1, index)
 	}
-	require.False(t, isWritable(output))
-	require.LessOrEqual(t, w.queuedBytes, maxQueuedBytes)
+	require.Eventually(t, func() bool { return !isWritable(output) }, time.Minute, time.Millisecond)
+	w.mutex.Lock()
+	queuedBytes := w.queuedBytes
+	w.mutex.Unlock()
+	require.LessOrEqual(t, queuedBytes, maxQueuedBytes)
 
 	receivedCount, reportedCount, lastIndex := 0, 0, -1
 	for scanner := bufio.NewScanner(reader); lastIndex < lineCount-1 && scanner.Scan(); {
