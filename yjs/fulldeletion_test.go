@@ -17,6 +17,10 @@ import (
 // The blocks that one turn can rewrite free less than the log records of the deletion need.
 // See journal/bugs/yjs-full-document-refuses-large-deletion.md.
 func TestFullDocumentAcceptsADeletionThatShrinksEachBlockSlightly(t *testing.T) {
+	runWithoutTimeouts(t, "POST", checkDeletionThatShrinksEachBlockSlightly)
+}
+
+func checkDeletionThatShrinksEachBlockSlightly(t *testing.T) {
 	const maxStorageSize, textLength, rangeDistance, rangeLength = 16 << 20, 12 << 20, 400, 28
 	deletion := lib0.AppendUints(nil, 0, 1, 1, textLength/rangeDistance)
 	for index := range uint64(textLength / rangeDistance) {

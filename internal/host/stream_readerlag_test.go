@@ -54,7 +54,11 @@ func (s lagScenario) measureInterval(editCount, editSize int) (interval uint32) 
 func (s lagScenario) isFloodThrottled() bool {
 	s.measureInterval(10, 100_000)
 	s.sender.commit("add")
-	return s.sender.eventIntervalMilliseconds == 3*throttledIntervalMilliseconds
+	interval := s.sender.eventIntervalMilliseconds
+	if interval != 0 {
+		require.EqualValues(s.t, 3*throttledIntervalMilliseconds, interval)
+	}
+	return interval != 0
 }
 
 func TestFloodIsThrottledWhileMostSocketsLag(t *testing.T) {
