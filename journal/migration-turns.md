@@ -97,6 +97,17 @@ With three hosts, a request also got status 200, and each child was migrated onc
 - A turn that times out during or after an inline migration is blamed on its last one, for that event. Finding out would take a second timeout, and sockets close after 9 s. The other migrations commit, so a repeated event gives that one its own turn.
 - If full storage refuses a migration, the event migrates inline without a time limit, and commits if it needs no space. That keeps `Delete` of the root working.
 
+## Open bugs
+
+These were found on real processes with the inline mode, and have no test yet. The causes are from reading. None lost or repeated an effect.
+
+| Case | 0.5.0 | Now | Probable cause |
+|---|---|---|---|
+| A request visits 300 children, with 7 ms each in `Migrate` and in the handler | 200 after 4.5 s | 504 after 9.3 s, and another socket closes (3 of 3) | Each second of successful inline migrations is rolled back, and repeated with the handler |
+| A request needs 30 migrations of 0.4 s | 500, and other sockets stay open | 504, and another socket closes (3 of 3) | Nothing bounds the sum of one event's migration turns |
+| Two children hang in `Migrate`, and eight of their sockets close | Also affected | The room stalls for about 40 s (2 of 2) | Each timeout discards the room's record of failed migrations |
+| A 3 s `Migrate` and a 3 s handler, while other events migrate 20 children before each attempt | Also affected | Five of five attempts fail (2 of 2) | Those events return the room to the inline mode |
+
 ## Longer and reverse migrations
 
 Both fit without a change to the host. A step of a longer migration is a migration turn that stores a cursor in the object's record, and leaves the object stale and at the top of the plan.
