@@ -15,7 +15,7 @@ PRIORITY_FLAGS ?=
 # The tests that package longtest marks run only with this variable.
 export ROOMD_LONG_TESTS := 1
 
-.PHONY: build release dev test race race-packages race-roles race-sim race-clusters race-large
+.PHONY: build release dev test race race-packages race-roles race-sim race-clusters race-packet-queue race-large
 .PHONY: safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes
 .PHONY: lint format check-peers build-js bundle lint-js test-alerts test-js test-browser screenshot check clean
 
@@ -44,7 +44,7 @@ test:
 
 # Under the race detector, the other packages would leave clusters of real processes too little CPU time to meet
 # the handoff deadline. The groups therefore run apart.
-race: race-packages race-roles race-sim race-clusters
+race: race-packages race-roles race-sim race-clusters race-packet-queue
 
 race-packages:
 	go test -race -timeout 1h $(PRIORITY_FLAGS) $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(ROLE_PACKAGES) $(SIM_PACKAGE)),$(shell go list ./...))
@@ -56,7 +56,12 @@ race-sim:
 	go test -race -timeout 2h $(SHARD_FLAGS) $(SIM_PACKAGE)
 
 race-clusters:
-	go test -race -timeout 1h $(CLUSTER_PACKAGES)
+	go test -race -timeout 1h $(CLUSTER_PACKAGES) -skip $(PACKET_QUEUE_TEST)
+
+# This test counts dropped packets. Under the race detector it needs idle CPUs, so it runs apart.
+PACKET_QUEUE_TEST := TestBusyRoomDoesNotOverflowPacketQueue
+race-packet-queue:
+	go test -race -v ./internal/lab/e2e -run $(PACKET_QUEUE_TEST)
 
 # The whole simulator under the race detector, including the large scenarios that race-sim omits.
 race-large:

@@ -104,6 +104,7 @@ stages: clusters first, then unit tests and linters, then the simulator. The run
 | Priorities, with one process per package | 13 minutes with empty caches, the last two of them on eight CPUs. 16,200 s of CPU time. The hypervisor took up to 25% of the CPUs. |
 | `t.Parallel` in the slowest tests of the store, the controller and the gateway | The store still took 600 s under the race detector. Replaced by the next row. |
 | A process per test, for those packages and the simulator under the race detector | In one process, the simulator used 13 to 20 of 30 free CPUs, and threads waited in `mmap`. With this, and the dependencies in the build cache, a clean clone took 9 min 47 s and 14,500 s of CPU time. The CPUs were 99% busy for most of it. |
+| `TestBusyRoomDoesNotOverflowPacketQueue` under the race detector, beside the other jobs | It dropped 14% as many packets as it sent in one run, above its limit of 10%. Alone it dropped 0.4% in three runs, so it now runs last. |
 | The linter's installation before the first test | It delayed every job by 45 s with empty caches. It is now part of the lint job. |
 | `GOGC=400` for the simulator under the race detector | No gain: 58 s against 57 s for eight seeds. Over 60% of the time is in the detector's checks. |
 | No instrumentation of Pebble, Raft and the compression libraries | The test binaries crashed at their start. |
