@@ -9,12 +9,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/lab/cpusteal"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 )
 
@@ -111,6 +113,28 @@ func (d *deployment) startServer(ctx context.Context, port int, variables []stri
 		conn, err := net.Dial("tcp", formatAddress(port))
 		return err == nil && conn.Close() == nil
 	})
+}
+
+// startCPUSteal withholds -steal of the servers' CPU time until endSteal is called.
+func (d *deployment) startCPUSteal(ctx context.Context, seed uint64) (endSteal func()) {
+	signalServers := func(signal syscall.Signal) {
+		for _, pid := range d.pids {
+			_ = syscall.Kill(pid, signal) // A server that has exited fails the step.
+		}
+	}
+	stopServers := func() func() {
+		signalServers(syscall.SIGSTOP)
+		return func() { signalServers(syscall.SIGCONT) }
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		cpusteal.WithholdCPU(ctx, cpusteal.Config{Share: *stealShare, Burst: cpusteal.DefaultBurst, Seed: seed, StopProcesses: stopServers})
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 type usage struct{ cpuSeconds, rssBytes float64 }

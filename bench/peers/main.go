@@ -29,6 +29,7 @@ var (
 	measurementNames = flag.String("measurements", joinNames(allMeasurements), "the figures to measure")
 	baselinePath     = flag.String("baseline", "roomd", "the roomd `executable` of the system \"baseline\", such as an earlier release")
 	fixedRate        = flag.Float64("rate", 0, "try only this many edits/s instead of searching")
+	stealShare       = flag.Float64("steal", 0, "the `share` of their CPU time that the servers lose in bursts during the load")
 )
 
 func main() {
@@ -43,6 +44,9 @@ func main() {
 }
 
 func compareSystems(ctx context.Context, output io.Writer) error {
+	if !(*stealShare >= 0 && *stealShare < 1) {
+		return fmt.Errorf("-steal is %v, expected at least 0 and below 1", *stealShare)
+	}
 	systems, err := selectByName("-systems", *systemNames, allSystems)
 	if err != nil {
 		return err

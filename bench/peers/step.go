@@ -116,6 +116,9 @@ func (s step) generateLoad(ctx context.Context, d *deployment, config loadgen.Co
 		return result, fmt.Errorf("%w: %+v", err, generator.GetProgress())
 	}
 	runtime.GC()
+	if *stealShare > 0 {
+		defer d.startCPUSteal(ctx, config.Workload.Seed)()
+	}
 	generator.BeginLoad(0)
 	first, err := d.measureUsageAfter(ctx, warmup)
 	if err != nil {

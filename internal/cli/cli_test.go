@@ -117,9 +117,8 @@ func TestInvalidCommandLines(t *testing.T) {
 		"store":                               "--data-dir is required",
 		"host --log-format=xml":               `--log-format: invalid value "xml"`,
 		"gateway --max-frame-size=1GB":        "--max-frame-size is 1000000000",
-		"dev --gateways=41":                   "--gateways is 41; expected 1 to 40",
+		"dev --gateways=1001":                 "--gateways is 1001; expected 1 to 1000",
 		"dev --hosts=0":                       "--hosts is 0",
-		"dev --hosts=50 --stores=6":           "fit in 200 ports",
 		"dev --base-port=65400":               "--base-port is 65400",
 		"status --data-dir=x --controllers=y": "pass only one",
 	} {

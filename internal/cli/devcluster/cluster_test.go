@@ -5,9 +5,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	psprocess "github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,7 +43,48 @@ func TestReservedRangesSkipTheDefaultPorts(t *testing.T) {
 	require.Contains(t, listLockPorts(), 8331, "the first lock of sdk/js/test/cluster.js")
 }
 
-func TestLargestClusterUsesEachPortOnce(t *testing.T) {
+func TestLargestClusterUsesEachAddressOnce(t *testing.T) {
+	config := NewConfig("roomd", "data", 1000)
+	config.GatewayCount, config.HostCount = maxNodeCount, maxNodeCount
+	for _, config.StoreCount = range []int{3, 55, maxNodeCount} {
+		require.NoError(t, config.Validate())
+		cluster := Cluster{config: config}
+		owners := map[string]string{GetPageAddress(config.BasePort): "pages"}
+		for _, role := range Roles {
+			for index := range config.getNodeCount(role) {
+				node := cluster.describeNode(role, index)
+				for _, address := range []string{node.Address, node.MonitoringAddress} {
+					require.Empty(t, owners[address], "the address of %s", node.ID)
+					owners[address] = node.ID
+				}
+			}
+		}
+	}
+}
+
+func TestBurstDoesNotResumeAPausedNode(t *testing.T) {
+	p, err := startProcess(Node{Args: []string{"sleep", "600"}, LogFile: filepath.Join(t.TempDir(), "log")})
+	require.NoError(t, err)
+	defer p.sendSignal(syscall.SIGKILL)
+	cluster := Cluster{members: []*member{{Node: Node{ID: "host-0"}, process: p}}}
+	isStopped := func() bool {
+		status, err := (&psprocess.Process{Pid: int32(p.command.Process.Pid)}).Status()
+		require.NoError(t, err)
+		return slices.Contains(status, psprocess.Stop)
+	}
+	selectAll := func(Node) bool { return true }
+
+	require.NoError(t, cluster.PauseNode("host-0"))
+	cluster.StopForBurst(selectAll)()
+	require.True(t, isStopped())
+	endBurst := cluster.StopForBurst(selectAll)
+	require.NoError(t, cluster.ResumeNode("host-0"))
+	require.True(t, isStopped())
+	endBurst()
+	require.False(t, isStopped())
+}
+
+func TestClusterThatFillsOneAddressUsesEachPortOnce(t *testing.T) {
 	config := NewConfig("roomd", "data", 1000)
 	config.GatewayCount, config.ControllerCount, config.HostCount, config.StoreCount = 40, 4, 46, 9
 	require.NoError(t, config.Validate())

@@ -75,13 +75,9 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--base-port is %d; expected 1 to %d", c.BasePort, maxBasePort)
 	}
 	for _, role := range Roles {
-		if count, limit := c.getNodeCount(role), portLayouts[role].capacity; count < 1 || count > limit {
+		if count, limit := c.getNodeCount(role), portLayouts[role].maxNodeCount; count < 1 || count > limit {
 			return fmt.Errorf("--%ss is %d; expected 1 to %d", role, count, limit)
 		}
-	}
-	if c.HostCount+c.StoreCount > maxHostsAndStores {
-		return fmt.Errorf("--hosts is %d and --stores is %d; at most %d of both together fit in %d ports",
-			c.HostCount, c.StoreCount, maxHostsAndStores, PortCount)
 	}
 	return nil
 }

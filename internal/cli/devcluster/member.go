@@ -37,7 +37,7 @@ func (c *Cluster) findMember(id string) (*member, error) {
 
 // addMember adds a node with the lowest unused index of role, without starting it.
 func (c *Cluster) addMember(role protocol.Role) (*member, error) {
-	for index := range portLayouts[role].capacity {
+	for index := range portLayouts[role].maxNodeCount {
 		node := c.describeNode(role, index)
 		if slices.ContainsFunc(c.members, func(m *member) bool { return m.Address == node.Address }) {
 			continue
@@ -52,7 +52,7 @@ func (c *Cluster) addMember(role protocol.Role) (*member, error) {
 		c.members = append(c.members, m)
 		return m, nil
 	}
-	return nil, fmt.Errorf("the cluster's %d ports are too few for another %s", PortCount, role)
+	return nil, fmt.Errorf("the cluster already has the maximum of %d %ss", portLayouts[role].maxNodeCount, role)
 }
 
 func (c *Cluster) removeMember(id string) {
@@ -61,13 +61,13 @@ func (c *Cluster) removeMember(id string) {
 
 func (c *Cluster) describeNode(role protocol.Role, index int) Node {
 	id := fmt.Sprintf("%s-%d", role, index)
-	address := GetAddress(c.config.BasePort, role, index)
+	address := c.config.getNodeAddress(c.config.BasePort, role, index)
 	node := Node{
 		ID:                id,
 		Role:              role,
 		Address:           address,
 		AdvertiseAddress:  address,
-		MonitoringAddress: GetAddress(c.config.BasePort+monitoringPortOffset, role, index),
+		MonitoringAddress: c.config.getNodeAddress(c.config.BasePort+monitoringPortOffset, role, index),
 		LogFile:           filepath.Join(c.config.DataDirectory, logDirectoryName, id+".log"),
 	}
 	switch role {

@@ -37,6 +37,7 @@ func (c *Cluster) signalNode(id string, signal syscall.Signal) (*process, error)
 // PauseNode sends SIGSTOP, and waits until the node has stopped.
 func (c *Cluster) PauseNode(id string) error {
 	_, err := c.updateMember(id, func(m *member) error { // The mutex delays ResumeNode, which could hide the stop.
+		m.process.isPaused = true
 		if m.process.command.Process.Signal(syscall.SIGSTOP) == nil { // It fails if the process has exited.
 			WaitUntilStopped(m.process.command.Process.Pid)
 		}
@@ -60,8 +61,35 @@ func WaitUntilStopped(pid int) {
 
 // ResumeNode sends SIGCONT.
 func (c *Cluster) ResumeNode(id string) error {
-	_, err := c.signalNode(id, syscall.SIGCONT)
+	_, err := c.updateMember(id, func(m *member) error {
+		m.process.isPaused = false
+		m.process.resumeUnlessStopped()
+		return nil
+	})
 	return err
+}
+
+// StopForBurst sends SIGSTOP to the selected nodes without waiting, and returns the function that ends the burst.
+// A node resumes when no burst and no [Cluster.PauseNode] stops it.
+func (c *Cluster) StopForBurst(isSelected func(Node) bool) (endBurst func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var processes []*process
+	for _, m := range c.members {
+		if m.process != nil && isSelected(m.Node) {
+			m.process.burstCount++
+			m.process.sendSignal(syscall.SIGSTOP)
+			processes = append(processes, m.process)
+		}
+	}
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, p := range processes {
+			p.burstCount--
+			p.resumeUnlessStopped()
+		}
+	}
 }
 
 // KillNode sends SIGKILL and waits for the exit. The node stays down until [Cluster.StartNode].

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -17,10 +18,11 @@ import (
 const PortCount = 200
 
 const (
-	monitoringPortOffset = PortCount / 2
-	maxBasePort          = 1<<16 - PortCount
-	maxHostsAndStores    = 55
-	pagePortOffset       = 44
+	monitoringPortOffset  = PortCount / 2
+	maxBasePort           = 1<<16 - PortCount
+	hostAndStorePortCount = 55
+	maxNodeCount          = 1000
+	pagePortOffset        = 44
 
 	// Reserved ranges end below the ephemeral ports, which start at 16384 on some systems.
 	// No outgoing connection then takes the port of a node while it restarts.
@@ -33,17 +35,31 @@ const (
 
 // portLayouts makes a port depend only on the node's ID, so a node keeps its
 // address when the node counts change. Hosts and stores grow toward each other.
-var portLayouts = map[protocol.Role]struct{ offset, step, capacity int }{
-	protocol.RoleGateway:    {offset: 0, step: 1, capacity: 40},
-	protocol.RoleController: {offset: 40, step: 1, capacity: 4},
-	protocol.RoleHost:       {offset: 45, step: 1, capacity: maxHostsAndStores},
-	protocol.RoleStore:      {offset: 99, step: -1, capacity: maxHostsAndStores},
+var portLayouts = map[protocol.Role]struct{ offset, step, portCount, maxNodeCount int }{
+	protocol.RoleGateway:    {offset: 0, step: 1, portCount: 40, maxNodeCount: maxNodeCount},
+	protocol.RoleController: {offset: 40, step: 1, portCount: 4, maxNodeCount: 4},
+	protocol.RoleHost:       {offset: 45, step: 1, portCount: hostAndStorePortCount, maxNodeCount: maxNodeCount},
+	protocol.RoleStore:      {offset: 99, step: -1, portCount: hostAndStorePortCount, maxNodeCount: maxNodeCount},
 }
 
-// GetAddress returns the listen address of a role's node number index.
+// GetAddress returns the listen address of a role's node number index in a small cluster.
 func GetAddress(basePort int, role protocol.Role, index int) string {
+	return formatLoopbackAddress(getPort(basePort, role, index))
+}
+
+func getPort(basePort int, role protocol.Role, index int) int {
 	layout := portLayouts[role]
-	return formatLoopbackAddress(basePort + layout.offset + index*layout.step)
+	return basePort + layout.offset + index%layout.portCount*layout.step
+}
+
+// getNodeAddress is [GetAddress] for a cluster of any size. A node whose port on 127.0.0.1 belongs to
+// another node uses the same port on another loopback address.
+func (c *Config) getNodeAddress(basePort int, role protocol.Role, index int) string {
+	portCount := portLayouts[role].portCount
+	if index < portCount && (role != protocol.RoleHost || index+c.StoreCount < portCount) {
+		return GetAddress(basePort, role, index)
+	}
+	return fmt.Sprintf("127.0.%d.%d:%d", 1+slices.Index(Roles, role), 1+index/portCount, getPort(basePort, role, index))
 }
 
 // GetPageAddress returns the address at which "roomd dev" serves web pages. No node uses it.

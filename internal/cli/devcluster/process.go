@@ -24,6 +24,9 @@ type process struct {
 	logOffset int64
 	// exited is closed after the process has been reaped.
 	exited chan struct{}
+	// The process is stopped while isPaused or burstCount is set. Cluster.mutex guards both.
+	isPaused   bool
+	burstCount int
 }
 
 func startProcess(node Node) (*process, error) {
@@ -74,6 +77,12 @@ func (p *process) hasExited() bool {
 
 // sendSignal has no effect on a process that has exited.
 func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+func (p *process) resumeUnlessStopped() {
+	if !p.isPaused && p.burstCount == 0 {
+		p.sendSignal(syscall.SIGCONT)
+	}
+}
 
 func (p *process) waitForExit(ctx context.Context) error {
 	select {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/lab/cpusteal"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -65,7 +66,7 @@ func newSchedule(t *target, config *loadgen.Config) (*schedule, error) {
 			return nil, fmt.Errorf("schedule[%d].action is move, which cannot be combined with --gateways", index)
 		case !isMove && t.cluster == nil:
 			return nil, fmt.Errorf("a %s needs a cluster that bench starts itself; omit --data-dir and --gateways", event.Action)
-		case event.Node != "" && event.Node != workload.ActiveController && !hasNode(nodes, event.Node):
+		case event.Node != "" && event.Node != workload.ActiveController && !hasEventNode(nodes, event):
 			return nil, fmt.Errorf("schedule[%d].node is %q, but the cluster has no such node", index, event.Node)
 		}
 	}
@@ -74,6 +75,13 @@ func newSchedule(t *target, config *loadgen.Config) (*schedule, error) {
 
 func hasNode(nodes []devcluster.Node, id string) bool {
 	return slices.ContainsFunc(nodes, func(node devcluster.Node) bool { return node.ID == id })
+}
+
+func hasEventNode(nodes []devcluster.Node, event workload.Event) bool {
+	if event.Action == workload.ActionStealCPU {
+		return slices.ContainsFunc(nodes, func(node devcluster.Node) bool { return event.MatchesNode(node.ID) })
+	}
+	return hasNode(nodes, event.Node)
 }
 
 // sumGatewayPauses returns the time for which some gateway cannot enforce its deadlines.
@@ -156,6 +164,8 @@ func (s *schedule) performEvent(ctx context.Context, event workload.Event) error
 		return injectFault(ctx, event,
 			func() error { return s.diskDelays.addDelay(s.target.faultFilePath, event.Delay) },
 			func() error { return s.diskDelays.addDelay(s.target.faultFilePath, -event.Delay) })
+	case workload.ActionStealCPU:
+		return s.stealCPU(ctx, event)
 	case workload.ActionKill:
 		return s.injectNodeFault(ctx, event, faultDown, cluster.KillNode, startNode)
 	default:
@@ -192,6 +202,20 @@ func injectFault(ctx context.Context, event workload.Event, begin, end func() er
 	}
 	lateness := time.Since(endTime)
 	return cmp.Or(end(), checkLateness("ended", lateness))
+}
+
+func (s *schedule) stealCPU(ctx context.Context, event workload.Event) error {
+	eventContext, cancel := context.WithTimeout(ctx, event.Duration)
+	defer cancel()
+	isSelected := func(node devcluster.Node) bool { return event.MatchesNode(node.ID) }
+	cpusteal.WithholdCPU(eventContext, cpusteal.Config{
+		Share: event.Share,
+		Burst: cmp.Or(event.Burst, cpusteal.DefaultBurst),
+		// Each event has its own bursts.
+		Seed:          s.config.Workload.Seed + uint64(slices.Index(s.config.Workload.Schedule, event)),
+		StopProcesses: func() func() { return s.target.cluster.StopForBurst(isSelected) },
+	})
+	return context.Cause(ctx)
 }
 
 // deployHosts starts one deploy after another until the event's duration has passed.

@@ -148,12 +148,17 @@ func (e Event) validateFields(v *validator, w *Workload) {
 	case ActionSlowDisk:
 		requireRange(v, "delay", e.Delay, time.Microsecond, time.Minute)
 		requireRange(v, "duration", e.Duration, time.Millisecond, max(w.Duration-e.At, 0))
+	case ActionStealCPU:
+		v.requireValid(e.Node != "", "node", e.Node, `a node ID, or a pattern such as "host-*"`)
+		requireRange(v, "share", e.Share, 0.01, 0.99)
+		v.requireValid(e.Burst == 0 || e.Burst >= time.Millisecond && e.Burst <= time.Second, "burst", e.Burst, "1ms to 1s")
+		requireRange(v, "duration", e.Duration, time.Millisecond, max(w.Duration-e.At, 0))
 	case ActionDrain, ActionRestart, ActionKill, ActionPause:
 		v.requireValid(e.Node != "", "node", e.Node, "a node ID such as host-0")
 		v.requireValid(e.Duration != 0 || e.Action != ActionPause, "duration", e.Duration, "a positive duration")
 		// The checks after the load assume that no fault is active.
 		requireRange(v, "duration", e.Duration, 0, max(w.Duration-e.At, 0))
 	default:
-		v.requireValid(false, "action", e.Action, "move, drain, restart, deploy, kill, pause or slow-disk")
+		v.requireValid(false, "action", e.Action, "move, drain, restart, deploy, kill, pause, slow-disk or steal-cpu")
 	}
 }

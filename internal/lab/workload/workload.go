@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"strings"
 	"time"
 
@@ -114,6 +115,7 @@ const (
 	ActionKill     Action = "kill"      // SIGKILL to Node, which starts again after Duration if that is set
 	ActionPause    Action = "pause"     // SIGSTOP to Node, and SIGCONT after Duration
 	ActionSlowDisk Action = "slow-disk" // every store's syncs take Delay longer, for Duration
+	ActionStealCPU Action = "steal-cpu" // the nodes that match Node lose Share of their CPU time in bursts of Burst, for Duration
 )
 
 // ActiveController, as the Node of an event, selects the controller that is active at that time.
@@ -131,6 +133,14 @@ type Event struct {
 	Rate        float64       `yaml:"rate"`
 	SpareCount  int           `yaml:"spares"`
 	Parallelism int           `yaml:"parallelism"`
+	Share       float64       `yaml:"share"`
+	Burst       time.Duration `yaml:"burst"`
+}
+
+// MatchesNode reports whether id matches Node as a pattern of [path.Match].
+func (e Event) MatchesNode(id string) bool {
+	isMatch, _ := path.Match(e.Node, id) // An invalid pattern matches nothing.
+	return isMatch
 }
 
 //go:embed builtin/*.yaml

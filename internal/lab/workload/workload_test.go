@@ -42,6 +42,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		{`classes: [{rooms: 1, sockets: 2, children: ['a"b']}]`, "classes[0].children[0]"},
 		{"classes: [{name: a, rooms: 1, sockets: 2}, {name: a, rooms: 1, sockets: 2}]", "classes[1].name"},
 		{class + "schedule: [{action: explode}]", `schedule[0].action is "explode"`},
+		{class + "schedule: [{action: steal-cpu, node: '*', share: 20, duration: 1s}]", `schedule[0].share is "20"`},
 		{class + "schedule: [{at: 1h, action: deploy}]", "schedule[0].at"},
 		{class + "schedule: [{action: pause, node: host-0}]", "schedule[0].duration"},
 		{class + "schedule: [{at: 5s, action: pause, node: store-0, duration: 6s}]", "schedule[0].duration"},
