@@ -69,7 +69,6 @@ type Host struct {
 	work        *workqueue.Queue
 	loadBudget  loadBudget
 	commits     commitQueue
-	turnDelayer *turnDelayer
 	blobs       *blobstore.Store
 	maintenance *workqueue.Backlog[*room]
 	contact     contactState
@@ -102,7 +101,6 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		logger:       config.Logger,
 		metrics:      newMetrics(config.Metrics),
 		schemas:      make(map[string]uint32),
-		turnDelayer:  newTurnDelayer(loop),
 		containment:  newContainment(loop, &config),
 		work:         workqueue.New(loop, loop.GetCoreCount()),
 		roomsByID:    make(map[protocol.RoomID]*room),

@@ -39,7 +39,6 @@ type room struct {
 	id                  protocol.RoomID
 	phase               phase
 	isMaintenanceQueued bool
-	isDelayed           bool // it is in host.turnDelayer
 
 	// header is what the store will hold once the submitted commits have applied.
 	header   protocol.RoomHeader
@@ -68,7 +67,6 @@ type activity struct {
 	lastEviction env.Instant
 	work         workMeter
 	turnTimes    turnmeter.Room
-	lockstep     lockstepDetector
 
 	queue        eventQueue
 	executor     *executor.Executor // nil between batches

@@ -236,9 +236,6 @@ func (s *stream) queueInputs(message *protocol.Events) {
 		s.detachLink(protocol.Detach{Reason: protocol.DetachRetry})
 		return
 	}
-	if !s.progress.IsReplaying() { // events that follow an attach may have waited for a move
-		r.host.turnDelayer.delayRoom(r)
-	}
 	if message.HasHandoffDeadline {
 		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)
 	}

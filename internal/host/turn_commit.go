@@ -143,8 +143,7 @@ func (r *room) submitCommit() {
 			}
 			return
 		}
-		a.lockstep.lastCommitTime = h.loop.Now()
-		latency := a.lockstep.lastCommitTime.Sub(submitTime)
+		latency := h.loop.Now().Sub(submitTime)
 		h.metrics.commitSeconds.Observe(latency.Seconds())
 		a.pipeline.FinishCommit(commit)
 		if !safeguard.IsRemoved(safeguard.OutputGate) {
