@@ -1,5 +1,5 @@
 // Package subprotocol encodes the envelope of the WebSocket subprotocol roomd.v1,
-// which adds acknowledgments, epochs and resume. docs/protocol.md specifies it.
+// which adds acknowledgments, epochs, resume and transfers. docs/protocol.md specifies it.
 //
 // The first byte of a message is its [Kind]. Application data follows that byte
 // unchanged, in a text or a binary message, and is numbered implicitly. Every
@@ -42,6 +42,10 @@ const (
 	KindPing Kind = 'p'
 	// KindPong answers KindPing.
 	KindPong Kind = 'q'
+	// KindTransfer asks a client with [FeatureTransfer] to move to another gateway: Transfer.
+	KindTransfer Kind = 't'
+	// KindEnd is the last message of a connection whose socket has moved to another. All earlier output precedes it.
+	KindEnd Kind = 'x'
 )
 
 // Welcome tells a client where its session stands.
@@ -55,14 +59,17 @@ type Welcome struct {
 	Epoch     uint64 `json:"epoch"`
 	// MaxFrameSize is the largest payload that the gateway accepts.
 	MaxFrameSize int `json:"max_frame_size"`
+	// Transferred says that this connection continues the socket of [Parameters.Ticket], after its [KindEnd].
+	Transferred bool `json:"transferred,omitempty"`
 }
 
 // Message is a decoded envelope. Kind says which fields are used.
 type Message struct {
-	Kind    Kind
-	Payload []byte
-	Number  uint64
-	Welcome *Welcome
+	Kind     Kind
+	Payload  []byte
+	Number   uint64
+	Welcome  *Welcome
+	Transfer *TransferRequest
 }
 
 // Append appends the encoding of m.
@@ -73,6 +80,9 @@ func (m Message) Append(buffer []byte) []byte {
 		return strconv.AppendUint(buffer, m.Number, 10)
 	case KindWelcome:
 		encoded, _ := json.Marshal(m.Welcome) // its fields always encode
+		return append(buffer, encoded...)
+	case KindTransfer:
+		encoded, _ := json.Marshal(m.Transfer)
 		return append(buffer, encoded...)
 	default:
 		return append(buffer, m.Payload...)
@@ -100,6 +110,9 @@ func Decode(data []byte, isBinary bool) (m Message, err error) {
 	case m.Kind == KindWelcome:
 		m.Welcome = new(Welcome)
 		err = json.Unmarshal(body, m.Welcome)
+	case m.Kind == KindTransfer:
+		m.Transfer = new(TransferRequest)
+		err = json.Unmarshal(body, m.Transfer)
 	default:
 		m.Payload = body
 	}
