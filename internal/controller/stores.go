@@ -120,8 +120,11 @@ func (c *clusterState) describeShards() []admin.ShardStatus {
 	for index, placement := range c.view.Shards {
 		shards[index] = admin.ShardStatus{Shard: protocol.ShardID(index), State: admin.ShardUnavailable, Stores: placement.Stores}
 	}
+	leaderReports := make([]*protocol.ReplicaStatus, len(shards))
+	// A store knows before the leader that its replica no longer follows.
+	inactiveStores := make([][]protocol.NodeID, len(shards))
 	for _, p := range slicesx.Filter(c.directory.stores, (*peer).isAlive) {
-		for _, replica := range p.store.Replicas {
+		for index, replica := range p.store.Replicas {
 			if int(replica.Shard) >= len(shards) {
 				continue
 			}
@@ -129,19 +132,30 @@ func (c *clusterState) describeShards() []admin.ShardStatus {
 			if replica.WaitReason != "" {
 				shard.WaitReasons = append(shard.WaitReasons, string(p.ID)+": "+replica.WaitReason)
 			}
-			if replica.State == protocol.ReplicaLeader && replica.Term >= shard.Term {
-				recordLeader(shard, p.ID, &replica)
+			switch {
+			case replica.State == protocol.ReplicaLeader && replica.Term >= shard.Term:
+				shard.Leader, shard.Term, leaderReports[replica.Shard] = p.ID, replica.Term, &p.store.Replicas[index]
+			case replica.State != protocol.ReplicaLeader && replica.State != protocol.ReplicaFollower:
+				inactiveStores[replica.Shard] = append(inactiveStores[replica.Shard], p.ID)
 			}
+		}
+	}
+	for index, report := range leaderReports {
+		if report != nil {
+			recordVoters(&shards[index], report, inactiveStores[index])
 		}
 	}
 	c.explainGrowthWaits(shards)
 	return shards
 }
 
-func recordLeader(shard *admin.ShardStatus, leader protocol.NodeID, replica *protocol.ReplicaStatus) {
-	shard.Leader, shard.Term, shard.Learners = leader, replica.Term, replica.Learners
+// recordVoters completes shard from its leader's replica.
+func recordVoters(shard *admin.ShardStatus, replica *protocol.ReplicaStatus, inactiveStores []protocol.NodeID) {
+	shard.Learners = replica.Learners
 	shard.Voters = slices.Sorted(slices.Values(replica.Voters))
-	shard.Lagging = slicesx.Filter(shard.Voters, func(id protocol.NodeID) bool { return !slices.Contains(replica.CurrentVoters, id) })
+	shard.Lagging = slicesx.Filter(shard.Voters, func(id protocol.NodeID) bool {
+		return !slices.Contains(replica.CurrentVoters, id) || slices.Contains(inactiveStores, id)
+	})
 	switch {
 	case !slices.Equal(shard.Voters, shard.Stores) || len(shard.Learners) > 0:
 		shard.State = admin.ShardMoving
