@@ -26,6 +26,8 @@ type TCPStatus struct {
 	// AwaitsRetransmission says that a segment has timed out and is still unacknowledged. That can outlast
 	// UnresponsiveDuration, which the peer's data can reset. It says nothing about the other direction.
 	AwaitsRetransmission bool
+	// IsWindowClosed says that data waits although none is in flight, as when the peer does not read.
+	IsWindowClosed bool
 	// RetransmissionTimeout includes the exponential backoff.
 	RetransmissionTimeout time.Duration
 	// DataAge is the time since data last arrived in order.

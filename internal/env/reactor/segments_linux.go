@@ -31,6 +31,7 @@ func convertTCPInfo(info *unix.TCPInfo) env.TCPStatus {
 		DataAge:      time.Duration(info.Last_data_recv) * time.Millisecond,
 
 		AwaitsRetransmission:  info.Backoff > 0 && info.Unacked > 0,
+		IsWindowClosed:        info.Notsent_bytes > 0 && info.Unacked == 0,
 		RetransmissionTimeout: time.Duration(info.Rto) * time.Microsecond,
 		OutOfOrderCount:       info.Rcv_ooopack,
 	}

@@ -22,6 +22,8 @@ const (
 	crossingTime = 500 * time.Millisecond
 	// maxPathEvents bounds the records about its path that a socket keeps.
 	maxPathEvents = 10
+	// maxSharedDelays covers a wait of 16 s, at four records per second.
+	maxSharedDelays = 64
 )
 
 // epochStart is the first receipt of a frame of epoch by any socket.
@@ -88,11 +90,21 @@ func (s *socket) observePathEvent(record *Record) {
 		s.pathDowntime = s.pathDowntime.observeRecord(record, record.Kind == KindPathDown)
 	case KindInputDelay, KindInputResume:
 		s.inputDelays = s.inputDelays.observeRecord(record, record.Kind == KindInputDelay)
+	case KindSharedDelay:
+		s.sharedDelays = append(s.sharedDelays[max(len(s.sharedDelays)+1-maxSharedDelays, 0):], interval{record.Time - record.Age, record.Time})
 	}
 	if len(s.pathEvents) == maxPathEvents {
 		s.pathEvents = slices.Delete(s.pathEvents, 0, 1)
 	}
 	s.pathEvents = append(s.pathEvents, *record)
+}
+
+// findLongestSharedDelay returns the longest part of a single shared delay that lies between start and end.
+func (s *socket) findLongestSharedDelay(start, end time.Duration) (longest time.Duration) {
+	for _, delay := range s.sharedDelays {
+		longest = max(longest, min(delay.end, end)-max(delay.start, start))
+	}
+	return longest
 }
 
 // listWaitEvidence returns the records since waitStart that tell a late gateway from a failed path.
@@ -175,6 +187,13 @@ func (r *Room) FindDueTime(socketNumber int) (dueTime time.Duration, isFound boo
 	return 0, false
 }
 
+func (r *Room) countExcusedSocket(s *socket) {
+	if !s.wasExcused {
+		s.wasExcused = true
+		r.report.ExcusedSocketCount++
+	}
+}
+
 // checkPause checks how long s had been waiting when record happened.
 func (r *Room) checkPause(s *socket, record *Record) {
 	if s.isSlowReader || !s.hasJoined() {
@@ -191,7 +210,11 @@ func (r *Room) checkPause(s *socket, record *Record) {
 	checkWait := func(rule, description string, start, end, deduction, limit time.Duration) {
 		gatewayDowntime := r.gatewayDowntimes[s.gateway]
 		wait := end - min(start, end) - deduction - gatewayDowntime.sumOverlap(start, end)
-		if connectedWait := wait - s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end); connectedWait > limit {
+		connectedWait := wait - s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end)
+		// The other deductions may cover the same time as a shared delay, so they are not added to it.
+		if connectedWait > limit && end-start-s.findLongestSharedDelay(start, end) <= limit {
+			r.countExcusedSocket(s)
+		} else if connectedWait > limit {
 			message := fmt.Sprintf("socket %d stayed open for %v %s, limit %v", s.number, connectedWait.Round(time.Millisecond), description, limit)
 			if connectedWait < wait {
 				last := s.pathDowntime[len(s.pathDowntime)-1]

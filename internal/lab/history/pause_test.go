@@ -7,6 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestSharedDelayExcusesOnlyItsOwnLength(t *testing.T) {
+	const edit, ack = "join 1; put 1 id=1 key=a value=1; ", "; ack 1 id=1 version=1 epoch=2"
+	for script, isExcused := range map[string]bool{
+		edit + "wait 4s; shared-delay 1 age_ms=2000" + ack:                                      true,
+		edit + "wait 4s; shared-delay 1 age_ms=1500" + ack:                                      false,
+		edit + "wait 2s; shared-delay 1 age_ms=1000; wait 2s; shared-delay 1 age_ms=1000" + ack: false,
+		edit + "wait 1s; shared-delay 1 age_ms=5000; wait 3s" + ack:                             false,
+		edit + "path-down 1; wait 1s; path-up 1; shared-delay 1 age_ms=1000; wait 3s" + ack:     false,
+	} {
+		report := Check(parseScript(t, "wait 10s; "+script), Options{})
+		assert.Equal(t, isExcused, report.Err() == nil, script)
+		assert.Equal(t, isExcused, report.ExcusedSocketCount == 1, script)
+	}
+}
+
 func TestLongPauseListsTheEventsOfItsPathAndSamplesExcuseNothing(t *testing.T) {
 	room := NewRoom("room", Options{}, func(*Edit) {})
 	for _, record := range parseScript(t, `join 1; path-sample 1; put 1 id=1 key=a value=1; path-down 1; wait 5s; handoff-end 1 epoch=2;

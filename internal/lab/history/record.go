@@ -86,19 +86,22 @@ const (
 	// KindArrival is the gateway's statement that the request ID had arrived Age after the end of the handoff to Epoch.
 	// A recorder must omit it if the socket has echoed that epoch's message, which gives the request the longer limit.
 	KindArrival
+	// KindSharedDelay says that the round trips to all gateways' machines, of which there are at least three, have just taken
+	// Age or longer. A wait gets the longest such delay in it added to its limit, if no other excuse is longer.
+	KindSharedDelay
 )
 
 var kindNames = []string{
 	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
 	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk", "gateway-pause", "gateway-resume",
-	"path-down", "path-up", "handoff-end", "path-sample", "input-delay", "input-resume", "arrival",
+	"path-down", "path-up", "handoff-end", "path-sample", "input-delay", "input-resume", "arrival", "shared-delay",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
 // IsPathEvent reports whether k describes the network, so that it does not end a room's silence.
 func (k Kind) IsPathEvent() bool {
-	return k == KindPathDown || k == KindPathUp || k == KindPathSample || k == KindInputDelay || k == KindInputResume
+	return k == KindPathDown || k == KindPathUp || k == KindPathSample || k == KindInputDelay || k == KindInputResume || k == KindSharedDelay
 }
 
 // isHandoffTrace reports whether k is a message of the gateway, and no output of the room.

@@ -92,6 +92,8 @@ type Report struct {
 	IncompleteExample string `json:"incomplete_example,omitempty"`
 	// CutOffSocketCount counts the sockets that exceeded a time limit only because of a [KindPathDown] interval.
 	CutOffSocketCount int `json:"cut_off_socket_count"`
+	// ExcusedSocketCount counts the sockets that exceeded a time limit only because of a [KindSharedDelay].
+	ExcusedSocketCount int `json:"excused_socket_count"`
 	// LinearizedKeyCount counts the keys that the linearizability search decided,
 	// and SkippedKeyCount those that exceeded its budget.
 	LinearizedKeyCount int `json:"linearized_key_count"`
@@ -123,6 +125,7 @@ func (r *Report) Merge(other *Report) {
 	r.IncompleteRoomCount += other.IncompleteRoomCount
 	r.IncompleteExample = cmp.Or(r.IncompleteExample, other.IncompleteExample)
 	r.CutOffSocketCount += other.CutOffSocketCount
+	r.ExcusedSocketCount += other.ExcusedSocketCount
 	r.LinearizedKeyCount += other.LinearizedKeyCount
 	r.SkippedKeyCount += other.SkippedKeyCount
 	r.RecorderError = cmp.Or(r.RecorderError, other.RecorderError)
@@ -168,6 +171,9 @@ func (r *Report) String() string {
 	}
 	if r.CutOffSocketCount > 0 {
 		fmt.Fprintf(&text, "Client-side outages: %d sockets waited beyond a limit while TCP could not reach their gateway.\n", r.CutOffSocketCount)
+	}
+	if r.ExcusedSocketCount > 0 {
+		fmt.Fprintf(&text, "Excused: %d sockets waited beyond a limit by no more than a delay that all routes of their generator shared.\n", r.ExcusedSocketCount)
 	}
 	if r.IncompleteRoomCount > 0 {
 		fmt.Fprintf(&text, "%d of %d rooms ended with frames missing but not yet overdue: %s.\n",

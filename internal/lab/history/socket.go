@@ -30,10 +30,14 @@ type socket struct {
 	pathDowntime downtime
 	// inputDelays are the intervals that begin with [KindInputDelay].
 	inputDelays downtime
+	// sharedDelays has the latest intervals of [KindSharedDelay].
+	sharedDelays []interval
 	// pathEvents has the latest records about the socket's network path, which explain a long pause.
 	pathEvents []Record
 	// wasCutOff says that the socket is counted in Report.CutOffSocketCount.
 	wasCutOff bool
+	// wasExcused says that the socket is counted in Report.ExcusedSocketCount.
+	wasExcused bool
 
 	peer               *peer // nil before the first snapshot
 	joinVersion        uint64

@@ -119,10 +119,18 @@ func (r *room) checkPaths(w *worker) {
 		if isWaiting && now-waitStart >= minProbedWait {
 			c.worker.loop.Post(func() {
 				if c.hasJoined() && c.socketNumber == socketNumber && !c.isReadPaused {
-					c.path.checkPath(waitStart, c.worker.getTime())
+					c.checkPath(waitStart)
 				}
 			})
 		}
+	}
+}
+
+func (c *client) checkPath(waitStart time.Duration) {
+	w, now := c.worker, c.worker.getTime()
+	c.path.checkPath(waitStart, now)
+	if delay := w.sharedDelays.measureDelay(w.clients, now); delay > 0 {
+		c.observeRecord(&history.Record{Kind: history.KindSharedDelay, Age: delay})
 	}
 }
 

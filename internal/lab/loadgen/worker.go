@@ -35,6 +35,7 @@ type worker struct {
 	loop           env.Loop
 	dialect        Dialect
 	stalls         stallMeter
+	sharedDelays   sharedDelayMeter
 	result         *Result
 	clients        []*client
 	firstSpectator *spectator

@@ -1,0 +1,99 @@
+package loadgen
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+// minSharedRouteCount is the fewest delayed routes that show a queue on the generator's side.
+// With fewer, the gateways' machines are as likely a cause.
+const minSharedRouteCount = 3
+
+// pongSize is the size of a masked frame without payload.
+const pongSize = 6
+
+// sharedDelayMeter measures the network delay that all routes of a loop share, such as that of a packet queue in the
+// generator's own machine. While any socket waits, it sends pongs on one socket per route, and times their TCP acknowledgments.
+//
+// Invariant: the delay exceeds the round trip of no route. A gateway's kernel acknowledges a pong however slow the
+// process is, so neither a slow cluster nor one slow route causes a delay. For example, if 89 routes take 4 s and one takes 30 ms, it is zero.
+type sharedDelayMeter struct {
+	// probes has an element for each route that has a socket.
+	probes        []*routeProbe
+	nextProbeTime time.Duration
+	// delay was measured at measurementTime.
+	delay, measurementTime time.Duration
+}
+
+// routeProbe is the socket that stands for a route, with its unacknowledged pongs in order.
+type routeProbe struct {
+	client *client
+	path   *pathMonitor
+	pongs  []requestWrite
+}
+
+func (p *routeProbe) isOpen() bool { return p.client.hasJoined() && p.client.path == p.path }
+
+// measureDelay returns for how long every route has had an unacknowledged pong, if that is at least minProbedWait.
+// It probes at most once per pathCheckInterval.
+func (m *sharedDelayMeter) measureDelay(clients []*client, now time.Duration) time.Duration {
+	if now >= m.nextProbeTime {
+		m.nextProbeTime = now + pathCheckInterval
+		m.selectProbes(clients)
+		m.delay, m.measurementTime = m.probeRoutes(now), now
+	}
+	if m.delay < minProbedWait {
+		return 0
+	}
+	// The delay may have ended since the measurement.
+	return max(m.delay-(now-m.measurementTime), 0)
+}
+
+// selectProbes replaces the probes whose sockets have closed, and adds those of further routes.
+func (m *sharedDelayMeter) selectProbes(clients []*client) {
+	hasProbe := map[*route]bool{}
+	var probes []*routeProbe
+	for _, probe := range m.probes {
+		if probe.isOpen() {
+			probes, hasProbe[probe.path.route] = append(probes, probe), true
+		}
+	}
+	for _, c := range clients {
+		if c.hasJoined() && !c.isSlowReader && !hasProbe[c.path.route] {
+			probes, hasProbe[c.path.route] = append(probes, &routeProbe{client: c, path: c.path}), true
+		}
+	}
+	m.probes = probes
+}
+
+func (m *sharedDelayMeter) probeRoutes(now time.Duration) time.Duration {
+	if len(m.probes) < minSharedRouteCount {
+		return 0
+	}
+	delay := never
+	for _, probe := range m.probes {
+		delay = min(delay, probe.sendPong(now))
+	}
+	return delay
+}
+
+// sendPong returns the age of the oldest earlier pong that is unacknowledged, or zero.
+func (p *routeProbe) sendPong(now time.Duration) (age time.Duration) {
+	conn := p.path.socket.Conn()
+	before := env.GetTCPStatus(conn)
+	for len(p.pongs) > 0 && p.pongs[0].endOffset <= before.AckedBytes {
+		p.pongs = p.pongs[1:]
+	}
+	// A gateway that has stopped reading closes its window, which delays the pongs without any queue in the network.
+	if before.IsWindowClosed {
+		p.pongs = nil
+		return 0
+	}
+	if len(p.pongs) > 0 {
+		age = now - p.pongs[0].time
+	}
+	p.path.socket.SendPong()
+	p.pongs = append(p.pongs, requestWrite{time: now, endOffset: before.WrittenBytes + pongSize})
+	return age
+}
