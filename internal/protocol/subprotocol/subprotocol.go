@@ -45,7 +45,10 @@ const (
 	// KindTransfer asks a client with [FeatureTransfer] to move to another gateway: Transfer.
 	KindTransfer Kind = 't'
 	// KindEnd is the last message of a connection whose socket has moved to another. All earlier output precedes it.
+	// Its Payload is opaque to the client, and says which presence values the client has.
 	KindEnd Kind = 'x'
+	// KindSwitch is a client's first message on the connection to which its socket has moved, with the Payload of [KindEnd].
+	KindSwitch Kind = 's'
 )
 
 // Welcome tells a client where its session stands.

@@ -16,6 +16,7 @@ import (
 //	upgrade with Parameters.Ticket        --> the room commits the rebind as output N
 //	                                      <-- the output before N and KindEnd, on the old connection
 //	                                      <-- Welcome.Transferred and the output after N, on the new one
+//	KindSwitch, on the new connection     -->
 //	its messages above Welcome.Committed  -->
 //
 // The invariant is that a client switches only if it has both KindEnd and that welcome. It has then missed no output.
@@ -58,6 +59,14 @@ type TransferRequest struct {
 // GetTimeout returns TimeoutMilliseconds as a duration.
 func (r *TransferRequest) GetTimeout() time.Duration {
 	return time.Duration(r.TimeoutMilliseconds) * time.Millisecond
+}
+
+// EncodeSwitch returns the message of [KindSwitch] for the Payload of [KindEnd]. It omits one that the gateway would refuse.
+func EncodeSwitch(endPayload []byte, welcome *Welcome) []byte {
+	if len(endPayload) > welcome.MaxFrameSize {
+		endPayload = nil
+	}
+	return Message{Kind: KindSwitch, Payload: endPayload}.Append(nil)
 }
 
 // Parameters are the parts of an upgrade's query that belong to the subprotocol.

@@ -23,6 +23,11 @@ func TestTransferMessagesHaveTheirDocumentedEncoding(t *testing.T) {
 	}
 }
 
+func TestSwitchOmitsAStateAboveTheFrameSizeLimit(t *testing.T) {
+	require.Equal(t, "sabc", string(EncodeSwitch([]byte("abc"), &Welcome{MaxFrameSize: 3})))
+	require.Equal(t, "s", string(EncodeSwitch([]byte("abcd"), &Welcome{MaxFrameSize: 3})))
+}
+
 func TestCutParametersKeepsTheOtherFields(t *testing.T) {
 	expected := Parameters{Session: strings.Repeat("a", 32), Attempt: 7, CanTransfer: true, Ticket: "a-1"}
 	query := url.Values{}
