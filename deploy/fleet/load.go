@@ -1,11 +1,9 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -51,12 +49,21 @@ func (l *launcher) mergeResults(w io.Writer, pattern, mergedPath string) (*loadg
 	merge := exec.Command(l.binary, slices.Concat([]string{"bench", "merge", "--result=" + mergedPath}, paths)...)
 	merge.Stdout, merge.Stderr = w, w
 	mergeErr := merge.Run()
-	var merged struct{ Load *loadgen.Result }
-	content, err := os.ReadFile(mergedPath)
-	if err == nil {
-		err = json.Unmarshal(content, &merged)
+	result, err := readResult(mergedPath)
+	return result, errors.Join(mergeErr, err)
+}
+
+// checkPromises returns an error for each violated promise, which names the generators that saw it.
+func (r *report) checkPromises(d load, result *loadgen.Result) error {
+	var failures []error
+	start, end := r.timetable.getOffsets(d.span)
+	for index, verdict := range result.Report.Verdicts {
+		if verdict.ViolatedRoomCount > 0 {
+			machines := r.describeGenerators(d, start, end, func(part *loadgen.Result) int { return part.Report.Verdicts[index].ViolatedRoomCount })
+			failures = append(failures, fmt.Errorf("promise P%d was violated in %d rooms%s", index+1, verdict.ViolatedRoomCount, machines))
+		}
 	}
-	return merged.Load, errors.Join(mergeErr, err)
+	return errors.Join(failures...)
 }
 
 func checkCompleteness(result *loadgen.Result) error {
@@ -77,7 +84,8 @@ func (r *report) writePhases(w io.Writer, d load, result *loadgen.Result) error 
 		sum, seconds := p.sumIntervals(result), (p.timelineEnd - p.timelineStart).Seconds()
 		disconnectedCount += sum.DisconnectedChange
 		if sum.CloseCount > 0 && p.Closes == "" {
-			failures = append(failures, fmt.Errorf("%d sockets closed in phase %s", sum.CloseCount, p.Name))
+			machines := r.describeGenerators(d, p.start, p.end, func(part *loadgen.Result) int { return p.sumIntervals(part).CloseCount })
+			failures = append(failures, fmt.Errorf("%d sockets closed in phase %s%s", sum.CloseCount, p.Name, machines))
 		}
 		all, moved, floor := &sum.Deliveries, &sum.MoveEdits, r.floors[p.Name]
 		fmt.Fprintf(w, "%s\t%.0f\t%s\t%s\t%s\t%s\t", p.Name, float64(all.GetCount())/seconds,

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 )
 
 // report describes the run whose output directories are the children of directory.
@@ -23,7 +25,10 @@ type report struct {
 	// snapshots is keyed by the offset from startTime, and then by ID.
 	snapshots map[time.Duration]map[string]sample
 	// floors is keyed by the names of the phases in which the probe ran.
-	floors map[string]distribution
+	floors       map[string]distribution
+	measurements []measurement
+	// results is keyed by the name of a load, and then by the index of a machine.
+	results map[string]map[int]*loadgen.Result
 }
 
 func (l *launcher) newReportCommand() *cobra.Command {
@@ -43,12 +48,12 @@ func (l *launcher) newReportCommand() *cobra.Command {
 		r.writeBandwidth(w)
 		r.writeEvictions(w)
 		failures = append(failures, r.writeDeploys(w))
+		r.writeMachines(w)
 		for _, d := range r.timetable.Loads {
 			fmt.Fprintf(w, "\nLOAD %s\n", d.Name)
-			pattern := filepath.Join(r.directory, "*", d.Name, "*"+resultExtension)
-			result, err := l.mergeResults(w, pattern, filepath.Join(r.directory, d.Name+resultExtension))
+			result, err := l.mergeResults(w, r.getResultPattern(d), filepath.Join(r.directory, d.Name+resultExtension))
 			if result != nil {
-				err = errors.Join(err, r.writePhases(w, d, result), r.writeZoneCut(w, d, result), checkCompleteness(result))
+				err = errors.Join(err, r.writePhases(w, d, result), r.writeZoneCut(w, d, result), checkCompleteness(result), r.checkPromises(d, result))
 			}
 			if err != nil {
 				failures = append(failures, fmt.Errorf("load %s: %w", d.Name, err))
@@ -67,6 +72,11 @@ func (l *launcher) newReportCommand() *cobra.Command {
 func (r *report) readFiles() error {
 	measurements, err := readMachineFiles[measurement](r.directory, probeSuffix)
 	failures := []error{err}
+	r.measurements, r.results = measurements, map[string]map[int]*loadgen.Result{}
+	for _, d := range r.timetable.Loads {
+		r.results[d.Name], err = r.readMachineResults(d)
+		failures = append(failures, err)
+	}
 	r.jobs, err = readMachineFiles[job](r.directory, jobSuffix)
 	failures = append(failures, err)
 	r.snapshots = map[time.Duration]map[string]sample{}

@@ -90,7 +90,8 @@ func TestGatewayClosesOmitThoseOfClients(t *testing.T) {
 			`roomd_gateway_closes_total{cause="stall_timeout"}`: 4,
 		}}}
 	}
-	require.Equal(t, map[string]int{"handoff_timeout": 2}, countGatewayCloses(newSnapshot(1), newSnapshot(3)))
+	byCause, _ := countGatewayCloses(newSnapshot(1), newSnapshot(3))
+	require.Equal(t, map[string]int{"handoff_timeout": 2}, byCause)
 }
 
 func TestReportRejectsFailedAndMissingJobs(t *testing.T) {

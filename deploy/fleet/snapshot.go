@@ -98,7 +98,11 @@ func (l *launcher) sampleMachine() (sample, error) {
 	t := times[0]
 	series := map[string]float64{
 		cpuSeries:                     t.User + t.Nice + t.System + t.Irq + t.Softirq,
-		"machine_steal_seconds_total": t.Steal,
+		formatCPUModeSeries("user"):   t.User + t.Nice,
+		formatCPUModeSeries("kernel"): t.System + t.Irq + t.Softirq,
+		formatCPUModeSeries("iowait"): t.Iowait,
+		formatCPUModeSeries("steal"):  t.Steal,
+		formatCPUModeSeries("idle"):   t.Idle,
 		"machine_cores":               float64(runtime.NumCPU()),
 	}
 	devices, err := net.IOCounters(true)

@@ -29,27 +29,29 @@ func (r *report) writeUsage(w io.Writer) error {
 		if before != nil {
 			r.writePhaseUsage(w, p, before, after)
 		}
-		if counts := countGatewayCloses(before, after); len(counts) > 0 && p.Closes != closesAny {
-			failures = append(failures, fmt.Errorf("gateways closed sockets in phase %s, by cause: %v", p.Name, counts))
+		if byCause, byMachine := countGatewayCloses(before, after); len(byCause) > 0 && p.Closes != closesAny {
+			machines := r.describeMachines(byMachine, p.start, p.end)
+			failures = append(failures, fmt.Errorf("gateways closed sockets in phase %s, by cause: %v%s", p.Name, byCause, machines))
 		}
 		before = after
 	}
 	return errors.Join(failures...)
 }
 
-// countGatewayCloses returns, by cause, the closes between two snapshots that no client caused.
-func countGatewayCloses(before, after map[string]sample) map[string]int {
-	counts := map[string]int{}
+// countGatewayCloses returns the closes between two snapshots that no client caused.
+func countGatewayCloses(before, after map[string]sample) (byCause map[string]int, byMachine map[int]int) {
+	byCause, byMachine = map[string]int{}, map[int]int{}
 	for id, first := range before {
 		for name, value := range after[id].Series {
 			var cause string
 			_, err := fmt.Sscanf(name, "roomd_gateway_closes_total{cause=%q}", &cause)
 			if err == nil && value > first.Series[name] && !slices.Contains(clientCloseCauses, cause) {
-				counts[cause] += int(value - first.Series[name])
+				byCause[cause] += int(value - first.Series[name])
+				byMachine[parseMachineIndex(id)] += int(value - first.Series[name])
 			}
 		}
 	}
-	return counts
+	return byCause, byMachine
 }
 
 func (r *report) writePhaseUsage(w io.Writer, p phase, before, after map[string]sample) {
