@@ -13,11 +13,13 @@ const (
 	TypeSnapshotReply
 	_ // reserved
 	_ // reserved
+	TypeRankAnnouncement
 )
 
 func init() {
 	registerMessage[RaftMessage]()
 	registerMessage[PeerHeartbeat]()
+	registerMessage[RankAnnouncement]()
 	registerMessage[ReplicaQuery]()
 	registerMessage[ReplicaReport]()
 	registerMessage[SnapshotOffer]()

@@ -14,11 +14,26 @@ so no safety argument changes. The first process to connect could not have that 
 
 **Test.** `TestCloneOfARunningStoreDoesNotAffectTheOriginal`. Without the fix, the original failed 38 and 23 probes within 2 s in two runs.
 
-## Open: a replaced original that resumes
+## A replaced original that resumes
 
 Start a copy of store 0, and pause the original for 7 s, so that the copy takes its place. Cut off store 2, and write through the copy and store 1.
 Then cut off those two instead, and resume the original. It elects a leader with store 2, without the acknowledged write, and the shard stops with `two histories`.
 That happened in 4 of 4 runs on real processes, and in 1 of 1 with 0.5.0. No client got a wrong answer. If the original is restarted instead, the shard resumes with every write.
 
-By reading, `isFromDuplicate` refuses an unlisted process only while the listed one sends heartbeats, and a process that never restarted votes without a recovery.
-A fix would refuse a process that a later one has replaced, until it has repeated the recovery. It has not been tried, and the bug has no test yet.
+**Cause.** `isFromDuplicate` refuses an unlisted process only while the listed one sends heartbeats, and a process that never restarted voted without a recovery.
+The recovery assumed that the earlier process had ended.
+
+**Fix.** Ranks order the processes of one ID, and a peer ignores all below the highest. An outranked process repeats its recovery (`internal/store/replication/processrank.go`).
+
+| Rejected (reasoned, not built) | Why |
+|---|---|
+| A peer refuses each session that it has seen replaced | A peer that restarts has seen only the copy, and takes the original for a new process. |
+| A peer demands a recovery from each running process that it has not met | A store that restarted with proof, or among five, rightly recovered without that peer. |
+| The view decides | A copy recovers and commits without a controller. |
+| The replaced process exits | One pause of 400 ms would end the original beside a forgotten copy. A restart after a backward clock step needs the higher rank anyway. |
+| Ranks on disk | It needs a stored format, for the case below alone. |
+
+**Limit.** Ranks are in memory. If all other voters restart together, one can recover with the original and another with the copy, before they have exchanged those ranks.
+A partition at that moment can still fork the shard, so the failure model excludes it.
+
+**Tests.** `TestReplacedProcessRepeatsItsRecovery` and `TestRestartedPeerLearnsOfAReplacementFromAnotherPeer`. Without the fix, the original's side elects a leader in each case.

@@ -59,6 +59,9 @@ type testStore struct {
 	// growthRecord is [Config.KnownCommits]. It is not part of the disk.
 	growthRecord          protocol.CommitPositions
 	isCutOffFromWitnesses bool
+	// machineName, unless it is empty, replaces id as the name of the machine.
+	machineName string
+	clockOffset time.Duration
 
 	process *simenv.Process
 	machine *testMachine
@@ -228,7 +231,7 @@ func (c *testCluster) requireUnavailable(shard protocol.ShardID) {
 }
 
 func (c *testCluster) blockRoute(from, to *testStore) {
-	c.world.Network.SetBlocked(string(from.id), string(to.id), true)
+	c.world.Network.SetBlocked(from.getMachineName(), to.getMachineName(), true)
 }
 
 func (c *testCluster) isolate(s *testStore) {
@@ -238,7 +241,9 @@ func (c *testCluster) isolate(s *testStore) {
 	}
 }
 
-func (s *testStore) getAddress() string { return string(s.id) + ":7000" }
+func (s *testStore) getMachineName() string { return cmp.Or(s.machineName, string(s.id)) }
+
+func (s *testStore) getAddress() string { return s.getMachineName() + ":7000" }
 
 func (s *testStore) isRunning() bool { return !s.process.IsDead() && !s.process.IsPaused() }
 
@@ -252,7 +257,8 @@ func (s *testStore) getStatus(shard protocol.ShardID) protocol.ReplicaStatus {
 
 func (s *testStore) start() {
 	c := s.cluster
-	s.process = c.world.NewProcess(string(s.id))
+	s.process = c.world.NewProcess(s.getMachineName())
+	s.process.ClockOffset = s.clockOffset
 	if s.initialDiskLatency != 0 {
 		s.process.DiskLatency = simenv.Latency{Min: s.initialDiskLatency, Max: s.initialDiskLatency}
 	}

@@ -17,8 +17,13 @@ type environment struct {
 	machine StateMachine
 	logger  *slog.Logger
 	metrics *metrics
-	// session identifies this run of the process. It is also the nonce of its queries.
+	// session identifies this run of the process.
 	session uint64
+	// rank orders this process among those with its ID, and rankChangeCount counts the changes of its peers' ranks.
+	rank            protocol.ProcessRank
+	rankChangeCount uint64
+	// queryNonce identifies the queries of a recovery. It starts at session, and falls with each change of rank.
+	queryNonce uint64
 
 	now           tick
 	view          *protocol.View

@@ -95,9 +95,10 @@ func (g *group) setConfiguration(c configuration) {
 	}
 }
 
-// startRaft starts a new Raft follower from the group's state, unless a forced recovery has excluded the replica.
+// startRaft starts a new Raft follower from the group's state, unless a forced recovery has excluded the replica,
+// or it must repeat its recovery.
 func (g *group) startRaft() {
-	if g.isExcluded() {
+	if g.isExcluded() || g.recovery.isFromDisk && !g.recovery.isComplete {
 		g.stopRaft(phaseRecovering)
 		return
 	}

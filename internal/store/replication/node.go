@@ -73,6 +73,7 @@ func Open(config Config) (*Node, error) {
 		lastCreated:      map[protocol.ShardID]protocol.ReplicaID{},
 		forcedRecoveries: map[protocol.ShardID]*recoveryAttempt{},
 	}
+	n.rank, n.queryNonce = n.chooseInitialRank(), n.session
 	n.disk = disk{checkpointBytes: config.CheckpointBytes, onCheckpointDue: n.RequestCheckpoint}
 	n.operations.deferCallback = n.deferCallback
 	if err := n.loadGroups(); err != nil {

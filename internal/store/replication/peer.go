@@ -16,6 +16,10 @@ type peer struct {
 	isInView          bool
 	// listedIncarnation is the process that the view lists under id.
 	listedIncarnation protocol.Incarnation
+	// highestRank is the highest that any process with id is known to have.
+	highestRank protocol.ProcessRank
+	// announcedRankChangeCount is [environment.rankChangeCount] as of the last call of [environment.announceChangedRanks].
+	announcedRankChangeCount uint64
 
 	control, data *link.Link // both nil while disconnected
 	// appendLink is the peer's own data link that carried its last append.
@@ -93,12 +97,6 @@ func (p *peer) setAddress(address string) {
 
 func (p *peer) needsDial(now tick) bool {
 	return p.control == nil && p.address != "" && (p.isInView || p.isAlive(now))
-}
-
-func (p *peer) dialLink(endpoint *link.Endpoint, handler link.Handler, now tick) {
-	p.dialedAt = now
-	p.control = endpoint.DialNode(p.address, p.id, protocol.ClassControl, handler)
-	p.data = endpoint.DialNode(p.address, p.id, protocol.ClassData, handler)
 }
 
 func (p *peer) closeLink() {

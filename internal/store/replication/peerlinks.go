@@ -25,7 +25,8 @@ func (n *Node) AcceptLink(l *link.Link) link.Handler {
 	if l.Class() == protocol.ClassData {
 		l.RelaxKeepalives()
 	}
-	return &peerHandler{n, n.peers.findOrAdd(l.Peer().Node)}
+	l.Send(n.buildRankAnnouncement())
+	return &peerHandler{node: n, peer: n.peers.findOrAdd(l.Peer().Node)}
 }
 
 func (n *Node) updatePeers() {
@@ -49,15 +50,24 @@ func (n *Node) updatePeers() {
 
 func (n *Node) connectPeer(p *peer) {
 	if p.needsDial(n.now) {
-		p.dialLink(n.config.Endpoint, &peerHandler{n, p}, n.now)
+		p.dialedAt = n.now
+		p.control, p.data = n.dialPeer(p, protocol.ClassControl), n.dialPeer(p, protocol.ClassData)
 		n.sendHeartbeat(p)
 	}
 }
 
-// peerHandler gives the node the events of one peer's links, in both directions.
+func (n *Node) dialPeer(p *peer, class protocol.LinkClass) *link.Link {
+	l := n.config.Endpoint.DialNode(p.address, p.id, class, &peerHandler{node: n, peer: p})
+	l.Send(n.buildRankAnnouncement())
+	return l
+}
+
+// peerHandler gives the node the events of one link, which either side has dialed.
 type peerHandler struct {
 	node *Node
 	peer *peer
+	// rank is the last one that the other end has announced for itself, or zero if it runs 0.5.0.
+	rank protocol.ProcessRank
 }
 
 // GetScratchMessage implements [link.ScratchHandler].
@@ -79,6 +89,14 @@ func (h *peerHandler) OnMessage(l *link.Link, message protocol.Message) {
 		l.Fail(errDuplicateStore)
 		return
 	}
+	if announcement, ok := message.(*protocol.RankAnnouncement); ok {
+		h.rank = n.mergeRanks(p, announcement.Ranks)
+		return
+	}
+	if h.rank.Number != 0 && h.rank.IsBelow(p.highestRank) {
+		h.refuseReplacedProcess(l, message)
+		return
+	}
 	switch message := message.(type) {
 	case *protocol.RaftMessage:
 		if raftpb.MessageType(message.Kind) == raftpb.MsgApp {
@@ -91,6 +109,15 @@ func (h *peerHandler) OnMessage(l *link.Link, message protocol.Message) {
 		n.onQuery(p, *message)
 	case *protocol.ReplicaReport:
 		n.onReport(p, message)
+	}
+}
+
+// refuseReplacedProcess discards message, and makes its sender learn the rank that has replaced its own.
+func (h *peerHandler) refuseReplacedProcess(l *link.Link, message protocol.Message) {
+	if l == h.peer.data {
+		h.peer.closeLink() // The next link starts with the current ranks of both sides.
+	} else if message.Type() == protocol.TypePeerHeartbeat {
+		l.Send(h.node.buildRankAnnouncement())
 	}
 }
 

@@ -7,15 +7,20 @@ import (
 
 func (g *group) startRecovery() {
 	if safeguard.IsRemoved(safeguard.ReplicaRecovery) {
+		g.recovery.isComplete = true
 		g.startRaft()
 		return
 	}
-	g.phase, g.recovery.startedAt = phaseRecovering, g.env.now
-	g.recovery.shard = g.shard
-	g.recovery.self, g.recovery.initial = protocol.Replica{ID: g.id, Node: g.env.id}, g.getCommittedConfiguration()
-	g.recovery.observeConfiguration(g.recovery.initial)
+	g.phase = phaseRecovering
+	g.initializeRecovery()
 	g.sendQueries()
 	g.advanceRecovery()
+}
+
+func (g *group) initializeRecovery() {
+	g.recovery.shard, g.recovery.startedAt = g.shard, g.env.now
+	g.recovery.self, g.recovery.initial = protocol.Replica{ID: g.id, Node: g.env.id}, g.getCommittedConfiguration()
+	g.recovery.observeConfiguration(g.recovery.initial)
 }
 
 // advanceRecovery completes the recovery if the reports suffice.

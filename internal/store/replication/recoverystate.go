@@ -20,7 +20,7 @@ type recoveryState struct {
 	// self has only the ID and the store of this replica.
 	self      protocol.Replica
 	startedAt tick
-	// isFromDisk says that an earlier process created the replica.
+	// isFromDisk says that an earlier process created the replica, or that a later one may have run a copy of it.
 	isFromDisk bool
 	// initial is the last configuration that the disk knew to be committed, and
 	// newest the last one that is known to be committed anywhere.

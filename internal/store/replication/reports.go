@@ -46,7 +46,7 @@ func (g *group) listQueriedPeers() (peers []*peer) {
 }
 
 func (g *group) sendQuery(p *peer) {
-	p.sendMessage(&protocol.ReplicaQuery{Shard: g.shard, Nonce: g.env.session, FenceTerm: g.recovery.fenceTerm, Lineage: g.env.continuity.GetLineage()})
+	p.sendMessage(&protocol.ReplicaQuery{Shard: g.shard, Nonce: g.env.queryNonce, FenceTerm: g.recovery.fenceTerm, Lineage: g.env.continuity.GetLineage()})
 }
 
 // onQuery answers also for a replica that is recovering, or else a shard could never
@@ -59,12 +59,17 @@ func (n *Node) onQuery(p *peer, query protocol.ReplicaQuery) {
 	switch {
 	case !n.isLineageDurable: // the memory of another machine could still match this disk, and would miss the query
 	case g == nil || query.FenceTerm == 0 || g.phase == phaseDamaged:
-		p.sendMessage(n.answerQuery(p, query))
+		n.sendAnswer(p, n.answerQuery(p, query))
 	case (g.phase == phaseRunning || g.phase == phaseRecovering) && n.disk.isLogAvailable():
 		g.raiseTerm(query.FenceTerm)
 		report := n.answerQuery(p, query)
-		g.persistState(func() { p.sendMessage(report) })
+		g.persistState(func() { n.sendAnswer(p, report) })
 	}
+}
+
+func (n *Node) sendAnswer(p *peer, report *protocol.ReplicaReport) {
+	n.announceChangedRanks(p)
+	p.sendMessage(report)
 }
 
 func (n *Node) answerQuery(p *peer, query protocol.ReplicaQuery) *protocol.ReplicaReport {
@@ -122,7 +127,7 @@ func (n *Node) onReport(p *peer, report *protocol.ReplicaReport) {
 	g.processReady()
 	g.detectDivergence(report)
 	g.observeReport(p, report)
-	if report.Query.Nonce != n.session {
+	if report.Query.Nonce != n.queryNonce {
 		g.recordSample(p, report)
 		return
 	}

@@ -44,7 +44,7 @@ func (n *Node) recordVerifiedReplicas() {
 			replicas = append(replicas, continuity.Replica{Shard: g.shard, ID: g.id, Members: g.configuration.Replicas})
 		case g.phase == phaseRunning && !r.isAwaitingSync && g.isLogVerified():
 			r.isAwaitingSync = true
-			n.disk.wal.AfterSync(func() { r.isDurablyVerified = true })
+			n.disk.wal.AfterSync(func() { r.isDurablyVerified = r.isAwaitingSync }) // A repeated recovery resets it.
 		}
 	}
 	n.continuity.RecordVerified(replicas)
