@@ -160,10 +160,12 @@ func (c *clusterState) describeMember(p *peer) diagnosis.Node {
 		IsFaulty: c.health.GetCondition(p.ID).IsFaulty,
 		Liveness: p.Liveness, IsUnresponsive: !p.isAlive(), HasExited: p.exit.isRefused && !c.evidence.IsAwaited(p.ID, p.Incarnation),
 		Links: p.links, HasRecentLoss: p.hasRecentLoss, WorkDelay: p.workDelay, CPUPermille: p.cpuPermille, OutputKiBPerSecond: p.outputKiBPerSecond,
-		HasRooms: p.host.RoomCount > 0, Unreachable: p.host.UnreachableStores, Lagging: c.listMemberIDs(p.laggingPeers),
+		RoomCount: p.host.RoomCount,
+		HasRooms:  p.host.RoomCount > 0, Unreachable: p.host.UnreachableStores, Lagging: c.listMemberIDs(p.laggingPeers),
 	}
 	if p.Role == protocol.RoleGateway {
 		node.Unreachable = c.listMemberIDs(p.gateway.UnreachableHosts)
+		node.Awaited = c.listMemberIDs(p.awaitedHosts)
 	}
 	return node
 }

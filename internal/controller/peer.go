@@ -43,6 +43,7 @@ type peer struct {
 	outputKiBPerSecond uint32
 	reloadError        string
 	turnHealth         protocol.TurnHealth
+	awaitedHosts       []protocol.Incarnation
 	laggingPeers       []protocol.Incarnation
 	links              protocol.LinkHealth
 	cpuPermille        uint32

@@ -183,6 +183,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.clusterRecord, s.peer.recordError = report.ClusterRecord, report.RecordError
 	s.peer.gatewayRoster = report.GatewayRoster
 	s.peer.laggingPeers = report.LaggingPeers
+	s.peer.awaitedHosts = report.AwaitedHosts
 	s.peer.reloadError = report.ReloadError
 	s.peer.outputKiBPerSecond = report.OutputKiBPerSecond
 	if report.Turns != nil {

@@ -20,12 +20,16 @@ const (
 	// A link that delivers gets the whole allowance, unless an event has waited for minEventWait.
 	// On an idle link, a short queue reaches laggingHostThreshold, and then delays no client.
 	minEventWait = 500 * time.Millisecond
+	// awaitedHostThreshold is the wait of an event from which a slow host's eviction costs its clients less than its drain.
+	awaitedHostThreshold = 400 * time.Millisecond
 )
 
 // hostEvidence lists the hosts that a gateway waits for. The controller compares the lists of all gateways.
 type hostEvidence struct {
 	// unreachable hosts deliver nothing. lagging hosts deliver nothing, or only what has queued for long.
 	unreachable, lagging []protocol.Incarnation
+	// awaited is [protocol.Report.AwaitedHosts].
+	awaited []protocol.Incarnation
 }
 
 func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
@@ -39,7 +43,20 @@ func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
 		}
 	}
 	slices.Sort(evidence.lagging)
+	for _, st := range w.busyStreams {
+		if st.host != nil && st.getEventWait(now) >= awaitedHostThreshold && !slices.Contains(evidence.awaited, st.host.incarnation) {
+			evidence.awaited = append(evidence.awaited, st.host.incarnation)
+		}
+	}
 	return evidence
+}
+
+// getEventWait returns the time since the stream's oldest event was accepted, or zero.
+func (st *stream) getEventWait(now env.Instant) time.Duration {
+	if len(st.events) == 0 {
+		return 0
+	}
+	return now.Sub(st.events[0].acceptance.getTimeOr(now))
 }
 
 // isLagging reports whether either direction of the link is late: the host's confirmations, or its receipts.
@@ -56,9 +73,7 @@ func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 		waitStart = c.skipUnusedTime(min(c.confirmedTime, cmp.Or(h.link.GetOldestUnreceivedTime(), now)))
 	}
 	lag := now.Sub(waitStart)
-	hasWaitingEvent := func(st *stream) bool {
-		return len(st.events) > 0 && now.Sub(st.events[0].acceptance.getTimeOr(now)) >= minEventWait
-	}
+	hasWaitingEvent := func(st *stream) bool { return st.getEventWait(now) >= minEventWait }
 	if lag <= threshold {
 		return false
 	}
@@ -73,4 +88,5 @@ func (e *hostEvidence) addEvidence(other hostEvidence) {
 	}
 	e.unreachable = mergeLists(e.unreachable, other.unreachable)
 	e.lagging = mergeLists(e.lagging, other.lagging)
+	e.awaited = mergeLists(e.awaited, other.awaited)
 }

@@ -13,8 +13,12 @@ type metrics struct {
 	closes, refusals, deadlineCloses   *prometheus.CounterVec
 	receivedFrames, sentFrames, writes prometheus.Counter
 	fencedMessages, pacingWaits        prometheus.Counter
-	commitLatency, deliveryPause       prometheus.Histogram
+	commitLatency                      prometheus.Histogram
+	deliveryPause, ownerSilence        prometheus.Histogram
 }
+
+// pauseBuckets are in seconds. They are densest between the host timeout and the handoff deadline.
+var pauseBuckets = append(prometheus.ExponentialBuckets(0.0005, 2, 10), 0.4, 0.6, 0.8, 1, 1.2, 1.4, 1.6, 1.8, 2, 4)
 
 // trafficCounters accumulates on one loop, so that the loops share no cache line per frame.
 type trafficCounters struct {
@@ -41,8 +45,8 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 	newCounterByCause := func(name, help string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{"cause"})
 	}
-	newHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14)})
+	newHistogram := func(name, help string, buckets []float64) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
 	}
 	addGauge("sockets", "Open WebSockets.", func(s workerStatistics) int { return s.socketCount })
 	addGauge("rooms", "Rooms with a stream.", func(s workerStatistics) int { return s.roomCount })
@@ -62,8 +66,11 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 		writes:         newCounter("writes_total", "Writes to WebSockets."),
 		pacingWaits:    newCounter("pacing_wait_seconds_total", "Time for which some room's output waited for the network's capacity, summed over the loops."),
 		fencedMessages: newCounter("fenced_messages_total", "Messages that were refused for their epoch."),
-		commitLatency:  newHistogram("commit_latency_seconds", "Time from accepting an event to its watermark, for the oldest event of each commit."),
-		deliveryPause:  newHistogram("delivery_pause_seconds", "Time that a stream spent between two attachments."),
+		commitLatency: newHistogram("commit_latency_seconds",
+			"Time from accepting an event to its watermark, for the oldest event of each commit.", prometheus.ExponentialBuckets(0.0005, 2, 14)),
+		deliveryPause: newHistogram("delivery_pause_seconds", "Time that a stream spent between two attachments.", pauseBuckets),
+		ownerSilence: newHistogram("owner_silence_seconds",
+			"The first part of a delivery pause: from the owner's last message until the stream looks for another.", pauseBuckets),
 	}
 }
 
@@ -102,7 +109,7 @@ func (g *Gateway) sumStatistics() (sum workerStatistics) {
 
 func (g *Gateway) buildReport() protocol.Report {
 	sum := g.sumStatistics()
-	return protocol.Report{LaggingPeers: sum.hosts.lagging, Gateway: &protocol.GatewayReport{
+	return protocol.Report{LaggingPeers: sum.hosts.lagging, AwaitedHosts: sum.hosts.awaited, Gateway: &protocol.GatewayReport{
 		SocketCount: uint64(sum.socketCount), RoomCount: uint64(sum.roomCount), UnreachableHosts: sum.hosts.unreachable,
 	}}
 }

@@ -209,6 +209,7 @@ func (st *stream) recordOwnerLoss() {
 	if !st.isPauseMeasured {
 		st.isPauseMeasured = true
 		st.pauseStart = st.host.link.LastReceived()
+		st.worker.gateway.metrics.ownerSilence.Observe(st.worker.loop.Now().Sub(st.pauseStart).Seconds())
 	}
 }
 

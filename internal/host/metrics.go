@@ -17,6 +17,8 @@ type metrics struct {
 	refusedBlobs, copiedBytes          prometheus.Counter
 	loggedOutputBytes                  prometheus.Counter
 	commitSeconds, movePauseSeconds    prometheus.Histogram
+	acquireSeconds                     prometheus.Histogram
+	slowAcquisitions                   *prometheus.CounterVec
 	waitingMoves, waitingWork          prometheus.Gauge
 	moves                              *prometheus.CounterVec
 	moveStepSeconds                    *prometheus.HistogramVec
@@ -62,6 +64,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		copiedBytes:       newCounter("move_copied_bytes_total", "Cached state sent to the targets of moves."),
 
 		commitSeconds: factory.NewHistogram(describeLatency("commit_seconds", "Time from submitting a commit to its acknowledgment.")),
+		acquireSeconds: factory.NewHistogram(describeLatency("acquire_seconds",
+			"Time from submitting an acquisition to its success, which includes an election of the room's shard.")),
+		slowAcquisitions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "slow_acquisitions_total", Help: "Acquisitions that took over 250 ms, by shard and by the store that answered.",
+		}, []string{"shard", "store"}),
 		movePauseSeconds: factory.NewHistogram(describeLatency("move_pause_seconds",
 			"Pause of a room that moved here: the steps transfer and attach, without one network hop.")),
 		moveStepSeconds: factory.NewHistogramVec(describeLatency("move_step_seconds",

@@ -12,6 +12,9 @@ import (
 // viewWaitTimeout bounds how long an activation waits for a view that another node has seen.
 const viewWaitTimeout = 200 * time.Millisecond
 
+// slowAcquisitionTime is the duration from which the metrics name an acquisition's shard and store.
+const slowAcquisitionTime = 250 * time.Millisecond
+
 // checkCapacity returns the reason why the host takes no further room, or nil.
 func (h *Host) checkCapacity() error {
 	if err := h.CheckReady(); err != nil {
@@ -81,6 +84,7 @@ func (r *room) acquireOwnership(replace protocol.Incarnation) {
 		Activation: h.allocateActivation(), Replace: replace,
 	}
 	attachEpoch := r.getHighestAttachEpoch()
+	startTime := h.loop.Now()
 	r.submitCommand(command, func(result protocol.Result) {
 		if result.Status == protocol.StatusDiskFull {
 			r.dropFromHost(protocol.Detach{Reason: protocol.DetachStorageFull})
@@ -90,7 +94,7 @@ func (r *room) acquireOwnership(replace protocol.Incarnation) {
 			r.resolveOwner(result.Header, attachEpoch)
 			return
 		}
-		h.metrics.acquiredRooms.Inc()
+		h.recordAcquisition(r.id, h.loop.Now().Sub(startTime))
 		if result.Header.Epoch <= attachEpoch {
 			r.skipLostEpochs(result.Header, attachEpoch)
 			return
@@ -98,6 +102,15 @@ func (r *room) acquireOwnership(replace protocol.Incarnation) {
 		r.saveLostPeriods(result.LostPeriods)
 		r.startServing(result.Header, result.Outbox, result.Tombstone)
 	})
+}
+
+func (h *Host) recordAcquisition(id protocol.RoomID, duration time.Duration) {
+	h.metrics.acquiredRooms.Inc()
+	h.metrics.acquireSeconds.Observe(duration.Seconds())
+	if duration > slowAcquisitionTime {
+		shard, leader := h.store.GetRoute(id)
+		h.metrics.slowAcquisitions.WithLabelValues(fmt.Sprint(shard), string(leader)).Inc()
+	}
 }
 
 // resolveOwner acquires, redirects or refuses, given a header that this activation did not write.

@@ -53,6 +53,9 @@ type Report struct {
 	RecordError   string
 	// GatewayRoster is the latest that a controller knows of.
 	GatewayRoster GatewayRoster
+	// AwaitedHosts lists the hosts on which an event of a gateway has waited for long. A slow room can be the cause,
+	// so that is no evidence of a fault. It only shows that a host's fault delays clients.
+	AwaitedHosts []Incarnation
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -114,6 +117,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 		if m.AcknowledgedCommits != nil {
 			m.AcknowledgedCommits.visitTrailingFields(c)
 		}
+	}
+	if c.HasMore() {
+		wire.ListFunc(c, &m.AwaitedHosts, wire.Fixed64)
 	}
 }
 

@@ -57,11 +57,14 @@ type Node struct {
 	WorkDelay               time.Duration
 	CPUPermille             uint32
 	OutputKiBPerSecond      uint32
+	RoomCount               uint64
 	HasRecentLoss, HasRooms bool
 	// Unreachable has the stores that a host needs and does not hear, or such hosts of a gateway.
 	Unreachable []protocol.NodeID
 	// Lagging has the nodes of [protocol.Report.LaggingPeers].
 	Lagging []protocol.NodeID
+	// Awaited has the nodes of [protocol.Report.AwaitedHosts].
+	Awaited []protocol.NodeID
 }
 
 func (n *Node) getTotalDelay() time.Duration { return n.Links.Typical.Delay + n.WorkDelay }
@@ -95,6 +98,8 @@ type Diagnosis struct {
 	// queuedHosts has the hosts with rooms that show any sign of a queue.
 	queuedHosts map[protocol.NodeID]bool
 	gatewayLag  lagReports
+	// witnessCounts has, for each host, the healthy gateways whose link or event waits for it.
+	witnessCounts map[protocol.NodeID]int
 	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.
 	tentativeStalls map[protocol.NodeID]bool
 	// retransmissionStalls has the hosts of tentativeStalls whose only lagging link is explained by packet loss.
@@ -102,7 +107,9 @@ type Diagnosis struct {
 	// saturatedNodes is true for those of SlowNodes whose links or turns have a standing queue, and for stores with heavy loss.
 	saturatedNodes map[protocol.NodeID]bool
 	// silentHosts has the hosts from which half of the gateways receive nothing.
-	silentHosts   map[protocol.NodeID]bool
+	silentHosts map[protocol.NodeID]bool
+	// silentStores has the stores that do not heartbeat.
+	silentStores  map[protocol.NodeID]bool
 	memberCounts  map[protocol.Role]int
 	liveHostCount int
 	// hasTakeoverTarget says that a responsive host is not draining.
@@ -131,6 +138,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		MissedNodes: map[protocol.NodeID]bool{}, CongestedHosts: map[protocol.NodeID]bool{}, memberCounts: map[protocol.Role]int{},
 		StalledNodes: map[protocol.NodeID]bool{}, impairedNodes: map[protocol.NodeID]bool{}, silentHosts: map[protocol.NodeID]bool{},
 		saturatedNodes: map[protocol.NodeID]bool{}, tentativeStalls: map[protocol.NodeID]bool{}, retransmissionStalls: map[protocol.NodeID]bool{},
+		silentStores: map[protocol.NodeID]bool{},
 	}
 	live := liveNodes{byID: make(map[protocol.NodeID]*Node, len(nodes)), byRole: map[protocol.Role][]*Node{}}
 	for index := range nodes {
@@ -140,6 +148,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		}
 		if node.Role == protocol.RoleStore && !node.IsDown {
 			d.stores = append(d.stores, Candidate{node.ID, node.CPUPermille})
+			d.silentStores[node.ID] = node.IsUnresponsive
 		}
 		if !node.IsUnresponsive {
 			live.byID[node.ID] = node

@@ -120,9 +120,11 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	switch {
 	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < requiredDuration:
 		return false
+	case t.Latest.CountWitnesses(host.ID) == 0: // A takeover would pause clients that the host still serves in time.
+		return false
 	case host.IsDegraded:
 		return host.HasRooms
-	case t.backlog.hosts[host.ID] && !t.hasStopped(host):
+	case (t.backlog.hosts[host.ID] || t.takeover.explainsQueues()) && !t.hasStopped(host):
 		return false
 	}
 	return t.budget.allowsStallEviction(host.Machine) && t.Latest.canReplaceStalledHosts()

@@ -38,6 +38,19 @@ func (d *Diagnosis) collectLagReports(clients []*Node, serverRole protocol.Role)
 	return reports
 }
 
+// countHostWitnesses counts, for each host, the gateways that wait for it in any way.
+func (d *Diagnosis) countHostWitnesses(gateways []*Node) map[protocol.NodeID]int {
+	counts := map[protocol.NodeID]int{}
+	for _, gateway := range gateways {
+		if d.canWitness(gateway) {
+			for _, host := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(gateway.Lagging, gateway.Awaited)))) {
+				counts[host]++
+			}
+		}
+	}
+	return counts
+}
+
 // isBehind reports whether server has enough witnesses to confirm a sign of a fault.
 func (r lagReports) isBehind(server protocol.NodeID) bool {
 	witnesses := r.witnesses[server]

@@ -62,6 +62,7 @@ const (
 // 60% of the bandwidth that it needs. Its heartbeats still arrive, but within a second, some gateways have had no confirmation for 700 ms.
 func (d *Diagnosis) findStalledHosts(live liveNodes) {
 	d.gatewayLag = d.collectLagReports(live.byRole[protocol.RoleGateway], protocol.RoleHost)
+	d.witnessCounts = d.countHostWitnesses(live.byRole[protocol.RoleGateway])
 	if d.IsOverloaded || d.hasCommonCause(d.gatewayLag.findNodesBehind()) {
 		return
 	}
@@ -79,7 +80,7 @@ func (d *Diagnosis) findStalledHosts(live liveNodes) {
 // of its links must lag: under loss, or a limit that its connections share fairly, only the busy ones fall behind.
 func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
 	lag := d.gatewayLag
-	gatewayCount := d.CountWitnesses(host.ID)
+	gatewayCount := len(lag.witnesses[host.ID])
 	isHandingOver := host.IsDegraded && host.HasRooms
 	isQuarter := func(count int, role protocol.Role) bool { return count > 0 && 4*count >= d.memberCounts[role] }
 	hasLaggingQuarter := isQuarter(gatewayCount, protocol.RoleGateway) || isQuarter(storeCount, protocol.RoleStore)
@@ -111,17 +112,15 @@ func (d *Diagnosis) getStallEvidence(host *Node, storeCount int) stallEvidence {
 	return stallAbsent
 }
 
-// isTooSlowToHandOver needs no witness. For example, a hypervisor withholds a machine's cores, and turns wait
-// for 500 ms. The loop still sends heartbeats and confirmations in time, so no gateway reports the host.
+// isTooSlowToHandOver needs no lagging link. For example, a hypervisor withholds a machine's cores, and turns wait
+// for 500 ms. The loop still sends heartbeats and confirmations in time, so only the gateways' events wait for the host.
 func (d *Diagnosis) isTooSlowToHandOver(host *Node) bool {
 	hasLongQueue := d.impairedNodes[host.ID] && host.hasQueue(maxHandoverDelay) || host.WorkDelay >= maxHandoverDelay
 	return hasLongQueue && host.HasRooms && (host.IsDegraded || host.IsFaulty)
 }
 
-// CountWitnesses returns the number of healthy gateways that wait for host.
-func (d *Diagnosis) CountWitnesses(host protocol.NodeID) int {
-	return len(d.gatewayLag.witnesses[host])
-}
+// CountWitnesses returns the number of healthy gateways whose link or event waits for host.
+func (d *Diagnosis) CountWitnesses(host protocol.NodeID) int { return d.witnessCounts[host] }
 
 // findStalledStores finds the stores whose leaderships must move now. For an impaired store, one healthy
 // host that waits for it suffices, because moving a leadership costs little.

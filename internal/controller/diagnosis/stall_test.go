@@ -156,6 +156,7 @@ func TestOneLaggingLinkOfALossyHostGetsTimeForRetransmissions(t *testing.T) {
 		host, observer := &f.hosts[0], &Observer{HostTimeout: DefaultHostTimeout}
 		host.HasRooms, host.IsDegraded = true, true
 		host.Links.Typical = protocol.LinkQuality{Delay: test.delay, LossPermille: test.lossPermille}
+		f.gateways[0].Awaited = []protocol.NodeID{host.ID}
 		reportLag(f.gateways[:test.gatewayCount], f.hosts[:1])
 		reportLag(f.hosts[:1], f.stores[:test.storeCount])
 		tracker.Observe(f.nodes, TickInterval)

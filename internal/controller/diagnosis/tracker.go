@@ -68,6 +68,7 @@ type Tracker struct {
 	overload              hysteresis
 	remainingRecoveryTime time.Duration
 	backlog               backlogTracker
+	takeover              takeoverTracker
 	budget                removalBudget
 	surges                surgeDetector
 	hasSurge              bool
@@ -108,6 +109,7 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 	t.hasSurge = t.surges.recordDiagnosis(&t.Latest, elapsed)
 	t.zoneOutages.recordNodes(nodes, elapsed)
 	t.backlog.recordDiagnosis(&t.Latest, t.hasSurge || isOverloadLasting, elapsed)
+	t.takeover.recordHosts(t.Latest.hosts, elapsed)
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
 	isUnresponsive := make(map[protocol.NodeID]bool)
 	for _, node := range nodes {
@@ -303,12 +305,15 @@ func (t *Tracker) SelectDegraded(role protocol.Role, candidates []Candidate) (se
 		}
 	}
 	slices.SortStableFunc(faulty, func(a, b protocol.NodeID) int { return cmp.Compare(t.getRank(a, role), t.getRank(b, role)) })
+	// Silent stores have a limit of their own. Those of a lost zone would otherwise return every slow store to service.
+	countsBySilence := map[bool]int{}
 	for _, id := range faulty {
 		hasCapacity := totalLoad <= maxLoadPermille*(len(candidates)-len(selected)-1)
-		h := t.histories[id]
+		h, isSilent := t.histories[id], t.Latest.silentStores[id]
 		staysOut := h.isDegraded && (h.fault.isSet || !t.overload.isSet) // an overload needs every node
-		if len(selected) < getDegradedLimit(len(candidates)) && (hasCapacity && t.allowsDegradation(role) || staysOut) {
+		if countsBySilence[isSilent] < getDegradedLimit(len(candidates)) && (hasCapacity && t.allowsDegradation(role) || staysOut) {
 			selected = append(selected, id)
+			countsBySilence[isSilent]++
 		}
 	}
 	return selected
@@ -322,7 +327,7 @@ func (t *Tracker) allowsDegradation(role protocol.Role) bool {
 	case t.overload.isSet || t.remainingRecoveryTime > 0:
 		return false
 	}
-	return role == protocol.RoleGateway || !t.backlog.isPossible() && t.budget.allowsDegradation()
+	return role == protocol.RoleGateway || !t.backlog.isPossible() && !t.takeover.explainsQueues() && t.budget.allowsDegradation()
 }
 
 // ListFaultyStores returns, sorted, the stores that should be out of service and whose fault still lasts.

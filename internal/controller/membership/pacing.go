@@ -19,11 +19,16 @@ func (c *controllerLink) countSkippableTicks() int {
 	switch {
 	case self == nil || a.activeController == nil || a.unansweredTicks > 1:
 	case a.view.hasSystemReplica(self.ID) || a.hasEvidenceAgainstStore():
-	case c == a.activeController && (a.report.Gateway == nil || len(a.report.Gateway.UnreachableHosts)+len(a.report.LaggingPeers) > 0):
+	case c == a.activeController && (a.report.Gateway == nil || a.hasEvidenceAgainstHost()):
 	default:
 		return min(len(a.view.Members)/membersPerSkippedTick, maxSkippedTicks)
 	}
 	return 0
+}
+
+// hasEvidenceAgainstHost reports whether the node, which must be a gateway, waits for a host.
+func (a *Agent) hasEvidenceAgainstHost() bool {
+	return len(a.report.Gateway.UnreachableHosts)+len(a.report.LaggingPeers)+len(a.report.AwaitedHosts) > 0
 }
 
 // hasEvidenceAgainstStore reports whether the node is a host that waits for a store, or a store whose links queue.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
 	"github.com/mabrook-studio/roomd/internal/controller"
@@ -41,7 +43,8 @@ type machine struct {
 	build        string
 
 	process    *simenv.Process
-	node       closableNode // nil while the machine is down
+	metrics    *prometheus.Registry // of the latest process
+	node       closableNode         // nil while the machine is down
 	isStopping bool
 	startCount int
 
@@ -91,6 +94,7 @@ func (m *machine) startProcess() {
 	m.process = c.sim.world.NewProcess(m.name)
 	m.process.DiskLatency, m.process.ComputeLatency = c.shape.diskLatency, c.shape.computeLatency
 	m.process.CPUPressure = c.shape.cpuPressure
+	m.metrics = prometheus.NewRegistry()
 	started, err := m.startRole(node.Config{
 		ID:               protocol.NodeID(m.name),
 		ListenAddress:    m.getAddress(),
@@ -100,6 +104,7 @@ func (m *machine) startProcess() {
 		DisablesRelaying: c.shape.disablesRelaying,
 		Zone:             m.zone,
 		Build:            m.build,
+		Metrics:          m.metrics,
 		Logger:           c.sim.logger.With("node", m.name),
 	})
 	if err != nil {

@@ -79,3 +79,31 @@ func TestPreferredLeaderWaitsForTheTakeoversAfterAFailure(t *testing.T) {
 	cluster.world.RunFor(protocol.HandoffDeadline)
 	require.True(t, preferred.node.IsLeader(0))
 }
+
+// Every quorum needs the faulty store, so no follower deposes it.
+func TestFaultyLeaderTransfersAtOnceAfterAFailure(t *testing.T) {
+	cluster, leader, healthy, failed := startTriple(t)
+	cluster.isolate(failed)
+	cluster.world.RunFor(2 * peerTimeout.toDuration())
+	leader.node.SetFaultyStores([]protocol.NodeID{leader.id})
+	healthy.node.SetFaultyStores([]protocol.NodeID{leader.id})
+	cluster.waitUntil(resendInterval.toDuration(), "a healthy leader", func() bool { return healthy.node.IsLeader(0) })
+	term := healthy.node.GetTerm(0)
+	cluster.world.RunFor(2 * protocol.HandoffDeadline)
+	require.Equal(t, term, healthy.node.GetTerm(0))
+}
+
+func TestFaultyReplicaLosesAnElectionBetweenEqualLogs(t *testing.T) {
+	for faultyIndex := range 2 {
+		cluster, leader, first, second := startTriple(t)
+		followers := []*testStore{first, second}
+		faulty, healthy := followers[faultyIndex], followers[1-faultyIndex]
+		term := leader.node.GetTerm(0)
+		for _, follower := range followers {
+			follower.node.SetFaultyStores([]protocol.NodeID{faulty.id})
+		}
+		cluster.isolate(leader)
+		cluster.waitUntil(2*peerTimeout.toDuration(), "a healthy leader", func() bool { return healthy.node.IsLeader(0) })
+		require.Equal(t, term+1, healthy.node.GetTerm(0))
+	}
+}

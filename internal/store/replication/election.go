@@ -88,10 +88,13 @@ func (g *group) preemptCandidate(request *protocol.RaftMessage) bool {
 	return true
 }
 
-// outranksCandidate orders candidates by their logs, and then in a way that spreads shards over stores.
+// outranksCandidate orders candidates by their logs, then by their stores' condition, and then in a way that spreads shards over stores.
 func (g *group) outranksCandidate(request *protocol.RaftMessage) bool {
 	if theirs, ours := getLogEnd(request), g.log.getEnd(); theirs != ours {
 		return theirs.IsBehind(ours)
+	}
+	if isOutOfService := g.env.isOutOfService(g.env.id); isOutOfService != g.env.isOutOfService(g.routes[request.From].id) {
+		return !isOutOfService
 	}
 	return (g.id < request.From) == (g.shard%2 == 0)
 }

@@ -25,11 +25,13 @@ type environment struct {
 	// queryNonce identifies the queries of a recovery. It starts at session, and falls with each change of rank.
 	queryNonce uint64
 
-	now           tick
-	view          *protocol.View
-	faultyStores  []protocol.NodeID
-	isHandingOver bool
-	isClosed      bool
+	now          tick
+	view         *protocol.View
+	faultyStores []protocol.NodeID
+	// degradedStores are those of view.
+	degradedStores []protocol.NodeID
+	isHandingOver  bool
+	isClosed       bool
 	// hasUnlistedAddress says that view lists the store at another address, so that only its peers can reach it.
 	hasUnlistedAddress bool
 	// hasCorruptState is the argument of [Node.SetStateCorrupt].
@@ -75,6 +77,12 @@ func (e *environment) canServeRooms() bool {
 // isFaulty reports whether store, which may be this one, is in the list of [Node.SetFaultyStores].
 func (e *environment) isFaulty(store protocol.NodeID) bool {
 	return slices.Contains(e.faultyStores, store)
+}
+
+// isOutOfService reports whether store, which may be this one, is faulty or degraded, and so should lead no shard.
+// A degraded store can look healthy only because it leads none.
+func (e *environment) isOutOfService(store protocol.NodeID) bool {
+	return e.isFaulty(store) || slices.Contains(e.degradedStores, store)
 }
 
 // getPeerSession returns zero unless store is a peer that is alive.

@@ -93,6 +93,10 @@ func (g *group) onLeaderProgress() {
 		if g.verifyNewLeaderLog() {
 			g.leader.isAnnounced = true
 			g.env.machine.OnLeadershipChange(g.shard, true)
+			if g.env.isOutOfService(g.env.id) {
+				g.env.logger.Info("won an election although out of service", "shard", g.shard, "term", g.term)
+				g.startTransfer()
+			}
 		}
 		return
 	}

@@ -89,7 +89,12 @@ func (n *Node) SetView(view *protocol.View) {
 	if view.Version < n.view.Version || n.isClosed {
 		return
 	}
-	n.view = view
+	n.view, n.degradedStores = view, nil
+	for _, member := range view.Members {
+		if member.Role == protocol.RoleStore && member.State == protocol.MemberDegraded {
+			n.degradedStores = append(n.degradedStores, member.ID)
+		}
+	}
 	n.updatePeers()
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -28,17 +29,33 @@ func (g *group) chooseTransferTarget() (target *follower) {
 	followers := g.leader.followers
 	mustTransfer := !g.env.canLead() || !g.configuration.getReplica(g.id).IsVoter
 	if !mustTransfer && slices.ContainsFunc(followers, g.hasJustFallenSilent) {
-		return nil
+		return g.chooseReliefTarget()
 	}
 	for offset := range followers {
 		f := followers[(offset+int(g.shard))%len(followers)] // spreads a node's shards over its peers
 		// A peer with an older view might transfer the leadership back.
-		isPreferred := f.peer.id == g.getPlacement().PreferredLeader && f.peer.viewVersion >= g.env.view.Version && !g.env.isFaulty(f.peer.id)
+		isPreferred := f.peer.id == g.getPlacement().PreferredLeader && f.peer.viewVersion >= g.env.view.Version && !g.env.isOutOfService(f.peer.id)
 		if (isPreferred || mustTransfer && target == nil) && g.canTransferTo(f) && f.isWithinLag(g.env.now, resendInterval) {
 			target = f
 		}
 	}
-	return target
+	return cmp.Or(target, g.chooseReliefTarget())
+}
+
+// chooseReliefTarget returns a follower that is in service, if this store is not.
+//
+// Such a store wins an election if it has the longest log. Suppose that a zone is cut off at that moment. Every host then
+// sends the new leader its takeovers, which a starved store cannot answer within the handoff deadline.
+func (g *group) chooseReliefTarget() *follower {
+	if !g.env.isOutOfService(g.env.id) {
+		return nil
+	}
+	for _, f := range g.leader.followers {
+		if g.canTransferTo(f) && !g.env.isOutOfService(f.peer.id) && f.isWithinLag(g.env.now, peerTimeout) {
+			return f
+		}
+	}
+	return nil
 }
 
 // startTransfer transfers the leadership if another replica should have it.

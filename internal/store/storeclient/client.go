@@ -48,6 +48,7 @@ type Client struct {
 	// acknowledged has the latest commits that replies have named.
 	acknowledged protocol.AcknowledgedCommits
 	addresses    map[protocol.NodeID]string
+	isDegraded   map[protocol.NodeID]bool
 	connections  map[connectionKey]*connection
 	replyWaits   map[protocol.NodeID]*replyWait
 
@@ -96,10 +97,11 @@ func New(endpoint *link.Endpoint) *Client {
 // ignored. A provisional view that has only Shards[0] reaches the system room.
 func (c *Client) SetView(view *protocol.View) {
 	c.view = view
-	c.addresses = map[protocol.NodeID]string{}
+	c.addresses, c.isDegraded = map[protocol.NodeID]string{}, map[protocol.NodeID]bool{}
 	for index := range view.Members {
 		if member := &view.Members[index]; member.Role == protocol.RoleStore {
 			c.addresses[member.ID] = member.Address
+			c.isDegraded[member.ID] = member.State == protocol.MemberDegraded
 		}
 	}
 	for _, conn := range c.listConnections() {
@@ -188,6 +190,15 @@ func (c *Client) GetShardWaitDuration(room protocol.RoomID) time.Duration {
 		return 0
 	}
 	return c.loop.Now().Sub(s.waitStartTime)
+}
+
+// GetRoute returns the shard of room, and the store that gets its commands. That is empty while no leader is known.
+func (c *Client) GetRoute(room protocol.RoomID) (id protocol.ShardID, leader protocol.NodeID) {
+	id = room.Shard(max(c.view.DataShardCount(), 1))
+	if s := c.shards[id]; s != nil {
+		leader = s.leader
+	}
+	return id, leader
 }
 
 // GetOutageDuration returns the longest time for which a shard has waited for an unreachable store, or zero.

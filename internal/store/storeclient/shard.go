@@ -18,6 +18,8 @@ const (
 	// that queries do not add to an overload. No election ends before maxOverdueAge of silence.
 	overdueLatencyFactor = 8
 	maxOverdueAge        = 240 * time.Millisecond
+	// maxSpareTime bounds the time without a query of a degraded replica, because the others may be cut off from it.
+	maxSpareTime = time.Second
 	// maxRedirects ends a cycle of stores that name each other as the leader.
 	maxRedirects = 2
 )
@@ -50,6 +52,8 @@ type shard struct {
 	lastWriteTime env.Instant
 	// lastWriteCheckTime is when CheckWritable last succeeded.
 	lastWriteCheckTime env.Instant
+	// hasTakeover says that a room's owner has been replaced since lastWriteTime. The leader may have failed with that owner.
+	hasTakeover bool
 	// isExhausted is [protocol.StoreReply.IsExhausted] of the last reply.
 	isExhausted bool
 
@@ -70,6 +74,7 @@ func (s *shard) addRequest(request *Request) {
 	if s.requests.first == nil {
 		s.lastContactTime, s.waitStartTime = now, now
 	}
+	s.hasTakeover = s.hasTakeover || request.message.Command.Replace != 0
 	request.shard = s
 	s.requests.pushBack(request)
 	if !s.isActive {
@@ -111,7 +116,7 @@ func (s *shard) handleReply(request *Request, reply *protocol.StoreReply) {
 	s.lastContactTime, s.redirectCount, s.queryDelay = s.client.loop.Now(), 0, 0
 	s.waitStartTime = s.lastContactTime
 	if status == protocol.StatusOK && !request.isRead() {
-		s.lastWriteTime = s.lastContactTime
+		s.lastWriteTime, s.hasTakeover = s.lastContactTime, false
 	}
 	isRefused := s.client.observeSpace(request, reply)
 	isFinal := isRefused || status == protocol.StatusOK || status == protocol.StatusFenced || status == protocol.StatusOwned
@@ -179,10 +184,17 @@ func (s *shard) scheduleQuery(now env.Instant) {
 	s.client.scheduleCheck(s.queryTime)
 }
 
+// getOverdueAge is short during a takeover, because the election of a leader that failed with the room's owner has ended by then.
+func (s *shard) getOverdueAge() time.Duration {
+	if s.hasTakeover {
+		return queryInterval
+	}
+	return min(max(overdueLatencyFactor*s.client.GetCommitLatency(), queryInterval), maxOverdueAge)
+}
+
 func (s *shard) queryLeaderIfDue(now env.Instant) {
-	overdueAge := min(max(overdueLatencyFactor*s.client.GetCommitLatency(), queryInterval), maxOverdueAge)
 	switch {
-	case s.leader != "" && now.Sub(max(s.requests.first.submitTime, s.lastWriteTime)) < overdueAge:
+	case s.leader != "" && now.Sub(max(s.requests.first.submitTime, s.lastWriteTime)) < s.getOverdueAge():
 		return
 	case now < s.queryTime:
 		s.client.scheduleCheck(s.queryTime)
@@ -192,9 +204,21 @@ func (s *shard) queryLeaderIfDue(now env.Instant) {
 	default:
 		s.queryTime = now.Add(s.getQueryInterval(now))
 	}
-	for _, store := range s.listCandidates() {
+	for _, store := range s.listQueryTargets() {
 		s.client.getConnection(store, protocol.ClassData).queryLeader(s.id)
 	}
+}
+
+// listQueryTargets spares a degraded replica while another one answers, which names it if it leads. After the loss of
+// a zone, every quorum can need that replica, and the queries of all hosts would delay its votes and acknowledgments.
+func (s *shard) listQueryTargets() []protocol.NodeID {
+	c, stores := s.client, s.listCandidates()
+	if !slices.ContainsFunc(stores, func(store protocol.NodeID) bool { return !c.isDegraded[store] && !c.isUnresponsive(store) }) {
+		return stores
+	}
+	return slices.DeleteFunc(stores, func(store protocol.NodeID) bool {
+		return c.isDegraded[store] && store != s.leader && store != s.hint && c.loop.Now().Sub(s.waitStartTime) < maxSpareTime
+	})
 }
 
 // listCandidates returns the stores with a known address that may lead the shard.
