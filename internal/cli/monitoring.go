@@ -25,7 +25,6 @@ const (
 	readinessLogInterval  = 5 * time.Second
 	probeTimeout          = 5 * time.Second
 	monitoringReadTimeout = 10 * time.Second
-	monitoringIdleTimeout = 2 * time.Minute
 )
 
 var errLoopUnresponsive = fmt.Errorf("the event loop did not respond within %s", probeTimeout)
@@ -118,7 +117,8 @@ func startMonitoringServer(listener net.Listener, handler http.Handler) {
 	if isLoopback(listener.Addr().String()) {
 		handler = refusePublicNames(handler)
 	}
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: monitoringReadTimeout, IdleTimeout: monitoringIdleTimeout}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: monitoringReadTimeout}
+	server.SetKeepAlivesEnabled(false) // Idle connections would take the descriptors that links need.
 	go func() { _ = server.Serve(listener) }()
 }
 

@@ -50,15 +50,16 @@ func (r *linkReserve) setView(view *membership.View) {
 	r.maxHostCount = max(r.maxHostCount, len(view.ListMembers(protocol.RoleHost)))
 }
 
-// getSize is at most half of limit, because its terms are worst cases that rarely coincide.
-func (r *linkReserve) getSize(limit int) int {
-	return min(processDescriptors+r.loopCount*(relayDescriptors+hostDescriptors*r.maxHostCount), limit/2)
+// getSize is at most a third of availableCount. Its terms are worst cases that rarely coincide,
+// and the links that are open have descriptors outside the reserve.
+func (r *linkReserve) getSize(availableCount int) int {
+	return min(processDescriptors+r.loopCount*(relayDescriptors+hostDescriptors*r.maxHostCount), availableCount/3)
 }
 
-func (r *linkReserve) recordRefusal(limit int) {
+func (r *linkReserve) recordRefusal(limit, reserveSize int) {
 	r.refusals.Inc()
 	if takeToken(r.warningLimiter, r.loop) {
 		r.logger.Warn("refusing connections for lack of file descriptors; raise the open-file limit, or lower --loops",
-			"descriptor_limit", limit, "reserved_for_links", r.getSize(limit))
+			"descriptor_limit", limit, "reserved_for_links", reserveSize)
 	}
 }

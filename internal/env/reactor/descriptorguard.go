@@ -23,6 +23,8 @@ var errNoDescriptor = errors.New("no descriptor is available for the connection"
 // for a moment, in order to accept and reset that connection.
 type descriptorGuard struct {
 	reserve env.DescriptorReserve
+	// initialCount is the number of descriptors that were open at the start.
+	initialCount int
 	// spare is nil if it could not be opened.
 	spare *os.File
 }
@@ -31,6 +33,9 @@ type descriptorGuard struct {
 func (s *listener) ReserveDescriptors(reserve env.DescriptorReserve) {
 	s.guard = &descriptorGuard{reserve: reserve}
 	s.guard.openSpare()
+	if s.guard.spare != nil {
+		s.guard.initialCount = int(s.guard.spare.Fd())
+	}
 }
 
 func (g *descriptorGuard) openSpare() {
@@ -56,12 +61,13 @@ func (g *descriptorGuard) acceptSocket(listenerFD int) (int, unix.Sockaddr, erro
 		return 0, nil, err
 	}
 	limit := getDescriptorLimit()
-	if !isExhausted && fd < limit-g.reserve.GetSize(limit) {
+	reserveSize := g.reserve.GetSize(max(limit-g.initialCount, 0))
+	if !isExhausted && fd < limit-reserveSize {
 		return fd, address, nil
 	}
 	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	_ = unix.Close(fd)
-	g.reserve.OnRefusal(limit)
+	g.reserve.OnRefusal(limit, reserveSize)
 	return 0, nil, errNoDescriptor
 }
 

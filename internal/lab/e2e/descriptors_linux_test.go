@@ -67,3 +67,15 @@ func TestGatewayWithFewDescriptorsRefusesUpgradesAndKeepsItsSockets(t *testing.T
 		return err
 	})
 }
+
+func TestGatewayWhoseLoopsTakeHalfOfItsDescriptorsAcceptsSockets(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, func(config *devcluster.Config) {
+		config.GatewayCount, config.StoreCount, config.ControllerCount = 1, 1, 1
+	}, withFlags(flagsByRole{protocol.RoleGateway: "--loops=16"}))
+	gateway := cluster.GetManifest().ListNodes(protocol.RoleGateway)[0]
+	require.NoError(t, unix.Prlimit(gateway.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 256, Max: 256}, nil))
+	for index := range 20 {
+		joinRoom(t, gateway.URL, fmt.Sprint("whiteboard/room-", index))
+	}
+}
