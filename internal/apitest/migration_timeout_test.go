@@ -42,6 +42,7 @@ func (h *timeoutHost) addDuration(duration time.Duration) error {
 
 // runEvent returns the effects of the event's last turn.
 func (h *timeoutHost) runEvent(event app.Event) *app.Effects {
+	event.TurnTimeout = virtualTurnTimeout
 	for turnCount := 0; ; turnCount++ {
 		require.Less(h.t, turnCount, h.maxTurnCount, "the event is repeated without progress")
 		h.turnDuration = 0
@@ -92,7 +93,11 @@ func TestDeleteRunsCloseHandlersIfItsMigrationsTimeOutOnlyTogether(t *testing.T)
 			handler.onRequest = func(root roomd.Object, _ *roomd.Request) (roomd.Response, error) {
 				return roomd.Response{}, handler.onAlarm(root)
 			}
-			h.runEvent(event)
+			if event.Kind == app.EventAlarm {
+				h.runTimers(0)
+			} else {
+				h.retryRequest(7)
+			}
 			require.NoError(t, runRequest(host, handler, func(root roomd.Object) error {
 				require.ElementsMatch(t, expectedSubjects, listKeys(root, roomd.Range{}))
 				require.ErrorIs(t, getError(root.GetChild("org")), roomd.ErrNotFound)
@@ -221,7 +226,7 @@ func TestRequestSucceedsIfItsMigrationsTimeOutOnlyTogether(t *testing.T) {
 		}
 		return roomd.Response{}, err
 	}
-	require.EqualValues(t, 200, h.runEvent(newRequestEvent()).Outputs[0].Status)
+	h.retryRequest(7)
 	require.Zero(t, h.timeoutCount)
 }
 

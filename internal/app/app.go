@@ -151,6 +151,10 @@ type Event struct {
 	// Migrations is nil, or the last [Effects.Migrations] of this event. If it has a pending
 	// object, Failure is that of the object's migration, and does not consume the event.
 	Migrations *MigrationPlan
+	// InterruptedMigrations has those of all earlier [Effects.Migrations] of the activation.
+	InterruptedMigrations InterruptedMigrations
+	// TurnTimeout, unless it is zero, is when the host interrupts the turn.
+	TurnTimeout time.Duration
 	// IsStorageFull makes the turn fail if [NeedsSpace] is true for its writes. The
 	// sender is refused, and an event without a sender is postponed.
 	IsStorageFull bool

@@ -2,6 +2,7 @@ package app
 
 import (
 	"errors"
+	"maps"
 	"time"
 )
 
@@ -17,6 +18,13 @@ type MigrationPlan struct {
 	Failures map[string]MigrationFailure
 	// LastMigrationDuration is how long the latest turn of a migration took.
 	LastMigrationDuration time.Duration
+	// LastRunDuration is how long the latest run of the handlers took, without its inline migrations.
+	LastRunDuration time.Duration
+	// TotalDuration is the sum of the event's turns, and IsOverdue says that it leaves no time for another.
+	TotalDuration time.Duration
+	IsOverdue     bool
+	// HasProgress says that a migration has committed for the event.
+	HasProgress bool
 	// LacksSpace says that full storage has refused the turn of a migration.
 	LacksSpace bool
 }
@@ -26,6 +34,26 @@ type MigrationFailure struct {
 	Cause string
 	// RetryTime, in Unix milliseconds, is when an event without a client may try the migration again.
 	RetryTime int64
+	// IsInterruption says that the turn timed out or ended its process.
+	IsInterruption bool
+}
+
+// InterruptedMigrations has the latest interruption of each object's migration. Each discards the room's
+// instance, so the host keeps them for [Event.InterruptedMigrations]. A value is never modified.
+type InterruptedMigrations map[string]MigrationFailure
+
+// MergePlan returns m with the interruptions of plan, which may be nil.
+func (m InterruptedMigrations) MergePlan(plan *MigrationPlan) InterruptedMigrations {
+	if plan == nil {
+		return m
+	}
+	for object, failure := range plan.Failures {
+		if failure.IsInterruption && m[object] != failure {
+			m = maps.Collect(maps.All(m))
+			m[object] = failure
+		}
+	}
+	return m
 }
 
 // MigrationNeed says that the running turn needs an object that it cannot use yet. Only a room interprets it.

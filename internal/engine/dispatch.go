@@ -33,6 +33,10 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		return nil
 	}
 	r.hasCommittedOutput = false
+	if event.Migrations != nil && event.Migrations.IsOverdue {
+		r.postponeOverdueEvent(event, effects)
+		return r.loadError
+	}
 	isContinued, err := false, event.Failure
 	if err == nil {
 		isContinued, err = r.dispatchInTransaction(event, effects)
@@ -121,7 +125,7 @@ func (r *room) dispatchEvent(event *app.Event) error {
 func (r *room) consumeFailedEvent(event *app.Event, effects *app.Effects, cause error) {
 	r.hasCommittedOutput = false
 	if errors.Is(cause, errStorageFull) {
-		cause = r.handleFullStorage(event, effects)
+		cause = r.refuseOrPostponeEvent(event, effects, errStorageFull, storageFullRetryDelay)
 	}
 	if cause != nil && r.loadError == nil {
 		r.handleFailure(event, effects, cause)
@@ -214,6 +218,9 @@ func newFailureOutput(event *app.Event, cause error) protocol.Output {
 	if event.Input.Kind == protocol.EventRequest {
 		if errors.Is(cause, errStorageFull) {
 			return NewErrorResponse(http.StatusInsufficientStorage).toOutput(sender)
+		}
+		if errors.Is(cause, errEventOverdue) {
+			return NewErrorResponse(http.StatusServiceUnavailable).toOutput(sender)
 		}
 		return NewErrorResponse(http.StatusInternalServerError).toOutput(sender)
 	}

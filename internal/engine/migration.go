@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // This file migrates one object within a transaction. migration_turn.go decides which transaction that is.
@@ -17,6 +18,8 @@ type blockedError struct {
 	detail string
 	// laterPrefixes has the other stale objects that the turn has needed, in order.
 	laterPrefixes []string
+	// runDuration is how long that turn took, of which inlineDuration was in migrations.
+	runDuration, inlineDuration time.Duration
 }
 
 type blockReason uint8

@@ -17,7 +17,8 @@ import (
 // the New of its objects, so a room has one budget for all restarts. Beyond it, the call migrates the object inline,
 // within the handler's transaction. That commits if all of it succeeds, and otherwise each migration gets its own turn.
 //
-// Invariant: beyond the budget, an event restarts only if its transaction fails, or its migrations are slow or need space.
+// Invariant: beyond the budget, an event restarts only if its transaction fails, would time out or needs space,
+// or if it needs an object whose migration has failed before.
 //
 // For example, 100 frames each need another child, and New takes 300 ms. The first frame restarts, which exhausts
 // the budget. Each of the others commits together with its child's migration.
@@ -27,8 +28,6 @@ const (
 	// restartBudget is the limit of room.restartCost. A restart costs minRestartCost, and the duration of the next run.
 	restartBudget  = 10 * time.Millisecond
 	minRestartCost = restartBudget / 16
-	// maxInlineDuration keeps migrations that are slow only together from exceeding the turn timeout.
-	maxInlineDuration = time.Second
 )
 
 // migrationNeeds is the part of a turn that records the objects that it cannot use yet.
@@ -36,13 +35,15 @@ type migrationNeeds struct {
 	// prefixes has the stale objects, in the order of their use, and firstPath is the path of the first.
 	prefixes  []string
 	firstPath string
-	// startTime is when the transaction began, if its event has a plan.
+	// startTime is when the transaction began if isTurnTimed, and otherwise when it had its first need.
 	startTime env.Instant
 	// hasInlineMigration says that prefixes begins with an object that was migrated inline.
 	hasInlineMigration bool
 	// inlineStartTime is when the latest inline migration began, and inlineDuration is the sum of those that have ended.
 	inlineStartTime env.Instant
 	inlineDuration  time.Duration
+	// maxStepDuration is the longest time between the beginnings of two consecutive inline migrations.
+	maxStepDuration time.Duration
 	// hasReportedUnloadable says that the host has an [app.NeedUnloadable] for this transaction.
 	hasReportedUnloadable bool
 }
@@ -70,6 +71,9 @@ func (o *objectState) recordNeed() error {
 	failure, hasFailed := r.findMigrationFailure(r.turn.event, o.prefix)
 	if len(needs.prefixes) == 0 {
 		needs.firstPath = o.path
+		if !r.isTurnTimed(r.turn.event) {
+			needs.startTime = r.config.ReadClock()
+		}
 	}
 	if !hasFailed || len(needs.prefixes) == 0 {
 		needs.prefixes = append(needs.prefixes, o.prefix)
@@ -78,7 +82,7 @@ func (o *objectState) recordNeed() error {
 	case hasFailed:
 		r.reportUnloadable()
 		return r.failTurn(errors.New(failure.Cause))
-	case r.admitInlineMigration():
+	case r.admitInlineMigration(o.prefix):
 		r.reportNeed(app.MigrationNeed{Kind: app.NeedInline, Object: o.prefix})
 		return nil
 	default:
@@ -87,30 +91,36 @@ func (o *objectState) recordNeed() error {
 	}
 }
 
-// admitInlineMigration reports whether the next stale object is migrated within the running transaction.
-func (r *room) admitInlineMigration() bool {
+// admitInlineMigration reports whether the stale object at prefix is migrated within the running transaction.
+func (r *room) admitInlineMigration(prefix string) bool {
 	needs, plan := &r.turn.needs, getMigrationPlan(r.turn.event)
 	if r.turn.isSpeculative || len(plan.Pending) > 0 {
 		return false
 	}
 	now := r.config.ReadClock()
+	stepDuration := now.Sub(needs.inlineStartTime)
 	needs.inlineStartTime = now
 	switch {
 	case plan.LacksSpace: // No other transaction can commit.
 		needs.hasInlineMigration = true
+	case r.findLatestFailure(r.turn.event, prefix).RetryTime != 0: // It may have failed only together with a handler.
+		return false
 	case needs.hasInlineMigration:
-		return needs.inlineDuration < maxInlineDuration
+		// A rollback repeats all of the turn's work, so only a timeout is worse.
+		needs.maxStepDuration = max(needs.maxStepDuration, stepDuration)
+		timeout := r.turn.event.TurnTimeout
+		return timeout == 0 || now.Sub(needs.startTime)+needs.maxStepDuration < timeout
 	case r.turn.event.Migrations == nil:
 		needs.hasInlineMigration = r.restartCost >= restartBudget
 	default:
-		// Migrations that take longer than a restart gain little, and would run twice if they exceeded maxInlineDuration.
+		// Migrations that take longer than a restart gain little, and would run twice if the turn were rolled back.
 		runDuration := now.Sub(needs.startTime)
 		needs.hasInlineMigration = r.restartCost+runDuration >= restartBudget && runDuration >= plan.LastMigrationDuration
 	}
 	return needs.hasInlineMigration
 }
 
-// recordInlineDuration follows the migration of o. The handler's own time does not count against maxInlineDuration.
+// recordInlineDuration follows the migration of o.
 func (o *objectState) recordInlineDuration() {
 	if needs := &o.room.turn.needs; needs.hasInlineMigration && needs.prefixes[len(needs.prefixes)-1] == o.prefix {
 		needs.inlineDuration += o.room.config.ReadClock().Sub(needs.inlineStartTime)
@@ -128,7 +138,10 @@ func (r *room) resolveNeeds(err error) error {
 	case event.IsStorageFull && getMigrationPlan(event).LacksSpace:
 		return errStorageFull
 	}
-	return &blockedError{prefix: needs.prefixes[0], laterPrefixes: needs.prefixes[1:], path: needs.firstPath, reason: blockedByStaleObject}
+	return &blockedError{
+		prefix: needs.prefixes[0], laterPrefixes: needs.prefixes[1:], path: needs.firstPath, reason: blockedByStaleObject,
+		runDuration: r.config.ReadClock().Sub(needs.startTime), inlineDuration: needs.inlineDuration,
+	}
 }
 
 // reportNeed lets the host know a need before application code can hang or exit because of it.

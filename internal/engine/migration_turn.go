@@ -55,13 +55,19 @@ func (r *room) runMigrationTurn(event *app.Event, effects *app.Effects) {
 		}
 		return r.migrateObject(prefix)
 	})
-	plan.LastMigrationDuration = r.config.ReadClock().Sub(startTime)
+	if event.Failure != nil {
+		plan.TotalDuration += event.TurnTimeout
+	} else {
+		plan.LastMigrationDuration = r.config.ReadClock().Sub(startTime)
+		plan.TotalDuration += plan.LastMigrationDuration
+	}
 	err = r.applyMigrationFailures(event, err)
 	switch blocked := findBlockedError(err); {
 	case r.loadError != nil:
 		return
 	case err == nil:
-		plan.Pending = plan.Pending[:len(plan.Pending)-1]
+		plan.Pending, plan.HasProgress = plan.Pending[:len(plan.Pending)-1], true
+		limitEventDuration(&plan)
 	case errors.Is(err, errStorageFull) && !plan.LacksSpace:
 		plan.Pending, plan.LacksSpace = nil, true
 	case errors.Is(err, errStorageFull):
@@ -71,15 +77,17 @@ func (r *room) runMigrationTurn(event *app.Event, effects *app.Effects) {
 		plan.Pending = append(slices.Clip(plan.Pending), blocked.prefix)
 	default:
 		plan.Pending = nil // The event's next turn finds those that it still needs.
-		r.recordMigrationFailure(&plan, prefix, err, effects)
+		r.recordMigrationFailure(event, &plan, prefix, err, effects)
 	}
 	repeatWithPlan(effects, plan)
 }
 
-func (r *room) recordMigrationFailure(plan *app.MigrationPlan, prefix string, cause error, effects *app.Effects) {
+func (r *room) recordMigrationFailure(event *app.Event, plan *app.MigrationPlan, prefix string, cause error, effects *app.Effects) {
 	r.logFailure(cause, effects)
 	plan.Failures = maps.Collect(maps.All(plan.Failures))
-	plan.Failures[prefix] = app.MigrationFailure{Cause: fmt.Sprint(cause), RetryTime: r.turn.getMigrationRetryTime()}
+	plan.Failures[prefix] = app.MigrationFailure{
+		Cause: fmt.Sprint(cause), RetryTime: r.turn.getMigrationRetryTime(), IsInterruption: event.Failure != nil,
+	}
 }
 
 // migrateObject stores the close events that the migration causes, so that each gets a turn of its own.
@@ -107,8 +115,11 @@ func (r *room) readObjectPath(prefix string) string {
 func (r *room) planMigrations(event *app.Event, effects *app.Effects, blocked *blockedError) {
 	plan := getMigrationPlan(event)
 	r.restartCost += minRestartCost
+	plan.TotalDuration += blocked.runDuration
+	plan.LastRunDuration = blocked.runDuration - blocked.inlineDuration
 	plan.Pending = append([]string{blocked.prefix}, blocked.laterPrefixes...)
 	slices.Reverse(plan.Pending)
+	limitEventDuration(&plan)
 	repeatWithPlan(effects, plan)
 }
 
@@ -116,7 +127,7 @@ func (r *room) planMigrations(event *app.Event, effects *app.Effects, blocked *b
 // needed stale objects. Its handlers may then be without fault, so the event runs again after the migrations.
 //
 // If the turn ended during or after an inline migration, that one counts as failed for this event, because a
-// second timeout would stall the room for too long. The others commit, so the next attempt gives it a turn of its own.
+// second timeout would stall the room for too long. It has a turn of its own in every later attempt.
 func (r *room) planMigrationsAfterInterruption(event *app.Event, effects *app.Effects) bool {
 	plan := getMigrationPlan(event)
 	plan.Pending = nil
@@ -137,9 +148,10 @@ func (r *room) planMigrationsAfterInterruption(event *app.Event, effects *app.Ef
 			return true
 		}
 		plan.Pending = slices.DeleteFunc(plan.Pending, func(prefix string) bool { return prefix == last.Object })
-		r.recordMigrationFailure(&plan, last.Object, cause, effects)
+		r.recordMigrationFailure(event, &plan, last.Object, cause, effects)
 	}
 	r.restartCost += restartBudget
+	plan.TotalDuration += event.TurnTimeout
 	repeatWithPlan(effects, plan)
 	return true
 }
@@ -159,9 +171,17 @@ func (r *room) findMigrationFailure(event *app.Event, prefix string) (failure ap
 	if failure, found = getMigrationPlan(event).Failures[prefix]; found || hasWaitingClient(event) {
 		return failure, found
 	}
-	failure = r.migrationFailures[prefix]
+	failure = r.findLatestFailure(event, prefix)
 	// A RetryTime beyond the delay is from a clock that was ahead.
 	return failure, failure.RetryTime > r.turn.getUnixMilli() && failure.RetryTime <= r.turn.getMigrationRetryTime()
+}
+
+// findLatestFailure returns the zero value if no migration of the object at prefix has failed in this activation.
+func (r *room) findLatestFailure(event *app.Event, prefix string) app.MigrationFailure {
+	if failure, found := r.migrationFailures[prefix]; found {
+		return failure
+	}
+	return event.InterruptedMigrations[prefix]
 }
 
 // applyMigrationFailures replaces err if its turn was rolled back for a stale object whose migration has already failed.

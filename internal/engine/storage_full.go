@@ -46,18 +46,18 @@ func (t *turn) recordPut(key, value string) {
 	}
 }
 
-// handleFullStorage follows a turn that failed with errStorageFull. A client can repeat its
-// event, so it is refused. The runtime's own events stay stored until a later timer.
-func (r *room) handleFullStorage(event *app.Event, effects *app.Effects) error {
+// refuseOrPostponeEvent ends an event that cannot run for now. A client can repeat its event,
+// so it gets refusal. The runtime's own events stay stored, and an alarm runs again after delay.
+func (r *room) refuseOrPostponeEvent(event *app.Event, effects *app.Effects, refusal *CloseError, delay time.Duration) error {
 	switch event.Kind {
 	case app.EventAlarm:
-		postponeTimers(event, effects, storageFullRetryDelay)
+		postponeTimers(event, effects, delay)
 		return nil
 	case app.EventTaskResult:
 		return nil // timerTaskCheck reports the task as interrupted
 	default:
 		return r.runTransaction(event, effects, func() error {
-			r.consumeEvent(event, errStorageFull)
+			r.consumeEvent(event, refusal)
 			r.deferCloseHandlers()
 			return nil
 		})

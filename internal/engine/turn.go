@@ -134,7 +134,7 @@ func (t *turn) emitOutput(output protocol.Output) {
 func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func() error) error {
 	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
 	r.turn.event = event
-	if event.Migrations != nil {
+	if r.isTurnTimed(event) {
 		r.turn.needs.startTime = r.config.ReadClock()
 	}
 	r.turn.instant = event.Instant

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/host/executor"
@@ -74,6 +75,8 @@ type activity struct {
 	hasWakeBatch bool               // the wake has run its first batch
 	construction *construction
 	replyWait    replyWait
+	// interruptedMigrations outlives instance.
+	interruptedMigrations app.InterruptedMigrations
 
 	pipeline  pipeline.Pipeline
 	presence  presence.Uncommitted

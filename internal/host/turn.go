@@ -62,6 +62,7 @@ func (r *room) startBatch() {
 	for _, queued := range a.queue.selectBatch(a.instance.GetBatchLimit()) {
 		queued.Time, queued.Instant, queued.IsStorageFull = now, a.lastUsed, isStorageFull
 		queued.AcceptsMigrations = acceptsMigrations
+		queued.InterruptedMigrations, queued.TurnTimeout = a.interruptedMigrations, h.config.TurnTimeout
 		queued.Format = h.storedFormat
 		queued.History = history
 		a.executor.AddEvent(queued.Event)
@@ -110,6 +111,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	if effects.Repeat {
 		event := &a.queue.events[eventCount]
 		event.PrepareRepetition(effects)
+		a.interruptedMigrations = a.interruptedMigrations.MergePlan(effects.Migrations)
 		if !event.isRepeated {
 			event.isRepeated = true
 			event.repetitionStartTime = a.lastUsed

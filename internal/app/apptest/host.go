@@ -39,6 +39,8 @@ type Host struct {
 
 	id     protocol.RoomID
 	logger *slog.Logger
+	// interruptedMigrations outlives the instances of one epoch.
+	interruptedMigrations app.InterruptedMigrations
 }
 
 // NewHost activates an empty room at epoch 1, on January 1, 2030 UTC.
@@ -70,10 +72,12 @@ func (h *Host) RunSingleTurn(event app.Event) *app.Effects {
 	h.Needs = nil
 	event.Format = h.Format
 	event.History = h.History
+	event.InterruptedMigrations = h.interruptedMigrations
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
 		panic(err)
 	}
 	h.Store.ApplyWrites(effects.Writes)
+	h.interruptedMigrations = h.interruptedMigrations.MergePlan(effects.Migrations)
 	h.Tasks = append(h.Tasks, effects.Tasks...)
 	if effects.AlarmChanged {
 		h.AlarmTime = effects.AlarmTime
@@ -104,6 +108,7 @@ func (h *Host) DiscardInstances() {
 // CrashRoom activates the room under the next epoch with an empty cache.
 func (h *Host) CrashRoom() {
 	h.Epoch++
+	h.interruptedMigrations = nil
 	h.ReloadRoom()
 }
 
