@@ -1,23 +1,24 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // startStaleSource leaves only store-2 running, which lacks the key "missed" of whiteboard/a.
-func startStaleSource(t *testing.T) (cluster *testCluster, gatewayURL string) {
+func startStaleSource(t *testing.T, options ...func(*devcluster.Config)) (cluster *testCluster, gatewayURL string) {
 	t.Parallel()
-	cluster = startCluster(t)
+	cluster = startCluster(t, options...)
 	gatewayURL = cluster.GetManifest().ListGatewayURLs()[0]
 	cluster.waitUntilHealthy()
 	require.NoError(t, cluster.KillNode("store-2"))
@@ -49,15 +50,30 @@ func requireMissedKey(cluster *testCluster, gatewayURL string) {
 }
 
 func TestForcedRecoveryThatTimedOutNeverCompletes(t *testing.T) {
-	cluster, gatewayURL := startStaleSource(t)
-	// The controller watches the shard for 3 s, and suspects a store only after it has sent the order.
-	defer time.AfterFunc(2950*time.Millisecond, func() { _ = cluster.PauseNode("store-2") }).Stop()
+	// The proxies of the controllers delay the reply with which the store reports that it has prepared the recovery.
+	isPrepared, markPrepared := context.WithCancel(t.Context())
+	isCommandEnded, markCommandEnded := context.WithCancel(t.Context())
+	defer markCommandEnded()
+	cluster, gatewayURL := startStaleSource(t, func(config *devcluster.Config) {
+		config.AdvertiseAddress = func(node devcluster.Node) string {
+			if node.Role != protocol.RoleController {
+				return node.Address
+			}
+			return startProxy(t, node.Address, func(data []byte) {
+				if bytes.Contains(data, []byte(`"last_entry"`)) {
+					markPrepared()
+					<-isCommandEnded.Done()
+				}
+			})
+		}
+	})
+	pauseResult := make(chan error, 1)
+	context.AfterFunc(isPrepared, func() { pauseResult <- cluster.PauseNode("store-2") })
 	shard := protocol.RoomID("whiteboard/a").Shard(testShardCount)
-	result := cluster.runAdmin("force-recover", fmt.Sprint(shard), "--accept-data-loss", "--timeout=5s")
-	if result.exitCode == 0 || strings.Contains(result.stderr, "no running store") {
-		t.Skip("the pause did not fall between the controller's choice of the store and the commit")
-	}
-	result.requireFailure("has no reply")
+	cluster.runAdmin("force-recover", fmt.Sprint(shard), "--accept-data-loss", "--timeout=8s").requireFailure("has no reply")
+	require.Error(t, isPrepared.Err(), "store-2 has not prepared the recovery")
+	require.NoError(t, <-pauseResult)
+	markCommandEnded()
 	launchNodes(cluster, "store-0", "store-1")
 	require.NoError(t, cluster.ResumeNode("store-2"))
 	requireMissedKey(cluster, gatewayURL)
