@@ -29,7 +29,7 @@ A handler that visits n stale children runs n times, and loads n²/2 objects. An
 
 The error reveals one object per restart, and each restart discards the instances. So a room has one budget for all restarts: 16, or 10 ms in repeated runs, per activation.
 Beyond it, a stale object is migrated inline, within the handler's turn. If everything succeeds, that turn commits, as in 0.5.0. If anything fails, nobody has to find out whose fault it was:
-the turn is rolled back, each migration that it began gets its own turn, and the event runs again. The same happens after a second in `Migrate`. `internal/engine/migration_need.go` has the rules.
+the turn is rolled back, each migration that it began gets its own turn, and the event runs again. The same happens just before the turn would time out. `internal/engine/migration_need.go` has the rules.
 
 | Rejected (reasoned, not built) | Why |
 |---|---|
@@ -97,16 +97,26 @@ With three hosts, a request also got status 200, and each child was migrated onc
 - A turn that times out during or after an inline migration is blamed on its last one, for that event. Finding out would take a second timeout, and sockets close after 9 s. The other migrations commit, so a repeated event gives that one its own turn.
 - If full storage refuses a migration, the event migrates inline without a time limit, and commits if it needs no space. That keeps `Delete` of the root working.
 
-## Open bugs
+## Slow migrations
 
-These were found on real processes with the inline mode, and have no test yet. The causes are from reading. None lost or repeated an effect.
+A model found four bugs of the inline mode on real processes. None lost or repeated an effect. The last column is one run each.
 
-| Case | 0.5.0 | Now | Probable cause |
+| Case | 0.5.0 | Third version | Now |
 |---|---|---|---|
-| A request visits 300 children, with 7 ms each in `Migrate` and in the handler | 200 after 4.5 s | 504 after 9.3 s, and another socket closes (3 of 3) | Each second of successful inline migrations is rolled back, and repeated with the handler |
-| A request needs 30 migrations of 0.4 s | 500, and other sockets stay open | 504, and another socket closes (3 of 3) | Nothing bounds the sum of one event's migration turns |
-| Two children hang in `Migrate`, and eight of their sockets close | Also affected | The room stalls for about 40 s (2 of 2) | Each timeout discards the room's record of failed migrations |
-| A 3 s `Migrate` and a 3 s handler, while other events migrate 20 children before each attempt | Also affected | Five of five attempts fail (2 of 2) | Those events return the room to the inline mode |
+| A request visits 300 children, with 7 ms each in `Migrate` and in the handler | 200 after 4.5 s | 504 after 9.3 s, and another socket closes (3 of 3) | 200 after 4.5 s |
+| A request needs 30 migrations of 0.4 s | 500, and other sockets stay open | 504, and another socket closes (3 of 3) | 503, and the other socket stays open after a wait of 8.3 s |
+| Two children hang in `Migrate`, and eight of their sockets close | Also affected | Eight timeouts (2 of 2) | Two timeouts |
+| A 3 s `Migrate` and a 3 s handler, while other events migrate 20 children before each attempt | Also affected | Five of five attempts fail (2 of 2) | The second attempt succeeds |
+
+Each had a limit or a record in the wrong place.
+
+- **The limit of one second for inline migrations** guessed that an early rollback is cheap. It repeats the handler's work too, so only a turn that is never rolled back matches 0.5.0.
+  A turn now continues until its next step would time out. The price is that such a turn wastes up to one timeout, and no longer one second.
+- **Nothing limited the sum of an event's turns.** It is now 8.5 s, below the time after which gateways close waiting senders. An event beyond it ends as on full storage, and keeps its migrations.
+  The 12 s of the second case cannot fit in a request's 10 s in any design. Letting other events run between the turns was rejected without being built: a stream's watermark covers a prefix, so the frames of the same gateway could not pass.
+- **The record of failures was in the instance,** which each timeout discards. The host now keeps those of timeouts and exits, and an object that has failed is never migrated inline.
+
+The limit applies to each event, like the turn timeout. Several such events in a row, or the first timeouts of two hanging children, can still delay a room's other frames beyond their limit.
 
 ## Longer and reverse migrations
 
