@@ -68,7 +68,7 @@ Each kind of marker now only fills in five facts, and one function decides. To t
 | A remnant for every deleted room | Needs no tag, but storage then grows with each deletion in every cluster |
 | The tag in the marker's client ID, or in the bits of the deletion count | Two lifetimes collide more often, or a saturated count makes a lost marker look stale |
 | **A fourth range, with 27 bits of the cluster's ID** | Two clusters collide once in 134 million. A copy of all data directories keeps the ID. |
-| 4409 for each older marker without a record | Never wrong, but a document keeps its marker, so the ordinary deletion of any document from 0.5.0 would need a user's decision |
+| 4409 for each older marker without a record | Never wrong, but a document keeps its marker, so the ordinary deletion of any document from 0.5.0 would need a user's decision. It was [built later](bugs/yjs-copy-of-another-cluster-gets-4410.md), with a remnant for those deletions. |
 | A field of the view that says whether the cluster began with format 6 | Needs an encoding in views, deltas and the system room |
 | **The lowest bit of the cluster's ID says so** | Every release has set that bit, and hosts already know the ID |
 

@@ -1,11 +1,14 @@
 package yjs_test
 
 import (
+	"iter"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/btree"
 
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -43,7 +46,18 @@ func (h *documentHost) replaceKeys(keys *btree.Map[string, string], nextEpoch pr
 }
 
 // runDeleteCommand has the effect of "roomd delete", which replaces all keys and runs no handler.
-func (h *documentHost) runDeleteCommand() { h.replaceKeys(new(btree.Map[string, string]), h.Epoch+1) }
+func (h *documentHost) runDeleteCommand() {
+	scan := app.DocumentScan{NotesDeletions: h.Format >= protocol.Format6, ScanPrefix: func(prefix string) iter.Seq2[string, string] {
+		return func(yield func(key, value string) bool) {
+			h.Store.Keys.Ascend(prefix, func(key, value string) bool { return strings.HasPrefix(key, prefix) && yield(key, value) })
+		}
+	}}
+	records := new(btree.Map[string, string])
+	for key, value := range scan.CollectRecords(app.RootPrefix, "") {
+		records.Set(key, value)
+	}
+	h.replaceKeys(records, h.Epoch+1)
+}
 
 // runRestoreCommand restores keys from a backup of the current epoch.
 func (h *documentHost) runRestoreCommand(keys *btree.Map[string, string]) {

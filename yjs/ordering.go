@@ -57,6 +57,8 @@ type documentPast struct {
 	clusterTag uint64
 	// hasLegacyMarkers says that the cluster can have issued markers without a position.
 	hasLegacyMarkers bool
+	// hasKnownDeletion is the result of [engine.Object.HasKnownDeletion].
+	hasKnownDeletion bool
 }
 
 func (m *marker) readPast(object roomd.Object) (past documentPast) {
@@ -65,6 +67,7 @@ func (m *marker) readPast(object roomd.Object) (past documentPast) {
 	format, _ := object.StoredFormat() // It fails only for a stale handle.
 	past.clusterTag = getClusterTag(object)
 	past.hasLegacyMarkers = past.Cluster.PredatesFormat6() || format < int(protocol.Format6)
+	past.hasKnownDeletion = engine.Object(object).HasKnownDeletion()
 	if m.origin == originRestore { // Releases up to 0.4.0 record no restore.
 		past.record.Deletion = past.record.Deletion.Merge(m.position)
 	}

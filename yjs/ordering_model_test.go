@@ -33,6 +33,8 @@ type modelCopy struct {
 	content update.Update
 	path    string
 	cluster protocol.ClusterID
+	// isLegacy says that the document began below format 6, and hasLegacyEnd that it first ended there too.
+	isLegacy, hasLegacyEnd bool
 }
 
 // shardState is what a replica stores of one room, together with the states of the copies at that time.
@@ -87,14 +89,19 @@ func (m *orderingModel) endCopies(pathPrefix string) {
 	for index, localCopy := range m.copies {
 		if strings.HasPrefix(localCopy.path, pathPrefix) {
 			m.states[index] = copyEnded
+			m.copies[index].hasLegacyEnd = localCopy.hasLegacyEnd || m.host.Format < protocol.Format6
 		}
 	}
 }
 
 func (m *orderingModel) addCopy(path string, content update.Update) {
 	m.runInRoom(path, func(host *documentHost) { content = host.requireCloseCode(0, content, "a new client was refused") })
+	isLegacy := m.host.Format < protocol.Format6
+	for index, earlier := range m.copies {
+		isLegacy = isLegacy || earlier.isLegacy && earlier.path == path && m.states[index] == copyCurrent
+	}
 	m.states[len(m.copies)] = copyCurrent
-	m.copies = append(m.copies, modelCopy{content, path, m.host.History.Cluster})
+	m.copies = append(m.copies, modelCopy{content: content, path: path, cluster: m.host.History.Cluster, isLegacy: isLegacy})
 }
 
 func (m *orderingModel) pruneRoom() {
@@ -221,7 +228,12 @@ func (m *orderingModel) listAllowedCodes(index int) []int {
 	case copyCurrent:
 		return []int{0}
 	case copyEnded:
-		if m.copies[index].cluster == cluster && m.recoveryCount == 0 && !hasRestored {
+		// An older marker names no cluster, so it needs a record. Format 5 has none of a child, and pruning drops
+		// those of children and of format 5.
+		localCopy, hasPruned := m.copies[index], slices.Contains(m.actions, "prune")
+		isChild := localCopy.path != ""
+		mayLackRecord := localCopy.hasLegacyEnd && (isChild || hasPruned) || localCopy.isLegacy && isChild && hasPruned
+		if localCopy.cluster == cluster && m.recoveryCount == 0 && !hasRestored && !mayLackRecord {
 			return []int{yjs.CloseStale}
 		}
 		return []int{yjs.CloseStale, yjs.CloseUnordered}
@@ -283,6 +295,8 @@ func TestCopiesAreOrderedInRecordedHistories(t *testing.T) {
 		"edit, recover, upgrade, sync, delete, prune",
 		"upgrade, edit, delete, prune, back up, replace cluster, recover without loss, restore",
 		"edit, replace cluster, sync, prune",
+		"edit, upgrade, delete, prune",
+		"edit, upgrade, delete command, prune",
 		"upgrade, edit, replace cluster, sync, prune, delete root, prune",
 		"upgrade, edit, delete, prune, back up, recover, restore",
 	} {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/app"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -217,11 +216,20 @@ func TestCopyOfAVisitedDocumentIsStaleAfterADeletion(t *testing.T) {
 }
 
 func TestOlderCopyOfAnotherClusterIsKeptByAnUpgradedOne(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the only copy was refused as stale") {
-		return
-	}
 	localCopy := newHostAtFormat(t, protocol.FormatEpochPrefixes, documentType, "").createCopy(1)
 	host := newDocumentHost(t, documentType, "")
 	host.History = &protocol.RoomHistory{Cluster: protocol.NewClusterID(2, 0, protocol.FormatEpochPrefixes)}
 	host.requireCloseCode(yjs.CloseUnordered, localCopy, "the only copy was refused as stale")
+}
+
+func TestOlderCopyOfAnotherClusterIsKeptBesideADeletedSibling(t *testing.T) {
+	for _, format := range []protocol.Format{protocol.FormatEpochPrefixes, protocol.Format6} {
+		localCopy := newHostAtFormat(t, protocol.FormatEpochPrefixes, projectType, "kept").createCopy(1)
+		host := newHostAtFormat(t, protocol.FormatEpochPrefixes, projectType, "deleted")
+		host.createCopy(2)
+		host.Format = format
+		host.sendRequest(http.MethodDelete, nil)
+		host.path = "kept"
+		host.requireCloseCode(yjs.CloseUnordered, localCopy, "the only copy was refused as stale")
+	}
 }

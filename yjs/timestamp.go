@@ -55,12 +55,14 @@ func (m *marker) examineLegacyMarker(past *documentPast, length, tagLength uint6
 		return markerEvidence{}
 	}
 	deletion, isOwn := past.record.Deletion, past.hasLegacyMarkers
+	// The marker names no cluster, so its absence alone does not show that this one has ended it.
+	hasEndedLifetime := past.hasKnownDeletion || deletion.Epoch != 0 || m.origin == originRestore
 	return markerEvidence{
 		hasRecordedEnd:   isOwn && deletion.DeletionCount > 0 || !deletion.Epoch.IsCounted(),
 		mayBeForeign:     !isOwn || past.Provenance.ClusterRestoreEpoch != 0,
 		isLost:           slices.ContainsFunc(past.LostPeriods, func(period protocol.LostPeriod) bool { return m.isLostIn(period, past, tagLength) }),
 		mayHavePrunedEnd: past.Provenance.Pruned.LastDeletion != protocol.RoomPosition{},
-		wasStored:        !past.HasForcedRecovery() && m.origin != originPossibleRestore,
+		wasStored:        hasEndedLifetime && !past.HasForcedRecovery() && m.origin != originPossibleRestore,
 	}
 }
 

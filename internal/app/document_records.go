@@ -7,6 +7,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 // The keys that a Yjs document has in its own storage, and by which it is recognized without its type.
@@ -42,6 +45,23 @@ func GetDeletedChildEntry(path string) (key, value string) {
 	return DeletedChildKeyPrefix + string([]byte{hash[0] & 0x0f, hash[1]}), string(hash[2:10])
 }
 
+// legacyMarkerKey holds a [protocol.LifetimeRecord] with only HadLegacyMarker. It is shorter than the key of any path.
+const legacyMarkerKey = DeletionKeyPrefix + "m"
+
+// isLegacyMarker reports whether value, that of DocumentMarkerKey, has only the integers that precede stored format 6.
+func isLegacyMarker(value string) bool {
+	const minIntegerCount, maxIntegerCount = 2, 5
+	integerCount := 0
+	for data := []byte(strings.TrimPrefix(value, DocumentRevocationGuard)); len(data) > 0; integerCount++ {
+		_, size := binary.Uvarint(data)
+		if size <= 0 || integerCount == maxIntegerCount {
+			return false
+		}
+		data = data[size:]
+	}
+	return integerCount >= minIntegerCount
+}
+
 // DocumentScan finds the records that must outlive the Yjs documents of a subtree.
 //
 // The invariant: whatever removes an object's keys commits these records with that removal. Otherwise a document that
@@ -50,8 +70,9 @@ func GetDeletedChildEntry(path string) (key, value string) {
 type DocumentScan struct {
 	// ScanPrefix lists the room's entries with a prefix, in ascending order. The prefixes of its calls ascend too.
 	ScanPrefix func(prefix string) iter.Seq2[string, string]
-	// NotesChildren adds an entry of the table of deleted children for each child document. It needs stored format 6.
-	NotesChildren bool
+	// NotesDeletions adds an entry of the table of deleted children for each child document,
+	// and legacyMarkerKey for a document with such a marker. It needs stored format 6.
+	NotesDeletions bool
 }
 
 // CollectRecords returns the keys and values to put before removing the object with prefix and path.
@@ -74,9 +95,12 @@ func (s DocumentScan) addSubtree(records map[string]string, prefix, path string)
 
 func (s DocumentScan) addDocument(records map[string]string, dataPrefix, path string) {
 	marker, found := s.findValue(dataPrefix + DocumentMarkerKey)
-	if found && s.NotesChildren && path != "" {
+	if found && s.NotesDeletions && path != "" {
 		key, value := GetDeletedChildEntry(path)
 		records[key] = value
+	}
+	if s.NotesDeletions && isLegacyMarker(marker) {
+		records[legacyMarkerKey] = string(wire.Append(nil, &protocol.LifetimeRecord{HadLegacyMarker: true}))
 	}
 	if !strings.HasPrefix(marker, DocumentRevocationGuard) {
 		return

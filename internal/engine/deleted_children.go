@@ -17,7 +17,7 @@ func (o *objectState) saveDocumentRecords() {
 	if !r.definition.hasDeletionRecords {
 		return
 	}
-	scan := app.DocumentScan{ScanPrefix: r.scanPrefix, NotesChildren: r.turn.format >= protocol.Format6}
+	scan := app.DocumentScan{ScanPrefix: r.scanPrefix, NotesDeletions: r.turn.format >= protocol.Format6}
 	records := scan.CollectRecords(o.prefix, o.path)
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		if value, found := r.cache.Get(key); !found || value != records[key] {

@@ -20,7 +20,9 @@ const maxEventDuration = 8500 * time.Millisecond
 var errEventOverdue = &CloseError{Code: CloseTryAgainLater, Reason: "migrating: try again"}
 
 // isTurnTimed reports whether a transaction of event reads the clock when it begins. Only rooms with migrations do.
-func (r *room) isTurnTimed(event *app.Event) bool { return event.Migrations != nil || r.restartCost > 0 }
+func (r *room) isTurnTimed(event *app.Event) bool {
+	return event.Migrations != nil || r.restartCost > 0
+}
 
 // limitEventDuration expects the next turn to take as long as the last of its kind.
 func limitEventDuration(plan *app.MigrationPlan) {

@@ -54,6 +54,8 @@ type LifetimeRecord struct {
 	// LastDeletion is the last of any object.
 	LastDeletion RoomPosition
 	Visit        Visit
+	// HadLegacyMarker says that the room has removed a document whose marker names no cluster.
+	HadLegacyMarker bool
 }
 
 // VisitFields starts with 8 big-endian bytes of LegacyDeletionTime, which are the whole encoding below [Format6].
@@ -72,6 +74,7 @@ func (r *LifetimeRecord) visitPositions(c *wire.Codec) {
 	r.LastDeletion.VisitFields(c)
 	r.Visit.Position.VisitFields(c)
 	wire.Uint(c, &r.Visit.Client)
+	wire.Bool(c, &r.HadLegacyMarker)
 }
 
 // Merge returns the later value of each field, without a Visit that a deletion has ended.
@@ -80,6 +83,7 @@ func (r LifetimeRecord) Merge(other LifetimeRecord) LifetimeRecord {
 	r.Deletion = r.Deletion.Merge(other.Deletion)
 	r.ChildDeletion = r.ChildDeletion.Merge(other.ChildDeletion)
 	r.LastDeletion = r.LastDeletion.Merge(other.LastDeletion)
+	r.HadLegacyMarker = r.HadLegacyMarker || other.HadLegacyMarker
 	if r.Visit.Position.Precedes(other.Visit.Position) {
 		r.Visit = other.Visit
 	}
@@ -151,7 +155,7 @@ func (t *Tombstone) SelectRemnant(history *RoomHistory, record LifetimeRecord) *
 	if history.Provenance.RecordedEpoch < t.Provenance.RecordedEpoch {
 		remnant.RecordedEpoch = history.Provenance.RecordedEpoch
 	}
-	if history.HasForcedRecovery() || record.Visit != (Visit{}) {
+	if history.HasForcedRecovery() || record.Visit != (Visit{}) || record.HadLegacyMarker {
 		remnant.Pruned = record
 	}
 	if remnant == (Provenance{}) {

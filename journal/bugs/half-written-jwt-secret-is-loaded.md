@@ -17,5 +17,14 @@ has the options, and how [links are verified again](../rotation.md#open-links).
 **Still open.** A node that may not lease the file, because another user owns it, misses a writer that began before the node watched its directory, or whose events overflowed the queue.
 `TestPartialFileOfAnotherUserInANewDirectoryIsNotLoaded` is an expected failure.
 
+**Why no rule is right there.** Take two runs, in which root creates a directory and writes 40 bytes to a file in it before the node looks. In the first, the writer has closed the file, which is a complete secret.
+In the second, it has stalled. Content, size and times are equal, and no event follows in either. An unprivileged process has no other way to ask for writers: a lease needs the owner, `/proc/PID/fd` the
+writer's user, fanotify for a whole file system `CAP_SYS_ADMIN`, and the `ETXTBSY` of `execve` an executable file. These options were reasoned, not built:
+
+| Option | Verdict |
+|---|---|
+| Do not load a file without a history | The first run then keeps its old secret, which may have leaked, until an operator acts. That is worse than the second run today, whose prefix has at least 32 secret bytes and is replaced when the writer ends. |
+| Watch the parent, and the new directory as soon as it appears | It narrows the window, but `mkdir` and `open` can both precede the watch. |
+
 **Tests.** `TestTruncatedSecretIsNotReloaded`, `TestHalfWrittenNewSecretIsNotLoaded`, `TestHalfWrittenAuthorityBundleIsNotLoaded`, `internal/env/filewatch/writers_linux_test.go`,
 `TestLinkIsVerifiedAgainWhenCredentialsChange` and `TestLinksCloseWhenTheirAuthorityIsRemoved`.

@@ -27,6 +27,8 @@ the child documents that it really removes, and only that note counts. A deleted
 
 **Open.** What remains needs a provider outside a browser, a forgotten deletion, and a connection that ends between its first two messages. The room then has neither a record nor a header
 by which run 1 differs from run 2. Keeping a record of every deleted room for ever would undo pruning and `erase`. A server that kept one could refuse the edit, so this is a known issue and no limit of Yjs. Remnants do not help: a deleted document leaves one only in a shard that has had a forced recovery.
+The two runs have equal messages, so only stored state can separate them, and that must tell each deleted path from each unused one. Its size grows with every deletion:
+a bounded filter fills up and then refuses every job, and `erase` promises to remove exactly that knowledge. So the choice is between this edit, unbounded storage, and the end of clients that only write.
 Such an edit brings no deleted content back.
 
 **Cost.** A client that only writes must send a state vector to a deleted or restored document, from a browser, and for updates that are out of order.

@@ -13,5 +13,11 @@
 | Raise the counter, or take a clock epoch | The Yjs documents of such a host take that for a restore, and discard current copies |
 | Raise the prefix by 101 | Passes only one lost restore, and each recovery uses up one of the 25 that fit below the clock epochs |
 | Refuse restores or recoveries until format 6 | Removes them while an upgrade can be rolled back. A shard without a quorum may never get the format. |
+| Let hosts of this release take task IDs from their clock in a recovered shard | The IDs of a pruned room then fall if a clock is behind, or after a rollback, in every shard that was ever recovered. Today they do not. |
+
+**Why no fix exists below format 6.** A lost `import` can have created the room, so the recovered replica has no key of it, and only the shard's tombstone epoch reaches its next host.
+While a rollback is allowed, that host can run 0.5.0, which starts at 2^28 times the compact epoch. The lost import took its epoch from a file that the recovery never sees, so the
+recovery would have to choose an epoch above that of every possible file. That puts all task IDs of the shard above 2^53, and above the clock epochs that follow at format 6, where they would fall instead.
+A fix therefore has to end the rollback to 0.5.0, which is what format 6 does.
 
 **Test.** `TestFenceBelowFormat6ExceedsTheTaskIDsOfALostRestore` is an expected failure.

@@ -22,7 +22,7 @@ func (w *roomWriter) buildContentBatch(ctx context.Context, part *protocol.RoomP
 		result, err := w.executeAsOwner(ctx, protocol.Command{Operation: protocol.OpLoad, Range: keys})
 		return result.Page, err
 	}}
-	scan := app.DocumentScan{ScanPrefix: reader.scanPrefix, NotesChildren: w.status.Load().Format >= protocol.Format6}
+	scan := app.DocumentScan{ScanPrefix: reader.scanPrefix, NotesDeletions: w.status.Load().Format >= protocol.Format6}
 	records := scan.CollectRecords(app.RootPrefix, "")
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		batch.Writes = append(batch.Writes, protocol.Write{Kind: protocol.WritePut, Key: []byte(key), Value: []byte(records[key])})

@@ -26,6 +26,7 @@ func (m *Machine) PlanRoomPruning(id protocol.ShardID, room protocol.RoomID, don
 		case header.Owner != 0:
 			result.NeedsRelease = true
 		default:
+			plan.record.HadLegacyMarker = false // Its remnant would keep a hash of the ID.
 			prune, _ := plan.buildCommand(&search.tombstone)
 			result.Prune = &prune
 		}

@@ -10,10 +10,11 @@ import (
 )
 
 // A remnant is the [protocol.Provenance] that a pruned room leaves to its successor, under a hash of its ID.
-// Most rooms leave none. Two kinds do, because a Yjs client can return with a copy at any time:
+// Most rooms leave none. Three kinds do, because a Yjs client can return with a copy at any time:
 //
 //   - A room with deletions, in a shard that has had a forced recovery. The copy would otherwise look lost, and undo them.
 //   - A document that was only visited. The copy would otherwise look deleted, and lose its offline edits.
+//   - A deleted document from before stored format 6. The copy would otherwise look like one from another cluster.
 //
 // Invariant: a remnant is read only while its room has no record, and each pruning replaces or deletes it. A replica can
 // therefore keep an outdated one, or omit one, while the room exists.

@@ -118,3 +118,25 @@ func TestEmptyRoomWithACountedRestoreIsPrunedAtFormat6(t *testing.T) {
 	require.Len(t, f.pruneReleasedRooms(), 1)
 	require.Equal(t, protocol.MinClockEpoch+1, f.visitRoom("t/other"))
 }
+
+func TestDeletionOfALegacyMarkerOutlastsPruningButNoErasure(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	f := openFixture(t, fileSystem, 1)
+	record := protocol.LifetimeRecord{Deletion: protocol.RoomPosition{Epoch: 1, DeletionCount: 1}}
+	writes := []protocol.Write{newRecordWrite("", record), newRecordWrite("m", protocol.LifetimeRecord{HadLegacyMarker: true})}
+	f.writeValues("t/deleted", writes...)
+	require.Len(t, f.pruneReleasedRooms(), 1)
+	record.HadLegacyMarker = true
+	for _, replica := range f.listReplicas(t, fileSystem) {
+		require.Equal(t, protocol.Provenance{Pruned: record}, replica.readProvenance("t/deleted"))
+	}
+
+	f.writeValues("t/erased", writes...)
+	f.runPrunePassAtFormat(protocol.Format6)
+	require.NoError(t, f.runOperation(func(done func(error)) {
+		f.machine.PlanRoomPruning(1, "t/erased", func(plan protocol.PrunePlan, err error) {
+			require.Nil(t, plan.Prune.Remnant)
+			done(err)
+		})
+	}))
+}
