@@ -19,6 +19,9 @@ type leaderState struct {
 	followers   []*follower
 	proposals   deque.Deque[Proposal]
 	reads       readBatcher
+	// pair is nil unless the shard has exactly three members, which are all voters.
+	pair     *followerPair
+	deferred deferredAppend
 	// These are the results of [Node.GetSpaceLevels] as of the last tick.
 	currentSpaceLevel, lastingSpaceLevel SpaceLevel
 	// record is what the controllers were last told, and recordedVersion that of its configuration.
@@ -116,6 +119,7 @@ func (g *group) updateFollowers() {
 			})
 		}
 	}
+	g.updateFollowerPair()
 }
 
 // getFollower returns nil unless the group leads and id is another member.
@@ -175,7 +179,8 @@ func (g *group) measureFollowers() (needsHeartbeat bool) {
 			return
 		}
 		isBehind := progress.Match < g.log.getLastIndex() || f.commit < g.commit
-		if f.peer.isAlive(now) && (isBehind && progress.Match == f.match || now-f.confirmedAt >= resendInterval) {
+		isStalled := progress.Match == f.match && g.leader.deferred.follower != f
+		if f.peer.isAlive(now) && (isBehind && isStalled || now-f.confirmedAt >= resendInterval) {
 			needsHeartbeat = true
 		}
 		f.needsSnapshot = f.needsSnapshot || progress.State == tracker.StateSnapshot

@@ -15,9 +15,12 @@ var errRolledBack = errors.New("it lacks entries that it had acknowledged")
 
 func (g *group) sendRaftMessage(message *raftpb.Message) {
 	p := g.routes[message.GetTo()]
-	if p == nil || g.interceptMessage(message) {
-		return
+	if p != nil && !g.interceptMessage(message) && !g.deferAppend(message) {
+		g.transmitMessage(p, message)
 	}
+}
+
+func (g *group) transmitMessage(p *peer, message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgTimeoutNow {
 		// The target has acknowledged the whole log, but campaigns only if it has applied its promotion to voter.
 		g.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: message.To, Term: message.Term, Commit: new(g.commit)})
@@ -169,6 +172,9 @@ func (g *group) observeSender(kind raftpb.MessageType, message *protocol.RaftMes
 		if f := g.getFollower(message.From); f != nil {
 			f.confirmedAt, f.isLost = g.env.now, false
 			f.expectsProbe = f.expectsProbe || message.Reject || kind == raftpb.MsgHeartbeatResp
+			if kind == raftpb.MsgAppResp && !message.Reject {
+				g.recordAck(f.peer, message.Index)
+			}
 		}
 	}
 }

@@ -128,6 +128,7 @@ func (n *Node) onTick() {
 		n.announceDivergence(g)
 		n.reportGrowth(g)
 	}
+	n.sendDeferredAppends()
 	n.releaseGrowthCommits()
 	n.pollRedundancy()
 	n.recordVerifiedReplicas()

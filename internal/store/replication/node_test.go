@@ -128,8 +128,10 @@ func TestRaftMessageCounts(t *testing.T) {
 	messageCount = 0
 	cluster.world.RunFor(10 * time.Second)
 	require.Zero(t, messageCount, "idle shards send nothing")
+	start := cluster.world.Elapsed()
 	cluster.commitValues(0, 1000)
-	require.InDelta(t, 4000, messageCount, 40, "an entry takes one append and one response per follower")
+	tickCount := int((cluster.world.Elapsed() - start) / tickInterval)
+	require.InDelta(t, 2000+2*tickCount, messageCount, 40, "one follower takes an append and a response per entry, and the other per tick")
 }
 
 func TestHandOverLeaderships(t *testing.T) {

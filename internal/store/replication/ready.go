@@ -61,6 +61,7 @@ func (g *group) appendToLog(message *raftpb.Message) {
 		}
 		for _, response := range responses {
 			if response.GetTo() == g.id {
+				g.recordAck(nil, response.GetIndex())
 				g.stepRaft(response)
 			} else {
 				g.sendRaftMessage(response)
