@@ -42,6 +42,8 @@ type leader struct {
 	queues [classCount]requestQueue
 	// pipelines has the rooms with queued or proposed requests.
 	pipelines map[protocol.RoomID]*roomPipeline
+	// heldBytes is the size of the shard's requests in [largeCommits].
+	heldBytes int
 	// roundCount is the number of proposed entries that have not been applied.
 	roundCount  int
 	isScheduled bool
@@ -59,7 +61,9 @@ type leader struct {
 // roomPipeline keeps the requests of a room in order: while any is queued, the next joins the same queue.
 type roomPipeline struct {
 	unansweredCount, queuedCount int32
+	unansweredBytes              int
 	class                        commandClass
+	held                         *heldRoom // nil unless requests of the room wait in [largeCommits]
 }
 
 func newLeader(store *Store, shard protocol.ShardID) *leader {
@@ -85,11 +89,7 @@ func (l *leader) hasQueued() bool {
 
 // enqueueRequest retains no memory of command.
 func (l *leader) enqueueRequest(r request, command *protocol.Command) {
-	s := l.store
-	class, pipeline := classifyRequest(r), l.pipelines[r.room]
-	if pipeline != nil && pipeline.queuedCount > 0 {
-		class = pipeline.class
-	}
+	s, pipeline := l.store, l.pipelines[r.room]
 	// Applying a command reads its room's header, and a failure there ends the replica. A sole voter would then lose
 	// all the rooms of the shard, also at each replay of its log, so such a command must not be logged.
 	if pipeline == nil {
@@ -97,27 +97,57 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 			s.sendResult(r, s.reportReadError(r, err))
 			return
 		}
+		pipeline = &roomPipeline{}
 	}
-	queue, storeBytes, share := &l.queues[class], &s.proposer.queuedBytes[class], roundShareBytes[class]
+	queued := queuedRequest{request: r, pipeline: pipeline, size: estimateSize(command)}
+	queued.isLarge = command.Operation == protocol.OpCommit && r.shard != protocol.SystemShard && pipeline.unansweredBytes+queued.size >= minLargeBytes
 	switch currentSpace, lastingSpace := s.replicas.GetSpaceLevels(l.shard); {
 	case s.isRefusedForSpace(lastingSpace, command):
 		s.sendStatus(r, protocol.StatusDiskFull)
-	case s.isRefusedForSpace(currentSpace, command) || queue.byteCount >= maxQueuedRounds*share || *storeBytes >= maxStoreQueuedRounds*share:
+	case s.isRefusedForSpace(currentSpace, command) || l.isQueueFull(&queued):
 		s.sendStatus(r, protocol.StatusBusy)
 	default:
 		s.chargeMigration(currentSpace, command)
-		if pipeline == nil {
-			pipeline = &roomPipeline{}
+		if pipeline.unansweredCount == 0 {
 			l.pipelines[r.room] = pipeline
 		}
-		pipeline.class = class
 		pipeline.unansweredCount++
-		pipeline.queuedCount++
-		size := estimateSize(command)
-		queue.pushRequest(queuedRequest{request: r, pipeline: pipeline, size: size}, &s.proposer.codec, command)
-		*storeBytes += size
+		pipeline.unansweredBytes += queued.size
+		if pipeline.held != nil || queued.isLarge && !s.largeCommits.tryAdmit(&queued) {
+			s.largeCommits.holdRequest(l, queued, command)
+			return
+		}
+		l.reserveQueue(&queued).pushRequest(queued, &s.proposer.codec, command)
 		s.proposer.scheduleRound(l)
 	}
+}
+
+// getClass returns the queue that r must join.
+func (r *queuedRequest) getClass() commandClass {
+	if r.pipeline.queuedCount > 0 {
+		return r.pipeline.class
+	}
+	return classifyRequest(r.request)
+}
+
+// isQueueFull counts held requests only against those that may be held too, so that large commits get no small one refused.
+func (l *leader) isQueueFull(r *queuedRequest) bool {
+	s, class := l.store, r.getClass()
+	shardBytes, storeBytes, share := l.queues[class].byteCount, s.proposer.queuedBytes[class], roundShareBytes[class]
+	if shardBytes >= maxQueuedRounds*share || storeBytes >= maxStoreQueuedRounds*share {
+		return true
+	}
+	share = roundShareBytes[classCommit]
+	return (r.isLarge || r.pipeline.held != nil) && (l.heldBytes >= maxQueuedRounds*share || s.largeCommits.heldBytes >= maxStoreQueuedRounds*share)
+}
+
+// reserveQueue counts r as queued, and returns the queue to which the caller must push it.
+func (l *leader) reserveQueue(r *queuedRequest) *requestQueue {
+	class := r.getClass()
+	r.pipeline.class = class
+	r.pipeline.queuedCount++
+	l.store.proposer.queuedBytes[class] += r.size
+	return &l.queues[class]
 }
 
 // dequeueRound removes each queue's share. It returns the requests as a round, and appends their commands to entry.
@@ -139,6 +169,10 @@ func (l *leader) dequeueRound(entry []byte) (*round, []byte) {
 func (l *leader) answerRequest(queued queuedRequest, result protocol.Result) {
 	r := queued.request
 	queued.pipeline.unansweredCount--
+	queued.pipeline.unansweredBytes -= queued.size
+	if queued.admission != nil {
+		l.store.largeCommits.recordAnswer(queued.admission)
+	}
 	if queued.pipeline.unansweredCount == 0 {
 		delete(l.pipelines, r.room)
 	}
@@ -150,6 +184,7 @@ func (l *leader) answerRequest(queued queuedRequest, result protocol.Result) {
 }
 
 func (l *leader) refuseQueued() {
+	l.store.largeCommits.forwardShard(l)
 	for l.hasQueued() {
 		refused, _ := l.dequeueRound(nil)
 		refused.finishWithStatus(protocol.StatusNotLeader)

@@ -22,12 +22,25 @@ type queuedRequest struct {
 	pipeline *roomPipeline
 	// size counts against the limits of queues, and encodedSize is the length of the command.
 	size, encodedSize int
+	// isLarge says that the request needs an admission by [largeCommits].
+	isLarge   bool
+	admission *largeAdmission
 }
 
 func (q *requestQueue) pushRequest(r queuedRequest, codec *wire.Codec, command *protocol.Command) {
 	start := len(q.commands)
 	q.commands = roomstate.AppendCommand(q.commands, codec, command)
 	r.encodedSize = len(q.commands) - start
+	q.appendRequest(r)
+}
+
+// pushEncodedRequest takes a result of another queue's popRequests.
+func (q *requestQueue) pushEncodedRequest(r queuedRequest, command []byte) {
+	q.commands = append(q.commands, command...)
+	q.appendRequest(r)
+}
+
+func (q *requestQueue) appendRequest(r queuedRequest) {
 	q.requests = append(q.requests, r)
 	q.byteCount += r.size
 	q.pushedBytes += r.size

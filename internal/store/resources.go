@@ -26,6 +26,7 @@ type resourceState struct {
 	diskUsage             vfs.DiskUsage
 	isMeasuringDisk       bool
 	spaceLevel            replication.SpaceLevel
+	isMemoryLow           bool // large commits wait
 	isMemoryFull          bool
 	isCheckpointRequested bool
 	// migrationBytes is what the store has accepted for migrations since it last had space, also for the shards that it led.
@@ -153,6 +154,10 @@ func (s *Store) checkMemory() {
 	r, dirtyBytes := &s.resources, s.rooms.GetDirtyBytes()
 	if dirtyBytes >= s.config.CheckpointBytes && !r.isCheckpointRequested {
 		s.checkpointIfDirty()
+	}
+	if isLow := dirtyBytes >= (maxDirtyCheckpoints-1)*s.config.CheckpointBytes; isLow != r.isMemoryLow {
+		r.isMemoryLow = isLow
+		s.largeCommits.admitHeldRequests()
 	}
 	if isFull := dirtyBytes >= maxDirtyCheckpoints*s.config.CheckpointBytes; isFull != r.isMemoryFull {
 		r.isMemoryFull = isFull

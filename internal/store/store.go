@@ -45,11 +45,12 @@ type Store struct {
 	resources resourceState
 	growth    growthRecord
 	// leaders has the shards that this store leads.
-	leaders   map[protocol.ShardID]*leader
-	proposer  proposer
-	loader    loader
-	activator activator
-	pruner    pruner
+	leaders      map[protocol.ShardID]*leader
+	proposer     proposer
+	largeCommits largeCommits
+	loader       loader
+	activator    activator
+	pruner       pruner
 	// exportCount is the number of snapshots that backups are reading.
 	exportCount int
 	backups     *backuptable.Table
@@ -73,6 +74,7 @@ func Start(loop env.Loop, config Config) (*Store, error) {
 	config.setDefaults()
 	s := &Store{loop: loop, config: config, metrics: newMetrics(config.Metrics), leaders: map[protocol.ShardID]*leader{}}
 	s.proposer.store, s.loader.store, s.pruner.store = s, s, s
+	s.largeCommits.initialize(s)
 	s.activator = activator{store: s, hostLinks: map[protocol.Incarnation]*link.Link{}}
 	if err := s.openResources(); err != nil {
 		s.Close()
