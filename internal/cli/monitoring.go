@@ -87,6 +87,9 @@ func registerNodeMetrics(role protocol.Role, config *node.Config, loop env.Loop,
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "roomd_node_cpu_pressure_ratio", Help: "How much the node's first event loop delays work to save CPU time, from 0 to 1.",
 	}, loop.GetCPUPressure)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "roomd_node_loop_period_seconds", Help: "Time between the polls of the node's first event loop; 0 if it reads input at once.",
+	}, func() float64 { return loop.GetPeriod().Seconds() })
 }
 
 // statusSource is a role that can describe the cluster.

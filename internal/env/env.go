@@ -29,7 +29,7 @@ func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - e
 
 // Loop is a serial executor. Callbacks run one at a time and must not block. No
 // method of a Loop, Timer or Conn invokes a callback before it returns, and only
-// Post, GetCPUPressure and GetBusyTime may be called from outside the loop's callbacks.
+// Post, GetCPUPressure, GetPeriod and GetBusyTime may be called from outside the loop's callbacks.
 type Loop interface {
 	// Now returns the monotonic time. The work of a job may call it too.
 	Now() Instant
@@ -37,8 +37,13 @@ type Loop interface {
 	WallTime() time.Time
 	// Rand returns the loop's random source. In production it is cryptographically strong.
 	Rand() *rand.Rand
-	// CountMessage records the arrival of a message from another node, for GetCPUPressure.
+	// CountMessage records the arrival of a message from another node, for GetCPUPressure and GetPeriod.
 	CountMessage()
+	// CountSource records input for a room, given the hash of its ID. A loop has a period only with many sources.
+	CountSource(id uint64)
+	// GetPeriod returns the longest time for which the loop leaves input in its sockets on purpose, to form
+	// batches. That wait is not queueing. It is zero on an idle loop, and delays no timer or posted callback.
+	GetPeriod() time.Duration
 	// GetCPUPressure returns how much the loop should trade latency for larger batches. It rises
 	// from 0 to 1 with the mean number of messages that wait because the loop has no CPU.
 	GetCPUPressure() float64

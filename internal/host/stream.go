@@ -236,6 +236,7 @@ func (s *stream) queueInputs(message *protocol.Events) {
 		s.detachLink(protocol.Detach{Reason: protocol.DetachRetry})
 		return
 	}
+	r.host.loop.CountSource(r.id.Hash())
 	if message.HasHandoffDeadline {
 		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)
 	}

@@ -49,12 +49,13 @@ func (l *Link) appendProbe() {
 	l.isProbeDue = false
 	probe := l.prober.BuildProbe(l.endpoint.loop.Now(), env.CountSegments(l.transport))
 	probe.ReceivedCount = uint32(l.decoder.messageCount)
+	probe.Period = l.endpoint.loop.GetPeriod()
 	l.appendMessage(&probe)
 }
 
 func (l *Link) handleProbe(probe *protocol.Probe) {
 	l.receipts.recordReceipt(probe.ReceivedCount)
-	sample := l.prober.HandleProbe(l.endpoint.loop.Now(), probe)
+	sample := l.prober.HandleProbe(l.endpoint.loop.Now(), l.endpoint.loop.GetPeriod(), probe)
 	if sample.RoundTrip > 0 {
 		l.recordRoundTrip(sample.RoundTrip)
 	}

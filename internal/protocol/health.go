@@ -18,6 +18,8 @@ type Probe struct {
 	SegmentCount, LostCount uint32
 	// ReceivedCount is the number of messages that the sender has received on the link. It wraps around.
 	ReceivedCount uint32
+	// Period is that of the sender's loop, for which the echoed probe may have waited before it was read.
+	Period time.Duration
 }
 
 func (*Probe) Type() MessageType { return TypeProbe }
@@ -29,12 +31,15 @@ func (m *Probe) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.SegmentCount)
 	wire.Uint(c, &m.LostCount)
 	wire.Uint(c, &m.ReceivedCount)
+	if c.HasMoreIf(m.Period != 0) {
+		wire.Int(c, &m.Period)
+	}
 }
 
 // LinkQuality describes the recent traffic between two nodes.
 type LinkQuality struct {
 	// Delay is the excess of the round trip over the shortest one so far, so distance does not
-	// count. It includes the time for which input waits for either end's event loop.
+	// count. It includes the time for which input waits for either end's event loop, beyond its period.
 	Delay time.Duration
 	// LossPermille is the share of lost segments in the worse direction.
 	LossPermille uint32

@@ -23,8 +23,6 @@ const (
 	maxFlushesInFlight = 2
 	// maxFlushDelay bounds how long shards that are slow or have no quorum can delay the others.
 	maxFlushDelay = 5 * time.Millisecond
-	// maxBatchDelay is how long a flush waits for the requests of other hosts at full CPU pressure.
-	maxBatchDelay = time.Millisecond
 )
 
 // proposer turns the queued requests of the led shards into log entries.
@@ -59,7 +57,7 @@ func (p *proposer) deferFlush() {
 	if loop, period := p.store.loop, p.store.config.CommitPeriod; period > 0 {
 		loop.AfterFunc(env.GetTimeToNextInstant(loop, period), p.proposeRounds)
 	} else {
-		env.DeferBatch(loop, maxBatchDelay, p.proposeRounds)
+		loop.Defer(p.proposeRounds)
 	}
 }
 

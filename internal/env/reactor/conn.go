@@ -131,6 +131,9 @@ func (c *conn) readInput() {
 	if c.class == classResumed {
 		c.class = classDefault
 	}
+	if c.class == classDefault {
+		c.loop.CountSource(uint64(c.fd))
+	}
 	c.recordRead()
 	if isBufferFull := c.readOnce(); isBufferFull && c.hasDescriptor() {
 		c.loop.ready.addEvent(readiness{c.fd, readyConditions{isReadable: true}}, c.class)

@@ -47,6 +47,9 @@ func (l *Loop) closeDescriptors() {
 	if l.sendBatch.ring != nil {
 		l.sendBatch.ring.close()
 	}
+	if l.polls.pausePoller != nil {
+		l.polls.pausePoller.close()
+	}
 	l.poller.close()
 }
 

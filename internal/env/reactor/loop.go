@@ -2,8 +2,8 @@
 //
 // Client sockets, links, timers and brief jobs share one goroutine, and other jobs run on a
 // pool. An iteration handles ready sockets for a bounded time, posted callbacks and due timers,
-// and then runs the deferred callbacks, which flush what those produced. While CPUs are scarce, iterations are
-// paced so that each one has a batch of events.
+// and then runs the deferred callbacks, which flush what those produced. A busy loop polls its sockets
+// only once per period, so that each iteration has a batch of events.
 package reactor
 
 import (
@@ -50,6 +50,7 @@ type Loop struct {
 	deferred   []func()
 	workers    *workerPool
 	pressure   pressureMeter
+	polls      pollSchedule
 	helper     helper
 	spare      []func() // the previous array of posted
 	isStopping bool
@@ -68,9 +69,9 @@ type Loop struct {
 	utilization, activityRate float64
 	busyTime                  atomic.Int64
 
-	mutex     sync.Mutex // guards the fields below
-	posted    []func()
-	isWaiting bool // the loop is blocked, and nobody has woken it
+	mutex         sync.Mutex // guards the fields below
+	posted        []func()
+	blockedPoller *poller // where the loop is blocked, or nil once somebody has woken it
 }
 
 // Start starts a loop on a new goroutine.
@@ -132,9 +133,9 @@ func (l *Loop) Post(callback func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.posted = append(l.posted, callback)
-	if l.isWaiting {
-		l.isWaiting = false
-		l.poller.interruptWait()
+	if l.blockedPoller != nil {
+		l.blockedPoller.interruptWait()
+		l.blockedPoller = nil
 	}
 }
 

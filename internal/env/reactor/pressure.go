@@ -61,14 +61,16 @@ func updateAverage(average float64, amount, elapsed time.Duration) float64 {
 
 // CountMessage implements [env.Loop].
 func (l *Loop) CountMessage() {
+	l.polls.selector.CountEvents(1)
 	if l.pressure.countMessage() {
 		l.startProbe()
 	}
 }
 
 func (l *Loop) startProbe() {
-	deadline := l.Now().Add(probeDelay)
-	l.AfterFunc(probeDelay, func() {
+	now := l.Now()
+	deadline := l.roundUpToPoll(now.Add(probeDelay))
+	l.AfterFunc(deadline.Sub(now), func() {
 		if l.waitStart < deadline && deadline < l.iterationStart {
 			l.pressure.recordProbe(l.Now(), l.iterationStart.Sub(deadline))
 		} else {

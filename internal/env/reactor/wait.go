@@ -3,10 +3,6 @@ package reactor
 import (
 	"time"
 	_ "unsafe" // for go:linkname
-
-	"golang.org/x/sys/unix"
-
-	"github.com/mabrook-studio/roomd/internal/env"
 )
 
 // At ordinary load, waking a thread costs more than handling a message, so a message should wake only one.
@@ -31,9 +27,6 @@ const (
 	minParkingTime = time.Millisecond
 	// minActiveRate is the number of waits per second that must end with work for a loop to count as active.
 	minActiveRate = 60
-	// maxPeriod is the least time between the starts of two iterations at full CPU pressure. A loop that wakes
-	// for every message pays for a context switch, cold caches and a write per link each time, as do its peers.
-	maxPeriod = time.Millisecond
 )
 
 // yieldLocally is like [runtime.Gosched], but wakes no other thread. The runtime keeps
@@ -50,19 +43,38 @@ func wakeThread()
 
 // waitForWork blocks until there is something to do, queues the ready descriptors, and returns the posted callbacks.
 func (l *Loop) waitForWork() (posted []func()) {
-	previousStart := l.iterationStart
-	if pause := env.ScaleByPressure(l, maxPeriod) - l.finishIteration(); pause >= idleLateness && !l.hasBacklog {
-		l.sleepIfIdle(pause)
+	previousStart, eventCount := l.iterationStart, 0
+	l.finishIteration()
+	pause := l.getTimeToPoll()
+	if pause > 0 {
+		if timeout := min(l.beginWait(l.polls.pausePoller), pause); timeout > 0 {
+			l.polls.pausePoller.waitForEvents(timeout)
+		}
 	}
+	if pause == 0 || l.getTimeToPoll() == 0 {
+		eventCount = l.pollSockets(maxBlockingTime - pause)
+	} else {
+		l.iterationStart = l.Now()
+	}
+
 	l.mutex.Lock()
-	timeout := l.getTimeout()
-	l.isWaiting = timeout > 0
+	l.blockedPoller = nil
+	posted, l.posted = l.posted, l.spare
 	l.mutex.Unlock()
 
+	activeCount := time.Duration(min(eventCount+len(posted), 1))
+	l.activityRate = updateAverage(l.activityRate, activeCount*time.Second, l.iterationStart.Sub(previousStart))
+	l.yieldToRuntime()
+	return posted
+}
+
+// pollSockets waits for any work, and queues the ready descriptors. An active loop blocks for at most blockingLimit.
+func (l *Loop) pollSockets(blockingLimit time.Duration) (eventCount int) {
+	timeout := l.beginWait(l.poller)
 	var events []readiness
 	isActive := l.activityRate >= minActiveRate
 	if isActive {
-		events = l.poller.waitForEvents(min(timeout, maxBlockingTime))
+		events = l.poller.waitForEvents(min(timeout, max(blockingLimit, 0)))
 	} else {
 		events = l.poller.parkForEvents(timeout)
 	}
@@ -72,16 +84,18 @@ func (l *Loop) waitForWork() (posted []func()) {
 	}
 	l.queueEvents(events)
 	l.readBatcher.queueDueReads()
+	l.scheduleNextPoll(len(events))
+	return len(events)
+}
 
+// beginWait returns the time until the loop has work other than I/O. Unless that is zero, a post interrupts target.
+func (l *Loop) beginWait(target *poller) (timeout time.Duration) {
 	l.mutex.Lock()
-	l.isWaiting = false
-	posted, l.posted = l.posted, l.spare
-	l.mutex.Unlock()
-
-	activeCount := time.Duration(min(len(events)+len(posted), 1))
-	l.activityRate = updateAverage(l.activityRate, activeCount*time.Second, l.iterationStart.Sub(previousStart))
-	l.yieldToRuntime()
-	return posted
+	defer l.mutex.Unlock()
+	if timeout = l.getTimeout(); timeout > 0 {
+		l.blockedPoller = target
+	}
+	return timeout
 }
 
 // yieldToRuntime keeps other goroutines and Go's timers running beside a loop that does not park.
@@ -96,25 +110,12 @@ func (l *Loop) yieldToRuntime() {
 	}
 }
 
-// finishIteration returns the iteration's duration.
-func (l *Loop) finishIteration() time.Duration {
+func (l *Loop) finishIteration() {
 	now := l.Now()
 	duration := now.Sub(l.iterationStart)
 	l.busyTime.Add(int64(duration))
 	l.utilization = updateAverage(l.utilization, duration, now.Sub(l.waitStart))
 	l.waitStart = now
-	return duration
-}
-
-// sleepIfIdle ignores sockets and posts for at most pause. It delays no timer and no queued work.
-func (l *Loop) sleepIfIdle(pause time.Duration) {
-	l.mutex.Lock()
-	pause = min(pause, l.getTimeout())
-	l.mutex.Unlock()
-	if pause > 0 {
-		// time.Sleep would round up to a millisecond and wake other threads.
-		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(pause))))
-	}
 }
 
 // getTimeout returns the time until the loop has work other than I/O. The caller holds l.mutex.

@@ -215,6 +215,9 @@ func (c *conn) deliver() {
 		receiver.process.Post(c.scheduleDelivery)
 	case c.output[0].arrival > c.process.Now():
 		c.scheduleDelivery()
+	case !receiver.process.tryPoll():
+		c.isDeliveryScheduled = true
+		c.network.world.scheduleEvent(nil, receiver.process.nextPollTime.Sub(c.process.Now()), c.deliverCallback)
 	case c.output[0].err != nil:
 		receiver.fail(c.output[0].err)
 	default:

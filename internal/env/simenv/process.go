@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/period"
 	"github.com/mabrook-studio/roomd/internal/env/scheduler"
 )
 
@@ -23,6 +24,9 @@ type Process struct {
 	ClockOffset time.Duration
 	// CPUPressure is the result of GetCPUPressure.
 	CPUPressure float64
+	// Period, unless zero, makes the process read its sockets once per period, at Phase.
+	Period time.Duration
+	Phase  period.Phase
 
 	world    *World
 	machine  string
@@ -33,6 +37,8 @@ type Process struct {
 	isDead   bool
 	// deferredCallback is runDeferred, whose method value would be allocated at each use.
 	deferredCallback func()
+
+	lastPollTime, nextPollTime env.Instant
 
 	coreCount  int
 	scheduler  *scheduler.Scheduler

@@ -97,10 +97,10 @@ func TestRoundTripExcludesTheHoldTimeAndTheClockOffset(t *testing.T) {
 		var first, second Prober
 		now := env.Instant(1)
 		request := first.BuildProbe(now, env.SegmentCounts{})
-		assert.Zero(t, second.HandleProbe(offset+now.Add(oneWay), &request))
+		assert.Zero(t, second.HandleProbe(offset+now.Add(oneWay), 0, &request))
 		now = now.Add(oneWay + holdTime)
 		echo := second.BuildProbe(offset+now, env.SegmentCounts{})
-		assert.Equal(t, expected, first.HandleProbe(now.Add(oneWay), &echo).RoundTrip)
+		assert.Equal(t, expected, first.HandleProbe(now.Add(oneWay), 0, &echo).RoundTrip)
 		assert.Zero(t, second.BuildProbe(offset+now, env.SegmentCounts{}).EchoedSentAt, "a probe is echoed once")
 	}
 }

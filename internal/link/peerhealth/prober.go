@@ -53,14 +53,16 @@ func (p *Prober) BuildProbe(now env.Instant, totals env.SegmentCounts) protocol.
 	return probe
 }
 
-// HandleProbe accounts for a probe that has just arrived.
-func (p *Prober) HandleProbe(now env.Instant, probe *protocol.Probe) (sample Sample) {
+// HandleProbe accounts for a probe that has just been read by a loop with ownPeriod.
+// Each end's period is deducted from the round trip, down to the shortest one, because that wait is not queueing.
+func (p *Prober) HandleProbe(now env.Instant, ownPeriod time.Duration, probe *protocol.Probe) (sample Sample) {
 	p.peerSentAt, p.receivedAt = probe.SentAt, now
 	if probe.EchoedSentAt != 0 {
 		// The two clocks can run at slightly different rates.
-		sample.RoundTrip = max(now.Sub(env.Instant(probe.EchoedSentAt))-probe.HoldTime, time.Nanosecond)
+		roundTrip := max(now.Sub(env.Instant(probe.EchoedSentAt))-probe.HoldTime, time.Nanosecond)
+		p.MinRoundTrip = min(cmp.Or(p.MinRoundTrip, roundTrip), roundTrip)
+		sample.RoundTrip = max(roundTrip-ownPeriod-probe.Period, p.MinRoundTrip)
 		p.LatestRoundTrip = sample.RoundTrip
-		p.MinRoundTrip = min(cmp.Or(p.MinRoundTrip, sample.RoundTrip), sample.RoundTrip)
 		p.SmoothedRoundTrip += (sample.RoundTrip - p.SmoothedRoundTrip) / roundTripHorizon
 	}
 	for direction, totals := range [...]env.SegmentCounts{p.ownTotals, {Sent: probe.SegmentCount, Lost: probe.LostCount}} {

@@ -145,6 +145,7 @@ func (m *Machine) applyCommand(r *room, command *protocol.Command, encoded []byt
 	if command.Operation == protocol.OpCommit || command.Operation == protocol.OpPrune {
 		r.applyBatch(&command.Batch, encoded)
 	}
+	m.config.Loop.CountSource(r.id.Hash())
 	m.addDirtyBytes(s, (len(command.Batch.Writes)+len(s.indexWrites)-oldIndexWriteCount)*writeOverheadBytes)
 }
 

@@ -23,8 +23,6 @@ import (
 
 const (
 	retryInterval = 250 * time.Millisecond
-	// maxBatchDelay is how long a batch waits for further records at full CPU pressure.
-	maxBatchDelay = time.Millisecond
 	// maxRetainedBuffer is the largest batch buffer that is reused.
 	maxRetainedBuffer = 4 << 20
 )
@@ -103,7 +101,7 @@ func Open(loop env.Loop, options Options, replayer Replayer) (*Log, error) {
 func (l *Log) Append(record wire.Value) int {
 	if l.open.data == nil {
 		l.open.data = newBatch(l.buffers[l.nextSequence%2], l.nextSequence)
-		env.DeferBatch(l.loop, maxBatchDelay, func() {
+		l.loop.Defer(func() {
 			l.open.isDue = true
 			l.flushBatch()
 		})

@@ -237,16 +237,6 @@ func FuzzSegment(f *testing.F) {
 	})
 }
 
-func TestRecordsWithinTheBatchDelayShareOneSyncUnderCPUPressure(t *testing.T) {
-	f := newFixture(t)
-	f.log.loop.(*simenv.Process).CPUPressure, f.syncedPaths = 1, nil
-	f.log.Append(new(textRecord("a")))
-	f.world.RunFor(maxBatchDelay / 2)
-	require.True(t, f.writeBatch("b"))
-	require.Len(t, f.syncedPaths, 1)
-	require.Equal(t, []string{"a", "b"}, f.cyclePower())
-}
-
 func TestPrewrittenZerosAreNoGap(t *testing.T) {
 	f := newFixture(t)
 	f.log.writer.SegmentSize = 1 << 20

@@ -1,0 +1,101 @@
+// Package period decides how often an event loop polls its sockets.
+//
+// At ordinary load, waking a process costs more than handling a message. A loop with a period polls once per period,
+// so each wake-up, packet and log sync serves several messages. The period delays only socket input: timers and posted
+// callbacks run on time. An edit waits for about four periods in all. See journal/loop-period.md.
+package period
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+const (
+	// Ordinary is the period of a loop that has concurrent input and enough CPU time.
+	Ordinary = 2 * time.Millisecond
+	// Max is the period of a loop that is starved of CPU time.
+	Max = 3 * Ordinary
+
+	// window is the time over which events and sources are counted.
+	window = 500 * time.Millisecond
+	// A period starts with minEventRate events per second, from minSourceCount sources per window. At a lower rate, the
+	// wake-up at the end of a pause costs more than the pause saves. Fewer sources may each wait for their replies,
+	// in which case a pause lowers their rate instead of forming batches.
+	minEventRate   = 800
+	minSourceCount = 24
+	// A period ends below hysteresis times either minimum, because batches have fewer events.
+	hysteresis = 0.5
+)
+
+// Phase is the offset of a loop's polls from the wall clock's multiples of its period, as a fraction of the period.
+// Input that one role forwards at its poll arrives before the next role's. Clock offsets only change the latency.
+type Phase float64
+
+// The phases follow the path of an edit.
+const (
+	PhaseGateway Phase = 0
+	PhaseHost    Phase = 1.0 / 3
+	PhaseStore   Phase = 2.0 / 3
+)
+
+// GetTimeToPoll returns the time from wallTime to the next poll, which is above zero and at most period.
+func (p Phase) GetTimeToPoll(wallTime time.Time, period time.Duration) time.Duration {
+	shifted := wallTime.Add(-time.Duration(float64(p) * float64(period)))
+	return period - shifted.Sub(shifted.Truncate(period))
+}
+
+// Selector selects the period of one loop. Its zero value is ready to use.
+//
+// The invariant is that the period is zero unless the last window had both many events and many sources. Otherwise it
+// is a multiple of Ordinary up to Max. For example, a client that sends 800 edits per second, each after the previous
+// reply, is one source and waits for nothing. Once 100 other rooms are active, the loop polls every 2 ms. If the
+// machine then runs out of CPU time, it polls every 4 or 6 ms, and an edit gets cheaper.
+type Selector struct {
+	windowStart env.Instant
+	eventCount  int
+	// sources has one bit per hash value. A collision undercounts, which matters little at minSourceCount.
+	sources [4]uint64
+	period  time.Duration
+}
+
+// CountEvents records ready sockets or messages.
+func (s *Selector) CountEvents(count int) { s.eventCount += count }
+
+// CountSource records input from a room or a client. The low 8 bits of id must differ between most sources.
+func (s *Selector) CountSource(id uint64) { s.sources[id/64%uint64(len(s.sources))] |= 1 << (id % 64) }
+
+// SelectPeriod returns the period at now. starvation is from 0, with CPU time to spare, to 1.
+func (s *Selector) SelectPeriod(now env.Instant, starvation float64) time.Duration {
+	if elapsed := now.Sub(s.windowStart); elapsed >= window {
+		hasConcurrentInput := s.hasConcurrentInput(elapsed)
+		*s = Selector{windowStart: now, period: max(s.period, Ordinary)}
+		if !hasConcurrentInput {
+			s.period = 0
+		}
+	}
+	if s.period > 0 {
+		s.period = adjustPeriod(s.period, starvation)
+	}
+	return s.period
+}
+
+func (s *Selector) hasConcurrentInput(elapsed time.Duration) bool {
+	sourceCount := 0
+	for _, word := range s.sources {
+		sourceCount += bits.OnesCount64(word)
+	}
+	load := min(float64(s.eventCount)/elapsed.Seconds()/minEventRate, float64(sourceCount)/minSourceCount)
+	return load >= 1 || s.period > 0 && load >= hysteresis
+}
+
+// adjustPeriod keeps period while it is near the target for starvation, so that noise does not change the phase.
+func adjustPeriod(period time.Duration, starvation float64) time.Duration {
+	target := Ordinary + time.Duration(starvation*float64(Max-Ordinary))
+	if math.Abs(float64(target-period)) < 0.75*float64(Ordinary) {
+		return period
+	}
+	return target.Round(Ordinary)
+}

@@ -1,0 +1,78 @@
+package period
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
+
+type load struct {
+	eventRate, sourceCount int
+	starvation             float64
+}
+
+type testLoop struct {
+	Selector
+	now env.Instant
+}
+
+// runLoad returns the period after two windows of the given load.
+func (l *testLoop) runLoad(input load) (period time.Duration) {
+	for index := range int(float64(input.eventRate)*2*window.Seconds()) + 2 {
+		l.now = l.now.Add(time.Second / time.Duration(input.eventRate))
+		l.CountEvents(1)
+		l.CountSource(uint64(index % input.sourceCount))
+		period = l.SelectPeriod(l.now, input.starvation)
+	}
+	return period
+}
+
+func TestPeriodNeedsBothEventsAndSources(t *testing.T) {
+	for name, test := range map[string]struct {
+		load
+		expected time.Duration
+	}{
+		"light load":                       {load{300, 200, 0}, 0},
+		"light load without CPU time":      {load{300, 200, 1}, 0},
+		"clients that wait for each reply": {load{20_000, 8, 1}, 0},
+		"ordinary load":                    {load{1500, 50, 0}, Ordinary},
+		"high load with CPU time to spare": {load{100_000, 2000, 0}, Ordinary},
+		"half starved":                     {load{1500, 50, 0.5}, 2 * Ordinary},
+		"starved":                          {load{1500, 50, 1}, Max},
+	} {
+		assert.Equal(t, test.expected, new(testLoop).runLoad(test.load), name)
+	}
+}
+
+func TestPeriodOutlastsTheFallInEventsThatItCauses(t *testing.T) {
+	loop := new(testLoop)
+	assert.Zero(t, loop.runLoad(load{600, 100, 0}))
+	assert.Equal(t, Ordinary, loop.runLoad(load{1000, 100, 0}))
+	assert.Equal(t, Ordinary, loop.runLoad(load{600, 100, 0}))
+	assert.Zero(t, loop.runLoad(load{300, 100, 0}))
+}
+
+func TestPeriodIgnoresNoiseAndShrinksAfterStarvation(t *testing.T) {
+	loop := new(testLoop)
+	assert.Equal(t, Ordinary, loop.runLoad(load{2000, 100, 0.3}))
+	assert.Equal(t, Max, loop.runLoad(load{2000, 100, 1}))
+	assert.Equal(t, Max, loop.runLoad(load{2000, 100, 0.7}))
+	assert.Equal(t, Ordinary, loop.runLoad(load{2000, 100, 0}))
+}
+
+func TestFirstPollAfterAnIdleTimeHasNoPeriod(t *testing.T) {
+	loop := new(testLoop)
+	loop.runLoad(load{2000, 100, 0})
+	assert.Zero(t, loop.SelectPeriod(loop.now.Add(time.Minute), 0))
+}
+
+func TestPollsFollowTheWallClock(t *testing.T) {
+	const period, phase = 4 * time.Millisecond, Phase(0.25)
+	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	assert.Equal(t, time.Millisecond, phase.GetTimeToPoll(start, period))
+	assert.Equal(t, period, phase.GetTimeToPoll(start.Add(time.Millisecond), period))
+	assert.Equal(t, 2*time.Millisecond, phase.GetTimeToPoll(start.Add(-time.Hour-time.Millisecond), period))
+}
