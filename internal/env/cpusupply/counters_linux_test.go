@@ -17,7 +17,7 @@ func TestQuotaCountsComeFromTheInnermostGroupWithAQuota(t *testing.T) {
 	for name, files := range map[string]map[string]string{
 		"v2 container": {"proc/self/cgroup": "0::/\n", "sys/fs/cgroup/cpu.stat": limited},
 		"v2 slice": {
-			"proc/self/cgroup":                             "0::/roomd.slice/host.service\n",
+			"proc/self/cgroup":                                "0::/roomd.slice/host.service\n",
 			"sys/fs/cgroup/roomd.slice/cpu.stat":              limited,
 			"sys/fs/cgroup/roomd.slice/host.service/cpu.stat": unlimited,
 		},
