@@ -43,7 +43,7 @@ func (r *Room) measureSilence(missing omission, end *Record) time.Duration {
 	}
 	silence := end.Time - r.lastTime - pathDowntime
 	if s.hasJoined() && !s.isSlowReader && missing.cause == r.findDueFrame(s) {
-		start := max(missing.cause.Time, s.last.Time)
+		start := max(missing.cause.Time, s.last.Time, s.transferTime)
 		gatewayDowntime := r.gatewayDowntimes[s.gateway]
 		downtime := gatewayDowntime.sumOverlap(start, end.Time) + s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end.Time)
 		silence = max(silence, end.Time-start-downtime)

@@ -230,7 +230,7 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		}
 	}
 
-	pauseStart := max(r.getDueTime(cause), s.last.Time)
+	pauseStart := max(r.getDueTime(cause), s.last.Time, s.transferTime)
 	checkWait("long-pause", "without a frame that was due", pauseStart, record.Time, record.RecorderStall, r.options.MaxPause)
 
 	// The wait has the handoff's limit unless the socket knew its owner before the wait began.
@@ -250,6 +250,6 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		cause = r.findDueUpdate(s)
 	}
 	if cause != nil {
-		checkWait("long-lag", "after a frame became due", max(r.getDueTime(cause), s.joinTime), record.Time, s.backlogStall, max(r.options.MaxPause, minLagLimit))
+		checkWait("long-lag", "after a frame became due", max(r.getDueTime(cause), s.joinTime, s.transferTime), record.Time, s.backlogStall, max(r.options.MaxPause, minLagLimit))
 	}
 }

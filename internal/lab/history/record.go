@@ -89,12 +89,17 @@ const (
 	// KindSharedDelay says that the round trips to all gateways' machines, of which there are at least three, have just taken
 	// Age or longer. A wait gets the longest such delay in it added to its limit, if no other excuse is longer.
 	KindSharedDelay
+	// KindConnectionEnd is the last message of a gateway from which the socket moves, and KindTransfer the switch to the gateway
+	// at the address in Detail. The socket stays the same for every rule, except that its time limits begin again at each.
+	KindConnectionEnd
+	KindTransfer
 )
 
 var kindNames = []string{
 	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
 	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk", "gateway-pause", "gateway-resume",
 	"path-down", "path-up", "handoff-end", "path-sample", "input-delay", "input-resume", "arrival", "shared-delay",
+	"connection-end", "transfer",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -104,8 +109,10 @@ func (k Kind) IsPathEvent() bool {
 	return k == KindPathDown || k == KindPathUp || k == KindPathSample || k == KindInputDelay || k == KindInputResume || k == KindSharedDelay
 }
 
-// isHandoffTrace reports whether k is a message of the gateway, and no output of the room.
-func (k Kind) isHandoffTrace() bool { return k == KindHandoffEnd || k == KindArrival }
+// isGatewayMessage reports whether k is a message of the gateway, and no output of the room.
+func (k Kind) isGatewayMessage() bool {
+	return k == KindHandoffEnd || k == KindArrival || k == KindConnectionEnd || k == KindTransfer
+}
 
 // MarshalText implements [encoding.TextMarshaler].
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
@@ -186,4 +193,4 @@ type Record struct {
 }
 
 // HasVersion reports whether r is a received frame with the version and the epoch of a turn.
-func (r *Record) HasVersion() bool { return r.Epoch != 0 && !r.Kind.isHandoffTrace() }
+func (r *Record) HasVersion() bool { return r.Epoch != 0 && !r.Kind.isGatewayMessage() }

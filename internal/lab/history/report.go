@@ -90,6 +90,8 @@ type Report struct {
 	IncompleteRoomCount int `json:"incomplete_room_count"`
 	// IncompleteExample describes one of those frames.
 	IncompleteExample string `json:"incomplete_example,omitempty"`
+	// TransferCount counts the moves of open sockets between gateways.
+	TransferCount int `json:"transfer_count,omitempty"`
 	// CutOffSocketCount counts the sockets that exceeded a time limit only because of a [KindPathDown] interval.
 	CutOffSocketCount int `json:"cut_off_socket_count"`
 	// ExcusedSocketCount counts the sockets that exceeded a time limit only because of a [KindSharedDelay].
@@ -124,6 +126,7 @@ func (r *Report) Merge(other *Report) {
 	r.RecordCount += other.RecordCount
 	r.IncompleteRoomCount += other.IncompleteRoomCount
 	r.IncompleteExample = cmp.Or(r.IncompleteExample, other.IncompleteExample)
+	r.TransferCount += other.TransferCount
 	r.CutOffSocketCount += other.CutOffSocketCount
 	r.ExcusedSocketCount += other.ExcusedSocketCount
 	r.LinearizedKeyCount += other.LinearizedKeyCount
@@ -168,6 +171,9 @@ func (r *Report) String() string {
 	table.Flush()
 	if r.LinearizedKeyCount+r.SkippedKeyCount > 0 {
 		fmt.Fprintf(&text, "Linearizability search: %d keys decided, %d over its budget.\n", r.LinearizedKeyCount, r.SkippedKeyCount)
+	}
+	if r.TransferCount > 0 {
+		fmt.Fprintf(&text, "Transfers: %d times, a socket moved to another gateway without closing.\n", r.TransferCount)
 	}
 	if r.CutOffSocketCount > 0 {
 		fmt.Fprintf(&text, "Client-side outages: %d sockets waited beyond a limit while TCP could not reach their gateway.\n", r.CutOffSocketCount)

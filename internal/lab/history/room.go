@@ -96,7 +96,7 @@ func (r *Room) Observe(record *Record) *Edit {
 		return nil
 	}
 	edit := r.dispatchRecord(record)
-	if !record.Kind.IsPathEvent() && !record.Kind.isHandoffTrace() {
+	if !record.Kind.IsPathEvent() && !record.Kind.isGatewayMessage() {
 		r.lastTime = record.Time
 	}
 	return edit
@@ -137,6 +137,8 @@ func (r *Room) dispatchRecord(record *Record) *Edit {
 		s.observeHandoffEnd(record)
 	case kind == KindArrival:
 		s.observeArrival(record)
+	case kind == KindConnectionEnd || kind == KindTransfer:
+		r.observeTransfer(s, record)
 	case kind.IsPathEvent():
 		s.observePathEvent(record)
 	case kind >= KindSendEdit && kind <= KindSendCursor:

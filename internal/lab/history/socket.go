@@ -9,11 +9,15 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// socket is the checker's view of one connection.
+// socket is the checker's view of one socket, which transfers can move between connections.
 type socket struct {
 	number       int
 	isSlowReader bool
 	gateway      string
+	// transferTime is that of the latest step of a transfer, from which all waits count anew, or zero.
+	transferTime time.Duration
+	// connectionEnd is the [KindConnectionEnd] that no [KindTransfer] has followed yet, or nil.
+	connectionEnd *Record
 	// version is the last version received. Before the first snapshot it is the
 	// lowest version that the snapshot may have.
 	version uint64
@@ -204,6 +208,7 @@ func (r *Room) observeClose(s *socket, record *Record) {
 		r.reportViolation(Delivery, "close-code", fmt.Sprintf("a valid client was closed with code %d, which is not retryable", record.Code), record)
 	}
 	r.checkPause(s, record)
+	r.checkSwitchTime(s, record)
 	r.getVersion(s.version).socketCount--
 	delete(r.sockets, s.number)
 	for pending := range s.requests.Iter() {
