@@ -186,13 +186,13 @@ func (o *objectState) scanVisibleSockets(tag string) iter.Seq[*socketState] {
 	}
 }
 
-// findVisibleSocket returns the open socket at address, or one of listClosingSockets, or nil.
-func (o *objectState) findVisibleSocket(address socketAddress) *socketState {
-	if socket := o.room.findSocket(address); socket != nil {
+// findVisibleSocket returns the socket whose first address is origin, if it is open or one of listClosingSockets, or nil.
+func (o *objectState) findVisibleSocket(origin socketAddress) *socketState {
+	if socket := o.room.findSocketByOrigin(origin); socket != nil {
 		return socket
 	}
 	for _, socket := range o.listClosingSockets("") {
-		if socket.address == address {
+		if socket.getOrigin() == origin {
 			return socket
 		}
 	}

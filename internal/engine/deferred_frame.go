@@ -20,7 +20,7 @@ func (r *room) refuseDeferredFrame(event *app.Event, effects *app.Effects, cause
 	closeSocket := func(handleCloses func() error) error {
 		return r.runTransaction(event, effects, func() error {
 			address, err := parseSocketID(failure.SocketID)
-			socket := r.findSocket(address)
+			socket := r.findSocketByOrigin(address)
 			if err != nil || socket == nil {
 				return ErrNotFound
 			}

@@ -27,6 +27,7 @@ const (
 	taskPrefix    = app.TaskKeyPrefix    // + task ID: taskRecord
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
 
+	originPrefix   = "a\x03"               // + the first key of a socket that was rebound: its current key
 	deletionPrefix = app.DeletionKeyPrefix // + hash of a child's path, or nothing: protocol.LifetimeRecord
 )
 
@@ -100,6 +101,13 @@ type socketRecord struct {
 	sessionKey string
 	tags       []string
 	attachment string
+	// canRebind says that the client can change gateways. The fields below exist only then, and need stored format 6.
+	canRebind bool
+	// relay is the Payload of the socket's last OutputSetRelay, for its next gateway.
+	relay string
+	// originKey is the socket's first key, which gives its ID. It is empty while rebindCount is zero.
+	originKey   string
+	rebindCount uint16
 }
 
 func (r *socketRecord) VisitFields(c *wire.Codec) {
@@ -108,6 +116,12 @@ func (r *socketRecord) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.sessionKey)
 	wire.ListFunc(c, &r.tags, wire.String)
 	wire.String(c, &r.attachment)
+	if c.HasMoreIf(r.canRebind) {
+		wire.Bool(c, &r.canRebind)
+		wire.String(c, &r.relay)
+		wire.String(c, &r.originKey)
+		wire.Uint(c, &r.rebindCount)
+	}
 }
 
 // closeRecord is a close event whose handler has not run yet.
@@ -135,6 +149,8 @@ type sessionRecord struct {
 	// graceEnd is a reading of the monotonic clock of the owner in graceEpoch.
 	graceEpoch protocol.Epoch
 	graceEnd   env.Instant
+	// attempt is the highest [protocol.Request.Attempt] that has had the session. It needs stored format 6.
+	attempt uint64
 }
 
 func (r *sessionRecord) VisitFields(c *wire.Codec) {
@@ -144,6 +160,9 @@ func (r *sessionRecord) VisitFields(c *wire.Codec) {
 	if r.expiryTime != 0 && c.HasMore() {
 		wire.Uint(c, &r.graceEpoch)
 		wire.Int(c, &r.graceEnd)
+	}
+	if c.HasMoreIf(r.attempt != 0) {
+		wire.Uint(c, &r.attempt)
 	}
 }
 

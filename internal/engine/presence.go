@@ -26,6 +26,9 @@ func (s Socket) setPresenceWithin(tag string, frame Frame) error {
 		Source: s.state.address.SocketKey, Version: turn.eventSeq, Scope: s.state.getPresenceScope(tag),
 		Binary: frame.Binary, Payload: copyBytes(frame.Data),
 	}
+	if count := s.state.record.rebindCount; count != 0 {
+		turn.presence.Origin, turn.presence.RebindCount = s.state.getOrigin().SocketKey, count
+	}
 	return nil
 }
 
@@ -72,7 +75,7 @@ func (s Socket) RelayPresence(relay PresenceRelay) error {
 	if err != nil {
 		return err
 	}
-	s.state.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: encoded})
+	s.state.setRelay(encoded)
 	return s.state.room.turn.checkSize()
 }
 
@@ -82,14 +85,26 @@ func (s Socket) DiscardRepetitions(pattern []string, tag string) error {
 		return err
 	}
 	rule := &protocol.Relay{Repetition: pattern, Scope: s.state.getPresenceScope(tag)}
-	s.state.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: wire.Append(nil, rule)})
+	s.state.setRelay(wire.Append(nil, rule))
 	return s.state.room.turn.checkSize()
+}
+
+// setRelay sends an encoded [protocol.Relay] to the socket's gateway, and stores it if another gateway may need it.
+func (s *socketState) setRelay(encoded []byte) {
+	if s.record.canRebind {
+		s.record.relay = string(encoded)
+		s.saveRecord()
+	}
+	s.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: encoded})
 }
 
 // clearPresence names the socket's object if the host is to follow the close with an [app.EventDeparture].
 // All roots have one prefix, so the name begins with the room's lastID. A root with a higher ID is a successor.
 func (s *socketState) clearPresence() {
-	output := protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.address.SocketKey}
+	if s.record.rebindCount != 0 { // This one only tells the connection's gateway where the socket's broadcasts end.
+		s.room.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.address.SocketKey})
+	}
+	output := protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.getOrigin().SocketKey}
 	if s.room.definition.hasDepartures {
 		output.Payload = []byte(encodeUint64(s.room.record.lastID) + s.record.objectPrefix)
 	}
@@ -130,7 +145,7 @@ func (r *room) emitDeparture(event *app.Event, frame Frame) {
 	if last.Scope != "" {
 		broadcast.Tags = []string{last.Scope}
 	}
-	notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: last.Version, IsRequested: event.IsRequested}
+	notice := protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: last.GetRank(), IsRequested: event.IsRequested}
 	switch {
 	case len(frame.Data) == 0:
 	case event.IsReplacement:
@@ -138,7 +153,7 @@ func (r *room) emitDeparture(event *app.Event, frame Frame) {
 	default:
 		notice.HasFrame = true
 	}
-	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: last.Source, Payload: notice.EncodePayload()})
+	r.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: last.GetSocket(), Payload: notice.EncodePayload()})
 	if notice.HasFrame {
 		r.turn.emitOutput(broadcast)
 	}

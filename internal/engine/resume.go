@@ -13,6 +13,8 @@ import (
 
 var resumedStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "session resumed on another socket"}
 
+var staleAttemptStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "stale attempt: a later connection has had the session"}
+
 // previousCloseError is the failure of the close handlers that precede a resuming open.
 type previousCloseError struct{ error }
 
@@ -72,7 +74,7 @@ func (r *room) consumePreviousClose(event *app.Event, effects *app.Effects, caus
 // deferPreviousClose follows an open that timed out, exceeded a limit or ended its process.
 // OnClose may have caused that, so it gets a turn of its own.
 func (r *room) deferPreviousClose(event *app.Event) {
-	if request := event.Input.Request; request.Session != "" {
+	if request := event.Input.Request; request.Session != "" && !request.IsTransfer() && !r.isStaleAttempt(request) {
 		r.closePreviousSocket(r.chooseSessionKey(request))
 		r.deferCloseHandlers()
 	}

@@ -46,14 +46,24 @@ func (r *room) readSession(key string) (session *sessionRecord, found bool) {
 
 // attachSession resumes or begins a session on the socket at address. It closes the
 // session's previous socket, so that frameCount is final.
-func (r *room) attachSession(key string, address socketAddress) (frameCount uint64, isResumed bool) {
+func (r *room) attachSession(key string, address socketAddress, attempt uint64) (frameCount uint64, isResumed bool) {
 	r.closePreviousSocket(key)
 	session, isResumed := r.readSession(key)
 	if isResumed {
 		r.deleteTimer(timer{session.expiryTime, timerSessionExpiry, key})
 	}
-	r.writeRecord(key, &sessionRecord{frameCount: session.frameCount, socketKey: address.toKey()})
+	r.writeRecord(key, &sessionRecord{frameCount: session.frameCount, socketKey: address.toKey(), attempt: max(attempt, session.attempt)})
 	return session.frameCount, isResumed
+}
+
+// isStaleAttempt reports whether a later connection of the client has had the session. The same attempt
+// may open again, because a gateway repeats an open whose snapshot was lost.
+func (r *room) isStaleAttempt(request *protocol.Request) bool {
+	if request.Attempt == 0 {
+		return false
+	}
+	session, _ := r.readSession(getSessionKey(request.Subject, request.Session))
+	return request.Attempt < session.attempt
 }
 
 func (r *room) countSessionFrame(key string) {
@@ -79,12 +89,12 @@ func (r *room) detachSession(key string) {
 		return // The socket is from a backup, whose sessions are not restored.
 	}
 	r.expireDueSessions()
-	r.scheduleSessionExpiry(key, session.frameCount, SessionTimeout)
+	r.scheduleSessionExpiry(key, session, SessionTimeout)
 }
 
-func (r *room) scheduleSessionExpiry(key string, frameCount uint64, delay time.Duration) {
+func (r *room) scheduleSessionExpiry(key string, previous *sessionRecord, delay time.Duration) {
 	session := &sessionRecord{
-		frameCount: frameCount, expiryTime: r.turn.getUnixMilli() + delay.Milliseconds(),
+		frameCount: previous.frameCount, attempt: previous.attempt, expiryTime: r.turn.getUnixMilli() + delay.Milliseconds(),
 		graceEpoch: r.config.Epoch, graceEnd: r.turn.instant.Add(sessionGracePeriod),
 	}
 	r.writeRecord(key, session)
@@ -107,7 +117,7 @@ func (r *room) expireDueSessions() {
 // once, so one owner must also have seen the grace period pass on its monotonic clock.
 func (r *room) expireSession(key string) {
 	if session, found := r.readSession(key); found && (session.graceEpoch != r.config.Epoch || r.turn.instant < session.graceEnd) {
-		r.scheduleSessionExpiry(key, session.frameCount, sessionRecheckDelay)
+		r.scheduleSessionExpiry(key, session, sessionRecheckDelay)
 	} else {
 		r.deleteKey(key)
 	}

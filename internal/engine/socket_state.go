@@ -15,8 +15,8 @@ const socketIDFormat = "%x-%x-%x"
 
 const socketKeySize = len(socketPrefix) + 3*8
 
-// socketAddress identifies a socket. Its key groups sockets by gateway and stream,
-// so the end of a stream finds them without a scan.
+// socketAddress identifies the connection that carries a socket. Its key groups sockets by gateway and stream,
+// so the end of a stream finds them without a scan. A socket's first address is its ID: see rebind.go.
 type socketAddress struct {
 	protocol.SocketKey
 	stream protocol.StreamID
@@ -59,8 +59,10 @@ type socketState struct {
 }
 
 func (r *room) newSocketState(address socketAddress, record socketRecord) *socketState {
-	id := string(protocol.AppendSocketName(make([]byte, 0, 64), address.SocketKey, address.stream))
-	return &socketState{room: r, address: address, id: id, record: record}
+	socket := &socketState{room: r, address: address, record: record}
+	origin := socket.getOrigin()
+	socket.id = string(protocol.AppendSocketName(make([]byte, 0, 64), origin.SocketKey, origin.stream))
+	return socket
 }
 
 func (s *socketState) newHandle() Socket { return Socket{s, s.room.turn.number} }
@@ -100,11 +102,19 @@ func (r *room) findSocket(address socketAddress) *socketState {
 
 func (r *room) handleOpen(event *app.Event) error {
 	address, source := getSenderAddress(event), event.Input.Request
+	if r.isStaleAttempt(source) {
+		r.turn.emitOutput(staleAttemptStatus.toOutput(address.SocketKey))
+		return nil
+	}
+	if source.IsTransfer() {
+		r.handleTransfer(event)
+		return nil
+	}
 	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: address.SocketKey}
-	record := socketRecord{subject: source.Subject}
+	record := socketRecord{subject: source.Subject, canRebind: source.CanTransfer}
 	if source.Session != "" {
 		record.sessionKey = r.chooseSessionKey(source)
-		accept.FrameCount, accept.Resumed = r.attachSession(record.sessionKey, address)
+		accept.FrameCount, accept.Resumed = r.attachSession(record.sessionKey, address, source.Attempt)
 		if len(r.turn.pendingCloses) == 0 {
 			r.turn.senderEffectSize = r.turn.size
 		}
@@ -254,6 +264,9 @@ func (s *socketState) removeRecord(status CloseStatus) {
 	delete(r.sockets, s.address)
 	r.deleteKey(key)
 	s.unindexTags()
+	if s.record.originKey != "" {
+		r.deleteKey(originPrefix + s.record.originKey)
+	}
 	if s.record.sessionKey != "" {
 		r.detachSession(s.record.sessionKey)
 	}

@@ -17,7 +17,7 @@ func (r *room) clearPresence(output *protocol.Output) {
 	}
 	notice := protocol.DepartureNotice{Stage: protocol.DepartureDue, Epoch: r.header.Epoch, Object: event.Object}
 	if lastValue != nil {
-		notice.Version = lastValue.Version
+		notice.Version = lastValue.GetRank()
 		r.queueEvent(nil, event)
 	}
 	output.Payload = notice.EncodePayload()
@@ -38,13 +38,13 @@ func (r *room) queueRequestedDepartures(requests []protocol.DepartureRequest, ou
 	queuedEvents := r.ensureActivity().queue.events
 	for index := range queuedEvents {
 		if event := &queuedEvents[index]; event.Kind == app.EventDeparture {
-			recordAnswer(event.Presence.Source, event.Presence.Version)
+			recordAnswer(event.Presence.GetSocket(), event.Presence.GetRank())
 		}
 	}
 	for _, request := range requests {
-		if value := request.Value; answeredVersions[value.Source] < value.Version {
+		if value := request.Value; answeredVersions[value.GetSocket()] < value.GetRank() {
 			value.Payload = bytes.Clone(value.Payload)
-			_, hasEarlierDeparture := answeredVersions[value.Source]
+			_, hasEarlierDeparture := answeredVersions[value.GetSocket()]
 			r.queueEvent(nil, app.Event{
 				Kind: app.EventDeparture, Object: request.Object, Presence: &value,
 				IsRequested: true, IsReplacement: hasEarlierDeparture || request.IsReplacement,

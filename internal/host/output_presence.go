@@ -17,7 +17,7 @@ const valuesPerMessage = targetMessageBytes / protocol.MaxPresenceSize
 func (r *room) recordPresence(effects *app.Effects) {
 	a := r.activity
 	for _, value := range effects.Presence {
-		if !a.presence.SetValue(&r.presence, value) && r.presence.FindValue(value.Source).IsRelayed() {
+		if !a.presence.SetValue(&r.presence, value) && r.presence.FindValue(value.GetSocket()).IsRelayed() {
 			r.returnPresence(value)
 		}
 	}
@@ -56,7 +56,7 @@ func (r *room) logUnacknowledgedPresence() {
 	a := r.activity
 	a.presence.TakeChanges(&r.presence, func(change presence.Change) {
 		if !change.IsCleared && (change.IsWithheld || !r.streams.hasAcknowledgedPresence(change.Value)) {
-			a.pipeline.AddOutputs(&r.header, presence.NewOutput(change.Value))
+			a.pipeline.AddOutputs(&r.header, protocol.NewPresenceOutput(change.Value))
 		}
 		if change.IsWithheld {
 			r.outbox.RecordWithheldPresence(a.pipeline.GetLastOutputSeq(&r.header))
@@ -139,7 +139,7 @@ func (s *stream) acknowledgesPresence(value protocol.PresenceValue) bool {
 func (s *stream) holdPresence(values []protocol.PresenceValue) {
 	for _, value := range values {
 		if s.lacksPresence(value) {
-			s.pacer.heldPresence.Add(value.Source)
+			s.pacer.heldPresence.Add(value.GetSocket())
 		}
 	}
 }
@@ -187,8 +187,8 @@ func (s *stream) postponePresence(values []protocol.PresenceValue) (remaining []
 	for _, value := range values {
 		if s.acknowledgesPresence(value) {
 			remaining = append(remaining, value)
-		} else if s.lacksPresence(value) {
-			s.unsentPresence = append(s.unsentPresence, value.Source)
+		} else { // Even a value that this gateway has relayed can be of an earlier stream, whose socket was rebound.
+			s.unsentPresence = append(s.unsentPresence, value.GetSocket())
 		}
 	}
 	return remaining

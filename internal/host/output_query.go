@@ -80,10 +80,11 @@ func (s *stream) replaceLostReplies(eventSeq uint64) {
 	s.room.requestCommit()
 }
 
-// hasClosedSession reports whether the socket of reply has a session, and the room has closed it since.
+// hasClosedSession reports whether the socket of reply has a session, and the room has closed or rebound it since.
 func (r *room) hasClosedSession(reply *protocol.Output) bool {
 	isClose := func(output protocol.Output) bool {
-		return output.Kind == protocol.OutputClose && output.Socket == reply.Socket && output.FrameCount > 0
+		return output.Kind == protocol.OutputClose && output.Socket == reply.Socket &&
+			(output.FrameCount > 0 || output.Code == protocol.CloseRebound)
 	}
 	for output := range r.outbox.IterateOutputs(reply.Seq, r.header.OutputSeq) {
 		if isClose(*output) {

@@ -35,7 +35,8 @@ const departureNoticePrefix = "\xff"
 
 // DepartureNotice is the Payload of an OutputClearPresence. Stage says which fields are used.
 type DepartureNotice struct {
-	Stage   DepartureStage
+	Stage DepartureStage
+	// Version is a result of [PresenceValue.GetRank].
 	Version uint64
 	Epoch   Epoch
 	// Object is opaque to gateways.

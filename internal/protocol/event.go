@@ -90,7 +90,17 @@ type Request struct {
 	// a new session under this ID. Reusing the expired ID would make a second
 	// attempt look like a successful resume with no committed frames.
 	FallbackSession string
+	// Attempt numbers the connections of the session's client, or is zero. The room refuses a number below the last
+	// that it has accepted. It needs [Format6], so it also allows the room to store what that format adds to a socket.
+	Attempt uint64
+	// CanTransfer says that the client can move to another gateway. It requires Attempt.
+	CanTransfer bool
+	// Replaces, unless zero, makes the open a [Rebind] of the session's socket, which must be on that connection. It requires CanTransfer.
+	Replaces SocketKey
 }
+
+// IsTransfer reports whether the request continues an open socket.
+func (r *Request) IsTransfer() bool { return r.Replaces.ID != 0 }
 
 func (r *Request) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.Method)
@@ -101,8 +111,14 @@ func (r *Request) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.Subject)
 	wire.Bytes(c, &r.Claims)
 	wire.String(c, &r.Session)
-	wire.Bool(c, &r.Resume)
+	hasAttempt := r.Attempt != 0
+	wire.BoolPair(c, &r.Resume, &hasAttempt)
 	wire.String(c, &r.FallbackSession)
+	if hasAttempt {
+		wire.Uint(c, &r.Attempt)
+		wire.Bool(c, &r.CanTransfer)
+		r.Replaces.VisitFields(c)
+	}
 }
 
 // MessageAddressHeader is the field of [Request.Header] that holds, path-escaped, the string with which a

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -115,6 +116,11 @@ func (k *SocketKey) VisitFields(c *wire.Codec) {
 	if k.ID != 0 {
 		wire.Fixed64(c, &k.Gateway)
 	}
+}
+
+// Compare orders keys by gateway, and then by ID.
+func (k SocketKey) Compare(other SocketKey) int {
+	return cmp.Or(cmp.Compare(k.Gateway, other.Gateway), cmp.Compare(k.ID, other.ID))
 }
 
 // AppendSocketName appends the ID by which applications know a socket.

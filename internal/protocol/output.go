@@ -29,8 +29,7 @@ const (
 	OutputClose
 	// OutputResponse answers the HTTP request Socket: Status, Header and Payload.
 	OutputResponse
-	// OutputPresence is the presence value of Socket (Binary, Scope, Payload, and the
-	// version in EventSeq). A value is logged only when a commit moves the
+	// OutputPresence is the presence value of Socket: see [NewPresenceOutput]. A value is logged only when a commit moves the
 	// watermark past its event before its own gateway has acknowledged it,
 	// because a crash could then lose the only copy.
 	OutputPresence
@@ -43,6 +42,9 @@ const (
 	OutputBlobResponse
 	// OutputOmitted stands in the log for a reply to a query: Socket, Stream and EventSeq. No gateway is sent one.
 	OutputOmitted
+	// OutputRebind takes the place of OutputAccept for an open that continues a socket: FrameCount,
+	// and a [Rebind] in Payload. It needs [Format6].
+	OutputRebind
 )
 
 // Output is one numbered effect of a turn. Kind says which fields are used.
@@ -126,6 +128,27 @@ func (o *Output) GetLastSeqOfOpen() uint64 {
 // IsRepeatable reports whether [Output.MarkRepeatable] was called.
 func (o *Output) IsRepeatable() bool { return o.Kind == OutputAccept && len(o.Payload) > 0 }
 
+// NewPresenceOutput returns the form in which a commit logs value: Binary, Scope, Payload, and the version in EventSeq.
+// A value of a socket that was rebound has more fields, so it is encoded in Payload, and EventSeq is zero.
+func NewPresenceOutput(value *PresenceValue) Output {
+	if value.RebindCount != 0 {
+		return Output{Kind: OutputPresence, Socket: value.Source, Payload: wire.Append(nil, value)}
+	}
+	return Output{
+		Kind: OutputPresence, Socket: value.Source, EventSeq: value.Version, Scope: value.Scope, Binary: value.Binary, Payload: value.Payload,
+	}
+}
+
+// DecodePresence is the inverse of [NewPresenceOutput]. The result aliases Payload.
+func (o *Output) DecodePresence() PresenceValue {
+	if o.EventSeq == 0 {
+		if value := new(PresenceValue); wire.Decode(o.Payload, value) == nil {
+			return *value
+		}
+	}
+	return PresenceValue{Source: o.Socket, Version: o.EventSeq, Scope: o.Scope, Binary: o.Binary, Payload: o.Payload}
+}
+
 // IsFor reports whether the stream of gateway needs o.
 func (o *Output) IsFor(gateway Incarnation) bool {
 	return o.Socket.Gateway == gateway ||
@@ -160,11 +183,13 @@ func (o *Output) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &o.Status)
 		wire.List(c, &o.Header)
 	case OutputPresence:
-		visitPresenceFlags(c, &o.Binary, &o.Scope)
+		visitPresenceFlags(c, &o.Binary, &o.Scope, false)
 		wire.Uint(c, &o.EventSeq)
 	case OutputOmitted:
 		wire.Uint(c, &o.Stream)
 		wire.Uint(c, &o.EventSeq)
+	case OutputRebind:
+		wire.Uint(c, &o.FrameCount)
 	case OutputClearPresence, OutputSetRelay:
 	default:
 		c.Fail()

@@ -300,7 +300,7 @@ func (m *Outputs) VisitFields(c *wire.Codec) {
 // new value to every attached stream, and all current values after Attached. It
 // sends none for a socket whose open has not committed or whose close has run.
 //
-// The gateway keeps the highest Version per Source until OutputClearPresence, and
+// The gateway keeps the highest rank per socket until OutputClearPresence, and
 // delivers it once to every accepted socket in its Scope other than Source, later ones included.
 type Presence struct {
 	StreamHeader
@@ -316,34 +316,54 @@ func (m *Presence) VisitFields(c *wire.Codec) {
 
 // PresenceValue is the frame that represents a socket to the room's other sockets.
 type PresenceValue struct {
+	// Source is the connection on which the value was set.
 	Source SocketKey
+	// Origin is the socket's first connection if RebindCount is not zero. Those need [Format6].
+	Origin SocketKey
 	// Version is the stream sequence number of the event that set the value, or at least [MinRelayedVersion].
 	Version uint64
 	// Scope, if not empty, is the tag that a socket needs to receive the value.
-	Scope   string
-	Binary  bool
-	Payload []byte
+	Scope  string
+	Binary bool
+	// RebindCount is the socket's [Rebind.Count] on Source.
+	RebindCount uint16
+	Payload     []byte
 }
 
 func (v *PresenceValue) VisitFields(c *wire.Codec) {
 	v.Source.VisitFields(c)
 	wire.Uint(c, &v.Version)
-	visitPresenceFlags(c, &v.Binary, &v.Scope)
+	if visitPresenceFlags(c, &v.Binary, &v.Scope, v.RebindCount != 0) {
+		v.Origin.VisitFields(c)
+		wire.Uint(c, &v.RebindCount)
+	}
 	wire.Bytes(c, &v.Payload)
 }
+
+// GetSocket returns the key under which tables hold v, and outputs clear it. It is the same on all connections of a socket.
+func (v *PresenceValue) GetSocket() SocketKey {
+	if v.RebindCount == 0 {
+		return v.Source
+	}
+	return v.Origin
+}
+
+// GetRank orders the values of a socket across its connections. On the first, it is the Version.
+func (v *PresenceValue) GetRank() uint64 { return uint64(v.RebindCount)<<versionBitCount | v.Version }
 
 // IsVisibleTo reports whether a socket with tags receives v.
 func (v *PresenceValue) IsVisibleTo(tags []string) bool {
 	return v.Scope == "" || slices.Contains(tags, v.Scope)
 }
 
-// visitPresenceFlags encodes isBinary like a Bool if scope is empty.
-func visitPresenceFlags(c *wire.Codec, isBinary *bool, scope *string) {
+// visitPresenceFlags encodes isBinary like a Bool if scope is empty and isRebound is false. It returns the visited isRebound.
+func visitPresenceFlags(c *wire.Codec, isBinary *bool, scope *string, isRebound bool) bool {
 	hasScope := *scope != ""
-	wire.BoolPair(c, isBinary, &hasScope)
+	wire.Flags(c, isBinary, &hasScope, &isRebound)
 	if hasScope {
 		wire.String(c, scope)
 	} else if *scope != "" {
 		*scope = ""
 	}
+	return isRebound
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// Table has the current value of each socket. The zero value is empty.
+// Table has the current value of each socket, by [protocol.PresenceValue.GetSocket]. The zero value is empty.
 type Table struct {
 	entries map[protocol.SocketKey]*entry
 }
@@ -42,14 +42,14 @@ func (t *Table) TakeValue(socket protocol.SocketKey) *protocol.PresenceValue {
 
 // storeValue returns nil if a newer value is known.
 func (t *Table) storeValue(value protocol.PresenceValue) *entry {
-	e := t.entries[value.Source]
+	e := t.entries[value.GetSocket()]
 	if e == nil {
 		if t.entries == nil {
 			t.entries = make(map[protocol.SocketKey]*entry)
 		}
 		e = &entry{}
-		t.entries[value.Source] = e
-	} else if e.Version > value.Version {
+		t.entries[value.GetSocket()] = e
+	} else if e.GetRank() > value.GetRank() {
 		return nil
 	}
 	e.PresenceValue = value
@@ -59,7 +59,8 @@ func (t *Table) storeValue(value protocol.PresenceValue) *entry {
 // MergeValues copies and returns those of a gateway's values that are new, except for the sockets in isCleared.
 func (t *Table) MergeValues(values []protocol.PresenceValue, isCleared map[protocol.SocketKey]bool) (merged []protocol.PresenceValue) {
 	for _, value := range values {
-		if known := t.entries[value.Source]; !isCleared[value.Source] && (known == nil || known.Version < value.Version) {
+		socket := value.GetSocket()
+		if known := t.entries[socket]; !isCleared[socket] && (known == nil || known.GetRank() < value.GetRank()) {
 			value.Payload = bytes.Clone(value.Payload)
 			t.storeValue(value)
 			merged = append(merged, value)
@@ -83,20 +84,13 @@ func (t *Table) ListValues(uncommitted *Uncommitted) []protocol.PresenceValue {
 	return values
 }
 
-// NewOutput returns the form in which a commit logs value.
-func NewOutput(value *protocol.PresenceValue) protocol.Output {
-	return protocol.Output{
-		Kind: protocol.OutputPresence, Socket: value.Source, EventSeq: value.Version, Scope: value.Scope, Binary: value.Binary, Payload: value.Payload,
-	}
-}
-
 // ReplayOutput applies an output that an earlier owner committed.
 func (t *Table) ReplayOutput(output *protocol.Output) {
 	switch output.Kind {
 	case protocol.OutputPresence:
-		t.storeValue(protocol.PresenceValue{
-			Source: output.Socket, Version: output.EventSeq, Scope: output.Scope, Binary: output.Binary, Payload: bytes.Clone(output.Payload),
-		})
+		value := output.DecodePresence()
+		value.Payload = bytes.Clone(value.Payload)
+		t.storeValue(value)
 	case protocol.OutputClearPresence:
 		delete(t.entries, output.Socket)
 	}

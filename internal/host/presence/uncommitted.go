@@ -53,8 +53,8 @@ func (u *Uncommitted) ForgetOpens() { u.isOpening = nil }
 // SelectSendable removes from values those that table no longer has, and those that are withheld.
 func (u *Uncommitted) SelectSendable(table *Table, values []protocol.PresenceValue) (sendable []protocol.PresenceValue, hasWithheld bool) {
 	sendable = slices.DeleteFunc(values, func(value protocol.PresenceValue) bool {
-		e := table.entries[value.Source]
-		if e == nil || e.Version != value.Version {
+		e := table.entries[value.GetSocket()]
+		if e == nil || e.GetRank() != value.GetRank() {
 			return true
 		}
 		e.isWithheld = u.isOpening[value.Source]
@@ -67,7 +67,7 @@ func (u *Uncommitted) SelectSendable(table *Table, values []protocol.PresenceVal
 // TakeChanges calls visit once for each socket whose value was set since the last call.
 func (u *Uncommitted) TakeChanges(table *Table, visit func(Change)) {
 	for _, e := range u.entries {
-		visit(Change{Value: &e.PresenceValue, IsCleared: table.entries[e.Source] != e, IsWithheld: e.isWithheld})
+		visit(Change{Value: &e.PresenceValue, IsCleared: table.entries[e.GetSocket()] != e, IsWithheld: e.isWithheld})
 		e.isPending, e.isWithheld = false, false
 	}
 	u.entries = slicesx.Truncate(u.entries)

@@ -23,5 +23,11 @@ const (
 	ReplicaRecovery Name = "replica-recovery" // P6: a restarted replica consults its peers first
 )
 
+// These protect P2 while a socket moves between gateways.
+const (
+	TransferOrder    Name = "transfer-order"    // the old gateway's last message follows the socket's queued output
+	TransferPresence Name = "transfer-presence" // the new gateway omits the presence values that the client has
+)
+
 // LineageCheck protects P6: peers and controllers replace their tokens when a copy of a store's disk runs elsewhere.
 const LineageCheck Name = "lineage-token"

@@ -157,6 +157,22 @@ func BoolPair(c *Codec, first, second *bool) {
 	}
 }
 
+// Flags is BoolPair for up to eight flags.
+func Flags(c *Codec, flags ...*bool) {
+	var value uint8
+	for index, flag := range flags {
+		if *flag {
+			value |= 1 << index
+		}
+	}
+	Uint(c, &value)
+	if c.decoding {
+		for index, flag := range flags {
+			*flag = value&(1<<index) != 0
+		}
+	}
+}
+
 // Bytes visits a byte slice. An empty slice decodes as nil.
 func Bytes[T ~[]byte](c *Codec, field *T) {
 	size := uint64(len(*field))

@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"cmp"
+
+	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
+
+// A rebind moves a socket's record and the index of its tags to the address of another connection. It runs no
+// application code and loads no object. [protocol.Rebind] describes its outputs.
+//
+// The invariant is that a socket is stored under the address of the one connection that carries it. Events of any
+// other find no socket, and the end of a stream finds exactly the sockets that it still carries. Only a lookup
+// by ID needs the first address, from which a key under originPrefix leads to the current one.
+
+var transferRefusedStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "transfer refused: the session is not on that connection"}
+
+// getOrigin returns the socket's first address.
+func (s *socketState) getOrigin() socketAddress {
+	if s.record.originKey == "" {
+		return s.address
+	}
+	return parseSocketKey(s.record.originKey)
+}
+
+// findSocketByOrigin returns the open socket whose first address is origin, or nil.
+func (r *room) findSocketByOrigin(origin socketAddress) *socketState {
+	if socket := r.findSocket(origin); socket != nil && socket.record.originKey == "" {
+		return socket
+	}
+	if key, found := r.cache.Get(originPrefix + origin.toKey()); found {
+		return r.findSocket(parseSocketKey(key))
+	}
+	return nil
+}
+
+// handleTransfer handles an open with [protocol.Request.Replaces]. A refusal leaves the socket as it is.
+func (r *room) handleTransfer(event *app.Event) {
+	address, request := getSenderAddress(event), event.Input.Request
+	sessionKey := getSessionKey(request.Subject, request.Session)
+	session, _ := r.readSession(sessionKey)
+	socket := r.findReplacedSocket(session, request)
+	if socket == nil {
+		r.turn.emitOutput(transferRefusedStatus.toOutput(address.SocketKey))
+		return
+	}
+	session.socketKey, session.attempt = address.toKey(), request.Attempt
+	r.writeRecord(sessionKey, session)
+	socket.rebindTo(address, session.frameCount)
+}
+
+// findReplacedSocket returns the socket of session if it is on the connection and at the path that request names, or nil.
+// Had another attempt taken the socket since, the client would miss the output that went to that one.
+func (r *room) findReplacedSocket(session *sessionRecord, request *protocol.Request) *socketState {
+	if session.socketKey == "" {
+		return nil
+	}
+	socket := r.findSocket(parseSocketKey(session.socketKey))
+	switch {
+	case socket == nil || !socket.record.canRebind || socket.record.rebindCount == protocol.MaxRebindCount:
+		return nil
+	case socket.address.SocketKey != request.Replaces:
+		return nil
+	case r.readObjectPath(socket.record.objectPrefix) != request.Path: // The gateway has authorized only that path.
+		return nil
+	}
+	return socket
+}
+
+// rebindTo moves the socket to address. frameCount is that of its session, to which the previous connection can add nothing.
+func (s *socketState) rebindTo(address socketAddress, frameCount uint64) {
+	r, previous, origin := s.room, s.address, s.getOrigin()
+	s.emitOutput(protocol.Output{Kind: protocol.OutputClose, Code: protocol.CloseRebound, FrameCount: frameCount})
+	s.unindexTags()
+	r.deleteKey(previous.toKey())
+	delete(r.sockets, previous)
+
+	s.address, s.record.originKey = address, cmp.Or(s.record.originKey, previous.toKey())
+	s.record.rebindCount++
+	r.sockets[address] = s
+	s.saveRecord()
+	r.putKey(originPrefix+s.record.originKey, address.toKey())
+
+	rebind := &protocol.Rebind{Origin: origin.SocketKey, OriginStream: origin.stream, Count: s.record.rebindCount}
+	s.emitOutput(protocol.Output{Kind: protocol.OutputRebind, FrameCount: frameCount, Payload: wire.Append(nil, rebind)})
+	s.publishTags()
+	if s.record.relay != "" {
+		s.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: []byte(s.record.relay)})
+	}
+}

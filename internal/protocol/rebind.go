@@ -1,0 +1,40 @@
+package protocol
+
+import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+
+// CloseRebound is the Code of the OutputClose that ends a connection whose socket stays open. No Close frame has it.
+const CloseRebound CloseCode = 1
+
+const (
+	// versionBitCount bits hold any [PresenceValue.Version], which is below twice [MinRelayedVersion].
+	versionBitCount = 49
+	// MaxRebindCount bounds [Rebind.Count], so that it fits in the rank of a presence value.
+	MaxRebindCount = 1<<(64-versionBitCount) - 1
+)
+
+// Rebind moves a socket from one connection to another. It is the Payload of an OutputRebind.
+//
+// A [SocketKey] names a connection, so the events and outputs of the two never mix. One turn emits, in this order:
+//
+//  1. For the previous connection, an OutputClose with [CloseRebound] and the session's frame count.
+//  2. For the new one, the OutputRebind, and then the socket's tags and its relay.
+//
+// The invariant is that each other output of the room either precedes all of these or follows them, so exactly one of the two
+// gateways delivers it to the socket. They are committed together, and a later owner replays them like any other output.
+// The socket's presence value stays where it is, under the key of its first connection.
+//
+// Suppose that a socket moves from gateway A to B and back, and that a frame or the close of its first connection
+// arrives late. The third connection has a new SocketID, so that event finds no socket.
+type Rebind struct {
+	// Origin and OriginStream are those of the socket's first connection, and give its name.
+	Origin       SocketKey
+	OriginStream StreamID
+	// Count numbers the socket's rebinds from 1.
+	Count uint16
+}
+
+func (r *Rebind) VisitFields(c *wire.Codec) {
+	r.Origin.VisitFields(c)
+	wire.Uint(c, &r.OriginStream)
+	wire.Uint(c, &r.Count)
+}
