@@ -5,8 +5,6 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/lab/history"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -30,6 +28,7 @@ type client struct {
 	knownUpdates knownUpdates // nil in a small room
 
 	socket       Socket       // nil while disconnected
+	gateway      *url.URL     // of socket
 	session      *session     // nil unless the client speaks roomd.v1
 	path         *pathMonitor // of socket
 	socketNumber int
@@ -100,6 +99,7 @@ func (c *client) observeRecord(record *history.Record) {
 func (c *client) dialGateway() {
 	c.socketNumber, c.dialTime = int(c.room.dialCount.Add(1)), min(c.dialTime, c.worker.getTime())
 	gateway := c.worker.selectGateway(c.room.name)
+	c.gateway = gateway
 	c.isUnaffected = c.worker.generator.isUnaffected[gateway]
 	c.observeRecord(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
 	if whiteboard, ok := c.worker.dialect.(*whiteboardDialect); ok {
@@ -109,14 +109,6 @@ func (c *client) dialGateway() {
 	}
 	c.path = &pathMonitor{socket: c.socket, route: c.worker.generator.routes[gateway.Hostname()], observe: c.observeRecord}
 	c.connectionTimer = c.worker.startJoinTimer(c.socket, c)
-}
-
-func (w *worker) selectGateway(roomName string) *url.URL {
-	gateways := w.generator.gateways
-	if w.generator.config.HasRoomAffinity {
-		return gateways[xxhash.Sum64String(roomName)%uint64(len(gateways))]
-	}
-	return gateways[w.loop.Rand().IntN(len(gateways))]
 }
 
 func (w *worker) startJoinTimer(socket Socket, handler SocketHandler) env.Timer {
@@ -165,6 +157,11 @@ func (c *client) handleJoin(now time.Duration) {
 // OnClose implements [SocketHandler].
 func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time.Duration) {
 	c.connectionTimer.Stop()
+	if c.worker.recordDialFailure(c.gateway, reason) {
+		c.observeRecord(&history.Record{Kind: history.KindDisconnect, Detail: reason})
+		c.dialGateway()
+		return
+	}
 	c.observeRecord(&history.Record{Kind: history.KindClose, Code: code, Detail: reason})
 	switch {
 	case !c.hasJoined():

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"net/url"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -15,6 +16,7 @@ type spectator struct {
 	roomName string
 	checker  *history.Spectator
 	socket   Socket    // nil while disconnected
+	gateway  *url.URL  // of socket
 	timer    env.Timer // the join timeout or the backoff
 	// next dials once this one has joined for the first time.
 	next               *spectator
@@ -34,6 +36,7 @@ func (g *Generator) addSpectators() {
 
 func (s *spectator) dialGateway() {
 	gateway := s.worker.selectGateway(s.roomName)
+	s.gateway = gateway
 	s.isUnaffected = s.worker.generator.isUnaffected[gateway]
 	s.socket = s.worker.dialect.Dial(gateway, s.roomName, s)
 	s.timer = s.worker.startJoinTimer(s.socket, s)
@@ -61,6 +64,10 @@ func (s *spectator) OnFrame(record *history.Record) {
 func (s *spectator) OnClose(code protocol.CloseCode, reason string, retryAfter time.Duration) {
 	w := s.worker
 	s.timer.Stop()
+	if w.recordDialFailure(s.gateway, reason) {
+		s.dialGateway()
+		return
+	}
 	if s.hasJoined {
 		w.countClose(code, reason, s.isUnaffected)
 		w.countDisconnected(1)

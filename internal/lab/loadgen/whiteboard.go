@@ -184,6 +184,9 @@ func (s *whiteboardSocket) OnClose(code protocol.CloseCode, reason string, err e
 	retrySeconds := 0
 	if refusal, ok := errors.AsType[*websocket.RefusalError](err); ok {
 		retrySeconds, _ = strconv.Atoi(refusal.Header.Get("Retry-After"))
+		if refusal.Header.Get(protocol.UnreadyHeader) != "" {
+			reason = reasonUnready
+		}
 		switch refusal.StatusCode {
 		case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound:
 			code = protocol.ClosePolicyViolation

@@ -34,6 +34,7 @@ type worker struct {
 	generator      *Generator
 	loop           env.Loop
 	dialect        Dialect
+	balancer       balancer
 	stalls         stallMeter
 	sharedDelays   sharedDelayMeter
 	result         *Result
@@ -63,6 +64,7 @@ func newWorker(g *Generator, loop env.Loop) *worker {
 		generator:        g,
 		loop:             loop,
 		dialect:          g.config.NewDialect(loop),
+		balancer:         newBalancer(g),
 		result:           newResult(&g.config),
 		knownUpdates:     map[*room]knownUpdates{},
 		measurementStart: never,
