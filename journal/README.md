@@ -42,6 +42,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Backpressure when a room outruns its readers](flood-backpressure.md)
 - [Pacing a busy room's writes](write-pacing.md)
 - [Pacing a large room at its host](host-pacing.md)
+- [What a slow gateway gives up](slow-gateways.md)
 - [How long a cursor waits for a packet](presence-delay.md)
 - [Waking every room at once](mass-wakes.md)
 - [Overload](overload.md)

@@ -22,7 +22,7 @@ groups:
         annotations: {summary: "No {{ $labels.role }} is active."}
 
       - alert: RoomdSocketsFailing
-        expr: sum by (cause) (rate(roomd_gateway_closes_total{cause=~"handoff_timeout|stall_timeout|output_lost|gateway_removed"}[2m])) > 1
+        expr: sum by (cause) (rate(roomd_gateway_closes_total{cause=~"handoff_timeout|stall_timeout|output_lost|output_lag|gateway_removed"}[2m])) > 1
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "Gateways close {{ $value | humanize }} sockets/s with the cause {{ $labels.cause }}."}

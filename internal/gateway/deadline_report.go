@@ -23,6 +23,7 @@ const (
 	deadlineHandoffFrame deadlineKind = "handoff_frame"
 	deadlineStoreOutage  deadlineKind = "store_outage"
 	deadlineDownload     deadlineKind = "download"
+	deadlineOutputLag    deadlineKind = "output_lag"
 )
 
 func (w eventWait) getDeadlineKind() deadlineKind {

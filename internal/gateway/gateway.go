@@ -28,12 +28,16 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-var errDraining = errors.New("gateway is draining")
+var (
+	errDraining = errors.New("gateway is draining")
+	errDegraded = errors.New("gateway is degraded until it has been healthy for its hold time")
+)
 
 // Gateway is a running gateway. Its methods must be called on its first loop.
 type Gateway struct {
 	config           Config
 	metrics          *metrics
+	overloadMetrics  overloadMetrics
 	workers          []*worker
 	listener         env.Listener
 	endpoint         *link.Endpoint // of the agent
@@ -73,6 +77,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 		g.workers = append(g.workers, newWorker(g, loop, len(loops)))
 	}
 	g.metrics = newMetrics(config.Metrics, g)
+	g.overloadMetrics = newOverloadMetrics(config.Metrics, len(loops))
 	reserve := g.startLinkReserve()
 	g.endpoint = link.NewEndpoint(loops[0], identity, config.LinkTLS, config.Logger)
 	g.postToWorkers(func(w *worker) {
@@ -103,6 +108,9 @@ func (g *Gateway) Addr() string { return g.listener.Addr() }
 func (g *Gateway) CheckReady() error {
 	if g.isDraining {
 		return errDraining
+	}
+	if g.agent.IsDegraded() { // The agent is ready as soon as the fault ends, but new clients would bring it back.
+		return cmp.Or(g.agent.CheckReady(), errDegraded)
 	}
 	return cmp.Or(g.agent.CheckReady(), g.contact.checkContact())
 }

@@ -51,6 +51,8 @@ func (c *httpConn) admitRequest(authorizationError error) {
 		c.refuseRequest(refuseGatewayFull)
 	case w.isUnknownType(c.room.Type()):
 		c.refuseRequest(closeUnknownType)
+	case c.isUpgrade && w.overload.RefusesJoins():
+		c.refuseRequest(refuseDegraded)
 	case c.isUpgrade:
 		c.queueJoin()
 	default:

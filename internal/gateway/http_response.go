@@ -141,6 +141,9 @@ func (c *httpConn) closeWithError(status int, message string) {
 	switch status {
 	case http.StatusServiceUnavailable:
 		header.Set("Retry-After", strconv.Itoa(c.drawRetrySeconds()))
+		if c.worker.refusesAllJoins() {
+			header.Set(protocol.UnreadyHeader, "1")
+		}
 	case http.StatusUpgradeRequired:
 		header.Set("Sec-WebSocket-Version", websocket.Version)
 	}

@@ -258,6 +258,7 @@ func (s *socket) tryAutoResponse(payload []byte) bool {
 }
 
 func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
+	s.viewer.recordMessage(s.lastActive)
 	event.Kind, event.Socket = protocol.EventFrame, s.id
 	retained := retainedEvent{Event: event, socket: s, acceptance: accepted, isFirstFrame: s.inputBytes == 0, followsHandoff: s.hasEndedTransit}
 	if retained.isFirstFrame && accepted.isDeferred {

@@ -56,6 +56,7 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 		st.eventLimit.RecordAnswer(int(min(watermark-st.watermark, uint64(st.sentCount))), st.sentCount, creditInterval)
 	}
 	st.input.setStreamCount(int(message.StreamCount))
+	st.audience.recordSize(st.sockets.Len(), int(message.StreamCount))
 	st.holdsPresence = message.StreamCount == 1
 	if !st.holdsPresence && st.presence.hasUnsent() {
 		st.queueSend()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/broadcastlog"
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
@@ -31,8 +32,9 @@ type frame struct {
 // broadcast is an entry of a room's log. One that is not data goes only to sessions.
 type broadcast struct {
 	frame
-	tags     []string
-	excluded protocol.SocketID
+	tags        []string
+	excluded    protocol.SocketID
+	arrivalTime env.Instant
 }
 
 func (b *broadcast) isFor(s *socket) bool {
@@ -58,6 +60,7 @@ type fanout struct {
 	sessionCount int32
 	clientDigest protocol.ClientDigest
 	presence     *presenceTable
+	audience     audience
 
 	// A round visits every socket. remainingVisits is reset by each broadcast.
 	roundStartBytes int
@@ -75,9 +78,10 @@ func newFanout(w *worker) fanout {
 func (f *fanout) appendBroadcast(entry broadcast) {
 	if f.log.HasReaders() {
 		size := len(entry.payload) + queuedOverhead
+		entry.arrivalTime = f.worker.loop.Now()
 		f.log.AppendEntry(entry, size)
 		f.output.AddBytes(size)
-		f.startRound()
+		f.startRound(len(entry.payload))
 	}
 }
 
@@ -113,7 +117,11 @@ func (f *fanout) isRoundLate() bool {
 	return f.remainingVisits > 0 && f.log.GetTotalBytes()-f.roundStartBytes > maxRoundBytes
 }
 
-func (f *fanout) startRound() {
+// startRound follows new output of about byteCount bytes for each socket.
+func (f *fanout) startRound(byteCount int) {
+	if f.audience.isLarge {
+		f.audience.recordOutput(f.worker.loop.Now(), f.sockets.Len(), byteCount)
+	}
 	if f.presence != nil {
 		f.presence.needsRound, f.presence.lastRoundTime = false, f.worker.loop.Now()
 	}
@@ -136,21 +144,20 @@ func (s *socket) markDirty() {
 func (f *fanout) queueFlush() { f.worker.scheduler.QueueRoom(f, &f.flow) }
 
 // CountSockets implements pacing.Room.
-func (f *fanout) CountSockets() int { return f.sockets.Len() }
+func (f *fanout) CountSockets() int { return f.sockets.Len() - int(f.audience.rotatingCount) }
 
 // VisitSocket implements pacing.Room.
 func (f *fanout) VisitSocket() (pacing.Visit, bool) {
-	var s *socket
+	var visit pacing.Visit
 	f.isDirtyNext = !f.isDirtyNext
 	switch {
 	case f.firstDirty != nil && (f.isDirtyNext || f.remainingVisits == 0):
-		s = f.popDirtySocket()
+		visit = f.popDirtySocket().visitForRoom(true)
 	case f.remainingVisits > 0:
-		s = f.advanceRound()
+		visit = f.advanceRound().visitForRoom(false)
 	default:
 		return pacing.Visit{}, false
 	}
-	visit := s.flushOutput()
 	f.trimLog()
 	return visit, true
 }
@@ -176,6 +183,7 @@ func (f *fanout) advanceRound() *socket {
 
 func (st *stream) finishRound() {
 	st.roundStartBytes = st.log.GetTotalBytes()
+	st.countSenders()
 	if st.canSendEvent() {
 		st.queueSend()
 	}

@@ -150,7 +150,10 @@ func (s *socket) getQueuedBytes() int {
 }
 
 // flushOutput writes until the socket has no output or is blocked.
-func (s *socket) flushOutput() pacing.Visit {
+func (s *socket) flushOutput() pacing.Visit { return s.flushOutputUpTo(noByteQuota) }
+
+// flushOutputUpTo also stops at the first broadcast after byteQuota bytes.
+func (s *socket) flushOutputUpTo(byteQuota int) pacing.Visit {
 	visit := pacing.Visit{Conn: s.conn}
 	if s.state == socketClosed {
 		return visit
@@ -160,7 +163,7 @@ func (s *socket) flushOutput() pacing.Visit {
 	if s.stream.output.GetFreeBytes() < 0 && s.getQueuedBytes() > w.config.SocketOutputLimit && !s.isDisconnected() {
 		s.abortOutput(closeSlowReader)
 	}
-	s.writeOutput(&visit)
+	s.writeOutput(&visit, byteQuota)
 	s.setBacklogBytes(s.conn.Buffered())
 	s.releasePermitIfServed()
 	w.resetExcessResponses()
@@ -175,7 +178,7 @@ func (s *socket) flushOutput() pacing.Visit {
 }
 
 // writeOutput is the part of flushOutput that writes. It adds its writes to visit.
-func (s *socket) writeOutput(visit *pacing.Visit) {
+func (s *socket) writeOutput(visit *pacing.Visit, byteQuota int) {
 	w := s.stream.worker
 	if s.download != nil {
 		s.download.advanceDownload()
@@ -185,7 +188,7 @@ func (s *socket) writeOutput(visit *pacing.Visit) {
 	}
 	for hasMore := true; hasMore && s.conn.Buffered() == 0; {
 		w.writeBuffer = w.writeBuffer[:0]
-		hasMore = s.fillWriteBuffer()
+		hasMore = s.fillWriteBuffer(byteQuota - visit.ByteCount)
 		if len(w.writeBuffer) > 0 {
 			s.writeBuffer()
 			visit.WriteCount++
@@ -231,7 +234,7 @@ func (w *worker) flushSlowReaders() {
 }
 
 // fillWriteBuffer merges the log and the socket's unicasts, and reports whether it stopped at a full buffer.
-func (s *socket) fillWriteBuffer() (hasMore bool) {
+func (s *socket) fillWriteBuffer(byteQuota int) (hasMore bool) {
 	f := &s.stream.fanout
 	f.worker.writeBuffer = append(f.worker.writeBuffer, s.takePongs()...)
 	if s.download.hasRepeatableOpen() {
@@ -255,7 +258,12 @@ func (s *socket) fillWriteBuffer() (hasMore bool) {
 				s.popUnicast()
 			}
 		case s.logIndex < f.log.GetEndIndex():
-			if entry := f.log.GetEntry(s.logIndex); !entry.isFor(s) || s.appendFrame(&entry.frame) {
+			freeBytes := byteQuota - len(f.worker.writeBuffer)
+			if freeBytes <= 0 {
+				return false
+			}
+			fragmentSize := min(max(freeBytes, minFragmentSize), f.worker.getFragmentSize())
+			if entry := f.log.GetEntry(s.logIndex); !entry.isFor(s) || s.appendFrame(&entry.frame, fragmentSize) {
 				s.logIndex = f.log.AdvanceReader(s.logIndex)
 			}
 		default:
@@ -280,7 +288,7 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 		s.unsubscribeFromBroadcasts()
 		env.Cork(s.conn) // flushOutput closes the connection next.
 	}
-	return s.appendFrame(&u.frame)
+	return s.appendFrame(&u.frame, s.stream.worker.getFragmentSize())
 }
 
 func (s *socket) writeBlobChunk(data []byte) {
@@ -303,8 +311,8 @@ func (s *socket) appendBlobFragment(fragment []byte) {
 }
 
 // appendFrame appends the next fragment of f to the write buffer.
-func (s *socket) appendFrame(f *frame) (isComplete bool) {
-	rest, fragmentSize := f.payload[s.fragmentOffset:], s.stream.worker.getFragmentSize()
+func (s *socket) appendFrame(f *frame, fragmentSize int) (isComplete bool) {
+	rest := f.payload[s.fragmentOffset:]
 	isComplete = len(rest) <= fragmentSize
 	s.appendFragment(f, rest[:min(len(rest), fragmentSize)], isComplete)
 	return isComplete

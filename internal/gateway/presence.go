@@ -3,7 +3,6 @@ package gateway
 import (
 	"math"
 
-	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -39,8 +38,8 @@ func (st *stream) setPresence(value protocol.PresenceValue) {
 // requestPresenceRound lets new values wait for the room's next round while CPUs or the network are scarce, unless its last one is old.
 func (st *stream) requestPresenceRound() {
 	st.presence.needsRound = true
-	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= flow.GetPresenceInterval(w.loop, w.delayEstimator.LinkQueueDelay) {
-		st.startRound()
+	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= w.overload.GetPresenceInterval(w.loop) {
+		st.startRound(0)
 	} else {
 		st.startTicking()
 	}

@@ -43,6 +43,7 @@ type socket struct {
 	session                   *session // nil without the subprotocol
 	nextDirty                 *socket
 	tags                      []string
+	viewer                    viewer
 	backlogBytes              int32 // in conn after the last write, until it has drained
 	state                     socketState
 	isLagging, isDirty        bool

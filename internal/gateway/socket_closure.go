@@ -51,12 +51,14 @@ var (
 	closeOutputLost       = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: the gateway fell behind the room"}
 	closePayloadLost      = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a message is no longer available"}
 	closeStorageFull      = closure{protocol.CloseTryAgainLater, "storage_full", "storage full: the stores accept no writes"}
+	closeOutputLag        = closure{protocol.CloseTryAgainLater, "output_lag", "overload: the gateway cannot send the room's output in time"}
 	closeSlowReader       = closure{protocol.CloseTryAgainLater, "slow_reader", "slow reader: too much output is queued"}
 	closePeerTimeout      = closure{protocol.CloseTryAgainLater, "peer_timeout", "ping timeout"}
 	closeMessageTimeout   = closure{protocol.CloseTryAgainLater, "peer_timeout", "timeout while receiving a message"}
 	closeUnknownType      = closure{protocol.ClosePolicyViolation, "unknown_type", "unknown room type"}
 
 	refuseDraining       = closure{protocol.CloseTryAgainLater, closeDraining.cause, closeDraining.reason}
+	refuseDegraded       = closure{protocol.CloseTryAgainLater, "degraded", "overload: the gateway is degraded"}
 	refuseGatewayFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the gateway is at its socket limit"}
 	refuseRoomFull       = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the room is at its socket limit"}
 	refuseAddressFull    = closure{protocol.CloseTryAgainLater, causeSocketLimit, "overload: the client's address is at its socket limit in this room"}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/gammazero/deque"
 
@@ -13,9 +12,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
+	"github.com/mabrook-studio/roomd/internal/gateway/overload"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/link"
-	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -74,6 +73,8 @@ type worker struct {
 	attachJob                   *env.BatchJob
 	scheduler                   *pacing.Scheduler
 	delayEstimator              *pacing.DelayEstimator
+	rotation                    *pacing.Rotation[*socket] // see output_spectators.go
+	overload                    overload.Policy
 
 	closeSlack  deadline.CloseSlack
 	suspension  deadline.SuspensionDetector
@@ -121,6 +122,7 @@ func (w *worker) startEndpointAndTimers(identity protocol.Identity) {
 	w.endpoint = link.NewEndpoint(w.loop, identity, w.config.LinkTLS, w.config.Logger)
 	w.delayEstimator = pacing.NewDelayEstimator(w.loop)
 	w.scheduler = pacing.NewScheduler(w.loop, w.delayEstimator, w.config.FanoutDelay)
+	w.rotation = pacing.NewRotation(w.scheduler, w.overload.GetSpectatorInterval, (*socket).visitForRotation)
 	w.ticker = w.loop.AfterFunc(deadline.TickInterval, w.tickStreams)
 	w.scheduleTick()
 	w.sweepTimer = env.Repeat(w.loop, sweepInterval, w.sweepSockets)
@@ -200,17 +202,7 @@ func (w *worker) sweepSockets() {
 	w.checkResponses(now)
 	w.flushSlowReaders()
 	w.sweepBlobLinks()
-	w.delayEstimator.LinkQueueDelay = w.findMedianQueueDelay()
+	w.updateOverload(now)
 	w.logDeadlineCloses(now)
 	w.publishStatistics()
-}
-
-func (w *worker) findMedianQueueDelay() time.Duration {
-	delays := make([]time.Duration, 0, len(w.hosts))
-	for _, host := range w.hosts {
-		if len(host.streams) > 0 { // An unused link has no recent round trip.
-			delays = append(delays, host.link.GetQueueDelay())
-		}
-	}
-	return peerhealth.FindMedian(delays)
 }

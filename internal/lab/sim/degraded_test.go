@@ -153,7 +153,7 @@ func TestLossyMachineLosesItsWork(t *testing.T) {
 	}
 }
 
-func TestDegradedGatewayFailsReadinessAndKeepsItsSockets(t *testing.T) {
+func TestDegradedGatewayFailsReadinessForItsHoldAndKeepsItsSockets(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, lowEditRate)
 	gateway := c.cluster.findMachine("gateway-0")
@@ -161,8 +161,9 @@ func TestDegradedGatewayFailsReadinessAndKeepsItsSockets(t *testing.T) {
 	c.world.RunFor(3 * time.Second)
 	require.ErrorContains(t, gateway.checkReady(), "is degraded")
 	c.world.Network.Heal()
-	c.world.RunFor(3 * time.Second)
-	require.NoError(t, gateway.checkReady())
+	isReady := func() bool { return gateway.checkReady() == nil }
+	require.False(t, c.world.RunUntil(19*time.Second, isReady))
+	require.True(t, c.world.RunUntil(3*time.Second, isReady))
 	c.requireNoClose(t)
 }
 

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/overload"
+	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+type overloadMetrics struct {
+	loops   *prometheus.GaugeVec
+	changes *prometheus.CounterVec
+}
+
+func newOverloadMetrics(registerer prometheus.Registerer, loopCount int) overloadMetrics {
+	factory := promauto.With(registerer)
+	m := overloadMetrics{
+		loops: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "roomd_gateway_overload_loops", Help: "Event loops at each overload level.",
+		}, []string{"level"}),
+		changes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "roomd_gateway_overload_changes_total", Help: "Changes of a loop's overload level, by the new level.",
+		}, []string{"level"}),
+	}
+	m.loops.WithLabelValues(overload.LevelNormal.String()).Set(float64(loopCount))
+	return m
+}
+
+func (m overloadMetrics) recordChange(previous, level overload.Level) {
+	m.loops.WithLabelValues(previous.String()).Dec()
+	m.loops.WithLabelValues(level.String()).Inc()
+	m.changes.WithLabelValues(level.String()).Inc()
+}
+
+// updateOverload runs once per [overload.UpdateInterval].
+func (w *worker) updateOverload(now env.Instant) {
+	previous, linkDelay := w.overload.GetLevel(), w.findMedianQueueDelay()
+	w.delayEstimator.LinkQueueDelay = linkDelay
+	w.overload.Update(now, linkDelay, w.isDegraded())
+	if w.overload.GetLevel() != previous {
+		w.reportOverloadLevel(previous)
+	}
+}
+
+func (w *worker) findMedianQueueDelay() time.Duration {
+	delays := make([]time.Duration, 0, len(w.hosts))
+	for _, host := range w.hosts {
+		if len(host.streams) > 0 { // An unused link has no recent round trip.
+			delays = append(delays, host.link.GetQueueDelay())
+		}
+	}
+	return peerhealth.FindMedian(delays)
+}
+
+func (w *worker) isDegraded() bool {
+	return w.view != nil && w.view.FindByIncarnation(w.incarnation).State == protocol.MemberDegraded
+}
+
+// refusesAllJoins reports whether the worker refuses each upgrade, for a reason that also fails the gateway's readiness check.
+func (w *worker) refusesAllJoins() bool {
+	return w.isDraining || w.view == nil || w.overload.RefusesJoins()
+}
+
+func (w *worker) reportOverloadLevel(previous overload.Level) {
+	level := w.overload.GetLevel()
+	w.gateway.overloadMetrics.recordChange(previous, level)
+	severity := slog.LevelInfo
+	switch {
+	case max(level, previous) <= overload.LevelDelayPresence: // Ordinary load causes these changes.
+		severity = slog.LevelDebug
+	case level > previous:
+		severity = slog.LevelWarn
+	}
+	w.config.Logger.Log(context.Background(), severity, "the overload level changed",
+		"overload_level", level.String(), "previous", previous.String(), "delay", w.overload.GetDelay(), "is_degraded", w.isDegraded())
+}

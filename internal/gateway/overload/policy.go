@@ -1,0 +1,131 @@
+package overload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+const (
+	// UpdateInterval is the time between two calls of [Policy.Update].
+	UpdateInterval = 100 * time.Millisecond
+	// levelHoldTime is how long the delay must stay below a level's threshold before the policy falls by one level.
+	levelHoldTime = 2 * time.Second
+	// A link delay counts once it has lasted for linkSampleCount updates. An idle link keeps the sample of a single pause for 400 ms.
+	linkSampleCount = 6
+	// The spectator interval falls by at most intervalStep per update. Its fall adds as large a share to the output: a tenth.
+	intervalStep = UpdateInterval / 10
+
+	// Each socket has its own limit on its lag, between minLagLimit and maxLagLimit. Closing therefore
+	// ends as soon as the other sockets fit. The rest of the stall timeout is for one round and the network.
+	minLagLimit = 6 * time.Second
+	maxLagLimit = protocol.StallTimeout - 2*time.Second
+)
+
+// Policy has the [Level] of one loop. One value drives it: the delay of the loop's output, which is its wait in
+// queues plus the lag that the byte limit has caused. The invariant is that the level is never below that
+// of the current delay, and falls by at most one step per levelHoldTime. The zero value is ready to use.
+//
+// Suppose that a machine loses two thirds of its bandwidth. After about 0.3 s its writes have queued for 150 ms, and the policy limits
+// the bytes of the spectators. The queue returns to 100 ms, so edits and confirmations pass, while the spectators fall behind by
+// 0.7 s per second. Their lag raises the level further. If the bandwidth returns within 7 s, they catch up, and no socket has closed.
+type Policy struct {
+	level Level
+	// holdStart is the last time at which the delay justified level, or at which level fell.
+	holdStart         env.Instant
+	delay             time.Duration
+	spectatorInterval time.Duration
+	isOutlier         bool
+	refusesJoins      bool
+
+	// linkDelays has the latest samples, newest first.
+	linkDelays [linkSampleCount]time.Duration
+	// maxLag is the highest argument of RecordLag since the last update.
+	maxLag  time.Duration
+	probe   queueProbe
+	limiter byteLimiter
+}
+
+// Update takes the median queueing delay of the loop's links to hosts. isOutlier says that the controller
+// has degraded the gateway, which it does only while most other gateways are healthy.
+func (p *Policy) Update(now env.Instant, linkDelay time.Duration, isOutlier bool) {
+	copy(p.linkDelays[1:], p.linkDelays[:])
+	p.linkDelays[0] = linkDelay
+	// Late links alone can be the hosts' fault, and late clients alone their own, so a byte limit begins only with both.
+	outputDelay := p.probe.measureDelay(now)
+	if !flow.IsQueueing(linkDelay) && !p.limiter.isLimiting() {
+		outputDelay = 0
+	}
+	p.delay = max(slices.Min(p.linkDelays[:]), outputDelay) + p.maxLag
+	p.updateLevel(now)
+
+	p.isOutlier = isOutlier
+	p.refusesJoins = isOutlier && (p.refusesJoins || p.level >= LevelRefuseJoins)
+	p.spectatorInterval = max(levels[p.level].spectatorInterval, p.spectatorInterval-intervalStep)
+	p.limiter.updateRate(outputDelay, p.maxLag > 0)
+	if p.level < LevelLimitOutput {
+		p.limiter.removeLimit()
+	}
+	p.maxLag = 0
+}
+
+func (p *Policy) updateLevel(now env.Instant) {
+	switch level := findLevel(p.delay); {
+	case level >= p.level:
+		p.level, p.holdStart = level, now
+	case now.Sub(p.holdStart) >= levelHoldTime:
+		p.level, p.holdStart = p.level-1, now
+	}
+}
+
+// RecordWrite must directly follow a write of byteCount bytes to a socket of a large room.
+func (p *Policy) RecordWrite(now env.Instant, conn env.Conn, byteCount int) {
+	p.probe.recordWrite(now, conn)
+	p.limiter.recordBytes(byteCount)
+}
+
+// RecordLag takes the age of the first broadcast that the byte limit has withheld from a socket.
+// It reports whether the socket must close.
+func (p *Policy) RecordLag(id protocol.SocketID, lag time.Duration) (mustClose bool) {
+	p.maxLag = max(p.maxLag, lag)
+	// Fibonacci hashing spreads the IDs evenly, although they are consecutive.
+	const goldenRatio, fractionBits = 0x9e3779b97f4a7c15, 16
+	fraction := time.Duration(uint64(id) * goldenRatio >> (64 - fractionBits))
+	return lag > minLagLimit+(maxLagLimit-minLagLimit)*fraction>>fractionBits
+}
+
+// GetLevel returns the current level.
+func (p *Policy) GetLevel() Level { return p.level }
+
+// GetDelay returns the value that drives the level.
+func (p *Policy) GetDelay() time.Duration { return p.delay }
+
+// GetPresenceInterval returns how long after a room's round the next one must wait, if only presence needs it.
+// Presence is replaced and not queued, so it follows the links' latest delay without a hold.
+func (p *Policy) GetPresenceInterval(loop env.Loop) time.Duration {
+	return flow.GetPresenceInterval(loop, p.linkDelays[0])
+}
+
+// GetSpectatorInterval returns the time between two writes to a socket of a large room that does not send, or zero.
+func (p *Policy) GetSpectatorInterval() time.Duration { return p.spectatorInterval }
+
+// IsLimitingBytes reports whether [Policy.GetByteQuota] applies.
+func (p *Policy) IsLimitingBytes() bool { return p.limiter.isLimiting() }
+
+// GetByteQuota returns how much each of socketCount sockets may be written per spectator interval.
+// The quotas are equal, so the rooms with the most output fall behind first.
+func (p *Policy) GetByteQuota(socketCount int) int {
+	return max(minByteQuota, int(p.limiter.rate*p.spectatorInterval.Seconds())/max(socketCount, 1))
+}
+
+// RefusesJoins holds from LevelRefuseJoins until the gateway is no longer an outlier, because it can look healthy only for lack of clients.
+func (p *Policy) RefusesJoins() bool { return p.refusesJoins }
+
+// TransfersSessions reports whether the loop must move sessions to other gateways. Unlike the
+// level, it ends at once with the delay, because no transfer is undone.
+func (p *Policy) TransfersSessions() bool {
+	return p.isOutlier && findLevel(p.delay) >= LevelTransferSessions
+}
