@@ -35,8 +35,8 @@ func (d *draft) updateStoreStates() {
 
 // placeShards takes the next steps toward the ideal layout: repairs first, then
 // balance. The shards' leaders carry them out, and their reports pace the next ones.
-func (d *draft) placeShards() {
-	shards, l := d.cluster.describeShards(), d.buildLayout()
+func (d *draft) placeShards(loads *shardlayout.LoadMeter) {
+	shards, l := d.cluster.describeShards(), d.buildLayout(loads)
 	// A move that waits for an unavailable or full store copies nothing, and must not block repairs.
 	isCopying := func(shard admin.ShardStatus) bool {
 		return shard.State == admin.ShardMoving && !slices.ContainsFunc(shard.Stores, func(id protocol.NodeID) bool {
@@ -76,10 +76,11 @@ func (d *draft) removeDecommissionedStores() (removed []protocol.NodeID) {
 	return removed
 }
 
-func (d *draft) buildLayout() *shardlayout.Layout {
+func (d *draft) buildLayout(loads *shardlayout.LoadMeter) *shardlayout.Layout {
 	var stores []*shardlayout.Store
 	for _, p := range d.cluster.peers.members[protocol.RoleStore] {
 		store := &shardlayout.Store{Member: p.listing, IsDegraded: d.hasState(p, protocol.MemberDegraded), LeaderShare: d.cluster.health.GetCondition(p.ID).WorkShare}
+		store.LoadPermille = loads.AddSample(p.ID, p.cpuPermille, p.outputKiBPerSecond)
 		switch {
 		case d.hasState(p, protocol.MemberDraining) || d.getListing(p) != nil && d.cluster.isTimedOut(p, d.config.StoreReplaceDelay):
 			store.Condition = shardlayout.Retired

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/loadbalance"
+	"github.com/mabrook-studio/roomd/internal/controller/shardlayout"
 	"github.com/mabrook-studio/roomd/internal/controller/systemroom"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -25,6 +26,7 @@ type term struct {
 	formatUpgrade formatUpgrade
 	rolloutGuard  rolloutGuard
 	shedder       loadbalance.Shedder
+	storeLoads    shardlayout.LoadMeter
 	// decommissioned lists the stores that this term has removed.
 	decommissioned []protocol.NodeID
 }
@@ -70,7 +72,7 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 	if isPlanDue {
 		t.lastPlan = now
 		if d.cluster.observer.Stores.IsReliable() {
-			d.placeShards()
+			d.placeShards(&t.storeLoads)
 			t.decommissioned = append(t.decommissioned, d.removeDecommissionedStores()...)
 		}
 		if !d.config.DisableLoadShedding {

@@ -24,11 +24,11 @@ type Report struct {
 	DiskHistory DiskHistory
 	// HasRecentLoss says that retransmissions may delay the node's heartbeats.
 	HasRecentLoss bool
-	// StoreCPUPermille is like [HostReport.CPUPermille].
+	// StoreCPUPermille is like [HostReport.CPUPermille]. It is zero only if the store cannot measure that.
 	StoreCPUPermille uint32
 	// LaggingPeers lists the hosts of a gateway, or the stores of a host, whose links deliver late or not at all.
 	LaggingPeers []Incarnation
-	// OutputKiBPerSecond is what a host has written to its links since its previous report.
+	// OutputKiBPerSecond is what a host or a store has written to its links since its previous report.
 	OutputKiBPerSecond uint32
 	// ReloadError says why the node does not use the content of its certificate or key files.
 	ReloadError string

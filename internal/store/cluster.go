@@ -198,7 +198,7 @@ func (s *Store) buildReport() protocol.Report {
 	report.QuarantinedPaths = s.resources.quarantinedPaths
 	report.Histories = s.replicas.ListHistories()
 	if s.config.MeasureCPU != nil {
-		report.StoreCPUPermille = s.config.MeasureCPU()
+		report.StoreCPUPermille = max(s.config.MeasureCPU(), 1)
 	}
 	return report
 }

@@ -306,7 +306,7 @@ func (a *Agent) updateReport() {
 	report.Links, report.UnrunnableRooms = a.linkHealth, a.unrunnable.listRooms(a.loop.Now())
 	report.HasRecentLoss = a.endpoint.Health().HasRecentLoss()
 	report.ReloadError = a.config.DescribeReloadError()
-	if report.Host != nil {
+	if report.Host != nil || report.Store != nil {
 		report.OutputKiBPerSecond = a.output.kibPerSecond
 	}
 	if report.Store != nil {

@@ -46,6 +46,8 @@ type Store struct {
 	IsDegraded bool
 	// LeaderShare, if below 1, is the share of the mean number of leaderships above which the store gains none.
 	LeaderShare float64
+	// LoadPermille is the use of the store's scarcest resource, from a [LoadMeter]. It is zero if that is unknown.
+	LoadPermille int
 
 	replicaCount, leaderCount, leaderLimit int
 }
@@ -91,28 +93,6 @@ func New(stores []*Store, placements []protocol.ShardPlacement) *Layout {
 		shard.setLeader(byID[placement.PreferredLeader])
 	}
 	return l
-}
-
-// PlanInitialPlacement places the system shard and dataShardCount data shards on members.
-func PlanInitialPlacement(members []protocol.Member, dataShardCount int) []protocol.ShardPlacement {
-	var stores []*Store
-	for index := range members {
-		stores = append(stores, &Store{Member: &members[index], LeaderShare: 1})
-	}
-	placements := make([]protocol.ShardPlacement, 1+dataShardCount)
-	l := New(stores, placements)
-	for _, improve := range []func(protocol.ShardID) bool{l.RepairShard, l.BalanceReplicas, l.BalanceLeader} {
-		for isChanged := true; isChanged; {
-			isChanged = false
-			for shard := range protocol.ShardID(len(placements)) {
-				isChanged = improve(shard) || isChanged
-			}
-		}
-	}
-	for index := range placements {
-		placements[index] = l.GetPlacement(protocol.ShardID(index))
-	}
-	return placements
 }
 
 // GetPlacement returns the current placement of a shard.
@@ -279,17 +259,6 @@ func (l *Layout) moveBestReplica(id protocol.ShardID, sources []*Store) bool {
 		shard.removeReplica(bestSource)
 	}
 	return bestSource != nil
-}
-
-// BalanceLeader prefers a replica that leads clearly fewer shards, and reports whether it found one.
-func (l *Layout) BalanceLeader(id protocol.ShardID) bool {
-	shard := &l.shards[id]
-	best := shard.findBestLeader()
-	if shard.leader != nil && (!best.isAvailable() || best.getLeaderRank() > 0 || best.leaderCount+1 >= shard.leader.leaderCount) {
-		return false
-	}
-	shard.setLeader(best)
-	return true
 }
 
 // ReplaceDegradedLeader prefers another replica to a degraded one, and reports whether it found one.

@@ -1,0 +1,87 @@
+package shardlayout
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
+)
+
+// Shards with the same stores form a replica set. If one store leads all of them, their commits share packets and
+// syncs, and the third store rarely wakes. That store's loop then does the work of three, so it depends on the load.
+//
+// Concentration lowers the sum of the loads. It begins only while one store could carry that whole sum
+// below minSpreadLoad, so it cannot cause its own reversal. See journal/cheaper-commits.md.
+const (
+	// maxConcentrationLoad is the highest sum of [Store.LoadPermille] at which a replica set moves to one leader.
+	maxConcentrationLoad = 500
+	// minSpreadLoad is the [Store.LoadPermille] of any store at which a replica set spreads its leaderships.
+	minSpreadLoad = 600
+)
+
+// BalanceLeader moves the leadership of a shard toward the ideal of its replica set, and reports whether it did.
+func (l *Layout) BalanceLeader(id protocol.ShardID) bool {
+	shard := &l.shards[id]
+	totalLoad := 0
+	for _, store := range shard.stores {
+		if !store.allowsConcentration() {
+			return shard.spreadLeader()
+		}
+		totalLoad += store.LoadPermille
+	}
+	replicaSet := slicesx.Filter(l.shards, shard.hasSameStores)
+	if len(replicaSet) == 1 {
+		return shard.spreadLeader()
+	}
+	previous := shard.leader
+	if totalLoad <= maxConcentrationLoad {
+		shard.setLeader(l.chooseSetLeader(replicaSet))
+	}
+	return shard.leader != previous
+}
+
+// allowsConcentration is false for a store whose load is unknown or high, or that has or recently had a fault.
+func (s *Store) allowsConcentration() bool {
+	return s.isAvailable() && !s.IsDegraded && s.LeaderShare >= 1 && s.LoadPermille > 0 && s.LoadPermille < minSpreadLoad
+}
+
+func (s *shardState) hasSameStores(other shardState) bool {
+	return len(s.stores) == len(other.stores) &&
+		!slices.ContainsFunc(s.stores, func(store *Store) bool { return !slices.Contains(other.stores, store) })
+}
+
+// spreadLeader prefers a replica that leads clearly fewer shards, and reports whether it found one.
+func (s *shardState) spreadLeader() bool {
+	best := s.findBestLeader()
+	if s.leader != nil && (!best.isAvailable() || best.getLeaderRank() > 0 || best.leaderCount+1 >= s.leader.leaderCount) {
+		return false
+	}
+	s.setLeader(best)
+	return true
+}
+
+// chooseSetLeader returns the store that should lead all shards of replicaSet. It spreads the sets over stores, and
+// then over zones, so that the loss of a zone starts no more elections than with leaders that are spread.
+func (l *Layout) chooseSetLeader(replicaSet []shardState) *Store {
+	countInSet := func(store *Store) int {
+		return slicesx.Count(replicaSet, func(shard shardState) bool { return shard.leader == store })
+	}
+	countOutsideSet := func(store *Store) int { return store.leaderCount - countInSet(store) }
+	countInZone := func(store *Store) (count int) {
+		for _, other := range l.stores {
+			if other.Zone == store.Zone {
+				count += countOutsideSet(other)
+			}
+		}
+		return count
+	}
+	// Subtracting countInSet keeps a set with its leader unless the move would clearly even out the zones.
+	return slices.MinFunc(replicaSet[0].stores, func(a, b *Store) int {
+		return cmp.Or(
+			cmp.Compare(countOutsideSet(a), countOutsideSet(b)),
+			cmp.Compare(countInZone(a)-countInSet(a), countInZone(b)-countInSet(b)),
+			cmp.Compare(a.ID, b.ID),
+		)
+	})
+}
