@@ -156,6 +156,8 @@ type PeerHeartbeat struct {
 	AcceptsEntries bool
 	// CanServeRooms says that at most low disk space keeps the sender from setting CanLead.
 	CanServeRooms bool
+	// IsLinkOptional says that the sender keeps its links to the receiver only while that needs them.
+	IsLinkOptional bool
 }
 
 func (*PeerHeartbeat) Type() MessageType { return TypePeerHeartbeat }
@@ -190,6 +192,9 @@ func (m *PeerHeartbeat) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.CanServeRooms)
 	}
 	VisitRecoveries(c, new(ForcedRecoveries)) // reserved
+	if c.HasMore() {
+		wire.Bool(c, &m.IsLinkOptional)
+	}
 }
 
 // Leadership states that the sender leads Follower in Term, or is Follower and follows the receiver.

@@ -54,6 +54,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 		HasCorruptState: n.hasCorruptState,
 		AcceptsEntries:  n.disk.monitor.isAcceptingEntries(n.now),
 		CanServeRooms:   n.canServeRooms(),
+		IsLinkOptional:  !p.isNeeded(n.now),
 	}
 	n.continuity.FillHeartbeat(p.id, heartbeat)
 	p.control.Send(heartbeat)
@@ -61,14 +62,17 @@ func (n *Node) sendHeartbeat(p *peer) {
 
 func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartbeat) {
 	n.continuity.OnHeartbeat(p.id, heartbeat)
-	isNewProcess := heartbeat.Session != p.session
+	isNewRequest := heartbeat.Session != p.session || !p.demand.isRequested
 	p.recordHeartbeat(l, heartbeat, n.now)
 	p.lastProcess = protocol.AbsentStore{ID: p.id, Incarnation: l.Peer().Incarnation, HasAnnouncedStop: heartbeat.IsStopping}
 	p.isLastProcessRelayed = false
+	if !p.needsLink(n.now) { // The links are about to close, after which the peer is not absent.
+		p.lastProcess = protocol.AbsentStore{}
+	}
 	for _, absent := range heartbeat.AbsentStores {
 		n.mergeAbsentStore(absent)
 	}
-	if isNewProcess {
+	if isNewRequest {
 		n.connectPeer(p)
 	}
 	for _, leadership := range heartbeat.Leaderships {

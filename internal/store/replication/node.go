@@ -134,6 +134,7 @@ func (n *Node) onTick() {
 	n.recordVerifiedReplicas()
 	n.tickSnapshots()
 	n.tickCheckpoints()
+	n.tickLinks()
 	n.sendHeartbeats()
 	n.updateGauges()
 }

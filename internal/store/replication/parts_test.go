@@ -168,6 +168,8 @@ func TestPeerOutsideTheViewIsDialedOnlyWhileItSendsHeartbeats(t *testing.T) {
 	p.recordHeartbeat(nil, &protocol.PeerHeartbeat{Session: 1, Address: "store:7000"}, firstTick)
 	require.True(t, p.needsDial(firstTick+peerTimeout-1))
 	require.False(t, p.needsDial(firstTick+peerTimeout))
+	p.demand.neededAt = firstTick
+	require.False(t, p.needsDial(firstTick+peerTimeout))
 	p.isInView = true
 	require.True(t, p.needsDial(firstTick+peerTimeout))
 }

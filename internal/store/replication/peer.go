@@ -25,6 +25,7 @@ type peer struct {
 	// appendLink is the peer's own data link that carried its last append.
 	appendLink *link.Link
 	dialedAt   tick
+	demand     linkDemand
 	// leaderships accumulates the next heartbeat.
 	leaderships []protocol.Leadership
 
@@ -81,6 +82,7 @@ func (p *peer) recordHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat, 
 	p.hasCorruptState = heartbeat.HasCorruptState
 	p.spaceLevel = decodeSpaceLevel(heartbeat)
 	p.isStopping, p.deniesStop = heartbeat.IsStopping, heartbeat.DeniesStop
+	p.demand.isRequested = !heartbeat.IsLinkOptional
 	p.advertisesAddress = heartbeat.Address != ""
 	p.setAddress(heartbeat.Address)
 	if isReturning {
@@ -96,7 +98,7 @@ func (p *peer) setAddress(address string) {
 }
 
 func (p *peer) needsDial(now tick) bool {
-	return p.control == nil && p.address != "" && (p.isInView || p.isAlive(now))
+	return p.control == nil && p.address != "" && (p.isInView || p.isAlive(now)) && p.needsLink(now)
 }
 
 func (p *peer) closeLink() {
@@ -110,6 +112,7 @@ func (p *peer) closeLink() {
 // sendMessage drops message unless the data link has room and is known to reach the right
 // store, which may have exchanged addresses with another. Every sender retries.
 func (p *peer) sendMessage(message protocol.Message) {
+	p.demand.hasNewOutput = true
 	if p.data != nil && p.data.Peer().Node == p.id && p.data.Backlog() < maxLinkBacklog {
 		p.data.Send(message)
 	}

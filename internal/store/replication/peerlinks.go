@@ -43,6 +43,11 @@ func (n *Node) updatePeers() {
 			if !p.isAlive(n.now) || !p.advertisesAddress {
 				p.setAddress(member.Address)
 			}
+		}
+	}
+	n.markSharingPeers()
+	for _, p := range n.peers.ordered {
+		if p.isInView {
 			n.connectPeer(p)
 		}
 	}

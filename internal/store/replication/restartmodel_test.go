@@ -12,7 +12,7 @@ import (
 // The model has one shard and four stores. Its log has the changes of configuration of one
 // [modelHistory], and then a write. Each configuration therefore commits one entry.
 //
-//   - Each step involves any subset of the stores, which covers every partition and every stopped process.
+//   - Each step involves any subset of the stores, which covers every partition, every stopped process and every missing link.
 //   - A store restarts on either of two machines, with a copy of its disk from any earlier time.
 //   - The controllers' records have only the commit that a growth waits for, or with [withCurrentRecords] every commit.
 //   - An operator may confirm any disk that is current.
@@ -30,6 +30,7 @@ const (
 	growthHistory                             // b and c join the sole voter a together
 	stepwiseGrowthHistory                     // b joins a, and then c
 	removalHistory                            // d leaves a, b and c
+	departureHistory                          // b and c join the sole voter a, and d replaces a, which then shares no shard
 )
 
 var (
@@ -39,6 +40,7 @@ var (
 		growthHistory:         buildModelConfigurations("a", "abc"),
 		stepwiseGrowthHistory: buildModelConfigurations("a", "ab", "abc"),
 		removalHistory:        buildModelConfigurations("abcd", "abc"),
+		departureHistory:      buildModelConfigurations("a", "abc", "bcd"),
 	}
 )
 

@@ -44,15 +44,20 @@ func TestNoExecutionOfTheRestartModelForgetsAnAcknowledgment(t *testing.T) {
 	t.Parallel()
 	for name, history := range map[string]modelHistory{
 		"replacement": replacementHistory, "growth": growthHistory, "stepwise growth": stepwiseGrowthHistory, "removal": removalHistory,
+		"departure": departureHistory,
 	} {
 		variants := map[string]modelVariant{"old records": withProductionRules, "current records": withCurrentRecords}
-		if history == growthHistory || history == stepwiseGrowthHistory {
+		if history == growthHistory || history == stepwiseGrowthHistory || history == departureHistory {
 			variants["format 5"] = withGrowthRecord
 		}
 		for variantName, variant := range variants {
 			t.Run(name+", "+variantName, func(t *testing.T) {
 				t.Parallel()
-				counterexample, stateCount := searchModel(newModelStateWithHistory(history, variant, uint8(*modelRestartCount)))
+				restartCount := uint8(*modelRestartCount)
+				if history == departureHistory { // With two restarts, it has 1.9 million states.
+					restartCount--
+				}
+				counterexample, stateCount := searchModel(newModelStateWithHistory(history, variant, restartCount))
 				t.Logf("searched %d states", stateCount)
 				require.Empty(t, counterexample, counterexample)
 			})
@@ -61,7 +66,7 @@ func TestNoExecutionOfTheRestartModelForgetsAnAcknowledgment(t *testing.T) {
 }
 
 func TestSearchFindsTheOldSoleVoterWithoutTheGrowthBarrier(t *testing.T) {
-	for _, history := range []modelHistory{growthHistory, stepwiseGrowthHistory} {
+	for _, history := range []modelHistory{growthHistory, stepwiseGrowthHistory, departureHistory} {
 		counterexample, stateCount := searchModel(newModelStateWithHistory(history, withoutGrowthBarrier, 1))
 		t.Logf("found after %d states:\n%s", stateCount, counterexample)
 		require.NotEmpty(t, counterexample)

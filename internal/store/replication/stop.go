@@ -36,6 +36,7 @@ func (n *Node) advanceStopState(state node.StopState) {
 		return
 	}
 	n.stopState = state
+	n.markSharingPeers()
 	for _, p := range n.peers.ordered {
 		if p.control != nil {
 			n.sendHeartbeat(p)
@@ -64,11 +65,15 @@ func (n *Node) isListedProcess(process protocol.AbsentStore) bool {
 // ListAbsentStores returns the last known process of each store that has replicas and is not connected.
 func (n *Node) ListAbsentStores() (stores []protocol.AbsentStore) {
 	for _, p := range n.peers.ordered {
-		if p.heartbeatLink == nil && p.lastProcess.Incarnation != 0 && n.view.HasReplicasOn(p.id) {
+		if n.isAbsent(p) {
 			stores = append(stores, p.lastProcess)
 		}
 	}
 	return stores
+}
+
+func (n *Node) isAbsent(p *peer) bool {
+	return p.heartbeatLink == nil && p.lastProcess.Incarnation != 0 && n.view.HasReplicasOn(p.id)
 }
 
 // mergeAbsentStore adds what another store knows. Processes have no known order, so
