@@ -31,14 +31,14 @@ func (l *Layout) BalanceLeader(id protocol.ShardID) bool {
 		totalLoad += store.LoadPermille
 	}
 	replicaSet := slicesx.Filter(l.shards, shard.hasSameStores)
-	if len(replicaSet) == 1 {
-		return shard.spreadLeader()
-	}
-	previous := shard.leader
-	if totalLoad <= maxConcentrationLoad {
+	switch previous := shard.leader; {
+	case len(replicaSet) > 1 && totalLoad <= maxConcentrationLoad:
 		shard.setLeader(l.chooseSetLeader(replicaSet))
+		return shard.leader != previous
+	case len(replicaSet) > 1 && previous.leaderCount <= len(replicaSet):
+		return false
 	}
-	return shard.leader != previous
+	return shard.spreadLeader()
 }
 
 // allowsConcentration is false for a store whose load is unknown or high, or that has or recently had a fault.
@@ -64,10 +64,9 @@ func (s *shardState) spreadLeader() bool {
 // chooseSetLeader returns the store that should lead all shards of replicaSet. It spreads the sets over stores, and
 // then over zones, so that the loss of a zone starts no more elections than with leaders that are spread.
 func (l *Layout) chooseSetLeader(replicaSet []shardState) *Store {
-	countInSet := func(store *Store) int {
-		return slicesx.Count(replicaSet, func(shard shardState) bool { return shard.leader == store })
+	countOutsideSet := func(store *Store) int {
+		return store.leaderCount - slicesx.Count(replicaSet, func(shard shardState) bool { return shard.leader == store })
 	}
-	countOutsideSet := func(store *Store) int { return store.leaderCount - countInSet(store) }
 	countInZone := func(store *Store) (count int) {
 		for _, other := range l.stores {
 			if other.Zone == store.Zone {
@@ -76,11 +75,10 @@ func (l *Layout) chooseSetLeader(replicaSet []shardState) *Store {
 		}
 		return count
 	}
-	// Subtracting countInSet keeps a set with its leader unless the move would clearly even out the zones.
 	return slices.MinFunc(replicaSet[0].stores, func(a, b *Store) int {
 		return cmp.Or(
 			cmp.Compare(countOutsideSet(a), countOutsideSet(b)),
-			cmp.Compare(countInZone(a)-countInSet(a), countInZone(b)-countInSet(b)),
+			cmp.Compare(countInZone(a), countInZone(b)),
 			cmp.Compare(a.ID, b.ID),
 		)
 	})

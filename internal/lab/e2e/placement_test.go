@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,7 +43,7 @@ func TestReplicasSpanZonesAndLeadersBalanceAsStoresChange(t *testing.T) {
 	waitForBalance := func(stores ...string) {
 		t.Helper()
 		cluster.waitForStatus(func(status clusterStatus) bool {
-			leaderCounts := make([]int, len(stores))
+			leaderCounts, setSizes := make([]int, len(stores)), map[string]int{}
 			for _, shard := range status.Shards[1:] {
 				voterZones := map[string]bool{}
 				for _, voter := range shard.Voters {
@@ -51,8 +53,11 @@ func TestReplicasSpanZonesAndLeadersBalanceAsStoresChange(t *testing.T) {
 					return false
 				}
 				leaderCounts[slices.Index(stores, shard.Leader)]++
+				setSizes[strings.Join(shard.Voters, " ")]++
 			}
-			return slices.Max(leaderCounts)-slices.Min(leaderCounts) <= 2
+			// The leaders are spread, or no store leads more than one replica set's worth of shards.
+			return slices.Max(leaderCounts)-slices.Min(leaderCounts) <= 2 ||
+				slices.Max(leaderCounts) <= slices.Max(slices.Collect(maps.Values(setSizes)))+1
 		})
 	}
 	load := startLoad(t, cluster.GetManifest())

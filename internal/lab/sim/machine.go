@@ -123,6 +123,9 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 			GatewayTimeout: shape.gatewayTimeout, StoreReplaceDelay: shape.storeReplaceDelay,
 		})
 	case protocol.RoleStore:
+		if shape.storeCPUPermille != 0 {
+			config.MeasureCPU = func() uint32 { return shape.storeCPUPermille }
+		}
 		return store.Start(m.process, store.Config{
 			Config: config, FS: m.disk.mountFileSystem(), DataDir: dataDirectory, Memory: m.memory,
 			CacheBytes: shape.storeCacheBytes, CheckpointBytes: shape.checkpointBytes, LogSegmentBytes: shape.logSegmentBytes,

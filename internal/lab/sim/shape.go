@@ -25,6 +25,8 @@ type shape struct {
 	checkpointBytes, logSegmentBytes, storeCacheBytes int
 	hostCacheBytes                                    int
 	idleTimeout, gatewayTimeout, storeReplaceDelay    time.Duration
+	// storeCPUPermille, unless it is zero, is the load that stores report. A low one concentrates their leaderships.
+	storeCPUPermille uint32
 	// hasNoDiskFaults saves the copy of a file that each sync makes for them.
 	hasNoDiskFaults bool
 }
@@ -57,6 +59,9 @@ func drawShape(random *rand.Rand, profile profile) shape {
 	}
 	if s.computeLatency.Max > time.Millisecond {
 		s.cpuPressure = 1
+	}
+	if s.logSegmentBytes == 8<<10 { // half of the seeds
+		s.storeCPUPermille = 50
 	}
 	if profile.hasLastingFault {
 		scale := chooseRandom(random, 1, 1, 1, 2)
