@@ -67,6 +67,8 @@ type Loop interface {
 	Compute(job *scheduler.Job)
 	// AbandonJob lets another job take the worker of job, whose Done still runs if its Work returns.
 	AbandonJob(job *scheduler.Job)
+	// ReadJobClock may be called in the Work of a job. The difference of two results in one Work is the time between the calls.
+	ReadJobClock() time.Duration
 	// GetCoreCount returns the number of cores that jobs can use.
 	GetCoreCount() int
 

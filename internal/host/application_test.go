@@ -13,7 +13,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/keycache"
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/scheduler"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/host/cachecopy"
@@ -260,11 +259,7 @@ type testProcess struct {
 	hasFinished chan bool
 	// computeDelay is how long a computation waits in the loop's queue.
 	computeDelay time.Duration
-	// jobClockOffset is added to Now until the running job returns. The simulator's clock stands still during a job.
-	jobClockOffset time.Duration
 }
-
-func (p *testProcess) Now() env.Instant { return p.Process.Now().Add(p.jobClockOffset) }
 
 func (p *testProcess) Compute(job *scheduler.Job) {
 	if p.computeDelay > 0 {
@@ -286,7 +281,6 @@ func (p *testProcess) startComputation(job *scheduler.Job) {
 			}
 		}()
 		hasFinished = <-p.hasFinished
-		p.jobClockOffset = 0
 	}
 	wrapper.Done = func() {
 		if hasFinished {

@@ -15,6 +15,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/executor"
 	"github.com/mabrook-studio/roomd/internal/host/outbox"
 	"github.com/mabrook-studio/roomd/internal/host/turnmeter"
+	"github.com/mabrook-studio/roomd/internal/host/turnqueue"
 	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -84,6 +85,7 @@ type Host struct {
 
 	// Buffers that the hot path reuses.
 	outboxEncoder   outbox.Encoder
+	eventPool       turnqueue.Pool[*stream]
 	outputsMessage  protocol.Outputs
 	presenceMessage protocol.Presence
 }

@@ -49,15 +49,15 @@ func (m *outgoingMove) shouldDelayStop() bool {
 		return false
 	}
 	now := h.loop.Now()
-	switch input := a.queue.findFirstAwaitedInput(); {
+	switch input := a.findFirstAwaitedInput(); {
 	case input == nil:
 		return false
 	case a.instance == nil: // A recent input counts too, because its wake would take the target's capacity for the handoff deadline.
 		return m.stopDelay.wake.continueWait(protocol.StallTimeout, now)
-	case input.isRepeated: // The target would have to receive the input again, and finish its turns within the handoff deadline.
+	case input.IsRepeated: // The target would have to receive the input again, and finish its turns within the handoff deadline.
 		return m.stopDelay.repetition.continueWait(protocol.StallTimeout, now)
 	default:
-		return now.Sub(input.arrivalTime) > maxMovedInputAge && m.stopDelay.backlog.continueWait(maxBacklogDelay, now)
+		return now.Sub(input.ArrivalTime) > maxMovedInputAge && m.stopDelay.backlog.continueWait(maxBacklogDelay, now)
 	}
 }
 

@@ -35,9 +35,8 @@ func (r *room) queueRequestedDepartures(requests []protocol.DepartureRequest, ou
 			recordAnswer(output.Socket, notice.Version)
 		}
 	}
-	queuedEvents := r.ensureActivity().queue.events
-	for index := range queuedEvents {
-		if event := &queuedEvents[index]; event.Kind == app.EventDeparture {
+	for event := range r.ensureActivity().queue.IterateEvents() {
+		if event.Kind == app.EventDeparture {
 			recordAnswer(event.Presence.GetSocket(), event.Presence.GetRank())
 		}
 	}

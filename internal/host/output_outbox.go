@@ -94,7 +94,7 @@ func (s *stream) sendOutputs(box *outbox.Outbox) (isUrgent bool) {
 	message.Outputs = box.ReadOutputs(message.Outputs, &s.cursor, s.getState().Gateway, targetMessageBytes)
 	message.StreamHeader, message.StreamCount = s.buildHeader(), uint32(len(s.room.streams))
 	s.updateThrottle(message.Outputs)
-	message.EventIntervalMilliseconds = s.room.getEventIntervalMilliseconds()
+	message.EventIntervalMilliseconds = s.getEventIntervalMilliseconds()
 	hasProgress, isUrgent := s.progress.FillReport(message, s.room.outbox.HasUnreadOutputs(&s.cursor))
 	isUrgent = isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, s.needsWrite)
 	if isUrgent {

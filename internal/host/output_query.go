@@ -25,7 +25,7 @@ func (s *stream) repeatQuery(seq uint64, input protocol.Event) {
 }
 
 // recordQueries follows the turns of events, whose effects are in the pending commit.
-func (r *room) recordQueries(events []queuedEvent, effects *app.Effects) {
+func (r *room) recordQueries(events []*queuedEvent, effects *app.Effects) {
 	queryCount, replies := findTrailingQueries(events, effects)
 	if queryCount < len(events) || effects.Repeat {
 		r.outbox.RequireReplies(r.activity.pipeline.GetLastOutputSeq(&r.header) - uint64(len(replies)))
@@ -33,23 +33,23 @@ func (r *room) recordQueries(events []queuedEvent, effects *app.Effects) {
 	if reply := protocol.FindLastLargeReply(replies); reply != nil {
 		r.beginReplyWait(r.streams.findStream(reply.Socket.Gateway, reply.Stream), reply)
 	}
-	for index := range events {
-		if event := &events[index]; event.Kind == app.EventInput && event.Seq <= event.stream.repeatedSeq {
-			event.stream.replaceLostReplies(event.Seq)
+	for _, event := range events {
+		if event.Kind == app.EventInput && event.Seq <= event.Source.repeatedSeq {
+			event.Source.replaceLostReplies(event.Seq)
 		}
 	}
 }
 
 // findTrailingQueries returns how many turns at the end of events were queries, and their replies. No other turn follows those.
-func findTrailingQueries(events []queuedEvent, effects *app.Effects) (queryCount int, replies []protocol.Output) {
+func findTrailingQueries(events []*queuedEvent, effects *app.Effects) (queryCount int, replies []protocol.Output) {
 	if effects.Repeat {
 		return 0, nil // The last turn belongs to no event of events.
 	}
 	outputs := effects.Outputs
 	firstIndex := len(outputs)
 	for ; queryCount < min(effects.QueryCount, len(events)); queryCount++ {
-		event, endIndex := &events[len(events)-1-queryCount], firstIndex
-		for firstIndex > 0 && event.hasReply(&outputs[firstIndex-1]) {
+		event, endIndex := events[len(events)-1-queryCount], firstIndex
+		for firstIndex > 0 && hasReply(event, &outputs[firstIndex-1]) {
 			firstIndex--
 		}
 		if firstIndex == endIndex {
@@ -60,7 +60,7 @@ func findTrailingQueries(events []queuedEvent, effects *app.Effects) (queryCount
 }
 
 // hasReply reports whether event was a query, and output is one of its replies.
-func (event *queuedEvent) hasReply(output *protocol.Output) bool {
+func hasReply(event *queuedEvent, output *protocol.Output) bool {
 	return event.Kind == app.EventInput && output.IsQueryReply() &&
 		output.Socket.Gateway == event.Gateway && output.Stream == event.Stream && output.EventSeq == event.Seq
 }

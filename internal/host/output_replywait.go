@@ -58,9 +58,9 @@ func (a *activity) canWaitForReply() bool {
 	return a.replyWait.state != replyWaitTimedOut && a.queue.Len() <= maxEventsBehindReply
 }
 
-// isNextEventBehindReply must be called while an event is queued.
+// isNextEventBehindReply must be called while an event is runnable.
 func (a *activity) isNextEventBehindReply() bool {
-	return a.replyWait.state == replyWaitPending && a.canWaitForReply() && a.queue.events[0].arrivalTime <= a.replyWait.replyTime
+	return a.replyWait.state == replyWaitPending && a.canWaitForReply() && a.queue.FindOldestRunnable().ArrivalTime <= a.replyWait.replyTime
 }
 
 // beginReplyWait follows a turn that made reply, which is large.

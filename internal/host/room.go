@@ -8,13 +8,13 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/host/executor"
 	"github.com/mabrook-studio/roomd/internal/host/outbox"
 	"github.com/mabrook-studio/roomd/internal/host/pageload"
 	"github.com/mabrook-studio/roomd/internal/host/pipeline"
 	"github.com/mabrook-studio/roomd/internal/host/presence"
 	"github.com/mabrook-studio/roomd/internal/host/turnmeter"
+	"github.com/mabrook-studio/roomd/internal/host/turnqueue"
 	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -69,7 +69,10 @@ type activity struct {
 	work         workMeter
 	turnTimes    turnmeter.Room
 
-	queue        eventQueue
+	queue        turnqueue.Queue[*stream]
+	ownSender    *eventSender // of the events without a stream, or nil before the first
+	refillTimer  env.Timer
+	recalls      recallState
 	executor     *executor.Executor // nil between batches
 	wake         *workqueue.Work    // nil unless the room is waking
 	hasWakeBatch bool               // the wake has run its first batch
@@ -78,11 +81,9 @@ type activity struct {
 	// interruptedMigrations outlives instance.
 	interruptedMigrations app.InterruptedMigrations
 
-	pipeline  pipeline.Pipeline
-	presence  presence.Uncommitted
-	lazyTimer env.Timer
-	// credit follows the time from the arrival of an event to its commit.
-	credit     flow.Credit
+	pipeline   pipeline.Pipeline
+	presence   presence.Uncommitted
+	lazyTimer  env.Timer
 	loads      pageload.Planner
 	batchLoads batchLoads
 
@@ -102,7 +103,7 @@ func (h *Host) addRoom(id protocol.RoomID) *room {
 func (r *room) ensureActivity() *activity {
 	if r.activity == nil {
 		now := r.host.loop.Now()
-		r.activity = &activity{lastUsed: now, lastEviction: now}
+		r.activity = &activity{lastUsed: now, lastEviction: now, queue: turnqueue.NewQueue(&r.host.eventPool)}
 		r.host.awakeRooms.Add(r)
 	}
 	return r.activity
@@ -200,6 +201,12 @@ func (r *room) discardActivity() {
 	}
 	if a.lazyTimer != nil {
 		a.lazyTimer.Stop()
+	}
+	if a.refillTimer != nil {
+		a.refillTimer.Stop()
+	}
+	for _, s := range r.streams {
+		s.sender = nil
 	}
 	if a.cancelTasks != nil {
 		a.cancelTasks()

@@ -38,7 +38,7 @@ func (r *room) startLoad(load *pageload.Load) {
 	}
 	r.finishWake()
 	var work *workqueue.Work
-	work = r.host.work.AddPage(a.queue.getPriority(), int(load.Keys.MaxBytes), func() { r.readPage(load, work) })
+	work = r.host.work.AddPage(a.getPriority(), int(load.Keys.MaxBytes), func() { r.readPage(load, work) })
 }
 
 // readPage sends load to the store, and then finishes work, which may be nil. If the room is dropped meanwhile, work expires.

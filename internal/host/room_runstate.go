@@ -28,7 +28,7 @@ func (r *room) getRunState() runState {
 		return stateIdle
 	case a.pipeline.IsFull(r.host.outboxBytes > maxHostOutboxBytes):
 		return stateBlocked
-	case a.queue.countRunnableEvents(1) == 0:
+	case a.queue.FindOldestRunnable() == nil:
 		return stateAwaitingLink
 	case a.isNextEventBehindReply():
 		return stateAwaitingAck
@@ -45,11 +45,6 @@ func (r *room) isBetweenBatches() bool { return r.activity == nil || r.activity.
 func (r *room) runTurns() {
 	if r.activity != nil && r.isBetweenBatches() {
 		r.answerRecalls()
-		r.demoteSuspendedEvents()
-		if len(r.streams) > 1 {
-			r.activity.queue.interleaveIfDelayed(r.host.loop.Now())
-		}
-		r.activity.queue.preemptStreamEnd(r.host.loop.Now())
 	}
 	if r.outgoing != nil && r.phase == phaseServing && r.isBetweenBatches() {
 		r.outgoing.advancePhase()
@@ -61,7 +56,9 @@ func (r *room) runTurns() {
 	case stateCold:
 		r.queueWake()
 	case stateRunnable:
-		r.startBatch()
+		if !r.waitForRefill() {
+			r.startBatch()
+		}
 	}
 }
 

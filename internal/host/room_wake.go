@@ -9,7 +9,7 @@ import "time"
 // queueWake must be called in stateCold. A room that already waits advances if it has a more urgent event.
 func (r *room) queueWake() {
 	a := r.activity
-	priority := a.queue.getPriority()
+	priority := a.getPriority()
 	if a.wake != nil && a.wake.GetPriority() <= priority {
 		return
 	}

@@ -23,7 +23,9 @@ type stream struct {
 	link     *gatewayLink // nil while the stream is detached
 	progress watermark.Progress
 	cursor   outbox.Cursor
-	pacer    *outputPacer // nil until the first round of this attachment
+	// sender is nil until the stream's first event since the room's wake. The streams of one gateway share it.
+	sender *eventSender
+	pacer  *outputPacer // nil until the first round of this attachment
 
 	eventParts                [][]byte             // of a large event
 	unsentPresence            []protocol.SocketKey // the values that sendAllPresence has postponed
@@ -33,7 +35,6 @@ type stream struct {
 	clientDigest              protocol.ClientDigest
 	// handoffOverlapEnd is zero unless the stream came from another owner. Frames that arrive before it may have the handoff deadline.
 	handoffOverlapEnd env.Instant
-	attachTime        env.Instant
 	// turnTimeSinceRecall is the time that its turns have used since it last returned events to its gateway.
 	turnTimeSinceRecall time.Duration
 
@@ -100,12 +101,13 @@ func (r *room) attachStream(g *gatewayLink, attach *protocol.Attach) {
 // events are ahead of its events in the queue, so they have run by the time that
 // its state replaces theirs in the header.
 func (r *room) addStream(gateway protocol.Incarnation, attach *protocol.Attach) *stream {
+	s := newStream(r, protocol.StreamState{Gateway: gateway, GatewayView: attach.View, ID: attach.Stream})
 	for _, earlier := range r.streams {
 		if earlier.getState().Gateway == gateway {
 			earlier.endStream()
+			s.sender = earlier.sender
 		}
 	}
-	s := newStream(r, protocol.StreamState{Gateway: gateway, GatewayView: attach.View, ID: attach.Stream})
 	r.streams = append(r.streams, s)
 	r.host.gatewayViews[gateway] = attach.View
 	return s
@@ -127,7 +129,6 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 		return
 	}
 	s.progress.RecordAttach()
-	s.attachTime = r.host.loop.Now()
 	s.needsPresence = true
 	if attach.PreviousOwner != 0 {
 		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)
@@ -254,6 +255,7 @@ func (s *stream) queueInputs(message *protocol.Events) {
 	}
 	if message.FillsWindow {
 		s.progress.RecordFullWindow()
+		s.sender.RecordFullWindow()
 	}
 	if isFinal {
 		s.endStream()

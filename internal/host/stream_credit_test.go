@@ -80,7 +80,7 @@ func TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders(t *testing.T) {
 	}
 }
 
-// timedInputApplication has inputs whose turns take the duration of their kind, also on the clock that an executor reads.
+// timedInputApplication has inputs whose turns take the duration of their kind.
 type timedInputApplication struct {
 	*testApplication
 	durations map[protocol.EventKind]time.Duration
@@ -100,7 +100,6 @@ func (r timedInputRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	if event.Kind == app.EventInput {
 		duration := r.application.durations[event.Input.Kind]
 		r.application.process.UseCPU(duration)
-		r.application.process.jobClockOffset += duration
 	}
 	return err
 }
@@ -147,7 +146,8 @@ func TestCreditExcludesOnlyTheTurnsOfCloseEvents(t *testing.T) {
 				closingStream.flush()
 				editor.send("add")
 				c.RunFor(20 * millisecond)
-				maxIntervalMilliseconds = max(maxIntervalMilliseconds, editor.eventIntervalMilliseconds)
+				maxIntervalMilliseconds = max(maxIntervalMilliseconds, closingStream.eventIntervalMilliseconds)
+				require.Zero(t, editor.eventIntervalMilliseconds, "the interval of the other gateway")
 			}
 			require.Greater(t, closingStream.watermark, uint64(2*test.inFlightCount))
 			require.Equal(t, test.isLimitExpected, maxIntervalMilliseconds > 0, "the interval reached %d ms", maxIntervalMilliseconds)

@@ -88,13 +88,10 @@ func estimateLaggingBytes(outputs []protocol.Output, laggingCount int) (byteCoun
 	return byteCount
 }
 
-// getEventIntervalMilliseconds returns the credit of each stream.
-func (r *room) getEventIntervalMilliseconds() (interval uint32) {
-	if r.throttle.isActive {
+// getEventIntervalMilliseconds returns the stream's credit.
+func (s *stream) getEventIntervalMilliseconds() (interval uint32) {
+	if r := s.room; r.throttle.isActive {
 		interval = uint32(min(throttledIntervalMilliseconds*len(r.streams), maxEventIntervalMilliseconds))
 	}
-	if r.activity != nil {
-		interval = max(interval, uint32(r.activity.credit.GetInterval().Milliseconds()))
-	}
-	return interval
+	return max(interval, uint32(s.sender.GetEventInterval().Milliseconds()))
 }

@@ -1,7 +1,5 @@
 package host
 
-import "slices"
-
 // A stream's events are suspended while its congested link has not taken the room's output. Their own output would
 // otherwise overflow the outbox, which closes all of the stream's sockets. The events of other streams overtake them,
 // so a gateway that is behind delays no other. If their broadcasts overflow the outbox, the suspended stream still loses those.
@@ -22,51 +20,22 @@ func (s *stream) suspendIfBehind() {
 	threshold := r.host.config.MaxOutboxBytes / suspensionDivisor
 	if !s.isSuspended && r.outbox.GetSize() > threshold && r.outbox.CountUnreadBytes(&s.cursor) > threshold {
 		s.isSuspended = true
+		if s.sender != nil {
+			r.activity.queue.BlockSender(s.sender)
+		}
 		r.host.loop.Defer(r.runTurns)
 	}
 }
 
-// resumeEvents ends the stream's suspension, if it has one. Its events count
-// as new arrivals, because their wait must not lower the credit of the room's other gateways.
+// resumeEvents ends the stream's suspension, if it has one.
 func (s *stream) resumeEvents() {
 	r := s.room
 	if !s.isSuspended {
 		return
 	}
 	s.isSuspended = false
-	if r.activity == nil {
-		return
+	if s.sender != nil {
+		r.activity.queue.UnblockSender(s.sender, r.host.loop.Now())
+		r.host.loop.Defer(r.runTurns)
 	}
-	now := r.host.loop.Now()
-	for index := range r.activity.queue.events {
-		if event := &r.activity.queue.events[index]; event.stream == s {
-			event.arrivalTime = now
-			event.creditStartTime = now
-		}
-	}
-	r.host.loop.Defer(r.runTurns)
-}
-
-// isSuspended is false for an event that needs a further turn. That is the first in the queue, and no other may run between its turns.
-func (event *queuedEvent) isSuspended() bool {
-	return event.stream != nil && event.stream.isSuspended && !event.isRepeated
-}
-
-// demoteSuspendedEvents must be called between batches.
-func (r *room) demoteSuspendedEvents() {
-	if slices.ContainsFunc(r.streams, func(s *stream) bool { return s.isSuspended }) {
-		demoteEvents(r.activity.queue.events, (*queuedEvent).isSuspended)
-	}
-}
-
-// countRunnableEvents returns the number of events before the first suspended one, at most maxCount.
-func (q *eventQueue) countRunnableEvents(maxCount int) (count int) {
-	for count < min(len(q.events), maxCount) && !q.events[count].isSuspended() {
-		count++
-	}
-	return count
-}
-
-func (q *eventQueue) listRunnableEvents() []queuedEvent {
-	return q.events[:q.countRunnableEvents(len(q.events))]
 }

@@ -42,14 +42,6 @@ func (r *room) discardInstance() {
 	r.updateCacheBytes()
 }
 
-// queueEvent adds an event of s, or of the room itself if s is nil. The caller then calls runTurns.
-func (r *room) queueEvent(s *stream, event app.Event) {
-	now := r.host.loop.Now()
-	// A stream that always has an uncommitted event can be replaying long after any handoff deadline.
-	isReplayed := s != nil && s.progress.IsReplaying() && now.Sub(s.attachTime) < protocol.HandoffDeadline && len(r.streams) > 1
-	r.ensureActivity().queue.addEvent(queuedEvent{Event: event, stream: s, arrivalTime: now}, isReplayed)
-}
-
 func (r *room) startBatch() {
 	h, a := r.host, r.activity
 	if a.instance == nil {
@@ -59,17 +51,19 @@ func (r *room) startBatch() {
 	now, isStorageFull := h.loop.WallTime(), h.store.IsStorageFull(r.id)
 	acceptsMigrations := h.store.AcceptsMigrations(r.id)
 	history := r.getHistory()
-	for _, queued := range a.queue.selectBatch(a.instance.GetBatchLimit()) {
+	for _, event := range a.queue.SelectBatch(a.instance.GetBatchLimit()) {
+		queued := event.Event
 		queued.Time, queued.Instant, queued.IsStorageFull = now, a.lastUsed, isStorageFull
 		queued.AcceptsMigrations = acceptsMigrations
 		queued.InterruptedMigrations, queued.TurnTimeout = a.interruptedMigrations, h.config.TurnTimeout
 		queued.Format = h.storedFormat
 		queued.History = history
-		a.executor.AddEvent(queued.Event)
+		a.executor.AddEvent(queued)
 	}
 	a.executor.Start(executor.BatchOptions{
-		EndsAtLargeReply: a.canWaitForReply(),
-		IsBacklogged:     a.queue.hasBacklog(a.instance.GetBatchLimit(), a.lastUsed),
+		EndsAtLargeReply:     a.canWaitForReply(),
+		IsBacklogged:         a.hasBacklog(),
+		ExpectedTurnDuration: a.queue.EstimateFirstTurnDuration(),
 	})
 }
 
@@ -79,9 +73,6 @@ func (r *room) FinishBatch(duration time.Duration) {
 	a.executor = nil
 	r.releaseLoadBudget()
 	r.recordWakeBatch(duration)
-	r.recordTurnTime(duration)
-	a.queue.excludeStreamEndFromCredit(a.lastUsed, r.host.loop.Now())
-	a.queue.recordCloseShare(duration)
 	if a.instance != nil {
 		if turnTime, isTimed := a.instance.GetLastTurnDuration(); isTimed {
 			r.host.turnMeter.AddTurnTime(&a.turnTimes, turnTime)
@@ -103,33 +94,29 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		h.turnMeter.AddFailures(r.id, effects.FailureCount)
 		h.metrics.failedTurns.Add(float64(effects.FailureCount))
 	}
-	events := a.queue.events[:eventCount]
+	events := a.queue.GetBatch()[:eventCount]
+	r.chargeTurns(a.executor.GetTurnDurations())
 	if eventCount == 1 && events[0].Kind.IsConstruction() && len(effects.Writes)+len(effects.Outputs) == 0 {
-		a.queue.removeEvents(1)
+		a.queue.RemoveEvents(1, h.loop.Now())
 		return
 	}
 	if effects.Repeat {
-		event := &a.queue.events[eventCount]
+		event := a.queue.GetBatch()[eventCount]
 		event.PrepareRepetition(effects)
 		a.interruptedMigrations = a.interruptedMigrations.MergePlan(effects.Migrations)
-		if !event.isRepeated {
-			event.isRepeated = true
-			event.repetitionStartTime = a.lastUsed
-		}
+		event.IsRepeated = true
 	}
-	r.addCreditSample(eventCount, effects.Repeat)
-	for index := range events {
-		event := &events[index]
+	for _, event := range events {
 		if event.Kind == app.EventTaskResult {
 			a.taskCount--
 		}
-		if s := event.stream; s != nil {
+		if s := event.Source; s != nil {
 			s.recordTurn(&event.Event)
 		}
 	}
 	urgency := r.decideCommitUrgency(effects, events)
-	for index := range events {
-		if s := events[index].stream; s != nil {
+	for _, event := range events {
+		if s := event.Source; s != nil {
 			s.finishTurns(urgency != pipeline.NotRequested)
 		}
 	}
@@ -154,7 +141,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		r.outbox.RecordAwaitedOutputs(a.pipeline.GetLastOutputSeq(&r.header))
 	}
 	r.recordQueries(events, effects)
-	a.queue.removeEvents(eventCount)
+	a.queue.RemoveEvents(eventCount, h.loop.Now())
 	r.applyPresence(effects)
 	// A task needs its instance from the turn that starts it until the turn that takes its result.
 	a.taskCount += len(effects.Tasks)
@@ -176,9 +163,8 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 
 // isCloseBatch reports whether outputs close a socket, and stem only from events that open or close sockets. An open
 // closes the earlier socket of its session. Its own answer is never delayed, because that carries its stream's watermark.
-func isCloseBatch(events []queuedEvent, outputs []protocol.Output) bool {
-	for index := range events {
-		event := &events[index]
+func isCloseBatch(events []*queuedEvent, outputs []protocol.Output) bool {
+	for _, event := range events {
 		isOpenOrClose := event.Kind == app.EventInput && (event.Input.Kind == protocol.EventOpen || event.Input.Kind == protocol.EventClose)
 		if !isOpenOrClose && event.Kind != app.EventStreamEnd {
 			return false
@@ -194,7 +180,7 @@ func (h *Host) storeBlob(recipient blobstore.Recipient, payload *protocol.Blob) 
 	return &protocol.Blob{Host: h.agent.Incarnation(), Address: h.config.AdvertiseAddress, ID: id, Size: payload.Size}
 }
 
-// FailTurn implements [executor.Owner]. The turns before that of queue[index]
+// FailTurn implements [executor.Owner]. The turns before that of the batch's event at index
 // had no effect yet, so they run again, on a new instance.
 func (r *room) FailTurn(index int, cause error) {
 	h, a := r.host, r.activity
@@ -204,7 +190,9 @@ func (r *room) FailTurn(index int, cause error) {
 		h.logger.Error("a turn timed out; abandoning its goroutine", "room", r.id, "turn_timeout", h.config.TurnTimeout)
 		h.metrics.turnTimeouts.Inc()
 	}
-	a.queue.events[index].Failure = cause
+	event := a.queue.GetBatch()[index]
+	event.Failure = cause
+	a.queue.ChargeTurn(event, h.loop.Now().Sub(a.lastUsed), h.loop.Now())
 	a.executor = nil
 	r.discardInstance()
 	r.runTurns()

@@ -38,7 +38,7 @@ func (r *room) getMetadata() *protocol.RoomMetadata {
 //
 // For example, a frame that only moves a cursor needs no commit, because its gateway retains it and resends it after a crash.
 // If that frame belongs to a session, its count is a lazy write, and the client's acknowledgment can wait for lazyCommitDelay.
-func (r *room) decideCommitUrgency(effects *app.Effects, events []queuedEvent) pipeline.Urgency {
+func (r *room) decideCommitUrgency(effects *app.Effects, events []*queuedEvent) pipeline.Urgency {
 	switch {
 	case len(effects.Writes) != effects.LazyWriteCount, len(effects.Outputs) > 0, len(effects.Tasks) > 0, effects.AlarmChanged:
 		return pipeline.Urgent
@@ -54,14 +54,13 @@ func (r *room) decideCommitUrgency(effects *app.Effects, events []queuedEvent) p
 }
 
 // canGatewaysRetain reports whether the gateways of events can keep them until a later commit.
-func (r *room) canGatewaysRetain(events []queuedEvent) bool {
-	for index := range events {
-		event := &events[index]
-		if event.stream == nil {
+func (r *room) canGatewaysRetain(events []*queuedEvent) bool {
+	for _, event := range events {
+		if event.Source == nil {
 			continue
 		}
 		// A gateway that lacks a close would acknowledge a session's discarded frame.
-		if r.outbox.HasUncommittedClose() || !event.stream.progress.CanPostponeCommit(&event.Event) {
+		if r.outbox.HasUncommittedClose() || !event.Source.progress.CanPostponeCommit(&event.Event) {
 			return false
 		}
 	}

@@ -22,6 +22,9 @@ func (*Process) GetBusyTime() time.Duration { return 0 }
 // UseCPU adds cpuTime to the job whose Work is running.
 func (p *Process) UseCPU(cpuTime time.Duration) { p.jobCPUTime += cpuTime }
 
+// ReadJobClock implements [env.Loop]. Virtual time stands still during a job, so it counts the calls of UseCPU.
+func (p *Process) ReadJobClock() time.Duration { return p.jobCPUTime }
+
 // Compute implements [env.Loop].
 func (p *Process) Compute(job *scheduler.Job) {
 	p.scheduler.AddJob(job, time.Duration(p.Now()))

@@ -22,6 +22,9 @@ const maxBatchBytes = 256 << 10
 // maxBatchBlobBytes does the same for its blobs, which the host can count against its limit only after the batch.
 const maxBatchBlobBytes = 16 << 20
 
+// maxBatchElapsedTime ends a batch whose turns take longer than the earlier ones predicted, so that other senders get theirs.
+const maxBatchElapsedTime = 25 * time.Millisecond
+
 var errCanceled = errors.New("the host no longer owns the room")
 
 // Owner receives the results of a batch, on the loop.
@@ -79,6 +82,7 @@ type batch struct {
 	// An event is repeated only while turnCount is below repeatLimit.
 	turnCount, repeatLimit int
 	endsAtLargeReply       bool
+	expectedTurnDuration   time.Duration
 	// The owner has collected the effects of events[:collectedCount], and effects
 	// holds those of the rest of events[:consumedCount].
 	collectedCount, consumedCount int
@@ -87,8 +91,10 @@ type batch struct {
 	// size covers the first measuredWrites writes and measuredOutputs outputs of effects.
 	size, measuredWrites, measuredOutputs int
 	blobBytes                             uint64 // of those outputs
-	// closeDuration is the time that the turns of close events in effects took.
-	closeDuration time.Duration
+	// turnDurations has the time that each event in effects took, without its waits for loads.
+	turnDurations []time.Duration
+	// turnStartTime is on the job clock, and elapsedTime is the sum of all turnDurations so far.
+	turnStartTime, elapsedTime time.Duration
 
 	isLoading bool
 	loadRange protocol.KeyRange
@@ -110,11 +116,14 @@ type BatchOptions struct {
 	EndsAtLargeReply bool
 	// IsBacklogged is [scheduler.Job.IsBacklogged].
 	IsBacklogged bool
+	// ExpectedTurnDuration selects the costly lane if it is long, even if the room's last turns were cheap.
+	ExpectedTurnDuration time.Duration
 }
 
 // Start queues the batch for a worker.
 func (e *Executor) Start(options BatchOptions) {
 	e.endsAtLargeReply = options.EndsAtLargeReply
+	e.expectedTurnDuration = options.ExpectedTurnDuration
 	e.job.IsBacklogged = options.IsBacklogged
 	e.lastTurnIndex.Store(0)
 	e.isInterrupted.Store(false)
@@ -164,8 +173,9 @@ func (e *Executor) GetPosition() (eventCount, runningIndex int) {
 	return len(e.events) - e.collectedCount, max(int(e.lastTurnIndex.Load())-e.collectedCount, 0)
 }
 
-// GetCloseDuration returns the time that the close events of the current [Owner.ApplyEffects] call took. It must be called only during that.
-func (e *Executor) GetCloseDuration() time.Duration { return e.closeDuration }
+// GetTurnDurations returns the time that each event of the current [Owner.ApplyEffects] call took. It has one
+// further element if the next event has had a turn, and needs another. It must be called only during that call.
+func (e *Executor) GetTurnDurations() []time.Duration { return e.turnDurations }
 
 // Interrupt ends the batch after the running turn.
 func (e *Executor) Interrupt() { e.isInterrupted.Store(true) }
@@ -196,7 +206,7 @@ func (e *Executor) submitJob() {
 	switch {
 	case e.pool.config.IsIsolated(e.instance.RoomID):
 		e.job.Lane = scheduler.LaneWaiting
-	case e.mayConstruct() || max(e.instance.turnDuration, e.duration) > maxCheapDuration:
+	case e.mayConstruct() || max(e.instance.turnDuration, e.expectedTurnDuration, e.duration) > maxCheapDuration:
 		e.job.Lane = scheduler.LaneCostly
 	default:
 		e.job.Lane = scheduler.LaneCheap
@@ -228,6 +238,7 @@ func (e *Executor) resumeCoroutine() {
 
 func (e *Executor) runBatch() {
 	defer e.currentTurn.Store(0)
+	e.turnStartTime = e.pool.loop.ReadJobClock()
 	for e.consumedCount < len(e.events) {
 		event := &e.events[e.consumedCount]
 		if e.migrationNeeds.Load() != nil {
@@ -235,11 +246,12 @@ func (e *Executor) runBatch() {
 		}
 		e.currentTurn.Store(int32(e.consumedCount) + 1)
 		e.lastTurnIndex.Store(int32(e.consumedCount))
-		err := e.runTurn(event)
+		err := e.instance.RunTurn(event, &e.effects)
 		releaseThread()
 		if err != nil {
 			return // only a canceled batch has errors
 		}
+		e.recordTurnDuration()
 		e.hasEffects, event.Failure = true, nil
 		e.turnCount++
 		e.isRepeating.Store(e.effects.Repeat)
@@ -256,22 +268,22 @@ func (e *Executor) runBatch() {
 				e.blobBytes += blob.Size
 			}
 		}
-		isFull := e.size >= maxBatchBytes || e.blobBytes >= maxBatchBlobBytes
+		isFull := e.size >= maxBatchBytes || e.blobBytes >= maxBatchBlobBytes || e.elapsedTime >= maxBatchElapsedTime
 		if isFull || e.isInterrupted.Load() || e.endsAtLargeReply && protocol.FindLastLargeReply(turnOutputs) != nil {
 			return
 		}
 	}
 }
 
-// runTurn runs on the coroutine, and adds the duration of a close event's turn to closeDuration.
-func (e *Executor) runTurn(event *app.Event) error {
-	if event.Kind != app.EventInput || event.Input.Kind != protocol.EventClose {
-		return e.instance.RunTurn(event, &e.effects)
+// recordTurnDuration runs on the coroutine, after a turn of events[consumedCount].
+func (e *Executor) recordTurnDuration() {
+	now, index := e.pool.loop.ReadJobClock(), e.consumedCount-e.collectedCount
+	if index == len(e.turnDurations) {
+		e.turnDurations = append(e.turnDurations, 0)
 	}
-	startTime := e.pool.loop.Now()
-	err := e.instance.RunTurn(event, &e.effects)
-	e.closeDuration += e.pool.loop.Now().Sub(startTime)
-	return err
+	e.turnDurations[index] += now - e.turnStartTime
+	e.elapsedTime += now - e.turnStartTime
+	e.turnStartTime = now
 }
 
 // loadPage implements [app.RoomConfig.Load]. It runs on the coroutine.
@@ -284,9 +296,11 @@ func (e *Executor) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 			e.setConstructing(false)
 			defer e.setConstructing(true)
 		}
+		turnTime := e.pool.loop.ReadJobClock() - e.turnStartTime
 		if !e.coroutine.suspendTurn() {
 			e.page, e.loadError = protocol.Page{}, errCanceled
 		}
+		e.turnStartTime = e.pool.loop.ReadJobClock() - turnTime
 	}
 	return e.page, e.loadError
 }
@@ -375,5 +389,5 @@ func (b *batch) resetEffects() {
 		b.effects = app.Effects{} // an idle executor does not keep large buffers
 	}
 	b.hasEffects, b.size, b.measuredWrites, b.measuredOutputs = false, 0, 0, 0
-	b.blobBytes, b.closeDuration = 0, 0
+	b.blobBytes, b.turnDurations = 0, b.turnDurations[:0]
 }

@@ -97,7 +97,7 @@ func (p *Pool) returnExecutor(e *Executor) {
 		return
 	}
 	e.resetEffects()
-	e.batch = batch{events: slicesx.Truncate(e.events), effects: e.effects}
+	e.batch = batch{events: slicesx.Truncate(e.events), effects: e.effects, turnDurations: e.turnDurations}
 	e.owner, e.isAbandoned = nil, false
 	p.idle = append(p.idle, e)
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // burstRoom is a room whose frames are "NUMBER DURATION". A turn uses DURATION of CPU time and
@@ -192,12 +191,9 @@ func TestRecallsSurviveTheCrashOfTheOwner(t *testing.T) {
 	}
 }
 
-// The credit and the event limit count events, so the other gateway sends about eight per long turn.
+// The editors send more frames during one turn than their gateway may have in flight.
 func TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `the wait of editor`) {
-		return
-	}
 	s := startBurstScenario(t, 2)
 	sender := s.joinRoom(0)
 	var editors []*burstClient
@@ -205,7 +201,7 @@ func TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway(t *testing.T) {
 		editors = append(editors, s.joinRoom(1))
 	}
 	sender.sendFrames(400, 1500*time.Millisecond)
-	s.runEditors(7*time.Second, editors...)
+	s.runEditors(4*time.Second, editors...)
 }
 
 func TestBurstThatWasSentTwiceDoesNotStarveAnotherEditor(t *testing.T) {
@@ -298,12 +294,9 @@ func TestReattachedGatewayGetsMoreThanOneEventPerLongTurn(t *testing.T) {
 	}
 }
 
-// All gateways get the same credit, which one gateway's turns of 100 ms reduce to about ten events per second.
+// A credit that all gateways shared would fall to about ten events per second.
 func TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `the wait of editor`) {
-		return
-	}
 	s := startBurstScenario(t, 2)
 	sender := s.joinRoom(0)
 	var editors []*burstClient
@@ -311,7 +304,7 @@ func TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway(t *testing.T) {
 		editors = append(editors, s.joinRoom(1))
 	}
 	sender.sendFrames(400, 100*time.Millisecond)
-	s.runEditors(7*time.Second, editors...)
+	s.runEditors(500*time.Millisecond, editors...)
 }
 
 // As events, these frames would exceed the room's input limit.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 // fastSenderRoom has the frames and replies of a burstRoom, but its costly turns write no padding, so they share batches.
@@ -65,12 +64,9 @@ func runEditorsWithFastSenders(t *testing.T, senderCount int) {
 	}
 }
 
-// Both gateways get the same credit. The senders' turns reduce it to less than the editors' 750 events per second.
+// A credit that both gateways shared would fall below the editors' 750 events per second.
 func TestFastSendersCloseNoEditorOfAnotherGateway(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `editor \d+ closed with 1013`) {
-		return
-	}
 	runEditorsWithFastSenders(t, 5)
 }
 
