@@ -59,6 +59,9 @@ type sendBuffer struct {
 	inFlight, unsent                 deque.Deque[pendingMessage]
 	maxCost, totalCost, inFlightCost int
 	committedCount                   uint64
+	// lastVolatile is the last volatile message of the current connection, or nil. It was sent after message lastVolatileNumber.
+	lastVolatile       *pendingMessage
+	lastVolatileNumber uint64
 }
 
 func (b *sendBuffer) addMessage(message pendingMessage) error {
@@ -85,6 +88,7 @@ func (b *sendBuffer) takeNextMessage(maxFrameSize int) (message pendingMessage, 
 			b.settleMessage(message, fmt.Errorf("%w: size is %d, the gateway's maximum is %d", ErrTooLarge, message.getSize(), maxFrameSize))
 		case subprotocol.Kind(message.encoded[0]) == subprotocol.KindVolatile:
 			b.settleMessage(message, nil)
+			b.lastVolatile, b.lastVolatileNumber = new(message), b.committedCount+uint64(b.inFlight.Len())
 			return message, true
 		default:
 			b.inFlight.PushBack(message)
@@ -120,6 +124,16 @@ func (b *sendBuffer) requeueInFlight() {
 		b.unsent.PushFront(b.inFlight.PopBack())
 	}
 	b.inFlightCost = 0
+}
+
+// requeueLastVolatile follows requeueInFlight. The room may lack that message, unless a later one has committed.
+func (b *sendBuffer) requeueLastVolatile() {
+	if message := b.lastVolatile; message != nil && b.lastVolatileNumber >= b.committedCount {
+		message.receipt = &Receipt{done: make(chan struct{})}
+		b.totalCost += message.getCost()
+		b.unsent.Insert(int(b.lastVolatileNumber-b.committedCount), *message)
+	}
+	b.lastVolatile = nil
 }
 
 // endSession fails every message with cause, and restarts the numbering.

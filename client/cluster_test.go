@@ -182,6 +182,31 @@ func TestMessagesApplyExactlyOnceAcrossGatewayCrashes(t *testing.T) {
 	})
 }
 
+func TestGatewayRestartsMoveTheSocketWithoutAReconnect(t *testing.T) {
+	c := joinRoom(t, client.Options{})
+	verifyUnderLoad(t, c, func() { require.NoError(t, cluster.RestartNode(newContext(t), c.findGatewayID(), "")) })
+	require.EqualValues(t, 1, c.openCount.Load(), c.lastFailure.Load())
+}
+
+func TestTransferNeedsAValidTokenOfTheSameSubject(t *testing.T) {
+	room := "recorder/" + rand.Text()
+	issueToken := func(subject string) string {
+		return runRoomd(t, "token", "--jwt-secret-file", getSecretPath(), "--subject", subject, "--room", room)
+	}
+	tokens := []string{issueToken("owner"), "expired or invalid", issueToken("other"), issueToken("owner")}
+	var attemptCount atomic.Int64
+	urls := listRoomURLs(room)
+	c := joinRoom(t, client.Options{
+		URLs:     []string{}, // GetURL replaces the default.
+		GetURL:   func(_ context.Context, attemptIndex int) (string, error) { return urls[min(attemptIndex, 1)], nil },
+		GetToken: func(context.Context) (string, error) { return tokens[min(attemptCount.Add(1)-1, 3)], nil },
+	})
+	require.NoError(t, cluster.RestartNode(newContext(t), c.findGatewayID(), ""))
+	require.NoError(t, c.sendText("record 1"))
+	require.EqualValues(t, 4, attemptCount.Load())
+	require.EqualValues(t, 1, c.openCount.Load(), c.lastFailure.Load())
+}
+
 func TestPausedGatewayIsAbandoned(t *testing.T) {
 	c := joinRoom(t, client.Options{LivenessTimeout: time.Second, ConnectTimeout: 3 * time.Second})
 	gatewayID := c.findGatewayID()

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -25,50 +26,76 @@ const (
 type connection struct {
 	socket    *Socket
 	transport *websocket.Conn
-	liveness  *livenessMonitor
+	welcome   *subprotocol.Welcome
+	// cancel ends ctx, which closes transport. Its first cause is that of the connection's end.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// switchMessage is the first message to write, if the connection has replaced another.
+	switchMessage []byte
 	// lastResentNumber is at least the number of the last message that was pending when the connection opened.
 	lastResentNumber uint64
 	// unechoedEpoch is that of the last epoch message, or zero once a message has followed it. The socket's mutex guards it.
 	unechoedEpoch uint64
 }
 
-// runConnection makes one attempt, and serves the resulting connection until it ends.
-// Its writer has stopped when it returns, so two connections never share the buffer.
-func (s *Socket) runConnection(ctx context.Context, attemptIndex int) (openDuration time.Duration, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var goroutines sync.WaitGroup
-	defer func() {
-		cancel(err)
-		goroutines.Wait()
-		err = context.Cause(ctx)
-	}()
-	connectTimer := time.AfterFunc(s.options.ConnectTimeout, func() { cancel(errConnectTimeout) })
-	defer connectTimer.Stop()
-
-	c, err := s.dialGateway(ctx, attemptIndex)
+// runConnection makes one attempt, and serves the resulting connection, and those that transfers replace it with, until one ends.
+func (s *Socket) runConnection(ctx context.Context) (openDuration time.Duration, err error) {
+	c, err := s.openConnection(ctx, "")
 	if err != nil {
 		return 0, err
 	}
-	// Reads and writes get no cancelable context, which would cost a registration per frame.
-	context.AfterFunc(ctx, func() { _ = c.transport.CloseNow() })
-	welcome, err := c.readWelcome()
-	if err != nil {
-		return 0, err
-	}
-	connectTimer.Stop()
 	openTime := time.Now()
-	if err := c.handleWelcome(welcome); err != nil {
+	if err := c.handleWelcome(); err != nil {
+		c.cancel(err)
 		return 0, err
 	}
-	pings := make(chan struct{}, 1)
-	goroutines.Go(func() { c.writeMessages(ctx, welcome.MaxFrameSize, pings) })
-	goroutines.Go(func() { cancel(c.liveness.waitForTimeout(ctx, s.options.LivenessTimeout, pings)) })
-	err = c.readMessages()
+	for c != nil {
+		c, err = c.serve(ctx)
+	}
 	return time.Since(openTime), err
 }
 
-func (s *Socket) buildURL(ctx context.Context, attemptIndex int) (*url.URL, error) {
-	rawURL, err := s.options.GetURL(ctx, attemptIndex)
+// openConnection returns a connection that has its welcome. ticket is empty unless the attempt is a transfer.
+func (s *Socket) openConnection(ctx context.Context, ticket string) (*connection, error) {
+	c := &connection{socket: s}
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	defer c.cancelAfter(s.options.ConnectTimeout, errConnectTimeout).Stop()
+	err := c.dialGateway(ticket)
+	if err == nil {
+		c.welcome, err = c.readWelcome()
+	}
+	if err != nil {
+		c.cancel(err)
+		return nil, context.Cause(c.ctx)
+	}
+	return c, nil
+}
+
+func (c *connection) cancelAfter(timeout time.Duration, cause error) *time.Timer {
+	return time.AfterFunc(timeout, func() { c.cancel(cause) })
+}
+
+// serve returns the connection that continues c after a transfer, or else the cause of its end.
+// Its writer has stopped by then, so two connections never share the buffer.
+func (c *connection) serve(socketContext context.Context) (*connection, error) {
+	s, transfer := c.socket, newTransfer(socketContext, c)
+	var goroutines sync.WaitGroup
+	pings := make(chan struct{}, 1)
+	goroutines.Go(func() { c.writeMessages(pings) })
+	goroutines.Go(func() { c.cancel(s.liveness.waitForTimeout(c.ctx, s.options.LivenessTimeout, pings)) })
+	endPayload, err := c.readMessages(transfer)
+	c.cancel(err)
+	goroutines.Wait()
+	if !errors.Is(err, errConnectionReplaced) {
+		transfer.abandon()
+		return nil, context.Cause(c.ctx)
+	}
+	return transfer.finish(endPayload)
+}
+
+func (s *Socket) buildURL(ctx context.Context, ticket string) (*url.URL, error) {
+	s.attemptCount++
+	rawURL, err := s.options.GetURL(ctx, s.attemptCount-1)
 	if err != nil {
 		return nil, fmt.Errorf("GetURL: %w", err)
 	}
@@ -88,42 +115,53 @@ func (s *Socket) buildURL(ctx context.Context, attemptIndex int) (*url.URL, erro
 		}
 		query.Set(tokenParameter, token)
 	}
-	if s.sessionID != "" {
-		query.Set(subprotocol.SessionParameter, s.sessionID)
-	}
+	subprotocol.Parameters{Session: s.sessionID, Attempt: uint64(s.attemptCount), CanTransfer: true, Ticket: ticket}.AddToQuery(query)
 	roomURL.RawQuery = query.Encode()
 	return roomURL, nil
 }
 
-func (s *Socket) dialGateway(ctx context.Context, attemptIndex int) (*connection, error) {
-	roomURL, err := s.buildURL(ctx, attemptIndex)
+func (c *connection) dialGateway(ticket string) error {
+	s := c.socket
+	roomURL, err := s.buildURL(c.ctx, ticket)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	if ticket != "" { // An unreachable gateway must not use up the transfer's time.
+		defer c.cancelAfter(subprotocol.TransferUpgradeTimeout, errConnectTimeout).Stop()
 	}
 	//nolint:bodyclose // websocket.Dial owns the response body.
-	transport, response, err := websocket.Dial(ctx, roomURL.String(), &websocket.DialOptions{
+	transport, response, err := websocket.Dial(c.ctx, roomURL.String(), &websocket.DialOptions{
 		HTTPClient: s.options.HTTPClient, HTTPHeader: s.options.Header, Subprotocols: []string{subprotocol.Name},
 	})
 	// Once the room has accepted a connection, such a status is more likely a proxy's temporary fault.
 	if err != nil && response != nil && s.sessionID == "" && isPermanentStatus(response.StatusCode) {
 		body, _ := io.ReadAll(response.Body) // websocket.Dial has buffered up to 1 KiB of it.
-		return nil, fmt.Errorf("connect to %s: %w with status %d: %q", roomURL.Host, errUpgradeRefused, response.StatusCode, bytes.TrimSpace(body))
+		return fmt.Errorf("connect to %s: %w with status %d: %q", roomURL.Host, errUpgradeRefused, response.StatusCode, bytes.TrimSpace(body))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", roomURL.Host, omitURL(err))
+		return fmt.Errorf("connect to %s: %w", roomURL.Host, omitURL(err))
 	}
 	transport.SetReadLimit(maxReceiveSize)
-	return &connection{socket: s, transport: transport, liveness: &s.liveness}, nil
+	c.transport = transport
+	// Reads and writes get no cancelable context, which would cost a registration per frame.
+	context.AfterFunc(c.ctx, func() { _ = transport.CloseNow() })
+	if ticket == "" {
+		return nil
+	}
+	return s.updateBuffer(func() error {
+		s.nextTransport = transport
+		return nil
+	})
 }
 
-func (c *connection) readMessage() (message subprotocol.Message, isBinary bool, err error) {
-	c.liveness.isReading.Store(true)
-	defer c.liveness.isReading.Store(false)
+func (c *connection) readMessage(liveness *livenessMonitor) (message subprotocol.Message, isBinary bool, err error) {
+	liveness.isReading.Store(true)
+	defer liveness.isReading.Store(false)
 	messageType, reader, err := c.transport.Reader(context.Background())
 	if err != nil {
 		return message, false, err
 	}
-	data, err := io.ReadAll(io.TeeReader(reader, c.liveness))
+	data, err := io.ReadAll(io.TeeReader(reader, liveness))
 	if err != nil {
 		return message, false, err
 	}
@@ -136,7 +174,7 @@ func (c *connection) readMessage() (message subprotocol.Message, isBinary bool, 
 
 func (c *connection) readWelcome() (*subprotocol.Welcome, error) {
 	for {
-		message, _, err := c.readMessage()
+		message, _, err := c.readMessage(new(livenessMonitor)) // The socket's monitor may be watching another connection.
 		switch {
 		case err != nil:
 			return nil, err
@@ -149,8 +187,8 @@ func (c *connection) readWelcome() (*subprotocol.Welcome, error) {
 	}
 }
 
-func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
-	s := c.socket
+func (c *connection) handleWelcome() error {
+	s, welcome := c.socket, c.welcome
 	isFirst := s.sessionID == ""
 	hasExpired := !isFirst && !welcome.Resumed
 	s.sessionID = welcome.Session
@@ -159,13 +197,8 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 		if hasExpired {
 			s.buffer.endSession(ErrSessionExpired)
 		}
-		c.lastResentNumber = s.buffer.committedCount + uint64(s.buffer.inFlight.Len()+s.buffer.unsent.Len())
-		if err := c.acknowledgeMessages(welcome.Committed); err != nil {
-			return err
-		}
-		s.buffer.requeueInFlight()
-		s.transport = c.transport
-		return nil
+		s.buffer.lastVolatile = nil
+		return c.takeOverBuffer()
 	})
 	if err != nil {
 		return err
@@ -182,32 +215,50 @@ func (c *connection) handleWelcome(welcome *subprotocol.Welcome) error {
 	return nil
 }
 
+// takeOverBuffer makes c the connection that sends the uncommitted messages. It must be called with the socket's mutex.
+func (c *connection) takeOverBuffer() error {
+	s := c.socket
+	c.lastResentNumber = s.buffer.committedCount + uint64(s.buffer.inFlight.Len()+s.buffer.unsent.Len())
+	if err := c.acknowledgeMessages(c.welcome.Committed); err != nil {
+		return err
+	}
+	s.buffer.requeueInFlight()
+	s.buffer.requeueLastVolatile()
+	s.transport, s.nextTransport = c.transport, nil
+	return nil
+}
+
 // acknowledgeMessages must be called with the socket's mutex.
 func (c *connection) acknowledgeMessages(number uint64) error {
 	err := c.socket.buffer.acknowledgeMessages(number)
 	if c.socket.buffer.totalCost == 0 || c.socket.buffer.committedCount >= c.lastResentNumber {
-		c.liveness.resetTimeout()
+		c.socket.liveness.resetTimeout()
 	}
 	return err
 }
 
-func (c *connection) readMessages() error {
+// readMessages returns the payload of the connection's last message with errConnectionReplaced, or else another error.
+func (c *connection) readMessages(transfer *transfer) (endPayload []byte, err error) {
 	s := c.socket
 	for {
-		message, isBinary, err := c.readMessage()
+		message, isBinary, err := c.readMessage(&s.liveness)
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case message.Kind == subprotocol.KindData && s.options.OnMessage != nil:
 			s.options.OnMessage(s, Message{Data: message.Payload, Binary: isBinary})
 		case message.Kind == subprotocol.KindAck:
 			if err := s.updateBuffer(func() error { return c.acknowledgeMessages(message.Number) }); err != nil {
-				return err
+				return nil, err
 			}
 		case message.Kind == subprotocol.KindPong:
-			c.liveness.resetTimeout()
+			s.liveness.resetTimeout()
 		case message.Kind == subprotocol.KindEpoch:
 			c.handleEpoch(message.Number)
+		case message.Kind == subprotocol.KindTransfer:
+			transfer.handleRequest(message.Transfer)
+		case message.Kind == subprotocol.KindEnd:
+			return message.Payload, errConnectionReplaced
 		}
 	}
 }
@@ -217,6 +268,10 @@ func (c *connection) handleEpoch(epoch uint64) {
 	s.mutex.Lock()
 	c.unechoedEpoch = epoch
 	s.mutex.Unlock()
+	s.raiseEpoch(epoch)
+}
+
+func (s *Socket) raiseEpoch(epoch uint64) {
 	if epoch > s.Epoch() {
 		if s.epoch.Store(epoch); s.options.OnEpoch != nil {
 			s.options.OnEpoch(epoch)
@@ -226,10 +281,10 @@ func (c *connection) handleEpoch(epoch uint64) {
 
 // takeNextMessage also returns the echo that must precede message, or nil. An idle client sends no
 // echo, because a write to a connection that the gateway has closed could discard the unread Close frame.
-func (c *connection) takeNextMessage(maxFrameSize int) (echo []byte, message pendingMessage, found bool) {
+func (c *connection) takeNextMessage() (echo []byte, message pendingMessage, found bool) {
 	c.socket.mutex.Lock()
 	defer c.socket.mutex.Unlock()
-	message, found = c.socket.buffer.takeNextMessage(maxFrameSize)
+	message, found = c.socket.buffer.takeNextMessage(c.welcome.MaxFrameSize)
 	if found && c.unechoedEpoch != 0 {
 		echo = subprotocol.EncodeEpochEcho(c.unechoedEpoch)
 		c.unechoedEpoch = 0
@@ -239,10 +294,14 @@ func (c *connection) takeNextMessage(maxFrameSize int) (echo []byte, message pen
 
 // writeMessages stops at the first error without reporting it: the reader may still
 // receive a Close frame, which says more.
-func (c *connection) writeMessages(ctx context.Context, maxFrameSize int, pings <-chan struct{}) {
+func (c *connection) writeMessages(pings <-chan struct{}) {
 	s := c.socket
+	if c.switchMessage != nil && c.transport.Write(context.Background(), websocket.MessageText, c.switchMessage) != nil {
+		return
+	}
+	c.switchMessage = nil
 	for err := error(nil); err == nil; {
-		echo, message, found := c.takeNextMessage(maxFrameSize)
+		echo, message, found := c.takeNextMessage()
 		if echo != nil && c.transport.Write(context.Background(), websocket.MessageText, echo) != nil {
 			return
 		}
@@ -254,7 +313,7 @@ func (c *connection) writeMessages(ctx context.Context, maxFrameSize int, pings 
 		case <-s.writable:
 		case <-pings:
 			err = c.transport.Write(context.Background(), websocket.MessageText, subprotocol.Message{Kind: subprotocol.KindPing}.Append(nil))
-		case <-ctx.Done():
+		case <-c.ctx.Done():
 			return
 		}
 	}

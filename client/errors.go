@@ -23,8 +23,10 @@ var (
 )
 
 var (
-	errProtocol        = errors.New("protocol error")
-	errUpgradeRefused  = errors.New("upgrade refused")
-	errConnectTimeout  = errors.New("connect timeout")
-	errLivenessTimeout = errors.New("liveness timeout")
+	errProtocol           = errors.New("protocol error")
+	errUpgradeRefused     = errors.New("upgrade refused")
+	errConnectTimeout     = errors.New("connect timeout")
+	errLivenessTimeout    = errors.New("liveness timeout")
+	errConnectionReplaced = errors.New("another connection has taken the socket")
+	errSwitchTimeout      = errors.New("timeout while changing gateways")
 )

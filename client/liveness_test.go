@@ -38,8 +38,8 @@ func TestLivenessTimeoutResetsAlthoughTheBufferNeverEmpties(t *testing.T) {
 	sendMessage()
 	sendMessage()
 	socket.liveness.timeoutCount.Store(3)
-	c := &connection{socket: socket, liveness: &socket.liveness}
-	require.NoError(t, c.handleWelcome(&subprotocol.Welcome{Session: "id", Resumed: true}))
+	c := &connection{socket: socket, welcome: &subprotocol.Welcome{Session: "id", Resumed: true}}
+	require.NoError(t, c.handleWelcome())
 	for index, expectedCount := range []int32{3, 0} {
 		sendMessage()
 		require.NoError(t, c.acknowledgeMessages(uint64(index+1)))

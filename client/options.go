@@ -19,7 +19,8 @@ type Options struct {
 	// URLs lists one room's URL on each gateway. Attempts use them in rotation,
 	// from a random index.
 	URLs []string
-	// GetURL returns the room's URL for each attempt. An error is retried.
+	// GetURL returns the room's URL for each attempt. An error is retried. When a gateway
+	// asks the socket to move to another, GetURL and GetToken can overlap the callbacks below.
 	GetURL func(ctx context.Context, attemptIndex int) (string, error)
 	// GetToken returns the query parameter "token" for each attempt. An error is retried.
 	GetToken func(ctx context.Context) (string, error)
@@ -34,7 +35,7 @@ type Options struct {
 
 	// OnMessage receives the room's messages, and may retain them.
 	OnMessage func(socket *Socket, message Message)
-	// OnOpen reports that the room accepted a connection, and sends its opening output again.
+	// OnOpen reports that the room accepted a connection, and sends its opening output again. A transfer does not call it.
 	OnOpen func(socket *Socket, isResumed bool)
 	// OnEpoch reports that the room changed hosts while the connection stayed open.
 	OnEpoch func(epoch uint64)

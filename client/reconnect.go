@@ -16,8 +16,8 @@ const firstApplicationCode = 3000
 // runConnections runs one connection after another, and returns the error that ends the socket.
 func (s *Socket) runConnections(ctx context.Context) error {
 	backoff := backoff{options: &s.options}
-	for attemptIndex := 0; ; attemptIndex++ {
-		openDuration, cause := s.runConnection(ctx, attemptIndex)
+	for {
+		openDuration, cause := s.runConnection(ctx)
 		if err := s.updateBuffer(func() error { return s.detachTransport(cause) }); err != nil {
 			return err
 		}
@@ -40,7 +40,7 @@ func (s *Socket) runConnections(ctx context.Context) error {
 // detachTransport drops the message whose handler failed, if cause names one. The caller holds the mutex.
 func (s *Socket) detachTransport(cause error) error {
 	wasAccepted := s.transport != nil
-	s.transport = nil
+	s.transport, s.nextTransport = nil, nil
 	if status, _ := errors.AsType[websocket.CloseError](cause); wasAccepted && status.Code == websocket.StatusInternalError {
 		var failedNumber uint64
 		if _, err := fmt.Sscanf(status.Reason, "frame %d:", &failedNumber); err == nil {

@@ -4,8 +4,9 @@
 // the room has committed it, and reconnects through any of several gateways, so
 // messages apply in order and exactly once even if a gateway crashes.
 //
-// The room's messages are not replayed. Each connection is a new socket to the room,
-// whose open handler should send the current state.
+// A gateway that shuts down asks the Socket to move to another, which the application does not notice.
+// After any other end of a connection, the room's messages are not replayed. The next connection is a
+// new socket to the room, whose open handler should send the current state.
 package client
 
 import (
@@ -43,7 +44,8 @@ type Socket struct {
 	writable chan struct{}
 	epoch    atomic.Uint64
 
-	// These belong to the goroutine of runConnections.
+	// These belong to the goroutine of runConnections. A transfer borrows the first two.
+	attemptCount     int
 	sessionID        string
 	lastAttemptError error
 
@@ -51,6 +53,8 @@ type Socket struct {
 	buffer sendBuffer
 	// transport is nil unless the room has accepted the current connection.
 	transport *websocket.Conn
+	// nextTransport is that of the latest attempt to transfer the socket away from transport, or nil.
+	nextTransport *websocket.Conn
 	// err is set once, when the socket ends.
 	err error
 }
@@ -141,22 +145,28 @@ func (s *Socket) Err() error {
 // wait for their receipts first. The error is that of the closing handshake.
 func (s *Socket) Close() error {
 	defer s.cancel()
-	if transport := s.markClosed(ErrClosed); transport != nil {
-		return transport.Close(websocket.StatusNormalClosure, "")
+	transport, nextTransport := s.markClosed(ErrClosed)
+	if transport == nil {
+		return nil
+	}
+	// Either connection can have the socket.
+	isNextClosed := nextTransport != nil && nextTransport.Close(websocket.StatusNormalClosure, "") == nil
+	if err := transport.Close(websocket.StatusNormalClosure, ""); !isNextClosed {
+		return err
 	}
 	return nil
 }
 
-// markClosed ends the socket, unless it has ended, and returns the connection to close.
-func (s *Socket) markClosed(cause error) *websocket.Conn {
+// markClosed ends the socket, unless it has ended, and returns the connections to close.
+func (s *Socket) markClosed(cause error) (transport, nextTransport *websocket.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
-		return nil
+		return nil, nil
 	}
 	s.err = cause
 	s.buffer.endSession(cause)
-	return s.transport
+	return s.transport, s.nextTransport
 }
 
 // updateBuffer calls update with the mutex held and wakes the writer, unless the socket has ended.

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
+)
+
+const (
+	transferMessage = `t{"ticket":"a-1","timeout_ms":60000}`
+	transferWelcome = `w{"session":"id","resumed":true,"committed":1,"epoch":2,"max_frame_size":100,"transferred":true}`
+)
+
+// scriptedConn is the server's end of a connection.
+type scriptedConn struct {
+	*websocket.Conn
+	t     *testing.T
+	query url.Values
+}
+
+func (c *scriptedConn) sendTexts(messages ...string) {
+	for _, message := range messages {
+		require.NoError(c.t, c.Write(c.t.Context(), websocket.MessageText, []byte(message)))
+	}
+}
+
+func (c *scriptedConn) expectTexts(messages ...string) {
+	for _, expected := range messages {
+		_, data, err := c.Read(c.t.Context())
+		require.NoError(c.t, err)
+		require.Equal(c.t, expected, string(data))
+	}
+}
+
+// transferTest has a socket that has sent three messages on old, and was then asked to transfer.
+type transferTest struct {
+	*Socket
+	t      *testing.T
+	old    *scriptedConn
+	conns  chan *scriptedConn
+	events chan string
+}
+
+func startTransferTest(t *testing.T) *transferTest {
+	t.Parallel()
+	test := &transferTest{t: t, conns: make(chan *scriptedConn, 16), events: make(chan string, 16)}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		conn, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{subprotocol.Name}})
+		if !assert.NoError(t, err) {
+			return
+		}
+		if request.URL.Query().Get(subprotocol.AttemptParameter) == "1" {
+			assert.NoError(t, conn.Write(t.Context(), websocket.MessageText, []byte(`w{"session":"id","epoch":1,"max_frame_size":100}`)))
+		}
+		test.conns <- &scriptedConn{conn, t, request.URL.Query()}
+		<-t.Context().Done()
+		_ = conn.CloseNow()
+	}))
+	t.Cleanup(server.Close)
+	var err error
+	test.Socket, err = Dial(t.Context(), Options{
+		URLs: []string{server.URL + "/rooms/recorder/room"}, InitialBackoff: time.Millisecond,
+		OnMessage:      func(_ *Socket, message Message) { test.events <- string(message.Data) },
+		OnOpen:         func(*Socket, bool) { test.events <- "open" },
+		OnEpoch:        func(uint64) { test.events <- "epoch" },
+		OnReconnecting: func(error, time.Duration) { test.events <- "reconnecting" },
+	})
+	require.NoError(t, err)
+	t.Cleanup(test.cancel)
+	test.old = <-test.conns
+	for _, text := range []string{"1", "2", "cursor", "3"} {
+		if text == "cursor" {
+			require.NoError(t, test.SendVolatile(Text(text)))
+		} else {
+			_, err := test.Enqueue(Text(text))
+			require.NoError(t, err)
+		}
+	}
+	test.old.expectTexts("m1", "m2", "vcursor", "m3")
+	test.expectEvents("open")
+	test.old.sendTexts(transferMessage)
+	return test
+}
+
+func (r *transferTest) expectEvents(events ...string) {
+	for _, expected := range events {
+		require.Equal(r.t, expected, <-r.events)
+	}
+}
+
+// acceptConn checks the ticket of the next attempt.
+func (r *transferTest) acceptConn(ticket string) *scriptedConn {
+	conn := <-r.conns
+	require.Equal(r.t, []string{"id", ticket}, []string{conn.query.Get(subprotocol.SessionParameter), conn.query.Get(subprotocol.TransferParameter)})
+	return conn
+}
+
+func TestSwitchFollowsTheLastMessageAndTheWelcomeInEitherOrder(t *testing.T) {
+	for name, isWelcomeFirst := range map[string]bool{"welcome first": true, "last message first": false} {
+		t.Run(name, func(t *testing.T) {
+			test := startTransferTest(t)
+			next := test.acceptConn("a-1")
+			if isWelcomeFirst {
+				next.sendTexts(transferWelcome, "mafter")
+			}
+			test.old.sendTexts("mbefore", "xstate")
+			test.expectEvents("before")
+			if !isWelcomeFirst {
+				next.sendTexts(transferWelcome, "mafter")
+			}
+			next.expectTexts("sstate", "m2", "vcursor", "m3")
+			test.expectEvents("epoch", "after")
+		})
+	}
+}
+
+func TestVolatileMessageIsNotResentAfterALaterMessageHasCommitted(t *testing.T) {
+	test := startTransferTest(t)
+	next := test.acceptConn("a-1")
+	next.sendTexts(`w{"session":"id","resumed":true,"committed":3,"max_frame_size":100,"transferred":true}`)
+	test.old.sendTexts("x")
+	next.expectTexts("s")
+	require.NoError(t, test.SendVolatile(Text("later")))
+	next.expectTexts("vlater")
+}
+
+func TestFailedAttemptIsRepeatedWithAHigherNumberWhileTheOldConnectionServes(t *testing.T) {
+	test := startTransferTest(t)
+	_ = test.acceptConn("a-1").Close(websocket.StatusPolicyViolation, "not authorized")
+	test.acceptConn("a-1").sendTexts(`w{"session":"id","resumed":true}`)
+	require.Equal(t, "4", test.acceptConn("a-1").query.Get(subprotocol.AttemptParameter))
+	test.old.sendTexts("mstill open")
+	test.expectEvents("still open")
+}
+
+func TestIncompleteTransferBecomesAResume(t *testing.T) {
+	for name, fail := range map[string]func(old, next *scriptedConn){
+		"no last message": func(_, next *scriptedConn) { next.sendTexts(transferWelcome, "mafter a gap") },
+		"no welcome":      func(old, _ *scriptedConn) { old.sendTexts("x") },
+		"the old connection ends": func(old, next *scriptedConn) {
+			next.sendTexts(transferWelcome, "mafter a gap")
+			_ = old.CloseNow()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test := startTransferTest(t)
+			fail(test.old, test.acceptConn("a-1"))
+			resumed := test.acceptConn("")
+			resumed.sendTexts(`w{"session":"id","resumed":true,"committed":1,"max_frame_size":100}`)
+			resumed.expectTexts("m2", "m3")
+			test.expectEvents("reconnecting", "open")
+		})
+	}
+}
