@@ -22,14 +22,14 @@ const (
 	drainLinger = 100 * time.Millisecond
 )
 
-// startDrain closes the sockets at a steady rate, so that their reconnects do not
+// startDrain transfers or closes the sockets at a steady rate, so that they do not
 // arrive at the other gateways all at once, and calls done when none is left.
-// It waits for the transfers that make progress, on sockets and over HTTP.
+// It waits for the uploads and downloads that make progress, on sockets and over HTTP.
 func (w *worker) startDrain(done func()) {
 	w.isDraining = true
-	remaining := slices.Clone(w.sockets.sockets)
+	sessions, remaining := w.planSessionDrain()
 	closesPerTick := max(minClosesPerTick, 1+len(remaining)/max(1, int(w.config.DrainDuration/deadline.TickInterval)))
-	commitDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.StallTimeout)
+	commitDeadline := w.loop.Now().Add(w.config.DrainDuration + sessions.getExtraTime() + protocol.StallTimeout)
 	transferDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.MaxShutdownTransferTime)
 	lastBusy := w.loop.Now()
 	var lingerEnd env.Instant
@@ -41,6 +41,7 @@ func (w *worker) startDrain(done func()) {
 			s.beginDrain(closeDraining)
 		}
 		remaining = remaining[count:]
+		sessions.advance()
 
 		now := w.loop.Now()
 		// A transfer whose last progress precedes stallTime does not delay the shutdown.

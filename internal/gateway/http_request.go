@@ -41,7 +41,7 @@ func (c *httpConn) describeRequest() *httpwire.Error {
 		}
 	}
 	if c.forwarded.Session != "" {
-		return c.describeResume()
+		return c.describeSession()
 	}
 	return nil
 }
@@ -74,21 +74,19 @@ func (c *httpConn) applyTypeSettings() {
 	}
 }
 
-// describeResume moves the ID of the session to resume out of the query that the application sees.
-func (c *httpConn) describeResume() *httpwire.Error {
+// describeSession moves the subprotocol's parameters out of the query that the application sees.
+func (c *httpConn) describeSession() (failure *httpwire.Error) {
 	forwarded := c.forwarded
-	query := c.request.URL.Query()
-	if !query.Has(subprotocol.SessionParameter) {
-		return nil
-	}
-	id := query.Get(subprotocol.SessionParameter)
-	if err := subprotocol.CheckSessionID(id); err != nil {
+	parameters, query, err := subprotocol.CutParameters(forwarded.Query)
+	if err != nil {
 		return httpwire.NewError(http.StatusBadRequest, "%v", err)
 	}
-	query.Del(subprotocol.SessionParameter)
-	forwarded.Query = query.Encode()
-	forwarded.Resume, forwarded.Session, forwarded.FallbackSession = true, id, forwarded.Session
-	return nil
+	forwarded.Query, forwarded.Attempt, forwarded.CanTransfer = query, parameters.Attempt, parameters.CanTransfer
+	if parameters.Session != "" {
+		forwarded.Resume, forwarded.Session, forwarded.FallbackSession = true, parameters.Session, forwarded.Session
+	}
+	forwarded.Replaces, failure = parseTicket(parameters.Ticket)
+	return failure
 }
 
 // isConnectionHeader reports whether the field with a canonical name concerns only

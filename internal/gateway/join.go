@@ -25,6 +25,10 @@ const (
 // queueJoin refuses an excess upgrade before it costs a host anything.
 func (c *httpConn) queueJoin() {
 	w, g := c.worker, c.worker.gateway
+	if refusal, isRefused := w.checkTransfer(c.forwarded); isRefused {
+		c.refuseRequest(refusal)
+		return
+	}
 	if int(g.pendingJoinCount.Load()) >= w.config.MaxPendingJoins || !takeToken(g.joinLimiter, w.loop) {
 		c.refuseRequest(refuseJoins)
 		return
@@ -115,6 +119,9 @@ func (c *httpConn) openSocket(st *stream) {
 	c.conn.Write(c.encodeUpgrade())
 	s := st.addSocket(c.conn, c.forwarded)
 	s.subject = usage
+	if c.forwarded.CanTransfer {
+		s.session.transfer = transferPossible
+	}
 	st.permit.addSocket(s)
 	s.tracesEpochs = c.request.Header.Get(subprotocol.TraceHeader) != ""
 	s.OnData(c.input)

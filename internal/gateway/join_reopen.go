@@ -131,7 +131,7 @@ func (s *socket) hasSentPlainFrame() bool { return s.session == nil && s.frameCo
 func (s *socket) finalizeOpen() {
 	s.stream.provisionalOpens.removeOpen(s.id)
 	if s.session != nil {
-		*s.session = session{}
+		s.session.forgetIDs()
 	}
 }
 

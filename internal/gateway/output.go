@@ -90,7 +90,7 @@ func (st *stream) applyOutput(output *protocol.Output) {
 	case protocol.OutputBroadcast:
 		st.appendBroadcast(broadcast{frame: newDataFrame(output), excluded: st.getLocalID(output.Socket), tags: output.Tags})
 	case protocol.OutputPresence:
-		st.setPresence(protocol.PresenceValue{Source: output.Socket, Version: output.EventSeq, Scope: output.Scope, Binary: output.Binary, Payload: output.Payload})
+		st.setPresence(output.DecodePresence())
 	case protocol.OutputClearPresence:
 		st.clearPresence(output)
 		// Every close has this output. The socket may still wait for the watermark.
@@ -152,6 +152,8 @@ func (s *socket) applyOutput(output *protocol.Output) {
 		} else if s.isPaused {
 			s.stream.resumeSockets(s.stream.worker.loop.Now())
 		}
+	case protocol.OutputRebind:
+		s.applyRebind(output)
 	case protocol.OutputSetTags:
 		s.hasDeferredFrame = s.hasDeferredFrame || slices.Contains(output.Tags, protocol.DeferredFrameTag)
 		s.queueUnicast(&unicast{tags: new(output.Tags)})

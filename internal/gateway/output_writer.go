@@ -37,6 +37,8 @@ type unicast struct {
 	tags       *[]string
 	ackNumber  uint64
 	leavesRoom bool
+	// isLastMessage says that the frame ends a transfer, and has no payload yet.
+	isLastMessage bool
 	// logIndex orders it after the broadcasts below that index, and before the others.
 	logIndex uint64
 	next     *unicast
@@ -281,6 +283,9 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 	case u.leavesRoom:
 		s.hasLeftRoom = true
 		return true
+	case u.isLastMessage:
+		s.prepareLastMessage(u)
+		return false
 	case u.ackNumber != 0:
 		s.appendAck(u.ackNumber)
 		return true

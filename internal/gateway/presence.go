@@ -15,10 +15,10 @@ const awaitingTags = math.MaxUint64
 const maxAttachPresenceBytes = 256 << 10
 
 func (st *stream) setPresence(value protocol.PresenceValue) {
-	if st.isRelayedHere(&value) {
-		return
-	}
-	if st.getLocalID(value.Source) != 0 {
+	if st.getLocalID(value.Source) != 0 && !st.isFromEarlierStream(&value) {
+		if value.IsRelayed() {
+			return
+		}
 		// A new owner needs the acknowledgment again, also for a known version.
 		st.acks.recordPresence(value.Version)
 		st.scheduleAck(presenceAckDelay)
@@ -52,9 +52,9 @@ func (st *stream) ensurePresenceTable() *presenceTable {
 	return st.presence
 }
 
-// isOwnPresence reports whether only this gateway can restore value after the owner's crash.
-func (st *stream) isOwnPresence(value *protocol.PresenceValue) bool {
-	return st.findSocket(value.Source) != nil || st.isRelayedHere(value)
+// isOwnPresence reports whether only this gateway can restore entry after the owner's crash.
+func (st *stream) isOwnPresence(entry *presenceEntry) bool {
+	return entry.isAdopted || st.findSocket(entry.Source) != nil || st.isRelayedHere(&entry.PresenceValue)
 }
 
 // takeAttachPresence returns the stream's own values up to maxAttachPresenceBytes, and marks the others as unsent.
@@ -62,9 +62,10 @@ func (st *stream) takeAttachPresence() (values []protocol.PresenceValue) {
 	if st.presence == nil {
 		return nil
 	}
+	st.adoptPresenceOfArrivals()
 	byteCount := 0
 	for entry := range st.presence.scanAfter(0) {
-		if !st.isOwnPresence(&entry.PresenceValue) {
+		if !st.isOwnPresence(entry) {
 			continue
 		}
 		if byteCount += len(entry.Payload) + len(entry.Scope) + queuedOverhead; byteCount > maxAttachPresenceBytes {
@@ -88,12 +89,17 @@ func (st *stream) resendPresence() {
 
 // appendPresence appends the values that the socket has not seen, and reports whether it stopped at a full buffer.
 func (s *socket) appendPresence() (hasMore bool) {
+	if s.getArrival().isAwaitingSwitch() {
+		return false
+	}
+	ownKey, delivered := s.getPresenceKey(), s.getArrival().getDelivered()
 	for entry := range s.stream.presence.scanAfter(s.presenceSerial) {
 		if len(s.stream.worker.writeBuffer) >= s.stream.worker.getFragmentSize() {
 			return true
 		}
 		s.presenceSerial = entry.serial
-		if (s.stream.getLocalID(entry.Source) != s.id || s.receivesOwnPresence()) && entry.IsVisibleTo(s.tags) {
+		isRecipient := (entry.GetSocket() != ownKey || s.receivesOwnPresence()) && entry.IsVisibleTo(s.tags)
+		if isRecipient && delivered.admitValue(&entry.PresenceValue) {
 			s.appendFragment(&frame{opcode: websocket.GetDataOpcode(entry.Binary), isData: true}, entry.Payload, true)
 		}
 	}

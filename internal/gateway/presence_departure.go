@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -20,9 +19,9 @@ func (p *pendingDepartures) addRequest(value protocol.PresenceValue, due protoco
 	if p.bySource == nil {
 		p.bySource = map[protocol.SocketKey]protocol.DepartureRequest{}
 	}
-	p.bySource[value.Source] = protocol.DepartureRequest{Object: due.Object, Value: value}
-	if due.Epoch != epoch || due.Version < value.Version {
-		p.unsentSources = append(p.unsentSources, value.Source)
+	p.bySource[value.GetSocket()] = protocol.DepartureRequest{Object: due.Object, Value: value}
+	if due.Epoch != epoch || due.Version < value.GetRank() {
+		p.unsentSources = append(p.unsentSources, value.GetSocket())
 	}
 }
 
@@ -32,7 +31,7 @@ func (p *pendingDepartures) acceptDeparture(source protocol.SocketKey, done prot
 	if !isPending {
 		return !done.IsRequested
 	}
-	if done.Version < request.Value.Version {
+	if done.Version < request.Value.GetRank() {
 		request.IsReplacement = true
 		p.bySource[source] = request
 		return false
@@ -45,9 +44,7 @@ func (p *pendingDepartures) acceptDeparture(source protocol.SocketKey, done prot
 
 // markAllUnsent orders the requests, which keeps the simulator deterministic.
 func (p *pendingDepartures) markAllUnsent() {
-	p.unsentSources = slices.SortedFunc(maps.Keys(p.bySource), func(a, b protocol.SocketKey) int {
-		return cmp.Or(cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.ID, b.ID))
-	})
+	p.unsentSources = slices.SortedFunc(maps.Keys(p.bySource), protocol.SocketKey.Compare)
 }
 
 func (p *pendingDepartures) takeUnsent(maxCount int) (requests []protocol.DepartureRequest) {

@@ -16,10 +16,16 @@ func (s *socket) tryRelayFrame(event *protocol.Event) bool {
 	class := s.relay.ClassifyFrame(event.Payload, event.Binary)
 	if w := s.stream.worker; class == protocol.FramePresence {
 		source := protocol.SocketKey{Gateway: w.incarnation, ID: s.id}
-		w.relays.buffer = s.relay.AppendPresence(w.relays.buffer[:0], event.Payload, source, s.stream.id)
-		s.relayPresence(protocol.PresenceValue{
-			Source: source, Version: s.stream.watermark + uint64(len(s.stream.events)), Scope: s.relay.Scope, Binary: event.Binary, Payload: w.relays.buffer,
-		})
+		value := protocol.PresenceValue{
+			Source: source, Version: s.stream.watermark + uint64(len(s.stream.events)), Scope: s.relay.Scope, Binary: event.Binary,
+		}
+		firstStream := s.stream.id
+		if arrived := s.getArrival(); arrived != nil {
+			value.Origin, value.RebindCount, firstStream = arrived.Origin, arrived.Count, arrived.OriginStream
+		}
+		w.relays.buffer = s.relay.AppendPresence(w.relays.buffer[:0], event.Payload, value.GetSocket(), firstStream)
+		value.Payload = w.relays.buffer
+		s.relayPresence(value)
 	}
 	return class != protocol.FrameEvent || s.isRepetition(event.Payload)
 }
@@ -43,9 +49,9 @@ func (s *socket) relayPresence(value protocol.PresenceValue) {
 	st := s.stream
 	st.worker.relays.valueCount++
 	s.relayedSeq, value.Version = value.Version, protocol.MinRelayedVersion+st.worker.relays.valueCount
-	st.ensurePresenceTable().setValue(value)
-	st.requestPresenceRound()
-	st.presence.markLastUnsent()
+	if st.ensurePresenceTable().setOwnValue(value) {
+		st.requestPresenceRound()
+	}
 	if s.relay != nil && s.relay.HasDeparture {
 		st.holdsPresence = false
 	}
@@ -84,7 +90,7 @@ func (st *stream) isRelayedHere(value *protocol.PresenceValue) bool {
 // isMissingOnHost takes an entry at or after firstUnsentSerial.
 func (st *stream) isMissingOnHost(entry *presenceEntry) bool {
 	if entry.serial <= st.presence.lastOmittedSerial {
-		return st.isOwnPresence(&entry.PresenceValue)
+		return st.isOwnPresence(entry)
 	}
 	return st.isRelayedHere(&entry.PresenceValue)
 }

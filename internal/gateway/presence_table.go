@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"container/list"
 	"iter"
@@ -20,7 +21,11 @@ type presenceTable struct {
 	firstUnsentSerial uint64
 	// lastOmittedSerial says that up to it, the host also lacks the unsent values that are not relayed.
 	lastOmittedSerial uint64
+	// unsentRepetitions lists the sources whose own values the host lacks although their serials are old.
+	unsentRepetitions []protocol.SocketKey
 	departures        pendingDepartures
+	// arrivals has the sockets that still have a [deliveredPresence], oldest first.
+	arrivals []*socket
 	// needsRound says that a value was set after the start of the last round.
 	needsRound    bool
 	lastRoundTime env.Instant
@@ -29,6 +34,12 @@ type presenceTable struct {
 type presenceEntry struct {
 	protocol.PresenceValue
 	serial uint64
+	// isAdopted says that a socket of the stream has set the value on an earlier connection.
+	isAdopted bool
+}
+
+func (e *presenceEntry) isRepeatedBy(value *protocol.PresenceValue) bool {
+	return e.RebindCount != value.RebindCount && e.Scope == value.Scope && e.Binary == value.Binary && bytes.Equal(e.Payload, value.Payload)
 }
 
 func getPresenceEntry(element *list.Element) *presenceEntry { return element.Value.(*presenceEntry) }
@@ -37,19 +48,25 @@ func newPresenceTable() *presenceTable {
 	return &presenceTable{bySource: map[protocol.SocketKey]*list.Element{}}
 }
 
-// setValue copies value into the table, unless that has the same or a higher Version.
+// setValue copies value into the table, unless that has the same or a higher rank.
+// A value that only repeats the one from its socket's previous connection keeps that one's serial, and is not new.
 func (t *presenceTable) setValue(value protocol.PresenceValue) (isNew bool) {
-	element := t.bySource[value.Source]
+	element := t.bySource[value.GetSocket()]
 	if element == nil {
 		element = t.entries.PushBack(new(presenceEntry))
-		t.bySource[value.Source] = element
-	} else if getPresenceEntry(element).Version >= value.Version {
+		t.bySource[value.GetSocket()] = element
+	} else if entry := getPresenceEntry(element); entry.GetRank() >= value.GetRank() {
+		return false
+	} else if entry.isRepeatedBy(&value) {
+		value.Payload = entry.Payload
+		*entry = presenceEntry{PresenceValue: value, serial: entry.serial}
+		t.reconsiderValue(entry)
 		return false
 	}
 	t.lastSerial++
 	entry := getPresenceEntry(element)
 	value.Payload = append(entry.Payload[:0], value.Payload...)
-	*entry = presenceEntry{value, t.lastSerial}
+	*entry = presenceEntry{PresenceValue: value, serial: t.lastSerial}
 	t.entries.MoveToBack(element)
 	return true
 }
@@ -78,8 +95,14 @@ func (t *presenceTable) scanAfter(serial uint64) iter.Seq[*presenceEntry] {
 	}
 }
 
-func (t *presenceTable) markLastUnsent() {
-	t.firstUnsentSerial = cmp.Or(t.firstUnsentSerial, t.lastSerial)
+// setOwnValue is setValue for a value that the host lacks.
+func (t *presenceTable) setOwnValue(value protocol.PresenceValue) (isNew bool) {
+	if isNew = t.setValue(value); isNew {
+		t.firstUnsentSerial = cmp.Or(t.firstUnsentSerial, t.lastSerial)
+	} else {
+		t.unsentRepetitions = append(t.unsentRepetitions, value.GetSocket())
+	}
+	return isNew
 }
 
 // markUnsentFrom follows an Attach that has the stream's own values below serial.
@@ -90,7 +113,7 @@ func (t *presenceTable) markUnsentFrom(serial uint64) {
 
 // hasOmittedValues reports whether an Attach has omitted values that are still unsent. It accepts a nil table.
 func (t *presenceTable) hasOmittedValues() bool {
-	return t.hasUnsent() && t.firstUnsentSerial <= t.lastOmittedSerial
+	return t != nil && t.firstUnsentSerial != 0 && t.firstUnsentSerial <= t.lastOmittedSerial
 }
 
 // hasUnsentDepartures accepts a nil table.
@@ -102,10 +125,20 @@ func (t *presenceTable) hasUnsentDepartures() bool {
 func (t *presenceTable) isRoundPending() bool { return t != nil && t.needsRound }
 
 // hasUnsent accepts a nil table.
-func (t *presenceTable) hasUnsent() bool { return t != nil && t.firstUnsentSerial != 0 }
+func (t *presenceTable) hasUnsent() bool {
+	return t != nil && (t.firstUnsentSerial != 0 || len(t.unsentRepetitions) > 0)
+}
 
 // takeUnsent returns up to maxCount of the unsent values that pass isSelected. They alias the table.
 func (t *presenceTable) takeUnsent(isSelected func(*presenceEntry) bool, maxCount int) (values []protocol.PresenceValue) {
+	for ; len(t.unsentRepetitions) > 0 && len(values) < maxCount; t.unsentRepetitions = t.unsentRepetitions[1:] {
+		if element := t.bySource[t.unsentRepetitions[0]]; element != nil && isSelected(getPresenceEntry(element)) {
+			values = append(values, getPresenceEntry(element).PresenceValue)
+		}
+	}
+	if t.firstUnsentSerial == 0 {
+		return values
+	}
 	for entry := range t.scanAfter(t.firstUnsentSerial - 1) {
 		if len(values) == maxCount {
 			t.firstUnsentSerial = entry.serial

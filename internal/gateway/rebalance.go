@@ -38,7 +38,7 @@ func (g *Gateway) executeOrder(order *protocol.Order, reply func(body []byte, er
 	visitWorkers(slices.Concat(g.workers[start:], g.workers[:start]))
 }
 
-// closeSocketsThrough closes up to maxCount sockets with an ID of at most lastSocket, as a
+// closeSocketsThrough transfers or closes up to maxCount sockets with an ID of at most lastSocket, as a
 // drain does, and returns their number. IDs increase, so a client that returns is not closed again.
 func (w *worker) closeSocketsThrough(lastSocket protocol.SocketID, maxCount int) int {
 	var selected []*socket
@@ -46,12 +46,12 @@ func (w *worker) closeSocketsThrough(lastSocket protocol.SocketID, maxCount int)
 		if len(selected) >= maxCount {
 			break
 		}
-		if s.id <= lastSocket && s.state == socketOpen && !s.isDraining() {
+		if s.id <= lastSocket && s.state == socketOpen && !s.isDraining() && !s.isTransferRequested() {
 			selected = append(selected, s)
 		}
 	}
 	for _, s := range selected {
-		s.beginDrain(closeRebalancing)
+		s.transferOrDrain(closeRebalancing)
 	}
 	return len(selected)
 }

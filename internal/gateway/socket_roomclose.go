@@ -37,6 +37,10 @@ func (s *socket) applyClose(output *protocol.Output) {
 		return
 	}
 	s.acknowledgeFrames(output.FrameCount)
+	if output.Code == protocol.CloseRebound {
+		s.queueLastMessage()
+		return
+	}
 	closeStatus := describeRoomClose(output, failedNumber)
 	isLikeEcho := s.pendingClose != nil && s.pendingClose.cause == causeClient && s.pendingClose.code == closeStatus.code
 	switch {

@@ -17,7 +17,11 @@ import (
 type session struct {
 	id, fallbackID string
 	isNew          bool // an open that was repeated has created it
+	transfer       transferState
+	arrival        *arrival // or nil
 }
+
+func (s *session) forgetIDs() { s.id, s.fallbackID, s.isNew = "", "", false }
 
 // buildRepeatedRequest returns a request for the session that accept has attached.
 func (s *session) buildRepeatedRequest(request *protocol.Request, accept *protocol.Output) *protocol.Request {
@@ -36,8 +40,13 @@ func (s *session) recordAccept(accept *protocol.Output) {
 
 func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accepted acceptance) {
 	message, err := subprotocol.Decode(data, isBinary)
+	isSwitch := err == nil && s.session.arrival.isAwaitingSwitch()
+	if isSwitch {
+		s.completeSwitch(message)
+	}
 	switch {
 	case err != nil:
+	case isSwitch && message.Kind == subprotocol.KindSwitch:
 	case message.Kind == subprotocol.KindPing:
 		s.handleEpochEcho(message.Payload)
 		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindPong}.Append(nil))
@@ -58,10 +67,11 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 	welcome := &subprotocol.Welcome{
 		Session: s.session.id, Resumed: !s.session.isNew, Committed: accept.FrameCount,
 		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1,
+		Transferred: s.session.arrival != nil,
 	}
 	s.frameCount = accept.FrameCount
 	if !s.download.hasRepeatableOpen() {
-		*s.session = session{}
+		s.session.forgetIDs()
 	}
 	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindWelcome, Welcome: welcome}.Append(nil))
 }

@@ -23,6 +23,7 @@ type summary struct {
 	Search  *searchResult `json:"search,omitempty"`
 
 	Closes               map[protocol.CloseCode]loadgen.Closes `json:"closes"`
+	SessionCloseCount    int                                   `json:"session_close_count"`
 	SlowReaderCloseCount int                                   `json:"slow_reader_close_count"`
 	FailedDialCount      int                                   `json:"failed_dial_count"`
 	Report               *history.Report                       `json:"report"`
@@ -44,6 +45,7 @@ type figures struct {
 	NearMoveEdits     percentiles    `json:"edits_near_a_move"`
 	BusyMoveEdits     percentiles    `json:"edits_near_a_move_in_a_busy_room"`
 	MovePauses        percentiles    `json:"move_pauses"`
+	SessionDeliveries percentiles    `json:"deliveries_between_sessions"`
 	Cursors           percentiles    `json:"cursors"`
 	Joins             percentiles    `json:"joins"`
 	GeneratorLateness percentiles    `json:"generator_lateness"`
@@ -131,6 +133,7 @@ func summarizeResult(result *runResult) *summary {
 		DurationSeconds:      load.Duration.Seconds(),
 		Search:               result.Search,
 		Closes:               load.Closes,
+		SessionCloseCount:    load.SessionCloseCount,
 		SlowReaderCloseCount: load.SlowReaderCloseCount,
 		FailedDialCount:      load.FailedDialCount,
 		Report:               &load.Report,
@@ -176,6 +179,7 @@ func computeFigures(result *runResult) *figures {
 		UnplannedMoveCount: result.Moves.UnplannedCount,
 		NearMoveEdits:      computePercentiles(&total.MoveEdits),
 		BusyMoveEdits:      computePercentiles(&load.BusyMoveEdits),
+		SessionDeliveries:  computePercentiles(&load.SessionDeliveries),
 		Cursors:            computePercentiles(&load.Cursors),
 		Joins:              computePercentiles(&load.Joins),
 		GeneratorLateness:  computePercentiles(&load.GeneratorLateness),

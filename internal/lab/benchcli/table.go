@@ -54,6 +54,9 @@ func (s *summary) writeCloses(output io.Writer) {
 		total += closes.Count
 	}
 	fmt.Fprintf(output, "Closed: %d sockets and %d slow readers; %d dials failed\n", total, s.SlowReaderCloseCount, s.FailedDialCount)
+	if total > 0 {
+		fmt.Fprintf(output, "  %d of roomd.v1 clients\n", s.SessionCloseCount)
+	}
 	for _, code := range slices.Sorted(maps.Keys(s.Closes)) {
 		fmt.Fprintf(output, "  %d with code %d, such as %q\n", s.Closes[code].Count, code, s.Closes[code].ExampleReason)
 	}
@@ -90,6 +93,7 @@ func (f *figures) writeLatencies(output io.Writer) {
 	writeRow("  near a move", f.NearMoveEdits)
 	writeRow("  near a move, busy room", f.BusyMoveEdits)
 	writeRow("pause of a move", f.MovePauses)
+	writeRow("edit between roomd.v1 clients", f.SessionDeliveries)
 	writeRow("cursor to each peer", f.Cursors)
 	writeRow("join", f.Joins)
 	writeRow("generator lateness", f.GeneratorLateness)

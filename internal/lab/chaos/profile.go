@@ -24,6 +24,8 @@ type profile struct {
 	maxConcurrentFaults int
 	// keepsSocketsOpen makes any closed socket a failure.
 	keepsSocketsOpen bool
+	// keepsSessionsOpen does so for the sockets of roomd.v1 clients.
+	keepsSessionsOpen bool
 	// keepsBusyClients says that no client of a busy room leaves, so that the recipients of a held message remain.
 	keepsBusyClients bool
 	// maxPause bounds the time for which an open socket is owed a frame.
@@ -53,6 +55,13 @@ var profiles = map[string]profile{
 		keepsSocketsOpen:    true,
 		maxPause:            maxHandoffPause,
 		faultDuration:       protocol.StallTimeout + protocol.HandoffDeadline,
+	},
+	"deploy": {
+		kinds:               selectKinds(faultKinds, "restart"),
+		roles:               []protocol.Role{protocol.RoleGateway, protocol.RoleHost},
+		maxConcurrentFaults: 1,
+		keepsSessionsOpen:   true,
+		maxPause:            maxHandoffPause,
 	},
 	"takeover": {
 		kinds:               []*faultKind{lateOutputKind},

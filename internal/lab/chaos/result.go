@@ -103,6 +103,9 @@ func (r *result) addLoad(load *loadgen.Result, p *profile) {
 	if p.keepsSocketsOpen && len(load.Closes) > 0 {
 		r.addFailure(fmt.Errorf("sockets were closed, which --profile %s forbids", r.Profile))
 	}
+	if p.keepsSessionsOpen && load.SessionCloseCount > 0 {
+		r.addFailure(fmt.Errorf("%d roomd.v1 sockets were closed, which --profile %s forbids", load.SessionCloseCount, r.Profile))
+	}
 }
 
 // String returns the timeline and the verdicts.

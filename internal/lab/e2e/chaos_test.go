@@ -65,6 +65,13 @@ func TestChaosExercisesEveryPromise(t *testing.T) {
 	require.NotContains(t, runCommand(t, "check", "--max-pause=10.5s", "--max-handoff-pause=2.5s", historyPath).requireSuccess(), "not exercised")
 }
 
+func TestChaosRestartsGatewaysWithoutClosingASession(t *testing.T) {
+	t.Parallel()
+	report, err := runChaos(t, []string{"TMPDIR=" + newTemporaryDirectory(t)}, "--profile=deploy", "--seed=1", "--duration=8s")
+	require.NoError(t, err)
+	require.Positive(t, report.TransferCount)
+}
+
 func TestRoomsServeWhileTwoZonesAreCutFromEachOther(t *testing.T) {
 	_, err := runChaos(t, []string{"TMPDIR=" + newTemporaryDirectory(t)}, "--seed=1", "--duration=10s", "--profile=lasting", "--faults=zone-cut")
 	require.NoError(t, err)

@@ -21,10 +21,11 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 		promise history.Promise
 		flags   string
 	}{
-		safeguard.OutputGate:      {history.Durability, "--faults=kill-role,isolation"},
-		safeguard.ChildOwnership:  {history.CoOwnership, "--profile=single"},
-		safeguard.HandoffDeadline: {history.BoundedPause, "--profile=outage --faults=kill-role"},
-		safeguard.ReplicaRecovery: {history.StaleDisks, "--faults=stale-quorum"},
+		safeguard.OutputGate:       {history.Durability, "--faults=kill-role,isolation"},
+		safeguard.TransferPresence: {history.Delivery, "--profile=deploy"},
+		safeguard.ChildOwnership:   {history.CoOwnership, "--profile=single"},
+		safeguard.HandoffDeadline:  {history.BoundedPause, "--profile=outage --faults=kill-role"},
+		safeguard.ReplicaRecovery:  {history.StaleDisks, "--faults=stale-quorum"},
 	} {
 		t.Run(string(name), func(t *testing.T) {
 			t.Parallel()

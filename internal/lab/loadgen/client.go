@@ -103,12 +103,16 @@ func (c *client) dialGateway() {
 	c.isUnaffected = c.worker.generator.isUnaffected[gateway]
 	c.observeRecord(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
 	if whiteboard, ok := c.worker.dialect.(*whiteboardDialect); ok {
-		c.socket = whiteboard.dialSession(gateway, c.room.name, clientSettings{c.session, c.worker.getTimeWithoutStalls, c.omitsEcho}, c)
+		c.socket = whiteboard.dialSession(gateway, c.room.name, clientSettings{c.session, c, c.worker.getTimeWithoutStalls, c.omitsEcho}, c)
 	} else {
 		c.socket = c.worker.dialect.Dial(gateway, c.room.name, c)
 	}
-	c.path = &pathMonitor{socket: c.socket, route: c.worker.generator.routes[gateway.Hostname()], observe: c.observeRecord}
+	c.path = c.newPathMonitor()
 	c.connectionTimer = c.worker.startJoinTimer(c.socket, c)
+}
+
+func (c *client) newPathMonitor() *pathMonitor {
+	return &pathMonitor{socket: c.socket, route: c.worker.generator.routes[c.gateway.Hostname()], observe: c.observeRecord}
 }
 
 func (w *worker) startJoinTimer(socket Socket, handler SocketHandler) env.Timer {
@@ -170,6 +174,9 @@ func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time
 		c.worker.result.SlowReaderCloseCount++
 	default:
 		c.worker.countClose(code, reason, c.isUnaffected)
+		if c.session != nil {
+			c.worker.result.SessionCloseCount++
+		}
 	}
 	if c.hasJoined() && c.worker.getTime()-c.joinTime > stableDuration {
 		c.backoff = minBackoff

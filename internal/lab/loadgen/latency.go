@@ -15,6 +15,7 @@ type editOrigin struct {
 	scheduledTime time.Duration
 	// isSenderUnaffected is the result of sender.isUnaffectedSince(scheduledTime) when it sent the edit.
 	isSenderUnaffected bool
+	isFromSession      bool
 }
 
 // editTiming annotates an edit that is not settled yet.
@@ -86,7 +87,7 @@ func (r *room) trackRecord(c *client, record *history.Record, edit *history.Edit
 		}
 	case edit == nil:
 	case kind == history.KindSendEdit:
-		timing := &editTiming{editOrigin: editOrigin{sender: c}, sendTime: record.Time} // a preload is scheduled at time zero
+		timing := &editTiming{editOrigin: editOrigin{sender: c, isFromSession: c.session != nil}, sendTime: record.Time} // a preload is scheduled at time zero
 		if c.isSetUp {
 			timing.scheduledTime = c.nextFrameTime
 			timing.isSenderUnaffected = c.isUnaffectedSince(timing.scheduledTime)
@@ -141,6 +142,9 @@ func (c *client) measureDelivery(origin editOrigin, receiptTime time.Duration) {
 	interval.Deliveries.Add(latency)
 	c.worker.result.DeliveriesBySize[c.room.sizeClass].Add(latency)
 	c.worker.result.Classes[c.room.plan.ClassIndex].Deliveries.Add(latency)
+	if origin.isFromSession && c.session != nil {
+		c.worker.result.SessionDeliveries.Add(latency)
+	}
 	if origin.isSenderUnaffected && c.isUnaffectedSince(origin.scheduledTime) {
 		interval.UnaffectedDeliveries.Add(latency)
 	}

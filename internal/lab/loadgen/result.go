@@ -48,7 +48,9 @@ type Result struct {
 	Edits Histogram `json:"edits"`
 	// BusyMoveEdits is the part of [Interval.MoveEdits] whose room was busy when it moved.
 	BusyMoveEdits Histogram `json:"busy_move_edits"`
-	Cursors       Histogram `json:"cursors"`
+	// SessionDeliveries is the part of the deliveries between two roomd.v1 clients. It omits those that a close left undelivered.
+	SessionDeliveries Histogram `json:"session_deliveries,omitzero"`
+	Cursors           Histogram `json:"cursors"`
 	// Joins has the times from a dial to its snapshot.
 	Joins Histogram `json:"joins"`
 	// GeneratorLateness has the times from schedule to send of the frames that nothing blocked.
@@ -66,9 +68,11 @@ type Result struct {
 	EditSpans []EditSpan `json:"edit_spans,omitempty"`
 
 	// Closes counts the sockets that the cluster closed, except those of slow readers.
-	Closes               map[protocol.CloseCode]Closes `json:"closes"`
-	SlowReaderCloseCount int                           `json:"slow_reader_close_count"`
-	FailedDialCount      int                           `json:"failed_dial_count"`
+	Closes map[protocol.CloseCode]Closes `json:"closes"`
+	// SessionCloseCount is the part of Closes whose clients speak roomd.v1.
+	SessionCloseCount    int `json:"session_close_count"`
+	SlowReaderCloseCount int `json:"slow_reader_close_count"`
+	FailedDialCount      int `json:"failed_dial_count"`
 	// These count the clients without a socket at the end, and the rooms whose final state was not read.
 	DisconnectedClientCount int `json:"disconnected_client_count"`
 	UnauditedRoomCount      int `json:"unaudited_room_count"`
@@ -165,6 +169,7 @@ func (r *Result) addResult(other *Result) {
 	}
 	r.Edits.Merge(&other.Edits)
 	r.BusyMoveEdits.Merge(&other.BusyMoveEdits)
+	r.SessionDeliveries.Merge(&other.SessionDeliveries)
 	r.Cursors.Merge(&other.Cursors)
 	r.Joins.Merge(&other.Joins)
 	r.GeneratorLateness.Merge(&other.GeneratorLateness)
@@ -178,6 +183,7 @@ func (r *Result) addResult(other *Result) {
 	for code, closes := range other.Closes {
 		r.addCloses(code, closes)
 	}
+	r.SessionCloseCount += other.SessionCloseCount
 	r.SlowReaderCloseCount += other.SlowReaderCloseCount
 	r.FailedDialCount += other.FailedDialCount
 	r.DisconnectedClientCount += other.DisconnectedClientCount

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/lab/history"
@@ -9,18 +10,20 @@ import (
 )
 
 // session verifies the counts of a roomd.v1 session across its sockets. Unlike an SDK
-// it resends nothing, because a history ties each frame to one socket.
+// it resends nothing after a reconnect, because a history ties each frame to one socket.
 type session struct {
 	id string // empty before the first welcome
 	// The whiteboard answers each numbered frame once.
 	sentCount, answeredCount, acknowledgedCount uint64
+	attemptCount                                uint64
 }
 
-func (s *session) extendQuery(query string) string {
-	if s.id == "" {
-		return query
-	}
-	return strings.TrimPrefix(query+"&"+subprotocol.SessionParameter+"="+s.id, "&")
+// extendQuery begins an attempt. ticket is empty unless that is a transfer.
+func (s *session) extendQuery(query, ticket string) string {
+	s.attemptCount++
+	parameters := url.Values{}
+	subprotocol.Parameters{Session: s.id, Attempt: s.attemptCount, CanTransfer: true, Ticket: ticket}.AddToQuery(parameters)
+	return strings.TrimPrefix(query+"&"+parameters.Encode(), "&")
 }
 
 // numberFrame returns the envelope kind of the next frame.
@@ -42,17 +45,26 @@ func (s *session) verifyMessage(message subprotocol.Message) (err error) {
 	switch welcome := message.Welcome; message.Kind {
 	case subprotocol.KindWelcome:
 		if !welcome.Resumed {
-			*s = session{}
+			*s = session{attemptCount: s.attemptCount}
 		} else if welcome.Session != s.id {
 			return fmt.Errorf("the welcome resumes session %q; expected %q", welcome.Session, s.id)
 		}
 		err = checkCount("welcome", welcome.Committed, s.answeredCount, s.sentCount)
-		*s = session{welcome.Session, welcome.Committed, welcome.Committed, welcome.Committed}
+		*s = session{welcome.Session, welcome.Committed, welcome.Committed, welcome.Committed, s.attemptCount}
 	case subprotocol.KindAck:
 		err = checkCount("acknowledgment", message.Number, s.acknowledgedCount, s.answeredCount)
 		s.acknowledgedCount = message.Number
 	}
 	return err
+}
+
+// verifyTransfer takes the welcome at the switch. The old connection has delivered the answer to each committed frame.
+func (s *session) verifyTransfer(welcome *subprotocol.Welcome) error {
+	if !welcome.Resumed || welcome.Session != s.id {
+		return fmt.Errorf("the welcome transfers session %q; expected %q", welcome.Session, s.id)
+	}
+	s.acknowledgedCount = s.answeredCount
+	return checkCount("transfer", welcome.Committed, s.answeredCount, s.answeredCount)
 }
 
 func checkCount(messageName string, count, minimum, maximum uint64) error {

@@ -53,6 +53,8 @@ func (d *whiteboardDialect) Dial(gateway *url.URL, room string, handler SocketHa
 type clientSettings struct {
 	// session is begun or resumed, unless it is nil.
 	session *session
+	// router is set with session.
+	router transferRouter
 	// getTime is set if the socket's pauses are checked. The socket then times
 	// the transfer of each frame, and records the end of each handoff.
 	getTime func() time.Duration
@@ -61,33 +63,40 @@ type clientSettings struct {
 }
 
 func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, settings clientSettings, handler SocketHandler) Socket {
-	session, getTime := settings.session, settings.getTime
-	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/" + string(workload.GetRoomID(room)), RawQuery: gateway.RawQuery}
+	s := &whiteboardSocket{dialect: d, room: room, clientSettings: settings, handler: handler}
+	s.Client = s.dialConnection(gateway, "", s)
+	return s
+}
+
+// dialConnection takes the ticket of a transfer, or an empty one.
+func (s *whiteboardSocket) dialConnection(gateway *url.URL, ticket string, handler websocket.ClientHandler) *websocket.Client {
+	d, session, getTime := s.dialect, s.session, s.getTime
+	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/" + string(workload.GetRoomID(s.room)), RawQuery: gateway.RawQuery}
 	options := websocket.DialOptions{Address: gateway.Host, GetTime: getTime}
 	if session != nil {
-		options.Subprotocol, target.RawQuery = subprotocol.Name, session.extendQuery(target.RawQuery)
+		options.Subprotocol, target.RawQuery = subprotocol.Name, session.extendQuery(target.RawQuery, ticket)
 	}
 	options.Target = target.RequestURI()
 	if gateway.Scheme == "wss" {
 		options.TLS = &tls.Config{ServerName: gateway.Hostname(), RootCAs: d.authorities}
 	}
-	s := &whiteboardSocket{dialect: d, session: session, handler: handler, omitsEcho: settings.omitsEcho}
 	if getTime != nil && (session == nil || s.omitsEcho) {
 		options.Header = http.Header{subprotocol.TraceHeader: {"1"}}
 		options.OnUnsolicitedPong = s.handleTrace
 	}
-	s.Client = websocket.Dial(d.loop, options, s)
-	return s
+	return websocket.Dial(d.loop, options, handler)
 }
 
 type whiteboardSocket struct {
 	*websocket.Client
 	dialect *whiteboardDialect
-	session *session      // nil on a plain WebSocket
-	handler SocketHandler // nil after Close
+	room    string
+	clientSettings
+	resend   resendBuffer
+	transfer *transfer     // nil unless one is in progress
+	handler  SocketHandler // nil after Close
 	// unechoedEpoch is that of the last epoch message, or zero once a frame has followed it.
 	unechoedEpoch uint64
-	omitsEcho     bool
 }
 
 // queueEpochEcho does what the Go and TypeScript clients do before a frame.
@@ -112,6 +121,9 @@ func (s *whiteboardSocket) Send(record *history.Record, value []byte) {
 	}
 	s.dialect.buffer = appendCommand(buffer, record, value)
 	s.Queue(s.dialect.buffer, false)
+	if s.session != nil {
+		s.resend.addFrame(s.dialect.buffer, s.session)
+	}
 	if s.unechoedEpoch != 0 && record.Kind != history.KindSendCursor {
 		s.QueuePong(subprotocol.ArrivalTrace{ID: record.ID}.Encode())
 		s.unechoedEpoch = 0
@@ -121,6 +133,19 @@ func (s *whiteboardSocket) Send(record *history.Record, value []byte) {
 func (s *whiteboardSocket) Close() {
 	s.handler = nil
 	s.Client.Close(protocol.CloseNormal, "")
+	s.abandonTransfer(func(conn *websocket.Client) { conn.Close(protocol.CloseNormal, "") })
+}
+
+func (s *whiteboardSocket) Abort() {
+	s.handler = nil
+	s.Client.Abort()
+	s.abandonTransfer((*websocket.Client).Abort)
+}
+
+func (s *whiteboardSocket) reportRecord(record *history.Record) {
+	if s.handler != nil {
+		s.handler.OnFrame(record)
+	}
 }
 
 func (*whiteboardSocket) OnOpen() {}
@@ -131,12 +156,21 @@ func (s *whiteboardSocket) OnMessage(payload []byte, isBinary bool) {
 		return
 	}
 	message, err := subprotocol.Decode(payload, isBinary)
-	if message.Kind == subprotocol.KindData {
+	switch {
+	case s.handler == nil:
+	case message.Kind == subprotocol.KindData:
 		s.handleFrame(message.Payload)
-	} else if err == nil && message.Kind == subprotocol.KindEpoch {
+	case message.Kind == subprotocol.KindEpoch:
 		s.recordHandoffEnd(message)
-	} else if err = errors.Join(err, s.session.verifyMessage(message)); err != nil && s.handler != nil {
-		s.handler.OnFrame(&history.Record{Kind: history.KindError, Detail: err.Error()})
+	case message.Kind == subprotocol.KindTransfer:
+		s.ensureTransfer().handleRequest(message.Transfer)
+	case message.Kind == subprotocol.KindEnd:
+		s.ensureTransfer().handleEnd(message.Payload)
+	default:
+		if err = errors.Join(err, s.session.verifyMessage(message)); err != nil {
+			s.reportRecord(&history.Record{Kind: history.KindError, Detail: err.Error()})
+		}
+		s.resend.dropAcknowledged(s.session)
 	}
 }
 
@@ -178,6 +212,15 @@ func (s *whiteboardSocket) handleFrame(payload []byte) {
 }
 
 func (s *whiteboardSocket) OnClose(code protocol.CloseCode, reason string, err error) {
+	s.abandonTransfer((*websocket.Client).Abort)
+	if handler := s.handler; handler != nil {
+		s.handler = nil
+		handler.OnClose(describeClose(code, reason, err))
+	}
+}
+
+// describeClose converts the arguments of [websocket.ClientHandler.OnClose] to those of [SocketHandler.OnClose].
+func describeClose(code protocol.CloseCode, reason string, err error) (protocol.CloseCode, string, time.Duration) {
 	if err != nil {
 		reason = err.Error()
 	}
@@ -194,9 +237,7 @@ func (s *whiteboardSocket) OnClose(code protocol.CloseCode, reason string, err e
 	} else if violation, ok := errors.AsType[*websocket.Error](err); ok {
 		code = violation.Code
 	}
-	if s.handler != nil {
-		s.handler.OnClose(code, reason, time.Duration(retrySeconds)*time.Second)
-	}
+	return code, reason, time.Duration(retrySeconds) * time.Second
 }
 
 // appendCommand encodes a frame. Object paths and keys need no escaping.

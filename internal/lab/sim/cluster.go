@@ -33,6 +33,9 @@ func newCluster(s *simulation) *cluster {
 	c.addMachines(protocol.RoleController, c.shape.controllerCount)
 	c.addMachines(protocol.RoleStore, c.shape.storeCount)
 	c.addMachines(protocol.RoleHost, c.shape.hostCount)
+	if s.profile.movesSockets || s.profile.keepsSessionsOpen {
+		c.shape.gatewayCount = max(c.shape.gatewayCount, 2)
+	}
 	c.addMachines(protocol.RoleGateway, c.shape.gatewayCount)
 	c.operator = &admin.Client{Loop: s.world.NewProcess("operator"), Controllers: c.listAddresses(protocol.RoleController)}
 	return c

@@ -30,6 +30,10 @@ type profile struct {
 	// keepsSocketsOpen says that no socket may close. A fault then begins only while
 	// the cluster is healthy; otherwise faults overlap freely.
 	keepsSocketsOpen bool
+	// keepsSessionsOpen is like keepsSocketsOpen, for the sockets of roomd.v1 clients.
+	keepsSessionsOpen bool
+	// movesSockets rebalances gateways throughout. With this or keepsSessionsOpen, there are at least two.
+	movesSockets bool
 	// maxPause, if set, bounds every wait of an open socket, apart from the stalls of its room's owner.
 	maxPause time.Duration
 	// hasLastingFault makes the first fault begin within a second, and last until the load ends.
@@ -84,6 +88,9 @@ func (s *simulation) beginFaults() {
 		m.disk.takeBackup()
 	}
 	s.repeatDuringFaults(chooseRandom(s.random, 50*time.Millisecond, 400*time.Millisecond, 2*time.Second), s.moveRandomRoom)
+	if s.profile.movesSockets {
+		s.repeatDuringFaults(chooseRandom(s.random, 30*time.Millisecond, 300*time.Millisecond), s.rebalanceRandomGateway)
+	}
 	if s.profile.hasLastingFault {
 		s.world.AfterFunc(s.drawDuration(100*time.Millisecond, time.Second), func() { s.injectFault(chooseRandom(s.random, s.cluster.machines...)) })
 		return
@@ -139,7 +146,7 @@ func (s *simulation) injectFault(target *machine) {
 		state.staleStore = nil
 	}
 	if !state.isEnabled || !slices.Contains(s.profile.roles, target.role) ||
-		s.profile.keepsSocketsOpen && (!isHealthy || state.activeCount > 0) {
+		(s.profile.keepsSocketsOpen || s.profile.keepsSessionsOpen) && (!isHealthy || state.activeCount > 0) {
 		return
 	}
 	applicable := slices.DeleteFunc(slices.Clone(s.profile.faults), func(f fault) bool {

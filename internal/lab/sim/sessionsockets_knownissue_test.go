@@ -14,32 +14,6 @@ import (
 	"github.com/mabrook-studio/roomd/yjs"
 )
 
-// See journal/bugs/stale-resume-closes-the-later-socket.md.
-func TestAbandonedResumeDoesNotCloseTheLaterSocket(t *testing.T) {
-	t.Parallel()
-	if knownissue.ExpectFailure(t, `session resumed on another socket`) {
-		return
-	}
-	r := startCountedRoom(t)
-	first := r.dialClient("roomd.v1")
-	r.world.RunFor(time.Second)
-	first.Conn().Abort()
-	r.world.RunFor(time.Second)
-	target := "/rooms/whiteboard/a?roomd_session=" + decodeFirstWelcome(t, first.messages).Session
-
-	// The client abandons this attempt, and no FIN reaches the gateway.
-	gateway := r.cluster.findMachine("gateway-0").process
-	gateway.Pause()
-	r.dialTarget(target, "roomd.v1")
-	r.world.RunFor(100 * time.Millisecond)
-	r.gatewayIndex = 1
-	later := r.dialTarget(target, "roomd.v1")
-	require.True(t, r.world.RunUntil(time.Second, func() bool { return len(later.messages) > 0 }))
-	gateway.Resume()
-	r.world.RunFor(2 * time.Second)
-	require.Empty(t, later.closeReason)
-}
-
 // appendLib0Bytes appends content with the length prefix of the Yjs protocols.
 func appendLib0Bytes(data, content []byte) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(content))), content...)

@@ -42,9 +42,10 @@ type Result struct {
 	Err error
 	// Digest covers the content and time of all link traffic. Runs of one seed have the same digest.
 	Digest uint64
-	// EditCount and FaultCount show that the run did something.
-	EditCount  int64
-	FaultCount int
+	// EditCount, FaultCount and TransferCount show that the run did something.
+	EditCount     int64
+	FaultCount    int
+	TransferCount int
 }
 
 // simulation is the state of one run.
@@ -62,6 +63,7 @@ type simulation struct {
 
 	faults        faultState
 	editCount     int64
+	transferCount int
 	violations    []error
 	failedFormats []string
 }
@@ -107,11 +109,12 @@ func runSeed(ctx context.Context, seed uint64, trace io.Writer, profiles []profi
 			s.cluster.killMachines()
 		}
 		result = Result{
-			Profile:    s.profile.name,
-			Err:        errors.Join(append(s.violations, ctx.Err())...),
-			Digest:     s.monitor.digest.Sum64(),
-			EditCount:  s.editCount,
-			FaultCount: s.faults.count,
+			Profile:       s.profile.name,
+			Err:           errors.Join(append(s.violations, ctx.Err())...),
+			Digest:        s.monitor.digest.Sum64(),
+			EditCount:     s.editCount,
+			FaultCount:    s.faults.count,
+			TransferCount: s.transferCount,
 		}
 	}()
 	s.runScenario()

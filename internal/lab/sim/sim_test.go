@@ -61,6 +61,15 @@ func TestRoomsServeDuringLastingFaults(t *testing.T) {
 	assert.InEpsilon(t, count, faultCount.Load(), 0.1)
 }
 
+func TestSocketsMoveBetweenGatewaysDuringFaults(t *testing.T) {
+	t.Parallel()
+	var transferCount atomic.Int64
+	count := (*sim.SeedCount + 3) / 4
+	forEachSeed(*sim.FirstSeed, count, func(seed uint64) { transferCount.Add(int64(checkRun(t, sim.RunTransfers, seed).TransferCount)) })
+	t.Logf("%d seeds, %d transfers", count, transferCount.Load())
+	assert.Greater(t, transferCount.Load(), int64(count))
+}
+
 // TestSeedsThatFoundBugs keeps those seeds' configurations and workloads in the suite.
 // Any change to the roles alters a seed's execution, so each bug also has a direct test.
 func TestSeedsThatFoundBugs(t *testing.T) {

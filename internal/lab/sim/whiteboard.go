@@ -51,7 +51,7 @@ type whiteboardClient struct {
 	checker   *history.Checker
 	// profileChecker applies profile.maxPause. It is nil if the profile has none.
 	profileChecker *history.Checker
-	// gateways has the gateway that each socket dialed.
+	// gateways has the gateway that has each socket.
 	gateways map[socketKey]*machine
 }
 
@@ -97,7 +97,7 @@ func (c *whiteboardClient) recordSuspension(kind history.Kind, gateway *machine)
 func (c *whiteboardClient) checkRecord(record *history.Record) {
 	s, key, checked := c.sim, socketKey{record.Room, record.Socket}, *record
 	s.logger.Debug("client", "record", record)
-	if record.Kind == history.KindDial {
+	if record.Kind == history.KindDial || record.Kind == history.KindTransfer {
 		name, _, _ := strings.Cut(record.Detail, ":")
 		c.gateways[key] = s.cluster.findMachine(name)
 		checked.Detail = formatProcessName(c.gateways[key])
@@ -127,6 +127,7 @@ func (c *whiteboardClient) isDone() bool  { return c.generator.IsDone() }
 func (c *whiteboardClient) verifyHistory() error {
 	c.sim.editCount += c.generator.GetProgress().EditCount
 	report := c.checker.Finish()
+	c.sim.transferCount += report.TransferCount
 	report.AddStaleDisks(c.sim.faults.staleDiskCount)
 	err := report.Err()
 	if err == nil && c.profileChecker != nil {
@@ -142,6 +143,9 @@ func (c *whiteboardClient) verifyHistory() error {
 	}
 	if c.sim.profile.keepsSocketsOpen && len(result.Closes) > 0 {
 		err = errors.Join(err, fmt.Errorf("sockets were closed: %+v", result.Closes))
+	}
+	if c.sim.profile.keepsSessionsOpen && result.SessionCloseCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d roomd.v1 sockets were closed, among %+v", result.SessionCloseCount, result.Closes))
 	}
 	return err
 }

@@ -1,0 +1,206 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/safeguard"
+	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
+
+// A transfer moves a session's socket between gateways. Package subprotocol has the conversation with
+// the client, and [protocol.Rebind] the room's part. The two gateways exchange no message.
+//
+// The invariant is that the old gateway sends its last message only behind all of the socket's output before the rebind.
+// That message is queued like the room's Close frame, so whatever discards output discards it too, and the client then resumes.
+//
+// Suppose that a draining gateway asks a client, which never answers. Its socket works as before until
+// transferTimeout, and then closes with 1012 like that of any other client.
+
+const (
+	// transferTimeout covers the time in which a load balancer notices that a gateway is not ready.
+	transferTimeout = 10 * time.Second
+	// transferPostponement is how often a request checks whether its client can take it.
+	transferPostponement = 50 * time.Millisecond
+	// ticketFormat encodes the [protocol.SocketKey] of the connection to replace.
+	ticketFormat = "%x-%x"
+)
+
+var (
+	closeTransferred = closure{protocol.CloseTryAgainLater, "transferred", "session transferred"}
+
+	refuseOwnTicket   = closure{protocol.CloseTryAgainLater, "own_transfer", "transfer refused: the socket is on this gateway"}
+	refuseEarlyFormat = closure{protocol.CloseTryAgainLater, causeInvalidRequest, "transfer refused: the stored format is below 6"}
+)
+
+// transferState says whether a session can be asked to move.
+type transferState uint8
+
+const (
+	transferUnsupported transferState = iota
+	transferPossible
+	// transferRequested lasts for transferTimeout.
+	transferRequested
+)
+
+// arrival is the state of a socket that a transfer has brought to this gateway.
+type arrival struct {
+	protocol.Rebind
+	// hasSwitched says that the client has sent a message on this connection. It gets no presence before that.
+	hasSwitched bool
+	// delivered is nil, except for a while after the switch.
+	delivered deliveredPresence
+}
+
+// getArrival returns nil for a socket that has opened on this connection.
+func (s *socket) getArrival() *arrival {
+	if s.session == nil {
+		return nil
+	}
+	return s.session.arrival
+}
+
+// isAwaitingSwitch accepts a nil receiver.
+func (a *arrival) isAwaitingSwitch() bool { return a != nil && !a.hasSwitched }
+
+// The old gateway.
+
+// hasTransferTarget reports whether the view has another gateway that takes sockets.
+func (w *worker) hasTransferTarget() bool {
+	return w.view != nil && slices.ContainsFunc(w.view.ListMembers(protocol.RoleGateway), func(member *protocol.Member) bool {
+		return member.Incarnation != w.incarnation && member.State == protocol.MemberActive
+	})
+}
+
+func (s *socket) canTransfer() bool {
+	return s.session != nil && s.session.transfer != transferUnsupported && s.state == socketOpen && !s.isDraining() && !s.isDisconnected()
+}
+
+func (s *socket) isTransferRequested() bool {
+	return s.session != nil && s.session.transfer == transferRequested
+}
+
+// requestTransfers asks up to maxCount of the stream's sockets to move to another gateway, and returns their number.
+// It skips those that cannot, and those that were asked within transferTimeout. One that does not move stays open.
+func (st *stream) requestTransfers(maxCount int) (count int) {
+	if st.sessionCount == 0 || !st.worker.hasTransferTarget() {
+		return 0
+	}
+	for _, s := range st.sockets.sockets {
+		if count < maxCount && s.canTransfer() && !s.isTransferRequested() {
+			s.requestTransfer(func() {})
+			count++
+		}
+	}
+	return count
+}
+
+// transferOrDrain removes the socket from this gateway: by a transfer if that succeeds in time, and otherwise with closeStatus.
+func (s *socket) transferOrDrain(closeStatus closure) {
+	if s.canTransfer() && s.stream.worker.hasTransferTarget() {
+		s.requestTransfer(func() { s.beginDrain(closeStatus) })
+	} else {
+		s.beginDrain(closeStatus)
+	}
+}
+
+// requestTransfer calls onTimeout if the socket is still open after transferTimeout.
+func (s *socket) requestTransfer(onTimeout func()) {
+	loop := s.stream.worker.loop
+	s.session.transfer = transferRequested
+	s.queueTransferRequest(loop.Now().Add(transferTimeout))
+	loop.AfterFunc(transferTimeout, func() {
+		if s.state == socketOpen {
+			s.session.transfer = transferPossible
+			onTimeout()
+		}
+	})
+}
+
+// queueTransferRequest waits until the socket's ID is final, and until this gateway knows the presence that the client has.
+func (s *socket) queueTransferRequest(deadline env.Instant) {
+	w := s.stream.worker
+	switch timeout := deadline.Sub(w.loop.Now()); {
+	case s.state != socketOpen || timeout <= 0:
+	case s.isOpenPending() || s.getArrival().isAwaitingSwitch():
+		w.loop.AfterFunc(transferPostponement, func() { s.queueTransferRequest(deadline) })
+	default:
+		request := &subprotocol.TransferRequest{
+			Ticket: fmt.Sprintf(ticketFormat, uint64(w.incarnation), uint64(s.id)), TimeoutMilliseconds: timeout.Milliseconds(),
+		}
+		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindTransfer, Transfer: request}.Append(nil))
+	}
+}
+
+// queueLastMessage follows the room's rebind of the socket to another connection.
+func (s *socket) queueLastMessage() {
+	if safeguard.IsRemoved(safeguard.TransferOrder) {
+		s.discardOutput()
+	}
+	s.queueUnicast(&unicast{frame: frame{opcode: websocket.OpText}, isLastMessage: true})
+	s.queueClose(closeTransferred)
+}
+
+// prepareLastMessage appends the presence that the socket lacks. Once there is none, it makes u an ordinary frame, which lists what the socket has.
+func (s *socket) prepareLastMessage(u *unicast) {
+	if s.stream.presence != nil && s.appendPresence() {
+		return
+	}
+	u.isLastMessage = false
+	s.replacePayload(u, subprotocol.Message{Kind: subprotocol.KindEnd, Payload: s.encodeDeliveredPresence()}.Append(nil))
+}
+
+// The new gateway.
+
+// parseTicket returns the zero value for an empty ticket.
+func parseTicket(ticket string) (key protocol.SocketKey, _ *httpwire.Error) {
+	if ticket == "" {
+		return key, nil
+	}
+	if _, err := fmt.Sscanf(ticket, ticketFormat, &key.Gateway, &key.ID); err != nil || key.ID == 0 {
+		return key, httpwire.NewError(http.StatusBadRequest, "the parameter %s is not the ticket of a gateway", subprotocol.TransferParameter)
+	}
+	return key, nil
+}
+
+// checkTransfer precedes the join of request, and removes what the view's format does not allow.
+func (w *worker) checkTransfer(request *protocol.Request) (refusal closure, isRefused bool) {
+	switch {
+	case request.IsTransfer() && request.Replaces.Gateway == w.incarnation:
+		return refuseOwnTicket, true
+	case w.view.Format >= protocol.Format6:
+	case request.IsTransfer():
+		return refuseEarlyFormat, true
+	default:
+		request.Attempt, request.CanTransfer = 0, false
+	}
+	return closure{}, false
+}
+
+// applyRebind is the counterpart of an accept, for a socket that the room has moved to this connection.
+func (s *socket) applyRebind(output *protocol.Output) {
+	arrived := new(arrival)
+	if s.session == nil || wire.Decode(output.Payload, &arrived.Rebind) != nil {
+		s.abortOutput(closePayloadLost)
+		return
+	}
+	s.session.arrival = arrived
+	s.subscribeToBroadcasts()
+	s.queueWelcome(&protocol.Output{Resumed: true, FrameCount: output.FrameCount})
+}
+
+// completeSwitch takes the first message after the welcome of a transfer.
+func (s *socket) completeSwitch(message subprotocol.Message) {
+	s.session.arrival.hasSwitched = true
+	if message.Kind == subprotocol.KindSwitch && !safeguard.IsRemoved(safeguard.TransferPresence) {
+		s.adoptDeliveredPresence(message.Payload)
+	}
+	s.markDirty()
+}
