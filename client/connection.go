@@ -132,6 +132,7 @@ func (c *connection) dialGateway(ticket string) error {
 	//nolint:bodyclose // websocket.Dial owns the response body.
 	transport, response, err := websocket.Dial(c.ctx, roomURL.String(), &websocket.DialOptions{
 		HTTPClient: s.options.HTTPClient, HTTPHeader: s.options.Header, Subprotocols: []string{subprotocol.Name},
+		CompressionMode: s.options.getCompressionMode(),
 	})
 	// Once the room has accepted a connection, such a status is more likely a proxy's temporary fault.
 	if err != nil && response != nil && s.sessionID == "" && isPermanentStatus(response.StatusCode) {

@@ -28,6 +28,8 @@ type Options struct {
 	HTTPClient *http.Client
 	// Header is added to each upgrade request.
 	Header http.Header
+	// DisableCompression omits the offer of permessage-deflate.
+	DisableCompression bool
 
 	// The callbacks run one at a time, possibly before Dial returns, on the reading goroutine.
 	// No acknowledgment is read meanwhile, so they must not wait for one: they can

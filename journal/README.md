@@ -39,6 +39,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [One flow control](flow-control.md)
 - [Admitting work at the bottleneck](admission.md)
 - [Fan-out from a shared log, and backpressure before the read](gateway-fanout.md)
+- [permessage-deflate from shared segments](compression.md)
 - [Backpressure when a room outruns its readers](flood-backpressure.md)
 - [Pacing a busy room's writes](write-pacing.md)
 - [Pacing a large room at its host](host-pacing.md)

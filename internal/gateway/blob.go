@@ -48,8 +48,8 @@ type blobRead struct {
 	// isUrgent says that a handoff deadline is running, so the read precedes the other unsent ones.
 	// Among urgent reads the newest goes first, so that a blob which has begun also finishes.
 	isUrgent bool
-	// isPrefetch says that the read is for a [blobPrefetch], so its data must not alias the loop's read buffer.
-	isPrefetch bool
+	// retainsData says that the data outlives complete, so it must not alias the loop's read buffer.
+	retainsData bool
 	// complete gets no data if the blob is lost.
 	complete func(data []byte)
 }
@@ -142,7 +142,7 @@ func (b *blobLink) OnMessage(l *link.Link, message protocol.Message) {
 	read := b.reads.PopFront()
 	b.waitStart, b.failureCount = b.worker.loop.Now(), 0
 	data, isCached := b.resolveChunk(chunk)
-	if read.isPrefetch && !isCached {
+	if read.retainsData && !isCached {
 		data = bytes.Clone(data)
 	}
 	b.sendRead(maxBlobReads - 1)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/deflate"
 )
 
 // downloadState says what a socket does if it loses the blob that it is reading.
@@ -161,7 +162,7 @@ func (d *download) advanceDownload() {
 }
 
 // startRead requests the chunk of blob at offset, unless a read is in progress. onChunk is called only if it arrives.
-func (d *download) startRead(blob *protocol.Blob, offset uint64, onChunk func(data []byte)) {
+func (d *download) startRead(blob *protocol.Blob, offset uint64, onChunk func(blobChunk)) {
 	if d.isReading() {
 		return
 	}
@@ -171,10 +172,15 @@ func (d *download) startRead(blob *protocol.Blob, offset uint64, onChunk func(da
 			d.handleLoss()
 			return
 		}
-		d.read = nil
-		onChunk(data)
+		read := d.read
+		d.socket.encodeBlobChunk(blob, offset, data, func(chunk blobChunk) {
+			if d.read == read { // It can be canceled while it is compressed.
+				d.read = nil
+				onChunk(chunk)
+			}
+		})
 	})
-	d.read.isPrefetch = d.state == downloadPrefetching
+	d.read.retainsData = d.state == downloadPrefetching || d.socket.compression.window != deflate.NoWindow
 	d.read.isUrgent = d.overlapsHandoff && w.loop.Now() < d.urgentEnd
 	w.queueBlobRead(d.read)
 }

@@ -5,7 +5,7 @@ const prefetchShareDivisor = 4
 
 // blobPrefetch holds the chunks of a blob that a [download] has read before the socket could write them.
 type blobPrefetch struct {
-	chunks   [][]byte // immutable, and possibly shared with other sockets
+	chunks   []blobChunk // immutable, and possibly shared with other sockets
 	readSize int
 	// reservedBytes count against the worker's output limit until the blob has been
 	// written. They are the blob's size, or zero if only its first chunk is prefetched.
@@ -17,19 +17,19 @@ func (p *blobPrefetch) isComplete() bool {
 }
 func (p *blobPrefetch) hasChunk() bool { return p != nil && len(p.chunks) > 0 }
 
-func (p *blobPrefetch) addChunk(data []byte) {
-	p.chunks = append(p.chunks, data)
-	p.readSize += len(data)
+func (p *blobPrefetch) addChunk(chunk blobChunk) {
+	p.chunks = append(p.chunks, chunk)
+	p.readSize += chunk.originalSize
 }
 
 // takeFragment removes and returns up to maxSize bytes of the first chunk.
-func (p *blobPrefetch) takeFragment(maxSize int) []byte {
+func (p *blobPrefetch) takeFragment(maxSize int) blobChunk {
 	chunk := p.chunks[0]
-	if len(chunk) > maxSize {
-		p.chunks[0] = chunk[maxSize:]
-		return chunk[:maxSize]
+	if len(chunk.data) > maxSize {
+		chunk, p.chunks[0] = chunk.splitChunk(maxSize)
+		return chunk
 	}
-	p.chunks[0] = nil
+	p.chunks[0] = blobChunk{}
 	p.chunks = p.chunks[1:]
 	return chunk
 }
@@ -45,8 +45,8 @@ func (d *download) prefetchNextChunk() {
 	case u.prefetch == nil && !d.tryBeginPrefetch(u):
 		d.becomeStreaming()
 	default:
-		d.startRead(u.blob, uint64(u.prefetch.readSize), func(data []byte) {
-			u.prefetch.addChunk(data)
+		d.startRead(u.blob, uint64(u.prefetch.readSize), func(chunk blobChunk) {
+			u.prefetch.addChunk(chunk)
 			if d.state == downloadStreaming {
 				d.socket.markDirty()
 			}

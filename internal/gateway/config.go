@@ -73,6 +73,9 @@ type Config struct {
 	// for other rooms. Only a standing queue delays its output for longer.
 	FanoutDelay time.Duration
 
+	// DisableCompression declines every offer of permessage-deflate.
+	DisableCompression bool
+
 	// TLS, if set, secures every client connection.
 	TLS *tls.Config
 	// TrustedProxies are the peers that must send a PROXY protocol header. No other peer may.

@@ -13,7 +13,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
 	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
 // maxRoomRequests bounds the HTTP requests that wait for one room.
@@ -50,7 +49,7 @@ type httpConn struct {
 // exchange is the state of one request.
 type exchange struct {
 	// decoder is set if the upgrade was answered before admission. What it reads has the same limits of time and number as a request head.
-	decoder *websocket.Decoder
+	decoder *earlyDecoder
 	// earlyInputBytes is the memory for that input, if it exceeds the size of a request head.
 	earlyInputBytes int
 	tokenSearch     *tokenSearch
@@ -190,7 +189,8 @@ func (c *httpConn) readHead() {
 // upgradeBeforeAdmission lets the client send the messages that the gateway reads in state.
 func (c *httpConn) upgradeBeforeAdmission(state httpState) {
 	c.conn.Write(c.encodeUpgrade())
-	c.state, c.scannedSize, c.decoder = state, 0, new(websocket.NewServerDecoder(maxEarlyInputSize))
+	window, _ := c.negotiateCompression()
+	c.state, c.scannedSize, c.decoder = state, 0, newEarlyDecoder(window)
 	c.conn.SetReadPaused(false)
 	c.readInput()
 }

@@ -18,8 +18,9 @@ const (
 
 // inputBacklog is the undecoded input of one socket.
 type inputBacklog struct {
+	inflation    *inflation // precedes chunks, or is nil
 	chunks       []inputChunk
-	size         int
+	size         int // of both
 	lastReadTime env.Instant
 	// lastReadSize counts the bytes since beginLargeRead, if hasLargeRead is set.
 	lastReadSize int
@@ -35,6 +36,22 @@ type inputChunk struct {
 	readTime   env.Instant
 }
 
+// getInflation accepts a nil receiver.
+func (b *inputBacklog) getInflation() *inflation {
+	if b == nil {
+		return nil
+	}
+	return b.inflation
+}
+
+// getSize accepts a nil receiver.
+func (b *inputBacklog) getSize() int {
+	if b == nil {
+		return 0
+	}
+	return b.size
+}
+
 // appendBytes copies data. The TLS records of one read share a chunk.
 func (b *inputBacklog) appendBytes(data []byte, accepted acceptance, now env.Instant) {
 	if len(b.chunks) == 0 || b.chunks[len(b.chunks)-1].acceptance != accepted {
@@ -48,6 +65,9 @@ func (b *inputBacklog) appendBytes(data []byte, accepted acceptance, now env.Ins
 func (b *inputBacklog) beginLargeRead() { b.lastReadSize, b.hasLargeRead = 0, true }
 
 func (b *inputBacklog) acceptChunks(now env.Instant) {
+	if b.inflation != nil {
+		b.inflation.acceptance.acceptIfDeferred(now)
+	}
 	for index := range b.chunks {
 		b.chunks[index].acceptance.acceptIfDeferred(now)
 	}
@@ -65,7 +85,7 @@ func (b *inputBacklog) removeBytes(count int) {
 // canPostponeRead reports whether new input can wait for a larger read. b may be nil.
 // After a large read, older input may follow that TCP's receive window had held back.
 func (b *inputBacklog) canPostponeRead(now env.Instant) bool {
-	return b != nil && (!b.hasLargeRead || b.lastReadSize < maxReadSize) &&
+	return b != nil && len(b.chunks) > 0 && (!b.hasLargeRead || b.lastReadSize < maxReadSize) &&
 		now.Sub(b.lastReadTime) < max(flow.TargetDelay, now.Sub(b.chunks[0].readTime)/readsPerWait)
 }
 
@@ -74,16 +94,22 @@ func (b *inputBacklog) canPostponeRead(now env.Instant) bool {
 func (s *socket) accountBacklog(sign int) {
 	size := s.backlog.size
 	s.inputBytes += sign * size
-	s.stream.input.frames.AddBytes(sign * (size + min(size, maxReadSize)))
+	sharedSize := sign * (size + min(size, maxReadSize))
+	s.stream.input.frames.AddBytes(sharedSize)
+	s.stream.input.backlogBytes += sharedSize
 }
 
-func (s *socket) appendBacklog(data []byte, accepted acceptance) {
+func (s *socket) ensureBacklog() {
 	if s.backlog == nil {
 		s.backlog = new(inputBacklog)
 		if s.decoder.IsBetweenFrames() {
 			s.backlog.pings = new(websocket.PingScanner)
 		}
 	}
+}
+
+func (s *socket) appendBacklog(data []byte, accepted acceptance) {
+	s.ensureBacklog()
 	s.accountBacklog(-1)
 	s.backlog.appendBytes(data, accepted, s.lastActive)
 	s.accountBacklog(+1)
@@ -108,7 +134,7 @@ func (s *socket) needsFrame() bool { return s.unsentFrameCount < maxUnsentFrames
 
 // decodeBacklog handles the backlog's messages while needsMore holds.
 func (s *socket) decodeBacklog(needsMore func(*socket) bool) {
-	for s.backlog != nil && needsMore(s) {
+	for s.backlog != nil && s.backlog.inflation == nil && needsMore(s) {
 		chunk := s.backlog.chunks[0]
 		rest := s.decodeInput(chunk.data, chunk.acceptance, needsMore)
 		if s.state != socketOpen {
@@ -117,16 +143,21 @@ func (s *socket) decodeBacklog(needsMore func(*socket) bool) {
 		s.accountBacklog(-1)
 		s.backlog.removeBytes(len(chunk.data) - len(rest))
 		s.accountBacklog(+1)
-		if s.backlog.size == 0 {
-			s.backlog = nil
-			if s.isDisconnected() {
-				s.beginClose(closeConnectionLost)
-			}
-			s.continueDrain()
-			if s.reservation == nil && s.decoder.Buffered() > maxReadSize { // these bytes have left the input budget
-				s.setReservation(s.stream.input.reassembly.ReserveBytes(s.getFirstReservation(), s.decoder.Buffered(), s.stream.worker.loop.Now()))
-			}
-		}
+		s.finishBacklogIfEmpty()
+	}
+}
+
+func (s *socket) finishBacklogIfEmpty() {
+	if s.backlog == nil || s.backlog.size > 0 {
+		return
+	}
+	s.backlog = nil
+	if s.isDisconnected() {
+		s.beginClose(closeConnectionLost)
+	}
+	s.continueDrain()
+	if s.reservation == nil && s.decoder.Buffered() > maxReadSize { // these bytes have left the input budget
+		s.setReservation(s.stream.input.reassembly.ReserveBytes(s.getFirstReservation(), s.decoder.Buffered(), s.stream.worker.loop.Now()))
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 type inputBudget struct {
 	events budget.Budget
 	frames budget.Budget // the part of events that sockets have sent; its limit is this gateway's share
+	// backlogBytes is the part of frames that is not yet events.
+	backlogBytes int
 	// requests is apart from events, so that neither HTTP clients nor sockets can use up the others' limit.
 	requests budget.Budget
 	// A partial message counts in reassembly, or if it is large, in largeMessages until it has committed.

@@ -203,7 +203,7 @@ func (s *socket) OnData(data []byte) {
 // decodeInput handles the messages of data while needsMore holds, and returns the rest.
 func (s *socket) decodeInput(data []byte, accepted acceptance, needsMore func(*socket) bool) []byte {
 	w := s.stream.worker
-	for len(data) > 0 && s.state == socketOpen && needsMore(s) {
+	for len(data) > 0 && s.state == socketOpen && s.backlog.getInflation() == nil && needsMore(s) {
 		message, rest, err := s.decoder.Decode(data)
 		data = rest
 		if err != nil {
@@ -227,6 +227,10 @@ func (s *socket) rejectInput(err *websocket.Error) {
 }
 
 func (s *socket) handleMessage(message websocket.Message, accepted acceptance) {
+	if message.IsCompressed {
+		s.handleCompressedMessage(message, accepted)
+		return
+	}
 	switch message.Opcode {
 	case websocket.OpText, websocket.OpBinary:
 		s.releaseReservation()

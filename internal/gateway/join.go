@@ -124,6 +124,7 @@ func (c *httpConn) openSocket(st *stream) {
 	}
 	st.permit.addSocket(s)
 	s.tracesEpochs = c.request.Header.Get(subprotocol.TraceHeader) != ""
+	c.applyCompression(s)
 	s.OnData(c.input)
 }
 
@@ -132,5 +133,6 @@ func (c *httpConn) encodeUpgrade() []byte {
 	if c.decoder != nil {
 		return nil
 	}
-	return websocket.AppendUpgradeResponse(nil, c.request.Header, c.subprotocol)
+	_, extensions := c.negotiateCompression()
+	return websocket.AppendUpgradeResponse(nil, c.request.Header, c.subprotocol, extensions)
 }

@@ -88,7 +88,7 @@ func (c *httpConn) searchForToken() {
 		data = rest
 	}
 	isOtherProtocol := c.tokenSearch.hasMessage && c.tokenSearch.hocuspocusPrefix == nil
-	if isOtherProtocol && len(c.input) >= httpwire.MaxHeadSize || !c.tryHoldEarlyInput() {
+	if isOtherProtocol && max(len(c.input), c.decoder.inflatedSize) >= httpwire.MaxHeadSize || !c.tryHoldEarlyInput() {
 		c.abandonTokenSearch()
 	}
 }

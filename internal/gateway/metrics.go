@@ -10,11 +10,12 @@ import (
 )
 
 type metrics struct {
-	closes, refusals, deadlineCloses   *prometheus.CounterVec
-	receivedFrames, sentFrames, writes prometheus.Counter
-	fencedMessages, pacingWaits        prometheus.Counter
-	commitLatency                      prometheus.Histogram
-	deliveryPause, ownerSilence        prometheus.Histogram
+	closes, refusals, deadlineCloses    *prometheus.CounterVec
+	receivedFrames, sentFrames, writes  prometheus.Counter
+	fencedMessages, pacingWaits         prometheus.Counter
+	compressionInput, compressionOutput prometheus.Counter
+	commitLatency                       prometheus.Histogram
+	deliveryPause, ownerSilence         prometheus.Histogram
 }
 
 // pauseBuckets are in seconds. They are densest between the host timeout and the handoff deadline.
@@ -61,11 +62,13 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 		deadlineCloses: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "deadline_closes_total", Help: "WebSockets that a time limit has closed.",
 		}, []string{"deadline"}),
-		receivedFrames: newCounter("received_frames_total", "Messages and control frames from clients."),
-		sentFrames:     newCounter("sent_frames_total", "Messages and control frames to clients."),
-		writes:         newCounter("writes_total", "Writes to WebSockets."),
-		pacingWaits:    newCounter("pacing_wait_seconds_total", "Time for which some room's output waited for the network's capacity, summed over the loops."),
-		fencedMessages: newCounter("fenced_messages_total", "Messages that were refused for their epoch."),
+		receivedFrames:    newCounter("received_frames_total", "Messages and control frames from clients."),
+		sentFrames:        newCounter("sent_frames_total", "Messages and control frames to clients."),
+		writes:            newCounter("writes_total", "Writes to WebSockets."),
+		pacingWaits:       newCounter("pacing_wait_seconds_total", "Time for which some room's output waited for the network's capacity, summed over the loops."),
+		compressionInput:  newCounter("compression_input_bytes_total", "Output that was compressed, counted once however many sockets share it."),
+		compressionOutput: newCounter("compression_output_bytes_total", "The size of that output after compression."),
+		fencedMessages:    newCounter("fenced_messages_total", "Messages that were refused for their epoch."),
 		commitLatency: newHistogram("commit_latency_seconds",
 			"Time from accepting an event to its watermark, for the oldest event of each commit.", prometheus.ExponentialBuckets(0.0005, 2, 14)),
 		deliveryPause: newHistogram("delivery_pause_seconds", "Time that a stream spent between two attachments.", pauseBuckets),
@@ -81,6 +84,9 @@ func (w *worker) publishStatistics() {
 	m.writes.Add(float64(w.counters.writeCount))
 	m.pacingWaits.Add(w.scheduler.TakeWaitTime().Seconds())
 	w.counters = trafficCounters{}
+	compressed := w.compressor.TakeStatistics()
+	m.compressionInput.Add(float64(compressed.InputBytes))
+	m.compressionOutput.Add(float64(compressed.OutputBytes))
 
 	statistics := &workerStatistics{
 		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID), linkCount: w.endpoint.LinkCount(),

@@ -7,6 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/broadcastlog"
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
+	"github.com/mabrook-studio/roomd/internal/gateway/compression"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -23,8 +24,9 @@ const (
 
 // frame is a WebSocket message to send. Its payload is immutable and may be shared.
 type frame struct {
-	payload []byte
-	opcode  websocket.Opcode
+	payload    []byte
+	compressed compression.Payloads
+	opcode     websocket.Opcode
 	// isData marks the room's own messages, which a session wraps in an envelope.
 	isData bool
 }

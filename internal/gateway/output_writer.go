@@ -7,6 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/deflate"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -256,10 +257,15 @@ func (s *socket) fillWriteBuffer(byteQuota int) (hasMore bool) {
 			case u.blob != nil:
 				s.download.startRead(u.blob, uint64(s.fragmentOffset), s.writeBlobChunk)
 				return false
+			case s.isCompressingUnicast(u):
+				return false
 			case s.appendUnicast(u):
 				s.popUnicast()
 			}
 		case s.logIndex < f.log.GetEndIndex():
+			if s.isCompressingBroadcast(f.log.GetEntry(s.logIndex)) {
+				return false
+			}
 			freeBytes := byteQuota - len(f.worker.writeBuffer)
 			if freeBytes <= 0 {
 				return false
@@ -296,27 +302,38 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 	return s.appendFrame(&u.frame, s.stream.worker.getFragmentSize())
 }
 
-func (s *socket) writeBlobChunk(data []byte) {
+func (s *socket) writeBlobChunk(chunk blobChunk) {
 	w := s.stream.worker
 	w.writeBuffer = w.writeBuffer[:0]
-	s.appendBlobFragment(data)
+	s.appendBlobFragment(chunk)
 	s.writeBuffer()
 	s.markDirty()
 }
 
 // appendBlobFragment appends the next bytes of the blob in firstUnicast to the write buffer.
-func (s *socket) appendBlobFragment(fragment []byte) {
-	u := s.firstUnicast
-	isFinal := uint64(s.fragmentOffset+len(fragment)) == u.blob.Size
-	s.appendFragment(&u.frame, fragment, isFinal)
+func (s *socket) appendBlobFragment(fragment blobChunk) {
+	u, endOffset := s.firstUnicast, s.fragmentOffset+fragment.originalSize
+	isFinal := uint64(endOffset) == u.blob.Size
+	if s.compression.window == deflate.NoWindow {
+		s.appendFragment(&u.frame, fragment.data, isFinal)
+	} else {
+		s.appendCompressedFragment(&u.frame, fragment.data, isFinal)
+	}
 	s.download.pauseStart = s.stream.worker.loop.Now()
 	if isFinal {
 		s.popUnicast()
+	} else {
+		s.fragmentOffset = endOffset
 	}
 }
 
 // appendFrame appends the next fragment of f to the write buffer.
 func (s *socket) appendFrame(f *frame, fragmentSize int) (isComplete bool) {
+	if payload := s.findCompressedPayload(f); payload != nil {
+		fragment, isFinal := payload.GetFragment(s.fragmentOffset, fragmentSize)
+		s.appendCompressedFragment(f, fragment, isFinal)
+		return isFinal
+	}
 	rest := f.payload[s.fragmentOffset:]
 	isComplete = len(rest) <= fragmentSize
 	s.appendFragment(f, rest[:min(len(rest), fragmentSize)], isComplete)
@@ -333,6 +350,12 @@ func (s *socket) appendFragment(f *frame, fragment []byte, isFinal bool) {
 	default:
 		w.writeBuffer = websocket.AppendHeader(w.writeBuffer, f.opcode, isFinal, len(fragment))
 	}
+	s.appendFragmentBytes(fragment, isFinal)
+}
+
+// appendFragmentBytes follows the header of fragment.
+func (s *socket) appendFragmentBytes(fragment []byte, isFinal bool) {
+	w := s.stream.worker
 	w.writeBuffer = append(w.writeBuffer, fragment...)
 	s.fragmentOffset += len(fragment)
 	if isFinal {

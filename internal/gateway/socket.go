@@ -46,6 +46,7 @@ type socket struct {
 	viewer                    viewer
 	backlogBytes              int32 // in conn after the last write, until it has drained
 	state                     socketState
+	compression               socketCompression
 	isLagging, isDirty        bool
 	tracesEpochs              bool // its request had subprotocol.TraceHeader
 	hasLeftRoom               bool // later broadcasts follow its close event

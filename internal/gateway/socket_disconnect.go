@@ -44,6 +44,7 @@ func (s *socket) detachConn() {
 		s.download.becomeStreaming()
 	}
 	s.fragmentOffset = 0
+	s.compression = socketCompression{}
 	s.removeUnicasts(func(u *unicast) bool { return u.isData })
 	s.setBacklogBytes(0)
 	s.markDirty()

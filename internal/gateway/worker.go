@@ -11,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
+	"github.com/mabrook-studio/roomd/internal/gateway/compression"
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/gateway/overload"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
@@ -76,6 +77,9 @@ type worker struct {
 	rotation                    *pacing.Rotation[*socket] // see output_spectators.go
 	overload                    overload.Policy
 
+	compressor *compression.Compressor
+	inflations inflationQueue
+
 	closeSlack  deadline.CloseSlack
 	suspension  deadline.SuspensionDetector
 	deadlineLog deadlineLog
@@ -112,6 +116,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		largeMessages: budget.Budget{Limit: max(1, g.config.LargeMessageLimit/workerCount)},
 		output:        budget.Budget{Limit: max(1, g.config.OutputLimit/workerCount)},
 	}
+	w.compressor = compression.NewCompressor(loop, w.output.Limit/compressionCacheDivisor)
 	w.attachJob = env.NewBatchJob(loop, w.attachQueuedStreams)
 	w.statistics.Store(new(workerStatistics))
 	return w
@@ -202,6 +207,7 @@ func (w *worker) sweepSockets() {
 	w.checkResponses(now)
 	w.flushSlowReaders()
 	w.sweepBlobLinks()
+	w.compressor.ExpireSegments()
 	w.updateOverload(now)
 	w.logDeadlineCloses(now)
 	w.publishStatistics()

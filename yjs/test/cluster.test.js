@@ -78,6 +78,21 @@ async function killNode(role, id) {
 }
 
 for (const kind of Object.keys(providers)) {
+  test(`${kind} uploads and downloads a document with permessage-deflate`, async (t) => {
+    const name = randomUUID();
+    const text = Array.from({ length: 100_000 }, (_, index) => `paragraph ${index}`).join("\n");
+    const doc = new Y.Doc();
+    doc.getText().insert(0, text);
+    const alice = openClient(t, kind, name, { doc });
+    const bob = openClient(t, kind, name, { gatewayIndex: 1 });
+    await waitUntil(() => bob.text.length === text.length);
+    const carol = openClient(t, kind, name);
+    await waitUntil(() => carol.text.length === text.length);
+    assert.ok(bob.text.toString() === text && carol.text.toString() === text);
+    const byteCounts = [getSocket(alice)._socket.bytesWritten, ...[bob, carol].map((client) => getSocket(client)._socket.bytesRead)];
+    assert.ok(Math.max(...byteCounts) < text.length / 3, `${byteCounts} bytes for ${text.length} characters`);
+  });
+
   test(`${kind} loses no edit in moves and crashes`, async (t) => {
     const name = randomUUID();
     const [alice, bob] = await openPair(t, kind, name);

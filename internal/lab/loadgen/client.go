@@ -34,12 +34,13 @@ type client struct {
 	socketNumber int
 	dialTime     time.Duration
 	// joinTime is when the first snapshot of the current socket arrived, or never.
-	joinTime     time.Duration
-	backoff      time.Duration
-	isSetUp      bool
-	isSlowReader bool
-	isReadPaused bool
-	omitsEcho    bool
+	joinTime          time.Duration
+	backoff           time.Duration
+	isSetUp           bool
+	isSlowReader      bool
+	isReadPaused      bool
+	omitsEcho         bool
+	offersCompression bool
 	// isUnaffected says that socket leads to one of [Config.UnaffectedGateways].
 	isUnaffected bool
 	// sessionStart is the joinTime of the user's first socket. It survives
@@ -77,6 +78,7 @@ func newClient(w *worker, r *room, index int) *client {
 		c.cursorFields = []byte(`,"id":0`)
 	}
 	c.omitsEcho = random.Float64() < r.plan.Class.NoEchoShare
+	c.offersCompression = random.Float64() < r.plan.Class.CompressionShare
 	if index == 0 {
 		c.unloadedSize = r.plan.StateSize
 	}
@@ -103,7 +105,8 @@ func (c *client) dialGateway() {
 	c.isUnaffected = c.worker.generator.isUnaffected[gateway]
 	c.observeRecord(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
 	if whiteboard, ok := c.worker.dialect.(*whiteboardDialect); ok {
-		c.socket = whiteboard.dialSession(gateway, c.room.name, clientSettings{c.session, c, c.worker.getTimeWithoutStalls, c.omitsEcho}, c)
+		settings := clientSettings{c.session, c, c.worker.getTimeWithoutStalls, c.omitsEcho, c.offersCompression}
+		c.socket = whiteboard.dialSession(gateway, c.room.name, settings, c)
 	} else {
 		c.socket = c.worker.dialect.Dial(gateway, c.room.name, c)
 	}

@@ -167,6 +167,10 @@ func (c *client) sendEdit(change history.Change, valueSize int) {
 	record := history.Record{Kind: history.KindSendEdit, ID: c.room.requestCount.Add(1), Change: change}
 	var value []byte
 	if w := c.worker; change.Op != history.OpDelete {
+		appendValue := appendValue
+		if c.room.plan.Class.HasShapeValues {
+			appendValue = workload.AppendShapes
+		}
 		w.valueBuffer = appendValue(w.valueBuffer[:0], record.ID, max(valueSize, workload.MinEditSize), w.loop.Rand())
 		value, record.Value = w.valueBuffer, history.ComputeDigest(w.valueBuffer)
 		record.Size = int32(len(value))

@@ -60,6 +60,8 @@ type clientSettings struct {
 	getTime func() time.Duration
 	// omitsEcho replaces the echo of an epoch message by a query for the arrival of the next request.
 	omitsEcho bool
+	// offersCompression offers permessage-deflate on each connection.
+	offersCompression bool
 }
 
 func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, settings clientSettings, handler SocketHandler) Socket {
@@ -72,7 +74,7 @@ func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, settings 
 func (s *whiteboardSocket) dialConnection(gateway *url.URL, ticket string, handler websocket.ClientHandler) *websocket.Client {
 	d, session, getTime := s.dialect, s.session, s.getTime
 	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/" + string(workload.GetRoomID(s.room)), RawQuery: gateway.RawQuery}
-	options := websocket.DialOptions{Address: gateway.Host, GetTime: getTime}
+	options := websocket.DialOptions{Address: gateway.Host, GetTime: getTime, OffersCompression: s.offersCompression}
 	if session != nil {
 		options.Subprotocol, target.RawQuery = subprotocol.Name, session.extendQuery(target.RawQuery, ticket)
 	}

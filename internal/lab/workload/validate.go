@@ -115,6 +115,7 @@ func (c *Class) validateFields(v *validator) {
 	requireRange(v, "max_unanswered", c.MaxUnanswered, 1, 1_000_000)
 	requireRange(v, "session_duration", c.SessionDuration, 0, maxDuration)
 	requireRange(v, "handled_cursor_share", c.HandledCursorShare, 0, 1)
+	requireRange(v, "compression_share", c.CompressionShare, 0, 1)
 	requireRange(v, "no_echo_share", c.NoEchoShare, 0, 1)
 	requireRange(v, "subprotocol_share", c.SubprotocolShare, 0, 1)
 	requireRange(v, "slow_readers.share", c.SlowReaders.Share, 0, 1)

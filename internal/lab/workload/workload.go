@@ -72,6 +72,10 @@ type Class struct {
 
 	// A share SubprotocolShare of the clients speaks roomd.v1, as the SDKs do.
 	SubprotocolShare float64 `yaml:"subprotocol_share"`
+	// A share CompressionShare of the clients offers permessage-deflate, and like Chromium compresses every message.
+	CompressionShare float64 `yaml:"compression_share"`
+	// HasShapeValues replaces the random characters of values by JSON shapes; see [AppendShapes].
+	HasShapeValues bool `yaml:"shape_values"`
 	// A share NoEchoShare of the clients never echoes the epoch message, like those that predate the echo.
 	NoEchoShare float64 `yaml:"no_echo_share"`
 	// SessionDuration is the mean time until a client leaves and another joins. Zero means never.

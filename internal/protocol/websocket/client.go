@@ -3,6 +3,7 @@ package websocket
 import (
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/tlsconn"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/deflate"
 )
 
 // maxClientMessageSize bounds the messages that a [Client] accepts.
@@ -32,6 +34,9 @@ type DialOptions struct {
 	Address, Target string
 	Subprotocol     string
 	Header          http.Header
+	// OffersCompression adds Chromium's offer of permessage-deflate to Header, which may instead have another.
+	// If the server accepts, the client compresses every message, however small, as Chromium does.
+	OffersCompression bool
 	// TLS, if set, secures the connection. It must name the server.
 	TLS *tls.Config
 	// GetTime, if set, is the clock of [Client.GetTransfer].
@@ -56,12 +61,19 @@ type Client struct {
 	queued            []byte
 	onPong            func()
 	onUnsolicitedPong func(payload []byte)
+	receivedBytes     uint64
+	window            deflate.Window
 	isClosing         bool // a Close frame was sent
 }
 
 // Dial starts to open a WebSocket.
 func Dial(loop env.Loop, options DialOptions, handler ClientHandler) *Client {
-	handshake, request := NewClientHandshake(loop.Rand(), options.Address, options.Target, options.Subprotocol, options.Header)
+	header := options.Header
+	if options.OffersCompression {
+		header = http.Header{deflate.HeaderName: {deflate.BrowserOffer}}
+		maps.Copy(header, options.Header)
+	}
+	handshake, request := NewClientHandshake(loop.Rand(), options.Address, options.Target, options.Subprotocol, header)
 	c := &Client{loop: loop, handler: handler, handshake: handshake, decoder: NewClientDecoder(maxClientMessageSize)}
 	c.transfer.getTime = options.GetTime
 	c.onUnsolicitedPong = options.OnUnsolicitedPong
@@ -101,6 +113,9 @@ func (c *Client) writeBytes(data []byte) {
 // GetWriteOffset returns the offset in the TCP stream at which the flushed frames end, for
 // comparison with [env.TCPStatus.AckedBytes]. It makes no system call.
 func (c *Client) GetWriteOffset() uint64 { return c.transport.writtenBytes }
+
+// GetReceivedBytes returns the size of all that the server has sent, without TLS.
+func (c *Client) GetReceivedBytes() uint64 { return c.receivedBytes }
 
 // Conn returns the connection, to pause reading, check its buffer or write raw frames.
 func (c *Client) Conn() env.Conn { return c.conn }
@@ -147,6 +162,9 @@ func (c *Client) writeFrame(opcode Opcode, payload []byte) {
 func (c *Client) Queue(payload []byte, isBinary bool) { c.queueFrame(GetDataOpcode(isBinary), payload) }
 
 func (c *Client) queueFrame(opcode Opcode, payload []byte) {
+	if c.window != deflate.NoWindow && !opcode.IsControl() {
+		opcode, payload = MarkCompressed(opcode), deflate.TrimSegment(deflate.CompressSegment(payload, c.window))
+	}
 	if !c.isClosing {
 		c.queued = AppendMaskedFrame(slices.Grow(c.queued, MaxHeaderSize+len(payload)), opcode, true, c.loop.Rand().Uint32(), payload)
 	}
@@ -182,7 +200,15 @@ func (c clientConnHandler) OnClose(err error) {
 	c.finishConnection(protocol.CloseAbnormal, "", err)
 }
 
+// inflateWhole returns a message without a tail.
+func inflateWhole(compressed Message) (Message, *Error) {
+	message, _, err := compressed.Inflate(InflateLimits{MaxSize: maxClientMessageSize, MaxRetainedSize: maxClientMessageSize})
+	message.joinTail()
+	return message, err
+}
+
 func (c clientConnHandler) OnData(data []byte) {
+	c.receivedBytes += uint64(len(data))
 	if c.handshake != nil {
 		rest, isComplete, err := c.handshake.Feed(data)
 		if err != nil {
@@ -191,11 +217,17 @@ func (c clientConnHandler) OnData(data []byte) {
 		if !isComplete {
 			return
 		}
+		if c.window = c.handshake.Window; c.window != deflate.NoWindow {
+			c.decoder.AllowCompression()
+		}
 		data, c.handshake = rest, nil
 		c.handler.OnOpen()
 	}
 	for len(data) > 0 && c.handler != nil {
 		message, rest, err := c.decoder.Decode(data)
+		if err == nil && message.IsCompressed {
+			message, err = inflateWhole(message)
+		}
 		if err != nil {
 			c.OnClose(err)
 			return

@@ -3,7 +3,6 @@ package websocket
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"unicode/utf8"
 
@@ -18,27 +17,37 @@ type Message struct {
 	Payload []byte
 	// Tail continues Payload beyond [protocol.MaxFrameSize]. Only a server's decoder sets it.
 	Tail [][]byte
+	// IsCompressed says that the message needs [Message.Inflate], which also checks its size and its UTF-8.
+	IsCompressed bool
+}
+
+func (m *Message) joinTail() {
+	if m.Tail != nil {
+		m.Payload, m.Tail = bytes.Join(slices.Insert(m.Tail, 0, m.Payload), nil), nil
+	}
 }
 
 // Decoder splits one direction of a connection into validated messages. Between
 // messages it holds no buffer.
 type Decoder struct {
-	partial        *partialMessage
-	maxMessageSize int32
-	side           ws.State
+	partial           *partialMessage
+	maxMessageSize    int32
+	side              ws.State
+	allowsCompression bool
 }
 
 // partialMessage is the state of a message that spans several frames or reads.
 type partialMessage struct {
-	headerBytes [MaxHeaderSize]byte
-	headerSize  int // bytes collected in headerBytes
-	header      ws.Header
-	hasHeader   bool
-	offset      int    // payload bytes of the current frame that were received
-	opcode      Opcode // of the data message in progress, or OpNone
-	data        protocol.PayloadBuffer
-	partialRune []byte // the end of a text, if that is within a character
-	control     []byte
+	headerBytes  [MaxHeaderSize]byte
+	headerSize   int // bytes collected in headerBytes
+	header       ws.Header
+	hasHeader    bool
+	offset       int    // payload bytes of the current frame that were received
+	opcode       Opcode // of the data message in progress, or OpNone
+	data         protocol.PayloadBuffer
+	isCompressed bool
+	text         textValidator
+	control      []byte
 }
 
 var invalidTextError = &Error{protocol.CloseInvalidUTF8, "invalid UTF-8 in a text frame"}
@@ -51,6 +60,22 @@ func NewServerDecoder(maxMessageSize int) Decoder {
 // NewClientDecoder returns a decoder for the frames that a client receives.
 func NewClientDecoder(maxMessageSize int) Decoder {
 	return Decoder{maxMessageSize: int32(maxMessageSize), side: ws.StateClientSide}
+}
+
+// AllowCompression follows the negotiation of permessage-deflate.
+func (d *Decoder) AllowCompression() { d.allowsCompression = true }
+
+// GetMaxMessageSize returns the limit on a message, which for a compressed one applies to its inflated bytes.
+func (d *Decoder) GetMaxMessageSize() int { return int(d.maxMessageSize) }
+
+// getMaxPayloadSize allows for the growth of incompressible data, for which a fixed Huffman code has up to 9 bits per byte.
+func (d *Decoder) getMaxPayloadSize(isCompressed bool) int {
+	const blockOverhead = 64
+	size := int(d.maxMessageSize)
+	if isCompressed {
+		size += size/7 + blockOverhead
+	}
+	return size
 }
 
 // Buffered returns the number of bytes held for an incomplete data message. They
@@ -68,7 +93,7 @@ func (d *Decoder) GetSizeBound() int {
 	if p := d.partial; p.hasHeader && p.header.Fin && !p.header.OpCode.IsControl() {
 		return p.data.Size + int(p.header.Length) - p.offset
 	}
-	return int(d.maxMessageSize)
+	return d.getMaxPayloadSize(d.partial.isCompressed)
 }
 
 // Decode consumes data up to the end of the next message and returns the rest.
@@ -85,7 +110,7 @@ func (d *Decoder) Decode(data []byte) (message Message, rest []byte, err *Error)
 				return Message{}, nil, err
 			}
 			end := size + int(header.Length)
-			message = Message{Opcode: header.OpCode, Payload: data[size:end:end]}
+			message = Message{Opcode: header.OpCode, Payload: data[size:end:end], IsCompressed: header.Rsv1()}
 			unmaskPayload(header, message.Payload, 0)
 			return message, data[end:], checkMessage(message)
 		}
@@ -104,8 +129,8 @@ func (d *Decoder) Decode(data []byte) (message Message, rest []byte, err *Error)
 	if message.Opcode != OpNone && d.partial.opcode == OpNone {
 		d.partial = nil
 	}
-	if d.side == ws.StateClientSide && message.Tail != nil {
-		message.Payload, message.Tail = bytes.Join(slices.Insert(message.Tail, 0, message.Payload), nil), nil
+	if d.side == ws.StateClientSide {
+		message.joinTail()
 	}
 	return message, data, nil
 }
@@ -124,7 +149,7 @@ func (d *Decoder) readHeader(data []byte) (rest []byte, err *Error) {
 	rest = data[size-p.headerSize:]
 	p.header, p.hasHeader, p.headerSize, p.offset = header, true, 0, 0
 	if header.OpCode == OpText || header.OpCode == OpBinary {
-		p.opcode = header.OpCode
+		p.opcode, p.isCompressed = header.OpCode, header.Rsv1()
 	}
 	return rest, nil
 }
@@ -144,33 +169,44 @@ func (p *partialMessage) readPayload(data []byte) (message Message, rest []byte,
 		}
 		return message, data[size:], checkMessage(message)
 	}
-	if p.opcode == OpText && (!p.validateText(data[:size]) || isComplete && len(p.partialRune) > 0) {
+	if p.opcode == OpText && !p.isCompressed && (!p.text.validateText(data[:size]) || isComplete && !p.text.isComplete()) {
 		return Message{}, nil, invalidTextError
 	}
 	p.data.AppendData(data[:size])
 	if isComplete {
-		message, p.opcode, p.data = Message{p.opcode, p.data.Payload, p.data.Tail}, OpNone, protocol.PayloadBuffer{}
+		message = Message{p.opcode, p.data.Payload, p.data.Tail, p.isCompressed}
+		p.opcode, p.data = OpNone, protocol.PayloadBuffer{}
 	}
 	return message, data[size:], nil
 }
 
+// textValidator checks UTF-8 that arrives in pieces.
+type textValidator struct {
+	partialRune []byte // the end of the text, if that is within a character
+}
+
+func (v *textValidator) isComplete() bool { return len(v.partialRune) == 0 }
+
 // validateText reports whether the message can still be valid UTF-8 if it continues with text.
-func (p *partialMessage) validateText(text []byte) bool {
-	if len(p.partialRune) > 0 {
-		text, p.partialRune = append(p.partialRune, text...), nil
+func (v *textValidator) validateText(text []byte) bool {
+	if len(v.partialRune) > 0 {
+		text, v.partialRune = append(v.partialRune, text...), nil
 	}
 	for index := max(0, len(text)-utf8.UTFMax+1); index < len(text); index++ {
 		if !utf8.FullRune(text[index:]) { // true only for a proper prefix of a valid encoding
-			text, p.partialRune = text[:index], bytes.Clone(text[index:])
+			text, v.partialRune = text[:index], bytes.Clone(text[index:])
 		}
 	}
 	return utf8.Valid(text)
 }
 
 func (d *Decoder) checkHeader(header ws.Header) *Error {
-	state := d.side
+	state, isCompressed := d.side, false
 	if d.partial != nil && d.partial.opcode != OpNone {
-		state = state.Set(ws.StateFragmented)
+		state, isCompressed = state.Set(ws.StateFragmented), d.partial.isCompressed
+	}
+	if header.Rsv == compressedRsv && d.allowsCompression && (header.OpCode == OpText || header.OpCode == OpBinary) {
+		header.Rsv, isCompressed = 0, true
 	}
 	if header.Length < 0 {
 		return &Error{protocol.CloseProtocolError, ws.ErrHeaderLengthMSB.Error()}
@@ -178,15 +214,15 @@ func (d *Decoder) checkHeader(header ws.Header) *Error {
 	if err := ws.CheckHeader(header, state); err != nil {
 		return &Error{protocol.CloseProtocolError, err.Error()}
 	}
-	if !header.OpCode.IsControl() && header.Length > int64(d.maxMessageSize)-int64(d.Buffered()) {
-		return &Error{protocol.CloseFrameTooLarge, fmt.Sprintf("frame too large: the limit is %d bytes", d.maxMessageSize)}
+	if !header.OpCode.IsControl() && header.Length > int64(d.getMaxPayloadSize(isCompressed)-d.Buffered()) {
+		return newSizeError(int(d.maxMessageSize))
 	}
 	return nil
 }
 
 func checkMessage(message Message) *Error {
 	switch {
-	case message.Opcode == OpText && !utf8.Valid(message.Payload):
+	case message.Opcode == OpText && !message.IsCompressed && !utf8.Valid(message.Payload):
 		return invalidTextError
 	case message.Opcode == OpClose:
 		return checkClosePayload(message.Payload)

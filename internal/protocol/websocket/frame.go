@@ -2,8 +2,8 @@
 // that an event loop can serve many connections with one read buffer.
 //
 // Frame validation and masking come from github.com/gobwas/ws. Frame headers are
-// parsed here, because that library reads them from a blocking io.Reader. No
-// extension is negotiated.
+// parsed here, because that library reads them from a blocking io.Reader. The
+// only extension is permessage-deflate, from package deflate.
 package websocket
 
 import (
@@ -40,6 +40,8 @@ const (
 
 	finalBit = 0x80
 	maskBit  = 0x80
+	// compressedRsv is RSV1 in ws.Header.Rsv.
+	compressedRsv = 0x4
 	// Values of the 7-bit length field that announce a longer one.
 	length16 = 126
 	length64 = 127
@@ -60,6 +62,9 @@ func GetDataOpcode(isBinary bool) Opcode {
 	}
 	return OpText
 }
+
+// MarkCompressed returns opcode with RSV1, for the first frame of a compressed message.
+func MarkCompressed(opcode Opcode) Opcode { return opcode | compressedRsv<<4 }
 
 // AppendHeader appends the header of an unmasked frame with payloadSize bytes.
 func AppendHeader(buffer []byte, opcode Opcode, isFinal bool, payloadSize int) []byte {

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/deflate"
 )
 
 const (
@@ -50,10 +52,13 @@ func ListSubprotocols(header http.Header) []string {
 	return listTokens(header, "Sec-Websocket-Protocol")
 }
 
-// AppendUpgradeResponse appends the response that accepts a valid handshake. subprotocol may be empty.
-func AppendUpgradeResponse(buffer []byte, requestHeader http.Header, subprotocol string) []byte {
+// AppendUpgradeResponse appends the response that accepts a valid handshake. subprotocol and extensions may be empty.
+func AppendUpgradeResponse(buffer []byte, requestHeader http.Header, subprotocol, extensions string) []byte {
 	buffer = append(buffer, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"...)
 	buffer = fmt.Appendf(buffer, "Sec-WebSocket-Accept: %s\r\n", computeAccept(requestHeader.Get("Sec-Websocket-Key")))
+	if extensions != "" {
+		buffer = fmt.Appendf(buffer, "Sec-WebSocket-Extensions: %s\r\n", extensions)
+	}
 	return finishHead(buffer, subprotocol)
 }
 
@@ -72,6 +77,8 @@ type ClientHandshake struct {
 	key         string
 	subprotocol string
 	received    []byte
+	// Window is that of the client's messages, once the server has accepted an offer of permessage-deflate.
+	Window deflate.Window
 }
 
 // NewClientHandshake returns a handshake and the request to send. target is an
@@ -108,6 +115,9 @@ func (h *ClientHandshake) Feed(data []byte) (rest []byte, isComplete bool, err e
 		return nil, false, errors.New("websocket: the response has an invalid Upgrade or Sec-WebSocket-Accept header")
 	case selected != h.subprotocol:
 		return nil, false, fmt.Errorf("websocket: the server selected subprotocol %q, expected %q", selected, h.subprotocol)
+	}
+	if h.Window, err = deflate.ParseResponse(response.Header); err != nil {
+		return nil, false, fmt.Errorf("websocket: %w", err)
 	}
 	return rest, true, nil
 }

@@ -62,6 +62,18 @@ test("fragmented text returns unchanged, and the close is clean", async () => {
   assert.deepEqual(result, { replies: messages, code: 1000, reason: "", wasClean: true });
 });
 
+test("Chromium negotiates permessage-deflate, and a small frame that inflates above the limit closes with 1009", async () => {
+  const runInPage = (url) =>
+    new Promise((resolve) => {
+      const socket = new WebSocket(url);
+      socket.onopen = () => socket.send(new Uint8Array(50 << 20));
+      socket.onclose = ({ code }) => resolve([socket.extensions, code]);
+    });
+  const [extensions, code] = await allowedPage.evaluate(runInPage, createRoomUrl());
+  assert.match(extensions, /^permessage-deflate/);
+  assert.equal(code, 1009);
+});
+
 test("an oversized message closes with 1009", async () => {
   assert.equal((await exchangeMessages(allowedPage, createRoomUrl(), ["x".repeat(2 << 20)])).code, 1009);
 });
