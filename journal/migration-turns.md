@@ -116,7 +116,8 @@ Each had a limit or a record in the wrong place.
   The 12 s of the second case cannot fit in a request's 10 s in any design. Letting other events run between the turns was rejected without being built: a stream's watermark covers a prefix, so the frames of the same gateway could not pass.
 - **The record of failures was in the instance,** which each timeout discards. The host now keeps those of timeouts and exits, and an object that has failed is never migrated inline.
 
-The limit applies to each event, like the turn timeout. Several such events in a row, or the first timeouts of two hanging children, can still delay a room's other frames beyond their limit.
+**Still open.** The limit applies to each event, like the turn timeout. Several such events in a row, or the first timeouts of two hanging children, can still delay a room's other frames beyond their limit.
+In the third case, another socket closed once in an isolated room, and stayed open in the host (one run each). `TestConsecutiveHangingMigrationsDelayOtherEventsOnlyBriefly` is an expected failure.
 
 ## Longer and reverse migrations
 

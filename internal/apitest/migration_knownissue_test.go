@@ -2,6 +2,7 @@ package apitest_test
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func TestMigrateCanRewriteARoomAboveTheTurnSize(t *testing.T) {
@@ -62,4 +64,24 @@ func TestRoomRunsAfterARollbackOfItsSchema(t *testing.T) {
 		handler.onRequest = func(roomd.Object, *roomd.Request) (roomd.Response, error) { return roomd.Response{}, nil }
 		require.Empty(t, host.RunTurn(newRequestEvent()).Failure)
 	}
+}
+
+// See journal/migration-turns.md#slow-migrations.
+func TestConsecutiveHangingMigrationsDelayOtherEventsOnlyBriefly(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the next frame has waited too long`) {
+		return
+	}
+	const childCount = 2
+	host, handler := newHost()
+	handler.onChildOpen = func(root roomd.Object, name string) error { return getError(root.EnsureChild("node", name)) }
+	for index := range protocol.SocketID(childCount) {
+		host.RunTurn(newOpenEvent(1+index, protocol.Request{Path: fmt.Sprint(index)}))
+	}
+	var h *timeoutHost
+	deploySchema(host, handler, 1, nil, func(roomd.Object, uint32) error { return h.addDuration(virtualTurnTimeout + 1) })
+	h = newTimeoutHost(t, host)
+	for index := range protocol.SocketID(childCount) {
+		h.runEvent(newCloseEvent(1 + index))
+	}
+	require.Less(t, h.Elapsed, maxEventDuration, "the next frame has waited too long")
 }
