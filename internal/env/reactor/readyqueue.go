@@ -11,6 +11,11 @@ import (
 const (
 	// minTimeSlice is the time for which an iteration serves one class, if that has more ready descriptors.
 	minTimeSlice = 5 * time.Millisecond
+	// minLinkTimeSlice is longer, because links carry the answers to work that the loop has accepted, and clients only add more.
+	minLinkTimeSlice = 4 * minTimeSlice
+	// maxEventTime bounds what one event takes from its slice. A longer one usually includes a time in which the process
+	// had no CPU. If that ended the slice, a starved loop would read one link per iteration, and the others only after seconds.
+	maxEventTime = minTimeSlice / 2
 	// After a suspension, the slice is 1/suspensionDivisor of its length. The loop then
 	// reads what arrived meanwhile, before its timers conclude that the peers were silent.
 	suspensionDivisor = 16
@@ -77,16 +82,21 @@ func (q *readyQueue) serveEvents(getTime func() env.Instant, handleEvent func(re
 	q.lastStartTime = now
 	for class := range classCount {
 		descriptors := &q.classes[class]
-		deadline := now.Add(timeSlice)
+		remainingTime := timeSlice
+		if class == classLink {
+			remainingTime = max(timeSlice, minLinkTimeSlice)
+		}
 		for servedCount := 0; descriptors.Len() > 0; servedCount++ {
-			if isSliceOver := now >= deadline || servedCount >= maxEventsPerWait; isSliceOver && class != classControl {
+			if isSliceOver := remainingTime <= 0 || servedCount >= maxEventsPerWait; isSliceOver && class != classControl {
 				break
 			}
 			fd := descriptors.PopFront()
 			event := readiness{fd, q.conditions[fd]}
 			q.conditions[fd] = readyConditions{}
 			handleEvent(event)
+			startTime := now
 			now = getTime()
+			remainingTime -= min(now.Sub(startTime), maxEventTime)
 		}
 	}
 }

@@ -33,22 +33,29 @@ func TestIterationServesAllControlLinksAndOneSliceOfEachOtherClass(t *testing.T)
 	var q timedQueue
 	q.addReadable(classResumed, 30, 31, 32)
 	q.addReadable(classDefault, 20, 21, 22)
-	q.addReadable(classLink, 10, 11, 12)
+	q.addReadable(classLink, 10, 11, 12, 13, 14, 15, 16, 17, 18)
 	q.addReadable(classControl, 0, 1, 2)
-	require.Equal(t, []int{0, 1, 2, 10, 11, 20, 21, 30, 31}, q.runIteration())
+	require.Equal(t, []int{0, 1, 2, 10, 11, 12, 13, 14, 15, 16, 17, 20, 21, 30, 31}, q.runIteration())
 
-	q.addReadable(classLink, 10, 11, 12) // The poller reports them again, in the same order.
-	require.Equal(t, []int{12, 10, 22, 32}, q.runIteration())
+	q.addReadable(classLink, 10, 11, 12, 13, 14, 15, 16, 17, 18) // The poller reports them again, in the same order.
+	require.Equal(t, []int{18, 10, 11, 12, 13, 14, 15, 16, 22, 32}, q.runIteration())
 	require.False(t, q.isEmpty())
-	require.Equal(t, []int{11}, q.runIteration())
+	require.Equal(t, []int{17}, q.runIteration())
 	require.True(t, q.isEmpty())
 }
 
 func TestIterationAfterASuspensionReadsAllLinks(t *testing.T) {
 	var q timedQueue
-	q.addReadable(classLink, 0, 1, 2, 3, 4, 5)
+	q.addReadable(classLink, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
 	q.now = q.now.Add(time.Second)
-	require.Len(t, q.runIteration(), 6)
+	require.Len(t, q.runIteration(), 12)
+}
+
+func TestPreemptionDoesNotEndASlice(t *testing.T) {
+	var q timedQueue
+	q.addReadable(classLink, 0, 1, 2, 3)
+	q.serveEvents(func() env.Instant { return q.now }, func(readiness) { q.now = q.now.Add(50 * time.Millisecond) })
+	require.True(t, q.isEmpty())
 }
 
 func TestQueuedDescriptorAccumulatesConditions(t *testing.T) {
