@@ -29,6 +29,8 @@ type confirmationTracker struct {
 	// confirmedTime is valid if hasConfirmation is set.
 	hasConfirmation bool
 	confirmedTime   env.Instant
+	// advanceTime is when a confirmation last raised confirmedTime.
+	advanceTime env.Instant
 	// useTime is when the link last got its first stream. isNewlyUsed is set from then until the next confirmation.
 	isNewlyUsed bool
 	useTime     env.Instant
@@ -48,7 +50,10 @@ func (c *confirmationTracker) recordFirstStream(now env.Instant) {
 	c.useTime = now
 }
 
-func (c *confirmationTracker) recordConfirmation(confirmedTime env.Instant) {
+func (c *confirmationTracker) recordConfirmation(confirmedTime, now env.Instant) {
+	if confirmedTime > c.confirmedTime {
+		c.advanceTime = now
+	}
 	c.hasConfirmation = true
 	c.confirmedTime = confirmedTime
 	c.isNewlyUsed = false
@@ -96,7 +101,7 @@ func (h *hostLink) sendClockSample(now env.Instant) {
 
 func (h *hostLink) handleConfirmation(message *protocol.Confirmation) {
 	c := &h.confirmation
-	c.recordConfirmation(env.Instant(message.Time))
+	c.recordConfirmation(env.Instant(message.Time), h.worker.loop.Now())
 	if c.wasLate {
 		h.updateOwnerStates(h.worker.loop.Now())
 	}
@@ -122,10 +127,21 @@ func (h *hostLink) handleStoreOutage(outageStart env.Instant) {
 	}
 }
 
+// getMaxConfirmationAge returns the age of the link's confirmation from which its streams are unconfirmed.
+//
+// Sockets close early so that all Close frames of a lost host or zone arrive in time. A link whose confirmations still advance is only
+// behind. If it counted as lost, a delay of 1 s on most links would close every socket, and their rejoins would sustain that delay.
+func (h *hostLink) getMaxConfirmationAge(now env.Instant) time.Duration {
+	if c := &h.confirmation; c.hasConfirmation && now.Sub(c.advanceTime) < laggingHostThreshold {
+		return h.worker.closeSlack.GetMaxLimit() - sweepInterval
+	}
+	return maxConfirmationAge
+}
+
 // updateOwnerStates tells the link's streams whether their owner is confirmed.
 func (h *hostLink) updateOwnerStates(now env.Instant) {
 	confirmedTime := h.getConfirmedTime()
-	isLate := now.Sub(confirmedTime) >= maxConfirmationAge
+	isLate := now.Sub(confirmedTime) >= h.getMaxConfirmationAge(now)
 	if !isLate && !h.confirmation.wasLate {
 		return
 	}

@@ -71,3 +71,23 @@ func TestDeadlineCountsFromAnUnansweredTransfer(t *testing.T) {
 	c.expectClose(viewer, protocol.CloseTryAgainLater, closeHandoffTimeout.reason)
 	assert.Less(t, c.Now().Sub(transferTime), protocol.HandoffDeadline)
 }
+
+// With many gateway loops on the machine, a link that has stopped loses its sockets after 1 s.
+func TestLinkThatIsBehindButAdvancesGetsTheWholeDeadline(t *testing.T) {
+	const delay = 1400 * time.Millisecond
+	c := startCluster(t, Config{})
+	c.RunFor(2 * sweepInterval)
+	viewer := c.openSocket(testRoom)
+	for _, w := range c.gateway.workers {
+		w.closeSlack.MachineLoopCount = 100_000
+	}
+	a, start := c.host.getLastAttachment(), c.Now()
+	c.repeatConfirmation(a, protocol.StallTimeout, func() env.Instant {
+		return c.Now().Add(-min(c.Now().Sub(start)/2, delay))
+	})
+	assert.True(t, viewer.isOpen)
+
+	lastTime := c.Now().Add(-delay - sweepInterval)
+	c.expectClose(viewer, protocol.CloseTryAgainLater, closeHandoffTimeout.reason)
+	assert.Less(t, c.Now().Sub(lastTime), protocol.HandoffDeadline)
+}

@@ -71,8 +71,8 @@ func (c *CloseSlack) RecordTickDelay(delay time.Duration, now env.Instant) {
 	c.lastDelay = tickDelay{delay, now}
 }
 
-// getMaxLimit allows for two delays of the loop: before it reads a frame, and before it notices that frame's deadline.
-func (c *CloseSlack) getMaxLimit() time.Duration {
+// GetMaxLimit returns the limit without slack for closing. It allows for two delays of the loop: before it reads a frame, and before it notices that frame's deadline.
+func (c *CloseSlack) GetMaxLimit() time.Duration {
 	return min(MaxHandoffLimit, protocol.HandoffDeadline-2*(c.recurringDelay.duration+TickInterval))
 }
 
@@ -100,12 +100,12 @@ func (c *CloseSlack) GetHandoffLimit() time.Duration {
 	if c.isCutOff {
 		slack *= time.Duration(max(c.MachineLoopCount, 1))
 	}
-	return max(MinHandoffLimit, c.getMaxLimit()-slack)
+	return max(MinHandoffLimit, c.GetMaxLimit()-slack)
 }
 
 // GetIdleLimit returns how long a stream without waiting events may lack an owner. It rises as sockets close.
 func (c *CloseSlack) GetIdleLimit() time.Duration {
 	limit := c.GetHandoffLimit()
 	closedShare := float64(c.plannedCount-c.waitingCount) / float64(max(c.plannedCount, 1))
-	return limit + time.Duration(spreadShare*closedShare*float64(c.getMaxLimit()-limit))
+	return limit + time.Duration(spreadShare*closedShare*float64(c.GetMaxLimit()-limit))
 }
