@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -37,6 +38,8 @@ type incomingMove struct {
 type arrival struct {
 	time        env.Instant
 	sourcePause time.Duration
+	// isYielding says that the attach adjusts the window of incoming moves.
+	isYielding bool
 }
 
 // sourceLink handles a link that another host dialed.
@@ -91,8 +94,18 @@ func (h *Host) handleOffer(l *link.Link, offer *protocol.HandoffOffer) {
 			r.restartActivation()
 			return
 		}
-		r.incoming.work = h.work.AddIncomingMove(offer.HasInstances, r.admitIncoming)
+		if h.isDegradedSource(l) {
+			r.incoming.work = h.work.AddIncomingMove(offer.HasInstances, r.admitIncoming)
+		} else {
+			r.incoming.work = h.work.AddYieldingMove(offer, r.admitIncoming)
+		}
 	})
+}
+
+// isDegradedSource reports whether the rooms from the host of l gain by moving. Their redirects are late through no fault of the gateways.
+func (h *Host) isDegradedSource(l *link.Link) bool {
+	source := h.agent.View().FindByIncarnation(l.Peer().Incarnation)
+	return source != nil && source.State == protocol.MemberDegraded
 }
 
 func (r *room) admitIncoming() {
@@ -169,6 +182,11 @@ func (r *room) completeIncoming(commit *protocol.HandoffCommit) {
 	h.mover.movedInCount++
 	h.metrics.moves.WithLabelValues("received").Inc()
 	r.arrival = &arrival{time: h.loop.Now(), sourcePause: time.Duration(commit.PauseNanoseconds)}
+	if slices.ContainsFunc(commit.Header.Streams, func(stream protocol.StreamState) bool { return !stream.Ended }) {
+		r.arrival.isYielding = !h.isDegradedSource(move.source)
+	} else {
+		h.work.RecordAttach(0)
+	}
 	if commit.FaultCause != "" {
 		h.ReportFault(app.Fault{Room: r.id, Cause: commit.FaultCause})
 	}
@@ -185,6 +203,9 @@ func (r *room) observeArrival() {
 	wait := r.host.loop.Now().Sub(r.arrival.time)
 	r.host.metrics.moveStepSeconds.WithLabelValues("attach").Observe(wait.Seconds())
 	r.host.metrics.movePauseSeconds.Observe((r.arrival.sourcePause + wait).Seconds())
+	if r.arrival.isYielding {
+		r.host.work.RecordAttach(wait)
+	}
 	r.arrival = nil
 }
 

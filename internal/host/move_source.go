@@ -8,6 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/host/cachecopy"
 	"github.com/mabrook-studio/roomd/internal/host/movetrace"
+	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -71,7 +72,8 @@ func (m *outgoingMove) sendOffer() {
 	m.target.sendMessage(protocol.ClassData, &protocol.HandoffOffer{
 		HandoffID: m.id, Epoch: r.header.Epoch, Schema: r.getMetadata().Schema,
 		Address: h.config.AdvertiseAddress, View: h.agent.View().Version,
-		HasInstances: r.activity != nil && r.activity.instance != nil,
+		HasInstances:   r.activity != nil && r.activity.instance != nil,
+		IsSourceBehind: h.endpoint.Health().GetTypicalDelay() > peerhealth.DelayTolerance,
 	})
 }
 

@@ -58,6 +58,8 @@ type HandoffOffer struct {
 	View ViewVersion
 	// HasInstances says that the target will probably have to run constructors.
 	HasInstances bool
+	// IsSourceBehind says that the source's links queue, so the gateways or the whole cluster may be short of CPU.
+	IsSourceBehind bool
 }
 
 func (*HandoffOffer) Type() MessageType { return TypeHandoffOffer }
@@ -70,6 +72,9 @@ func (m *HandoffOffer) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.View)
 	if c.HasMore() {
 		wire.Bool(c, &m.HasInstances)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.IsSourceBehind)
 	}
 }
 

@@ -41,10 +41,10 @@ func (w *Work) GetPriority() admission.Priority { return w.ticket.Priority }
 //
 //	Work                     Priority                    Limit
 //	a room leaves            Control                     a Backlog's rate and count
-//	a hibernated room comes  Wake                        MaxIncomingMoves
+//	a hibernated room comes  Wake                        MaxIncomingMoves, or a moveWindow
 //	a page of a long scan    one above that of its event slots
 //	a wake                   that of its event           one slot, and the cores that constructors may use
-//	an awake room comes      Join                        MaxIncomingMoves, and those cores
+//	an awake room comes      Join                        the same, and those cores
 //	maintenance              Join                        a Backlog's rate
 //
 // The invariant is that work starts at most once, only from the loop, and never from within a method of the
@@ -59,9 +59,10 @@ type Queue struct {
 	job         *env.BatchJob
 	refillTimer env.Timer // nil unless work waits for a token bucket
 
-	largePages, moves, movesWithInstances admission.Peer
+	largePages, moves, movesWithInstances, yieldingMoves admission.Peer
 
 	constructors constructorBudget
+	moveWindow   moveWindow
 	stalls       stallDetector
 	backlogs     []ticketSource
 }
@@ -119,17 +120,28 @@ func (q *Queue) AddPage(eventPriority admission.Priority, byteCount int, start f
 // A hibernated room waits behind the earlier wakes, because a frame that follows its move needs a wake within the handoff deadline.
 // That wait ends after [protocol.StallTimeout], when the frames of those wakes have timed out. Hung handlers could otherwise fail the source's drain.
 func (q *Queue) AddIncomingMove(hasInstances bool, start func()) *Work {
+	return q.addMove(hasInstances, start, &q.moves)
+}
+
+// AddYieldingMove is like AddIncomingMove, for a room that its source serves well. It also waits for the [moveWindow].
+func (q *Queue) AddYieldingMove(offer *protocol.HandoffOffer, start func()) *Work {
+	q.moveWindow.recordOffer(offer.IsSourceBehind, q.loop.Now())
+	q.applyMoveWindow()
+	return q.addMove(offer.HasInstances, start, &q.yieldingMoves, &q.moves)
+}
+
+func (q *Queue) addMove(hasInstances bool, start func(), peers ...*admission.Peer) *Work {
 	if hasInstances {
-		return q.addWork(&Work{start: start}, admission.Join, 0, &q.movesWithInstances, &q.moves)
+		return q.addWork(&Work{start: start}, admission.Join, 0, append([]*admission.Peer{&q.movesWithInstances}, peers...)...)
 	}
 	work := &Work{start: start}
 	work.promotionTimer = q.loop.AfterFunc(protocol.StallTimeout, func() {
 		if state := work.ticket.GetState(); state == admission.Waiting || state == admission.Parked {
 			q.tickets.Release(&work.ticket)
-			q.addWork(work, admission.Control, 0, &q.moves)
+			q.addWork(work, admission.Control, 0, peers...)
 		}
 	})
-	return q.addWork(work, admission.Wake, 0, &q.moves)
+	return q.addWork(work, admission.Wake, 0, peers...)
 }
 
 // CountAdmittedMoves returns the number of incoming moves that have started and not finished.
