@@ -229,6 +229,10 @@ func (h *hostLink) OnMessage(l *link.Link, message protocol.Message) {
 				st.setPresence(value)
 			}
 		}
+	case *protocol.ReaderQuery:
+		if st := h.admitMessage(message.StreamHeader); st != nil && st.host == h {
+			st.answerReaderQuery()
+		}
 	case *protocol.Recalled:
 		if st := h.admitMessage(message.StreamHeader); st != nil && st.host == h {
 			st.handleRecalled(message)

@@ -50,6 +50,7 @@ type stream struct {
 	acks             ackTracker
 	autoResponses    []protocol.AutoResponse
 	provisionalOpens provisionalOpens
+	readProgress     map[protocol.SocketID]readProgress // of the lagging sockets at the last survey
 
 	input            inputBudget
 	pausedSockets    []*socket

@@ -55,7 +55,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		acquiredRooms:     newCounter("acquired_rooms_total", "Rooms acquired from the store, excluding planned moves."),
 		releasedRooms:     newCounter("released_rooms_total", "Rooms left without an owner."),
 		fencedRooms:       newCounter("fenced_rooms_total", "Rooms dropped because their epoch was superseded."),
-		throttlings:       newCounter("room_throttlings_total", "Times that a room's input was throttled because its output flooded most of its sockets."),
+		throttlings:       newCounter("room_throttlings_total", "Times that a gateway's input to a room was throttled because its output flooded most of the room's sockets."),
 		lostOutputStreams: newCounter("lost_output_streams_total", "Streams that fell behind their room's outbox."),
 		hibernations:      newCounter("hibernations_total", "Rooms that hibernated because they were idle."),
 		cacheEvictions:    newCounter("cache_evictions_total", "Room caches discarded under memory pressure."),

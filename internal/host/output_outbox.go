@@ -93,7 +93,7 @@ func (s *stream) sendOutputs(box *outbox.Outbox) (isUrgent bool) {
 	message := &s.room.host.outputsMessage
 	message.Outputs = box.ReadOutputs(message.Outputs, &s.cursor, s.getState().Gateway, targetMessageBytes)
 	message.StreamHeader, message.StreamCount = s.buildHeader(), uint32(len(s.room.streams))
-	s.updateThrottle(message.Outputs)
+	s.queryReadersIfDue()
 	message.EventIntervalMilliseconds = s.getEventIntervalMilliseconds()
 	hasProgress, isUrgent := s.progress.FillReport(message, s.room.outbox.HasUnreadOutputs(&s.cursor))
 	isUrgent = isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, s.needsWrite)

@@ -39,12 +39,12 @@ type room struct {
 	host                *Host
 	id                  protocol.RoomID
 	phase               phase
+	readers             readerState
 	isMaintenanceQueued bool
 
 	// header is what the store will hold once the submitted commits have applied.
 	header   protocol.RoomHeader
 	streams  streamSet
-	throttle floodThrottle
 	outbox   outbox.Outbox
 	presence presence.Table
 	// displaced is nil unless the outbox has overflowed during a handoff.

@@ -25,7 +25,8 @@ type stream struct {
 	cursor   outbox.Cursor
 	// sender is nil until the stream's first event since the room's wake. The streams of one gateway share it.
 	sender *eventSender
-	pacer  *outputPacer // nil until the first round of this attachment
+	flood  *floodAccount // nil until most of the room's sockets lag
+	pacer  *outputPacer  // nil until the first round of this attachment
 
 	eventParts                [][]byte             // of a large event
 	unsentPresence            []protocol.SocketKey // the values that sendAllPresence has postponed

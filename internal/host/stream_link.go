@@ -50,6 +50,10 @@ func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
 		if s := g.streams[message.Stream]; s != nil {
 			s.receiveEventPart(message)
 		}
+	case *protocol.ReaderSurvey:
+		if s := g.streams[message.Stream]; s != nil {
+			s.recordReaderSurvey(message)
+		}
 	case *protocol.Recall:
 		if s := g.streams[message.Stream]; s != nil {
 			s.receiveRecall(message)

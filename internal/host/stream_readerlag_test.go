@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -54,11 +53,14 @@ func (s lagScenario) measureInterval(editCount, editSize int) (interval uint32) 
 func (s lagScenario) isFloodThrottled() bool {
 	s.measureInterval(10, 100_000)
 	s.sender.commit("add")
-	interval := s.sender.eventIntervalMilliseconds
-	if interval != 0 {
-		require.EqualValues(s.t, 3*throttledIntervalMilliseconds, interval)
-	}
-	return interval != 0
+	return s.sender.eventIntervalMilliseconds != 0
+}
+
+func (s lagScenario) sendSurvey(stream *testStream, readingCount uint32, currentClients ...uint32) {
+	survey := &protocol.ReaderSurvey{Stream: stream.attach.Stream, ReadingCount: readingCount}
+	copy(survey.CurrentClients[:], currentClients)
+	stream.link.Send(survey)
+	s.RunFor(10 * time.Millisecond)
 }
 
 func TestFloodIsThrottledWhileMostSocketsLag(t *testing.T) {
@@ -89,8 +91,7 @@ func TestLaggingSocketsOfOneClientThrottleNoOtherClient(t *testing.T) {
 	} {
 		s.reportSockets(s.first, step.firstHash, 50, 50)
 		s.reportSockets(s.second, step.secondHash, 50, 50)
-		s.measureInterval(10, 100_000)
-		require.Equal(t, step.isThrottled, s.host.roomsByID[testRoom].throttle.isActive, "%+v", step)
+		require.Equal(t, step.isThrottled, s.isFloodThrottled(), "%+v", step)
 	}
 }
 
@@ -110,7 +111,7 @@ func TestSlowReadersThrottleNoSenderThatAddsNothingToTheirOutput(t *testing.T) {
 	s.reportSockets(s.first, firstReaderHash, 50, 50)
 	s.reportSockets(s.second, secondReaderHash, 50, 50)
 	require.True(t, s.isFloodThrottled())
-	s.RunFor(maxFloodHoldDuration)
+	s.RunFor(maxFloodInterval)
 	for range 20 {
 		s.sender.commit("get " + strings.Repeat("x", 100_000))
 		require.Zero(t, s.sender.eventIntervalMilliseconds)
@@ -118,22 +119,57 @@ func TestSlowReadersThrottleNoSenderThatAddsNothingToTheirOutput(t *testing.T) {
 }
 
 func TestFramesForSingleSocketsCountAsAFlood(t *testing.T) {
+	streams := streamSet{newStream(nil, protocol.StreamState{Gateway: 1}), newStream(nil, protocol.StreamState{Gateway: 2})}
 	outputs := []protocol.Output{
-		{Kind: protocol.OutputSend, Payload: make([]byte, 1000)},
-		{Kind: protocol.OutputResponse, Payload: make([]byte, 5000)},
+		{Kind: protocol.OutputSend, Socket: protocol.SocketKey{Gateway: 1}, Payload: make([]byte, 1000)},
+		{Kind: protocol.OutputSend, Socket: protocol.SocketKey{Gateway: 2}, Payload: make([]byte, 3000)},
+		{Kind: protocol.OutputResponse, Socket: protocol.SocketKey{Gateway: 1}, Payload: make([]byte, 5000)},
 	}
-	require.Equal(t, 1000+frameOverheadBytes, estimateLaggingBytes(outputs, 50))
-	require.Zero(t, estimateLaggingBytes(outputs, 0))
+	require.Zero(t, streams.estimateLaggingBytes(outputs))
+	streams[0].laggingCount = 2
+	require.Equal(t, (1000+frameOverheadBytes)/2, streams.estimateLaggingBytes(outputs))
+}
+
+func TestRoomWaitsForItsReadersOnlyWhileTheyReadAndNoOtherClientKeepsUp(t *testing.T) {
+	const viewerHash = 5
+	for name, test := range map[string]struct {
+		readingCount     uint32
+		currentClients   []uint32
+		expectedInterval uint32
+	}{
+		"nobody keeps up":           {readingCount: 50, expectedInterval: 11},
+		"only the sender keeps up":  {readingCount: 50, currentClients: []uint32{senderHash}, expectedInterval: 11},
+		"a viewer keeps up":         {readingCount: 50, currentClients: []uint32{viewerHash}},
+		"most have stopped reading": {readingCount: 25},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startLagScenario(t)
+			s.reportSockets(s.first, firstReaderHash, 50, 50)
+			s.reportSockets(s.second, secondReaderHash, 50, 50)
+			s.sendSurvey(s.sender, 0, senderHash)
+			s.sendSurvey(s.first, test.readingCount)
+			s.sendSurvey(s.second, test.readingCount, test.currentClients...)
+			require.Equal(t, test.expectedInterval, s.measureInterval(1000, 200))
+		})
+	}
+}
+
+func TestFloodThrottlesOnlyItsOwnGateway(t *testing.T) {
+	s := startLagScenario(t)
+	editor := s.addGateway().join(testRoom, s.host)
+	s.reportSockets(s.first, firstReaderHash, 50, 50)
+	s.reportSockets(s.second, secondReaderHash, 50, 50)
+	for range 10 {
+		require.Positive(t, s.measureInterval(5, 100_000))
+		editor.commit("add")
+		require.Zero(t, editor.eventIntervalMilliseconds)
+	}
 }
 
 // See journal/bugs/one-slow-client-throttles-its-room.md.
 func TestManySlowSocketsWithTwoIdentitiesThrottleNoSender(t *testing.T) {
-	const failure = "the sender's events are limited"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
 	s := startLagScenario(t)
 	s.reportSockets(s.first, firstReaderHash, 50, 50)
 	s.reportSockets(s.second, secondReaderHash, 50, 50)
-	require.Zero(t, s.measureInterval(1000, 200), failure)
+	require.Zero(t, s.measureInterval(1000, 200))
 }

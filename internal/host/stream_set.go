@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -61,16 +62,61 @@ func (set streamSet) hasAcknowledgedPresence(value *protocol.PresenceValue) bool
 	})
 }
 
-// hasLaggingMajority reports whether most sockets of the attached streams lag, and at least minLaggingSockets.
+// classifyReaders requires most sockets of the attached streams to lag, and at least minLaggingSockets.
 // The sockets of one client are no majority over other clients, however many it has opened.
-func (set streamSet) hasLaggingMajority() bool {
+func (set streamSet) classifyReaders() readerState {
 	var socketCount, laggingCount uint32
 	var clients protocol.ClientDigest
+	var total protocol.ReaderSurvey
 	for _, s := range set {
-		if s.isAttached() {
-			socketCount, laggingCount = socketCount+s.socketCount, laggingCount+s.laggingCount
-			clients.AddDigest(s.clientDigest)
+		if !s.isAttached() {
+			continue
+		}
+		socketCount, laggingCount = socketCount+s.socketCount, laggingCount+s.laggingCount
+		clients.AddDigest(s.clientDigest)
+		if s.flood != nil {
+			total.ReadingCount += min(s.flood.survey.ReadingCount, s.laggingCount)
+			for _, clientHash := range s.flood.survey.CurrentClients {
+				total.AddCurrentClient(clientHash)
+			}
 		}
 	}
-	return laggingCount >= minLaggingSockets && 2*laggingCount > socketCount && !clients.HasSoleLaggingClient(socketCount, laggingCount)
+	switch {
+	case laggingCount < minLaggingSockets || 2*laggingCount <= socketCount || clients.HasSoleLaggingClient(socketCount, laggingCount):
+		return readersCurrent
+	case 2*total.ReadingCount <= socketCount || total.CurrentClients[1] != 0: // The first client may be the sender.
+		return readersLagging
+	default:
+		return readersAwaited
+	}
+}
+
+// estimateLaggingBytes returns an upper bound of what outputs add to the queue of a lagging socket, on average.
+func (set streamSet) estimateLaggingBytes(outputs []protocol.Output) (byteCount int) {
+	laggingCounts, laggingCount := map[protocol.Incarnation]uint32{}, 0
+	for _, s := range set {
+		laggingCounts[s.getState().Gateway] += s.laggingCount
+		laggingCount += int(s.laggingCount)
+	}
+	unicastBytes := 0
+	for index := range outputs {
+		output := &outputs[index]
+		frameBytes := len(output.Payload) + frameOverheadBytes
+		if output.Kind == protocol.OutputBroadcast {
+			byteCount += frameBytes
+		} else if output.Kind == protocol.OutputSend && laggingCounts[output.Socket.Gateway] > 0 {
+			unicastBytes += frameBytes
+		}
+	}
+	return byteCount + unicastBytes/max(laggingCount, 1)
+}
+
+// countFlooding returns the number of streams whose output the lagging sockets have yet to read.
+func (set streamSet) countFlooding(now env.Instant) (count int) {
+	for _, s := range set {
+		if s.flood != nil && s.flood.drainTime > now {
+			count++
+		}
+	}
+	return count
 }

@@ -114,6 +114,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 			s.recordTurn(&event.Event)
 		}
 	}
+	r.chargeOutputs(events, effects.Outputs)
 	urgency := r.decideCommitUrgency(effects, events)
 	for _, event := range events {
 		if s := event.Source; s != nil {

@@ -35,6 +35,8 @@ const (
 	TypeEventPart
 	TypeRecall
 	TypeRecalled
+	TypeReaderQuery
+	TypeReaderSurvey
 )
 
 func init() {
@@ -50,6 +52,8 @@ func init() {
 	registerMessage[EventPart]()
 	registerMessage[Recall]()
 	registerMessage[Recalled]()
+	registerMessage[ReaderQuery]()
+	registerMessage[ReaderSurvey]()
 }
 
 // Attach asks a host to serve a stream.

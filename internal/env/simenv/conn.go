@@ -1,6 +1,7 @@
 package simenv
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"io"
@@ -16,7 +17,7 @@ const (
 	splitOdds = 16
 )
 
-// remoteAddress is that of every peer, as behind a load balancer, so it is private.
+// remoteAddress is the default of every peer, as behind a load balancer, so it is private.
 var remoteAddress = netip.MustParseAddrPort("10.10.0.1:1024")
 
 // segment is one write in flight, or with err set, the end of the stream.
@@ -104,7 +105,9 @@ func (c *conn) MoveTo(target env.Loop, adopt func(env.Conn) env.ConnHandler) {
 	})
 }
 
-func (*conn) RemoteAddr() netip.AddrPort { return remoteAddress }
+func (c *conn) RemoteAddr() netip.AddrPort {
+	return cmp.Or(c.network.RemoteAddresses[c.route.to], remoteAddress)
+}
 
 func (c *conn) Close() {
 	if !c.isClosed() {

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
 	"syscall"
 	"time"
@@ -22,6 +23,8 @@ type Network struct {
 	Latency Latency
 	// WindowSize is how many unread bytes the kernels hold per direction of a connection.
 	WindowSize int
+	// RemoteAddresses has the machines whose connections have an address of their own.
+	RemoteAddresses map[string]netip.AddrPort
 	// Tap, if set, is called for each new connection. The functions that it
 	// returns, if any, see the bytes of one direction just before the receiver does.
 	Tap func(dialer, listener *Process) (toListener, toDialer func(data []byte))
@@ -48,18 +51,19 @@ type route struct {
 
 func newNetwork(world *World) *Network {
 	return &Network{
-		Latency:      Latency{50 * time.Microsecond, 300 * time.Microsecond},
-		WindowSize:   256 << 10,
-		world:        world,
-		listeners:    map[string]*listener{},
-		blocked:      map[route]bool{},
-		rejected:     map[route]bool{},
-		latencies:    map[route]Latency{},
-		lossShares:   map[route]float64{},
-		queues:       map[route]*transmitQueue{},
-		packetQueues: map[string]*packetQueue{},
-		interfaces:   map[string]string{},
-		lastPort:     32767,
+		Latency:         Latency{50 * time.Microsecond, 300 * time.Microsecond},
+		WindowSize:      256 << 10,
+		RemoteAddresses: map[string]netip.AddrPort{},
+		world:           world,
+		listeners:       map[string]*listener{},
+		blocked:         map[route]bool{},
+		rejected:        map[route]bool{},
+		latencies:       map[route]Latency{},
+		lossShares:      map[route]float64{},
+		queues:          map[route]*transmitQueue{},
+		packetQueues:    map[string]*packetQueue{},
+		interfaces:      map[string]string{},
+		lastPort:        32767,
 	}
 }
 
