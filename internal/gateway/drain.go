@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// minClosesPerTick lets a gateway with few sockets drain quickly: 2,000 per second and loop.
-	minClosesPerTick = 20
 	// drainFlushTimeout is how long clients get to read their Close frames once all input has committed.
 	drainFlushTimeout = 2 * time.Second
 	// drainStallTimeout is how long a drain waits for a transfer that makes no progress.
@@ -27,21 +25,15 @@ const (
 // It waits for the uploads and downloads that make progress, on sockets and over HTTP.
 func (w *worker) startDrain(done func()) {
 	w.isDraining = true
-	sessions, remaining := w.planSessionDrain()
-	closesPerTick := max(minClosesPerTick, 1+len(remaining)/max(1, int(w.config.DrainDuration/deadline.TickInterval)))
-	commitDeadline := w.loop.Now().Add(w.config.DrainDuration + sessions.getExtraTime() + protocol.StallTimeout)
+	plan := w.planDrain()
+	commitDeadline := w.loop.Now().Add(w.config.DrainDuration + plan.getExtraTime() + protocol.StallTimeout)
 	transferDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.MaxShutdownTransferTime)
 	lastBusy := w.loop.Now()
 	var lingerEnd env.Instant
 
 	var timer env.Timer
 	timer = env.Repeat(w.loop, deadline.TickInterval, func() {
-		count := min(closesPerTick, len(remaining))
-		for _, s := range remaining[:count] {
-			s.beginDrain(closeDraining)
-		}
-		remaining = remaining[count:]
-		sessions.advance()
+		plan.advance()
 
 		now := w.loop.Now()
 		// A transfer whose last progress precedes stallTime does not delay the shutdown.

@@ -177,7 +177,7 @@ func TestShutdownClosesGraduallyAfterAcceptedFramesCommit(t *testing.T) {
 	c.gateway.Shutdown(func(err error) { isDone = assert.NoError(t, err) })
 	assert.Error(t, c.gateway.CheckReady())
 	c.RunFor(200 * time.Millisecond)
-	assert.InDelta(t, 400, countClosed(idle), 100)
+	assert.InDelta(t, 200, countClosed(idle), 50)
 	expectRetryAfter(t, c.openSocket(testRoom))
 	c.RunFor(2 * time.Second)
 	assert.Equal(t, len(idle), countClosed(idle))
