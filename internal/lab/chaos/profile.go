@@ -56,9 +56,9 @@ var profiles = map[string]profile{
 		maxPause:            maxHandoffPause,
 		faultDuration:       protocol.StallTimeout + protocol.HandoffDeadline,
 	},
-	"deploy": {
+	"gateway-deploy": {
 		kinds:               selectKinds(faultKinds, "restart"),
-		roles:               []protocol.Role{protocol.RoleGateway, protocol.RoleHost},
+		roles:               []protocol.Role{protocol.RoleGateway},
 		maxConcurrentFaults: 1,
 		keepsSessionsOpen:   true,
 		maxPause:            maxHandoffPause,

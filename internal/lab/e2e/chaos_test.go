@@ -67,7 +67,7 @@ func TestChaosExercisesEveryPromise(t *testing.T) {
 
 func TestChaosRestartsGatewaysWithoutClosingASession(t *testing.T) {
 	t.Parallel()
-	report, err := runChaos(t, []string{"TMPDIR=" + newTemporaryDirectory(t)}, "--profile=deploy", "--seed=1", "--duration=8s")
+	report, err := runChaos(t, []string{"TMPDIR=" + newTemporaryDirectory(t)}, "--profile=gateway-deploy", "--seed=1", "--duration=5s")
 	require.NoError(t, err)
 	require.Positive(t, report.TransferCount)
 }

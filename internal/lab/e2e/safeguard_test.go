@@ -22,7 +22,7 @@ func TestChaosCatchesARemovedSafeguard(t *testing.T) {
 		flags   string
 	}{
 		safeguard.OutputGate:       {history.Durability, "--faults=kill-role,isolation"},
-		safeguard.TransferPresence: {history.Delivery, "--profile=deploy"},
+		safeguard.TransferPresence: {history.Delivery, "--profile=gateway-deploy"},
 		safeguard.ChildOwnership:   {history.CoOwnership, "--profile=single"},
 		safeguard.HandoffDeadline:  {history.BoundedPause, "--profile=outage --faults=kill-role"},
 		safeguard.ReplicaRecovery:  {history.StaleDisks, "--faults=stale-quorum"},
