@@ -33,6 +33,8 @@ const (
 	maxQueuedRounds = 16
 	// maxStoreQueuedRounds is the same bound for the sum over all shards.
 	maxStoreQueuedRounds = 256
+	// maxSpareCount bounds the pipelines, and the requests of a round, whose memory a shard reuses.
+	maxSpareCount = 256
 )
 
 // leader is the state of one shard while this store leads it.
@@ -42,6 +44,8 @@ type leader struct {
 	queues [classCount]requestQueue
 	// pipelines has the rooms with queued or proposed requests.
 	pipelines map[protocol.RoomID]*roomPipeline
+	// sparePipelines are unused, and zero.
+	sparePipelines []*roomPipeline
 	// heldBytes is the size of the shard's requests in [largeCommits].
 	heldBytes int
 	// roundCount is the number of proposed entries that have not been applied.
@@ -97,7 +101,7 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 			s.sendResult(r, s.reportReadError(r, err))
 			return
 		}
-		pipeline = &roomPipeline{}
+		pipeline = l.takeSparePipeline()
 	}
 	queued := queuedRequest{request: r, pipeline: pipeline, size: estimateSize(command)}
 	queued.isLarge = command.Operation == protocol.OpCommit && r.shard != protocol.SystemShard && pipeline.unansweredBytes+queued.size >= minLargeBytes
@@ -120,6 +124,15 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 		l.reserveQueue(&queued).pushRequest(queued, &s.proposer.codec, command)
 		s.proposer.scheduleRound(l)
 	}
+}
+
+func (l *leader) takeSparePipeline() (pipeline *roomPipeline) {
+	last := len(l.sparePipelines) - 1
+	if last < 0 {
+		return &roomPipeline{}
+	}
+	pipeline, l.sparePipelines = l.sparePipelines[last], l.sparePipelines[:last]
+	return pipeline
 }
 
 // getClass returns the queue that r must join.
@@ -175,6 +188,10 @@ func (l *leader) answerRequest(queued queuedRequest, result protocol.Result) {
 	}
 	if queued.pipeline.unansweredCount == 0 {
 		delete(l.pipelines, r.room)
+		if len(l.sparePipelines) < maxSpareCount {
+			*queued.pipeline = roomPipeline{}
+			l.sparePipelines = append(l.sparePipelines, queued.pipeline)
+		}
 	}
 	if r.operation == protocol.OpLoad && result.Status == protocol.StatusOK {
 		l.store.loader.enqueueLoad(r)

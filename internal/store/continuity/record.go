@@ -37,6 +37,8 @@ type record struct {
 
 	// mark is the last batch that was synced.
 	mark protocol.LogMark
+	// encodedSequence is the buffer of saveSequence.
+	encodedSequence [8]byte
 	// sessions are those of the latest processes that have used the memory, in order.
 	sessions []uint64
 	evidence []shardEvidence // sorted by shard
@@ -145,7 +147,8 @@ func (r *record) saveToMemory() {
 
 func (r *record) saveSequence(sequence uint64) {
 	r.mark.Sequence = sequence
-	r.writeAt(binary.LittleEndian.AppendUint64(nil, sequence), 0)
+	binary.LittleEndian.PutUint64(r.encodedSequence[:], sequence)
+	r.writeAt(r.encodedSequence[:], 0)
 }
 
 // writeAt erases the memory if it cannot update it, because an outdated record would vouch for an old disk.

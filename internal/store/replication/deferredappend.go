@@ -146,6 +146,7 @@ func (g *group) sendDeferredAppend() {
 			Entries: g.env.encoder.encodeEntries(deferred.entries),
 		}
 		deferred.follower.peer.sendMessage(message)
+		g.env.metrics.deferredEntries.Add(float64(len(deferred.entries)))
 	}
 	clear(deferred.entries)
 	*deferred = deferredAppend{entries: deferred.entries[:0]}

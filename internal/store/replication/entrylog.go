@@ -106,6 +106,7 @@ func (l *entryLog) setBase(base protocol.EntryID) {
 type encoder struct {
 	entries []protocol.LogEntry
 	message protocol.RaftMessage
+	record  record
 }
 
 // encodeEntries returns the wire form of entries, which is valid until the next call.

@@ -10,8 +10,8 @@ const metricPrefix = "roomd_store_raft_"
 type metrics struct {
 	syncDuration prometheus.Histogram
 
-	logBytes, logErrors, appliedEntries, elections, checkpoints prometheus.Counter
-	snapshotBytes, installedSnapshots, damagedReplicas          prometheus.Counter
+	logBytes, logErrors, appliedEntries, elections, checkpoints         prometheus.Counter
+	snapshotBytes, installedSnapshots, damagedReplicas, deferredEntries prometheus.Counter
 
 	replicas, leaders, leaderless, entryBytes prometheus.Gauge
 }
@@ -33,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		logBytes:           newCounter("log_bytes_total", "Bytes synced to the log."),
 		logErrors:          newCounter("log_errors_total", "Failed writes of the log."),
 		appliedEntries:     newCounter("applied_entries_total", "Log entries applied."),
+		deferredEntries:    newCounter("deferred_entries_total", "Log entries that a leader sent to one follower late, in a batch."),
 		elections:          newCounter("elections_won_total", "Elections won, transfers included."),
 		checkpoints:        newCounter("checkpoints_total", "Completed checkpoints."),
 		snapshotBytes:      newCounter("snapshot_sent_bytes_total", "Bytes of snapshots sent."),

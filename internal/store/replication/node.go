@@ -75,6 +75,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.rank, n.queryNonce = n.chooseInitialRank(), n.session
 	n.disk = disk{checkpointBytes: config.CheckpointBytes, onCheckpointDue: n.RequestCheckpoint}
+	n.ready.processCallback = n.ready.processGroups
 	n.operations.deferCallback = n.deferCallback
 	if err := n.loadGroups(); err != nil {
 		return nil, err

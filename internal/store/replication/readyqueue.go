@@ -5,6 +5,8 @@ type readyQueue struct {
 	// deferCallback runs its argument after the current batch of events.
 	deferCallback func(func())
 	groups        []*group
+	// processCallback is processGroups, whose method value would otherwise be allocated for each batch.
+	processCallback func()
 }
 
 func (q *readyQueue) addGroup(g *group) {
@@ -14,7 +16,7 @@ func (q *readyQueue) addGroup(g *group) {
 	g.isScheduled = true
 	q.groups = append(q.groups, g)
 	if len(q.groups) == 1 {
-		q.deferCallback(q.processGroups)
+		q.deferCallback(q.processCallback)
 	}
 }
 

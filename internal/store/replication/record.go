@@ -115,7 +115,8 @@ func (n *Node) appendStartupRecord() (size int) {
 
 // appendRecord logs the hard state and the entries whose index is above after. It returns the record's size.
 func (g *group) appendRecord(after uint64) int {
-	r := record{
+	r := &g.env.encoder.record
+	*r = record{
 		shard: g.shard, replica: g.id, hardState: g.hardState,
 		previous: g.log.getID(after), entries: g.env.encoder.encodeEntries(g.log.getSuffix(after)),
 		lostLog: g.getLostLog(), isDiverged: g.isDiverged(),
@@ -132,7 +133,7 @@ func (g *group) appendRecord(after uint64) int {
 		end.Extent = r.lostLog
 	}
 	g.env.continuity.RecordAppend(g.env.disk.wal.GetNextSequence(), end)
-	return g.env.disk.wal.Append(&r)
+	return g.env.disk.wal.Append(r)
 }
 
 // persistState logs the hard state, and calls done once it is durable.

@@ -60,6 +60,10 @@ type Client struct {
 	// attempts maps the ID of each request's latest transmission to the request.
 	attempts map[uint64]*Request
 	lastID   uint64
+	// nonCommitCount is the number of unanswered requests other than commits. Only their results refer to a reply's memory.
+	nonCommitCount int
+	// receivedReply is reused for decoding while nonCommitCount is zero.
+	receivedReply protocol.StoreReply
 
 	timer    env.Timer
 	wakeTime env.Instant // zero while timer is stopped
@@ -239,6 +243,9 @@ func (c *Client) Close() {
 
 func (c *Client) submitRequest(request *Request) *Request {
 	request.client, request.order, request.submitTime = c, c.allocateID(), c.loop.Now()
+	if !request.isCommit() {
+		c.nonCommitCount++
+	}
 	c.routeRequest(request)
 	return request
 }
@@ -267,7 +274,7 @@ func (c *Client) routeRequest(request *Request) {
 }
 
 func (c *Client) completeRequest(request *Request, result *protocol.Result) {
-	if request.message.Command.Operation == protocol.OpCommit && !request.message.Background {
+	if request.isCommit() && !request.message.Background {
 		now := c.loop.Now()
 		latency := now.Sub(request.submitTime)
 		if previous := c.GetCommitLatency(); previous != 0 {

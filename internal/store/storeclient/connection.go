@@ -152,6 +152,15 @@ func (c *connection) OnDrained(*link.Link) {
 	}
 }
 
+// GetScratchMessage implements [link.ScratchHandler].
+func (c *connection) GetScratchMessage(messageType protocol.MessageType) protocol.Message {
+	if messageType != protocol.TypeStoreReply || c.client.nonCommitCount > 0 {
+		return nil
+	}
+	c.client.receivedReply = protocol.StoreReply{}
+	return &c.client.receivedReply
+}
+
 func (c *connection) OnMessage(l *link.Link, message protocol.Message) {
 	if c.class == protocol.ClassData {
 		c.replyWait.duration = 0

@@ -36,6 +36,9 @@ func (r *Request) Cancel() {
 	} else {
 		r.client.unrouted = slices.DeleteFunc(r.client.unrouted, func(other *Request) bool { return other == r })
 	}
+	if !r.isCommit() {
+		r.client.nonCommitCount--
+	}
 	*r = Request{}
 }
 
@@ -52,6 +55,8 @@ func (r *Request) abandonAttempt() {
 }
 
 func (r *Request) getRoom() protocol.RoomID { return r.message.Command.Room }
+
+func (r *Request) isCommit() bool { return r.message.Command.Operation == protocol.OpCommit }
 
 func (r *Request) isRead() bool { return r.message.Command.Operation.IsRead() }
 

@@ -60,6 +60,11 @@ type Log struct {
 	syncedSequence uint64
 	firstNeeded    uint64
 
+	codec wire.Codec
+	write batchWrite
+	// The callbacks are allocated once, instead of for each batch.
+	dueCallback, writeCallback, finishCallback func()
+
 	err           error
 	hasQuarantine bool
 	isClosed      bool
@@ -73,9 +78,18 @@ type pendingBatch struct {
 	isDue bool
 }
 
+// batchWrite is one attempt to write the batch in flight. Only the attempt uses it until it has finished.
+type batchWrite struct {
+	data              batch
+	firstNeeded, salt uint64
+	startTime         env.Instant
+	err               error
+}
+
 // Open replays the log in options.Directory, which it creates if it is missing.
 func Open(loop env.Loop, options Options, replayer Replayer) (*Log, error) {
 	l := &Log{loop: loop, writer: &segmentWriter{Options: options}}
+	l.dueCallback, l.writeCallback, l.finishCallback = l.markDue, l.performWrite, l.finishWrite
 	err := options.FS.MkdirAll(options.Directory, 0o700)
 	if err == nil {
 		err = syncDirectory(options.FS, options.FS.PathDir(options.Directory))
@@ -101,13 +115,10 @@ func Open(loop env.Loop, options Options, replayer Replayer) (*Log, error) {
 func (l *Log) Append(record wire.Value) int {
 	if l.open.data == nil {
 		l.open.data = newBatch(l.buffers[l.nextSequence%2], l.nextSequence)
-		l.loop.Defer(func() {
-			l.open.isDue = true
-			l.flushBatch()
-		})
+		l.loop.Defer(l.dueCallback)
 	}
 	start := len(l.open.data)
-	l.open.data = wire.Append(append(l.open.data, make([]byte, recordHeaderSize)...), record)
+	l.open.data = l.codec.Append(append(l.open.data, make([]byte, recordHeaderSize)...), record)
 	size := len(l.open.data) - start - recordHeaderSize
 	binary.LittleEndian.PutUint32(l.open.data[start:], uint32(size))
 	return size
@@ -154,6 +165,11 @@ func (l *Log) Close() {
 	l.writer.close()
 }
 
+func (l *Log) markDue() {
+	l.open.isDue = true
+	l.flushBatch()
+}
+
 func (l *Log) flushBatch() {
 	if l.inFlight.data == nil && l.open.isDue {
 		l.inFlight, l.open = l.open, l.inFlight
@@ -166,19 +182,28 @@ func (l *Log) writeInFlight() {
 	if l.isClosed {
 		return
 	}
-	data, firstNeeded, salt, start := l.inFlight.data, l.firstNeeded, l.loop.Rand().Uint64(), l.loop.Now()
-	var err error
-	l.loop.Go(func() { err = l.writer.writeBatch(data, firstNeeded, salt) }, func() {
-		if l.isClosed {
-			return
-		}
-		l.writer.OnWrite(WriteResult{Sequence: data.getSequence(), Size: len(data), Duration: l.loop.Now().Sub(start), Err: err})
-		if l.err = err; err != nil {
-			l.loop.AfterFunc(retryInterval, l.writeInFlight)
-			return
-		}
-		l.completeInFlight()
-	})
+	l.write = batchWrite{data: l.inFlight.data, firstNeeded: l.firstNeeded, salt: l.loop.Rand().Uint64(), startTime: l.loop.Now()}
+	l.loop.Go(l.writeCallback, l.finishCallback)
+}
+
+// performWrite runs off the loop.
+func (l *Log) performWrite() {
+	w := &l.write
+	w.err = l.writer.writeBatch(w.data, w.firstNeeded, w.salt)
+}
+
+func (l *Log) finishWrite() {
+	if l.isClosed {
+		return
+	}
+	w := l.write
+	l.write = batchWrite{}
+	l.writer.OnWrite(WriteResult{Sequence: w.data.getSequence(), Size: len(w.data), Duration: l.loop.Now().Sub(w.startTime), Err: w.err})
+	if l.err = w.err; w.err != nil {
+		l.loop.AfterFunc(retryInterval, l.writeInFlight)
+		return
+	}
+	l.completeInFlight()
 }
 
 func (l *Log) completeInFlight() {
