@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -25,18 +24,12 @@ import (
 // to every host, so more loops make smaller batches.
 const coresPerGatewayLoop = 4
 
-// maxReadPeriod keeps --read-period far below every timeout.
-const maxReadPeriod = 50 * time.Millisecond
-
 func newGatewayCommand() *cobra.Command {
 	config := gateway.DefaultConfig()
 	c := newNodeCommand(protocol.RoleGateway, "Run a gateway, which holds the clients' sockets", &config.Config)
 	var access clientAccessSettings
 	access.addFlags(c.Command)
 	c.start = func(loops []env.Loop) (node.Node, error) {
-		if c.readPeriod < 0 || c.readPeriod > maxReadPeriod {
-			return nil, newUsageError("--read-period is %v; expected 0 to %v", c.readPeriod, maxReadPeriod)
-		}
 		if err := access.completeConfig(c.Context(), c.settings.watcher, &config); err != nil {
 			return nil, err
 		}
@@ -47,9 +40,6 @@ func newGatewayCommand() *cobra.Command {
 	flags := c.Flags()
 	flags.Var(newCountValue(&c.loopCount), "loops", "number of event loops, each of which uses up to one core")
 	flags.BoolVar(&c.batchesSends, "io-uring", true, "batch socket writes through io_uring, where Linux permits it")
-	// A read period of 3 ms saves the servers about a fifth of their CPU time at 2,000 edits/s. It is off because it raises a deploy's
-	// p99 from 8 to 11 ms. Turn it on where cores matter more than those milliseconds. See journal/wake-ups.md.
-	flags.DurationVar(&c.readPeriod, "read-period", 0, "time between two reads of a busy loop's WebSockets, which saves CPU time on all roles; 0 reads at once")
 	flags.Var(newSizeValue(&config.MaxFrameSize), "max-frame-size", "largest message or HTTP body from a client, unless its room type sets MaxMessageSize")
 	flags.Var(newCountValue(&config.MaxFrameRate), "max-frame-rate", "frames per second above which a socket is read more slowly")
 	flags.Var(newCountValue(&config.MaxSockets), "max-sockets", "most client connections (default 90% of the descriptor limit)")
@@ -146,7 +136,6 @@ func newStoreCommand() *cobra.Command {
 		"free space below which writes other than deletes are refused (default "+formatSize(store.DefaultDiskReserveBytes)+", or a quarter of a small disk)")
 	flags.Var(newCountValue(&config.ActivationRate), "activation-rate", "most rooms per second that alarms and lost hosts activate")
 	flags.Var(newDurationValue(&config.PruneInterval), "prune-interval", "least time for which a room that stores nothing is kept, with its closed sessions")
-	flags.DurationVar(&config.CommitPeriod, "commit-period", 0, "time for which commits may wait to share a log entry and a sync; at most 10ms")
 	return c.Command
 }
 

@@ -111,7 +111,6 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 	st.clientDigest.AddSockets(s.clientHash, 1)
 	st.extendRound()
 	st.openSocketCount++
-	env.AllowReadBatching(conn)
 	conn.SetHandler(s)
 	conn.SetReadPaused(false)
 	s.appendOpenEvent(request, w.loop.Now())

@@ -50,21 +50,11 @@ type Config struct {
 	ActivationRate int
 	// PruneInterval is how long a room that stores nothing has no owner before it is removed, with its closed sessions.
 	PruneInterval time.Duration
-	// CommitPeriod makes the store propose only at its multiples on the wall clock. At ordinary load, 3.3 ms saves 15 to 35%
-	// of the stores' CPU time and adds 1.3 to 1.9 ms to the median commit. It is off by default, because edits already wait
-	// in a busy gateway. Turn it on if there are many lightly loaded gateways, or if their clocks differ. See journal/wake-ups.md.
-	CommitPeriod time.Duration
 }
-
-// maxCommitPeriod keeps the several commits of a move far below the handoff's deadline.
-const maxCommitPeriod = 10 * time.Millisecond
 
 func (c *Config) validate() error {
 	if c.DataDir == "" {
 		return errors.New("store: DataDir is empty")
-	}
-	if c.CommitPeriod < 0 || c.CommitPeriod > maxCommitPeriod {
-		return fmt.Errorf("store: CommitPeriod is %v; expected 0 to %v", c.CommitPeriod, maxCommitPeriod)
 	}
 	return errors.Join(
 		checkNotNegative("CacheBytes", c.CacheBytes),

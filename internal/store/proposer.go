@@ -54,11 +54,7 @@ func (p *proposer) deferFlush() {
 		return
 	}
 	p.isFlushDeferred = true
-	if loop, period := p.store.loop, p.store.config.CommitPeriod; period > 0 {
-		loop.AfterFunc(env.GetTimeToNextInstant(loop, period), p.proposeRounds)
-	} else {
-		loop.Defer(p.proposeRounds)
-	}
+	p.store.loop.Defer(p.proposeRounds)
 }
 
 func (p *proposer) proposeRounds() {

@@ -9,9 +9,10 @@ import (
 	"github.com/mabrook-studio/roomd/internal/store"
 )
 
-func TestCommitsOfOneCommitPeriodShareAnEntry(t *testing.T) {
+func TestCommitsOfOneLoopPeriodShareAnEntry(t *testing.T) {
 	const period, periodCount, commitsPerPeriod = 10 * time.Millisecond, 10, 5
-	c := startCluster(t, 1, store.Config{CommitPeriod: period})
+	c := startCluster(t, 1, store.Config{})
+	c.nodes[0].process.Period = period
 	c.executeAll(newAcquire(room, hostA))
 	countEntries := func() int { return c.nodes[0].readMetric("roomd_store_round_commands") }
 	initialCount := countEntries()

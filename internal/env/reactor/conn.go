@@ -39,7 +39,6 @@ type conn struct {
 	backlog        []byte
 	remote         netip.AddrPort
 	cancel         func() // stops the dial or the linger timer
-	reads          readHistory
 	fd             int
 	state          connState
 	class          readyClass
@@ -101,11 +100,9 @@ func (c *conn) hasDescriptor() bool { return c.state == stateOpen || c.state == 
 func (c *conn) updateInterest() {
 	if events := c.getInterest(); events != c.registered && c.hasDescriptor() {
 		c.registered = events
-		if err := c.loop.getPoller(c.reads.isBatched).setInterest(c.fd, events); err != nil {
+		if err := c.loop.poller.setInterest(c.fd, events); err != nil {
 			c.closeWithError(err)
-			return
 		}
-		c.setBatched(false)
 	}
 }
 
@@ -134,7 +131,6 @@ func (c *conn) readInput() {
 	if c.class == classDefault {
 		c.loop.CountSource(uint64(c.fd))
 	}
-	c.recordRead()
 	if isBufferFull := c.readOnce(); isBufferFull && c.hasDescriptor() {
 		c.loop.ready.addEvent(readiness{c.fd, readyConditions{isReadable: true}}, c.class)
 	}
@@ -247,7 +243,7 @@ func (c *conn) MoveTo(target env.Loop, adopt func(env.Conn) env.ConnHandler) {
 	moved := &conn{loop: target.(*Loop), backlog: c.backlog, remote: c.remote, isReadPaused: c.isReadPaused}
 	fd, isOpen := c.fd, c.state == stateOpen
 	if isOpen {
-		c.loop.unregisterDescriptor(c.loop.getPoller(c.reads.isBatched), fd)
+		c.loop.unregisterDescriptor(fd)
 		c.state = stateClosed
 	}
 	c.Abort()
@@ -320,7 +316,7 @@ func (c *conn) releaseDescriptor() {
 		c.cancel()
 	}
 	if c.hasDescriptor() {
-		c.loop.unregisterDescriptor(c.loop.getPoller(c.reads.isBatched), c.fd)
+		c.loop.unregisterDescriptor(c.fd)
 		_ = unix.Close(c.fd)
 	}
 	c.loop.priorityConns.Remove(c)

@@ -29,16 +29,12 @@ func (l *Loop) registerDescriptor(fd int, owner pollable, events interest) error
 
 // unregisterDescriptor precedes every close, because a child process that has not yet
 // called exec shares the descriptor and would keep its registration alive.
-func (l *Loop) unregisterDescriptor(owner *poller, fd int) {
-	owner.removeDescriptor(fd)
+func (l *Loop) unregisterDescriptor(fd int) {
+	l.poller.removeDescriptor(fd)
 	l.pollables[fd] = nil
 }
 
 func (l *Loop) closeDescriptors() {
-	if l.readBatcher != nil {
-		l.unregisterDescriptor(l.poller, l.readBatcher.poller.fd)
-		l.readBatcher.poller.close()
-	}
 	for fd, owner := range l.pollables {
 		if owner != nil {
 			_ = unix.Close(fd)

@@ -56,7 +56,7 @@ func (s *listener) Addr() string { return s.address }
 func (s *listener) Close() {
 	if !s.isClosed {
 		s.isClosed = true
-		s.loop.unregisterDescriptor(s.loop.poller, s.fd)
+		s.loop.unregisterDescriptor(s.fd)
 		_ = unix.Close(s.fd)
 		if s.guard != nil {
 			s.guard.closeSpare()

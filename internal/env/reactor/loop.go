@@ -55,8 +55,6 @@ type Loop struct {
 	spare      []func() // the previous array of posted
 	isStopping bool
 	stopped    chan struct{}
-	// readBatcher is nil unless read batching is enabled.
-	readBatcher *readBatcher
 	// priorityConns have classControl or classLink.
 	priorityConns slicesx.OrderedSet[*conn]
 	// hasBacklog says that this iteration had a full batch of I/O, so the next one starts without a pause.

@@ -83,7 +83,6 @@ func (l *Loop) pollSockets(blockingLimit time.Duration) (eventCount int) {
 		l.threadWakeTime = l.iterationStart.Add(firstThreadWakeDelay)
 	}
 	l.queueEvents(events)
-	l.readBatcher.queueDueReads()
 	l.scheduleNextPoll(len(events))
 	return len(events)
 }
@@ -120,7 +119,7 @@ func (l *Loop) finishIteration() {
 
 // getTimeout returns the time until the loop has work other than I/O. The caller holds l.mutex.
 func (l *Loop) getTimeout() time.Duration {
-	limit := l.readBatcher.getTimeToNextRead(time.Minute)
+	const limit = time.Minute
 	switch {
 	case len(l.posted) > 0 || len(l.deferred) > 0 || len(l.workers.submitted) > 0 || !l.ready.isEmpty():
 		return 0

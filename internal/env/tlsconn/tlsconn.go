@@ -222,9 +222,6 @@ func (c *Conn) GetTCPStatus() env.TCPStatus { return env.GetTCPStatus(c.raw) }
 // Cork implements [env.Cork].
 func (c *Conn) Cork() { env.Cork(c.raw) }
 
-// AllowReadBatching implements [env.AllowReadBatching].
-func (c *Conn) AllowReadBatching() { env.AllowReadBatching(c.raw) }
-
 // SetReadPaused implements [env.Conn].
 func (c *Conn) SetReadPaused(paused bool) {
 	if c.isEstablished && paused != c.isReadPaused {
