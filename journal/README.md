@@ -26,6 +26,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Moving a room with its instances](ready-instances.md)
 - [From when the handoff deadline runs](handoff-deadline.md)
 - [Drain pacing](drain-pacing.md)
+- [Moving a socket between gateways](socket-transfers.md)
 - [Placement during a deploy](deploy-placement.md)
 - [Balancing CPU and memory without oscillation](load-shedding.md)
 - [Large replies that survive their host](large-replies.md)

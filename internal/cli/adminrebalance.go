@@ -53,9 +53,9 @@ type rebalance struct {
 
 func newRebalanceCommand() *cobra.Command {
 	r := &rebalance{rate: defaultRebalanceRate, lastSockets: map[string]protocol.SocketID{}}
-	r.command = newAdminCommand("rebalance-gateways", "Make clients reconnect gradually, until the gateways have similar numbers of sockets",
+	r.command = newAdminCommand("rebalance-gateways", "Make clients transfer or reconnect gradually, until the gateways have similar numbers of sockets",
 		func(*adminCommand, []string) error { return r.runSteps() })
-	r.command.Flags().Var(newCountValue(&r.rate), "close-rate", "most sockets to close per second, over all gateways")
+	r.command.Flags().Var(newCountValue(&r.rate), "close-rate", "most sockets to transfer or close per second, over all gateways")
 	return r.command.Command
 }
 

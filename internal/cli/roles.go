@@ -63,7 +63,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.Var(newDurationValue(&config.HandshakeTimeout), "handshake-timeout", "time limit for the PROXY header, the TLS handshake and a request header together")
 	flags.Var(newDurationValue(&config.KeepAliveTimeout), "keep-alive-timeout", "time after which an idle HTTP connection closes; keep it above the idle timeout of any proxy")
 	flags.Var(newDurationValue(&config.PeerTimeout), "peer-timeout", "silence after which a client is closed; it is pinged after half of it")
-	flags.Var(newDurationValue(&config.DrainDuration), "drain-duration", "longest time over which SIGTERM spreads the closing of sockets")
+	flags.Var(newDurationValue(&config.DrainDuration), "drain-duration", "longest time over which SIGTERM spreads the transfers and closes of sockets")
 	flags.BoolVar(&config.DisableCompression, "disable-compression", false, "decline every client's offer of permessage-deflate")
 	flags.Var(newDurationValue(&config.FanoutDelay), "fanout-delay", "time for which a busy room's output may wait, so that its packets delay other rooms less; at most 1s")
 	return c.Command

@@ -6,6 +6,7 @@
 
 **Cause.** A resume has no attempt number, so the open that runs last takes the session.
 
-**Open.** The room cannot order two attempts. A fix needs that number in the protocol, and in every client.
+**Fix.** A client numbers its connections in `roomd_attempt`. The session stores the highest number that has had it, also after its socket has closed, and the room refuses a lower one
+without any other effect. That includes an open that fails without running, which used to close the previous socket too. A client that sends no number behaves as before, because nothing else can order its attempts.
 
-**Test.** `TestAbandonedResumeDoesNotCloseTheLaterSocket`, an expected failure.
+**Tests.** `TestAbandonedAttemptDoesNotCloseTheLaterSocket`, and `TestRefusedOpenLeavesTheSocketOnItsConnection`.

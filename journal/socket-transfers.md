@@ -1,0 +1,63 @@
+# Moving a socket between gateways
+
+## The problem
+
+Every role but the gateway could hand over its work. Restarting six gateways in turn under 36,000 sockets closed each socket 1.63 times, because a closed client can land on a gateway
+that restarts later, and rejoins took up to 13 s. Each close costs an `OnClose`, an `OnOpen` and a snapshot, and the peers see a user leave.
+
+## Where the socket's record lives
+
+| Option | Consequence |
+|---|---|
+| Keep the record under its first key, and add the current stream to it | Every frame needs a second lookup. Frames and closes need an attempt number, to tell a late one of an earlier connection on the same stream. The end of a stream needs an index of its own. |
+| **Move the record to the new connection's key** | A gateway never reuses a socket number, so a late event finds no record, and events need no new field. The end of a stream finds its sockets by prefix, as before. Only a lookup by ID needs a second key, and a rebind rewrites the socket's tag index. |
+
+The second adds nothing to the path of an edit. The relay was not stored before. It now is, for the sockets that can move, because only the old gateway had it, and a client must not be able to forge one.
+
+The old connection's end is an ordinary close output with a reserved code. All rules about closes then apply unchanged: no acknowledgment passes a discarded frame, and a lost
+reply or blob replaces the end with `1013 lost output`. The client gets no last message in that case, so it resumes.
+
+## Which connection a transfer replaces
+
+An attempt number alone is not enough. Suppose that attempt 2 rebinds the socket after the client has given up on it. Attempt 3 is higher, but the output that went to attempt 2 is lost.
+The ticket therefore names the connection to replace. It also lets a gateway refuse its own sockets without asking the room, and without a state of "giving up sockets".
+
+## Presence
+
+The first design cleared the value of the old connection, and set it again for the new one. It was written and then deleted before it ran, on reading the checker's rule that a socket never gets
+a cursor twice or out of order. Moves keep that rule today. A transfer breaks it in three ways:
+
+1. The new gateway would send the socket every current value again, or an older one, since a gateway relays its own sockets' values before the host has them.
+2. The host's copy of the moving socket's value can be older than what its neighbours on the old gateway have seen.
+3. The client resends its last cursor, which its peers may have.
+
+| Option | Why not |
+|---|---|
+| Allow repetitions after a transfer | A cursor would jump back, and the checker would be weaker. |
+| Rename the entry on every gateway at the rebind | Two gateways can then hold different payloads under one version, and nothing says which is newer. |
+| Let the old gateway say whether the last cursor took effect | After a crash of the host, a cursor can have reached peers although its turn never committed. |
+| Let the old stream issue the rebind, behind the client's last message | Exact, but two commits, and a resume without the old gateway cannot use it. It does not solve the first case. |
+| **Keep one key per socket, and rank values by rebind count and version** | Chosen. A rebind does not touch presence, and late values of the old connection still count. |
+
+For the first case, the old gateway lists the ranks that it has delivered in its last message, and the client passes that list on. For the third, a value that equals the one from an earlier connection is stored but not delivered.
+Without the list, the simulator's fourth seed and the first run of `chaos` both found a repeated cursor.
+
+## Time limits
+
+A resent frame is new to its gateway, so its 2 s or 10 s begin again. The old gateway could pass the frame's age on, but it cannot know how long the client waited for the welcome.
+The checker therefore checks the three parts of such a wait apart.
+
+## Pacing
+
+With only `roomd.v1` clients, the first version met the goal at once. With half of the clients on plain WebSockets it missed it by far, and the cause was not the transfers.
+A drain closed at least 2,000 sockets per second and loop, and their snapshots delayed everybody.
+
+Three gateways with two loops each restart in turn, under 8,795 sockets and 400 edits/s. The servers and the generator share four cores, and each row is one run.
+
+| Clients with `roomd.v1` | Pace | p99 between those clients | p99 of a rejoin | Their closes |
+|---|---|---|---|---|
+| All | 1,000 transfers/s | 17 ms | | 0 |
+| Half | 1,000 transfers/s beside 4,000 closes/s | 623 ms | 2,261 ms | 0 |
+| Half | 1,000/s for both together | 46 ms | 60 ms | 0 |
+
+The rate belongs to the gateway and not to a loop. A share per loop would have made a gateway with one busy room and 32 loops take all of `--drain-duration`.
