@@ -9,6 +9,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
+	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
 
 const (
@@ -55,8 +57,8 @@ type largeAdmission struct {
 
 // heldRoom has the requests of one room that wait for the window. The first is a large commit.
 type heldRoom struct {
-	leader *leader
-	queue  requestQueue
+	leader   *leader
+	requests []queuedRequest
 	// finishBytes orders the rooms: it is virtualBytes when the room began to wait, plus the sizes of its commits up to the first held one.
 	finishBytes int
 }
@@ -75,15 +77,6 @@ func (c *largeCommits) canAdmit(size int) bool {
 	return hasSpace && !c.store.resources.isMemoryLow
 }
 
-// tryAdmit reports whether r, which is large and follows no held request of its room, need not wait.
-func (c *largeCommits) tryAdmit(r *queuedRequest) bool {
-	if len(c.rooms) > 0 || !c.canAdmit(r.size) {
-		return false
-	}
-	c.admitRequest(r)
-	return true
-}
-
 func (c *largeCommits) admitRequest(r *queuedRequest) {
 	r.admission = &largeAdmission{size: r.size, time: c.store.loop.Now()}
 	c.admissions.PushBack(r.admission)
@@ -95,15 +88,17 @@ func (c *largeCommits) releaseBytes(admission *largeAdmission) {
 	admission.size = 0
 }
 
-// holdRequest retains no memory of command.
-func (c *largeCommits) holdRequest(l *leader, r queuedRequest, command *protocol.Command) {
+// addRequest takes a request that is large, or follows a held one. It retains no memory of command.
+func (c *largeCommits) addRequest(l *leader, r queuedRequest, command *protocol.Command) {
+	r.ownCommand = roomstate.AppendCommand(make([]byte, 0, r.size), &c.store.proposer.codec, command)
 	if r.pipeline.held == nil {
 		r.pipeline.held = &heldRoom{leader: l, finishBytes: c.virtualBytes + r.size}
 		heap.Push(&c.rooms, r.pipeline.held)
 	}
-	r.pipeline.held.queue.pushRequest(r, &c.store.proposer.codec, command)
+	r.pipeline.held.requests = append(r.pipeline.held.requests, r)
 	c.heldBytes += r.size
 	l.heldBytes += r.size
+	c.admitHeldRequests()
 	c.startTimer()
 }
 
@@ -127,18 +122,18 @@ func (c *largeCommits) recordAnswer(admission *largeAdmission) {
 
 // admitHeldRequests must follow each change that can make canAdmit true.
 func (c *largeCommits) admitHeldRequests() {
-	for len(c.rooms) > 0 && c.canAdmit(c.rooms[0].queue.requests[0].size) {
+	for len(c.rooms) > 0 && c.canAdmit(c.rooms[0].requests[0].size) {
 		room := c.rooms[0]
-		c.virtualBytes += room.queue.requests[0].size / len(c.rooms)
-		c.admitRequest(&room.queue.requests[0])
+		c.virtualBytes += room.requests[0].size / len(c.rooms)
+		c.admitRequest(&room.requests[0])
 		c.forwardRequest(room)
-		for len(room.queue.requests) > 0 && !room.queue.requests[0].isLarge {
+		for len(room.requests) > 0 && !room.requests[0].isLarge {
 			c.forwardRequest(room)
 		}
-		if len(room.queue.requests) == 0 {
+		if len(room.requests) == 0 {
 			heap.Pop(&c.rooms)
 		} else {
-			room.finishBytes += room.queue.requests[0].size
+			room.finishBytes += room.requests[0].size
 			heap.Fix(&c.rooms, 0)
 		}
 	}
@@ -146,14 +141,14 @@ func (c *largeCommits) admitHeldRequests() {
 
 // forwardRequest moves the first request of room to its shard's queue.
 func (c *largeCommits) forwardRequest(room *heldRoom) {
-	requests, encoded := room.queue.popRequests(1)
-	r := requests[0]
+	r := room.requests[0]
+	room.requests = slicesx.DropPrefix(room.requests, 1)
 	c.heldBytes -= r.size
 	room.leader.heldBytes -= r.size
-	if len(room.queue.requests) == 0 {
+	if len(room.requests) == 0 {
 		r.pipeline.held = nil
 	}
-	room.leader.reserveQueue(&r).pushEncodedRequest(r, encoded)
+	room.leader.reserveQueue(&r).appendRequest(r)
 	c.store.proposer.scheduleRound(room.leader)
 }
 
@@ -165,7 +160,7 @@ func (c *largeCommits) forwardShard(l *leader) {
 			others = append(others, room)
 			continue
 		}
-		for len(room.queue.requests) > 0 {
+		for len(room.requests) > 0 {
 			c.forwardRequest(room)
 		}
 	}

@@ -117,8 +117,8 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 		}
 		pipeline.unansweredCount++
 		pipeline.unansweredBytes += queued.size
-		if pipeline.held != nil || queued.isLarge && !s.largeCommits.tryAdmit(&queued) {
-			s.largeCommits.holdRequest(l, queued, command)
+		if pipeline.held != nil || queued.isLarge {
+			s.largeCommits.addRequest(l, queued, command)
 			return
 		}
 		l.reserveQueue(&queued).pushRequest(queued, &s.proposer.codec, command)
@@ -169,11 +169,14 @@ func (l *leader) dequeueRound(entry []byte) (*round, []byte) {
 	l.roundCount++
 	for class := range classCount {
 		requests, commands := l.queues[class].popRequests(roundShareBytes[class])
-		for _, r := range requests {
+		for index := range requests {
+			r := &requests[index]
 			r.pipeline.queuedCount--
 			l.store.proposer.queuedBytes[class] -= r.size
+			entry = append(append(entry, r.ownCommand...), commands[:r.encodedSize]...)
+			commands, r.ownCommand = commands[r.encodedSize:], nil
 		}
-		next.requests, entry = append(next.requests, requests...), append(entry, commands...)
+		next.requests = append(next.requests, requests...)
 		clear(requests) // the queue would otherwise retain closed links
 	}
 	return next, entry

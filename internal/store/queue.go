@@ -25,6 +25,8 @@ type queuedRequest struct {
 	// isLarge says that the request needs an admission by [largeCommits].
 	isLarge   bool
 	admission *largeAdmission
+	// ownCommand is nil, or the encoded command of a request that was large or held. encodedSize is then zero.
+	ownCommand []byte
 }
 
 func (q *requestQueue) pushRequest(r queuedRequest, codec *wire.Codec, command *protocol.Command) {
@@ -34,12 +36,7 @@ func (q *requestQueue) pushRequest(r queuedRequest, codec *wire.Codec, command *
 	q.appendRequest(r)
 }
 
-// pushEncodedRequest takes a result of another queue's popRequests.
-func (q *requestQueue) pushEncodedRequest(r queuedRequest, command []byte) {
-	q.commands = append(q.commands, command...)
-	q.appendRequest(r)
-}
-
+// appendRequest takes a request whose command is in commands, or in its ownCommand.
 func (q *requestQueue) appendRequest(r queuedRequest) {
 	q.requests = append(q.requests, r)
 	q.byteCount += r.size
