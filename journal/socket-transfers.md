@@ -42,6 +42,10 @@ a cursor twice or out of order. Moves keep that rule today. A transfer breaks it
 For the first case, the old gateway lists the ranks that it has delivered in its last message, and the client passes that list on. For the third, a value that equals the one from an earlier connection is stored but not delivered.
 Without the list, the simulator's fourth seed and the first run of `chaos` both found a repeated cursor.
 
+A departure runs a turn after its close, so a rebind can fall between the two. If the owner changes then, the old gateway requests the departure, and a new gateway that never held the value discards it.
+Failing every transfer that meets a pending departure would be simple, but in a large room with plain sockets a drain causes one in almost every batch. The last message waits for those departures
+instead, normally for one commit, and the transfer fails only if one of them had to be requested.
+
 ## Time limits
 
 A resent frame is new to its gateway, so its 2 s or 10 s begin again. The old gateway could pass the frame's age on, but it cannot know how long the client waited for the welcome.

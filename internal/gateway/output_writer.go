@@ -247,7 +247,7 @@ func (s *socket) fillWriteBuffer(byteQuota int) (hasMore bool) {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
 			switch {
-			case s.download.isWithheld(u):
+			case s.download.isWithheld(u), u.isLastMessage && s.isAwaitingDeparture():
 				return false
 			case u.closeWatch.isAwaitingInput():
 				s.unsubscribeFromBroadcasts() // Later broadcasts are not its output, so they must not make it a slow reader.

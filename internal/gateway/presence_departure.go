@@ -74,6 +74,9 @@ func (st *stream) clearPresence(output *protocol.Output) {
 // applyDepartureNotice takes the DepartureDone notice of output, and reports whether the output after it must be discarded.
 func (st *stream) applyDepartureNotice(output *protocol.Output, done protocol.DepartureNotice) (discardsNextOutput bool) {
 	isAccepted := st.ensurePresenceTable().departures.acceptDeparture(output.Socket, done)
+	if isAccepted {
+		st.presence.endDepartureWaits(output.Socket, done)
+	}
 	if isAccepted && done.Replacement != nil {
 		done.Replacement.Seq = output.Seq
 		st.applyOutput(done.Replacement)

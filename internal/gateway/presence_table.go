@@ -25,7 +25,8 @@ type presenceTable struct {
 	unsentRepetitions []protocol.SocketKey
 	departures        pendingDepartures
 	// arrivals has the sockets that still have a [deliveredPresence], oldest first.
-	arrivals []*socket
+	arrivals       []*socket
+	departureWaits []departureWait
 	// needsRound says that a value was set after the start of the last round.
 	needsRound    bool
 	lastRoundTime env.Instant

@@ -144,6 +144,7 @@ func (s *socket) queueLastMessage() {
 	if safeguard.IsRemoved(safeguard.TransferOrder) {
 		s.discardOutput()
 	}
+	s.awaitPendingDepartures()
 	s.queueUnicast(&unicast{frame: frame{opcode: websocket.OpText}, isLastMessage: true})
 	s.queueClose(closeTransferred)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -130,5 +131,34 @@ func TestArrivalSkipsValuesUpToThoseOfItsPreviousGateway(t *testing.T) {
 			c.RunFor(settleTime)
 			assert.Equal(t, test.expected, arrived.messages[1:])
 		})
+	}
+}
+
+func TestLastMessageWaitsForADepartureThatTheNewGatewayMayNotDeliver(t *testing.T) {
+	for _, isRequested := range []bool{false, true} {
+		c := startTransferCluster(t, protocol.Format6)
+		alice := c.openSession(transferableQuery)
+		a := c.host.getLastAttachment()
+		newClear := func(notice protocol.DepartureNotice) protocol.Output {
+			return protocol.Output{Kind: protocol.OutputClearPresence, Socket: otherGatewaySocket, Payload: notice.EncodePayload()}
+		}
+		a.sendPresence(otherGatewaySocket, 1, "cursor")
+		c.RunFor(settleTime)
+		a.sendOutputs(
+			newClear(protocol.DepartureNotice{Stage: protocol.DepartureDue, Version: 1, Epoch: 1}),
+			protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: protocol.CloseRebound},
+		)
+		c.RunFor(streamLinger + 500*time.Millisecond)
+		require.Equal(t, []string{"mcursor"}, alice.messages[1:])
+		require.False(t, c.getStream(testRoom).isEnding)
+
+		a.sendOutputs(newClear(protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: 1, HasFrame: true, IsRequested: isRequested}), newBroadcast("left"))
+		if isRequested {
+			c.expectClose(alice, protocol.CloseTryAgainLater, "lost output")
+			assert.Equal(t, []string{"mcursor"}, alice.messages[1:])
+		} else {
+			c.expectClose(alice, protocol.CloseTryAgainLater, "session transferred")
+			assert.Equal(t, []string{"mcursor", "x"}, alice.messages[1:])
+		}
 	}
 }
