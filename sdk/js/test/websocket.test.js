@@ -10,20 +10,22 @@ const cluster = new Cluster();
 before(() => cluster.startNodes());
 after(() => cluster.stopNodes());
 
-async function openPlainSocket(t) {
-  const socket = new WebSocket(cluster.listRoomUrls(`recorder/${randomUUID()}`)[0]);
+async function openPlainSocket(t, options) {
+  const socket = new WebSocket(cluster.listRoomUrls(`recorder/${randomUUID()}`)[0], options);
   t.after(() => socket.terminate());
   await once(socket, "open");
   return socket;
 }
 
 test("binary messages of each length encoding return unchanged", async (t) => {
-  const socket = await openPlainSocket(t);
-  assert.equal(socket.extensions, "");
-  for (const size of [125, 126, 65_535, 65_536, 65_537, 1 << 20]) {
-    const payload = randomBytes(size).fill("echo", 0, 4);
-    socket.send(payload);
-    assert.deepEqual(await once(socket, "message"), [payload, true]);
+  for (const perMessageDeflate of [false, true]) {
+    const socket = await openPlainSocket(t, { perMessageDeflate });
+    assert.equal(socket.extensions, perMessageDeflate ? "permessage-deflate" : "");
+    for (const size of [125, 126, 65_535, 65_536, 65_537, 1 << 20]) {
+      const payload = randomBytes(size).fill("echo", 0, 4);
+      socket.send(payload);
+      assert.deepEqual(await once(socket, "message"), [payload, true]);
+    }
   }
 });
 
