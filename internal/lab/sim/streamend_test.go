@@ -81,7 +81,11 @@ func (s *burstScenario) addSlowCloseHost(name string, closeCost time.Duration) {
 }
 
 func startSlowCloseScenario(t *testing.T, closeCost time.Duration) *burstScenario {
-	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: 2, gatewayTimeout: 2 * time.Second, hasNoDiskFaults: true})
+	return startSlowCloseCluster(t, 2, closeCost)
+}
+
+func startSlowCloseCluster(t *testing.T, gatewayCount int, closeCost time.Duration) *burstScenario {
+	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 1, gatewayCount: gatewayCount, gatewayTimeout: 2 * time.Second, hasNoDiskFaults: true})
 	s := &burstScenario{countedRoom: countedRoom{countedCluster: c, clientProcess: c.world.NewProcess("clients")}, t: t}
 	s.addSlowCloseHost("custom", closeCost)
 	return s
