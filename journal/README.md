@@ -38,6 +38,8 @@ and the [manual](../docs/README.md) describes today's product.
 ## Flow control and overload
 
 - [One flow control](flow-control.md)
+- [Scheduling a room's gateways by turn time](turn-queue.md)
+- [Sharing a store between large and small commits](large-commits.md)
 - [Admitting work at the bottleneck](admission.md)
 - [Fan-out from a shared log, and backpressure before the read](gateway-fanout.md)
 - [permessage-deflate from shared segments](compression.md)

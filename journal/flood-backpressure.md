@@ -46,7 +46,7 @@ A majority is not enough evidence: two sockets that had stopped reading held a t
 | Ignore sockets that have just opened | Not built. One fast client would still close all other readers of a flood. |
 | Count only the sockets that read at some minimum rate | Not built. The readers of a large flood get about 50 KB/s each, and a gateway sees their progress only when the kernel's buffer drains. |
 | Require more lagging sockets | Not built. A flood would close the readers of every small room. |
-| **A majority, and over 1 MiB/s of output for the lagging sockets together** | Chosen. A few slow readers leave the room a high rate, and the readers of a large room are protected at almost any. The rate is a judgment, and was not tuned. |
+| A majority, and over 1 MiB/s of output for the lagging sockets together | Chosen first. A few slow readers leave the room a high rate, and the readers of a large room are protected at almost any. The rate is a judgment, and was not tuned. |
 
 An independent tester, a model, wrote both workloads. The flood has 300 sockets of two subjects and edits of 1 KiB, for 8 s on 3 CPUs. Its first and last rows ran alternately.
 The other figures for 0.5.0 and for "every socket" are the tester's.
@@ -59,10 +59,38 @@ The other figures for 0.5.0 and for "every socket" are the tester's.
 
 With six sockets and edits of 4 KiB, one run each closed 3 readers under 0.5.0 and 5 under the chosen rule.
 
+## A rate per socket, and a survey
+
+The summed rate failed in both directions. Two readers of 100 KiB/s closed under a flood of 400 KiB/s, and a hundred slow sockets throttled a room at 10 KiB/s.
+No threshold can fix both: each case is one sender and lagging readers with two identities. What differs is whether slowing the sender helps anybody, and whether it harms a third client.
+
+So while most sockets lag, the host asks each gateway four times per second how many of those still read, and which clients keep up. Other rooms pay nothing for that.
+
+| Finding | Rate per socket | Why |
+|---|---|---|
+| Most lag and read, and at most one client keeps up | 64 KiB/s, and at most 100 events/s | That one client may be the sender. At this rate, a sender's 512 KiB of input take 8 s, within its 10 s. |
+| Otherwise | 1 MiB/s | With no limit, two clients that have just reconnected would end the throttling, as under the rule "every socket" above. |
+
+**Wrong guess** of the table above: that a gateway cannot see its readers' progress. `TCP_NOTSENT_LOWAT` shows it every 128 KiB. A socket that has just begun to lag counts as reading for 4 s,
+because waiting for the evidence would add up to 2 MiB to a lag that already peaks at 4.4 MB. Stalled sockets can thus slow a room's only other client for 4 s.
+
+Each gateway is charged for the output of its own turns, so a flood through one no longer limits the events of the others. Pausing turns on the host was rejected again, without a trial:
+40 windows of 256 events take 100 s at 100 events/s, and a sent event has 10 s.
+
+| Simulation with frames of 4 KiB at 100/s | Summed rate | Now |
+|---|---|---|
+| Two readers of 100 KiB/s, for 40 s | They close | They get every frame |
+| Ten such sockets of two clients, and a fast viewer: frames answered of 1,500 | 922 | 1,500, within 5 |
+| Ten stalled sockets of two clients | 866 | 1,138, and the full rate after the first 7 s |
+
+On real processes with three server CPUs and one for the generator, one run each: a flood of 300 sockets closed none under either rule. One of 1,500 closed 746 sockets before the
+[turn queue](turn-queue.md) and this rule, and none with both. The 5,000 sockets of `flood` were not run again.
+
 ## Limits
 
 - The events in flight when a flood starts still run: the lag peaks at 4.4 MB. With large frames, 40 windows hold 20 MiB,
   which would exceed a socket's limit.
-- A few readers whose connections carry under 1 MiB/s together count as slow readers, and a flood can close them.
+- Readers below 64 KiB/s close, and so do those below 1 MiB/s while two other clients keep up.
+- Clients without a token behind one address count as one, so their room waits for a lagging majority.
 - A minority that stays slower than the majority is closed, as intended.
-- Throttling needs both the gateway and the host to have this change.
+- A gateway of 0.5.0 answers no survey, so during an upgrade its lagging sockets count as stalled.

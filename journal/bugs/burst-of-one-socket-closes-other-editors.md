@@ -28,12 +28,12 @@ A fixed limit per socket was rejected without a trial: it would bound one socket
 **Cost.** A recall stops its stream's sending for one round trip and the running turn, at most once per 200 ms, and the recalled events are sent twice. Throughput was not measured.
 Frames of different sockets can run in another order than they arrived. With an earlier host, only unsent events are reordered.
 
-**Still open.** The credit and the event limit count events, and all gateways of a room get the same credit. While one gateway's slow turns keep a queue standing,
-each other gateway can send only tens of events per second, or about eight per turn if turns take over a second. On real processes, turns of 100 ms on one gateway closed
+**Third fix.** The credit and the event limit counted events, and all gateways of a room got the same credit. While one gateway's slow turns kept a queue standing,
+each other gateway could send only tens of events per second, or about eight per turn if turns took over a second. On real processes, turns of 100 ms on one gateway closed
 all 40 editors of another, at 10 edits/s each: in one run with a burst of 400, and in one with three senders of one frame at a time. A tester saw such closes before the recalls too.
-A fix needs a credit per gateway, by the time that its events have used. It was not attempted.
+The host now [schedules gateways by turn time](../turn-queue.md), with a credit for each. That replaced its interleaving.
 
 The [backlogs of several disconnected senders](disconnected-backlogs-fill-the-input-limit.md) needed another fix.
 
 **Tests.** `TestBurstDoesNotStarveOtherEditors`, `TestSlowOpensThroughManyGatewaysCloseNoEditor` and the other tests of `internal/lab/sim/burst_test.go`.
-`TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway` and `TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway` are expected to fail.
+`TestLongTurnsDoNotStarveManyEditorsOfAnotherGateway` and `TestSlowTurnsDoNotLimitTheCreditOfAnotherGateway` cover the third fix.

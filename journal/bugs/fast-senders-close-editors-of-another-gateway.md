@@ -17,7 +17,7 @@ The builds ran side by side on a loaded machine. Without the fast senders, that 
 and `Credit.AddSample` (`internal/flow/credit.go`) about halved it six times, to one event per 100 ms. Its mean was below the editors' 500 events/s, so their frames timed out in their gateway.
 [Turns of 100 ms](burst-of-one-socket-closes-other-editors.md) close editors through the same shared credit. Why the earlier samples avoided the closes during an end was not established.
 
-**Fix.** None. Removing the shift of `creditStartTime` did not help. Reverting the exclusion would let slow closes alone close editors again.
+**Fix.** The host [schedules gateways by turn time](../turn-queue.md), and each has a credit of its own. Before that, removing the shift of `creditStartTime` did not help. Reverting the exclusion would let slow closes alone close editors again.
 
 **A fix that was tried and is not included.** `recordTurnTime` kept each stream's share of the room's last second of turn time, and `getEventIntervalMilliseconds` applied the room's credit
 only to streams with at least half of an equal share. A second variant did not count the batches of a stream's end, which `recordTurnTime` charges to the gateway of the last completed event.
@@ -31,7 +31,5 @@ With either variant, the test below and `TestSlowTurnsDoNotLimitTheCreditOfAnoth
 That confirms the shared credit as the cause without an end. The remaining delay during an end was not traced. The attempt also leaves gateways below the threshold without any credit,
 and charges a mixed batch to one gateway. Neither effect was measured, and the full suite did not run with it.
 
-**Cost.** None, because the product is unchanged.
-
-**Tests.** `TestFastSendersCloseNoEditorOfAnotherGateway` is an expected failure, and `TestManyEditorsStayOpenWithoutFastSenders` is its control. Their editors send every 200 ms:
-at 300 ms, the simulation closes editors within 25 s with turns of 4 ms, but not of 3 ms. No test covers the case with a stream's end.
+**Tests.** `TestFastSendersCloseNoEditorOfAnotherGateway` shows the bug, and `TestManyEditorsStayOpenWithoutFastSenders` is its control. Their editors send every 200 ms:
+at 300 ms, the simulation closes editors within 25 s with turns of 4 ms, but not of 3 ms. `TestFastSendersAndAStreamEndCloseNoEditorOfAThirdGateway` has the case with a stream's end. The fix was not run on real processes with this workload.

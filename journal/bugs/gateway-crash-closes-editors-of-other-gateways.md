@@ -17,3 +17,5 @@ The sockets of a restored backup close before any other event.
 If a live gateway ends its stream, its own next joins still wait for all of the closes, which then [get more time](busy-room-blocks-joins-of-a-live-gateway.md). In the tester's scenario no editor closed, and the slowest edit took 155 ms, in one run.
 
 **Tests.** `TestClosesOfACrashedGatewayShareTimeWithOtherGateways`, which includes a resume and a move during the closes, and `TestPreemptionOfAStreamEndKeepsTheOrderOfEachGateway`.
+
+The [turn queue](../turn-queue.md) has since replaced the time slices. Their unit tests are now those of `internal/host/turnqueue`.

@@ -27,11 +27,12 @@ One address could also take all sockets of a room. `--max-address-sockets` limit
 and the load generator, so the default applies only to public addresses. Closing a socket of the largest address to admit another would need no such distinction,
 but would close the clients of one load balancer for those of the next.
 
-## Still open
+## Third fix
 
-Many slow sockets with two identities look like the ordinary readers of a flood. If they are most of a room's sockets, a hundred slow it once it broadcasts about 10 KiB/s.
+Many slow sockets with two identities looked like the ordinary readers of a flood: a hundred slowed a room once it broadcast about 10 KiB/s.
+The rate now [counts per socket](../flood-backpressure.md#a-rate-per-socket-and-a-survey), and the room keeps 1 MiB/s while another client keeps up.
 
 ## Tests
 
 `internal/host/stream_readerlag_test.go`, `internal/gateway/output_readerlag_test.go` and `internal/gateway/join_addresslimit_test.go`.
-`TestManySlowSocketsWithTwoIdentitiesThrottleNoSender` is an expected failure.
+`internal/lab/sim/slowreaders_test.go` has whole clusters.

@@ -10,3 +10,5 @@ removed that socket, so the failure applied to the next.
 **Fix.** An end with a failure is not preempted. It yields after the turn that consumes the failure.
 
 **Test.** `TestPreemptionOfAStreamEndKeepsTheOrderOfEachGateway`.
+
+The [turn queue](../turn-queue.md) has since replaced the time slices. Their unit tests are now those of `internal/host/turnqueue`.

@@ -27,3 +27,5 @@ Editors closed in 0 of 10 runs with this fix, and in 5 of 13 without it, on a he
 
 **Tests.** `TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders`, which includes an overload during an end, and `TestLongClosesOfAStreamEndDoNotThrottleOtherGateways`.
 `TestReplayedFramesOvertakeAPreemptedStreamEnd` and `TestReplayAroundAPreemptedStreamEndKeepsTheOrderOfEachGateway` cover the move. They drive the host's event queue alone.
+
+The [turn queue](../turn-queue.md) has since replaced the time slices. Their unit tests are now those of `internal/host/turnqueue`.

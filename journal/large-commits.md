@@ -1,0 +1,35 @@
+# Sharing a store between large and small commits
+
+## Problem
+
+In `bench/workloads/large-writes.yaml`, 16 rooms together upload 160 values of 1 MB per second. That raised the p99 of 1,000 other rooms from 4 ms to about 600 ms. The goal is 50 ms.
+
+The first guess was the order of a shard's queue. But each of the 16 shards could have two entries in flight, and all of those share the store's log, disk and links.
+A fair order within a shard would leave up to 32 large entries ahead of every small commit. It was not built.
+
+## Design
+
+The queues that cannot be reordered must stay short. So large commits wait for one window per store (`internal/store/largecommits.go`), and small ones bypass it.
+The window is a `flow.ConcurrencyLimit` with a target of 10 ms, so it grows where commits are slow without queueing. Large commits also stop at three quarters of the memory at which the store stops all entries.
+
+| Variant | Longest commit of another room in `TestLargeCommitsBarelyDelayAnotherRoom`: small; of 100 KiB (ms) |
+|---|---|
+| No window | 392; 394 |
+| A window that grows by 1 MiB per commit | 151; 181. A large room's small commits counted as steps too. |
+| Steps of 64 KiB, and a commit must fit | 76; 209. Virtual time jumped to the finish of the last admitted commit, so a newcomer went behind all 1 MiB commits. |
+| **Virtual time advances by a commit's size divided by the number of waiting rooms** | Both under 100 |
+
+The figures are those at which the test first exceeded a limit of 70 ms, so the longest commits may have been longer.
+
+## Results
+
+An otherwise idle machine with 32 cores ran three clusters at once, and the builds alternated. The first run of each build waited for its virtual CPUs.
+
+| Servers | Others' p99 without the window (ms) | With it | p99 of all edits, which is that of the uploads (s) | With it |
+|---|---|---|---|---|
+| 7 cores and a disk | 1,458, 655, 590 | 83, 79, 84 | 11.8, 6.9, 5.5 | 4.5, 4.2, 4.7 |
+| 7 cores and tmpfs | 1,704, 487, 467 | 74, 70, 72 | 12.5, 5.2, 5.0 | 3.9, 2.9, 3.7 |
+| 12 cores and tmpfs | 2,261, 664, 471 | 72, 62, 72 | 9.7, 5.0, 4.4 | 1.8, 1.4, 1.8 |
+
+The uploads became faster too. More cores and no disk change little, so the rest is the time that event loops spend on one commit.
+Each has 2 MB, because the outbox holds the value again. A store's loop copies it several times into fresh memory, for 7 to 10 ms in all, and a small commit passes three such loops.
