@@ -47,6 +47,9 @@ type Loop interface {
 	// GetCPUPressure returns how much the loop should trade latency for larger batches. It rises
 	// from 0 to 1 with the mean number of messages that wait because the loop has no CPU.
 	GetCPUPressure() float64
+	// GetStarvation is like GetCPUPressure, but is zero while the machine's CPUs and the process's quota have
+	// time to spare, as under a hypervisor's steal time. Saving CPU time is then not worth delaying an edit.
+	GetStarvation() float64
 	// GetBusyTime returns the total time that the loop has spent in callbacks.
 	GetBusyTime() time.Duration
 

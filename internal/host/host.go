@@ -70,6 +70,7 @@ type Host struct {
 	work        *workqueue.Queue
 	loadBudget  loadBudget
 	commits     commitQueue
+	turnDelayer *turnDelayer
 	blobs       *blobstore.Store
 	maintenance *workqueue.Backlog[*room]
 	contact     contactState
@@ -99,6 +100,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	}
 	h := &Host{
 		loop:         loop,
+		turnDelayer:  newTurnDelayer(loop),
 		config:       config,
 		logger:       config.Logger,
 		metrics:      newMetrics(config.Metrics),

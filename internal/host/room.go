@@ -41,6 +41,7 @@ type room struct {
 	phase               phase
 	readers             readerState
 	isMaintenanceQueued bool
+	isDelayed           bool // it is in host.turnDelayer
 
 	// header is what the store will hold once the submitted commits have applied.
 	header   protocol.RoomHeader
@@ -78,6 +79,7 @@ type activity struct {
 	hasWakeBatch bool               // the wake has run its first batch
 	construction *construction
 	replyWait    replyWait
+	lockstep     lockstepDetector
 	// interruptedMigrations outlives instance.
 	interruptedMigrations app.InterruptedMigrations
 

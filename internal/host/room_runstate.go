@@ -1,11 +1,14 @@
 package host
 
+import "github.com/mabrook-studio/roomd/internal/host/executor"
+
 // runState says why a room does or does not run turns.
 type runState string
 
 const (
 	stateStopped      runState = "stopped" // it is changing its owner
 	stateIdle         runState = "idle"    // no event waits
+	stateDelayed      runState = "waiting for a larger batch"
 	stateBlocked      runState = "waiting for commits"
 	stateAwaitingAck  runState = "waiting for a gateway to acknowledge a reply"
 	stateAwaitingLink runState = "waiting for a gateway to receive its output"
@@ -26,6 +29,8 @@ func (r *room) getRunState() runState {
 		return stateStopped
 	case a == nil || a.queue.Len() == 0:
 		return stateIdle
+	case r.isDelayed && r.outgoing == nil && a.queue.Len() < executor.MaxBatchEvents:
+		return stateDelayed
 	case a.pipeline.IsFull(r.host.outboxBytes > maxHostOutboxBytes):
 		return stateBlocked
 	case a.queue.FindOldestRunnable() == nil:

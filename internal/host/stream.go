@@ -239,6 +239,9 @@ func (s *stream) queueInputs(message *protocol.Events) {
 		return
 	}
 	r.host.loop.CountSource(r.id.Hash())
+	if !s.progress.IsReplaying() { // events that follow an attach may have waited for a move
+		r.host.turnDelayer.delayRoom(r)
+	}
 	if message.HasHandoffDeadline {
 		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)
 	}

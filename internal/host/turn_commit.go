@@ -142,7 +142,8 @@ func (r *room) submitCommit() {
 			}
 			return
 		}
-		latency := h.loop.Now().Sub(submitTime)
+		a.lockstep.lastCommitTime = h.loop.Now()
+		latency := a.lockstep.lastCommitTime.Sub(submitTime)
 		h.metrics.commitSeconds.Observe(latency.Seconds())
 		a.pipeline.FinishCommit(commit)
 		if !safeguard.IsRemoved(safeguard.OutputGate) {

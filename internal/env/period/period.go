@@ -6,7 +6,7 @@
 package period
 
 import (
-	"math"
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -16,8 +16,12 @@ import (
 const (
 	// Ordinary is the period of a loop that has concurrent input and enough CPU time.
 	Ordinary = 2 * time.Millisecond
-	// Max is the period of a loop that is starved of CPU time.
-	Max = 3 * Ordinary
+	// A loop that is starved of CPU time has a period from Min to Max, in which it gets about starvedBatchSize events.
+	// Larger batches save little more, and their latency is better spent in the host's turn delay.
+	Min, Max         = time.Millisecond, 6 * time.Millisecond
+	starvedBatchSize = 24
+	// Every period is a multiple of step, so that loops with similar load have the same one.
+	step = time.Millisecond
 
 	// window is the time over which events and sources are counted.
 	window = 500 * time.Millisecond
@@ -50,52 +54,53 @@ func (p Phase) GetTimeToPoll(wallTime time.Time, period time.Duration) time.Dura
 // Selector selects the period of one loop. Its zero value is ready to use.
 //
 // The invariant is that the period is zero unless the last window had both many events and many sources. Otherwise it
-// is a multiple of Ordinary up to Max. For example, a client that sends 800 edits per second, each after the previous
-// reply, is one source and waits for nothing. Once 100 other rooms are active, the loop polls every 2 ms. If the
-// machine then runs out of CPU time, it polls every 4 or 6 ms, and an edit gets cheaper.
+// is from Min to Max. For example, a client that sends 800 edits per second, each after the previous reply, is one
+// source and waits for nothing. Once 100 other rooms are active, the loop polls every 2 ms. If the machine then
+// runs out of CPU time, it polls every 6 ms, and an edit gets cheaper.
 type Selector struct {
 	windowStart env.Instant
 	eventCount  int
 	// sources has one bit per hash value. A collision undercounts, which matters little at minSourceCount.
 	sources [4]uint64
-	period  time.Duration
+	// Both periods are zero without concurrent input. starvedPeriod suits the last window at full starvation.
+	period, starvedPeriod time.Duration
 }
 
 // CountEvents records ready sockets or messages.
 func (s *Selector) CountEvents(count int) { s.eventCount += count }
 
-// CountSource records input from a room or a client. The low 8 bits of id must differ between most sources.
-func (s *Selector) CountSource(id uint64) { s.sources[id/64%uint64(len(s.sources))] |= 1 << (id % 64) }
+// CountSource records an event from a room or a client. The low 8 bits of id must differ between most sources.
+func (s *Selector) CountSource(id uint64) {
+	s.eventCount++
+	s.sources[id/64%uint64(len(s.sources))] |= 1 << (id % 64)
+}
 
 // SelectPeriod returns the period at now. starvation is from 0, with CPU time to spare, to 1.
 func (s *Selector) SelectPeriod(now env.Instant, starvation float64) time.Duration {
 	if elapsed := now.Sub(s.windowStart); elapsed >= window {
-		hasConcurrentInput := s.hasConcurrentInput(elapsed)
-		*s = Selector{windowStart: now, period: max(s.period, Ordinary)}
-		if !hasConcurrentInput {
-			s.period = 0
-		}
+		s.endWindow(float64(s.eventCount) / elapsed.Seconds())
+		s.windowStart, s.eventCount, s.sources = now, 0, [len(s.sources)]uint64{}
 	}
 	if s.period > 0 {
-		s.period = adjustPeriod(s.period, starvation)
+		target := Ordinary + time.Duration(starvation*float64(s.starvedPeriod-Ordinary))
+		// A period near its target stays, so that noise does not change the phase.
+		if (target - s.period).Abs() > step*3/4 {
+			s.period = target.Round(step)
+		}
 	}
 	return s.period
 }
 
-func (s *Selector) hasConcurrentInput(elapsed time.Duration) bool {
+func (s *Selector) endWindow(eventRate float64) {
 	sourceCount := 0
 	for _, word := range s.sources {
 		sourceCount += bits.OnesCount64(word)
 	}
-	load := min(float64(s.eventCount)/elapsed.Seconds()/minEventRate, float64(sourceCount)/minSourceCount)
-	return load >= 1 || s.period > 0 && load >= hysteresis
-}
-
-// adjustPeriod keeps period while it is near the target for starvation, so that noise does not change the phase.
-func adjustPeriod(period time.Duration, starvation float64) time.Duration {
-	target := Ordinary + time.Duration(starvation*float64(Max-Ordinary))
-	if math.Abs(float64(target-period)) < 0.75*float64(Ordinary) {
-		return period
+	load := min(eventRate/minEventRate, float64(sourceCount)/minSourceCount)
+	if load < hysteresis || load < 1 && s.period == 0 {
+		s.period, s.starvedPeriod = 0, 0
+		return
 	}
-	return target.Round(Ordinary)
+	s.period = cmp.Or(s.period, Ordinary)
+	s.starvedPeriod = min(max(time.Duration(starvedBatchSize/eventRate*float64(time.Second)), Min), Max)
 }

@@ -23,7 +23,6 @@ type testLoop struct {
 func (l *testLoop) runLoad(input load) (period time.Duration) {
 	for index := range int(float64(input.eventRate)*2*window.Seconds()) + 2 {
 		l.now = l.now.Add(time.Second / time.Duration(input.eventRate))
-		l.CountEvents(1)
 		l.CountSource(uint64(index % input.sourceCount))
 		period = l.SelectPeriod(l.now, input.starvation)
 	}
@@ -42,6 +41,7 @@ func TestPeriodNeedsBothEventsAndSources(t *testing.T) {
 		"high load with CPU time to spare": {load{100_000, 2000, 0}, Ordinary},
 		"half starved":                     {load{1500, 50, 0.5}, 2 * Ordinary},
 		"starved":                          {load{1500, 50, 1}, Max},
+		"starved with large batches":       {load{50_000, 2000, 1}, Min},
 	} {
 		assert.Equal(t, test.expected, new(testLoop).runLoad(test.load), name)
 	}
@@ -57,9 +57,9 @@ func TestPeriodOutlastsTheFallInEventsThatItCauses(t *testing.T) {
 
 func TestPeriodIgnoresNoiseAndShrinksAfterStarvation(t *testing.T) {
 	loop := new(testLoop)
-	assert.Equal(t, Ordinary, loop.runLoad(load{2000, 100, 0.3}))
+	assert.Equal(t, Ordinary, loop.runLoad(load{2000, 100, 0.15}))
 	assert.Equal(t, Max, loop.runLoad(load{2000, 100, 1}))
-	assert.Equal(t, Max, loop.runLoad(load{2000, 100, 0.7}))
+	assert.Equal(t, Max, loop.runLoad(load{2000, 100, 0.85}))
 	assert.Equal(t, Ordinary, loop.runLoad(load{2000, 100, 0}))
 }
 

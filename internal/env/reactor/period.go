@@ -45,6 +45,15 @@ func (l *Loop) CountSource(id uint64) { l.polls.selector.CountSource(id) }
 // GetPeriod implements [env.Loop].
 func (l *Loop) GetPeriod() time.Duration { return time.Duration(l.polls.period.Load()) }
 
+// GetStarvation implements [env.Loop]. Pressure alone may be steal time, and scarcity alone may be
+// a neighbor that this loop preempts.
+func (l *Loop) GetStarvation() float64 {
+	if l.GetPeriod() == 0 {
+		return 0
+	}
+	return min(l.GetCPUPressure(), l.polls.scarcity)
+}
+
 // scheduleNextPoll follows each poll.
 func (l *Loop) scheduleNextPoll(eventCount int) {
 	s := &l.polls
@@ -52,8 +61,7 @@ func (l *Loop) scheduleNextPoll(eventCount int) {
 		return
 	}
 	s.selector.CountEvents(eventCount)
-	// Pressure alone may be steal time, and scarcity alone may be a neighbor that this loop preempts.
-	selected := s.selector.SelectPeriod(l.iterationStart, min(l.GetCPUPressure(), s.scarcity))
+	selected := s.selector.SelectPeriod(l.iterationStart, l.GetStarvation())
 	s.period.Store(int64(selected))
 	if selected > 0 {
 		s.nextPollTime = l.iterationStart.Add(s.phase.GetTimeToPoll(l.WallTime(), selected))

@@ -74,8 +74,9 @@ func TestPressureWithoutScarcityDoesNotLengthenThePeriod(t *testing.T) {
 		loop.CountSource(id)
 	}
 	loop.iterationStart = env.Instant(time.Second)
-	loop.scheduleNextPoll(10_000)
+	loop.scheduleNextPoll(2000)
 	require.Equal(t, period.Ordinary, loop.GetPeriod())
+	require.Zero(t, loop.GetStarvation())
 
 	loop.polls.scarcity = 1
 	loop.scheduleNextPoll(1)

@@ -8,6 +8,9 @@ func (*Process) CountSource(uint64) {}
 // GetPeriod implements [env.Loop].
 func (p *Process) GetPeriod() time.Duration { return p.Period }
 
+// GetStarvation implements [env.Loop].
+func (p *Process) GetStarvation() float64 { return p.CPUPressure }
+
 // tryPoll reports whether the process reads input now. Otherwise it does so at p.nextPollTime.
 // As in the reactor, input that follows a period without any is read at once.
 func (p *Process) tryPoll() bool {

@@ -22,7 +22,7 @@ type Process struct {
 	BatchLatency Latency
 	// ClockOffset is added to the wall time.
 	ClockOffset time.Duration
-	// CPUPressure is the result of GetCPUPressure.
+	// CPUPressure is the result of GetCPUPressure and GetStarvation.
 	CPUPressure float64
 	// Period, unless zero, makes the process read its sockets once per period, at Phase.
 	Period time.Duration
