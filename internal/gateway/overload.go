@@ -44,6 +44,7 @@ func (w *worker) updateOverload(now env.Instant) {
 	previous, linkDelay := w.overload.GetLevel(), w.findMedianQueueDelay()
 	w.delayEstimator.LinkQueueDelay = linkDelay
 	w.overload.Update(now, linkDelay, w.isDegraded())
+	w.scheduler.SetMaxRound(w.overload.GetMaxRound())
 	if w.overload.GetLevel() != previous {
 		w.reportOverloadLevel(previous)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -18,6 +19,9 @@ const (
 	linkSampleCount = 6
 	// The spectator interval falls by at most intervalStep per update. Its fall adds as large a share to the output: a tenth.
 	intervalStep = UpdateInterval / 10
+
+	// roundPerExcess makes a round reach its maximum at a queue of 350 ms.
+	roundPerExcess = 4
 
 	// Each socket has its own limit on its lag, between minLagLimit and maxLagLimit. Closing therefore
 	// ends as soon as the other sockets fit. The rest of the stall timeout is for one round and the network.
@@ -111,6 +115,15 @@ func (p *Policy) GetPresenceInterval(loop env.Loop) time.Duration {
 
 // GetSpectatorInterval returns the time between two writes to a socket of a large room that does not send, or zero.
 func (p *Policy) GetSpectatorInterval() time.Duration { return p.spectatorInterval }
+
+// GetMaxRound returns how long pacing may make the round of a room's other sockets. The byte limit
+// keeps a standing queue on purpose, so they slow down only as far as it fails to hold that at its target.
+func (p *Policy) GetMaxRound() time.Duration {
+	if !p.limiter.isLimiting() {
+		return pacing.MaxRoundDuration
+	}
+	return roundPerExcess * (p.limiter.lastDelay - flow.TargetDelay)
+}
 
 // IsLimitingBytes reports whether [Policy.GetByteQuota] applies.
 func (p *Policy) IsLimitingBytes() bool { return p.limiter.isLimiting() }

@@ -59,7 +59,7 @@ type queuedRoom struct {
 type Scheduler struct {
 	loop                  env.Loop
 	estimator             *DelayEstimator
-	targetRound           time.Duration
+	targetRound, maxRound time.Duration
 	ready                 deque.Deque[queuedRoom]
 	delayed               []queuedRoom // not empty from waitStart to resumeTime
 	pacedCount            int          // flows with isPaced
@@ -71,11 +71,16 @@ type Scheduler struct {
 
 // NewScheduler must be called on loop. Pacing lengthens a round beyond targetRound only behind a standing queue.
 func NewScheduler(loop env.Loop, estimator *DelayEstimator, targetRound time.Duration) *Scheduler {
-	s := &Scheduler{loop: loop, estimator: estimator, targetRound: targetRound}
+	s := &Scheduler{loop: loop, estimator: estimator, targetRound: targetRound, maxRound: MaxRoundDuration}
 	s.job = env.NewBatchJob(loop, s.serveReadyRooms)
 	s.timer = loop.AfterFunc(0, s.resumeDelayedRooms)
 	s.timer.Stop()
 	return s
+}
+
+// SetMaxRound bounds the rounds behind a standing queue, to between the target and [MaxRoundDuration].
+func (s *Scheduler) SetMaxRound(maxRound time.Duration) {
+	s.maxRound = min(max(maxRound, s.targetRound), MaxRoundDuration)
 }
 
 // QueueRoom arranges visits to room, from the end of this iteration until it needs no more.
@@ -122,7 +127,7 @@ func (s *Scheduler) serveRoom(room queuedRoom) {
 	now, delay, socketCount := s.loop.Now(), s.estimator.GetDelay(), time.Duration(max(room.CountSockets(), 1))
 	pacedCount := time.Duration(max(s.pacedCount, 1))
 	// Without maxRound, even the delay of an idle network would slow a room with thousands of sockets.
-	maxRound := min(s.targetRound*delay/targetDelay, MaxRoundDuration)
+	maxRound := min(s.targetRound*delay/targetDelay, s.maxRound)
 	writeInterval := min(delay*pacedCount, maxRound/socketCount)
 	room.virtualTime = max(room.virtualTime, now.Add(-delay-protocol.BurstWriteCount*writeInterval))
 	for cost := 0; cost < maxRoomCost; {
