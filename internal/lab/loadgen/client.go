@@ -104,18 +104,22 @@ func (c *client) dialGateway() {
 	c.gateway = gateway
 	c.isUnaffected = c.worker.generator.isUnaffected[gateway]
 	c.observeRecord(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
-	if whiteboard, ok := c.worker.dialect.(*whiteboardDialect); ok {
-		settings := clientSettings{c.session, c, c.worker.getTimeWithoutStalls, c.omitsEcho, c.offersCompression}
-		c.socket = whiteboard.dialSession(gateway, c.room.name, settings, c)
-	} else {
-		c.socket = c.worker.dialect.Dial(gateway, c.room.name, c)
-	}
+	settings := clientSettings{c.session, c, c.worker.getTimeWithoutStalls, c.omitsEcho, c.offersCompression}
+	c.socket = c.worker.dialSocket(gateway, c.room.name, settings, c)
 	c.path = c.newPathMonitor()
 	c.connectionTimer = c.worker.startJoinTimer(c.socket, c)
 }
 
 func (c *client) newPathMonitor() *pathMonitor {
 	return &pathMonitor{socket: c.socket, route: c.worker.generator.routes[c.gateway.Hostname()], observe: c.observeRecord}
+}
+
+// dialSocket applies settings only to the whiteboard's dialect.
+func (w *worker) dialSocket(gateway *url.URL, roomName string, settings clientSettings, handler SocketHandler) Socket {
+	if whiteboard, ok := w.dialect.(*whiteboardDialect); ok {
+		return whiteboard.dialSession(gateway, roomName, settings, handler)
+	}
+	return w.dialect.Dial(gateway, roomName, handler)
 }
 
 func (w *worker) startJoinTimer(socket Socket, handler SocketHandler) env.Timer {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/lab/history"
+	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -13,6 +14,7 @@ import (
 // generator, which has another clock, so it measures no latency.
 type spectator struct {
 	worker   *worker
+	plan     workload.Spectator
 	roomName string
 	checker  *history.Spectator
 	socket   Socket    // nil while disconnected
@@ -27,9 +29,9 @@ type spectator struct {
 
 // addSpectators adds this generator's share of the spectators of every room of the workload.
 func (g *Generator) addSpectators() {
-	for _, name := range g.config.Workload.PlanSpectators(g.config.Index, g.config.Count) {
-		w, name := g.workers[g.socketCount%len(g.workers)], g.config.RoomPrefix+name
-		w.firstSpectator = &spectator{worker: w, roomName: name, checker: history.NewSpectator(name), next: w.firstSpectator}
+	for _, plan := range g.config.Workload.PlanSpectators(g.config.Index, g.config.Count) {
+		w, name := g.workers[g.socketCount%len(g.workers)], g.config.RoomPrefix+plan.RoomName
+		w.firstSpectator = &spectator{worker: w, plan: plan, roomName: name, checker: history.NewSpectator(name), next: w.firstSpectator}
 		g.socketCount++
 	}
 }
@@ -38,9 +40,21 @@ func (s *spectator) dialGateway() {
 	gateway := s.worker.selectGateway(s.roomName)
 	s.gateway = gateway
 	s.isUnaffected = s.worker.generator.isUnaffected[gateway]
-	s.socket = s.worker.dialect.Dial(gateway, s.roomName, s)
+	settings := clientSettings{router: s, offersCompression: s.plan.OffersCompression}
+	if s.plan.SpeaksSubprotocol {
+		settings.session = new(session) // It has no frame whose outcome a resume would tell.
+	}
+	s.socket = s.worker.dialSocket(gateway, s.roomName, settings, s)
 	s.timer = s.worker.startJoinTimer(s.socket, s)
 }
+
+func (s *spectator) selectTransferTarget() *url.URL { return s.worker.selectGateway(s.roomName) }
+
+func (s *spectator) recordTransferFailure(gateway *url.URL, reason string) {
+	s.worker.recordDialFailure(gateway, reason)
+}
+
+func (s *spectator) recordTransfer(gateway *url.URL) { s.gateway, s.isUnaffected = gateway, false }
 
 // OnFrame implements [SocketHandler].
 func (s *spectator) OnFrame(record *history.Record) {

@@ -38,14 +38,25 @@ func (w *Workload) PlanRooms(index, count int) (rooms []Room) {
 	return rooms
 }
 
-// PlanSpectators returns the name of the room of each spectator of generator number index out of count.
-func (w *Workload) PlanSpectators(index, count int) (roomNames []string) {
+// Spectator is the plan of a socket that only receives.
+type Spectator struct {
+	RoomName                             string
+	SpeaksSubprotocol, OffersCompression bool
+}
+
+// PlanSpectators returns the spectators of generator number index out of count.
+func (w *Workload) PlanSpectators(index, count int) (spectators []Spectator) {
 	for _, class := range w.Classes {
 		for number := index; number < class.RoomCount*class.SpectatorCount; number += count {
-			roomNames = append(roomNames, class.GetRoomName(number/class.SpectatorCount))
+			random := rand.New(rand.NewPCG(w.Seed, uint64(number)))
+			spectators = append(spectators, Spectator{
+				RoomName:          class.GetRoomName(number / class.SpectatorCount),
+				SpeaksSubprotocol: random.Float64() < class.SubprotocolShare,
+				OffersCompression: random.Float64() < class.CompressionShare,
+			})
 		}
 	}
-	return roomNames
+	return spectators
 }
 
 // GetRoomName returns the name of the class's room number index.
