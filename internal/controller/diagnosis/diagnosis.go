@@ -29,6 +29,8 @@ const (
 	minLostCount = 3
 	// From heavyLossPermille on, retransmissions stall some links of a node at any moment, even if the median link has no delay.
 	heavyLossPermille = 100
+	// Where most nodes have queues, a slow gateway must have gatewayDelayFactor times their delay, and a standing queue.
+	gatewayDelayFactor = 5
 	// minIndependentFaults machines, or a tenth of a large fleet, can fail without a common cause.
 	minIndependentFaults = 6
 )
@@ -182,6 +184,9 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		d.findSlowNodes(live.byRole[protocol.RoleGateway], typical)
 		d.findBadLinks(nodes, live, typical)
 	} else {
+		d.findSlowNodes(slicesx.Filter(live.byRole[protocol.RoleGateway], func(gateway *Node) bool {
+			return gateway.Links.Typical.Delay >= max(flow.TargetDelay, gatewayDelayFactor*typical.Delay)
+		}), typical)
 		areQueuesCommon := d.hasCommonCause(d.queuedHosts)
 		for _, host := range d.hosts {
 			hasLongQueue := d.CongestedHosts[host.ID] || host.WorkDelay >= minSaturationDelay

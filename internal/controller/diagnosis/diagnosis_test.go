@@ -59,6 +59,15 @@ func TestOnlyOutliersAreSlow(t *testing.T) {
 			setDelay(f.gateways, delay/2)
 			setDelay(f.hosts[:1], 3*delay)
 		}, nil},
+		"one saturated gateway among short queues": {func(f fleet) {
+			setDelay(f.gateways, delay/2)
+			setDelay(f.gateways[:2], 2*delay)
+			setDelay(f.gateways[:1], 3*delay)
+		}, []protocol.NodeID{"gateway-0"}},
+		"one saturated gateway among long queues": {func(f fleet) {
+			setDelay(f.gateways, delay)
+			setDelay(f.gateways[:1], 4*delay)
+		}, nil},
 		"one congested host among short queues": {func(f fleet) {
 			setDelay(f.gateways, delay/2)
 			f.hosts[0].WorkDelay = CongestionDelay
