@@ -55,6 +55,7 @@ type Gateway struct {
 	earlyInputBytes  atomic.Int64 // the sum of httpConn.earlyInputBytes
 	pendingJoinCount atomic.Int64
 	joinLimiter      *rate.Limiter
+	loopDelay        atomic.Int64 // the latest result of agent.GetLoopDelay
 }
 
 // Start starts a gateway. It must be called on loops[0], which also accepts

@@ -114,6 +114,7 @@ func (g *Gateway) sumStatistics() (sum workerStatistics) {
 }
 
 func (g *Gateway) buildReport() protocol.Report {
+	g.loopDelay.Store(int64(g.agent.GetLoopDelay()))
 	sum := g.sumStatistics()
 	return protocol.Report{LaggingPeers: sum.hosts.lagging, AwaitedHosts: sum.hosts.awaited, Gateway: &protocol.GatewayReport{
 		SocketCount: uint64(sum.socketCount), RoomCount: uint64(sum.roomCount), UnreachableHosts: sum.hosts.unreachable,

@@ -87,6 +87,8 @@ func (s *socket) isSpectator() bool {
 // visitForRoom is a visit by the socket's fanout. hasOwnOutput says that the socket was dirty.
 func (s *socket) visitForRoom(hasOwnOutput bool) pacing.Visit {
 	switch isLimited := s.stream.worker.overload.IsLimitingBytes(); {
+	case hasOwnOutput && s.isTransferRequested(): // The request follows all that the socket lacks, which the policy has allowed for.
+		return s.flushOutput()
 	case !s.viewer.isRotating || !s.isSpectator():
 		return s.flushAndRotate()
 	case isLimited && hasOwnOutput:

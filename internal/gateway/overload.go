@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/gateway/overload"
 	"github.com/mabrook-studio/roomd/internal/link/peerhealth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 type overloadMetrics struct {
@@ -43,11 +46,36 @@ func (m overloadMetrics) recordChange(previous, level overload.Level) {
 func (w *worker) updateOverload(now env.Instant) {
 	previous, linkDelay := w.overload.GetLevel(), w.findMedianQueueDelay()
 	w.delayEstimator.LinkQueueDelay = linkDelay
-	w.overload.Update(now, linkDelay, w.isDegraded())
+	w.overload.Update(now, overload.Signals{
+		LinkDelay: linkDelay, LoopDelay: time.Duration(w.gateway.loopDelay.Load()), IsOutlier: w.isDegraded(),
+	})
 	w.scheduler.SetMaxRound(w.overload.GetMaxRound())
 	if w.overload.GetLevel() != previous {
 		w.reportOverloadLevel(previous)
 	}
+	w.transferCostliestSessions()
+}
+
+// transferCostliestSessions ranks only the busy streams, which include all with recent output. Moving an idle session would save nothing.
+func (w *worker) transferCostliestSessions() {
+	if w.overload.CountAllowedTransfers(0) == 0 {
+		return
+	}
+	streams := slicesx.Filter(w.busyStreams, func(st *stream) bool { return st.sessionCount > 0 })
+	slices.SortStableFunc(streams, func(a, b *stream) int { return cmp.Compare(b.estimateRecentOutput(), a.estimateRecentOutput()) })
+	for _, st := range streams {
+		backlogBytes := st.output.Used
+		maxCount := w.overload.CountAllowedTransfers(backlogBytes)
+		if maxCount == 0 {
+			return
+		}
+		w.overload.RecordTransfers(st.requestTransfers(maxCount), backlogBytes)
+	}
+}
+
+// estimateRecentOutput returns the bytes that the stream's sockets still lack, plus those that have arrived for them since its last acknowledgment.
+func (st *stream) estimateRecentOutput() int {
+	return (st.output.Used + st.acks.unacknowledgedBytes) * st.openSocketCount
 }
 
 func (w *worker) findMedianQueueDelay() time.Duration {

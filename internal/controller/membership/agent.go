@@ -75,6 +75,7 @@ type Agent struct {
 	controllers []*controllerLink
 	ticker      env.Timer
 	loopSampler *peerhealth.LoopSampler
+	loopDelay   time.Duration
 	tickCount   int
 
 	report        protocol.Report
@@ -141,6 +142,9 @@ func (a *Agent) IsDegraded() bool {
 // LastConfirmed returns the latest time at which the active controller is known
 // to have counted this incarnation as a member, or zero.
 func (a *Agent) LastConfirmed() env.Instant { return a.lastConfirmed }
+
+// GetLoopDelay returns what the lateness of the agent's loop has recently added to a round trip through it.
+func (a *Agent) GetLoopDelay() time.Duration { return a.loopDelay }
 
 // Notice returns the controller's reason for not granting admission or a drain, or "".
 func (a *Agent) Notice() string { return a.notice }
@@ -266,7 +270,8 @@ func (a *Agent) onTick() {
 	isReportDue := a.tickCount%int(ReportInterval/HeartbeatInterval) == 0
 	if a.tickCount%int(peerhealth.WindowDuration/HeartbeatInterval) == 0 {
 		a.linkHealth = a.endpoint.Health().EndWindow()
-		a.linkHealth.Typical.Delay = max(a.linkHealth.Typical.Delay, a.loopSampler.EndWindow())
+		a.loopDelay = a.loopSampler.EndWindow()
+		a.linkHealth.Typical.Delay = max(a.linkHealth.Typical.Delay, a.loopDelay)
 	}
 	if isReportDue {
 		a.output.recordTotal(a.endpoint.CountWrittenBytes(), a.loop.Now())

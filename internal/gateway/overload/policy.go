@@ -15,8 +15,8 @@ const (
 	UpdateInterval = 100 * time.Millisecond
 	// levelHoldTime is how long the delay must stay below a level's threshold before the policy falls by one level.
 	levelHoldTime = 2 * time.Second
-	// A link delay counts once it has lasted for linkSampleCount updates. An idle link keeps the sample of a single pause for 400 ms.
-	linkSampleCount = 6
+	// A signal counts once it has lasted for signalCount updates, because a single pause stays in it for up to 400 ms.
+	signalCount = 6
 	// The spectator interval falls by at most intervalStep per update. Its fall adds as large a share to the output: a tenth.
 	intervalStep = UpdateInterval / 10
 
@@ -42,37 +42,49 @@ type Policy struct {
 	holdStart         env.Instant
 	delay             time.Duration
 	spectatorInterval time.Duration
-	isOutlier         bool
 	refusesJoins      bool
 
-	// linkDelays has the latest samples, newest first.
-	linkDelays [linkSampleCount]time.Duration
+	signals Signals
+	// recentDelays has the higher delay of each of the latest signals, newest first.
+	recentDelays [signalCount]time.Duration
 	// maxLag is the highest argument of RecordLag since the last update.
-	maxLag  time.Duration
-	probe   queueProbe
-	limiter byteLimiter
+	maxLag    time.Duration
+	probe     queueProbe
+	limiter   byteLimiter
+	transfers transferBudget
 }
 
-// Update takes the median queueing delay of the loop's links to hosts. isOutlier says that the controller
-// has degraded the gateway, which it does only while most other gateways are healthy.
-func (p *Policy) Update(now env.Instant, linkDelay time.Duration, isOutlier bool) {
-	copy(p.linkDelays[1:], p.linkDelays[:])
-	p.linkDelays[0] = linkDelay
+// Signals are the inputs of a [Policy], apart from its writes.
+type Signals struct {
+	// LinkDelay is the median queueing delay of the loop's links to hosts.
+	LinkDelay time.Duration
+	// LoopDelay is what the lateness of the gateway's timers adds to a round trip. Links do not
+	// show it if the process is often descheduled, because their round trips end while it runs.
+	LoopDelay time.Duration
+	// IsOutlier says that the controller has degraded the gateway, which it does only while most other gateways are healthy.
+	IsOutlier bool
+}
+
+// Update must be called once per [UpdateInterval].
+func (p *Policy) Update(now env.Instant, signals Signals) {
+	p.signals = signals
+	copy(p.recentDelays[1:], p.recentDelays[:])
+	p.recentDelays[0] = max(signals.LinkDelay, signals.LoopDelay)
 	// Late links alone can be the hosts' fault, and late clients alone their own, so a byte limit begins only with both.
 	outputDelay := p.probe.measureDelay(now)
-	if !flow.IsQueueing(linkDelay) && !p.limiter.isLimiting() {
+	if !flow.IsQueueing(p.recentDelays[0]) && !p.limiter.isLimiting() {
 		outputDelay = 0
 	}
-	p.delay = max(slices.Min(p.linkDelays[:]), outputDelay) + p.maxLag
+	p.delay = max(slices.Min(p.recentDelays[:]), outputDelay) + p.maxLag
 	p.updateLevel(now)
 
-	p.isOutlier = isOutlier
-	p.refusesJoins = isOutlier && (p.refusesJoins || p.level >= LevelRefuseJoins)
+	p.refusesJoins = signals.IsOutlier && (p.refusesJoins || p.level >= LevelRefuseJoins)
 	p.spectatorInterval = max(levels[p.level].spectatorInterval, p.spectatorInterval-intervalStep)
 	p.limiter.updateRate(outputDelay, p.maxLag > 0)
 	if p.level < LevelLimitOutput {
 		p.limiter.removeLimit()
 	}
+	p.transfers.refill(p.limiter.rate)
 	p.maxLag = 0
 }
 
@@ -110,7 +122,7 @@ func (p *Policy) GetDelay() time.Duration { return p.delay }
 // GetPresenceInterval returns how long after a room's round the next one must wait, if only presence needs it.
 // Presence is replaced and not queued, so it follows the links' latest delay without a hold.
 func (p *Policy) GetPresenceInterval(loop env.Loop) time.Duration {
-	return flow.GetPresenceInterval(loop, p.linkDelays[0])
+	return flow.GetPresenceInterval(loop, p.signals.LinkDelay)
 }
 
 // GetSpectatorInterval returns the time between two writes to a socket of a large room that does not send, or zero.
@@ -131,14 +143,9 @@ func (p *Policy) IsLimitingBytes() bool { return p.limiter.isLimiting() }
 // GetByteQuota returns how much each of socketCount sockets may be written per spectator interval.
 // The quotas are equal, so the rooms with the most output fall behind first.
 func (p *Policy) GetByteQuota(socketCount int) int {
-	return max(minByteQuota, int(p.limiter.rate*p.spectatorInterval.Seconds())/max(socketCount, 1))
+	byteCount := p.transfers.getFreeShare() * p.limiter.rate * p.spectatorInterval.Seconds()
+	return max(minByteQuota, int(byteCount)/max(socketCount, 1))
 }
 
 // RefusesJoins holds from LevelRefuseJoins until the gateway is no longer an outlier, because it can look healthy only for lack of clients.
 func (p *Policy) RefusesJoins() bool { return p.refusesJoins }
-
-// TransfersSessions reports whether the loop must move sessions to other gateways. Unlike the
-// level, it ends at once with the delay, because no transfer is undone.
-func (p *Policy) TransfersSessions() bool {
-	return p.isOutlier && findLevel(p.delay) >= LevelTransferSessions
-}

@@ -27,7 +27,7 @@ func (f *fixture) runFor(duration time.Duration) {
 			f.beforeUpdate()
 		}
 		f.now = f.now.Add(UpdateInterval)
-		f.Update(f.now, f.linkDelay, f.isOutlier)
+		f.Update(f.now, Signals{LinkDelay: f.linkDelay, IsOutlier: f.isOutlier})
 	}
 }
 
@@ -55,7 +55,7 @@ func (f *fixture) writeToClients(byteCount int, delays ...time.Duration) {
 
 func TestLevelRisesAtOnceAndFallsByOneStepPerHold(t *testing.T) {
 	f := &fixture{linkDelay: 600 * time.Millisecond}
-	f.runFor(linkSampleCount * UpdateInterval)
+	f.runFor(signalCount * UpdateInterval)
 	require.Equal(t, LevelTransferSessions, f.GetLevel())
 	assert.Equal(t, time.Second, f.GetSpectatorInterval())
 
@@ -82,16 +82,16 @@ func TestOnePauseChangesNoLevel(t *testing.T) {
 func TestOnlyAnOutlierSendsClientsAway(t *testing.T) {
 	f := &fixture{linkDelay: time.Second}
 	f.runFor(time.Minute)
-	assert.False(t, f.RefusesJoins() || f.TransfersSessions())
+	assert.False(t, f.RefusesJoins() || f.CountAllowedTransfers(0) > 0)
 
 	f.isOutlier = true
 	f.runFor(UpdateInterval)
-	assert.True(t, f.RefusesJoins() && f.TransfersSessions())
+	assert.True(t, f.RefusesJoins() && f.CountAllowedTransfers(0) > 0)
 
 	f.linkDelay = 0
 	f.runFor(time.Minute)
 	assert.True(t, f.RefusesJoins(), "during the rest of its hold")
-	assert.False(t, f.TransfersSessions())
+	assert.False(t, f.CountAllowedTransfers(0) > 0)
 
 	f.isOutlier = false
 	f.runFor(UpdateInterval)
@@ -156,4 +156,22 @@ func TestLagLimitsAreSpreadEvenly(t *testing.T) {
 		}
 		assert.InDelta(t, expectedCount, closeCount, 2, lag)
 	}
+}
+
+func TestTransfersShareTheByteLimit(t *testing.T) {
+	const backlogBytes, late = 30_000, 100 * time.Millisecond
+	f := &fixture{linkDelay: time.Second, isOutlier: true}
+	f.beforeUpdate = func() { f.writeToClients(100_000, 3*late, 3*late, 3*late) }
+	f.runFor(3 * time.Second)
+	require.True(t, f.IsLimitingBytes())
+
+	var allowedBytes, usedBytes float64
+	for range 50 {
+		f.runFor(UpdateInterval)
+		count := f.CountAllowedTransfers(backlogBytes)
+		f.RecordTransfers(count, backlogBytes)
+		allowedBytes += f.limiter.rate * UpdateInterval.Seconds()
+		usedBytes += float64(count*backlogBytes) + float64(f.GetByteQuota(1))*UpdateInterval.Seconds()
+	}
+	assert.InEpsilon(t, allowedBytes, usedBytes, 0.05)
 }

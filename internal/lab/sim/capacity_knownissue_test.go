@@ -30,6 +30,17 @@ func TestGatewayMachineWithThreeTenthsOfItsPacketRateKeepsItsSockets(t *testing.
 	checkLimitedPacketRate(t, 30)
 }
 
+// No room has spectators, so only transfers can reduce the gateway's output.
+func TestGatewayWithOnlySmallRoomsAndAThirdOfItsBandwidthKeepsItsSockets(t *testing.T) {
+	t.Parallel()
+	skipLargeScenario(t)
+	if knownissue.ExpectFailure(t, `1013:\{\d+ `) {
+		return
+	}
+	const class = `{rooms: 300, sockets: 4, edit_rate: 800, edit_size: 1KiB, subprotocol_share: 0.5}`
+	slowGatewayScenario{busyClass: class, inject: limitBandwidth(30), duration: 12 * time.Second}.runAndCheckSmallRooms(t)
+}
+
 // A host machine sends about 310 kB/s before the deploy, which restarts a host every 400 ms.
 func TestDeployOverSlowHostInterfacesClosesNoSocket(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,57 @@
+package overload
+
+const (
+	// transferShare is the part of a byte limit that transfers may use.
+	transferShare = 0.8
+	// maxTransferCount bounds the transfers that begin in one update, because each costs its room a commit.
+	maxTransferCount = 20
+)
+
+// transferBudget paces transfers. The old gateway must deliver all that a socket lacks before it leaves, so
+// under a byte limit, that output takes the place of most other output. The invariant is that together they keep the limit.
+//
+// Suppose that the limit allows 400 kB per update, and that the sockets lack 100 kB each. Three
+// or four are asked per update. The others get a fifth of their quota, until no socket is left to ask.
+type transferBudget struct {
+	// byteCount is negative while the last transfers exceed the budget.
+	byteCount   int
+	socketCount int
+}
+
+// refill takes the byte limit's rate, or zero.
+func (b *transferBudget) refill(rate float64) {
+	allowance := int(transferShare * rate * UpdateInterval.Seconds())
+	b.byteCount = min(b.byteCount+allowance, allowance)
+	b.socketCount = maxTransferCount
+}
+
+// CountAllowedTransfers returns how many sockets may be asked to move now, if each lacks up to backlogBytes of output.
+// Unlike the level, transfers end at once with the delay, because none is undone.
+func (p *Policy) CountAllowedTransfers(backlogBytes int) int {
+	switch b := &p.transfers; {
+	case !p.signals.IsOutlier || findLevel(p.delay) < LevelTransferSessions:
+		return 0
+	case !p.limiter.isLimiting():
+		return b.socketCount
+	case b.byteCount <= 0:
+		return 0
+	default:
+		return min(b.socketCount, 1+b.byteCount/max(backlogBytes, 1))
+	}
+}
+
+// RecordTransfers takes the number of sockets that were asked, and the argument of [Policy.CountAllowedTransfers].
+func (p *Policy) RecordTransfers(socketCount, backlogBytes int) {
+	p.transfers.socketCount -= socketCount
+	if p.limiter.isLimiting() {
+		p.transfers.byteCount -= socketCount * backlogBytes
+	}
+}
+
+// getFreeShare returns the part of the byte limit that is left for other output.
+func (b *transferBudget) getFreeShare() float64 {
+	if b.byteCount < 0 {
+		return 1 - transferShare
+	}
+	return 1
+}
