@@ -2,6 +2,7 @@ package flow
 
 import (
 	"container/heap"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 )
@@ -21,6 +22,8 @@ const (
 	quantumBytes = 8 * smallBatchBytes
 	// minWindowBytes keeps the receiver busy while the answers to earlier batches return. An overloaded window keeps half of it.
 	minWindowBytes = 4 * quantumBytes
+	// usagePeriod is how long a window keeps a size that it does not use.
+	usagePeriod = time.Second
 	// maxWeightedClients bounds the clients that add to a sender's share.
 	maxWeightedClients = 8
 )
@@ -50,6 +53,9 @@ type Window[T any] struct {
 	// waitStart is when waiting last stopped being empty.
 	waitStart    env.Instant
 	isOverloaded bool // as of the last answer
+	// peakBytes is the most that has been in flight since usagePeriodStart.
+	peakBytes        int
+	usagePeriodStart env.Instant
 }
 
 // Demand describes a sender that has something to send.
@@ -117,6 +123,9 @@ func (w *Window[T]) getFreeBytes() int {
 
 // HasWaitingSenders reports whether [Window.GrantBatch] must be called after each answer, and periodically.
 func (w *Window[T]) HasWaitingSenders() bool { return len(w.waiting) > 0 }
+
+// IsOverloaded reports whether senders had waited for overloadDuration at the last answer.
+func (w *Window[T]) IsOverloaded() bool { return w.isOverloaded }
 
 func (w *Window[T]) isUncontended() bool { return !w.HasWaitingSenders() && w.getFreeBytes() > 0 }
 
@@ -192,7 +201,18 @@ func (w *Window[T]) RecordBatch(share *Share[T], byteCount int, now env.Instant)
 	share.state = shareIdle
 	w.lastSendTime = now
 	w.sentOffset += cost
+	w.shrinkToUsage(now)
 	return Batch{w.sentOffset, now}
+}
+
+// shrinkToUsage gives up the part of the window that was not used in the last usagePeriod. It was measured
+// while other links were idle. If an overload then filled all such windows at once, their sum would queue for far over TargetDelay.
+func (w *Window[T]) shrinkToUsage(now env.Instant) {
+	if now.Sub(w.usagePeriodStart) >= usagePeriod {
+		w.size.limit = min(w.size.limit, w.peakBytes)
+		w.peakBytes, w.usagePeriodStart = 0, now
+	}
+	w.peakBytes = max(w.peakBytes, w.sentOffset-w.answeredOffset)
 }
 
 // RecordAnswer frees the window up to the end of batch. It ignores the zero Batch.

@@ -222,3 +222,14 @@ func TestUrgentSendersAreGrantedFirst(t *testing.T) {
 	}
 	require.Equal(t, []int{urgentIndex, promotedIndex, 0, 1, 2, 3, 4, 5, 6, 7}, sendOrder)
 }
+
+func TestWindowGivesUpTheSizeThatItDoesNotUse(t *testing.T) {
+	var window Window[int]
+	var share Share[int]
+	window.size.limit = 1 << 20
+	for now := env.Instant(0); now <= env.Instant(2*usagePeriod); now = now.Add(TargetDelay) {
+		window.RequestBatch(0, &share, Demand{PendingBytes: 100}, now)
+		window.RecordAnswer(window.RecordBatch(&share, 100, now), now.Add(time.Millisecond))
+	}
+	require.Less(t, window.getFreeBytes(), minWindowBytes+smallBatchBytes)
+}

@@ -47,11 +47,20 @@ func (s *socket) decideAcceptance(now env.Instant) acceptance {
 	switch st := s.stream; {
 	case s.hasUnreadInput:
 		return acceptance{isDeferred: s.isUnreadInputDeferred, time: s.unreadAcceptTime}
-	case s.isAheadOfRoom() && st.input.hasBackpressure(st.isContended):
+	case s.isAheadOfRoom() && st.hasBackpressure():
 		st.hasDeferredInput = true
 		return deferredAcceptance
 	}
 	return newAcceptance(now)
+}
+
+// hasBackpressure reports whether the room's further input is deferred. While the link is overloaded,
+// the input waits for other rooms, so it keeps its deadlines until reading stops at the room's limit.
+func (st *stream) hasBackpressure() bool {
+	if st.host != nil && st.host.window.IsOverloaded() && !st.isContended && !st.hasDeferredInput {
+		return false
+	}
+	return st.input.hasBackpressure(st.isContended)
 }
 
 // isAheadOfRoom reports whether the socket's next input follows an uncommitted frame of its own, or continues a deferred message.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -14,6 +16,9 @@ const (
 	maxUnsentFrames = 2
 	// A socket with a backlog is read readsPerWait times per wait of its oldest input.
 	readsPerWait = 4
+	// maxAcceptedReadInterval applies while that input has deadlines. What one read leaves in the kernel counts
+	// as arriving then, so its deadline is late by up to one interval, which stallLimit must cover.
+	maxAcceptedReadInterval = 300 * time.Millisecond
 )
 
 // inputBacklog is the undecoded input of one socket.
@@ -85,8 +90,14 @@ func (b *inputBacklog) removeBytes(count int) {
 // canPostponeRead reports whether new input can wait for a larger read. b may be nil.
 // After a large read, older input may follow that TCP's receive window had held back.
 func (b *inputBacklog) canPostponeRead(now env.Instant) bool {
-	return b != nil && len(b.chunks) > 0 && (!b.hasLargeRead || b.lastReadSize < maxReadSize) &&
-		now.Sub(b.lastReadTime) < max(flow.TargetDelay, now.Sub(b.chunks[0].readTime)/readsPerWait)
+	if b == nil || len(b.chunks) == 0 || b.hasLargeRead && b.lastReadSize >= maxReadSize {
+		return false
+	}
+	interval := max(flow.TargetDelay, now.Sub(b.chunks[0].readTime)/readsPerWait)
+	if !b.chunks[len(b.chunks)-1].acceptance.isDeferred {
+		interval = min(interval, maxAcceptedReadInterval)
+	}
+	return now.Sub(b.lastReadTime) < interval
 }
 
 // accountBacklog counts the backlog against the limits, or with sign -1, stops counting it.

@@ -156,3 +156,20 @@ func TestPartialMessageAtTheEndOfABacklogIsReserved(t *testing.T) {
 	c.RunFor(time.Second)
 	assert.Len(t, a.events[len(a.events)-1].Payload, messageSize)
 }
+
+// The last message exceeds the socket's share of one read, so a postponed read leaves its end in the kernel.
+func TestDeadlineCoversInputThatAPostponedReadLeavesBehind(t *testing.T) {
+	c := startCluster(t, Config{})
+	alice := c.openSockets(testRoom, 100)[0]
+	a := c.grantCredit(500, 1)
+	alice.Conn().Write(encodeFrames(16, 15))
+	c.RunFor(5 * time.Second)
+	alice.sendText("last small frame")
+	c.RunFor(settleTime)
+	alice.Conn().Write(encodeFrames(30_000, 1))
+	sendTime := c.Now()
+	require.True(t, c.RunUntil(protocol.StallTimeout, func() bool { return a.hasCommitted("last small frame") }))
+	c.host.isHolding = true
+	c.expectClose(alice, protocol.CloseTryAgainLater, closeStalled.reason)
+	assert.LessOrEqual(t, c.Now().Sub(sendTime), protocol.StallTimeout)
+}

@@ -140,7 +140,7 @@ func (w *worker) getMessageTimeout(receivedSize int) time.Duration {
 
 // resumeSockets resumes as many paused sockets as the free input budget can take.
 func (st *stream) resumeSockets(now env.Instant) {
-	if st.hasDeferredInput && !st.input.hasBackpressure(st.isContended) {
+	if st.hasDeferredInput && !st.hasBackpressure() {
 		st.acceptDeferredInput(now)
 	}
 	st.isContended = false
