@@ -16,6 +16,7 @@ const (
 	// maxEventTime bounds what one event takes from its slice. A longer one usually includes a time in which the process
 	// had no CPU. If that ended the slice, a starved loop would read one link per iteration, and the others only after seconds.
 	maxEventTime = minTimeSlice / 2
+	quietTime    = 250 * time.Millisecond
 	// After a suspension, the slice is 1/suspensionDivisor of its length. The loop then
 	// reads what arrived meanwhile, before its timers conclude that the peers were silent.
 	suspensionDivisor = 16
@@ -29,6 +30,8 @@ const (
 	classControl readyClass = iota
 	// classLink has the links for edits.
 	classLink
+	// classQuiet has the descriptors of classDefault that have not been served for quietTime, so that they wait for no round of the busy ones.
+	classQuiet
 	// classDefault has clients, listeners and bulk transfers.
 	classDefault
 	// classResumed has the connections whose handler has postponed this read, and so expects no prompt one.
@@ -48,6 +51,8 @@ type readyQueue struct {
 	classes [classCount]deque.Deque[int]
 	// conditions is indexed by descriptor. An element is zero unless its descriptor is queued.
 	conditions []readyConditions
+	// serveTimes is indexed by descriptor, and has the time at which each was last served.
+	serveTimes []env.Instant
 	// lastStartTime is that of the last call to serveEvents.
 	lastStartTime env.Instant
 }
@@ -56,6 +61,10 @@ type readyQueue struct {
 func (q *readyQueue) addEvent(event readiness, class readyClass) {
 	if missingCount := event.fd + 1 - len(q.conditions); missingCount > 0 {
 		q.conditions = append(q.conditions, make([]readyConditions, missingCount)...)
+		q.serveTimes = append(q.serveTimes, make([]env.Instant, missingCount)...)
+	}
+	if class == classDefault && q.lastStartTime.Sub(q.serveTimes[event.fd]) >= quietTime {
+		class = classQuiet
 	}
 	queued := &q.conditions[event.fd]
 	if *queued == (readyConditions{}) {
@@ -93,6 +102,7 @@ func (q *readyQueue) serveEvents(getTime func() env.Instant, handleEvent func(re
 			fd := descriptors.PopFront()
 			event := readiness{fd, q.conditions[fd]}
 			q.conditions[fd] = readyConditions{}
+			q.serveTimes[fd] = now
 			handleEvent(event)
 			startTime := now
 			now = getTime()

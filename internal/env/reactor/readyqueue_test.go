@@ -66,3 +66,17 @@ func TestQueuedDescriptorAccumulatesConditions(t *testing.T) {
 	q.serveEvents(func() env.Instant { return 0 }, func(event readiness) { events = append(events, event) })
 	require.Equal(t, []readiness{{7, readyConditions{isReadable: true, isWritable: true}}}, events)
 }
+
+func TestQuietDescriptorWaitsForNoRoundOfBusyOnes(t *testing.T) {
+	var q timedQueue
+	q.now = q.now.Add(quietTime)
+	q.runIteration()
+	busyDescriptors := []int{0, 1, 2, 3, 4, 5, 6, 7}
+	q.addReadable(classDefault, busyDescriptors...)
+	for !q.isEmpty() {
+		q.runIteration()
+	}
+	q.addReadable(classDefault, busyDescriptors...)
+	q.addReadable(classDefault, 8)
+	require.Equal(t, []int{8, 0, 1}, q.runIteration())
+}
