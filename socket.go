@@ -19,6 +19,11 @@ func (s Socket) ID() string { return engine.Socket(s).ID() }
 // Subject returns the [Request.Subject] that the socket was opened with.
 func (s Socket) Subject() string { return engine.Socket(s).Subject() }
 
+// MayHavePresence is false, in [Handler.OnClose], if no client has received a presence value of this socket.
+// A large room can then omit the broadcast that removes its cursor. It is true whenever that is uncertain,
+// as when the room has closed the socket, or its gateway has crashed.
+func (s Socket) MayHavePresence() bool { return engine.Socket(s).MayHavePresence() }
+
 // Send sends frame once the turn has committed. Any frame that a client receives
 // therefore acknowledges the writes that preceded it.
 //

@@ -140,6 +140,7 @@ func (c *Client) Close(code int, reason string) {
 		c.room.gateway.closingClient = c
 		c.room.runInput(protocol.Event{
 			Kind: protocol.EventClose, Socket: c.id, Code: protocol.CloseCode(c.closeStatus.Code), Payload: []byte(reason),
+			HasNoPresence: c.room.presence[c.getKey()] == nil,
 		})
 	}
 }

@@ -39,6 +39,7 @@ const frameBufferSize = 512
 type board struct {
 	document
 	version uint64
+	size    sizeEstimate
 }
 
 func newBoard(room roomd.Object) (roomd.Handler, error) {
@@ -67,6 +68,11 @@ func (b *board) OnOpen(room roomd.Object, socket roomd.Socket, _ *roomd.Request)
 }
 
 func (b *board) OnClose(room roomd.Object, socket roomd.Socket, _ roomd.CloseStatus) error {
+	if !socket.MayHavePresence() {
+		if isLarge, err := b.size.isLargeAtClose(room); isLarge || err != nil {
+			return err
+		}
+	}
 	return room.Broadcast(roomd.Text(`{"type":"leave","socket":"` + socket.ID() + `"}`))
 }
 

@@ -154,6 +154,29 @@ func TestCursorAndLeaveNameTheSocketOfTheFirstSnapshot(t *testing.T) {
 	})
 }
 
+func TestLargeRoomAnnouncesOnlyTheLeavesOfSocketsWithACursor(t *testing.T) {
+	for socketCount, isLarge := range map[int]bool{10_000: false, 10_200: true} {
+		room := roomtest.New(t, whiteboard.Type)
+		var clients []*roomtest.Client
+		for range socketCount {
+			client, _ := joinBoard(t, room)
+			clients = append(clients, client)
+		}
+		observer, pointer := clients[0], clients[1]
+		pointer.SendText(`{"op":"cursor","value":[1,2]}`)
+		for _, client := range clients[2:302] {
+			client.Close(roomd.CloseAbnormal, "")
+		}
+		if leaveCount := len(observer.Receive()); isLarge {
+			require.Less(t, leaveCount, 100)
+		} else {
+			require.Equal(t, 300, leaveCount)
+		}
+		pointer.Close(roomd.CloseAbnormal, "")
+		require.Equal(t, "leave", receiveOne(t, observer).Type)
+	}
+}
+
 func TestAppendedKeySortsLast(t *testing.T) {
 	roomtest.Run(t, whiteboard.Type, func(t *testing.T, room *roomtest.Room) {
 		client, _ := joinBoard(t, room)

@@ -32,6 +32,11 @@ func (s Socket) setPresenceWithin(tag string, frame Frame) error {
 	return nil
 }
 
+func (s Socket) MayHavePresence() bool {
+	event := s.state.room.turn.event
+	return event == nil || !isInput(event, protocol.EventClose) || getSenderAddress(event) != s.state.address || !event.Input.HasNoPresence
+}
+
 func (s *socketState) getPresenceScope(tag string) string {
 	if tag == "" && s.record.objectPrefix == rootPrefix {
 		return ""

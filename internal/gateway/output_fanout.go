@@ -124,7 +124,7 @@ func (f *fanout) startRound(byteCount int) {
 	if f.audience.isLarge {
 		f.audience.recordOutput(f.worker.loop.Now(), f.sockets.Len(), byteCount)
 	}
-	if f.presence != nil {
+	if f.presence.isRoundPending() {
 		f.presence.needsRound, f.presence.lastRoundTime = false, f.worker.loop.Now()
 	}
 	f.remainingVisits = int32(f.sockets.Len())

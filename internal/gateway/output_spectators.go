@@ -56,6 +56,9 @@ func (a *audience) isCostly(now env.Instant) bool { return a.debtEndTime > now.A
 type viewer struct {
 	senderEndTime env.Instant
 	isRotating    bool // it is in worker.rotation
+	// isInPresencePass says that a full buffer has interrupted the values that presenceBudget has admitted.
+	isInPresencePass bool
+	presenceBudget   pacing.PresenceBudget
 }
 
 func (v *viewer) recordMessage(now env.Instant) { v.senderEndTime = now.Add(senderDuration) }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -10,6 +11,10 @@ import (
 // awaitingTags is the presenceSerial of a child's socket until its first tags arrive.
 // They say which scopes it is in, and can come in a later message than its accept.
 const awaitingTags = math.MaxUint64
+
+// minPresenceInterval is just below the period of a client that sends at 30 Hz. Each round costs a packet per socket,
+// and nobody sees a cursor's further positions. See journal/presence-delay.md.
+const minPresenceInterval = 30 * time.Millisecond
 
 // maxAttachPresenceBytes keeps an Attach far below [protocol.MaxMessageSize], and from delaying the events that follow it.
 const maxAttachPresenceBytes = 256 << 10
@@ -35,10 +40,10 @@ func (st *stream) setPresence(value protocol.PresenceValue) {
 	}
 }
 
-// requestPresenceRound lets new values wait for the room's next round while CPUs or the network are scarce, unless its last one is old.
+// requestPresenceRound lets new values wait for the room's next round, unless the last one with new values is old.
 func (st *stream) requestPresenceRound() {
 	st.presence.needsRound = true
-	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= w.overload.GetPresenceInterval(w.loop) {
+	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= max(minPresenceInterval, w.overload.GetPresenceInterval(w.loop)) {
 		st.startRound(0)
 	} else {
 		st.startTicking()
@@ -50,6 +55,12 @@ func (st *stream) ensurePresenceTable() *presenceTable {
 		st.presence = newPresenceTable()
 	}
 	return st.presence
+}
+
+// hasNoPresence reports whether the socket provably has no value, and will get none from its earlier events.
+func (s *socket) hasNoPresence() bool {
+	table := s.stream.presence
+	return !s.isOpenPending() && !s.hasUncommittedInput() && (table == nil || table.bySource[s.getPresenceKey()] == nil)
 }
 
 // isOwnPresence reports whether only this gateway can restore entry after the owner's crash.
@@ -87,11 +98,30 @@ func (st *stream) resendPresence() {
 	}
 }
 
-// appendPresence appends the values that the socket has not seen, and reports whether it stopped at a full buffer.
+// appendPresence appends the values that the socket has not seen, if its budget allows, and reports whether it stopped at a full buffer.
 func (s *socket) appendPresence() (hasMore bool) {
 	if s.getArrival().isAwaitingSwitch() {
 		return false
 	}
+	st, v, w := s.stream, &s.viewer, s.stream.worker
+	if s.presenceSerial >= st.presence.lastSerial {
+		v.isInPresencePass = false
+		return false
+	}
+	if !v.isInPresencePass && !v.presenceBudget.IsAvailable(w.loop.Now()) {
+		st.presence.needsRound = true
+		st.startTicking()
+		return false
+	}
+	startSize := len(w.writeBuffer)
+	v.isInPresencePass = s.appendPresenceValues()
+	if byteCount := len(w.writeBuffer) - startSize; byteCount > 0 {
+		v.presenceBudget.ChargeBytes(w.loop.Now(), byteCount, st.sockets.Len(), w.loop.Rand().Float64())
+	}
+	return v.isInPresencePass
+}
+
+func (s *socket) appendPresenceValues() (hasMore bool) {
 	ownKey, delivered := s.getPresenceKey(), s.getArrival().getDelivered()
 	for entry := range s.stream.presence.scanAfter(s.presenceSerial) {
 		if len(s.stream.worker.writeBuffer) >= s.stream.worker.getFragmentSize() {

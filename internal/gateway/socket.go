@@ -146,6 +146,7 @@ func (s *socket) appendCloseEvent(closeStatus closure) {
 	if s.state == socketOpen {
 		s.stopInput()
 		event := protocol.Event{Kind: protocol.EventClose, Socket: s.id, Code: closeStatus.code, Payload: []byte(closeStatus.reason)}
+		event.HasNoPresence = s.stream.worker.view.Format >= protocol.Format6 && s.hasNoPresence()
 		s.stream.appendEvent(retainedEvent{Event: event, socket: s})
 	}
 }

@@ -23,9 +23,11 @@ type Event struct {
 	Binary bool
 	// IsVolatile says that the socket's session does not count the frame.
 	IsVolatile bool
-	Code       CloseCode
-	Socket     SocketID
-	Payload    []byte
+	// HasNoPresence says that a closing socket has never had a presence value. It needs [Format6].
+	HasNoPresence bool
+	Code          CloseCode
+	Socket        SocketID
+	Payload       []byte
 	// Tail continues a Payload above MaxFrameSize. It is not encoded: see [EventPart].
 	Tail    [][]byte
 	Request *Request
@@ -57,13 +59,27 @@ func (e *Event) VisitFields(c *wire.Codec) {
 	case EventFrame:
 		wire.BoolPair(c, &e.Binary, &e.IsVolatile)
 	case EventClose:
-		wire.Uint(c, &e.Code)
+		e.visitCloseFields(c)
 	case EventOpen, EventRequest:
 		if wire.Optional(c, &e.Request); e.Request == nil {
 			c.Fail()
 		}
 	default:
 		c.Fail()
+	}
+}
+
+// noPresenceBit is the bit above a close's code that encodes [Event.HasNoPresence].
+const noPresenceBit = 1 << 16
+
+func (e *Event) visitCloseFields(c *wire.Codec) {
+	bits := uint32(e.Code)
+	if e.HasNoPresence {
+		bits |= noPresenceBit
+	}
+	initialBits := bits
+	if wire.Uint(c, &bits); bits != initialBits {
+		e.Code, e.HasNoPresence = CloseCode(bits), bits&noPresenceBit != 0
 	}
 }
 
