@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"math"
-	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -11,10 +10,6 @@ import (
 // awaitingTags is the presenceSerial of a child's socket until its first tags arrive.
 // They say which scopes it is in, and can come in a later message than its accept.
 const awaitingTags = math.MaxUint64
-
-// minPresenceInterval is just below the period of a client that sends at 30 Hz. Each round costs a packet per socket,
-// and nobody sees a cursor's further positions. See journal/presence-delay.md.
-const minPresenceInterval = 30 * time.Millisecond
 
 // maxAttachPresenceBytes keeps an Attach far below [protocol.MaxMessageSize], and from delaying the events that follow it.
 const maxAttachPresenceBytes = 256 << 10
@@ -43,7 +38,7 @@ func (st *stream) setPresence(value protocol.PresenceValue) {
 // requestPresenceRound lets new values wait for the room's next round, unless the last one with new values is old.
 func (st *stream) requestPresenceRound() {
 	st.presence.needsRound = true
-	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= max(minPresenceInterval, w.overload.GetPresenceInterval(w.loop)) {
+	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= max(protocol.MinPresenceInterval, w.overload.GetPresenceInterval(w.loop)) {
 		st.startRound(0)
 	} else {
 		st.startTicking()

@@ -73,7 +73,8 @@ func TestCloseEventSaysThatASocketHadNoPresenceOnlyIfThatIsCertain(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startTransferCluster(t, test.format)
-			client := c.openSockets(testRoom, 2)[0]
+			client := c.openSocket(testRoom)
+			c.openSocket(testRoom)
 			a := c.host.getLastAttachment()
 			c.host.isHolding = true
 			test.prepare(a, client)

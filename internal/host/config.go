@@ -27,9 +27,9 @@ type Config struct {
 	// ShutdownTimeout is how long Shutdown waits while no room leaves, for example
 	// because there is no other host.
 	ShutdownTimeout time.Duration
-	// PresenceDelay is how long presence waits to share a write to a gateway, even without CPU pressure.
-	// The maximum saves a quarter of the packets between nodes. It is zero by default, because it triples a
-	// cursor's median latency. Set it where the network limits packets; see journal/presence-delay.md.
+	// PresenceDelay is how long presence waits to share a write to a gateway, even after a pause and without CPU pressure.
+	// It saves packets between nodes. It is zero by default, because it delays the first value that
+	// others see of a cursor. Set it where the network limits packets; see journal/presence-delay.md.
 	PresenceDelay time.Duration
 
 	// MaxRooms bounds the owned rooms, hibernated ones included.

@@ -113,6 +113,7 @@ func (r *room) broadcastPresence(values []protocol.PresenceValue) {
 	if len(values) == 0 {
 		return
 	}
+	r.presence.Activity.RecordBroadcast(r.host.loop.Now())
 	for _, s := range r.streams {
 		switch {
 		case !s.isSubscribed() || s.needsPresence || s.blockIfCongested():
@@ -217,7 +218,8 @@ func (s *stream) sendPresence(values []protocol.PresenceValue) {
 		s.link.SendLazily(message) // the gateway only stores it
 	} else {
 		h := s.room.host
-		s.link.SendCoalesced(message, max(h.config.PresenceDelay, flow.GetPresenceInterval(h.loop, s.link.GetQueueDelay())))
+		minInterval := max(h.config.PresenceDelay, s.room.presence.Activity.GetWriteInterval())
+		s.link.SendCoalesced(message, max(minInterval, flow.GetPresenceInterval(h.loop, s.link.GetQueueDelay())))
 	}
 	message.Values = nil
 }

@@ -39,11 +39,11 @@ func TestPresenceCommitsOnlyWhenItsRoomHibernates(t *testing.T) {
 	require.Equal(t, []string{"19"}, late.listCursors())
 }
 
-func TestPresenceWaitsOnlyUnderCPUPressureOrWithPresenceDelay(t *testing.T) {
+func TestPresenceWaitsForTheIntervalOfItsPressureOrSetting(t *testing.T) {
 	for _, test := range []struct {
 		pressure                     float64
 		presenceDelay, expectedDelay time.Duration
-	}{{0, 0, 0}, {1, 0, protocol.MaxPresenceDelay}, {0.1, 30 * time.Millisecond, 30 * time.Millisecond}} {
+	}{{0, 0, protocol.MinPresenceInterval}, {1, 0, protocol.MaxPresenceDelay}, {0.1, 40 * time.Millisecond, 40 * time.Millisecond}} {
 		c := newCluster(t)
 		h := c.addHost(Config{PresenceDelay: test.presenceDelay})
 		sender, viewer := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
@@ -56,6 +56,20 @@ func TestPresenceWaitsOnlyUnderCPUPressureOrWithPresenceDelay(t *testing.T) {
 		}
 		measureLatency("1")
 		require.InDelta(t, test.expectedDelay, measureLatency("2"), float64(5*time.Millisecond), "%+v", test)
+	}
+}
+
+func TestFirstPresenceAfterAPauseLeavesAtOnceOnABusyLink(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	sender, viewer := c.addGateway().join(testRoom, h), c.addGateway().join(testRoom, h)
+	for _, cursor := range []string{"1", "2"} {
+		c.RunFor(time.Second)
+		viewer.send("add")
+		viewer.waitForCommit()
+		sender.send("cursor " + cursor)
+		c.RunFor(5 * time.Millisecond)
+		require.Equal(t, []string{cursor}, viewer.listCursors())
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 // Table has the current value of each socket, by [protocol.PresenceValue.GetSocket]. The zero value is empty.
 type Table struct {
 	entries map[protocol.SocketKey]*entry
+	// Activity times the values' broadcasts.
+	Activity Activity
 }
 
 type entry struct {
