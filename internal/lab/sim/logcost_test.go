@@ -82,7 +82,7 @@ func TestCursorsShareOneCommitAtHibernation(t *testing.T) {
 	require.Equal(t, []int{1, 0}, []int{cost.commandCount, cost.presenceCount})
 }
 
-func TestFrequentCursorsDoNotWaitOnAFastNetwork(t *testing.T) {
+func TestCursorsAtThirtyHertzDoNotWaitOnAFastNetwork(t *testing.T) {
 	t.Parallel()
 	r := startCountedRoom(t)
 	r.world.Network.Latency = simenv.Latency{Min: 100 * time.Microsecond}
@@ -95,6 +95,7 @@ func TestFrequentCursorsDoNotWaitOnAFastNetwork(t *testing.T) {
 		r.world.RunFor(4 * time.Millisecond)
 		require.Len(t, localViewer.messages, index+2)
 		require.Len(t, remoteViewer.messages, index+2)
+		r.world.RunFor(time.Second/30 - 4*time.Millisecond)
 	}
 }
 
