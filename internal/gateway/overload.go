@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -53,7 +54,21 @@ func (w *worker) updateOverload(now env.Instant) {
 	if w.overload.GetLevel() != previous {
 		w.reportOverloadLevel(previous)
 	}
+	w.probeLinks(now)
 	w.transferCostliestSessions()
+}
+
+func (w *worker) probeLinks(now env.Instant) {
+	count := w.overload.CountNeededLinkWrites()
+	if count == 0 {
+		return
+	}
+	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
+		if h := w.hosts[incarnation]; count > 0 && h.isEstablished() {
+			w.overload.RecordLinkWrite(now, h.link.WriteKeepalive())
+			count--
+		}
+	}
 }
 
 // transferCostliestSessions ranks only the busy streams, which include all with recent output. Moving an idle session would save nothing.

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -64,6 +65,14 @@ func (l *Link) ResumeKeepalives() {
 }
 
 func (l *Link) sendKeepalive() { l.Send(&protocol.Keepalive{IsRelaxed: l.isRelaxed}) }
+
+// WriteKeepalive writes a keepalive at once to the established link, and returns
+// its connection. TCP acknowledges that write however slow the peer's process is.
+func (l *Link) WriteKeepalive() env.Conn {
+	l.sendKeepalive()
+	l.flushOutput()
+	return l.transport
+}
 
 func (l *Link) handleKeepalive(keepalive *protocol.Keepalive) {
 	if l.isPeerRelaxed && !keepalive.IsRelaxed {

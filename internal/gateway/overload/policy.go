@@ -20,6 +20,8 @@ const (
 	// The spectator interval falls by at most intervalStep per update. Its fall adds as large a share to the output: a tenth.
 	intervalStep = UpdateInterval / 10
 
+	// minProbedDelay is above the 40 ms for which Linux delays an acknowledgment.
+	minProbedDelay = 50 * time.Millisecond
 	// roundPerExcess makes a round reach its maximum at a queue of 350 ms.
 	roundPerExcess = 4
 
@@ -48,10 +50,12 @@ type Policy struct {
 	// recentDelays has the higher delay of each of the latest signals, newest first.
 	recentDelays [signalCount]time.Duration
 	// maxLag is the highest argument of RecordLag since the last update.
-	maxLag    time.Duration
-	probe     queueProbe
-	limiter   byteLimiter
-	transfers transferBudget
+	maxLag time.Duration
+	// clientProbe and linkProbe sample the writes to clients and to hosts. clientDelay is the former's last result.
+	clientDelay            time.Duration
+	clientProbe, linkProbe queueProbe
+	limiter                byteLimiter
+	transfers              transferBudget
 }
 
 // Signals are the inputs of a [Policy], apart from its writes.
@@ -70,11 +74,7 @@ func (p *Policy) Update(now env.Instant, signals Signals) {
 	p.signals = signals
 	copy(p.recentDelays[1:], p.recentDelays[:])
 	p.recentDelays[0] = max(signals.LinkDelay, signals.LoopDelay)
-	// Late links alone can be the hosts' fault, and late clients alone their own, so a byte limit begins only with both.
-	outputDelay := p.probe.measureDelay(now)
-	if !flow.IsQueueing(p.recentDelays[0]) && !p.limiter.isLimiting() {
-		outputDelay = 0
-	}
+	outputDelay := p.measureOutputDelay(now)
 	p.delay = max(slices.Min(p.recentDelays[:]), outputDelay) + p.maxLag
 	p.updateLevel(now)
 
@@ -88,6 +88,28 @@ func (p *Policy) Update(now env.Instant, signals Signals) {
 	p.maxLag = 0
 }
 
+// measureOutputDelay returns the queue of the gateway's own machine. Late links
+// alone can be the hosts' fault, and late clients alone their own, so it needs both.
+func (p *Policy) measureOutputDelay(now env.Instant) time.Duration {
+	p.clientDelay = p.clientProbe.measureDelay(now)
+	if p.linkProbe.measureDelay(now) > minProbedDelay || flow.IsQueueing(p.recentDelays[0]) {
+		return p.clientDelay
+	}
+	return 0
+}
+
+// CountNeededLinkWrites returns how many links the loop must write to after an update, for [Policy.RecordLinkWrite].
+// A link's own round trips can take a second to show a new queue, because its probes wait for other messages.
+func (p *Policy) CountNeededLinkWrites() int {
+	if p.clientDelay <= minProbedDelay || flow.IsQueueing(p.recentDelays[0]) {
+		return 0
+	}
+	return max(minLateCount-len(p.linkProbe.samples), 0)
+}
+
+// RecordLinkWrite must directly follow a write to conn, which leads to a host.
+func (p *Policy) RecordLinkWrite(now env.Instant, conn env.Conn) { p.linkProbe.recordWrite(now, conn) }
+
 func (p *Policy) updateLevel(now env.Instant) {
 	switch level := findLevel(p.delay); {
 	case level >= p.level:
@@ -99,7 +121,7 @@ func (p *Policy) updateLevel(now env.Instant) {
 
 // RecordWrite must directly follow a write of byteCount bytes to a socket of a large room.
 func (p *Policy) RecordWrite(now env.Instant, conn env.Conn, byteCount int) {
-	p.probe.recordWrite(now, conn)
+	p.clientProbe.recordWrite(now, conn)
 	p.limiter.recordBytes(byteCount)
 }
 

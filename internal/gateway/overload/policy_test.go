@@ -175,3 +175,20 @@ func TestTransfersShareTheByteLimit(t *testing.T) {
 	}
 	assert.InEpsilon(t, allowedBytes, usedBytes, 0.05)
 }
+
+func TestLinksAreProbedWhileOnlyClientsAreLate(t *testing.T) {
+	const late = 2 * time.Second
+	for ackDelay, expectsLimit := range map[time.Duration]bool{40 * time.Millisecond: false, late: true} {
+		f := new(fixture)
+		f.runFor(UpdateInterval)
+		require.Zero(t, f.CountNeededLinkWrites())
+		f.beforeUpdate = func() {
+			f.writeToClients(1000, late, late, late)
+			for range f.CountNeededLinkWrites() {
+				f.RecordLinkWrite(f.now, &clientConn{now: &f.now, ackTime: f.now.Add(ackDelay)})
+			}
+		}
+		f.runFor(2 * UpdateInterval)
+		assert.Equal(t, expectsLimit, f.IsLimitingBytes())
+	}
+}
