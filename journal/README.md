@@ -102,6 +102,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Throughput of small rooms on four cores](throughput.md)
 - [Waiting once instead of at every hop](batching.md)
 - [The cost of an edit at ordinary load](wake-ups.md)
+- [One adaptive period per event loop](loop-period.md)
 - [What a store costs per edit](store-cost.md)
 - [Fewer packets in a large fleet](fleet-packets.md)
 - [Timing each feature](feature-timing.md)

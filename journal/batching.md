@@ -1,5 +1,7 @@
 # Waiting once instead of at every hop
 
+The loops' pauses and the stores' delays of this note have been replaced by [one period](loop-period.md). The turn delay remains, for starved hosts.
+
 ## Problem
 
 [throughput.md](throughput.md) ended with 14,500-20,800 edits/s of `small-rooms` at p99 <= 50 ms, half of the goal, and

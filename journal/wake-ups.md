@@ -1,5 +1,7 @@
 # The cost of an edit at ordinary load
 
+The read period and the commit period of this note have been replaced by [one period](loop-period.md).
+
 ## Problem
 
 With `studio` on four cores, an edit of aa4d36d costs 0.2 ms of CPU time at saturation, 1.2 ms at 2,000 edits/s and 4 ms at 250. The goal was

@@ -94,6 +94,9 @@ func (m *machine) startProcess() {
 	m.process = c.sim.world.NewProcess(m.name)
 	m.process.DiskLatency, m.process.ComputeLatency = c.shape.diskLatency, c.shape.computeLatency
 	m.process.CPUPressure = c.shape.cpuPressure
+	if phase, hasPeriod := node.LoopPhases[m.role]; hasPeriod {
+		m.process.Period, m.process.Phase = c.shape.loopPeriod, phase
+	}
 	m.metrics = prometheus.NewRegistry()
 	started, err := m.startRole(node.Config{
 		ID:               protocol.NodeID(m.name),

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/env/period"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 )
 
@@ -18,6 +19,7 @@ type shape struct {
 	storeMachineCount int
 
 	networkLatency, diskLatency, computeLatency simenv.Latency
+	loopPeriod                                  time.Duration
 	cpuPressure                                 float64
 	disablesRelaying                            bool
 	tcpWindowSize                               int
@@ -58,7 +60,9 @@ func drawShape(random *rand.Rand, profile profile) shape {
 		idleTimeout:     chooseRandom(random, 0, 100*time.Millisecond, time.Second),
 	}
 	if s.computeLatency.Max > time.Millisecond {
-		s.cpuPressure = 1
+		s.cpuPressure, s.loopPeriod = 1, period.Max
+	} else if s.tcpWindowSize > 64<<10 {
+		s.loopPeriod = period.Ordinary
 	}
 	if s.logSegmentBytes == 8<<10 { // half of the seeds
 		s.storeCPUPermille = 50
