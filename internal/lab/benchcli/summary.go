@@ -35,20 +35,21 @@ type figures struct {
 	EditRate     float64 `json:"edits_per_second"`
 	DeliveryRate float64 `json:"deliveries_per_second"`
 
-	Deliveries        percentiles    `json:"deliveries"`
-	DeliveriesBySize  []sizeFigures  `json:"deliveries_by_room_size"`
-	Classes           []classFigures `json:"classes"`
-	Edits             percentiles    `json:"edits"`
-	UnmovedEdits      percentiles    `json:"edits_in_unmoved_rooms"`
-	MoveEdits         percentiles    `json:"edits_that_met_a_move"`
-	TakeoverEdits     percentiles    `json:"edits_that_met_a_takeover"`
-	NearMoveEdits     percentiles    `json:"edits_near_a_move"`
-	BusyMoveEdits     percentiles    `json:"edits_near_a_move_in_a_busy_room"`
-	MovePauses        percentiles    `json:"move_pauses"`
-	SessionDeliveries percentiles    `json:"deliveries_between_sessions"`
-	Cursors           percentiles    `json:"cursors"`
-	Joins             percentiles    `json:"joins"`
-	GeneratorLateness percentiles    `json:"generator_lateness"`
+	Deliveries          percentiles    `json:"deliveries"`
+	DeliveriesBySize    []sizeFigures  `json:"deliveries_by_room_size"`
+	Classes             []classFigures `json:"classes"`
+	Edits               percentiles    `json:"edits"`
+	UnmovedEdits        percentiles    `json:"edits_in_unmoved_rooms"`
+	MoveEdits           percentiles    `json:"edits_that_met_a_move"`
+	TakeoverEdits       percentiles    `json:"edits_that_met_a_takeover"`
+	NearMoveEdits       percentiles    `json:"edits_near_a_move"`
+	BusyMoveEdits       percentiles    `json:"edits_near_a_move_in_a_busy_room"`
+	MovePauses          percentiles    `json:"move_pauses"`
+	SpectatorDeliveries percentiles    `json:"deliveries_to_spectators"`
+	SessionDeliveries   percentiles    `json:"deliveries_between_sessions"`
+	Cursors             percentiles    `json:"cursors"`
+	Joins               percentiles    `json:"joins"`
+	GeneratorLateness   percentiles    `json:"generator_lateness"`
 
 	MoveCount          int     `json:"move_count"`
 	UnplannedMoveCount int     `json:"unplanned_move_count"`
@@ -170,25 +171,26 @@ func computeFigures(result *runResult) *figures {
 	load := result.Load
 	total := load.SumIntervals(0, load.Duration)
 	f := &figures{
-		Deliveries:         computePercentiles(&total.Deliveries),
-		Edits:              computePercentiles(&load.Edits),
-		UnmovedEdits:       computePercentiles(&total.UnmovedEdits),
-		MoveEdits:          computePercentiles(&result.Moves.Edits),
-		TakeoverEdits:      computePercentiles(&result.Moves.TakeoverEdits),
-		MovePauses:         computePercentiles(&result.Moves.Pauses),
-		UnplannedMoveCount: result.Moves.UnplannedCount,
-		NearMoveEdits:      computePercentiles(&total.MoveEdits),
-		BusyMoveEdits:      computePercentiles(&load.BusyMoveEdits),
-		SessionDeliveries:  computePercentiles(&load.SessionDeliveries),
-		Cursors:            computePercentiles(&load.Cursors),
-		Joins:              computePercentiles(&load.Joins),
-		GeneratorLateness:  computePercentiles(&load.GeneratorLateness),
-		MoveCount:          load.MoveCount,
-		MovedRoomCount:     load.MovedRoomCount,
-		MovesPerRoom:       divideOrZero(float64(load.MoveCount), float64(load.Report.RoomCount)),
-		MoveRate:           float64(load.MoveCount) / cmp.Or(sumEventTime(result.Events), load.Duration).Seconds(),
-		LongestPause:       latency(load.LongestPause),
-		Events:             computeEventFigures(result),
+		Deliveries:          computePercentiles(&total.Deliveries),
+		Edits:               computePercentiles(&load.Edits),
+		UnmovedEdits:        computePercentiles(&total.UnmovedEdits),
+		MoveEdits:           computePercentiles(&result.Moves.Edits),
+		TakeoverEdits:       computePercentiles(&result.Moves.TakeoverEdits),
+		MovePauses:          computePercentiles(&result.Moves.Pauses),
+		UnplannedMoveCount:  result.Moves.UnplannedCount,
+		NearMoveEdits:       computePercentiles(&total.MoveEdits),
+		BusyMoveEdits:       computePercentiles(&load.BusyMoveEdits),
+		SpectatorDeliveries: computePercentiles(&load.SpectatorDeliveries),
+		SessionDeliveries:   computePercentiles(&load.SessionDeliveries),
+		Cursors:             computePercentiles(&load.Cursors),
+		Joins:               computePercentiles(&load.Joins),
+		GeneratorLateness:   computePercentiles(&load.GeneratorLateness),
+		MoveCount:           load.MoveCount,
+		MovedRoomCount:      load.MovedRoomCount,
+		MovesPerRoom:        divideOrZero(float64(load.MoveCount), float64(load.Report.RoomCount)),
+		MoveRate:            float64(load.MoveCount) / cmp.Or(sumEventTime(result.Events), load.Duration).Seconds(),
+		LongestPause:        latency(load.LongestPause),
+		Events:              computeEventFigures(result),
 	}
 	f.EditRate = float64(f.Edits.Count-f.Edits.UndeliveredCount) / load.Duration.Seconds()
 	f.DeliveryRate = float64(f.Deliveries.Count-f.Deliveries.UndeliveredCount) / load.Duration.Seconds()

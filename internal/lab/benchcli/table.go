@@ -93,6 +93,7 @@ func (f *figures) writeLatencies(output io.Writer) {
 	writeRow("  near a move", f.NearMoveEdits)
 	writeRow("  near a move, busy room", f.BusyMoveEdits)
 	writeRow("pause of a move", f.MovePauses)
+	writeRow("edit to a spectator", f.SpectatorDeliveries)
 	writeRow("edit between roomd.v1 clients", f.SessionDeliveries)
 	writeRow("cursor to each peer", f.Cursors)
 	writeRow("join", f.Joins)

@@ -284,6 +284,16 @@ func TestSpectatorsVerifyEveryUpdateAndReconnect(t *testing.T) {
 	assert.Greater(t, result.Report.GetVerdict(history.Delivery).EvidenceCount, 4*result.Edits.GetCount())
 }
 
+func TestSpectatorsAreTimedUntilTheirExit(t *testing.T) {
+	result := newFixture(t, 1, `{duration: 10s, classes: [
+		{rooms: 1, sockets: 2, spectators: 20, spectator_exit: {at: 4s, duration: 2s}, edit_rate: 50}]}`).runGenerator(t, nil)
+	require.NoError(t, result.Report.Err())
+	assert.InEpsilon(t, 20*result.Edits.GetCount()/2, result.SpectatorDeliveries.GetCount(), 0.2)
+	assert.InEpsilon(t, roundTrip, result.SpectatorDeliveries.GetQuantile(0.99), 0.1)
+	assert.Empty(t, result.Closes)
+	assert.Zero(t, result.DisconnectedClientCount)
+}
+
 func TestFailedJoinOfASpectatorCancelsItsTimeout(t *testing.T) {
 	f := newFixture(t, 1, `{duration: 1m, classes: [{rooms: 1, sockets: 1, spectators: 1, edit_rate: 5}]}`)
 	f.model.loop.AfterFunc(roundTrip/4, func() {

@@ -94,7 +94,11 @@ func (r *room) trackRecord(c *client, record *history.Record, edit *history.Edit
 		}
 		edit.Annotation = timing
 	default:
-		if timing := edit.Annotation.(*editTiming); c.isLatencyCounted(timing.scheduledTime) {
+		timing := edit.Annotation.(*editTiming)
+		if r.editTimes != nil && timing.lastReceiptTime == 0 {
+			r.editTimes.recordEdit(record.Version, timing.scheduledTime)
+		}
+		if c.isLatencyCounted(timing.scheduledTime) {
 			timing.lastReceiptTime = max(timing.lastReceiptTime, record.Time)
 			return timing
 		}

@@ -48,6 +48,8 @@ type Result struct {
 	Edits Histogram `json:"edits"`
 	// BusyMoveEdits is the part of [Interval.MoveEdits] whose room was busy when it moved.
 	BusyMoveEdits Histogram `json:"busy_move_edits"`
+	// SpectatorDeliveries has a sample per edit and spectator in the generator of its room. They are in no other histogram.
+	SpectatorDeliveries Histogram `json:"spectator_deliveries,omitzero"`
 	// SessionDeliveries is the part of the deliveries between two roomd.v1 clients. It omits those that a close left undelivered.
 	SessionDeliveries Histogram `json:"session_deliveries,omitzero"`
 	Cursors           Histogram `json:"cursors"`
@@ -169,6 +171,7 @@ func (r *Result) addResult(other *Result) {
 	}
 	r.Edits.Merge(&other.Edits)
 	r.BusyMoveEdits.Merge(&other.BusyMoveEdits)
+	r.SpectatorDeliveries.Merge(&other.SpectatorDeliveries)
 	r.SessionDeliveries.Merge(&other.SessionDeliveries)
 	r.Cursors.Merge(&other.Cursors)
 	r.Joins.Merge(&other.Joins)

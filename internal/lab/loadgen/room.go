@@ -22,6 +22,7 @@ type room struct {
 	name      string
 	sizeClass int
 	clients   []*client
+	editTimes *editTimes // nil without spectators
 
 	dialCount, requestCount atomic.Uint64
 
@@ -46,6 +47,7 @@ func newRoom(config *Config, plan workload.Room) *room {
 	r.checker = history.NewRoom(r.name, config.CheckOptions, r.countSettledEdit)
 	if plan.Class.SpectatorCount > 0 {
 		r.checker.AllowSpectators()
+		r.editTimes = new(editTimes)
 	}
 	return r
 }

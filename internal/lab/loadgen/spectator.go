@@ -11,15 +11,17 @@ import (
 )
 
 // spectator is a client that only receives. Its room may belong to another
-// generator, which has another clock, so it measures no latency.
+// generator, which has another clock. It then measures no latency.
 type spectator struct {
-	worker   *worker
-	plan     workload.Spectator
-	roomName string
-	checker  *history.Spectator
-	socket   Socket    // nil while disconnected
-	gateway  *url.URL  // of socket
-	timer    env.Timer // the join timeout or the backoff
+	worker    *worker
+	plan      workload.Spectator
+	roomName  string
+	checker   *history.Spectator
+	socket    Socket     // nil while disconnected
+	gateway   *url.URL   // of socket
+	timer     env.Timer  // the join timeout or the backoff
+	editTimes *editTimes // nil if another generator has the room
+	joinTime  time.Duration
 	// next dials once this one has joined for the first time.
 	next               *spectator
 	hasJoined, isSetUp bool
@@ -29,9 +31,16 @@ type spectator struct {
 
 // addSpectators adds this generator's share of the spectators of every room of the workload.
 func (g *Generator) addSpectators() {
+	times := map[string]*editTimes{}
+	for _, w := range g.workers {
+		for _, r := range w.rooms {
+			times[r.name] = r.editTimes
+		}
+	}
 	for _, plan := range g.config.Workload.PlanSpectators(g.config.Index, g.config.Count) {
 		w, name := g.workers[g.socketCount%len(g.workers)], g.config.RoomPrefix+plan.RoomName
 		w.firstSpectator = &spectator{worker: w, plan: plan, roomName: name, checker: history.NewSpectator(name), next: w.firstSpectator}
+		w.firstSpectator.editTimes = times[name]
 		g.socketCount++
 	}
 }
@@ -59,11 +68,14 @@ func (s *spectator) recordTransfer(gateway *url.URL) { s.gateway, s.isUnaffected
 // OnFrame implements [SocketHandler].
 func (s *spectator) OnFrame(record *history.Record) {
 	record.Time = s.worker.getTime()
+	if record.Kind == history.KindUpdate && s.editTimes != nil {
+		s.editTimes.measureReceipt(s.worker, record.Version, s.joinTime, record.Time)
+	}
 	if s.checker.Observe(record); record.Kind != history.KindSnapshot {
 		return
 	}
 	s.timer.Stop()
-	s.hasJoined = true
+	s.hasJoined, s.joinTime = true, record.Time
 	if s.isSetUp {
 		s.worker.countDisconnected(-1)
 		return
@@ -90,6 +102,23 @@ func (s *spectator) OnClose(code protocol.CloseCode, reason string, retryAfter t
 	}
 	s.socket, s.hasJoined = nil, false
 	s.timer = w.loop.AfterFunc(retryAfter+time.Duration(w.loop.Rand().Int64N(int64(maxBackoff))), s.dialGateway)
+}
+
+// scheduleSpectatorExits follows the start of the load.
+func (w *worker) scheduleSpectatorExits() {
+	for s := w.firstSpectator; s != nil; s = s.next {
+		if s.plan.ExitTime > 0 {
+			w.loop.AfterFunc(w.measurementStart+s.plan.ExitTime-w.getTime(), s.exitRoom)
+		}
+	}
+}
+
+// exitRoom leaves a spectator without a socket to reconnect, so that it counts as usual.
+func (s *spectator) exitRoom() {
+	if s.hasJoined {
+		s.socket.Close()
+		s.socket = nil
+	}
 }
 
 // stopSpectators runs on all generators at the same time. A room would otherwise

@@ -147,6 +147,7 @@ func (w *worker) beginLoad(startTime time.Duration) {
 	for _, c := range w.clients {
 		c.beginLoad(startTime)
 	}
+	w.scheduleSpectatorExits()
 	w.loop.AfterFunc(w.loadEnd+settleDelay-w.getTime(), func() {
 		for _, c := range w.clients {
 			c.abandonSchedule()

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // Room is one room of a workload, with its distributions drawn.
@@ -42,6 +43,8 @@ func (w *Workload) PlanRooms(index, count int) (rooms []Room) {
 type Spectator struct {
 	RoomName                             string
 	SpeaksSubprotocol, OffersCompression bool
+	// ExitTime counts from the start of the measurement. Zero means never.
+	ExitTime time.Duration
 }
 
 // PlanSpectators returns the spectators of generator number index out of count.
@@ -53,6 +56,7 @@ func (w *Workload) PlanSpectators(index, count int) (spectators []Spectator) {
 				RoomName:          class.GetRoomName(number / class.SpectatorCount),
 				SpeaksSubprotocol: random.Float64() < class.SubprotocolShare,
 				OffersCompression: random.Float64() < class.CompressionShare,
+				ExitTime:          class.SpectatorExit.At + time.Duration(random.Float64()*float64(class.SpectatorExit.Duration)),
 			})
 		}
 	}

@@ -85,6 +85,8 @@ func (c *Class) validateFields(v *validator) {
 	requireRange(v, "rooms", c.RoomCount, 1, maxRoomCount)
 	c.Sockets.validateRange(v, "sockets", 1, 100_000)
 	requireRange(v, "spectators", c.SpectatorCount, 0, 100_000)
+	requireRange(v, "spectator_exit.at", c.SpectatorExit.At, 0, 24*time.Hour)
+	requireRange(v, "spectator_exit.duration", c.SpectatorExit.Duration, 0, 24*time.Hour)
 	c.StateSize.validateRange(v, "state_size", 0, 512<<20)
 	requireRange(v, "cpu.new", c.CPUCost.New, 0, time.Minute)
 	requireRange(v, "cpu.edit", c.CPUCost.Edit, 0, time.Minute)

@@ -36,6 +36,8 @@ type Class struct {
 	Sockets   Distribution `yaml:"sockets"`
 	// SpectatorCount further sockets per room only receive. They are divided among all generators.
 	SpectatorCount int `yaml:"spectators"`
+	// SpectatorExit, unless it is zero, is when the spectators leave.
+	SpectatorExit Span `yaml:"spectator_exit"`
 	// StateSize is the bytes that a room is given before its clients join.
 	StateSize Distribution `yaml:"state_size"`
 	// CPUCost, unless it is zero, gives the rooms the type [CostlyTypeName].
@@ -90,6 +92,12 @@ func (c *Class) GetRateShare(progress float64) float64 {
 		return 1
 	}
 	return c.RateSteps[min(max(int(progress*float64(len(c.RateSteps))), 0), len(c.RateSteps)-1)]
+}
+
+// Span is a part of the measurement.
+type Span struct {
+	At       time.Duration `yaml:"at"`
+	Duration time.Duration `yaml:"duration"`
 }
 
 // Bursts makes each room Factor times as active for Duration out of every
