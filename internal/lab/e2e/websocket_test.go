@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	gorilla "github.com/gorilla/websocket"
@@ -17,6 +18,7 @@ const (
 	opContinuation, opText, opBinary = 0x0, 0x1, 0x2
 	opClose, opPing, opPong          = 0x8, 0x9, 0xa
 	finalBit                         = 0x80
+	compressedBit                    = 0x40
 )
 
 // encodeFrame is independent of the gateway's codec. The mask is zero, and payload is below 126 bytes.
@@ -39,6 +41,7 @@ func TestGatewayFollowsRFC6455(t *testing.T) {
 			checkMessageSizes(t, cluster)
 			checkInterleavedControlFrames(t, cluster)
 			checkCloseCodes(t, cluster)
+			checkCompressionNeedsAnOffer(t, cluster)
 		})
 	}
 }
@@ -81,6 +84,18 @@ func checkInterleavedControlFrames(t *testing.T, cluster *edgeCluster) {
 	require.Equal(t, []string{"", longestPing}, pongs)
 }
 
+func checkCompressionNeedsAnOffer(t *testing.T, cluster *edgeCluster) {
+	dialer := gorilla.Dialer{TLSClientConfig: cluster.clientTLS}
+	conn, _, err := dialer.DialContext(newContext(t), cluster.buildURL("ws", "echo/uncompressed"), nil) //nolint:bodyclose // The body is in memory.
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(waitTimeout)))
+	_, err = io.WriteString(conn.NetConn(), encodeFrame(finalBit|opText, "valid")+encodeFrame(finalBit|compressedBit|opText, ""))
+	require.NoError(t, err)
+	require.Equal(t, "valid", readMessage(t, conn))
+	requireCloseFrame(t, conn, gorilla.CloseProtocolError, "")
+}
+
 func checkCloseCodes(t *testing.T, cluster *edgeCluster) {
 	inputsByCode := map[int][]string{
 		gorilla.CloseNoStatusReceived: {encodeFrame(finalBit|opClose, "")},
@@ -88,7 +103,9 @@ func checkCloseCodes(t *testing.T, cluster *edgeCluster) {
 			"\x81\x01x", // not masked
 			"\x89\xfe\x00\x7e\x00\x00\x00\x00" + strings.Repeat("x", 126),
 			"\x82\xff\x80" + strings.Repeat("\x00", 11), // the top bit of the length
-			encodeFrame(finalBit|0x40|opText, ""), encodeFrame(finalBit|0x20|opText, ""), encodeFrame(finalBit|0x10|opPing, ""),
+			encodeFrame(finalBit|compressedBit|opPing, ""),
+			encodeFrame(opText, "") + encodeFrame(finalBit|compressedBit|opContinuation, ""),
+			encodeFrame(finalBit|0x20|opText, ""), encodeFrame(finalBit|0x10|opPing, ""),
 			encodeFrame(finalBit|0x3, ""), encodeFrame(finalBit|0xb, ""),
 			encodeFrame(opPing, ""),
 			encodeFrame(finalBit|opContinuation, ""),
@@ -99,6 +116,7 @@ func checkCloseCodes(t *testing.T, cluster *edgeCluster) {
 			encodeFrame(finalBit|opText, "\xc0\x80"), encodeFrame(finalBit|opText, "\xed\xa0\x80"), encodeFrame(finalBit|opText, "\xf4\x90\x80\x80"),
 			encodeFrame(opText, "\xe2") + encodeFrame(finalBit|opContinuation, "\x82"),
 			encodeCloseFrame(1000, "\xff"),
+			encodeFrame(finalBit|compressedBit|opBinary, "\xff"),
 		},
 		gorilla.CloseMessageTooBig: {"\x82\xff\x7f" + strings.Repeat("\xff", 11)},
 	}
