@@ -406,3 +406,18 @@ func TestSilentPeerOfALargeClusterGetsFewTestHandshakes(t *testing.T) {
 	require.Positive(t, handshakeCount)
 	require.LessOrEqual(t, handshakeCount, raceCount*relaysPerRace)
 }
+
+// A degraded peer gets no race.
+func TestLinkToADegradedPeerLeavesAFailedRelayForTheDirectPath(t *testing.T) {
+	c := startRelayCluster(t)
+	c.setCut(true)
+	c.runFor(time.Second)
+	relay := c.requireRelay(t)
+	c.setCut(false)
+	degradedHost := protocol.Member{ID: "host", Role: protocol.RoleHost, Address: hostAddress, State: protocol.MemberDegraded}
+	c.gateway.SetView(&protocol.View{Cluster: 1, Members: []protocol.Member{degradedHost}}, &node.Config{})
+	c.relays[relay].Pause()
+	c.runFor(800 * time.Millisecond)
+	require.Empty(t, c.gateway.ListDetours())
+	require.True(t, c.link.IsEstablished())
+}

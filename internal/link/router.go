@@ -74,6 +74,8 @@ type route struct {
 	address, path string
 	// isSearching includes the wait for a search.
 	isSearching bool
+	// isRacing says that the search has begun its race, whose winner replaces the path.
+	isRacing bool
 	// raceCount is the number of races of connects for the current fault, the last of which began at lastRaceTime.
 	raceCount    int
 	lastRaceTime env.Instant
@@ -83,6 +85,8 @@ type route struct {
 	overdueSince, lastOverdue  env.Instant
 	nextSearchTime, returnTime env.Instant
 	relayDuration              time.Duration
+	// nextFallbackTime is the earliest test of the direct path for an overdue relay.
+	nextFallbackTime env.Instant
 }
 
 // seemsDead reports whether two races have found no path to the peer, and the last one is recent.
@@ -107,10 +111,15 @@ func (r *router) getPath(address string) string {
 // reportOverdue says that a link to address is late, or that its connect or its relay has failed. lastSuccess is
 // when the link last worked, or zero. Races for an earlier fault do not delay the one for a new fault.
 func (r *router) reportOverdue(address string, lastSuccess env.Instant) {
+	target, now := r.findRoute(address), r.loop.Now()
+	if target != nil && target.path != directPath && now >= target.nextFallbackTime {
+		// The relay may have failed with its zone. A degraded peer gets no race, and that zone's peers use up the budget for races.
+		target.nextFallbackTime = now.Add(minRelayDuration)
+		r.testDirectPath(target)
+	}
 	if !r.directory.mayBeReachable(address) {
 		return
 	}
-	target, now := r.findRoute(address), r.loop.Now()
 	if target == nil {
 		target = &route{address: address, relayDuration: minRelayDuration}
 		r.routes = append(r.routes, target)
@@ -144,7 +153,7 @@ func (r *router) maintainRoutes() {
 // testDirectPath ends the detour if the peer answers. It is not limited like a race, because a failure costs no handshake.
 func (r *router) testDirectPath(route *route) {
 	cancel := r.links.testPath(route.address, directPath, protocol.ClassHandshakeTest, func(hasAnswered bool) {
-		if hasAnswered && !route.isSearching {
+		if hasAnswered && !route.isRacing {
 			r.setPath(route, directPath)
 		}
 	})
@@ -223,6 +232,7 @@ func (r *router) startBlockedRaces() {
 }
 
 func (r *router) racePaths(route *route, class protocol.LinkClass, initialCount int) {
+	route.isRacing = true
 	relayCount := maxRelayCount
 	if class == protocol.ClassHandshakeTest { // A queue at the peer makes every test late, which would otherwise start all further relays.
 		relayCount = min(initialCount, maxRelayCount)
@@ -272,7 +282,7 @@ func (r *router) sharePath(failedPath, winner string) {
 func (r *router) finishSearch(route *route, winner string) {
 	now := r.loop.Now()
 	r.searchCount--
-	route.isSearching = false
+	route.isSearching, route.isRacing = false, false
 	// Races follow each other at once while a handoff could still meet its deadline, and then ever more slowly.
 	route.nextSearchTime = now.Add(min((now.Sub(route.overdueSince)-protocol.HandoffDeadline)/4, minRelayDuration))
 	r.setPath(route, winner)
