@@ -14,44 +14,27 @@ var SendError = class extends Error {
 
 // sdk/js/src/backoff.ts
 var Backoff = class {
-  #settings;
+  #limits;
   #failureCount = 0;
-  constructor(settings) {
-    this.#settings = settings;
+  constructor(limits) {
+    this.#limits = limits;
   }
   /** Returns the delay after a connection that was open for `openDurationMs`, which is 0 for a failed attempt. */
   drawDelayMs(openDurationMs) {
-    const { initialBackoffMs, maxBackoffMs, stableDurationMs } = this.#settings;
+    const { initialBackoffMs, maxBackoffMs, stableDurationMs } = this.#limits;
     if (openDurationMs >= stableDurationMs) this.#failureCount = 0;
     const upperBoundMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs);
     return upperBoundMs * (1 + Math.random()) / 2;
   }
 };
 
-// sdk/js/src/events.ts
-var TypedEventTarget = EventTarget;
-var RoomEventTarget = class extends TypedEventTarget {
-  onopen = null;
-  onmessage = null;
-  onepoch = null;
-  onreconnecting = null;
-  onexpire = null;
-  onerror = null;
-  onclose = null;
-  constructor() {
-    super();
-    for (const type of ["open", "message", "epoch", "reconnecting", "expire", "error", "close"]) {
-      this.addEventListener(type, (event) => this[`on${type}`]?.(event));
-    }
-  }
-  emitEvent(type, fields) {
-    this.dispatchEvent(Object.assign(new Event(type), fields));
-  }
-};
-
 // sdk/js/src/protocol.ts
 var SUBPROTOCOL = "roomd.v1";
 var SESSION_PARAMETER = "roomd_session";
+var ATTEMPT_PARAMETER = "roomd_attempt";
+var FEATURES_PARAMETER = "roomd_features";
+var TRANSFER_PARAMETER = "roomd_transfer";
+var FEATURE_TRANSFER = "transfer";
 var TOKEN_PARAMETER = "token";
 var PING = "p";
 var CLOSE_NORMAL = 1e3;
@@ -97,6 +80,9 @@ function encodeData(payload, isVolatile = false) {
 function encodeEpochEcho(epoch) {
   return `${PING}e${epoch}`;
 }
+function encodeSwitch(endPayload, maxFrameSize) {
+  return `s${endPayload.length > maxFrameSize ? "" : endPayload}`;
+}
 function decodeMessage(message) {
   if (typeof message !== "string") {
     const isData = new Uint8Array(message)[0] === DATA.charCodeAt(0);
@@ -112,6 +98,10 @@ function decodeMessage(message) {
       return { kind: "ack", committedCount: Number(body) };
     case "e":
       return { kind: "epoch", epoch: Number(body) };
+    case "t":
+      return { kind: "transfer", request: JSON.parse(body) };
+    case "x":
+      return { kind: "end", payload: body };
     case "q":
       return { kind: "pong" };
     default:
@@ -162,6 +152,101 @@ function listProtocols(protocols) {
   if (invalidName !== void 0) throw new SyntaxError(`protocols contains "${invalidName}"; expected an HTTP token`);
   return names;
 }
+
+// sdk/js/src/connection.ts
+var Connection = class {
+  /** The URL without the parameters that the client adds. Set once its provider has returned. */
+  url;
+  /** Set once the providers have returned. */
+  transport;
+  /** Set once the room has accepted the connection. */
+  accepted;
+  /** Set from an epoch message until the next data is sent. */
+  epochEcho;
+  /** Unset once the connection is released. */
+  listener;
+  /** Ends the connection or the attempt, which then reports no event. Without `status`, it may be aborted. */
+  release(status) {
+    if (!this.listener) return;
+    this.listener = void 0;
+    if (status) this.transport?.close(status.code, status.reason);
+    else if (this.transport?.terminate) this.transport.terminate();
+    else this.transport?.close();
+  }
+};
+var Dialer = class {
+  #provideUrl;
+  #protocols;
+  #settings;
+  #attemptCount = 0;
+  constructor(url, protocols, settings) {
+    this.#protocols = protocols;
+    this.#provideUrl = createUrlProvider(url);
+    this.#settings = settings;
+  }
+  /** Calls `listener` only after returning. A failed provider is reported as an error and a close. */
+  openConnection(target, listener) {
+    const connection = Object.assign(new Connection(), { listener });
+    this.#openTransport(connection, target).catch((error) => {
+      connection.listener?.({ kind: "error", error });
+      connection.listener?.({ kind: "close", status: { code: CLOSE_ABNORMAL, reason: String(error) } });
+    });
+    return connection;
+  }
+  async #buildUrl(connection, { sessionId, ticket }) {
+    const attemptIndex = this.#attemptCount++;
+    const source = this.#provideUrl(attemptIndex);
+    const url = parseRoomUrl(source instanceof URL ? source : await source);
+    connection.url = url.href;
+    const { token } = this.#settings;
+    if (token) setParameter(url, TOKEN_PARAMETER, typeof token === "string" ? token : await token());
+    setParameter(url, ATTEMPT_PARAMETER, String(attemptIndex + 1));
+    setParameter(url, FEATURES_PARAMETER, FEATURE_TRANSFER);
+    if (sessionId) setParameter(url, SESSION_PARAMETER, sessionId);
+    if (ticket) setParameter(url, TRANSFER_PARAMETER, ticket);
+    return url.href;
+  }
+  async #openTransport(connection, target) {
+    const url = await this.#buildUrl(connection, target);
+    if (!connection.listener) return;
+    const parameters = [url, this.#protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }];
+    const transport = connection.transport = Reflect.construct(this.#settings.WebSocket, parameters);
+    transport.binaryType = "arraybuffer";
+    transport.onopen = () => connection.listener?.({ kind: "upgrade-end" });
+    transport.onmessage = ({ data }) => connection.listener?.({ kind: "message", data });
+    transport.onerror = (event) => {
+      const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
+      connection.listener?.({ kind: "error", error });
+    };
+    transport.onclose = ({ code, reason }) => connection.listener?.({ kind: "close", status: { code, reason } });
+    connection.listener({ kind: "upgrade-start" });
+  }
+};
+function setParameter(url, name, value) {
+  if (url.searchParams.has(name)) url.searchParams.delete(name);
+  url.search += `${url.search ? "&" : ""}${name}=${encodeURIComponent(value)}`;
+}
+
+// sdk/js/src/events.ts
+var TypedEventTarget = EventTarget;
+var RoomEventTarget = class extends TypedEventTarget {
+  onopen = null;
+  onmessage = null;
+  onepoch = null;
+  onreconnecting = null;
+  onexpire = null;
+  onerror = null;
+  onclose = null;
+  constructor() {
+    super();
+    for (const type of ["open", "message", "epoch", "reconnecting", "expire", "error", "close"]) {
+      this.addEventListener(type, (event) => this[`on${type}`]?.(event));
+    }
+  }
+  emitEvent(type, fields) {
+    this.dispatchEvent(Object.assign(new Event(type), fields));
+  }
+};
 
 // sdk/js/src/liveness.ts
 var CHECKS_PER_TIMEOUT = 6;
@@ -256,6 +341,8 @@ var SendBuffer = class {
   #totalCost = 0;
   #inFlightCost = 0;
   #committedCount = 0;
+  /** The current connection's last volatile message, and the number of the message before it. */
+  #lastVolatile;
   constructor(maxBufferedBytes) {
     this.#maxCost = maxBufferedBytes;
   }
@@ -290,6 +377,7 @@ var SendBuffer = class {
         const description = `data has ${frame.payloadSize} bytes; the gateway's maximum is ${maxFrameSize}`;
         this.#settleMessage(message, new SendError("too-large", description));
       } else if ("encoded" in frame && frame.isVolatile) {
+        this.#lastVolatile = { message, precedingNumber: this.#committedCount + this.#inFlight.length };
         this.#settleMessage(message);
         return frame;
       } else if ("encoded" in frame) {
@@ -321,6 +409,21 @@ var SendBuffer = class {
   requeueInFlight() {
     for (const message of this.#inFlight.takeAll().reverse()) this.#unsent.pushFront(message);
     this.#inFlightCost = 0;
+    this.#lastVolatile = void 0;
+  }
+  /**
+   * Like `requeueInFlight`, but includes the last volatile message at its position, because the room may have missed it.
+   * It is omitted if a later message has committed, which proves that the room got it.
+   */
+  requeueForTransfer() {
+    if (this.#lastVolatile && this.#lastVolatile.precedingNumber >= this.#committedCount) {
+      const { message, precedingNumber } = this.#lastVolatile;
+      const messages = this.#inFlight.takeAll();
+      messages.splice(precedingNumber - this.#committedCount, 0, message);
+      for (const requeued of messages.reverse()) this.#unsent.pushFront(requeued);
+      this.#totalCost += getCost(message.frame);
+    }
+    this.requeueInFlight();
   }
   /** Rejects every message, and restarts the numbering. */
   endSession(code, description) {
@@ -348,6 +451,106 @@ var SendBuffer = class {
   }
 };
 
+// sdk/js/src/transfer.ts
+var UPGRADE_TIMEOUT_MS = 3e3;
+var SWITCH_TIMEOUT_MS = 2e3;
+var BACKOFF_LIMITS = { initialBackoffMs: 50, maxBackoffMs: 1e3, stableDurationMs: Infinity };
+var Transfer = class {
+  #owner;
+  #connectTimeoutMs;
+  #state = { name: "idle" };
+  /** The time limit of the state. */
+  #stateTimer;
+  #upgradeTimer;
+  constructor(owner, connectTimeoutMs) {
+    this.#owner = owner;
+    this.#connectTimeoutMs = connectTimeoutMs;
+  }
+  /** Whether the room is known to have rebound the socket, so that it ignores what the old connection sends. */
+  get isSwitching() {
+    return this.#state.name === "awaiting-end" || this.#state.name === "awaiting-welcome";
+  }
+  handleRequest({ ticket, timeout_ms }) {
+    const state = this.#state;
+    const request = { ticket, deadline: performance.now() + timeout_ms, backoff: new Backoff(BACKOFF_LIMITS) };
+    if (state.name === "idle") this.#startAttempt(request);
+    else if ("request" in state) state.request = request;
+  }
+  /** Takes the last message of the old connection. */
+  handleEnd(endPayload) {
+    const state = this.#state;
+    if (state.name === "awaiting-end") this.#complete({ ...state, endPayload });
+    else if (state.name === "dialing") this.#awaitSwitch({ name: "awaiting-welcome", candidate: state.candidate, endPayload });
+    else this.#fail("an abandoned attempt took the socket");
+  }
+  /** Closes any candidate, with `status` if the application has closed the socket. */
+  cancel(status) {
+    if ("candidate" in this.#state) this.#state.candidate.release(status);
+    this.#enterState({ name: "idle" });
+  }
+  #enterState(state) {
+    clearTimeout(this.#stateTimer);
+    clearTimeout(this.#upgradeTimer);
+    this.#state = state;
+  }
+  #startAttempt(request) {
+    const candidate = this.#owner.openCandidate(request.ticket, (event) => this.#handleCandidateEvent(event));
+    this.#enterState({ name: "dialing", request, candidate });
+    this.#stateTimer = setTimeout(() => this.#handleCandidateFailure(), this.#connectTimeoutMs);
+  }
+  #handleCandidateEvent(event) {
+    if (this.#state.name === "awaiting-end") {
+      this.#state.heldEvents.push(event);
+    } else if (event.kind === "upgrade-start") {
+      this.#upgradeTimer = setTimeout(() => this.#handleCandidateFailure(), UPGRADE_TIMEOUT_MS);
+    } else if (event.kind === "upgrade-end") {
+      clearTimeout(this.#upgradeTimer);
+    } else if (event.kind === "message") {
+      this.#handleFirstMessage(event.data);
+    } else {
+      this.#handleCandidateFailure();
+    }
+  }
+  #handleFirstMessage(data) {
+    let message;
+    try {
+      message = decodeMessage(data);
+    } catch {
+      return this.#handleCandidateFailure();
+    }
+    if (message.kind === "unknown") return;
+    if (message.kind !== "welcome" || !message.welcome.transferred) return this.#handleCandidateFailure();
+    const state = this.#state;
+    const result = { welcome: message.welcome, heldEvents: [] };
+    if (state.name === "awaiting-welcome") this.#complete({ ...state, ...result });
+    else if (state.name === "dialing") this.#awaitSwitch({ name: "awaiting-end", candidate: state.candidate, ...result });
+  }
+  /** Every close code is retried, because the old connection still works. */
+  #handleCandidateFailure() {
+    const state = this.#state;
+    if (state.name !== "dialing") return this.#fail("the transfer's connection failed");
+    state.candidate.release();
+    const backoffState = { name: "backoff", request: state.request };
+    this.#enterState(backoffState);
+    this.#stateTimer = setTimeout(() => {
+      if (performance.now() < backoffState.request.deadline) this.#startAttempt(backoffState.request);
+      else this.cancel();
+    }, state.request.backoff.drawDelayMs(0));
+  }
+  #awaitSwitch(state) {
+    this.#enterState(state);
+    this.#stateTimer = setTimeout(() => this.#fail("transfer timeout"), SWITCH_TIMEOUT_MS);
+  }
+  #complete(result) {
+    this.#enterState({ name: "idle" });
+    this.#owner.completeTransfer(result);
+  }
+  #fail(reason) {
+    this.cancel();
+    this.#owner.failTransfer(reason);
+  }
+};
+
 // sdk/js/src/room-socket.ts
 var RoomSocket = class _RoomSocket extends RoomEventTarget {
   static CONNECTING = 0;
@@ -360,18 +563,16 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   CLOSED = _RoomSocket.CLOSED;
   /** The type of received binary messages. The default differs from that of `WebSocket`. */
   binaryType = "arraybuffer";
-  #protocols;
   #settings;
-  #provideUrl;
+  #dialer;
+  #transfer;
   #buffer;
   #backoff;
   #liveness = new LivenessMonitor();
-  /** Events of any other connection are ignored. */
   #connection;
   /** The connect timeout, or the delay before the next attempt. */
   #timer;
-  #attemptCount = 0;
-  #url = "";
+  #previousUrl = "";
   #sessionId;
   #epoch = 0;
   #requestedClose;
@@ -380,9 +581,17 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     super();
     const argument = protocolsOrOptions ?? [];
     const hasProtocols = typeof argument === "string" || Symbol.iterator in argument;
-    this.#protocols = listProtocols(hasProtocols ? argument : []);
+    const protocols = listProtocols(hasProtocols ? argument : []);
     this.#settings = resolveOptions(hasProtocols ? options ?? {} : argument);
-    this.#provideUrl = createUrlProvider(url);
+    this.#dialer = new Dialer(url, protocols, this.#settings);
+    this.#transfer = new Transfer(
+      {
+        openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
+        completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
+        failTransfer: (reason) => this.#abortConnection(reason)
+      },
+      this.#settings.connectTimeoutMs
+    );
     this.#buffer = new SendBuffer(this.#settings.maxBufferedBytes);
     this.#backoff = new Backoff(this.#settings);
     this.#startAttempt();
@@ -393,9 +602,9 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     if (this.#requestedClose) return _RoomSocket.CLOSING;
     return this.#connection?.accepted ? _RoomSocket.OPEN : _RoomSocket.CONNECTING;
   }
-  /** The absolute URL of the latest attempt, without the token and the session ID that the socket adds. */
+  /** The absolute URL of the connection or the latest attempt, without the token and the other parameters that the socket adds. */
   get url() {
-    return this.#url;
+    return this.#connection?.url ?? this.#previousUrl;
   }
   /** The size in bytes of the messages that are not yet acknowledged. */
   get bufferedAmount() {
@@ -455,43 +664,19 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     void blob.arrayBuffer().then((buffer) => message.frame = encodeData(buffer), recordError).then(() => this.#flushBuffer());
   }
   #startAttempt() {
-    const connection = this.#connection = {};
+    this.#connection = this.#dialer.openConnection({ sessionId: this.#sessionId }, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
-    this.#openTransport(connection).catch((error) => {
-      if (connection !== this.#connection) return;
-      this.emitEvent("error", { error });
-      this.#abortConnection(String(error));
+  }
+  /** Takes the events of the current connection. */
+  #handleEvent(event) {
+    this.#runHandler(() => {
+      if (event.kind === "message") this.#handleMessage(decodeMessage(event.data));
+      else if (event.kind === "error") this.emitEvent("error", { error: event.error });
+      else if (event.kind === "close") this.#handleDisconnect(event.status);
     });
   }
-  async #buildUrl() {
-    const source = this.#provideUrl(this.#attemptCount++);
-    const url = parseRoomUrl(source instanceof URL ? source : await source);
-    this.#url = url.href;
-    const { token } = this.#settings;
-    if (token) url.searchParams.set(TOKEN_PARAMETER, typeof token === "string" ? token : await token());
-    if (this.#sessionId) url.searchParams.set(SESSION_PARAMETER, this.#sessionId);
-    return url.href;
-  }
-  async #openTransport(connection) {
-    const url = await this.#buildUrl();
-    if (connection !== this.#connection) return;
-    const parameters = [url, this.#protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }];
-    const transport = connection.transport = Reflect.construct(this.#settings.WebSocket, parameters);
-    transport.binaryType = "arraybuffer";
-    transport.onmessage = ({ data }) => {
-      this.#runHandler(connection, () => this.#handleMessage(decodeMessage(data)));
-    };
-    transport.onerror = (event) => {
-      const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
-      this.#runHandler(connection, () => this.emitEvent("error", { error }));
-    };
-    transport.onclose = ({ code, reason }) => {
-      this.#runHandler(connection, () => this.#handleDisconnect({ code, reason }));
-    };
-  }
-  /** Runs `handler` if `connection` is current. After an exception the numbering is uncertain, so the socket ends. */
-  #runHandler(connection, handler) {
-    if (connection !== this.#connection) return;
+  /** After an exception in `handler` the numbering is uncertain, so the socket ends. */
+  #runHandler(handler) {
     try {
       handler();
     } catch (error) {
@@ -516,9 +701,21 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
         break;
       case "epoch":
         this.#connection.epochEcho = encodeEpochEcho(message.epoch);
-        if (message.epoch > this.#epoch) this.emitEvent("epoch", { epoch: this.#epoch = message.epoch });
+        this.#raiseEpoch(message.epoch);
+        break;
+      case "transfer":
+        if (!this.#hasSentClose) this.#transfer.handleRequest(message.request);
+        break;
+      case "end":
+        if (this.#hasSentClose) break;
+        this.#connection?.release();
+        this.#liveness.stopChecks();
+        this.#transfer.handleEnd(message.payload);
         break;
     }
+  }
+  #raiseEpoch(epoch) {
+    if (epoch > this.#epoch) this.emitEvent("epoch", { epoch: this.#epoch = epoch });
   }
   #handleWelcome(welcome) {
     const connection = this.#connection;
@@ -531,25 +728,47 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#epoch = welcome.epoch;
     clearTimeout(this.#timer);
     connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size };
+    this.#startLivenessChecks(connection);
+    this.#flushBuffer();
+    if (hasExpired) this.emitEvent("expire", {});
+    if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
+  }
+  /** Completes a transfer. The old connection has delivered its last message, and is released. */
+  #switchConnection({ candidate, welcome, endPayload, heldEvents }) {
+    const openTime = this.#connection?.accepted?.time ?? performance.now();
+    this.#connection = candidate;
+    candidate.listener = (event) => this.#handleEvent(event);
+    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size };
+    this.#startLivenessChecks(candidate);
+    this.#buffer.acknowledgeMessages(welcome.committed);
+    this.#buffer.requeueForTransfer();
+    candidate.transport?.send(encodeSwitch(endPayload, welcome.max_frame_size));
+    this.#flushBuffer();
+    this.#raiseEpoch(welcome.epoch);
+    for (const event of heldEvents) candidate.listener?.(event);
+  }
+  #startLivenessChecks(connection) {
     this.#liveness.startChecks(
       this.#settings.livenessTimeoutMs,
       () => connection.transport?.send(PING),
       () => this.#abortConnection("liveness timeout")
     );
-    this.#flushBuffer();
-    if (hasExpired) this.emitEvent("expire", {});
-    if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
+  }
+  /** Holds once `close` has completed the pending sends, unless that waits for a switch. */
+  get #hasSentClose() {
+    return this.#requestedClose !== void 0 && this.#buffer.messageCount === 0 && !this.#transfer.isSwitching;
   }
   #flushBuffer() {
-    const connection = this.#connection ?? {};
+    const connection = this.#connection;
+    if (!connection?.transport || !connection.accepted || this.#transfer.isSwitching) return;
     const { transport, accepted } = connection;
-    if (!transport || !accepted) return;
     for (let frame; frame = this.#buffer.takeNextFrame(accepted.maxFrameSize); ) {
       if (connection.epochEcho) transport.send(connection.epochEcho);
       connection.epochEcho = void 0;
       transport.send(frame.encoded);
     }
     if (this.#requestedClose && this.#buffer.messageCount === 0) {
+      this.#transfer.cancel(this.#requestedClose);
       transport.close(this.#requestedClose.code, this.#requestedClose.reason);
     }
   }
@@ -571,12 +790,12 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.emitEvent("reconnecting", { ...status, delayMs });
   }
   #releaseConnection() {
-    const transport = this.#connection?.transport;
+    this.#previousUrl = this.url;
+    this.#connection?.release();
     this.#connection = void 0;
+    this.#transfer.cancel();
     clearTimeout(this.#timer);
     this.#liveness.stopChecks();
-    if (transport?.terminate) transport.terminate();
-    else transport?.close();
   }
   #finishClose(status) {
     if (this.#isClosed) return;

@@ -13,7 +13,7 @@ export type WebSocketConstructor = new (url: string, protocols: string[]) => unk
 export interface RoomSocketOptions {
   /** Default: the global `WebSocket`, which Node 20 lacks. */
   WebSocket?: WebSocketConstructor;
-  /** The query parameter `token`. A function is called for each attempt. */
+  /** The query parameter `token`. A function is called for each attempt, also for those of a transfer. */
   token?: string | (() => string | Promise<string>);
   /** Decides whether to reconnect after an application's close code, 3000 to 4999. Default: never. */
   shouldReconnect?: (status: CloseStatus) => boolean;
@@ -25,7 +25,7 @@ export interface RoomSocketOptions {
   maxBackoffMs?: number;
   /** How long a connection must stay open to reset the backoff. Default: 10,000. */
   stableDurationMs?: number;
-  /** The time limit of an attempt, from calling the providers to the room's welcome. Default: 15,000. */
+  /** The time limit of an attempt, from calling the providers to the room's welcome. Default: 25,000. */
   connectTimeoutMs?: number;
   /** The silence that ends a connection. A ping is sent after half of it. Default: 30,000. */
   livenessTimeoutMs?: number;

@@ -4,6 +4,10 @@ import type { CloseStatus, Payload } from "./types.js";
 
 export const SUBPROTOCOL = "roomd.v1";
 export const SESSION_PARAMETER = "roomd_session";
+export const ATTEMPT_PARAMETER = "roomd_attempt";
+export const FEATURES_PARAMETER = "roomd_features";
+export const TRANSFER_PARAMETER = "roomd_transfer";
+export const FEATURE_TRANSFER = "transfer";
 export const TOKEN_PARAMETER = "token";
 export const PING = "p";
 
@@ -25,6 +29,12 @@ export interface Welcome {
   committed: number;
   epoch: number;
   max_frame_size: number;
+  transferred?: boolean;
+}
+
+export interface TransferRequest {
+  ticket: string;
+  timeout_ms: number;
 }
 
 export type ServerMessage =
@@ -32,7 +42,10 @@ export type ServerMessage =
   | { kind: "welcome"; welcome: Welcome }
   | { kind: "ack"; committedCount: number }
   | { kind: "epoch"; epoch: number }
-  | { kind: "pong" | "unknown" };
+  | { kind: "transfer"; request: TransferRequest }
+  | { kind: "end"; payload: string }
+  | { kind: "pong" }
+  | { kind: "unknown" };
 
 export interface DataFrame {
   encoded: string | Uint8Array<ArrayBuffer>;
@@ -83,6 +96,11 @@ export function encodeEpochEcho(epoch: number): string {
   return `${PING}e${epoch}`;
 }
 
+/** Returns the first message after a transfer. It omits an `endPayload` that the gateway would refuse. */
+export function encodeSwitch(endPayload: string, maxFrameSize: number): string {
+  return `s${endPayload.length > maxFrameSize ? "" : endPayload}`;
+}
+
 /** Throws if `message` is malformed. */
 export function decodeMessage(message: string | ArrayBuffer): ServerMessage {
   if (typeof message !== "string") {
@@ -99,6 +117,10 @@ export function decodeMessage(message: string | ArrayBuffer): ServerMessage {
       return { kind: "ack", committedCount: Number(body) };
     case "e":
       return { kind: "epoch", epoch: Number(body) };
+    case "t":
+      return { kind: "transfer", request: JSON.parse(body) as TransferRequest };
+    case "x":
+      return { kind: "end", payload: body };
     case "q":
       return { kind: "pong" };
     default:

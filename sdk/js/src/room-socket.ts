@@ -1,26 +1,20 @@
 import { Backoff } from "./backoff.js";
+import { Dialer, type Connection, type ConnectionEvent } from "./connection.js";
 import { SendError } from "./errors.js";
 import { RoomEventTarget } from "./events.js";
-import { createUrlProvider, listProtocols, parseRoomUrl } from "./handshake.js";
+import { listProtocols } from "./handshake.js";
 import { LivenessMonitor } from "./liveness.js";
 import { resolveOptions } from "./options.js";
-import type { RoomSocketOptions, Settings, UrlProvider, UrlSource } from "./options.js";
+import type { RoomSocketOptions, Settings, UrlSource } from "./options.js";
 import * as protocol from "./protocol.js";
 import type { ServerMessage, Welcome } from "./protocol.js";
 import { SendBuffer, type PendingMessage } from "./send-buffer.js";
+import { Transfer, type TransferResult } from "./transfer.js";
 import type { CloseStatus, Payload } from "./types.js";
-
-/** One connection attempt, and the connection that results from it. */
-interface Connection {
-  transport?: WebSocket;
-  /** Set once the room has accepted the connection. */
-  accepted?: { time: number; maxFrameSize: number };
-  /** Set from an epoch message until the next data is sent. */
-  epochEcho?: string;
-}
 
 /**
  * A socket to a room that reconnects by itself, and whose messages apply in order and exactly once.
+ * When its gateway restarts, it moves to another without an event.
  *
  * ```ts
  * const socket = new RoomSocket("ws://127.0.0.1:8080/rooms/chat/lobby");
@@ -41,18 +35,16 @@ export class RoomSocket extends RoomEventTarget {
   /** The type of received binary messages. The default differs from that of `WebSocket`. */
   binaryType: "arraybuffer" | "blob" = "arraybuffer";
 
-  readonly #protocols: string[];
   readonly #settings: Settings;
-  readonly #provideUrl: UrlProvider;
+  readonly #dialer: Dialer;
+  readonly #transfer: Transfer;
   readonly #buffer: SendBuffer;
   readonly #backoff: Backoff;
   readonly #liveness = new LivenessMonitor();
-  /** Events of any other connection are ignored. */
   #connection?: Connection;
   /** The connect timeout, or the delay before the next attempt. */
   #timer?: ReturnType<typeof setTimeout>;
-  #attemptCount = 0;
-  #url = "";
+  #previousUrl = "";
   #sessionId?: string;
   #epoch = 0;
   #requestedClose?: CloseStatus;
@@ -65,9 +57,17 @@ export class RoomSocket extends RoomEventTarget {
     super();
     const argument = protocolsOrOptions ?? [];
     const hasProtocols = typeof argument === "string" || Symbol.iterator in argument;
-    this.#protocols = listProtocols(hasProtocols ? argument : []);
+    const protocols = listProtocols(hasProtocols ? argument : []);
     this.#settings = resolveOptions(hasProtocols ? (options ?? {}) : argument);
-    this.#provideUrl = createUrlProvider(url);
+    this.#dialer = new Dialer(url, protocols, this.#settings);
+    this.#transfer = new Transfer(
+      {
+        openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
+        completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
+        failTransfer: (reason) => this.#abortConnection(reason),
+      },
+      this.#settings.connectTimeoutMs,
+    );
     this.#buffer = new SendBuffer(this.#settings.maxBufferedBytes);
     this.#backoff = new Backoff(this.#settings);
     this.#startAttempt();
@@ -80,9 +80,9 @@ export class RoomSocket extends RoomEventTarget {
     return this.#connection?.accepted ? RoomSocket.OPEN : RoomSocket.CONNECTING;
   }
 
-  /** The absolute URL of the latest attempt, without the token and the session ID that the socket adds. */
+  /** The absolute URL of the connection or the latest attempt, without the token and the other parameters that the socket adds. */
   get url(): string {
-    return this.#url;
+    return this.#connection?.url ?? this.#previousUrl;
   }
 
   /** The size in bytes of the messages that are not yet acknowledged. */
@@ -150,47 +150,21 @@ export class RoomSocket extends RoomEventTarget {
   }
 
   #startAttempt(): void {
-    const connection: Connection = (this.#connection = {});
+    this.#connection = this.#dialer.openConnection({ sessionId: this.#sessionId }, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
-    this.#openTransport(connection).catch((error: unknown) => {
-      if (connection !== this.#connection) return;
-      this.emitEvent("error", { error });
-      this.#abortConnection(String(error));
+  }
+
+  /** Takes the events of the current connection. */
+  #handleEvent(event: ConnectionEvent): void {
+    this.#runHandler(() => {
+      if (event.kind === "message") this.#handleMessage(protocol.decodeMessage(event.data));
+      else if (event.kind === "error") this.emitEvent("error", { error: event.error });
+      else if (event.kind === "close") this.#handleDisconnect(event.status);
     });
   }
 
-  async #buildUrl(): Promise<string> {
-    const source = this.#provideUrl(this.#attemptCount++);
-    const url = parseRoomUrl(source instanceof URL ? source : await source);
-    this.#url = url.href;
-    const { token } = this.#settings;
-    if (token) url.searchParams.set(protocol.TOKEN_PARAMETER, typeof token === "string" ? token : await token());
-    if (this.#sessionId) url.searchParams.set(protocol.SESSION_PARAMETER, this.#sessionId);
-    return url.href;
-  }
-
-  async #openTransport(connection: Connection): Promise<void> {
-    const url = await this.#buildUrl();
-    if (connection !== this.#connection) return;
-    // The third argument removes the package ws's limits on a message, which are below a room's. A browser ignores it.
-    const parameters = [url, this.#protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }];
-    const transport = (connection.transport = Reflect.construct(this.#settings.WebSocket, parameters) as WebSocket);
-    transport.binaryType = "arraybuffer";
-    transport.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
-      this.#runHandler(connection, () => this.#handleMessage(protocol.decodeMessage(data)));
-    };
-    transport.onerror = (event) => {
-      const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
-      this.#runHandler(connection, () => this.emitEvent("error", { error }));
-    };
-    transport.onclose = ({ code, reason }) => {
-      this.#runHandler(connection, () => this.#handleDisconnect({ code, reason }));
-    };
-  }
-
-  /** Runs `handler` if `connection` is current. After an exception the numbering is uncertain, so the socket ends. */
-  #runHandler(connection: Connection, handler: () => void): void {
-    if (connection !== this.#connection) return;
+  /** After an exception in `handler` the numbering is uncertain, so the socket ends. */
+  #runHandler(handler: () => void): void {
     try {
       handler();
     } catch (error) {
@@ -216,9 +190,22 @@ export class RoomSocket extends RoomEventTarget {
         break;
       case "epoch":
         (this.#connection as Connection).epochEcho = protocol.encodeEpochEcho(message.epoch);
-        if (message.epoch > this.#epoch) this.emitEvent("epoch", { epoch: (this.#epoch = message.epoch) });
+        this.#raiseEpoch(message.epoch);
+        break;
+      case "transfer":
+        if (!this.#hasSentClose) this.#transfer.handleRequest(message.request);
+        break;
+      case "end":
+        if (this.#hasSentClose) break;
+        this.#connection?.release();
+        this.#liveness.stopChecks();
+        this.#transfer.handleEnd(message.payload);
         break;
     }
+  }
+
+  #raiseEpoch(epoch: number): void {
+    if (epoch > this.#epoch) this.emitEvent("epoch", { epoch: (this.#epoch = epoch) });
   }
 
   #handleWelcome(welcome: Welcome): void {
@@ -233,26 +220,51 @@ export class RoomSocket extends RoomEventTarget {
 
     clearTimeout(this.#timer);
     connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size };
-    this.#liveness.startChecks(
-      this.#settings.livenessTimeoutMs,
-      () => connection.transport?.send(protocol.PING),
-      () => this.#abortConnection("liveness timeout"),
-    );
+    this.#startLivenessChecks(connection);
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
     if (this.readyState === RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
   }
 
+  /** Completes a transfer. The old connection has delivered its last message, and is released. */
+  #switchConnection({ candidate, welcome, endPayload, heldEvents }: TransferResult): void {
+    const openTime = this.#connection?.accepted?.time ?? performance.now();
+    this.#connection = candidate;
+    candidate.listener = (event) => this.#handleEvent(event);
+    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size };
+    this.#startLivenessChecks(candidate);
+    this.#buffer.acknowledgeMessages(welcome.committed);
+    this.#buffer.requeueForTransfer();
+    candidate.transport?.send(protocol.encodeSwitch(endPayload, welcome.max_frame_size));
+    this.#flushBuffer();
+    this.#raiseEpoch(welcome.epoch);
+    for (const event of heldEvents) candidate.listener?.(event);
+  }
+
+  #startLivenessChecks(connection: Connection): void {
+    this.#liveness.startChecks(
+      this.#settings.livenessTimeoutMs,
+      () => connection.transport?.send(protocol.PING),
+      () => this.#abortConnection("liveness timeout"),
+    );
+  }
+
+  /** Holds once `close` has completed the pending sends, unless that waits for a switch. */
+  get #hasSentClose(): boolean {
+    return this.#requestedClose !== undefined && this.#buffer.messageCount === 0 && !this.#transfer.isSwitching;
+  }
+
   #flushBuffer(): void {
-    const connection = this.#connection ?? {};
+    const connection = this.#connection;
+    if (!connection?.transport || !connection.accepted || this.#transfer.isSwitching) return;
     const { transport, accepted } = connection;
-    if (!transport || !accepted) return;
     for (let frame; (frame = this.#buffer.takeNextFrame(accepted.maxFrameSize)); ) {
       if (connection.epochEcho) transport.send(connection.epochEcho);
       connection.epochEcho = undefined;
       transport.send(frame.encoded);
     }
     if (this.#requestedClose && this.#buffer.messageCount === 0) {
+      this.#transfer.cancel(this.#requestedClose);
       transport.close(this.#requestedClose.code, this.#requestedClose.reason);
     }
   }
@@ -279,13 +291,12 @@ export class RoomSocket extends RoomEventTarget {
   }
 
   #releaseConnection(): void {
-    const transport: (WebSocket & { terminate?: () => void }) | undefined = this.#connection?.transport;
+    this.#previousUrl = this.url;
+    this.#connection?.release();
     this.#connection = undefined;
+    this.#transfer.cancel();
     clearTimeout(this.#timer);
     this.#liveness.stopChecks();
-    // With "ws", close would keep the process alive for 30 seconds if the peer is silent.
-    if (transport?.terminate) transport.terminate();
-    else transport?.close();
   }
 
   #finishClose(status: CloseStatus): void {

@@ -29,6 +29,8 @@ export class SendBuffer {
   #totalCost = 0;
   #inFlightCost = 0;
   #committedCount = 0;
+  /** The current connection's last volatile message, and the number of the message before it. */
+  #lastVolatile?: { message: PendingMessage; precedingNumber: number };
 
   constructor(maxBufferedBytes: number) {
     this.#maxCost = maxBufferedBytes;
@@ -69,6 +71,7 @@ export class SendBuffer {
         const description = `data has ${frame.payloadSize} bytes; the gateway's maximum is ${maxFrameSize}`;
         this.#settleMessage(message, new SendError("too-large", description));
       } else if ("encoded" in frame && frame.isVolatile) {
+        this.#lastVolatile = { message, precedingNumber: this.#committedCount + this.#inFlight.length };
         this.#settleMessage(message);
         return frame;
       } else if ("encoded" in frame) {
@@ -103,6 +106,22 @@ export class SendBuffer {
   requeueInFlight(): void {
     for (const message of this.#inFlight.takeAll().reverse()) this.#unsent.pushFront(message);
     this.#inFlightCost = 0;
+    this.#lastVolatile = undefined;
+  }
+
+  /**
+   * Like `requeueInFlight`, but includes the last volatile message at its position, because the room may have missed it.
+   * It is omitted if a later message has committed, which proves that the room got it.
+   */
+  requeueForTransfer(): void {
+    if (this.#lastVolatile && this.#lastVolatile.precedingNumber >= this.#committedCount) {
+      const { message, precedingNumber } = this.#lastVolatile;
+      const messages = this.#inFlight.takeAll();
+      messages.splice(precedingNumber - this.#committedCount, 0, message);
+      for (const requeued of messages.reverse()) this.#unsent.pushFront(requeued);
+      this.#totalCost += getCost(message.frame);
+    }
+    this.requeueInFlight();
   }
 
   /** Rejects every message, and restarts the numbering. */

@@ -42,6 +42,11 @@ async function reservePorts(lockPort = 8331) {
   }
 }
 
+async function fetchViewVersion({ monitoring_address }) {
+  const metrics = await (await fetch(`http://${monitoring_address}/metrics`)).text();
+  return metrics.match(/^roomd_node_view_version (.+)$/m)[1];
+}
+
 /** A multi-process cluster under `roomd dev`, with the room types of `mainPackage`. */
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "roomd-"));
@@ -52,12 +57,15 @@ export class Cluster {
   output = "";
 
   /** With `acceptsTokens`, the gateways verify a token if a client sends one. */
-  async startNodes({ acceptsTokens = false, gatewayFlags = [], mainPackage = "./internal/lab/clienttest/server" } = {}) {
+  async startNodes({
+    acceptsTokens = false, gatewayCount = 2, gatewayFlags = [], mainPackage = "./internal/lab/clienttest/server",
+  } = {}) {
     await runCommand("go", ["build", "-o", this.#binary, mainPackage], { cwd: repositoryDirectory });
     writeFileSync(this.#secretPath, randomUUID(), { mode: 0o600 });
     const tokenFlags = acceptsTokens ? ["--allow-anonymous", `--jwt-secret-file=${this.#secretPath}`] : [];
     const flags = [...tokenFlags, ...gatewayFlags].map((flag) => `--gateway-flag=${flag}`);
-    const args = ["dev", "--data-dir", this.directory, `--base-port=${await reservePorts()}`, "--shards=2", ...flags];
+    const sizeFlags = ["--shards=2", `--gateways=${gatewayCount}`];
+    const args = ["dev", "--data-dir", this.directory, `--base-port=${await reservePorts()}`, ...sizeFlags, ...flags];
     this.#process = spawn(this.#binary, args, { stdio: ["ignore", "pipe", "inherit"] });
     process.once("exit", () => this.#process.kill());
     this.#process.stdout.on("data", (chunk) => (this.output += chunk));
@@ -72,6 +80,14 @@ export class Cluster {
   listNodes(role) {
     const { nodes } = JSON.parse(readFileSync(join(this.directory, "cluster.json")));
     return nodes.filter((node) => node.role === role);
+  }
+
+  /** Drains `node`, and waits until `dev` has started its successor and every node of its role knows that. */
+  async restartNode({ id, role, pid, monitoring_address }) {
+    process.kill(pid, "SIGTERM");
+    await waitUntil(() => ![0, pid].includes(this.listNodes(role).find((node) => node.id === id).pid));
+    await waitUntil(() => fetch(`http://${monitoring_address}/readyz`).then(({ ok }) => ok, () => false));
+    await waitUntil(async () => new Set(await Promise.all(this.listNodes(role).map(fetchViewVersion))).size === 1);
   }
 
   listRoomUrls(room) {

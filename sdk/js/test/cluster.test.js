@@ -17,7 +17,7 @@ async function joinRoom(t, { room = `recorder/${randomUUID()}`, editUrl = (url) 
   class ObservedWebSocket extends WebSocket {
     constructor(url, protocol) {
       super(editUrl(url), protocol);
-      client.transport = this;
+      this.once("message", () => (client.transport = this));
     }
   }
   Object.assign(client, openSocket(t, cluster.listRoomUrls(client.room), { WebSocket: ObservedWebSocket, ...options }));
@@ -169,6 +169,36 @@ test("close completes the pending sends", async (t) => {
   await assert.rejects(socket.send("late"), { code: "closed" });
   const [[closeEvent]] = await Promise.all([once(socket, "close"), ...sends]);
   assert.equal(closeEvent.code, 4000);
+});
+
+test("restarts of its gateway neither close the socket nor miss or repeat a message", async (t) => {
+  const room = `recorder/${randomUUID()}`;
+  let tokenCount = 0;
+  // The first attempt of the first transfer is refused.
+  const token = () => (++tokenCount === 2 ? "invalid" : cluster.issueToken("owner", room));
+  const client = await joinRoom(t, { room, token });
+  await verifyUnderLoad(client, async () => {
+    const { transport } = client;
+    const echoes = [];
+    let isRestarting = true;
+    const senders = Array.from({ length: 10 }, async () => {
+      while (isRestarting) await client.socket.send(echoes[echoes.push(`echo ${echoes.length}`) - 1]);
+    });
+    await cluster.restartNode(findGateway(client)).finally(() => (isRestarting = false));
+    await Promise.all(senders);
+    assert.notEqual(client.transport, transport);
+    assert.deepEqual(client.events.message.splice(0).map((event) => event.data), echoes);
+  });
+  const { open, reconnecting, error } = client.events;
+  assert.deepEqual([open.length, reconnecting, error], [1, [], []]);
+});
+
+test("a socket that cannot transfer closes with 1012 and resumes", async (t) => {
+  const client = await joinRoom(t, { editUrl: (url) => url.replace("&roomd_features=transfer", "") });
+  await Promise.all([client.socket.send("record 1"), cluster.restartNode(findGateway(client))]);
+  await client.socket.send("record 2");
+  assert.deepEqual([client.events.reconnecting[0].code, client.events.open[1].resumed], [1012, true]);
+  assert.deepEqual(await listRecords(client), ["record 1", "record 2"]);
 });
 
 test("messages apply exactly once across gateway crashes", async (t) => {

@@ -1,44 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate as runMicrotasks } from "node:timers/promises";
 import { RoomSocket } from "@roomd/client";
+import { ROOM_URL, openFakeSocket } from "./fake-socket.js";
 import { openSocket } from "./socket.js";
-
-const ROOM_URL = "ws://gateway.invalid/rooms/recorder/room";
-
-/** Opens a socket on fake timers and a fake transport, whose server side the test controls. */
-async function openFakeSocket(t, { url = ROOM_URL, ...options } = {}) {
-  t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
-  t.mock.method(performance, "now", () => Date.now());
-  const transports = [];
-  class FakeWebSocket {
-    sent = [];
-    constructor(url) {
-      this.url = url;
-      transports.push(this);
-    }
-    send(message) {
-      this.sent.push(message);
-    }
-    close() {}
-  }
-  const client = {
-    ...openSocket(t, url, { WebSocket: FakeWebSocket, initialBackoffMs: 100, maxBackoffMs: 800, ...options }),
-    transports,
-    receiveMessage: (data) => transports.at(-1).onmessage({ data }),
-    receiveWelcome() {
-      const welcome = { session: "id", resumed: transports.length > 1, committed: 0, epoch: 1, max_frame_size: 1e6 };
-      client.receiveMessage(`w${JSON.stringify(welcome)}`);
-    },
-    receiveClose: (code) => transports.at(-1).onclose({ code, reason: "" }),
-    async advanceTime(durationMs) {
-      for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) t.mock.timers.tick(100);
-      await runMicrotasks();
-    },
-  };
-  await runMicrotasks();
-  return client;
-}
 
 test("backoff grows with jitter, and resets only after a stable connection", async (t) => {
   const client = await openFakeSocket(t);
@@ -91,7 +55,8 @@ test("providers run for each attempt, and one that throws or hangs is retried", 
   assert.equal(client.events.error[0].error.message, "offline");
   await client.advanceTime(100);
   await client.advanceTime(25_300);
-  assert.deepEqual(client.transports.map((transport) => transport.url), [`${ROOM_URL}?attempt=2&token=a%26b`]);
+  const expectedUrl = `${ROOM_URL}?attempt=2&token=a%26b&roomd_attempt=3&roomd_features=transfer`;
+  assert.deepEqual(client.transports.map((transport) => transport.url), [expectedUrl]);
 });
 
 test("close during a provider call opens no connection", async (t) => {
