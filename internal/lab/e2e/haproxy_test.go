@@ -1,19 +1,23 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	gorilla "github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 )
 
 // startHAProxy runs the shipped configuration, with the addresses and certificates of a new cluster.
@@ -84,4 +88,33 @@ func TestHAProxyKeepsSmallRoomsTogetherAndSpreadsALargeOne(t *testing.T) {
 	for _, count := range socketCounts {
 		require.Less(t, count, largeRoomSize*3/4)
 	}
+}
+
+// The gateway stays ready, as in a rebalance, so the hash names it for every attempt.
+func TestHAProxyRepeatsOnlyARefusedTransferOnAnotherGateway(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	cluster := startHAProxy(t)
+	const room = "whiteboard/transfer"
+	header := http.Header{"Sec-WebSocket-Protocol": {"roomd.v1"}}
+	readMessage := func(conn *gorilla.Conn, value any) {
+		_, message, err := conn.ReadMessage()
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(message[1:], value))
+	}
+	var welcome subprotocol.Welcome
+	var snapshot struct{ Socket string }
+	old := cluster.openSocket(room+"?roomd_features=transfer&roomd_attempt=1", header)
+	readMessage(old, &welcome)
+	readMessage(old, &snapshot)
+	idParts := strings.Split(snapshot.Socket, "-") // gateway, stream and socket
+	ticket := idParts[0] + "-" + idParts[2]
+	target := room + "?roomd_features=transfer&roomd_attempt=2&roomd_session=" + welcome.Session
+
+	// HAProxy does not decode the name, so it takes this for any other request that gets 503.
+	_, err := cluster.dialSocket(target+"&roomd%5Ftransfer="+ticket, header)
+	require.ErrorIs(t, err, gorilla.ErrBadHandshake)
+
+	readMessage(cluster.openSocket(target+"&roomd_transfer="+ticket, header), &welcome)
+	require.True(t, welcome.Transferred)
 }
