@@ -81,35 +81,42 @@ func (d deployment) waitForRollout(t *testing.T, workload string) {
 	d.runKubectl(t, "rollout", "status", workload, "--timeout", (2 * waitTimeout).String())
 }
 
+type whiteboardFrame struct {
+	Type    string `json:"type,omitempty"`
+	Op      string `json:"op,omitempty"`
+	ID      int    `json:"id"`
+	Key     string `json:"key,omitempty"`
+	Value   string `json:"value,omitempty"`
+	Version int    `json:"version,omitempty"`
+}
+
+// issueToken returns a token for every whiteboard.
+func (d deployment) issueToken(t *testing.T) string {
+	token := requireCommand(t, os.Getenv(binaryVariable), "token", "--jwt-secret-file", d.getPath("jwt-secret"), "--subject", "test", "--room-prefix", "whiteboard/")
+	return strings.TrimSpace(token)
+}
+
 // startLoad edits new rooms through every gateway, with TLS and a token, until the test ends.
 // A socket that closes, or an edit that is lost or repeated, fails the test.
 func (d deployment) startLoad(t *testing.T) {
-	type frame struct {
-		Type    string `json:"type,omitempty"`
-		Op      string `json:"op,omitempty"`
-		ID      int    `json:"id"`
-		Key     string `json:"key,omitempty"`
-		Value   string `json:"value,omitempty"`
-		Version int    `json:"version,omitempty"`
-	}
-	token := requireCommand(t, os.Getenv(binaryVariable), "token", "--jwt-secret-file", d.getPath("jwt-secret"), "--subject", "test", "--room-prefix", "whiteboard/")
+	token := d.issueToken(t)
 	gateways := d.listPods("gateway")
 	for index := range loadRoomCount {
-		url := fmt.Sprintf("wss://%s/rooms/whiteboard/%s?token=%s", gateways[index%len(gateways)].getAddress("clients"), rand.Text(), strings.TrimSpace(token))
+		url := fmt.Sprintf("wss://%s/rooms/whiteboard/%s?token=%s", gateways[index%len(gateways)].getAddress("clients"), rand.Text(), token)
 		conn, _, err := websocket.Dial(t.Context(), url, &websocket.DialOptions{HTTPClient: d.client}) //nolint:bodyclose // Dial closes it.
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.CloseNow() })
-		require.NoError(t, wsjson.Read(t.Context(), conn, new(frame)), "snapshot of room %d", index)
+		require.NoError(t, wsjson.Read(t.Context(), conn, new(whiteboardFrame)), "snapshot of room %d", index)
 
 		editCount := 0
 		editRoom := func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), waitTimeout)
 			defer cancel()
 			editCount++
-			require.NoError(t, wsjson.Write(ctx, conn, frame{Op: "put", ID: editCount, Key: "key", Value: strconv.Itoa(editCount)}))
-			var reply frame
+			require.NoError(t, wsjson.Write(ctx, conn, whiteboardFrame{Op: "put", ID: editCount, Key: "key", Value: strconv.Itoa(editCount)}))
+			var reply whiteboardFrame
 			require.NoError(t, wsjson.Read(ctx, conn, &reply), "edit %d of room %d", editCount, index)
-			require.Equal(t, frame{Type: "ack", ID: editCount, Key: reply.Key, Version: editCount}, reply)
+			require.Equal(t, whiteboardFrame{Type: "ack", ID: editCount, Key: reply.Key, Version: editCount}, reply)
 		}
 		editRoom()
 		t.Cleanup(editRoom)

@@ -16,7 +16,10 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-const namespacePath = "/api/v1/namespaces/roomd/"
+const (
+	namespacePath      = "/api/v1/namespaces/roomd/"
+	endpointSlicesPath = "/apis/discovery.k8s.io/v1/namespaces/roomd/endpointslices"
+)
 
 var nodeZones = map[string]string{"node-0": "a", "node-1": "a", "node-2": "b", "node-3": "b", "node-4": "c"}
 
@@ -156,7 +159,7 @@ func (k *kubelet) reportStatus(p *pod) {
 // syncDNS publishes the endpoints of headless Services in the file that is every container's /etc/hosts.
 func (k *kubelet) syncDNS() {
 	var records strings.Builder
-	for _, slice := range k.requireAPI(http.MethodGet, "/apis/discovery.k8s.io/v1/namespaces/roomd/endpointslices", "").Get("items").Array() {
+	for _, slice := range k.requireAPI(http.MethodGet, endpointSlicesPath, "").Get("items").Array() {
 		service := slice.Get(`metadata.labels.kubernetes\.io/service-name`)
 		for _, endpoint := range slice.Get("endpoints").Array() {
 			if hostname := endpoint.Get("hostname"); hostname.Exists() && endpoint.Get("conditions.ready").Bool() {

@@ -32,6 +32,7 @@ func TestIPv4(t *testing.T) {
 	t.Run("store rollout keeps every quorum", d.testStoreRollout)
 	t.Run("controller rollout waits for DNS", d.testControllerRolloutWithStaleDNS)
 	t.Run("controller rollout keeps the last controller", d.testControllerRolloutWithoutStandby)
+	t.Run("gateway rollout closes no session", d.testGatewayRollout)
 	t.Run("controllers record the growth of a shard", d.testGrowthRecord)
 	t.Run("whole cluster can stop", d.testClusterShutdown)
 }
