@@ -65,3 +65,24 @@ Three gateways with two loops each restart in turn, under 8,795 sockets and 400 
 | Half | 1,000/s for both together | 46 ms | 60 ms | 0 |
 
 The rate belongs to the gateway and not to a loop. A share per loop would have made a gateway with one busy room and 32 loops take all of `--drain-duration`.
+
+## Load balancers that hash
+
+Room affinity sends a transfer's second connection to the gateway that asked for it. The plan was to let the client retry until that gateway fails its health check.
+That works for a restart, but a rebalancing gateway stays ready, so its clients would never leave it.
+
+Two pages in Chromium edited one room behind HAProxy 2.6 while three gateways restarted in turn. Each page moved twice.
+
+| Configuration | Attempts per transfer | A gateway that stays ready |
+|---|---|---|
+| Hash only (`inter 1s fall 2`) | 6, over about 2 s | Refuses every attempt |
+| **`retry-on 503` and `option redispatch 1`, for transfers only** | 1 | HAProxy picks another gateway |
+
+Retrying every 503 was rejected, because a room's own handler can return that status after it has changed its state.
+The Kubernetes manifests needed no change: the `preStop` delay removes a pod from the Service before it asks its clients.
+
+## The TypeScript client
+
+It stops sending once it knows of the rebind, because the room ignores the old connection from then on. A `close()` in that interval waits for the switch, so that the room gets
+its code. The client used `URLSearchParams` for its parameters, which rewrites the whole query (`%20` becomes `+`). With parameters on every first connection, that would have changed
+what rooms read, so it now appends them.
