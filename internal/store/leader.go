@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -44,8 +45,9 @@ type leader struct {
 	queues [classCount]requestQueue
 	// pipelines has the rooms with queued or proposed requests.
 	pipelines map[protocol.RoomID]*roomPipeline
-	// sparePipelines are unused, and zero.
+	// sparePipelines and spareRequests are memory for reuse. The pipelines are zero, and the lists are empty.
 	sparePipelines []*roomPipeline
+	spareRequests  [][]queuedRequest
 	// heldBytes is the size of the shard's requests in [largeCommits].
 	heldBytes int
 	// roundCount is the number of proposed entries that have not been applied.
@@ -101,7 +103,9 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 			s.sendResult(r, s.reportReadError(r, err))
 			return
 		}
-		pipeline = l.takeSparePipeline()
+		if pipeline = takeSpare(&l.sparePipelines); pipeline == nil {
+			pipeline = &roomPipeline{}
+		}
 	}
 	queued := queuedRequest{request: r, pipeline: pipeline, size: estimateSize(command)}
 	queued.isLarge = command.Operation == protocol.OpCommit && r.shard != protocol.SystemShard && pipeline.unansweredBytes+queued.size >= minLargeBytes
@@ -126,13 +130,12 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 	}
 }
 
-func (l *leader) takeSparePipeline() (pipeline *roomPipeline) {
-	last := len(l.sparePipelines) - 1
-	if last < 0 {
-		return &roomPipeline{}
+// takeSpare removes and returns the last element of spares, or the zero value if there is none.
+func takeSpare[T any](spares *[]T) (spare T) {
+	if last := len(*spares) - 1; last >= 0 {
+		spare, *spares = (*spares)[last], slices.Delete(*spares, last, last+1)
 	}
-	pipeline, l.sparePipelines = l.sparePipelines[last], l.sparePipelines[:last]
-	return pipeline
+	return spare
 }
 
 // getClass returns the queue that r must join.
@@ -165,7 +168,7 @@ func (l *leader) reserveQueue(r *queuedRequest) *requestQueue {
 
 // dequeueRound removes each queue's share. It returns the requests as a round, and appends their commands to entry.
 func (l *leader) dequeueRound(entry []byte) (*round, []byte) {
-	next := &round{leader: l, startTime: l.store.loop.Now()}
+	next := &round{leader: l, requests: takeSpare(&l.spareRequests), startTime: l.store.loop.Now()}
 	l.roundCount++
 	for class := range classCount {
 		requests, commands := l.queues[class].popRequests(roundShareBytes[class])

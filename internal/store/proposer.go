@@ -103,31 +103,38 @@ func (p *proposer) proposeRound(l *leader) {
 	l.hasProposedMark = true
 }
 
-// round is the unanswered requests of one log entry, in the order of its commands.
+// round is the requests of one log entry, in the order of its commands.
 type round struct {
-	leader    *leader
-	requests  []queuedRequest
-	startTime env.Instant
-	flush     uint64
+	leader   *leader
+	requests []queuedRequest
+	// answeredCount is the number of requests that have been answered.
+	answeredCount int
+	startTime     env.Instant
+	flush         uint64
 }
 
 // Fail implements [replication.Proposal].
 func (r *round) Fail(err error) { r.finishWithStatus(convertError(err)) }
 
 func (r *round) answerNext(result protocol.Result) {
-	r.leader.answerRequest(r.requests[0], result)
-	r.requests = r.requests[1:]
+	r.leader.answerRequest(r.requests[r.answeredCount], result)
+	r.answeredCount++
 }
 
 // finishWithStatus answers the remaining requests with status and lets the shard propose again.
 func (r *round) finishWithStatus(status protocol.Status) {
 	s := r.leader.store
-	if len(r.requests) == 0 {
+	if r.answeredCount == len(r.requests) {
 		s.metrics.roundDuration.Observe(s.loop.Now().Sub(r.startTime).Seconds())
 	}
-	for len(r.requests) > 0 {
+	for r.answeredCount < len(r.requests) {
 		r.answerNext(protocol.Result{Status: status})
 	}
+	if cap(r.requests) <= maxSpareCount {
+		clear(r.requests)
+		r.leader.spareRequests = append(r.leader.spareRequests, r.requests[:0])
+	}
+	r.requests, r.answeredCount = nil, 0
 	r.leader.roundCount--
 	s.proposer.finishFlush(r.flush)
 	s.proposer.scheduleRound(r.leader)
