@@ -47,6 +47,15 @@ Size does not bound the time of inflation, because every block can declare new H
 On a real cluster, one client sent a 1 MB frame that inflates to 1 GB, and reconnected, 255 times in 4 s. The refusal took 4.5 ms at the median and 15 ms at most.
 Another socket's edits in that room had a p99 of 7.4 ms, as they had without it. That is one run, on three busy CPUs.
 
+## Clients that do not offer it
+
+The commits before and after the change ran a tenth of `hot-room` side by side on three CPUs. The gateway used 788, 740, 778 and 688 µs per edit before, and 781, 757, 778 and 677 after.
+On 32 cores, all servers used 2,427, 2,314 and 2,294 µs before, and 2,388, 2,305 and 2,401 after. The p99 there rose from 56-70 ms to 91-207 ms, but those runs also waited five times as long for stolen CPUs,
+beside a compressed `json-boards`. Side by side it was 111, 65, 26 and 30 ms before, and 135, 68, 28 and 28 after.
+
+An idle socket's RSS was about 90 bytes higher with the offer, and 35 of those appeared before the change too. The live heap of 5,000 simulated sockets differed by 4 to 7 bytes each.
+The offer was parsed twice per handshake in the RSS runs, and is now parsed once.
+
 ## What failed
 
 I ran all gateway tests with every client offering compression. That found two defects which the new tests had missed:

@@ -13,6 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
 	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/deflate"
 )
 
 // maxRoomRequests bounds the HTTP requests that wait for one room.
@@ -57,6 +58,7 @@ type exchange struct {
 	room            protocol.RoomID
 	forwarded       *protocol.Request
 	isUpgrade       bool
+	window          deflate.Window // set with the response to the upgrade
 	subprotocol     string
 	settings        protocol.TypeSettings // set on admission
 	queuedAt        env.Instant           // in stream.waitingJoins
@@ -189,8 +191,7 @@ func (c *httpConn) readHead() {
 // upgradeBeforeAdmission lets the client send the messages that the gateway reads in state.
 func (c *httpConn) upgradeBeforeAdmission(state httpState) {
 	c.conn.Write(c.encodeUpgrade())
-	window, _ := c.negotiateCompression()
-	c.state, c.scannedSize, c.decoder = state, 0, newEarlyDecoder(window)
+	c.state, c.scannedSize, c.decoder = state, 0, newEarlyDecoder(c.window)
 	c.conn.SetReadPaused(false)
 	c.readInput()
 }

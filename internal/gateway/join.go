@@ -133,6 +133,5 @@ func (c *httpConn) encodeUpgrade() []byte {
 	if c.decoder != nil {
 		return nil
 	}
-	_, extensions := c.negotiateCompression()
-	return websocket.AppendUpgradeResponse(nil, c.request.Header, c.subprotocol, extensions)
+	return websocket.AppendUpgradeResponse(nil, c.request.Header, c.subprotocol, c.negotiateCompression())
 }

@@ -25,17 +25,17 @@ type socketCompression struct {
 	isMessageCompressed bool
 }
 
-// negotiateCompression returns the result of the request's offer of permessage-deflate.
-func (c *httpConn) negotiateCompression() (window deflate.Window, extensions string) {
-	if c.worker.config.DisableCompression {
-		return deflate.NoWindow, ""
+// negotiateCompression sets c.window from the request's offer of permessage-deflate, and returns the answer to that.
+func (c *httpConn) negotiateCompression() (extensions string) {
+	if !c.worker.config.DisableCompression {
+		c.window, extensions = deflate.Negotiate(c.request.Header)
 	}
-	return deflate.Negotiate(c.request.Header)
+	return extensions
 }
 
 // applyCompression must precede the socket's first input and output.
 func (c *httpConn) applyCompression(s *socket) {
-	if s.compression.window, _ = c.negotiateCompression(); s.compression.window != deflate.NoWindow {
+	if s.compression.window = c.window; c.window != deflate.NoWindow {
 		s.decoder.AllowCompression()
 	}
 }
