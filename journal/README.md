@@ -51,6 +51,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Waking every room at once](mass-wakes.md)
 - [Overload](overload.md)
 - [Recovering from an overload of the hosts](overload-recovery.md)
+- [A cluster that is short of CPU everywhere](cpu-shortage.md)
 - [A host's memory limit](host-memory.md)
 
 ## Failures
@@ -61,6 +62,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [When a standby controller takes over](controller-takeover.md)
 - [Partial partitions: relay or move](relaying.md)
 - [Recovering from the loss of a zone](zone-failure.md)
+- [A margin for takeovers](takeover-margin.md)
 - [Recovering from a zone's cut on saturated machines](zone-heal.md)
 - [Rooms that crash or hang hosts](crash-loops.md)
 - [Log pipes, signals and descriptor limits](process-environment.md)

@@ -24,7 +24,7 @@ run). **Open:** with 40 gateways about 5,800 still close; the cause was not esta
 
 ## Steady rooms at three times the capacity
 
-**Problem.** Rooms within their fair share had a p99 above 1 s, against a goal of 250 ms. **The goal is still missed:** the p99 is now 300 to 680 ms, and goodput is about a fifth lower.
+**Problem.** Rooms within their fair share had a p99 above 1 s, against a goal of 250 ms. **The goal is still missed:** the p99 is now 300 to 680 ms, and goodput is about a fifth lower. [Later work](cpu-shortage.md#edits-at-three-times-the-capacity) has not met it either.
 
 Half of `overload` ran for 12 s on two server cores, with stores on tmpfs. The busy rooms' generator had three cores and was saturated, and the steady rooms had their own.
 Other work on the machine changed the goodput of one build by almost a factor of two. Each value is one run. Goodput counts the turns of seconds 3 to 9.
