@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"testing"
 
 	gorilla "github.com/gorilla/websocket"
@@ -68,13 +69,16 @@ func TestGatewayWithFewDescriptorsRefusesUpgradesAndKeepsItsSockets(t *testing.T
 	})
 }
 
-func TestGatewayWhoseLoopsTakeHalfOfItsDescriptorsAcceptsSockets(t *testing.T) {
+func TestGatewayWhoseLoopsTakeMostOfItsDescriptorsAcceptsSockets(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.GatewayCount, config.StoreCount, config.ControllerCount = 1, 1, 1
 	}, withFlags(flagsByRole{protocol.RoleGateway: "--loops=16"}))
 	gateway := cluster.GetManifest().ListNodes(protocol.RoleGateway)[0]
-	require.NoError(t, unix.Prlimit(gateway.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 256, Max: 256}, nil))
+	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", gateway.PID))
+	require.NoError(t, err)
+	limit := uint64(len(descriptors) * 7 / 4)
+	require.NoError(t, unix.Prlimit(gateway.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
 	for index := range 20 {
 		joinRoom(t, gateway.URL, fmt.Sprint("whiteboard/room-", index))
 	}
