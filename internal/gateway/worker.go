@@ -127,7 +127,7 @@ func (w *worker) startEndpointAndTimers(identity protocol.Identity) {
 	w.endpoint = link.NewEndpoint(w.loop, identity, w.config.LinkTLS, w.config.Logger)
 	w.delayEstimator = pacing.NewDelayEstimator(w.loop)
 	w.scheduler = pacing.NewScheduler(w.loop, w.delayEstimator, w.config.FanoutDelay)
-	w.rotation = pacing.NewRotation(w.scheduler, w.overload.GetSpectatorInterval, (*socket).visitForRotation)
+	w.rotation = pacing.NewRotation(w.loop, w.overload.GetSpectatorInterval, (*socket).visitForRotation)
 	w.ticker = w.loop.AfterFunc(deadline.TickInterval, w.tickStreams)
 	w.scheduleTick()
 	w.sweepTimer = env.Repeat(w.loop, sweepInterval, w.sweepSockets)

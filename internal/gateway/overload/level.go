@@ -33,6 +33,9 @@ const (
 )
 
 // levels has the delay above which each level begins, and its time between two writes to a spectator.
+//
+// The first two levels have none. With 20 ms, rooms of spectators took 39% less of a gateway's CPU time, but rooms whose
+// sockets all send now and then gained little, and were slower. Use it if most sockets only watch. See journal/slow-gateways.md.
 var levels = [...]struct {
 	name              string
 	minDelay          time.Duration

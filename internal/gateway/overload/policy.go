@@ -19,6 +19,8 @@ const (
 	signalCount = 6
 	// The spectator interval falls by at most intervalStep per update. Its fall adds as large a share to the output: a tenth.
 	intervalStep = UpdateInterval / 10
+	// Below minFallingInterval, ordinary pacing takes over, because it may need longer rounds.
+	minFallingInterval = 100 * time.Millisecond
 
 	// minProbedDelay is above the 40 ms for which Linux delays an acknowledgment.
 	minProbedDelay = 50 * time.Millisecond
@@ -79,7 +81,7 @@ func (p *Policy) Update(now env.Instant, signals Signals) {
 	p.updateLevel(now)
 
 	p.refusesJoins = signals.IsOutlier && (p.refusesJoins || p.level >= LevelRefuseJoins)
-	p.spectatorInterval = max(levels[p.level].spectatorInterval, p.spectatorInterval-intervalStep)
+	p.updateSpectatorInterval()
 	p.limiter.updateRate(outputDelay, p.maxLag > 0)
 	if p.level < LevelLimitOutput {
 		p.limiter.removeLimit()
@@ -109,6 +111,14 @@ func (p *Policy) CountNeededLinkWrites() int {
 
 // RecordLinkWrite must directly follow a write to conn, which leads to a host.
 func (p *Policy) RecordLinkWrite(now env.Instant, conn env.Conn) { p.linkProbe.recordWrite(now, conn) }
+
+func (p *Policy) updateSpectatorInterval() {
+	lowered := p.spectatorInterval - intervalStep
+	if lowered < minFallingInterval {
+		lowered = 0
+	}
+	p.spectatorInterval = max(levels[p.level].spectatorInterval, lowered)
+}
 
 func (p *Policy) updateLevel(now env.Instant) {
 	switch level := findLevel(p.delay); {

@@ -15,7 +15,7 @@ func TestRotationSpreadsABurstOverItsInterval(t *testing.T) {
 	f := newFixture(t, simenv.NewWorld(1))
 	var rotation *Rotation[env.Instant] // Each socket is the time at which it was added.
 	visitCount, isRepeating := 0, true
-	rotation = NewRotation(f.Scheduler, func() time.Duration { return interval }, func(addTime env.Instant) Visit {
+	rotation = NewRotation(f.loop, func() time.Duration { return interval }, func(addTime env.Instant) Visit {
 		assert.LessOrEqual(t, f.Now().Sub(addTime), interval+2*rotationTick)
 		visitCount++
 		if isRepeating {
@@ -35,4 +35,24 @@ func TestRotationSpreadsABurstOverItsInterval(t *testing.T) {
 	stepCount := f.StepCount()
 	f.RunFor(time.Minute)
 	assert.LessOrEqual(t, f.StepCount()-stepCount, uint64(1), "the steps of an empty rotation")
+}
+
+func TestRotationKeepsItsIntervalOnALoopWithLongIterations(t *testing.T) {
+	const socketCount, iteration = 10_000, 20 * time.Millisecond
+	world := simenv.NewWorld(1)
+	process, visitCount := world.NewProcess("gateway"), 0
+	rotation := NewRotation(process, func() time.Duration { return time.Second }, func(int) Visit {
+		visitCount++
+		return Visit{WriteCount: 1}
+	})
+	for index := range socketCount {
+		rotation.AddSocket(index)
+	}
+	for range 1 + time.Second/iteration {
+		process.Pause()
+		world.RunFor(iteration)
+		process.Resume()
+		world.RunFor(time.Microsecond)
+	}
+	assert.Equal(t, socketCount, visitCount)
 }

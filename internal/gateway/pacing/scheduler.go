@@ -42,6 +42,8 @@ type Visit struct {
 	WriteCount, ByteCount int
 }
 
+func (v Visit) getCost() int { return visitCost + v.WriteCount*writeCost + v.ByteCount }
+
 // Flow is the scheduler's state for one room. Its zero value is that of an idle room.
 type Flow struct {
 	// virtualTime is when the room's writes so far would have ended at its permitted rate.
@@ -143,7 +145,7 @@ func (s *Scheduler) serveRoom(room queuedRoom) {
 			room.isQueued, room.isPaced = false, false
 			return
 		}
-		cost += visitCost + visit.WriteCount*writeCost + visit.ByteCount
+		cost += visit.getCost()
 		if visit.WriteCount > 0 {
 			room.virtualTime = room.virtualTime.Add(writeInterval)
 			s.estimator.RecordWrite(visit.Conn)
