@@ -68,3 +68,6 @@ of the notices. It also reported a false fault, because it let a longer log of a
 **What it does not cover.** The model has no terms, uncommitted entries, damaged or empty disks, or five voters, and the answers to one round of queries arrive together.
 Random seeds cover those. Two stores that both move and return need four restarts; rule 2 excludes that case, since neither has kept running. Tokens are reduced to a bit.
 `evidence_test.go` checks that reduction and rule 4 on the production tracker and witness, for all 32,768 sequences of three restarts.
+
+**A first store that leaves.** Stores that share no shard are [no longer linked](cheaper-commits.md#links). The model therefore has a history in which the sole voter grows to three and is then replaced,
+and any subset of the links may be missing. It has no violation with two restarts (1.3 million states, and 1.9 million at format 5). That takes minutes, so by default it is searched with one restart.
