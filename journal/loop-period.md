@@ -13,7 +13,7 @@ The goals were half of 0.5.0's CPU time for at most 8 ms more at the median, a p
 
 Unless a table says otherwise, its figures are from an otherwise idle 32-core virtual machine (AMD EPYC), with four clusters at once on eight CPUs each, runs of 4 to 5 s, and the checker on.
 Each value is one run. A throwaway build read its variant from the environment. `studio` has 2,000 edits/s on four server cores. "Quarter mesh" is a quarter of `bench/workloads/mesh.yaml`'s
-load on 10 gateways, 12 hosts and 3 stores, so each loop has about the same rate. Runs during which the hypervisor withheld more than one core are left out, except where marked *.
+load on 10 gateways, 12 hosts and 3 stores, so each loop has about the same rate. Sets during which the hypervisor withheld more than half a core are left out.
 
 ## What waits
 
@@ -34,7 +34,7 @@ load on 10 gateways, 12 hosts and 3 stores, so each loop has about the same rate
 **All variants lie near one line:** each millisecond at the median saves about 4% of 0.5.0's CPU time. The choice was therefore made by what else each one affects.
 
 - **Only sockets wait.** A result from a worker must not, or a room with costly turns would run one per period. The gateway's write pacing needs exact timers, and the failure detector measures their lateness.
-  Letting the log's sync wait too saved 13 to 26% of all CPU time for 2 ms, but delayed every load from disk, and raised a deploy's p99 from 22 to 30 ms.
+  Letting the log's sync wait too saved 13 to 17% of all CPU time for 2 ms, but delayed every load from disk, and raised a deploy's p99 from 22 to 30 ms.
 - **The read period is gone.** It is a little above the line, but ends at a fifth: a gateway's wake-ups for its hosts' packets and the stores' cost remain.
   **Wrong guess: that one wait at the first hop is enough.** Its batch spreads out over a millisecond or two, which is time enough for each later loop to wake once per packet.
 - **Phases stay,** for 2 to 6% at the same median. **Wrong guess: that they would cut the four periods of an edit to one or two.** An edit goes there and back between each pair of roles,
@@ -44,8 +44,8 @@ load on 10 gateways, 12 hosts and 3 stores, so each loop has about the same rate
 
 | Signal | Why not |
 |---|---|
-| The machine's load | A fleet's machines are a tenth to a quarter busy, and one client that waits for each reply makes a four-core machine a quarter busy too |
-| The loop's utilization | It is 10 to 20% in `mesh`, where the saving is largest |
+| The machine's load | A fleet's machines are mostly idle, and one client that waits for each reply makes a four-core machine a quarter busy too |
+| The loop's utilization | It is low in `mesh`, which needs the saving most |
 | The loop's event rate alone | One client that waits for each reply causes 2,000 events/s, and would settle at the threshold |
 | **The event rate, and the number of distinct rooms or clients** | Chosen |
 
@@ -56,14 +56,14 @@ The first three were rejected by reasoning, and not built. Clients that wait for
 | 0.5.0 (edits/s) | 2,060 | 8,650 | 17,700 | 18,100 | 44,000 |
 | With the period | 1,940 | 8,200 | **8,660** | 22,300 | 40,800 |
 
-Between about 50 and 300 such clients, the period halves their rate. That is the cost of any added latency, and no local signal tells them from independent senders.
+Clients that are enough for a period, but too few to saturate the cluster, lose half of their rate. That is the cost of any added latency, and no local signal tells them from independent senders.
 
 ## Starvation
 
 Lateness cannot tell a full machine from steal time. A loop is now **starved** only as far as it has CPU pressure and its CPUs are 65 to 85% busy, or its cgroup is throttled.
 It reads idle time and not busy time, which the kernel samples at ticks that can be in phase with the period. The threads' run-queue time was rejected, because loops that poll together raise it on an idle machine.
 
-**Wrong guess: that a longer period replaces the host's turn delay.** That delay was deleted, and restored an hour later. At saturation all variants use the same CPU time, because batches grow until the load fits, so latency decides.
+**Wrong guess: that a longer period replaces the host's turn delay.** That delay was deleted, and then restored. At saturation all variants use the same CPU time, because batches grow until the load fits, so latency decides.
 
 | `small-rooms`, p50 and p99 (ms) | 24,000 edits/s | 27,000 | 30,000 |
 |---|---|---|---|
@@ -75,8 +75,51 @@ It reads idle time and not busy time, which the kernel samples at ticks that can
 | The turn delay, and up to 4 ms | 40, 97 | 47, 92; 50, 109 | 59, 166 |
 
 A saturated loop already has dozens of events per millisecond, so its wake-ups are cheap. What remains is the cost per commit and per socket write, which only events of one room share.
-The turn delay gives a room 25 ms for that at one hop, where a period costs four times its length. A starved loop therefore aims at 24 events per poll, with a period of 1 to 6 ms.
+The turn delay gives a room 25 ms for that at one hop, where a period costs four times its length. A starved loop therefore aims at a fixed number of events per poll, with a period of 1 to 6 ms.
 The stores' two delays under pressure stay deleted.
+
+| `small-rooms`, p50 and p99 (ms) | 18,000 edits/s | 24,000 | 27,000 | 30,000 |
+|---|---|---|---|---|
+| 0.5.0 | 28, 43; 24, 39 | 32, 57; 30, 49; 29, 44 | 32, 59; 31, 49 | 34, 62; 31, 58 |
+| 24 events, without the turn delay | | 21, 78 | 42, 176 | |
+| 24 events, with it | 19, 34; 18, 34 | 23, 41; 24, 46; 23, 46 | 32, 70; 29, 58 | 35, 81; 28, 51 |
+| 12 events, and at least 0.5 ms | | 22, 44 | 33, 81 | |
+| **48 events** | | 23, 39 | 27, 56 | |
+
+Without the turn delay, an edit also cost 12 to 14% more there. With few events per loop, it is the other way round, so a host with a period above 3 ms delays no turn:
+
+| Quarter mesh on two server cores, one run each | µs per edit | p50, p99 (ms) |
+|---|---|---|
+| 0.5.0 | 1,470 | 164, 418 |
+| The turn delay, and at most 2 ms | 1,468 | 90, 256 |
+| The turn delay, and up to 6 ms | 1,462 | 65, 190 |
+| **Up to 6 ms alone** | 1,367 | 28, 77 |
+
+In the next table, `steal-cpu` stops all servers for 40% of the time, in bursts of 10 ms (20 for the mesh). No socket closed. An edit of `small-rooms` costs 4 to 12% more than in 0.5.0, which waited while CPUs were idle.
+
+| p50, p99 (ms) | `small-rooms`, 5,000 edits/s | 8,000 | 12,000 | Quarter mesh |
+|---|---|---|---|---|
+| 0.5.0 | 33, 74; 34, 75 | 37, 82 | 43, 97; 43, 95 | 22, 100 |
+| With the period | 16, 46; 15, 45 | 20, 58 | 26, 86; 29, 80 | 21, 91 |
+
+Stops by SIGSTOP look like idle time, so they cause no starvation. Neither real steal time nor a cgroup's quota was measured; unit tests cover their counters.
+
+## The length
+
+These are single clusters on all 32 cores, with `bench/workloads/deploy.yaml` shortened to 7 s of deploys. The build includes other changes since 0.5.0.
+
+| | µs per edit | All edits: p50, p99 (ms) | Edits that met a move: p99 (ms) |
+|---|---|---|---|
+| 0.5.0 | 1,739, 1,710 | 2.9, 7.8; 2.5, 6.2 | 9.2, 7.6 |
+| 1.5 ms | 1,220 | 8.5, 15 | 16.6 |
+| **2 ms** | 1,086, 991 | 10.5, 17; 10.1, 16 | 18.7, 17.9 |
+| 2 ms, and timers of 8 ms or more expire at a poll | 1,011 | 10.4, 16 | 18.7 |
+
+With two such clusters on 16 CPUs each, that p99 was 14 ms for 0.5.0, 22 with 2 ms, and 30 with 2.5 ms. So 2 ms uses up both latency limits.
+**Wrong guess: that moves would need an exemption for their extra hops.** An edit that meets a move has the same median as the others.
+Rounding timers saved 0 to 5% in the other workloads too, and was left out because the failure detector would have to deduct it.
+
+In `hot-room`, the period saved 6% of the CPU time. It raised p50 from 19 and 20 ms to 22 and 24, and p99 from 45 and 46 ms to 46 and 60.
 
 ## Keeping the period out of other signals
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/env/period"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient/storetest"
 )
@@ -77,4 +78,12 @@ func TestClientThatWaitsForEachAcknowledgmentIsNotDelayed(t *testing.T) {
 		commitEdit()
 	}
 	require.Less(t, c.measureDuration(commitEdit), 5*time.Millisecond)
+}
+
+func TestStarvedHostWithALongLoopPeriodDelaysNoTurn(t *testing.T) {
+	c := newCluster(t)
+	h := c.addHost(Config{})
+	s := c.addGateway().join(testRoom, h)
+	h.process.CPUPressure, h.process.Period = 1, period.Max
+	require.Less(t, c.measureDuration(func() { s.commit("add") }), 2*period.Max+time.Millisecond)
 }

@@ -19,7 +19,7 @@ const (
 	// A loop that is starved of CPU time has a period from Min to Max, in which it gets about starvedBatchSize events.
 	// Larger batches save little more, and their latency is better spent in the host's turn delay.
 	Min, Max         = time.Millisecond, 6 * time.Millisecond
-	starvedBatchSize = 24
+	starvedBatchSize = 48
 	// Every period is a multiple of step, so that loops with similar load have the same one.
 	step = time.Millisecond
 

@@ -60,9 +60,10 @@ func drawShape(random *rand.Rand, profile profile) shape {
 		idleTimeout:     chooseRandom(random, 0, 100*time.Millisecond, time.Second),
 	}
 	if s.computeLatency.Max > time.Millisecond {
-		s.cpuPressure, s.loopPeriod = 1, period.Max
-	} else if s.tcpWindowSize > 64<<10 {
-		s.loopPeriod = period.Ordinary
+		s.cpuPressure = 1
+	}
+	if s.tcpWindowSize > 64<<10 { // The two are unrelated, but another draw would change every seed's run.
+		s.loopPeriod = period.Ordinary + time.Duration(s.cpuPressure)*(period.Max-period.Ordinary)
 	}
 	if s.logSegmentBytes == 8<<10 { // half of the seeds
 		s.storeCPUPermille = 50
