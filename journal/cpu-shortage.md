@@ -54,7 +54,8 @@ The studio workload offered 24,000 edits/s to two server cores for 14 to 15 s, b
 - A socket with a backlog was read at a quarter of its wait. What that read left in the kernel counted as arriving then. The interval is now at most 300 ms while the input has deadlines. A unit test shows this cause.
 - Input was deferred from half of the room's limit, which also counts cursors and overhead. While the link is overloaded, it now keeps its deadlines until reading stops. This cause is inferred from the traces.
 
-Nine later runs had no violation, but neither had three of the shorter variant before the change, and 16 simulations did not reproduce it. **The evidence for this fix is weak.**
+One of ten later runs still had a violation, of 10.29 s in one room. Three runs of the shorter variant had none before the change either, and 16 simulations did not reproduce it.
+**The evidence for this fix is weak, and P5 does not always hold.** One run at twice the capacity kept it, with a steady p99 of 324 ms.
 Fast senders still close at 10 s, 90 to 330 per run. Their backlog exceeds what the cluster can commit in that time.
 
 **Steady rooms.** At p99, their edits waited 100 to 250 ms for the gateway to read them, 80 to 200 ms for the window, and 140 to 340 ms for the answer. The first two seconds were the worst, because windows still had the size that the setup had given them.
@@ -62,7 +63,7 @@ Fast senders still close at 10 s, 90 to 330 per run. Their backlog exceeds what 
 | Design | p99 (ms) |
 |---|---|
 | Before | 786, 352, 422 |
-| **Quiet sockets are read first, and a window gives up its unused size;** not measured apart | 352, 279, 328, 274, 287 |
+| **Quiet sockets are read first, and a window gives up its unused size;** not measured apart | 352, 279, 328, 274, 287, 231 |
 | That, and a window stays overloaded for 2 s | 385, 274 |
 | That, and its base latency never rises | 225, 283 |
 

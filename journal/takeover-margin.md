@@ -52,4 +52,7 @@ Gateways of 0.5.0 send no such list, so during their upgrade such a host is degr
 
 **A takeover's own load.** Survivors have queues and witnesses, so that rule does not protect them. Treating the takeover as a surge was rejected on paper, because a surge
 also lengthens the heartbeat timeout, and a zone's hosts fall silent one after another. Instead, the loss of a fifth of all rooms suspends only degradations and evictions for stalls, for 5 s.
-The cost is that a second, independent stall in those seconds closes sockets. One run of the kill with 37,000 rooms evicted no survivor and closed no socket; its slowest edit took 1.0 s.
+The cost is that a second, independent stall in those seconds closes sockets. One run of the kill with 37,000 rooms, on seven server cores, evicted no survivor and closed no socket. Its slowest edit took 1.0 s.
+
+**Open: a takeover that lacks the CPU time.** On four cores that it shared with its generators, the same kill closed 36,414 of 78,000 sockets before these changes and 55,822 on a later build, in one run each.
+No survivor was evicted in either. Most sockets of each gateway wait then, so it begins to close after 1 s. Giving it longer while its attaches succeed is untried.
