@@ -33,3 +33,20 @@ An otherwise idle machine with 32 cores ran three clusters at once, and the buil
 
 The uploads became faster too. More cores and no disk change little, so the rest is the time that event loops spend on one commit.
 Each has 2 MB, because the outbox holds the value again. A store's loop copies it several times into fresh memory, for 7 to 10 ms in all, and a small commit passes three such loops.
+
+## A gap after each commit
+
+A later build, which also encodes a large commit only once, ran the same way on a machine that was slower: stores used 2.0 to 2.8 ms per edit instead of 1.7 to 1.9, and the median edit took 10 to 38 ms instead of 2.
+Other changes to the event loops lay between the two series, so they cannot be compared. In the variants, a commit occupies the window for a part of its latency again. All have 7 server cores.
+
+| Gap | Others' p99 without it (ms) | With it | Uploads' p99 without it (s) | With it |
+|---|---|---|---|---|
+| A quarter, on tmpfs | 926, 115, 128 | 109, 90, 90 | 13.0, 6.6, 6.1 | 6.6, 5.4, 4.2 |
+| **A half, on a disk** | 868, 139, 168 | 94, 108, 85 | 13.0, 6.5, 7.0 | 9.3, 9.3, 5.9 |
+| All of it, on tmpfs | 983, 160, 91 | 78, 90, 69 | 12.7, 5.0, 4.2 | 8.1, 8.8, 6.4 |
+
+The first run without a gap was the machine's first, and its stores needed a third more CPU time. The window did not protect the other rooms then. The cause was not traced, and no variant with a gap ran first.
+One candidate is that commits took over 200 ms, after which they leave the window.
+
+A half was kept: it lowers the others' p99 by about a third, and a longer gap mostly slows the uploads. **The goal of 50 ms is missed.** What remains to try is fewer copies: the links' decoders
+alone allocate twice the bytes that they receive.

@@ -112,12 +112,16 @@ func (c *largeCommits) startTimer() {
 	}
 }
 
-// recordAnswer follows the answer to a request that has an admission.
+// recordAnswer follows the answer to a request that has an admission. That occupies the window for half of its latency again,
+// because a store that is always busy with one large commit gives every small one a wait at each hop.
 func (c *largeCommits) recordAnswer(admission *largeAdmission) {
 	now := c.store.loop.Now()
-	c.limit.AddSample(now.Sub(admission.time), now, 1+(c.admittedBytes+c.heldBytes)/largeWindowUnit)
-	c.releaseBytes(admission)
-	c.admitHeldRequests()
+	latency := now.Sub(admission.time)
+	c.limit.AddSample(latency, now, 1+(c.admittedBytes+c.heldBytes)/largeWindowUnit)
+	c.store.loop.AfterFunc(min(latency/2, admissionTimeout), func() {
+		c.releaseBytes(admission)
+		c.admitHeldRequests()
+	})
 }
 
 // admitHeldRequests must follow each change that can make canAdmit true.
