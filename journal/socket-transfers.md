@@ -86,3 +86,31 @@ The Kubernetes manifests needed no change: the `preStop` delay removes a pod fro
 It stops sending once it knows of the rebind, because the room ignores the old connection from then on. A `close()` in that interval waits for the switch, so that the room gets
 its code. The client used `URLSearchParams` for its parameters, which rewrites the whole query (`%20` becomes `+`). With parameters on every first connection, that would have changed
 what rooms read, so it now appends them.
+
+## Six gateways under 36,000 sockets
+
+`gateway-upgrade` with a warmup of 4 s ran three times on 32 cores. The three variants ran side by side, each with eight server cores, and two or three for the generator. The old servers are 344bd37b
+and the new ones 1dd3a6d7, so they also differ in compression and in the loop period. The host withheld 68 s of CPU time in the first run, and 11 and 7 s in the others.
+
+| Servers | Clients with `roomd.v1` | Their closes | p99 between them (ms) | p99 of a rejoin (ms) | p99 of the generator's lateness (ms) |
+|---|---|---|---|---|---|
+| Old | Half | 29,413, 29,527, 29,509 | 647, 762, 795 | 1,950, 2,064, 2,048 | 166, 172, 193 |
+| New | Half | 0 | 67, 75, 69 | 131, 147, 139 | 21, 27, 24 |
+| New | All | 0 | 55, 82, 72 | | 18, 35, 30 |
+
+No client closes, but the p99 misses the goal of 50 ms. The cause is not established. The plain sockets are not it, since the last row is no better. The generator was late by a third to a half of that p99, and the
+latency includes that. The restarts also overlap, because they begin every 8 s and the drains take 6 to 16 s: each gateway also has the sockets that earlier ones have handed over.
+The next step is a run with more cores for the generator, and a profile of the rooms' wakes.
+
+## Cost
+
+The small workload above ran at 10 edits/s for 28 s, with and without its three restarts, on four cores of a busy machine. The difference includes starting the three processes.
+
+| | Server cores | Per socket that moved |
+|---|---|---|
+| No restart | 0.26, 0.32, 0.28 | |
+| 13,900 transfers | 0.63, 0.61, 0.80, 0.77 | 0.7 to 1.0 ms |
+| 13,900 closes and rejoins | 0.85, 0.96, 1.00 | 1.1 to 1.4 ms |
+
+A session's state in a gateway grew from 40 to 48 bytes, which is the same size class, and a socket that has moved has 48 more. A presence value grew by 16 bytes. These are sizes of types, not measurements of RSS.
+For 10 s after a transfer, a socket also holds the list of its presence values. The store has the relay of each socket that can move, and about 75 bytes more once it has moved.
