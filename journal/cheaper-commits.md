@@ -2,7 +2,7 @@
 
 ## Problem
 
-With the [loop period](batching.md), three stores still took 233 of an edit's 627 µs in `studio` at 2,000 edits/s. The goal was half of that.
+With the [loop period](loop-period.md), three stores still took 233 of an edit's 627 µs in `studio` at 2,000 edits/s. The goal was half of that.
 **It was missed: the gain is 28% at ordinary load, and 10% at saturation.**
 
 | Share of the stores' profile | Before | After |
