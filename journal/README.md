@@ -116,6 +116,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The load generator](load-generator.md)
 - [Comparing roomd with its peers](peer-comparison.md)
 - [Runs on real machines](fleet.md)
+- [The full fleet after the work on slow machines](fleet-deploy.md)
 - [Fleet figures of 0.2.0](fleet-0.2.0.md)
 - [Baseline: v0.1.0](baseline.md)
 - [Earlier figures and single runs](earlier-figures.md)
