@@ -126,3 +126,10 @@ In `hot-room`, the period saved 6% of the CPU time. It raised p50 from 19 and 20
 - **Link delay.** A probe carries its sender's period, and both ends' periods are deducted from a round trip, down to the shortest one seen. Deducting them from every sample would lower that minimum, and restore the excess.
   A real queue is underestimated by up to two periods. A node of 0.5.0 ignores the field, and sees up to one period of delay.
 - **CPU pressure and the loop's delay** measure timers, which do not wait. The pressure's probe expires at a poll, so it needs no wake-up of its own.
+
+## Result
+
+[Performance](../docs/performance.md) has three alternating runs of one cluster at a time, which include the cheaper commits and presence of the same release. The hypervisor withheld up to 0.7 cores, most in 0.5.0's first run.
+`studio` costs 45% of 0.5.0's CPU time by medians, for 7 ms more at the median. **`mesh` costs 65%, and misses the goal of half;** its p99 fell from 38-51 ms to 14-15.
+There, gateways still use 1,050 µs per edit and hosts 820, against 1,720 and 1,070. Each of their 1,800 links carries under three edits per second, so a period saves wake-ups but hardly any packets.
+That explanation was not checked with a profile. A longer period would exceed the latency limits.
