@@ -45,7 +45,7 @@ const (
 	// BurstWriteCount is the number of writes to an idle room's sockets that a gateway makes without pacing.
 	BurstWriteCount = 64
 	// MinPresenceInterval separates the writes that only a busy room's presence needs, in a host and again in a gateway.
-	// It is just below the period of a client that sends at 30 Hz. See journal/presence-delay.md.
+	// It is just below the period of a client that sends at 30 Hz. See journal/presence-budget.md.
 	MinPresenceInterval = 30 * time.Millisecond
 	// MaxPresenceDelay is how long presence waits to share a write at full CPU pressure, in a host and again in a gateway.
 	MaxPresenceDelay = 50 * time.Millisecond
