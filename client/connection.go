@@ -128,6 +128,11 @@ func (c *connection) dialGateway(ticket string) error {
 	}
 	if ticket != "" { // An unreachable gateway must not use up the transfer's time.
 		defer c.cancelAfter(subprotocol.TransferUpgradeTimeout, errConnectTimeout).Stop()
+		s.upgradeMutex.Lock()
+		defer s.upgradeMutex.Unlock()
+		if err := s.updateBuffer(func() error { return nil }); err != nil {
+			return err
+		}
 	}
 	//nolint:bodyclose // websocket.Dial owns the response body.
 	transport, response, err := websocket.Dial(c.ctx, roomURL.String(), &websocket.DialOptions{

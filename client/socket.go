@@ -44,6 +44,10 @@ type Socket struct {
 	writable chan struct{}
 	epoch    atomic.Uint64
 
+	// upgradeMutex is held during the upgrade of a transfer. Its request can take the socket, so Close waits until it can
+	// send a Close frame on that connection. The room would otherwise see 1006.
+	upgradeMutex sync.Mutex
+
 	// These belong to the goroutine of runConnections. A transfer borrows the first two.
 	attemptCount     int
 	sessionID        string
@@ -145,7 +149,9 @@ func (s *Socket) Err() error {
 // wait for their receipts first. The error is that of the closing handshake.
 func (s *Socket) Close() error {
 	defer s.cancel()
+	s.upgradeMutex.Lock()
 	transport, nextTransport := s.markClosed(ErrClosed)
+	s.upgradeMutex.Unlock()
 	if transport == nil {
 		return nil
 	}

@@ -70,8 +70,7 @@ func (t *transfer) runAttempts(ctx context.Context) *connection {
 		}
 		next, err := t.old.socket.openConnection(ctx, ticket)
 		if err == nil && next.welcome.Transferred {
-			t.old.cancelAfter(subprotocol.SwitchTimeout, errSwitchTimeout)
-			return next
+			return next // The last message follows the old connection's backlog, so only the liveness timeout limits the wait for it.
 		}
 		if err == nil {
 			next.cancel(errProtocol)

@@ -49,10 +49,16 @@ type transferTest struct {
 	events chan string
 }
 
-func startTransferTest(t *testing.T) *transferTest {
+func startTransferTest(t *testing.T) *transferTest { return startTransferTestWith(t, func() {}) }
+
+// startTransferTestWith calls beforeUpgrade for each attempt of a transfer.
+func startTransferTestWith(t *testing.T, beforeUpgrade func()) *transferTest {
 	t.Parallel()
 	test := &transferTest{t: t, conns: make(chan *scriptedConn, 16), events: make(chan string, 16)}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has(subprotocol.TransferParameter) {
+			beforeUpgrade()
+		}
 		conn, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{subprotocol.Name}})
 		if !assert.NoError(t, err) {
 			return
@@ -67,7 +73,7 @@ func startTransferTest(t *testing.T) *transferTest {
 	t.Cleanup(server.Close)
 	var err error
 	test.Socket, err = Dial(t.Context(), Options{
-		URLs: []string{server.URL + "/rooms/recorder/room"}, InitialBackoff: time.Millisecond,
+		URLs: []string{server.URL + "/rooms/recorder/room"}, InitialBackoff: time.Millisecond, LivenessTimeout: 10 * time.Second,
 		OnMessage:      func(_ *Socket, message Message) { test.events <- string(message.Data) },
 		OnOpen:         func(*Socket, bool) { test.events <- "open" },
 		OnEpoch:        func(uint64) { test.events <- "epoch" },
@@ -139,6 +145,28 @@ func TestFailedAttemptIsRepeatedWithAHigherNumberWhileTheOldConnectionServes(t *
 	require.Equal(t, "4", test.acceptConn("a-1").query.Get(subprotocol.AttemptParameter))
 	test.old.sendTexts("mstill open")
 	test.expectEvents("still open")
+}
+
+func TestBacklogOnTheOldConnectionDelaysTheSwitchAndLosesNothing(t *testing.T) {
+	test := startTransferTest(t)
+	test.acceptConn("a-1").sendTexts(transferWelcome, "mlater")
+	time.Sleep(subprotocol.SwitchTimeout + 500*time.Millisecond)
+	test.old.sendTexts("mlarge", "x")
+	test.expectEvents("large", "epoch", "later")
+}
+
+func TestCloseDuringAnUpgradeReachesTheNewConnection(t *testing.T) {
+	upgrades, closeErrors := make(chan struct{}), make(chan error)
+	test := startTransferTestWith(t, func() {
+		upgrades <- struct{}{}
+		time.Sleep(100 * time.Millisecond)
+	})
+	<-upgrades
+	go func() { closeErrors <- test.Close() }()
+	test.old.CloseRead(t.Context())
+	_, _, err := test.acceptConn("a-1").Read(t.Context())
+	require.Equal(t, websocket.StatusNormalClosure, websocket.CloseStatus(err))
+	require.NoError(t, <-closeErrors)
 }
 
 func TestIncompleteTransferBecomesAResume(t *testing.T) {

@@ -4,3 +4,67 @@
 [Overload levels](slow-gateways.md), the [takeover margin](takeover-margin.md) and the loop period remove those closes in the simulator and on one machine.
 Do they on 252 machines, of which some are starved in ways that nobody chose? And where does an edit's time go at that size?
 No smaller cluster answers that: a slice has too few machines to contain a starved one of each role, and a sixth of the links.
+
+**Answer.** No. The run of 19a2a38d failed. The zone cut closes a hundredth of what it did, but starved gateway machines still close idle sockets, and the recovery got slower.
+
+## The run
+
+It used `inventory.yaml` and `timetable.yaml` unchanged, once, and cost 220 core-hours. Traffic passes tunnels on the machines' own cores, and processors differ by up to a factor of two.
+The two runs had different machines, and these were slower: compare the floors. Half of the busy rooms' spectators now speak `roomd.v1`, as the workload always said, and generators avoid a gateway that refuses them.
+
+| | 0.5.0 | 19a2a38d |
+|---|---|---|
+| Deploy of 306 hosts | 216 s, 2,432 moves/s | 216 s, 2,499 moves/s |
+| Sockets that clients saw close in it | 8,370 | **7,497** |
+| The same in the 25 s before it, while the busy rooms began | 0 | **7,544** |
+| Sessions that transferred instead, in the deploy | | 35,198 |
+| Edits: p50, p99 (the floor's), in ms | 37, 475 (29, 176) | 52, 836 (37, 224) |
+| p99 near a move; of the busy rooms | Undelivered; 3,441 | 7,471; 598 |
+| Sockets outside the cut zone that closed in the cut | 3,797 | **33** |
+| 99.9% served after the heal | 18.3 s | **30.1 s** |
+| P1 to P4 | Held | Held |
+| P5 | Violated in 1,302 rooms | **Violated in 742,** 526 of them on one generator machine. The waits of 40 sockets were excused. |
+| Cores of gateways, hosts and stores | 47, 33, 22 | 49, 39, 17 |
+
+The final read has no result: the servers were stopped by mistake while the generators were still reading, so 7,337 rooms were not read.
+Stop nothing until `run` has ended on every generator's machine.
+
+## Where the time goes
+
+**The limit.** The timetable paces the deploy at 215 s, so its duration says little. The job is an edit, and the least that these machines need for one is the **floor**:
+the sum of random probe measurements of its three round trips and of a quorum's sync, taken during the deploy. An edit took 1.4 times the floor at the median, and 3.7 times at p99.
+The aim is twice.
+
+| In the deploy (ms) | Typical | Slowest 1% |
+|---|---|---|
+| **An edit, to each peer** | **52** | **836** |
+| **The floor** | **37** | **224** |
+| Its round trip from generator to gateway | 11.2 | 176 |
+| From gateway to host | 10.2 | 83 |
+| From host to store | 4.5 | 43 |
+| From store to store | 2.9 | 23 |
+| Its sync | 1.7 | 25 |
+| roomd's own timings (means, and bucket bounds): a gateway's wait for a commit | 42 | Up to 256 |
+| A host's wait for the store, within that | 19 | Up to 128 |
+| A store's round, within that | 6.8 | Up to 32 |
+| A planned move's pause, per stream | 40 | Up to 256 |
+
+| Phase (s) | Half had finished | 90% | The last | Long tail | Why the last were last |
+|---|---|---|---|---|---|
+| 2 million joins, by generator | 45.2 | 46.8 | 50.3 | 3.5 | A slower machine: the last three were on machine 199, which lost 1.7 cores to steal |
+| The deploy, by host | 109.5 | 194.7 | 216.1 | 21.4 | The timetable starts them at even intervals |
+| One host's restart | 1.8 | 2.5 | 7.0 | 4.5 | Not traced. The slowest had a machine without unusual steal. |
+
+| Cores of a median machine in the deploy, of 4 | Computing (user) | Sending and receiving (kernel) | Waiting for the disk | Withheld (steal) | Idle, waiting for messages | Steal of the 90th percentile |
+|---|---|---|---|---|---|---|
+| Generator | 0.50 | 1.66 | 0 | 0.34 | 1.48 | 0.79 |
+| Gateway | 0.44 | 1.50 | 0 | 0.27 | 1.65 | 0.82 |
+| Host | 0.55 | 1.33 | 0 | 0.40 | 1.63 | 0.93 |
+| Store | 0.30 | 0.81 | 0.17 | 0.44 | 1.98 | 1.21 |
+
+Each column is its own median. Of all 1,008 cores, 123 computed, 351 were in the kernel, 6 waited for a disk, 114 were withheld and 415 were idle. roomd's nodes used 106.
+
+**What stands in the way.** Three quarters of the busy time is in the kernel, and most of that is outside roomd's processes, in the path of its packets. The typical edit waits for the network, not for roomd.
+The tail is slower machines. The median generator machine saw a p99 of 217 ms, which is the floor's, and the 90th percentile 1,638 ms. The five slowest had probe round trips of 0.6 to 4.8 s at p99.
+A gateway machine needs about 1.9 cores, so it fails when over two are withheld, and that happened to several for tens of seconds.
+The next gains therefore come from fewer packets, and from moving a starved gateway's work sooner. Computing less per edit would change little here.

@@ -114,3 +114,11 @@ The small workload above ran at 10 edits/s for 28 s, with and without its three 
 
 A session's state in a gateway grew from 40 to 48 bytes, which is the same size class, and a socket that has moved has 48 more. A presence value grew by 16 bytes. These are sizes of types, not measurements of RSS.
 For 10 s after a transfer, a socket also holds the list of its presence values. The store has the relay of each socket that can move, and about 75 bytes more once it has moved.
+
+## Two mistakes that a tester found
+
+- **A limit of 2 s on the wait for `x` lost output.** `x` follows the old connection's backlog. At 1 MB/s, about half of the clients with a large reply pending
+  aborted a connection that was still delivering, and lost up to 29 of 61 replies; with 1012 they had lost none. A browser sees no progress within a message,
+  so the wait now has the liveness timeout. A gateway that dies silently during a switch therefore costs 30 s, as at any other time.
+- **`close()` during an upgrade reached the room as 1006,** in about a quarter of the closes at a round trip of 80 ms. The request in flight took the socket,
+  and a connection that is not open cannot send a Close frame. `close()` now waits for that upgrade, which takes at most 3 s.

@@ -87,7 +87,7 @@ func TestGatewayClosesOmitThoseOfClients(t *testing.T) {
 	newSnapshot := func(count float64) map[string]sample {
 		return map[string]sample{"gateway-0-0": {Series: map[string]float64{
 			`roomd_gateway_closes_total{cause="client"}`: 10 * count, `roomd_gateway_closes_total{cause="handoff_timeout"}`: count,
-			`roomd_gateway_closes_total{cause="stall_timeout"}`: 4,
+			`roomd_gateway_closes_total{cause="stall_timeout"}`: 4, `roomd_gateway_closes_total{cause="transferred"}`: count,
 		}}}
 	}
 	byCause, _ := countGatewayCloses(newSnapshot(1), newSnapshot(3))

@@ -93,7 +93,7 @@ func (r *rebalance) runSteps() error {
 	for _, gateway := range gateways {
 		result.SocketCounts[gateway.ID] = gateway.SocketCount
 	}
-	return r.command.printSummary(result, "The gateways are balanced. Sockets closed: %d.", r.closedCount)
+	return r.command.printSummary(result, "The gateways are balanced. Sockets transferred or closed: %d.", r.closedCount)
 }
 
 func (r *rebalance) runStep(gateways []admin.NodeStatus) (isComplete bool, _ error) {

@@ -127,6 +127,9 @@ function validateCloseStatus({ code, reason }) {
     throw new RangeError(`reason has ${reasonSize} bytes; the maximum is ${MAX_CLOSE_REASON_SIZE}`);
   }
 }
+function isTransferredClose({ code, reason }) {
+  return code === 1013 && reason === "session transferred";
+}
 
 // sdk/js/src/handshake.ts
 var HTTP_TOKEN = /^[\w!#$%&'*+.^`|~-]+$/;
@@ -470,6 +473,10 @@ var Transfer = class {
   get isSwitching() {
     return this.#state.name === "awaiting-end" || this.#state.name === "awaiting-welcome";
   }
+  /** Whether a candidate's request can take the socket, although it could not send a Close frame yet. */
+  get isUpgrading() {
+    return this.#upgradeTimer !== void 0;
+  }
   handleRequest({ ticket, timeout_ms }) {
     const state = this.#state;
     const request = { ticket, deadline: performance.now() + timeout_ms, backoff: new Backoff(BACKOFF_LIMITS) };
@@ -480,7 +487,7 @@ var Transfer = class {
   handleEnd(endPayload) {
     const state = this.#state;
     if (state.name === "awaiting-end") this.#complete({ ...state, endPayload });
-    else if (state.name === "dialing") this.#awaitSwitch({ name: "awaiting-welcome", candidate: state.candidate, endPayload });
+    else if (state.name === "dialing") this.#awaitWelcome(state.candidate, endPayload);
     else this.#fail("an abandoned attempt took the socket");
   }
   /** Closes any candidate, with `status` if the application has closed the socket. */
@@ -490,8 +497,12 @@ var Transfer = class {
   }
   #enterState(state) {
     clearTimeout(this.#stateTimer);
-    clearTimeout(this.#upgradeTimer);
+    this.#stopUpgradeTimer();
     this.#state = state;
+  }
+  #stopUpgradeTimer() {
+    clearTimeout(this.#upgradeTimer);
+    this.#upgradeTimer = void 0;
   }
   #startAttempt(request) {
     const candidate = this.#owner.openCandidate(request.ticket, (event) => this.#handleCandidateEvent(event));
@@ -504,7 +515,8 @@ var Transfer = class {
     } else if (event.kind === "upgrade-start") {
       this.#upgradeTimer = setTimeout(() => this.#handleCandidateFailure(), UPGRADE_TIMEOUT_MS);
     } else if (event.kind === "upgrade-end") {
-      clearTimeout(this.#upgradeTimer);
+      this.#stopUpgradeTimer();
+      this.#owner.handleUpgradeEnd();
     } else if (event.kind === "message") {
       this.#handleFirstMessage(event.data);
     } else {
@@ -523,7 +535,7 @@ var Transfer = class {
     const state = this.#state;
     const result = { welcome: message.welcome, heldEvents: [] };
     if (state.name === "awaiting-welcome") this.#complete({ ...state, ...result });
-    else if (state.name === "dialing") this.#awaitSwitch({ name: "awaiting-end", candidate: state.candidate, ...result });
+    else if (state.name === "dialing") this.#enterState({ name: "awaiting-end", candidate: state.candidate, ...result });
   }
   /** Every close code is retried, because the old connection still works. */
   #handleCandidateFailure() {
@@ -536,9 +548,10 @@ var Transfer = class {
       if (performance.now() < backoffState.request.deadline) this.#startAttempt(backoffState.request);
       else this.cancel();
     }, state.request.backoff.drawDelayMs(0));
+    this.#owner.handleUpgradeEnd();
   }
-  #awaitSwitch(state) {
-    this.#enterState(state);
+  #awaitWelcome(candidate, endPayload) {
+    this.#enterState({ name: "awaiting-welcome", candidate, endPayload });
     this.#stateTimer = setTimeout(() => this.#fail("transfer timeout"), SWITCH_TIMEOUT_MS);
   }
   #complete(result) {
@@ -588,7 +601,8 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
       {
         openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
         completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
-        failTransfer: (reason) => this.#abortConnection(reason)
+        failTransfer: (reason) => this.#abortConnection(reason),
+        handleUpgradeEnd: () => this.#flushBuffer()
       },
       this.#settings.connectTimeoutMs
     );
@@ -754,9 +768,10 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
       () => this.#abortConnection("liveness timeout")
     );
   }
-  /** Holds once `close` has completed the pending sends, unless that waits for a switch. */
+  /** Holds once `close` has completed the pending sends, unless that waits for a transfer's upgrade or switch. */
   get #hasSentClose() {
-    return this.#requestedClose !== void 0 && this.#buffer.messageCount === 0 && !this.#transfer.isSwitching;
+    const { isUpgrading, isSwitching } = this.#transfer;
+    return this.#requestedClose !== void 0 && this.#buffer.messageCount === 0 && !isUpgrading && !isSwitching;
   }
   #flushBuffer() {
     const connection = this.#connection;
@@ -767,7 +782,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
       connection.epochEcho = void 0;
       transport.send(frame.encoded);
     }
-    if (this.#requestedClose && this.#buffer.messageCount === 0) {
+    if (this.#requestedClose && this.#hasSentClose) {
       this.#transfer.cancel(this.#requestedClose);
       transport.close(this.#requestedClose.code, this.#requestedClose.reason);
     }
@@ -776,6 +791,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#handleDisconnect({ code: CLOSE_ABNORMAL, reason });
   }
   #handleDisconnect(status) {
+    if (this.#requestedClose && this.#hasSentClose && isTransferredClose(status)) return this.#finishClose(this.#requestedClose);
     const accepted = this.#connection?.accepted;
     this.#releaseConnection();
     const failedNumber = accepted && parseFailedNumber(status);

@@ -147,9 +147,16 @@ func (t *transfer) handleEnd(payload []byte) {
 	}
 }
 
+// livenessTimeout stands for the silence after which a client gives up its old connection.
+const livenessTimeout = 30 * time.Second
+
 // switchIfComplete follows the old connection's last message, and the new one's welcome.
 func (t *transfer) switchIfComplete() {
-	if !t.hasEnded || t.attempt.welcome == nil {
+	if !t.hasEnded {
+		t.setTimer(livenessTimeout, t.fallBack)
+		return
+	}
+	if t.attempt.welcome == nil {
 		t.setTimer(subprotocol.SwitchTimeout, t.fallBack)
 		return
 	}

@@ -36,7 +36,8 @@ const (
 )
 
 const (
-	// SwitchTimeout is how long a client waits for the second of [KindEnd] and the welcome, once it has the first.
+	// SwitchTimeout is how long a client waits for the welcome after [KindEnd]. The reverse wait has no limit
+	// but that on the old connection's silence, because KindEnd follows all of that connection's output.
 	SwitchTimeout = 2 * time.Second
 	// TransferUpgradeTimeout is how long a client waits for the upgrade of a transfer's connection, before it tries again.
 	TransferUpgradeTimeout = 3 * time.Second

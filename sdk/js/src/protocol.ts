@@ -152,3 +152,8 @@ export function validateCloseStatus({ code, reason }: CloseStatus): void {
     throw new RangeError(`reason has ${reasonSize} bytes; the maximum is ${MAX_CLOSE_REASON_SIZE}`);
   }
 }
+
+/** Whether `status` ends a connection whose socket has moved to another. */
+export function isTransferredClose({ code, reason }: CloseStatus): boolean {
+  return code === 1013 && reason === "session transferred";
+}

@@ -65,6 +65,7 @@ export class RoomSocket extends RoomEventTarget {
         openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
         completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
         failTransfer: (reason) => this.#abortConnection(reason),
+        handleUpgradeEnd: () => this.#flushBuffer(),
       },
       this.#settings.connectTimeoutMs,
     );
@@ -249,9 +250,10 @@ export class RoomSocket extends RoomEventTarget {
     );
   }
 
-  /** Holds once `close` has completed the pending sends, unless that waits for a switch. */
+  /** Holds once `close` has completed the pending sends, unless that waits for a transfer's upgrade or switch. */
   get #hasSentClose(): boolean {
-    return this.#requestedClose !== undefined && this.#buffer.messageCount === 0 && !this.#transfer.isSwitching;
+    const { isUpgrading, isSwitching } = this.#transfer;
+    return this.#requestedClose !== undefined && this.#buffer.messageCount === 0 && !isUpgrading && !isSwitching;
   }
 
   #flushBuffer(): void {
@@ -263,7 +265,7 @@ export class RoomSocket extends RoomEventTarget {
       connection.epochEcho = undefined;
       transport.send(frame.encoded);
     }
-    if (this.#requestedClose && this.#buffer.messageCount === 0) {
+    if (this.#requestedClose && this.#hasSentClose) {
       this.#transfer.cancel(this.#requestedClose);
       transport.close(this.#requestedClose.code, this.#requestedClose.reason);
     }
@@ -274,6 +276,8 @@ export class RoomSocket extends RoomEventTarget {
   }
 
   #handleDisconnect(status: CloseStatus): void {
+    // The Close frame of the candidate has reached the room instead.
+    if (this.#requestedClose && this.#hasSentClose && protocol.isTransferredClose(status)) return this.#finishClose(this.#requestedClose);
     const accepted = this.#connection?.accepted;
     this.#releaseConnection();
     const failedNumber = accepted && protocol.parseFailedNumber(status);

@@ -4,7 +4,10 @@ import { decodeMessage, type TransferRequest, type Welcome } from "./protocol.js
 import type { CloseStatus } from "./types.js";
 
 const UPGRADE_TIMEOUT_MS = 3000;
-/** The time between the old connection's last message and the candidate's welcome, in either order. */
+/**
+ * The time from the old connection's last message to the candidate's welcome. The last message follows all of its
+ * connection's output, so only the liveness timeout limits the reverse wait.
+ */
 const SWITCH_TIMEOUT_MS = 2000;
 const BACKOFF_LIMITS = { initialBackoffMs: 50, maxBackoffMs: 1000, stableDurationMs: Infinity };
 
@@ -23,6 +26,8 @@ export interface TransferOwner {
   completeTransfer(result: TransferResult): void;
   /** The old connection has lost the socket, and no candidate can take it. */
   failTransfer(reason: string): void;
+  /** `isUpgrading` has become false, and the old connection still serves. */
+  handleUpgradeEnd(): void;
 }
 
 /** The gateway's latest request, and the delays between the attempts for it. */
@@ -66,6 +71,11 @@ export class Transfer {
     return this.#state.name === "awaiting-end" || this.#state.name === "awaiting-welcome";
   }
 
+  /** Whether a candidate's request can take the socket, although it could not send a Close frame yet. */
+  get isUpgrading(): boolean {
+    return this.#upgradeTimer !== undefined;
+  }
+
   handleRequest({ ticket, timeout_ms }: TransferRequest): void {
     const state = this.#state;
     const request = { ticket, deadline: performance.now() + timeout_ms, backoff: new Backoff(BACKOFF_LIMITS) };
@@ -77,7 +87,7 @@ export class Transfer {
   handleEnd(endPayload: string): void {
     const state = this.#state;
     if (state.name === "awaiting-end") this.#complete({ ...state, endPayload });
-    else if (state.name === "dialing") this.#awaitSwitch({ name: "awaiting-welcome", candidate: state.candidate, endPayload });
+    else if (state.name === "dialing") this.#awaitWelcome(state.candidate, endPayload);
     else this.#fail("an abandoned attempt took the socket");
   }
 
@@ -89,8 +99,13 @@ export class Transfer {
 
   #enterState(state: State): void {
     clearTimeout(this.#stateTimer);
-    clearTimeout(this.#upgradeTimer);
+    this.#stopUpgradeTimer();
     this.#state = state;
+  }
+
+  #stopUpgradeTimer(): void {
+    clearTimeout(this.#upgradeTimer);
+    this.#upgradeTimer = undefined;
   }
 
   #startAttempt(request: Request): void {
@@ -105,7 +120,8 @@ export class Transfer {
     } else if (event.kind === "upgrade-start") {
       this.#upgradeTimer = setTimeout(() => this.#handleCandidateFailure(), UPGRADE_TIMEOUT_MS);
     } else if (event.kind === "upgrade-end") {
-      clearTimeout(this.#upgradeTimer);
+      this.#stopUpgradeTimer();
+      this.#owner.handleUpgradeEnd();
     } else if (event.kind === "message") {
       this.#handleFirstMessage(event.data);
     } else {
@@ -125,7 +141,7 @@ export class Transfer {
     const state = this.#state;
     const result = { welcome: message.welcome, heldEvents: [] };
     if (state.name === "awaiting-welcome") this.#complete({ ...state, ...result });
-    else if (state.name === "dialing") this.#awaitSwitch({ name: "awaiting-end", candidate: state.candidate, ...result });
+    else if (state.name === "dialing") this.#enterState({ name: "awaiting-end", candidate: state.candidate, ...result });
   }
 
   /** Every close code is retried, because the old connection still works. */
@@ -139,10 +155,11 @@ export class Transfer {
       if (performance.now() < backoffState.request.deadline) this.#startAttempt(backoffState.request);
       else this.cancel();
     }, state.request.backoff.drawDelayMs(0));
+    this.#owner.handleUpgradeEnd();
   }
 
-  #awaitSwitch(state: State): void {
-    this.#enterState(state);
+  #awaitWelcome(candidate: Connection, endPayload: string): void {
+    this.#enterState({ name: "awaiting-welcome", candidate, endPayload });
     this.#stateTimer = setTimeout(() => this.#fail("transfer timeout"), SWITCH_TIMEOUT_MS);
   }
 

@@ -259,10 +259,10 @@ test("a second request replaces the ticket and the deadline, and starts no secon
 });
 
 const FALLBACKS = {
-  "the last message is missing for 2 s": async ({ client, candidate }) => {
+  "the old connection stays silent for the liveness timeout": async ({ client, candidate }) => {
     candidate.receiveWelcome({ transferred: true });
     candidate.receiveMessages("mbehind a gap");
-    await client.advanceTime(2000);
+    await client.advanceTime(30_000);
   },
   "the welcome is missing for 2 s": async ({ client, old }) => {
     old.receiveMessages("x");
@@ -323,9 +323,36 @@ test("attempt numbers continue after an expired session", async (t) => {
   assert.deepEqual([roomd_attempt, roomd_session], ["3", "next"]);
 });
 
-test("close during an attempt closes both connections with its code", async (t) => {
+test("a backlog on the old connection delays the switch, and loses nothing", async (t) => {
+  const { client, old, candidate } = await startTransfer(t);
+  candidate.receiveWelcome({ transferred: true });
+  candidate.receiveMessages("mlater");
+  await client.advanceTime(14_000);
+  old.receiveMessages("mlarge", "x");
+  assert.deepEqual(listMessages(client), ["large", "later"]);
+  assertNoConnectionEvent(client);
+});
+
+test("close waits for a candidate's upgrade to fail", async (t) => {
   const { client, old, candidate } = await startTransfer(t);
   client.socket.close(4000, "done");
+  candidate.receiveClose(1006);
+  assert.deepEqual(old.closeArguments, [4000, "done"]);
+});
+
+test("the close event has the application's code if the candidate took the socket", async (t) => {
+  const { client, old, candidate } = await startTransfer(t);
+  candidate.onopen();
+  client.socket.close(4000, "done");
+  old.onclose({ code: 1013, reason: "session transferred" });
+  assert.deepEqual(client.events.close.map((event) => event.code), [4000]);
+});
+
+test("close during an attempt closes both connections with its code, after the upgrade", async (t) => {
+  const { client, old, candidate } = await startTransfer(t);
+  client.socket.close(4000, "done");
+  assert.deepEqual([old.closeArguments, candidate.closeArguments], [undefined, undefined]);
+  candidate.onopen();
   assert.deepEqual([old.closeArguments, candidate.closeArguments], [[4000, "done"], [4000, "done"]]);
   old.receiveMessages(encodeRequest(), "x");
   old.receiveClose(4000);
