@@ -102,7 +102,7 @@ func (st *stream) takeRelayedPresence(message *protocol.Events) {
 		return
 	}
 	if st.presence.hasUnsent() {
-		message.Presence = st.presence.takeUnsent(st.isMissingOnHost, maxRelayedValues)
+		message.Presence = st.presence.takeUnsent(message.Presence, st.isMissingOnHost, maxRelayedValues)
 	}
 	message.Departures = st.presence.departures.takeUnsent(maxRelayedValues)
 	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {

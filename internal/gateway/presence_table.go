@@ -130,8 +130,8 @@ func (t *presenceTable) hasUnsent() bool {
 	return t != nil && (t.firstUnsentSerial != 0 || len(t.unsentRepetitions) > 0)
 }
 
-// takeUnsent returns up to maxCount of the unsent values that pass isSelected. They alias the table.
-func (t *presenceTable) takeUnsent(isSelected func(*presenceEntry) bool, maxCount int) (values []protocol.PresenceValue) {
+// takeUnsent fills the empty list values with up to maxCount of the unsent values that pass isSelected. They alias the table.
+func (t *presenceTable) takeUnsent(values []protocol.PresenceValue, isSelected func(*presenceEntry) bool, maxCount int) []protocol.PresenceValue {
 	for ; len(t.unsentRepetitions) > 0 && len(values) < maxCount; t.unsentRepetitions = t.unsentRepetitions[1:] {
 		if element := t.bySource[t.unsentRepetitions[0]]; element != nil && isSelected(getPresenceEntry(element)) {
 			values = append(values, getPresenceEntry(element).PresenceValue)

@@ -238,7 +238,7 @@ func (st *stream) sendEvents() {
 	*message = protocol.Events{
 		Stream: st.id, OutputAck: st.acks.outputSeq, PresenceAck: st.acks.presenceVersion, HasOneSocket: st.openSocketCount == 1,
 		SocketCount: uint32(st.sockets.Len()), LaggingSocketCount: uint32(st.laggingCount), Clients: st.clientDigest,
-		FirstSeq: st.getNextSeq(), Events: message.Events[:0],
+		FirstSeq: st.getNextSeq(), Events: message.Events[:0], Presence: message.Presence[:0],
 	}
 	st.appendBatch(message)
 	st.takeRelayedPresence(message) // after appendBatch, which can decode values that overwrite these
@@ -252,6 +252,7 @@ func (st *stream) sendEvents() {
 	st.acks.recordEventsSent()
 	st.hasLagChanged = false
 	clear(message.Events)
+	clear(message.Presence)
 	if st.isBlockedByLink() {
 		st.host.blockedStreams.addStream(st)
 		st.startTicking() // Its shard can release bytes while the link stays full.

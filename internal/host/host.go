@@ -87,6 +87,8 @@ type Host struct {
 	// Buffers that the hot path reuses.
 	outboxEncoder   outbox.Encoder
 	eventPool       turnqueue.Pool[*stream]
+	eventsMessage   protocol.Events
+	mergedPresence  []protocol.PresenceValue
 	outputsMessage  protocol.Outputs
 	presenceMessage protocol.Presence
 }

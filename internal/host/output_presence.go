@@ -8,6 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/host/presence"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
@@ -75,7 +76,9 @@ func (s *stream) acceptPresence(values []protocol.PresenceValue, outputAck uint6
 	for output := range r.iterateClears(outputAck) {
 		isCleared[output.Socket] = true
 	}
-	r.broadcastPresence(r.presence.MergeValues(values, isCleared))
+	merged := r.presence.MergeValues(r.host.mergedPresence, values, isCleared)
+	r.broadcastPresence(merged)
+	r.host.mergedPresence = wire.RecycleList(merged)
 }
 
 // iterateClears yields each OutputClearPresence of the commits, submitted or not, that have an output above outputAck.

@@ -17,6 +17,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/turnqueue"
 	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/storeclient"
 )
 
 // phase is the stage of one ownership of a room. It only advances.
@@ -223,15 +224,16 @@ func (r *room) discardActivity() {
 // submitCommand sends a command about the room to the store, conditional on the room's
 // epoch and last commit. The command is background work if no client can be waiting for it.
 func (r *room) submitCommand(command protocol.Command, done func(protocol.Result)) {
-	command.Room, command.Epoch, command.CommitSeq = r.id, r.header.Epoch, r.header.CommitSeq
-	deliver := func(result protocol.Result) {
+	r.submitRequest(new(storeclient.Request), &command, func(result protocol.Result) {
 		if r.phase != phaseDropped {
 			done(result)
 		}
-	}
-	if slices.ContainsFunc(r.waitingAttaches, (*waitingAttach).hasClients) || r.streams.countAttached() > 0 {
-		r.host.store.Submit(command, deliver)
-	} else {
-		r.host.store.SubmitBackground(command, deliver)
-	}
+	})
+}
+
+// submitRequest is like submitCommand, but calls done also if the room has been dropped.
+func (r *room) submitRequest(request *storeclient.Request, command *protocol.Command, done func(protocol.Result)) {
+	command.Room, command.Epoch, command.CommitSeq = r.id, r.header.Epoch, r.header.CommitSeq
+	hasClients := slices.ContainsFunc(r.waitingAttaches, (*waitingAttach).hasClients) || r.streams.countAttached() > 0
+	r.host.store.SubmitInto(request, command, !hasClients, done)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/watermark"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
@@ -40,6 +41,16 @@ func (h *Host) newGatewayLink(l *link.Link) *gatewayLink {
 	l.RelaxKeepalives()
 	h.gatewayLinks.Add(g)
 	return g
+}
+
+// GetScratchMessage implements [link.ScratchHandler].
+func (g *gatewayLink) GetScratchMessage(messageType protocol.MessageType) protocol.Message {
+	if messageType != protocol.TypeEvents {
+		return nil
+	}
+	message := &g.host.eventsMessage
+	*message = protocol.Events{Events: wire.RecycleList(message.Events), Presence: wire.RecycleList(message.Presence)}
+	return message
 }
 
 func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
@@ -89,14 +100,16 @@ func (g *gatewayLink) OnClose(*link.Link, error) {
 	g.host.gatewayLinks.Remove(g)
 }
 
+// handleEvents retains no memory of message, but replaces the byte slices of its events by copies.
 func (g *gatewayLink) handleEvents(message *protocol.Events) {
 	if waiting := g.waiting[message.Stream]; waiting != nil {
 		// Events past the window are discarded, which the stream later detects as a gap.
 		if len(message.Events) > 0 && waiting.eventCount <= watermark.MaxUncommittedEvents {
 			waiting.eventCount += len(message.Events)
-			waiting.messages = append(waiting.messages, message)
+			waiting.messages = append(waiting.messages, message.Clone())
 		}
 	} else if s := g.streams[message.Stream]; s != nil {
+		message.ClonePayloads()
 		s.receiveEvents(message)
 	}
 }

@@ -125,40 +125,41 @@ func (r *room) advancePipeline() {
 }
 
 func (r *room) submitCommit() {
-	h, a := r.host, r.activity
-	batch, commit := r.buildBatch()
-	states, submitTime := batch.Streams, h.loop.Now()
-	r.header.ApplyBatch(&batch)
-
-	r.submitCommand(protocol.Command{Operation: protocol.OpCommit, Batch: batch}, func(result protocol.Result) {
-		if result.Status == protocol.StatusDiskFull && r.phase == phaseServing {
-			r.restartActivation() // the gateways resend the events, which then run with IsStorageFull
-			return
-		}
-		if result.Status != protocol.StatusOK {
-			// The room's own transfer can fence a resent commit. Its result then decides.
-			if r.phase == phaseServing {
-				r.dropFenced()
-			}
-			return
-		}
-		a.lockstep.lastCommitTime = h.loop.Now()
-		latency := a.lockstep.lastCommitTime.Sub(submitTime)
-		h.metrics.commitSeconds.Observe(latency.Seconds())
-		a.pipeline.FinishCommit(commit)
-		if !safeguard.IsRemoved(safeguard.OutputGate) {
-			r.releaseCommit(commit, states)
-		}
-		r.advancePipeline()
-		r.runTurns()
-	})
+	c := takeSubmittedCommit(r)
+	command := protocol.Command{Operation: protocol.OpCommit, Batch: r.buildBatch(c)}
+	c.submitTime = r.host.loop.Now()
+	r.header.ApplyBatch(&command.Batch)
+	r.submitRequest(&c.request, &command, c.resultCallback)
 	if safeguard.IsRemoved(safeguard.OutputGate) {
-		r.releaseCommit(commit, states)
+		r.releaseCommit(c)
 	}
 }
 
-// buildBatch takes the pending commit, and moves its outputs to the outbox.
-func (r *room) buildBatch() (protocol.Batch, pipeline.Commit) {
+func (r *room) handleCommitResult(c *submittedCommit, status protocol.Status) {
+	if status == protocol.StatusDiskFull && r.phase == phaseServing {
+		r.restartActivation() // the gateways resend the events, which then run with IsStorageFull
+		return
+	}
+	if status != protocol.StatusOK {
+		// The room's own transfer can fence a resent commit. Its result then decides.
+		if r.phase == phaseServing {
+			r.dropFenced()
+		}
+		return
+	}
+	h, a := r.host, c.activity
+	a.lockstep.lastCommitTime = h.loop.Now()
+	h.metrics.commitSeconds.Observe(a.lockstep.lastCommitTime.Sub(c.submitTime).Seconds())
+	a.pipeline.FinishCommit(c.Commit)
+	if !safeguard.IsRemoved(safeguard.OutputGate) {
+		r.releaseCommit(c)
+	}
+	r.advancePipeline()
+	r.runTurns()
+}
+
+// buildBatch moves the pending commit to c, and its outputs to the outbox.
+func (r *room) buildBatch(c *submittedCommit) protocol.Batch {
 	h, a, box := r.host, r.activity, &r.outbox
 	r.logUnacknowledgedPresence()
 	trimSeq := box.TakeTrimSeq()
@@ -176,25 +177,28 @@ func (r *room) buildBatch() (protocol.Batch, pipeline.Commit) {
 		box.RecordEmptyStore(trimSeq)
 	}
 	batch, commit := a.pipeline.StartCommit()
+	a.pipeline.SetWriteBuffer(c.writes)
 	batch.TrimSeq = trimSeq
+	batch.Streams = append(c.states, batch.Streams...)
 	for _, s := range r.streams {
 		batch.Streams = s.progress.AppendChangedState(batch.Streams)
 	}
+	c.Commit, c.writes, c.states = commit, batch.Writes, batch.Streams
 	if len(commit.Outputs) > 0 {
-		segment, size := box.AppendOutputs(commit.Outputs, replacements, &h.outboxEncoder, h.loop.Now())
+		segment, size := box.AppendOutputs(commit.Outputs, replacements, &c.encoder, h.loop.Now())
 		batch.Outbox = segment
 		h.outboxBytes += size
 		h.metrics.loggedOutputBytes.Add(float64(len(segment.Data)))
 	}
-	return batch, commit
+	return batch
 }
 
 // releaseCommit opens the output gate for an acknowledged commit.
-func (r *room) releaseCommit(commit pipeline.Commit, states []protocol.StreamState) {
+func (r *room) releaseCommit(commit *submittedCommit) {
 	r.outbox.CommitOutputs(commit.Outputs)
 	r.activity.presence.RecordCommit(commit.Outputs)
 	r.host.outboxBytes += r.outbox.ReplaceOutputs(commit.Replacements)
-	for _, state := range states {
+	for _, state := range commit.states {
 		r.applyCommittedState(state)
 	}
 	for _, s := range r.streams {

@@ -26,10 +26,13 @@ var errNotALink = errors.New("link: the peer did not start with a roomd handshak
 
 // Decoder splits one direction of a link into messages. The zero value is ready to use.
 type Decoder struct {
-	// getScratch is nil or [ScratchHandler.GetScratchMessage].
+	// getScratch is nil or like [ScratchHandler.GetScratchMessage].
 	getScratch func(protocol.MessageType) protocol.Message
-	partial    []byte // the bytes that have not been delivered
-	codec      wire.Codec
+	// copiesEachMessage suits input that is mostly scratch messages, which a shared copy would include.
+	copiesEachMessage bool
+
+	partial []byte // the bytes that have not been delivered
+	codec   wire.Codec
 	// messageCount includes the messages of unknown types.
 	messageCount uint64
 	// reusesBuffer makes messages valid only until the next call of Feed, which then
@@ -40,7 +43,7 @@ type Decoder struct {
 
 // Feed passes each message that data completes to deliver, until deliver returns
 // false. It skips unknown message types, which a later version may add. The caller
-// can reuse data: all messages but those of a [ScratchHandler] alias one new copy of it.
+// can reuse data: all messages but scratch messages alias a new copy.
 func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 	isCopy := len(d.partial) > 0
 	if d.reusesBuffer && len(d.partial) < minGrowth {
@@ -62,7 +65,7 @@ func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 			break
 		}
 		message, isScratch := d.getMessage(messageType)
-		if !isScratch && !isCopy {
+		if !isScratch && !isCopy && !d.copiesEachMessage {
 			data, isCopy = bytes.Clone(data), true
 		}
 		body := data[headerSize : headerSize+size]
@@ -70,6 +73,9 @@ func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 		d.messageCount++
 		if message == nil {
 			continue
+		}
+		if !isScratch && !isCopy {
+			body = bytes.Clone(body)
 		}
 		if err := d.codec.Decode(body, message); err != nil {
 			return fmt.Errorf("link: decode %T: %w", message, err)

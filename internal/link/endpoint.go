@@ -43,6 +43,7 @@ type Endpoint struct {
 	listeners    []env.Listener
 	ticker       env.Timer
 	codec        wire.Codec
+	scratch      scratchMessages
 	writtenBytes uint64
 	isClosed     bool
 	// verifiedTLSConfig has admitted every open connection, or is nil.

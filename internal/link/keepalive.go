@@ -64,7 +64,11 @@ func (l *Link) ResumeKeepalives() {
 	l.ExpectReply()
 }
 
-func (l *Link) sendKeepalive() { l.Send(&protocol.Keepalive{IsRelaxed: l.isRelaxed}) }
+func (l *Link) sendKeepalive() {
+	keepalive := &l.endpoint.scratch.sentKeepalive
+	*keepalive = protocol.Keepalive{IsRelaxed: l.isRelaxed}
+	l.Send(keepalive)
+}
 
 // WriteKeepalive writes a keepalive at once to the established link, and returns
 // its connection. TCP acknowledges that write however slow the peer's process is.

@@ -60,6 +60,12 @@ type ScratchHandler interface {
 	GetScratchMessage(messageType protocol.MessageType) protocol.Message
 }
 
+// scratchMessages are an endpoint's own frequent messages. Each is valid during one call.
+type scratchMessages struct {
+	sentKeepalive, receivedKeepalive protocol.Keepalive
+	sentProbe, receivedProbe         protocol.Probe
+}
+
 // Link is one connection. No method calls the handler before it returns.
 type Link struct {
 	endpoint  *Endpoint
@@ -69,6 +75,8 @@ type Link struct {
 	trust     connTrust
 	handler   Handler
 	accept    func(*Link) Handler // nil on the dialing side
+	// scratchHandler is handler, or nil if that retains all messages.
+	scratchHandler ScratchHandler
 
 	address   string // of the peer, on the dialing side
 	isRelayed bool
@@ -209,9 +217,22 @@ func (l *Link) Fail(err error) {
 
 func (l *Link) setHandler(handler Handler) {
 	l.handler = handler
-	if handler, ok := handler.(ScratchHandler); ok {
-		l.decoder.getScratch = handler.GetScratchMessage
+	l.scratchHandler, l.decoder.copiesEachMessage = handler.(ScratchHandler)
+	l.decoder.getScratch = l.getScratchMessage
+}
+
+func (l *Link) getScratchMessage(messageType protocol.MessageType) protocol.Message {
+	switch scratch := &l.endpoint.scratch; {
+	case messageType == protocol.TypeKeepalive:
+		scratch.receivedKeepalive = protocol.Keepalive{}
+		return &scratch.receivedKeepalive
+	case messageType == protocol.TypeProbe:
+		scratch.receivedProbe = protocol.Probe{}
+		return &scratch.receivedProbe
+	case l.scratchHandler != nil:
+		return l.scratchHandler.GetScratchMessage(messageType)
 	}
+	return nil
 }
 
 func (l *Link) removeFromEndpoint() {

@@ -40,8 +40,9 @@ func TestOnlyScratchMessagesShareMemoryWithTheReadBuffer(t *testing.T) {
 		body := wire.Append(nil, message)
 		stream = append(append(binary.LittleEndian.AppendUint32(stream, uint32(len(body))), byte(message.Type())), body...)
 	}
-	for readSize := 1; readSize <= len(stream); readSize++ {
-		decoder := Decoder{messageCount: 1, getScratch: func(messageType protocol.MessageType) protocol.Message {
+	for variant := range 2 * len(stream) {
+		readSize := 1 + variant/2
+		decoder := Decoder{messageCount: 1, copiesEachMessage: variant%2 == 1, getScratch: func(messageType protocol.MessageType) protocol.Message {
 			if messageType != protocol.TypeRaftMessage {
 				return nil
 			}
@@ -82,4 +83,19 @@ func TestReusedBufferDecodesMessagesOfAnySize(t *testing.T) {
 		}))
 	}
 	require.Equal(t, expected, received)
+}
+
+func TestKeepalivesAndProbesAreDecodedWithoutAllocation(t *testing.T) {
+	l := &Link{endpoint: new(Endpoint), decoder: Decoder{messageCount: 1}}
+	l.setHandler(nil)
+	input := l.endpoint.appendMessage(nil, &protocol.Keepalive{})
+	input = l.endpoint.appendMessage(input, &protocol.Probe{SentAt: 1})
+	messageCount := 0
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		_ = l.decoder.Feed(input, func(protocol.Message) bool {
+			messageCount++
+			return true
+		})
+	}))
+	require.Equal(t, 2*101, messageCount)
 }

@@ -47,10 +47,11 @@ func (l *Link) recordRoundTrip(roundTrip time.Duration) {
 
 func (l *Link) appendProbe() {
 	l.isProbeDue = false
-	probe := l.prober.BuildProbe(l.endpoint.loop.Now(), env.CountSegments(l.transport))
+	probe := &l.endpoint.scratch.sentProbe
+	*probe = l.prober.BuildProbe(l.endpoint.loop.Now(), env.CountSegments(l.transport))
 	probe.ReceivedCount = uint32(l.decoder.messageCount)
 	probe.Period = l.endpoint.loop.GetPeriod()
-	l.appendMessage(&probe)
+	l.appendMessage(probe)
 }
 
 func (l *Link) handleProbe(probe *protocol.Probe) {

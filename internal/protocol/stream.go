@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
@@ -229,6 +230,24 @@ type Events struct {
 }
 
 func (*Events) Type() MessageType { return TypeEvents }
+
+// Clone returns a copy that shares no memory with m.
+func (m *Events) Clone() *Events {
+	clone := new(Events)
+	_ = wire.Decode(wire.Append(nil, m), clone) // An encoding is never malformed.
+	return clone
+}
+
+// ClonePayloads makes each of m.Events independent of the input from which m was decoded.
+func (m *Events) ClonePayloads() {
+	for index := range m.Events {
+		event := &m.Events[index]
+		event.Payload = bytes.Clone(event.Payload)
+		if event.Request != nil {
+			event.Request.Claims = bytes.Clone(event.Request.Claims)
+		}
+	}
+}
 
 func (m *Events) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.Stream)

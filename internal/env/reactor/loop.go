@@ -55,6 +55,9 @@ type Loop struct {
 	spare      []func() // the previous array of posted
 	isStopping bool
 	stopped    chan struct{}
+	// probeTimer measures the pressure. It is nil before the first probe, and due at probeDeadline.
+	probeTimer    env.Timer
+	probeDeadline env.Instant
 	// priorityConns have classControl or classLink.
 	priorityConns slicesx.OrderedSet[*conn]
 	// hasBacklog says that this iteration had a full batch of I/O, so the next one starts without a pause.
@@ -88,6 +91,8 @@ func Start() (*Loop, error) {
 		stopped:    make(chan struct{}),
 	}
 	l.workers = newWorkerPool(l)
+	l.ready.classes[classDefault].SetBaseCap(maxEventsPerWait)
+	l.ready.classes[classQuiet].SetBaseCap(maxEventsPerWait)
 	l.waitStart, l.iterationStart = l.Now(), l.Now()
 	l.ready.lastStartTime = l.iterationStart
 	go l.runIterations()

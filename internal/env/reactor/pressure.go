@@ -69,14 +69,20 @@ func (l *Loop) CountMessage() {
 
 func (l *Loop) startProbe() {
 	now := l.Now()
-	deadline := l.roundUpToPoll(now.Add(probeDelay))
-	l.AfterFunc(deadline.Sub(now), func() {
-		if l.waitStart < deadline && deadline < l.iterationStart {
-			l.pressure.recordProbe(l.Now(), l.iterationStart.Sub(deadline))
-		} else {
-			l.startProbe() // it expired during a callback, and the loop's own work forms batches without a delay
-		}
-	})
+	l.probeDeadline = l.roundUpToPoll(now.Add(probeDelay))
+	if delay := l.probeDeadline.Sub(now); l.probeTimer == nil {
+		l.probeTimer = l.AfterFunc(delay, l.finishProbe)
+	} else {
+		l.probeTimer.Reset(delay)
+	}
+}
+
+func (l *Loop) finishProbe() {
+	if l.waitStart < l.probeDeadline && l.probeDeadline < l.iterationStart {
+		l.pressure.recordProbe(l.Now(), l.iterationStart.Sub(l.probeDeadline))
+	} else {
+		l.startProbe() // it expired during a callback, and the loop's own work forms batches without a delay
+	}
 }
 
 // GetCPUPressure implements [env.Loop].

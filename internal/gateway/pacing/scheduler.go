@@ -52,6 +52,9 @@ type Flow struct {
 	isPaced     bool // it has been delayed since it was queued
 }
 
+// retainedQueueCapacity keeps the ready queue from shrinking and growing again in every iteration.
+const retainedQueueCapacity = 1024
+
 type queuedRoom struct {
 	Room
 	*Flow
@@ -74,6 +77,7 @@ type Scheduler struct {
 // NewScheduler must be called on loop. Pacing lengthens a round beyond targetRound only behind a standing queue.
 func NewScheduler(loop env.Loop, estimator *DelayEstimator, targetRound time.Duration) *Scheduler {
 	s := &Scheduler{loop: loop, estimator: estimator, targetRound: targetRound, maxRound: MaxRoundDuration}
+	s.ready.SetBaseCap(retainedQueueCapacity)
 	s.job = env.NewBatchJob(loop, s.serveReadyRooms)
 	s.timer = loop.AfterFunc(0, s.resumeDelayedRooms)
 	s.timer.Stop()

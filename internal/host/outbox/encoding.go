@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -48,9 +47,17 @@ type Encoder struct {
 	buffer []byte
 }
 
+// encodeSegment returns data that is valid until the next use of e.
 func (e *Encoder) encodeSegment(segment *storedSegment) protocol.OutboxSegment {
 	e.buffer = e.codec.Append(e.buffer[:0], segment)
-	return protocol.OutboxSegment{LastSeq: segment.outputs[len(segment.outputs)-1].Seq, Data: bytes.Clone(e.buffer)}
+	return protocol.OutboxSegment{LastSeq: segment.outputs[len(segment.outputs)-1].Seq, Data: e.buffer}
+}
+
+// ReleaseBufferAbove frees the encoder's buffer if its capacity is above maxBytes.
+func (e *Encoder) ReleaseBufferAbove(maxBytes int) {
+	if cap(e.buffer) > maxBytes {
+		e.buffer = nil
+	}
 }
 
 // omitSnapshots returns outputs without the payloads for sockets whose repeatable accept is among them.

@@ -75,12 +75,15 @@ func (o *Outbox) RestoreSegments(segments []protocol.OutboxSegment, lastSeq uint
 // ExportSegments encodes every output in memory, for the target of a move.
 func (o *Outbox) ExportSegments(encoder *Encoder) (segments []protocol.OutboxSegment) {
 	for _, segment := range o.segments {
-		segments = append(segments, encoder.encodeSegment(&storedSegment{outputs: segment.outputs, replacements: segment.replacements}))
+		stored := encoder.encodeSegment(&storedSegment{outputs: segment.outputs, replacements: segment.replacements})
+		stored.Data = bytes.Clone(stored.Data)
+		segments = append(segments, stored)
 	}
 	return segments
 }
 
 // AppendOutputs keeps the outputs of a commit, of which there must be at least one, and returns what the commit stores.
+// That is valid until the next use of encoder.
 func (o *Outbox) AppendOutputs(outputs, replacements []protocol.Output, encoder *Encoder, now env.Instant) (stored protocol.OutboxSegment, addedBytes int) {
 	stored = encoder.encodeSegment(&storedSegment{outputs: omitSnapshots(omitReplies(outputs, o.requiredSeq)), replacements: replacements})
 	addedBytes = o.appendSegment(outputs, stored, now)

@@ -151,6 +151,9 @@ func (p *Pipeline) StartCommit() (protocol.Batch, Commit) {
 	return batch, commit
 }
 
+// SetWriteBuffer follows StartCommit, and gives the next commit the memory of the empty list buffer.
+func (p *Pipeline) SetWriteBuffer(buffer []protocol.Write) { p.writes = buffer }
+
 // FinishCommit notes that the store has acknowledged commit.
 func (p *Pipeline) FinishCommit(commit Commit) {
 	p.inFlightCount--

@@ -58,8 +58,8 @@ func (t *Table) storeValue(value protocol.PresenceValue) *entry {
 	return e
 }
 
-// MergeValues copies and returns those of a gateway's values that are new, except for the sockets in isCleared.
-func (t *Table) MergeValues(values []protocol.PresenceValue, isCleared map[protocol.SocketKey]bool) (merged []protocol.PresenceValue) {
+// MergeValues copies and appends to merged those of a gateway's values that are new, except for the sockets in isCleared.
+func (t *Table) MergeValues(merged, values []protocol.PresenceValue, isCleared map[protocol.SocketKey]bool) []protocol.PresenceValue {
 	for _, value := range values {
 		socket := value.GetSocket()
 		if known := t.entries[socket]; !isCleared[socket] && (known == nil || known.GetRank() < value.GetRank()) {

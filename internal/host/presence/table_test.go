@@ -49,7 +49,7 @@ func TestMergeTakesOnlyNewerValuesOfOpenSockets(t *testing.T) {
 	}{{4, 5, false}, {5, 5, false}, {6, 6, false}, {6, 5, true}} {
 		var table Table
 		table.ReplayOutput(new(protocol.NewPresenceOutput(new(newValue(5)))))
-		merged := table.MergeValues([]protocol.PresenceValue{newValue(test.version)}, map[protocol.SocketKey]bool{socket: test.isCleared})
+		merged := table.MergeValues(nil, []protocol.PresenceValue{newValue(test.version)}, map[protocol.SocketKey]bool{socket: test.isCleared})
 		require.Equal(t, test.expectedVersion == 6, len(merged) == 1, "%+v", test)
 		require.Equal(t, []protocol.PresenceValue{newValue(test.expectedVersion)}, table.ListValues(nil), "%+v", test)
 	}

@@ -161,6 +161,12 @@ func (c *Client) SubmitBackground(command protocol.Command, done func(protocol.R
 	return c.submitRequest(&Request{message: protocol.StoreRequest{Command: command, Background: true}, done: done})
 }
 
+// SubmitInto is Submit or SubmitBackground with the memory of request, which must be new or completed.
+func (c *Client) SubmitInto(request *Request, command *protocol.Command, isBackground bool, done func(protocol.Result)) {
+	request.message.Command, request.message.Background, request.done = *command, isBackground, done
+	c.submitRequest(request)
+}
+
 // GetCommitLatency returns the smoothed time from Submit to the result of recent
 // commits, or zero if there were none.
 func (c *Client) GetCommitLatency() time.Duration {
