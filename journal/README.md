@@ -28,6 +28,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Drain pacing](drain-pacing.md)
 - [Moving a socket between gateways](socket-transfers.md)
 - [Placement during a deploy](deploy-placement.md)
+- [Bounding the links between gateways and hosts](host-windows.md)
 - [Balancing CPU and memory without oscillation](load-shedding.md)
 - [Large replies that survive their host](large-replies.md)
 - [Rollouts](rollouts.md)

@@ -23,8 +23,11 @@ type draft struct {
 
 func newDraft(cluster *clusterState, config *Config) *draft {
 	return &draft{
-		ViewDelta: protocol.ViewDelta{Cluster: cluster.view.Cluster, Version: cluster.view.Version + 1, Format: cluster.view.Format},
-		cluster:   cluster, config: config,
+		ViewDelta: protocol.ViewDelta{
+			Cluster: cluster.view.Cluster, Version: cluster.view.Version + 1,
+			Format: cluster.view.Format, HasHostWindows: cluster.view.HasHostWindows,
+		},
+		cluster: cluster, config: config,
 		changed: make(map[*peer]*protocol.Member), evictionReasons: make(map[*peer]string),
 	}
 }

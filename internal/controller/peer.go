@@ -27,7 +27,9 @@ type peer struct {
 	session *session
 	// readableFormat is the newest format that the node reads, or zero if it has never connected to this controller.
 	readableFormat protocol.Format
-	heartbeat      protocol.Heartbeat
+	// loopCount is a gateway's number of event loops, or zero if it has never told this controller.
+	loopCount int
+	heartbeat protocol.Heartbeat
 	// The latest report. Those of the other roles are zero.
 	host               protocol.HostReport
 	gateway            protocol.GatewayReport

@@ -71,7 +71,8 @@ func (c *Controller) reconcileView(t *term) {
 			}
 		})
 	}
-	if d.IsEmpty() && !d.hasExpiredType && d.Format == c.cluster.view.Format && t.GetStoredVersion()+1 == d.Version {
+	hasSameHeader := !d.hasExpiredType && d.Format == c.cluster.view.Format && d.HasHostWindows == c.cluster.view.HasHostWindows
+	if d.IsEmpty() && hasSameHeader && t.GetStoredVersion()+1 == d.Version {
 		finishEdits(d.edits, nil)
 		return
 	}

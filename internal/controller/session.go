@@ -102,6 +102,7 @@ func (s *session) handleRegistration(message protocol.Message) {
 	s.peer, p.session = p, s
 	s.commitRelay.startTime = s.controller.cluster.uptime
 	p.readableFormat = registration.LatestFormat
+	p.loopCount = int(registration.LoopCount)
 	if holder := s.controller.cluster.findLiveHolder(p); holder != nil && holder.session != nil {
 		holder.session.requestHeartbeat() // a machine that has rebooted answers with a reset
 	}

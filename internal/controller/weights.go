@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/controller/membership/hostring"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -24,7 +25,7 @@ const (
 // already restarted, so that a room rarely moves twice. That also concentrates new
 // rooms on those hosts, so it is suspended during an overload.
 func (d *draft) updateWeights() {
-	var active, draining []*peer
+	var active, draining, sources []*peer
 	var totalRoomCount, movingRoomCount float64
 	for _, p := range d.cluster.peers.all {
 		if p.Role != protocol.RoleHost || p.listing == nil && d.getListing(p) == nil {
@@ -38,6 +39,7 @@ func (d *draft) updateWeights() {
 			active = append(active, p)
 			continue
 		}
+		sources = append(sources, p)
 		movingRoomCount += float64(p.host.RoomCount) // includes the hosts that d evicts
 		if p.listing != nil && d.hasState(p, protocol.MemberDraining) && p.host.RoomCount > 0 {
 			draining = append(draining, p)
@@ -45,11 +47,15 @@ func (d *draft) updateWeights() {
 	}
 	var weights map[*peer]uint32
 	if len(draining) > 0 && len(active) > 0 && !d.cluster.health.IsOverloaded() {
-		limit := maxFillRatio * totalRoomCount / float64(len(active))
-		weights = computeWeights(selectUpgradedHosts(d, active, draining), len(active), movingRoomCount, limit)
+		preferred, meanRoomCount := selectUpgradedHosts(d, active, draining), totalRoomCount/float64(len(active))
+		if d.HasHostWindows && len(active) > hostring.WindowSize {
+			weights = computeWindowWeights(preferred, active, sources, meanRoomCount)
+		} else {
+			weights = computeWeights(preferred, len(active), movingRoomCount, maxFillRatio*totalRoomCount/float64(len(active)))
+		}
 	}
 	for _, p := range active {
-		if weight := max(weights[p], baseWeight); weight != d.getListing(p).Weight {
+		if weight := cmp.Or(weights[p], baseWeight); weight != d.getListing(p).Weight {
 			d.editListing(p).Weight = weight
 		}
 	}
@@ -89,7 +95,23 @@ func computeWeights(preferred []*peer, activeCount int, movingRoomCount, limit f
 	overflowPerHost := overflow / float64(max(activeCount-filledCount, 1))
 	weights := make(map[*peer]uint32, filledCount)
 	for _, p := range preferred[:filledCount] {
-		weights[p] = uint32(baseWeight * (level - float64(p.host.RoomCount)) / overflowPerHost)
+		weights[p] = max(uint32(baseWeight*(level-float64(p.host.RoomCount))/overflowPerHost), baseWeight)
+	}
+	return weights
+}
+
+// computeWindowWeights replaces computeWeights if each room can move only to the hosts of its window.
+func computeWindowWeights(preferred, active, sources []*peer, meanRoomCount float64) map[*peer]uint32 {
+	listLoads := func(hosts []*peer) (loads []hostring.Load) {
+		for _, p := range hosts {
+			loads = append(loads, hostring.Load{Host: &p.Member, RoomCount: float64(p.host.RoomCount), IsPreferred: slices.Contains(preferred, p)})
+		}
+		return loads
+	}
+	relativeWeights := hostring.ComputeFillWeights(listLoads(active), listLoads(sources), meanRoomCount, maxFillRatio*meanRoomCount)
+	weights := make(map[*peer]uint32, len(active))
+	for _, p := range active {
+		weights[p] = uint32(baseWeight * relativeWeights[&p.Member])
 	}
 	return weights
 }

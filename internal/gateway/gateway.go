@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/controller/membership/hostring"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -87,6 +88,7 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 	})
 	g.agent = membership.StartAgent(g.endpoint, membership.Config{
 		Config:      config.Config,
+		LoopCount:   len(loops),
 		BuildReport: g.buildReport,
 		OnOrder:     g.executeOrder,
 		OnView: func(view *membership.View) {
@@ -152,5 +154,5 @@ func (g *Gateway) postToWorkers(callback func(*worker)) {
 }
 
 func (g *Gateway) selectWorker(room protocol.RoomID) *worker {
-	return g.workers[room.Hash()%uint64(len(g.workers))]
+	return g.workers[hostring.SelectLoop(room.Hash(), len(g.workers))]
 }

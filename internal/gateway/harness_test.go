@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,9 @@ type cluster struct {
 	conns         []env.Conn
 }
 
-func startCluster(t testing.TB, config Config) *cluster {
+func startCluster(t testing.TB, config Config) *cluster { return startClusterWithLoops(t, config, 2) }
+
+func startClusterWithLoops(t testing.TB, config Config, loopCount int) *cluster {
 	c := &cluster{World: simenv.NewWorld(1), t: t}
 	c.Network.WindowSize = 64 << 10
 	c.process, c.clientProcess = c.NewProcess("gateway"), c.NewProcess("client")
@@ -49,7 +52,7 @@ func startCluster(t testing.TB, config Config) *cluster {
 	c.host = c.addHost()
 	config.Config = node.Config{ID: "gateway", ListenAddress: gatewayAddress, Controllers: []string{"controller:1"}, Logger: discardLogger}
 	var err error
-	c.gateway, err = Start([]env.Loop{c.process, c.process}, config)
+	c.gateway, err = Start(slices.Repeat([]env.Loop{c.process}, loopCount), config)
 	require.NoError(t, err)
 	c.waitUntil(func() bool { return c.gateway.CheckReady() == nil })
 	if _, isTest := t.(*testing.T); isTest {

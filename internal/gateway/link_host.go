@@ -74,6 +74,12 @@ func (w *worker) addHostLink(incarnation protocol.Incarnation, now env.Instant) 
 	return h
 }
 
+func (w *worker) removeHostLink(h *hostLink) {
+	h.closeLink()
+	w.permits.removeHost(h)
+	delete(w.hosts, h.incarnation)
+}
+
 func (h *hostLink) dialHost(address string, now env.Instant) {
 	h.link = h.worker.endpoint.Dial(address, h.incarnation, protocol.ClassData, h)
 	h.sendClockSample(now)

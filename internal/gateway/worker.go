@@ -49,6 +49,7 @@ type worker struct {
 	sockets       socketRing
 	hosts         map[protocol.Incarnation]*hostLink
 	undialedHosts []*protocol.Member
+	surplusTimer  env.Timer
 	blobLinks     map[protocol.Incarnation]*blobLink
 	downloads     []*download // including those that have ended since the last sweep
 	permits       *permitIssuer
@@ -131,11 +132,13 @@ func (w *worker) startEndpointAndTimers(identity protocol.Identity) {
 	w.ticker = w.loop.AfterFunc(deadline.TickInterval, w.tickStreams)
 	w.scheduleTick()
 	w.sweepTimer = env.Repeat(w.loop, sweepInterval, w.sweepSockets)
+	w.surplusTimer = env.Repeat(w.loop, surplusLinkInterval, w.closeSurplusLinks)
 }
 
 func (w *worker) stopEndpointAndTimers() {
 	w.ticker.Stop()
 	w.sweepTimer.Stop()
+	w.surplusTimer.Stop()
 	w.endpoint.Close()
 }
 
@@ -156,9 +159,7 @@ func (w *worker) setView(view *membership.View) {
 	w.checkDownloads(w.loop.Now())
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
 		if view.FindByIncarnation(incarnation) == nil {
-			w.hosts[incarnation].closeLink()
-			w.permits.removeHost(w.hosts[incarnation])
-			delete(w.hosts, incarnation)
+			w.removeHostLink(w.hosts[incarnation])
 		}
 	}
 	for _, st := range w.tickingStreams {

@@ -137,10 +137,7 @@ func (r *room) moveOrRelease() {
 func (r *room) chooseDrainTarget() *protocol.Member {
 	m := &r.host.mover
 	if len(m.drainTargets) >= maxDrainTargets {
-		isEligible := func(host protocol.Incarnation) bool {
-			return slices.Contains(m.drainTargets, host) && m.targets[host].acceptsOffers()
-		}
-		if member := r.host.agent.View().PlaceRoomAmong(r.id, r.getMetadata().Schema, isEligible); member != nil {
+		if member := r.chooseAmongDrainTargets(); member != nil {
 			return member
 		}
 	}
@@ -152,6 +149,22 @@ func (r *room) chooseDrainTarget() *protocol.Member {
 		m.drainTargets = append(m.drainTargets, member.Incarnation)
 	}
 	return member
+}
+
+// chooseAmongDrainTargets returns nil if none of the drain's targets can take the room.
+//
+// A window has few preferred hosts, and their weights assume that all its other hosts take rooms too.
+// With windows, a target therefore stands in only for a host of the same weight.
+func (r *room) chooseAmongDrainTargets() *protocol.Member {
+	m, view := &r.host.mover, r.host.agent.View()
+	var replaced *protocol.Member
+	if view.HasWindow(r.id) {
+		replaced = r.chooseTarget()
+	}
+	return view.PlaceRoomAmong(r.id, r.getMetadata().Schema, func(host protocol.Incarnation) bool {
+		return slices.Contains(m.drainTargets, host) && m.targets[host].acceptsOffers() &&
+			(replaced == nil || view.FindByIncarnation(host).Weight == replaced.Weight)
+	})
 }
 
 func (r *room) isReleasable() bool { return len(r.streams) == 0 && r.isQuiescent() }

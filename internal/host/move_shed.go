@@ -86,13 +86,23 @@ func (h *Host) shedLoad(order *protocol.Order, done func()) {
 		}
 	}
 	for _, candidate := range candidates {
-		if index := slices.IndexFunc(remaining, func(load int) bool { return load >= candidate.load }); index >= 0 {
-			remaining[index] -= candidate.load
-			moveCount++
-			h.mover.requests.AddItem(moveRequest{room: candidate.room, target: order.Shares[index].Target, done: finishMove})
+		for index, share := range order.Shares {
+			if remaining[index] >= candidate.load && !candidate.room.wouldLeaveWindow(share.Target) {
+				remaining[index] -= candidate.load
+				moveCount++
+				h.mover.requests.AddItem(moveRequest{room: candidate.room, target: share.Target, done: finishMove})
+				break
+			}
 		}
 	}
 	if moveCount == 0 {
 		done()
 	}
+}
+
+// wouldLeaveWindow reports whether a move to target would take the room out of its window of hosts.
+// A room that is outside already, such as one that was placed before the cluster had windows, may move anywhere.
+func (r *room) wouldLeaveWindow(target protocol.Incarnation) bool {
+	view := r.host.agent.View()
+	return view.IsOutsideWindow(r.id, target) && !view.IsOutsideWindow(r.id, r.host.agent.Incarnation())
 }

@@ -92,6 +92,9 @@ func (v *View) VisitTrailingFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.ListFunc(c, &v.KnownTypes, wire.String)
 	}
+	if c.HasMore() {
+		wire.Bool(c, &v.HasHostWindows)
+	}
 }
 
 func (d *ViewDelta) applyIsolation(base []IsolatedRoom) []IsolatedRoom {

@@ -41,6 +41,8 @@ type Registration struct {
 	Member Member
 	// LatestFormat is the sender's [LatestFormat].
 	LatestFormat Format
+	// LoopCount is a gateway's number of event loops.
+	LoopCount uint32
 }
 
 func (*Registration) Type() MessageType { return TypeRegistration }
@@ -51,6 +53,9 @@ func (m *Registration) VisitFields(c *wire.Codec) {
 	m.LatestFormat.VisitTrailingField(c)
 	if c.HasMore() {
 		wire.Bool(c, &m.Member.IsCanary)
+	}
+	if c.HasMore() {
+		wire.Uint(c, &m.LoopCount)
 	}
 }
 

@@ -29,6 +29,6 @@ func TestViewOfAnEarlierReleaseHasNoRollout(t *testing.T) {
 	snapshot := protocol.ViewSnapshot{View: protocol.View{Version: 2, Members: []protocol.Member{{ID: "host"}}}}
 	encoded := wire.Append(nil, &snapshot)
 	var decoded protocol.ViewSnapshot
-	require.NoError(t, wire.Decode(encoded[:len(encoded)-3], &decoded), "without the rollout, the member's flag and the known types")
+	require.NoError(t, wire.Decode(encoded[:len(encoded)-4], &decoded), "without the rollout, the member's flag, the known types and the windows")
 	require.Equal(t, snapshot, decoded)
 }

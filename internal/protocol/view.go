@@ -30,6 +30,8 @@ type View struct {
 	Rollout *Rollout
 	// KnownTypes has the names of the room types that a host has, or has had within [TypeRetention].
 	KnownTypes []string
+	// HasHostWindows says that every node places each room among a few hosts, as package hostring describes.
+	HasHostWindows bool
 }
 
 // TypeRetention is the least time for which a room type stays known after its last host has left, since that host may be restarting.

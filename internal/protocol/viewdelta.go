@@ -26,8 +26,9 @@ type ViewDelta struct {
 	Evictions        []Eviction
 	// Rollout replaces [View.Rollout], unless it is nil.
 	Rollout *Rollout
-	// KnownTypes is that of the resulting view, also if it is unchanged.
-	KnownTypes []string
+	// KnownTypes and HasHostWindows are those of the resulting view, also if they are unchanged.
+	KnownTypes     []string
+	HasHostWindows bool
 }
 
 func (*ViewDelta) Type() MessageType { return TypeViewDelta }
@@ -51,6 +52,9 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 	visitRollout(c, &d.Rollout, d.Members)
 	if c.HasMore() {
 		wire.ListFunc(c, &d.KnownTypes, wire.String)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &d.HasHostWindows)
 	}
 }
 
@@ -92,6 +96,7 @@ func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
 	return &View{
 		Cluster: d.Cluster, Version: d.Version, Format: d.Format, Rollout: cmp.Or(d.Rollout, base.Rollout), KnownTypes: d.KnownTypes,
 		Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms), Evictions: d.applyEvictions(base.Evictions),
+		HasHostWindows: d.HasHostWindows,
 	}, nil
 }
 

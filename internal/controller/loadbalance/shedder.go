@@ -37,6 +37,8 @@ type Host struct {
 	IsReturning bool
 	// WorkShare is the share of the mean load up to which the host receives rooms, at most 1.
 	WorkShare float64
+	// IsDistantFrom, unless it is nil, reports whether few of the host's rooms may move to target.
+	IsDistantFrom func(target protocol.Incarnation) bool
 }
 
 // Order is an order for the host Source.

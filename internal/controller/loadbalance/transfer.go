@@ -45,6 +45,9 @@ func planTransfers(resource protocol.Resource, balances []*balance, mean float64
 			if !isNeeded || amount < transferMargin*mean/2 || !target.mayReceive {
 				continue
 			}
+			if source.IsDistantFrom != nil && source.IsDistantFrom(target.Incarnation) {
+				continue
+			}
 			source.load, target.load = source.load-amount, target.load+amount
 			source.mayReceive, target.isTarget = false, true
 			order.Shares = append(order.Shares, protocol.ShedShare{Target: target.Incarnation, Permille: uint32(1000 * amount / initialLoad)})

@@ -37,6 +37,8 @@ type Config struct {
 	RoomTypes []protocol.RoomType
 	// IsCanary asks for [protocol.Member.IsCanary].
 	IsCanary bool
+	// LoopCount is a gateway's number of event loops.
+	LoopCount int
 	// InitialView is the view that a store has persisted, or nil. It is not passed to OnView.
 	InitialView *protocol.View
 

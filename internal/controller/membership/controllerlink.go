@@ -43,7 +43,9 @@ func (c *controllerLink) maintainLink() bool {
 	}
 	c.lastReport, c.skippableTicks, c.isViewRequested = nil, 0, false
 	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
-	c.link.Send(&protocol.Registration{Member: c.agent.describeSelf(), LatestFormat: protocol.LatestFormat})
+	c.link.Send(&protocol.Registration{
+		Member: c.agent.describeSelf(), LatestFormat: protocol.LatestFormat, LoopCount: uint32(c.agent.config.LoopCount),
+	})
 	if len(c.agent.recoveries) > 0 {
 		c.link.Send(&protocol.RecoveryList{Recoveries: c.agent.recoveries})
 	}

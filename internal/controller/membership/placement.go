@@ -6,8 +6,19 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/mabrook-studio/roomd/internal/controller/membership/hostring"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
+
+// hostPool holds the active hosts of one room type. It has at least one.
+type hostPool struct {
+	// If the pool has windows, ring is in the order of [hostring.SortHosts]. Otherwise windowSize
+	// is len(ring), and ringIndexes is nil.
+	ring        []*protocol.Member
+	ringIndexes map[protocol.Incarnation]int
+	windowSize  int
+	classes     []weightClass
+}
 
 // weightClass holds the hosts of one weight. Within it the highest hash has the
 // best score, so placement takes one logarithm per class instead of one per host.
@@ -17,27 +28,37 @@ type weightClass struct {
 }
 
 type candidate struct {
-	seed   uint64
-	schema uint32
-	member *protocol.Member
+	seed      uint64
+	schema    uint32
+	ringIndex int
+	member    *protocol.Member
 }
 
 // PlaceRoom chooses a host for room by weighted rendezvous hashing, among the
 // active hosts that run its type with at least minSchema and are not excluded.
-// It returns nil if there is none. A room in the cohort of a running rollout gets a regular host
+// It returns nil if there is none. If the view has host windows, it leaves the room's window only if
+// no host of that qualifies. A room in the cohort of a running rollout gets a regular host
 // only if no canary host qualifies, and any other room never gets a canary host.
 func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...protocol.Incarnation) *protocol.Member {
 	return v.placeRoom(room, minSchema, excludeHosts(excluded), true)
 }
 
 // PlaceRoomAmong is like PlaceRoom, but chooses among the hosts for which isEligible is true.
-// It does not fall back to a regular host if the room has a canary host that is not eligible.
+// It does not leave the room's window, or fall back to a regular host if the room has a canary host that is not eligible.
 func (v *View) PlaceRoomAmong(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool) *protocol.Member {
-	hosts := v.byRoomType
-	if v.HasCanaryFor(room) {
-		hosts = v.canariesByRoomType
+	pool := v.findPool(room)
+	if pool == nil {
+		return nil
 	}
-	return chooseHost(hosts[room.Type()], room, minSchema, isEligible, true)
+	return pool.chooseInWindow(room, pool.windowSize, minSchema, isEligible, true)
+}
+
+// findPool returns the hosts among which room belongs, or nil.
+func (v *View) findPool(room protocol.RoomID) *hostPool {
+	if v.HasCanaryFor(room) {
+		return v.canariesByRoomType[room.Type()]
+	}
+	return v.byRoomType[room.Type()]
 }
 
 // MayRun reports whether host may acquire room, as far as rollouts are concerned.
@@ -50,7 +71,7 @@ func (v *View) HasActiveCanary() bool { return len(v.canariesByRoomType) > 0 }
 
 // HasCanaryFor reports whether room is in the cohort of a running rollout, and an active canary host runs its type.
 func (v *View) HasCanaryFor(room protocol.RoomID) bool {
-	return v.HasActiveCanary() && len(v.canariesByRoomType[room.Type()]) > 0 && v.Rollout.Cohort.Contains(room)
+	return v.HasActiveCanary() && v.canariesByRoomType[room.Type()] != nil && v.Rollout.Cohort.Contains(room)
 }
 
 func excludeHosts(excluded []protocol.Incarnation) (isEligible func(protocol.Incarnation) bool) {
@@ -65,21 +86,40 @@ func (v *View) PlaceRoomEvenly(room protocol.RoomID, excluded ...protocol.Incarn
 
 func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
 	if v.HasCanaryFor(room) {
-		if host := chooseHost(v.canariesByRoomType[room.Type()], room, minSchema, isEligible, isWeighted); host != nil {
+		if host := v.canariesByRoomType[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted); host != nil {
 			return host
 		}
 	}
-	return chooseHost(v.byRoomType[room.Type()], room, minSchema, isEligible, isWeighted)
+	return v.byRoomType[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted)
 }
 
-func chooseHost(classes []weightClass, room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
+// chooseHost doubles the room's window until a host qualifies, because the nearest hosts are the likeliest to be linked.
+// A nil pool has no hosts.
+func (p *hostPool) chooseHost(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
+	if p == nil {
+		return nil
+	}
+	for windowSize := p.windowSize; ; windowSize *= 2 {
+		if host := p.chooseInWindow(room, windowSize, minSchema, isEligible, isWeighted); host != nil || windowSize >= len(p.ring) {
+			return host
+		}
+	}
+}
+
+func (p *hostPool) chooseInWindow(
+	room protocol.RoomID, windowSize int, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool,
+) *protocol.Member {
 	roomHash := room.Hash()
+	window := hostring.GetWindow(roomHash, windowSize, len(p.ring))
 	var best *protocol.Member
 	var bestScore float64
-	for _, class := range classes {
+	for _, class := range p.classes {
 		var winner *protocol.Member
 		var highestHash uint64
 		for _, host := range class.candidates {
+			if !window.Contains(host.ringIndex) {
+				continue
+			}
 			hash := mixBits(roomHash ^ host.seed)
 			if hash >= highestHash && host.schema >= minSchema && isEligible(host.member.Incarnation) {
 				winner, highestHash = host.member, hash
@@ -99,25 +139,47 @@ func chooseHost(classes []weightClass, room protocol.RoomID, minSchema uint32, i
 	return best
 }
 
-// indexHosts groups the active hosts by room type and weight. A zero weight counts as 1.
-func indexHosts(hosts []*protocol.Member) map[string][]weightClass {
-	byRoomType := make(map[string][]weightClass)
+// indexHosts groups the active hosts by room type.
+func indexHosts(hosts []*protocol.Member, hasWindows bool) map[string]*hostPool {
+	hostsByType := make(map[string][]*protocol.Member)
 	for _, host := range hosts {
 		if host.State != protocol.MemberActive {
 			continue
 		}
-		weight, seed := max(host.Weight, 1), xxhash.Sum64String(string(host.ID))
 		for _, roomType := range host.RoomTypes {
-			classes := byRoomType[roomType.Name]
-			index := slices.IndexFunc(classes, func(class weightClass) bool { return class.weight == weight })
-			if index < 0 {
-				index, classes = len(classes), append(classes, weightClass{weight: weight})
-				byRoomType[roomType.Name] = classes
-			}
-			classes[index].candidates = append(classes[index].candidates, candidate{seed, roomType.Schema, host})
+			hostsByType[roomType.Name] = append(hostsByType[roomType.Name], host)
 		}
 	}
-	return byRoomType
+	pools := make(map[string]*hostPool)
+	for typeName, hosts := range hostsByType {
+		pools[typeName] = newHostPool(typeName, hosts, hasWindows)
+	}
+	return pools
+}
+
+// newHostPool groups hosts, which run typeName, by weight. A zero weight counts as 1.
+func newHostPool(typeName string, hosts []*protocol.Member, hasWindows bool) *hostPool {
+	p := &hostPool{ring: hosts, windowSize: len(hosts)}
+	if hasWindows && len(hosts) > hostring.WindowSize {
+		p.ring, p.windowSize = hostring.SortHosts(hosts), hostring.WindowSize
+		p.ringIndexes = make(map[protocol.Incarnation]int, len(hosts))
+		for ringIndex, host := range p.ring {
+			p.ringIndexes[host.Incarnation] = ringIndex
+		}
+	}
+	for ringIndex, host := range p.ring {
+		weight := max(host.Weight, 1)
+		classIndex := slices.IndexFunc(p.classes, func(class weightClass) bool { return class.weight == weight })
+		if classIndex < 0 {
+			classIndex, p.classes = len(p.classes), append(p.classes, weightClass{weight: weight})
+		}
+		typeIndex := slices.IndexFunc(host.RoomTypes, func(roomType protocol.RoomType) bool { return roomType.Name == typeName })
+		class := &p.classes[classIndex]
+		class.candidates = append(class.candidates, candidate{
+			seed: xxhash.Sum64String(string(host.ID)), schema: host.RoomTypes[typeIndex].Schema, ringIndex: ringIndex, member: host,
+		})
+	}
+	return p
 }
 
 // mixBits is the finalizer of SplitMix64.

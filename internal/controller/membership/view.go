@@ -16,7 +16,7 @@ type View struct {
 	byIncarnation map[protocol.Incarnation]*protocol.Member
 	byRole        map[protocol.Role][]*protocol.Member
 	// byRoomType has the active regular hosts, and canariesByRoomType the active canary hosts of the running rollout.
-	byRoomType, canariesByRoomType map[string][]weightClass
+	byRoomType, canariesByRoomType map[string]*hostPool
 	typeSettings                   map[string]protocol.TypeSettings
 }
 
@@ -35,10 +35,10 @@ func NewView(view *protocol.View) *View {
 		v.byRole[member.Role] = append(v.byRole[member.Role], member)
 	}
 	regularHosts := slicesx.Filter(v.byRole[protocol.RoleHost], func(host *protocol.Member) bool { return !host.IsCanary })
-	v.byRoomType = indexHosts(regularHosts)
+	v.byRoomType = indexHosts(regularHosts, view.HasHostWindows)
 	v.canariesByRoomType = indexHosts(slicesx.Filter(v.byRole[protocol.RoleHost], func(host *protocol.Member) bool {
 		return host.IsCanary && view.Rollout.HasState(host.Build, protocol.RolloutRunning)
-	}))
+	}), view.HasHostWindows)
 	v.typeSettings = indexTypeSettings(regularHosts)
 	return v
 }

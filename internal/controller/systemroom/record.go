@@ -37,8 +37,9 @@ type viewHeader struct {
 	cluster protocol.ClusterID
 	version protocol.ViewVersion
 	// clusterFormat is [protocol.View.Format], whereas format is the version of the system room's own records.
-	clusterFormat protocol.Format
-	knownTypes    []string
+	clusterFormat  protocol.Format
+	knownTypes     []string
+	hasHostWindows bool
 }
 
 func (h *viewHeader) VisitFields(c *wire.Codec) {
@@ -49,6 +50,9 @@ func (h *viewHeader) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.ListFunc(c, &h.knownTypes, wire.String)
 	}
+	if h.clusterFormat >= protocol.Format6 && c.HasMore() {
+		wire.Bool(c, &h.hasHostWindows)
+	}
 }
 
 // encodeDelta returns the writes that apply delta to the system room.
@@ -57,7 +61,10 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	putValue := func(key []byte, value wire.Value) {
 		writes = append(writes, protocol.Write{Kind: protocol.WritePut, Key: key, Value: wire.Append(nil, value)})
 	}
-	putValue([]byte(HeaderKey), &viewHeader{chooseRecordFormat(delta.Format), delta.Cluster, delta.Version, delta.Format, delta.KnownTypes})
+	putValue([]byte(HeaderKey), &viewHeader{
+		format: chooseRecordFormat(delta.Format), cluster: delta.Cluster, version: delta.Version,
+		clusterFormat: delta.Format, knownTypes: delta.KnownTypes, hasHostWindows: delta.HasHostWindows,
+	})
 	for _, id := range delta.Removed {
 		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(protocol.MemberKeyPrefix + id)})
 	}
@@ -88,7 +95,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 // encodeView returns the writes that replace the content of the system room with view.
 func encodeView(view *protocol.View) []protocol.Write {
 	delta := protocol.ViewDelta{
-		Cluster: view.Cluster, Version: view.Version, Format: view.Format,
+		Cluster: view.Cluster, Version: view.Version, Format: view.Format, HasHostWindows: view.HasHostWindows,
 		Members: view.Members, IsolatedRooms: view.IsolatedRooms, Evictions: view.Evictions, Rollout: view.Rollout, KnownTypes: view.KnownTypes,
 	}
 	for shard, placement := range view.Shards {
@@ -114,6 +121,7 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 			view.Cluster, view.Version = header.cluster, header.version
 			view.Format = header.clusterFormat
 			view.KnownTypes = header.knownTypes
+			view.HasHostWindows = header.hasHostWindows
 		case strings.HasPrefix(key, protocol.MemberKeyPrefix):
 			var registration protocol.Registration
 			err = wire.Decode(entry.Value, &registration)
