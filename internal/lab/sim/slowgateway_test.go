@@ -106,6 +106,7 @@ func TestGatewayWithAThirdOfItsBandwidthForFiveSecondsClosesNoSocket(t *testing.
 
 func TestSlowGatewayClosesNoSocket(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
+	skipLargeScenario(t)
 	t.Parallel()
 	delayClientOutput := func(network *simenv.Network, name string) {
 		network.SetLatency(name, "clients", simenv.Latency{Min: 40 * time.Millisecond, Max: 41 * time.Millisecond})
@@ -133,6 +134,7 @@ func TestSlowGatewayClosesNoSocket(t *testing.T) {
 // Half of the sockets are plain, and no step but closing reduces their bytes.
 func TestGatewayWithALastingByteDeficitClosesOnlySocketsOfItsBusyRooms(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
+	skipLargeScenario(t)
 	t.Parallel()
 	scenario := slowGatewayScenario{inject: limitBandwidth(30), duration: 30 * time.Second}
 	runSlowGatewayVariants(t, "30% bandwidth", scenario, func(t *testing.T, busy *loadgen.Result) {

@@ -119,6 +119,7 @@ func TestZoneCutBesideStarvedMachinesLeavesAMargin(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", run), func(t *testing.T) {
 				if name != "all" || run > 0 {
 					longtest.SkipUnlessEnabled(t)
+					skipLargeScenario(t)
 				}
 				t.Parallel()
 				c := startZonedLoad(t, *FirstSeed+run, fmt.Sprint("zone-", 2-2*(run%2)))
