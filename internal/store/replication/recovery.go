@@ -32,6 +32,7 @@ func (g *group) advanceRecovery() {
 	if g.explainExclusion() != "" {
 		return
 	}
+	g.discardTailsOfSilentPeers()
 	term, logEnd, commit := r.summarizeReports(g.term, g.log.getEnd())
 	verdict := r.evaluateProof(g.env.continuity)
 	r.hasProof = verdict == proofComplete || r.hasProof && verdict != proofSuperseded

@@ -109,6 +109,8 @@ func (g *group) getState() protocol.ReplicaState {
 		return protocol.ReplicaDamaged
 	case g.phase == phaseCreating || g.phase == phaseRecovering || g.phase == phaseStaged:
 		return protocol.ReplicaRecovering
+	case g.phase == phaseRunning && !g.election.hasLeader() && !g.isLogVerified(): // It may need a confirmation of its disk.
+		return protocol.ReplicaRecovering
 	case g.leader != nil && g.leader.isAnnounced:
 		return protocol.ReplicaLeader
 	case isLearner(g.configuration.getReplica(g.id)):
@@ -149,12 +151,12 @@ func (g *group) getWaitReason() string {
 
 func (g *group) explainRecovery() string {
 	r := &g.recovery
-	cause := cmp.Or(g.explainSoleVoterWait(), g.explainLoss())
+	cause := cmp.Or(g.explainSoleVoterWait(), g.explainLoss(), g.explainSilentLog())
 	switch {
 	case cause != "":
 	case r.newest.hasAllVoters(r.hasAnswered) || r.isDiskConfirmed:
 		cause = cmp.Or(g.explainColdStartWait(), r.explainWait())
-	case r.isFromDisk && !r.isComplete && r.newest.hasQuorum(r.hasAnswered):
+	case r.isFromDisk && r.newest.hasQuorum(r.hasAnswered):
 		cause = r.explainWait() + "; " + cmp.Or(g.explainColdStartWait(), "start those stores with their disks, or "+confirmationRemedy)
 	default:
 		cause = r.explainWait()
