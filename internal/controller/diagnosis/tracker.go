@@ -27,6 +27,9 @@ const (
 	minHoldTime    = 20 * time.Second
 	maxHoldTime    = 20 * time.Minute
 	holdTimeFactor = 4
+	// maxGatewayHoldTime is short, because a gateway's relapse pauses no room.
+	// Its hold withholds its capacity, and blocks a deploy that waits for readiness.
+	maxGatewayHoldTime = time.Minute
 	// minRecoveryTime replaces the hold time when too few hosts are in service.
 	minRecoveryTime = minHoldTime / 4
 	// One bad report cancels badReportWeight good ones, because sparse traffic shows loss only now and then.
@@ -86,6 +89,8 @@ type history struct {
 	evictedIncarnation protocol.Incarnation
 	// holdTime is zero if the node was never degraded.
 	holdTime, remainingHoldTime time.Duration
+	// hasUnresolvedFault says that the fault has lasted ever since a limit returned the node to service.
+	hasUnresolvedFault bool
 	// holdAge is the time since the latest hold began.
 	holdAge time.Duration
 	zone    string
@@ -161,14 +166,25 @@ func (t *Tracker) setDegraded(node *Node, isDegraded bool) {
 		if node.Role == protocol.RoleHost {
 			t.budget.chargeHost()
 		}
-		h.holdTime = min(max(holdTimeFactor*h.holdTime, minHoldTime), maxHoldTime)
+		if !h.hasUnresolvedFault { // The same fault is no relapse, however often the other nodes come and go.
+			h.holdTime = min(max(holdTimeFactor*h.holdTime, minHoldTime), getMaxHoldTime(node.Role))
+		}
+		h.hasUnresolvedFault = false
 		h.remainingHoldTime = h.holdTime
 		h.holdAge = 0
 		h.sharesZoneOutage = false
 	case !isDegraded:
 		h.remainingHoldTime, h.isQuarantined = 0, false
+		h.hasUnresolvedFault = h.fault.isSet && (h.isDegraded || h.hasUnresolvedFault)
 	}
 	h.isDegraded = isDegraded
+}
+
+func getMaxHoldTime(role protocol.Role) time.Duration {
+	if role == protocol.RoleGateway {
+		return maxGatewayHoldTime
+	}
+	return maxHoldTime
 }
 
 // getConfirmationDelay returns for how long the node with id must have bad reports to be faulty.
@@ -310,7 +326,8 @@ func (t *Tracker) SelectDegraded(role protocol.Role, candidates []Candidate) (se
 	for _, id := range faulty {
 		hasCapacity := totalLoad <= maxLoadPermille*(len(candidates)-len(selected)-1)
 		h, isSilent := t.histories[id], t.Latest.silentStores[id]
-		staysOut := h.isDegraded && (h.fault.isSet || !t.overload.isSet) // an overload needs every node
+		isNeeded := t.overload.isSet || role == protocol.RoleGateway && !hasCapacity // An overload needs every node.
+		staysOut := h.isDegraded && (h.fault.isSet || !isNeeded)
 		if countsBySilence[isSilent] < getDegradedLimit(len(candidates)) && (hasCapacity && t.allowsDegradation(role) || staysOut) {
 			selected = append(selected, id)
 			countsBySilence[isSilent]++
