@@ -35,6 +35,7 @@ type client struct {
 	dialTime     time.Duration
 	// joinTime is when the first snapshot of the current socket arrived, or never.
 	joinTime          time.Duration
+	routeUse          routeUse
 	backoff           time.Duration
 	isSetUp           bool
 	isSlowReader      bool
@@ -111,7 +112,7 @@ func (c *client) dialGateway() {
 }
 
 func (c *client) newPathMonitor() *pathMonitor {
-	return &pathMonitor{socket: c.socket, route: c.worker.generator.routes[c.gateway.Hostname()], observe: c.observeRecord}
+	return &pathMonitor{socket: c.socket, route: c.worker.generator.getRoute(c.gateway), observe: c.observeRecord}
 }
 
 // dialSocket applies settings only to the whiteboard's dialect.
@@ -149,6 +150,7 @@ func (c *client) OnFrame(record *history.Record) {
 
 func (c *client) handleJoin(now time.Duration) {
 	c.joinTime = now
+	c.routeUse.setRoute(c.path.route)
 	c.connectionTimer.Stop()
 	if c.worker.getInterval(c.dialTime) != nil {
 		c.worker.result.Joins.Add(now - c.dialTime)
@@ -216,6 +218,7 @@ func (c *client) forgetSocket() {
 	if c.hasJoined() {
 		c.dialTime = never // otherwise the next join also counts the failed attempts
 	}
+	c.routeUse.setRoute(nil)
 	c.socket, c.joinTime, c.unansweredCount, c.isReadPaused = nil, never, 0, false
 }
 

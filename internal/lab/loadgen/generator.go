@@ -128,6 +128,8 @@ func Start(loops []env.Loop, config Config) (*Generator, error) {
 	return g, nil
 }
 
+func (g *Generator) getRoute(gateway *url.URL) *route { return g.routes[gateway.Hostname()] }
+
 // parseAuthorities returns nil, which selects the system's authorities, if authorityPEM is empty.
 func parseAuthorities(authorityPEM []byte) (*x509.CertPool, error) {
 	if len(authorityPEM) == 0 {

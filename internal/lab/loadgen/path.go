@@ -3,6 +3,7 @@ package loadgen
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -21,6 +22,9 @@ const (
 
 // route is the network between the generator and one gateway machine.
 type route struct {
+	// joinedSocketCount covers all loops.
+	joinedSocketCount atomic.Int64
+
 	mutex sync.Mutex
 	// backoffEnd is the latest time at which the machine's TCP may first retransmit after a
 	// failure. Each timeout doubles the next, so it lasts as long again as the failure.

@@ -131,7 +131,7 @@ func (r *room) checkPaths(w *worker) {
 func (c *client) checkPath(waitStart time.Duration) {
 	w, now := c.worker, c.worker.getTime()
 	c.path.checkPath(waitStart, now)
-	if delay := w.sharedDelays.measureDelay(w.clients, now); delay > 0 {
+	if delay := w.sharedDelays.measureDelay(w.clients, w.generator.routes, now); delay > 0 {
 		c.observeRecord(&history.Record{Kind: history.KindSharedDelay, Age: delay})
 	}
 }

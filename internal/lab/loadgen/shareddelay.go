@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -16,7 +17,8 @@ const pongSize = 6
 // sharedDelayMeter measures the network delay that all routes of a loop share, such as that of a packet queue in the
 // generator's own machine. While any socket waits, it sends pongs on one socket per route, and times their TCP acknowledgments.
 //
-// Invariant: the delay exceeds the round trip of no route. A gateway's kernel acknowledges a pong however slow the
+// Invariant: the delay exceeds the round trip of no route in use. It is therefore zero while only other loops have sockets on one.
+// A gateway's kernel acknowledges a pong however slow the
 // process is, so neither a slow cluster nor one slow route causes a delay. For example, if 89 routes take 4 s and one takes 30 ms, it is zero.
 type sharedDelayMeter struct {
 	// probes has an element for each route that has a socket.
@@ -37,11 +39,11 @@ func (p *routeProbe) isOpen() bool { return p.client.hasJoined() && p.client.pat
 
 // measureDelay returns for how long every route has had an unacknowledged pong, if that is at least minProbedWait.
 // It probes at most once per pathCheckInterval.
-func (m *sharedDelayMeter) measureDelay(clients []*client, now time.Duration) time.Duration {
+func (m *sharedDelayMeter) measureDelay(clients []*client, routes map[string]*route, now time.Duration) time.Duration {
 	if now >= m.nextProbeTime {
 		m.nextProbeTime = now + pathCheckInterval
 		m.selectProbes(clients)
-		m.delay, m.measurementTime = m.probeRoutes(now), now
+		m.delay, m.measurementTime = m.probeRoutes(routes, now), now
 	}
 	if m.delay < minProbedWait {
 		return 0
@@ -67,7 +69,7 @@ func (m *sharedDelayMeter) selectProbes(clients []*client) {
 	m.probes = probes
 }
 
-func (m *sharedDelayMeter) probeRoutes(now time.Duration) time.Duration {
+func (m *sharedDelayMeter) probeRoutes(routes map[string]*route, now time.Duration) time.Duration {
 	if len(m.probes) < minSharedRouteCount {
 		return 0
 	}
@@ -75,7 +77,35 @@ func (m *sharedDelayMeter) probeRoutes(now time.Duration) time.Duration {
 	for _, probe := range m.probes {
 		delay = min(delay, probe.sendPong(now))
 	}
+	if m.omitsUsedRoute(routes) {
+		return 0
+	}
 	return delay
+}
+
+// omitsUsedRoute reports whether a route without a probe has a joined socket on any loop.
+func (m *sharedDelayMeter) omitsUsedRoute(routes map[string]*route) bool {
+	for _, r := range routes {
+		hasProbe := slices.ContainsFunc(m.probes, func(probe *routeProbe) bool { return probe.path.route == r })
+		if !hasProbe && r.joinedSocketCount.Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// routeUse counts one socket in the joinedSocketCount of its route.
+type routeUse struct{ route *route }
+
+// setRoute takes nil once the socket has closed.
+func (u *routeUse) setRoute(next *route) {
+	if next != nil {
+		next.joinedSocketCount.Add(1)
+	}
+	if u.route != nil {
+		u.route.joinedSocketCount.Add(-1)
+	}
+	u.route = next
 }
 
 // sendPong returns the age of the oldest earlier pong that is unacknowledged, or zero.

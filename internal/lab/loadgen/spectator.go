@@ -22,6 +22,7 @@ type spectator struct {
 	timer     env.Timer  // the join timeout or the backoff
 	editTimes *editTimes // nil if another generator has the room
 	joinTime  time.Duration
+	routeUse  routeUse
 	// next dials once this one has joined for the first time.
 	next               *spectator
 	hasJoined, isSetUp bool
@@ -63,7 +64,12 @@ func (s *spectator) recordTransferFailure(gateway *url.URL, reason string) {
 	s.worker.recordDialFailure(gateway, reason)
 }
 
-func (s *spectator) recordTransfer(gateway *url.URL) { s.gateway, s.isUnaffected = gateway, false }
+func (s *spectator) recordTransfer(gateway *url.URL) {
+	s.gateway, s.isUnaffected = gateway, false
+	if s.hasJoined {
+		s.routeUse.setRoute(s.worker.generator.getRoute(gateway))
+	}
+}
 
 // OnFrame implements [SocketHandler].
 func (s *spectator) OnFrame(record *history.Record) {
@@ -76,6 +82,7 @@ func (s *spectator) OnFrame(record *history.Record) {
 	}
 	s.timer.Stop()
 	s.hasJoined, s.joinTime = true, record.Time
+	s.routeUse.setRoute(s.worker.generator.getRoute(s.gateway))
 	if s.isSetUp {
 		s.worker.countDisconnected(-1)
 		return
@@ -101,6 +108,7 @@ func (s *spectator) OnClose(code protocol.CloseCode, reason string, retryAfter t
 		w.countFailedDial(reason)
 	}
 	s.socket, s.hasJoined = nil, false
+	s.routeUse.setRoute(nil)
 	s.timer = w.loop.AfterFunc(retryAfter+time.Duration(w.loop.Rand().Int64N(int64(maxBackoff))), s.dialGateway)
 }
 
@@ -118,6 +126,7 @@ func (s *spectator) exitRoom() {
 	if s.hasJoined {
 		s.socket.Close()
 		s.socket = nil
+		s.routeUse.setRoute(nil)
 	}
 }
 

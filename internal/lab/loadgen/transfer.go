@@ -245,5 +245,8 @@ func (c *client) recordTransfer(gateway *url.URL) {
 	c.observeRecord(&history.Record{Kind: history.KindTransfer, Detail: gateway.Host})
 	c.gateway, c.isUnaffected = gateway, false
 	c.path = c.newPathMonitor()
+	if c.hasJoined() {
+		c.routeUse.setRoute(c.path.route)
+	}
 	c.socket.Conn().SetReadPaused(c.isReadPaused)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,18 +16,21 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
 )
 
-// checkMovesBehindDelayedRoutes kills a host while the clients' round trips to some of three gateways take 3 s.
-func checkMovesBehindDelayedRoutes(t *testing.T, delayedRouteCount int) *history.Report {
-	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 2, hostCount: 2, gatewayCount: 3})
+// delayedRoutes describes a generator whose round trips to delayedCount of the gateways take 3 s.
+type delayedRoutes struct{ gatewayCount, delayedCount, loopCount, roomCount int }
+
+// checkMovesBehindDelayedRoutes kills a host during that delay.
+func checkMovesBehindDelayedRoutes(t *testing.T, routes delayedRoutes) *history.Report {
+	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 2, hostCount: 2, gatewayCount: routes.gatewayCount})
 	c.world.Network.Tap = nil
-	generator := must(loadgen.Start([]env.Loop{c.world.NewProcess("clients")}, loadgen.Config{
-		Workload: must(workload.Parse([]byte("{duration: 14s, classes: [{rooms: 100, sockets: 1, edit_rate: 20}]}"))),
+	generator := must(loadgen.Start(slices.Repeat([]env.Loop{c.world.NewProcess("clients")}, routes.loopCount), loadgen.Config{
+		Workload: must(workload.Parse(fmt.Appendf(nil, "{duration: 14s, classes: [{rooms: %d, sockets: 1, edit_rate: 20}]}", routes.roomCount))),
 		Gateways: c.listGatewayURLs(),
 	}))
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
 	generator.BeginLoad(0)
 	latency := simenv.Latency{Min: 1500 * time.Millisecond, Max: 1500 * time.Millisecond}
-	for index := range delayedRouteCount {
+	for index := range routes.delayedCount {
 		c.world.Network.SetLatency("clients", fmt.Sprint("gateway-", index), latency)
 		c.world.Network.SetLatency(fmt.Sprint("gateway-", index), "clients", latency)
 	}
@@ -40,14 +44,22 @@ func checkMovesBehindDelayedRoutes(t *testing.T, delayedRouteCount int) *history
 
 func TestCheckerExcusesADelayOfAllRoutes(t *testing.T) {
 	t.Parallel()
-	report := checkMovesBehindDelayedRoutes(t, 3)
+	report := checkMovesBehindDelayedRoutes(t, delayedRoutes{gatewayCount: 3, delayedCount: 3, loopCount: 1, roomCount: 100})
 	assert.NoError(t, report.Err())
 	assert.Positive(t, report.ExcusedSocketCount)
 }
 
 func TestCheckerExcusesNoDelayThatSparesARoute(t *testing.T) {
 	t.Parallel()
-	report := checkMovesBehindDelayedRoutes(t, 2)
+	report := checkMovesBehindDelayedRoutes(t, delayedRoutes{gatewayCount: 3, delayedCount: 2, loopCount: 1, roomCount: 100})
 	assert.ErrorContains(t, report.Err(), "long-handoff")
+	assert.Zero(t, report.ExcusedSocketCount)
+}
+
+// With four sockets per loop, some loops use only the three delayed routes.
+func TestCheckerExcusesNoDelayThatSparesARouteOfAnotherLoop(t *testing.T) {
+	t.Parallel()
+	report := checkMovesBehindDelayedRoutes(t, delayedRoutes{gatewayCount: 4, delayedCount: 3, loopCount: 10, roomCount: 40})
+	assert.Error(t, report.Err())
 	assert.Zero(t, report.ExcusedSocketCount)
 }
