@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -131,7 +132,7 @@ func (r *rebalance) runStep(gateways []admin.NodeStatus) (isComplete bool, _ err
 
 // listGateways returns the active gateways, or an error if sockets must not be closed now.
 func (r *rebalance) listGateways() ([]admin.NodeStatus, error) {
-	status, err := callMethod(r.command, admin.GetClusterStatus, struct{}{})
+	status, err := r.waitUntilShardsAreAvailable()
 	gateways := slicesx.Filter(status.Nodes, func(node admin.NodeStatus) bool {
 		return node.Role == protocol.RoleGateway && node.State == admin.NodeActive
 	})
@@ -142,10 +143,23 @@ func (r *rebalance) listGateways() ([]admin.NodeStatus, error) {
 		return nil, errors.New("no gateway is active")
 	case status.IsOverloaded:
 		return nil, errors.New("the hosts are overloaded, and reconnects would add load")
-	case slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.State == admin.ShardUnavailable }):
-		return nil, errors.New("a shard is unavailable, so its clients could not reconnect")
 	}
 	return gateways, nil
+}
+
+// waitUntilShardsAreAvailable waits for up to --timeout, because an election or one late heartbeat of a store also makes a shard unavailable.
+func (r *rebalance) waitUntilShardsAreAvailable() (status admin.Status, _ error) {
+	ctx, cancel := withOptionalTimeout(r.command.Context(), "timeout", r.command.timeout)
+	defer cancel()
+	err := pollUntilComplete(func() (_ bool, err error) {
+		status, err = callMethod(r.command, admin.GetClusterStatus, struct{}{})
+		index := slices.IndexFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.State == admin.ShardUnavailable })
+		if index >= 0 && ctx.Err() != nil {
+			err = fmt.Errorf("shard %d is unavailable, so its clients could not reconnect: %w", status.Shards[index].Shard, context.Cause(ctx))
+		}
+		return index < 0, err
+	})
+	return status, err
 }
 
 func (r *rebalance) closeSockets(gateway admin.NodeStatus, maxCount uint32) (protocol.ClosedSockets, error) {
