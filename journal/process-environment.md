@@ -45,10 +45,15 @@ With a limit of 100, a gateway admitted 90 connections by its own count, but its
 |---|---|
 | A lower `--max-sockets` | Not built. The number of links depends on the view, and the count omits connections that are still closing. |
 | Counting the open descriptors | Not built. It needs a scan of `/proc`, or a counter in every library that opens a file. |
-| Comparing each accepted descriptor's number with the limit | Chosen. The kernel assigns the lowest free number, so clients can be kept out of the highest ones. |
+| Comparing each accepted descriptor's number with the limit | Chosen first. The kernel assigns the lowest free number, so clients can be kept out of the highest ones. |
+| **Counting the accepted descriptors until they close** | Replaced it, for the reason below. |
 
-The reserve covers all links, and not only those still to be dialed, because a client can take the number of a link that closes. That is wasteful at tiny limits:
-the table has one run each under `prlimit`, with three hosts and twice as many upgrades as descriptors. No upgrade waited.
+With the comparison, the reserve had to cover all links, and not only those still to be dialed, because a client can take the number of a link that closes.
+Open links therefore counted twice. With 16 loops, three hosts and a limit of 227, the gateway reset its fifth client, although a reserve of 34 could not have replaced its 48 links either.
+A count of the clients' descriptors needs no knowledge of which links are open, and the reserve now always covers the data links.
+The count alone still reset the 16th client: each loop started its helper, with three descriptors, at its first dial, and so after the initial count. Helpers now start with their loops.
+
+The table is from the comparison. It has one run each under `prlimit`, with three hosts and twice as many upgrades as descriptors. No upgrade waited.
 
 | Limit | Loops | Sockets | Resets | Time for all upgrades |
 |---|---|---|---|---|

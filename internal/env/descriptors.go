@@ -3,7 +3,8 @@ package env
 // DescriptorReserve keeps the connections of a [Listener] from taking the last file descriptors of the process.
 // Its functions run on the listener's loop.
 type DescriptorReserve struct {
-	// GetSize returns how many descriptors to keep for other uses. availableCount is the
+	// GetSize returns how many descriptors to keep for other uses, whether those are open or not.
+	// availableCount is the
 	// process's limit, less the descriptors that were open when the reserve was applied.
 	GetSize func(availableCount int) int
 	// OnRefusal is called for each connection that was reset for lack of descriptors.

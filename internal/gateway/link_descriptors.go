@@ -17,8 +17,8 @@ const (
 	processDescriptors = 16
 	// relayDescriptors covers one loop's search for a relay.
 	relayDescriptors = 8
-	// hostDescriptors covers one loop's data link and blob link to a host, and a path test or a replacement.
-	hostDescriptors = 3
+	// optionalHostDescriptors covers one loop's blob link to a host, and a path test or the replacement of a link.
+	optionalHostDescriptors = 2
 
 	descriptorWarningInterval = time.Minute
 )
@@ -50,10 +50,12 @@ func (r *linkReserve) setView(view *membership.View) {
 	r.maxHostCount = max(r.maxHostCount, len(view.ListMembers(protocol.RoleHost)))
 }
 
-// getSize is at most a third of availableCount. Its terms are worst cases that rarely coincide,
-// and the links that are open have descriptors outside the reserve.
+// getSize always covers a data link from each loop to each host. The other terms
+// are worst cases that rarely coincide, so they get at most a third of the rest.
 func (r *linkReserve) getSize(availableCount int) int {
-	return min(processDescriptors+r.loopCount*(relayDescriptors+hostDescriptors*r.maxHostCount), availableCount/3)
+	dataLinkCount := r.loopCount * r.maxHostCount
+	optionalCount := processDescriptors + r.loopCount*relayDescriptors + dataLinkCount*optionalHostDescriptors
+	return dataLinkCount + min(optionalCount, max(availableCount-dataLinkCount, 0)/3)
 }
 
 func (r *linkReserve) recordRefusal(limit, reserveSize int) {

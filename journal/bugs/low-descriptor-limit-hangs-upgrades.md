@@ -9,3 +9,10 @@
 **Fix.** It [reserves descriptors for its links](../process-environment.md#few-descriptors), and resets a connection that it cannot keep.
 
 **Test.** `TestGatewayWithFewDescriptorsRefusesUpgradesAndKeepsItsSockets`.
+
+## A lost spare
+
+That test once failed after 62 s on a busy machine, which is one wait of 60 s. Its log was not kept, so this cause is from reading the code.
+At the limit, the listener closes a spare descriptor in order to accept and reset a connection. Another thread can use that number for a moment, as for a dial or a reading of the CPU supply.
+The spare then failed to reopen, and the next connection got its number and kept it, so all later upgrades waited.
+The listener now reopens the spare before each accept, and keeps no connection without one. `TestConnectionDoesNotKeepTheDescriptorOfALostSpare` covers that.

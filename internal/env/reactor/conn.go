@@ -46,6 +46,7 @@ type conn struct {
 	hasBatchedSend bool
 	hasSendFailed  bool // a send has consumed the socket's error
 	registered     interest
+	guard          *descriptorGuard // counts the descriptor, if a guarded listener has accepted it
 }
 
 // Dial implements [env.Loop].
@@ -83,7 +84,7 @@ func (l *Loop) Dial(address string, handler env.ConnHandler) env.Conn {
 func (c *conn) adoptDescriptor(fd int) {
 	c.fd, c.registered = fd, c.getInterest()
 	if err := c.loop.registerDescriptor(fd, c, c.registered); err != nil {
-		_ = unix.Close(fd)
+		c.closeDescriptor()
 		c.closeWithError(err)
 		return
 	}
@@ -240,7 +241,7 @@ func (c *conn) RemoteAddr() netip.AddrPort { return c.remote }
 
 func (c *conn) MoveTo(target env.Loop, adopt func(env.Conn) env.ConnHandler) {
 	c.flushBatchedSend()
-	moved := &conn{loop: target.(*Loop), backlog: c.backlog, remote: c.remote, isReadPaused: c.isReadPaused}
+	moved := &conn{loop: target.(*Loop), backlog: c.backlog, remote: c.remote, isReadPaused: c.isReadPaused, guard: c.guard}
 	fd, isOpen := c.fd, c.state == stateOpen
 	if isOpen {
 		c.loop.unregisterDescriptor(fd)
@@ -317,8 +318,15 @@ func (c *conn) releaseDescriptor() {
 	}
 	if c.hasDescriptor() {
 		c.loop.unregisterDescriptor(c.fd)
-		_ = unix.Close(c.fd)
+		c.closeDescriptor()
 	}
 	c.loop.priorityConns.Remove(c)
 	c.state, c.backlog, c.cancel = stateClosed, nil, nil
+}
+
+func (c *conn) closeDescriptor() {
+	_ = unix.Close(c.fd)
+	if c.guard != nil {
+		c.guard.connectionCount.Add(-1)
+	}
 }

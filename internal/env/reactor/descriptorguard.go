@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -15,16 +16,18 @@ var errNoDescriptor = errors.New("no descriptor is available for the connection"
 
 // descriptorGuard accepts the connections of a listener that has an [env.DescriptorReserve].
 //
-// Invariant: no accepted connection has a descriptor among the highest of the reserve's size. The kernel assigns the
-// lowest free number, so that comparison covers every use of descriptors, such as connections that are still closing.
+// Invariant: a connection is accepted only if the initial descriptors, the accepted connections and the reserve
+// then fit within the limit. A connection counts until its descriptor is closed, so also while it lingers.
 //
-// With a limit of 100 and a reserve of 30, a connection that gets descriptor 70 is reset, and dials can use 70 to 99.
+// With a limit of 100, 25 initial descriptors and a reserve of 30, the 46th connection is reset, and dials can use 30.
 // If those run out too, accept fails and would leave the client waiting. The guard then frees a spare descriptor
 // for a moment, in order to accept and reset that connection.
 type descriptorGuard struct {
 	reserve env.DescriptorReserve
 	// initialCount is the number of descriptors that were open at the start.
 	initialCount int
+	// connectionCount is the number of accepted descriptors that are open, on any loop.
+	connectionCount atomic.Int64
 	// spare is nil if it could not be opened.
 	spare *os.File
 }
@@ -34,15 +37,20 @@ func (s *listener) ReserveDescriptors(reserve env.DescriptorReserve) {
 	s.guard = &descriptorGuard{reserve: reserve}
 	s.guard.openSpare()
 	if s.guard.spare != nil {
-		s.guard.initialCount = int(s.guard.spare.Fd())
+		s.guard.initialCount = int(s.guard.spare.Fd()) + 1
 	}
 }
 
-func (g *descriptorGuard) openSpare() {
+// openSpare reports whether there is no descriptor for it.
+func (g *descriptorGuard) openSpare() (isExhausted bool) {
+	var err error
 	if g.spare == nil {
-		g.spare, _ = os.Open(os.DevNull)
+		g.spare, err = os.Open(os.DevNull)
 	}
+	return isExhaustion(err)
 }
+
+func isExhaustion(err error) bool { return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) }
 
 func (g *descriptorGuard) closeSpare() {
 	_ = g.spare.Close() // A nil file returns an error.
@@ -50,9 +58,11 @@ func (g *descriptorGuard) closeSpare() {
 }
 
 func (g *descriptorGuard) acceptSocket(listenerFD int) (int, unix.Sockaddr, error) {
+	// Another thread can take the spare's number while it is closed. Once that is free again, a connection must not get it.
+	lacksSpare := g.openSpare()
 	defer g.openSpare()
 	fd, address, err := acceptSocket(listenerFD)
-	isExhausted := errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+	isExhausted := isExhaustion(err)
 	if isExhausted {
 		g.closeSpare()
 		fd, address, err = acceptSocket(listenerFD)
@@ -61,8 +71,10 @@ func (g *descriptorGuard) acceptSocket(listenerFD int) (int, unix.Sockaddr, erro
 		return 0, nil, err
 	}
 	limit := getDescriptorLimit()
-	reserveSize := g.reserve.GetSize(max(limit-g.initialCount, 0))
-	if !isExhausted && fd < limit-reserveSize {
+	availableCount := max(limit-g.initialCount, 0)
+	reserveSize := g.reserve.GetSize(availableCount)
+	if !isExhausted && !lacksSpare && g.connectionCount.Load() < int64(availableCount-reserveSize) {
+		g.connectionCount.Add(1)
 		return fd, address, nil
 	}
 	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})

@@ -6,7 +6,7 @@ package reactor
 // both of which then spin, whereas a post to an active loop wakes one. Work never waits for the helper:
 // if a sync stalls, later work gets goroutines of its own.
 type helper struct {
-	loop   *Loop // nil until the first use
+	loop   *Loop // nil in a helper
 	isBusy bool
 }
 
@@ -29,9 +29,6 @@ func (l *Loop) Go(work, done func()) {
 }
 
 func (h *helper) tryAcquire() bool {
-	if h.loop == nil {
-		h.loop, _ = Start() // Without descriptors for it, goroutines do the work.
-	}
 	if h.loop == nil || h.isBusy {
 		return false
 	}

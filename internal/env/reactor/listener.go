@@ -84,7 +84,7 @@ func (s *listener) onReady(readiness) {
 		}
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		c := &conn{loop: s.loop, remote: convertAddress(address)}
+		c := &conn{loop: s.loop, remote: convertAddress(address), guard: s.guard}
 		c.adoptDescriptor(fd)
 		c.installHandler(s.accept)
 	}

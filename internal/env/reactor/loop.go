@@ -75,8 +75,20 @@ type Loop struct {
 	blockedPoller *poller // where the loop is blocked, or nil once somebody has woken it
 }
 
-// Start starts a loop on a new goroutine.
+// Start starts a loop on a new goroutine. Its helper starts at once, so that an [env.DescriptorReserve] counts the descriptors of both.
 func Start() (*Loop, error) {
+	helperLoop, err := startLoop(helper{})
+	if err != nil {
+		return nil, err
+	}
+	l, err := startLoop(helper{loop: helperLoop})
+	if err != nil {
+		helperLoop.Stop()
+	}
+	return l, err
+}
+
+func startLoop(h helper) (*Loop, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, fmt.Errorf("create an event loop: %w", err)
@@ -86,6 +98,7 @@ func Start() (*Loop, error) {
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	l := &Loop{
 		poller:     poller,
+		helper:     h,
 		readBuffer: make([]byte, readBufferSize),
 		random:     rand.New(rand.NewChaCha8(seed)),
 		stopped:    make(chan struct{}),
