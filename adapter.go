@@ -54,7 +54,7 @@ func (t *Type) toEngine() *engine.Type {
 	}
 	for name, run := range t.Tasks {
 		if run != nil {
-			result.Tasks[name] = func(ctx context.Context, task engine.Task) ([]byte, error) { return run(ctx, Task(task)) }
+			result.Tasks[name] = func(ctx context.Context, task engine.Task) ([]byte, error) { return run(ctx, convertTask(task)) }
 		}
 	}
 	if t.Departure != nil {
@@ -69,6 +69,13 @@ func (t *Type) toEngine() *engine.Type {
 		}
 	}
 	return result
+}
+
+func convertTask(task engine.Task) Task {
+	return Task{
+		ID: task.ID, RoomType: task.RoomType, RoomID: task.RoomID, Epoch: task.Epoch,
+		Input: task.Input, Logger: task.Logger, emit: task.Emit,
+	}
 }
 
 // handlerAdapter implements [engine.Handler].
@@ -99,6 +106,13 @@ func (a handlerAdapter) OnRequest(object engine.Object, request *engine.Request)
 
 func (a handlerAdapter) OnAlarm(object engine.Object, alarm engine.Alarm) error {
 	return a.handler.OnAlarm(Object(object), Alarm(alarm))
+}
+
+func (a handlerAdapter) OnTaskOutput(object engine.Object, output engine.TaskOutput) error {
+	if handler, handlesOutputs := a.handler.(TaskOutputHandler); handlesOutputs {
+		return handler.OnTaskOutput(Object(object), TaskOutput(output))
+	}
+	return nil
 }
 
 func (a handlerAdapter) OnTaskResult(object engine.Object, result engine.TaskResult) error {

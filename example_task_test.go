@@ -48,3 +48,41 @@ func ExampleObject_StartTask() {
 	fmt.Println(client.ReceiveText())
 	// Output: [HELLO]
 }
+
+// assistant streams the answer to each frame.
+type assistant struct{ roomd.BaseHandler }
+
+func (assistant) OnFrame(room roomd.Object, _ roomd.Socket, frame roomd.Frame) error {
+	_, err := room.StartTask("answer", frame.Data)
+	return err
+}
+
+func (assistant) OnTaskOutput(room roomd.Object, output roomd.TaskOutput) error {
+	return room.Broadcast(roomd.Frame{Data: output.Data})
+}
+
+func streamAnswer(_ context.Context, task roomd.Task) ([]byte, error) {
+	for word := range strings.FieldsSeq("you said " + string(task.Input)) {
+		if err := task.Emit([]byte(word)); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func ExampleTask_Emit() {
+	room := roomtest.New(nil, &roomd.Type{
+		Name:  "assistant",
+		New:   func(roomd.Object) (roomd.Handler, error) { return assistant{}, nil },
+		Tasks: map[string]roomd.TaskFunc{"answer": streamAnswer},
+	})
+	client := room.Connect()
+	client.SendText("hello")
+	room.StepTask()
+	fmt.Println(client.ReceiveText())
+	room.RunTasks()
+	fmt.Println(client.ReceiveText())
+	// Output:
+	// [you]
+	// [said hello]
+}

@@ -41,6 +41,8 @@ const (
 	MaxTaskCount = engine.MaxTaskCount // 64
 	// MaxTaskInputSize bounds the input of a task.
 	MaxTaskInputSize = engine.MaxTaskInputSize // 128 KiB
+	// MaxEmitSize bounds the data of one call of [Task.Emit].
+	MaxEmitSize = engine.MaxEmitSize // 128 KiB
 )
 
 const (

@@ -2,6 +2,7 @@ package roomd
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/mabrook-studio/roomd/internal/engine"
@@ -12,7 +13,8 @@ import (
 //
 // The function runs at most once. Unless the object is deleted, it gets exactly one
 // [Handler.OnTaskResult]: with the function's result, or with [ErrTaskInterrupted]
-// if the room changed hosts first.
+// if the room changed hosts first. A drain waits for it, up to the host's --task-drain-timeout.
+// If the room is about to move, the function starts 250 ms later, on the next host.
 //
 // To retry a task whose result has an error, start it with the same name and input from
 // that call of OnTaskResult. The retry keeps the task's ID. Any other start takes a new one.
@@ -33,11 +35,49 @@ type Task struct {
 	ID uint64
 	// RoomType and RoomID are the parts of the room's URL, /rooms/TYPE/ID. Rooms of two root types can have the same ID.
 	RoomType, RoomID string
-	// Epoch is the [Object.Epoch] that started the task.
+	// Epoch is the [Object.Epoch] in which the function runs. It is higher than that of
+	// [Object.StartTask] if the room has moved in between.
 	Epoch uint64
 	Input []byte
 	// Logger is the [Object.Logger] of the object that started the task.
 	Logger *slog.Logger
+
+	emit func(data []byte) error
+}
+
+// Emit passes a partial result, such as a token of a model's answer, to [TaskOutputHandler.OnTaskOutput] of the
+// object that started the task. It copies data, and blocks until that turn has run, so a task cannot outpace its
+// room. Outputs arrive in order, at most once, and before the task's result. It is safe for concurrent use.
+//
+// Emit does not wait for the turn's commit. If the host loses the room, the last outputs can be lost
+// together with their effects, and the task is reported with [ErrTaskInterrupted].
+//
+// The error wraps:
+//   - [ErrLimitExceeded] if data exceeds [MaxEmitSize];
+//   - [ErrTaskInterrupted] if the task was interrupted, or its function has returned;
+//   - [ErrNotFound] if the object was deleted;
+//   - otherwise the error of the turn, which was rolled back. The task may continue.
+func (t Task) Emit(data []byte) error {
+	if t.emit == nil {
+		return errors.New("roomd: Emit needs a Task that a room has started; in a test, use roomtest.Room.RunTasks")
+	}
+	return t.emit(data)
+}
+
+// TaskOutputHandler is a [Handler] that receives the partial results of its tasks. Other handlers discard them.
+type TaskOutputHandler interface {
+	// OnTaskOutput handles one call of [Task.Emit], in a turn of its own. After an error
+	// the output is discarded, and Emit returns that error.
+	OnTaskOutput(object Object, output TaskOutput) error
+}
+
+// TaskOutput is a partial result of a task.
+type TaskOutput struct {
+	// ID and Name are those of the call to [Object.StartTask].
+	ID   uint64
+	Name string
+	// Data is the argument of [Task.Emit].
+	Data []byte
 }
 
 // TaskResult is the outcome of a task.

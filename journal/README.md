@@ -26,6 +26,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Moving a room with its instances](ready-instances.md)
 - [From when the handoff deadline runs](handoff-deadline.md)
 - [Drain pacing](drain-pacing.md)
+- [Tasks that stream, and outlast a deploy](tasks-in-deploys.md)
 - [Moving a socket between gateways](socket-transfers.md)
 - [Placement during a deploy](deploy-placement.md)
 - [Bounding the links between gateways and hosts](host-windows.md)

@@ -139,15 +139,36 @@ func (r *Room) AdvanceClock(duration time.Duration) {
 }
 
 // RunTasks runs the pending tasks in the order in which they were started, delivers
-// their results, and returns their number. Tasks that these results start stay pending.
+// their outputs and results, and returns their number. Tasks that these results start stay pending.
 func (r *Room) RunTasks() int {
 	count := len(r.host.Tasks)
 	for range count {
-		r.runEvent(app.Event{Kind: app.EventTaskResult, TaskResult: r.host.Tasks[0](r.t.Context())})
-		r.host.Tasks = r.host.Tasks[1:]
+		for !r.runTaskStep() {
+		}
 	}
 	r.AdvanceClock(0)
 	return count
+}
+
+// StepTask runs the first pending task until its next [roomd.Task.Emit] or its end, and delivers that output or
+// result. A test can thus send frames or crash the room between two outputs. It fails the test if no task is pending.
+func (r *Room) StepTask() (isFinished bool) {
+	r.t.Helper()
+	if len(r.host.Tasks) == 0 {
+		r.t.Fatalf("roomtest: StepTask needs a pending task")
+	}
+	isFinished = r.runTaskStep()
+	r.AdvanceClock(0)
+	return isFinished
+}
+
+func (r *Room) runTaskStep() (isFinished bool) {
+	event := r.host.RunTaskStep(r.t.Context())
+	r.runEvent(event)
+	if isFinished = event.Kind == app.EventTaskResult; isFinished {
+		r.host.Tasks = r.host.Tasks[1:]
+	}
+	return isFinished
 }
 
 // TakeFailures returns the errors and panics that failed a turn since the previous

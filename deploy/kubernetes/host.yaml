@@ -9,7 +9,7 @@ spec:
   template:
     metadata: {labels: {role: host}}
     spec:
-      # A shutdown waits up to 600 s for transfers that make progress.
+      # A shutdown waits up to --task-drain-timeout (60 s) for tasks, and then 600 s for transfers that make progress.
       terminationGracePeriodSeconds: 900
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone

@@ -120,7 +120,12 @@ const (
 	// EventDeparture announces that a socket of Object has closed, whose last value was Presence. Its outputs begin
 	// with a [protocol.DepartureDone] notice. It has none if this build lacks the object's type, so gateways ask the next owner.
 	EventDeparture
+	// EventTaskOutput delivers TaskResult, an argument of [EmitTaskOutput].
+	EventTaskOutput
 )
+
+// IsFromTask reports whether k is one of the kinds that a [TaskRun] produces.
+func (k EventKind) IsFromTask() bool { return k == EventTaskResult || k == EventTaskOutput }
 
 // IsConstruction reports whether k is one of the kinds that only construct an instance.
 func (k EventKind) IsConstruction() bool {
@@ -160,6 +165,8 @@ type Event struct {
 	IsStorageFull bool
 	// AcceptsMigrations exempts the writes of migrations from that rule, if a client waits for the turn.
 	AcceptsMigrations bool
+	// IsAboutToMove says that the room will probably change hosts once no task runs. The turn may leave new tasks to the next owner.
+	IsAboutToMove bool
 	// MeasuresWait asks for [Effects.WaitShare].
 	MeasuresWait bool
 	// Format is that of the host's view. The turn writes nothing newer.
@@ -212,7 +219,7 @@ type Effects struct {
 }
 
 // Task is blocking work. Its context is canceled when the activation ends, and
-// its result is then discarded. It does not panic.
+// its result is then discarded. It does not panic. A [TaskRun] runs it.
 type Task func(ctx context.Context) (result any)
 
 // TurnError marks the cause of a failed turn in the log, which application code also writes to.

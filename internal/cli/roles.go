@@ -83,6 +83,7 @@ func newHostCommand(application app.Application) *cobra.Command {
 	flags.Var(newDurationValue(&config.ShutdownTimeout), "shutdown-timeout", "time without progress after which the drain of SIGTERM fails")
 	flags.DurationVar(&config.PresenceDelay, "presence-delay", 0,
 		"time for which any presence may wait to share a packet to a gateway, at most 50ms; that of a moving cursor waits up to 30ms even at 0")
+	flags.Var(newDurationValue(&config.TaskDrainTimeout), "task-drain-timeout", "longest time for which a drain or a rollout lets running tasks finish")
 	flags.Var(newCountValue(&config.MaxRooms), "max-rooms", "most rooms, including hibernated ones")
 	flags.Var(newSizeValue(&config.MaxOutboxBytes), "max-outbox-bytes", "output that one room retains for gateways that are behind")
 	flags.Var(newCountValue(&config.MoveRate), "move-rate", "most moves per second")

@@ -32,6 +32,9 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	if event.Kind == app.EventTaskResult && !r.acceptTaskOutcome(event) {
 		return nil
 	}
+	if event.Kind == app.EventTaskOutput && !r.acceptTaskOutput(event) {
+		return nil
+	}
 	r.hasCommittedOutput = false
 	if event.Migrations != nil && event.Migrations.IsOverdue {
 		r.postponeOverdueEvent(event, effects)
@@ -40,6 +43,9 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	isContinued, err := false, event.Failure
 	if err == nil {
 		isContinued, err = r.dispatchInTransaction(event, effects)
+		if event.Kind == app.EventTaskOutput {
+			event.TaskResult.(*emittedOutput).recordOutcome(err)
+		}
 	} else {
 		r.discardDecodedState()
 		if r.planMigrationsAfterInterruption(event, effects) {
@@ -54,7 +60,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		r.planMigrations(event, effects, blocked)
 	case r.refuseDeferredFrame(event, effects, err) || r.consumePreviousClose(event, effects, err):
 		// An unhandled timer is still due, and timerTaskCheck reports an unhandled task as interrupted.
-		effects.Repeat = event.Kind != app.EventAlarm && event.Kind != app.EventTaskResult
+		effects.Repeat = event.Kind != app.EventAlarm && !event.Kind.IsFromTask()
 	default:
 		r.consumeFailedEvent(event, effects, err)
 	}
@@ -109,6 +115,8 @@ func (r *room) dispatchEvent(event *app.Event) error {
 		return r.handleDeparture(event)
 	case event.Kind == app.EventTaskResult:
 		return r.callAndTrackMissingType(func() error { return r.deliverTaskResult(event.TaskResult.(taskOutcome).TaskResult) })
+	case event.Kind == app.EventTaskOutput:
+		return r.callAndTrackMissingType(func() error { return r.deliverTaskOutput(event.TaskResult.(*emittedOutput)) })
 	case isInput(event, protocol.EventFrame):
 		return r.handleFrame(event)
 	case isInput(event, protocol.EventOpen):
@@ -179,7 +187,7 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 	switch {
 	case event.Kind == app.EventAlarm:
 		r.consumeDueTimer(event, cause)
-	case event.Kind == app.EventConstruct:
+	case event.Kind == app.EventConstruct, event.Kind == app.EventTaskOutput:
 	case event.Kind == app.EventDeparture:
 		r.emitDeparture(event, Frame{})
 	case event.Kind == app.EventTaskResult:

@@ -174,6 +174,8 @@ type taskRecord struct {
 	input    string
 	// retryTime, in Unix milliseconds, postpones the report of a task after a failed migration. It also orders the reports.
 	retryTime int64
+	// deferralEpoch is the epoch that stored the task without starting it, or zero. It needs [protocol.Format6].
+	deferralEpoch uint64
 }
 
 func (r *taskRecord) VisitFields(c *wire.Codec) {
@@ -183,6 +185,9 @@ func (r *taskRecord) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.input)
 	if c.HasMore() {
 		wire.Int(c, &r.retryTime)
+	}
+	if c.HasMoreIf(r.deferralEpoch != 0) {
+		wire.Uint(c, &r.deferralEpoch)
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 
 	MaxTaskCount     = 64
 	MaxTaskInputSize = 128 << 10
+	MaxEmitSize      = 128 << 10
 )
 
 const (

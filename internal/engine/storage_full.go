@@ -55,6 +55,8 @@ func (r *room) refuseOrPostponeEvent(event *app.Event, effects *app.Effects, ref
 		return nil
 	case app.EventTaskResult:
 		return nil // timerTaskCheck reports the task as interrupted
+	case app.EventTaskOutput:
+		return nil // Task.Emit returns an error
 	default:
 		return r.runTransaction(event, effects, func() error {
 			r.consumeEvent(event, refusal)

@@ -30,6 +30,7 @@ type Task struct {
 	Epoch            uint64
 	Input            []byte
 	Logger           *slog.Logger
+	Emit             func(data []byte) error
 }
 
 // TaskResult is the counterpart of roomd.TaskResult, which documents it.
@@ -63,8 +64,8 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 	if err := o.checkHandle(); err != nil {
 		return 0, err
 	}
-	r, function := o.state.room, o.state.definition.Tasks[name]
-	if function == nil {
+	r := o.state.room
+	if o.state.definition.Tasks[name] == nil {
 		return 0, fmt.Errorf("roomd: task %q is not in the Tasks of type %q", name, o.TypeName())
 	}
 	if err := cmp.Or(
@@ -73,20 +74,35 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 	); err != nil {
 		return 0, err
 	}
-	task := Task{
-		ID: o.state.chooseTaskID(name, input), RoomType: r.config.ID.Type(), RoomID: o.RoomID(),
-		Epoch: o.Epoch(), Input: copyBytes(input), Logger: o.Logger(),
+	id = o.state.chooseTaskID(name, input)
+	record := taskRecord{objectPrefix: o.state.prefix, objectID: o.state.record.id, name: name, input: string(input)}
+	if r.shouldDeferTask() {
+		record.deferralEpoch = uint64(r.config.Epoch)
+		r.scheduleTaskCheckWithin(taskDeferralDelay)
+	} else {
+		if r.record.taskCheckTime == 0 {
+			r.scheduleTaskCheck(taskCheckInterval)
+		}
+		o.runTaskAfterCommit(id, name, copyBytes(input))
 	}
-	r.writeRecord(getTaskKey(task.ID), &taskRecord{objectPrefix: o.state.prefix, objectID: o.state.record.id, name: name, input: string(input)})
+	r.writeRecord(getTaskKey(id), &record)
 	r.taskOwners = nil
-	if r.record.taskCheckTime == 0 {
-		r.scheduleTaskCheck(taskCheckInterval)
-	}
-	r.turn.tasks = append(r.turn.tasks, startedTask{task.ID, func(ctx context.Context) any {
+	return id, r.turn.checkSize()
+}
+
+// runTaskAfterCommit adds a stored task to the turn's effects.
+func (o Object) runTaskAfterCommit(id uint64, name string, input []byte) {
+	r, function := o.state.room, o.state.definition.Tasks[name]
+	source := &taskSource{room: r, objectPrefix: o.state.prefix, objectID: o.state.record.id, id: id, name: name}
+	task := Task{ID: id, RoomType: r.config.ID.Type(), RoomID: o.RoomID(), Epoch: o.Epoch(), Input: input, Logger: o.Logger()}
+	r.turn.tasks = append(r.turn.tasks, startedTask{id, func(ctx context.Context) any {
+		// Goroutines that outlive the function must not wait in Emit.
+		emitContext, endEmits := context.WithCancel(ctx)
+		defer endEmits()
+		task.Emit = func(data []byte) error { return source.emitOutput(emitContext, data) }
 		output, err := runTask(ctx, function, task)
-		return taskOutcome{TaskResult{ID: task.ID, Output: output, Err: err}, r}
+		return taskOutcome{TaskResult{ID: id, Output: output, Err: err}, r}
 	}})
-	return task.ID, r.turn.checkSize()
 }
 
 // chooseTaskID returns the ID of the failed task that name and input repeat, or else a new ID.

@@ -77,7 +77,7 @@ func (r *room) runDueTimer() error {
 		return r.runAlarm(due)
 	case timerTaskCheck:
 		if id, found := r.checkTasks(); found {
-			return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
+			return r.startOrReportTask(id)
 		}
 	case timerClose:
 		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))

@@ -36,6 +36,7 @@ type Handler interface {
 	OnChildOpen(object Object, name string, request *Request) error
 	OnRequest(object Object, request *Request) (Response, error)
 	OnAlarm(object Object, alarm Alarm) error
+	OnTaskOutput(object Object, output TaskOutput) error
 	OnTaskResult(object Object, result TaskResult) error
 }
 

@@ -27,6 +27,8 @@ type Config struct {
 	// ShutdownTimeout is how long Shutdown waits while no room leaves, for example
 	// because there is no other host.
 	ShutdownTimeout time.Duration
+	// TaskDrainTimeout is how long, from its start, a drain or a rollout lets running tasks finish before it moves their rooms.
+	TaskDrainTimeout time.Duration
 	// PresenceDelay is how long presence waits to share a write to a gateway, even after a pause and without CPU pressure.
 	// It saves packets between nodes. It is zero by default, because it delays the first value that
 	// others see of a cursor. Set it where the network limits packets; see journal/presence-delay.md.
@@ -79,6 +81,7 @@ func DefaultConfig() Config {
 		IdleTimeout:       10 * time.Second,
 		TurnTimeout:       5 * time.Second,
 		ShutdownTimeout:   25 * time.Second,
+		TaskDrainTimeout:  time.Minute,
 		MaxRooms:          1_000_000,
 		MaxCacheBytes:     2 << 30,
 		MaxOutboxBytes:    maxOutboxBytes,
@@ -103,6 +106,7 @@ func (c *Config) applyDefaults() error {
 		node.ApplyDefault("IdleTimeout", &c.IdleTimeout, defaults.IdleTimeout),
 		node.ApplyDefault("TurnTimeout", &c.TurnTimeout, defaults.TurnTimeout),
 		node.ApplyDefault("ShutdownTimeout", &c.ShutdownTimeout, defaults.ShutdownTimeout),
+		node.ApplyDefault("TaskDrainTimeout", &c.TaskDrainTimeout, defaults.TaskDrainTimeout),
 		node.ApplyDefault("MaxRooms", &c.MaxRooms, defaults.MaxRooms),
 		node.ApplyDefault("MaxCacheBytes", &c.MaxCacheBytes, defaults.MaxCacheBytes),
 		node.ApplyDefault("MaxOutboxBytes", &c.MaxOutboxBytes, defaults.MaxOutboxBytes),

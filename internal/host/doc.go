@@ -13,6 +13,7 @@
 // A planned move takes this one:
 //
 //	move_queue.go         queues the rooms that move_drain.go, move_shed.go or an operator selects
+//	move_taskwait.go      holds those with running tasks
 //	move_source.go        offers a room, and switches its owner with one commit
 //	move_copy.go          sends its key cache meanwhile
 //	move_arrival.go       admits the offer, and takes the room after the switch

@@ -224,6 +224,7 @@ func (h *Host) handleTick() {
 	h.hibernateIdleRooms()
 	h.enforceCacheLimit()
 	h.updateDrain()
+	h.checkTaskWait()
 	h.mover.reclaimBlockedCapacity()
 	h.mover.retryPostponedRooms()
 	if h.tickCount%ownerHintPeriodTicks == 0 {

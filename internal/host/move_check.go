@@ -44,6 +44,10 @@ func (m *outgoingMove) checkStorage(next func()) {
 // stopIfWritable must be called between batches.
 func (m *outgoingMove) stopIfWritable() {
 	r := m.room
+	if m.taskPolicy == awaitTasks && r.shouldAwaitTasks() {
+		m.abortMove(errRunningTask)
+		return
+	}
 	if m.shouldDelayStop() {
 		return
 	}

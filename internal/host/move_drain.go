@@ -72,6 +72,7 @@ func (h *Host) updateDrain() {
 	m.drainTargets = nil
 	h.logger.Info("draining", "room_count", len(h.rooms.Items))
 	m.plannedDrainEnd = h.loop.Now().Add(plannedDrainDuration)
+	h.startTaskWait()
 	if view := h.agent.View(); view != nil { // otherwise no room serves yet
 		rooms := listInDrainOrder(h.rooms.Items, max(view.DataShardCount(), 1), h.loop.Rand())
 		if h.agent.IsDegraded() { // Every edit is slow until its room has left, and most rooms are idle.
@@ -125,7 +126,7 @@ func (r *room) moveOrRelease() {
 	case member == nil || r.outgoing != nil:
 		m.postponed = append(m.postponed, r)
 	default:
-		r.startMove(member, func(err error) {
+		r.startMove(member, awaitTasks, func(err error) {
 			if err != nil {
 				m.postponed = append(m.postponed, r)
 			}
@@ -202,6 +203,9 @@ func (h *Host) advanceShutdown() {
 	if moveCount := h.mover.movedInCount + h.mover.movedOutCount; roomCount < s.minRoomCount || moveCount > s.moveCount {
 		s.minRoomCount, s.moveCount, s.stalledTicks = roomCount, moveCount, 0
 	}
+	if len(h.mover.taskWait.rooms.Items) > 0 {
+		s.stalledTicks = 0 // That wait has its own timeout.
+	}
 	stalledFor := time.Duration(s.stalledTicks) * tickInterval
 	isInUse := func(r *room) bool { return !r.isReleasable() }
 	switch {
@@ -209,10 +213,19 @@ func (h *Host) advanceShutdown() {
 		if !h.isServingDownloads(stalledFor) {
 			h.leaveCluster(nil)
 		}
-	case stalledFor >= h.config.ShutdownTimeout:
+	case stalledFor >= h.getStallTimeout():
 		h.leaveCluster(fmt.Errorf("host: %d rooms did not move within the shutdown timeout of %v: %s",
 			roomCount, h.config.ShutdownTimeout, h.explainStall()))
 	}
+}
+
+// getStallTimeout is longer while the host waits for its turn to drain, because the drain ahead may be waiting for tasks.
+func (h *Host) getStallTimeout() time.Duration {
+	isDraining := func(host *protocol.Member) bool { return host.State == protocol.MemberDraining }
+	if view := h.agent.View(); !h.mover.isDraining && view != nil && slices.ContainsFunc(view.ListMembers(protocol.RoleHost), isDraining) {
+		return h.config.ShutdownTimeout + h.config.TaskDrainTimeout
+	}
+	return h.config.ShutdownTimeout
 }
 
 // isServingDownloads reports whether a host that has had no rooms for idleDuration must stay for its blobs.

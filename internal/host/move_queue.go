@@ -32,7 +32,8 @@ type mover struct {
 	requests        *workqueue.Backlog[moveRequest]
 	plannedDrainEnd env.Instant
 	postponed       []*room // rooms of a drain that are tried again on the next tick
-	isDraining      bool    // every serving room is requested, postponed or leaving
+	isDraining      bool    // every serving room is requested, postponed, in taskWait or leaving
+	taskWait        taskWait
 	leaving         slicesx.OrderedSet[*room]
 	leavingWork     map[*room]*workqueue.Work // of the leaving rooms that came from requests
 	targets         map[protocol.Incarnation]*target
@@ -78,10 +79,13 @@ func (h *Host) getMoveRate(requestCount int) float64 {
 func (request moveRequest) startMove(work *workqueue.Work) (hasWork bool) {
 	r := request.room
 	m, wasServing := &r.host.mover, r.phase == phaseServing
-	if request.done == nil {
+	switch {
+	case request.done != nil:
+		r.moveToHost(request.target, awaitTasks, request.done)
+	case r.shouldAwaitTasks(): // A task has started since the request.
+		m.drainRoom(r)
+	default:
 		r.moveOrRelease()
-	} else {
-		r.moveToHost(request.target, request.done)
 	}
 	switch {
 	case !wasServing:
@@ -95,7 +99,7 @@ func (request moveRequest) startMove(work *workqueue.Work) (hasWork bool) {
 }
 
 // moveToHost moves the room to the host with incarnation, or if that is zero, to any other.
-func (r *room) moveToHost(incarnation protocol.Incarnation, done func(error)) {
+func (r *room) moveToHost(incarnation protocol.Incarnation, policy taskPolicy, done func(error)) {
 	h := r.host
 	if r.phase != phaseServing || r.outgoing != nil {
 		done(fmt.Errorf("room %q is already changing its owner", r.id))
@@ -111,13 +115,17 @@ func (r *room) moveToHost(incarnation protocol.Incarnation, done func(error)) {
 	case member == nil || member.Role != protocol.RoleHost:
 		done(fmt.Errorf("no other active host can take room %q", r.id))
 	default:
-		r.startMove(member, done)
+		r.startMove(member, policy, done)
 	}
 }
 
 // drainRoom requests the move of r, if it must leave.
 func (m *mover) drainRoom(r *room) {
-	if r.mustLeave() {
+	switch {
+	case !r.mustLeave():
+	case r.shouldAwaitTasks():
+		m.taskWait.rooms.Add(r)
+	default:
 		m.requests.AddItem(moveRequest{room: r})
 	}
 }
@@ -165,6 +173,7 @@ func (m *mover) forgetRoom(r *room) {
 	if r.incoming != nil {
 		r.refuseIncoming("the move was interrupted")
 	}
+	m.taskWait.rooms.Remove(r)
 	m.removeLeavingRoom(r)
 }
 

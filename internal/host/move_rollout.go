@@ -61,6 +61,7 @@ func (h *Host) applyRollout(view *membership.View) {
 		return // every room is already requested
 	}
 	h.mover.drainTargets = nil
+	h.startTaskWait()
 	if !self.IsCanary { // A canary's rooms leave at the full rate, because they may be failing.
 		h.mover.plannedDrainEnd = h.loop.Now().Add(plannedDrainDuration)
 	}

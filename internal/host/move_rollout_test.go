@@ -69,7 +69,7 @@ func TestCanaryRefusesARoomOutsideTheCohort(t *testing.T) {
 
 	g.joinRooms(1, regular)
 	var moveError error
-	regular.rooms.Items[0].moveToHost(canary.agent.Incarnation(), func(err error) { moveError = err })
+	regular.rooms.Items[0].moveToHost(canary.agent.Incarnation(), interruptTasks, func(err error) { moveError = err })
 	c.RunFor(time.Second)
 	require.ErrorContains(t, moveError, errOutsideCohort.Error())
 }

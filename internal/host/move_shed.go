@@ -61,8 +61,7 @@ func (h *Host) listShedCandidates(resource protocol.Resource) (candidates []shed
 	for _, r := range rooms {
 		load := r.measureLoad(resource)
 		totalLoad += load
-		hasTasks := r.activity != nil && r.activity.taskCount > 0 // a move would interrupt them
-		if load > 0 && r.phase == phaseServing && r.outgoing == nil && !hasTasks {
+		if load > 0 && r.phase == phaseServing && r.outgoing == nil && !r.hasTasks() {
 			candidates = append(candidates, shedCandidate{r, load})
 		}
 	}

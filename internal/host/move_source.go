@@ -29,12 +29,13 @@ const (
 
 // outgoingMove is the source's side of a planned move.
 type outgoingMove struct {
-	room      *room
-	id        protocol.HandoffID
-	target    *target
-	schema    uint32 // what the target is known to support
-	admission *protocol.HandoffAdmission
-	done      func(error)
+	room       *room
+	id         protocol.HandoffID
+	target     *target
+	schema     uint32 // what the target is known to support
+	admission  *protocol.HandoffAdmission
+	taskPolicy taskPolicy
+	done       func(error)
 
 	step      moveStep
 	stepStart env.Instant
@@ -49,12 +50,12 @@ type outgoingMove struct {
 }
 
 // startMove offers a serving room to member, and calls done with the outcome.
-func (r *room) startMove(member *protocol.Member, done func(error)) {
+func (r *room) startMove(member *protocol.Member, policy taskPolicy, done func(error)) {
 	h, now := r.host, r.host.loop.Now()
 	h.mover.lastMoveNumber++
 	m := &outgoingMove{
 		room: r, id: protocol.HandoffID{Room: r.id, Number: h.mover.lastMoveNumber},
-		target: h.getTarget(member), done: done, stepStart: now,
+		target: h.getTarget(member), taskPolicy: policy, done: done, stepStart: now,
 	}
 	for _, roomType := range member.RoomTypes {
 		if roomType.Name == r.id.Type() {

@@ -2,7 +2,6 @@ package host
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 
@@ -90,9 +89,8 @@ type activity struct {
 	loads      pageload.Planner
 	batchLoads batchLoads
 
-	taskCount   int
-	taskContext context.Context
-	cancelTasks context.CancelFunc
+	taskCount int
+	taskRuns  *taskRuns // nil before the first task starts
 }
 
 func (h *Host) addRoom(id protocol.RoomID) *room {
@@ -211,8 +209,8 @@ func (r *room) discardActivity() {
 	for _, s := range r.streams {
 		s.sender = nil
 	}
-	if a.cancelTasks != nil {
-		a.cancelTasks()
+	if a.taskRuns != nil {
+		a.taskRuns.cancel()
 	}
 	a.replyWait.resetWait()
 	a.endConstruction()

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -50,14 +49,14 @@ func (r *room) startBatch() {
 	a.lastUsed, a.executor = h.loop.Now(), h.executors.TakeExecutor(r, a.instance)
 	now, isStorageFull := h.loop.WallTime(), h.store.IsStorageFull(r.id)
 	acceptsMigrations := h.store.AcceptsMigrations(r.id)
-	history := r.getHistory()
+	history, isAboutToMove := r.getHistory(), r.isAboutToMove()
 	for _, event := range a.queue.SelectBatch(a.instance.GetBatchLimit()) {
 		queued := event.Event
 		queued.Time, queued.Instant, queued.IsStorageFull = now, a.lastUsed, isStorageFull
 		queued.AcceptsMigrations = acceptsMigrations
 		queued.InterruptedMigrations, queued.TurnTimeout = a.interruptedMigrations, h.config.TurnTimeout
 		queued.Format = h.storedFormat
-		queued.History = history
+		queued.History, queued.IsAboutToMove = history, isAboutToMove
 		a.executor.AddEvent(queued)
 	}
 	a.executor.Start(executor.BatchOptions{
@@ -107,8 +106,8 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		event.IsRepeated = true
 	}
 	for _, event := range events {
-		if event.Kind == app.EventTaskResult {
-			a.taskCount--
+		if event.Kind.IsFromTask() {
+			r.finishTaskEvent(event.Kind)
 		}
 		if s := event.Source; s != nil {
 			s.recordTurn(&event.Event)
@@ -197,19 +196,4 @@ func (r *room) FailTurn(index int, cause error) {
 	a.executor = nil
 	r.discardInstance()
 	r.runTurns()
-}
-
-func (r *room) startTask(task app.Task) {
-	a := r.activity
-	if a.taskContext == nil {
-		a.taskContext, a.cancelTasks = context.WithCancel(context.Background())
-	}
-	ctx := a.taskContext
-	var result any
-	r.host.loop.Go(func() { result = task(ctx) }, func() {
-		if r.phase == phaseServing {
-			r.queueEvent(nil, app.Event{Kind: app.EventTaskResult, TaskResult: result})
-			r.runTurns()
-		}
-	})
 }

@@ -4,6 +4,7 @@ package apptest
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -41,6 +42,9 @@ type Host struct {
 	logger *slog.Logger
 	// interruptedMigrations outlives the instances of one epoch.
 	interruptedMigrations app.InterruptedMigrations
+	// taskRun is nil unless Tasks[0] waits in an emit.
+	taskRun    *app.TaskRun
+	cancelTask context.CancelFunc
 }
 
 // NewHost activates an empty room at epoch 1, on January 1, 2030 UTC.
@@ -85,6 +89,26 @@ func (h *Host) RunSingleTurn(event app.Event) *app.Effects {
 	return &effects
 }
 
+// RunTaskStep returns the next event of Tasks[0]. After the result, the caller removes that task.
+func (h *Host) RunTaskStep(ctx context.Context) app.Event {
+	if h.taskRun == nil {
+		ctx, h.cancelTask = context.WithCancel(ctx)
+		h.taskRun = app.NewTaskRun(ctx, h.Tasks[0])
+	}
+	event := h.taskRun.RunStep()
+	if event.Kind == app.EventTaskResult {
+		h.endTaskRun()
+	}
+	return event
+}
+
+func (h *Host) endTaskRun() {
+	if h.taskRun != nil {
+		h.cancelTask()
+		h.taskRun = nil
+	}
+}
+
 // ReloadRoom discards everything that is not stored, and keeps the epoch.
 func (h *Host) ReloadRoom() {
 	if h.Room != nil {
@@ -97,6 +121,7 @@ func (h *Host) ReloadRoom() {
 		ReadClock:       func() env.Instant { return env.Instant(h.Elapsed) },
 	})
 	h.Tasks = nil
+	h.endTaskRun()
 }
 
 // DiscardInstances keeps the cached keys and the running tasks, like a failed turn.

@@ -27,6 +27,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/chaos"
 	"github.com/mabrook-studio/roomd/internal/lab/costlyroom"
 	"github.com/mabrook-studio/roomd/internal/lab/probe/proberoom"
+	"github.com/mabrook-studio/roomd/internal/lab/taskroom"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -65,6 +66,8 @@ func TestMain(m *testing.M) {
 		runGreeterMain()
 	case unmigratableBinaryName:
 		lab.Main(whiteboard.Type, unmigratableTreeType)
+	case agentBinaryName:
+		lab.Main(whiteboard.Type, taskroom.NewType(tokenInterval))
 	case treeBinaryName:
 		lab.Main(whiteboard.Type, treeType)
 	}

@@ -62,6 +62,10 @@ type Event struct {
 	// SocketTag and Attachment are the state of Socket before the command.
 	Socket, SocketTag, Attachment string `json:",omitempty"`
 	CloseCode                     int    `json:",omitempty"`
+	// IsTaskDeferred says that the command's task does not start with this turn, because the room is about to move.
+	IsTaskDeferred bool `json:",omitempty"`
+	// TaskEpoch is the epoch in which the function of a KindTaskResult ran.
+	TaskEpoch uint64 `json:",omitempty"`
 }
 
 // Log holds all events of a room at Time and Instant.

@@ -110,7 +110,11 @@ func (m *Model) applyToObject(event Event) error {
 		delete(m.dueTimes, event.Object)
 	case KindTaskResult, KindTaskInterrupted:
 		start, isRunning := m.runningTasks[event.Token]
-		if !isRunning || start.Object != event.Object || event.Kind == KindTaskResult && start.Epoch != event.Epoch {
+		runEpoch := start.Epoch
+		if start.IsTaskDeferred {
+			runEpoch = event.TaskEpoch
+		}
+		if !isRunning || start.Object != event.Object || event.Kind == KindTaskResult && runEpoch != event.Epoch {
 			return errors.New("the task is not running for this object and epoch")
 		}
 		delete(m.runningTasks, event.Token)

@@ -29,7 +29,7 @@ type ResumeRequest struct {
 	Page     protocol.Page
 }
 
-// TaskRequest runs a task. The reply follows when it has returned.
+// TaskRequest runs the next step of a task. The reply is the kind of the event that ends the step.
 type TaskRequest struct {
 	Instance, TaskID uint64
 }

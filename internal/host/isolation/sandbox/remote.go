@@ -32,7 +32,7 @@ type remoteInstance struct {
 	isReceivingBlobs atomic.Bool
 }
 
-// remoteResult refers to the result of a task, which stays in its process.
+// remoteResult refers to the result or the latest output of a task, which stays in its process.
 type remoteResult struct {
 	instance *remoteInstance
 	taskID   uint64
@@ -55,9 +55,11 @@ func (i *remoteInstance) openInstance(config app.RoomConfig) error {
 func (i *remoteInstance) runTurn(event *app.Event, effects *app.Effects, config *app.RoomConfig) error {
 	request := TurnRequest{Instance: i.id, Event: *event, EvictsIdle: i.needsEviction}
 	request.Event.Migrations, request.SharedPendingCount = i.plans.encodePlan(event.Migrations)
-	result, hasResult := event.TaskResult.(remoteResult)
-	if hasResult {
+	if result, isFromTask := event.TaskResult.(remoteResult); isFromTask {
 		request.Event.TaskResult = result.taskID
+	}
+	hasResult := event.Kind == app.EventTaskResult
+	if hasResult {
 		i.taskCount--
 	}
 	i.needsEviction, i.migrationNeeds = false, nil
@@ -137,11 +139,20 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	}
 	for _, taskID := range reply.TaskIDs {
 		i.taskCount++
-		effects.Tasks = append(effects.Tasks, func(context.Context) any {
-			// Closing the instance cancels the task. If the process has ended, the result's turn finds that out.
-			_ = i.process.callMethod("RunTask", &TaskRequest{Instance: i.id, TaskID: taskID}, nil)
-			return remoteResult{i, taskID}
-		})
+		effects.Tasks = append(effects.Tasks, func(ctx context.Context) any { return i.runTask(ctx, taskID) })
+	}
+}
+
+// runTask relays each step of a task. Closing the instance cancels the task.
+// If the process has ended, the result's turn finds that out.
+func (i *remoteInstance) runTask(ctx context.Context, taskID uint64) remoteResult {
+	result := remoteResult{i, taskID}
+	for {
+		var kind app.EventKind
+		err := i.process.callMethod("RunTask", &TaskRequest{Instance: i.id, TaskID: taskID}, &kind)
+		if err != nil || kind != app.EventTaskOutput || app.EmitTaskOutput(ctx, result) != nil {
+			return result
+		}
 	}
 }
 

@@ -77,10 +77,10 @@ func (r *room) refreshIsolation() {
 	}
 }
 
-// isLostResult reports whether event is the result of a task that ran in another process than
+// isLostResult reports whether event is the result or an output of a task that ran in another process than
 // the room does now. The new instance reports that task as interrupted, as it does after a move.
 func (r *room) isLostResult(event *app.Event) bool {
-	if event.Kind != app.EventTaskResult {
+	if !event.Kind.IsFromTask() {
 		return false
 	}
 	if result, isRemote := event.TaskResult.(remoteResult); isRemote {

@@ -144,10 +144,14 @@ func (*server) Inspect(_ int, reply *evidence.Inspection) error {
 	return nil
 }
 
-func (s *server) RunTask(request *TaskRequest, _ *struct{}) error {
+func (s *server) RunTask(request *TaskRequest, kind *app.EventKind) error {
 	return s.useInstance(request.Instance, func(instance *servedInstance) {
-		task, _ := instance.tasks.LoadAndDelete(request.TaskID)
-		instance.results.Store(request.TaskID, task.(app.Task)(instance.context))
+		run, _ := instance.tasks.Load(request.TaskID)
+		event := run.(*app.TaskRun).RunStep()
+		if *kind = event.Kind; event.Kind == app.EventTaskResult {
+			instance.tasks.Delete(request.TaskID)
+		}
+		instance.results.Store(request.TaskID, event.TaskResult)
 	})
 }
 
@@ -167,12 +171,12 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 	}
 	event := request.Event
 	event.Migrations = i.plans.decodePlan(event.Migrations, request.SharedPendingCount)
-	if event.Kind == app.EventTaskResult {
+	if event.Kind.IsFromTask() {
 		event.TaskResult, _ = i.results.Load(request.Event.TaskResult)
 	}
 	var effects app.Effects
 	_ = i.RunTurn(&event, &effects) // a load fails only after Close
-	if event.Kind == app.EventTaskResult && !effects.Repeat {
+	if event.Kind.IsFromTask() && !effects.Repeat {
 		i.results.Delete(request.Event.TaskResult)
 	}
 	reply = TurnReply{
@@ -185,7 +189,7 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 	reply.Migrations, reply.SharedPendingCount = i.plans.encodePlan(effects.Migrations)
 	for _, task := range effects.Tasks {
 		i.lastTaskID++
-		i.tasks.Store(i.lastTaskID, task)
+		i.tasks.Store(i.lastTaskID, app.NewTaskRun(i.context, task))
 		reply.TaskIDs = append(reply.TaskIDs, i.lastTaskID)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/engine"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/lab/probe"
 )
@@ -43,7 +44,9 @@ func NewTypeWithClock(schema uint32, getInstant func() env.Instant) *roomd.Type 
 			return h.recordEvent(object, &probe.Event{Command: probe.Command{Kind: probe.KindMigrate}})
 		},
 		Tasks: map[string]roomd.TaskFunc{
-			string(probe.KindStartTask): func(_ context.Context, task roomd.Task) ([]byte, error) { return task.Input, nil },
+			string(probe.KindStartTask): func(_ context.Context, task roomd.Task) ([]byte, error) {
+				return json.Marshal(taskOutput{Token: string(task.Input), Epoch: task.Epoch})
+			},
 			string(probe.KindStartEndlessTask): func(ctx context.Context, _ roomd.Task) ([]byte, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()
@@ -54,6 +57,12 @@ func NewTypeWithClock(schema uint32, getInstant func() env.Instant) *roomd.Type 
 	root.Name, root.Schema, root.ChildTypes = "probe", schema, []*roomd.Type{&child}
 	root.AutoResponses = map[string]string{probe.AutoRequest: probe.AutoResponse}
 	return &root
+}
+
+// taskOutput is the result of a KindStartTask.
+type taskOutput struct {
+	Token string
+	Epoch uint64
 }
 
 // handler serves the root and every child.
@@ -88,11 +97,12 @@ func (h handler) OnAlarm(object roomd.Object, _ roomd.Alarm) error {
 }
 
 func (h handler) OnTaskResult(object roomd.Object, result roomd.TaskResult) error {
-	command := probe.Command{Kind: probe.KindTaskResult, Token: string(result.Output)}
 	if errors.Is(result.Err, roomd.ErrTaskInterrupted) {
-		command = probe.Command{Kind: probe.KindTaskInterrupted, Token: string(result.Input)}
+		return h.recordEvent(object, &probe.Event{Command: probe.Command{Kind: probe.KindTaskInterrupted, Token: string(result.Input)}})
 	}
-	return h.recordEvent(object, &probe.Event{Command: command})
+	var output taskOutput
+	_ = json.Unmarshal(result.Output, &output) // The model rejects an empty token.
+	return h.recordEvent(object, &probe.Event{Command: probe.Command{Kind: probe.KindTaskResult, Token: output.Token}, TaskEpoch: output.Epoch})
 }
 
 // OnRequest answers a GET with the [probe.Log], and a [probe.Command] with its [probe.Event].
@@ -128,6 +138,13 @@ func (h handler) handleEvent(object roomd.Object, socket roomd.Socket, event *pr
 			return err
 		}
 	}
+	if event.Kind == probe.KindStartTask || event.Kind == probe.KindStartEndlessTask {
+		id, err := object.StartTask(string(event.Kind), []byte(event.Token))
+		if err != nil {
+			return err
+		}
+		event.IsTaskDeferred = engine.Object(object).IsTaskDeferred(id)
+	}
 	if err := h.recordEvent(object, event); err != nil {
 		return err
 	}
@@ -138,8 +155,6 @@ func (h handler) handleEvent(object roomd.Object, socket roomd.Socket, event *pr
 		return object.SetAlarm(time.UnixMilli(event.DueTime))
 	case probe.KindDeleteAlarm:
 		return object.DeleteAlarm()
-	case probe.KindStartTask, probe.KindStartEndlessTask:
-		_, err = object.StartTask(string(event.Kind), []byte(event.Token))
 	case probe.KindAbort:
 		return object.Abort()
 	case probe.KindDelete:
