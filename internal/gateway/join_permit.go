@@ -23,6 +23,8 @@ const (
 	minMachinePermits = 48
 	loopPermitFloor   = 2
 	loopPermitCeiling = 24
+	// starvedPermitDivisor divides that share on a loop that is starved of CPU time. See [permitIssuer.updateMinimum].
+	starvedPermitDivisor = 6
 	// cooldownFactor multiplies a link's queueing delay above flow.TargetDelay. See [permitIssuer.startCooldown].
 	cooldownFactor = 8
 )
@@ -58,12 +60,14 @@ type permitIssuer struct {
 	shards  map[protocol.ShardID]*shardPeers
 	job     *env.BatchJob
 	backlog joinBacklog
+	// machineShare is the loop's part of minMachinePermits.
+	machineShare int
 	// cooldownCount permits have ended, but still count against limit.
 	cooldownCount int
 }
 
 func newPermitIssuer(loop env.Loop) *permitIssuer {
-	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*shardPeers{}}
+	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*shardPeers{}, machineShare: loopPermitCeiling}
 	issuer.limit = flow.ConcurrencyLimit{Min: loopPermitCeiling, Target: joinQueueTarget}
 	issuer.job = env.NewBatchJob(loop, issuer.grantPermits)
 	return issuer
@@ -71,10 +75,18 @@ func newPermitIssuer(loop env.Loop) *permitIssuer {
 
 // shareMachine divides the minimum among loopCount loops, because one machine's packet rate bounds the joins of all its gateways.
 func (i *permitIssuer) shareMachine(loopCount int) {
-	i.limit.Min = min(max(minMachinePermits/loopCount, loopPermitFloor), loopPermitCeiling)
+	i.machineShare = min(max(minMachinePermits/loopCount, loopPermitFloor), loopPermitCeiling)
+}
+
+// updateMinimum makes joins yield to open sockets. The limit's minimum is meant for latency that
+// joins do not cause. Without spare CPU time they do cause it, and every edit waits behind them at each hop.
+func (i *permitIssuer) updateMinimum() {
+	starvedShare := max(i.machineShare/starvedPermitDivisor, loopPermitFloor)
+	i.limit.Min = i.machineShare - int(i.loop.GetStarvation()*float64(i.machineShare-starvedShare))
 }
 
 func (i *permitIssuer) grantPermits() (hasMore bool) {
+	i.updateMinimum()
 	i.queue.Limit = i.limit.GetLimit() - i.cooldownCount
 	for range attachBatchSize {
 		ticket := i.queue.AdmitNext(i.loop.Now())

@@ -118,3 +118,28 @@ func TestFirstJoinsOfFailingRoomsDoNotBlockTheJoinsOfTheirShard(t *testing.T) {
 	c.RunFor(3 * permitTimeout)
 	assert.True(t, client.isOpen, "the join of the responsive room still waits")
 }
+
+// The host answers each join after 200 ms, far later than the first ones, so the permits stay at their minimum.
+func TestStarvedGatewayAllowsFewerJoinsAtOnce(t *testing.T) {
+	countPermits := func(starvation float64) (permitCount int) {
+		c := startCluster(t, Config{})
+		c.process.CPUPressure = starvation
+		for index := range 20 {
+			c.openSocket(fmt.Sprint("board/open-", index))
+		}
+		c.host.isHolding = true
+		for index := range 1000 {
+			c.dialSocket(fmt.Sprint("board/", index), "")
+		}
+		for range 10 {
+			for _, a := range c.host.attachments {
+				a.commitEvents()
+			}
+			c.RunFor(200 * time.Millisecond)
+		}
+		c.host.isHolding = false
+		return c.gateway.workers[0].permits.queue.Limit
+	}
+	assert.Equal(t, loopPermitCeiling, countPermits(0))
+	assert.Equal(t, loopPermitCeiling/starvedPermitDivisor, countPermits(1))
+}
