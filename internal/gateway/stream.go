@@ -133,6 +133,9 @@ func (st *stream) appendWaitingEvent(event retainedEvent) {
 	st.accountEvent(&event, +1)
 	st.markBusy()
 	st.queueSend()
+	if len(st.events) == 1 {
+		st.promoteAttach()
+	}
 	if st.attempt == 0 {
 		st.startTicking()
 		st.queueAttach()

@@ -56,32 +56,31 @@ type route struct {
 
 func (r *route) wasEverAttached() bool { return r.previousOwner != 0 }
 
-// queueAttach starts an attempt in this loop iteration or soon after. Streams with waiting events go first.
+// queueAttach starts an attempt in this loop iteration or soon after.
 func (st *stream) queueAttach() {
 	if st.state != streamDetached && st.state != streamAwaitingPermit {
 		return
 	}
 	st.state = streamQueued
-	if len(st.events) > 0 {
-		st.worker.attachQueue.PushFront(st)
-	} else {
-		st.worker.attachQueue.PushBack(st)
-	}
+	st.worker.attachQueue.pushStream(st, st.worker.loop.Now())
 	st.worker.attachJob.Schedule()
 }
 
 func (w *worker) attachQueuedStreams() (hasMore bool) {
 	now := w.loop.Now()
-	for range min(attachBatchSize, w.attachQueue.Len()) {
-		st := w.attachQueue.PopFront()
+	for count := 0; count < attachBatchSize && w.attachQueue.hasReadyStream(); count++ {
+		st, isIdle := w.attachQueue.popStream()
 		if st.state == streamQueued {
 			st.enforceDeadlines(now) // before a new owner can end a wait that is too long
 		}
 		if st.state == streamQueued {
 			st.attemptAttach(now)
+			if isIdle && st.state == streamAttaching {
+				w.attachQueue.unansweredCount++
+			}
 		}
 	}
-	return w.attachQueue.Len() > 0
+	return w.attachQueue.hasReadyStream()
 }
 
 func (st *stream) retryAttach(now env.Instant) {
@@ -257,6 +256,7 @@ func (st *stream) leaveHost() {
 
 func (st *stream) handleAttached(message *protocol.Attached) {
 	now := st.worker.loop.Now()
+	st.worker.releaseIdleAttaches(1)
 	st.state = streamAttached
 	st.failureCount = 0
 	st.refusingHosts = nil
@@ -290,6 +290,7 @@ func (st *stream) endHandoffIfReplayed(now env.Instant) {
 }
 
 func (st *stream) handleDetach(message *protocol.Detach) {
+	st.worker.releaseIdleAttaches(1)
 	// Without an epoch, the sender does not claim to have owned the room.
 	isStale := message.Epoch != 0 && message.Epoch < st.epoch
 	reason := message.Reason

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 )
 
 // A stream has no timer of its own. One that waits for an owner, a budget or a near deadline
@@ -21,8 +20,10 @@ func (st *stream) startTicking() {
 }
 
 func (w *worker) scheduleTick() {
-	w.nextTickTime = w.loop.Now().Add(deadline.TickInterval)
-	w.ticker.Reset(deadline.TickInterval)
+	now := w.loop.Now()
+	interval := w.closeSlack.GetTickInterval(len(w.tickingStreams), now)
+	w.nextTickTime = now.Add(interval)
+	w.ticker.Reset(interval)
 }
 
 func (st *stream) markBusy() {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/gammazero/deque"
-
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
@@ -71,7 +69,7 @@ type worker struct {
 	tickingStreams, busyStreams []*stream // see stream_ticks.go
 	ticker, sweepTimer          env.Timer
 	nextTickTime                env.Instant
-	attachQueue                 deque.Deque[*stream]
+	attachQueue                 attachQueue
 	attachJob                   *env.BatchJob
 	scheduler                   *pacing.Scheduler
 	delayEstimator              *pacing.DelayEstimator
@@ -203,6 +201,7 @@ func (w *worker) sweepSockets() {
 	w.predialHosts(now)
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
+	w.releaseIdleAttaches(expiredIdleAttaches)
 	w.permits.expirePermits(now)
 	w.checkDownloads(now)
 	w.checkResponses(now)

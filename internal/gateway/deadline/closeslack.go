@@ -23,6 +23,9 @@ const (
 	// MaxHandoffLimit covers tick delays below minTickDelay. Allowing for more than maxTickDelay would leave too little time for a takeover.
 	minTickDelay = (protocol.HandoffDeadline-MaxHandoffLimit)/2 - TickInterval
 	maxTickDelay = 200 * time.Millisecond
+	// tickIntervalPerStream delays the first close by at most an eighth of the time that all closes take.
+	tickIntervalPerStream = CloseDuration / 8
+	maxTickInterval       = 50 * time.Millisecond
 )
 
 // CloseSlack decides how long before [protocol.HandoffDeadline] a loop closes sockets, so that its last Close
@@ -31,6 +34,9 @@ const (
 // Only sockets that may have to close count. Of a loop's 19,000 sockets, the failure of one host in 300 affects 63, so
 // the takeover has 1.9 s. If the gateway is cut off from all hosts, the rooms with waiting frames close after 1 s. The idle
 // ones follow until 1.7 s, because a burst would overflow the network's queue, and TCP repeats a lost frame only after 0.2 s.
+//
+// A takeover that is in progress shortens the slack, because the sockets that it resumes need no close. Suppose that 8,000 sockets
+// still wait after 1 s, and that 10,000 resume per second. Closing them would take more CPU time than the rest of the takeover.
 type CloseSlack struct {
 	// MachineLoopCount is the number of gateway loops on this machine.
 	MachineLoopCount int
@@ -38,10 +44,13 @@ type CloseSlack struct {
 	waitingCount int
 	// plannedCount determines the slack. It follows waitingCount, but does not fall before closingEnd.
 	plannedCount int
+	// resumeRate is in sockets per second. It changes together with plannedCount.
+	resumeRate  float64
+	resumeMeter resumeMeter
 	// closingEnd is the handoff deadline of the first stream that the latest series of closes included.
 	closingEnd env.Instant
-	// isCutOff says that most of the loop's sockets wait. The fault is then probably that of its machine
-	// or zone, so the machine's other loops close as many sockets, through the same network interface.
+	// isCutOff says that most of the loop's sockets wait, and that few resume. The fault is then probably that of
+	// its machine or zone, so the machine's other loops close as many sockets, through the same network interface.
 	isCutOff bool
 	// lastDelay is that of the last late tick. recurringDelay is the longest that two consecutive late ticks have recently had.
 	lastDelay, recurringDelay tickDelay
@@ -80,15 +89,18 @@ func (c *CloseSlack) GetMaxLimit() time.Duration {
 func (c *CloseSlack) RecordWaitingSockets(socketCount, totalCount int, now env.Instant) {
 	c.waitingCount = socketCount
 	c.recurringDelay.duration = c.recurringDelay.getRecentDuration(now)
+	resumeRate := c.resumeMeter.measureRate(socketCount, now)
 	if now >= c.closingEnd || socketCount > c.plannedCount {
-		c.plannedCount = socketCount
-		c.isCutOff = 2*socketCount > totalCount
+		c.plannedCount, c.resumeRate = socketCount, resumeRate
+		isTakeoverProgressing := resumeRate*protocol.StallTimeout.Seconds() >= float64(socketCount)
+		c.isCutOff = 2*socketCount > totalCount && !isTakeoverProgressing
 	}
 }
 
 // RecordTimeout notes that a stream with socketCount sockets has reached its limit.
 func (c *CloseSlack) RecordTimeout(socketCount int, now env.Instant) {
 	c.waitingCount = max(c.waitingCount-socketCount, 0)
+	c.resumeMeter.excludeClosedSockets(socketCount)
 	if now >= c.closingEnd {
 		c.closingEnd = now.Add(protocol.HandoffDeadline - c.GetHandoffLimit())
 	}
@@ -96,11 +108,23 @@ func (c *CloseSlack) RecordTimeout(socketCount int, now env.Instant) {
 
 // GetHandoffLimit returns how long a handoff may delay a frame before the loop closes its socket.
 func (c *CloseSlack) GetHandoffLimit() time.Duration {
-	slack := time.Duration(c.plannedCount) * CloseDuration
+	closeDuration := CloseDuration
 	if c.isCutOff {
-		slack *= time.Duration(max(c.MachineLoopCount, 1))
+		closeDuration *= time.Duration(max(c.MachineLoopCount, 1))
 	}
-	return max(MinHandoffLimit, c.GetMaxLimit()-slack)
+	resumedPerClose := c.resumeRate * closeDuration.Seconds()
+	closeCount := float64(c.plannedCount) / (1 + resumedPerClose)
+	return max(MinHandoffLimit, c.GetMaxLimit()-time.Duration(closeCount)*closeDuration)
+}
+
+// GetTickInterval returns the time until the loop's next tick. A tick visits streamCount streams, so ticks of
+// [TickInterval] would take a third of a gateway's CPU time in a large takeover. Closing needs that resolution again.
+func (c *CloseSlack) GetTickInterval(streamCount int, now env.Instant) time.Duration {
+	if now < c.closingEnd {
+		return TickInterval
+	}
+	interval := time.Duration(min(streamCount, c.waitingCount)) * tickIntervalPerStream
+	return min(max(TickInterval, interval), maxTickInterval)
 }
 
 // GetIdleLimit returns how long a stream without waiting events may lack an owner. It rises as sockets close.
