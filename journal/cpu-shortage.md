@@ -34,7 +34,7 @@ The second build began every window at 4 moves.
 | Before | 105 | Held | 549 | 34.2 |
 | The three changes | 0 | Held | 401 | 33.6 |
 
-That workload stops only the servers, and did not reproduce the collapse. Rejoins got no new mechanism, because without the first closes none occurred.
+That workload stops only the servers, and did not reproduce the collapse. Without the first closes no rejoins occurred, so they were [measured apart](#rejoins).
 
 ## Designs for the window of moves
 
@@ -52,7 +52,7 @@ The studio workload offered 24,000 edits/s to two server cores for 14 to 15 s, b
 **P5.** Fast senders stayed open without an answer for 10.3 to 13.5 s, in 6 rooms of one run. Their deadlines had begun 1.2 to 4.6 s after they had sent the frame.
 
 - A socket with a backlog was read at a quarter of its wait. What that read left in the kernel counted as arriving then. The interval is now at most 300 ms while the input has deadlines. A unit test shows this cause.
-- Input was deferred from half of the room's limit, which also counts cursors and overhead. While the link is overloaded, it now keeps its deadlines until reading stops. This cause is inferred from the traces.
+- Input was deferred from half of the room's limit, which also counts cursors and overhead. While the link is overloaded, it now keeps its deadlines until reading stops. This cause is inferred from the traces. A unit test shows its effect: a close after 15 s instead of 10.
 
 One of ten later runs still had a violation, of 10.29 s in one room. Three runs of the shorter variant had none before the change either, and 16 simulations did not reproduce it.
 **The evidence for this fix is weak, and P5 does not always hold.** One run at twice the capacity kept it, with a steady p99 of 324 ms.
@@ -69,6 +69,30 @@ Fast senders still close at 10 s, 90 to 330 per run. Their backlog exceeds what 
 
 **The goal of 250 ms is still missed.** The last design lowered the median from about 85 to 62 ms, but its p99 is within the noise, and slow disks would need another rule.
 A gateway's iteration takes 20 ms at the median and about 100 ms at p99, and an edit needs at least two.
+
+**At full size,** with the loop period and the turn queue, three server cores got 24,000 and 36,000 edits/s for 15 s. Five other clusters ran on the same machine.
+
+| Load | Steady rooms' p99 (ms) | Closed sockets | P5 |
+|---|---|---|---|
+| Twice the capacity | 479, 303, 246 | 216, 194, 186 | Held three times |
+| Three times | No figure, 250, no figure | 534, 416, 409 | Violated in the first and third run, in three rooms in all. The reported waits were 10.29 and 10.33 s. |
+
+**Both goals are still missed.** An untested guess for P5: bytes that a read leaves in the kernel get a new arrival time at each postponed read, so those delays can add up.
+
+## Rejoins
+
+1,000 steady rooms had 2,000 edits/s, while 12,000 sockets of other rooms left 0.5 s after each join and joined again. On one server core, that closed no steady socket, but raised their p99 from 25 to 377 ms.
+A loop kept 24 permits however long joins took, because that minimum is meant for slow disks. It now falls to a sixth with the loop's starvation.
+
+| Server cores | Minimum | Steady p50 (ms) | Steady p99 (ms) | Joins in 10 s |
+|---|---|---|---|---|
+| 2 | Fixed | 80, 63, 74 | 254, 126, 162 | 18,815; 20,841; 17,535 |
+| 2 | **Falls** | 45, 53, 60 | 123, 108, 117 | 11,335; 12,064; 11,771 |
+| 1 | Fixed | 164, 158, 164 | 967, 1,032, 1,229 | 5,899; 5,393; 4,706 |
+| 1 | **Falls** | 84, 100, 87 | 664, 1,425, 967 | 5,466; 2,847; 4,184 |
+
+No run closed a socket. **The cost is up to 40% fewer joins while the cores are saturated.** On one core the p99 did not improve, and an earlier pair on another machine had 377 ms before and 606 after.
+Gateways then refuse over 1,400 dials per second. Accepting and parsing those is a quarter of their CPU time, and no permit limits it.
 
 ## A mass wake
 

@@ -42,7 +42,7 @@ Each row is one run on one core of a loaded machine, at 100,000 or 150,000 edits
 | The same window, and 64 events per iteration | 1.5, 2.9 | Steady sockets wait longer to be read. |
 
 In three alternating runs on that core, steady rooms' p99 was 7.9 s, 8.3 s and infinite on 36ae850, and 1.0, 1.1 and 1.1 s with the window.
-[Performance](../docs/performance.md#overload) has four cores.
+[Performance](../docs/performance.md#overload) has later figures.
 
 **Slow disks.** A credit first counted commit latency. With syncs of 150 ms, which no lower rate shortens, a room fell from 100 to under 20 edits/s and its
 senders closed. It now counts only the wait for a turn; the slowest acknowledgment then took 0.72 s. A window keeps 64 KiB in that case. With commits of 200 ms, permits fell to one, and 40 simulated joins per second

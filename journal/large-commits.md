@@ -48,5 +48,12 @@ Other changes to the event loops lay between the two series, so they cannot be c
 The first run without a gap was the machine's first, and its stores needed a third more CPU time. The window did not protect the other rooms then. The cause was not traced, and no variant with a gap ran first.
 One candidate is that commits took over 200 ms, after which they leave the window.
 
-A half was kept: it lowers the others' p99 by about a third, and a longer gap mostly slows the uploads. **The goal of 50 ms is missed.** What remains to try is fewer copies: the links' decoders
-alone allocate twice the bytes that they receive.
+A half was kept: it lowers the others' p99 by about a third, and a longer gap mostly slows the uploads. **The goal of 50 ms is missed.**
+
+## Reusing the decoders' buffers
+
+Growing and clearing the links' buffers was about a fifth of the time of the stores' loops. A variant assembled messages of 64 KiB or more in pooled buffers, if their handler retains nothing.
+Side by side on seven cores each, the others' p99 was 479, 96 and 109 ms without it, and 283, 93 and 115 ms with it. The first run was again the machine's first. The uploads were no faster, so it was not kept.
+
+That weakens the guess that copies cause the tail: by an estimate from one profile, a store's loop needs 3.5 ms per commit in all. Two bursts at each checkpoint are untested candidates.
+The loop clones the outbox of every changed room, which is 1 MB for each uploading one, and it logs each shard's unapplied entries again.

@@ -54,5 +54,35 @@ Gateways of 0.5.0 send no such list, so during their upgrade such a host is degr
 also lengthens the heartbeat timeout, and a zone's hosts fall silent one after another. Instead, the loss of a fifth of all rooms suspends only degradations and evictions for stalls, for 5 s.
 The cost is that a second, independent stall in those seconds closes sockets. One run of the kill with 37,000 rooms, on seven server cores, evicted no survivor and closed no socket. Its slowest edit took 1.0 s.
 
-**Open: a takeover that lacks the CPU time.** On four cores that it shared with its generators, the same kill closed 36,414 of 78,000 sockets before these changes and 55,822 on a later build, in one run each.
-No survivor was evicted in either. Most sockets of each gateway wait then, so it begins to close after 1 s. Giving it longer while its attaches succeed is untried.
+## A takeover that lacks CPU time
+
+On four cores that it shared with its generators, the same kill closed 36,414 of 78,000 sockets before these changes and 55,822 on a later build, in one run each. No survivor was evicted in either.
+
+**The result has two states.** One build closed 28,485 sockets in one run, and none in the next, whose longest pause was 1.7 s. Two single runs therefore show no regression.
+That takeover used about 6 s of CPU time: 2.9 in stores, of which 1.25 were checkpoints and compactions, 1.3 in hosts and 1.8 in gateways. Four cores need 1.5 s for that. A log of each sweep showed the rest:
+
+1. Each gateway sent its 13,500 attaches at once. Almost none was answered for 0.6 s, and edits waited behind all of them. In three of four failed runs, that queue also got a store degraded.
+2. After 1 s, 10,000 streams per second and gateway were resuming. But most sockets still waited, so the gateway took itself for cut off and began to close.
+3. A close costs more than an attach. One gateway's sweeps were 1.3 s apart while it closed 9,000 sockets, and the reconnecting generators took half of the cores.
+
+| Change | Reason |
+|---|---|
+| The slack for closing omits the sockets that will resume meanwhile, at the measured rate | Step 2 |
+| A loop whose waiting sockets would all resume within 10 s is not cut off | Step 2. Without this, two runs still closed 46,000 each: the rate is low at first, and five gateways multiplied the slack. |
+| Ticks are up to 50 ms apart while thousands of streams wait and none closes | They were a third of the gateways' CPU time |
+| Rooms with recent edits attach before idle ones | Step 1. Alone it did not shorten their pause, because the queues behind the gateway are first in, first out. |
+| Idle rooms have a window of 1,024 attaches per loop | Step 1 |
+
+The builds ran side by side on four cores each, on a machine with 32. In the second run, the virtual CPUs waited for 19 s in all.
+
+| Cumulative | Closed sockets | Rooms that violated P5 | Edits after the kill, p50 (ms) |
+|---|---|---|---|
+| Before | 27,152; 19,963; 25,976 | 4; 25; 36 | No figures |
+| The first four changes, not measured apart | 8,493; 601; 0 | 87; 0; 0 | No figure; 2,195; 1,294 |
+| **The window** | 3,834; 19,704; 0 | 0; 3; 0 | 195; no figure; 164 |
+
+The window serves edits about eight times sooner. These runs do not show whether it closes fewer sockets or more. **Four cores remain at the limit for 37,000 rooms.**
+
+**Costs.** A takeover that stops late leaves less time for closing, so some Close frames can miss the 2 s. While many shards do not answer, their attaches fill the window, and other idle rooms get only 2,560 attaches per second and loop.
+
+**Untried.** Postponing checkpoints would save a fifth of the CPU time, but a larger takeover would then reach the store's memory limit, which stops all commits.
