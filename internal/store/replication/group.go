@@ -54,6 +54,7 @@ type group struct {
 	routes map[protocol.ReplicaID]*peer
 
 	election   electionTimer
+	transfers  transferBackoff
 	recovery   recoveryState
 	redundancy redundancyState
 	// commitLag compares the commit index with the one in the leader's heartbeats.

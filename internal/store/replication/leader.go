@@ -60,6 +60,7 @@ type follower struct {
 
 func (g *group) beginLeadership() {
 	g.leader = &leaderState{term: g.term}
+	g.transfers.recordElection(g.env.now)
 	g.updateFollowers()
 	g.env.metrics.elections.Inc()
 	g.env.logger.Debug("became the leader of a shard", "shard", g.shard, "term", g.term)

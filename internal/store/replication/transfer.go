@@ -28,6 +28,9 @@ func (g *group) hasJustFallenSilent(f *follower) bool {
 func (g *group) chooseTransferTarget() (target *follower) {
 	followers := g.leader.followers
 	mustTransfer := !g.env.canLead() || !g.configuration.getReplica(g.id).IsVoter
+	if !mustTransfer && g.transfers.isActive(g.env.now) {
+		return nil
+	}
 	if !mustTransfer && slices.ContainsFunc(followers, g.hasJustFallenSilent) {
 		return g.chooseReliefTarget()
 	}
@@ -66,6 +69,7 @@ func (g *group) startTransfer() {
 	}
 	if target := g.chooseTransferTarget(); target != nil && g.isRaftLeader() {
 		l.transferTarget, l.transferStartedAt = target, now
+		g.transfers.recordTransfer(now)
 		g.raft.TransferLeader(target.id)
 		g.scheduleReady()
 	}
