@@ -44,7 +44,8 @@ type Store struct {
 	Condition Condition
 	// IsDegraded says that the store leads only the shards that no other store can.
 	IsDegraded bool
-	// LeaderShare, if below 1, is the share of the mean number of leaderships above which the store gains none.
+	// LeaderShare, if below 1, is the share of the mean number of leaderships above which the store
+	// gains none, except from a store that [Layout.isOverburdened].
 	LeaderShare float64
 	// LoadPermille is the use of the store's scarcest resource, from a [LoadMeter]. It is zero if that is unknown.
 	LoadPermille int

@@ -26,7 +26,7 @@ func (l *Layout) BalanceLeader(id protocol.ShardID) bool {
 	totalLoad := 0
 	for _, store := range shard.stores {
 		if !store.allowsConcentration() {
-			return shard.spreadLeader()
+			return l.spreadLeader(shard)
 		}
 		totalLoad += store.LoadPermille
 	}
@@ -38,7 +38,7 @@ func (l *Layout) BalanceLeader(id protocol.ShardID) bool {
 	case len(replicaSet) > 1 && previous.leaderCount <= len(replicaSet):
 		return false
 	}
-	return shard.spreadLeader()
+	return l.spreadLeader(shard)
 }
 
 // allowsConcentration is false for a store whose load is unknown or high, or that has or recently had a fault.
@@ -52,13 +52,29 @@ func (s *shardState) hasSameStores(other shardState) bool {
 }
 
 // spreadLeader prefers a replica that leads clearly fewer shards, and reports whether it found one.
-func (s *shardState) spreadLeader() bool {
-	best := s.findBestLeader()
-	if s.leader != nil && (!best.isAvailable() || best.getLeaderRank() > 0 || best.leaderCount+1 >= s.leader.leaderCount) {
-		return false
+func (l *Layout) spreadLeader(shard *shardState) bool {
+	best, leader := shard.findBestLeader(), shard.leader
+	if leader == nil {
+		shard.setLeader(best)
+		return true
 	}
-	s.setLeader(best)
-	return true
+	canRelieve := func(store *Store) bool {
+		return store.isAvailable() && !store.IsDegraded && store.leaderCount+1 < leader.leaderCount
+	}
+	if best.getLeaderRank() == 0 && canRelieve(best) {
+		shard.setLeader(best)
+	} else if index := slices.IndexFunc(shard.stores, canRelieve); index >= 0 && l.isOverburdened(leader) {
+		shard.setLeader(shard.stores[index])
+	}
+	return shard.leader != leader
+}
+
+// isOverburdened reports whether store leads clearly more than 1.5 times the mean, which is half of a replica set.
+//
+// Suppose that a zone is cut off while another store of the set is degraded. The third store then leads three times the
+// mean. When the zone heals, all rejoins wait for that store, so the zone's store must relieve it at once.
+func (l *Layout) isOverburdened(store *Store) bool {
+	return 2*(store.leaderCount-1)*len(l.stores) >= 3*len(l.shards)
 }
 
 // chooseSetLeader returns the store that should lead all shards of replicaSet. It spreads the sets over stores, and

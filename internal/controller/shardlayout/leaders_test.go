@@ -121,3 +121,19 @@ func TestLoadMeterIgnoresOneSpike(t *testing.T) {
 	assert.Equal(t, 400, meter.AddSample("a", 0, 0), "a restarted store has not reported yet")
 	assert.Equal(t, 700, meter.AddSample("b", 10, 70<<10))
 }
+
+func TestReturningStoreRelievesTheOnlyOtherLeaderOfItsReplicaSet(t *testing.T) {
+	f := newTestFleet(t, 9, 3, 36)
+	f.balanceLeaders(setLoad(10))
+	replicaSet := f.placements[1]
+	others := slices.DeleteFunc(slices.Clone(replicaSet.Stores), func(id protocol.NodeID) bool { return id == replicaSet.PreferredLeader })
+	f.balanceLeaders(func(store *Store, _ int) {
+		store.LoadPermille, store.IsDegraded = 10, store.ID == others[0]
+		if store.ID == others[1] {
+			store.LeaderShare = 0
+		}
+	})
+	counts := f.countLeaderships()
+	assert.LessOrEqual(t, counts[replicaSet.PreferredLeader], 7)
+	assert.Zero(t, counts[others[0]])
+}
