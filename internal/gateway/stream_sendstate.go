@@ -30,6 +30,8 @@ func (st *stream) getSendState() sendState {
 	switch {
 	case st.host == nil:
 		return sendAwaitsHost
+	case st.sentCount == len(st.events): // Most calls end here, without a cache miss on the link's budget.
+		return sendAwaitsWindow
 	case !st.hasEventInWindow(st.host.getStreamWindowBytes(st.shard)):
 		return sendAwaitsWindow
 	case st.hasSentFinalEvent():
