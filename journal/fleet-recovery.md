@@ -34,12 +34,11 @@ Store 5 was not degraded because it used 0.93 cores, and a node's own load excus
 |---|---|---|
 | A hold that began with the store's outage lasts at most 20 s, or 2 s after a zone's outage | `TestNoStoreLeadsAWholeReplicaSetAfterAZoneHeals` | The busiest store of a set leads 12 shards after the heal; 7 with this change and the next. The next alone leaves 12. |
 | A returning store takes shards at once from one with over 1.5 times the mean | `TestReturningStoreRelievesTheOnlyOtherLeaderOfItsReplicaSet` | 12; 7 |
-PERMITROW
+
 ## The busy rooms' joins
 
 [M] 39,000 of 50,000 sockets were added in their phase, against 48,000. Most generators had joined 130 to 210 of 229 after 13 s.
 [I] That is a limit of the generator. Its spectators joined one after the other, so a join had to take under 57 ms, and the median edit took 42 ms instead of 34. One join on a starved gateway stopped all others.
-SPECTATORS
 
 ## Shards without a leader while the clients connected
 

@@ -79,3 +79,23 @@ func TestCauseOfAStoreStallReplacesItsSymptom(t *testing.T) {
 	f.trackStores(TickInterval)
 	assert.Contains(t, f.GetCondition("store-0").Reason, "delays its links")
 }
+
+func TestOnlyAStallThatPrecedesAStoresOutageIsNoRelapse(t *testing.T) {
+	for faultDuration, expectsReturn := range map[time.Duration]bool{2 * time.Second: true, 10 * time.Second: false} {
+		f := trackedFleet{fleet: newFleet(3)}
+		store := &f.stores[0]
+		delayStore := func(duration time.Duration) {
+			setDelay(f.stores[:1], faultDelay)
+			f.trackStores(duration)
+			setDelay(f.stores, 0)
+		}
+		delayStore(2 * time.Second)
+		f.trackStores(time.Minute)
+		delayStore(faultDuration)
+		store.IsDown, store.IsDegraded, store.IsUnresponsive = true, false, true
+		f.trackStores(5 * time.Second)
+		store.IsDown, store.IsDegraded, store.IsUnresponsive = false, true, false
+		f.trackStores(minHoldTime + time.Second)
+		assert.Equal(t, expectsReturn, len(f.degraded) == 0, "after a fault of %v", faultDuration)
+	}
+}

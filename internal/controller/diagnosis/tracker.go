@@ -32,6 +32,8 @@ const (
 	maxGatewayHoldTime = time.Minute
 	// minRecoveryTime replaces the hold time when too few hosts are in service.
 	minRecoveryTime = minHoldTime / 4
+	// maxOutageDetectionTime bounds the time from the first sign of a store's outage until the view lists it as down.
+	maxOutageDetectionTime = 3 * time.Second
 	// One bad report cancels badReportWeight good ones, because sparse traffic shows loss only now and then.
 	badReportWeight = 8
 
@@ -96,6 +98,9 @@ type history struct {
 	zone    string
 	// sharesZoneOutage says that the current hold is shortened, because the node's whole zone was silent.
 	sharesZoneOutage bool
+	// beganWithOutage says that the store went down just after the current hold began. Hosts wait
+	// for a store before its heartbeats time out, so that stall is no relapse of a slow machine.
+	beganWithOutage bool
 	// age is the time since the node's hold or fault ended.
 	age time.Duration
 }
@@ -121,6 +126,8 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 		if node.IsDegraded || t.Latest.SlowNodes[node.ID] != "" || t.histories[node.ID] != nil {
 			if !node.IsDown { // A store's return from that state would count as a relapse.
 				t.setDegraded(&node, node.IsDegraded)
+			} else if h := t.histories[node.ID]; h != nil && h.holdAge < maxOutageDetectionTime {
+				h.beganWithOutage = true
 			}
 			isUnresponsive[node.ID] = node.IsUnresponsive
 		}
@@ -172,7 +179,7 @@ func (t *Tracker) setDegraded(node *Node, isDegraded bool) {
 		h.hasUnresolvedFault = false
 		h.remainingHoldTime = h.holdTime
 		h.holdAge = 0
-		h.sharesZoneOutage = false
+		h.sharesZoneOutage, h.beganWithOutage = false, false
 	case !isDegraded:
 		h.remainingHoldTime, h.isQuarantined = 0, false
 		h.hasUnresolvedFault = h.fault.isSet && (h.isDegraded || h.hasUnresolvedFault)
@@ -215,10 +222,14 @@ func (h *history) recordReport(reason string, confirmationDelay, elapsed time.Du
 }
 
 func (h *history) getHoldLimit() time.Duration {
-	if h.sharesZoneOutage {
-		return h.holdTime / zoneHoldDivisor
+	limit := h.holdTime
+	if h.beganWithOutage {
+		limit = min(limit, minHoldTime)
 	}
-	return h.holdTime
+	if h.sharesZoneOutage {
+		limit /= zoneHoldDivisor
+	}
+	return limit
 }
 
 func (h *history) needsDrain() bool { return h.fault.isSet || h.remainingHoldTime > 0 }
