@@ -115,8 +115,7 @@ func TestSlowGatewayClosesNoSocket(t *testing.T) {
 		"40 ms delay": {inject: applyToClientRoutes(delayOutput, delayClientOutput), duration: 12 * time.Second},
 		"5% loss": {duration: 12 * time.Second, inject: applyToClientRoutes(
 			func(m *machine) { setOutputLoss(m, 0.05) },
-			// At 5%, a third of all runs would lose one segment four times, and no gateway can meet a time limit during those 3 s.
-			func(network *simenv.Network, name string) { network.SetLoss(name, "clients", 0.01) },
+			func(network *simenv.Network, name string) { network.SetLoss(name, "clients", 0.05) },
 		)},
 		"10% process CPU": {inject: applyToEachNode(throttleCPU), duration: 12 * time.Second},
 		"30% machine CPU": {inject: limitMachineCPU(30), duration: 6 * time.Second},
