@@ -23,7 +23,7 @@ type spectator struct {
 	editTimes *editTimes // nil if another generator has the room
 	joinTime  time.Duration
 	routeUse  routeUse
-	// next dials once this one has joined for the first time.
+	// next follows this one in the worker's list, which is the order of their first dials.
 	next               *spectator
 	hasJoined, isSetUp bool
 	// isUnaffected says that socket leads to one of [Config.UnaffectedGateways].
@@ -88,8 +88,22 @@ func (s *spectator) OnFrame(record *history.Record) {
 		return
 	}
 	s.isSetUp = true
-	if s.worker.generator.readyClientCount.Add(1); s.next != nil {
-		s.next.dialGateway()
+	s.worker.generator.readyClientCount.Add(1)
+	s.worker.dialNextSpectator()
+}
+
+// startSpectators begins the first joins. Each that completes begins another.
+func (w *worker) startSpectators() {
+	w.nextSpectator = w.firstSpectator
+	for range maxConcurrentSpectatorSetups {
+		w.dialNextSpectator()
+	}
+}
+
+func (w *worker) dialNextSpectator() {
+	if s := w.nextSpectator; s != nil {
+		w.nextSpectator = s.next
+		s.dialGateway()
 	}
 }
 

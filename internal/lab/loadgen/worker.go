@@ -19,6 +19,8 @@ const (
 	// These limits per loop keep setup and settling from overloading the cluster.
 	maxConcurrentSetups = 32
 	maxConcurrentAudits = 128
+	// All generators' spectators join the same few rooms. With one at a time, one slow gateway would stop a loop's setup.
+	maxConcurrentSpectatorSetups = 2
 
 	maxBatchLength = 1024
 
@@ -40,6 +42,8 @@ type worker struct {
 	result         *Result
 	clients        []*client
 	firstSpectator *spectator
+	// nextSpectator is the first that has never dialed.
+	nextSpectator *spectator
 	// rooms are the unsettled rooms whose first client is on this loop.
 	rooms       []*room
 	valueBuffer []byte
@@ -75,9 +79,7 @@ func newWorker(g *Generator, loop env.Loop) *worker {
 func (w *worker) startClients() {
 	w.stalls.startProbing(w.loop, w.getTime)
 	w.admitClients()
-	if w.firstSpectator != nil {
-		w.firstSpectator.dialGateway()
-	}
+	w.startSpectators()
 }
 
 func (w *worker) getTime() time.Duration { return w.loop.Now().Sub(w.generator.origin) }
