@@ -34,11 +34,16 @@ Store 5 was not degraded because it used 0.93 cores, and a node's own load excus
 |---|---|---|
 | A hold that began with the store's outage lasts at most 20 s, or 2 s after a zone's outage | `TestNoStoreLeadsAWholeReplicaSetAfterAZoneHeals` | The busiest store of a set leads 12 shards after the heal; 7 with this change and the next. The next alone leaves 12. |
 | A returning store takes shards at once from one with over 1.5 times the mean | `TestReturningStoreRelievesTheOnlyOtherLeaderOfItsReplicaSet` | 12; 7 |
+| Gateways in service share the degraded gateways' minimum of permits | `TestGatewayTakesOverThePermitsOfDegradedGateways` | 24 joins at once per loop; 30 with a fifth degraded, and at most 36 |
+
+[I] In this run, the last change would have given 122 loops 35 permits, and all together 4,800 in use instead of 3,450, against 4,270 with 0.5.0. If a join's latency stayed the same, the rate would rise by 39%.
+That brings the recovery to about 20 s, so **the limit is not assured, and the target of 15 s is out of reach.** The slowest host machines had only 0.3 idle cores, and more joins may get one evicted.
 
 ## The busy rooms' joins
 
 [M] 39,000 of 50,000 sockets were added in their phase, against 48,000. Most generators had joined 130 to 210 of 229 after 13 s.
 [I] That is a limit of the generator. Its spectators joined one after the other, so a join had to take under 57 ms, and the median edit took 42 ms instead of 34. One join on a starved gateway stopped all others.
+A generator's loop now joins two at a time.
 
 ## Shards without a leader while the clients connected
 

@@ -74,8 +74,10 @@ func newPermitIssuer(loop env.Loop) *permitIssuer {
 }
 
 // shareMachine divides the minimum among loopCount loops, because one machine's packet rate bounds the joins of all its gateways.
-func (i *permitIssuer) shareMachine(loopCount int) {
-	i.machineShare = min(max(minMachinePermits/loopCount, loopPermitFloor), loopPermitCeiling)
+// It then multiplies it by scale, which is from [getPermitScale].
+func (i *permitIssuer) shareMachine(loopCount int, scale float64) {
+	share := min(max(minMachinePermits/loopCount, loopPermitFloor), loopPermitCeiling)
+	i.machineShare = int(scale * float64(share))
 }
 
 // updateMinimum makes joins yield to open sockets. The limit's minimum is meant for latency that

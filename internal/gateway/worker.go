@@ -149,7 +149,7 @@ func (w *worker) setView(view *membership.View) {
 	w.retainRoomTypes()
 	w.view = view
 	machineLoopCount := countMachineGateways(view, self) * len(w.gateway.workers)
-	w.permits.shareMachine(machineLoopCount)
+	w.permits.shareMachine(machineLoopCount, getPermitScale(view, self))
 	w.closeSlack.MachineLoopCount = machineLoopCount
 	w.endpoint.SetView(view.View, &w.config.Config)
 	w.planPredials()
