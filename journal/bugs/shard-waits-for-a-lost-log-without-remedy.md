@@ -18,4 +18,6 @@ A restart of store 0 followed by a confirmation would have helped, but nothing s
 
 **Fix.** A replica with an unverified log and no leader is recovering, and its status names the remedy. After a confirmation, a silent peer's log counts only up to its commit.
 
+The first fix named the remedy for every such replica. In seed 382 of `TestRandomFaults`, that blamed an empty store although a running voter had the log. The status now requires that none has.
+
 **Tests.** `TestReplicaThatRecoveredAgainstALostTailWaitsForAConfirmation` and `TestConfirmationDoesNotOverruleTheCommitsOfASilentPeer`.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -34,6 +35,15 @@ func (g *group) discardTailsOfSilentPeers() {
 	}
 }
 
+// isRequiredLogAbsent reports whether minLogEnd is ahead of the log of every running voter. Otherwise an election can succeed.
+func (g *group) isRequiredLogAbsent() bool {
+	r := &g.recovery
+	return g.log.getEnd().IsBehind(r.minLogEnd) && !slices.ContainsFunc(r.newest.Replicas, func(member protocol.Replica) bool {
+		report := r.getReport(member)
+		return isVoter(member) && isReportedIntact(member, report) && !report.LogEnd.IsBehind(r.minLogEnd) && !g.isSilent(member)
+	})
+}
+
 // explainSilentLog returns "" unless a silent voter has reported the log that limits the replica's votes.
 func (g *group) explainSilentLog() string {
 	r := &g.recovery
@@ -41,7 +51,7 @@ func (g *group) explainSilentLog() string {
 		report := r.getReport(member)
 		return isVoter(member) && report != nil && !report.LogEnd.IsBehind(r.minLogEnd) && g.isSilent(member)
 	})
-	if !r.isComplete || len(stores) == 0 || !g.log.getEnd().IsBehind(r.minLogEnd) {
+	if len(stores) == 0 || !g.isRequiredLogAbsent() {
 		return ""
 	}
 	cause := fmt.Sprintf("no answer from %v, whose log has index %d of term %d; start those stores with their disks",

@@ -156,7 +156,7 @@ func (g *group) explainRecovery() string {
 	case cause != "":
 	case r.newest.hasAllVoters(r.hasAnswered) || r.isDiskConfirmed:
 		cause = cmp.Or(g.explainColdStartWait(), r.explainWait())
-	case r.isFromDisk && r.newest.hasQuorum(r.hasAnswered):
+	case r.isFromDisk && (!r.isComplete || g.isRequiredLogAbsent()) && r.newest.hasQuorum(r.hasAnswered):
 		cause = r.explainWait() + "; " + cmp.Or(g.explainColdStartWait(), "start those stores with their disks, or "+confirmationRemedy)
 	default:
 		cause = r.explainWait()
