@@ -15,7 +15,7 @@ const transferSeries = `roomd_store_commands_total{operation="transfer",status="
 var pathRoles = []string{roleGenerator, roleGateway, roleHost, roleStore}
 
 // clientCloseCauses are the causes of closes for which a client is responsible, or that end no socket.
-var clientCloseCauses = []string{"client", "connection_lost", "slow_reader", "transferred"}
+var clientCloseCauses = []string{"client", "connection_lost", "slow_reader", "transferred", "transfer_refused"}
 
 // writeUsage writes what the nodes, the machines and the probe measured in each phase.
 // It returns an error for each phase in which gateways closed a socket unexpectedly.

@@ -15,7 +15,7 @@ import (
 // other find no socket, and the end of a stream finds exactly the sockets that it still carries. Only a lookup
 // by ID needs the first address, from which a key under originPrefix leads to the current one.
 
-var transferRefusedStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "transfer refused: the session is not on that connection"}
+var transferRefusedStatus = CloseStatus{Code: CloseTryAgainLater, Reason: protocol.CloseReasonTransferRefused}
 
 // getOrigin returns the socket's first address.
 func (s *socketState) getOrigin() socketAddress {

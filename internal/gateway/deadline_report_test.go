@@ -22,14 +22,18 @@ func (c *cluster) captureGatewayLog() *bytes.Buffer {
 }
 
 func (c *cluster) countDeadlineCloses() map[deadlineKind]int {
+	return countByLabel[deadlineKind](c.t, c.gateway.metrics.deadlineCloses)
+}
+
+func countByLabel[Label ~string](t testing.TB, counters *prometheus.CounterVec) map[Label]int {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(c.gateway.metrics.deadlineCloses)
+	registry.MustRegister(counters)
 	families, err := registry.Gather()
-	require.NoError(c.t, err)
-	require.Len(c.t, families, 1)
-	counts := map[deadlineKind]int{}
+	require.NoError(t, err)
+	require.Len(t, families, 1)
+	counts := map[Label]int{}
 	for _, metric := range families[0].GetMetric() {
-		counts[deadlineKind(metric.GetLabel()[0].GetValue())] = int(metric.GetCounter().GetValue())
+		counts[Label(metric.GetLabel()[0].GetValue())] = int(metric.GetCounter().GetValue())
 	}
 	return counts
 }

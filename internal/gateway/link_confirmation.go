@@ -131,8 +131,10 @@ func (h *hostLink) handleStoreOutage(outageStart env.Instant) {
 //
 // Sockets close early so that all Close frames of a lost host or zone arrive in time. A link whose confirmations still advance is only
 // behind. If it counted as lost, a delay of 1 s on most links would close every socket, and their rejoins would sustain that delay.
+// So is each link of a congested machine, whose Close frames would wait in the same queue as the confirmations.
 func (h *hostLink) getMaxConfirmationAge(now env.Instant) time.Duration {
-	if c := &h.confirmation; c.hasConfirmation && now.Sub(c.advanceTime) < laggingHostThreshold {
+	c := &h.confirmation
+	if c.hasConfirmation && (now.Sub(c.advanceTime) < laggingHostThreshold || h.worker.overload.IsMachineCongested(now)) {
 		return h.worker.closeSlack.GetMaxLimit() - sweepInterval
 	}
 	return maxConfirmationAge

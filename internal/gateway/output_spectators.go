@@ -124,7 +124,7 @@ func (s *socket) flushAndRotate() pacing.Visit {
 	if visit.WriteCount == 0 || !st.audience.isLarge || !st.audience.isCostly(w.loop.Now()) {
 		return visit
 	}
-	w.overload.RecordWrite(w.loop.Now(), visit.Conn, visit.ByteCount)
+	w.overload.RecordLargeRoomOutput(visit.ByteCount)
 	if visit.ByteCount >= byteQuota {
 		s.checkLag()
 	}

@@ -204,6 +204,7 @@ func (s *socket) writeBuffer() {
 	w := s.stream.worker
 	s.conn.Write(w.writeBuffer)
 	w.counters.writeCount++
+	w.overload.RecordClientWrite(w.loop.Now(), s.conn)
 }
 
 // setBacklogBytes counts the connection's buffer against the worker's output limit.

@@ -103,6 +103,16 @@ func (w *worker) findMedianQueueDelay() time.Duration {
 	return peerhealth.FindMedian(delays)
 }
 
+// getPingDelay returns the silence after which a client is pinged. An overload postpones that
+// by only one sweep of all sockets, because proxies commonly close a connection after a silence of PeerTimeout's default.
+func (w *worker) getPingDelay() time.Duration {
+	delay := w.config.PeerTimeout / 2
+	if w.overload.IsSavingPackets() {
+		delay += w.config.PeerTimeout / sweepsPerPeerTimeout
+	}
+	return delay
+}
+
 func (w *worker) isDegraded() bool {
 	return w.view != nil && w.view.FindByIncarnation(w.incarnation).State == protocol.MemberDegraded
 }

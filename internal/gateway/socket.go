@@ -219,7 +219,7 @@ func (s *socket) releaseConn() {
 	}
 }
 
-// checkLiveness pings a client that is idle for half of PeerTimeout, and closes the socket after PeerTimeout.
+// checkLiveness pings an idle client, and closes the socket if no answer arrives within half of PeerTimeout.
 func (s *socket) checkLiveness(now env.Instant) {
 	timeout := s.stream.worker.config.PeerTimeout
 	switch idleDuration := now.Sub(s.lastActive); {
@@ -233,7 +233,7 @@ func (s *socket) checkLiveness(now env.Instant) {
 		s.abortOutput(closePeerTimeout)
 	case s.reservation != nil && now.Sub(s.reservation.StartTime) >= s.stream.worker.getMessageTimeout(s.decoder.Buffered()):
 		s.beginClose(closeMessageTimeout)
-	case idleDuration >= timeout/2 && !s.isPinged && s.state == socketOpen:
+	case idleDuration >= s.stream.worker.getPingDelay() && !s.isPinged && s.state == socketOpen:
 		// The client gets half the timeout to answer, even if this process was paused.
 		s.isPinged, s.lastActive = true, now.Add(-timeout/2)
 		s.writePing()

@@ -41,6 +41,10 @@ func (s *socket) applyClose(output *protocol.Output) {
 		s.queueLastMessage()
 		return
 	}
+	if !s.isSubscribed() && string(output.Payload) == closeTransferRefused.reason {
+		s.queueClose(closeTransferRefused)
+		return
+	}
 	closeStatus := describeRoomClose(output, failedNumber)
 	isLikeEcho := s.pendingClose != nil && s.pendingClose.cause == causeClient && s.pendingClose.code == closeStatus.code
 	switch {

@@ -35,6 +35,8 @@ const (
 
 var (
 	closeTransferred = closure{protocol.CloseTryAgainLater, "transferred", "session transferred"}
+	// closeTransferRefused ends only the second connection of a client, which keeps or has already closed its first.
+	closeTransferRefused = closure{protocol.CloseTryAgainLater, "transfer_refused", protocol.CloseReasonTransferRefused}
 
 	refuseOwnTicket   = closure{protocol.CloseTryAgainLater, "own_transfer", "transfer refused: the socket is on this gateway"}
 	refuseEarlyFormat = closure{protocol.CloseTryAgainLater, causeInvalidRequest, "transfer refused: the stored format is below 6"}

@@ -162,3 +162,18 @@ func TestLastMessageWaitsForADepartureThatTheNewGatewayMayNotDeliver(t *testing.
 		}
 	}
 }
+
+func TestTransferThatTheRoomRefusesIsNotCountedAsACloseByTheRoom(t *testing.T) {
+	c := startTransferCluster(t, protocol.Format6)
+	c.host.isHolding = true
+	refused := c.openSession(transferQuery + "99-1")
+	a := c.host.getLastAttachment()
+	a.committedCount++
+	a.sendOutputs(protocol.Output{
+		Kind: protocol.OutputClose, Socket: a.getSocket(0),
+		Code: protocol.CloseTryAgainLater, Payload: []byte(protocol.CloseReasonTransferRefused),
+	})
+	c.host.isHolding = false
+	c.expectClose(refused, protocol.CloseTryAgainLater, "transfer refused")
+	assert.Equal(t, map[string]int{"transfer_refused": 1}, countByLabel[string](t, c.gateway.metrics.closes))
+}

@@ -2,6 +2,9 @@ package protocol
 
 import "github.com/mabrook-studio/roomd/internal/protocol/wire"
 
+// CloseReasonTransferRefused is the reason with which a room closes a new connection whose socket it does not have.
+const CloseReasonTransferRefused = "transfer refused: the session is not on that connection"
+
 // CloseRebound is the Code of the OutputClose that ends a connection whose socket stays open. No Close frame has it.
 const CloseRebound CloseCode = 1
 

@@ -35,6 +35,12 @@ func (n *Network) SetBandwidth(machine string, bandwidth Bandwidth) {
 	n.queues[route{to: machine}] = &transmitQueue{Bandwidth: bandwidth}
 }
 
+// SetSharedBandwidth limits the sum of both directions, as a network stack that is short of CPU time does.
+func (n *Network) SetSharedBandwidth(machine string, bandwidth Bandwidth) {
+	n.SetBandwidth(machine, bandwidth)
+	n.queues[route{to: machine}] = n.queues[route{from: machine}]
+}
+
 // SetRouteBandwidth limits what machine from sends to machine to.
 func (n *Network) SetRouteBandwidth(from, to string, bandwidth Bandwidth) {
 	n.queues[route{from, to}] = &transmitQueue{Bandwidth: bandwidth}

@@ -12,7 +12,11 @@ const (
 	minByteQuota = 4 << 10
 	// initialShare is the part of the recent output at which a limit begins.
 	initialShare = 0.5
-	// The rate is chosen to bring the queue to flow.TargetDelay within drainTime. It is at least minRateShare of the capacity.
+	// The queue's target rises from flow.TargetDelay to maxTargetDelay while the sockets' lag rises from minTargetLag to maxTargetLag.
+	maxTargetDelay = 250 * time.Millisecond
+	minTargetLag   = time.Second
+	maxTargetLag   = 3 * time.Second
+	// The rate is chosen to bring the queue to its target within drainTime. It is at least minRateShare of the capacity.
 	drainTime    = 400 * time.Millisecond
 	minRateShare = 0.05
 	// The delay is that of the oldest write. While it grows, the newest will wait longer, by about the growth of growthHorizon updates.
@@ -27,7 +31,7 @@ const (
 	demandHorizon = 4
 )
 
-// byteLimiter finds the rate of output at which the machine's queue stays at flow.TargetDelay. It is a proportional-integral
+// byteLimiter finds the rate of output at which the machine's queue stays at its target. It is a proportional-integral
 // controller: capacity integrates the queue's excess, and rate drains that excess. Both are zero without a limit.
 //
 // Suppose that the queue is 300 ms long. The rate is then half of the capacity, which itself falls by 6% per update.
@@ -43,11 +47,18 @@ func (b *byteLimiter) isLimiting() bool          { return b.capacity > 0 }
 func (b *byteLimiter) recordBytes(byteCount int) { b.byteCount += byteCount }
 func (b *byteLimiter) removeLimit()              { *b = byteLimiter{demand: b.demand, lastDelay: b.lastDelay} }
 
-// updateRate takes the delay of the machine's output. isBinding says that the limit has withheld output since the last update.
-func (b *byteLimiter) updateRate(queueDelay time.Duration, isBinding bool) {
+// getTargetDelay accepts a longer queue before sockets close for their lag. A machine that is often descheduled
+// delays its packets by 100 to 200 ms however few bytes it sends, and a lower target would only stop its output.
+func getTargetDelay(lag time.Duration) time.Duration {
+	share := min(max(float64(lag-minTargetLag)/float64(maxTargetLag-minTargetLag), 0), 1)
+	return flow.TargetDelay + time.Duration(share*float64(maxTargetDelay-flow.TargetDelay))
+}
+
+// updateRate takes the delay of the machine's output, and the age of the oldest output that the limit has withheld since the last update.
+func (b *byteLimiter) updateRate(queueDelay, lag time.Duration) {
 	b.demand += (float64(b.byteCount)/UpdateInterval.Seconds() - b.demand) / demandHorizon
 	b.byteCount = 0
-	excess := queueDelay - flow.TargetDelay
+	excess := queueDelay - getTargetDelay(lag)
 	relativeExcess := float64(excess) / float64(flow.TargetDelay)
 	switch {
 	case !b.isLimiting():
@@ -58,7 +69,7 @@ func (b *byteLimiter) updateRate(queueDelay time.Duration, isBinding bool) {
 		// Far below the actual output, a lower capacity would only delay the recovery.
 		floor := min(max(initialShare*b.demand, minByteQuota), b.capacity)
 		b.capacity = max(b.capacity*(1-min(capacityGain*relativeExcess, maxDecrease)), floor)
-	case isBinding:
+	case lag > 0:
 		b.capacity *= 1 - relativeExcess*min(capacityGain+gainIncrease*float64(b.emptyUpdateCount), maxGain)
 	}
 	b.emptyUpdateCount++

@@ -23,6 +23,7 @@ const (
 	// LevelSlowSpectators writes to a large room's sockets that do not send four times per second.
 	LevelSlowSpectators
 	// LevelLimitOutput does so once per second, and limits their bytes while the machine's output queues.
+	// It also postpones the packets that no edit needs. See [Policy.IsSavingPackets].
 	LevelLimitOutput
 	// LevelRefuseJoins sends new clients to other gateways. It has no effect unless the gateway is an outlier.
 	LevelRefuseJoins
@@ -45,8 +46,8 @@ var levels = [...]struct {
 	LevelDelayPresence:    {"delay_presence", flow.ToleratedQueueDelay, 0},
 	LevelSlowSpectators:   {"slow_spectators", 50 * time.Millisecond, 250 * time.Millisecond},
 	LevelLimitOutput:      {"limit_output", 150 * time.Millisecond, time.Second},
-	LevelRefuseJoins:      {"refuse_joins", 300 * time.Millisecond, time.Second},
-	LevelTransferSessions: {"transfer_sessions", 500 * time.Millisecond, time.Second},
+	LevelRefuseJoins:      {"refuse_joins", 200 * time.Millisecond, time.Second},
+	LevelTransferSessions: {"transfer_sessions", 250 * time.Millisecond, time.Second},
 	LevelCloseSockets:     {"close_sockets", minLagLimit, time.Second},
 }
 

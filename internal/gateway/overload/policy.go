@@ -27,6 +27,11 @@ const (
 	// roundPerExcess makes a round reach its maximum at a queue of 350 ms.
 	roundPerExcess = 4
 
+	// A machine is congested while its output queues for longer than congestionDelay, and for congestionHoldTime
+	// after that. The hold covers the retransmissions of what a full queue has dropped.
+	congestionDelay    = maxTargetDelay + minProbedDelay
+	congestionHoldTime = protocol.HandoffDeadline
+
 	// Each socket has its own limit on its lag, between minLagLimit and maxLagLimit. Closing therefore
 	// ends as soon as the other sockets fit. The rest of the stall timeout is for one round and the network.
 	minLagLimit = 6 * time.Second
@@ -47,6 +52,7 @@ type Policy struct {
 	delay             time.Duration
 	spectatorInterval time.Duration
 	refusesJoins      bool
+	congestionEndTime env.Instant
 
 	signals Signals
 	// recentDelays has the higher delay of each of the latest signals, newest first.
@@ -79,10 +85,13 @@ func (p *Policy) Update(now env.Instant, signals Signals) {
 	outputDelay := p.measureOutputDelay(now)
 	p.delay = max(slices.Min(p.recentDelays[:]), outputDelay) + p.maxLag
 	p.updateLevel(now)
+	if outputDelay > congestionDelay {
+		p.congestionEndTime = now.Add(congestionHoldTime)
+	}
 
 	p.refusesJoins = signals.IsOutlier && (p.refusesJoins || p.level >= LevelRefuseJoins)
 	p.updateSpectatorInterval()
-	p.limiter.updateRate(outputDelay, p.maxLag > 0)
+	p.limiter.updateRate(outputDelay, p.maxLag)
 	if p.level < LevelLimitOutput {
 		p.limiter.removeLimit()
 	}
@@ -129,11 +138,13 @@ func (p *Policy) updateLevel(now env.Instant) {
 	}
 }
 
-// RecordWrite must directly follow a write of byteCount bytes to a socket of a large room.
-func (p *Policy) RecordWrite(now env.Instant, conn env.Conn, byteCount int) {
+// RecordClientWrite must directly follow a write to conn, which leads to a client.
+func (p *Policy) RecordClientWrite(now env.Instant, conn env.Conn) {
 	p.clientProbe.recordWrite(now, conn)
-	p.limiter.recordBytes(byteCount)
 }
+
+// RecordLargeRoomOutput takes the size of a write to a socket of a large room.
+func (p *Policy) RecordLargeRoomOutput(byteCount int) { p.limiter.recordBytes(byteCount) }
 
 // RecordLag takes the age of the first broadcast that the byte limit has withheld from a socket.
 // It reports whether the socket must close.
@@ -151,9 +162,18 @@ func (p *Policy) GetLevel() Level { return p.level }
 // GetDelay returns the value that drives the level.
 func (p *Policy) GetDelay() time.Duration { return p.delay }
 
+// IsMachineCongested reports whether the writes to both clients and hosts have recently waited in a long queue.
+func (p *Policy) IsMachineCongested(now env.Instant) bool { return now < p.congestionEndTime }
+
+// IsSavingPackets reports whether presence and pings must wait. Small rooms have no other packets to save.
+func (p *Policy) IsSavingPackets() bool { return p.level >= LevelLimitOutput }
+
 // GetPresenceInterval returns how long after a room's round the next one must wait, if only presence needs it.
-// Presence is replaced and not queued, so it follows the links' latest delay without a hold.
+// Presence is replaced and not queued, so below LevelLimitOutput it follows the links' latest delay without a hold.
 func (p *Policy) GetPresenceInterval(loop env.Loop) time.Duration {
+	if p.IsSavingPackets() {
+		return flow.MaxPresenceInterval
+	}
 	return flow.GetPresenceInterval(loop, p.signals.LinkDelay)
 }
 

@@ -49,7 +49,8 @@ func (c *clientConn) GetTCPStatus() env.TCPStatus {
 // writeToClients writes byteCount bytes to each of several new clients, which acknowledge them after delays.
 func (f *fixture) writeToClients(byteCount int, delays ...time.Duration) {
 	for _, delay := range delays {
-		f.RecordWrite(f.now, &clientConn{now: &f.now, ackTime: f.now.Add(delay)}, byteCount)
+		f.RecordClientWrite(f.now, &clientConn{now: &f.now, ackTime: f.now.Add(delay)})
+		f.RecordLargeRoomOutput(byteCount)
 	}
 }
 
@@ -191,4 +192,37 @@ func TestLinksAreProbedWhileOnlyClientsAreLate(t *testing.T) {
 		f.runFor(2 * UpdateInterval)
 		assert.Equal(t, expectsLimit, f.IsLimitingBytes())
 	}
+}
+
+func TestCongestionNeedsLateLinksAndLateClientsAndOutlastsTheQueue(t *testing.T) {
+	const late = 2 * congestionDelay
+	f, clientDelay := &fixture{linkDelay: late}, time.Duration(0)
+	f.beforeUpdate = func() { f.writeToClients(1000, clientDelay, clientDelay, clientDelay) }
+	f.runFor(time.Second)
+	assert.False(t, f.IsMachineCongested(f.now), "slow hosts")
+
+	f.linkDelay, clientDelay = 0, late
+	f.runFor(time.Second)
+	assert.False(t, f.IsMachineCongested(f.now), "slow clients")
+
+	f.linkDelay = late
+	f.runFor(UpdateInterval)
+	assert.True(t, f.IsMachineCongested(f.now))
+
+	f.linkDelay, clientDelay = 0, 0
+	f.runFor(congestionHoldTime - UpdateInterval)
+	assert.True(t, f.IsMachineCongested(f.now))
+	f.runFor(UpdateInterval)
+	assert.False(t, f.IsMachineCongested(f.now))
+}
+
+func TestNoTransferBeginsWhileTheQueueIsLong(t *testing.T) {
+	f, clientDelay := &fixture{linkDelay: time.Second, isOutlier: true}, time.Second
+	f.beforeUpdate = func() { f.writeToClients(1000, clientDelay, clientDelay, clientDelay) }
+	f.runFor(time.Second)
+	assert.Zero(t, f.CountAllowedTransfers(0))
+
+	f.linkDelay, clientDelay = 0, 0
+	f.runFor(UpdateInterval)
+	assert.NotZero(t, f.CountAllowedTransfers(0))
 }

@@ -26,10 +26,10 @@ func (b *transferBudget) refill(rate float64) {
 }
 
 // CountAllowedTransfers returns how many sockets may be asked to move now, if each lacks up to backlogBytes of output.
-// Unlike the level, transfers end at once with the delay, because none is undone.
+// A transfer costs more packets than its socket causes in several seconds, so none begins while the queue is long.
 func (p *Policy) CountAllowedTransfers(backlogBytes int) int {
 	switch b := &p.transfers; {
-	case !p.signals.IsOutlier || findLevel(p.delay) < LevelTransferSessions:
+	case !p.signals.IsOutlier || p.level < LevelTransferSessions || p.clientDelay > congestionDelay:
 		return 0
 	case !p.limiter.isLimiting():
 		return b.socketCount
