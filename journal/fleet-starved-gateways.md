@@ -73,8 +73,8 @@ The limit aimed at 100 ms, so it fell to its minimum, and the spectators closed 
 
 They were not the gateways' fault. [M] They were frames that waited 9.25 s, on all 90 machines, and mostly from 22 to 28. Of the 763 rooms that the logs name, 579 are on shards 51 and 135, of 144.
 Stores 5, 16 and 32 hold both. Stores 16 and 32 were degraded from 15 to 40. Store 5 was not, although 1.5 of its cores were stolen.
-Store 16 "won an election although out of service" for shard 51 in terms 10, 12, 14, 16, 20 and 22, within 6 s. [I] The leadership alternated between it and store 5, and little committed between two changes.
-Most of the other rooms are on the shards of one more replica set. **This is not fixed.**
+Store 16 "won an election although out of service" for shard 51 twelve times within 10 s, mostly in every second term. [I] It transferred the leadership to store 5 each time, which was too slow to keep it.
+Most of the other rooms are on the shards of one more replica set. Item 1 below addresses this.
 
 ### The 38 closes with the cause `room`
 
@@ -89,7 +89,7 @@ Each simulated figure is one seed.
 |---|---|---|---|
 | Every write to a client can be a sample. A machine whose writes to both clients and hosts wait 300 ms is *congested*, and its links get 1.8 s, like those whose confirmations are only late. | 1,000 sockets with the slack of 100,000; no confirmation for 1.6 s, and a queue of 0.6 s | 900 | 0 |
 | The byte limit's target rises from 100 to 250 ms while the lag rises from 1 to 3 s | A round trip of 150, 200, 250 and 300 ms for 15 s, whatever the bytes; about 100 spectators | 0, 93, 94, 94 | 0, 0, 29, 84 |
-| From `limit_output` on, presence waits 4 s and pings 10 s more. Transfers begin at 250 ms instead of 500, last as long as their level, and pause above a queue of 300 ms. | 900 sockets in small rooms, with 72, 70, 68, 66 and 64% of their packets for 15 s | 0, 0, 804, 798, 805 | 0, 0, 36, 36, 837 |
+| From `limit_output` on, presence waits 4 s for clients and shares other writes to hosts, and pings wait 10 s more. Transfers begin at 250 ms instead of 500, last as long as their level, and pause above a queue of 300 ms. | 900 sockets in small rooms, with 72, 70, 68, 66 and 64% of their packets for 15 s | 0, 0, 804, 798, 805 | 0, 0, 0, 36, 826 |
 
 A gateway that reaches its clients but no host still closes early. A congested one begins at 1.8 s, so if it is also cut off from its hosts, its last Close frames are late.
 The time limits already exclude a gateway whose network does not deliver. At 30% of the bandwidth for 30 s, 22 to 25 spectators now close, against the [earlier 34](slow-gateways.md#the-simulator).
@@ -101,7 +101,7 @@ Links that were over 1.8 s late would still have closed, which is about 1,000 so
 
 - **Earlier transfers without the pause.** A transfer costs more packets than it saves within seconds. At 70% of the packets, they closed 33 sockets, against none without any transfer.
 - **Transfers from `slow_spectators` on** did not lower the share of packets that suffices. Half of the sockets cannot move, and a sudden shortage leaves no time.
-- **Wrong guess: that presence and pings are enough.** They lower the minimum by 2 to 4 points. Most remaining packets arrive at the gateway, or acknowledge those that do.
+- **Wrong guess: that presence and pings are enough.** With the pause, they lower the minimum from 70 to 68%. Most remaining packets arrive at the gateway, or acknowledge those that do.
 - **Longer rounds for spectators at all times** were not tried again. Machine 111 closed the most sockets, and had almost no spectators.
 
 ## Must an idle socket close?

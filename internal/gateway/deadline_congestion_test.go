@@ -11,6 +11,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 const outputDelay = 600 * time.Millisecond
@@ -110,4 +111,26 @@ func TestGatewayWithoutLargeRoomsNoticesItsQueueAndPostponesPingsAndPresence(t *
 	g.runWithTraffic(time.Second)
 	assert.Equal(t, 40*time.Second, w.getPingDelay())
 	assert.Equal(t, flow.MaxPresenceInterval, w.overload.GetPresenceInterval(w.loop))
+}
+
+func TestRelayedPresenceOfAnOverloadedGatewayWaitsForTheNextWriteToItsHost(t *testing.T) {
+	g := startBusyGateway(t)
+	sender, st := g.openSocket(testRoom), g.getStream(testRoom)
+	a := g.hosts[st.host.incarnation-1].byStream[st.id]
+	relay := wire.Append(nil, &protocol.Relay{Match: []string{"cursor"}})
+	a.sendOutputs(protocol.Output{Kind: protocol.OutputSetRelay, Socket: a.getSocket(0), Payload: relay})
+	g.delayOutput("client", "host-1", "host-2", "host-3")
+	g.runWithTraffic(time.Second)
+	g.Network.Heal()
+	g.runWithTraffic(time.Second) // The queue is gone, and the level holds.
+
+	sendCursor := func(duration time.Duration) (hasArrived bool) {
+		messageCount := len(a.messages)
+		sender.sendText("cursor")
+		g.RunFor(duration)
+		return len(a.messages) > messageCount
+	}
+	arrivals := []bool{sendCursor(settleTime), sendCursor(settleTime)}
+	assert.Contains(t, arrivals, false, "a keepalive can carry only one of them")
+	assert.True(t, sendCursor(500*time.Millisecond))
 }

@@ -247,7 +247,8 @@ func (st *stream) sendEvents() {
 	st.takeRelayedPresence(message) // after appendBatch, which can decode values that overwrite these
 	message.IsFinal = len(message.Events) > 0 && st.markIfFinal()
 	message.FillsWindow = len(message.Events) > 0 && st.sentCount >= min(st.eventLimit.GetLimit(), protocol.StreamWindowEvents)
-	if len(message.Events)+len(message.Departures) > 0 || st.acks.isUrgent() || st.hasLagChanged || len(message.Presence) > 0 && !st.holdsPresence {
+	hasUrgentPresence := len(message.Presence) > 0 && !st.holdsPresence && !st.worker.overload.IsSavingPackets()
+	if len(message.Events)+len(message.Departures) > 0 || st.acks.isUrgent() || st.hasLagChanged || hasUrgentPresence {
 		st.host.link.Send(message)
 	} else if len(message.Presence) > 0 || st.acks.isScheduled() {
 		st.host.link.SendLazily(message)

@@ -226,3 +226,14 @@ func TestNoTransferBeginsWhileTheQueueIsLong(t *testing.T) {
 	f.runFor(UpdateInterval)
 	assert.NotZero(t, f.CountAllowedTransfers(0))
 }
+
+func TestOneAcknowledgmentEndsTheDelayOfManyDeadClients(t *testing.T) {
+	f := &fixture{linkDelay: 10 * time.Millisecond}
+	f.beforeUpdate = func() { f.writeToClients(1000, time.Hour, time.Hour, time.Hour) }
+	f.runFor(maxSampleCount * UpdateInterval)
+	require.Greater(t, f.GetDelay(), 9*time.Second)
+
+	f.beforeUpdate = func() { f.writeToClients(1000, 0) }
+	f.runFor(UpdateInterval)
+	assert.Equal(t, f.linkDelay, f.GetDelay())
+}

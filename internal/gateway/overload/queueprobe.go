@@ -36,11 +36,14 @@ type writeSample struct {
 }
 
 func (q *queueProbe) recordWrite(now env.Instant, conn env.Conn) {
-	if now < q.nextSampleTime || len(q.samples) == maxSampleCount {
+	if now < q.nextSampleTime {
 		return
 	}
 	if slices.ContainsFunc(q.samples, func(sample writeSample) bool { return sample.conn == conn }) {
 		return
+	}
+	if len(q.samples) == maxSampleCount { // They can all be dead clients, which only a newer sample reveals.
+		q.samples = slices.Delete(q.samples, minLateCount, minLateCount+1)
 	}
 	q.groupCount++
 	if q.groupCount == minLateCount {
