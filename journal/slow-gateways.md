@@ -9,6 +9,8 @@ Ten busy rooms had 2.4% of its sockets and 89% of its bytes. Its packets passed 
 A confirmation states a time on the gateway's clock, which the host knows only from the gateway's samples, so a queue in either direction ages it. A move needs the same queue several times.
 [Pacing](write-pacing.md) saves packets but no bytes, and so could not shorten that queue.
 
+[The next full run](fleet-starved-gateways.md) changed the probe, the byte limit's target and the transfers. The figures here are from before that.
+
 ## Options
 
 | Option | Result |
