@@ -44,3 +44,14 @@ Only `Type.Departure` knew whether a socket had a cursor, but it cannot know the
 
 The whiteboard counts its sockets only after 64 such closes, so a small room never reads them. It stays large for a minute: otherwise the last 10,000 viewers would cause 50 million frames.
 A crashed gateway's sockets are all announced, as before.
+
+## Result
+
+`bench/run.sh audience` has 50,000 viewers and 200 cursors at 30 Hz, and the viewers leave within 5 s. It ran alternately on 32 cores, with 0ea6e3b4's generator for both builds.
+
+| Servers | p99 of edits: to editors; to viewers (ms) | Server cores | CPU time that the hypervisor withheld (s per run) |
+|---|---|---|---|
+| 0.5.0 | Sockets lagged by over 10 s, which violates P5, in all three runs | | 46, 4, 420 |
+| 0ea6e3b4 | 108, 868, 487; 110, 885, 512 | 5.5, 4.6, 4.6 | 2, 138, 275 |
+
+The goal of 250 ms was met in the one undisturbed run. No socket closed. Joining the 50,000 took 23 s instead of 11 in the undisturbed runs; [the fleet](fleet-recovery.md) showed the same.
