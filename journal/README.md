@@ -111,6 +111,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [One adaptive period per event loop](loop-period.md)
 - [What a store costs per edit](store-cost.md)
 - [Cheaper commits: one leader, a deferred follower and fewer links](cheaper-commits.md)
+- [Allocation, huge pages, PGO and GC headroom](allocation.md)
 - [Fewer packets in a large fleet](fleet-packets.md)
 - [Timing each feature](feature-timing.md)
 - [What do the fixes after 0.4.0 cost?](cost-of-correctness-fixes.md)
