@@ -268,3 +268,26 @@ In each run roomd degraded one further machine, from which the hypervisor withhe
 | [Limits on pauses](../docs/guarantees.md#time-limits) | Held |
 
 When other tenants took a quarter of the machine, goodput fell to about 30,000 edits/s, and 5-8% of the steady rooms' deliveries were missing at the end.
+
+## The slice before 0.4.0
+
+The **slice** is a sixth of the full fleet with all of its 180 gateways: 42 machines, 54 hosts, 366,000 sockets, 4,400 edits/s and two busy rooms.
+These figures are from three runs of `deploy/fleet/timetable-slice-short.yaml`, on different machines and on three builds before 0.4.0.
+It caps a store machine at 20 Mbit/s, caps a host machine at 30 Mbit/s during a deploy, and cuts off a zone for 10 s.
+**Each run missed a goal of the zone cut,** but none violated a promise.
+
+![The p99 of edits in each phase, beside the network floor](fleet-deploy.svg)
+
+From the cut on, the plot covers the clients and gateways in the other zones. The [network floor](../deploy/README.md#fleet) is the latency of an edit that costs no CPU time.
+
+| Measurement | Result | Goal |
+|---|---|---|
+| Sockets closed by the deploy, at 2,400 to 2,800 moves/s, and by the caps | 0 | 0 |
+| p99 in the deploy's first 5 s | **1.17-1.62** times the floor; near a move **1.41-1.83** | 1.25; 1.5 |
+| The busy rooms' p99 in those seconds | **143-211 ms** | 200 ms |
+| Slowest edit of a small room under a cap | 0.99-1.20 s | 1.5 s |
+| Sockets closed in the other zones during the cut | **0-36** | 0 |
+| Time from the heal until 99.9% of all clients are served | **18.8-20.9 s** | 20 s |
+| p99 of open sockets in the first 10 s of that | **5.5-6.2** times its value before the cut | 2 |
+
+After a heal, the other zones' machines use about three of their four cores, and the slowest one decides. [The journal](zone-heal.md#the-last-six-runs) has each run and its cause.
