@@ -74,7 +74,7 @@ The limit aimed at 100 ms, so it fell to its minimum, and the spectators closed 
 They were not the gateways' fault. [M] They were frames that waited 9.25 s, on all 90 machines, and mostly from 22 to 28. Of the 763 rooms that the logs name, 579 are on shards 51 and 135, of 144.
 Stores 5, 16 and 32 hold both. Stores 16 and 32 were degraded from 15 to 40. Store 5 was not, although 1.5 of its cores were stolen.
 Store 16 "won an election although out of service" for shard 51 twelve times within 10 s, mostly in every second term. [I] It transferred the leadership to store 5 each time, which was too slow to keep it.
-Most of the other rooms are on the shards of one more replica set. Item 1 below addresses this.
+Most of the other rooms are on the shards of one more replica set. A store now waits after such a failed transfer (`transferbackoff.go`).
 
 ### The 38 closes with the cause `room`
 
@@ -111,7 +111,7 @@ A lease would need no message, but a host that promises not to move a room can s
 
 ## What to build next
 
-1. **Stop the alternation of leaders.** A shard whose leadership has just returned to the source of a transfer must stay there for some seconds. Test that with two degraded stores and a starved third.
+1. **Test the backoff of leadership transfers with two degraded stores and a starved third,** as in the connect phase. That case has not been simulated.
 2. **Fewer links per gateway.** Keepalives and their acknowledgments are about 3,000 packets per second and machine, and on sparse links almost no two messages share a packet.
 3. **Let the gateway slow its clients' cursors.** A `roomd.v1` message that names a minimum interval for volatile frames would remove up to half of the cursors, with their acknowledgments and relays.
 4. **Confirm a link through any host.** One lost segment and TCP's backoff expire a link, while 300 others deliver. Confirmations in datagrams, with the link's last sequence number of a redirect,
