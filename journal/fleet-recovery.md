@@ -38,6 +38,7 @@ Store 5 was not degraded because it used 0.93 cores, and a node's own load excus
 
 [I] In this run, the last change would have given 122 loops 35 permits, and all together 4,800 in use instead of 3,450, against 4,270 with 0.5.0. If a join's latency stayed the same, the rate would rise by 39%.
 That brings the recovery to about 20 s, so **the limit is not assured, and the target of 15 s is out of reach.** The slowest host machines had only 0.3 idle cores, and more joins may get one evicted.
+A starved gateway now also lowers its minimum. From the machines' idle time, that would have cost at most 5% of the permits here.
 
 ## The busy rooms' joins
 
@@ -78,7 +79,7 @@ Stores 23, 9, 8 and 5 had 53% of the slow ones. Two of them were the only store 
 
 [M] On machine 102, the byte limit began at 427.35 with a delay of 185 ms. 100 ms later the level was `close_sockets`, with a delay of 6.1 s. 46 loops reached that level.
 [I] The limit cannot have caused 6 s of lag in 100 ms. That lag belonged to spectators in the cut zone, whose TCP had just resumed, and `Policy.RecordLag` takes any socket's lag as the limit's. Those are the early closes.
-[M] The machine then sent 30% and 15% of its usual frames, although it had 0.9 and 1.4 idle cores, and most of the rest closed 8 s after the limit had begun. [I] The limit stayed near its minimum quota. Why is not known, because no metric has its rate or the probe's delay.
+[M] The machine then sent 30% and 15% of its usual frames, although it had 0.9 and 1.4 idle cores, and most of the rest closed 8 s after the limit had begun. [I] The limit stayed near its minimum quota. A machine whose packets wait for 100 ms at any rate has that effect, but it is not shown here, because no metric has its rate or the probe's delay.
 
 ## Evictions
 
@@ -117,7 +118,7 @@ The target was 61 cores. The servers used 105, against 102 with 0.5.0.
 ## What to build next
 
 1. **Let the permits follow capacity.** The limit never leaves its minimum where the latency varies by more than its target of 20 ms. Raise it while the median link queues for under 20 ms and joins wait, and lower it from that signal. First export the limit and the permits' durations as metrics.
-2. **Count only the lag that the byte limit has caused** for a gateway's level: at most the time since the limit began. Export the limit's rate and the probe's delay. Test it with a third of the spectators cut off for 10 s.
+2. **Exempt a spectator's own lag from the byte limit:** a socket whose TCP has stalled should neither raise the gateway's level nor close at 6 s. Export the limit's rate and the probe's delay. Test it with a third of the spectators cut off for 10 s.
 3. **End a healed gateway's old streams in bulk,** with one message per link. [M] 720,000 such streams took 20 to 40 s to end, and the hosts' outboxes grew from 53 MB to 6.6 GB meanwhile. [I] Their commits took about a fifth of the hosts' from 444 on.
 4. **Evict no running host during a mass rejoin** unless its gateways wait for over 1 s. A surge protects hosts for 5 s, and the rejoins last 20.
 5. **Detect a zone's outage sooner.** Detection is 0.6 s of the median pause of 0.9 s. Several machines of one zone that fall silent together are evidence after 300 ms, which would put 99% within 1.2 s.
