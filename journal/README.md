@@ -68,6 +68,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Recovering from the loss of a zone](zone-failure.md)
 - [A margin for takeovers](takeover-margin.md)
 - [Recovering from a zone's cut on saturated machines](zone-heal.md)
+- [The zone's cut and heal, and the CPU time, on the full fleet](fleet-recovery.md)
 - [Rooms that crash or hang hosts](crash-loops.md)
 - [Log pipes, signals and descriptor limits](process-environment.md)
 
