@@ -50,6 +50,17 @@ One candidate is that commits took over 200 ms, after which they leave the windo
 
 A half was kept: it lowers the others' p99 by about a third, and a longer gap mostly slows the uploads. **The goal of 50 ms is missed.**
 
+## Restores and imports
+
+The window does not slow them. A backup had 1,501 rooms and 336 MB, and the import copied a room of 50 MiB from it. The builds alternated on four cores, with stores on tmpfs, three runs each.
+
+| `--max-rate 0` | Without the window (s) | With it |
+|---|---|---|
+| Restore | 6.9, 6.9, 7.4 | 6.8, 6.8, 6.8 |
+| Import | 1.2, 1.5, 1.4 | 1.4, 1.3, 1.2 |
+
+At the default rate, the restore took 10.5 s in all six runs. Slow disks were not tried.
+
 ## Reusing the decoders' buffers
 
 Growing and clearing the links' buffers was about a fifth of the time of the stores' loops. A variant assembled messages of 64 KiB or more in pooled buffers, if their handler retains nothing.

@@ -83,6 +83,9 @@ The builds ran side by side on four cores each, on a machine with 32. In the sec
 
 The window serves edits about eight times sooner. These runs do not show whether it closes fewer sockets or more. **Four cores remain at the limit for 37,000 rooms.**
 
+On a busy machine, two alternating runs each compared the result with 090d79c8, which precedes all changes of this page. That build closed 53,823 and 30,720 sockets, and violated P5 in 216 and 264 rooms.
+The result closed 4,277 and 27,169, and violated it in 0 and 5. So the 55,822 above are within the old build's own spread.
+
 **Costs.** A takeover that stops late leaves less time for closing, so some Close frames can miss the 2 s. While many shards do not answer, their attaches fill the window, and other idle rooms get only 2,560 attaches per second and loop.
 
 **Untried.** Postponing checkpoints would save a fifth of the CPU time, but a larger takeover would then reach the store's memory limit, which stops all commits.
