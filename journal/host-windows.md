@@ -54,3 +54,21 @@ change every 500 ms from reports that are 200 ms old, so one error of the estima
 
 A drain normally limits itself to 16 targets. With windows, that would give a preferred host more than its weight says, so a target stands in only for one of equal weight.
 The benchmark does not model that limit.
+
+## Faults
+
+In the simulator, 150 hosts in three zones serve gateways of 24, 8 and 2 loops. After the loss of a host and then of a zone, and in a deploy of 15 hosts at a time, no attach
+needs a new link and no socket closes (`TestTakeoversWithHostWindowsUsePredialedLinks`, `TestDeployWithHostWindowsUsesPredialedLinks`).
+
+On real processes, 56 hosts and a gateway of 12 loops went through a kill, a pause and a deploy of 8 hosts at a time, once. No socket closed, and the longest pause was 77 ms.
+A deploy of 48 hosts from 0.5.0 closed none either; it stayed at format 5, and so without windows. With 96 hosts and TLS, four busy cores were too few, and the builds with and without windows both failed.
+
+## The saving of CPU time is not measured
+
+Every comparison of the two builds failed:
+
+- With 300 hosts, three gateways of 24 loops and 8,400 edits/s on 32 cores, the hypervisor withheld much of the CPU time. The build with windows had a median edit of 2 s or more, and closed sockets in two of three runs.
+  The one without never connected all 31,700 sockets. Probably its 7,200 links per gateway, and the descriptors that it reserves for them, left too few of a limit of 20,000, as in a smaller run.
+- With 120 hosts on four cores of an overloaded machine, the build without windows finished no run.
+
+The first table predicts up to 60 cores for 600 hosts and 40 gateways. A gateway still reserves descriptors for a link from each loop to each host.
