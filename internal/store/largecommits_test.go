@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -58,6 +59,24 @@ func TestLargeCommitsBarelyDelayAnotherRoom(t *testing.T) {
 				c.requireCommits(formatRoom(index), 4)
 			}
 		})
+	}
+}
+
+// Each large commit needs 350 ms to replicate. See journal/bugs/very-large-commits-block-other-rooms.md.
+func TestVeryLargeCommitsDelayAnotherRoomByAboutOneCommit(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the wait of small commit \d+`) {
+		return
+	}
+	c := startSlowCluster(t)
+	var commits []protocol.Command
+	for index := range largeRoomCount {
+		commits = append(commits, newLargeCommit(formatRoom(index), 1, 14<<20))
+	}
+	isComplete := c.submitAll(commits...)
+	c.client = c.newClient("other client")
+	c.world.RunFor(10 * time.Millisecond)
+	for seq := uint64(1); !isComplete(); seq++ {
+		require.Less(t, c.requireStatus(protocol.StatusOK, newCommit(room, 1, seq)), 500*time.Millisecond, "the wait of small commit %d", seq)
 	}
 }
 
