@@ -37,6 +37,35 @@ The simulator's clock stands still during a batch, so the exclusion of closes fr
 The figures are the tests' limits. An ordinary edit costs a host the same: `small-rooms` with 1,000 rooms at 6,000 edits/s, as two clusters at once on four CPUs of a busy machine,
 took 53.2, 50.7 and 52.8 µs before, and 52.6, 51.6 and 52.6 µs after. Events come from a pool of the host, so an edit allocates none.
 
+## The credit of a gateway with cheap and costly events
+
+A tester, a model, found a regression on real processes. Beside one sender of 100 ms turns, 25 editors on the same gateway waited for up to 1.3 s, against 0.7 s with 0.5.0, while the room was idle for 60% of the time.
+
+While a queue stands, a credit is capped at the events that fit in a period. That cap used the duration of the sampled turn, and a queue is always sampled at costly turns.
+So the credit fell to one event per period, and the cheap edits left the gateway only as fast as it grew again. The cap now uses the mean of the gateway's recent turns, if that is lower.
+
+| The cap's duration, in one simulation each | 25 editors: median, longest wait (ms) | 100 editors | The room's busy time with 25 |
+|---|---|---|---|
+| The sampled turn | 510, 1,325 | 505, 1,930 | 45% |
+| A moving average with weight 1/16 | 400, 915 | 525, 1,520 | 57% |
+| With weight 1/64 | 395, 710 | 305, 1,020 | 61% |
+| No cap | 315, 795 | 310, 770 | 76% |
+| The mean of two groups of 500 ms of turns | 400, 805 | 310, 705 | 65% |
+| **Of 300 ms** | 400, 700 | 310, 910 | 57% |
+
+Without a cap, four editors beside turns of 5 ms waited 310 ms instead of 130 ms. A moving average forgets by count, so cheap turns would weaken the cap for seconds of costly ones.
+Groups of 500 ms still did: a sender that changed to turns of 40 ms kept an interval of 9 ms, which `TestCreditDuringAStreamEndFollowsOnlyTheLoadOfSenders` showed. Groups of 200 to 400 ms passed it.
+
+| Real processes on three CPUs, alternately for 4 s | Before | Now |
+|---|---|---|
+| The same gateway's editors: median (ms) | 421, 501, 408 | 315, 315, 330 |
+| Their longest wait (ms) | 1,128, 1,130, 1,236 | 618, 802, 625 |
+| The slow sender's turns | 23, 19, 22 | 35, 36, 37 |
+| Another gateway's editors: median (ms) | 7, 4, 6 | 15, 7, 11 |
+
+The other gateway's editors meet a running turn more often, because the room is idle less. One turn of 300 ms or more fills a group, so the simulation of 100 editors beside such turns still has waits of 2 s.
+`TestSlowTurnsDoNotThrottleTheEditorsOfTheirOwnGateway` is the regression test.
+
 ## A FIFO per socket was not built
 
 It would replace recalls, but a socket could then overtake another of its stream. The stored watermark would need a list of exceptions,

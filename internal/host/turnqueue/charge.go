@@ -53,6 +53,7 @@ func (q *Queue[S]) ChargeTurn(event *Event[S], duration time.Duration, now env.I
 	q.turnTime += duration
 	if !event.isClose() {
 		sender.loadTime += duration
+		sender.recentLoad.addTurn(duration)
 	}
 	if event.Kind == app.EventStreamEnd {
 		duration = q.weighStreamEnd(event, duration, now)
@@ -106,5 +107,6 @@ func (q *Queue[S]) addCreditSample(event *Event[S], duration time.Duration, now 
 	if event.isClose() {
 		duration = 0
 	}
-	sender.credit.AddSample(wait-turnTime+min(turnTime, fairTime), min(duration, sender.estimateTurnDuration()), now)
+	eventDuration := min(duration, sender.estimateTurnDuration(), sender.recentLoad.computeMean())
+	sender.credit.AddSample(wait-turnTime+min(turnTime, fairTime), eventDuration, now)
 }

@@ -14,6 +14,8 @@ type Sender[S any] struct {
 	virtualTime time.Duration
 	// loadTime is the total duration of its turns, without closes.
 	loadTime time.Duration
+	// recentLoad has the latest of those turns.
+	recentLoad meanDuration
 	// lastDuration and previousDuration are those of its last two turns.
 	lastDuration, previousDuration time.Duration
 	credit                         flow.Credit
