@@ -186,3 +186,14 @@ func TestTaskOfARoomThatIsAboutToMoveStartsOnce(t *testing.T) {
 	host.Format = protocol.Format6 - 1
 	require.Len(t, host.RunTurn(startEvent).Tasks, 1, "format 5 cannot store a deferral")
 }
+
+func TestCheckOfAnEarlierTaskDoesNotStartADeferredOne(t *testing.T) {
+	host := newEmittingHost(func(roomd.Task) error { return nil })
+	run := app.NewTaskRun(t.Context(), host.RunTurn(newFrameEvent(1, "")).Tasks[0])
+	host.Now = time.UnixMilli(host.AlarmTime).Add(-5 * time.Millisecond)
+	host.RunTurn(run.RunStep())
+	startEvent := newFrameEvent(1, "")
+	startEvent.IsAboutToMove = true
+	require.Empty(t, host.RunTurn(startEvent).Tasks)
+	require.Equal(t, 250*time.Millisecond, time.UnixMilli(host.AlarmTime).Sub(host.Now))
+}

@@ -78,7 +78,7 @@ func (o Object) StartTask(name string, input []byte) (id uint64, err error) {
 	record := taskRecord{objectPrefix: o.state.prefix, objectID: o.state.record.id, name: name, input: string(input)}
 	if r.shouldDeferTask() {
 		record.deferralEpoch = uint64(r.config.Epoch)
-		r.scheduleTaskCheckWithin(taskDeferralDelay)
+		r.rescheduleTaskCheck(taskDeferralDelay)
 	} else {
 		if r.record.taskCheckTime == 0 {
 			r.scheduleTaskCheck(taskCheckInterval)

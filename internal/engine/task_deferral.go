@@ -30,12 +30,9 @@ func (o Object) IsTaskDeferred(id uint64) bool {
 	return o.state.room.readRecord(getTaskKey(id), &task) && task.deferralEpoch != 0
 }
 
-// scheduleTaskCheckWithin keeps an earlier check.
-func (r *room) scheduleTaskCheckWithin(delay time.Duration) {
+// rescheduleTaskCheck also replaces an earlier check, which would start a deferred task before its room has moved.
+func (r *room) rescheduleTaskCheck(delay time.Duration) {
 	if checkTime := int64(r.record.taskCheckTime); checkTime != 0 {
-		if checkTime <= r.turn.getUnixMilli()+delay.Milliseconds() {
-			return
-		}
 		r.deleteTimer(timer{time: checkTime, kind: timerTaskCheck})
 	}
 	r.scheduleTaskCheck(delay)

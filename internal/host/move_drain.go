@@ -70,6 +70,9 @@ func (h *Host) updateDrain() {
 		return
 	}
 	m.drainTargets = nil
+	if h.shutdown != nil {
+		h.shutdown.stalledTicks = 0 // The wait for this drain had a longer timeout.
+	}
 	h.logger.Info("draining", "room_count", len(h.rooms.Items))
 	m.plannedDrainEnd = h.loop.Now().Add(plannedDrainDuration)
 	h.startTaskWait()

@@ -143,3 +143,21 @@ func TestShutdownDoesNotTimeOutBehindADrainThatWaitsForATask(t *testing.T) {
 	require.NoError(t, shutdown.wait())
 	require.Len(t, remaining.roomsByID, 2)
 }
+
+func TestTimeBehindAnotherDrainDoesNotCountAgainstTheOwnDrain(t *testing.T) {
+	c := newCluster(t)
+	config := Config{ShutdownTimeout: 2 * time.Second}
+	first, second, remaining, g := c.addHost(config), c.addHost(config), c.addHost(config), c.addGateway()
+	first.setTaskDuration(time.Minute)
+	g.join(testRoom, first).commit("task")
+	g.joinRooms(1, second)
+	c.startShutdown(first)
+	c.RunFor(time.Second)
+	c.controller.WithholdsDrains = true
+	shutdown := c.startShutdown(second)
+	c.RunFor(5 * time.Second)
+	c.store.Latency = 300 * time.Millisecond
+	c.controller.WithholdsDrains = false
+	require.NoError(t, shutdown.wait())
+	require.NotEmpty(t, remaining.roomsByID)
+}
