@@ -87,3 +87,18 @@ With steal, neither system met 50 ms at any of these rates. roomd sustains the h
 
 **Latency limits roomd's rate, with one core idle.** At 31,700 edits/s it used 3.2 to 3.4 cores, with a p99 of 65 to 78 ms. The turn delay takes up to half of the 50 ms, and the p99 is
 17 to 40 ms above the median near the limit. That tail was not traced, and is the next thing to study. Beyond it, the gateways' socket writes are over a quarter of all CPU time, and only longer batches make them fewer.
+
+## Against 0.5.0 at saturation
+
+The rounds above left open whether this release serves less than 0.5.0. `bench/peers -rate` then ran both alternately, for 6 s per rate on four cores, with dfa71d2d as the new build.
+In the first of three pairs, the hypervisor withheld about five cores.
+
+| `small-rooms`, edits/s | p99 of 0.5.0 (ms) | p99 now |
+|---|---|---|
+| 22,000 | 56, 67, 51 | 70, 43, 53 |
+| 26,000 | 49, 66, 63 | 1,966, 71, 57 |
+| 30,000 | 844, 118, 113 | 6,357, 85, 77 |
+| 34,000 | Undelivered, 174, 148 | 160, 104, 90 |
+
+The undisturbed pairs show no loss, and a lower p99 from 30,000 up. Both builds leave about a core idle at every rate.
+`studio` ran beside them at 2,000 edits/s, and cost 0.89, 0.53 and 0.51 of 0.5.0's CPU time. Runs of 4 s had given 0.45, because they end before the stores compact.

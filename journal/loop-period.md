@@ -133,3 +133,17 @@ In `hot-room`, the period saved 6% of the CPU time. It raised p50 from 19 and 20
 `studio` costs 45% of 0.5.0's CPU time by medians, for 7 ms more at the median. **`mesh` costs 65%, and misses the goal of half;** its p99 fell from 38-51 ms to 14-15.
 There, gateways still use 1,050 µs per edit and hosts 820, against 1,720 and 1,070. Each of their 1,800 links carries under three edits per second, so a period saves wake-ups but hardly any packets.
 That explanation was not checked with a profile. A longer period would exceed the latency limits.
+
+## The whole of `mesh`
+
+`bench/run.sh mesh --duration 40s` ran alternately on 32 idle Xeon cores, with its 90,000 rooms and its deploy. The new build is ec10a8a5, which also has the other savings of this release.
+
+| | 0.5.0 | ec10a8a5 |
+|---|---|---|
+| All servers, µs per edit | 3,143, 2,815, 3,120 | 2,473, 2,448, 2,401 |
+| p50 (ms) | 4.5, 1.1, 1.3 | 10.0, 10.0, 9.7 |
+| p99 | 114, 18, 23 | 71, 86, 34 |
+| p99 of the edits that met a move | 207, 27, 28 | 86, 102, 42 |
+
+That is 0.77 to 0.87 of the CPU time, not the 0.65 of the short runs without a deploy, and the tail is worse in two of three pairs. Neither has been traced. No socket closed.
+On another machine, whose hypervisor withheld 5 to 12 cores, five of six runs exceeded their time limit. Of those that reached the end of their load, 0.5.0's last progress lines showed 4,303 and 8,363 closes, and the new build's 0 and 12.
