@@ -33,19 +33,29 @@ func TestLinkIsReadInEveryIterationBesideManyReadyClients(t *testing.T) {
 		require.NoError(t, err)
 		descriptors[index] = pair[0]
 	}
-	clientReadCount, linkReads := 0, make(chan int, linkByteCount)
+	// A client that has waited for quietTime of real time joins a second class, and an iteration serves a batch of each.
+	type interval struct {
+		iterations map[env.Instant]bool
+		readCount  int
+	}
+	current, linkReads := interval{iterations: map[env.Instant]bool{}}, make(chan interval, linkByteCount)
 	loop.Call(func() {
 		for _, fd := range descriptors[1:] {
-			(&conn{loop: loop, handler: byteReader{onByte: func() { clientReadCount++ }}}).adoptDescriptor(fd)
+			(&conn{loop: loop, handler: byteReader{onByte: func() {
+				current.iterations[loop.ready.lastStartTime] = true
+				current.readCount++
+			}}}).adoptDescriptor(fd)
 		}
 		link := &conn{loop: loop, handler: byteReader{onByte: func() {
-			linkReads <- clientReadCount
-			clientReadCount = 0
+			linkReads <- current
+			current = interval{iterations: map[env.Instant]bool{}}
 		}}}
 		link.adoptDescriptor(descriptors[0])
 		env.SetPriority(link, env.PriorityLink)
 	})
 	for range linkByteCount {
-		require.LessOrEqual(t, <-linkReads, maxEventsPerWait)
+		between := <-linkReads
+		require.LessOrEqual(t, len(between.iterations), 1)
+		require.LessOrEqual(t, between.readCount, 2*maxEventsPerWait)
 	}
 }
