@@ -32,6 +32,13 @@ func (c *scriptedConn) sendTexts(messages ...string) {
 	}
 }
 
+// keepAlive sends pongs until the connection ends.
+func (c *scriptedConn) keepAlive() {
+	for c.Write(c.t.Context(), websocket.MessageText, []byte("q")) == nil {
+		time.Sleep(time.Second)
+	}
+}
+
 func (c *scriptedConn) expectTexts(messages ...string) {
 	for _, expected := range messages {
 		_, data, err := c.Read(c.t.Context())
@@ -180,6 +187,9 @@ func TestIncompleteTransferBecomesAResume(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			test := startTransferTest(t)
+			if name != "no last message" {
+				go test.old.keepAlive() // The liveness timeout must not be what ends these transfers.
+			}
 			fail(test.old, test.acceptConn("a-1"))
 			resumed := test.acceptConn("")
 			resumed.sendTexts(`w{"session":"id","resumed":true,"committed":1,"max_frame_size":100}`)
