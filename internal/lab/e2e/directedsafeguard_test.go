@@ -131,6 +131,10 @@ func deliverCommitOfEarlierEpoch(t *testing.T) bool {
 	earlier, later := newHeldValue(t, "value of the earlier epoch"), newHeldValue(t, "value of the later epoch")
 	cluster := startTreeCluster(t, withHeldValues(t, earlier, later))
 	cluster.waitUntilHealthy()
+	// A new cluster moves its leaderships to one store. A former leader would refuse the held commit in both runs.
+	cluster.waitForStatus(func(status clusterStatus) bool {
+		return status.findNode(status.Shards[0].Leader).LeaderCount == len(status.Shards)
+	})
 	cluster.sendTreeRequest(http.MethodPut, "a?key=initial", "")
 	owner := cluster.inspectRoom("tree/a").Owner
 

@@ -112,6 +112,12 @@ func (d deployment) testGrowthRecord(t *testing.T) {
 	for _, store := range stores[1:] {
 		d.getPod(string(store)).process.killAndWait()
 	}
+	waitUntil(t, func() error { // The command refuses a shard whose leader has not yet noticed the loss of its quorum.
+		if leader := d.getStatus(t).Shards[protocol.SystemShard].Leader; leader != "" {
+			return fmt.Errorf("store %s still leads the system shard", leader)
+		}
+		return nil
+	})
 	d.runAdmin(t, "force-recover", "0", "--from", source, "--accept-data-loss")
 	for _, store := range stores[1:] {
 		d.restartContainer(string(store))
