@@ -16,7 +16,7 @@ PRIORITY_FLAGS ?=
 export ROOMD_LONG_TESTS := 1
 
 .PHONY: build release dev test race race-packages race-roles race-sim race-clusters race-packet-queue race-large
-.PHONY: safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes
+.PHONY: safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes test-buckets
 .PHONY: lint format check-peers build-js bundle lint-js test-alerts test-js test-browser screenshot check clean
 
 build:
@@ -87,6 +87,10 @@ test-upgrade: $(PREVIOUS_BINARY)
 test-kubernetes:
 	PATH="$(CURDIR)/bin/tools/kubernetes/bin:$$PATH" go test -count=1 -v ./internal/lab/kubernetes
 
+# Skipped unless minio is on the PATH, or where .ci/run installs it.
+test-buckets:
+	PATH="$(CURDIR)/bin/tools/minio/bin:$$PATH" go test -count=1 -race -v -run '^TestBucket' ./internal/store/backup/location ./internal/lab/e2e
+
 # Each run covers files that the build constraints of the other exclude.
 lint: $(GOLANGCI_LINT)
 	GOOS=linux $(GOLANGCI_LINT) run --build-tags roomd_unsafe,race ./...
@@ -124,7 +128,7 @@ screenshot: build-js
 	SCREENSHOT=docs/whiteboard.png npm run test:browser
 
 # Everything that CI runs.
-check: test race safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes lint check-peers lint-js test-alerts test-js test-browser
+check: test race safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes test-buckets lint check-peers lint-js test-alerts test-js test-browser
 
 clean:
 	rm -rf node_modules sdk/js/dist bin dist

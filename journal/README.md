@@ -90,6 +90,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [An index of changed rooms, for a feed and for continuous backups](changed-rooms.md)
 - [Erasing a room from every file](erasure.md)
 - [Backing up and restoring a live cluster](backups.md)
+- [Backups in object storage](bucket-backups.md)
 
 ## Clients, security and commands
 

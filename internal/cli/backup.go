@@ -4,16 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/store/backup"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 const (
@@ -92,30 +89,29 @@ func runExport(c *backupCommand, application app.Application, args []string) err
 
 // writeFile creates path only once its content is complete and durable.
 func (c *backupCommand) writeFile(path string, write func(*backup.Client, io.Writer) (backup.Report, error)) error {
-	if err := c.checkOutputPath(path); err != nil {
+	output, err := parseBackupPath(c.Context(), path, c.timeout)
+	if err != nil {
 		return err
+	}
+	if err := output.CheckOutput(c.overwrite); err != nil {
+		return addOverwriteHint(err)
 	}
 	client, err := c.connectClient()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	directory, err := os.Open(filepath.Dir(path))
+	file, err := output.Create(c.overwrite)
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
+	defer file.Discard()
 	report, err := write(client, file)
-	if err = errors.Join(err, c.checkOutputPath(path)); err != nil {
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.CloseAtomicallyReplace(), directory.Sync()); err != nil {
-		return err
+	if err := file.Commit(); err != nil {
+		return addOverwriteHint(err)
 	}
 	err = c.printSummary(report, "Wrote %s to %s.", describeContents(report.Contents), path)
 	if len(report.RestoringRooms) > 0 {
@@ -124,21 +120,11 @@ func (c *backupCommand) writeFile(path string, write func(*backup.Client, io.Wri
 	return err
 }
 
-func (c *backupCommand) checkOutputPath(path string) error {
-	if err := checkLocalPath(path); err != nil {
-		return err
+func addOverwriteHint(err error) error {
+	if errors.Is(err, location.ErrExists) {
+		return fmt.Errorf("%w; pass --overwrite to replace it", err)
 	}
-	switch info, err := os.Lstat(path); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("%s is not a regular file", path)
-	case !c.overwrite:
-		return fmt.Errorf("%s exists; pass --overwrite to replace it", path)
-	}
-	return nil
+	return err
 }
 
 func describeContents(contents backup.Contents) string {

@@ -1,15 +1,17 @@
 package cli
 
-import "regexp"
+import (
+	"context"
+	"time"
 
-// urlPattern needs two characters in a scheme, so that it matches no drive letter. Joining paths leaves a URL with one slash.
-var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://?`)
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
+)
 
-// checkLocalPath refuses a URL, which the file system would take for a relative path.
-// The error omits the rest of the URL, because that can have credentials.
-func checkLocalPath(path string) error {
-	if scheme := urlPattern.FindString(path); scheme != "" {
-		return newUsageError("invalid path: expected a local file or directory, not a URL that starts with %q", scheme)
+// parseBackupPath takes the argument that names a backup. timeout is how long a bucket may be unavailable.
+func parseBackupPath(ctx context.Context, text string, timeout time.Duration) (location.Path, error) {
+	path, err := location.ParsePath(ctx, text, timeout)
+	if err != nil {
+		return nil, newUsageError("invalid path: %v", err)
 	}
-	return nil
+	return path, nil
 }

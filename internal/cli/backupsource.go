@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/backup"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // backupSource is a verified file, or a verified state of a continuous backup, positioned at its start.
@@ -50,18 +51,19 @@ func parseRestoreTime(text string, now time.Time) (time.Time, error) {
 
 // openBackupSource reads all that it selects before it returns. For a directory, room, unless it
 // is empty, selects one room, and at, unless it is zero, selects an earlier state than the latest.
-func openBackupSource(ctx context.Context, path string, room protocol.RoomID, at time.Time) (source backupSource, err error) {
-	if err := checkLocalPath(path); err != nil {
+func openBackupSource(ctx context.Context, path string, timeout time.Duration, room protocol.RoomID, at time.Time) (source backupSource, err error) {
+	input, err := parseBackupPath(ctx, path, timeout)
+	if err != nil {
 		return source, err
 	}
-	info, err := os.Stat(path)
+	isDirectory, err := input.IsDirectory()
 	switch {
 	case err != nil:
 		return source, err
-	case info.IsDir():
-		source, err = openVerifiedDirectory(ctx, path, room, at)
+	case isDirectory:
+		source, err = openVerifiedDirectory(ctx, input.GetDirectory(), room, at)
 	case at.IsZero():
-		source, err = openVerifiedFile(ctx, path)
+		source, err = openVerifiedFile(ctx, input)
 	default:
 		return source, newUsageError("--at needs the directory of a continuous backup, and %s is a file", path)
 	}
@@ -71,25 +73,22 @@ func openBackupSource(ctx context.Context, path string, room protocol.RoomID, at
 	return source, err
 }
 
-func openVerifiedFile(ctx context.Context, path string) (backupSource, error) {
-	file, err := os.Open(path)
+func openVerifiedFile(ctx context.Context, path location.Path) (backupSource, error) {
+	file, err := path.Open()
 	if err != nil {
 		return backupSource{}, err
 	}
 	defer context.AfterFunc(ctx, func() { file.Close() })()
-	contents, err := backup.VerifyFile(file)
-	if err == nil {
-		_, err = file.Seek(0, io.SeekStart)
-	}
+	contents, err := backup.VerifyFile(io.NewSectionReader(file, 0, math.MaxInt64))
 	if err != nil {
 		file.Close()
 		return backupSource{}, err
 	}
-	return backupSource{Reader: file, contents: contents, close: func() { file.Close() }}, nil
+	return backupSource{Reader: io.NewSectionReader(file, 0, math.MaxInt64), contents: contents, close: func() { file.Close() }}, nil
 }
 
-func openVerifiedDirectory(ctx context.Context, path string, room protocol.RoomID, at time.Time) (source backupSource, err error) {
-	archive, err := backup.OpenArchive(path)
+func openVerifiedDirectory(ctx context.Context, directory location.Directory, room protocol.RoomID, at time.Time) (source backupSource, err error) {
+	archive, err := backup.OpenArchive(directory)
 	if err != nil {
 		return source, err
 	}

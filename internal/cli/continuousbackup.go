@@ -60,10 +60,12 @@ func (b *continuousBackup) runBackup(path string) error {
 	if b.retention <= 0 {
 		return newUsageError("invalid --retention %s: expected a positive duration", b.retention)
 	}
-	if err := checkLocalPath(path); err != nil {
+	target, err := parseBackupPath(b.Context(), path, b.timeout)
+	if err != nil {
 		return err
 	}
-	progress, err := backup.ReadProgress(path)
+	directory := target.GetDirectory()
+	progress, err := backup.ReadProgress(directory)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -86,7 +88,7 @@ func (b *continuousBackup) runBackup(path string) error {
 	}
 	defer client.Close()
 	options := backup.ContinuousOptions{Retention: b.retention, OnSave: b.reportProgress, OnFailure: b.reportFailure}
-	if err := client.WriteContinuously(b.Context(), path, options); err != nil {
+	if err := client.WriteContinuously(b.Context(), directory, options); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

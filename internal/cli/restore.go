@@ -18,7 +18,7 @@ func newCheckBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "check-backup PATH", Short: "Verify a backup or an export, without a cluster", Args: requireArgs}
 	output := addOutputFlags(command)
 	command.RunE = func(_ *cobra.Command, args []string) error {
-		source, err := openBackupSource(command.Context(), args[0], "", time.Time{})
+		source, err := openBackupSource(command.Context(), args[0], defaultBackupTimeout, "", time.Time{})
 		if err != nil {
 			return err
 		}
@@ -65,7 +65,7 @@ func (c *backupCommand) openSource(path string, room protocol.RoomID) (source ba
 		}
 		c.printProgress("Reading the state at %s.", backup.FormatTime(at))
 	}
-	return openBackupSource(c.Context(), path, room, at)
+	return openBackupSource(c.Context(), path, c.timeout, room, at)
 }
 
 func runRestore(c *backupCommand, args []string) error {

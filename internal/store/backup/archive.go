@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // maxOpenAttempts bounds how often OpenArchive reads the manifest again, because a merge has just deleted a segment.
@@ -21,14 +22,14 @@ type Archive struct {
 	segments segmentSet
 }
 
-// OpenArchive opens the continuous backup in directory.
-func OpenArchive(directory string) (*Archive, error) {
+// OpenArchive opens the continuous backup in files.
+func OpenArchive(files location.Directory) (*Archive, error) {
 	for attempt := 1; ; attempt++ {
-		m, err := readManifest(directory)
+		m, err := readManifest(files)
 		if err != nil {
 			return nil, err
 		}
-		segments, err := openSegments(directory, m.Segments)
+		segments, err := openSegments(files, m.Segments)
 		if err == nil {
 			return &Archive{m, segments}, nil
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 type clusterState map[protocol.RoomID]map[string]string
@@ -31,11 +32,15 @@ type archiveModel struct {
 }
 
 func newArchiveModel(t *testing.T, seed uint64) *archiveModel {
-	directory, err := openBackupDirectory(t.TempDir(), "cluster", 1, readLocalClocks)
+	directory, err := openBackupDirectory(location.LocalDirectory(t.TempDir()), "cluster", 1, readLocalClocks)
 	require.NoError(t, err)
 	m := &archiveModel{T: t, random: rand.New(rand.NewPCG(seed, 1)), directory: directory, now: directory.manifest.StartTime, states: map[time.Time]clusterState{}}
 	t.Cleanup(func() { m.directory.lock.Close() })
 	return m
+}
+
+func (m *archiveModel) getPath(name string) string {
+	return filepath.Join(fmt.Sprint(m.directory.files), name)
 }
 
 func (m *archiveModel) drawDelta(values map[string]string) (writes []protocol.Write) {
@@ -93,6 +98,7 @@ func (m *archiveModel) addSnapshot(isBase bool) {
 	m.now = m.now.Add(time.Second)
 	m.states[m.now] = state
 	segment := m.directory.newSegmentWriter()
+	segment.output.maxBufferSize = m.directory.policy.maxBufferSize
 	for _, part := range listVersionParts(reply, isBase) {
 		require.NoError(m, segment.writePart(m.now, &part))
 	}
@@ -105,7 +111,7 @@ func (m *archiveModel) addSnapshot(isBase bool) {
 func (m *archiveModel) openArchive() *Archive {
 	_, err := m.directory.saveManifest()
 	require.NoError(m, err)
-	archive, err := OpenArchive(m.directory.path)
+	archive, err := OpenArchive(m.directory.files)
 	require.NoError(m, err)
 	m.Cleanup(archive.Close)
 	return archive
@@ -161,7 +167,7 @@ func TestArchiveHasEveryRetainedStateAcrossMergesAndBases(t *testing.T) {
 			m.requireStates(archive)
 		}
 		require.WithinRange(t, m.directory.manifest.StartTime, m.now.Add(-retention*3/2), m.now.Add(-retention))
-		files, _ := filepath.Glob(filepath.Join(m.directory.path, "*"+segmentSuffix))
+		files, _ := filepath.Glob(m.getPath("*" + segmentSuffix))
 		require.Len(t, files, len(m.directory.manifest.Segments))
 	}
 }
@@ -190,15 +196,15 @@ func TestDamageOfABackupDirectoryIsDetected(t *testing.T) {
 	m.addSnapshot(true)
 	m.openArchive()
 	readDirectory := func() (clusterState, error) {
-		archive, err := OpenArchive(m.directory.path)
+		archive, err := OpenArchive(m.directory.files)
 		if err != nil {
 			return nil, err
 		}
 		defer archive.Close()
 		return m.readState(archive, "", time.Time{})
 	}
-	for _, name := range []string{manifestName, m.directory.manifest.Segments[0].getName()} {
-		path := filepath.Join(m.directory.path, name)
+	for _, name := range []string{location.ManifestName, m.directory.manifest.Segments[0].getName()} {
+		path := m.getPath(name)
 		intact, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for offset := range intact {

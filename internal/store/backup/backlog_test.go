@@ -3,12 +3,10 @@ package backup
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -21,7 +19,7 @@ func (m *archiveModel) addSegmentCopies(segmentCount int) {
 	for range segmentCount {
 		info := segment.info
 		info.Number = m.directory.newSegmentWriter().info.Number
-		require.NoError(m, os.Link(segment.getPath(), filepath.Join(m.directory.path, info.getName())))
+		require.NoError(m, os.Link(m.getPath(segment.info.getName()), m.getPath(info.getName())))
 		m.directory.manifest.Segments = append(m.directory.manifest.Segments, info)
 	}
 }
@@ -30,7 +28,7 @@ func TestMergesDoNotPauseWhileSegmentsWait(t *testing.T) {
 	m := newArchiveModel(t, 1)
 	m.addSegmentCopies(3 * maxMergeInputs)
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), saveInterval+time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), mergeInterval+time.Millisecond)
 		defer cancel()
 		r := recorder{directory: m.directory}
 		require.NoError(t, r.runMerges(ctx, func() *mergePlan { return m.directory.planMerge(0) }))
@@ -56,6 +54,6 @@ func TestArchiveNeedsNoFileDescriptorForASmallSegment(t *testing.T) {
 	archive := m.openArchive()
 	require.Len(t, archive.segments, 3)
 	for _, file := range archive.segments {
-		require.Equal(t, vfs.InvalidFd, file.Fd())
+		require.IsType(t, memoryFile{}, file)
 	}
 }

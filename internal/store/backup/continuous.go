@@ -15,12 +15,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 const (
-	// The sum of snapshotInterval and saveInterval is well below maxStateAge, which leaves time for a leader change.
+	// The sum of snapshotInterval and the storagePolicy's saveInterval is well below maxStateAge, which leaves time for a leader change.
 	snapshotInterval = 2 * time.Second
-	saveInterval     = 500 * time.Millisecond
+	mergeInterval    = 500 * time.Millisecond
 	// snapshotRetryInterval follows a failed snapshot, and mergeRetryInterval a failed merge.
 	snapshotRetryInterval = statusInterval
 	mergeRetryInterval    = time.Minute
@@ -60,12 +61,12 @@ type storeSlots struct {
 	exports, bulkExports *semaphore.Weighted
 }
 
-// WriteContinuously keeps a backup of every room in the directory at path, until ctx ends. For each shard it stores a base,
+// WriteContinuously keeps a backup of every room in files, until ctx ends. For each shard it stores a base,
 // which has all rooms, and then the changes since its previous snapshot. It continues a backup that the directory already has.
-// It retries every failure, except that it stops if a segment is damaged or the cluster is replaced.
-func (c *Client) WriteContinuously(ctx context.Context, path string, options ContinuousOptions) error {
+// It retries every failure, except that it stops if a segment is damaged, the cluster is replaced, or another backup takes over.
+func (c *Client) WriteContinuously(ctx context.Context, files location.Directory, options ContinuousOptions) error {
 	readers := c.newChangeReaders()
-	directory, err := openBackupDirectory(path, c.status.Load().Cluster, len(readers), c.readClocks)
+	directory, err := openBackupDirectory(files, c.status.Load().Cluster, len(readers), c.readClocks)
 	if err != nil {
 		return err
 	}
@@ -83,6 +84,7 @@ func (c *Client) WriteContinuously(ctx context.Context, path string, options Con
 		return r.runMerges(ctx, func() *mergePlan { return directory.planExpiry(directory.readTimeline(), options.Retention) })
 	})
 	workers.Go(func() error { return r.runErasures(ctx) })
+	workers.Go(func() error { return directory.runSizeChecks(ctx) })
 	workers.Go(func() error { return directory.runScrubs(ctx) })
 	workers.Go(func() error { return r.runSaves(ctx) })
 	r.renewLeases(ctx)
@@ -97,13 +99,13 @@ func (c *Client) newRecorder(directory *backupDirectory, options ContinuousOptio
 
 func (r *recorder) runSaves(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if err := r.directory.checkSegmentSizes(); err != nil {
+		startTime := time.Now()
+		if err := r.saveProgress(); errors.Is(err, location.ErrSuperseded) {
 			return err
-		}
-		if err := r.saveProgress(); err != nil {
+		} else if err != nil {
 			r.options.OnFailure(err)
 		}
-		_ = waitFor(ctx, saveInterval)
+		_ = waitFor(ctx, r.directory.policy.saveInterval-time.Since(startTime))
 	}
 	return nil
 }
@@ -122,8 +124,8 @@ func (r *recorder) saveProgress() error {
 }
 
 func (r *recorder) runMerges(ctx context.Context, planMerge func() *mergePlan) error {
-	for delay := saveInterval; waitFor(ctx, delay) == nil; {
-		delay = saveInterval
+	for delay := mergeInterval; waitFor(ctx, delay) == nil; {
+		delay = mergeInterval
 		if plan := planMerge(); plan != nil {
 			if len(plan.inputs) >= maxMergeInputs { // More segments may be waiting.
 				delay = 0
@@ -227,6 +229,7 @@ func (r *recorder) attemptSnapshot(ctx context.Context, reader *changeReader, si
 		return err
 	}
 	segment, requestTime := r.directory.newSegmentWriter(), r.directory.readTimeline()
+	segment.output.maxBufferSize = r.directory.policy.maxBufferSize
 	rooms := progress.newSnapshotRooms(isBase)
 	var versionTime time.Time
 	var replySize int
@@ -245,7 +248,7 @@ func (r *recorder) attemptSnapshot(ctx context.Context, reader *changeReader, si
 		return r.limitBytes(ctx, replySize)
 	})
 	slots.releaseSlots()
-	if err := segment.finishFile(err); err != nil {
+	if err := r.directory.finishSegment(segment, err); err != nil {
 		return err
 	}
 	r.directory.addSegment(segment, func(m *manifest) {

@@ -1,33 +1,47 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // A restore needs every segment, so a backup that finds a damaged one stops instead of adding to it.
-// It checks the sizes before each save, and the content in scrubs and after a failed merge.
-const (
-	// The pause after a scrub is scrubPauseFactor times as long as the scrub, within these bounds.
-	scrubPauseFactor = 100
-	minScrubPause    = 10 * time.Second
-	maxScrubPause    = 6 * time.Hour
-)
+// It checks the sizes often, and the content in scrubs and after a failed merge.
+//
+// The pause after a scrub is scrubPauseFactor times as long as the scrub, within the bounds of the storagePolicy.
+const scrubPauseFactor = 100
 
 var errDamagedBackup = errors.New("the backup is damaged; use a new directory")
 
 // checkSegmentSizes fails if a listed segment is missing or truncated.
 func (d *backupDirectory) checkSegmentSizes() error {
-	for _, segment := range d.copyManifest().Segments {
-		if err := d.recordDamage(segment, segment.checkSize(os.Stat(filepath.Join(d.path, segment.getName())))); err != nil {
+	segments := d.listStoredSegments()
+	sizes, listError := d.files.ListFiles()
+	for _, segment := range segments {
+		size, exists := sizes[segment.getName()]
+		cause := listError
+		if cause == nil && !exists {
+			cause = syscall.ENOENT
+		}
+		if err := d.recordDamage(segment, cmp.Or(cause, segment.checkSize(size))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runSizeChecks calls checkSegmentSizes until that fails or ctx ends.
+func (d *backupDirectory) runSizeChecks(ctx context.Context) error {
+	for waitFor(ctx, d.policy.sizeCheckInterval) == nil {
+		if err := d.checkSegmentSizes(); err != nil {
 			return err
 		}
 	}
@@ -38,10 +52,10 @@ func (d *backupDirectory) checkSegmentSizes() error {
 func (d *backupDirectory) runScrubs(ctx context.Context) error {
 	for ctx.Err() == nil {
 		startTime := time.Now()
-		if err := d.verifySegments(ctx, d.copyManifest().Segments); err != nil {
+		if err := d.verifySegments(ctx, d.listStoredSegments()); err != nil {
 			return err
 		}
-		_ = waitFor(ctx, min(max(scrubPauseFactor*time.Since(startTime), minScrubPause), maxScrubPause))
+		_ = waitFor(ctx, min(max(scrubPauseFactor*time.Since(startTime), d.policy.minScrubPause), d.policy.maxScrubPause))
 	}
 	return nil
 }
@@ -49,7 +63,7 @@ func (d *backupDirectory) runScrubs(ctx context.Context) error {
 // verifySegments reads each of segments whole, and fails only if one is damaged.
 func (d *backupDirectory) verifySegments(ctx context.Context, segments []segmentInfo) error {
 	for _, segment := range segments {
-		files, err := openSegments(d.path, []segmentInfo{segment})
+		files, err := openSegments(d.files, []segmentInfo{segment})
 		if err == nil {
 			err = files.readVersions(ctx, "", func(time.Time, *protocol.IncrementPart) error { return nil })
 			files.closeFiles()
@@ -72,9 +86,10 @@ func (d *backupDirectory) recheckDamagedSegment() error {
 }
 
 // recordDamage takes the result of a check of segment. It returns nil if that
-// failed only because the process lacks a resource, or a merge has replaced the segment.
+// failed only because the process lacks a resource, a bucket is unavailable, or a merge has replaced the segment.
 func (d *backupDirectory) recordDamage(segment segmentInfo, cause error) error {
-	if cause == nil || errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE) || errors.Is(cause, syscall.ENOMEM) {
+	temporaryCauses := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, location.ErrUnavailable}
+	if cause == nil || slices.ContainsFunc(temporaryCauses, func(temporary error) bool { return errors.Is(cause, temporary) }) {
 		return nil
 	}
 	d.mutex.Lock()

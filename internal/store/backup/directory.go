@@ -2,55 +2,55 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // backupDirectory is a continuous backup that is open for writing.
 type backupDirectory struct {
-	path       string
+	files      location.Directory
+	policy     storagePolicy
 	lock       io.Closer
 	readClocks func() clockReading
 
 	mutex sync.Mutex
 	// manifest is ahead of the stored one until the next saveManifest.
 	manifest *manifest
-	// replacedSegments are deleted once the stored manifest no longer lists them.
-	replacedSegments []segmentInfo
-	// mergingSegments has the numbers of the inputs of the merges in progress.
+	// deletionTimes has the files that the manifest does not list. The first save after its time deletes each.
+	deletionTimes map[string]time.Time
+	// mergingSegments has the numbers of the inputs of the merges in progress, and of the buffered segments.
 	mergingSegments map[uint64]bool
 	// lastMonotonic is from the same clockReading as the manifest's LastTime.
 	lastMonotonic time.Duration
 }
 
-// openBackupDirectory creates a backup in path, or continues the one that is there.
-func openBackupDirectory(path, cluster string, shardCount int, readClocks func() clockReading) (*backupDirectory, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	names, err := vfs.Default.List(path)
+// openBackupDirectory creates a backup in files, or continues the one that is there.
+func openBackupDirectory(files location.Directory, cluster string, shardCount int, readClocks func() clockReading) (*backupDirectory, error) {
+	sizes, err := files.ListFiles()
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(names, manifestName) && slices.ContainsFunc(names, func(name string) bool {
-		return name != lockName && name != temporaryManifestName && name != "lost+found"
-	}) {
+	if _, isBackup := sizes[location.ManifestName]; !isBackup && len(sizes) > 0 {
 		return nil, errors.New("the directory is neither empty nor a continuous backup")
 	}
-	d := &backupDirectory{path: path, readClocks: readClocks, mergingSegments: map[uint64]bool{}}
-	if d.lock, err = vfs.Default.Lock(filepath.Join(path, lockName)); err != nil {
-		return nil, fmt.Errorf("cannot lock the directory, to which another backup may be writing: %w", err)
+	d := &backupDirectory{
+		files: files, policy: choosePolicy(files), readClocks: readClocks,
+		deletionTimes: map[string]time.Time{}, mergingSegments: map[uint64]bool{},
+	}
+	if d.lock, err = files.Lock(); err != nil {
+		return nil, err
 	}
 	if err := d.loadManifest(cluster, shardCount); err != nil {
 		return nil, errors.Join(err, d.lock.Close())
@@ -61,12 +61,12 @@ func openBackupDirectory(path, cluster string, shardCount int, readClocks func()
 func (d *backupDirectory) loadManifest(cluster string, shardCount int) (err error) {
 	now := d.readClocks()
 	d.lastMonotonic = now.monotonic
-	d.manifest, err = readManifest(d.path)
+	d.manifest, err = readManifest(d.files)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		d.manifest = &manifest{Cluster: cluster, StartTime: now.wallTime, Shards: make([]shardProgress, shardCount), Reader: rand.Uint64()}
 		d.manifest.resumeTimeline(now)
-		return errors.Join(d.manifest.writeTo(d.path), syncDirectory(filepath.Dir(filepath.Clean(d.path))))
+		return d.manifest.writeTo(d.files)
 	case err != nil:
 		return err
 	case d.manifest.Cluster != cluster || len(d.manifest.Shards) != shardCount:
@@ -80,25 +80,63 @@ func (d *backupDirectory) loadManifest(cluster string, shardCount int) (err erro
 	return d.deleteUnlistedSegments()
 }
 
+// deleteUnlistedSegments removes what an earlier writer has left. In a bucket, that writer may still run and be about to
+// list those segments, so a new manifest first supersedes it. That manifest also keeps later writers from their numbers.
 func (d *backupDirectory) deleteUnlistedSegments() error {
-	isListed := map[string]bool{}
-	for _, segment := range d.manifest.Segments {
-		isListed[segment.getName()] = true
+	sizes, err := d.files.ListFiles()
+	if err != nil {
+		return err
 	}
-	names, err := vfs.Default.List(d.path)
-	for _, name := range names {
-		if strings.HasSuffix(name, segmentSuffix) && !isListed[name] {
-			err = errors.Join(err, os.Remove(filepath.Join(d.path, name)))
+	for _, segment := range d.manifest.Segments {
+		delete(sizes, segment.getName())
+	}
+	var names []string
+	for name := range sizes {
+		if digits, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
+			number, _ := strconv.ParseUint(digits, 10, 63)
+			d.manifest.LastSegmentNumber = max(d.manifest.LastSegmentNumber, number)
+			names = append(names, name)
 		}
 	}
-	return err
+	if d.files.IsRemote() { // A local disk may be too full for this.
+		if err := d.manifest.writeTo(d.files); err != nil {
+			return err
+		}
+	}
+	return d.deleteFiles(names)
+}
+
+func (d *backupDirectory) deleteFiles(names []string) error {
+	workers, ctx := errgroup.WithContext(context.Background())
+	workers.SetLimit(maxConcurrentRequests)
+	for _, name := range names {
+		workers.Go(func() error {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return d.files.RemoveFile(name)
+		})
+	}
+	return workers.Wait()
 }
 
 func (d *backupDirectory) newSegmentWriter() *segmentWriter {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.manifest.LastSegmentNumber++
-	return &segmentWriter{directory: d.path, info: segmentInfo{Number: d.manifest.LastSegmentNumber}}
+	info := segmentInfo{Number: d.manifest.LastSegmentNumber}
+	return &segmentWriter{output: segmentOutput{files: d.files, name: info.getName()}, info: info}
+}
+
+// finishSegment calls finishFile. A commit that failed may still have created the file, so that is deleted later.
+func (d *backupDirectory) finishSegment(segment *segmentWriter, cause error) error {
+	err := segment.finishFile(cause)
+	if err != nil && !segment.isEmpty() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.deletionTimes[segment.info.getName()] = time.Time{}
+	}
+	return err
 }
 
 func (d *backupDirectory) copyManifest() *manifest {
@@ -114,22 +152,36 @@ func (d *backupDirectory) addSegment(segment *segmentWriter, update func(*manife
 	if !segment.isEmpty() {
 		d.manifest.Segments = append(d.manifest.Segments, segment.info)
 	}
+	if segment.info.buffer != nil {
+		d.mergingSegments[segment.info.Number] = true
+	}
 	update(d.manifest)
 }
 
 // saveManifest returns the manifest that it has made durable. Calls must not be concurrent.
 func (d *backupDirectory) saveManifest() (*manifest, error) {
 	d.mutex.Lock()
-	saved, replaced := d.manifest.clone(), d.replacedSegments
+	saved, now := d.manifest.clone(), time.Now()
+	var dueNames []string
+	for name, deletionTime := range d.deletionTimes {
+		if !deletionTime.After(now) {
+			dueNames = append(dueNames, name)
+		}
+	}
 	d.mutex.Unlock()
-	if err := saved.writeTo(d.path); err != nil {
+	if err := d.storeBufferedSegments(saved); err != nil {
 		return nil, err
 	}
-	for _, segment := range replaced {
-		_ = os.Remove(filepath.Join(d.path, segment.getName())) // the next start deletes unlisted segments
+	if err := saved.writeTo(d.files); err != nil {
+		return nil, err
+	}
+	if err := d.deleteFiles(dueNames); err != nil { // erase takes a successful save as proof of these deletions.
+		return nil, fmt.Errorf("delete replaced segments: %w", err)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.replacedSegments = d.replacedSegments[len(replaced):]
+	for _, name := range dueNames {
+		delete(d.deletionTimes, name)
+	}
 	return saved, nil
 }

@@ -2,29 +2,24 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // A continuous backup is a directory of immutable segments (segment.go), and a manifest that lists them.
 // The manifest is a line with its version and the XXH64 of the rest, and then JSON. It is replaced
 // atomically, so a reader needs no lock, and a crash leaves at most some files that it does not list.
 const (
-	manifestName          = "MANIFEST"
-	temporaryManifestName = "MANIFEST.tmp"
-	lockName              = "LOCK"
-	manifestHeaderFormat  = "roomd-continuous-backup %d %x"
-	manifestVersion       = 1
+	manifestHeaderFormat = "roomd-continuous-backup %d %x"
+	manifestVersion      = 1
 	// steppedManifestVersion is that of a manifest with clock steps, in which an earlier release would find the wrong times.
 	steppedManifestVersion = 2
 
@@ -104,15 +99,23 @@ func (m *manifest) getShardProgress(room protocol.RoomID) *shardProgress {
 	return &m.Shards[room.Shard(len(m.Shards))-1]
 }
 
+func (m *manifest) removeSegments(removed []segmentInfo) {
+	m.Segments = slices.DeleteFunc(m.Segments, func(segment segmentInfo) bool {
+		return slices.ContainsFunc(removed, func(other segmentInfo) bool { return other.Number == segment.Number })
+	})
+}
+
 func (m *manifest) clone() *manifest {
 	copied := *m
 	copied.Shards, copied.Segments = slices.Clone(m.Shards), slices.Clone(m.Segments)
 	return &copied
 }
 
-func readManifest(directory string) (*manifest, error) {
-	data, err := os.ReadFile(filepath.Join(directory, manifestName))
-	if err != nil {
+func readManifest(files location.Directory) (*manifest, error) {
+	data, err := files.ReadManifest()
+	if errors.Is(err, location.ErrUnavailable) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("the directory is not a continuous backup: %w", err)
 	}
 	header, body, _ := bytes.Cut(data, []byte("\n"))
@@ -124,19 +127,14 @@ func readManifest(directory string) (*manifest, error) {
 	}
 	m := new(manifest)
 	if err != nil || checksum != xxhash.Sum64(body) || json.Unmarshal(body, m) != nil || len(m.Shards) == 0 {
-		return nil, fmt.Errorf("the backup's %s is corrupt", manifestName)
+		return nil, fmt.Errorf("the backup's %s is corrupt", location.ManifestName)
 	}
 	return m, nil
 }
 
-// writeTo durably replaces the manifest of directory. Its segments must have been synced.
-func (m *manifest) writeTo(directory string) error {
+// writeTo durably replaces the manifest of files. Its segments must have been committed.
+func (m *manifest) writeTo(files location.Directory) error {
 	body, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(directory, temporaryManifestName)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -144,21 +142,5 @@ func (m *manifest) writeTo(directory string) error {
 	if len(m.Steps) > 0 {
 		version = steppedManifestVersion
 	}
-	_, err = fmt.Fprintf(file, manifestHeaderFormat+"\n%s", version, xxhash.Sum64(body), body)
-	// The names of new segments must be durable before a manifest that lists them.
-	if err := cmp.Or(err, file.Sync(), file.Close(), syncDirectory(directory)); err != nil {
-		return err
-	}
-	if err := os.Rename(path, filepath.Join(directory, manifestName)); err != nil {
-		return err
-	}
-	return syncDirectory(directory)
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return files.WriteManifest(fmt.Appendf(nil, manifestHeaderFormat+"\n%s", version, xxhash.Sum64(body), body))
 }

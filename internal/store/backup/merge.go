@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
@@ -38,9 +37,9 @@ func getSizeClass(size int64) (class int) {
 	return class
 }
 
-// awaitMergeBacklog waits until fewer than maxMergeBacklog segments await a merge.
+// awaitMergeBacklog waits until fewer than maxMergeBacklog segments await a merge, and the next save has room for more.
 func (d *backupDirectory) awaitMergeBacklog(ctx context.Context) error {
-	for d.countMergeableSegments() >= maxMergeBacklog {
+	for d.countMergeableSegments() >= maxMergeBacklog || d.countBufferedBytes() >= maxUnsavedBytes {
 		if err := waitFor(ctx, retryInterval); err != nil {
 			return err
 		}
@@ -114,26 +113,19 @@ func (d *backupDirectory) releaseInputs(plan *mergePlan) {
 // mergeSegments carries out plan. It reads nothing from the cluster.
 func (d *backupDirectory) mergeSegments(ctx context.Context, plan *mergePlan) error {
 	defer d.releaseInputs(plan)
-	inputs, err := openSegments(d.path, plan.inputs)
+	output, err := d.writeMergedSegment(ctx, plan)
 	if err != nil {
 		return err
 	}
-	defer inputs.closeFiles()
-	output := d.newSegmentWriter()
-	// With the zero time, every version is a later one, and is copied.
-	versions := replay{manifest: plan.manifest, time: plan.startTime, onState: output.writePart, onLater: output.writePart}
-	if plan.erasure != nil {
-		plan.erasure.configureReplay(&versions)
-	}
-	if err := output.finishFile(versions.readSegments(ctx, inputs, "")); err != nil {
-		return err
-	}
 	d.addSegment(output, func(m *manifest) {
-		m.Segments = slices.DeleteFunc(m.Segments, func(segment segmentInfo) bool {
-			return slices.ContainsFunc(plan.inputs, func(input segmentInfo) bool { return input.Number == segment.Number })
-		})
-		d.replacedSegments = append(d.replacedSegments, plan.inputs...)
+		m.removeSegments(plan.inputs)
+		for _, input := range plan.inputs {
+			d.deletionTimes[input.getName()] = time.Now().Add(d.policy.deletionDelay)
+		}
 		if plan.erasure != nil {
+			for name := range d.deletionTimes { // The inputs of earlier merges have the erased rooms too.
+				d.deletionTimes[name] = time.Time{}
+			}
 			plan.erasure.updateManifest(m)
 		}
 		if !plan.startTime.IsZero() {
@@ -145,4 +137,19 @@ func (d *backupDirectory) mergeSegments(ctx context.Context, plan *mergePlan) er
 		}
 	})
 	return nil
+}
+
+func (d *backupDirectory) writeMergedSegment(ctx context.Context, plan *mergePlan) (*segmentWriter, error) {
+	inputs, err := openSegments(d.files, plan.inputs)
+	if err != nil {
+		return nil, err
+	}
+	defer inputs.closeFiles()
+	output := d.newSegmentWriter()
+	// With the zero time, every version is a later one, and is copied.
+	versions := replay{manifest: plan.manifest, time: plan.startTime, onState: output.writePart, onLater: output.writePart}
+	if plan.erasure != nil {
+		plan.erasure.configureReplay(&versions)
+	}
+	return output, d.finishSegment(output, versions.readSegments(ctx, inputs, ""))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // Progress is the durable state of a continuous backup.
@@ -22,9 +23,9 @@ type Progress struct {
 	ByteCount int64
 }
 
-// ReadProgress returns the progress of the backup in directory, or that of one which starts now if there is none. It needs no cluster.
-func ReadProgress(directory string) (Progress, error) {
-	m, err := readManifest(directory)
+// ReadProgress returns the progress of the backup in files, or that of one which starts now if there is none. It needs no cluster.
+func ReadProgress(files location.Directory) (Progress, error) {
+	m, err := readManifest(files)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Progress{EndTime: time.Now()}, nil
 	} else if err != nil {

@@ -6,17 +6,17 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // A segment is an sstable, which provides compression, checksums and an index. It holds versions of rooms.
@@ -34,16 +34,17 @@ type segmentInfo struct {
 	Size   int64  `json:"size"`
 	// StartTime is the earliest time of its versions.
 	StartTime time.Time `json:"start_time"`
+	// buffer is the content of a segment that has no file. No stored manifest lists such a segment.
+	buffer []byte
 }
 
 func (s segmentInfo) getName() string { return fmt.Sprintf("%010d%s", s.Number, segmentSuffix) }
 
-// checkSize takes the results of a Stat of the segment's file.
-func (s segmentInfo) checkSize(info os.FileInfo, err error) error {
-	if err == nil && info.Size() != s.Size {
+func (s segmentInfo) checkSize(size int64) error {
+	if size != s.Size {
 		return fmt.Errorf("%s is truncated or corrupt: it does not have %d bytes", s.getName(), s.Size)
 	}
-	return err
+	return nil
 }
 
 // encodeRoomPrefix preserves the order of IDs, and makes none the prefix of another.
@@ -51,28 +52,19 @@ func encodeRoomPrefix(room protocol.RoomID) []byte {
 	return append(bytes.ReplaceAll([]byte(room), []byte{0}, []byte{0, 0xff}), 0, 0)
 }
 
-// segmentWriter creates its file with the first part. Parts must be in the order of their keys.
+// segmentWriter starts its table with the first part. Parts must be in the order of their keys.
 type segmentWriter struct {
-	directory string
-	info      segmentInfo
-	table     *sstable.Writer
-	value     []byte
+	output segmentOutput
+	info   segmentInfo
+	table  *sstable.Writer
+	value  []byte
 }
-
-func (w *segmentWriter) getPath() string { return filepath.Join(w.directory, w.info.getName()) }
 
 func (w *segmentWriter) isEmpty() bool { return w.info.StartTime.IsZero() }
 
 func (w *segmentWriter) writePart(versionTime time.Time, part *protocol.IncrementPart) error {
 	if w.table == nil {
-		if err := os.WriteFile(w.getPath(), nil, 0o600); err != nil { // vfs cannot set the mode
-			return err
-		}
-		file, err := vfs.Default.OpenReadWrite(w.getPath(), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
+		w.table = sstable.NewWriter(&w.output, sstable.WriterOptions{
 			TableFormat: sstable.TableFormatPebblev2, BlockSize: segmentBlockSize, Compression: sstable.SnappyCompression,
 		})
 	}
@@ -84,63 +76,123 @@ func (w *segmentWriter) writePart(versionTime time.Time, part *protocol.Incremen
 	return w.table.Set(binary.BigEndian.AppendUint32(key, part.Index), w.value)
 }
 
-// finishFile syncs the file. If that fails or cause is not nil, it deletes the file and returns the error.
+// finishFile commits the file, unless the segment fits in its buffer.
+// If that fails or cause is not nil, it discards the file and returns the error.
 func (w *segmentWriter) finishFile(cause error) error {
 	if w.table == nil {
 		return cause
 	}
-	closeError := w.table.Close()
-	info, statError := os.Stat(w.getPath())
-	if err := cmp.Or(cause, closeError, statError); err != nil {
-		_ = os.Remove(w.getPath()) // the next start deletes unlisted segments
+	w.output.err = cmp.Or(w.output.err, cause)
+	if err := cmp.Or(cause, w.table.Close()); err != nil {
 		return err
 	}
-	w.info.Size = info.Size()
+	w.info.Size, w.info.buffer = w.output.size, w.output.buffer
 	return nil
 }
 
-// segmentSet is open segments, which stay readable after a merge has deleted them.
-type segmentSet []vfs.File
+// segmentOutput is the [objstorage.Writable] of a table. It creates its file once it has over maxBufferSize bytes.
+type segmentOutput struct {
+	files         location.Directory
+	name          string
+	maxBufferSize int
 
-func openSegments(directory string, segments []segmentInfo) (set segmentSet, err error) {
-	for _, segment := range segments {
-		file, err := openSegment(directory, segment)
-		if err != nil {
-			set.closeFiles()
-			return nil, err
-		}
-		set = append(set, file)
-		if err := segment.checkSize(file.Stat()); err != nil {
-			set.closeFiles()
-			return nil, err
-		}
+	buffer []byte
+	file   location.PendingFile
+	size   int64
+	err    error
+}
+
+func (o *segmentOutput) Write(data []byte) error {
+	o.buffer, o.size = append(o.buffer, data...), o.size+int64(len(data))
+	if o.err != nil || o.size <= int64(o.maxBufferSize) {
+		return o.err
+	}
+	if o.file == nil {
+		o.file, o.err = o.files.CreateFile(o.name)
+	}
+	if o.err == nil {
+		_, o.err = o.file.Write(o.buffer)
+		o.buffer = o.buffer[:0]
+	}
+	return o.err
+}
+
+func (o *segmentOutput) Finish() error {
+	defer o.Abort()
+	if o.err != nil || o.file == nil {
+		return o.err
+	}
+	o.buffer = nil
+	return o.file.Commit()
+}
+
+func (o *segmentOutput) Abort() {
+	if o.file != nil {
+		o.file.Discard()
+	}
+}
+
+// segmentSet is open segments. After a merge, they stay readable on a local disk, and for deletionDelay in a bucket.
+type segmentSet []location.File
+
+func openSegments(files location.Directory, segments []segmentInfo) (segmentSet, error) {
+	set := make(segmentSet, len(segments))
+	var workers errgroup.Group
+	workers.SetLimit(maxConcurrentRequests)
+	for index, segment := range segments {
+		workers.Go(func() (err error) {
+			if set[index], err = openSegment(files, segment); err != nil {
+				return err
+			}
+			return segment.checkSize(set[index].Size())
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		set.closeFiles()
+		return nil, err
 	}
 	return set, nil
 }
 
 // openSegment reads a small segment into memory, because a backup can have more of those than a process has file descriptors.
-func openSegment(directory string, segment segmentInfo) (vfs.File, error) {
-	path := filepath.Join(directory, segment.getName())
-	if segment.Size >= smallSegmentSize {
-		return vfs.Default.Open(path)
+func openSegment(files location.Directory, segment segmentInfo) (location.File, error) {
+	if segment.buffer != nil {
+		return memoryFile{bytes.NewReader(segment.buffer)}, nil
 	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+	file, err := files.OpenFile(segment.getName())
+	if err != nil || file.Size() >= smallSegmentSize {
+		return file, err
 	}
-	return vfs.NewMemFile(data), nil
+	defer file.Close()
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
+	return memoryFile{bytes.NewReader(data)}, err
 }
+
+type memoryFile struct{ *bytes.Reader }
+
+func (memoryFile) Close() error { return nil }
 
 func (s segmentSet) closeFiles() {
 	for _, file := range s {
-		_ = file.Close() // it was only read
+		if file != nil {
+			_ = file.Close() // it was only read
+		}
 	}
 }
 
-// sharedFile keeps an iterator from closing a file of its segmentSet.
-type sharedFile struct{ vfs.File }
+// sharedFile is an [sstable.ReadableFile] that keeps an iterator from closing a file of its segmentSet.
+type sharedFile struct{ location.File }
 
-func (sharedFile) Close() error { return nil }
+func (sharedFile) Close() error                  { return nil }
+func (f sharedFile) Stat() (vfs.FileInfo, error) { return sizeInfo{size: f.Size()}, nil }
+
+// sizeInfo has the only method that a table's reader calls.
+type sizeInfo struct {
+	vfs.FileInfo
+	size int64
+}
+
+func (i sizeInfo) Size() int64 { return i.size }
 
 // readVersions passes the parts of room, or of all rooms if that is empty, to visit, by room and then by time. visit may retain them.
 func (s segmentSet) readVersions(ctx context.Context, room protocol.RoomID, visit func(time.Time, *protocol.IncrementPart) error) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 // erasurePollInterval is how often a continuous backup reads the erasure log.
@@ -112,7 +113,7 @@ func (d *backupDirectory) eraseRooms(ctx context.Context, merge *mergePlan) erro
 	defer d.releaseInputs(merge)
 	rewrite := &mergePlan{manifest: merge.manifest, erasure: merge.erasure}
 	for _, segment := range merge.inputs {
-		hasErasedRoom, err := merge.erasure.scanSegment(ctx, d.path, segment)
+		hasErasedRoom, err := merge.erasure.scanSegment(ctx, d.files, segment)
 		if err != nil {
 			return err
 		}
@@ -123,7 +124,7 @@ func (d *backupDirectory) eraseRooms(ctx context.Context, merge *mergePlan) erro
 	return d.mergeSegments(ctx, rewrite)
 }
 
-func (p *erasurePlan) scanSegment(ctx context.Context, directory string, segment segmentInfo) (hasErasedRoom bool, _ error) {
+func (p *erasurePlan) scanSegment(ctx context.Context, directory location.Directory, segment segmentInfo) (hasErasedRoom bool, _ error) {
 	files, err := openSegments(directory, []segmentInfo{segment})
 	if err != nil {
 		return false, err

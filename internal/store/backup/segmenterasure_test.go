@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 func TestErasureDropsOnlyTheEarlierVersionsOfItsRooms(t *testing.T) {
-	directory, err := openBackupDirectory(t.TempDir(), "cluster", 1, readLocalClocks)
+	directory, err := openBackupDirectory(location.LocalDirectory(t.TempDir()), "cluster", 1, readLocalClocks)
 	require.NoError(t, err)
 	defer directory.lock.Close()
 	getTime := func(minute int) time.Time { return time.Unix(1e9, 0).Add(time.Duration(minute) * time.Minute) }
@@ -41,7 +42,7 @@ func TestErasureDropsOnlyTheEarlierVersionsOfItsRooms(t *testing.T) {
 	saved, err := directory.saveManifest()
 	require.NoError(t, err)
 
-	segments, err := openSegments(directory.path, saved.Segments)
+	segments, err := openSegments(directory.files, saved.Segments)
 	require.NoError(t, err)
 	defer segments.closeFiles()
 	listKeys := func(minute int) (keys []string) {

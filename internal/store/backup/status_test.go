@@ -14,6 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 const idleStoreIndex = 7
@@ -66,7 +67,7 @@ func (*idleStore) OnClose(*link.Link, error) {}
 func (s *idleStore) runBackup(t *testing.T, directory string, onComplete func() bool) error {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	return s.client.WriteContinuously(ctx, directory, ContinuousOptions{Retention: time.Hour, OnFailure: func(error) {}, OnSave: func(progress Progress) {
+	return s.client.WriteContinuously(ctx, location.LocalDirectory(directory), ContinuousOptions{Retention: time.Hour, OnFailure: func(error) {}, OnSave: func(progress Progress) {
 		if progress.CopiedShardCount > 0 && onComplete() {
 			cancel()
 		}
@@ -101,7 +102,7 @@ func TestBackupStopsAtACorruptSegmentUntilThatIsRepaired(t *testing.T) {
 	require.NoError(t, os.WriteFile(getBasePath(directory), corrupt, 0o600))
 	require.ErrorIs(t, store.runBackup(t, directory, func() bool { return false }), errDamagedBackup)
 
-	_, err = openBackupDirectory(directory, "", 1, readLocalClocks)
+	_, err = openBackupDirectory(location.LocalDirectory(directory), "", 1, readLocalClocks)
 	require.ErrorIs(t, err, errDamagedBackup, "a restart must not wait for the scrub")
 	require.NoError(t, os.WriteFile(getBasePath(directory), intact, 0o600))
 	require.NoError(t, store.runBackup(t, directory, func() bool { return true }))

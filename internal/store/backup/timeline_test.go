@@ -36,7 +36,7 @@ func (m *clockModel) restartBackup() {
 	_, err := m.directory.saveManifest()
 	require.NoError(m, err)
 	require.NoError(m, m.directory.lock.Close())
-	directory, err := openBackupDirectory(m.directory.path, "cluster", 1, func() clockReading { return m.clocks })
+	directory, err := openBackupDirectory(m.directory.files, "cluster", 1, func() clockReading { return m.clocks })
 	require.NoError(m, err)
 	m.directory = directory
 }

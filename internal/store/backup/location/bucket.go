@@ -1,0 +1,116 @@
+package location
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
+)
+
+const (
+	// stallTimeout ends a request whose connection carries no byte in either direction.
+	stallTimeout  = 10 * time.Second
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// errConditionFailed is the answer to a conditional request whose object has another version.
+var errConditionFailed = errors.New("the object has been replaced")
+
+// bucket sends the requests for one S3 bucket.
+type bucket struct {
+	client *s3.Client
+	name   *string
+	// The end of retryContext ends retries, but no request, so an interrupted command can still save its progress.
+	retryContext context.Context
+	retryTimeout time.Duration
+}
+
+func newBucket(ctx context.Context, name string, timeout time.Duration) (*bucket, error) {
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.DialContext = dialServer })
+	settings, err := config.LoadDefaultConfig(ctx,
+		config.WithDefaultRegion("us-east-1"), config.WithHTTPClient(httpClient), config.WithLogger(logging.Nop{}))
+	if err != nil {
+		return nil, fmt.Errorf("read the AWS settings: %w", err)
+	}
+	client := s3.NewFromConfig(settings, func(options *s3.Options) {
+		options.UsePathStyle = options.BaseEndpoint != nil // Other servers rarely have a DNS name for each bucket.
+		options.Retryer = aws.NopRetryer{}                 // It would not repeat a download that fails in its body.
+	})
+	return &bucket{client: client, name: &name, retryContext: ctx, retryTimeout: timeout}, nil
+}
+
+// sendRequest repeats send while it fails temporarily. Its error matches
+// [fs.ErrNotExist], errConditionFailed or [ErrUnavailable], and names key.
+func (b *bucket) sendRequest(key string, send func(context.Context) error) error {
+	deadline := time.Now().Add(b.retryTimeout)
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := send(context.WithoutCancel(b.retryContext))
+		if err == nil {
+			return nil
+		}
+		if !isTemporaryError(err) || time.Now().After(deadline) || b.retryContext.Err() != nil {
+			return fmt.Errorf("%s: %w", b.formatURL(key), classifyError(err))
+		}
+		time.Sleep(delay)
+	}
+}
+
+func (b *bucket) formatURL(key string) string { return "s3://" + *b.name + "/" + key }
+
+func getErrorCode(err error) string {
+	if answer, ok := errors.AsType[smithy.APIError](err); ok {
+		return answer.ErrorCode()
+	}
+	return ""
+}
+
+func isTemporaryError(err error) bool {
+	return retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool() ||
+		errors.Is(err, io.ErrUnexpectedEOF) || getErrorCode(err) == "ConditionalRequestConflict"
+}
+
+func classifyError(err error) error {
+	switch getErrorCode(err) {
+	case "NoSuchKey", "NotFound":
+		return fs.ErrNotExist
+	case "PreconditionFailed":
+		return errConditionFailed
+	default:
+		// The cause is only text, so that a missing credentials file does not pass for a missing object.
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+}
+
+func dialServer(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: stallTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return deadlineConn{conn}, nil
+}
+
+// deadlineConn limits stalls instead of whole requests, whose duration depends on the size and the bandwidth.
+type deadlineConn struct{ net.Conn }
+
+func (c deadlineConn) Read(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(stallTimeout)) // Read reports a closed connection.
+	return c.Conn.Read(data)
+}
+
+func (c deadlineConn) Write(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(stallTimeout))
+	return c.Conn.Write(data)
+}

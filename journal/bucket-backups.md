@@ -1,0 +1,36 @@
+# Backups in object storage
+
+**Problem.** A continuous backup needed a disk that survives the cluster. Its format is already immutable segments and one manifest, but it relied on
+four things that a bucket lacks: a lock, a rename, files that stay readable after their deletion, and free requests.
+
+## Options
+
+- **A local directory that is mirrored to the bucket** changes the least code. It needs a disk as large as the backup, a restart on a new machine must first download everything,
+  and `import` of one room would download all rooms. Not built.
+- **One interface with two implementations** (`location`) was chosen. The merges, erasures and checks exist once, and `storagePolicy` has what differs.
+- **The library** is the AWS SDK, because "the usual credentials" are those of its chain: profiles, SSO and the roles of pods. minio-go was not tried. The binary has 64.5 MB with it, against the 49.6 MB of 0.5.0.
+
+## What replaces each assumption
+
+| On a disk | In a bucket | S3's documentation |
+|---|---|---|
+| Rename of the manifest | A PUT with `If-Match` | A PUT is atomic. A failed condition is 412, a deleted object 404, and a concurrent write 409, which is retried. |
+| The lock | The same condition. A new writer first replaces the manifest, and only then deletes unlisted segments. | |
+| Unique names of segments | `If-None-Match: *`, also at the end of a multipart upload | After a 409 there, the upload must start again, so the snapshot or the command fails |
+| A `stat` of each segment | One listing per minute, of segments that were committed before it | Listings are strongly consistent, and have 1,000 keys per page |
+| Open files outlive their deletion | A merge's inputs are deleted after an hour | |
+
+**A lost answer** makes the retry of a conditional write fail against the write itself. Each writer therefore puts a random ID into the object's metadata, and reads it back after a failure.
+The tests lose the first answer of every request, and half of each download. The SDK does not retry a download that fails in its body, so one loop of ours does all retries.
+
+**A second writer takes over** instead of being refused. A refusal needs a lease, and a restarted backup would have to wait for it, which is a gap in the backup.
+
+**Requests.** With a segment per shard every 2 s and two saves per second, 144 shards would make 74 PUTs per second. Snapshots of up to 1 MiB now wait in memory, and each save merges them into one object.
+That is one PUT per second, and adds up to 1.5 s to the lag. These figures are computed. In an outage, snapshots stop at 64 MiB of such buffers.
+
+**Parts.** The SDK's uploader has one part size, and an upload at most 10,000 parts. 8 MiB would limit a file to 78 GiB, and 64 MiB would need gigabytes for the concurrent bases of a large cluster.
+Parts therefore start at 8 MiB, and double after every 1,000.
+
+## Not done
+
+Nothing has run against Amazon S3 itself. Parts upload one at a time. A superseded writer's last upload can stay until the next start.
