@@ -26,6 +26,8 @@ func (t *Type) toEngine() *engine.Type {
 	result := &engine.Type{
 		Name:                t.Name,
 		Tasks:               make(map[string]engine.TaskFunc, len(t.Tasks)),
+		MigrateStep:         convertStepFunc(t.MigrateStep),
+		RevertStep:          convertStepFunc(t.RevertStep),
 		OpenSendsSnapshot:   t.OpenSendsSnapshot,
 		TypeOptions:         t.Internal,
 		Schema:              t.Schema,

@@ -7,6 +7,8 @@ import "github.com/mabrook-studio/roomd/internal/engine"
 const (
 	// MaxKeySize bounds a storage key.
 	MaxKeySize = engine.MaxKeySize // 2 KiB
+	// MaxCursorSize bounds a cursor that [Type.MigrateStep] or [Type.RevertStep] returns.
+	MaxCursorSize = engine.MaxCursorSize // 4 KiB
 	// MaxValueSize bounds a storage value.
 	MaxValueSize = engine.MaxValueSize // 2 MiB
 	// DefaultMaxStorageSize is the default of [Type.MaxStorageSize].

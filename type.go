@@ -33,6 +33,20 @@ type Type struct {
 	// [Handler.OnClose], so that it can convert their attachments and tags.
 	Migrate func(object Object, fromSchema uint32) error
 
+	// MigrateStep replaces Migrate for an object that may be too large for one turn. Each call converts a part, and returns
+	// the cursor of the next, or "" after the last. A step commits together with that cursor, so each part is converted
+	// exactly once, through moves and crashes. The room's events wait meanwhile, and its sockets stay open.
+	// A step that fails is like a Migrate that fails, and the earlier steps stay committed. See [Step.ConvertValues].
+	MigrateStep func(object Object, step Step) (nextCursor string, err error)
+
+	// RevertStep converts an object back to the Schema of the previous build, in steps like those of MigrateStep.
+	// It lets a rollout have a higher Schema, and runs on the new build before the room returns to the previous one.
+	// It must convert all that the new build has written, and stop at [Step.End].
+	// A room type needs it in each of its types that has Migrate or MigrateStep.
+	//
+	// Children are reverted before their parent. RevertStep gets other objects as they are stored, and no instances.
+	RevertStep func(object Object, step Step) (nextCursor string, err error)
+
 	// Tasks holds the functions that [Object.StartTask] can run, by name.
 	Tasks map[string]TaskFunc
 
@@ -61,7 +75,7 @@ type Type struct {
 
 	// Schema is the version of the room's stored data. Increase it when earlier code
 	// could not read what the current code writes: a room never runs under a lower
-	// Schema than one under which it created or migrated an object.
+	// Schema than one under which it created or migrated an object, unless RevertStep has undone that.
 	Schema uint32
 
 	// AutoResponses maps text frames to replies that the gateway sends by itself,

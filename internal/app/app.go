@@ -122,6 +122,9 @@ const (
 	EventDeparture
 	// EventTaskOutput delivers TaskResult, an argument of [EmitTaskOutput].
 	EventTaskOutput
+	// EventRevert converts all objects to Schema, and runs no handler. Unless its last turn has a Failure,
+	// a build with that schema can then run the room. No other event may run between its turns.
+	EventRevert
 )
 
 // IsFromTask reports whether k is one of the kinds that a [TaskRun] produces.
@@ -144,6 +147,8 @@ type Event struct {
 	TaskResult any
 	Object     string
 	Presence   *protocol.PresenceValue
+	// Schema is the target of an EventRevert.
+	Schema uint32
 	// IsRequested is [protocol.DepartureNotice.IsRequested], for an EventDeparture.
 	IsRequested bool
 	// IsReplacement says that an EventDeparture follows another of the same socket, so its frame is a [protocol.DepartureNotice.Replacement].
@@ -190,6 +195,8 @@ type Effects struct {
 	// RequiredSchema is the schema of the objects that Writes create or migrate, or zero.
 	// It raises [protocol.RoomMetadata.Schema] in the same commit.
 	RequiredSchema uint32
+	// HasConversionStep says that the last turn was a step of a migration or a revert, for which all events wait.
+	HasConversionStep bool
 	// Outputs have no Seq yet. A Blob has only Size and Parts. Every close of a
 	// socket emits OutputClearPresence, ahead of the close handler's outputs.
 	Outputs []protocol.Output

@@ -27,6 +27,8 @@ type MigrationPlan struct {
 	HasProgress bool
 	// LacksSpace says that full storage has refused the turn of a migration.
 	LacksSpace bool
+	// RevertedPath is the last object that an [EventRevert] has finished.
+	RevertedPath string
 }
 
 // MigrationFailure describes a migration that was rolled back.
@@ -104,4 +106,9 @@ func (e *Event) PrepareRepetition(effects *Effects) {
 	if effects.Migrations != nil {
 		e.Migrations = effects.Migrations
 	}
+}
+
+// IsConversion reports whether the event's next turn is that of a migration or a revert.
+func (e *Event) IsConversion() bool {
+	return e.Kind == EventRevert || e.Migrations != nil && len(e.Migrations.Pending) > 0
 }

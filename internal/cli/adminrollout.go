@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,7 +70,7 @@ func runRolloutStatus(c *adminCommand, _ []string) error {
 		if status.Rollout == nil {
 			writeRow(w, "The cluster has had no rollout.")
 		} else {
-			writeRow(w, status.Rollout)
+			writeRow(w, strings.TrimSpace(status.Rollout.String()+" "+status.Rollout.DescribeRoomsLeft()))
 		}
 		writeBuilds(w, status.Builds)
 	})
@@ -84,6 +85,7 @@ func runRolloutAbort(c *adminCommand, _ []string) error {
 	getActiveStatus := admin.GetStatus
 	getActiveStatus.AllowsStandby = false
 	lastReportTime := time.Now()
+	reverts := revertWatch{timeout: c.timeout}
 	err = pollUntilComplete(func() (isComplete bool, err error) {
 		time.Sleep(progressPollInterval) // An earlier report may omit the rooms that arrived just before the abort.
 		status, err := callMethod(c, getActiveStatus, struct{}{})
@@ -106,6 +108,12 @@ func runRolloutAbort(c *adminCommand, _ []string) error {
 			roomCount += node.RoomCount
 		}
 		lastReportTime = time.Now()
+		if err == nil && status.Rollout != nil && rollout.RaisesSchema {
+			if isComplete, err := reverts.checkProgress(&status, time.Now()); !isComplete {
+				c.printProgress("%s", status.Rollout.DescribeRoomsLeft())
+				return false, err
+			}
+		}
 		if roomCount > 0 {
 			c.printProgress("Rooms left on build %s: %d", rollout.Build, roomCount)
 			return false, nil

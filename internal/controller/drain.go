@@ -41,6 +41,9 @@ func (d *draft) findExclusiveRoomType(host *peer) *protocol.RoomType {
 		return nil
 	}
 	for _, needed := range host.RoomTypes {
+		if host.isCanary() && host.canRevert(needed.Name) {
+			needed.Schema = 0
+		}
 		if !slices.ContainsFunc(d.cluster.peers.members[protocol.RoleHost], func(other *peer) bool {
 			return other != host && !other.isCanary() && other.isServing() && d.hasState(other, protocol.MemberActive) && other.canRun(needed)
 		}) {

@@ -45,6 +45,7 @@ type peer struct {
 	outputKiBPerSecond uint32
 	reloadError        string
 	turnHealth         protocol.TurnHealth
+	rolloutRooms       *protocol.RolloutRooms
 	awaitedHosts       []protocol.Incarnation
 	laggingPeers       []protocol.Incarnation
 	links              protocol.LinkHealth
@@ -104,6 +105,15 @@ func (p *peer) canRun(needed protocol.RoomType) bool {
 	return slices.ContainsFunc(p.RoomTypes, func(offered protocol.RoomType) bool {
 		return offered.Name == needed.Name && offered.Schema >= needed.Schema
 	})
+}
+
+// canActivate is like canRun, for a room that may be outside the cohort. A canary host takes that only to revert it.
+func (p *peer) canActivate(needed protocol.RoomType) bool {
+	return p.canRun(needed) && (!p.isCanary() || p.canRevert(needed.Name))
+}
+
+func (p *peer) canRevert(typeName string) bool {
+	return slices.ContainsFunc(p.RoomTypes, func(t protocol.RoomType) bool { return t.Name == typeName && t.Settings.Decode().CanRevert })
 }
 
 // checkUpgraded fails if p, which must have connected, is of release 0.5.0. That release cannot do operation.

@@ -146,7 +146,7 @@ func listServiceProblems(peers []*peer) (problems []string) {
 	for _, p := range slicesx.Filter(peers, (*peer).isAlive) {
 		for _, room := range p.unrunnableRooms {
 			needed := protocol.RoomType{Name: room.Room.Type(), Schema: room.Schema}
-			if !isReported[needed] && !slices.ContainsFunc(hosts, func(host *peer) bool { return host.canRun(needed) }) {
+			if !isReported[needed] && !slices.ContainsFunc(serving, func(host *peer) bool { return host.canActivate(needed) }) {
 				problems = append(problems, fmt.Sprintf("no active host can run rooms of type %q with schema %d, such as %q", needed.Name, needed.Schema, room.Room))
 			}
 			isReported[needed] = true

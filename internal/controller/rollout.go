@@ -92,7 +92,11 @@ func (d *draft) startRollout(request admin.StartRolloutRequest, wallTime time.Ti
 	case len(d.listHosts(false)) == 0:
 		return errors.New("the cluster has no regular host, which an abort would need")
 	}
-	if err := d.checkSchemas(build); err != nil {
+	raisesSchema, err := d.checkSchemas(build)
+	if err != nil {
+		return err
+	}
+	if err := d.checkSchemaChange(build, raisesSchema); err != nil {
 		return err
 	}
 	cohort, err := parseCohort(request, canaries[0].RoomTypes)
@@ -102,7 +106,25 @@ func (d *draft) startRollout(request admin.StartRolloutRequest, wallTime time.Ti
 	isRepeated := previous.HasState(build, protocol.RolloutRunning) && previous.Cohort.Equal(cohort) &&
 		previous.DisablesAutomaticAbort == request.DisablesAutomaticAbort
 	if !isRepeated {
-		d.setRollout(protocol.Rollout{Build: build, Cohort: cohort, DisablesAutomaticAbort: request.DisablesAutomaticAbort}, wallTime)
+		d.setRollout(protocol.Rollout{
+			Build: build, Cohort: cohort, DisablesAutomaticAbort: request.DisablesAutomaticAbort, RaisesSchema: raisesSchema,
+		}, wallTime)
+	}
+	return nil
+}
+
+// checkSchemaChange returns the reason why the cluster could lose track of a room that needs a revert, or nil.
+func (d *draft) checkSchemaChange(build string, raisesSchema bool) error {
+	previous := d.getRollout()
+	switch {
+	case raisesSchema && d.Format < protocol.Format6:
+		return fmt.Errorf("build %s has a higher schema, which needs stored format %d, and the cluster has format %d; it rises %v after every node is upgraded",
+			build, protocol.Format6, d.Format, formatUpgradeDelay)
+	case raisesSchema || !previous.TracksRooms() || previous.State != protocol.RolloutAborted:
+		return nil
+	}
+	if roomCount := d.cluster.countRoomsLeft(previous); roomCount == nil || *roomCount > 0 {
+		return fmt.Errorf(`rooms may still have the schema of build %s; wait until "rollout abort" has returned them`, previous.Build)
 	}
 	return nil
 }
@@ -146,20 +168,23 @@ func parseCohort(request admin.StartRolloutRequest, roomTypes []protocol.RoomTyp
 	return cohort, nil
 }
 
-// checkSchemas returns the reason why a room could not move freely between the canary hosts of build and the regular hosts, or nil.
-func (d *draft) checkSchemas(build string) error {
+// checkSchemas returns the reason why a room could not move between the canary hosts of build and the regular hosts, or nil.
+// raisesSchema says that it needs a revert to return.
+func (d *draft) checkSchemas(build string) (raisesSchema bool, err error) {
 	regularHosts := d.listHosts(false)
 	for _, canary := range filterByBuild(d.listHosts(true), build) {
 		for _, offered := range canary.RoomTypes {
-			if err := checkSchema(build, offered, regularHosts); err != nil {
-				return err
+			isHigher, err := checkSchema(build, offered, regularHosts)
+			if err != nil {
+				return false, err
 			}
+			raisesSchema = raisesSchema || isHigher
 		}
 	}
-	return nil
+	return raisesSchema, nil
 }
 
-func checkSchema(build string, offered protocol.RoomType, regularHosts []*peer) error {
+func checkSchema(build string, offered protocol.RoomType, regularHosts []*peer) (isHigher bool, err error) {
 	isKnown := len(regularHosts) == 0 // Then nothing can be compared, and an abort would only stop the cohort.
 	for _, host := range regularHosts {
 		index := slices.IndexFunc(host.RoomTypes, func(t protocol.RoomType) bool { return t.Name == offered.Name })
@@ -168,22 +193,25 @@ func checkSchema(build string, offered protocol.RoomType, regularHosts []*peer) 
 		}
 		isKnown = true
 		switch schema := host.RoomTypes[index].Schema; {
-		case offered.Schema > schema:
-			return fmt.Errorf("build %s declares schema %d for room type %q, and host %q of build %s reads only schema %d, so an abort could not return the rooms to it",
+		case offered.Schema > schema && !offered.Settings.Decode().CanRevert:
+			return false, fmt.Errorf("build %s declares schema %d for room type %q, and host %q of build %s reads only schema %d, "+
+				"so an abort could not return the rooms to it; give each type that has a migration a RevertStep",
 				build, offered.Schema, offered.Name, host.ID, host.Build, schema)
+		case offered.Schema > schema:
+			isHigher = true
 		case offered.Schema < schema:
-			return fmt.Errorf("build %s reads only schema %d of room type %q, and host %q of build %s writes schema %d",
+			return false, fmt.Errorf("build %s reads only schema %d of room type %q, and host %q of build %s writes schema %d",
 				build, offered.Schema, offered.Name, host.ID, host.Build, schema)
 		}
 		if childType := findAddedChildType(offered, host.RoomTypes[index]); childType != "" {
-			return fmt.Errorf("build %s adds child type %q to room type %q, and host %q of build %s lacks it, so it could not read such children after an abort",
+			return false, fmt.Errorf("build %s adds child type %q to room type %q, and host %q of build %s lacks it, so it could not read such children after an abort",
 				build, childType, offered.Name, host.ID, host.Build)
 		}
 	}
 	if !isKnown {
-		return fmt.Errorf("build %s adds room type %q, which no regular host runs, so an abort could not return its rooms", build, offered.Name)
+		return false, fmt.Errorf("build %s adds room type %q, which no regular host runs, so an abort could not return its rooms", build, offered.Name)
 	}
-	return nil
+	return isHigher, nil
 }
 
 // findAddedChildType returns a child type that offered has and regular lacks, or "".

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/buildhealth"
@@ -34,8 +35,12 @@ func (g *rolloutGuard) checkRollout(d *draft, now env.Instant, wallTime time.Tim
 func (g *rolloutGuard) findAbortReason(d *draft, rollout *protocol.Rollout, now env.Instant) string {
 	// A host that joins with another schema ends the rollout in the view that admits it.
 	if len(d.changed) > 0 {
-		if err := d.checkSchemas(rollout.Build); err != nil {
+		raisesSchema, err := d.checkSchemas(rollout.Build)
+		if err != nil {
 			return err.Error()
+		}
+		if raisesSchema && !rollout.RaisesSchema {
+			return fmt.Sprintf("a regular host has joined with a lower schema than build %s", rollout.Build)
 		}
 	}
 	if rollout.DisablesAutomaticAbort {

@@ -185,6 +185,7 @@ func (s *session) recordReport(report *protocol.Report) {
 	s.peer.gatewayRoster = report.GatewayRoster
 	s.peer.laggingPeers = report.LaggingPeers
 	s.peer.awaitedHosts = report.AwaitedHosts
+	s.peer.rolloutRooms = report.RolloutRooms
 	s.peer.reloadError = report.ReloadError
 	s.peer.outputKiBPerSecond = report.OutputKiBPerSecond
 	if report.Turns != nil {

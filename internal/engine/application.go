@@ -67,6 +67,8 @@ func indexTypes(types []*Type) (map[string]*Type, error) {
 			return nil, fmt.Errorf("type name %q does not match %s", definition.Name, typeNamePattern)
 		case definition.New == nil:
 			return nil, fmt.Errorf("type %q has no New function", definition.Name)
+		case definition.Migrate != nil && definition.MigrateStep != nil:
+			return nil, fmt.Errorf("type %q has both Migrate and MigrateStep", definition.Name)
 		case byName[definition.Name] != nil:
 			return nil, fmt.Errorf("type name %q is used twice", definition.Name)
 		}
@@ -93,6 +95,7 @@ func newRootType(definition *Type) (*rootType, error) {
 		return nil, err
 	}
 	settings.ChildTypes = slices.Sorted(maps.Keys(childTypes))
+	settings.CanRevert = definition.canRevert()
 	hasDeparture := func(t *Type) bool { return t.Departure != nil }
 	root := &rootType{
 		Type:           definition,

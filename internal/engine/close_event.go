@@ -19,6 +19,10 @@ func (r *room) runCloseHandlers() error { return r.runCloseHandlersInSubtree(roo
 // New the others stay queued, because their handlers could use an object that is partly converted or has no instance yet.
 func (o *objectState) runCloseHandlersBeforeDelete() error {
 	r := o.room
+	if r.turn.revert.isActive { // No handler can run.
+		r.turn.pendingCloses = slices.DeleteFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(o.prefix) })
+		return nil
+	}
 	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 || r.turn.defersCloses {
 		return r.runCloseHandlersInSubtree(o.prefix)
 	}

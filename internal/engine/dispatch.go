@@ -22,6 +22,10 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		}
 		return nil
 	}
+	if event.Kind == app.EventRevert {
+		r.runRevertTurn(event, effects)
+		return r.loadError
+	}
 	if plan := event.Migrations; plan != nil {
 		r.rememberMigrationFailures(plan)
 		if len(plan.Pending) > 0 {

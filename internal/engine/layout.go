@@ -78,6 +78,7 @@ type objectRecord struct {
 	alarmRetryCount int
 	// cleanupStartTime, in Unix milliseconds, is when the current series of cleanup alarms began, or zero.
 	cleanupStartTime int64
+	conversion       conversion
 }
 
 func (r *objectRecord) VisitFields(c *wire.Codec) {
@@ -91,6 +92,9 @@ func (r *objectRecord) VisitFields(c *wire.Codec) {
 	wire.Int(c, &r.alarmRetryCount)
 	if r.alarmTime != 0 && c.HasMore() {
 		wire.Int(c, &r.cleanupStartTime)
+	}
+	if c.HasMoreIf(r.conversion.isUnfinished()) {
+		r.conversion.VisitFields(c)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 // Package roomd exports and documents these limits and errors.
 const (
 	MaxKeySize            = 2 << 10
+	MaxCursorSize         = 2 * MaxKeySize
 	MaxValueSize          = 2 << 20
 	DefaultMaxStorageSize = 256 << 20
 

@@ -1,10 +1,11 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // This file migrates one object within a transaction. migration_turn.go decides which transaction that is.
@@ -49,9 +50,13 @@ func findBlockedError(err error) *blockedError {
 	return blocked
 }
 
-// migrateSchema fails the turn unless the object has the current schema afterwards.
+// migrateSchema fails the turn unless the object has the current schema afterwards, or this is the turn of one of its steps.
 func (o *objectState) migrateSchema() error {
-	if o.record.schema == o.room.definition.Schema {
+	if o.record.hasSchema(o.room.definition.Schema) {
+		return nil
+	}
+	if scope := &o.room.turn.revert; scope.isActive {
+		scope.staleObjects = append(scope.staleObjects, o)
 		return nil
 	}
 	defer o.recordInlineDuration()
@@ -60,38 +65,32 @@ func (o *objectState) migrateSchema() error {
 	})
 }
 
+// runMigration runs one step in the object's own turn, and all steps within another migration, which cannot pause.
 func (o *objectState) runMigration() error {
-	r := o.room
-	storedSchema := o.record.schema
-	if storedSchema > r.definition.Schema {
-		return fmt.Errorf("stored schema %d is above the type's Schema %d", storedSchema, r.definition.Schema)
+	t, schema := &o.room.turn, o.room.definition.Schema
+	if o.record.schema > schema {
+		return fmt.Errorf("stored schema %d is above the type's Schema %d", o.record.schema, schema)
 	}
-	r.turn.migrationDepth++
-	defer func() { r.turn.migrationDepth-- }()
-	if r.turn.migrationPuts != nil {
-		r.deleteKey(o.prefix + objectRecordInfix) // Full storage accepts the new record as the replacement of a deleted key.
+	for {
+		if err := o.runStep(o.record.planStep(schema)); err != nil || o.record.hasSchema(schema) {
+			return err
+		}
+		switch pending := t.getPendingMigrations(); {
+		case t.migrationDepth > 0 || t.format < protocol.Format6:
+		case len(pending) == 0:
+			return errStepsNeedTurns
+		case pending[len(pending)-1] == o.prefix:
+			return nil
+		}
 	}
-	r.assignSchema(&o.record)
-	o.saveRecord()
-	if o.definition.Migrate == nil {
-		return nil
-	}
-	handle := o.newHandle()
-	earlierInstanceCount := len(r.turn.migrationInstances)
-	if err := o.definition.Migrate(handle, storedSchema); err != nil {
-		return err
-	}
-	// The New function of any object may have read this one's partly converted storage.
-	for _, object := range r.turn.migrationInstances[earlierInstanceCount:] {
-		object.handler = nil
-		r.discards.discardInstance(object)
-	}
-	r.turn.migrationInstances = r.turn.migrationInstances[:earlierInstanceCount]
-	return cmp.Or(r.turn.failure, handle.checkHandle(), r.turn.checkSize())
 }
 
-// assignSchema gives record the current schema, which a host needs once the turn has committed.
+// assignSchema gives a new record the current schema, which a host needs once the turn has committed.
 func (r *room) assignSchema(record *objectRecord) {
+	if r.turn.revert.isActive {
+		record.schema = r.turn.revert.schema
+		return
+	}
 	record.schema = r.definition.Schema
 	r.turn.requiredSchema = r.definition.Schema
 }

@@ -8,6 +8,7 @@ import (
 
 // A room's other events wait for all turns of an event that needs migrations, so the sum of those turns is limited.
 // An event whose next turn would exceed the limit is overdue: it is refused or postponed as on full storage.
+// Each step of a MigrateStep restarts the sum, because the host reports it to the gateways.
 //
 // Invariant: an event becomes overdue only after it has committed a migration, so its repetitions make progress.
 //

@@ -52,8 +52,8 @@ type migrationNeeds struct {
 func (o *objectState) checkMigratable() error {
 	r, t := o.room, &o.room.turn
 	switch {
-	case o.record.schema == r.definition.Schema:
-	case o.definition.Migrate == nil && o.record.schema < r.definition.Schema && t.size < maxSchemaRaiseSize:
+	case o.record.hasSchema(r.definition.Schema), t.revert.isActive:
+	case o.needsOnlySchemaRaise() && t.size < maxSchemaRaiseSize:
 	case t.migrationDepth > 0:
 		// Another Migrate uses the object, so this migration is a part of that one.
 	case slices.ContainsFunc(t.getPendingMigrations(), func(prefix string) bool { return strings.HasPrefix(o.prefix, prefix) }):
@@ -62,6 +62,10 @@ func (o *objectState) checkMigratable() error {
 		return o.recordNeed()
 	}
 	return nil
+}
+
+func (o *objectState) needsOnlySchemaRaise() bool {
+	return !o.definition.hasMigration() && !o.record.conversion.isUnfinished() && o.record.schema < o.room.definition.Schema
 }
 
 // recordNeed returns nil if the stale object is migrated inline. Its errors are no blockedError, because application

@@ -32,6 +32,16 @@ import (
 // migrationRetryDelay is how long events without a client wait after a failed migration.
 const migrationRetryDelay = time.Minute
 
+// migrationOutcome is what the turn of a migration has done, if it commits.
+type migrationOutcome uint8
+
+const (
+	committedMigrate migrationOutcome = iota
+	// committedEarlierStep leaves the object stale and pending, so the next turn runs its next step.
+	committedEarlierStep
+	committedLastStep
+)
+
 // getMigrationPlan returns a copy of the event's plan, which shares its slice and map.
 func getMigrationPlan(event *app.Event) app.MigrationPlan {
 	if event.Migrations == nil {
@@ -49,11 +59,13 @@ func (r *room) runMigrationTurn(event *app.Event, effects *app.Effects) {
 	plan := getMigrationPlan(event)
 	prefix := plan.Pending[len(plan.Pending)-1]
 	startTime := r.config.ReadClock()
-	err := r.runTransaction(event, effects, func() error {
+	var outcome migrationOutcome
+	err := r.runTransaction(event, effects, func() (err error) {
 		if event.Failure != nil {
 			return fmt.Errorf("roomd: migrate object %q: %w", r.readObjectPath(prefix), event.Failure)
 		}
-		return r.migrateObject(prefix)
+		outcome, err = r.migrateObject(prefix)
+		return err
 	})
 	if event.Failure != nil {
 		plan.TotalDuration += event.TurnTimeout
@@ -66,8 +78,15 @@ func (r *room) runMigrationTurn(event *app.Event, effects *app.Effects) {
 	case r.loadError != nil:
 		return
 	case err == nil:
-		plan.Pending, plan.HasProgress = plan.Pending[:len(plan.Pending)-1], true
-		limitEventDuration(&plan)
+		plan.HasProgress = true
+		if outcome != committedEarlierStep {
+			plan.Pending = plan.Pending[:len(plan.Pending)-1]
+		}
+		if outcome == committedMigrate {
+			limitEventDuration(&plan)
+		} else {
+			plan.TotalDuration, effects.HasConversionStep = 0, true // Gateways restart their deadlines too.
+		}
 	case errors.Is(err, errStorageFull) && !plan.LacksSpace:
 		plan.Pending, plan.LacksSpace = nil, true
 	case errors.Is(err, errStorageFull):
@@ -92,15 +111,24 @@ func (r *room) recordMigrationFailure(event *app.Event, plan *app.MigrationPlan,
 
 // migrateObject stores the close events that the migration causes, so that each gets a turn of its own.
 // If their tags and attachments do not fit in this turn, their handlers run as a part of the migration.
-func (r *room) migrateObject(prefix string) error {
-	if _, err := r.loadObject(prefix); err != nil && !errors.Is(err, ErrNotFound) {
-		return err
+func (r *room) migrateObject(prefix string) (outcome migrationOutcome, err error) {
+	object, err := r.loadObject(prefix)
+	switch {
+	case errors.Is(err, ErrNotFound):
+	case err != nil:
+		return outcome, err
+	case !object.record.hasSchema(r.definition.Schema):
+		object.unloadSubtree()
+		r.deferCloseHandlers()
+		return committedEarlierStep, nil
+	case object.definition.MigrateStep != nil && r.turn.requiredSchema != 0:
+		outcome = committedLastStep
 	}
 	if r.turn.size+r.measureQueuedCloses() > MaxTurnSize {
-		return r.runCloseHandlers()
+		return outcome, r.runCloseHandlers()
 	}
 	r.deferCloseHandlers()
-	return nil
+	return outcome, nil
 }
 
 func (r *room) readObjectPath(prefix string) string {

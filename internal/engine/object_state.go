@@ -143,6 +143,9 @@ func (o *objectState) attachChild(child *objectState) {
 }
 
 func (o *objectState) ensureHandler() error {
+	if o.room.turn.revert.isActive {
+		return errInstanceInRevert
+	}
 	if o.handler != nil {
 		return nil
 	}

@@ -73,6 +73,7 @@ type turn struct {
 	closingSockets map[string]*socketState
 	// migrationInstances has the objects whose instances were constructed during those calls.
 	migrationInstances []*objectState
+	revert             revertScope
 	// constructionDepth counts the running calls of New.
 	constructionDepth int
 	// requiredSchema is the schema of the objects that the turn created or migrated, or zero.

@@ -9,6 +9,8 @@ type Type struct {
 	Name              string
 	New               func(object Object) (Handler, error)
 	Migrate           func(object Object, fromSchema uint32) error
+	MigrateStep       StepFunc
+	RevertStep        StepFunc
 	Tasks             map[string]TaskFunc
 	Departure         func(last Frame) (Frame, error)
 	OpenSendsSnapshot bool

@@ -59,7 +59,7 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 		return wait
 	}
 	// Delivery has not paused while the socket receives output, even if its frames wait in a long queue.
-	outputTime := max(s.replyTime, st.broadcasts.getLastTime(s.id), st.taggedBroadcasts.getLastTime(s))
+	outputTime := max(s.replyTime, st.conversionTime, st.broadcasts.getLastTime(s.id), st.taggedBroadcasts.getLastTime(s))
 	wait.pauseStart = max(wait.acceptTime, outputTime)
 	switch handoffStart := st.getHandoffStart(event); {
 	case st.handoff.OverlapsHandoff(handoffStart, outputTime) && !st.followsLastHandoff(event):

@@ -243,6 +243,10 @@ func (h *hostLink) OnMessage(l *link.Link, message protocol.Message) {
 		if st := h.admitMessage(message.StreamHeader); st != nil && st.host == h {
 			st.handleRecalled(message)
 		}
+	case *protocol.ConversionProgress:
+		if st := h.admitMessage(message.StreamHeader); st != nil {
+			st.recordConversionStep(h.worker.loop.Now())
+		}
 	case *protocol.Confirmation:
 		h.handleConfirmation(message)
 	case *protocol.Attached:

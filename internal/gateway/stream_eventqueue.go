@@ -43,7 +43,13 @@ type eventQueue struct {
 	watermark            uint64 // the last event that has committed or is in stream.handledFrames
 	sentCount, sentBytes int
 	lastProgress         env.Instant // when the watermark advanced, or events became non-empty
-	eventLimit           flow.EventLimit
+	// conversionTime is when the last [protocol.ConversionProgress] arrived. No deadline of an event counts from earlier.
+	conversionTime env.Instant
+	eventLimit     flow.EventLimit
+}
+
+func (q *eventQueue) recordConversionStep(now env.Instant) {
+	q.conversionTime, q.lastProgress = now, now
 }
 
 func (q *eventQueue) pushEvent(event retainedEvent, now env.Instant) {
@@ -127,12 +133,12 @@ func (q *eventQueue) getWaitStart(now env.Instant) env.Instant {
 
 // getAcceptTime returns the start of event's deadlines. A frame that met backpressure may wait while the stream progresses.
 func (q *eventQueue) getAcceptTime(event *retainedEvent) env.Instant {
-	return event.acceptance.getTimeOr(q.lastProgress)
+	return max(event.acceptance.getTimeOr(q.lastProgress), q.conversionTime)
 }
 
 // getHandoffStart returns the earliest start of event's handoff deadline, which other sockets' progress does not postpone.
 func (q *eventQueue) getHandoffStart(event *retainedEvent) env.Instant {
-	return cmp.Or(event.oldestTime, q.getAcceptTime(event))
+	return max(cmp.Or(event.oldestTime, q.getAcceptTime(event)), q.conversionTime)
 }
 
 func (q *eventQueue) isStalled(now env.Instant) bool {

@@ -10,6 +10,7 @@ type metrics struct {
 	cacheBytes, outboxBytes, blobBytes prometheus.Gauge
 	turns, duplicateEvents, loads      prometheus.Counter
 	turnTimeouts, turnSeconds          prometheus.Counter
+	revertedRooms                      prometheus.Counter
 	acquiredRooms, releasedRooms       prometheus.Counter
 	throttlings, failedTurns           prometheus.Counter
 	fencedRooms, lostOutputStreams     prometheus.Counter
@@ -54,6 +55,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		turnTimeouts:      newCounter("turn_timeouts_total", "Turns that exceeded the turn timeout."),
 		acquiredRooms:     newCounter("acquired_rooms_total", "Rooms acquired from the store, excluding planned moves."),
 		releasedRooms:     newCounter("released_rooms_total", "Rooms left without an owner."),
+		revertedRooms:     newCounter("reverted_rooms_total", "Rooms that a canary host has returned to the schema of the regular hosts."),
 		fencedRooms:       newCounter("fenced_rooms_total", "Rooms dropped because their epoch was superseded."),
 		throttlings:       newCounter("room_throttlings_total", "Times that a gateway's input to a room was throttled because its output flooded most of the room's sockets."),
 		lostOutputStreams: newCounter("lost_output_streams_total", "Streams that fell behind their room's outbox."),

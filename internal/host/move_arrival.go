@@ -89,7 +89,7 @@ func (h *Host) handleOffer(l *link.Link, offer *protocol.HandoffOffer) {
 	h.mover.incoming.Add(r)
 	h.agent.NoteVersion(offer.View)
 	r.awaitView(func() bool { return h.agent.Self() != nil }, func() {
-		if err := cmp.Or(r.checkAdmission(), r.checkSchema(offer.Schema)); err != nil {
+		if err := cmp.Or(r.checkAdmission(offer.Schema), r.checkSchema(offer.Schema)); err != nil {
 			r.refuseIncoming(err.Error())
 			r.restartActivation()
 			return

@@ -45,7 +45,7 @@ func (w *boundedWait) continueWait(timeout time.Duration, now env.Instant) (canW
 // delays, because its own fault is what makes inputs wait.
 func (m *outgoingMove) shouldDelayStop() bool {
 	h, a := m.room.host, m.room.activity
-	if a == nil || h.agent.IsDegraded() || h.hasAbortedBuild() {
+	if a == nil || h.agent.IsDegraded() || h.hasAbortedBuild() || m.room.isStoppedByReversion() {
 		return false
 	}
 	now := h.loop.Now()

@@ -116,7 +116,8 @@ func (r *room) mustLeave() bool {
 // moveOrRelease moves a room that must leave, or releases it if nothing needs it to have an owner.
 func (r *room) moveOrRelease() {
 	m := &r.host.mover
-	if !r.mustLeave() {
+	r.resumeIfRevertedInVain()
+	if !r.mustLeave() || r.revertIfNeeded() {
 		return
 	}
 	member := r.chooseDrainTarget()
@@ -148,6 +149,9 @@ func (r *room) chooseDrainTarget() *protocol.Member {
 	member := r.chooseTarget()
 	if member != nil && !member.IsCanary && !m.isDraining && !r.host.agent.Self().IsCanary {
 		return nil // No canary host accepts the room now, and another regular host is no better than this one.
+	}
+	if member != nil && !m.isDraining && !r.host.agent.View().MayRun(member, r.id) {
+		return nil // That canary host could only revert the room too.
 	}
 	if member != nil && !slices.Contains(m.drainTargets, member.Incarnation) {
 		m.drainTargets = append(m.drainTargets, member.Incarnation)

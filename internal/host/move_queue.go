@@ -101,7 +101,7 @@ func (request moveRequest) startMove(work *workqueue.Work) (hasWork bool) {
 // moveToHost moves the room to the host with incarnation, or if that is zero, to any other.
 func (r *room) moveToHost(incarnation protocol.Incarnation, policy taskPolicy, done func(error)) {
 	h := r.host
-	if r.phase != phaseServing || r.outgoing != nil {
+	if r.phase != phaseServing || r.outgoing != nil || r.isStoppedByReversion() {
 		done(fmt.Errorf("room %q is already changing its owner", r.id))
 		return
 	}
@@ -121,6 +121,7 @@ func (r *room) moveToHost(incarnation protocol.Incarnation, policy taskPolicy, d
 
 // drainRoom requests the move of r, if it must leave.
 func (m *mover) drainRoom(r *room) {
+	r.resumeIfRevertedInVain()
 	switch {
 	case !r.mustLeave():
 	case r.shouldAwaitTasks():

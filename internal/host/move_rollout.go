@@ -17,12 +17,12 @@ type rolloutPlacement struct {
 	hasActiveCanary bool
 }
 
-// checkAdmission returns the reason why the host does not take the room, or nil.
-func (r *room) checkAdmission() error {
+// checkAdmission returns the reason why the host does not take the room, or nil. schema is zero if it is unknown.
+func (r *room) checkAdmission(schema uint32) error {
 	if err := r.host.checkCapacity(); err != nil {
 		return err
 	}
-	if !r.host.agent.View().MayRun(r.host.agent.Self(), r.id) {
+	if view, self := r.host.agent.View(), r.host.agent.Self(); !view.MayRun(self, r.id) && !view.MayRevert(self, r.id, schema) {
 		return errOutsideCohort
 	}
 	return nil
@@ -68,4 +68,13 @@ func (h *Host) applyRollout(view *membership.View) {
 	for _, r := range listInDrainOrder(h.rooms.Items, max(view.DataShardCount(), 1), h.loop.Rand()) {
 		h.mover.drainRoom(r)
 	}
+}
+
+// findCanaryForSchema returns nil unless this is a regular host, and the room has a schema that only a canary host reads.
+func (r *room) findCanaryForSchema(schema uint32) *protocol.Member {
+	view, self := r.host.agent.View(), r.host.agent.Self()
+	if self == nil || self.IsCanary || !view.NeedsCanary(r.id, schema) {
+		return nil
+	}
+	return view.PlaceRoom(r.id, schema)
 }

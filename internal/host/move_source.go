@@ -104,13 +104,7 @@ func (m *outgoingMove) handleAdmission(admission *protocol.HandoffAdmission) {
 
 func (m *outgoingMove) awaitTurnBoundary(step moveStep) {
 	m.step = step
-	if a := m.room.activity; a != nil && a.executor != nil {
-		a.executor.Interrupt()
-		// Hung turns of the aborted build can hold every worker, so the queued events are left to the next owner.
-		if m.room.host.hasAbortedBuild() && a.executor.Withdraw() {
-			a.executor = nil
-		}
-	}
+	m.room.interruptBatch()
 	m.room.runTurns()
 }
 

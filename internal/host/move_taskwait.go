@@ -61,7 +61,7 @@ func (r *room) hasTasks() bool { return r.activity != nil && r.activity.taskCoun
 
 // shouldAwaitTasks has no timeout for a room that need not leave, such as one that shedding has selected.
 func (r *room) shouldAwaitTasks() bool {
-	return r.hasTasks() && (!r.mustLeave() || r.host.loop.Now() < r.host.mover.taskWait.deadline)
+	return r.hasTasks() && !r.isStoppedByReversion() && (!r.mustLeave() || r.host.loop.Now() < r.host.mover.taskWait.deadline)
 }
 
 // isAboutToMove is the [app.Event.IsAboutToMove] of the room's next turns.

@@ -27,7 +27,7 @@ func (s *stream) repeatQuery(seq uint64, input protocol.Event) {
 // recordQueries follows the turns of events, whose effects are in the pending commit.
 func (r *room) recordQueries(events []*queuedEvent, effects *app.Effects) {
 	queryCount, replies := findTrailingQueries(events, effects)
-	if queryCount < len(events) || effects.Repeat {
+	if queryCount < len(events) || effects.Repeat || len(events) == 0 { // The turns of a revert consume no event.
 		r.outbox.RequireReplies(r.activity.pipeline.GetLastOutputSeq(&r.header) - uint64(len(replies)))
 	}
 	if reply := protocol.FindLastLargeReply(replies); reply != nil {

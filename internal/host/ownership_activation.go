@@ -44,7 +44,7 @@ func (r *room) checkSchema(required uint32) error {
 // It reports such a room to the controllers.
 func (r *room) checkMetadata(metadata *protocol.RoomMetadata) error {
 	err := errors.Join(r.checkSchema(metadata.Schema), checkHostState(metadata))
-	if err != nil {
+	if err != nil && r.findCanaryForSchema(metadata.Schema) == nil {
 		r.host.agent.ReportUnrunnableRoom(r.id, metadata.Schema)
 	}
 	return err
@@ -62,7 +62,7 @@ func (r *room) startActivation(previousOwner protocol.Incarnation) {
 		switch {
 		case h.agent.Self() == nil:
 			r.dropFromHost(protocol.Detach{Reason: protocol.DetachRefused})
-		case r.checkAdmission() != nil || h.agent.HasUnrunnableRoom(r.id.Type()):
+		case r.checkAdmission(0) != nil || h.agent.HasUnrunnableRoom(r.id.Type()):
 			// Refusing at once could strand the room: if the store names this
 			// host as its owner, every other host redirects here. Acquiring at once
 			// would take an epoch for each attempt on a room that the host cannot run.
@@ -137,13 +137,18 @@ func (r *room) resolveOwner(header *protocol.RoomHeader, attachEpoch protocol.Ep
 		owner := view.FindByIncarnation(header.Owner)
 		isAvailable := header.Owner == 0 || view.IsRemoved(header.Owner, header.OwnerView)
 		detach := protocol.Detach{StreamHeader: protocol.StreamHeader{Epoch: header.Epoch}, Reason: protocol.DetachRefused}
+		if canary := r.findCanaryForSchema(header.Metadata.Schema); isAvailable && canary != nil {
+			owner = canary // The gateway does not know the schema, so it would ask every regular host first.
+		}
 		switch {
 		case header.Owner == h.agent.Incarnation():
 			r.acquireOwnership(0)
-		case isAvailable && r.checkAdmission() == nil && r.checkMetadata(&header.Metadata) == nil:
+		case isAvailable && r.checkAdmission(header.Metadata.Schema) == nil && r.checkMetadata(&header.Metadata) == nil:
 			r.acquireOwnership(header.Owner)
 		case owner != nil:
-			h.ownerHints.recordOwner(r.id, header, h.loop.Now())
+			if !isAvailable {
+				h.ownerHints.recordOwner(r.id, header, h.loop.Now())
+			}
 			detach.Reason, detach.Owner, detach.Address = protocol.DetachRedirect, owner.Incarnation, owner.Address
 			if attachEpoch > header.Epoch {
 				detach.Epoch = 0 // A gateway follows no stale redirect, but only the owner can skip an epoch that the store has lost.
@@ -192,7 +197,12 @@ func (r *room) restartActivation() {
 func (r *room) releaseOwnership(done func()) {
 	r.phase = phaseLeaving
 	r.host.metrics.releasedRooms.Inc()
-	r.submitCommand(protocol.Command{Operation: protocol.OpRelease}, func(protocol.Result) { done() })
+	command := protocol.Command{Operation: protocol.OpRelease}
+	if view := r.host.agent.View(); view.TracksRoom(r.id, r.getMetadata().Schema) {
+		// With the previous view as its OwnerView, the current one already proves that this owner is removed.
+		command = protocol.Command{Operation: protocol.OpTransfer, Owner: protocol.RolloutOwner, View: view.Version - 1}
+	}
+	r.submitCommand(command, func(protocol.Result) { done() })
 }
 
 // activateInBackground activates a room that has work to do and no gateway asking for it.

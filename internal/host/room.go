@@ -78,6 +78,7 @@ type activity struct {
 	wake         *workqueue.Work    // nil unless the room is waking
 	hasWakeBatch bool               // the wake has run its first batch
 	construction *construction
+	reversion    *reversion
 	replyWait    replyWait
 	lockstep     lockstepDetector
 	// interruptedMigrations outlives instance.

@@ -34,7 +34,7 @@ func (h *Host) hibernateIdleRooms() {
 
 // isQuiescent reports whether the room serves and has no work in progress.
 func (r *room) isQuiescent() bool {
-	if r.phase != phaseServing || r.outgoing != nil || !r.isBetweenBatches() {
+	if r.phase != phaseServing || r.outgoing != nil || !r.isBetweenBatches() || r.getReversionState() == reversionRunning {
 		return false
 	}
 	a := r.activity

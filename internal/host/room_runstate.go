@@ -15,6 +15,7 @@ const (
 	stateCold         runState = "waiting for an instance"
 	stateRunnable     runState = "runnable"
 	stateComputing    runState = "computing" // or waiting for a worker
+	stateReverting    runState = "reverting its schema"
 	stateLoading      runState = "loading"
 )
 
@@ -27,6 +28,10 @@ func (r *room) getRunState() runState {
 	// Before a move's transfer, the only events of its target are speculative constructions.
 	case r.phase != phaseServing && (r.phase != phaseActivating || r.incoming == nil):
 		return stateStopped
+	case r.getReversionState() == reversionFinished:
+		return stateStopped
+	case r.getReversionState() == reversionRunning:
+		return stateReverting
 	case a == nil || a.queue.Len() == 0:
 		return stateIdle
 	case r.isDelayed && r.outgoing == nil && a.queue.Len() < executor.MaxBatchEvents:
@@ -58,6 +63,8 @@ func (r *room) runTurns() {
 	case stateIdle:
 		r.finishIdleWaits()
 		r.continueConstruction()
+	case stateReverting:
+		r.activity.reversion.startBatchIfUnblocked()
 	case stateCold:
 		r.queueWake()
 	case stateRunnable:

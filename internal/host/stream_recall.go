@@ -43,7 +43,7 @@ func (s *stream) receiveRecall(message *protocol.Recall) {
 	}
 	a := r.activity
 	batchLength, runningIndex := a.executor.GetPosition()
-	if runningIndex >= batchLength || a.queue.GetBatch()[runningIndex].Source != s {
+	if a.reversion.hasBatch() || runningIndex >= batchLength || a.queue.GetBatch()[runningIndex].Source != s {
 		s.answerRecall(max(message.AfterSeq, s.findLastReservedSeq()), 0)
 		return
 	}

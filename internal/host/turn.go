@@ -41,23 +41,52 @@ func (r *room) discardInstance() {
 	r.updateCacheBytes()
 }
 
-func (r *room) startBatch() {
+// batchContext holds the fields that all events of a batch share.
+type batchContext struct {
+	room                                            *room
+	time                                            time.Time
+	history                                         *protocol.RoomHistory
+	isStorageFull, acceptsMigrations, isAboutToMove bool
+}
+
+// prepareBatch gives the room an instance, and an executor that reports to owner.
+func (r *room) prepareBatch(owner executor.Owner) batchContext {
 	h, a := r.host, r.activity
 	if a.instance == nil {
 		a.instance = r.newInstance(r.header.Epoch, r.header.CommitSeq == 0 && !a.pipeline.HasPendingWrites())
 	}
-	a.lastUsed, a.executor = h.loop.Now(), h.executors.TakeExecutor(r, a.instance)
-	now, isStorageFull := h.loop.WallTime(), h.store.IsStorageFull(r.id)
-	acceptsMigrations := h.store.AcceptsMigrations(r.id)
-	history, isAboutToMove := r.getHistory(), r.isAboutToMove()
+	a.lastUsed, a.executor = h.loop.Now(), h.executors.TakeExecutor(owner, a.instance)
+	return batchContext{
+		room: r, time: h.loop.WallTime(), history: r.getHistory(), isAboutToMove: r.isAboutToMove(),
+		isStorageFull: h.store.IsStorageFull(r.id), acceptsMigrations: h.store.AcceptsMigrations(r.id),
+	}
+}
+
+func (c batchContext) completeEvent(event app.Event) app.Event {
+	h, a := c.room.host, c.room.activity
+	event.Time, event.Instant, event.IsStorageFull = c.time, a.lastUsed, c.isStorageFull
+	event.AcceptsMigrations = c.acceptsMigrations
+	event.InterruptedMigrations, event.TurnTimeout = a.interruptedMigrations, h.config.TurnTimeout
+	event.Format = h.storedFormat
+	event.History, event.IsAboutToMove = c.history, c.isAboutToMove
+	return event
+}
+
+// interruptBatch ends the running batch, if any, at its next turn boundary.
+func (r *room) interruptBatch() {
+	if a := r.activity; a != nil && a.executor != nil {
+		a.executor.Interrupt()
+		// Hung turns of the aborted build can hold every worker, so the queued events are left to the next owner.
+		if r.host.hasAbortedBuild() && a.executor.Withdraw() {
+			a.executor = nil
+		}
+	}
+}
+
+func (r *room) startBatch() {
+	a, batch := r.activity, r.prepareBatch(r)
 	for _, event := range a.queue.SelectBatch(a.instance.GetBatchLimit()) {
-		queued := event.Event
-		queued.Time, queued.Instant, queued.IsStorageFull = now, a.lastUsed, isStorageFull
-		queued.AcceptsMigrations = acceptsMigrations
-		queued.InterruptedMigrations, queued.TurnTimeout = a.interruptedMigrations, h.config.TurnTimeout
-		queued.Format = h.storedFormat
-		queued.History, queued.IsAboutToMove = history, isAboutToMove
-		a.executor.AddEvent(queued)
+		a.executor.AddEvent(batch.completeEvent(event.Event))
 	}
 	a.executor.Start(executor.BatchOptions{
 		EndsAtLargeReply:     a.canWaitForReply(),
@@ -88,11 +117,7 @@ func (r *room) FinishBatch(duration time.Duration) {
 // ApplyEffects implements [executor.Owner]. It adds effects to the pending commit.
 func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	h, a := r.host, r.activity
-	if effects.Failure != "" {
-		h.recordError(r.id, effects.Failure)
-		h.turnMeter.AddFailures(r.id, effects.FailureCount)
-		h.metrics.failedTurns.Add(float64(effects.FailureCount))
-	}
+	r.recordFailures(effects)
 	events := a.queue.GetBatch()[:eventCount]
 	r.chargeTurns(a.executor.GetTurnDurations())
 	if eventCount == 1 && events[0].Kind.IsConstruction() && len(effects.Writes)+len(effects.Outputs) == 0 {
@@ -113,6 +138,20 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 			s.recordTurn(&event.Event)
 		}
 	}
+	r.addToCommit(effects, events)
+}
+
+func (r *room) recordFailures(effects *app.Effects) {
+	if h := r.host; effects.Failure != "" {
+		h.recordError(r.id, effects.Failure)
+		h.turnMeter.AddFailures(r.id, effects.FailureCount)
+		h.metrics.failedTurns.Add(float64(effects.FailureCount))
+	}
+}
+
+// addToCommit takes effects, and removes the events that their turns have consumed.
+func (r *room) addToCommit(effects *app.Effects, events []*queuedEvent) {
+	h, a, eventCount := r.host, r.activity, len(events)
 	r.chargeOutputs(events, effects.Outputs)
 	urgency := r.decideCommitUrgency(effects, events)
 	for _, event := range events {
@@ -152,6 +191,9 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	if effects.AlarmChanged {
 		a.pipeline.EditMetadata(&r.header).AlarmTime = effects.AlarmTime
 		r.scheduleAlarm()
+	}
+	if effects.HasConversionStep {
+		r.reportConversionStep()
 	}
 	switch urgency {
 	case pipeline.Urgent:

@@ -8,11 +8,13 @@ import "github.com/mabrook-studio/roomd/internal/protocol/wire"
 const (
 	TypeClockSample MessageType = 40 + iota
 	TypeConfirmation
+	TypeConversionProgress
 )
 
 func init() {
 	registerMessage[ClockSample]()
 	registerMessage[Confirmation]()
+	registerMessage[ConversionProgress]()
 }
 
 // ClockSample gives a host a lower bound of the gateway's monotonic clock.
@@ -39,3 +41,11 @@ func (m *Confirmation) VisitFields(c *wire.Codec) {
 	wire.Int(c, &m.Time)
 	wire.Uint(c, &m.StoreOutageMilliseconds)
 }
+
+// ConversionProgress says that the stream's room has committed a step of a migration or a revert, for which all its
+// events wait. The gateway restarts their deadlines, because a client that reconnected would wait for the same steps.
+type ConversionProgress struct {
+	StreamHeader
+}
+
+func (*ConversionProgress) Type() MessageType { return TypeConversionProgress }

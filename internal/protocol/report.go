@@ -56,6 +56,8 @@ type Report struct {
 	// AwaitedHosts lists the hosts on which an event of a gateway has waited for long. A slow room can be the cause,
 	// so that is no evidence of a fault. It only shows that a host's fault delays clients.
 	AwaitedHosts []Incarnation
+	// RolloutRooms is set by a store while [Rollout.TracksRooms].
+	RolloutRooms *RolloutRooms
 }
 
 func (*Report) Type() MessageType { return TypeReport }
@@ -120,6 +122,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.ListFunc(c, &m.AwaitedHosts, wire.Fixed64)
+	}
+	if c.HasMore() {
+		wire.Optional(c, &m.RolloutRooms)
 	}
 }
 

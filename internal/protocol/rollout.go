@@ -27,13 +27,15 @@ const MaxBasisPoints = 10000
 // Rollout is the cluster's latest rollout of a build. It is immutable.
 //
 // The invariant is that a canary host acquires only the rooms for which [Rollout.Assigns] is true in its
-// view. A regular host may run any room, so a cohort does not depend on the canary hosts for its availability.
+// view, and those whose schema no regular host reads. A regular host may run any other room, even of the cohort.
 type Rollout struct {
 	Build  string
 	State  RolloutState
 	Cohort Cohort
 	// DisablesAutomaticAbort keeps the rollout running although its cohort fails or is slow.
 	DisablesAutomaticAbort bool
+	// RaisesSchema says that the build can give rooms a schema that no regular host reads. It needs [Format6].
+	RaisesSchema bool
 	// Time is when the state or the cohort last changed, in Unix milliseconds.
 	Time int64
 	// AbortReason is empty unless State is RolloutAborted.
@@ -47,7 +49,7 @@ func (r *Rollout) VisitFields(c *wire.Codec) {
 	}
 	wire.Uint(c, &r.Cohort.BasisPoints)
 	wire.ListFunc(c, &r.Cohort.Prefixes, wire.String)
-	wire.Bool(c, &r.DisablesAutomaticAbort)
+	wire.Flags(c, &r.DisablesAutomaticAbort, &r.RaisesSchema)
 	wire.Int(c, &r.Time)
 	wire.String(c, &r.AbortReason)
 }
@@ -60,6 +62,41 @@ func (r *Rollout) HasState(build string, state RolloutState) bool {
 // Assigns reports whether r, which may be nil, gives room to the canary hosts of build.
 func (r *Rollout) Assigns(room RoomID, build string) bool {
 	return r.HasState(build, RolloutRunning) && r.Cohort.Contains(room)
+}
+
+// TracksRooms reports whether r, which may be nil, has rooms that may still need a revert.
+func (r *Rollout) TracksRooms() bool { return r != nil && r.RaisesSchema && r.State != RolloutFinished }
+
+// RolloutOwner owns the idle rooms that a rollout tracks. [NewIncarnation] never draws it, so any host can replace it.
+//
+// Invariant: while [Rollout.TracksRooms], no host releases a room whose schema no regular host reads. The owner
+// index of each shard therefore has all of them, under a canary host, a removed host or RolloutOwner.
+//
+// For example, a canary host migrates a room, whose clients then leave. It transfers the room to RolloutOwner and
+// forgets it. After an abort, the shard's leader has a canary host activate that room, which reverts and releases it.
+const RolloutOwner Incarnation = 4
+
+// RolloutRooms is a store's count of the rooms whose owner is no regular host, in each shard that it leads.
+type RolloutRooms struct {
+	// RolloutTime is the [Rollout.Time] of the store's view.
+	RolloutTime int64
+	Shards      []ShardRoomCount
+}
+
+func (r *RolloutRooms) VisitFields(c *wire.Codec) {
+	wire.Int(c, &r.RolloutTime)
+	wire.List(c, &r.Shards)
+}
+
+// ShardRoomCount is an element of [RolloutRooms].
+type ShardRoomCount struct {
+	Shard     ShardID
+	RoomCount uint64
+}
+
+func (s *ShardRoomCount) VisitFields(c *wire.Codec) {
+	wire.Uint(c, &s.Shard)
+	wire.Uint(c, &s.RoomCount)
 }
 
 // Cohort is the union of a share of all rooms and the rooms whose ID starts with one of Prefixes.

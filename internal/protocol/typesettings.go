@@ -16,6 +16,8 @@ type TypeSettings struct {
 	AcceptsIDMessage bool
 	// ChildTypes has the sorted names of the child types.
 	ChildTypes []string
+	// CanRevert says that the host can return a room to a lower schema.
+	CanRevert bool
 }
 
 func (s *TypeSettings) VisitFields(c *wire.Codec) {
@@ -26,6 +28,9 @@ func (s *TypeSettings) VisitFields(c *wire.Codec) {
 	wire.Bool(c, &s.AcceptsIDMessage)
 	wire.ListFunc(c, &s.ChildTypes, wire.String)
 	wire.Bool(c, new(true)) // Without this, a controller of 0.5.0 ignores ChildTypes.
+	if c.HasMoreIf(s.CanRevert) {
+		wire.Bool(c, &s.CanRevert)
+	}
 }
 
 // EncodedTypeSettings is stored and forwarded unchanged by controllers, so a new setting does not need their upgrade.

@@ -88,7 +88,13 @@ func (a *activator) scanOwners(l *leader) bool {
 		return false
 	}
 	s, scan := a.store, &l.ownerScan
-	isUnlisted := func(owner protocol.Incarnation) bool { return s.agent.View().FindByIncarnation(owner) == nil }
+	isUnlisted := func(owner protocol.Incarnation) bool {
+		view := s.agent.View()
+		if owner == protocol.RolloutOwner { // Its rooms are idle, so they need a host only once the rollout has ended.
+			return !view.Rollout.TracksRooms() || view.Rollout.State == protocol.RolloutAborted
+		}
+		return view.FindByIncarnation(owner) == nil
+	}
 	return s.loop.Now() >= scan.nextPassTime &&
 		s.rooms.ScanOwners(l.shard, isUnlisted, scan.cursor, a.getScanLimit(), a.newScanCallback(l, scan))
 }

@@ -196,6 +196,7 @@ func (s *Store) buildReport() protocol.Report {
 	report.LacksReplicaSpace = s.replicas.LacksReplicaSpace()
 	report.HasCorruptState = s.rooms.IsUnrepairable()
 	report.QuarantinedPaths = s.resources.quarantinedPaths
+	report.RolloutRooms = s.countRolloutRooms()
 	report.Histories = s.replicas.ListHistories()
 	if s.config.MeasureCPU != nil {
 		report.StoreCPUPermille = max(s.config.MeasureCPU(), 1)

@@ -58,6 +58,11 @@ type Rollout struct {
 	Time                   time.Time `json:"time"`
 	DisablesAutomaticAbort bool      `json:"no_auto_abort,omitempty"`
 	AbortReason            string    `json:"abort_reason,omitempty"`
+	// RaisesSchema says that the build has a higher schema than the regular hosts.
+	RaisesSchema bool `json:"raises_schema,omitempty"`
+	// RoomsLeft counts the rooms that an abort has to return: those on canary hosts, and the idle ones with the higher schema.
+	// Only a status has it, if RaisesSchema is set, the rollout has not finished, and every shard has reported.
+	RoomsLeft *uint64 `json:"rooms_left,omitempty"`
 }
 
 // String returns one sentence for an operator.
@@ -81,6 +86,17 @@ func (r Rollout) String() string {
 		return text + ", without an automatic abort."
 	}
 	return text + "."
+}
+
+// DescribeRoomsLeft returns a sentence about RoomsLeft, or "" if that does not apply.
+func (r Rollout) DescribeRoomsLeft() string {
+	switch {
+	case !r.RaisesSchema || r.State == RolloutFinished:
+		return ""
+	case r.RoomsLeft == nil:
+		return "Rooms left on its schema: unknown until every shard has reported."
+	}
+	return fmt.Sprintf("Rooms left on its schema: %d.", *r.RoomsLeft)
 }
 
 // BuildStatus describes the hosts of one build that heartbeat.

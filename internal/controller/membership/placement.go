@@ -38,7 +38,7 @@ type candidate struct {
 // active hosts that run its type with at least minSchema and are not excluded.
 // It returns nil if there is none. If the view has host windows, it leaves the room's window only if
 // no host of that qualifies. A room in the cohort of a running rollout gets a regular host
-// only if no canary host qualifies, and any other room never gets a canary host.
+// only if no canary host qualifies, and any other room gets a canary host only if [View.NeedsCanary].
 func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...protocol.Incarnation) *protocol.Member {
 	return v.placeRoom(room, minSchema, excludeHosts(excluded), true)
 }
@@ -89,6 +89,9 @@ func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, isEligible func
 		if host := v.canariesByRoomType[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted); host != nil {
 			return host
 		}
+	}
+	if v.NeedsCanary(room, minSchema) {
+		return v.schemas.revertingCanaries[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted)
 	}
 	return v.byRoomType[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted)
 }

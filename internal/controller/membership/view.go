@@ -17,6 +17,7 @@ type View struct {
 	byRole        map[protocol.Role][]*protocol.Member
 	// byRoomType has the active regular hosts, and canariesByRoomType the active canary hosts of the running rollout.
 	byRoomType, canariesByRoomType map[string]*hostPool
+	schemas                        schemaIndex
 	typeSettings                   map[string]protocol.TypeSettings
 }
 
@@ -39,6 +40,7 @@ func NewView(view *protocol.View) *View {
 	v.canariesByRoomType = indexHosts(slicesx.Filter(v.byRole[protocol.RoleHost], func(host *protocol.Member) bool {
 		return host.IsCanary && view.Rollout.HasState(host.Build, protocol.RolloutRunning)
 	}), view.HasHostWindows)
+	v.schemas = indexSchemas(v.byRole[protocol.RoleHost])
 	v.typeSettings = indexTypeSettings(regularHosts)
 	return v
 }

@@ -335,7 +335,7 @@ func (e *Executor) recordDuration() {
 		instance.turnDuration = e.duration / turnCount
 	}
 	hasRemoteConstruction := !instance.hasRun && e.job.Lane == scheduler.LaneWaiting
-	instance.isLastBatchTimed = !e.events[0].Kind.IsConstruction() && !hasRemoteConstruction
+	instance.isLastBatchTimed = !e.events[0].Kind.IsConstruction() && !e.events[0].IsConversion() && !hasRemoteConstruction
 	instance.handlerDuration = max(e.duration-e.constructionDuration, 0) / turnCount
 }
 

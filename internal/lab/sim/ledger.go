@@ -46,6 +46,8 @@ type ledger struct {
 	// pruned has the epochs up to prunedEpoch, or is nil.
 	pruned      *ledger
 	prunedEpoch protocol.Epoch
+
+	schemaLedger
 }
 
 type commitRecord struct {

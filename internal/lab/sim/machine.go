@@ -18,6 +18,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/costlyroom"
 	"github.com/mabrook-studio/roomd/internal/lab/history"
 	"github.com/mabrook-studio/roomd/internal/lab/probe/proberoom"
+	"github.com/mabrook-studio/roomd/internal/lab/schemaroom"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 	"github.com/mabrook-studio/roomd/internal/store/continuity"
@@ -41,6 +42,9 @@ type machine struct {
 	disk         *disk
 	memory       *continuity.Buffer
 	build        string
+	// schemaOptions, unless it is nil, gives a host that build of the type of package schemaroom.
+	schemaOptions *schemaroom.Options
+	isCanary      bool
 
 	process    *simenv.Process
 	metrics    *prometheus.Registry // of the latest process
@@ -135,12 +139,17 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 			PruneInterval: shape.getPruneInterval(),
 		})
 	case protocol.RoleHost:
-		application, err := roomd.NewApplication(whiteboard.Type, proberoom.NewTypeWithClock(0, m.process.Now), costlyroom.NewType(m.process.UseCPU))
+		types := []*roomd.Type{whiteboard.Type, proberoom.NewTypeWithClock(0, m.process.Now), costlyroom.NewType(m.process.UseCPU)}
+		if m.schemaOptions != nil {
+			types = append(types, schemaroom.NewType(*m.schemaOptions))
+		}
+		application, err := roomd.NewApplication(types...)
 		if err != nil {
 			return nil, err
 		}
 		return host.Start(m.process, host.Config{
 			Config: config, Application: application, IdleTimeout: shape.idleTimeout, MaxCacheBytes: shape.hostCacheBytes,
+			IsCanary: m.isCanary,
 		})
 	default:
 		return gateway.Start(slices.Repeat([]env.Loop{m.process}, shape.gatewayLoopCount), gateway.Config{Config: config})

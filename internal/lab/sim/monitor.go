@@ -117,6 +117,7 @@ func (c *conversation) observeMessage(message protocol.Message, sender protocol.
 	case *protocol.StoreReply:
 		if command, ok := c.commands[message.ID]; ok && message.Result.Status == protocol.StatusOK {
 			c.getLedger(command.Room).observeSuccess(command, &message.Result)
+			c.getLedger(command.Room).observeSchema(command.Command, &message.Result, c.sim.cluster.findMachine(c.dialer.Machine()))
 		}
 	case *protocol.Attach:
 		c.streams[message.Stream] = observedStream{c.getLedger(message.Room), c.getStallLog(c.dialer, message.Room)}

@@ -131,6 +131,16 @@ func (m *Machine) ScanOwners(
 	return true
 }
 
+// CountOwnedRooms returns the number of the shard's rooms whose owner isSelected accepts.
+func (m *Machine) CountOwnedRooms(id protocol.ShardID, isSelected func(protocol.Incarnation) bool) (roomCount int) {
+	for _, count := range m.getShard(id).owners {
+		if isSelected(count.owner) {
+			roomCount += count.roomCount
+		}
+	}
+	return roomCount
+}
+
 // typicalIndexKeySize converts a number of index entries to a page size.
 const typicalIndexKeySize = 64
 

@@ -126,7 +126,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.LazyWriteCount += reply.LazyWriteCount
 	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)
 	effects.QueryCount += reply.QueryCount
-	effects.WaitShare = reply.WaitShare
+	effects.WaitShare, effects.HasConversionStep = reply.WaitShare, reply.HasConversionStep
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)
 	effects.Repeat, effects.Migrations = reply.Repeat, i.plans.decodePlan(reply.Migrations, reply.SharedPendingCount)
