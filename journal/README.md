@@ -28,6 +28,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Drain pacing](drain-pacing.md)
 - [Tasks that stream, and outlast a deploy](tasks-in-deploys.md)
 - [Moving a socket between gateways](socket-transfers.md)
+- [Closing a plain socket only once in an upgrade](listener-handover.md)
 - [Placement during a deploy](deploy-placement.md)
 - [Bounding the links between gateways and hosts](host-windows.md)
 - [Balancing CPU and memory without oscillation](load-shedding.md)

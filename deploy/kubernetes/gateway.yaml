@@ -4,7 +4,7 @@ metadata: {name: gateway}
 spec:
   replicas: 3
   strategy: {rollingUpdate: {maxSurge: 1, maxUnavailable: 0}}
-  # Above --drain-duration, so that one gateway's clients reconnect at a time.
+  # Above the 15 s of a drain, so that one gateway's clients reconnect at a time.
   minReadySeconds: 20
   selector: {matchLabels: {role: gateway}}
   template:

@@ -33,6 +33,9 @@ func newGatewayCommand() *cobra.Command {
 		if err := access.completeConfig(c.Context(), c.settings.watcher, &config); err != nil {
 			return nil, err
 		}
+		if c.handover.owner != nil {
+			config.Listen = c.handover.listenForClients
+		}
 		return gateway.Start(loops, config)
 	}
 	c.loopCount = max(runtime.GOMAXPROCS(0)/coresPerGatewayLoop, 1)
@@ -63,7 +66,11 @@ func newGatewayCommand() *cobra.Command {
 	flags.Var(newDurationValue(&config.HandshakeTimeout), "handshake-timeout", "time limit for the PROXY header, the TLS handshake and a request header together")
 	flags.Var(newDurationValue(&config.KeepAliveTimeout), "keep-alive-timeout", "time after which an idle HTTP connection closes; keep it above the idle timeout of any proxy")
 	flags.Var(newDurationValue(&config.PeerTimeout), "peer-timeout", "silence after which a client is closed; it is pinged after half of it")
-	flags.Var(newDurationValue(&config.DrainDuration), "drain-duration", "longest time over which SIGTERM spreads the transfers and closes of sockets")
+	flags.Var(newDurationValue(&config.DrainDuration), "drain-duration",
+		"time over which SIGTERM spreads the closes of sockets (default 1s per 1,000 sockets, at most 15s), "+
+			"or for which a gateway keeps its sockets after a handover (default 10m)")
+	flags.StringVar(&c.handover.directory, "handover-dir", "",
+		"private `directory` through which a new gateway process on this machine takes over the listeners of the running one (default off)")
 	flags.BoolVar(&config.DisableCompression, "disable-compression", false, "decline every client's offer of permessage-deflate")
 	flags.Var(newDurationValue(&config.FanoutDelay), "fanout-delay", "time for which a busy room's output may wait, so that its packets delay other rooms less; at most 1s")
 	return c.Command

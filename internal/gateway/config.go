@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/node"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -19,6 +20,9 @@ import (
 // in bytes, and the byte limits for the whole gateway are divided equally among its loops.
 type Config struct {
 	node.Config
+
+	// Listen replaces the [env.Loop.Listen] of the first loop, unless it is nil.
+	Listen func(address string, accept func(env.Conn) env.ConnHandler) (env.Listener, error)
 
 	// MaxFrameSize bounds a client's message and an HTTP request body, unless the room's type has a limit.
 	MaxFrameSize int
@@ -67,7 +71,8 @@ type Config struct {
 	// PeerTimeout is how long a client may send nothing, or take to transfer one message
 	// or HTTP body. It is pinged after half that time.
 	PeerTimeout time.Duration
-	// DrainDuration is the longest time over which Shutdown spreads its closes.
+	// DrainDuration is the time over which Shutdown spreads its closes, or for which the gateway keeps its sockets
+	// after Retire. If it is zero, Shutdown is as fast as minRemovalRate allows, and takes at most defaultMaxDrainDuration.
 	DrainDuration time.Duration
 	// FanoutDelay is the latency that a busy room gives up to keep the network's queues short
 	// for other rooms. Only a standing queue delays its output for longer.
@@ -109,7 +114,6 @@ func DefaultConfig() Config {
 		HandshakeTimeout:     10 * time.Second,
 		KeepAliveTimeout:     620 * time.Second,
 		PeerTimeout:          time.Minute,
-		DrainDuration:        15 * time.Second,
 		FanoutDelay:          105 * time.Millisecond,
 	}
 }
@@ -152,7 +156,7 @@ func (c *Config) applyDefaults() error {
 		node.ApplyDefault("HandshakeTimeout", &c.HandshakeTimeout, defaults.HandshakeTimeout),
 		node.ApplyDefault("KeepAliveTimeout", &c.KeepAliveTimeout, defaults.KeepAliveTimeout),
 		node.ApplyDefault("PeerTimeout", &c.PeerTimeout, defaults.PeerTimeout),
-		node.ApplyDefault("DrainDuration", &c.DrainDuration, defaults.DrainDuration),
+		node.ApplyDefault("DrainDuration", &c.DrainDuration, 0),
 		node.ApplyDefault("FanoutDelay", &c.FanoutDelay, defaults.FanoutDelay),
 	)
 }

@@ -26,8 +26,8 @@ const (
 func (w *worker) startDrain(done func()) {
 	w.isDraining = true
 	plan := w.planDrain()
-	commitDeadline := w.loop.Now().Add(w.config.DrainDuration + plan.getExtraTime() + protocol.StallTimeout)
-	transferDeadline := w.loop.Now().Add(w.config.DrainDuration + protocol.MaxShutdownTransferTime)
+	commitDeadline := w.loop.Now().Add(w.config.getMaxDrainDuration() + plan.getExtraTime() + protocol.StallTimeout)
+	transferDeadline := w.loop.Now().Add(w.config.getMaxDrainDuration() + protocol.MaxShutdownTransferTime)
 	lastBusy := w.loop.Now()
 	var lingerEnd env.Instant
 

@@ -8,8 +8,21 @@ import (
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 )
 
-// minRemovalRate is the number of sockets per second that a gateway gives up at least, so that one with few sockets drains quickly.
-const minRemovalRate = 1000
+const (
+	// minRemovalRate is the number of sockets per second that a gateway gives up at least, so that one
+	// with few sockets drains quickly. Only an explicit [Config.DrainDuration] makes its closes slower.
+	minRemovalRate          = 1000
+	defaultMaxDrainDuration = 15 * time.Second
+)
+
+func (c *Config) getMaxDrainDuration() time.Duration {
+	return cmp.Or(c.DrainDuration, defaultMaxDrainDuration)
+}
+
+// getMinDrainDuration returns the time in which the gateway gives up its sockets if nothing requires a longer one.
+func (g *Gateway) getMinDrainDuration() time.Duration {
+	return min(time.Duration(g.connectionCount.Load())*time.Second/minRemovalRate, g.config.getMaxDrainDuration())
+}
 
 // drainPlan spreads the transfers and the closes of a draining worker over the same time as those of the other workers.
 // It asks the sessions of a room together, so that the room wakes once. It does not close a room's
@@ -29,6 +42,10 @@ type pacedSockets struct {
 	dueCount, perTick float64
 }
 
+func (p *pacedSockets) spreadOver(duration time.Duration) {
+	p.perTick = float64(len(p.sockets)) / max(1, duration.Seconds()/deadline.TickInterval.Seconds())
+}
+
 func (p *pacedSockets) takeDueSockets() []*socket {
 	firstIndex := int(p.dueCount)
 	p.dueCount = min(p.dueCount+p.perTick, float64(len(p.sockets)))
@@ -45,15 +62,17 @@ func (w *worker) planDrain() *drainPlan {
 		}
 	}
 	slices.SortStableFunc(p.sessions.sockets, func(a, b *socket) int { return cmp.Compare(a.stream.id, b.stream.id) })
-	seconds := min(float64(w.gateway.connectionCount.Load())/minRemovalRate, w.config.DrainDuration.Seconds())
-	tickCount := max(1, seconds/deadline.TickInterval.Seconds())
-	for _, paced := range []*pacedSockets{&p.sessions, &p.others} {
-		paced.perTick = float64(len(paced.sockets)) / tickCount
+	transferDuration := w.gateway.getMinDrainDuration()
+	closeDuration := transferDuration
+	if !w.gateway.isReplaced.Load() { // Otherwise DrainDuration began at Retire.
+		closeDuration = cmp.Or(w.config.DrainDuration, transferDuration)
 	}
+	p.sessions.spreadOver(transferDuration)
+	p.others.spreadOver(closeDuration)
 	return p
 }
 
-// getExtraTime returns how long after Config.DrainDuration the last socket may begin to close.
+// getExtraTime returns how long after the drain's duration the last socket may begin to close.
 func (p *drainPlan) getExtraTime() time.Duration {
 	if len(p.sessions.sockets) == 0 {
 		return 0

@@ -49,6 +49,7 @@ type Gateway struct {
 	isDraining       bool
 
 	// Shared by the workers.
+	isReplaced       atomic.Bool   // since Retire
 	lastID           atomic.Uint64 // of streams and sockets
 	connectionCount  atomic.Int64
 	keepAliveCount   atomic.Int64 // HTTP connections that wait for their next request
@@ -70,7 +71,10 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 	g.excessLimiter = rate.NewLimiter(rate.Limit(float64(excessBurst)/config.HandshakeTimeout.Seconds()), excessBurst)
 	g.handshakeLimiter = rate.NewLimiter(rate.Limit(config.MaxHandshakeRate), config.MaxHandshakeRate)
 	var err error
-	g.listener, err = loops[0].Listen(config.ListenAddress, g.acceptConn)
+	if config.Listen == nil {
+		config.Listen = loops[0].Listen
+	}
+	g.listener, err = config.Listen(config.ListenAddress, g.acceptConn)
 	if err != nil {
 		return nil, fmt.Errorf("listen for clients: %w", err)
 	}

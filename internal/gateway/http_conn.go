@@ -146,7 +146,7 @@ func (c *httpConn) OnDrained() {
 // response can announce it. Idle connections may take a quarter of MaxSockets.
 func (c *httpConn) beginKeepAlive() {
 	w := c.worker
-	c.isKeptAlive = !c.request.Close && c.request.ProtoAtLeast(1, 1) && !w.isDraining &&
+	c.isKeptAlive = !c.request.Close && c.request.ProtoAtLeast(1, 1) && !w.isDraining && !w.gateway.isReplaced.Load() &&
 		4*int(w.gateway.keepAliveCount.Load()) < w.config.MaxSockets
 	if c.isKeptAlive {
 		w.gateway.keepAliveCount.Add(1)

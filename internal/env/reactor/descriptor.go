@@ -57,6 +57,10 @@ func takeDescriptor(socket interface {
 },
 ) (int, error) {
 	defer func() { _ = socket.Close() }()
+	return duplicateDescriptor(socket)
+}
+
+func duplicateDescriptor(socket syscall.Conn) (int, error) {
 	rawConn, err := socket.SyscallConn()
 	if err != nil {
 		return 0, err

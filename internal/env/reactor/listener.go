@@ -40,15 +40,28 @@ func (l *Loop) Listen(address string, accept func(env.Conn) env.ConnHandler) (en
 	if err != nil {
 		return nil, err
 	}
+	defer socket.Close()
+	s, startAccepting, err := l.ShareListener(socket.(*net.TCPListener), accept)
+	if err == nil {
+		startAccepting()
+	}
+	return s, err
+}
+
+// ShareListener is like Listen for a socket that stays open, and that other processes may share.
+// The loop accepts nothing from it until startAccepting is called on the loop.
+func (l *Loop) ShareListener(
+	socket *net.TCPListener, accept func(env.Conn) env.ConnHandler,
+) (_ env.Listener, startAccepting func(), err error) {
 	s := &listener{loop: l, address: socket.Addr().String(), accept: accept}
-	if s.fd, err = takeDescriptor(socket.(*net.TCPListener)); err != nil {
-		return nil, err
+	if s.fd, err = duplicateDescriptor(socket); err != nil {
+		return nil, nil, err
 	}
 	limitBackoff(s.fd)
-	if err := l.registerDescriptor(s.fd, s, interest{read: true}); err != nil {
-		return nil, errors.Join(err, unix.Close(s.fd))
+	if err := l.registerDescriptor(s.fd, s, interest{}); err != nil {
+		return nil, nil, errors.Join(err, unix.Close(s.fd))
 	}
-	return s, nil
+	return s, func() { s.setAccepting(true) }, nil
 }
 
 func (s *listener) Addr() string { return s.address }
