@@ -121,6 +121,20 @@ func (a handlerAdapter) OnTaskResult(object engine.Object, result engine.TaskRes
 	return a.handler.OnTaskResult(Object(object), TaskResult(result))
 }
 
+func (a handlerAdapter) OnMessage(object engine.Object, message engine.Message) (hasMethod bool, err error) {
+	if handler, hasMethod := a.handler.(MessageHandler); hasMethod {
+		return true, handler.OnMessage(Object(object), Message(message))
+	}
+	return false, nil
+}
+
+func (a handlerAdapter) OnMessageFailure(object engine.Object, failure engine.MessageFailure) (hasMethod bool, err error) {
+	if handler, hasMethod := a.handler.(MessageFailureHandler); hasMethod {
+		return true, handler.OnMessageFailure(Object(object), MessageFailure(failure))
+	}
+	return false, nil
+}
+
 func (r Recipients) toEngine() engine.Recipients {
 	return engine.Recipients{Tags: r.Tags, Except: engine.Socket(r.Except)}
 }

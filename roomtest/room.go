@@ -30,28 +30,39 @@ import (
 // maxAlarmsPerInstant detects an alarm that keeps scheduling itself for the current time.
 const maxAlarmsPerInstant = 100_000
 
-// Room is a room with the ID "test". Its clock starts on January 1, 2030 UTC.
+// Room is a room with the ID "test", or that of [Room.AddRoom]. Its clock starts on January 1, 2030 UTC.
 type Room struct {
 	t        reporter
+	id       protocol.RoomID
+	group    *group
 	host     *apptest.Host
 	gateway  gateway
 	presence map[protocol.SocketKey]*protocol.PresenceValue
 	// beforeTurn, unless nil, discards the instances.
 	beforeTurn func(*Room)
 	failures   []error
+	// lastMessageID is that of the last message that the room has sent.
+	lastMessageID protocol.MessageID
 }
 
 // New returns an empty room. It fails the test if roomType is invalid. In an
 // example, which has no test, t is nil and a failure panics.
 func New(t testing.TB, roomType *roomd.Type) *Room {
-	room := &Room{t: t, gateway: newGateway(1), presence: map[protocol.SocketKey]*protocol.PresenceValue{}}
 	if t == nil {
-		room.t = panicReporter{}
+		return newRoom(panicReporter{}, new(group), roomType, "test")
 	}
-	room.t.Helper()
+	t.Helper()
+	return newRoom(t, new(group), roomType, "test")
+}
+
+func newRoom(t reporter, rooms *group, roomType *roomd.Type, id string) *Room {
+	t.Helper()
+	room := &Room{t: t, group: rooms, gateway: newGateway(1), presence: map[protocol.SocketKey]*protocol.PresenceValue{}}
 	application := newApplication(room.t, roomType)
 	logger := slog.New(slog.NewTextHandler(room.t.Output(), &slog.HandlerOptions{ReplaceAttr: room.recordFailure}))
-	room.host = apptest.NewHost(application, protocol.RoomID(roomType.Name+"/test"), logger)
+	room.id = protocol.RoomID(roomType.Name + "/" + id)
+	room.host = apptest.NewHost(application, room.id, logger)
+	rooms.rooms = append(rooms.rooms, room)
 	return room
 }
 
@@ -123,19 +134,44 @@ func (r *Room) CrashGateway() {
 // Now returns the time of the room's clock.
 func (r *Room) Now() time.Time { return r.host.Now }
 
-// AdvanceClock advances the clock by duration, and runs each alarm at its due time.
+// AdvanceClock advances the clock by duration, and runs each alarm and each retry of a message at its due time.
 // An interrupted task is reported within 2 seconds.
 func (r *Room) AdvanceClock(duration time.Duration) {
 	end := r.host.Now.Add(duration)
-	for count := 0; r.host.AlarmTime != 0 && r.host.AlarmTime <= end.UnixMilli(); count++ {
-		if dueTime := time.UnixMilli(r.host.AlarmTime); dueTime.After(r.host.Now) {
-			r.host.Now, count = dueTime, 0
-		} else if count == maxAlarmsPerInstant {
-			r.t.Fatalf("roomtest: %d alarms were due at %v; an alarm probably schedules itself without a delay", count, r.host.Now)
+	for count := 0; ; count++ {
+		dueTime, runWork := r.group.findNextWork()
+		if runWork == nil || dueTime.After(end) {
+			break
 		}
-		r.runEvent(app.Event{Kind: app.EventAlarm})
+		if dueTime.After(r.host.Now) {
+			r.group.setClock(dueTime)
+			count = 0
+		} else if count == maxAlarmsPerInstant {
+			r.t.Fatalf("roomtest: %d alarms were due at %v, counting messages; "+
+				"an alarm probably schedules itself without a delay, or messages form a cycle", count, r.host.Now)
+		}
+		runWork()
 	}
-	r.host.Now = end
+	r.group.setClock(end)
+}
+
+// findNextWork returns the earliest delivery or alarm of any room. runWork is nil if there is none.
+func (g *group) findNextWork() (dueTime time.Time, runWork func()) {
+	if message := g.findNextMessage(); message != nil {
+		dueTime, runWork = message.retryTime, func() { g.deliverMessage(message) }
+	}
+	for _, room := range g.rooms {
+		if alarmTime := time.UnixMilli(room.host.AlarmTime); room.host.AlarmTime != 0 && (runWork == nil || alarmTime.Before(dueTime)) {
+			dueTime, runWork = alarmTime, func() { room.runEvent(app.Event{Kind: app.EventAlarm}) }
+		}
+	}
+	return dueTime, runWork
+}
+
+func (g *group) setClock(now time.Time) {
+	for _, room := range g.rooms {
+		room.host.Now = now
+	}
 }
 
 // RunTasks runs the pending tasks in the order in which they were started, delivers
@@ -189,6 +225,8 @@ func (r *Room) recordFailure(_ []string, attribute slog.Attr) slog.Attr {
 func (r *Room) runTurn(event app.Event) *app.Effects {
 	effects := r.host.RunSingleTurn(event)
 	r.gateway.deliverEffects(effects)
+	r.addMessages(effects.Messages.Sent)
+	r.deleteReceipts(effects.Messages.IdleReceipts)
 	for _, value := range effects.Presence {
 		r.storePresence(value)
 	}
@@ -203,8 +241,8 @@ func (r *Room) runTurn(event app.Event) *app.Effects {
 	return effects
 }
 
-// runEvent runs turns until event is consumed.
-func (r *Room) runEvent(event app.Event) {
+// runEvent runs turns until event is consumed, and returns the effects of the last.
+func (r *Room) runEvent(event app.Event) *app.Effects {
 	// undisturbedCount counts the turns since the last disturbance, and the next one follows after turnLimit.
 	undisturbedCount, turnLimit := 0, 0
 	for {
@@ -214,7 +252,7 @@ func (r *Room) runEvent(event app.Event) {
 		}
 		effects := r.runTurn(event)
 		if !effects.Repeat {
-			return
+			return effects
 		}
 		event.PrepareRepetition(effects)
 		if undisturbedCount++; len(effects.Writes) > 0 || effects.Migrations != nil {

@@ -14,7 +14,7 @@ import (
 func main() {
 	types := []*roomd.Type{whiteboard.Type, yjs.NewType(yjs.Options{})}
 	if chaos.IsProbeRequested() {
-		types = append(types, proberoom.Type)
+		types = append(types, proberoom.Type, proberoom.MailboxType)
 	}
 	if costlyroom.IsRequested() {
 		types = append(types, costlyroom.NewType(costlyroom.Spin))

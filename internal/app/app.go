@@ -122,6 +122,8 @@ const (
 	EventDeparture
 	// EventTaskOutput delivers TaskResult, an argument of [EmitTaskOutput].
 	EventTaskOutput
+	// EventMessage handles Message, which concerns messages between rooms. Seq identifies its [MessageResult].
+	EventMessage
 	// EventRevert converts all objects to Schema, and runs no handler. Unless its last turn has a Failure,
 	// a build with that schema can then run the room. No other event may run between its turns.
 	EventRevert
@@ -145,6 +147,7 @@ type Event struct {
 	Seq        uint64
 	Input      protocol.Event
 	TaskResult any
+	Message    *MessageEvent
 	Object     string
 	Presence   *protocol.PresenceValue
 	// Schema is the target of an EventRevert.
@@ -206,7 +209,8 @@ type Effects struct {
 	// Presence holds values that sockets set for themselves.
 	Presence []protocol.PresenceValue
 	// Tasks start once the turn has committed.
-	Tasks []Task
+	Tasks    []Task
+	Messages MessageEffects
 	// AlarmTime replaces [protocol.RoomMetadata.AlarmTime] if AlarmChanged is set.
 	// Every EventAlarm turn sets it.
 	AlarmTime    int64

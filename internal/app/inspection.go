@@ -14,7 +14,7 @@ type Inspector interface {
 
 // EntryDecoder interprets the stored entries of one room, which it must get in ascending order, from the first.
 type EntryDecoder interface {
-	// DecodeEntry returns a [StoredKey], a [StoredSocket], a [StoredCleanup], an [ErasureCheck], or nil for any other entry.
+	// DecodeEntry returns a [StoredKey], a [StoredSocket], a [StoredCleanup], a [StoredMessage], an [ErasureCheck], or nil for any other entry.
 	DecodeEntry(entry protocol.Entry) (any, error)
 }
 
@@ -70,10 +70,10 @@ const DeletedChildKeyPrefix = "a\x0f"
 
 // IsVisitKey reports whether a room can have key merely because clients have opened it and left:
 // whether it is the record of the room, of the root, of a deletion, a revocation or a session,
-// the last task ID, or the timer of a session's expiry.
+// the last task ID, the counters of its messages, or the timer of a session's expiry.
 func IsVisitKey(key []byte) bool {
 	const timerKindIndex, sessionExpiryKind = 9, 2
-	return string(key) == "a" || string(key) == RootRecordKey || string(key) == LastTaskIDKey ||
+	return string(key) == "a" || string(key) == RootRecordKey || string(key) == LastTaskIDKey || string(key) == MessageStateKey ||
 		IsRevocationKey(key) || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(DeletedChildKeyPrefix)) ||
 		bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
 		len(key) > timerKindIndex && key[0] == 'b' && key[timerKindIndex] == sessionExpiryKind

@@ -66,6 +66,11 @@ func newMoveCommand(application app.Application) *cobra.Command {
 	return c.Command
 }
 
+type roomInspection struct {
+	admin.RoomDescription
+	PendingMessages *pendingMessages `json:"pending_messages,omitempty"`
+}
+
 func newInspectCommand(application app.Application) *cobra.Command {
 	return newAdminCommand("inspect ROOM", "Show the owner and the state of the room TYPE/ID", func(c *adminCommand, args []string) error {
 		room, err := parseRoom(application, args[0])
@@ -76,7 +81,14 @@ func newInspectCommand(application app.Application) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return c.printResult(description, func(w io.Writer) { writeRoomDescription(w, description) })
+		result := roomInspection{RoomDescription: description}
+		if description.HasPendingMessages {
+			result.PendingMessages = readPendingMessages(c, application, room)
+		}
+		return c.printResult(result, func(w io.Writer) {
+			writeRoomDescription(w, description)
+			result.PendingMessages.writeRows(w)
+		})
 	}).Command
 }
 

@@ -110,6 +110,9 @@ func (c *clusterState) describeRoom(room protocol.RoomID, header *protocol.RoomH
 		CommitSeq: header.CommitSeq, OutputSeq: header.OutputSeq,
 		Schema: header.Metadata.Schema, IsRestoring: header.IsRestoring(),
 	}
+	if state, err := header.Metadata.DecodeHostState(); err == nil {
+		description.HasPendingMessages = state.HasPendingMessages
+	}
 	if header.Metadata.AlarmTime != 0 {
 		description.AlarmTime = time.UnixMilli(header.Metadata.AlarmTime).UTC()
 	}

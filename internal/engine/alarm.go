@@ -143,8 +143,13 @@ func (r *room) retryAlarm(due timer, isBlockedByMigration bool) {
 		r.replaceAlarm(due.subject, &record, 0, 0)
 		return
 	}
-	// Up to 25% of jitter spreads the retries of rooms that failed together.
-	delay := firstAlarmRetryDelay.Milliseconds() << record.alarmRetryCount
-	delay += int64(r.config.ID.Hash() % uint64(delay/4))
-	r.replaceAlarm(due.subject, &record, r.turn.getUnixMilli()+delay, record.alarmRetryCount+1)
+	retryTime := r.turn.getUnixMilli() + r.getRetryDelay(record.alarmRetryCount).Milliseconds()
+	r.replaceAlarm(due.subject, &record, retryTime, record.alarmRetryCount+1)
+}
+
+// getRetryDelay returns the delay after the failure of an alarm or a message that has had retryCount retries.
+// Up to 25% of jitter spreads the retries of rooms that failed together.
+func (r *room) getRetryDelay(retryCount int) time.Duration {
+	delay := firstAlarmRetryDelay.Milliseconds() << retryCount
+	return time.Duration(delay+int64(r.config.ID.Hash()%uint64(delay/4))) * time.Millisecond
 }

@@ -121,6 +121,8 @@ func (r *room) dispatchEvent(event *app.Event) error {
 		return r.callAndTrackMissingType(func() error { return r.deliverTaskResult(event.TaskResult.(taskOutcome).TaskResult) })
 	case event.Kind == app.EventTaskOutput:
 		return r.callAndTrackMissingType(func() error { return r.deliverTaskOutput(event.TaskResult.(*emittedOutput)) })
+	case event.Kind == app.EventMessage:
+		return r.callAndTrackMissingType(func() error { return r.handleMessageEvent(event) })
 	case isInput(event, protocol.EventFrame):
 		return r.handleFrame(event)
 	case isInput(event, protocol.EventOpen):
@@ -192,6 +194,8 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 	case event.Kind == app.EventAlarm:
 		r.consumeDueTimer(event, cause)
 	case event.Kind == app.EventConstruct, event.Kind == app.EventTaskOutput:
+	case event.Kind == app.EventMessage:
+		r.consumeMessageEvent(event, cause)
 	case event.Kind == app.EventDeparture:
 		r.emitDeparture(event, Frame{})
 	case event.Kind == app.EventTaskResult:

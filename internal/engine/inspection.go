@@ -37,6 +37,13 @@ func (d *entryDecoder) DecodeEntry(entry protocol.Entry) (any, error) {
 			Gateway: protocol.Incarnation(decodeUint64(key[len(socketPrefix):])),
 			Subject: record.subject, Tags: record.tags, HasSession: record.sessionKey != "",
 		}, err
+	case strings.HasPrefix(key, app.PendingMessageKeyPrefix):
+		var record pendingRecord
+		err := wire.Decode(entry.Value, &record)
+		return app.StoredMessage{
+			Receiver: record.Receiver, ReceiverPath: record.ReceiverPath,
+			Size: len(record.Data), SendTime: time.UnixMilli(record.SendTime).UTC(),
+		}, err
 	case strings.HasPrefix(key, rootPrefix):
 		return d.decodeObjectEntry(key, entry.Value)
 	}

@@ -27,6 +27,8 @@ const (
 	taskPrefix    = app.TaskKeyPrefix    // + task ID: taskRecord
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
 
+	// message_send.go and message_receive.go use the keys of [app.IsMessageKey].
+
 	originPrefix   = "a\x03"               // + the first key of a socket that was rebound: its current key
 	deletionPrefix = app.DeletionKeyPrefix // + hash of a child's path, or nothing: protocol.LifetimeRecord
 )

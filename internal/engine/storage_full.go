@@ -57,6 +57,8 @@ func (r *room) refuseOrPostponeEvent(event *app.Event, effects *app.Effects, ref
 		return nil // timerTaskCheck reports the task as interrupted
 	case app.EventTaskOutput:
 		return nil // Task.Emit returns an error
+	case app.EventMessage:
+		return nil // Without a result, the host repeats it.
 	default:
 		return r.runTransaction(event, effects, func() error {
 			r.consumeEvent(event, refusal)

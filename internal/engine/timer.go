@@ -22,6 +22,8 @@ const (
 	timerTaskCheck               // no subject
 	timerClose                   // the subject is a socket's key, and the value a closeRecord
 	timerAlarmSweep              // the subject is the key at which deleteOrphanedAlarms continues
+	timerMessageCheck            // no subject
+	timerReceiptSweep            // the subject is the key at which sweepReceipts continues
 )
 
 // timer is stored work that needs a turn without any input. Timers sort by time,
@@ -84,6 +86,10 @@ func (r *room) runDueTimer() error {
 		return r.handleOwnClose()
 	case timerAlarmSweep:
 		r.deleteOrphanedAlarms(due.subject)
+	case timerMessageCheck:
+		r.checkMessages(due)
+	case timerReceiptSweep:
+		r.sweepReceipts(due)
 	}
 	return nil
 }
@@ -99,6 +105,10 @@ func (r *room) consumeDueTimer(event *app.Event, cause error) {
 		}
 	case timerClose:
 		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
+	case timerMessageCheck:
+		r.checkMessages(due)
+	case timerReceiptSweep:
+		r.sweepReceipts(due)
 	}
 }
 

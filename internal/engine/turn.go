@@ -45,6 +45,7 @@ type turn struct {
 	outputs        []protocol.Output
 	presence       protocol.PresenceValue
 	tasks          []startedTask
+	messages       app.MessageEffects
 	lazyWriteCount int
 	size           int
 	// pendingCloses holds the sockets that were closed and whose OnClose has yet to run.
@@ -267,6 +268,7 @@ func (r *room) commitTurn(event *app.Event, effects *app.Effects) {
 		r.runningTasks = append(r.runningTasks, task.id)
 		effects.Tasks = append(effects.Tasks, task.run)
 	}
+	effects.Messages.AppendEffects(&r.turn.messages)
 	if r.turn.timersChanged {
 		effects.AlarmTime, effects.AlarmChanged = r.turn.nextTimerTime, true
 	}

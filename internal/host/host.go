@@ -78,6 +78,7 @@ type Host struct {
 	// ownershipCheck is nil while the membership is confirmed.
 	ownershipCheck *ownershipCheck
 	mover          mover
+	messages       messageRouter
 	containment    *containment
 	shutdown       *shutdown // nil until Shutdown
 
@@ -116,6 +117,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	}
 	h.maintenance = newMaintenanceBacklog(h.work)
 	h.mover = newMover(h)
+	h.messages.peers = make(map[protocol.Incarnation]*messagePeer)
 	h.loadBudget.job = env.NewBatchJob(loop, h.admitWaitingLoads)
 	h.commits.flushCallback = h.flushCommits
 	h.blobs = blobstore.New(loop.Now, config.MaxBlobBytes)
@@ -205,6 +207,7 @@ func (h *Host) applyView(view *membership.View) {
 	h.emptyHistory = &protocol.RoomHistory{Cluster: view.Cluster}
 	h.resumeViewWaiters()
 	h.checkGateways(view)
+	h.closeRemovedPeers(view)
 	h.mover.applyView(view)
 	h.updateDrain()
 	h.applyRollout(view)
@@ -229,6 +232,7 @@ func (h *Host) handleTick() {
 	h.mover.retryPostponedRooms()
 	if h.tickCount%ownerHintPeriodTicks == 0 {
 		h.ownerHints.startPeriod()
+		h.messages.owners.startPeriod()
 	}
 	if h.tickCount%ticksPerSecond == 0 {
 		h.blobs.ExpireBlobs()

@@ -16,6 +16,8 @@ type metrics struct {
 	fencedRooms, lostOutputStreams     prometheus.Counter
 	hibernations, cacheEvictions       prometheus.Counter
 	refusedBlobs, copiedBytes          prometheus.Counter
+	handledMessages, failedMessages    prometheus.Counter
+	pendingMessages                    prometheus.Gauge
 	loggedOutputBytes                  prometheus.Counter
 	commitSeconds, movePauseSeconds    prometheus.Histogram
 	acquireSeconds                     prometheus.Histogram
@@ -38,17 +40,20 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16)}
 	}
 	return &metrics{
-		rooms:          newGauge("rooms", "Rooms that the host owns or is acquiring."),
-		awakeRooms:     newGauge("awake_rooms", "Rooms that are not hibernated."),
-		abandonedTurns: newGauge("abandoned_turns", "Turns that timed out and are still running."),
-		cacheBytes:     newGauge("cache_bytes", "Estimated size of the cached state of all rooms."),
-		outboxBytes:    newGauge("outbox_bytes", "Output that gateways have not acknowledged."),
-		blobBytes:      newGauge("blob_bytes", "Large sends that gateways have not read."),
-		waitingMoves:   newGauge("waiting_moves", "Offered moves that wait for admission."),
-		waitingWork:    newGauge("waiting_work", "Wakes, pages and moves that wait for a slot or a core."),
+		rooms:           newGauge("rooms", "Rooms that the host owns or is acquiring."),
+		awakeRooms:      newGauge("awake_rooms", "Rooms that are not hibernated."),
+		abandonedTurns:  newGauge("abandoned_turns", "Turns that timed out and are still running."),
+		cacheBytes:      newGauge("cache_bytes", "Estimated size of the cached state of all rooms."),
+		outboxBytes:     newGauge("outbox_bytes", "Output that gateways have not acknowledged."),
+		blobBytes:       newGauge("blob_bytes", "Large sends that gateways have not read."),
+		pendingMessages: newGauge("pending_messages", "Committed messages of the host's rooms that have no outcome yet."),
+		waitingMoves:    newGauge("waiting_moves", "Offered moves that wait for admission."),
+		waitingWork:     newGauge("waiting_work", "Wakes, pages and moves that wait for a slot or a core."),
 
 		turns:             newCounter("turns_total", "Events that rooms have handled."),
 		failedTurns:       newCounter("failed_turns_total", "Turns that were rolled back after an error, a panic or a timeout."),
+		handledMessages:   newCounter("handled_messages_total", "Messages of the host's rooms that their receivers have committed."),
+		failedMessages:    newCounter("failed_messages_total", "Messages of the host's rooms that were reported as rejected or unconfirmed."),
 		duplicateEvents:   newCounter("duplicate_events_total", "Replayed events that were dropped."),
 		loads:             newCounter("loads_total", "Pages read from the store."),
 		turnSeconds:       newCounter("turn_seconds_total", "Time that turns have computed. Its rate is the cores that the application uses."),

@@ -55,6 +55,7 @@ type room struct {
 	waitingAttaches []*waitingAttach
 	alarmTimer      env.Timer
 
+	messages *roomMessages
 	activity *activity // nil while the room is hibernated
 	outgoing *outgoingMove
 	incoming *incomingMove
@@ -92,6 +93,8 @@ type activity struct {
 
 	taskCount int
 	taskRuns  *taskRuns // nil before the first task starts
+
+	messageSender eventSender // of the events of kind app.EventMessage
 }
 
 func (h *Host) addRoom(id protocol.RoomID) *room {
@@ -141,6 +144,7 @@ func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.Out
 	if len(r.streams) == 0 {
 		r.ensureActivity() // only awake rooms are considered for release
 	}
+	r.resumeMessages()
 	h.mover.drainRoom(r)
 }
 
@@ -174,6 +178,7 @@ func (r *room) dropFromHost(detach protocol.Detach) {
 	for _, waiting := range r.takeWaitingAttaches() {
 		waiting.link.refuseAttach(waiting.attach, detach)
 	}
+	r.dropMessages(detach)
 	if r.alarmTimer != nil {
 		r.alarmTimer.Stop()
 	}

@@ -54,6 +54,10 @@ func (r *room) enterHibernation() {
 	if r.presence.Len() == 0 {
 		r.presence = presence.Table{}
 	}
+	if r.hasMessageWork() {
+		return
+	}
+	r.messages = nil
 	if len(r.streams) == 0 && !r.hasImminentAlarm() {
 		r.releaseOwnership(r.restartActivation)
 	}

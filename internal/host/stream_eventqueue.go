@@ -75,7 +75,7 @@ func getEventPriority(event *queuedEvent) admission.Priority {
 		return admission.Edit
 	case isFrame:
 		return admission.Wake
-	case event.Input.Kind == protocol.EventClose || event.Kind == app.EventStreamEnd:
+	case event.Input.Kind == protocol.EventClose || event.Kind == app.EventStreamEnd || event.Kind == app.EventMessage:
 		return admission.Background
 	}
 	return admission.Join

@@ -180,6 +180,7 @@ func (r *room) addToCommit(effects *app.Effects, events []*queuedEvent) {
 		r.outbox.RecordAwaitedOutputs(a.pipeline.GetLastOutputSeq(&r.header))
 	}
 	r.recordQueries(events, effects)
+	r.applyMessageEffects(&effects.Messages, events)
 	a.queue.RemoveEvents(eventCount, h.loop.Now())
 	r.applyPresence(effects)
 	// A task needs its instance from the turn that starts it until the turn that takes its result.

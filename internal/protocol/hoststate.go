@@ -17,7 +17,11 @@ type HostState struct {
 	// ExtraAbortedGaps is how often, beyond once, aborted restores have added [RestoreEpochGap] in the run of such gaps that ends at AbortEpoch.
 	// Only release 0.5.0 counts them.
 	ExtraAbortedGaps uint32
-	Provenance       Provenance
+	// HasPendingMessages says that the room stores messages for other rooms, which its next owner must deliver.
+	// A restore does not update it. It needs [Format6].
+	HasPendingMessages bool
+	// Provenance has optional fields of its own, so it must be encoded last.
+	Provenance Provenance
 }
 
 // RestoreRecord is committed with the last part of a restored room. It tells a later command what this one has done.
@@ -48,15 +52,19 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	var markerCount uint32
 	wire.Uint(c, &markerCount)
 	hasProvenance := s.Provenance != Provenance{}
-	if markerCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || hasProvenance) {
+	needsFormat6 := hasProvenance || s.HasPendingMessages
+	if markerCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || needsFormat6) {
 		return
 	}
 	s.LastRestore.VisitFields(c)
-	if c.HasMoreIf(s.AbortEpoch != 0 || hasProvenance) {
+	if c.HasMoreIf(s.AbortEpoch != 0 || needsFormat6) {
 		wire.Uint(c, &s.AbortEpoch)
 	}
-	if c.HasMoreIf(s.ExtraAbortedGaps != 0 || hasProvenance) {
+	if c.HasMoreIf(s.ExtraAbortedGaps != 0 || needsFormat6) {
 		wire.Uint(c, &s.ExtraAbortedGaps)
+	}
+	if c.HasMoreIf(needsFormat6) {
+		wire.Bool(c, &s.HasPendingMessages)
 	}
 	if c.HasMoreIf(hasProvenance) {
 		s.Provenance.VisitFields(c)

@@ -19,7 +19,8 @@ const MaxMessageSize = 64 << 20
 
 // MessageType identifies a message on the wire. Values are never reused. Each
 // conversation has a range: link 1-15, stream 16-47, store 48-63, replication
-// 64-95, handoff 96-127, membership 128-159, administration 160-191, backup 192-207.
+// 64-95, handoff 96-111, messages between rooms 112-127,
+// membership 128-159, administration 160-191, backup 192-207.
 type MessageType uint8
 
 // Message is a value that a link carries.

@@ -181,6 +181,8 @@ type RoomDescription struct {
 	AlarmTime time.Time       `json:"alarm_time,omitzero"`
 	// IsRestoring says that a restore or an import of the room has started and not finished.
 	IsRestoring bool `json:"restoring,omitempty"`
+	// HasPendingMessages says that the room stores messages for other rooms.
+	HasPendingMessages bool `json:"has_pending_messages,omitempty"`
 	// Gateways lists the gateways with an open stream to the room.
 	Gateways []protocol.NodeID `json:"gateways,omitempty"`
 	// Runtime is the owner's description, a JSON object. RuntimeError says why it is missing.

@@ -15,7 +15,7 @@ import (
 const probeVariable = "ROOMD_CHAOS_PROBE"
 
 // IsProbeRequested reports whether this process is a node of a run, and must serve
-// proberoom.Type. No other may: any client can make such a room fail or delete it.
+// the types of package proberoom. No other may: any client can make such a room fail or delete it.
 func IsProbeRequested() bool { return os.Getenv(probeVariable) != "" }
 
 // checkProbeType fails for an application's own binary, which has the command but not its room types.
@@ -33,13 +33,15 @@ func (r *run) startProbe() {
 	for _, gateway := range r.cluster.GetManifest().ListNodes(protocol.RoleGateway) {
 		addresses = append(addresses, gateway.Address)
 	}
-	r.callOnLoop(func() { r.probe = probe.Start(r.loop, addresses) })
+	r.callOnLoop(func() { r.probe, r.messages = probe.Start(r.loop, addresses), probe.StartMessages(r.loop, addresses) })
 }
 
 func (r *run) checkProbeDone(context.Context) (err error) {
 	r.callOnLoop(func() {
 		if !r.probe.IsDone() {
 			err = errors.New("the probe of the object model has not finished")
+		} else if !r.messages.IsDone() {
+			err = errors.New("the check of the messages between rooms has not finished")
 		}
 	})
 	return err

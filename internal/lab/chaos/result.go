@@ -24,8 +24,22 @@ type result struct {
 	Closes      map[protocol.CloseCode]loadgen.Closes `json:"closes,omitempty"`
 	Report      *history.Report                       `json:"report"`
 	ObjectModel objectModelResult                     `json:"object_model"`
+	Messages    messageResult                         `json:"messages"`
 	// Failures is empty if the run passed.
 	Failures []string `json:"failures,omitempty"`
+}
+
+// messageResult is the verdict of [probe.MessageClient].
+type messageResult struct {
+	IsViolated bool `json:"violated"`
+	Count      int  `json:"count"`
+}
+
+func (r messageResult) String() string {
+	if r.IsViolated {
+		return "VIOLATED"
+	}
+	return fmt.Sprintf("%d had one outcome each, in order", r.Count)
 }
 
 // objectModelResult is the verdict of package probe.
@@ -121,7 +135,7 @@ func (r *result) String() string {
 	for _, code := range slices.Sorted(maps.Keys(r.Closes)) {
 		fmt.Fprintf(output, "%d sockets closed with code %d, such as %q\n", r.Closes[code].Count, code, r.Closes[code].ExampleReason)
 	}
-	fmt.Fprintf(output, "%vObject model: %v.\n", r.Report, r.ObjectModel)
+	fmt.Fprintf(output, "%vObject model: %v.\nMessages between rooms: %v.\n", r.Report, r.ObjectModel, r.Messages)
 	if len(r.Failures) == 0 {
 		fmt.Fprintf(output, "\nPassed: no violation, and the cluster recovered from each of %d rounds.\n", len(r.Rounds))
 	}

@@ -51,6 +51,7 @@ type run struct {
 	generator *loadgen.Generator
 	checker   *history.Checker
 	probe     *probe.Client
+	messages  *probe.MessageClient
 	startTime time.Time
 	result    result
 }
@@ -72,6 +73,7 @@ func (r *run) executeRounds(ctx context.Context, binary, directory string) error
 	r.startTime = time.Now()
 	if err = r.runRounds(ctx); err == nil {
 		r.callOnLoop(r.probe.Finish)
+		r.callOnLoop(r.messages.Finish)
 		sleepFor(ctx, r.duration-time.Since(r.startTime))
 		err = errors.Join(waitUntil(ctx, r.checkClientsDone), waitUntil(ctx, r.checkProbeDone))
 	}
@@ -193,6 +195,9 @@ func (r *run) collectVerdicts() {
 	r.result.addFailure(r.result.Report.Err())
 	violations := r.probe.Verify()
 	r.result.ObjectModel = objectModelResult{IsViolated: violations != nil, EventCounts: maps.Clone(r.probe.GetEventCounts())}
+	r.result.addFailure(violations)
+	violations = r.messages.Verify()
+	r.result.Messages = messageResult{IsViolated: violations != nil, Count: r.messages.CountMessages()}
 	r.result.addFailure(violations)
 	if r.generator.IsDone() {
 		r.result.addLoad(r.generator.GetResult(), r.profile)

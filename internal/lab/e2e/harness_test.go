@@ -68,11 +68,13 @@ func TestMain(m *testing.M) {
 		lab.Main(whiteboard.Type, unmigratableTreeType)
 	case agentBinaryName:
 		lab.Main(whiteboard.Type, taskroom.NewType(tokenInterval))
+	case mailboxBinaryName:
+		lab.Main(whiteboard.Type, proberoom.MailboxType)
 	case treeBinaryName:
 		lab.Main(whiteboard.Type, treeType)
 	}
 	if chaos.IsProbeRequested() {
-		lab.Main(whiteboard.Type, proberoom.Type)
+		lab.Main(whiteboard.Type, proberoom.Type, proberoom.MailboxType)
 	}
 	if costlyroom.IsRequested() {
 		lab.Main(whiteboard.Type, costlyroom.NewType(time.Sleep))

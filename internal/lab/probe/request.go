@@ -21,19 +21,24 @@ func sendRequest[T any](r *round, command *Command, done func(T, error)) {
 	if command != nil {
 		method, body = http.MethodPost, encodeCommand(*command)
 	}
+	RequestJSON(r.loop, r.gatewayAddresses, method, r.path, body, done)
+}
+
+// RequestJSON sends a request through a random gateway, and decodes the response.
+func RequestJSON[T any](loop env.Loop, gatewayAddresses []string, method, path string, body []byte, done func(T, error)) {
 	reader := &responseReader{}
-	address := drawOption(r.Client, r.gatewayAddresses...)
-	conn := r.loop.Dial(address, reader)
+	address := gatewayAddresses[loop.Rand().IntN(len(gatewayAddresses))]
+	conn := loop.Dial(address, reader)
 	conn.Write(fmt.Appendf(nil, "%s %s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s",
-		method, r.path, address, len(body), body))
-	timer := r.loop.AfterFunc(requestTimeout, func() { reader.OnClose(os.ErrDeadlineExceeded) })
+		method, path, address, len(body), body))
+	timer := loop.AfterFunc(requestTimeout, func() { reader.OnClose(os.ErrDeadlineExceeded) })
 	reader.onClose = func(cause error) {
 		timer.Stop()
 		conn.Abort()
 		var result T
 		err := reader.decodeBody(&result)
 		if err != nil {
-			err = fmt.Errorf("%s %s through %s: %w (connection: %w)", method, r.path, address, err, cause)
+			err = fmt.Errorf("%s %s through %s: %w (connection: %w)", method, path, address, err, cause)
 		}
 		done(result, err)
 	}

@@ -24,6 +24,8 @@ const (
 // profile is a family of fault schedules, with what the cluster promises under it.
 type profile struct {
 	name string
+	// sendsMessages adds the workload of messageClient.
+	sendsMessages bool
 	// faults are drawn uniformly, for machines of roles.
 	faults []fault
 	roles  []protocol.Role

@@ -11,6 +11,9 @@ import (
 // shape is the size and tuning of a simulated cluster. Small limits make rare
 // paths, such as snapshots and cache eviction, common. Zero selects a role's default.
 type shape struct {
+	// hasMailboxes gives the hosts proberoom.MailboxType.
+	hasMailboxes bool
+
 	controllerCount, storeCount, hostCount, gatewayCount int
 	shardCount, gatewayLoopCount, zoneCount              int
 	// hostMachineCount and gatewayMachineCount, if positive, spread a role over that many physical machines, each with one network interface.

@@ -42,10 +42,11 @@ type Result struct {
 	Err error
 	// Digest covers the content and time of all link traffic. Runs of one seed have the same digest.
 	Digest uint64
-	// EditCount, FaultCount and TransferCount show that the run did something.
+	// EditCount, FaultCount, TransferCount and MessageCount show that the run did something.
 	EditCount     int64
 	FaultCount    int
 	TransferCount int
+	MessageCount  int
 }
 
 // simulation is the state of one run.
@@ -64,6 +65,7 @@ type simulation struct {
 	faults        faultState
 	editCount     int64
 	transferCount int
+	messageCount  int
 	violations    []error
 	failedFormats []string
 }
@@ -115,6 +117,7 @@ func runSeed(ctx context.Context, seed uint64, trace io.Writer, profiles []profi
 			EditCount:     s.editCount,
 			FaultCount:    s.faults.count,
 			TransferCount: s.transferCount,
+			MessageCount:  s.messageCount,
 		}
 	}()
 	s.runScenario()
@@ -128,6 +131,9 @@ func (s *simulation) runScenario() {
 		return
 	}
 	s.clients = []client{newWhiteboardClient(s), &probeClient{sim: s}}
+	if s.profile.sendsMessages {
+		s.clients = append(s.clients, &messageClient{sim: s})
+	}
 	if !s.waitUntil("the clients are connected", s.allClients(client.isReady)) {
 		return
 	}

@@ -29,5 +29,8 @@ const (
 	TransferPresence Name = "transfer-presence" // the new gateway omits the presence values that the client has
 )
 
+// MessageDeduplication makes a message between rooms take effect once: its receiver skips one that its receipt covers.
+const MessageDeduplication Name = "message-deduplication"
+
 // LineageCheck protects P6: peers and controllers replace their tokens when a copy of a store's disk runs elsewhere.
 const LineageCheck Name = "lineage-token"

@@ -163,7 +163,7 @@ func (c *Client) readCommittedView(ctx context.Context, keyPrefix string) (view 
 	return view, err
 }
 
-// loadEntries reads a room of the system shard. No page is older than the call. It fails if the room's epoch changes meanwhile.
+// loadEntries reads a room that has an owner. No page is older than the call. It fails if the room's epoch changes meanwhile.
 func (c *Client) loadEntries(ctx context.Context, room protocol.RoomID, keys protocol.KeyRange, visit func([]protocol.Entry) error) error {
 	inspection, err := c.submitCommand(ctx, protocol.Command{Operation: protocol.OpInspect, Room: room})
 	if err != nil || !inspection.Header.Exists() { // The load of a room without a record is fenced.

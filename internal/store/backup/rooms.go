@@ -100,6 +100,13 @@ func (c *Client) ReadRoom(ctx context.Context, room protocol.RoomID, visit func(
 	return err
 }
 
+// ReadPrefix passes the entries of room with keyPrefix to visit, in pages that can be from different commits.
+// It fails unless the room has one owner throughout.
+func (c *Client) ReadPrefix(ctx context.Context, room protocol.RoomID, keyPrefix string, visit func([]protocol.Entry) error) error {
+	keys := protocol.KeyRange{Start: []byte(keyPrefix), End: []byte(getPrefixEnd(protocol.RoomID(keyPrefix)))}
+	return c.loadEntries(ctx, room, keys, visit)
+}
+
 // ErrMissingRoom is wrapped by the error for a room that stores nothing.
 var ErrMissingRoom = errors.New("does not exist")
 

@@ -37,7 +37,7 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 		}
 	}
 	if part.Room != w.id {
-		part = omitTasks(part)
+		part = omitTasksAndMessages(part)
 	}
 	w.hashPart(part)
 	switch {
@@ -193,12 +193,13 @@ func (w *roomWriter) buildRelease() protocol.Command {
 	return protocol.Command{Operation: protocol.OpRelease}
 }
 
-// omitTasks returns part as a room with another ID gets it. That room would report each saved task as interrupted,
+// omitTasksAndMessages returns part as a room with another ID gets it. That room would report each saved task as interrupted,
 // and its retry would repeat the source's external effect under another idempotency key, which includes the room's ID.
-func omitTasks(part *protocol.RoomPart) *protocol.RoomPart {
+// It would likewise send each pending message again, and the source's receipts would make it skip messages of its own.
+func omitTasksAndMessages(part *protocol.RoomPart) *protocol.RoomPart {
 	result := *part
 	result.Page.Entries = slices.DeleteFunc(slices.Clone(part.Page.Entries), func(entry protocol.Entry) bool {
-		return bytes.HasPrefix(entry.Key, []byte(app.TaskKeyPrefix))
+		return bytes.HasPrefix(entry.Key, []byte(app.TaskKeyPrefix)) || app.IsMessageKey(entry.Key)
 	})
 	return &result
 }

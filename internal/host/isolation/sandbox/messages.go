@@ -57,6 +57,7 @@ type TurnReply struct {
 	Blobs             EncodedBlobs
 	Presence          []protocol.PresenceValue
 	TaskIDs           []uint64
+	Messages          app.MessageEffects
 	AlarmTime         int64
 	AlarmChanged      bool
 	Failure           string

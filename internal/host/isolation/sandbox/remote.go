@@ -137,6 +137,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	if reply.AlarmChanged {
 		effects.AlarmTime, effects.AlarmChanged = reply.AlarmTime, true
 	}
+	effects.Messages.AppendEffects(&reply.Messages)
 	for _, taskID := range reply.TaskIDs {
 		i.taskCount++
 		effects.Tasks = append(effects.Tasks, func(ctx context.Context) any { return i.runTask(ctx, taskID) })

@@ -1,0 +1,154 @@
+package host
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var errPeerRemoved = errors.New("the view no longer lists the host")
+
+// messageRouter is the part of the messages between rooms that a host's rooms share.
+type messageRouter struct {
+	peers map[protocol.Incarnation]*messagePeer
+	// owners has the redirects that deliveries have received. A stale one costs another redirect.
+	owners ownerHints
+	// inboxBytes is the size of all deliveries that wait for a turn, and activationCount counts the rooms that they are acquiring.
+	inboxBytes, activationCount int
+}
+
+// transmission is a delivery that has no reply yet.
+type transmission struct {
+	channel *channel
+	message *protocol.RoomMessage
+}
+
+// messagePeer is a host to which this one delivers, which can be this one. It has a link of
+// its own, so that a backlog of messages delays no move. Each delivery gets exactly one reply.
+type messagePeer struct {
+	host        *Host
+	incarnation protocol.Incarnation
+	link        *link.Link // nil for this host
+	isClosed    bool
+
+	transmissions map[uint64]transmission // by attempt
+	lastAttempt   uint64
+}
+
+// routeMessages guesses the host of the channel's receiver as a gateway does. It returns nil if no host qualifies.
+func (h *Host) routeMessages(c *channel) *messagePeer {
+	view := h.agent.View()
+	hint, _ := h.messages.owners.findHint(c.receiver)
+	if local := h.roomsByID[c.receiver]; local != nil && local.phase == phaseServing {
+		hint.owner = h.agent.Incarnation()
+	}
+	member := view.FindByIncarnation(hint.owner)
+	if member == nil {
+		member = view.PlaceRoom(c.receiver, 0, c.excluded...)
+	}
+	if member == nil {
+		// A host that is out of service takes no room, but it can own this one, or name its owner.
+		member, c.excluded = findHostOfType(view, c.receiver.Type(), c.excluded), nil
+	}
+	if member == nil {
+		return nil
+	}
+	return h.getMessagePeer(member)
+}
+
+func findHostOfType(view *membership.View, name string, excluded []protocol.Incarnation) *protocol.Member {
+	for _, host := range view.ListMembers(protocol.RoleHost) {
+		hasType := slices.ContainsFunc(host.RoomTypes, func(roomType protocol.RoomType) bool { return roomType.Name == name })
+		if hasType && !slices.Contains(excluded, host.Incarnation) {
+			return host
+		}
+	}
+	return nil
+}
+
+// updateRoute learns from the reply of peer to a delivery of c.
+func (h *Host) updateRoute(c *channel, peer *messagePeer, reply *protocol.MessageReply) {
+	switch reply.Status {
+	case protocol.MessageHandled:
+		c.excluded = nil
+	case protocol.MessageRedirected:
+		c.peer = nil
+		h.messages.owners.recordOwner(c.receiver, &protocol.RoomHeader{Epoch: reply.Epoch, Owner: reply.Owner}, h.loop.Now())
+	case protocol.MessageRefused:
+		c.peer = nil
+		if hint, _ := h.messages.owners.findHint(c.receiver); hint.owner == peer.incarnation {
+			h.messages.owners.recordOwner(c.receiver, &protocol.RoomHeader{}, h.loop.Now())
+		}
+		if !slices.Contains(c.excluded, peer.incarnation) {
+			c.excluded = append(c.excluded, peer.incarnation)
+		}
+	default:
+	}
+}
+
+func (h *Host) getMessagePeer(member *protocol.Member) *messagePeer {
+	p := h.messages.peers[member.Incarnation]
+	if p == nil {
+		p = &messagePeer{host: h, incarnation: member.Incarnation, transmissions: map[uint64]transmission{}}
+		if member.Incarnation != h.agent.Incarnation() {
+			p.link = h.endpoint.Dial(member.Address, member.Incarnation, protocol.ClassData, p)
+		}
+		h.messages.peers[member.Incarnation] = p
+	}
+	return p
+}
+
+// closeRemovedPeers ends the wait for the replies of hosts that view omits, which may be paused.
+func (h *Host) closeRemovedPeers(view *membership.View) {
+	for _, incarnation := range slices.Sorted(maps.Keys(h.messages.peers)) {
+		if p := h.messages.peers[incarnation]; p != nil && view.FindByIncarnation(incarnation) == nil {
+			if p.link != nil {
+				p.link.Close()
+			}
+			p.OnClose(p.link, errPeerRemoved)
+		}
+	}
+}
+
+// sendDelivery never calls the channel before it returns.
+func (p *messagePeer) sendDelivery(sent transmission, delivery *protocol.MessageDelivery) {
+	p.lastAttempt++
+	delivery.Attempt = p.lastAttempt
+	p.transmissions[delivery.Attempt] = sent
+	if p.link != nil {
+		p.link.Send(delivery)
+	} else {
+		p.host.loop.Defer(func() { p.host.receiveDelivery(delivery, p) })
+	}
+}
+
+// Send implements replyPath for the deliveries within this host.
+func (p *messagePeer) Send(reply protocol.Message) {
+	p.host.loop.Defer(func() { p.OnMessage(nil, reply) })
+}
+
+func (p *messagePeer) OnMessage(_ *link.Link, message protocol.Message) {
+	reply, isReply := message.(*protocol.MessageReply)
+	if !isReply {
+		return
+	}
+	if sent, isFound := p.transmissions[reply.Attempt]; isFound {
+		delete(p.transmissions, reply.Attempt)
+		sent.channel.handleReply(p, sent.message, reply)
+	}
+}
+
+func (p *messagePeer) OnClose(*link.Link, error) {
+	if p.isClosed {
+		return
+	}
+	p.isClosed = true
+	delete(p.host.messages.peers, p.incarnation)
+	for _, attempt := range slices.Sorted(maps.Keys(p.transmissions)) {
+		p.OnMessage(nil, &protocol.MessageReply{Attempt: attempt, MessageOutcome: protocol.MessageOutcome{Status: protocol.MessageRefused}})
+	}
+}
