@@ -55,6 +55,7 @@ var (
 func TestMain(m *testing.M) {
 	runProbeMainIfNamed()
 	runMigratingMainIfNamed()
+	runSchemaMainIfNamed()
 	switch filepath.Base(os.Args[0]) {
 	case edgeBinaryName:
 		lab.Main(echoType, limitsType, foreignType, cursorType, largeEchoType)
