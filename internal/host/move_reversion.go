@@ -140,12 +140,17 @@ func (v *reversion) RequestLoad(keys protocol.KeyRange) { v.room.RequestLoad(key
 
 // FinishBatch implements [executor.Owner].
 func (v *reversion) FinishBatch(duration time.Duration) {
+	r := v.room
 	v.isInBatch = false
-	v.room.FinishBatch(duration)
+	r.FinishBatch(duration)
 	if v.state == reversionFinished {
-		v.room.discardInstance() // The room is already stopped, so copying its cache would only prolong the pause.
+		r.discardInstance() // The room is already stopped, so copying its cache would only prolong the pause.
 	}
-	v.continueMove()
+	if v.state == reversionFinished && len(r.streams) == 0 {
+		r.activity.pipeline.AddCallback(v.continueMove) // After that commit, the room can be released instead of moved.
+	} else {
+		v.continueMove()
+	}
 }
 
 // FailTurn implements [executor.Owner].

@@ -60,7 +60,7 @@ func startSchemaCluster(t *testing.T, seed uint64) *schemaCluster {
 	registerCleanup(t, s.cluster.killMachines)
 	c.waitFor("the cluster is healthy", s.cluster.isHealthy)
 	for range 2 {
-		c.addCanary("second")
+		c.addCanary("second", 2)
 	}
 	return c
 }
@@ -76,11 +76,11 @@ func (c *schemaCluster) installBuild(m *machine, build string, schema uint32) {
 	}}
 }
 
-func (c *schemaCluster) addCanary(build string) {
+func (c *schemaCluster) addCanary(build string, schema uint32) {
 	c.cluster.addMachines(protocol.RoleHost, 1)
 	m := c.cluster.machines[len(c.cluster.machines)-1]
 	m.isCanary, c.canaries = true, append(c.canaries, m)
-	c.installBuild(m, build, 2)
+	c.installBuild(m, build, schema)
 	m.startProcess()
 	c.waitFor("the canary host is ready", func() bool { return m.checkReady() == nil })
 }
@@ -222,6 +222,53 @@ func TestSocketsStayOpenWhileALongMigrationAndItsRevertSurviveCrashes(t *testing
 	c.verifyReturn()
 }
 
+func TestJoinWaitsForALongMigration(t *testing.T) {
+	t.Parallel()
+	c := startSchemaCluster(t, *FirstSeed)
+	room := c.addRoom(int(protocol.StallTimeout/schemaStepDuration) * 3 / 2 * schemaStepEntryCount)
+	room.closeClient()
+	c.startRollout(100)
+	c.world.RunFor(2 * time.Second)
+	var joiners []*schemaRoom
+	for range 4 {
+		joiner := &schemaRoom{cluster: c, id: room.id, entryCounts: room.entryCounts}
+		joiner.sendCommand(".", "verify .")
+		joiners = append(joiners, joiner)
+		c.runWithEdits(time.Second)
+	}
+	for _, joiner := range joiners {
+		joiner.waitForReplies()
+	}
+}
+
+func TestDeadlineOfAFrameCountsFromTheLastStep(t *testing.T) {
+	t.Parallel()
+	c := startSchemaCluster(t, *FirstSeed)
+	room := c.addRoom(400 * schemaStepEntryCount)
+	c.startRollout(100)
+	c.runWithEdits(12 * time.Second)
+	require.Zero(t, room.client.closeCode)
+	for _, m := range c.cluster.listMachines(protocol.RoleStore) {
+		m.killProcess()
+	}
+	require.True(t, c.world.RunUntil(protocol.StallTimeout, func() bool { return room.client.closeCode == protocol.CloseTryAgainLater }))
+}
+
+func TestAbortRevertsHibernatedRooms(t *testing.T) {
+	t.Parallel()
+	c := startSchemaCluster(t, *FirstSeed)
+	c.startRollout(100)
+	c.world.RunFor(time.Second)
+	c.addRoom(20) // Its socket stays open.
+	for range 20 {
+		c.addRoom(5).closeClient()
+	}
+	c.world.RunFor(5 * time.Second)
+	c.waitForRoomsLeft(21)
+	c.abortRollout()
+	c.verifyReturn()
+}
+
 func TestAbortInterruptsAMigration(t *testing.T) {
 	t.Parallel()
 	const stepCount = 200
@@ -264,16 +311,9 @@ func TestAbortFindsIdleRoomsAfterEveryCanaryHostHasCrashed(t *testing.T) {
 	require.Contains(t, c.cluster.describeProblems(), "5 rooms may have the schema of build second")
 
 	// A rollout without a higher schema would not track them.
-	c.addCanary("third")
-	third := c.canaries[2]
-	third.killProcess()
-	c.installBuild(third, "third", 1)
-	third.startProcess()
-	c.waitFor("the canary host is ready", func() bool { return third.checkReady() == nil })
-	c.onStep = func(*machine, roomd.Step) error { return errors.New("injected failure") }
+	c.addCanary("third", 1)
 	require.ErrorContains(t, callAdmin(c, admin.StartRollout, admin.StartRolloutRequest{Build: "third", Percent: 1}), "may still have the schema")
 
-	c.onStep = nil
 	c.canaries[0].startProcess()
 	c.verifyReturn()
 }
@@ -296,7 +336,7 @@ func TestCorrectedBuildRevertsTheRoomsOfAFailingRevertStep(t *testing.T) {
 	c.runWithEdits(12 * time.Second) // The room still serves.
 	c.rooms[0].waitForReplies()
 	c.waitForRoomsLeft(2)
-	c.addCanary("corrected")
+	c.addCanary("corrected", 2)
 	for _, m := range c.canaries[:2] {
 		m.stopGracefully(func() {})
 	}

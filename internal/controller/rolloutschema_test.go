@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+var revertibleBoard = protocol.RoomType{Name: "board", Schema: 2, Settings: (&protocol.TypeSettings{CanRevert: true}).Encode()}
+
+func TestRolloutWithAHigherSchemaSurvivesItsController(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	c.startBuild("canary-0", "new", true, revertibleBoard)
+	require.True(t, mustCall(c, admin.StartRollout, tenPercent).RaisesSchema)
+	c.findActive().Kill()
+	c.startBuild("canary-1", "new", true, revertibleBoard)
+	rollout := mustCall(c, admin.GetStatus, struct{}{}).Rollout
+	require.Equal(t, admin.RolloutRunning, rollout.State)
+	require.True(t, rollout.RaisesSchema)
+	require.Nil(t, rollout.RoomsLeft, "no store has reported a count")
+}
+
+func TestRolloutWithAHigherSchemaNeedsFormat6(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.startBuild("canary-0", "new", true, revertibleBoard)
+	c.findActive().cluster.view.Format = protocol.FormatEpochPrefixes
+	mustCall(c, admin.Isolate, admin.IsolateRequest{Room: "board/a"}) // publishes a view with that format
+	c.RunFor(time.Second)
+	requireCallError(c, admin.StartRollout, tenPercent, "needs stored format 6")
+}
+
+func TestHostWithALowerSchemaAbortsARolloutThatTracksNoRooms(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	regular := protocol.RoomType{Name: "chart", Schema: 2}
+	canary := revertibleBoard
+	canary.Name = regular.Name
+	c.startBuild("regular", "old", false, regular)
+	c.startBuild("canary-0", "new", true, canary)
+	require.False(t, mustCall(c, admin.StartRollout, tenPercent).RaisesSchema)
+	c.startBuild("older", "older", false, protocol.RoomType{Name: regular.Name, Schema: 1})
+	require.Contains(t, c.view.Rollout.AbortReason, "has joined with a lower schema")
+}
