@@ -51,6 +51,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Pacing a large room at its host](host-pacing.md)
 - [What a slow gateway gives up](slow-gateways.md)
 - [Starved gateways in the full fleet](fleet-starved-gateways.md)
+- [Half the packets for a starved gateway](gateway-packets.md)
 - [How long a cursor waits for a packet](presence-delay.md)
 - [Presence in a crowd](presence-budget.md)
 - [Waking every room at once](mass-wakes.md)

@@ -132,8 +132,14 @@ func (h *hostLink) handleStoreOutage(outageStart env.Instant) {
 // Sockets close early so that all Close frames of a lost host or zone arrive in time. A link whose confirmations still advance is only
 // behind. If it counted as lost, a delay of 1 s on most links would close every socket, and their rejoins would sustain that delay.
 // So is each link of a congested machine, whose Close frames would wait in the same queue as the confirmations.
+//
+// A machine whose network delivers nothing cannot close a socket. It reads the confirmations that the stall has delayed before it judges
+// them. A room that has moved meanwhile still closes at once, because its handoff counts from the last confirmation before its Detach.
 func (h *hostLink) getMaxConfirmationAge(now env.Instant) time.Duration {
 	c := &h.confirmation
+	if h.worker.overload.IsNetworkStalled(now) {
+		return stallLimit
+	}
 	if c.hasConfirmation && (now.Sub(c.advanceTime) < laggingHostThreshold || h.worker.overload.IsMachineCongested(now)) {
 		return h.worker.closeSlack.GetMaxLimit() - sweepInterval
 	}

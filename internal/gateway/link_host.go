@@ -38,6 +38,8 @@ type hostLink struct {
 
 	confirmation confirmationTracker
 	permitPeer   admission.Peer
+	// writeIntervals is the last request on link.
+	writeIntervals protocol.WriteIntervals
 
 	failureCount int32       // links that failed since one was established
 	failureStart env.Instant // when the first of them failed
@@ -171,6 +173,7 @@ func (h *hostLink) closeLink() {
 		h.link.Close()
 	}
 	h.link, h.confirmation = nil, confirmationTracker{}
+	h.writeIntervals = protocol.WriteIntervals{}
 	h.sendQueue.Clear()
 	h.blockedStreams = blockedStreams{}
 	h.transfers = nil

@@ -47,15 +47,28 @@ func (m overloadMetrics) recordChange(previous, level overload.Level) {
 func (w *worker) updateOverload(now env.Instant) {
 	previous, linkDelay := w.overload.GetLevel(), w.findMedianQueueDelay()
 	w.delayEstimator.LinkQueueDelay = linkDelay
+	sparsity := w.measureLinkSparsity()
+	shortage := w.measureCPUShortage(sparsity)
+	w.overload.RecordCPUShortage(now, shortage)
 	w.overload.Update(now, overload.Signals{
 		LinkDelay: linkDelay, LoopDelay: time.Duration(w.gateway.loopDelay.Load()), IsOutlier: w.isDegraded(),
 	})
 	w.scheduler.SetMaxRound(w.overload.GetMaxRound())
 	if w.overload.GetLevel() != previous {
-		w.reportOverloadLevel(previous)
+		w.reportOverloadLevel(previous, shortage)
 	}
+	w.endpoint.SetCongested(w.overload.IsMachineCongested(now))
+	w.requestWriteIntervals(selectWriteIntervals(w.overload.GetLevel(), sparsity))
 	w.probeLinks(now)
 	w.transferCostliestSessions()
+}
+
+// measureCPUShortage counts steal time only as far as the links are sparse. On dense links, a queue forms larger batches, which drain it.
+func (w *worker) measureCPUShortage(sparsity float64) float64 {
+	if sparsity == 0 {
+		return 0
+	}
+	return sparsity * w.loop.GetCPUShortage()
 }
 
 func (w *worker) probeLinks(now env.Instant) {
@@ -122,7 +135,7 @@ func (w *worker) refusesAllJoins() bool {
 	return w.isDraining || w.view == nil || w.overload.RefusesJoins()
 }
 
-func (w *worker) reportOverloadLevel(previous overload.Level) {
+func (w *worker) reportOverloadLevel(previous overload.Level, cpuShortage float64) {
 	level := w.overload.GetLevel()
 	w.gateway.overloadMetrics.recordChange(previous, level)
 	severity := slog.LevelInfo
@@ -133,5 +146,6 @@ func (w *worker) reportOverloadLevel(previous overload.Level) {
 		severity = slog.LevelWarn
 	}
 	w.config.Logger.Log(context.Background(), severity, "the overload level changed",
-		"overload_level", level.String(), "previous", previous.String(), "delay", w.overload.GetDelay(), "is_degraded", w.isDegraded())
+		"overload_level", level.String(), "previous", previous.String(), "delay", w.overload.GetDelay(),
+		"cpu_shortage", cpuShortage, "is_degraded", w.isDegraded())
 }

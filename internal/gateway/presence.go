@@ -36,9 +36,14 @@ func (st *stream) setPresence(value protocol.PresenceValue) {
 }
 
 // requestPresenceRound lets new values wait for the room's next round, unless the last one with new values is old.
+// A loop that saves packets lets even the first value wait, because an edit's round often follows and carries it.
 func (st *stream) requestPresenceRound() {
+	w := st.worker
+	if !st.presence.needsRound && w.overload.IsSavingPackets() {
+		st.presence.lastRoundTime = w.loop.Now()
+	}
 	st.presence.needsRound = true
-	if w := st.worker; w.loop.Now().Sub(st.presence.lastRoundTime) >= max(protocol.MinPresenceInterval, w.overload.GetPresenceInterval(w.loop)) {
+	if w.loop.Now().Sub(st.presence.lastRoundTime) >= max(protocol.MinPresenceInterval, w.overload.GetPresenceInterval(w.loop)) {
 		st.startRound(0)
 	} else {
 		st.startTicking()

@@ -95,11 +95,14 @@ func (s *stream) sendOutputs(box *outbox.Outbox) (isUrgent bool) {
 	message.StreamHeader, message.StreamCount = s.buildHeader(), uint32(len(s.room.streams))
 	s.queryReadersIfDue()
 	message.EventIntervalMilliseconds = s.getEventIntervalMilliseconds()
-	hasProgress, isUrgent := s.progress.FillReport(message, s.room.outbox.HasUnreadOutputs(&s.cursor))
-	isUrgent = isUrgent || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, s.needsWrite)
-	if isUrgent {
+	hasProgress, isAnswer := s.progress.FillReport(message, s.room.outbox.HasUnreadOutputs(&s.cursor))
+	isUrgent = isAnswer || s.hasNewPeer() || slices.ContainsFunc(message.Outputs, s.needsWrite)
+	switch {
+	case isAnswer:
 		s.link.Send(message)
-	} else if hasProgress || len(message.Outputs) > 0 {
+	case isUrgent:
+		s.link.SendCoalesced(message, s.link.writeIntervals.getOutputInterval(message.Outputs))
+	case hasProgress || len(message.Outputs) > 0:
 		s.link.SendLazily(message)
 	}
 	s.wasOnlyStream = message.StreamCount == 1

@@ -221,7 +221,7 @@ func (s *stream) sendPresence(values []protocol.PresenceValue) {
 		s.link.SendLazily(message) // the gateway only stores it
 	} else {
 		h := s.room.host
-		minInterval := max(h.config.PresenceDelay, s.room.presence.Activity.GetWriteInterval())
+		minInterval := max(h.config.PresenceDelay, s.room.presence.Activity.GetWriteInterval(), s.link.writeIntervals.presence)
 		s.link.SendCoalesced(message, max(minInterval, flow.GetPresenceInterval(h.loop, s.link.GetQueueDelay())))
 	}
 	message.Values = nil

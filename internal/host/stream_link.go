@@ -22,6 +22,7 @@ type gatewayLink struct {
 	// blockedStreams have something to send once the link is no longer congested.
 	blockedStreams []*stream
 	clock          remoteClock
+	writeIntervals writeIntervals
 }
 
 // waitingAttach is an Attach, and the events behind it, for a room whose owner is being decided.
@@ -76,6 +77,8 @@ func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
 		g.handleAttach(message)
 	case *protocol.RecoveryNotice:
 		g.host.agent.AddRecoveries(message.Recoveries)
+	case *protocol.WriteIntervals:
+		g.handleWriteIntervals(message)
 	case *protocol.ClockSample:
 		g.clock.addSample(env.Instant(message.Time), g.host.loop.Now())
 	}

@@ -7,10 +7,14 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// maxCoalescedSize is the output from which a longer wait would save no packet, even with segmentation offload.
+const maxCoalescedSize = 48 << 10
+
 type coalescing struct {
 	lastFlush env.Instant
 	timer     env.Timer
-	isWaiting bool
+	// dueTime is when the waiting messages must be written, or zero.
+	dueTime env.Instant
 }
 
 // SendCoalesced is like Send, unless the link's last write was less than interval ago.
@@ -18,20 +22,22 @@ type coalescing struct {
 func (l *Link) SendCoalesced(message protocol.Message, interval time.Duration) {
 	c, loop := &l.coalescing, l.endpoint.loop
 	l.SendLazily(message)
-	switch delay := interval - loop.Now().Sub(c.lastFlush); {
-	case c.isWaiting || l.isFlushDue:
-	case delay <= 0:
+	dueTime := c.lastFlush.Add(interval)
+	switch delay := dueTime.Sub(loop.Now()); {
+	case delay <= 0 || len(l.output) >= maxCoalescedSize:
 		l.scheduleFlush()
+	case l.isFlushDue || c.dueTime != 0 && c.dueTime <= dueTime:
 	case c.timer == nil:
+		c.dueTime = dueTime
 		c.timer = loop.AfterFunc(delay, func() {
-			if c.isWaiting {
+			if c.dueTime != 0 {
 				l.scheduleFlush()
 			}
 		})
 	default:
+		c.dueTime = dueTime
 		c.timer.Reset(delay)
 	}
-	c.isWaiting = true
 }
 
-func (c *coalescing) recordFlush(now env.Instant) { c.lastFlush, c.isWaiting = now, false }
+func (c *coalescing) recordFlush(now env.Instant) { c.lastFlush, c.dueTime = now, 0 }

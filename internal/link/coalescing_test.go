@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,4 +28,24 @@ func TestCoalescedMessageWaitsForTheIntervalAfterAWrite(t *testing.T) {
 	l.Send(&protocol.BlobRelease{})
 	world.RunFor(time.Millisecond)
 	require.Len(t, host.messages, 4, "another write carries the message")
+}
+
+func TestCoalescedMessagesLeaveAtTheEarliestDueTimeOrWhenTheyFillAPacket(t *testing.T) {
+	const shortInterval, longInterval = 20 * time.Millisecond, 200 * time.Millisecond
+	world, gateway, host := startPeers(t)
+	l := gateway.Dial(hostAddress, hostIncarnation, protocol.ClassData, gateway)
+	world.RunFor(time.Minute)
+	l.Send(&protocol.BlobRelease{})
+	world.RunFor(time.Millisecond)
+	for _, interval := range []time.Duration{longInterval, shortInterval, longInterval} {
+		l.SendCoalesced(&protocol.BlobRelease{}, interval)
+	}
+	world.RunFor(shortInterval / 2)
+	require.Len(t, host.messages, 1)
+	world.RunFor(shortInterval)
+	require.Len(t, host.messages, 4)
+
+	l.SendCoalesced(&protocol.Refusal{Reason: strings.Repeat("x", 64<<10)}, longInterval)
+	world.RunFor(shortInterval)
+	require.Len(t, host.messages, 5)
 }

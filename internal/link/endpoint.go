@@ -46,6 +46,7 @@ type Endpoint struct {
 	scratch      scratchMessages
 	writtenBytes uint64
 	isClosed     bool
+	isCongested  bool
 	// verifiedTLSConfig has admitted every open connection, or is nil.
 	verifiedTLSConfig *tls.Config
 	// clusterFormat is that of the last view.

@@ -16,9 +16,19 @@ func (e *Endpoint) Health() *peerhealth.Monitor { return e.health }
 // SetHealth replaces the monitor, so that the endpoints of one node can share one.
 func (e *Endpoint) SetHealth(monitor *peerhealth.Monitor) { e.health = monitor }
 
+// SetCongested says whether the endpoint's own machine delays its packets. Its links then have the longest timeout, and start
+// no test of their paths. Their silence says nothing about their peers, and new connections would wait in the same queue.
+func (e *Endpoint) SetCongested(isCongested bool) { e.isCongested = isCongested }
+
+// SetLinearRetransmission applies [env.SetLinearRetransmission] to what this end sends.
+func (l *Link) SetLinearRetransmission() { env.SetLinearRetransmission(l.transport) }
+
 // getTimeoutExtension returns the link's round trip, which begins as the age of its handshake. A slow
 // peer is reachable but overloaded, and a redial would only cost it another TLS handshake.
 func (l *Link) getTimeoutExtension() time.Duration {
+	if l.endpoint.isCongested {
+		return maxTimeoutExtension
+	}
 	return min(l.prober.SmoothedRoundTrip, maxTimeoutExtension)
 }
 

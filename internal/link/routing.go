@@ -91,7 +91,7 @@ func (e *Endpoint) reportOverdueLinks() {
 
 func (l *Link) reportIfOverdue() {
 	switch {
-	case !l.isOverdue():
+	case l.endpoint.isCongested || !l.isOverdue():
 	case l.IsEstablished():
 		l.endpoint.router.reportOverdue(l.address, l.findStallStart())
 	default:

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,4 +36,16 @@ func setRetransmission(fd int, maxInterval, timeout time.Duration) {
 	// Linux before 6.15 refuses TCP_RTO_MAX_MS.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxInterval.Milliseconds()))
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+// SetLinearRetransmission implements [env.SetLinearRetransmission].
+func (c *conn) SetLinearRetransmission() {
+	if c.state != stateOpen {
+		return
+	}
+	// The option has no effect in the initial slow start, which BBR never leaves on a connection with little data. Reno needs no privilege.
+	if name, _ := unix.GetsockoptString(c.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(name, "bbr") {
+		_ = unix.SetsockoptString(c.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
+	_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 }

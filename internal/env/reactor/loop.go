@@ -50,6 +50,7 @@ type Loop struct {
 	deferred   []func()
 	workers    *workerPool
 	pressure   pressureMeter
+	shortage   shortageMeter
 	polls      pollSchedule
 	helper     helper
 	spare      []func() // the previous array of posted

@@ -52,6 +52,7 @@ type conn struct {
 	isMoving            bool
 	isReset             bool
 	hasSent             bool
+	hasLinearTimeouts   bool
 	segmentCounts       env.SegmentCounts
 	status              env.TCPStatus
 	pendingAcks         []pendingAck

@@ -6,8 +6,15 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// minRetransmissionTimeout is that of Linux.
-const minRetransmissionTimeout = 200 * time.Millisecond
+// These limits are those of Linux.
+const (
+	minRetransmissionTimeout = 200 * time.Millisecond
+	maxLinearTimeoutCount    = 6
+	maxThinSegmentCount      = 3
+)
+
+// SetLinearRetransmission implements [env.SetLinearRetransmission].
+func (c *conn) SetLinearRetransmission() { c.hasLinearTimeouts = true }
 
 // SetLoss makes the route from machine from to machine to lose a share of its segments, which must be below 1.
 // Each write counts as one segment.
@@ -22,8 +29,11 @@ func (c *conn) applyLoss(s *segment) {
 	for share := n.lossShares[c.route]; share > 0 && n.world.random.Float64() < share; {
 		c.segmentCounts.Sent++
 		c.segmentCounts.Lost++
-		s.arrival, timeout = s.arrival.Add(timeout), min(2*timeout, time.Minute)
+		s.arrival = s.arrival.Add(timeout)
 		s.lossCount++
+		if !c.hasLinearTimeouts || s.lossCount > maxLinearTimeoutCount || len(c.output) >= maxThinSegmentCount {
+			timeout = min(2*timeout, time.Minute)
+		}
 	}
 	if len(c.output) > 0 && s.lossCount == 0 {
 		if previous := &c.output[len(c.output)-1]; previous.lossCount == 1 {

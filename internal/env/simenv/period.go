@@ -11,6 +11,9 @@ func (p *Process) GetPeriod() time.Duration { return p.Period }
 // GetStarvation implements [env.Loop].
 func (p *Process) GetStarvation() float64 { return p.CPUPressure }
 
+// GetCPUShortage implements [env.Loop].
+func (p *Process) GetCPUShortage() float64 { return p.CPUShortage }
+
 // tryPoll reports whether the process reads input now. Otherwise it does so at p.nextPollTime.
 // As in the reactor, input that follows a period without any is read at once.
 func (p *Process) tryPoll() bool {

@@ -24,6 +24,8 @@ type Process struct {
 	ClockOffset time.Duration
 	// CPUPressure is the result of GetCPUPressure and GetStarvation.
 	CPUPressure float64
+	// CPUShortage is the result of GetCPUShortage.
+	CPUShortage float64
 	// Period, unless zero, makes the process read its sockets once per period, at Phase.
 	Period time.Duration
 	Phase  period.Phase

@@ -26,6 +26,8 @@ type queueProbe struct {
 	samples        []writeSample
 	groupCount     int // samples of the current group
 	nextSampleTime env.Instant
+	// progressTime is when measureDelay last found an acknowledged sample.
+	progressTime, stallEndTime env.Instant
 }
 
 type writeSample struct {
@@ -60,12 +62,14 @@ func (q *queueProbe) measureDelay(now env.Instant) time.Duration {
 		if status.WrittenBytes == 0 { // The connection has ended, or the platform reports nothing.
 			q.samples = slices.Delete(q.samples, index, index+1)
 		} else if status.AckedBytes >= sample.endOffset {
-			q.samples = slices.Delete(q.samples, 0, index+1)
+			q.samples, q.progressTime = slices.Delete(q.samples, 0, index+1), now
 			break
 		}
 	}
 	if len(q.samples) < minLateCount || q.samples[minLateCount-1].dueTime > now {
 		return 0
 	}
-	return max(now.Sub(q.samples[0].dueTime), 0)
+	delay := max(now.Sub(q.samples[0].dueTime), 0)
+	q.recordStall(now, delay)
+	return delay
 }
