@@ -19,6 +19,9 @@ func (g *group) observeRole() {
 }
 
 func (g *group) tickElection() {
+	if leader := g.routes[g.election.leaderID]; g.leader == nil && (leader == nil || g.env.isOutOfService(leader.id)) {
+		g.transfers.extendFailureWindow(g.env.now)
+	}
 	switch {
 	case g.raft == nil:
 	case g.shouldDeposeLeader():

@@ -1,7 +1,7 @@
 package replication
 
 const (
-	// A transfer has failed if its source leads again within transferFailureWindow.
+	// A transfer has failed if its source leads again before a store in service has led for transferFailureWindow.
 	transferFailureWindow = 3 * retryInterval
 	minTransferBackoff    = 2 * retryInterval
 	maxTransferBackoff    = 16 * retryInterval
@@ -20,6 +20,14 @@ type transferBackoff struct {
 }
 
 func (b *transferBackoff) recordTransfer(now tick) { b.failureWindowEnd = now + transferFailureWindow }
+
+// extendFailureWindow follows each tick at which no store in service leads. Two degraded
+// stores can take turns, and the leadership of the other is no success of this one's transfer.
+func (b *transferBackoff) extendFailureWindow(now tick) {
+	if now < b.failureWindowEnd {
+		b.failureWindowEnd = now + transferFailureWindow
+	}
+}
 
 // recordElection follows each election that the replica has won.
 func (b *transferBackoff) recordElection(now tick) {
