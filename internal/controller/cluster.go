@@ -166,6 +166,7 @@ func (c *clusterState) describeMember(p *peer) diagnosis.Node {
 	if p.Role == protocol.RoleGateway {
 		node.Unreachable = c.listMemberIDs(p.gateway.UnreachableHosts)
 		node.Awaited = c.listMemberIDs(p.awaitedHosts)
+		node.SocketCount = p.gateway.SocketCount
 	}
 	return node
 }

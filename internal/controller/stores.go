@@ -15,6 +15,8 @@ const (
 	minConcurrentMoves = 4
 	// maxLeaderChanges bounds the leadership transfers per planInterval.
 	maxLeaderChanges = 4
+	// In a mass join, one in massJoinLeaderDivisor of the shards may transfer, so that concentrated leaderships spread within 4 s.
+	massJoinLeaderDivisor = 12
 )
 
 // updateStoreStates only labels the stores. Raft fails over by itself, and sooner.
@@ -45,6 +47,9 @@ func (d *draft) placeShards(loads *shardlayout.LoadMeter) {
 	}
 	moveBudget := max(minConcurrentMoves, len(d.cluster.peers.members[protocol.RoleStore])/2) - slicesx.Count(shards, isCopying)
 	leaderBudget, unlimitedBudget := maxLeaderChanges, len(shards)
+	if d.cluster.health.HasMassJoin() {
+		leaderBudget = max(leaderBudget, len(shards)/massJoinLeaderDivisor)
+	}
 	isChanged := make([]bool, len(shards))
 	applyStep := func(step func(protocol.ShardID) bool, budget *int, states ...admin.ShardState) {
 		for _, shard := range shards {
@@ -81,6 +86,7 @@ func (d *draft) buildLayout(loads *shardlayout.LoadMeter) *shardlayout.Layout {
 	for _, p := range d.cluster.peers.members[protocol.RoleStore] {
 		store := &shardlayout.Store{Member: p.listing, IsDegraded: d.hasState(p, protocol.MemberDegraded), LeaderShare: d.cluster.health.GetCondition(p.ID).WorkShare}
 		store.LoadPermille = loads.AddSample(p.ID, p.cpuPermille, p.outputKiBPerSecond)
+		store.ExpectsLoad = d.cluster.health.HasMassJoin()
 		switch {
 		case d.hasState(p, protocol.MemberDraining) || d.getListing(p) != nil && d.cluster.isTimedOut(p, d.config.StoreReplaceDelay):
 			store.Condition = shardlayout.Retired

@@ -74,7 +74,7 @@ func (c *cluster) checkNothingLeaks() {
 	assert.Zero(c.t, c.gateway.connectionCount.Load(), "connections")
 	assert.Zero(c.t, c.gateway.pendingJoinCount.Load(), "pending joins")
 	statistics := c.gateway.sumStatistics()
-	statistics.linkCount = 0 // idle links stay open
+	statistics.linkCount, statistics.permitLimit = 0, 0 // Idle links stay open, and a limit is no usage.
 	assert.Zero(c.t, statistics)
 	for _, w := range c.gateway.workers {
 		assert.Zero(c.t, len(w.socketsByID)+len(w.streamsByRoom)+len(w.tickingStreams)+len(w.busyStreams))

@@ -7,6 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/flow/admission"
+	"github.com/mabrook-studio/roomd/internal/gateway/joinscale"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -25,6 +26,8 @@ const (
 	loopPermitCeiling = 24
 	// starvedPermitDivisor divides that share on a loop that is starved of CPU time. See [permitIssuer.updateMinimum].
 	starvedPermitDivisor = 6
+	// Above maxScaledStarvation, the loop has no CPU time for more than its minimum.
+	maxScaledStarvation = 0.5
 	// cooldownFactor multiplies a link's queueing delay above flow.TargetDelay. See [permitIssuer.startCooldown].
 	cooldownFactor = 8
 )
@@ -54,22 +57,25 @@ type shardPeers struct {
 // permitIssuer grants the permits of one loop. They share one limit, whatever their hosts, because they
 // share the gateway's CPU and network interface. It is the number that completes without a standing queue.
 type permitIssuer struct {
+	worker  *worker
 	loop    env.Loop
 	queue   admission.Queue[*permit]
 	limit   flow.ConcurrencyLimit
 	shards  map[protocol.ShardID]*shardPeers
 	job     *env.BatchJob
 	backlog joinBacklog
+	// scale multiplies the minimum of limit while the cluster has spare capacity.
+	scale joinscale.Estimator
 	// machineShare is the loop's part of minMachinePermits.
 	machineShare int
 	// cooldownCount permits have ended, but still count against limit.
 	cooldownCount int
 }
 
-func newPermitIssuer(loop env.Loop) *permitIssuer {
-	issuer := &permitIssuer{loop: loop, shards: map[protocol.ShardID]*shardPeers{}, machineShare: loopPermitCeiling}
+func newPermitIssuer(w *worker) *permitIssuer {
+	issuer := &permitIssuer{worker: w, loop: w.loop, shards: map[protocol.ShardID]*shardPeers{}, machineShare: loopPermitCeiling}
 	issuer.limit = flow.ConcurrencyLimit{Min: loopPermitCeiling, Target: joinQueueTarget}
-	issuer.job = env.NewBatchJob(loop, issuer.grantPermits)
+	issuer.job = env.NewBatchJob(w.loop, issuer.grantPermits)
 	return issuer
 }
 
@@ -87,9 +93,13 @@ func (i *permitIssuer) updateMinimum() {
 	i.limit.Min = i.machineShare - int(i.loop.GetStarvation()*float64(i.machineShare-starvedShare))
 }
 
+func (i *permitIssuer) getLimit() int {
+	return max(i.limit.GetLimit(), int(i.scale.GetScale(i.loop.Now())*float64(i.limit.Min)))
+}
+
 func (i *permitIssuer) grantPermits() (hasMore bool) {
 	i.updateMinimum()
-	i.queue.Limit = i.limit.GetLimit() - i.cooldownCount
+	i.queue.Limit = i.getLimit() - i.cooldownCount
 	for range attachBatchSize {
 		ticket := i.queue.AdmitNext(i.loop.Now())
 		if ticket == nil {
@@ -154,7 +164,15 @@ func (i *permitIssuer) startCooldown(p *permit) {
 
 func (i *permitIssuer) recordLatency(p *permit) {
 	now := i.loop.Now()
-	i.limit.AddSample(now.Sub(p.ticket.GetAdmissionTime()), now, i.queue.GetAdmittedCost()+i.queue.CountWaiting())
+	duration := now.Sub(p.ticket.GetAdmissionTime())
+	i.worker.gateway.metrics.permitDuration.Observe(duration.Seconds())
+	i.limit.AddSample(duration, now, i.queue.GetAdmittedCost()+i.queue.CountWaiting())
+	if p.ticket.Priority == admission.Join {
+		i.scale.AddSample(joinscale.Sample{
+			Duration: duration, LinkDelay: p.linkQueueDelay, HasBacklog: i.queue.CountWaitingAt(admission.Join) > 0,
+			IsGatewayBusy: i.loop.GetStarvation() > maxScaledStarvation || i.worker.overload.HasQueue(),
+		}, now)
+	}
 	i.queue.SetPeerLimit(&p.host.permitPeer, p.host.getNextPermitLimit())
 }
 

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mabrook-studio/roomd/internal/flow/admission"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -14,7 +16,7 @@ type metrics struct {
 	receivedFrames, sentFrames, writes  prometheus.Counter
 	fencedMessages, pacingWaits         prometheus.Counter
 	compressionInput, compressionOutput prometheus.Counter
-	commitLatency                       prometheus.Histogram
+	commitLatency, permitDuration       prometheus.Histogram
 	deliveryPause, ownerSilence         prometheus.Histogram
 }
 
@@ -31,6 +33,9 @@ type workerStatistics struct {
 	socketCount, roomCount, linkCount        int
 	inputBytes, reassemblyBytes, outputBytes int
 	largeMessageBytes                        int
+	permitLimit, waitingJoinCount            int
+	byteRate                                 int
+	clientDelay                              time.Duration
 	hosts                                    hostEvidence
 }
 
@@ -56,6 +61,13 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 	addGauge("reassembly_bytes", "Memory reserved for partially received messages.", func(s workerStatistics) int { return s.reassemblyBytes })
 	addGauge("large_message_bytes", "Memory reserved for messages above the frame size limit.", func(s workerStatistics) int { return s.largeMessageBytes })
 	addGauge("output_bytes", "Output that has not been written.", func(s workerStatistics) int { return s.outputBytes })
+	addGauge("permit_limit", "Joins that may be in progress at once.", func(s workerStatistics) int { return s.permitLimit })
+	addGauge("permit_requests", "Rooms whose joins wait for a permit.", func(s workerStatistics) int { return s.waitingJoinCount })
+	addGauge("output_limit_bytes_per_second", "The byte limit for large rooms, summed over the loops that have one.",
+		func(s workerStatistics) int { return s.byteRate })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "client_delay_seconds", Help: "The queueing delay that all clients of a loop share, for the slowest loop.",
+	}, func() float64 { return g.sumStatistics().clientDelay.Seconds() })
 	return &metrics{
 		closes:   newCounterByCause("closes_total", "Closed WebSockets."),
 		refusals: newCounterByCause("refusals_total", "Connections and requests that did not reach a room."),
@@ -71,6 +83,8 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 		fencedMessages:    newCounter("fenced_messages_total", "Messages that were refused for their epoch."),
 		commitLatency: newHistogram("commit_latency_seconds",
 			"Time from accepting an event to its watermark, for the oldest event of each commit.", prometheus.ExponentialBuckets(0.0005, 2, 14)),
+		permitDuration: newHistogram("permit_seconds",
+			"Time for which a join, or the end of a stream, held its permit.", prometheus.ExponentialBuckets(0.001, 2, 12)),
 		deliveryPause: newHistogram("delivery_pause_seconds", "Time that a stream spent between two attachments.", pauseBuckets),
 		ownerSilence: newHistogram("owner_silence_seconds",
 			"The first part of a delivery pause: from the owner's last message until the stream looks for another.", pauseBuckets),
@@ -91,6 +105,8 @@ func (w *worker) publishStatistics() {
 	statistics := &workerStatistics{
 		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID), linkCount: w.endpoint.LinkCount(),
 		inputBytes: w.input.Used, reassemblyBytes: w.reassembly.Used, largeMessageBytes: w.largeMessages.Used, outputBytes: w.output.Used,
+		permitLimit: w.permits.getLimit(), waitingJoinCount: w.permits.queue.CountWaitingAt(admission.Join),
+		byteRate: w.overload.GetByteRate(), clientDelay: w.overload.GetClientDelay(),
 	}
 	statistics.hosts = w.collectHostEvidence(w.loop.Now())
 	if previous := w.statistics.Swap(statistics); !slices.Equal(previous.hosts.lagging, statistics.hosts.lagging) {
@@ -108,6 +124,10 @@ func (g *Gateway) sumStatistics() (sum workerStatistics) {
 		sum.reassemblyBytes += statistics.reassemblyBytes
 		sum.largeMessageBytes += statistics.largeMessageBytes
 		sum.outputBytes += statistics.outputBytes
+		sum.permitLimit += statistics.permitLimit
+		sum.waitingJoinCount += statistics.waitingJoinCount
+		sum.byteRate += statistics.byteRate
+		sum.clientDelay = max(sum.clientDelay, statistics.clientDelay)
 		sum.hosts.addEvidence(statistics.hosts)
 	}
 	return sum

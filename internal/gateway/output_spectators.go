@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/overload"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -59,10 +60,24 @@ type viewer struct {
 	// isInPresencePass says that a full buffer has interrupted the values that presenceBudget has admitted.
 	isInPresencePass bool
 	presenceBudget   pacing.PresenceBudget
+	// stalls is nil unless the connection has been blocked since the socket last caught up.
+	stalls *overload.Stalls
 }
 
 func (v *viewer) recordMessage(now env.Instant) { v.senderEndTime = now.Add(senderDuration) }
 func (v *viewer) isSender(now env.Instant) bool { return now < v.senderEndTime }
+
+// recordBlocking follows each change between a connection that buffers output and one that does not.
+func (v *viewer) recordBlocking(isBlocked bool, now env.Instant) {
+	if !isBlocked {
+		v.stalls.RecordEnd(now)
+		return
+	}
+	if v.stalls == nil {
+		v.stalls = new(overload.Stalls)
+	}
+	v.stalls.RecordStart(now)
+}
 
 // countSenders follows each round, which has already visited every socket.
 func (f *fanout) countSenders() {
@@ -142,7 +157,7 @@ func (s *socket) checkLag() {
 	if s.logIndex >= log.GetEndIndex() {
 		return
 	}
-	if w.overload.RecordLag(s.id, w.loop.Now().Sub(log.GetEntry(s.logIndex).arrivalTime)) {
+	if w.overload.RecordLag(s.id, s.viewer.stalls.MeasureLag(log.GetEntry(s.logIndex).arrivalTime, w.loop.Now())) {
 		s.recordDeadlineClose(deadlineOutputLag)
 		s.abortOutput(closeOutputLag)
 	}

@@ -168,6 +168,9 @@ func (s *socket) flushOutputUpTo(byteQuota int) pacing.Visit {
 	}
 	s.writeOutput(&visit, byteQuota)
 	s.setBacklogBytes(s.conn.Buffered())
+	if s.backlogBytes == 0 && s.logIndex >= s.stream.log.GetEndIndex() {
+		s.viewer.stalls = nil
+	}
 	s.releasePermitIfServed()
 	w.resetExcessResponses()
 	switch {
@@ -210,6 +213,9 @@ func (s *socket) writeBuffer() {
 // setBacklogBytes counts the connection's buffer against the worker's output limit.
 func (s *socket) setBacklogBytes(size int) {
 	if change := size - int(s.backlogBytes); change != 0 {
+		if size == 0 || s.backlogBytes == 0 {
+			s.viewer.recordBlocking(size > 0, s.stream.worker.loop.Now())
+		}
 		s.backlogBytes = int32(size)
 		s.stream.worker.backlogBytes += change
 		s.stream.worker.output.AddBytes(change)

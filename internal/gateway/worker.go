@@ -109,12 +109,12 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		hosts:         map[protocol.Incarnation]*hostLink{},
 		blobLinks:     map[protocol.Incarnation]*blobLink{},
 		responses:     pendingResponses{bytesByRoom: map[protocol.RoomID]int{}},
-		permits:       newPermitIssuer(loop),
 		input:         budget.Budget{Limit: max(1, g.config.InputLimit/workerCount)},
 		reassembly:    budget.Budget{Limit: max(1, g.config.ReassemblyLimit/workerCount)},
 		largeMessages: budget.Budget{Limit: max(1, g.config.LargeMessageLimit/workerCount)},
 		output:        budget.Budget{Limit: max(1, g.config.OutputLimit/workerCount)},
 	}
+	w.permits = newPermitIssuer(w)
 	w.compressor = compression.NewCompressor(loop, w.output.Limit/compressionCacheDivisor)
 	w.attachJob = env.NewBatchJob(loop, w.attachQueuedStreams)
 	w.statistics.Store(new(workerStatistics))

@@ -59,7 +59,7 @@ type Node struct {
 	WorkDelay               time.Duration
 	CPUPermille             uint32
 	OutputKiBPerSecond      uint32
-	RoomCount               uint64
+	RoomCount, SocketCount  uint64
 	HasRecentLoss, HasRooms bool
 	// Unreachable has the stores that a host needs and does not hear, or such hosts of a gateway.
 	Unreachable []protocol.NodeID
@@ -114,6 +114,8 @@ type Diagnosis struct {
 	silentStores  map[protocol.NodeID]bool
 	memberCounts  map[protocol.Role]int
 	liveHostCount int
+	// silentZone is the result of findSilentZone.
+	silentZone string
 	// hasTakeoverTarget says that a responsive host is not draining.
 	hasTakeoverTarget bool
 	// degradedHosts has the responsive hosts that are out of service.
@@ -165,6 +167,7 @@ func Diagnose(nodes []Node, wasOverloaded bool) Diagnosis {
 		}
 	}
 	d.machines = groupByMachine(d.hosts)
+	d.silentZone = findSilentZone(nodes)
 	d.liveHostCount = len(live.byRole[protocol.RoleHost])
 	d.hasTakeoverTarget = slices.ContainsFunc(live.byRole[protocol.RoleHost], func(host *Node) bool { return !host.IsDraining })
 	d.IsOverloaded = d.hasCommonCause(d.CongestedHosts)

@@ -83,6 +83,8 @@ func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
 		return false
 	case t.mayBeOverloaded() && !t.hasStopped(host):
 		timeout = max(timeout, WidespreadFaultTimeout)
+	case t.Latest.isLostWithZone(host, timeout):
+		return true
 	case !isCorroborated && (host.Links.LostCount > 0 || host.HasRecentLoss || t.isSuspected(host.ID)):
 		timeout = max(timeout, SlowHostTimeout)
 	}
@@ -121,6 +123,8 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < requiredDuration:
 		return false
 	case t.Latest.CountWitnesses(host.ID) == 0: // A takeover would pause clients that the host still serves in time.
+		return false
+	case t.massJoin.explainsStall(host.ID) && !t.hasStopped(host):
 		return false
 	case host.IsDegraded:
 		return host.HasRooms

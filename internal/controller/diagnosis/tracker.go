@@ -74,6 +74,7 @@ type Tracker struct {
 	remainingRecoveryTime time.Duration
 	backlog               backlogTracker
 	takeover              takeoverTracker
+	massJoin              massJoinTracker
 	budget                removalBudget
 	surges                surgeDetector
 	hasSurge              bool
@@ -120,6 +121,7 @@ func (t *Tracker) Observe(nodes []Node, elapsed time.Duration) {
 	t.zoneOutages.recordNodes(nodes, elapsed)
 	t.backlog.recordDiagnosis(&t.Latest, t.hasSurge || isOverloadLasting, elapsed)
 	t.takeover.recordHosts(t.Latest.hosts, elapsed)
+	t.massJoin.recordDiagnosis(&t.Latest, nodes, elapsed)
 	t.budget.refillBudget(elapsed, t.Latest.memberCounts[protocol.RoleHost], len(t.Latest.machines))
 	isUnresponsive := make(map[protocol.NodeID]bool)
 	for _, node := range nodes {
@@ -240,6 +242,9 @@ func (t *Tracker) IsOverloaded() bool { return t.overload.isSet }
 
 // HasSurge reports whether most hosts suddenly send much more than usual. Their loads then say little about the next seconds.
 func (t *Tracker) HasSurge() bool { return t.hasSurge }
+
+// HasMassJoin reports whether the gateways have recently gained sockets at a high rate.
+func (t *Tracker) HasMassJoin() bool { return t.massJoin.isInProgress() }
 
 // mayBeOverloaded also reports an overload that has not lasted yet. Queues can exceed the host timeout sooner than that.
 func (t *Tracker) mayBeOverloaded() bool { return t.overload != hysteresis{} || t.backlog.isPossible() }

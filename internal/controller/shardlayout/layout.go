@@ -49,6 +49,8 @@ type Store struct {
 	LeaderShare float64
 	// LoadPermille is the use of the store's scarcest resource, from a [LoadMeter]. It is zero if that is unknown.
 	LoadPermille int
+	// ExpectsLoad says that LoadPermille is about to rise.
+	ExpectsLoad bool
 
 	replicaCount, leaderCount, leaderLimit int
 }

@@ -41,9 +41,10 @@ func (l *Layout) BalanceLeader(id protocol.ShardID) bool {
 	return l.spreadLeader(shard)
 }
 
-// allowsConcentration is false for a store whose load is unknown or high, or that has or recently had a fault.
+// allowsConcentration is false for a store whose load is unknown, high or about to rise, or that has or recently had a fault.
 func (s *Store) allowsConcentration() bool {
-	return s.isAvailable() && !s.IsDegraded && s.LeaderShare >= 1 && s.LoadPermille > 0 && s.LoadPermille < minSpreadLoad
+	hasLowLoad := s.LoadPermille > 0 && s.LoadPermille < minSpreadLoad && !s.ExpectsLoad
+	return s.isAvailable() && !s.IsDegraded && s.LeaderShare >= 1 && hasLowLoad
 }
 
 func (s *shardState) hasSameStores(other shardState) bool {

@@ -49,7 +49,7 @@ type Policy struct {
 	level Level
 	// holdStart is the last time at which the delay justified level, or at which level fell.
 	holdStart         env.Instant
-	delay             time.Duration
+	delay, queueDelay time.Duration
 	spectatorInterval time.Duration
 	refusesJoins      bool
 	congestionEndTime env.Instant
@@ -57,8 +57,8 @@ type Policy struct {
 	signals Signals
 	// recentDelays has the higher delay of each of the latest signals, newest first.
 	recentDelays [signalCount]time.Duration
-	// maxLag is the highest argument of RecordLag since the last update.
-	maxLag time.Duration
+	// maxLag has the highest values that RecordLag has taken since the last update.
+	maxLag Lag
 	// clientProbe and linkProbe sample the writes to clients and to hosts. clientDelay is the former's last result.
 	clientDelay            time.Duration
 	clientProbe, linkProbe queueProbe
@@ -83,7 +83,8 @@ func (p *Policy) Update(now env.Instant, signals Signals) {
 	copy(p.recentDelays[1:], p.recentDelays[:])
 	p.recentDelays[0] = max(signals.LinkDelay, signals.LoopDelay)
 	outputDelay := p.measureOutputDelay(now)
-	p.delay = max(slices.Min(p.recentDelays[:]), outputDelay) + p.maxLag
+	p.queueDelay = max(slices.Min(p.recentDelays[:]), outputDelay)
+	p.delay = p.queueDelay + p.maxLag.Added
 	p.updateLevel(now)
 	if outputDelay > congestionDelay {
 		p.congestionEndTime = now.Add(congestionHoldTime)
@@ -91,12 +92,12 @@ func (p *Policy) Update(now env.Instant, signals Signals) {
 
 	p.refusesJoins = signals.IsOutlier && (p.refusesJoins || p.level >= LevelRefuseJoins)
 	p.updateSpectatorInterval()
-	p.limiter.updateRate(outputDelay, p.maxLag)
+	p.limiter.updateRate(outputDelay, p.maxLag.Wait)
 	if p.level < LevelLimitOutput {
 		p.limiter.removeLimit()
 	}
 	p.transfers.refill(p.limiter.rate)
-	p.maxLag = 0
+	p.maxLag = Lag{}
 }
 
 // measureOutputDelay returns the queue of the gateway's own machine. Late links
@@ -146,14 +147,13 @@ func (p *Policy) RecordClientWrite(now env.Instant, conn env.Conn) {
 // RecordLargeRoomOutput takes the size of a write to a socket of a large room.
 func (p *Policy) RecordLargeRoomOutput(byteCount int) { p.limiter.recordBytes(byteCount) }
 
-// RecordLag takes the age of the first broadcast that the byte limit has withheld from a socket.
-// It reports whether the socket must close.
-func (p *Policy) RecordLag(id protocol.SocketID, lag time.Duration) (mustClose bool) {
-	p.maxLag = max(p.maxLag, lag)
+// RecordLag follows a write from which the byte limit has withheld a broadcast. It reports whether the socket must close.
+func (p *Policy) RecordLag(id protocol.SocketID, lag Lag) (mustClose bool) {
+	p.maxLag = Lag{Added: max(p.maxLag.Added, lag.Added), Wait: max(p.maxLag.Wait, lag.Wait)}
 	// Fibonacci hashing spreads the IDs evenly, although they are consecutive.
 	const goldenRatio, fractionBits = 0x9e3779b97f4a7c15, 16
 	fraction := time.Duration(uint64(id) * goldenRatio >> (64 - fractionBits))
-	return lag > minLagLimit+(maxLagLimit-minLagLimit)*fraction>>fractionBits
+	return lag.Wait > minLagLimit+(maxLagLimit-minLagLimit)*fraction>>fractionBits
 }
 
 // GetLevel returns the current level.
@@ -161,6 +161,9 @@ func (p *Policy) GetLevel() Level { return p.level }
 
 // GetDelay returns the value that drives the level.
 func (p *Policy) GetDelay() time.Duration { return p.delay }
+
+// HasQueue reports whether the loop's latest delay would slow its spectators. Unlike the level, it has no hold, and omits their lag.
+func (p *Policy) HasQueue() bool { return findLevel(p.queueDelay) >= LevelSlowSpectators }
 
 // IsMachineCongested reports whether the writes to both clients and hosts have recently waited in a long queue.
 func (p *Policy) IsMachineCongested(now env.Instant) bool { return now < p.congestionEndTime }
@@ -191,6 +194,12 @@ func (p *Policy) GetMaxRound() time.Duration {
 
 // IsLimitingBytes reports whether [Policy.GetByteQuota] applies.
 func (p *Policy) IsLimitingBytes() bool { return p.limiter.isLimiting() }
+
+// GetByteRate returns the byte limit per second, or zero without one.
+func (p *Policy) GetByteRate() int { return int(p.limiter.rate) }
+
+// GetClientDelay returns by how much the clients' acknowledgments were late at the last update.
+func (p *Policy) GetClientDelay() time.Duration { return p.clientDelay }
 
 // GetByteQuota returns how much each of socketCount sockets may be written per spectator interval.
 // The quotas are equal, so the rooms with the most output fall behind first.

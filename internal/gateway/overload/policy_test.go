@@ -128,7 +128,7 @@ func TestByteLimitFollowsTheBandwidth(t *testing.T) {
 		bytesPerSecond := demand
 		if f.IsLimitingBytes() {
 			bytesPerSecond = f.GetByteQuota(1)
-			f.RecordLag(1, time.Second)
+			f.RecordLag(1, Lag{Added: time.Second, Wait: time.Second})
 		}
 		byteCount := bytesPerSecond / int(time.Second/UpdateInterval)
 		queueEnd = max(queueEnd, f.now).Add(time.Duration(byteCount) * time.Second / time.Duration(bandwidth))
@@ -151,7 +151,7 @@ func TestLagLimitsAreSpreadEvenly(t *testing.T) {
 	for lag, expectedCount := range map[time.Duration]int{minLagLimit: 0, 7 * time.Second: 50, maxLagLimit: 100} {
 		policy, closeCount := Policy{}, 0
 		for id := range protocol.SocketID(100) {
-			if policy.RecordLag(id+1, lag) {
+			if policy.RecordLag(id+1, Lag{Added: lag, Wait: lag}) {
 				closeCount++
 			}
 		}

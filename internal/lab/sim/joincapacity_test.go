@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// applyFleetLatencies gives links and disks the latencies of a large fleet under load, and waits until the nodes have measured them.
+func (c *countedCluster) applyFleetLatencies() {
+	c.world.Network.Latency = simenv.Latency{Min: time.Millisecond, Max: 12 * time.Millisecond}
+	for _, store := range c.cluster.listMachines(protocol.RoleStore) {
+		store.process.DiskLatency = simenv.Latency{Min: time.Millisecond, Max: 30 * time.Millisecond}
+	}
+	c.world.RunFor(2 * time.Second)
+}
+
+// runSlowJoinBurst sends 9,000 joins to three gateways, beside edits. As in a large fleet, a join takes
+// about 150 ms with much variance before anything queues. limitCapacity runs just before the burst.
+func runSlowJoinBurst(t *testing.T, limitCapacity func(*countedCluster)) (joinsPerSecond float64, editP99 time.Duration) {
+	const generatorCount, roomCount = 90, 100
+	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 12, hostCount: 24, hostMachineCount: 12, gatewayCount: 3, hasNoDiskFaults: true})
+	c.world.Network.Tap = nil
+	c.applyFleetLatencies()
+	steady := c.startLoad("steady", "{duration: 6s, classes: [{rooms: 200, sockets: 2, edit_rate: 100, edit_size: 128}]}")
+	require.True(t, c.world.RunUntil(recoveryTimeout, steady.IsReady))
+	limitCapacity(c)
+	steady.BeginLoad(0)
+
+	before, startTime := c.cluster.status.Nodes, c.world.Now()
+	getDurations := watchHistogram(c.cluster.listMachines(protocol.RoleGateway), "roomd_gateway_permit_seconds")
+	var generators []*loadgen.Generator
+	for index := range generatorCount {
+		definition := fmt.Sprintf("{duration: 1s, classes: [{rooms: %d, sockets: 1}]}", roomCount)
+		generators = append(generators, c.startLoad(fmt.Sprint("burst", index), definition))
+	}
+	isConnecting := func(generator *loadgen.Generator) bool { return !generator.IsReady() }
+	require.True(t, c.world.RunUntil(2*time.Minute, func() bool { return !slices.ContainsFunc(generators, isConnecting) }))
+	joinsPerSecond = generatorCount * roomCount / c.world.Now().Sub(startTime).Seconds()
+
+	require.True(t, c.world.RunUntil(recoveryTimeout, steady.IsDone))
+	result := steady.GetResult()
+	editP99 = result.Edits.GetQuantile(0.99)
+	t.Logf("%.0f joins per second; permits: %v; edits: p50 %v, p99 %v", joinsPerSecond, getDurations(), result.Edits.GetQuantile(0.5), editP99)
+	assert.NoError(t, result.Report.Err())
+	assert.Empty(t, result.Closes)
+	assert.Empty(t, c.listEvictedNodes(before))
+	return joinsPerSecond, editP99
+}
+
+func TestSlowJoinsUseIdleCapacity(t *testing.T) {
+	t.Parallel()
+	joinsPerSecond, _ := runSlowJoinBurst(t, func(*countedCluster) {})
+	assert.Greater(t, joinsPerSecond, 1200.0)
+}
+
+// Each bottleneck is reached at about twice the rate that the minimum of permits allows.
+func TestSlowJoinsLeaveCapacityForEdits(t *testing.T) {
+	t.Parallel()
+	longtest.SkipUnlessEnabled(t)
+	skipLargeScenario(t)
+	for name, test := range map[string]struct {
+		role                          protocol.Role
+		machineCount, writesPerSecond int
+	}{
+		"hosts":    {protocol.RoleHost, 12, 350},
+		"one host": {protocol.RoleHost, 1, 350},
+		"stores":   {protocol.RoleStore, 3, 1200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, editP99 := runSlowJoinBurst(t, func(c *countedCluster) {
+				for _, m := range c.cluster.listMachines(test.role)[:test.machineCount] {
+					c.limitWriteRate(m, test.writesPerSecond)
+				}
+			})
+			assert.Less(t, editP99, 250*time.Millisecond)
+		})
+	}
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// In a large fleet, most machines have recently been paused or lost a packet, which lengthens their own timeouts.
+// The active controller is outside the cut zone.
+func TestZoneCutWithFleetLatenciesResumesStreamsInTime(t *testing.T) {
+	t.Parallel()
+	for run := range uint64(3) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			if run > 0 {
+				longtest.SkipUnlessEnabled(t)
+			}
+			t.Parallel()
+			c := startZonedLoad(t, *FirstSeed+2*run, "zone-2")
+			c.applyFleetLatencies()
+			for _, host := range c.cluster.listMachines(protocol.RoleHost) {
+				pause := time.Duration(c.random.Int64N(int64(250 * time.Millisecond)))
+				c.world.AfterFunc(time.Duration(c.random.Int64N(int64(2*time.Second))), func() {
+					host.process.Pause()
+					c.world.AfterFunc(pause, host.process.Resume)
+				})
+			}
+			c.world.RunFor(3 * time.Second)
+			getPauses := watchHistogram(c.listSurvivors(protocol.RoleGateway), "roomd_gateway_delivery_pause_seconds")
+			c.checkZoneCut(t)
+			pauses := getPauses()
+			assert.Greater(t, float64(pauses[1])/float64(pauses.getCount()), 0.97, "the share of pauses within 1 s")
+		})
+	}
+}
