@@ -9,6 +9,8 @@ import (
 const (
 	// maxDrainTime is the longest backlog in which a join may wait beyond half of joinTimeout.
 	maxDrainTime = joinTimeout * 2 / 5
+	// slowGatewayTimeout replaces both of those on a gateway whose own queues limit its joins.
+	slowGatewayTimeout = joinTimeout / 4
 	// joinRatePeriod is the period over which a joinBacklog counts admissions.
 	joinRatePeriod = 2 * time.Second
 )
@@ -40,8 +42,14 @@ func (b *joinBacklog) updateRate(waitingCount int, now env.Instant) {
 
 // getTimeout returns how long a join may wait while waitingCount requests for a permit do. It counts only the backlog
 // that preceded the rate's period. A stalled host or shard lowers that rate, but its requests are parked until it answers again.
-func (b *joinBacklog) getTimeout(waitingCount int) time.Duration {
-	if float64(min(waitingCount, b.previousInitialCount)) > b.admissionsPerSecond*maxDrainTime.Seconds() {
+func (b *joinBacklog) getTimeout(waitingCount int, isGatewaySlow bool) time.Duration {
+	takesLongerThan := func(duration time.Duration) bool {
+		return float64(min(waitingCount, b.previousInitialCount)) > b.admissionsPerSecond*duration.Seconds()
+	}
+	switch {
+	case isGatewaySlow && takesLongerThan(slowGatewayTimeout):
+		return slowGatewayTimeout
+	case takesLongerThan(maxDrainTime):
 		return joinTimeout / 2
 	}
 	return joinTimeout

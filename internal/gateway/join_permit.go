@@ -114,7 +114,12 @@ func (i *permitIssuer) grantPermits() (hasMore bool) {
 }
 
 func (i *permitIssuer) getJoinTimeout() time.Duration {
-	return i.backlog.getTimeout(i.queue.CountWaitingAt(admission.Join))
+	isGatewaySlow := i.scale.IsLimitedByGateway(i.worker.delayEstimator.LinkQueueDelay, i.isGatewayBusy(), i.loop.Now())
+	return i.backlog.getTimeout(i.queue.CountWaitingAt(admission.Join), isGatewaySlow)
+}
+
+func (i *permitIssuer) isGatewayBusy() bool {
+	return i.loop.GetStarvation() > maxScaledStarvation || i.worker.overload.HasQueue()
 }
 
 func (i *permitIssuer) getShardPeers(shard protocol.ShardID) *shardPeers {
@@ -170,7 +175,7 @@ func (i *permitIssuer) recordLatency(p *permit) {
 	if p.ticket.Priority == admission.Join {
 		i.scale.AddSample(joinscale.Sample{
 			Duration: duration, LinkDelay: p.linkQueueDelay, HasBacklog: i.queue.CountWaitingAt(admission.Join) > 0,
-			IsGatewayBusy: i.loop.GetStarvation() > maxScaledStarvation || i.worker.overload.HasQueue(),
+			IsGatewayBusy: i.isGatewayBusy(),
 		}, now)
 	}
 	i.queue.SetPeerLimit(&p.host.permitPeer, p.host.getNextPermitLimit())

@@ -76,6 +76,12 @@ func (e *Estimator) GetScale(now env.Instant) float64 {
 	return 1 + e.extraScale
 }
 
+// IsLimitedByGateway reports whether queues of the gateway or of its links keep the scale low. Another gateway may then be faster.
+// It takes current values, because few permits end while links queue, and their samples show the end of a queue late.
+func (e *Estimator) IsLimitedByGateway(medianLinkDelay time.Duration, isGatewayBusy bool, now env.Instant) bool {
+	return (isGatewayBusy || medianLinkDelay > idleLinkDelay) && e.GetScale(now) < MaxScale/2
+}
+
 func (e *Estimator) isStale(now env.Instant) bool { return now.Sub(e.lastSampleTime) > maxSampleGap }
 
 // AddSample accounts for a permit that has just ended.

@@ -87,3 +87,15 @@ func TestSlowJoinsLeaveCapacityForEdits(t *testing.T) {
 		})
 	}
 }
+
+// Each of three gateways gets 3,000 joins, and one of them serves a third as many per second as the others.
+func TestSlowGatewayPassesItsJoinsToFasterOnes(t *testing.T) {
+	t.Parallel()
+	longtest.SkipUnlessEnabled(t)
+	joinsPerSecond, _ := runSlowJoinBurst(t, func(c *countedCluster) {
+		for _, host := range c.cluster.listMachines(protocol.RoleHost) {
+			c.world.Network.SetLatency("gateway-0", host.name, simenv.Latency{Min: time.Millisecond, Max: 60 * time.Millisecond})
+		}
+	})
+	assert.Greater(t, joinsPerSecond, 530.0)
+}

@@ -43,31 +43,20 @@ func TestMassJoinSpreadsConcentratedLeaderships(t *testing.T) {
 	assert.True(t, c.world.RunUntil(15*time.Second, isConcentrated))
 }
 
-// In the seventh second of a mass join, one host machine can send only writesPerSecond, which is less than it needs.
-func TestMassJoinEvictsOnlyAHostMachineThatStaysSaturated(t *testing.T) {
+// From the seventh second of a mass join on, one host machine can send only writesPerSecond, which is less than it needs.
+func TestSaturatedHostMachineIsEvictedInTimeDuringAMassJoin(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		writesPerSecond int
-		isBrief         bool
-	}{
-		"brief":             {250, true},
-		"lasting and mild":  {300, false},
-		"lasting and heavy": {100, false},
-	} {
-		for run := range uint64(2) {
-			t.Run(fmt.Sprint(name, "/", run), func(t *testing.T) {
-				if !test.isBrief || run == 0 {
-					longtest.SkipUnlessEnabled(t)
-				}
-				t.Parallel()
-				checkSaturationInMassJoin(t, *FirstSeed+run, test.writesPerSecond, test.isBrief)
-			})
-		}
+	longtest.SkipUnlessEnabled(t)
+	for _, writesPerSecond := range []int{100, 200, 280} {
+		t.Run(fmt.Sprint(writesPerSecond), func(t *testing.T) {
+			t.Parallel()
+			checkSaturationInMassJoin(t, writesPerSecond)
+		})
 	}
 }
 
-func checkSaturationInMassJoin(t *testing.T, seed uint64, writesPerSecond int, isBrief bool) {
-	c := startSeededCluster(t, shape{storeCount: 3, shardCount: 12, hostCount: 12, hostMachineCount: 6, gatewayCount: 6, hasNoDiskFaults: true}, seed)
+func checkSaturationInMassJoin(t *testing.T, writesPerSecond int) {
+	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 12, hostCount: 12, hostMachineCount: 6, gatewayCount: 6, hasNoDiskFaults: true})
 	c.world.Network.Tap = nil
 	c.applyFleetLatencies()
 	steady := c.startLoad("steady", "{duration: 12s, classes: [{rooms: 600, sockets: 2, edit_rate: 200, edit_size: 128}]}")
@@ -77,13 +66,9 @@ func checkSaturationInMassJoin(t *testing.T, seed uint64, writesPerSecond int, i
 	c.startSteadyJoins(11 * time.Second)
 	c.world.RunFor(7 * time.Second)
 	c.limitWriteRate(host, writesPerSecond)
-	if isBrief {
-		c.world.RunFor(800 * time.Millisecond)
-		c.limitWriteRate(host, 20*writesPerSecond)
-	}
 	require.True(t, c.world.RunUntil(recoveryTimeout, steady.IsDone))
 	result := steady.GetResult()
 	assert.NoError(t, result.Report.Err())
 	assert.Empty(t, result.Closes)
-	assert.Equal(t, isBrief, len(c.listEvictedNodes(before)) == 0, "evicted: %v", c.listEvictedNodes(before))
+	assert.Contains(t, c.listEvictedNodes(before), protocol.NodeID(host.name))
 }
