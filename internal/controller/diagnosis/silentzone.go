@@ -11,15 +11,13 @@ const (
 	minSilentMachines = 3
 	// Less than one in otherSilenceDivisor of the machines outside a silent zone may be silent too.
 	otherSilenceDivisor = 4
-	// zoneTimeoutReduction makes DefaultHostTimeout end at SuspicionTimeout.
-	zoneTimeoutReduction = DefaultHostTimeout - SuspicionTimeout
 )
 
 // findSilentZone returns the zone in which most machines are silent while those of the other zones respond, or "".
 // It counts only hosts and stores, because gateways skip heartbeats. A machine is silent if all its nodes are.
 //
-// The host timeout and its extensions allow for the pauses and lost packets of one machine. Those do not
-// silence many machines of one zone at the same moment, so the hosts of such a zone can be evicted sooner.
+// The extensions of the host timeout allow for the pauses and lost packets of one machine. Those do not silence many machines
+// of one zone at the same moment. The timeout itself remains: if only two zones lose each other, relays need about 400 ms.
 func findSilentZone(nodes []Node) string {
 	type zoneMachine struct{ zone, machine string }
 	isResponsive := map[zoneMachine]bool{}
@@ -49,6 +47,5 @@ func findSilentZone(nodes []Node) string {
 
 // isLostWithZone reports whether host has been silent for long enough, given that its zone is silent too.
 func (d *Diagnosis) isLostWithZone(host *Node, hostTimeout time.Duration) bool {
-	return d.silentZone != "" && host.Zone == d.silentZone && host.HasHeartbeat &&
-		host.HeartbeatAge >= max(hostTimeout-zoneTimeoutReduction, SuspicionTimeout)
+	return d.silentZone != "" && host.Zone == d.silentZone && host.HasHeartbeat && host.HeartbeatAge >= hostTimeout
 }

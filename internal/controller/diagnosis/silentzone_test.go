@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestOnlyTheSilenceOfMostOfOneZoneShortensTheHostTimeout(t *testing.T) {
+func TestOnlyTheSilenceOfMostOfOneZoneCancelsTheExtensionsOfTheHostTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
 		// silentCounts has the silent machines of each zone, which has six of hosts and six of stores.
 		silentCounts [3]int
@@ -28,7 +28,7 @@ func TestOnlyTheSilenceOfMostOfOneZoneShortensTheHostTimeout(t *testing.T) {
 			node := &f.nodes[index]
 			node.Zone, node.HasHeartbeat, node.HasRecentLoss, node.expectedLateness = fmt.Sprint(index%3), true, true, time.Second
 			if index/3 < test.silentCounts[index%3] {
-				node.IsUnresponsive, node.HeartbeatAge = true, SuspicionTimeout
+				node.IsUnresponsive, node.HeartbeatAge = true, DefaultHostTimeout
 			}
 		}
 		tracker.Observe(f.nodes, TickInterval)
