@@ -75,7 +75,7 @@ func TestOwnerKeepsItsListenersIfTheSuccessorFails(t *testing.T) {
 	require.ErrorContains(t, <-first.failures, "before it was ready")
 	_, err := Open(directory, "127.0.0.1:1")
 	require.ErrorContains(t, err, "does not listen on 127.0.0.1:1")
-	<-first.failures
+	require.Error(t, <-first.failures)
 	first.requireAccept(t, first.dialListener(t))
 
 	require.Equal(t, 1, openProcess(t, directory).commitAndServe(t).GetSlot())

@@ -22,6 +22,7 @@ func joinRepeatedly(ctx context.Context, gateway devcluster.Node) error {
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	requestContext := context.WithoutCancel(ctx)
 	for ctx.Err() == nil {
+		//nolint:bodyclose // Dial closes it
 		conn, _, err := websocket.Dial(requestContext, gateway.URL+"/rooms/whiteboard/joins", &websocket.DialOptions{HTTPClient: client})
 		if err != nil {
 			return err
