@@ -321,15 +321,6 @@ func decodeFrame(payload []byte) history.Record {
 	return record
 }
 
-func decodeEntries(object gjson.Result) map[string]history.Digest {
-	entries := map[string]history.Digest{}
-	object.ForEach(func(key, value gjson.Result) bool {
-		entries[strings.Clone(key.Str)] = computeDigest(value)
-		return true
-	})
-	return entries
-}
-
 func computeDigest(value gjson.Result) history.Digest {
 	return history.ComputeDigest(unsafe.Slice(unsafe.StringData(value.Raw), len(value.Raw)))
 }

@@ -48,6 +48,8 @@ type partialMessage struct {
 	isCompressed bool
 	text         textValidator
 	control      []byte
+	// isContiguous allocates each frame at its header. A client trusts that length, and so copies a large snapshot only once.
+	isContiguous bool
 }
 
 var invalidTextError = &Error{protocol.CloseInvalidUTF8, "invalid UTF-8 in a text frame"}
@@ -78,8 +80,8 @@ func (d *Decoder) getMaxPayloadSize(isCompressed bool) int {
 	return size
 }
 
-// Buffered returns the number of bytes held for an incomplete data message. They
-// are allocated as they arrive, never on the strength of a declared length.
+// Buffered returns the number of bytes held for an incomplete data message. A server
+// allocates them as they arrive, never on the strength of a declared length.
 func (d *Decoder) Buffered() int {
 	if d.partial == nil {
 		return 0
@@ -114,7 +116,7 @@ func (d *Decoder) Decode(data []byte) (message Message, rest []byte, err *Error)
 			unmaskPayload(header, message.Payload, 0)
 			return message, data[end:], checkMessage(message)
 		}
-		d.partial = new(partialMessage)
+		d.partial = &partialMessage{isContiguous: d.side == ws.StateClientSide}
 	}
 	for len(data) > 0 && message.Opcode == OpNone {
 		if !d.partial.hasHeader {
@@ -128,9 +130,6 @@ func (d *Decoder) Decode(data []byte) (message Message, rest []byte, err *Error)
 	}
 	if message.Opcode != OpNone && d.partial.opcode == OpNone {
 		d.partial = nil
-	}
-	if d.side == ws.StateClientSide {
-		message.joinTail()
 	}
 	return message, data, nil
 }
@@ -172,7 +171,12 @@ func (p *partialMessage) readPayload(data []byte) (message Message, rest []byte,
 	if p.opcode == OpText && !p.isCompressed && (!p.text.validateText(data[:size]) || isComplete && !p.text.isComplete()) {
 		return Message{}, nil, invalidTextError
 	}
-	p.data.AppendData(data[:size])
+	if p.isContiguous {
+		p.data.Payload = append(slices.Grow(p.data.Payload, size+int(p.header.Length)-p.offset), data[:size]...)
+		p.data.Size += size
+	} else {
+		p.data.AppendData(data[:size])
+	}
 	if isComplete {
 		message = Message{p.opcode, p.data.Payload, p.data.Tail, p.isCompressed}
 		p.opcode, p.data = OpNone, protocol.PayloadBuffer{}
