@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -110,6 +111,13 @@ func (g *generator) startFanIn(ctx context.Context, firstSender, senderCount uin
 		}
 	}
 	return nil
+}
+
+// startCycle has the least busy room and a new one keep cycleMessageCount messages circulating for duration.
+func (g *generator) startCycle(ctx context.Context, duration time.Duration) error {
+	const cycleMessageCount = 5000
+	frame := record{Kind: kindCycle, Receiver: math.MaxUint32, Count: cycleMessageCount, Number: uint64(time.Now().Add(duration).UnixNano())}
+	return g.sockets[len(g.sockets)-1].Write(ctx, websocket.MessageBinary, frame.encode())
 }
 
 // takeLatencies waits for expectedCount broadcasts, and returns their latencies in ascending order.

@@ -4,7 +4,8 @@
 //
 // It alternates between edits and messages at the same rate. An edit's latency runs from a client's frame to its room's
 // broadcast. A message's runs from a client's frame in one room to the broadcast of another, so it includes both commits.
-// Finally many new rooms send to one. A lost, repeated or reordered message ends the command with status 1.
+// Then edits run beside an endless cycle of messages, and finally many new rooms send to one.
+// A lost, repeated or reordered message ends the command with status 1.
 package main
 
 import (
@@ -38,7 +39,7 @@ func main() {
 	}
 	var s settings
 	flag.StringVar(&s.serverCPUs, "server-cpus", "", "CPU list of all nodes, such as 0-3 (default: those of this process)")
-	flag.Float64Var(&s.rate, "rate", 2000, "edits, and then messages, per second")
+	flag.Float64Var(&s.rate, "rate", 10_000, "edits, and then messages, per second")
 	flag.UintVar(&s.messagesPerTurn, "messages-per-turn", 1, "messages that each sending turn sends")
 	flag.DurationVar(&s.duration, "duration", 10*time.Second, "length of each phase")
 	flag.IntVar(&s.roundCount, "rounds", 3, "pairs of phases, after one that warms up")
@@ -126,6 +127,12 @@ func runPhases(ctx context.Context, s settings, g *generator, manifest devcluste
 		}); err != nil {
 			return err
 		}
+	}
+	if err := g.startCycle(ctx, s.duration); err != nil {
+		return err
+	}
+	if err := measurePhase("edits beside cycle", func() (int, error) { return g.sendFrames(ctx, kindEdit, s.rate, 1, s.duration) }); err != nil {
+		return err
 	}
 	if s.senderCount == 0 {
 		return nil

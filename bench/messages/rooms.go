@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -29,6 +30,8 @@ const (
 	kindMessage
 	// kindFanOut has the room ask the Count rooms from Sender on for one message each.
 	kindFanOut
+	// kindCycle has two rooms return Count messages to each other until the time Number, in Unix nanoseconds.
+	kindCycle
 )
 
 func (r record) encode() []byte {
@@ -56,6 +59,11 @@ func (handler) OnFrame(room roomd.Object, _ roomd.Socket, frame roomd.Frame) err
 		return applyEdit(room, frame.Data)
 	case request.Kind == kindMessage:
 		return sendMessages(room, request)
+	case request.Kind == kindCycle:
+		for range request.Count {
+			err = errors.Join(err, room.SendMessage(formatAddress(request.Receiver), frame.Data))
+		}
+		return err
 	}
 	for sender := range request.Count {
 		trigger := record{DueTime: request.DueTime, Kind: kindFanOut, Sender: request.Sender + sender, Receiver: request.Receiver, Count: 1}
@@ -73,6 +81,10 @@ func (handler) OnMessage(room roomd.Object, message roomd.Message) error {
 		return err
 	case request.Kind == kindFanOut:
 		return sendMessages(room, request)
+	case request.Kind == kindCycle && uint64(room.Now().UnixNano()) < request.Number:
+		return room.SendMessage(message.Sender, message.Data)
+	case request.Kind == kindCycle:
+		return nil
 	}
 	return applyEdit(room, message.Data)
 }

@@ -232,7 +232,7 @@ func (h *Host) handleTick() {
 	h.mover.retryPostponedRooms()
 	if h.tickCount%ownerHintPeriodTicks == 0 {
 		h.ownerHints.startPeriod()
-		h.messages.owners.startPeriod()
+		h.messages.startPeriod()
 	}
 	if h.tickCount%ticksPerSecond == 0 {
 		h.blobs.ExpireBlobs()

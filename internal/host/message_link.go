@@ -1,7 +1,6 @@
 package host
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -9,8 +8,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
-
-var errPeerRemoved = errors.New("the view no longer lists the host")
 
 // messageRouter is the part of the messages between rooms that a host's rooms share.
 type messageRouter struct {
@@ -37,6 +34,8 @@ type messagePeer struct {
 
 	transmissions map[uint64]transmission // by attempt
 	lastAttempt   uint64
+	// isUsed says that the current period has had a delivery.
+	isUsed bool
 }
 
 // routeMessages guesses the host of the channel's receiver as a gateway does. It returns nil if no host qualifies.
@@ -104,18 +103,32 @@ func (h *Host) getMessagePeer(member *protocol.Member) *messagePeer {
 
 // closeRemovedPeers ends the wait for the replies of hosts that view omits, which may be paused.
 func (h *Host) closeRemovedPeers(view *membership.View) {
-	for _, incarnation := range slices.Sorted(maps.Keys(h.messages.peers)) {
-		if p := h.messages.peers[incarnation]; p != nil && view.FindByIncarnation(incarnation) == nil {
+	h.messages.closePeers(func(p *messagePeer) bool { return view.FindByIncarnation(p.incarnation) == nil })
+}
+
+// startPeriod forgets the oldest routes, and closes the unused links, whose keepalives would grow with the square of the hosts.
+func (m *messageRouter) startPeriod() {
+	m.owners.startPeriod()
+	m.closePeers(func(p *messagePeer) bool { return !p.isUsed && len(p.transmissions) == 0 })
+	for _, p := range m.peers {
+		p.isUsed = false
+	}
+}
+
+func (m *messageRouter) closePeers(shouldClose func(*messagePeer) bool) {
+	for _, incarnation := range slices.Sorted(maps.Keys(m.peers)) {
+		if p := m.peers[incarnation]; p != nil && shouldClose(p) {
 			if p.link != nil {
 				p.link.Close()
 			}
-			p.OnClose(p.link, errPeerRemoved)
+			p.OnClose(p.link, nil)
 		}
 	}
 }
 
 // sendDelivery never calls the channel before it returns.
 func (p *messagePeer) sendDelivery(sent transmission, delivery *protocol.MessageDelivery) {
+	p.isUsed = true
 	p.lastAttempt++
 	delivery.Attempt = p.lastAttempt
 	p.transmissions[delivery.Attempt] = sent

@@ -17,8 +17,9 @@ import (
 )
 
 // The window bounds the deliveries without a reply. One message of any size fits in an empty window.
+// It also paces a flood or a cycle, to one window per commit of the receiver: see journal/room-messages.md.
 const (
-	WindowCount = 256
+	WindowCount = 64
 	WindowBytes = 512 << 10
 )
 

@@ -13,6 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/lab/probe"
+	"github.com/mabrook-studio/roomd/internal/lab/probe/proberoom"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -149,7 +150,28 @@ func TestStaleDeliveryDoesNotRunAfterItsReceiptIsDeleted(t *testing.T) {
 	require.Equal(t, []string{"1", "2"}, c.listIDs("mailbox/receiver", probe.MessageReceived))
 }
 
-// The retries of the first message take over two minutes, in which sweeps find its receipt idle. Deleting that would restart them.
+// Only one host runs the sender's type. It crashes before it settles a handled message, and sweeps find the receipt idle meanwhile.
+func TestReceiptStaysWhileItsSenderStoresTheMessage(t *testing.T) {
+	c := startMailboxCluster(t)
+	senderType := *proberoom.MailboxType
+	senderType.Name = "sender"
+	startSenderHost := func() *simenv.Process {
+		defer c.world.RunFor(5 * time.Second)
+		return countedRoom{countedCluster: c.countedCluster}.startCustomHost(t, "sender-host", &senderType)
+	}
+	process := startSenderHost()
+	c.sendMessages("sender/a", newMessage("1", "mailbox/receiver"))
+	c.world.RunFor(100 * time.Millisecond)
+	process.Kill()
+	require.Equal(t, []string{"1"}, c.listIDs("mailbox/receiver", probe.MessageReceived))
+	c.world.RunFor(3 * time.Minute)
+	require.True(t, c.inspectRoom("sender/a").HasPendingMessages)
+
+	startSenderHost()
+	require.False(t, c.inspectRoom("sender/a").HasPendingMessages)
+	require.Equal(t, []string{"1"}, c.listIDs("mailbox/receiver", probe.MessageReceived))
+}
+
 func TestFailingMessageBlocksItsSenderUntilItIsRejected(t *testing.T) {
 	c := startMailboxCluster(t)
 	failing := probe.Message{ID: "1", Route: []string{"mailbox/receiver"}, FailureCount: 100}
