@@ -16,6 +16,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The key cache and the storage limit](key-cache.md)
 - [Running turns on all cores](turn-scheduler.md)
 - [Splitting the host's room](room-parts.md)
+- [Messages between rooms](room-messages.md)
 - [Failed migrations](failed-migrations.md)
 - [A turn for each migration](migration-turns.md)
 - [Counting mechanisms and time constants](mechanism-count.md)

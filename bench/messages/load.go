@@ -36,7 +36,6 @@ type generator struct {
 func connectGenerator(ctx context.Context, gatewayURLs []string, roomCount int) (*generator, error) {
 	g := &generator{startTime: time.Now(), random: rand.New(rand.NewPCG(rand.Uint64(), 0)), lastNumbers: map[[2]uint32]uint64{}}
 	for index := range uint32(roomCount) {
-		//nolint:bodyclose // Dial owns the body.
 		socket, _, err := websocket.Dial(ctx, gatewayURLs[int(index)%len(gatewayURLs)]+"/rooms/"+formatAddress(index), nil)
 		if err != nil {
 			return nil, err

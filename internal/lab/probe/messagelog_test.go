@@ -10,7 +10,9 @@ import (
 func TestCheckMessageLogsFindsEachKindOfViolation(t *testing.T) {
 	checkReceived := func(ids string) error {
 		logs := map[string][]MessageRecord{"mailbox/a": {
-			{MessageSent, "mailbox/b", "1"}, {MessageSent, "mailbox/b/missing", "2"}, {MessageSent, "mailbox/b/child", "3"},
+			{MessageSent, "mailbox/b", "1"},
+			{MessageSent, "mailbox/b/missing", "2"},
+			{MessageSent, "mailbox/b/child", "3"},
 			{MessageRejected, "mailbox/b/missing", "2"},
 		}}
 		for id := range strings.FieldsSeq(ids) {
