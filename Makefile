@@ -30,7 +30,7 @@ release:
 		export CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-}; \
 		go build -trimpath -o dist/$$name/bin/ $(RELEASE_PACKAGES); \
 		.ci/print-notices $(RELEASE_PACKAGES) > dist/$$name/THIRD_PARTY_NOTICES; \
-		git archive HEAD README.md CHANGELOG.md docs deploy ':!*.go' | tar -x -C dist/$$name; \
+		git archive HEAD README.md CHANGELOG.md docs deploy script/server examples/typescript ':!*.go' | tar -x -C dist/$$name; \
 		tar -czf dist/$$name.tar.gz -C dist $$name; \
 		rm -r dist/$$name; \
 	done

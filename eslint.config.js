@@ -4,7 +4,7 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  globalIgnores(["bin", "dist", "sdk/js/dist", "internal/cli/devpage/client.js", "examples/tiptap/web/editor.js"]),
+  globalIgnores(["bin", "dist", "sdk/js/dist", "internal/cli/devpage/client.js", "examples/tiptap/web/editor.js", "examples/tldraw/web/page.js"]),
   js.configs.recommended,
   { rules: { eqeqeq: "error", "no-var": "error", "prefer-const": "error" } },
   {

@@ -100,6 +100,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The clients and the dev page](clients.md)
 - [What other protocols' clients need from a gateway](third-party-protocols.md)
 - [Yjs documents](yjs.md)
+- [Rooms in TypeScript](typescript-rooms.md)
 - [Ordering Yjs markers without clocks](marker-order.md)
 - [Concurrent edits on the whiteboard page](whiteboard-text.md)
 - [The cost of a whiteboard edit and join](whiteboard-encoding.md)

@@ -41,6 +41,7 @@ func (s *system) String() string { return s.name }
 
 var allSystems = []*system{
 	{"roomd", startRoomd, map[shape]float64{smallRooms: 38_000, hotRoom: 2200}},
+	{"roomd-script", startScript, map[shape]float64{smallRooms: 20_000, hotRoom: 2200}},
 	{"baseline", startBaseline, map[shape]float64{smallRooms: 11_000, hotRoom: 1500}},
 	{"centrifugo", startCentrifugo, map[shape]float64{smallRooms: 13_000, hotRoom: 32}},
 	{"centrifuge", startCentrifugeLibrary, map[shape]float64{smallRooms: 18_000, hotRoom: 90}},

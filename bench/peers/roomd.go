@@ -8,6 +8,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // startRoomd starts the cluster of "roomd dev", with default settings.
@@ -20,13 +21,28 @@ func startBaseline(ctx context.Context, d *deployment) (loadgen.Config, error) {
 	return startCluster(ctx, d, *baselinePath)
 }
 
-func startCluster(ctx context.Context, d *deployment, executable string) (loadgen.Config, error) {
+// startScript is like startRoomd, with the whiteboard in TypeScript.
+func startScript(ctx context.Context, d *deployment) (loadgen.Config, error) {
+	path, err := filepath.Abs("examples/typescript/whiteboard.ts")
+	if err != nil {
+		return loadgen.Config{}, err
+	}
+	return startCluster(ctx, d, "roomd", "--script", path)
+}
+
+func startCluster(ctx context.Context, d *deployment, executable string, hostFlags ...string) (loadgen.Config, error) {
 	scriptPath := filepath.Join(d.directory, "pinned-roomd")
 	script := fmt.Sprintf("#!/bin/sh\nexec taskset --cpu-list %q %q \"$@\"\n", *serverCPUs, executable)
 	if err := os.WriteFile(scriptPath, []byte(script), 0o700); err != nil {
 		return loadgen.Config{}, err
 	}
 	config := devcluster.NewConfig(scriptPath, filepath.Join(d.directory, "data"), d.basePort)
+	config.ExtraArgs = func(node devcluster.Node) []string {
+		if node.Role == protocol.RoleHost {
+			return hostFlags
+		}
+		return nil
+	}
 	cluster, err := devcluster.Start(ctx, config)
 	if err != nil {
 		return loadgen.Config{}, err

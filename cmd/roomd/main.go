@@ -1,4 +1,4 @@
-// Command roomd is the roomd runtime with the whiteboard and Yjs documents as its room types.
+// Command roomd is the roomd runtime with the whiteboard and Yjs documents as its room types, or those of a script.
 package main
 
 import (
@@ -8,6 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/chaos"
 	"github.com/mabrook-studio/roomd/internal/lab/costlyroom"
 	"github.com/mabrook-studio/roomd/internal/lab/probe/proberoom"
+	"github.com/mabrook-studio/roomd/script"
 	"github.com/mabrook-studio/roomd/yjs"
 )
 
@@ -19,5 +20,6 @@ func main() {
 	if costlyroom.IsRequested() {
 		types = append(types, costlyroom.NewType(costlyroom.Spin))
 	}
+	script.AddFlag()
 	lab.Main(types...)
 }

@@ -98,6 +98,9 @@ func newRootCommand(name string, application app.Application, extraCommands []*c
 		}
 	}
 	dev, host := newDevCommand(application), newHostCommand(application)
+	if Scripts != nil {
+		extraCommands = append(extraCommands, newBundleCommand())
+	}
 	addGroup("Development", append(extraCommands, dev.Command)...)
 	addGroup("Nodes", newGatewayCommand(), host, newStoreCommand(), newControllerCommand())
 	addGroup("Administration",

@@ -33,6 +33,7 @@ type devCommand struct {
 	startTimeout      time.Duration
 	roleFlags         map[protocol.Role]*[]string
 	applicationArgs   []string // for hosts
+	script            scriptFile
 }
 
 func newDevCommand(application app.Application) *devCommand {
@@ -60,6 +61,7 @@ func newDevCommand(application app.Application) *devCommand {
 	flags.Var(newCountValue(&config.ShardCount), "shards", "number of shards in a new cluster (default that of init)")
 	flags.BoolVar(&c.isRestartDisabled, "no-restart", false, "leave a node that exits down")
 	flags.Var(newDurationValue(&c.startTimeout), "start-timeout", "time limit for all nodes to become ready")
+	c.script.addFlag(c.Command)
 	addCredentialsFlag(flags, &config.CredentialsDirectory)
 	for _, role := range devcluster.Roles {
 		c.roleFlags[role] = flags.StringArray(string(role)+"-flag", nil, fmt.Sprintf("extra `flag` for every %s, such as --log-level=debug; repeatable", role))
@@ -95,6 +97,11 @@ func (c *devCommand) runCluster(ctx context.Context) error {
 		return err
 	}
 	c.printSummary(c.OutOrStdout(), cluster.GetManifest(), pageURLs)
+	stopWatching, err := c.watchDevScript(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	<-ctx.Done()
 	return nil
 }
@@ -111,7 +118,11 @@ func (c *devCommand) completeConfig() (err error) {
 		sharedFlags = []string{"--" + configFlag, path}
 	}
 	hostFlags := c.roleFlags[protocol.RoleHost]
-	*hostFlags = append(*hostFlags, c.applicationArgs...)
+	scriptFlags, err := c.loadDevScript()
+	if err != nil {
+		return err
+	}
+	*hostFlags = slices.Concat(*hostFlags, c.applicationArgs, scriptFlags)
 	c.config.ExtraArgs = func(node devcluster.Node) []string {
 		var directoryFlags []string
 		if node.Role == protocol.RoleController { // devcluster also runs release 0.5.0, which would refuse the flag.

@@ -62,6 +62,7 @@ type hostProcesses struct {
 	maxIsolatedProcesses                   int
 	maxMemoryBytes, maxIsolatedMemoryBytes int
 	stopMonitor                            func()
+	script                                 scriptFile
 }
 
 func addHostProcesses(command *nodeCommand, config *host.Config) *hostProcesses {
@@ -82,6 +83,7 @@ func addHostProcesses(command *nodeCommand, config *host.Config) *hostProcesses 
 	flags.Var(newCountValue(&p.maxIsolatedProcesses), "max-isolated-processes", "most isolated rooms with a process of their own; the others share one")
 	flags.Var(newSizeValue(&p.maxIsolatedMemoryBytes), "max-isolated-memory-bytes",
 		"total resident memory of the processes that have one confirmed room each, beyond that of main (default "+formatSize(defaultMaxIsolatedMemoryBytes)+", at most a quarter of --max-memory-bytes)")
+	p.script.addFlag(command.Command)
 	runHost := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if name := os.Getenv(childVariable); name != "" {
@@ -90,6 +92,12 @@ func addHostProcesses(command *nodeCommand, config *host.Config) *hostProcesses 
 		if os.Getpid() == 1 {
 			return runInit()
 		}
+		startTime := time.Now()
+		if err := p.script.loadIntoHost(config, ""); err != nil {
+			return err
+		}
+		p.mainDuration += time.Since(startTime)
+		p.command.settings.extendBuildID = p.script.extendBuildID
 		defer func() { p.stopMonitor() }()
 		return runHost(command, args)
 	}
@@ -167,7 +175,7 @@ func (p *hostProcesses) runChild(name string) error {
 	newLogger := func(output io.Writer) *slog.Logger { return settings.newLogger(output).With("process", name) }
 	logQueue := startLogQueue(p.command.Command, newLogger)
 	_ = os.WriteFile("/proc/self/comm", []byte(name), 0) // for ps and top on Linux
-	if err := cmp.Or(os.Unsetenv(childVariable), p.applyDefaults()); err != nil {
+	if err := cmp.Or(os.Unsetenv(childVariable), p.applyDefaults(), p.script.loadIntoHost(p.config, name)); err != nil {
 		return err
 	}
 	if name == sandboxName {
@@ -202,6 +210,9 @@ func runInit() error {
 // newConfiguredCommand returns a child with the settings of this host.
 func (p *hostProcesses) newConfiguredCommand(name string) *exec.Cmd {
 	command := newChildCommand(name)
+	if name == sandboxName {
+		command.Stdin = p.script.openCode()
+	}
 	command.Env = append(command.Env, listConfigVariables(p.command.Command)...)
 	return command
 }

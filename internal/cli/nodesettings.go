@@ -29,6 +29,8 @@ type nodeSettings struct {
 	monitoringAddress    string
 	logLevel             slog.Level
 	logFormat            string
+	// extendBuildID, unless it is nil, adds to the executable's ID whatever else the node runs.
+	extendBuildID func(string) string
 	// watcher reloads the node's certificates and keys. watchCredentials sets it.
 	watcher *filewatch.Watcher
 }
@@ -119,7 +121,9 @@ func (s *nodeSettings) resolveIdentity() (err error) {
 		}
 		config.Zone = strings.TrimSpace(string(zone))
 	}
-	config.Build, err = computeBuildID()
+	if config.Build, err = computeBuildID(); s.extendBuildID != nil {
+		config.Build = s.extendBuildID(config.Build)
+	}
 	return err
 }
 

@@ -42,8 +42,10 @@ func computeBuildID() (string, error) {
 	if _, err := io.Copy(hash, executable); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%08x", hash.Sum64()>>32), nil
+	return formatBuildID(hash.Sum64()), nil
 }
+
+func formatBuildID(hash uint64) string { return fmt.Sprintf("%08x", hash>>32) }
 
 func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{Use: "version", Short: "Print the version and the build ID", Args: requireArgs}

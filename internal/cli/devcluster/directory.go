@@ -55,6 +55,11 @@ func (c *Cluster) prepareDataDirectory() error {
 	if err := c.checkRecordedClusters(); err != nil {
 		return err
 	}
+	if c.config.PrepareDirectory != nil {
+		if err := c.config.PrepareDirectory(); err != nil {
+			return err
+		}
+	}
 	if c.config.IsBinaryTemporary {
 		return c.copyBinary()
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/probe/proberoom"
 	"github.com/mabrook-studio/roomd/internal/lab/taskroom"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/script"
 )
 
 const (
@@ -81,6 +82,7 @@ func TestMain(m *testing.M) {
 		lab.Main(whiteboard.Type, costlyroom.NewType(time.Sleep))
 	}
 	if os.Getenv(mainVariable) != "" {
+		script.AddFlag()
 		lab.Main(whiteboard.Type)
 	}
 	var err error

@@ -58,14 +58,14 @@ export class Cluster {
 
   /** With `acceptsTokens`, the gateways verify a token if a client sends one. */
   async startNodes({
-    acceptsTokens = false, gatewayCount = 2, gatewayFlags = [], mainPackage = "./internal/lab/clienttest/server",
+    acceptsTokens = false, gatewayCount = 2, gatewayFlags = [], mainPackage = "./internal/lab/clienttest/server", devFlags = [],
   } = {}) {
     await runCommand("go", ["build", "-o", this.#binary, mainPackage], { cwd: repositoryDirectory });
     writeFileSync(this.#secretPath, randomUUID(), { mode: 0o600 });
     const tokenFlags = acceptsTokens ? ["--allow-anonymous", `--jwt-secret-file=${this.#secretPath}`] : [];
     const flags = [...tokenFlags, ...gatewayFlags].map((flag) => `--gateway-flag=${flag}`);
     const sizeFlags = ["--shards=2", `--gateways=${gatewayCount}`];
-    const args = ["dev", "--data-dir", this.directory, `--base-port=${await reservePorts()}`, ...sizeFlags, ...flags];
+    const args = ["dev", "--data-dir", this.directory, `--base-port=${await reservePorts()}`, ...sizeFlags, ...flags, ...devFlags];
     this.#process = spawn(this.#binary, args, { stdio: ["ignore", "pipe", "inherit"] });
     process.once("exit", () => this.#process.kill());
     this.#process.stdout.on("data", (chunk) => (this.output += chunk));

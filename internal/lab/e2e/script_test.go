@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+func TestDevDeploysEachVersionOfAScriptThatLoads(t *testing.T) {
+	t.Parallel()
+	counter, err := os.ReadFile("../../../examples/typescript/counter.ts")
+	require.NoError(t, err)
+	fixture, path := newDevFixture(t), filepath.Join(t.TempDir(), "rooms.ts")
+	saveScript := func(text string) { require.NoError(t, os.WriteFile(path, []byte(text), 0o600)) }
+	saveScript(string(counter))
+	dev := startProcess(t, filepath.Join(t.TempDir(), "dev.log"), slices.Concat([]string{binaryPath}, fixture.buildArgs(), []string{"--script", path})...)
+	dev.waitForOutput("/rooms/counter/demo")
+	socket, _, err := websocket.Dial(newContext(t), fixture.readManifest().ListGatewayURLs()[0]+"/rooms/counter/a", nil) //nolint:bodyclose // The socket owns it.
+	require.NoError(t, err)
+	defer func() { _ = socket.CloseNow() }()
+	requireCount := func(expected string) {
+		t.Helper()
+		require.NoError(t, socket.Write(newContext(t), websocket.MessageText, nil))
+		_, count, err := socket.Read(newContext(t))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(count))
+	}
+	runAdmin := func(args ...string) string {
+		return runCommand(t, append(args, "--data-dir", fixture.dataDirectory)...).requireSuccess()
+	}
+	getBuildLabel := func() string {
+		page, err := getMonitoringPage(fixture.readManifest().ListNodes(protocol.RoleHost)[0], "/metrics")
+		require.NoError(t, err)
+		_, label, _ := strings.Cut(page, `{build="`)
+		return fmt.Sprintf("%.8s", label)
+	}
+	requireCount("1")
+	firstBuild := getBuildLabel()
+
+	saveScript(strings.Replace(string(counter), "+ 1", "+ 10", 1))
+	dev.waitForOutput("Deployed")
+	requireCount("11")
+	require.NotEqual(t, firstBuild, getBuildLabel())
+	require.Contains(t, runAdmin("keys", "counter/a"), "count")
+
+	saveScript("export default {")
+	dev.waitForOutput("rooms.ts:1:16")
+	runAdmin("move", "counter/a")
+	requireCount("21")
+
+	// The process of an isolated room has the code of its host, whatever the files have now.
+	require.NoError(t, os.Remove(filepath.Join(fixture.dataDirectory, "script.js")))
+	runAdmin("isolate", "counter/a")
+	requireCount("31")
+}

@@ -1,0 +1,35 @@
+import { native } from "../native.js";
+import { AbortController, AbortSignal } from "./abort.js";
+import { structuredClone } from "./clone.js";
+import { console } from "./console.js";
+import { crypto } from "./crypto.js";
+import { atob, btoa, TextDecoder, TextEncoder } from "./encoding.js";
+import { fetch } from "./fetch.js";
+import { Headers } from "./headers.js";
+import { Response } from "./response.js";
+import { clearTimeout, setInterval, setTimeout } from "./timers.js";
+import { URL, URLSearchParams } from "./url.js";
+
+Object.assign(globalThis, {
+  AbortController,
+  AbortSignal,
+  Headers,
+  Response,
+  TextDecoder,
+  TextEncoder,
+  URL,
+  URLSearchParams,
+  atob,
+  btoa,
+  clearInterval: clearTimeout,
+  clearTimeout,
+  console,
+  crypto,
+  fetch,
+  performance: { now: () => native.readClock() },
+  queueMicrotask: (callback: () => void) => void Promise.resolve().then(() => callback()),
+  self: globalThis,
+  setInterval,
+  setTimeout,
+  structuredClone,
+});

@@ -1,0 +1,38 @@
+import type { RoomType, RoomTypes } from "../server/src/index.js";
+
+const staticFunctionNames = ["migrate", "migrateStep", "revertStep", "departure", "hasDeletedData"] as const;
+
+interface Registration {
+  name: string;
+  type: RoomType;
+  isRoot: boolean;
+  childIndexes: number[];
+}
+
+/** Every class under each of its names. Go identifies one by its index, which is the same in every runtime. */
+export const registrations: Registration[] = [];
+
+export function registerTypes(types: RoomTypes | undefined, isRoot: boolean): number[] {
+  if (typeof types !== "object" || (isRoot && Object.keys(types).length === 0)) {
+    throw new TypeError(`${isRoot ? "the default export" : "childTypes"} must be an object with a class for each type, such as { chat: Chat }`);
+  }
+  return Object.entries(types).map(([name, type]) => {
+    if (typeof type !== "function" || !type.prototype) throw new TypeError(`the type "${name}" is not a class`);
+    const childIndexes = isRoot ? registerTypes(type.childTypes ?? {}, false) : [];
+    return registrations.push({ name, type, isRoot, childIndexes }) - 1;
+  });
+}
+
+/** Returns the typeDescription of script.go for each registration. */
+export function describeTypes() {
+  return JSON.stringify(
+    registrations.map(({ name, type, isRoot, childIndexes }) => {
+      const functions = Object.fromEntries(staticFunctionNames.map((key) => [key, type[key] !== undefined]));
+      functions.onMessage = "onMessage" in type.prototype;
+      const common = { name, isRoot, childIndexes, functions, tasks: Object.keys(type.tasks ?? {}), openSendsSnapshot: type.openSendsSnapshot };
+      if (!isRoot) return common;
+      const { schema, autoResponses, subprotocols, refusalCode, acceptsTokenMessage, acceptsIdMessage, maxMessageSize, maxStorageSize } = type;
+      return { ...common, schema, autoResponses, subprotocols, refusalCode, acceptsTokenMessage, acceptsIdMessage, maxMessageSize, maxStorageSize };
+    }),
+  );
+}
