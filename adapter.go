@@ -29,6 +29,7 @@ func (t *Type) toEngine() *engine.Type {
 		MigrateStep:         convertStepFunc(t.MigrateStep),
 		RevertStep:          convertStepFunc(t.RevertStep),
 		OpenSendsSnapshot:   t.OpenSendsSnapshot,
+		ResumeGracePeriod:   t.ResumeGracePeriod,
 		TypeOptions:         t.Internal,
 		Schema:              t.Schema,
 		AutoResponses:       t.AutoResponses,

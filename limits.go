@@ -72,3 +72,6 @@ var (
 	// turn time out, before its result committed. The task may have run in part or in full.
 	ErrTaskInterrupted = engine.ErrTaskInterrupted
 )
+
+// MaxResumeGracePeriod bounds [Type.ResumeGracePeriod].
+const MaxResumeGracePeriod = engine.MaxResumeGracePeriod

@@ -2,6 +2,7 @@ package roomd
 
 import (
 	"io/fs"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/engine"
 )
@@ -72,6 +73,12 @@ type Type struct {
 
 	// ChildTypes lists the types of the room's children, at any depth.
 	ChildTypes []*Type
+
+	// ResumeGracePeriod is how long the socket of a Go or TypeScript client outlives a lost connection. If the client
+	// returns in time, it gets the frames that it has missed, and neither [Handler.OnClose] nor [Handler.OnOpen] runs.
+	// Until then the socket is open to the room, and keeps its presence. If the period ends, or the missed frames are
+	// no longer available, it closes with [CloseAbnormal]. It is at most [MaxResumeGracePeriod]. Zero closes a socket at once.
+	ResumeGracePeriod time.Duration
 
 	// Schema is the version of the room's stored data. Increase it when earlier code
 	// could not read what the current code writes: a room never runs under a lower

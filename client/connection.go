@@ -27,6 +27,8 @@ type connection struct {
 	socket    *Socket
 	transport *websocket.Conn
 	welcome   *subprotocol.Welcome
+	// replayedFrames are those of a welcome with Replayed.
+	replayedFrames []subprotocol.ReplayedFrame
 	// cancel ends ctx, which closes transport. Its first cause is that of the connection's end.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -45,7 +47,11 @@ func (s *Socket) runConnection(ctx context.Context) (openDuration time.Duration,
 		return 0, err
 	}
 	openTime := time.Now()
-	if err := c.handleWelcome(); err != nil {
+	handleWelcome := c.handleWelcome
+	if c.welcome.Replayed {
+		handleWelcome = c.handleReplay
+	}
+	if err := handleWelcome(); err != nil {
 		c.cancel(err)
 		return 0, err
 	}
@@ -64,6 +70,9 @@ func (s *Socket) openConnection(ctx context.Context, ticket string) (*connection
 	if err == nil {
 		c.welcome, err = c.readWelcome()
 	}
+	if err == nil && c.welcome.Replayed {
+		c.replayedFrames, err = c.readReplay()
+	}
 	if err != nil {
 		c.cancel(err)
 		return nil, context.Cause(c.ctx)
@@ -79,6 +88,7 @@ func (c *connection) cancelAfter(timeout time.Duration, cause error) *time.Timer
 // Its writer has stopped by then, so two connections never share the buffer.
 func (c *connection) serve(socketContext context.Context) (*connection, error) {
 	s, transfer := c.socket, newTransfer(socketContext, c)
+	s.cursor = subprotocol.NewCursor(c.welcome)
 	var goroutines sync.WaitGroup
 	pings := make(chan struct{}, 1)
 	goroutines.Go(func() { c.writeMessages(pings) })
@@ -115,7 +125,11 @@ func (s *Socket) buildURL(ctx context.Context, ticket string) (*url.URL, error) 
 		}
 		query.Set(tokenParameter, token)
 	}
-	subprotocol.Parameters{Session: s.sessionID, Attempt: uint64(s.attemptCount), CanTransfer: true, Ticket: ticket}.AddToQuery(query)
+	parameters := subprotocol.Parameters{Session: s.sessionID, Attempt: uint64(s.attemptCount), CanTransfer: true, CanReplay: true, Ticket: ticket}
+	if ticket == "" {
+		parameters.Cursor = s.cursor.Encode()
+	}
+	parameters.AddToQuery(query)
 	roomURL.RawQuery = query.Encode()
 	return roomURL, nil
 }
@@ -248,11 +262,12 @@ func (c *connection) readMessages(transfer *transfer) (endPayload []byte, err er
 	s := c.socket
 	for {
 		message, isBinary, err := c.readMessage(&s.liveness)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case message.Kind == subprotocol.KindData && s.options.OnMessage != nil:
-			s.options.OnMessage(s, Message{Data: message.Payload, Binary: isBinary})
+		}
+		switch s.cursor.RecordMessage(&message); {
+		case message.Kind == subprotocol.KindData, message.Kind == subprotocol.KindVolatile:
+			s.deliverMessage(Message{Data: message.Payload, Binary: isBinary})
 		case message.Kind == subprotocol.KindAck:
 			if err := s.updateBuffer(func() error { return c.acknowledgeMessages(message.Number) }); err != nil {
 				return nil, err
@@ -266,6 +281,12 @@ func (c *connection) readMessages(transfer *transfer) (endPayload []byte, err er
 		case message.Kind == subprotocol.KindEnd:
 			return message.Payload, errConnectionReplaced
 		}
+	}
+}
+
+func (s *Socket) deliverMessage(message Message) {
+	if s.options.OnMessage != nil {
+		s.options.OnMessage(s, message)
 	}
 }
 

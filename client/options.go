@@ -37,8 +37,11 @@ type Options struct {
 
 	// OnMessage receives the room's messages, and may retain them.
 	OnMessage func(socket *Socket, message Message)
-	// OnOpen reports that the room accepted a connection, and sends its opening output again. A transfer does not call it.
+	// OnOpen reports that the room accepted a connection, and sends its opening output again.
+	// Neither a transfer nor a replay calls it.
 	OnOpen func(socket *Socket, isResumed bool)
+	// OnReplay reports that the socket has outlived a lost connection. The messages that it has missed follow.
+	OnReplay func(socket *Socket)
 	// OnEpoch reports that the room changed hosts while the connection stayed open.
 	OnEpoch func(epoch uint64)
 	// OnReconnecting reports why a connection or an attempt ended, and the delay before the next.

@@ -5,8 +5,8 @@
 // messages apply in order and exactly once even if a gateway crashes.
 //
 // A gateway that shuts down asks the Socket to move to another, which the application does not notice.
-// After any other end of a connection, the room's messages are not replayed. The next connection is a
-// new socket to the room, whose open handler should send the current state.
+// If the room's type has a ResumeGracePeriod, the Socket also outlives a lost connection, and gets the messages that it has
+// missed. Otherwise the next connection is a new socket to the room, whose open handler should send the current state.
 package client
 
 import (
@@ -52,6 +52,8 @@ type Socket struct {
 	attemptCount     int
 	sessionID        string
 	lastAttemptError error
+	// cursor is that of the last connection that was served.
+	cursor subprotocol.Cursor
 
 	mutex  sync.Mutex
 	buffer sendBuffer

@@ -84,6 +84,7 @@ func startTransferTestWith(t *testing.T, beforeUpgrade func()) *transferTest {
 		OnMessage:      func(_ *Socket, message Message) { test.events <- string(message.Data) },
 		OnOpen:         func(*Socket, bool) { test.events <- "open" },
 		OnEpoch:        func(uint64) { test.events <- "epoch" },
+		OnReplay:       func(*Socket) { test.events <- "replay" },
 		OnReconnecting: func(error, time.Duration) { test.events <- "reconnecting" },
 	})
 	require.NoError(t, err)

@@ -14,7 +14,9 @@ import (
 // Client is the client's end of a WebSocket.
 type Client struct {
 	room        *Room
-	id          protocol.SocketID
+	connection  protocol.SocketKey
+	session     *session // or nil
+	isAccepted  bool     // on connection
 	tags        []string
 	received    []*protocol.Output
 	relay       *protocol.Relay
@@ -27,15 +29,15 @@ func (r *Room) Connect() *Client { return r.ConnectWith(roomd.Request{}) }
 // ConnectWith opens a WebSocket with the given upgrade request, whose Path addresses
 // a child. If the room refuses it, the client's [Client.CloseStatus] says why.
 func (r *Room) ConnectWith(request roomd.Request) *Client {
-	client := &Client{room: r, id: r.gateway.allocateSocketID()}
-	r.gateway.clients[client.id] = client
-	r.runInput(newRequestEvent(protocol.EventOpen, client.id, request))
+	client := &Client{room: r, connection: r.gateway.allocateConnection()}
+	r.gateway.clients[client.connection.ID] = client
+	r.runInput(newRequestEvent(protocol.EventOpen, client.connection.ID, request))
 	return client
 }
 
 // SendRequest sends an HTTP request, whose Method defaults to GET.
 func (r *Room) SendRequest(request roomd.Request) roomd.Response {
-	r.runInput(newRequestEvent(protocol.EventRequest, r.gateway.allocateSocketID(), request))
+	r.runInput(newRequestEvent(protocol.EventRequest, r.gateway.allocateConnection().ID, request))
 	return r.gateway.lastResponse
 }
 
@@ -68,7 +70,7 @@ func (c *Client) Send(frame roomd.Frame) {
 	switch payload := bytes.Clone(frame.Data); c.relay.ClassifyFrame(payload, frame.Binary) {
 	case protocol.FrameEvent:
 		if !c.isRepetition(payload) {
-			c.room.runInput(protocol.Event{Kind: protocol.EventFrame, Socket: c.id, Binary: frame.Binary, Payload: payload})
+			c.room.runInput(protocol.Event{Kind: protocol.EventFrame, Socket: c.connection.ID, Binary: frame.Binary, Payload: payload})
 		}
 	case protocol.FramePresence:
 		c.room.storePresence(protocol.PresenceValue{
@@ -90,8 +92,12 @@ func (c *Client) isRepetition(payload []byte) bool {
 	return false
 }
 
+// getKey returns the socket's first connection, which is the key of its presence.
 func (c *Client) getKey() protocol.SocketKey {
-	return protocol.SocketKey{Gateway: c.room.gateway.incarnation, ID: c.id}
+	if c.session != nil && c.session.rebind.Count > 0 {
+		return c.session.rebind.Origin
+	}
+	return c.connection
 }
 
 // SendText sends a text frame.
@@ -121,10 +127,8 @@ func (c *Client) ReceiveText() (texts []string) {
 // of each other open socket of its object or an ancestor, in the order in which they connected.
 // With [roomd.PresenceRelay.Echo] that includes its own.
 func (c *Client) ListPresence() (frames []roomd.Frame) {
-	clients := c.room.gateway.clients
-	for _, id := range slices.Sorted(maps.Keys(clients)) {
-		value := c.room.presence[clients[id].getKey()]
-		if value != nil && value.IsVisibleTo(c.tags) && (clients[id] != c || c.relay != nil && c.relay.Echo) {
+	for _, key := range slices.SortedFunc(maps.Keys(c.room.presence), protocol.SocketKey.Compare) {
+		if value := c.room.presence[key]; value.IsVisibleTo(c.tags) && (key != c.getKey() || c.relay != nil && c.relay.Echo) {
 			frames = append(frames, roomd.Frame{Data: value.Payload, Binary: value.Binary})
 		}
 	}
@@ -132,14 +136,14 @@ func (c *Client) ListPresence() (frames []roomd.Frame) {
 }
 
 // Close closes the socket from the client's side, unless it is closed. The code
-// [roomd.CloseAbnormal] stands for a lost connection.
+// [roomd.CloseAbnormal] stands for a lost connection that the client does not resume.
 func (c *Client) Close(code int, reason string) {
 	if c.IsOpen() {
 		c.closeStatus = roomd.CloseStatus{Code: cmp.Or(code, roomd.CloseNoStatus), Reason: reason}
-		delete(c.room.gateway.clients, c.id)
+		delete(c.room.gateway.clients, c.connection.ID)
 		c.room.gateway.closingClient = c
 		c.room.runInput(protocol.Event{
-			Kind: protocol.EventClose, Socket: c.id, Code: protocol.CloseCode(c.closeStatus.Code), Payload: []byte(reason),
+			Kind: protocol.EventClose, Socket: c.connection.ID, Code: protocol.CloseCode(c.closeStatus.Code), Payload: []byte(reason),
 			HasNoPresence: c.room.presence[c.getKey()] == nil,
 		})
 	}

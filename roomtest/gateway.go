@@ -2,7 +2,6 @@ package roomtest
 
 import (
 	"bytes"
-	"cmp"
 	"net/http"
 	"slices"
 
@@ -31,9 +30,9 @@ func newGateway(incarnation protocol.Incarnation) gateway {
 	return gateway{incarnation: incarnation, clients: map[protocol.SocketID]*Client{}}
 }
 
-func (g *gateway) allocateSocketID() protocol.SocketID {
+func (g *gateway) allocateConnection() protocol.SocketKey {
 	g.lastSocketID++
-	return g.lastSocketID
+	return protocol.SocketKey{Gateway: g.incarnation, ID: g.lastSocketID}
 }
 
 func (g *gateway) deliverEffects(effects *app.Effects) {
@@ -46,25 +45,46 @@ func (g *gateway) deliverOutput(output *protocol.Output) {
 	if !output.IsFor(g.incarnation) {
 		return
 	}
-	switch client := g.clients[output.Socket.ID]; output.Kind {
-	case protocol.OutputSend:
-		client.received = append(client.received, output)
+	switch output.Kind {
 	case protocol.OutputBroadcast:
 		g.deliverBroadcast(output)
+	case protocol.OutputResponse, protocol.OutputBlobResponse:
+		g.lastResponse = roomd.Response{Status: int(output.Status), Header: http.Header{}, Body: copyFrame(output).Data}
+		for _, field := range output.Header {
+			g.lastResponse.Header.Add(field.Name, field.Value)
+		}
+	default:
+		if client := g.findRecipient(output); client != nil {
+			g.deliverUnicast(client, output)
+		}
+	}
+}
+
+// findRecipient returns nil for a connection that was lost.
+func (g *gateway) findRecipient(output *protocol.Output) *Client {
+	if closing := g.closingClient; output.Kind == protocol.OutputClose && closing != nil && closing.connection == output.Socket {
+		return closing
+	}
+	return g.clients[output.Socket.ID]
+}
+
+func (g *gateway) deliverUnicast(client *Client, output *protocol.Output) {
+	switch output.Kind {
+	case protocol.OutputAccept:
+		client.isAccepted = true
+	case protocol.OutputRebind:
+		client.isAccepted = true
+		client.applyRebind(output)
+	case protocol.OutputSend:
+		client.received = append(client.received, output)
 	case protocol.OutputSetTags:
 		client.tags = output.Tags
 	case protocol.OutputSetRelay:
 		client.relay = new(protocol.Relay)
 		_ = wire.Decode(output.Payload, client.relay) // this build has encoded it
 	case protocol.OutputClose:
-		client = cmp.Or(client, g.closingClient)
 		client.closeStatus = roomd.CloseStatus{Code: int(output.Code), Reason: string(output.Payload)}
-		delete(g.clients, client.id)
-	case protocol.OutputResponse, protocol.OutputBlobResponse:
-		g.lastResponse = roomd.Response{Status: int(output.Status), Header: http.Header{}, Body: copyFrame(output).Data}
-		for _, field := range output.Header {
-			g.lastResponse.Header.Add(field.Name, field.Value)
-		}
+		delete(g.clients, client.connection.ID)
 	}
 }
 
@@ -72,7 +92,7 @@ func (g *gateway) deliverBroadcast(output *protocol.Output) {
 	isSelected := func(tag string) bool { return slices.Contains(output.Tags, tag) }
 	for id, client := range g.clients {
 		isExcluded := output.Socket == protocol.SocketKey{Gateway: g.incarnation, ID: id}
-		if !isExcluded && (len(output.Tags) == 0 || slices.ContainsFunc(client.tags, isSelected)) {
+		if client.isAccepted && !isExcluded && (len(output.Tags) == 0 || slices.ContainsFunc(client.tags, isSelected)) {
 			client.received = append(client.received, output)
 		}
 	}

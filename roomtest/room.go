@@ -43,6 +43,9 @@ type Room struct {
 	failures   []error
 	// lastMessageID is that of the last message that the room has sent.
 	lastMessageID protocol.MessageID
+
+	sessionCount         int
+	disconnectedSessions map[*session]bool
 }
 
 // New returns an empty room. It fails the test if roomType is invalid. In an
@@ -58,6 +61,7 @@ func New(t testing.TB, roomType *roomd.Type) *Room {
 func newRoom(t reporter, rooms *group, roomType *roomd.Type, id string) *Room {
 	t.Helper()
 	room := &Room{t: t, group: rooms, gateway: newGateway(1), presence: map[protocol.SocketKey]*protocol.PresenceValue{}}
+	room.disconnectedSessions = map[*session]bool{}
 	application := newApplication(room.t, roomType)
 	logger := slog.New(slog.NewTextHandler(room.t.Output(), &slog.HandlerOptions{ReplaceAttr: room.recordFailure}))
 	room.id = protocol.RoomID(roomType.Name + "/" + id)
@@ -120,12 +124,12 @@ func (r *Room) Deploy(roomType *roomd.Type) {
 	r.Move()
 }
 
-// CrashGateway disconnects every client without a Close frame.
+// CrashGateway disconnects every client without a Close frame, like [Client.LoseConnection].
 func (r *Room) CrashGateway() {
 	crashed := r.gateway
 	r.gateway = newGateway(crashed.incarnation + 1)
 	for _, client := range crashed.clients {
-		client.closeStatus = roomd.CloseStatus{Code: roomd.CloseAbnormal}
+		client.markDisconnected()
 	}
 	r.runEvent(app.Event{Kind: app.EventStreamEnd, Gateway: crashed.incarnation, Stream: streamID})
 	r.AdvanceClock(0)
@@ -227,6 +231,9 @@ func (r *Room) runTurn(event app.Event) *app.Effects {
 	r.gateway.deliverEffects(effects)
 	r.addMessages(effects.Messages.Sent)
 	r.deleteReceipts(effects.Messages.IdleReceipts)
+	for disconnected := range r.disconnectedSessions {
+		disconnected.recordOutputs(effects.Outputs)
+	}
 	for _, value := range effects.Presence {
 		r.storePresence(value)
 	}
@@ -272,12 +279,15 @@ func (r *Room) disturbRoom() {
 }
 
 func (r *Room) storePresence(value protocol.PresenceValue) {
-	r.presence[value.Source] = &value
+	r.presence[value.GetSocket()] = &value
 }
 
 // runInput runs an event from the gateway, and then the alarms that are due.
-func (r *Room) runInput(input protocol.Event) {
+func (r *Room) runInput(input protocol.Event) { r.runInputEvent(app.Event{Input: input}) }
+
+func (r *Room) runInputEvent(event app.Event) {
 	r.gateway.eventSeq++
-	r.runEvent(app.Event{Gateway: r.gateway.incarnation, Stream: streamID, Seq: r.gateway.eventSeq, Input: input})
+	event.Gateway, event.Stream, event.Seq = r.gateway.incarnation, streamID, r.gateway.eventSeq
+	r.runEvent(event)
 	r.AdvanceClock(0)
 }

@@ -27,7 +27,7 @@ func (r *Room) Revert(previous *roomd.Type) (isReverted bool) {
 // A following [Room.Revert] thus tests [roomd.Step.End]. It fails the test if request needs fewer steps.
 func (r *Room) InterruptMigration(request roomd.Request, stepCount int) {
 	r.t.Helper()
-	input := newRequestEvent(protocol.EventRequest, r.gateway.allocateSocketID(), request)
+	input := newRequestEvent(protocol.EventRequest, r.gateway.allocateConnection().ID, request)
 	event := app.Event{Gateway: r.gateway.incarnation, Stream: streamID, Seq: r.gateway.eventSeq + 1, Input: input}
 	for committedCount := 0; committedCount < stepCount; {
 		r.disturbRoom()

@@ -175,6 +175,8 @@ type Event struct {
 	AcceptsMigrations bool
 	// IsAboutToMove says that the room will probably change hosts once no task runs. The turn may leave new tasks to the next owner.
 	IsAboutToMove bool
+	// CanReplay says that the host has the frames after the [protocol.Request.Cursor] of an open.
+	CanReplay bool
 	// MeasuresWait asks for [Effects.WaitShare].
 	MeasuresWait bool
 	// Format is that of the host's view. The turn writes nothing newer.
@@ -215,6 +217,8 @@ type Effects struct {
 	// Every EventAlarm turn sets it.
 	AlarmTime    int64
 	AlarmChanged bool
+	// ReplayNeed is the last that a turn has stated.
+	ReplayNeed ReplayNeed
 	// Repeat says that the last event needs another turn.
 	Repeat bool
 	// Migrations, unless nil, is the plan for that turn: see [Event.PrepareRepetition]. The host
@@ -228,6 +232,18 @@ type Effects struct {
 	// It is zero without [Event.MeasuresWait], and in virtual time.
 	WaitShare float64
 }
+
+// ReplayNeed tells the host for which sockets it must keep the room's recent output.
+type ReplayNeed uint8
+
+// The values of [ReplayNeed].
+const (
+	ReplayNeedUnchanged ReplayNeed = iota
+	// ReplayForConnectedSockets lasts until the room has no stream.
+	ReplayForConnectedSockets
+	// ReplayForSuspendedSockets says that a socket has lost its connection, and that its client may still resume.
+	ReplayForSuspendedSockets
+)
 
 // Task is blocking work. Its context is canceled when the activation ends, and
 // its result is then discarded. It does not panic. A [TaskRun] runs it.

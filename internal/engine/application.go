@@ -81,6 +81,9 @@ func newRootType(definition *Type) (*rootType, error) {
 	if definition.MaxStorageSize < 0 {
 		return nil, fmt.Errorf("MaxStorageSize %d is negative", definition.MaxStorageSize)
 	}
+	if period := definition.ResumeGracePeriod; period < 0 || period > MaxResumeGracePeriod {
+		return nil, fmt.Errorf("ResumeGracePeriod %v is not between 0 and %v", period, MaxResumeGracePeriod)
+	}
 	childTypes, err := indexTypes(definition.ChildTypes)
 	if err != nil {
 		return nil, fmt.Errorf("ChildTypes: %w", err)
@@ -134,6 +137,7 @@ func findRootOnlyField(definition *Type) string {
 		{"AcceptsIDMessage", definition.AcceptsIDMessage},
 		{"MaxMessageSize", definition.MaxMessageSize != 0},
 		{"MaxStorageSize", definition.MaxStorageSize != 0},
+		{"ResumeGracePeriod", definition.ResumeGracePeriod != 0},
 		{"DevPage", definition.DevPage != nil},
 	}
 	for _, field := range rootOnlyFields {

@@ -39,7 +39,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	if event.Kind == app.EventTaskOutput && !r.acceptTaskOutput(event) {
 		return nil
 	}
-	r.hasCommittedOutput = false
+	r.hasMadeProgress = false
 	if event.Migrations != nil && event.Migrations.IsOverdue {
 		r.postponeOverdueEvent(event, effects)
 		return r.loadError
@@ -73,7 +73,7 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 
 // isStreamEndIncomplete follows a turn of event. A stream's sockets close one per turn, until a turn finds none.
 func (r *room) isStreamEndIncomplete(event *app.Event) bool {
-	return event.Kind == app.EventStreamEnd && r.hasCommittedOutput
+	return event.Kind == app.EventStreamEnd && r.hasMadeProgress
 }
 
 // dispatchInTransaction handles event, and the close events that it causes. If one of those needs an object that cannot be
@@ -137,7 +137,7 @@ func (r *room) dispatchEvent(event *app.Event) error {
 
 // consumeFailedEvent ends the turn of an event whose transaction was rolled back because of cause.
 func (r *room) consumeFailedEvent(event *app.Event, effects *app.Effects, cause error) {
-	r.hasCommittedOutput = false
+	r.hasMadeProgress = false
 	if errors.Is(cause, errStorageFull) {
 		cause = r.refuseOrPostponeEvent(event, effects, errStorageFull, storageFullRetryDelay)
 	}

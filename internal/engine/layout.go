@@ -54,6 +54,8 @@ type roomRecord struct {
 	taskCheckTime uint64
 	// latestCloseTime is an upper bound of the times of the postponed timers of kind timerClose, or zero.
 	latestCloseTime int64
+	// suspendedCount is the number of suspended sockets. It needs stored format 6.
+	suspendedCount uint64
 }
 
 func (r *roomRecord) VisitFields(c *wire.Codec) {
@@ -65,6 +67,9 @@ func (r *roomRecord) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &r.taskCheckTime)
 	if c.HasMore() {
 		wire.Int(c, &r.latestCloseTime)
+	}
+	if c.HasMoreIf(r.suspendedCount != 0) {
+		wire.Uint(c, &r.suspendedCount)
 	}
 }
 
@@ -114,6 +119,10 @@ type socketRecord struct {
 	// originKey is the socket's first key, which gives its ID. It is empty while rebindCount is zero.
 	originKey   string
 	rebindCount uint16
+	// canReplay says that the socket's connections are told their positions.
+	canReplay bool
+	// suspensionEnd, in Unix milliseconds, is when a socket without a connection closes. It is zero for any other.
+	suspensionEnd int64
 }
 
 func (r *socketRecord) VisitFields(c *wire.Codec) {
@@ -123,10 +132,13 @@ func (r *socketRecord) VisitFields(c *wire.Codec) {
 	wire.ListFunc(c, &r.tags, wire.String)
 	wire.String(c, &r.attachment)
 	if c.HasMoreIf(r.canRebind) {
-		wire.Bool(c, &r.canRebind)
+		wire.BoolPair(c, &r.canRebind, &r.canReplay)
 		wire.String(c, &r.relay)
 		wire.String(c, &r.originKey)
 		wire.Uint(c, &r.rebindCount)
+	}
+	if c.HasMoreIf(r.suspensionEnd != 0) {
+		wire.Int(c, &r.suspensionEnd)
 	}
 }
 

@@ -38,22 +38,18 @@ func (r *room) findSocketByOrigin(origin socketAddress) *socketState {
 
 // handleTransfer handles an open with [protocol.Request.Replaces]. A refusal leaves the socket as it is.
 func (r *room) handleTransfer(event *app.Event) {
-	address, request := getSenderAddress(event), event.Input.Request
-	sessionKey := getSessionKey(request.Subject, request.Session)
-	session, _ := r.readSession(sessionKey)
-	socket := r.findReplacedSocket(session, request)
-	if socket == nil {
-		r.turn.emitOutput(transferRefusedStatus.toOutput(address.SocketKey))
-		return
+	request := event.Input.Request
+	if socket := r.findReplacedSocket(request, request.Replaces); socket != nil {
+		socket.rebindTo(event, nil)
+	} else {
+		r.turn.emitOutput(transferRefusedStatus.toOutput(getSenderAddress(event).SocketKey))
 	}
-	session.socketKey, session.attempt = address.toKey(), request.Attempt
-	r.writeRecord(sessionKey, session)
-	socket.rebindTo(address, session.frameCount)
 }
 
-// findReplacedSocket returns the socket of session if it is on the connection and at the path that request names, or nil.
+// findReplacedSocket returns the socket of the request's session if it is on connection and at the request's path, or nil.
 // Had another attempt taken the socket since, the client would miss the output that went to that one.
-func (r *room) findReplacedSocket(session *sessionRecord, request *protocol.Request) *socketState {
+func (r *room) findReplacedSocket(request *protocol.Request, connection protocol.SocketKey) *socketState {
+	session, _ := r.readSession(getSessionKey(request.Subject, request.Session))
 	if session.socketKey == "" {
 		return nil
 	}
@@ -61,7 +57,7 @@ func (r *room) findReplacedSocket(session *sessionRecord, request *protocol.Requ
 	switch {
 	case socket == nil || !socket.record.canRebind || socket.record.rebindCount == protocol.MaxRebindCount:
 		return nil
-	case socket.address.SocketKey != request.Replaces:
+	case socket.address.SocketKey != connection:
 		return nil
 	case r.readObjectPath(socket.record.objectPrefix) != request.Path: // The gateway has authorized only that path.
 		return nil
@@ -69,9 +65,14 @@ func (r *room) findReplacedSocket(session *sessionRecord, request *protocol.Requ
 	return socket
 }
 
-// rebindTo moves the socket to address. frameCount is that of its session, to which the previous connection can add nothing.
-func (s *socketState) rebindTo(address socketAddress, frameCount uint64) {
-	r, previous, origin := s.room, s.address, s.getOrigin()
+// rebindTo moves the socket and its session to the connection of the open event. cursor is nil for a transfer.
+func (s *socketState) rebindTo(event *app.Event, cursor *protocol.ReplayCursor) {
+	r, previous, origin, address := s.room, s.address, s.getOrigin(), getSenderAddress(event)
+	session, _ := r.readSession(s.record.sessionKey)
+	session.socketKey, session.attempt = address.toKey(), event.Input.Request.Attempt
+	r.writeRecord(s.record.sessionKey, session)
+	frameCount := session.frameCount // The previous connection can add nothing to it.
+	s.endSuspension()
 	s.emitOutput(protocol.Output{Kind: protocol.OutputClose, Code: protocol.CloseRebound, FrameCount: frameCount})
 	s.unindexTags()
 	r.deleteKey(previous.toKey())
@@ -79,12 +80,18 @@ func (s *socketState) rebindTo(address socketAddress, frameCount uint64) {
 
 	s.address, s.record.originKey = address, cmp.Or(s.record.originKey, previous.toKey())
 	s.record.rebindCount++
+	s.record.canReplay = s.record.canReplay && event.Input.Request.CanReplay
 	r.sockets[address] = s
 	s.saveRecord()
 	r.putKey(originPrefix+s.record.originKey, address.toKey())
 
-	rebind := &protocol.Rebind{Origin: origin.SocketKey, OriginStream: origin.stream, Count: s.record.rebindCount}
+	rebind := &protocol.Rebind{
+		Origin: origin.SocketKey, OriginStream: origin.stream, Count: s.record.rebindCount, CanReplay: s.record.canReplay, Cursor: cursor,
+	}
 	s.emitOutput(protocol.Output{Kind: protocol.OutputRebind, FrameCount: frameCount, Payload: wire.Append(nil, rebind)})
+	if cursor != nil {
+		s.emitOutput(protocol.Output{Kind: protocol.OutputSend, Binary: true}) // The host inserts the missed frames.
+	}
 	s.publishTags()
 	if s.record.relay != "" {
 		s.emitOutput(protocol.Output{Kind: protocol.OutputSetRelay, Payload: []byte(s.record.relay)})

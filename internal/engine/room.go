@@ -33,8 +33,8 @@ type room struct {
 	loadError error
 
 	turn turn
-	// hasCommittedOutput says that the current event has produced output.
-	hasCommittedOutput bool
+	// hasMadeProgress says that the current event has produced output, or suspended a socket.
+	hasMadeProgress bool
 	// activeTurn is the number of the running turn, or zero. It is the only mutable
 	// field that a stale handle reads, possibly from another goroutine.
 	activeTurn atomic.Uint64
@@ -60,6 +60,8 @@ type decodedState struct {
 	instanceSize int
 	// taskOwners is nil, or has every stored task and possibly some that have finished since.
 	taskOwners []taskOwner
+	// lastSuspendedKeys has, for each gateway whose stream is ending, a key up to which all of its sockets are suspended.
+	lastSuspendedKeys map[protocol.Incarnation]string
 	// hasMarkedSubjectTags says that markSubjectTags has read the sockets.
 	hasMarkedSubjectTags bool
 }

@@ -110,8 +110,13 @@ func (r *room) handleOpen(event *app.Event) error {
 		r.handleTransfer(event)
 		return nil
 	}
-	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: address.SocketKey}
+	if r.tryReplay(event) {
+		return nil
+	}
 	record := socketRecord{subject: source.Subject, canRebind: source.CanTransfer}
+	record.canReplay = source.CanReplay && r.definition.ResumeGracePeriod > 0
+	r.turn.changesReplayNeed = r.turn.changesReplayNeed || record.canReplay
+	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: address.SocketKey, CanReplay: record.canReplay}
 	if source.Session != "" {
 		record.sessionKey = r.chooseSessionKey(source)
 		accept.FrameCount, accept.Resumed = r.attachSession(record.sessionKey, address, source.Attempt)
@@ -202,18 +207,18 @@ func (r *room) handleFrame(event *app.Event) error {
 	})
 }
 
-// handleDisconnect removes the socket of a close event, or one socket of an ended stream.
+// handleDisconnect removes or suspends the socket of a close event, or sockets of an ended stream.
 func (r *room) handleDisconnect(event *app.Event) {
-	if event.Kind == app.EventInput {
-		if socket := r.findSocket(getSenderAddress(event)); socket != nil {
-			socket.removeRecord(getClientStatus(event))
-		}
+	if event.Kind != app.EventInput {
+		r.disconnectStream(event)
 		return
 	}
-	gatewayPrefix := socketPrefix + encodeUint64(uint64(event.Gateway))
-	for key := range r.cache.Ascend(gatewayPrefix, getPrefixEnd(gatewayPrefix+encodeUint64(uint64(event.Stream)))) {
-		r.findSocket(parseSocketKey(key)).removeRecord(CloseStatus{Code: CloseAbnormal})
-		break
+	switch socket := r.findSocket(getSenderAddress(event)); {
+	case socket == nil || socket.isSuspended():
+	case event.Input.MayResume && socket.canResume():
+		socket.beginSuspension()
+	default:
+		socket.removeRecord(getClientStatus(event))
 	}
 }
 
@@ -260,6 +265,7 @@ func (s *socketState) emitClose(output protocol.Output) {
 // removeRecord deletes the socket's stored state and queues its close event.
 func (s *socketState) removeRecord(status CloseStatus) {
 	r, key := s.room, s.address.toKey()
+	s.endSuspension()
 	s.isClosed = true
 	delete(r.sockets, s.address)
 	r.deleteKey(key)

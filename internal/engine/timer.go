@@ -24,6 +24,7 @@ const (
 	timerAlarmSweep              // the subject is the key at which deleteOrphanedAlarms continues
 	timerMessageCheck            // no subject
 	timerReceiptSweep            // the subject is the key at which sweepReceipts continues
+	timerSuspension              // the subject is a suspended socket's key; it needs stored format 6
 )
 
 // timer is stored work that needs a turn without any input. Timers sort by time,
@@ -84,6 +85,9 @@ func (r *room) runDueTimer() error {
 	case timerClose:
 		r.turn.pendingCloses = append(r.turn.pendingCloses, r.decodeClose(value))
 		return r.handleOwnClose()
+	case timerSuspension:
+		r.closeSuspendedSocket(due.subject)
+		return r.handleOwnClose()
 	case timerAlarmSweep:
 		r.deleteOrphanedAlarms(due.subject)
 	case timerMessageCheck:
@@ -109,6 +113,8 @@ func (r *room) consumeDueTimer(event *app.Event, cause error) {
 		r.checkMessages(due)
 	case timerReceiptSweep:
 		r.sweepReceipts(due)
+	case timerSuspension:
+		r.closeSuspendedSocket(due.subject)
 	}
 }
 

@@ -80,6 +80,9 @@ type turn struct {
 	// requiredSchema is the schema of the objects that the turn created or migrated, or zero.
 	requiredSchema uint32
 
+	// hasSuspendedSocket and changesReplayNeed are set in suspension.go.
+	hasSuspendedSocket, changesReplayNeed bool
+
 	timersChanged bool
 	nextTimerTime int64
 	// failure fails the turn even if the handler ignores it.
@@ -260,7 +263,10 @@ func (r *room) commitTurn(event *app.Event, effects *app.Effects) {
 	effects.RequiredSchema = max(effects.RequiredSchema, r.turn.requiredSchema)
 	effects.LazyWriteCount += r.turn.lazyWriteCount
 	effects.Outputs = append(effects.Outputs, r.turn.outputs...)
-	r.hasCommittedOutput = len(r.turn.outputs) > 0
+	r.hasMadeProgress = len(r.turn.outputs) > 0 || r.turn.hasSuspendedSocket
+	if r.turn.changesReplayNeed {
+		effects.ReplayNeed = r.getReplayNeed()
+	}
 	if r.turn.presence.Source.ID != 0 && !r.turn.sender.isClosed {
 		effects.Presence = append(effects.Presence, r.turn.presence)
 	}

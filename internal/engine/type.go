@@ -2,6 +2,7 @@ package engine
 
 import (
 	"io/fs"
+	"time"
 )
 
 // Type is the counterpart of roomd.Type, which documents it.
@@ -25,6 +26,7 @@ type Type struct {
 	AcceptsIDMessage    bool
 	MaxMessageSize      int
 	MaxStorageSize      int64
+	ResumeGracePeriod   time.Duration
 	DevPage             fs.FS
 }
 

@@ -85,6 +85,10 @@ func (c *httpConn) describeSession() (failure *httpwire.Error) {
 	if parameters.Session != "" {
 		forwarded.Resume, forwarded.Session, forwarded.FallbackSession = true, parameters.Session, forwarded.Session
 	}
+	forwarded.CanReplay = parameters.CanReplay
+	if forwarded.Cursor, failure = parseCursor(parameters.Cursor); failure != nil {
+		return failure
+	}
 	forwarded.Replaces, failure = parseTicket(parameters.Ticket)
 	return failure
 }

@@ -282,9 +282,12 @@ func (s *socket) fillWriteBuffer(byteQuota int) (hasMore bool) {
 				s.logIndex = f.log.AdvanceReader(s.logIndex)
 			}
 		default:
-			return f.presence != nil && s.isSubscribed() && s.appendPresence()
+			hasMore = f.presence != nil && s.isSubscribed() && s.appendPresence()
+			s.appendPosition()
+			return hasMore
 		}
 	}
+	s.requirePosition()
 	return true
 }
 
@@ -314,6 +317,7 @@ func (s *socket) writeBlobChunk(chunk blobChunk) {
 	w.writeBuffer = w.writeBuffer[:0]
 	s.appendBlobFragment(chunk)
 	s.writeBuffer()
+	s.requirePosition()
 	s.markDirty()
 }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
-	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
 
 // awaitingTags is the presenceSerial of a child's socket until its first tags arrive.
@@ -130,7 +129,7 @@ func (s *socket) appendPresenceValues() (hasMore bool) {
 		s.presenceSerial = entry.serial
 		isRecipient := (entry.GetSocket() != ownKey || s.receivesOwnPresence()) && entry.IsVisibleTo(s.tags)
 		if isRecipient && delivered.admitValue(&entry.PresenceValue) {
-			s.appendFragment(&frame{opcode: websocket.GetDataOpcode(entry.Binary), isData: true}, entry.Payload, true)
+			s.appendPresenceFrame(&entry.PresenceValue)
 		}
 	}
 	return false

@@ -147,6 +147,7 @@ func (s *socket) appendCloseEvent(closeStatus closure) {
 		s.stopInput()
 		event := protocol.Event{Kind: protocol.EventClose, Socket: s.id, Code: closeStatus.code, Payload: []byte(closeStatus.reason)}
 		event.HasNoPresence = s.stream.worker.view.Format >= protocol.Format6 && s.hasNoPresence()
+		event.MayResume = s.mayResumeAfter(closeStatus)
 		s.stream.appendEvent(retainedEvent{Event: event, socket: s})
 	}
 }

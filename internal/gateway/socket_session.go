@@ -18,7 +18,10 @@ type session struct {
 	id, fallbackID string
 	isNew          bool // an open that was repeated has created it
 	transfer       transferState
-	arrival        *arrival // or nil
+	position       positionState
+	// positionStamp changes with the last position that was sent.
+	positionStamp uint32
+	arrival       *arrival // or nil
 }
 
 func (s *session) forgetIDs() { s.id, s.fallbackID, s.isNew = "", "", false }
@@ -27,7 +30,7 @@ func (s *session) forgetIDs() { s.id, s.fallbackID, s.isNew = "", "", false }
 func (s *session) buildRepeatedRequest(request *protocol.Request, accept *protocol.Output) *protocol.Request {
 	s.recordAccept(accept)
 	repeated := *request
-	repeated.Session, repeated.FallbackSession, repeated.Resume = s.id, "", false
+	repeated.Session, repeated.FallbackSession, repeated.Resume, repeated.Cursor = s.id, "", false, nil
 	return &repeated
 }
 
@@ -67,7 +70,13 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 	welcome := &subprotocol.Welcome{
 		Session: s.session.id, Resumed: !s.session.isNew, Committed: accept.FrameCount,
 		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1,
-		Transferred: s.session.arrival != nil,
+	}
+	if arrived := s.session.arrival; arrived != nil {
+		welcome.Transferred, welcome.Replayed = arrived.Cursor == nil, arrived.Cursor != nil
+	}
+	s.session.position = positionUnsupported
+	if accept.CanReplay {
+		s.session.position, welcome.Connection = positionUnsent, s.formatTicket()
 	}
 	s.frameCount = accept.FrameCount
 	if !s.download.hasRepeatableOpen() {

@@ -52,7 +52,7 @@ const (
 	transferRequested
 )
 
-// arrival is the state of a socket that a transfer has brought to this gateway.
+// arrival is the state of a socket that a transfer or a replay has brought to this gateway.
 type arrival struct {
 	protocol.Rebind
 	// hasSwitched says that the client has sent a message on this connection. It gets no presence before that.
@@ -134,9 +134,7 @@ func (s *socket) queueTransferRequest(deadline env.Instant) {
 	case s.isOpenPending() || s.getArrival().isAwaitingSwitch():
 		w.loop.AfterFunc(transferPostponement, func() { s.queueTransferRequest(deadline) })
 	default:
-		request := &subprotocol.TransferRequest{
-			Ticket: fmt.Sprintf(ticketFormat, uint64(w.incarnation), uint64(s.id)), TimeoutMilliseconds: timeout.Milliseconds(),
-		}
+		request := &subprotocol.TransferRequest{Ticket: s.formatTicket(), TimeoutMilliseconds: timeout.Milliseconds()}
 		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindTransfer, Transfer: request}.Append(nil))
 	}
 }
@@ -182,7 +180,7 @@ func (w *worker) checkTransfer(request *protocol.Request) (refusal closure, isRe
 	case request.IsTransfer():
 		return refuseEarlyFormat, true
 	default:
-		request.Attempt, request.CanTransfer = 0, false
+		request.Attempt, request.CanTransfer, request.CanReplay, request.Cursor = 0, false, false, nil
 	}
 	return closure{}, false
 }
@@ -194,9 +192,10 @@ func (s *socket) applyRebind(output *protocol.Output) {
 		s.abortOutput(closePayloadLost)
 		return
 	}
+	arrived.hasSwitched = arrived.Cursor != nil // A replay has no old connection, so its client gets all presence again.
 	s.session.arrival = arrived
 	s.subscribeToBroadcasts()
-	s.queueWelcome(&protocol.Output{Resumed: true, FrameCount: output.FrameCount})
+	s.queueWelcome(&protocol.Output{Resumed: true, CanReplay: arrived.CanReplay, FrameCount: output.FrameCount})
 }
 
 // completeSwitch takes the first message after the welcome of a transfer.

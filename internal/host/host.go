@@ -52,12 +52,14 @@ type Host struct {
 	ownerHints     ownerHints
 	rooms          slicesx.OrderedSet[*room]
 	awakeRooms     slicesx.OrderedSet[*room]
+	roomsWithTails slicesx.OrderedSet[*room]
 	lastActivation uint64
 	storedFormat   protocol.Format       // of the latest view
 	emptyHistory   *protocol.RoomHistory // has only the cluster of the latest view
 	viewWaiters    []func()              // activations that continue at the next view or tick
 	cacheBytes     int
 	outboxBytes    int
+	tailBytes      int
 	displacedBytes int // of all displacedOutputs
 
 	gatewayLinks slicesx.OrderedSet[*gatewayLink]
@@ -225,6 +227,7 @@ func (h *Host) handleTick() {
 	h.loadBudget.scheduleAdmission()
 	h.mover.checkStopDelays()
 	h.hibernateIdleRooms()
+	h.expireTails()
 	h.enforceCacheLimit()
 	h.updateDrain()
 	h.checkTaskWait()

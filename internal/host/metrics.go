@@ -19,6 +19,9 @@ type metrics struct {
 	handledMessages, failedMessages    prometheus.Counter
 	pendingMessages                    prometheus.Gauge
 	loggedOutputBytes                  prometheus.Counter
+	tailBytes                          prometheus.Gauge
+	replayedBytes                      prometheus.Counter
+	replays                            *prometheus.CounterVec
 	commitSeconds, movePauseSeconds    prometheus.Histogram
 	acquireSeconds                     prometheus.Histogram
 	slowAcquisitions                   *prometheus.CounterVec
@@ -47,6 +50,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		outboxBytes:     newGauge("outbox_bytes", "Output that gateways have not acknowledged."),
 		blobBytes:       newGauge("blob_bytes", "Large sends that gateways have not read."),
 		pendingMessages: newGauge("pending_messages", "Committed messages of the host's rooms that have no outcome yet."),
+		tailBytes:       newGauge("tail_bytes", "Recent output that is kept for clients that resume."),
 		waitingMoves:    newGauge("waiting_moves", "Offered moves that wait for admission."),
 		waitingWork:     newGauge("waiting_work", "Wakes, pages and moves that wait for a slot or a core."),
 
@@ -68,6 +72,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		cacheEvictions:    newCounter("cache_evictions_total", "Room caches discarded under memory pressure."),
 		refusedBlobs:      newCounter("refused_blobs_total", "Large sends discarded at the memory limit."),
 		loggedOutputBytes: newCounter("logged_output_bytes_total", "Output that commits have stored for a later owner."),
+		replayedBytes:     newCounter("replayed_bytes_total", "Missed frames that were sent to clients that resumed."),
 		copiedBytes:       newCounter("move_copied_bytes_total", "Cached state sent to the targets of moves."),
 
 		commitSeconds: factory.NewHistogram(describeLatency("commit_seconds", "Time from submitting a commit to its acknowledgment.")),
@@ -81,6 +86,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		moveStepSeconds: factory.NewHistogramVec(describeLatency("move_step_seconds",
 			"Duration of the steps of a move. The room serves during admission and copy, and pauses during transfer and attach."),
 			[]string{"step"}),
+		replays: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "replays_total", Help: "Resumes with a cursor by outcome: replayed, trimmed, too_large, unlogged, ambiguous or invalid_cursor.",
+		}, []string{"outcome"}),
 		moves: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "moves_total", Help: "Planned moves by result: sent, received or failed.",
 		}, []string{"result"}),
@@ -93,6 +101,7 @@ func (h *Host) updateGauges() {
 	h.metrics.abandonedTurns.Set(float64(h.executors.CountAbandonedTurns()))
 	h.metrics.cacheBytes.Set(float64(h.cacheBytes))
 	h.metrics.outboxBytes.Set(float64(h.outboxBytes))
+	h.metrics.tailBytes.Set(float64(h.tailBytes))
 	h.metrics.blobBytes.Set(float64(h.blobs.GetSize()))
 	h.metrics.waitingMoves.Set(float64(max(len(h.mover.incoming.Items)-h.work.CountAdmittedMoves(), 0)))
 	h.metrics.waitingWork.Set(float64(h.work.CountWaiting()))

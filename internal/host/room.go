@@ -48,6 +48,8 @@ type room struct {
 	streams  streamSet
 	outbox   outbox.Outbox
 	presence presence.Table
+	// replay is nil unless a socket can outlive its connection.
+	replay *replayState
 	// displaced is nil unless the outbox has overflowed during a handoff.
 	displaced *displacedOutputs
 
@@ -125,6 +127,7 @@ func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.Out
 		r.releaseOwnership(func() { r.dropFromHost(protocol.Detach{Reason: protocol.DetachRefused}) })
 		return
 	}
+	r.restoreReplay(segments)
 	for _, state := range header.Streams {
 		h.gatewayViews[state.Gateway] = state.GatewayView
 		if !state.Ended {
@@ -186,6 +189,7 @@ func (r *room) dropFromHost(detach protocol.Detach) {
 		r.discardActivity()
 	}
 	r.discardDisplacedOutputs()
+	r.discardReplay()
 	h.outboxBytes -= r.outbox.GetSize()
 	r.streams, r.outbox, r.presence = nil, outbox.Outbox{}, presence.Table{}
 	h.mover.forgetRoom(r)

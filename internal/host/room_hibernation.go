@@ -65,7 +65,7 @@ func (r *room) enterHibernation() {
 
 func (r *room) hasImminentAlarm() bool {
 	delay, hasAlarm := r.getAlarmDelay()
-	return hasAlarm && delay < minReleaseAlarmDelay
+	return hasAlarm && (delay < minReleaseAlarmDelay || r.hasSuspendedSockets()) // A release would discard the tail.
 }
 
 // enforceCacheLimit discards the least recently used instances, down to 90% of

@@ -69,6 +69,7 @@ func (c batchContext) completeEvent(event app.Event) app.Event {
 	event.InterruptedMigrations, event.TurnTimeout = a.interruptedMigrations, h.config.TurnTimeout
 	event.Format = h.storedFormat
 	event.History, event.IsAboutToMove = c.history, c.isAboutToMove
+	event.CanReplay = c.room.canReplay(event.Input.Request)
 	return event
 }
 
@@ -168,6 +169,8 @@ func (r *room) addToCommit(effects *app.Effects, events []*queuedEvent) {
 			output.Blob = h.storeBlob(blobstore.Recipient{Room: r.id, Socket: output.Socket}, output.Blob)
 		}
 	}
+	r.applyReplayNeed(effects.ReplayNeed)
+	r.insertReplays(effects.Outputs)
 	a.loads.InvalidatePrefetch(effects.Writes)
 	a.pipeline.AddWrites(&r.header, effects.Writes, effects.RequiredSchema)
 	if r.outgoing != nil {

@@ -164,17 +164,20 @@ func (r *room) buildBatch(c *submittedCommit) protocol.Batch {
 	r.logUnacknowledgedPresence()
 	trimSeq := box.TakeTrimSeq()
 	var replacements []protocol.Output
-	if slices.ContainsFunc(r.streams, (*stream).needsOutput) {
+	var unicasts protocol.UnicastRange
+	if r.hasSuspendedSockets() || slices.ContainsFunc(r.streams, (*stream).needsOutput) {
 		if box.GetSize() >= pipeline.MaxUncommittedBytes { // bounds the replies that a later commit must log
 			box.RequireReplies(a.pipeline.GetLastOutputSeq(&r.header))
 		}
 		replacements = a.pipeline.CollectReplacements(&r.header, box.TakeRequiredReplies(r.streams.hasAcknowledgedReply))
+		unicasts = r.extendUnicasts()
 	} else {
 		// The stored outbox becomes empty, so the room's release needs no further commit.
 		trimSeq = r.header.OutputSeq
 		a.presence.ForgetOpens()
 		a.pipeline.DiscardPendingOutputs()
 		box.RecordEmptyStore(trimSeq)
+		r.disableReplay()
 	}
 	batch, commit := a.pipeline.StartCommit()
 	a.pipeline.SetWriteBuffer(c.writes)
@@ -188,6 +191,7 @@ func (r *room) buildBatch(c *submittedCommit) protocol.Batch {
 		segment, size := box.AppendOutputs(commit.Outputs, replacements, &c.encoder, h.loop.Now())
 		batch.Outbox = segment
 		h.outboxBytes += size
+		r.appendToTail(commit.Outputs, segment.Data, unicasts)
 		h.metrics.loggedOutputBytes.Add(float64(len(segment.Data)))
 	}
 	return batch

@@ -25,9 +25,11 @@ type Event struct {
 	IsVolatile bool
 	// HasNoPresence says that a closing socket has never had a presence value. It needs [Format6].
 	HasNoPresence bool
-	Code          CloseCode
-	Socket        SocketID
-	Payload       []byte
+	// MayResume says that only the connection of a closing socket has ended, and that its client has a [ReplayCursor].
+	MayResume bool
+	Code      CloseCode
+	Socket    SocketID
+	Payload   []byte
 	// Tail continues a Payload above MaxFrameSize. It is not encoded: see [EventPart].
 	Tail    [][]byte
 	Request *Request
@@ -69,17 +71,23 @@ func (e *Event) VisitFields(c *wire.Codec) {
 	}
 }
 
-// noPresenceBit is the bit above a close's code that encodes [Event.HasNoPresence].
-const noPresenceBit = 1 << 16
+// The bits above a close's code encode [Event.HasNoPresence] and [Event.MayResume].
+const (
+	noPresenceBit = 1 << (16 + iota)
+	mayResumeBit
+)
 
 func (e *Event) visitCloseFields(c *wire.Codec) {
 	bits := uint32(e.Code)
 	if e.HasNoPresence {
 		bits |= noPresenceBit
 	}
+	if e.MayResume {
+		bits |= mayResumeBit
+	}
 	initialBits := bits
 	if wire.Uint(c, &bits); bits != initialBits {
-		e.Code, e.HasNoPresence = CloseCode(bits), bits&noPresenceBit != 0
+		e.Code, e.HasNoPresence, e.MayResume = CloseCode(bits), bits&noPresenceBit != 0, bits&mayResumeBit != 0
 	}
 }
 
@@ -113,6 +121,10 @@ type Request struct {
 	CanTransfer bool
 	// Replaces, unless zero, makes the open a [Rebind] of the session's socket, which must be on that connection. It requires CanTransfer.
 	Replaces SocketKey
+	// CanReplay says that the client keeps a cursor. It requires CanTransfer.
+	CanReplay bool
+	// Cursor, unless nil, asks a resume to continue the session's socket. It requires CanReplay, and excludes Replaces.
+	Cursor *ReplayCursor
 }
 
 // IsTransfer reports whether the request continues an open socket.
@@ -132,8 +144,11 @@ func (r *Request) VisitFields(c *wire.Codec) {
 	wire.String(c, &r.FallbackSession)
 	if hasAttempt {
 		wire.Uint(c, &r.Attempt)
-		wire.Bool(c, &r.CanTransfer)
+		wire.BoolPair(c, &r.CanTransfer, &r.CanReplay)
 		r.Replaces.VisitFields(c)
+		if r.CanReplay {
+			wire.Optional(c, &r.Cursor)
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ type HostState struct {
 	// HasPendingMessages says that the room stores messages for other rooms, which its next owner must deliver.
 	// A restore does not update it. It needs [Format6].
 	HasPendingMessages bool
+	Replay             ReplayState
 	// Provenance has optional fields of its own, so it must be encoded last.
 	Provenance Provenance
 }
@@ -52,7 +53,7 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	var markerCount uint32
 	wire.Uint(c, &markerCount)
 	hasProvenance := s.Provenance != Provenance{}
-	needsFormat6 := hasProvenance || s.HasPendingMessages
+	needsFormat6 := hasProvenance || s.HasPendingMessages || s.Replay.IsEnabled
 	if markerCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || needsFormat6) {
 		return
 	}
@@ -64,7 +65,10 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &s.ExtraAbortedGaps)
 	}
 	if c.HasMoreIf(needsFormat6) {
-		wire.Bool(c, &s.HasPendingMessages)
+		wire.BoolPair(c, &s.HasPendingMessages, &s.Replay.IsEnabled)
+	}
+	if s.Replay.IsEnabled {
+		s.Replay.visitEnabledFields(c)
 	}
 	if c.HasMoreIf(hasProvenance) {
 		s.Provenance.VisitFields(c)

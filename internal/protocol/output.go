@@ -18,6 +18,7 @@ const (
 	// OutputAccept is the first output for Socket, unless the room refuses it with
 	// OutputClose. For a session, FrameCount is the number of frames that it has
 	// committed, and Resumed is false if the room had no such session and began a new one.
+	// CanReplay says that the socket outlives its connection, which needs [Format6].
 	OutputAccept
 	// OutputSetTags replaces the Tags of Socket.
 	OutputSetTags
@@ -54,6 +55,7 @@ type Output struct {
 	Kind       OutputKind
 	Binary     bool
 	Resumed    bool
+	CanReplay  bool
 	Code       CloseCode
 	Status     uint16
 	Socket     SocketKey
@@ -169,7 +171,7 @@ func (o *Output) VisitFields(c *wire.Codec) {
 		wire.ListFunc(c, &o.Tags, wire.String)
 	case OutputAccept:
 		wire.Uint(c, &o.FrameCount)
-		wire.Bool(c, &o.Resumed)
+		wire.BoolPair(c, &o.Resumed, &o.CanReplay)
 	case OutputSetTags:
 		wire.ListFunc(c, &o.Tags, wire.String)
 	case OutputClose:

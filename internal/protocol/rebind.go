@@ -20,7 +20,7 @@ const (
 // A [SocketKey] names a connection, so the events and outputs of the two never mix. One turn emits, in this order:
 //
 //  1. For the previous connection, an OutputClose with [CloseRebound] and the session's frame count.
-//  2. For the new one, the OutputRebind, and then the socket's tags and its relay.
+//  2. For the new one, the OutputRebind, the missed frames if it has a Cursor, and then the socket's tags and its relay.
 //
 // The invariant is that each other output of the room either precedes all of these or follows them, so exactly one of the two
 // gateways delivers it to the socket. They are committed together, and a later owner replays them like any other output.
@@ -34,10 +34,18 @@ type Rebind struct {
 	OriginStream StreamID
 	// Count numbers the socket's rebinds from 1.
 	Count uint16
+	// CanReplay is like that of an OutputAccept.
+	CanReplay bool
+	// Cursor is nil for a transfer.
+	Cursor *ReplayCursor
 }
 
 func (r *Rebind) VisitFields(c *wire.Codec) {
 	r.Origin.VisitFields(c)
 	wire.Uint(c, &r.OriginStream)
 	wire.Uint(c, &r.Count)
+	if c.HasMoreIf(r.CanReplay) {
+		wire.Bool(c, &r.CanReplay)
+		wire.Optional(c, &r.Cursor)
+	}
 }

@@ -23,8 +23,10 @@ export class Replica {
   #pageSize;
   #committed = new Map();
   #drafts = new Map();
-  /** Set while `#committed` may be stale, and resolved by the next connection's snapshot. */
+  /** Set while `#committed` may be stale, and resolved by the next connection's snapshot or replay. */
   #pendingSnapshot = Promise.withResolvers();
+  /** Whether the current socket has had its snapshot. */
+  #hasSnapshot = false;
   /** The lowest key of the pages that are loaded. */
   #firstKey;
   #sendTimer;
@@ -41,9 +43,9 @@ export class Replica {
     this.#pageSize = pageSize;
     room.socket.addEventListener("reconnecting", () => (this.#pendingSnapshot ??= Promise.withResolvers()));
     room.addFrameListener("update", (frame) => frame.object === object && this.#storeEntry(frame.key, frame.value));
-    // Each connection gets the root's snapshot without a request.
+    room.socket.addEventListener("open", ({ replayed }) => this.#handleOpen(replayed));
+    // Each socket gets the root's snapshot without a request.
     if (object === "") room.addFrameListener("snapshot", (frame) => frame.object === "" && this.#applySnapshot(frame));
-    else room.socket.addEventListener("open", () => this.#requestSnapshot());
   }
 
   getValue(key) {
@@ -93,6 +95,16 @@ export class Replica {
     });
   }
 
+  /** A replay continues the socket, with every update and reply that it has missed. */
+  #handleOpen(isReplayed) {
+    if (isReplayed) {
+      if (this.#hasSnapshot) this.#markCurrent();
+      return;
+    }
+    this.#hasSnapshot = false;
+    if (this.#object !== "") this.#requestSnapshot();
+  }
+
   #requestSnapshot() {
     const paging = this.#pageSize && { reverse: true, limit: Math.max(this.#pageSize, this.#committed.size) };
     this.#requestEntries(paging, (frame) => this.#applySnapshot(frame));
@@ -108,6 +120,11 @@ export class Replica {
       if (!Object.hasOwn(frame.entries, key)) this.#storeEntry(key, undefined);
     }
     this.#applyPage(frame);
+    this.#hasSnapshot = true;
+    this.#markCurrent();
+  }
+
+  #markCurrent() {
     this.#pendingSnapshot?.resolve();
     this.#pendingSnapshot = undefined;
     this.#scheduleSend();

@@ -34,7 +34,8 @@ var SESSION_PARAMETER = "roomd_session";
 var ATTEMPT_PARAMETER = "roomd_attempt";
 var FEATURES_PARAMETER = "roomd_features";
 var TRANSFER_PARAMETER = "roomd_transfer";
-var FEATURE_TRANSFER = "transfer";
+var CURSOR_PARAMETER = "roomd_cursor";
+var FEATURES = "transfer,replay";
 var TOKEN_PARAMETER = "token";
 var PING = "p";
 var CLOSE_NORMAL = 1e3;
@@ -85,13 +86,18 @@ function encodeSwitch(endPayload, maxFrameSize) {
 }
 function decodeMessage(message) {
   if (typeof message !== "string") {
-    const isData = new Uint8Array(message)[0] === DATA.charCodeAt(0);
-    return isData ? { kind: "data", data: message.slice(1) } : { kind: "unknown" };
+    const kind = String.fromCharCode(new Uint8Array(message)[0] ?? 0);
+    if (kind !== DATA && kind !== VOLATILE) return { kind: "unknown" };
+    return { kind: kind === DATA ? "data" : "presence", data: message.slice(1) };
   }
   const body = message.slice(1);
   switch (message[0]) {
     case DATA:
       return { kind: "data", data: body };
+    case VOLATILE:
+      return { kind: "presence", data: body };
+    case "c":
+      return { kind: "position", position: body };
     case "w":
       return { kind: "welcome", welcome: JSON.parse(body) };
     case "a":
@@ -164,6 +170,8 @@ var Connection = class {
   transport;
   /** Set once the room has accepted the connection. */
   accepted;
+  /** Set from a welcome with `replayed` until the replay, before which the connection does not count as accepted. */
+  replayWelcome;
   /** Set from an epoch message until the next data is sent. */
   epochEcho;
   /** Unset once the connection is released. */
@@ -196,7 +204,7 @@ var Dialer = class {
     });
     return connection;
   }
-  async #buildUrl(connection, { sessionId, ticket }) {
+  async #buildUrl(connection, { sessionId, ticket, cursor }) {
     const attemptIndex = this.#attemptCount++;
     const source = this.#provideUrl(attemptIndex);
     const url = parseRoomUrl(source instanceof URL ? source : await source);
@@ -204,9 +212,10 @@ var Dialer = class {
     const { token } = this.#settings;
     if (token) setParameter(url, TOKEN_PARAMETER, typeof token === "string" ? token : await token());
     setParameter(url, ATTEMPT_PARAMETER, String(attemptIndex + 1));
-    setParameter(url, FEATURES_PARAMETER, FEATURE_TRANSFER);
+    setParameter(url, FEATURES_PARAMETER, FEATURES);
     if (sessionId) setParameter(url, SESSION_PARAMETER, sessionId);
     if (ticket) setParameter(url, TRANSFER_PARAMETER, ticket);
+    if (cursor) setParameter(url, CURSOR_PARAMETER, cursor);
     return url.href;
   }
   async #openTransport(connection, target) {
@@ -305,6 +314,45 @@ function resolveOptions(options) {
     throw new TypeError('options.WebSocket is required without a global WebSocket; pass that of the package "ws"');
   }
   return { ...options, ...limits, WebSocket };
+}
+
+// sdk/js/src/replay.ts
+var HEADER_SIZE = 4;
+var SIZE_MASK = 16777215;
+var textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
+var Cursor = class {
+  #connection;
+  #position;
+  #messageCount = 0;
+  /** `connection` is that of the welcome. Without one, the socket ends with its connection. */
+  constructor(connection) {
+    this.#connection = connection;
+  }
+  recordMessage(message) {
+    if (message.kind === "data") {
+      this.#messageCount++;
+    } else if (message.kind === "position") {
+      this.#position = message.position;
+      this.#messageCount = 0;
+    }
+  }
+  /** Returns the value of the query parameter, unless the connection has had no position. */
+  encode() {
+    return this.#connection && this.#position ? `${this.#connection}.${this.#position}.${this.#messageCount}` : void 0;
+  }
+};
+function decodeReplay(replay) {
+  if (typeof replay === "string") throw new TypeError("the replay is a text message; expected a binary one");
+  const view = new DataView(replay);
+  const messages = [];
+  for (let offset = 0; offset < replay.byteLength; ) {
+    const end = offset + HEADER_SIZE + (view.getUint32(offset) & SIZE_MASK);
+    if (end > replay.byteLength) throw new RangeError("the replay ends within a message");
+    const payload = replay.slice(offset + HEADER_SIZE, end);
+    messages.push(view.getUint8(offset) ? payload : textDecoder.decode(payload));
+    offset = end;
+  }
+  return messages;
 }
 
 // sdk/js/src/queue.ts
@@ -418,7 +466,7 @@ var SendBuffer = class {
    * Like `requeueInFlight`, but includes the last volatile message at its position, because the room may have missed it.
    * It is omitted if a later message has committed, which proves that the room got it.
    */
-  requeueForTransfer() {
+  requeueForSameSocket() {
     if (this.#lastVolatile && this.#lastVolatile.precedingNumber >= this.#committedCount) {
       const { message, precedingNumber } = this.#lastVolatile;
       const messages = this.#inFlight.takeAll();
@@ -587,6 +635,8 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   #timer;
   #previousUrl = "";
   #sessionId;
+  /** That of the last connection that was accepted. */
+  #cursor = new Cursor();
   #epoch = 0;
   #requestedClose;
   #isClosed = false;
@@ -678,7 +728,8 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     void blob.arrayBuffer().then((buffer) => message.frame = encodeData(buffer), recordError).then(() => this.#flushBuffer());
   }
   #startAttempt() {
-    this.#connection = this.#dialer.openConnection({ sessionId: this.#sessionId }, (event) => this.#handleEvent(event));
+    const target = { sessionId: this.#sessionId, cursor: this.#cursor.encode() };
+    this.#connection = this.#dialer.openConnection(target, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
   }
   /** Takes the events of the current connection. */
@@ -700,21 +751,28 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   }
   #handleMessage(message) {
     this.#liveness.recordMessage(message.kind === "pong");
+    const connection = this.#connection;
+    if (connection.replayWelcome) {
+      if (message.kind === "data") this.#handleReplay(connection.replayWelcome, decodeReplay(message.data));
+      return;
+    }
+    this.#cursor.recordMessage(message);
     switch (message.kind) {
-      case "data": {
-        const isBlob2 = this.binaryType === "blob" && typeof message.data !== "string";
-        this.emitEvent("message", { data: isBlob2 ? new Blob([message.data]) : message.data });
+      case "data":
+      case "presence":
+        this.#emitMessage(message.data);
         break;
-      }
       case "ack":
         this.#buffer.acknowledgeMessages(message.committedCount);
         this.#flushBuffer();
         break;
       case "welcome":
-        this.#handleWelcome(message.welcome);
+        if (connection.accepted) throw new Error("the server sent a second welcome");
+        if (message.welcome.replayed) connection.replayWelcome = message.welcome;
+        else this.#handleWelcome(message.welcome);
         break;
       case "epoch":
-        this.#connection.epochEcho = encodeEpochEcho(message.epoch);
+        connection.epochEcho = encodeEpochEcho(message.epoch);
         this.#raiseEpoch(message.epoch);
         break;
       case "transfer":
@@ -728,16 +786,28 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
         break;
     }
   }
+  #emitMessage(data) {
+    const isBlob2 = this.binaryType === "blob" && typeof data !== "string";
+    this.emitEvent("message", { data: isBlob2 ? new Blob([data]) : data });
+  }
+  /** The promises of acknowledged messages settle after this returns, and so after their replies. */
+  #handleReplay(welcome, missedMessages) {
+    this.#connection.replayWelcome = void 0;
+    this.#handleWelcome(welcome);
+    for (const data of missedMessages) this.#emitMessage(data);
+  }
   #raiseEpoch(epoch) {
     if (epoch > this.#epoch) this.emitEvent("epoch", { epoch: this.#epoch = epoch });
   }
   #handleWelcome(welcome) {
     const connection = this.#connection;
-    if (connection.accepted) throw new Error("the server sent a second welcome");
+    const replayed = welcome.replayed ?? false;
     const hasExpired = this.#sessionId !== void 0 && !welcome.resumed;
     if (hasExpired) this.#buffer.endSession("session-expired", "the session expired");
     this.#buffer.acknowledgeMessages(welcome.committed);
-    this.#buffer.requeueInFlight();
+    if (replayed) this.#buffer.requeueForSameSocket();
+    else this.#buffer.requeueInFlight();
+    this.#cursor = new Cursor(welcome.connection);
     this.#sessionId = welcome.session;
     this.#epoch = welcome.epoch;
     clearTimeout(this.#timer);
@@ -745,7 +815,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#startLivenessChecks(connection);
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
-    if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
+    if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed, replayed });
   }
   /** Completes a transfer. The old connection has delivered its last message, and is released. */
   #switchConnection({ candidate, welcome, endPayload, heldEvents }) {
@@ -755,7 +825,8 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size };
     this.#startLivenessChecks(candidate);
     this.#buffer.acknowledgeMessages(welcome.committed);
-    this.#buffer.requeueForTransfer();
+    this.#buffer.requeueForSameSocket();
+    this.#cursor = new Cursor(welcome.connection);
     candidate.transport?.send(encodeSwitch(endPayload, welcome.max_frame_size));
     this.#flushBuffer();
     this.#raiseEpoch(welcome.epoch);

@@ -60,7 +60,24 @@ func (e *Encoder) ReleaseBufferAbove(maxBytes int) {
 	}
 }
 
-// omitSnapshots returns outputs without the payloads for sockets whose repeatable accept is among them.
+// Decoder reads segments that this build has encoded or restored.
+type Decoder struct {
+	codec   wire.Codec
+	segment storedSegment
+}
+
+// DecodeOutputs returns the outputs of a [protocol.OutboxSegment.Data], without later replacements.
+// They alias data, and are valid until the next call.
+func (d *Decoder) DecodeOutputs(data []byte) []protocol.Output {
+	d.segment = storedSegment{outputs: wire.RecycleList(d.segment.outputs)}
+	_ = d.codec.Decode(data, &d.segment)
+	return d.segment.outputs
+}
+
+// maxLoggedReplayBytes is the size up to which the log has a replay. A crash that loses a larger one costs its client a snapshot.
+const maxLoggedReplayBytes = 1 << 10
+
+// omitSnapshots returns outputs without the payloads for sockets whose repeatable accept is among them, and without large replays.
 func omitSnapshots(outputs []protocol.Output) []protocol.Output {
 	var isOpening map[protocol.SocketKey]bool
 	for index := range outputs {
@@ -70,6 +87,11 @@ func omitSnapshots(outputs []protocol.Output) []protocol.Output {
 				outputs, isOpening = slices.Clone(outputs), map[protocol.SocketKey]bool{}
 			}
 			isOpening[output.Socket] = true
+		case index > 0 && outputs[index-1].Kind == protocol.OutputRebind && len(output.Payload) > maxLoggedReplayBytes:
+			if isOpening == nil {
+				outputs, isOpening = slices.Clone(outputs), map[protocol.SocketKey]bool{}
+			}
+			outputs[index].Payload, outputs[index].Blob = nil, &protocol.Blob{}
 		case output.Kind == protocol.OutputSend && output.Blob == nil && isOpening[output.Socket]:
 			output.Payload, output.Blob = nil, &protocol.Blob{}
 		}

@@ -26,6 +26,10 @@ type summary struct {
 	SessionCloseCount    int                                   `json:"session_close_count"`
 	SlowReaderCloseCount int                                   `json:"slow_reader_close_count"`
 	FailedDialCount      int                                   `json:"failed_dial_count"`
+	LostConnectionCount  int                                   `json:"lost_connection_count,omitempty"`
+	RefusedReplayCount   int                                   `json:"refused_replay_count,omitempty"`
+	ReconnectCount       uint64                                `json:"reconnect_count,omitempty"`
+	ReconnectBytes       uint64                                `json:"reconnect_bytes,omitempty"`
 	Report               *history.Report                       `json:"report"`
 	Warnings             []string                              `json:"warnings,omitempty"`
 }
@@ -137,6 +141,10 @@ func summarizeResult(result *runResult) *summary {
 		SessionCloseCount:    load.SessionCloseCount,
 		SlowReaderCloseCount: load.SlowReaderCloseCount,
 		FailedDialCount:      load.FailedDialCount,
+		LostConnectionCount:  load.LostConnectionCount,
+		RefusedReplayCount:   load.RefusedReplayCount,
+		ReconnectCount:       load.ReconnectCount,
+		ReconnectBytes:       load.ReconnectBytes,
 		Report:               &load.Report,
 		Warnings:             result.Warnings,
 	}

@@ -60,6 +60,13 @@ func (s *summary) writeCloses(output io.Writer) {
 	for _, code := range slices.Sorted(maps.Keys(s.Closes)) {
 		fmt.Fprintf(output, "  %d with code %d, such as %q\n", s.Closes[code].Count, code, s.Closes[code].ExampleReason)
 	}
+	if s.LostConnectionCount > 0 {
+		fmt.Fprintf(output, "Lost: the workload dropped %d connections\n", s.LostConnectionCount)
+	}
+	if s.ReconnectCount > 0 {
+		fmt.Fprintf(output, "Reconnected: %d times, with %d bytes on average; %d got a replay, and %d were refused one\n",
+			s.ReconnectCount, s.ReconnectBytes/s.ReconnectCount, s.Report.ResumeCount, s.RefusedReplayCount)
+	}
 }
 
 func (f *figures) writeLatencies(output io.Writer) {

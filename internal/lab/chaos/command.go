@@ -65,7 +65,7 @@ data and history, and exits with status 1.`,
 	flags.SortFlags = false
 	flags.Uint64Var(&s.seed, "seed", 0, "`number` that determines the faults and the load (default random)")
 	flags.DurationVar(&s.duration, "duration", time.Minute, "length of the load")
-	flags.StringVar(&s.profileName, "profile", "combined", "`name` of the profile: combined, single, lasting, gateway-deploy, takeover or outage")
+	flags.StringVar(&s.profileName, "profile", "combined", "`name` of the profile: combined, single, lasting, gateway-deploy, reconnect, takeover or outage")
 	flags.StringSliceVar(&s.faultNames, "faults", nil, "use only these `kinds` of the profile's faults: "+formatKinds(faultKinds))
 	flags.StringVar(&s.historyPath, "history", "", "write the history to this `file`, for \"roomd check\"")
 	flags.BoolVar(&s.isJSON, "json", false, "print JSON instead of tables")

@@ -71,6 +71,9 @@ func (r *run) startLoad() (err error) {
 	if r.workload, err = workload.Parse(fmt.Appendf(nil, workloadTemplate, r.seed, r.duration, stateSize, appendShare, sessionDuration)); err != nil {
 		return err
 	}
+	for index := range r.workload.Classes {
+		r.workload.Classes[index].ConnectionLosses = r.profile.connectionLosses
+	}
 	options := history.Options{MaxPause: r.profile.maxPause, MaxHandoffPause: maxHandoffPause, LeaveTimeout: leaveTimeout}
 	r.checker = history.NewChecker(options)
 	r.generator, err = loadgen.Start([]env.Loop{r.loop}, loadgen.Config{

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -28,6 +29,8 @@ type profile struct {
 	keepsSessionsOpen bool
 	// keepsBusyClients says that no client of a busy room leaves, so that the recipients of a held message remain.
 	keepsBusyClients bool
+	// connectionLosses applies to every client.
+	connectionLosses workload.ConnectionLosses
 	// maxPause bounds the time for which an open socket is owed a frame.
 	maxPause time.Duration
 	// faultDuration is zero for random durations.
@@ -62,6 +65,13 @@ var profiles = map[string]profile{
 		maxConcurrentFaults: 1,
 		keepsSessionsOpen:   true,
 		maxPause:            maxHandoffPause,
+	},
+	"reconnect": {
+		kinds:               faultKinds,
+		roles:               []protocol.Role{protocol.RoleGateway, protocol.RoleHost},
+		maxConcurrentFaults: 2,
+		connectionLosses:    workload.ConnectionLosses{Interval: 3 * time.Second, Duration: 300 * time.Millisecond},
+		maxPause:            protocol.StallTimeout + schedulingDelay,
 	},
 	"takeover": {
 		kinds:               []*faultKind{lateOutputKind},

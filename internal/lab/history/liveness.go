@@ -76,7 +76,7 @@ func (r *Room) observeEnd(record *Record) {
 // findOmission returns the first missing frame, in a deterministic order, that satisfies matches. Its receiver is nil if there is none.
 func (r *Room) findOmission(matches func(omission) bool) omission {
 	if s := r.findSocket(func(s *socket) bool {
-		return s.hasJoined() && r.findDueFrame(s) != nil && matches(r.describeDueFrame(s))
+		return s.hasJoined() && !s.isSuspended && r.findDueFrame(s) != nil && matches(r.describeDueFrame(s))
 	}); s != nil {
 		return r.describeDueFrame(s)
 	}
@@ -87,7 +87,7 @@ func (r *Room) findOmission(matches func(omission) bool) omission {
 		}
 		missing.receiver = r.findSocket(func(s *socket) bool {
 			missing.receiver = s
-			return isDue(s) && matches(missing)
+			return !s.isSuspended && isDue(s) && matches(missing)
 		})
 		if missing.receiver != nil {
 			return missing
@@ -111,7 +111,7 @@ func (r *Room) describePeerFrame(p *peer) (missing omission, isDue func(*socket)
 		return omission{"missing-leave", "a leave", nil, p.closed, r.options.LeaveTimeout}, p.isLeaveDue
 	case p.firstLeave != nil:
 		return omission{"missing-close", "the close that its peers were told of", nil, p.firstLeave, r.options.MaxPause}, func(s *socket) bool { return s == p.socket }
-	case p.cursor.ID != 0:
+	case p.cursor.ID != 0 && !p.socket.isSuspended:
 		return omission{"stale-cursor", "the latest cursor", nil, &p.cursor, r.options.MaxPause}, p.isCursorDue
 	}
 	return omission{}, nil

@@ -179,7 +179,7 @@ func (r *Room) HasDueFrame() bool {
 
 // FindDueTime returns when the oldest version or reply that an open socket lacks became due.
 func (r *Room) FindDueTime(socketNumber int) (dueTime time.Duration, isFound bool) {
-	if s := r.sockets[socketNumber]; s != nil && s.hasJoined() {
+	if s := r.sockets[socketNumber]; s != nil && s.hasJoined() && !s.isSuspended {
 		if cause := r.findDueFrame(s); cause != nil {
 			return max(cause.Time, s.joinTime), true
 		}

@@ -49,6 +49,8 @@ type receipt struct {
 	kind   Kind
 	cursor uint64
 	time   time.Duration
+	// precedesResume says that the socket has resumed since, and so gets the peer's current cursor on another gateway.
+	precedesResume bool
 }
 
 // getPeer returns the peer that record names.
@@ -111,7 +113,7 @@ func (r *Room) registerPeer(s *socket, snapshot *Record) {
 func (r *Room) observePresence(s *socket, record *Record) {
 	p := r.getPeer(record)
 	previous := p.receipts[s.number]
-	p.receipts[s.number] = receipt{record.Kind, record.ID, record.Time}
+	p.receipts[s.number] = receipt{kind: record.Kind, cursor: record.ID, time: record.Time}
 	fail := func(rule, message string) {
 		earlier := Record{Time: previous.time, Room: r.name, Socket: s.number, Kind: previous.kind, ID: previous.cursor, Peer: p.name}
 		r.reportViolation(Delivery, rule, message, &earlier, record)
@@ -125,7 +127,7 @@ func (r *Room) observePresence(s *socket, record *Record) {
 		if p.firstLeave == nil {
 			p.firstLeave = new(*record)
 		}
-	case record.ID <= previous.cursor:
+	case record.ID <= previous.cursor && !previous.precedesResume:
 		fail("cursor-order", fmt.Sprintf("a socket received cursor %d after cursor %d", record.ID, previous.cursor))
 	case record.ID > p.cursor.ID:
 		fail("unsent-cursor", fmt.Sprintf("a socket received cursor %d, but the last one sent is %d", record.ID, p.cursor.ID))

@@ -93,13 +93,17 @@ const (
 	// at the address in Detail. The socket stays the same for every rule, except that its time limits begin again at each.
 	KindConnectionEnd
 	KindTransfer
+	// KindSuspend is a KindClose of a socket whose client has a cursor. A KindDisconnect follows if it gets no replay, and otherwise a
+	// KindResume on the gateway at the address in Detail, ahead of the replayed frames. ID is the cursor that it sends again, or zero.
+	KindSuspend
+	KindResume
 )
 
 var kindNames = []string{
 	"", "dial", "send-edit", "send-get", "send-cursor", "disconnect",
 	"snapshot", "ack", "update", "cursor", "leave", "error", "close", "end", "stale-disk", "gateway-pause", "gateway-resume",
 	"path-down", "path-up", "handoff-end", "path-sample", "input-delay", "input-resume", "arrival", "shared-delay",
-	"connection-end", "transfer",
+	"connection-end", "transfer", "suspend", "resume",
 }
 
 func (k Kind) String() string { return kindNames[k] }

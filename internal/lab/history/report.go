@@ -92,6 +92,8 @@ type Report struct {
 	IncompleteExample string `json:"incomplete_example,omitempty"`
 	// TransferCount counts the moves of open sockets between gateways.
 	TransferCount int `json:"transfer_count,omitempty"`
+	// ResumeCount counts the sockets that continued with a replay after a lost connection.
+	ResumeCount int `json:"resume_count,omitempty"`
 	// CutOffSocketCount counts the sockets that exceeded a time limit only because of a [KindPathDown] interval.
 	CutOffSocketCount int `json:"cut_off_socket_count"`
 	// ExcusedSocketCount counts the sockets that exceeded a time limit only because of a [KindSharedDelay].
@@ -127,6 +129,7 @@ func (r *Report) Merge(other *Report) {
 	r.IncompleteRoomCount += other.IncompleteRoomCount
 	r.IncompleteExample = cmp.Or(r.IncompleteExample, other.IncompleteExample)
 	r.TransferCount += other.TransferCount
+	r.ResumeCount += other.ResumeCount
 	r.CutOffSocketCount += other.CutOffSocketCount
 	r.ExcusedSocketCount += other.ExcusedSocketCount
 	r.LinearizedKeyCount += other.LinearizedKeyCount
@@ -174,6 +177,9 @@ func (r *Report) String() string {
 	}
 	if r.TransferCount > 0 {
 		fmt.Fprintf(&text, "Transfers: %d times, a socket moved to another gateway without closing.\n", r.TransferCount)
+	}
+	if r.ResumeCount > 0 {
+		fmt.Fprintf(&text, "Replays: %d times, a socket outlived a lost connection.\n", r.ResumeCount)
 	}
 	if r.CutOffSocketCount > 0 {
 		fmt.Fprintf(&text, "Client-side outages: %d sockets waited beyond a limit while TCP could not reach their gateway.\n", r.CutOffSocketCount)

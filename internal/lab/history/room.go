@@ -133,6 +133,12 @@ func (r *Room) dispatchRecord(record *Record) *Edit {
 		r.rejectRecord(record, "the socket is not open")
 	case kind == KindClose || kind == KindDisconnect:
 		r.observeClose(s, record)
+	case kind == KindResume:
+		r.observeResume(s, record)
+	case s.isSuspended:
+		r.rejectRecord(record, "the socket is suspended")
+	case kind == KindSuspend:
+		r.observeSuspension(s, record)
 	case kind == KindHandoffEnd:
 		s.observeHandoffEnd(record)
 	case kind == KindArrival:

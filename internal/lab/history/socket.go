@@ -13,6 +13,7 @@ import (
 type socket struct {
 	number       int
 	isSlowReader bool
+	isSuspended  bool
 	gateway      string
 	// transferTime is that of the latest step of a transfer, from which all waits count anew, or zero.
 	transferTime time.Duration
@@ -203,21 +204,28 @@ func (r *Room) checkReply(s *socket, answered request, record *Record) {
 	}
 }
 
-func (r *Room) observeClose(s *socket, record *Record) {
-	if record.Kind == KindClose && !IsRetryable(record.Code) {
+// checkClose takes the end of a connection.
+func (r *Room) checkClose(s *socket, record *Record) {
+	if record.Kind != KindDisconnect && !IsRetryable(record.Code) {
 		r.reportViolation(Delivery, "close-code", fmt.Sprintf("a valid client was closed with code %d, which is not retryable", record.Code), record)
 	}
 	r.checkPause(s, record)
 	r.checkSwitchTime(s, record)
+	if record.Kind != KindDisconnect && s.hasJoined() {
+		r.addEvidence(BoundedPause)
+	}
+}
+
+func (r *Room) observeClose(s *socket, record *Record) {
+	if !s.isSuspended {
+		r.checkClose(s, record)
+	}
 	r.getVersion(s.version).socketCount--
 	delete(r.sockets, s.number)
 	for pending := range s.requests.Iter() {
 		r.unansweredBytes -= pending.size
 	}
 	if s.hasJoined() {
-		if record.Kind == KindClose {
-			r.addEvidence(BoundedPause)
-		}
 		r.closePeer(s.peer, record)
 	}
 }

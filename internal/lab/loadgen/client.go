@@ -27,21 +27,24 @@ type client struct {
 	index        int
 	knownUpdates knownUpdates // nil in a small room
 
-	socket       Socket       // nil while disconnected
-	gateway      *url.URL     // of socket
-	session      *session     // nil unless the client speaks roomd.v1
-	path         *pathMonitor // of socket
+	socket       Socket           // nil while disconnected
+	gateway      *url.URL         // of socket
+	session      *session         // nil unless the client speaks roomd.v1
+	path         *pathMonitor     // of socket
+	suspended    *suspendedSocket // or nil
 	socketNumber int
 	dialTime     time.Duration
 	// joinTime is when the first snapshot of the current socket arrived, or never.
-	joinTime          time.Duration
-	routeUse          routeUse
-	backoff           time.Duration
-	isSetUp           bool
-	isSlowReader      bool
-	isReadPaused      bool
-	omitsEcho         bool
-	offersCompression bool
+	joinTime     time.Duration
+	routeUse     routeUse
+	backoff      time.Duration
+	isSetUp      bool
+	isSlowReader bool
+	isReadPaused bool
+	omitsEcho    bool
+	// isReplaying holds during the frames of a replay, and isReconnecting from a close until the next join.
+	isReplaying, isReconnecting bool
+	offersCompression           bool
 	// isUnaffected says that socket leads to one of [Config.UnaffectedGateways].
 	isUnaffected bool
 	// sessionStart is the joinTime of the user's first socket. It survives
@@ -54,7 +57,7 @@ type client struct {
 
 	// connectionTimer is the join timeout or the backoff, and behaviorTimer ends a
 	// session or toggles a slow reader.
-	connectionTimer, behaviorTimer, sendTimer env.Timer
+	connectionTimer, behaviorTimer, sendTimer, lossTimer env.Timer
 
 	sender
 	// The room's mutex guards these.
@@ -105,7 +108,7 @@ func (c *client) dialGateway() {
 	c.gateway = gateway
 	c.isUnaffected = c.worker.generator.isUnaffected[gateway]
 	c.observeRecord(&history.Record{Kind: history.KindDial, IsSlowReader: c.isSlowReader, Detail: gateway.Host})
-	settings := clientSettings{c.session, c, c.worker.getTimeWithoutStalls, c.omitsEcho, c.offersCompression}
+	settings := clientSettings{c.session, c, c.worker.getTimeWithoutStalls, c.omitsEcho, c.offersCompression, c}
 	c.socket = c.worker.dialSocket(gateway, c.room.name, settings, c)
 	c.path = c.newPathMonitor()
 	c.connectionTimer = c.worker.startJoinTimer(c.socket, c)
@@ -142,19 +145,24 @@ func (c *client) OnFrame(record *history.Record) {
 		c.sendDueFrames()
 	case record.Kind == history.KindSnapshot || record.Kind == history.KindAck:
 		c.unansweredCount--
-		if !c.isSetUp || c.isBlocked {
+		if (!c.isSetUp || c.isBlocked) && !c.isReplaying {
 			c.sendDueFrames()
 		}
 	}
 }
 
-func (c *client) handleJoin(now time.Duration) {
+func (c *client) markJoined(now time.Duration) {
 	c.joinTime = now
 	c.routeUse.setRoute(c.path.route)
 	c.connectionTimer.Stop()
 	if c.worker.getInterval(c.dialTime) != nil {
 		c.worker.result.Joins.Add(now - c.dialTime)
 	}
+}
+
+func (c *client) handleJoin(now time.Duration) {
+	c.markJoined(now)
+	c.countReconnectBytes()
 	if c.sessionStart == never {
 		c.sessionStart = now
 		// A user who replaces another has made no edits yet, unlike one who was disconnected.
@@ -175,7 +183,7 @@ func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time
 		c.dialGateway()
 		return
 	}
-	c.observeRecord(&history.Record{Kind: history.KindClose, Code: code, Detail: reason})
+	c.recordClose(code, reason)
 	switch {
 	case !c.hasJoined():
 		c.worker.countFailedDial(reason)
@@ -195,6 +203,13 @@ func (c *client) OnClose(code protocol.CloseCode, reason string, retryAfter time
 		jitter := time.Duration(c.worker.loop.Rand().Int64N(int64(c.backoff)))
 		c.connectionTimer = c.worker.loop.AfterFunc(retryAfter+jitter, c.dialGateway)
 		c.backoff = min(2*c.backoff, maxBackoff)
+	}
+}
+
+func (c *client) recordClose(code protocol.CloseCode, reason string) {
+	c.isReconnecting = c.isReconnecting || c.hasJoined()
+	if record := (history.Record{Kind: history.KindClose, Code: code, Detail: reason}); !c.trySuspendSocket(record) {
+		c.observeRecord(&record)
 	}
 }
 
@@ -228,6 +243,9 @@ func (c *client) beginLoad(startTime time.Duration) {
 		phase := time.Duration(c.random.Int64N(int64(2 * class.SlowReaders.Pause)))
 		c.behaviorTimer = c.worker.loop.AfterFunc(delay+phase, c.toggleReading)
 		return
+	}
+	if class.ConnectionLosses.Interval > 0 {
+		c.scheduleConnectionLoss(delay)
 	}
 	if class.SessionDuration > 0 && c.index > 0 {
 		c.behaviorTimer = c.worker.loop.AfterFunc(delay+c.drawSessionDuration(), c.replaceSession)
@@ -273,7 +291,7 @@ func (c *client) replaceSession() {
 }
 
 func (c *client) stopActivity() {
-	for _, timer := range []env.Timer{c.connectionTimer, c.behaviorTimer, c.sendTimer} {
+	for _, timer := range []env.Timer{c.connectionTimer, c.behaviorTimer, c.sendTimer, c.lossTimer} {
 		if timer != nil {
 			timer.Stop()
 		}

@@ -74,11 +74,17 @@ func (r *room) trackRecord(c *client, record *history.Record, edit *history.Edit
 			c.outage.lastVersion, c.outage = record.Version, nil
 			c.worker.countDisconnected(-1)
 		}
-	case kind == history.KindClose || kind == history.KindDisconnect:
+	case kind == history.KindResume:
+		r.joinedCount++
+		if c.outage != nil { // The replay delivers its versions, and their latency counts.
+			c.outage.lastVersion, c.outage = 0, nil
+			c.worker.countDisconnected(-1)
+		}
+	case kind == history.KindClose || kind == history.KindSuspend || kind == history.KindDisconnect:
 		if c.hasJoined() {
 			r.joinedCount--
 		}
-		if kind == history.KindClose {
+		if kind != history.KindDisconnect {
 			c.closeTimes = append(c.closeTimes, record.Time)
 			if c.outage == nil && !c.isSlowReader {
 				c.worker.countDisconnected(1)

@@ -75,6 +75,12 @@ type Result struct {
 	SessionCloseCount    int `json:"session_close_count"`
 	SlowReaderCloseCount int `json:"slow_reader_close_count"`
 	FailedDialCount      int `json:"failed_dial_count"`
+	// LostConnectionCount counts the connections that the workload dropped, and RefusedReplayCount the cursors that got a new socket.
+	LostConnectionCount int `json:"lost_connection_count,omitempty"`
+	RefusedReplayCount  int `json:"refused_replay_count,omitempty"`
+	// ReconnectBytes is what ReconnectCount joins after a close or a lost connection received, up to the end of their snapshot or replay.
+	ReconnectCount uint64 `json:"reconnect_count,omitempty"`
+	ReconnectBytes uint64 `json:"reconnect_bytes,omitempty"`
 	// These count the clients without a socket at the end, and the rooms whose final state was not read.
 	DisconnectedClientCount int `json:"disconnected_client_count"`
 	UnauditedRoomCount      int `json:"unaudited_room_count"`
@@ -187,6 +193,10 @@ func (r *Result) addResult(other *Result) {
 		r.addCloses(code, closes)
 	}
 	r.SessionCloseCount += other.SessionCloseCount
+	r.LostConnectionCount += other.LostConnectionCount
+	r.RefusedReplayCount += other.RefusedReplayCount
+	r.ReconnectCount += other.ReconnectCount
+	r.ReconnectBytes += other.ReconnectBytes
 	r.SlowReaderCloseCount += other.SlowReaderCloseCount
 	r.FailedDialCount += other.FailedDialCount
 	r.DisconnectedClientCount += other.DisconnectedClientCount

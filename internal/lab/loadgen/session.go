@@ -10,7 +10,7 @@ import (
 )
 
 // session verifies the counts of a roomd.v1 session across its sockets. Unlike an SDK
-// it resends nothing after a reconnect, because a history ties each frame to one socket.
+// it resends nothing on a new socket, because a history ties each frame to one socket.
 type session struct {
 	id string // empty before the first welcome
 	// The whiteboard answers each numbered frame once.
@@ -18,11 +18,12 @@ type session struct {
 	attemptCount                                uint64
 }
 
-// extendQuery begins an attempt. ticket is empty unless that is a transfer.
-func (s *session) extendQuery(query, ticket string) string {
+// extendQuery begins an attempt, and completes its parameters.
+func (s *session) extendQuery(query string, attempt subprotocol.Parameters) string {
 	s.attemptCount++
 	parameters := url.Values{}
-	subprotocol.Parameters{Session: s.id, Attempt: s.attemptCount, CanTransfer: true, Ticket: ticket}.AddToQuery(parameters)
+	attempt.Session, attempt.Attempt, attempt.CanTransfer = s.id, s.attemptCount, true
+	attempt.AddToQuery(parameters)
 	return strings.TrimPrefix(query+"&"+parameters.Encode(), "&")
 }
 
@@ -58,7 +59,7 @@ func (s *session) verifyMessage(message subprotocol.Message) (err error) {
 	return err
 }
 
-// verifyTransfer takes the welcome at the switch. The old connection has delivered the answer to each committed frame.
+// verifyTransfer takes the welcome at a switch, or after a replay. The client then has the answer to each committed frame.
 func (s *session) verifyTransfer(welcome *subprotocol.Welcome) error {
 	if !welcome.Resumed || welcome.Session != s.id {
 		return fmt.Errorf("the welcome transfers session %q; expected %q", welcome.Session, s.id)

@@ -163,10 +163,8 @@ func (t *transfer) switchIfComplete() {
 	s, next := t.socket, t.attempt
 	t.stopTimer()
 	s.Client, s.transfer, next.transfer = next.conn, nil, nil
-	if err := s.session.verifyTransfer(next.welcome); err != nil {
-		s.reportRecord(&history.Record{Kind: history.KindError, Detail: err.Error()})
-	}
-	s.unechoedEpoch = 0
+	s.reportError(s.session.verifyTransfer(next.welcome))
+	s.unechoedEpoch, s.cursor = 0, subprotocol.NewCursor(next.welcome)
 	s.reportRecord(&history.Record{Kind: history.KindHandoffEnd, Epoch: protocol.Epoch(next.welcome.Epoch)})
 	s.router.recordTransfer(next.gateway)
 	s.Queue(subprotocol.EncodeSwitch(t.endPayload, next.welcome), false)

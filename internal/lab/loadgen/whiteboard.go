@@ -62,6 +62,8 @@ type clientSettings struct {
 	omitsEcho bool
 	// offersCompression offers permessage-deflate on each connection.
 	offersCompression bool
+	// resumer is nil unless the client can resume with a replay.
+	resumer resumer
 }
 
 func (d *whiteboardDialect) dialSession(gateway *url.URL, room string, settings clientSettings, handler SocketHandler) Socket {
@@ -76,7 +78,11 @@ func (s *whiteboardSocket) dialConnection(gateway *url.URL, ticket string, handl
 	target := url.URL{Path: strings.TrimSuffix(gateway.Path, "/") + "/rooms/" + string(workload.GetRoomID(s.room)), RawQuery: gateway.RawQuery}
 	options := websocket.DialOptions{Address: gateway.Host, GetTime: getTime, OffersCompression: s.offersCompression}
 	if session != nil {
-		options.Subprotocol, target.RawQuery = subprotocol.Name, session.extendQuery(target.RawQuery, ticket)
+		parameters := subprotocol.Parameters{Ticket: ticket, CanReplay: s.resumer != nil}
+		if suspended := s.findSuspendedSocket(); suspended != nil {
+			parameters.Cursor = suspended.cursor
+		}
+		options.Subprotocol, target.RawQuery = subprotocol.Name, session.extendQuery(target.RawQuery, parameters)
 	}
 	options.Target = target.RequestURI()
 	if gateway.Scheme == "wss" {
@@ -94,9 +100,12 @@ type whiteboardSocket struct {
 	dialect *whiteboardDialect
 	room    string
 	clientSettings
-	resend   resendBuffer
-	transfer *transfer     // nil unless one is in progress
-	handler  SocketHandler // nil after Close
+	resend resendBuffer
+	cursor subprotocol.Cursor
+	// replayWelcome is set from a welcome until its replay.
+	replayWelcome *subprotocol.Welcome
+	transfer      *transfer     // nil unless one is in progress
+	handler       SocketHandler // nil after Close
 	// unechoedEpoch is that of the last epoch message, or zero once a frame has followed it.
 	unechoedEpoch uint64
 }
@@ -150,6 +159,13 @@ func (s *whiteboardSocket) reportRecord(record *history.Record) {
 	}
 }
 
+// reportError ignores a nil err.
+func (s *whiteboardSocket) reportError(err error) {
+	if err != nil {
+		s.reportRecord(&history.Record{Kind: history.KindError, Detail: err.Error()})
+	}
+}
+
 func (*whiteboardSocket) OnOpen() {}
 
 func (s *whiteboardSocket) OnMessage(payload []byte, isBinary bool) {
@@ -158,10 +174,16 @@ func (s *whiteboardSocket) OnMessage(payload []byte, isBinary bool) {
 		return
 	}
 	message, err := subprotocol.Decode(payload, isBinary)
+	s.cursor.RecordMessage(&message)
 	switch {
 	case s.handler == nil:
-	case message.Kind == subprotocol.KindData:
+	case message.Kind == subprotocol.KindWelcome:
+		s.reportError(s.handleWelcome(message))
+	case message.Kind == subprotocol.KindData && s.replayWelcome != nil:
+		s.reportError(s.handleReplay(message.Payload))
+	case message.Kind == subprotocol.KindData, message.Kind == subprotocol.KindVolatile:
 		s.handleFrame(message.Payload)
+	case message.Kind == subprotocol.KindPosition:
 	case message.Kind == subprotocol.KindEpoch:
 		s.recordHandoffEnd(message)
 	case message.Kind == subprotocol.KindTransfer:
@@ -169,9 +191,7 @@ func (s *whiteboardSocket) OnMessage(payload []byte, isBinary bool) {
 	case message.Kind == subprotocol.KindEnd:
 		s.ensureTransfer().handleEnd(message.Payload)
 	default:
-		if err = errors.Join(err, s.session.verifyMessage(message)); err != nil {
-			s.reportRecord(&history.Record{Kind: history.KindError, Detail: err.Error()})
-		}
+		s.reportError(errors.Join(err, s.session.verifyMessage(message)))
 		s.resend.dropAcknowledged(s.session)
 	}
 }

@@ -209,7 +209,7 @@ func (l *ledger) checkFencing(start epochStart, epoch protocol.Epoch, commitSeq 
 func (l *ledger) observeOutputs(message *protocol.Outputs, sender protocol.Incarnation) {
 	l = l.findHistory(message.Epoch)
 	l.observeOwner(message.Epoch, sender)
-	for _, output := range message.Outputs {
+	for index, output := range message.Outputs {
 		if output.Seq > l.lastOutputSeq {
 			l.sim.recordViolation("%s: output %d was sent, but the store has confirmed only %d", l.room, output.Seq, l.lastOutputSeq)
 		}
@@ -222,9 +222,10 @@ func (l *ledger) observeOutputs(message *protocol.Outputs, sender protocol.Incar
 		if output.IsRepeatable() {
 			l.repeatableAcceptSeqs[output.Socket] = output.Seq
 		}
+		isReplay := index > 0 && message.Outputs[index-1].Kind == protocol.OutputRebind && message.Outputs[index-1].Socket == output.Socket
 		if !isPayloadOmitted {
 			l.payloadEpochs[output.Seq] = cmp.Or(l.payloadEpochs[output.Seq], message.Epoch)
-		} else if message.Epoch <= l.payloadEpochs[output.Seq] || !l.isSnapshot(&output) && !closesSession(message, output.Socket) {
+		} else if message.Epoch <= l.payloadEpochs[output.Seq] || !l.isSnapshot(&output) && !isReplay && !closesSession(message, output.Socket) {
 			l.sim.recordViolation("%s: epoch %d sent output %d without its payload", l.room, message.Epoch, output.Seq)
 		}
 	}

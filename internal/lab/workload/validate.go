@@ -116,6 +116,8 @@ func (c *Class) validateFields(v *validator) {
 	requireRange(v, "gets_per_edit", c.GetsPerEdit, 0, 100_000)
 	requireRange(v, "max_unanswered", c.MaxUnanswered, 1, 1_000_000)
 	requireRange(v, "session_duration", c.SessionDuration, 0, maxDuration)
+	requireRange(v, "connection_losses.interval", c.ConnectionLosses.Interval, 0, maxDuration)
+	requireRange(v, "connection_losses.duration", c.ConnectionLosses.Duration, 0, maxDuration)
 	requireRange(v, "handled_cursor_share", c.HandledCursorShare, 0, 1)
 	requireRange(v, "compression_share", c.CompressionShare, 0, 1)
 	requireRange(v, "no_echo_share", c.NoEchoShare, 0, 1)

@@ -81,8 +81,17 @@ type Class struct {
 	// A share NoEchoShare of the clients never echoes the epoch message, like those that predate the echo.
 	NoEchoShare float64 `yaml:"no_echo_share"`
 	// SessionDuration is the mean time until a client leaves and another joins. Zero means never.
-	SessionDuration time.Duration `yaml:"session_duration"`
-	SlowReaders     SlowReaders   `yaml:"slow_readers"`
+	SessionDuration  time.Duration    `yaml:"session_duration"`
+	SlowReaders      SlowReaders      `yaml:"slow_readers"`
+	ConnectionLosses ConnectionLosses `yaml:"connection_losses"`
+}
+
+// ConnectionLosses makes the network of each client fail without a Close frame, except for slow readers.
+type ConnectionLosses struct {
+	// Interval is the mean time between the losses of one client. Zero means never.
+	Interval time.Duration `yaml:"interval"`
+	// Duration is the mean time until the client dials again, and until its gateway notices.
+	Duration time.Duration `yaml:"duration"`
 }
 
 // GetRateShare returns the share of EditRate at progress, which is 0 when the measurement

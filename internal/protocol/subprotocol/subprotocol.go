@@ -1,5 +1,5 @@
 // Package subprotocol encodes the envelope of the WebSocket subprotocol roomd.v1,
-// which adds acknowledgments, epochs, resume and transfers. docs/protocol.md specifies it.
+// which adds acknowledgments, epochs, resume, transfers and replays. docs/protocol.md specifies it.
 //
 // The first byte of a message is its [Kind]. Application data follows that byte
 // unchanged, in a text or a binary message, and is numbered implicitly. Every
@@ -31,6 +31,7 @@ const (
 	// KindData carries Payload to or from the room.
 	KindData Kind = 'm'
 	// KindVolatile carries Payload to the room without a number, so it is neither acknowledged nor resent.
+	// From a gateway it carries a presence value, if the welcome has a Connection.
 	KindVolatile Kind = 'v'
 	// KindWelcome is the server's answer to the upgrade: Welcome.
 	KindWelcome Kind = 'w'
@@ -49,6 +50,8 @@ const (
 	KindEnd Kind = 'x'
 	// KindSwitch is a client's first message on the connection to which its socket has moved, with the Payload of [KindEnd].
 	KindSwitch Kind = 's'
+	// KindPosition has, as an opaque Payload, the position in the room's output that the preceding messages have reached.
+	KindPosition Kind = 'c'
 )
 
 // Welcome tells a client where its session stands.
@@ -64,6 +67,10 @@ type Welcome struct {
 	MaxFrameSize int `json:"max_frame_size"`
 	// Transferred says that this connection continues the socket of [Parameters.Ticket], after its [KindEnd].
 	Transferred bool `json:"transferred,omitempty"`
+	// Connection, unless empty, says that the socket outlives this connection, and begins its [Cursor].
+	Connection string `json:"connection,omitempty"`
+	// Replayed says that this connection continues the socket of [Parameters.Cursor]. The next message is for [DecodeReplay].
+	Replayed bool `json:"replayed,omitempty"`
 }
 
 // Message is a decoded envelope. Kind says which fields are used.

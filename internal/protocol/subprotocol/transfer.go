@@ -80,6 +80,10 @@ type Parameters struct {
 	CanTransfer bool
 	// Ticket is that of a [TransferRequest], or empty. It requires Session and CanTransfer.
 	Ticket string
+	// CanReplay is [FeatureReplay]. It requires CanTransfer.
+	CanReplay bool
+	// Cursor is a result of [Cursor.Encode]. Unless empty, it requires Session and CanReplay, and excludes Ticket.
+	Cursor string
 }
 
 // AddToQuery sets the parameters that are not zero.
@@ -90,8 +94,13 @@ func (p Parameters) AddToQuery(query url.Values) {
 	if p.Attempt != 0 {
 		query.Set(AttemptParameter, strconv.FormatUint(p.Attempt, 10))
 	}
-	if p.CanTransfer {
+	if p.CanReplay {
+		query.Set(FeaturesParameter, FeatureTransfer+","+FeatureReplay)
+	} else if p.CanTransfer {
 		query.Set(FeaturesParameter, FeatureTransfer)
+	}
+	if p.Cursor != "" {
+		query.Set(CursorParameter, p.Cursor)
 	}
 	if p.Ticket != "" {
 		query.Set(TransferParameter, p.Ticket)
@@ -106,18 +115,21 @@ func CutParameters(rawQuery string) (p Parameters, remainingQuery string, err er
 		name, _ := url.QueryUnescape(escapedName) // An invalid escape gives an empty name or value.
 		value, _ := url.QueryUnescape(escapedValue)
 		query.Add(name, value)
-		return slices.Contains([]string{SessionParameter, AttemptParameter, FeaturesParameter, TransferParameter}, name)
+		return slices.Contains([]string{SessionParameter, AttemptParameter, FeaturesParameter, TransferParameter, CursorParameter}, name)
 	})
 	p, err = parseParameters(query)
 	return p, strings.Join(remainingFields, "&"), err
 }
 
 func parseParameters(query url.Values) (Parameters, error) {
+	features := strings.Split(query.Get(FeaturesParameter), ",")
 	p := Parameters{
+		Cursor:      query.Get(CursorParameter),
 		Session:     query.Get(SessionParameter),
 		Ticket:      query.Get(TransferParameter),
-		CanTransfer: slices.Contains(strings.Split(query.Get(FeaturesParameter), ","), FeatureTransfer),
+		CanTransfer: slices.Contains(features, FeatureTransfer),
 	}
+	p.CanReplay = p.CanTransfer && slices.Contains(features, FeatureReplay)
 	if query.Has(SessionParameter) {
 		if err := CheckSessionID(p.Session); err != nil {
 			return Parameters{}, err
@@ -133,6 +145,10 @@ func parseParameters(query url.Values) (Parameters, error) {
 	if query.Has(TransferParameter) && (p.Ticket == "" || p.Session == "" || !p.CanTransfer) {
 		return Parameters{}, fmt.Errorf("the parameter %s requires a ticket, %s and %s=%s",
 			TransferParameter, SessionParameter, FeaturesParameter, FeatureTransfer)
+	}
+	if query.Has(CursorParameter) && (p.Cursor == "" || p.Session == "" || !p.CanReplay || p.Ticket != "") {
+		return Parameters{}, fmt.Errorf("the parameter %s requires a cursor, %s and %s=%s,%s, and excludes %s",
+			CursorParameter, SessionParameter, FeaturesParameter, FeatureTransfer, FeatureReplay, TransferParameter)
 	}
 	return p, nil
 }

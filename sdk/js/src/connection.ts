@@ -17,6 +17,8 @@ export class Connection {
   transport?: WebSocket & { terminate?: () => void };
   /** Set once the room has accepted the connection. */
   accepted?: { time: number; maxFrameSize: number };
+  /** Set from a welcome with `replayed` until the replay, before which the connection does not count as accepted. */
+  replayWelcome?: protocol.Welcome;
   /** Set from an epoch message until the next data is sent. */
   epochEcho?: string;
   /** Unset once the connection is released. */
@@ -33,10 +35,11 @@ export class Connection {
   }
 }
 
-/** What an attempt continues: nothing, a session, or with `ticket` also that session's open socket. */
+/** What an attempt continues: nothing, a session, or with `ticket` or `cursor` also that session's socket. */
 export interface DialTarget {
   sessionId?: string;
   ticket?: string;
+  cursor?: string;
 }
 
 /** Opens a socket's connections. It numbers every attempt, so that a room can refuse one that arrives late. */
@@ -62,7 +65,7 @@ export class Dialer {
     return connection;
   }
 
-  async #buildUrl(connection: Connection, { sessionId, ticket }: DialTarget): Promise<string> {
+  async #buildUrl(connection: Connection, { sessionId, ticket, cursor }: DialTarget): Promise<string> {
     const attemptIndex = this.#attemptCount++;
     const source = this.#provideUrl(attemptIndex);
     const url = parseRoomUrl(source instanceof URL ? source : await source);
@@ -70,9 +73,10 @@ export class Dialer {
     const { token } = this.#settings;
     if (token) setParameter(url, protocol.TOKEN_PARAMETER, typeof token === "string" ? token : await token());
     setParameter(url, protocol.ATTEMPT_PARAMETER, String(attemptIndex + 1));
-    setParameter(url, protocol.FEATURES_PARAMETER, protocol.FEATURE_TRANSFER);
+    setParameter(url, protocol.FEATURES_PARAMETER, protocol.FEATURES);
     if (sessionId) setParameter(url, protocol.SESSION_PARAMETER, sessionId);
     if (ticket) setParameter(url, protocol.TRANSFER_PARAMETER, ticket);
+    if (cursor) setParameter(url, protocol.CURSOR_PARAMETER, cursor);
     return url.href;
   }
 

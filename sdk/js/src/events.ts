@@ -1,8 +1,11 @@
 import type { CloseStatus, PlatformAbortSignal, PlatformEvent, PlatformEventTarget } from "./types.js";
 
 interface EventFields {
-  /** The room accepted a connection, and sends its opening output again. */
-  open: { resumed: boolean };
+  /**
+   * The room accepted a connection. With `replayed` it is the same socket to the room, and the messages that it has missed
+   * follow. Otherwise the room sends its opening output again.
+   */
+  open: { resumed: boolean; replayed: boolean };
   /** `data` is a `Blob` instead of an `ArrayBuffer` only if `binaryType` was set to "blob". */
   message: { data: string | ArrayBuffer };
   /** The room changed hosts while the connection stayed open. */

@@ -7,7 +7,8 @@ export const SESSION_PARAMETER = "roomd_session";
 export const ATTEMPT_PARAMETER = "roomd_attempt";
 export const FEATURES_PARAMETER = "roomd_features";
 export const TRANSFER_PARAMETER = "roomd_transfer";
-export const FEATURE_TRANSFER = "transfer";
+export const CURSOR_PARAMETER = "roomd_cursor";
+export const FEATURES = "transfer,replay";
 export const TOKEN_PARAMETER = "token";
 export const PING = "p";
 
@@ -30,6 +31,8 @@ export interface Welcome {
   epoch: number;
   max_frame_size: number;
   transferred?: boolean;
+  connection?: string;
+  replayed?: boolean;
 }
 
 export interface TransferRequest {
@@ -38,7 +41,8 @@ export interface TransferRequest {
 }
 
 export type ServerMessage =
-  | { kind: "data"; data: string | ArrayBuffer }
+  | { kind: "data" | "presence"; data: string | ArrayBuffer }
+  | { kind: "position"; position: string }
   | { kind: "welcome"; welcome: Welcome }
   | { kind: "ack"; committedCount: number }
   | { kind: "epoch"; epoch: number }
@@ -104,13 +108,18 @@ export function encodeSwitch(endPayload: string, maxFrameSize: number): string {
 /** Throws if `message` is malformed. */
 export function decodeMessage(message: string | ArrayBuffer): ServerMessage {
   if (typeof message !== "string") {
-    const isData = new Uint8Array(message)[0] === DATA.charCodeAt(0);
-    return isData ? { kind: "data", data: message.slice(1) } : { kind: "unknown" };
+    const kind = String.fromCharCode(new Uint8Array(message)[0] ?? 0);
+    if (kind !== DATA && kind !== VOLATILE) return { kind: "unknown" };
+    return { kind: kind === DATA ? "data" : "presence", data: message.slice(1) };
   }
   const body = message.slice(1);
   switch (message[0]) {
     case DATA:
       return { kind: "data", data: body };
+    case VOLATILE:
+      return { kind: "presence", data: body };
+    case "c":
+      return { kind: "position", position: body };
     case "w":
       return { kind: "welcome", welcome: JSON.parse(body) as Welcome };
     case "a":

@@ -8,6 +8,7 @@ import { resolveOptions } from "./options.js";
 import type { RoomSocketOptions, Settings, UrlSource } from "./options.js";
 import * as protocol from "./protocol.js";
 import type { ServerMessage, Welcome } from "./protocol.js";
+import { Cursor, decodeReplay } from "./replay.js";
 import { SendBuffer, type PendingMessage } from "./send-buffer.js";
 import { Transfer, type TransferResult } from "./transfer.js";
 import type { CloseStatus, Payload } from "./types.js";
@@ -46,6 +47,8 @@ export class RoomSocket extends RoomEventTarget {
   #timer?: ReturnType<typeof setTimeout>;
   #previousUrl = "";
   #sessionId?: string;
+  /** That of the last connection that was accepted. */
+  #cursor = new Cursor();
   #epoch = 0;
   #requestedClose?: CloseStatus;
   #isClosed = false;
@@ -151,7 +154,8 @@ export class RoomSocket extends RoomEventTarget {
   }
 
   #startAttempt(): void {
-    this.#connection = this.#dialer.openConnection({ sessionId: this.#sessionId }, (event) => this.#handleEvent(event));
+    const target = { sessionId: this.#sessionId, cursor: this.#cursor.encode() };
+    this.#connection = this.#dialer.openConnection(target, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
   }
 
@@ -176,21 +180,28 @@ export class RoomSocket extends RoomEventTarget {
 
   #handleMessage(message: ServerMessage): void {
     this.#liveness.recordMessage(message.kind === "pong");
+    const connection = this.#connection as Connection;
+    if (connection.replayWelcome) {
+      if (message.kind === "data") this.#handleReplay(connection.replayWelcome, decodeReplay(message.data));
+      return;
+    }
+    this.#cursor.recordMessage(message);
     switch (message.kind) {
-      case "data": {
-        const isBlob = this.binaryType === "blob" && typeof message.data !== "string";
-        this.emitEvent("message", { data: isBlob ? (new Blob([message.data]) as never) : message.data });
+      case "data":
+      case "presence":
+        this.#emitMessage(message.data);
         break;
-      }
       case "ack":
         this.#buffer.acknowledgeMessages(message.committedCount);
         this.#flushBuffer();
         break;
       case "welcome":
-        this.#handleWelcome(message.welcome);
+        if (connection.accepted) throw new Error("the server sent a second welcome");
+        if (message.welcome.replayed) connection.replayWelcome = message.welcome;
+        else this.#handleWelcome(message.welcome);
         break;
       case "epoch":
-        (this.#connection as Connection).epochEcho = protocol.encodeEpochEcho(message.epoch);
+        connection.epochEcho = protocol.encodeEpochEcho(message.epoch);
         this.#raiseEpoch(message.epoch);
         break;
       case "transfer":
@@ -205,17 +216,31 @@ export class RoomSocket extends RoomEventTarget {
     }
   }
 
+  #emitMessage(data: string | ArrayBuffer): void {
+    const isBlob = this.binaryType === "blob" && typeof data !== "string";
+    this.emitEvent("message", { data: isBlob ? (new Blob([data]) as never) : data });
+  }
+
+  /** The promises of acknowledged messages settle after this returns, and so after their replies. */
+  #handleReplay(welcome: Welcome, missedMessages: (string | ArrayBuffer)[]): void {
+    (this.#connection as Connection).replayWelcome = undefined;
+    this.#handleWelcome(welcome);
+    for (const data of missedMessages) this.#emitMessage(data);
+  }
+
   #raiseEpoch(epoch: number): void {
     if (epoch > this.#epoch) this.emitEvent("epoch", { epoch: (this.#epoch = epoch) });
   }
 
   #handleWelcome(welcome: Welcome): void {
     const connection = this.#connection as Connection;
-    if (connection.accepted) throw new Error("the server sent a second welcome");
+    const replayed = welcome.replayed ?? false;
     const hasExpired = this.#sessionId !== undefined && !welcome.resumed;
     if (hasExpired) this.#buffer.endSession("session-expired", "the session expired");
     this.#buffer.acknowledgeMessages(welcome.committed);
-    this.#buffer.requeueInFlight();
+    if (replayed) this.#buffer.requeueForSameSocket();
+    else this.#buffer.requeueInFlight();
+    this.#cursor = new Cursor(welcome.connection);
     this.#sessionId = welcome.session;
     this.#epoch = welcome.epoch;
 
@@ -224,7 +249,7 @@ export class RoomSocket extends RoomEventTarget {
     this.#startLivenessChecks(connection);
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
-    if (this.readyState === RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed });
+    if (this.readyState === RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed, replayed });
   }
 
   /** Completes a transfer. The old connection has delivered its last message, and is released. */
@@ -235,7 +260,8 @@ export class RoomSocket extends RoomEventTarget {
     candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size };
     this.#startLivenessChecks(candidate);
     this.#buffer.acknowledgeMessages(welcome.committed);
-    this.#buffer.requeueForTransfer();
+    this.#buffer.requeueForSameSocket();
+    this.#cursor = new Cursor(welcome.connection);
     candidate.transport?.send(protocol.encodeSwitch(endPayload, welcome.max_frame_size));
     this.#flushBuffer();
     this.#raiseEpoch(welcome.epoch);

@@ -113,7 +113,7 @@ export class SendBuffer {
    * Like `requeueInFlight`, but includes the last volatile message at its position, because the room may have missed it.
    * It is omitted if a later message has committed, which proves that the room got it.
    */
-  requeueForTransfer(): void {
+  requeueForSameSocket(): void {
     if (this.#lastVolatile && this.#lastVolatile.precedingNumber >= this.#committedCount) {
       const { message, precedingNumber } = this.#lastVolatile;
       const messages = this.#inFlight.takeAll();

@@ -194,7 +194,7 @@ test("restarts of its gateway neither close the socket nor miss or repeat a mess
 });
 
 test("a socket that cannot transfer closes with 1012 and resumes", async (t) => {
-  const client = await joinRoom(t, { editUrl: (url) => url.replace("&roomd_features=transfer", "") });
+  const client = await joinRoom(t, { editUrl: (url) => url.replace("&roomd_features=transfer%2Creplay", "") });
   await Promise.all([client.socket.send("record 1"), cluster.restartNode(findGateway(client))]);
   await client.socket.send("record 2");
   assert.deepEqual([client.events.reconnecting[0].code, client.events.open[1].resumed], [1012, true]);

@@ -43,7 +43,7 @@ async function assertFallback(client, expectedCode = 1006) {
   assert.ok(client.transports.every((transport) => transport.closeArguments?.length === 0));
   const roomd_attempt = String(client.transports.length + 1);
   await client.advanceTime(100);
-  assert.deepEqual(getParameters(client.transports.at(-1)), { roomd_attempt, roomd_features: "transfer", roomd_session: "id" });
+  assert.deepEqual(getParameters(client.transports.at(-1)), { roomd_attempt, roomd_features: "transfer,replay", roomd_session: "id" });
   client.receiveWelcome();
   assert.deepEqual(client.events.open.map((event) => event.resumed), [false, true]);
 }
@@ -55,8 +55,8 @@ test("a candidate has the next URL, a fresh token, the next attempt number and t
   client.receiveMessage(encodeRequest("a&b"));
   await client.advanceTime(0);
   const [old, candidate] = client.transports;
-  assert.equal(old.url, `${url(0)}&token=token-1&roomd_attempt=1&roomd_features=transfer`);
-  assert.equal(candidate.url, `${url(1)}&token=token-2&roomd_attempt=2&roomd_features=transfer&roomd_session=id&roomd_transfer=a%26b`);
+  assert.equal(old.url, `${url(0)}&token=token-1&roomd_attempt=1&roomd_features=transfer%2Creplay`);
+  assert.equal(candidate.url, `${url(1)}&token=token-2&roomd_attempt=2&roomd_features=transfer%2Creplay&roomd_session=id&roomd_transfer=a%26b`);
   assert.equal(client.socket.url, url(0));
   completeTransfer({ old, candidate });
   assert.equal(client.socket.url, url(1));

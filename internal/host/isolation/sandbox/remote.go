@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -127,6 +128,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)
 	effects.QueryCount += reply.QueryCount
 	effects.WaitShare, effects.HasConversionStep = reply.WaitShare, reply.HasConversionStep
+	effects.ReplayNeed = cmp.Or(reply.ReplayNeed, effects.ReplayNeed)
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)
 	effects.Repeat, effects.Migrations = reply.Repeat, i.plans.decodePlan(reply.Migrations, reply.SharedPendingCount)
