@@ -27,6 +27,20 @@ Simulated writes per second, scaled to one machine of the fleet without its busy
 | To hosts and controllers | 1,470 | 800 |
 | **All** | **13,550** | **7,170** |
 
+On real processes, `ss` counted TCP segments per second for 40 s on six gateways with 15,000 sockets and 68 hosts, which is 0.68 of a fleet machine without its busy rooms.
+A patched build held the level. The runs alternated, on four cores of a shared machine. Each value is one run.
+
+| | Healthy: before; after | `limit_output` before | `limit_output` after |
+|---|---|---|---|
+| Sent | 8,641; 8,488 | 6,007; 5,756 | 4,951; 4,955 |
+| Sent and received | 17,209; 16,934 | 11,982; 11,484 | 9,864; 9,872 |
+| Of those, on links | 6,171; 6,118 | 4,869; 4,639 | 3,358; 3,339 |
+| Edit p50 (ms) | 6; 6 | 6; 6 | 131; 137 |
+| Edit p99 (ms) | 17; 16 | 14; 143 | 397; 406 |
+| Cursor p99 (s) | 0.04; 0.04 | 4.4; 4.4 | 5.2; 5.2 |
+
+That is 58% of the healthy count, against 68%, and **not half**. The rest needs transfers, which these runs had none of. At that level, a deploy of all 68 hosts closed no socket and kept P5.
+
 ## Decisions
 
 **The wait follows the number of links.** With 8 hosts or fewer it is zero, and so is the effect of steal time. Such links are dense under load, so a queue forms batches,

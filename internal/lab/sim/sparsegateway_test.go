@@ -95,3 +95,20 @@ func TestGatewayThatStealTimeHasWarnedKeepsItsSocketsWith45PercentOfItsPackets(t
 		runWithShare(45, 15*time.Second)
 	})
 }
+
+func TestBroadcastsThatWaitForKeepalivesSurviveMovesAndACrashInTime(t *testing.T) {
+	runSparseGatewayScenario(t, 10*time.Second, func(c *countedCluster, _ *machine) {
+		for _, gateway := range c.cluster.listMachines(protocol.RoleGateway) {
+			gateway.process.CPUShortage = 1
+		}
+		hosts := c.cluster.listMachines(protocol.RoleHost)
+		for index, host := range hosts[1:9] {
+			c.world.AfterFunc(time.Duration(1+index)*time.Second, host.restartGracefully)
+		}
+		c.world.AfterFunc(5*time.Second, func() {
+			hosts[0].process.PowerOff()
+			hosts[0].closeNode()
+		})
+		c.world.RunFor(10 * time.Second)
+	})
+}
