@@ -18,6 +18,9 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+// SkipLargeScenario is for package sim_test.
+var SkipLargeScenario = skipLargeScenario
+
 // mailboxCluster has rooms of proberoom.MailboxType.
 type mailboxCluster struct {
 	*countedCluster
@@ -125,6 +128,7 @@ func (c *mailboxCluster) buildDelivery(sender string, message probe.Message) *pr
 }
 
 func TestStaleDeliveryDoesNotRunAfterItsReceiptIsDeleted(t *testing.T) {
+	skipLargeScenario(t)
 	c := startMailboxCluster(t)
 	message := newMessage("1", "mailbox/receiver")
 	c.sendMessages("mailbox/sender", message)
@@ -152,6 +156,7 @@ func TestStaleDeliveryDoesNotRunAfterItsReceiptIsDeleted(t *testing.T) {
 
 // Only one host runs the sender's type. It crashes before it settles a handled message, and sweeps find the receipt idle meanwhile.
 func TestReceiptStaysWhileItsSenderStoresTheMessage(t *testing.T) {
+	skipLargeScenario(t)
 	c := startMailboxCluster(t)
 	senderType := *proberoom.MailboxType
 	senderType.Name = "sender"
@@ -254,6 +259,7 @@ func TestMessageForAnUnknownTypeIsRejected(t *testing.T) {
 
 // The senders exceed the limits on activations and on one room's inbox, while another pair of rooms must not notice.
 func TestFloodLosesNoMessageAndDelaysNoOtherRoom(t *testing.T) {
+	skipLargeScenario(t)
 	const senderCount, messagesPerSender = 600, 5
 	c := startMailboxCluster(t)
 	c.sendMessages("mailbox/a", newMessage("first", "mailbox/b"))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestMessagesTakeEffectOnceDuringFaults(t *testing.T) {
+	sim.SkipLargeScenario(t)
 	t.Parallel()
 	var messageCount atomic.Int64
 	count := (*sim.SeedCount + 9) / 10
