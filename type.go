@@ -63,7 +63,7 @@ type Type struct {
 
 	// HasDeletedData reports whether an object's keys and values, in ascending order, still hold data that users have
 	// deleted. The command erase calls it for each object without a cleanup alarm, and fails if it is true. It may be nil.
-	// The object is not migrated first, so entries can have any older Schema.
+	// The object is not migrated first, so entries can have any older Schema, or two if a conversion is unfinished.
 	HasDeletedData func(entries []Entry) (bool, error)
 
 	// Internal is reserved for the packages of roomd, such as yjs.

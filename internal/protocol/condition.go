@@ -55,7 +55,7 @@ func (h *RoomHeader) checkRestore(command *Command) (status Status, hasEffect bo
 }
 
 func (h *RoomHeader) checkPrune(command *Command) (status Status, hasEffect bool) {
-	if _, err := h.Metadata.DecodeHostState(); err != nil || !h.Exists() || h.Epoch != command.Epoch || h.Owner != 0 {
+	if _, err := h.Metadata.DecodeHostState(); err != nil || !h.Exists() || h.Epoch != command.Epoch || !h.IsIdle() {
 		return StatusFenced, false
 	}
 	return StatusOK, true

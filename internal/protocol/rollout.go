@@ -76,6 +76,9 @@ func (r *Rollout) TracksRooms() bool { return r != nil && r.RaisesSchema && r.St
 // forgets it. After an abort, the shard's leader has a canary host activate that room, which reverts and releases it.
 const RolloutOwner Incarnation = 4
 
+// IsIdle reports whether the room's last owner has given it up, so that it changes only under a new epoch.
+func (h *RoomHeader) IsIdle() bool { return h.Owner == 0 || h.Owner == RolloutOwner }
+
 // RolloutRooms is a store's count of the rooms whose owner is no regular host, in each shard that it leads.
 type RolloutRooms struct {
 	// RolloutTime is the [Rollout.Time] of the store's view.

@@ -56,7 +56,7 @@ const (
 	// With [FencedOwner], which needs [Format6], it raises the epoch and has a host acquire the room.
 	OpRestore
 	// OpPrune applies Batch, which deletes all keys, and merges the header into the
-	// shard's [Tombstone], if Epoch is current and released. Only a leader submits it.
+	// shard's [Tombstone], if Epoch is current and [RoomHeader.IsIdle]. Only a leader submits it.
 	// From [Format6] on, it also raises the tombstone to NextEpoch, and keeps Remnant for the room's successor.
 	OpPrune
 	// OpSweep starts the next generation of the shard's [Tombstone], if CommitSeq is the

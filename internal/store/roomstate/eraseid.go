@@ -23,7 +23,7 @@ func (m *Machine) PlanRoomPruning(id protocol.ShardID, room protocol.RoomID, don
 		plan, err := search.planPruning(room, &header)
 		switch {
 		case plan == nil:
-		case header.Owner != 0:
+		case !header.IsIdle():
 			result.NeedsRelease = true
 		default:
 			plan.record.HadLegacyMarker = false // Its remnant would keep a hash of the ID.

@@ -46,7 +46,7 @@ func (s *shard) updateIndexes(r *room, oldOwner protocol.Incarnation, oldAlarmTi
 		s.moveIndexEntry(indexOwner, r.id, uint64(oldOwner), uint64(owner))
 		s.owners.addRooms(oldOwner, -1)
 		s.owners.addRooms(owner, 1)
-		if owner == 0 {
+		if owner == 0 && r.header.Exists() { // A pruned room has no entry.
 			s.moveIndexEntry(indexRelease, r.id, 0, s.tombstone.GetGeneration())
 		}
 	}
