@@ -69,7 +69,7 @@ func (r *room) runRevertTurn(event *app.Event, effects *app.Effects) {
 	case err != nil:
 		r.logFailure(fmt.Errorf("roomd: revert the room to schema %d: %w", event.Schema, err), effects)
 	default:
-		effects.HasConversionStep = !isFinished || event.Migrations != nil
+		effects.HasConversionStep = true
 		if !isFinished {
 			repeatWithPlan(effects, plan)
 		}

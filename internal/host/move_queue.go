@@ -32,8 +32,9 @@ type mover struct {
 	requests        *workqueue.Backlog[moveRequest]
 	plannedDrainEnd env.Instant
 	postponed       []*room // rooms of a drain that are tried again on the next tick
-	isDraining      bool    // every serving room is requested, postponed, in taskWait or leaving
+	isDraining      bool    // every serving room is requested, postponed, in taskWait, in reverts or leaving
 	taskWait        taskWait
+	reverts         revertQueue
 	leaving         slicesx.OrderedSet[*room]
 	leavingWork     map[*room]*workqueue.Work // of the leaving rooms that came from requests
 	targets         map[protocol.Incarnation]*target
@@ -60,6 +61,7 @@ func newMover(h *Host) mover {
 		requests: workqueue.NewBacklog(h.work, workqueue.BacklogConfig[moveRequest]{
 			Priority: admission.Control, MaxStartedCount: maxLeavingRooms, GetRate: h.getMoveRate, StartItem: moveRequest.startMove,
 		}),
+		reverts:     newRevertQueue(),
 		leavingWork: make(map[*room]*workqueue.Work),
 		targets:     make(map[protocol.Incarnation]*target),
 		copies:      newCopyQueue(h.loop),
@@ -155,6 +157,7 @@ func (m *mover) finishLeavingWork(r *room) {
 // They stop counting against maxLeavingRooms once the shard is overdue, when a drain starts no further ones in it.
 // The target's capacity is reclaimed only after the handoff deadline, because that discards the copied cache.
 func (m *mover) reclaimBlockedCapacity() {
+	m.reverts.reclaimBlockedSlots()
 	for _, r := range m.leaving.CopyItems() {
 		if !r.host.store.IsShardOverdue(r.id) {
 			continue
@@ -175,6 +178,7 @@ func (m *mover) forgetRoom(r *room) {
 		r.refuseIncoming("the move was interrupted")
 	}
 	m.taskWait.rooms.Remove(r)
+	m.reverts.removeRoom(r)
 	m.removeLeavingRoom(r)
 }
 

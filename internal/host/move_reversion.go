@@ -76,14 +76,13 @@ func (r *room) revertIfNeeded() (mustWait bool) {
 	case state == reversionRunning:
 	case !r.needsRevert():
 		return false
-	case r.outgoing != nil, state == reversionFailed && h.loop.Now() < r.activity.reversion.retryTime:
+	case r.outgoing != nil, h.store.IsShardOverdue(r.id), state == reversionFailed && h.loop.Now() < r.activity.reversion.retryTime:
 		h.mover.postponed = append(h.mover.postponed, r)
-	default:
+	case h.mover.reverts.admitRoom(r):
 		a := r.ensureActivity()
 		a.reversion = &reversion{room: r, state: reversionRunning}
 		a.reversion.event = app.Event{Kind: app.EventRevert, Schema: h.agent.View().GetRegularSchema(r.id)}
 		a.endConstruction()
-		h.mover.leaving.Add(r)
 		r.interruptBatch()
 		r.runTurns()
 	}
@@ -97,6 +96,7 @@ func (r *room) resumeIfRevertedInVain() {
 	}
 	if agent := r.host.agent; !r.mustLeave() || agent.View().PlaceRoom(r.id, r.getMetadata().Schema, agent.Incarnation()) == nil {
 		r.activity.reversion = nil
+		r.host.mover.reverts.releaseSlot(r)
 		r.runTurns()
 	}
 }
@@ -118,6 +118,9 @@ func (v *reversion) ApplyEffects(effects *app.Effects, _ int) {
 	r := v.room
 	r.recordFailures(effects)
 	r.addToCommit(effects, nil)
+	if loop, turnEnd := r.host.loop, r.host.loop.Now(); effects.HasConversionStep {
+		r.activity.pipeline.AddCallback(func() { r.host.mover.reverts.recordCommit(loop.Now().Sub(turnEnd), loop.Now()) })
+	}
 	switch {
 	case effects.FailureCount > 0:
 		v.recordFailure()
@@ -127,12 +130,17 @@ func (v *reversion) ApplyEffects(effects *app.Effects, _ int) {
 		v.state = reversionFinished
 		r.activity.pipeline.EditMetadata(&r.header).Schema = v.event.Schema
 		r.requestCommit()
+		// A transfer behind this commit would spend the handoff deadline on it, and an idle room could not be released.
+		r.activity.pipeline.AddCallback(r.moveOrRelease)
 		r.host.metrics.revertedRooms.Inc()
 	}
 }
 
 func (v *reversion) recordFailure() {
-	v.state, v.retryTime = reversionFailed, v.room.host.loop.Now().Add(revertRetryDelay)
+	r := v.room
+	v.state, v.retryTime = reversionFailed, r.host.loop.Now().Add(revertRetryDelay)
+	r.host.mover.reverts.releaseSlot(r)
+	r.host.mover.postponed = append(r.host.mover.postponed, r)
 }
 
 // RequestLoad implements [executor.Owner].
@@ -145,11 +153,6 @@ func (v *reversion) FinishBatch(duration time.Duration) {
 	r.FinishBatch(duration)
 	if v.state == reversionFinished {
 		r.discardInstance() // The room is already stopped, so copying its cache would only prolong the pause.
-	}
-	if v.state == reversionFinished && len(r.streams) == 0 {
-		r.activity.pipeline.AddCallback(v.continueMove) // After that commit, the room can be released instead of moved.
-	} else {
-		v.continueMove()
 	}
 }
 
@@ -164,18 +167,6 @@ func (v *reversion) FailTurn(_ int, cause error) {
 	}
 	r.discardInstance()
 	r.runTurns()
-	v.continueMove()
-}
-
-// continueMove keeps the room's share of maxLeavingRooms for its move, so that few rooms are stopped at once.
-func (v *reversion) continueMove() {
-	r := v.room
-	if v.state == reversionRunning {
-		return
-	}
-	if r.moveOrRelease(); r.phase == phaseServing && r.outgoing == nil {
-		r.host.mover.removeLeavingRoom(r)
-	}
 }
 
 // reportConversionStep restarts the deadlines of the room's waiting events, once the pending commit has applied.

@@ -222,6 +222,7 @@ func (r *room) discardActivity() {
 	if a.taskRuns != nil {
 		a.taskRuns.cancel()
 	}
+	r.host.mover.reverts.releaseSlot(r)
 	a.replyWait.resetWait()
 	a.endConstruction()
 	r.discardInstance()

@@ -32,6 +32,7 @@ type schemaCluster struct {
 	clientProcess *simenv.Process
 	canaries      []*machine
 	rooms         []*schemaRoom
+	stepDuration  time.Duration
 	// onStep, unless it is nil, runs within each step.
 	onStep func(host *machine, step roomd.Step) error
 }
@@ -52,7 +53,7 @@ func startSchemaCluster(t *testing.T, seed uint64) *schemaCluster {
 	s.cluster = newCluster(s)
 	s.monitor = newMonitor(s)
 	s.cluster.shape.idleTimeout, s.cluster.shape.hasNoDiskFaults = chooseRandom(s.random, 100*time.Millisecond, time.Second), true
-	c := &schemaCluster{simulation: s, t: t, clientProcess: world.NewProcess("clients")}
+	c := &schemaCluster{simulation: s, t: t, clientProcess: world.NewProcess("clients"), stepDuration: schemaStepDuration}
 	for _, m := range s.cluster.listMachines(protocol.RoleHost) {
 		c.installBuild(m, "first", 1)
 	}
@@ -68,7 +69,7 @@ func startSchemaCluster(t *testing.T, seed uint64) *schemaCluster {
 func (c *schemaCluster) installBuild(m *machine, build string, schema uint32) {
 	m.build = build
 	m.schemaOptions = &schemaroom.Options{Schema: schema, StepEntryCount: schemaStepEntryCount, BeforeStep: func(_ roomd.Object, step roomd.Step) error {
-		m.process.UseCPU(schemaStepDuration)
+		m.process.UseCPU(c.stepDuration)
 		if c.onStep == nil {
 			return nil
 		}
@@ -266,6 +267,27 @@ func TestAbortRevertsHibernatedRooms(t *testing.T) {
 	c.world.RunFor(5 * time.Second)
 	c.waitForRoomsLeft(21)
 	c.abortRollout()
+	c.verifyReturn()
+}
+
+// Together, the reverts take the stores' network several times the handoff deadline.
+func TestAbortOfManyRoomsClosesNoSocketWhileTheStoresAreSaturated(t *testing.T) {
+	t.Parallel()
+	c := startSchemaCluster(t, *FirstSeed)
+	c.stepDuration = 0
+	c.startRollout(100)
+	c.world.RunFor(time.Second)
+	for range 200 {
+		room := c.addRoom(0)
+		room.entryCounts["."]++
+		room.sendCommand(".", "append . 1 40000")
+	}
+	c.world.RunFor(time.Second)
+	for _, m := range c.cluster.listMachines(protocol.RoleStore) {
+		c.world.Network.SetBandwidth(m.physicalName, getInterfaceBandwidth(2<<20))
+	}
+	c.abortRollout()
+	c.runWithEdits(time.Second)
 	c.verifyReturn()
 }
 

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/flow"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
+)
+
+// A room that a [reversion] has stopped can rewrite all of its data, and edits and transfers wait behind those writes in the
+// stores. The number of such rooms therefore follows the latency of their commits. journal/schema-changes.md has the measurements.
+const (
+	minRevertingRooms = 2
+	maxRevertingRooms = 32
+	revertQueueTarget = 100 * time.Millisecond
+)
+
+// revertQueue holds the rooms that need a revert. They serve until they have a slot, and keep that until they have left.
+//
+// Invariant: while rooms wait, at least one has a slot, whose release admits the next.
+//
+// For example, an abort finds 1,500 rooms with sockets, and the stores
+// then have the host activate 10,000 idle ones. The former go first, because their clients run the aborted build.
+type revertQueue struct {
+	admitted, waitingWithStreams, waitingIdle slicesx.OrderedSet[*room]
+	limit                                     flow.ConcurrencyLimit
+}
+
+func newRevertQueue() revertQueue {
+	return revertQueue{limit: flow.ConcurrencyLimit{Min: minRevertingRooms, Target: revertQueueTarget}}
+}
+
+func (q *revertQueue) hasFreeSlot() bool {
+	return len(q.admitted.Items) < min(q.limit.GetLimit(), maxRevertingRooms)
+}
+
+// recordCommit takes the time from the end of a turn of a revert until its commit.
+func (q *revertQueue) recordCommit(latency time.Duration, now env.Instant) {
+	roomCount := len(q.admitted.Items) + len(q.waitingWithStreams.Items) + len(q.waitingIdle.Items)
+	q.limit.AddSample(latency, now, min(roomCount, maxRevertingRooms))
+}
+
+// admitRoom reports whether r has a slot. Otherwise it repeats r.moveOrRelease once one is free.
+func (q *revertQueue) admitRoom(r *room) bool {
+	q.waitingWithStreams.Remove(r)
+	q.waitingIdle.Remove(r)
+	switch {
+	case q.admitted.Contains(r) || q.hasFreeSlot():
+		q.admitted.Add(r)
+		return true
+	case len(r.streams) > 0:
+		q.waitingWithStreams.Add(r)
+	default:
+		q.waitingIdle.Add(r)
+	}
+	return false
+}
+
+func (q *revertQueue) removeRoom(r *room) {
+	q.waitingWithStreams.Remove(r)
+	q.waitingIdle.Remove(r)
+	q.releaseSlot(r)
+}
+
+func (q *revertQueue) releaseSlot(r *room) {
+	if q.admitted.Contains(r) {
+		q.admitted.Remove(r)
+		r.host.loop.Defer(q.fillSlots)
+	}
+}
+
+func (q *revertQueue) fillSlots() {
+	for _, waiting := range []*slicesx.OrderedSet[*room]{&q.waitingWithStreams, &q.waitingIdle} {
+		for len(waiting.Items) > 0 && q.hasFreeSlot() {
+			r := waiting.Items[len(waiting.Items)-1]
+			if waiting.Remove(r); r.needsRevert() {
+				r.moveOrRelease()
+			} else {
+				r.host.mover.drainRoom(r) // Its move waits for the drain's rate.
+			}
+		}
+	}
+}
+
+// reclaimBlockedSlots keeps the reverts that wait for one shard from delaying those of the others.
+func (q *revertQueue) reclaimBlockedSlots() {
+	for _, r := range q.admitted.CopyItems() {
+		if r.host.store.IsShardOverdue(r.id) {
+			q.releaseSlot(r)
+		}
+	}
+}
