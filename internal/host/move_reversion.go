@@ -39,6 +39,8 @@ type reversion struct {
 	event     app.Event
 	retryTime env.Instant // in reversionFailed
 	isInBatch bool
+	// maxCommitLatency is the longest time from the end of one of its turns until that has committed.
+	maxCommitLatency time.Duration
 }
 
 func (r *room) getReversionState() reversionState {
@@ -119,7 +121,7 @@ func (v *reversion) ApplyEffects(effects *app.Effects, _ int) {
 	r.recordFailures(effects)
 	r.addToCommit(effects, nil)
 	if loop, turnEnd := r.host.loop, r.host.loop.Now(); effects.HasConversionStep {
-		r.activity.pipeline.AddCallback(func() { r.host.mover.reverts.recordCommit(loop.Now().Sub(turnEnd), loop.Now()) })
+		r.activity.pipeline.AddCallback(func() { v.maxCommitLatency = max(v.maxCommitLatency, loop.Now().Sub(turnEnd)) })
 	}
 	switch {
 	case effects.FailureCount > 0:
@@ -131,7 +133,10 @@ func (v *reversion) ApplyEffects(effects *app.Effects, _ int) {
 		r.activity.pipeline.EditMetadata(&r.header).Schema = v.event.Schema
 		r.requestCommit()
 		// A transfer behind this commit would spend the handoff deadline on it, and an idle room could not be released.
-		r.activity.pipeline.AddCallback(r.moveOrRelease)
+		r.activity.pipeline.AddCallback(func() {
+			r.host.mover.reverts.recordRevert(v.maxCommitLatency, r.host.loop.Now())
+			r.moveOrRelease()
+		})
 		r.host.metrics.revertedRooms.Inc()
 	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	minRevertingRooms = 2
 	maxRevertingRooms = 32
-	revertQueueTarget = 100 * time.Millisecond
+	revertQueueTarget = 20 * time.Millisecond
 )
 
 // revertQueue holds the rooms that need a revert. They serve until they have a slot, and keep that until they have left.
@@ -35,8 +35,8 @@ func (q *revertQueue) hasFreeSlot() bool {
 	return len(q.admitted.Items) < min(q.limit.GetLimit(), maxRevertingRooms)
 }
 
-// recordCommit takes the time from the end of a turn of a revert until its commit.
-func (q *revertQueue) recordCommit(latency time.Duration, now env.Instant) {
+// recordRevert takes the latency of a room's slowest commit. Its small ones would raise the limit although its large ones queue.
+func (q *revertQueue) recordRevert(latency time.Duration, now env.Instant) {
 	roomCount := len(q.admitted.Items) + len(q.waitingWithStreams.Items) + len(q.waitingIdle.Items)
 	q.limit.AddSample(latency, now, min(roomCount, maxRevertingRooms))
 }

@@ -282,12 +282,15 @@ func TestAbortOfManyRoomsClosesNoSocketWhileTheStoresAreSaturated(t *testing.T) 
 		room.entryCounts["."]++
 		room.sendCommand(".", "append . 1 40000")
 	}
-	c.world.RunFor(time.Second)
+	c.world.RunFor(5 * time.Second)
 	for _, m := range c.cluster.listMachines(protocol.RoleStore) {
 		c.world.Network.SetBandwidth(m.physicalName, getInterfaceBandwidth(2<<20))
 	}
 	c.abortRollout()
-	c.runWithEdits(time.Second)
+	for _, room := range c.rooms { // The edits alone must not saturate the stores.
+		room.appendEntries(".", 1)
+		c.world.RunFor(20 * time.Millisecond)
+	}
 	c.verifyReturn()
 }
 
