@@ -61,7 +61,6 @@ func newMover(h *Host) mover {
 		requests: workqueue.NewBacklog(h.work, workqueue.BacklogConfig[moveRequest]{
 			Priority: admission.Control, MaxStartedCount: maxLeavingRooms, GetRate: h.getMoveRate, StartItem: moveRequest.startMove,
 		}),
-		reverts:     newRevertQueue(),
 		leavingWork: make(map[*room]*workqueue.Work),
 		targets:     make(map[protocol.Incarnation]*target),
 		copies:      newCopyQueue(h.loop),

@@ -134,7 +134,7 @@ func (v *reversion) ApplyEffects(effects *app.Effects, _ int) {
 		r.requestCommit()
 		// A transfer behind this commit would spend the handoff deadline on it, and an idle room could not be released.
 		r.activity.pipeline.AddCallback(func() {
-			r.host.mover.reverts.recordRevert(v.maxCommitLatency, r.host.loop.Now())
+			r.host.mover.reverts.recordRevert(v.maxCommitLatency)
 			r.moveOrRelease()
 		})
 		r.host.metrics.revertedRooms.Inc()

@@ -1,19 +1,18 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
-	"github.com/mabrook-studio/roomd/internal/env"
-	"github.com/mabrook-studio/roomd/internal/flow"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // A room that a [reversion] has stopped can rewrite all of its data, and edits and transfers wait behind those writes in the
 // stores. The number of such rooms therefore follows the latency of their commits. journal/schema-changes.md has the measurements.
 const (
-	minRevertingRooms = 2
 	maxRevertingRooms = 32
-	revertQueueTarget = 20 * time.Millisecond
+	// maxRevertDelay is how much longer than the fastest command a commit may take without reducing that number.
+	maxRevertDelay = 50 * time.Millisecond
 )
 
 // revertQueue holds the rooms that need a revert. They serve until they have a slot, and keep that until they have left.
@@ -24,21 +23,26 @@ const (
 // then have the host activate 10,000 idle ones. The former go first, because their clients run the aborted build.
 type revertQueue struct {
 	admitted, waitingWithStreams, waitingIdle slicesx.OrderedSet[*room]
-	limit                                     flow.ConcurrencyLimit
+	// extraSlotCount is the number of slots beyond the first.
+	extraSlotCount int
+	// minLatency is that of the host's fastest transfer or revert, or zero before the first.
+	minLatency time.Duration
 }
 
-func newRevertQueue() revertQueue {
-	return revertQueue{limit: flow.ConcurrencyLimit{Min: minRevertingRooms, Target: revertQueueTarget}}
+func (q *revertQueue) hasFreeSlot() bool { return len(q.admitted.Items) <= q.extraSlotCount }
+
+func (q *revertQueue) recordLatency(latency time.Duration) {
+	q.minLatency = min(cmp.Or(q.minLatency, latency), latency)
 }
 
-func (q *revertQueue) hasFreeSlot() bool {
-	return len(q.admitted.Items) < min(q.limit.GetLimit(), maxRevertingRooms)
-}
-
-// recordRevert takes the latency of a room's slowest commit. Its small ones would raise the limit although its large ones queue.
-func (q *revertQueue) recordRevert(latency time.Duration, now env.Instant) {
-	roomCount := len(q.admitted.Items) + len(q.waitingWithStreams.Items) + len(q.waitingIdle.Items)
-	q.limit.AddSample(latency, now, min(roomCount, maxRevertingRooms))
+// recordRevert takes the latency of a room's slowest commit. Its small ones would add slots although its large ones queue.
+func (q *revertQueue) recordRevert(latency time.Duration) {
+	switch q.recordLatency(latency); {
+	case latency > q.minLatency+maxRevertDelay:
+		q.extraSlotCount = q.extraSlotCount * 3 / 4
+	case !q.hasFreeSlot():
+		q.extraSlotCount = min(q.extraSlotCount+1, maxRevertingRooms-1)
+	}
 }
 
 // admitRoom reports whether r has a slot. Otherwise it repeats r.moveOrRelease once one is free.
