@@ -11,7 +11,7 @@ import (
 // stores. The number of such rooms therefore follows the latency of their commits. journal/schema-changes.md has the measurements.
 const (
 	maxRevertingRooms = 32
-	// maxRevertDelay is how much longer than the fastest command a commit may take without reducing that number.
+	// maxRevertDelay is how much longer than the fastest commit that of a revert may take without reducing that number.
 	maxRevertDelay = 50 * time.Millisecond
 )
 
@@ -25,19 +25,19 @@ type revertQueue struct {
 	admitted, waitingWithStreams, waitingIdle slicesx.OrderedSet[*room]
 	// extraSlotCount is the number of slots beyond the first.
 	extraSlotCount int
-	// minLatency is that of the host's fastest transfer or revert, or zero before the first.
+	// minLatency is that of the host's fastest commit, or zero before the first.
 	minLatency time.Duration
 }
 
 func (q *revertQueue) hasFreeSlot() bool { return len(q.admitted.Items) <= q.extraSlotCount }
 
-func (q *revertQueue) recordLatency(latency time.Duration) {
+func (q *revertQueue) recordCommit(latency time.Duration) {
 	q.minLatency = min(cmp.Or(q.minLatency, latency), latency)
 }
 
 // recordRevert takes the latency of a room's slowest commit. Its small ones would add slots although its large ones queue.
 func (q *revertQueue) recordRevert(latency time.Duration) {
-	switch q.recordLatency(latency); {
+	switch {
 	case latency > q.minLatency+maxRevertDelay:
 		q.extraSlotCount = q.extraSlotCount * 3 / 4
 	case !q.hasFreeSlot():

@@ -168,7 +168,6 @@ func (m *outgoingMove) transferOwnership() {
 func (m *outgoingMove) completeMove() {
 	r, h := m.room, m.room.host
 	pause := m.observeStep("transfer")
-	h.mover.reverts.recordLatency(pause)
 
 	commit := protocol.HandoffCommit{
 		HandoffID: m.id, Header: r.header, PauseNanoseconds: int64(pause), Objects: m.objects,

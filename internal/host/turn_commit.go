@@ -149,7 +149,9 @@ func (r *room) handleCommitResult(c *submittedCommit, status protocol.Status) {
 	}
 	h, a := r.host, c.activity
 	a.lockstep.lastCommitTime = h.loop.Now()
-	h.metrics.commitSeconds.Observe(a.lockstep.lastCommitTime.Sub(c.submitTime).Seconds())
+	latency := a.lockstep.lastCommitTime.Sub(c.submitTime)
+	h.metrics.commitSeconds.Observe(latency.Seconds())
+	h.mover.reverts.recordCommit(latency)
 	a.pipeline.FinishCommit(c.Commit)
 	if !safeguard.IsRemoved(safeguard.OutputGate) {
 		r.releaseCommit(c)
