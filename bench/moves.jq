@@ -7,7 +7,7 @@ def get_small_rooms: .deliveries_by_room_size[0];
 "\(.workload): \([.closes[]?.count] | add // 0) closed; " + (.workload as $name | .figures | (.events[0] // null) as $before |
   if . == null then
     "a promise was violated"
-  elif $name == "deploy" or $name == "costly-handlers" then
+  elif $name == "deploy" or $name == "costly-handlers" or $name == "awake-deploy" then
     .edits_that_met_a_move as $met |
     "\(.moves_per_second | round) moves/s; \($met.count) edits met a move: \($met | format_latency); "
     + "p99 \(format_ratio($met.p99_ms; $before.edits_in_unmoved_rooms.p99_ms))x the usual \($before.edits_in_unmoved_rooms.p99_ms); "

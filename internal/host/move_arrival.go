@@ -131,7 +131,11 @@ func (r *room) importChunk(l *link.Link, chunk *protocol.HandoffChunk) {
 	if move.isCacheInvalid {
 		chunk.Objects = nil
 	}
+	hasObjects := len(chunk.Objects) > 0
 	r.startConstruction(app.EventConstructSpeculatively, chunk.Objects, func() {
+		if hasObjects {
+			r.host.work.RecordInstancesReady(move.work)
+		}
 		if r.phase != phaseDropped {
 			l.Send(&protocol.HandoffCopied{HandoffID: move.offer.HandoffID})
 		}

@@ -5,6 +5,7 @@ package admission
 
 import (
 	"container/list"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 )
@@ -97,6 +98,15 @@ func (q *Queue[T]) selectTicket() *Ticket[T] {
 func (q *Queue[T]) Release(ticket *Ticket[T]) {
 	ticket.setState(Idle, nil)
 	q.returnCapacity(ticket)
+}
+
+// ReleasePeer stops counting an Admitted ticket against peer, once the rest of its work does not depend on that peer.
+func (q *Queue[T]) ReleasePeer(ticket *Ticket[T], peer *Peer) {
+	if index := slices.Index(ticket.heldPeers, peer); index >= 0 {
+		ticket.heldPeers = slices.Concat(ticket.heldPeers[:index], ticket.heldPeers[index+1:]) // Peers shares the array.
+		peer.admittedCount--
+		q.unparkTickets(peer)
+	}
 }
 
 // RaiseCost makes an Admitted ticket that is not a probe count as at least cost, once its work has turned out to be larger.

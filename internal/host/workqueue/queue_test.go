@@ -161,6 +161,26 @@ func TestMoveLimitFollowsTheConstructionTime(t *testing.T) {
 	}
 }
 
+func TestMoveWithReadyInstancesAdmitsTheNextOnlyWhileCoresAreIdle(t *testing.T) {
+	f := newFixture(1)
+	moves := f.addMoves(MaxIncomingMoves+1, true)
+	require.Equal(t, moves[:1], f.takeStarted())
+	f.process.CPUPressure = 1
+	f.RecordInstancesReady(moves[0])
+	require.Empty(t, f.takeStarted())
+
+	f.process.CPUPressure = 0
+	for index := range MaxIncomingMoves - 1 {
+		f.RecordInstancesReady(moves[index])
+		f.RecordInstancesReady(moves[index])
+		require.Equal(t, moves[index+1:index+2], f.takeStarted())
+	}
+	f.RecordInstancesReady(moves[MaxIncomingMoves-1])
+	require.Empty(t, f.takeStarted(), "moves that wait for the store still count against MaxIncomingMoves")
+	f.FinishWork(moves[0])
+	require.Equal(t, moves[MaxIncomingMoves:], f.takeStarted())
+}
+
 func TestMovesOfHibernatedRoomsWaitOnlyForEarlierWakes(t *testing.T) {
 	f := newFixture(4)
 	running := f.addWakes(SlotCount, admission.Wake)
