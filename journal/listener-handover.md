@@ -29,3 +29,12 @@ Sessions wait too. Transferring them at once would let the old process exit soon
 
 One default cannot serve both uses of `--drain-duration`. 15 s is too short to replace every gateway, and a SIGTERM should not take 10 minutes, nor 15 s for three sockets.
 Without the flag, each use therefore has its own default. With it, both take the time that it says.
+
+## Measurement
+
+Six gateways under 13,057 sockets and 600 edits/s were replaced 3 s apart, with `--drain-duration 20s`. Half of the clients used `roomd.v1`. All processes shared four cores of a busy machine, and each row is one run.
+
+| Upgrade | Closes of the 6,555 plain sockets | Transfers of the 6,502 others | Failed dials |
+|---|---|---|---|
+| Restarts in turn | 10,920 | 10,757 | 0 |
+| Handovers | 6,555 | 6,502 | 0 |

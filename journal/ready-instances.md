@@ -106,3 +106,33 @@ With `costly-handlers`, 70 to 90% of the slowest edits that met a move woke a hi
 
 Halving the limit itself (0ba85cd) also halved its minimum, and a starved host then took only about 200 rooms per second. Pressure now scales the measured
 construction time before that is capped, which keeps the minimum.
+
+## When every room is awake
+
+In `awake-deploy`, all 39,000 rooms need a `New` of 2 ms. The goal is 2,000 moves per second on eight cores for all servers, with a p99 within 25 ms.
+
+**The limit.** Edits use about 2.5 cores, and a move costs about 2.7 ms in all roles together. 2,000 moves per second therefore need about 7.9 of the 8 cores, while the p99 without any move is already 16 to 20 ms.
+Above 65% of the cores, every loop on the machine counts as starved and lengthens its period, which is most of the latency that faster moves add.
+
+**The cause of the idle cores.** A move counted against the target's limit of 8 to 16 from its admission to the end of its transfer. That is several polls and a commit, for 2 ms of construction.
+
+Each row is one run of a shortened workload, with up to three clusters side by side on 32 cores. The host withheld at most 7 s of CPU time, or 41 s in the rows with an asterisk.
+
+| Design | Moves/s | Edits that met a move: p50, p99 (ms) |
+|---|---|---|
+| Before | 570 | 11, 19 |
+| A move stops counting once its instances are ready | 940 | 15, 27 |
+| That, with the limit halved at full starvation instead of full pressure | 1,020 | 17, 29 |
+| That, quartered instead | 930, 890 | 15, 27 |
+| A scheduler lane of six workers for these constructors, and three times the limit | 1,270 | 20, 33 |
+| That lane, and twelve times the limit* | 1,430 | 28, 76 |
+| That lane and six times the limit, counting until the end* | 970 | 22, 40 |
+| That lane and three times the limit, while no loop reacts to starvation | 1,400 | 15, 31 |
+
+Every gain in rate cost latency. The fourth design also took `costly-handlers` from 2,800 to 4,000 moves per second, and its p99 from 32 to 37 ms, although that workload needs no more speed.
+**A move therefore stops counting early only while the host is not starved.** It then takes idle cores, and a busy machine behaves as before.
+
+**Constructors on threads with a nice value** of 5 to 19, whose time counted as idle, kept the median at 14 to 21 ms. They moved only 800 to 1,080 rooms per second, probably because each constructor needs two further thread switches.
+In a run in which the host withheld 174 s, their p99 was 690 ms against 160 ms. These runs were all disturbed, and the design was dropped without a clean one.
+
+The last row suggests the next step: a loop should not count as starved because of work that could wait. Only the host knows which work that is, so this would help where hosts have their own machines.

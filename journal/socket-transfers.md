@@ -122,3 +122,21 @@ For 10 s after a transfer, a socket also holds the list of its presence values. 
   so the wait now has the liveness timeout. A gateway that dies silently during a switch therefore costs 30 s, as at any other time.
 - **`close()` during an upgrade reached the room as 1006,** in about a quarter of the closes at a round trip of 80 ms. The request in flight took the socket,
   and a connection that is not open cannot send a Close frame. `close()` now waits for that upgrade, which takes at most 3 s.
+
+## The missed p99 was mostly the generator's
+
+With eight cores for the generator instead of three, the same servers had a p99 of 35 ms between `roomd.v1` clients, against 17 ms without restarts. The generator was still 51 ms late at its 99.9th percentile.
+
+A traced build logged every callback above 8 ms, in a smaller run. The generator's loops had 875 long iterations, and no gateway more than 27, most of them in the final read of every room.
+A profile showed what a rejoining plain socket costs the generator's loop, which meanwhile neither sends nor times the edits of its other clients:
+
+| Cost | Share of the generator's CPU time | Change |
+|---|---|---|
+| The JSON library reads each string of a snapshot byte by byte | 17% | Search for the closing quote, which leaves 2% |
+| The buffer of a large message grows in steps, and is then joined | 4% | A client allocates the frame's declared length |
+
+The checks are unchanged. The two changes were timed only together.
+
+**A wrong guess.** One `accept` took 24 ms, which suggested the growth of a new process's descriptor table. The six new gateways had only one long `accept` among them.
+
+**Not explained.** With `roomd.v1` clients alone there is no snapshot. A run with two cores for three generator processes still had a p99 of 61 ms, with the generator 24 ms late and 106 s of CPU time withheld.
