@@ -72,6 +72,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [A margin for takeovers](takeover-margin.md)
 - [Recovering from a zone's cut on saturated machines](zone-heal.md)
 - [The zone's cut and heal, and the CPU time, on the full fleet](fleet-recovery.md)
+- [Rejoining at the cluster's capacity](join-capacity.md)
 - [Rooms that crash or hang hosts](crash-loops.md)
 - [Log pipes, signals and descriptor limits](process-environment.md)
 

@@ -117,6 +117,8 @@ The target was 61 cores. The servers used 105, against 102 with 0.5.0.
 
 ## What to build next
 
+[A later entry](join-capacity.md) has the results of items 1 to 6.
+
 1. **Let the permits follow capacity.** The limit never leaves its minimum where the latency varies by more than its target of 20 ms. Raise it while the median link queues for under 20 ms and joins wait, and lower it from that signal. First export the limit and the permits' durations as metrics.
 2. **Exempt a spectator's own lag from the byte limit:** a socket whose TCP has stalled should neither raise the gateway's level nor close at 6 s. Export the limit's rate and the probe's delay. Test it with a third of the spectators cut off for 10 s.
 3. **End a healed gateway's old streams in bulk,** with one message per link. [M] 720,000 such streams took 20 to 40 s to end, and the hosts' outboxes grew from 53 MB to 6.6 GB meanwhile. [I] Their commits took about a fifth of the hosts' from 444 on.

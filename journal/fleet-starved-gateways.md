@@ -111,7 +111,7 @@ A lease would need no message, but a host that promises not to move a room can s
 
 ## What to build next
 
-1. **Test the backoff of leadership transfers with two degraded stores and a starved third,** as in the connect phase. That case has not been simulated.
+1. **Test the backoff of leadership transfers with two degraded stores and a starved third,** as in the connect phase. [A later entry](join-capacity.md#leaderships) has the result.
 2. **Fewer links per gateway.** Keepalives and their acknowledgments are about 3,000 packets per second and machine, and on sparse links almost no two messages share a packet.
 3. **Let the gateway slow its clients' cursors.** A `roomd.v1` message that names a minimum interval for volatile frames would remove up to half of the cursors, with their acknowledgments and relays.
 4. **Confirm a link through any host.** One lost segment and TCP's backoff expire a link, while 300 others deliver. Confirmations in datagrams, with the link's last sequence number of a redirect,

@@ -1,7 +1,7 @@
 // Package joinscale finds how many times its minimum of join permits a gateway's loop can use.
 //
 // A [flow.ConcurrencyLimit] compares each join with the fastest one. In a large cluster, joins differ by far more than
-// its target before anything queues, so it stays at its minimum. This package compares medians. See journal/fleet-recovery.md.
+// its target before anything queues, so it stays at its minimum. This package compares medians. See journal/join-capacity.md.
 package joinscale
 
 import (
