@@ -70,6 +70,8 @@ The controller recognizes a mass join by the gateways' socket counts. One host m
 
 **Wrong guess: that a host without lagging links can be left to drain.** Its sockets then closed for the handoff deadline, probably in its planned moves. The gain is therefore small. The simulator's stores are fast, so its needless evictions closed nothing.
 
+**The first version also spared a host whose turns wait for a core.** Its backlog grows meanwhile, and the slowest edit of `TestHostWhoseTurnsWaitForACoreIsReplacedInTime` rose from 1.3 to 1.7 s. The rule now covers only the queues of links.
+
 ## Spectators
 
 A third of 180 spectators are cut off for 10 s. Before, 27 closed on their return and the gateway reached `close_sockets`. Now none closes. The level still reaches `transfer_sessions`, from the real queue of their backlog.

@@ -124,7 +124,7 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 		return false
 	case t.Latest.CountWitnesses(host.ID) == 0: // A takeover would pause clients that the host still serves in time.
 		return false
-	case t.massJoin.explainsStall(host.ID) && !t.hasStopped(host):
+	case t.massJoin.explainsStall(host) && !t.hasStopped(host):
 		return false
 	case host.IsDegraded:
 		return host.HasRooms

@@ -76,7 +76,9 @@ func extendDurations[T any](
 
 func (m *massJoinTracker) isInProgress() bool { return m.remainingTime > 0 }
 
-// explainsStall reports whether the gateways have not yet waited long enough for host.
-func (m *massJoinTracker) explainsStall(host protocol.NodeID) bool {
-	return m.isInProgress() && m.lagDurations[host] < minLagDuration && m.waitDurations[host] < minAwaitedDuration
+// explainsStall reports whether the gateways have not yet waited long enough for host. Joins explain only
+// the queues of its links: the host admits their wakes by its CPU pressure, so they do not make its turns wait for a core.
+func (m *massJoinTracker) explainsStall(host *Node) bool {
+	hasWaitedLong := m.lagDurations[host.ID] >= minLagDuration || m.waitDurations[host.ID] >= minAwaitedDuration
+	return m.isInProgress() && !hasWaitedLong && host.WorkDelay < maxHandoverDelay
 }

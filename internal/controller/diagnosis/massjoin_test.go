@@ -35,16 +35,18 @@ func TestMassJoinCountsOnlyGainsAndEnds(t *testing.T) {
 
 func TestMassJoinDelaysTheEvictionOfARunningHost(t *testing.T) {
 	for name, test := range map[string]struct {
-		isLagging, isStopped bool
-		expectedDelay        time.Duration
+		isLagging, isStopped     bool
+		workDelay, expectedDelay time.Duration
 	}{
 		"events wait": {expectedDelay: minAwaitedDuration - TickInterval},
 		"links lag":   {isLagging: true, expectedDelay: minLagDuration - TickInterval},
+		"turns wait":  {workDelay: maxHandoverDelay},
 		"stopped":     {isLagging: true, isStopped: true},
 	} {
 		f, tracker := newJoiningFleet(21_000, 21_000, 21_000, 21_000)
 		host := &f.hosts[0]
-		host.HasRooms, host.IsDegraded, host.WorkDelay = true, true, maxHandoverDelay
+		host.HasRooms, host.IsDegraded, host.WorkDelay = true, true, test.workDelay
+		setDelay(f.hosts[:1], maxHandoverDelay)
 		f.gateways[0].Awaited = []protocol.NodeID{host.ID}
 		if test.isLagging {
 			f.stallHosts(f.hosts[:1])
