@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"time"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/script/internal/quickjs"
@@ -20,6 +21,7 @@ func (c *class) buildType() *roomd.Type {
 		Schema: c.Schema, OpenSendsSnapshot: c.OpenSendsSnapshot, AutoResponses: c.AutoResponses, Subprotocols: c.Subprotocols,
 		RefusalCode: c.RefusalCode, AcceptsTokenMessage: c.AcceptsTokenMessage, AcceptsIDMessage: c.AcceptsIDMessage,
 		MaxMessageSize: c.MaxMessageSize, MaxStorageSize: c.MaxStorageSize,
+		ResumeGracePeriod: time.Duration(c.ResumeGracePeriod) * time.Millisecond,
 	}
 	for _, name := range c.Tasks {
 		t.Tasks[name] = func(ctx context.Context, task roomd.Task) ([]byte, error) { return c.runTask(ctx, name, task) }

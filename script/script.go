@@ -96,6 +96,8 @@ type typeDescription struct {
 	AcceptsIDMessage    bool
 	MaxMessageSize      int
 	MaxStorageSize      int64
+	// ResumeGracePeriod is in milliseconds.
+	ResumeGracePeriod int
 }
 
 func (p *program) buildTypes() (roots []*roomd.Type, err error) {

@@ -205,6 +205,24 @@ func TestHandlesDoNotOutliveTheirTurn(t *testing.T) {
 		`try { room.broadcastExcept(this.kept[1], "") } catch (e) { e.code }`, `"StaleHandle"`)
 }
 
+func TestStaticMembersBecomeTheType(t *testing.T) {
+	roomType := loadClass(t, `
+		static resumeGracePeriod = 1500;
+		static autoResponses = { ping: "pong" };
+		static acceptsIdMessage = true;
+		static maxStorageSize = 2 ** 32;
+		static departure(last) { return "left " + last; }
+		static hasDeletedData(entries) { return entries.some(({ key, value }) => key === "trash" && value.length > 0); }`)
+	require.Equal(t, []any{1500 * time.Millisecond, map[string]string{"ping": "pong"}, true, int64(1 << 32)},
+		[]any{roomType.ResumeGracePeriod, roomType.AutoResponses, roomType.AcceptsIDMessage, roomType.MaxStorageSize})
+	departure, err := roomType.Departure(roomd.Text("here"))
+	require.NoError(t, err)
+	require.Equal(t, roomd.Text("left here"), departure)
+	hasData, err := roomType.HasDeletedData([]roomd.Entry{{Key: "a"}, {Key: "trash", Value: []byte{1}}})
+	require.NoError(t, err)
+	require.True(t, hasData)
+}
+
 func TestInvalidScriptIsRefused(t *testing.T) {
 	for source, expected := range map[string]string{
 		`export default {`:                                         "rooms.ts:1:16",

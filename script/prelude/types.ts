@@ -1,6 +1,17 @@
 import type { RoomType, RoomTypes } from "../server/src/index.js";
 
 const staticFunctionNames = ["migrate", "migrateStep", "revertStep", "departure", "hasDeletedData"] as const;
+const rootFieldNames = [
+  "schema",
+  "resumeGracePeriod",
+  "autoResponses",
+  "subprotocols",
+  "refusalCode",
+  "acceptsTokenMessage",
+  "acceptsIdMessage",
+  "maxMessageSize",
+  "maxStorageSize",
+] as const;
 
 interface Registration {
   name: string;
@@ -30,9 +41,7 @@ export function describeTypes() {
       const functions = Object.fromEntries(staticFunctionNames.map((key) => [key, type[key] !== undefined]));
       functions.onMessage = "onMessage" in type.prototype;
       const common = { name, isRoot, childIndexes, functions, tasks: Object.keys(type.tasks ?? {}), openSendsSnapshot: type.openSendsSnapshot };
-      if (!isRoot) return common;
-      const { schema, autoResponses, subprotocols, refusalCode, acceptsTokenMessage, acceptsIdMessage, maxMessageSize, maxStorageSize } = type;
-      return { ...common, schema, autoResponses, subprotocols, refusalCode, acceptsTokenMessage, acceptsIdMessage, maxMessageSize, maxStorageSize };
+      return isRoot ? { ...common, ...Object.fromEntries(rootFieldNames.map((key) => [key, type[key]])) } : common;
     }),
   );
 }

@@ -151,6 +151,8 @@ export interface RoomType {
   readonly childTypes?: RoomTypes;
   /** The version of the room's stored data. */
   readonly schema?: number;
+  /** For how many milliseconds the socket of a roomd client outlives a lost connection. */
+  readonly resumeGracePeriod?: number;
   /** Text frames that the gateway answers by itself, without waking the room. */
   readonly autoResponses?: Readonly<Record<string, string>>;
   readonly subprotocols?: readonly string[];
