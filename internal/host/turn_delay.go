@@ -20,7 +20,7 @@ const (
 	minLockstepArrivals = 3
 	// A starved loop with a period above maxLoopPeriod has few events. Its rooms would rarely get
 	// a second one during a delay, and that period already forms the batches across rooms.
-	maxLoopPeriod = 3 * time.Millisecond
+	maxLoopPeriod = period.Ordinary
 )
 
 // turnDelayer forms batches while the loop is starved of CPU time. Otherwise it delays nothing.

@@ -59,10 +59,19 @@ func (l *Link) completeHandshake(message protocol.Message) (relayRequest *protoc
 		case protocol.ClassControl:
 			env.SetPriority(l.transport, env.PriorityControl)
 		case protocol.ClassData:
-			env.SetPriority(l.transport, env.PriorityLink)
+			env.SetPriority(l.transport, l.getDataPriority())
 		}
 	}
 	return nil
+}
+
+// getDataPriority lets entries, their acknowledgments and the results of commits skip the loop's period, because
+// the leader's period has batched them. The messages between hosts skip it too, because a moving room waits for them.
+func (l *Link) getDataPriority() env.Priority {
+	if l.peer.Role == protocol.RoleStore || l.peer.Role == l.endpoint.identity.Role {
+		return env.PriorityPrompt
+	}
+	return env.PriorityLink
 }
 
 // isOutdatedReplicaPeer reports whether hello is from a store that must not replicate with this one. Replication

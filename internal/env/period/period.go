@@ -1,13 +1,13 @@
 // Package period decides how often an event loop polls its sockets.
 //
 // At ordinary load, waking a process costs more than handling a message. A loop with a period polls once per period,
-// so each wake-up, packet and log sync serves several messages. The period delays only socket input: timers and posted
-// callbacks run on time. An edit waits for about four periods in all. See journal/loop-period.md.
+// so each wake-up, packet and log sync serves several messages. The period delays only socket input that no
+// other loop has batched. Timers and posted callbacks run on time. An edit waits for one to three periods in all.
+// See journal/loop-period.md and journal/prompt-input.md.
 package period
 
 import (
 	"cmp"
-	"math/bits"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -15,10 +15,10 @@ import (
 
 const (
 	// Ordinary is the period of a loop that has concurrent input and enough CPU time.
-	Ordinary = 2 * time.Millisecond
-	// A loop that is starved of CPU time has a period from Min to Max, in which it gets about starvedBatchSize events.
+	Ordinary = 3 * time.Millisecond
+	// A loop that is starved of CPU time has a period of up to Max, in which it gets about starvedBatchSize events.
 	// Larger batches save little more, and their latency is better spent in the host's turn delay.
-	Min, Max         = time.Millisecond, 6 * time.Millisecond
+	Max              = 6 * time.Millisecond
 	starvedBatchSize = 48
 	// Every period is a multiple of step, so that loops with similar load have the same one.
 	step = time.Millisecond
@@ -32,17 +32,19 @@ const (
 	minSourceCount = 24
 	// A period ends below hysteresis times either minimum, because batches have fewer events.
 	hysteresis = 0.5
+	// From minJoinStarvation on, sources count from their first event, because one client's serial joins starve no loop.
+	minJoinStarvation = 0.1
 )
 
 // Phase is the offset of a loop's polls from the wall clock's multiples of its period, as a fraction of the period.
 // Input that one role forwards at its poll arrives before the next role's. Clock offsets only change the latency.
 type Phase float64
 
-// The phases follow the path of an edit.
+// The phases follow the path of an edit. The next period is for its commit, whose steps do not wait.
 const (
 	PhaseGateway Phase = 0
-	PhaseHost    Phase = 1.0 / 3
-	PhaseStore   Phase = 2.0 / 3
+	PhaseHost    Phase = 0.4
+	PhaseStore   Phase = 0.8
 )
 
 // GetTimeToPoll returns the time from wallTime to the next poll, which is above zero and at most period.
@@ -53,33 +55,37 @@ func (p Phase) GetTimeToPoll(wallTime time.Time, period time.Duration) time.Dura
 
 // Selector selects the period of one loop. Its zero value is ready to use.
 //
-// The invariant is that the period is zero unless the last window had both many events and many sources. Otherwise it
-// is from Min to Max. For example, a client that sends 800 edits per second, each after the previous reply, is one
-// source and waits for nothing. Once 100 other rooms are active, the loop polls every 2 ms. If the machine then
-// runs out of CPU time, it polls every 6 ms, and an edit gets cheaper.
+// The invariant is that the period is zero unless the last window had many events, and many sources that do not wait
+// for each reply. Otherwise it is from Ordinary to Max. For example, 64 programs that each send an edit as soon as they
+// have a reply are fast sources, and one that joins room after room makes no source steady. Neither waits for anything.
+// Once people use 100 other rooms, the loop polls every 3 ms. If the machine then runs out of CPU time, it polls every 6 ms.
 type Selector struct {
 	windowStart env.Instant
 	eventCount  int
-	// sources has one bit per hash value. A collision undercounts, which matters little at minSourceCount.
-	sources [4]uint64
-	// Both periods are zero without concurrent input. starvedPeriod suits the last window at full starvation.
+	sources     sourceCounter
+
+	hasConcurrentInput bool
+	// starvedPeriod suits the last window at full starvation.
 	period, starvedPeriod time.Duration
 }
 
 // CountEvents records ready sockets or messages.
 func (s *Selector) CountEvents(count int) { s.eventCount += count }
 
-// CountSource records an event from a room or a client. The low 8 bits of id must differ between most sources.
+// CountSource records an event from a room or a client. The low 10 bits of id must differ between most sources.
 func (s *Selector) CountSource(id uint64) {
 	s.eventCount++
-	s.sources[id/64%uint64(len(s.sources))] |= 1 << (id % 64)
+	s.sources.countEvent(id)
 }
+
+// HasConcurrentInput reports whether the last window had many events and many sources of any kind.
+func (s *Selector) HasConcurrentInput() bool { return s.hasConcurrentInput }
 
 // SelectPeriod returns the period at now. starvation is from 0, with CPU time to spare, to 1.
 func (s *Selector) SelectPeriod(now env.Instant, starvation float64) time.Duration {
 	if elapsed := now.Sub(s.windowStart); elapsed >= window {
-		s.endWindow(float64(s.eventCount) / elapsed.Seconds())
-		s.windowStart, s.eventCount, s.sources = now, 0, [len(s.sources)]uint64{}
+		s.endWindow(elapsed, starvation)
+		s.windowStart, s.eventCount = now, 0
 	}
 	if s.period > 0 {
 		target := Ordinary + time.Duration(starvation*float64(s.starvedPeriod-Ordinary))
@@ -91,16 +97,21 @@ func (s *Selector) SelectPeriod(now env.Instant, starvation float64) time.Durati
 	return s.period
 }
 
-func (s *Selector) endWindow(eventRate float64) {
-	sourceCount := 0
-	for _, word := range s.sources {
-		sourceCount += bits.OnesCount64(word)
+func (s *Selector) endWindow(elapsed time.Duration, starvation float64) {
+	eventRate, sources := float64(s.eventCount)/elapsed.Seconds(), s.sources.endWindow(int(elapsed/window))
+	hasLoad := func(sourceCount int, hadLoad bool) bool {
+		load := min(eventRate/minEventRate, float64(sourceCount)/minSourceCount)
+		return load >= 1 || hadLoad && load >= hysteresis
 	}
-	load := min(eventRate/minEventRate, float64(sourceCount)/minSourceCount)
-	if load < hysteresis || load < 1 && s.period == 0 {
-		s.period, s.starvedPeriod = 0, 0
+	s.hasConcurrentInput = hasLoad(sources.active, s.hasConcurrentInput)
+	sourceCount := sources.steady
+	if starvation >= minJoinStarvation {
+		sourceCount = max(sourceCount, sources.active-sources.fast)
+	}
+	if !hasLoad(sourceCount, s.period > 0) {
+		s.period = 0
 		return
 	}
 	s.period = cmp.Or(s.period, Ordinary)
-	s.starvedPeriod = min(max(time.Duration(starvedBatchSize/eventRate*float64(time.Second)), Min), Max)
+	s.starvedPeriod = min(max(time.Duration(starvedBatchSize/eventRate*float64(time.Second)), Ordinary), Max)
 }

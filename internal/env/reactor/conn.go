@@ -43,6 +43,7 @@ type conn struct {
 	state          connState
 	class          readyClass
 	isReadPaused   bool
+	isPrompt       bool
 	hasBatchedSend bool
 	hasSendFailed  bool // a send has consumed the socket's error
 	registered     interest
@@ -101,7 +102,7 @@ func (c *conn) hasDescriptor() bool { return c.state == stateOpen || c.state == 
 func (c *conn) updateInterest() {
 	if events := c.getInterest(); events != c.registered && c.hasDescriptor() {
 		c.registered = events
-		if err := c.loop.poller.setInterest(c.fd, events); err != nil {
+		if err := c.applyInterest(); err != nil {
 			c.closeWithError(err)
 		}
 	}

@@ -31,6 +31,9 @@ func (l *Loop) registerDescriptor(fd int, owner pollable, events interest) error
 // called exec shares the descriptor and would keep its registration alive.
 func (l *Loop) unregisterDescriptor(fd int) {
 	l.poller.removeDescriptor(fd)
+	if l.isPromptDescriptor(fd) {
+		l.polls.promptPoller.removeDescriptor(fd)
+	}
 	l.pollables[fd] = nil
 }
 
@@ -45,6 +48,7 @@ func (l *Loop) closeDescriptors() {
 	}
 	if l.polls.pausePoller != nil {
 		l.polls.pausePoller.close()
+		l.polls.promptPoller.close()
 	}
 	l.poller.close()
 }

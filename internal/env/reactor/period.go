@@ -14,16 +14,17 @@ const supplyInterval = 200 * time.Millisecond
 
 // pollSchedule applies the period that package period selects.
 //
-// The invariant is that the loop does not poll its sockets before nextPollTime, unless it has a backlog. Until then it
-// waits in pausePoller, which watches no socket, so only a post or a timer ends that wait. For example, a store polls,
-// appends three entries and pauses. Its sync ends 1 ms later, and it acknowledges the entries at once. What has
-// arrived meanwhile stays in its sockets for another millisecond.
+// The invariant is that the loop does not use its main poller during a pause, unless it has a backlog. It waits in
+// promptPoller, or in pausePoller, which watches no socket. A post or a timer ends either wait. For example, a host polls,
+// submits three commits and pauses. Their results arrive 1 ms later, and it releases their outputs at once. The events
+// that have arrived from gateways meanwhile stay in its sockets until the pause ends.
 type pollSchedule struct {
-	pausePoller  *poller // nil unless the period is enabled
-	phase        period.Phase
-	selector     period.Selector
-	period       atomic.Int64 // a time.Duration, for other goroutines
-	nextPollTime env.Instant
+	period.Schedule
+	// Both pollers are nil unless the period is enabled.
+	pausePoller, promptPoller *poller
+
+	selector period.Selector
+	period   atomic.Int64 // a time.Duration, for other goroutines
 
 	supply         cpusupply.Counters
 	scarcity       float64
@@ -33,10 +34,16 @@ type pollSchedule struct {
 // EnablePeriod lets the loop pause between polls while it has concurrent input. It must be called from outside the loop.
 func (l *Loop) EnablePeriod(phase period.Phase) error {
 	pausePoller, err := newPoller()
-	if err == nil {
-		l.Call(func() { l.polls.pausePoller, l.polls.phase = pausePoller, phase })
+	if err != nil {
+		return err
 	}
-	return err
+	promptPoller, err := newPoller()
+	if err != nil {
+		pausePoller.close()
+		return err
+	}
+	l.Call(func() { l.polls.pausePoller, l.polls.promptPoller, l.polls.Phase = pausePoller, promptPoller, phase })
+	return nil
 }
 
 // CountSource implements [env.Loop].
@@ -48,23 +55,25 @@ func (l *Loop) GetPeriod() time.Duration { return time.Duration(l.polls.period.L
 // GetStarvation implements [env.Loop]. Pressure alone may be steal time, and scarcity alone may be
 // a neighbor that this loop preempts.
 func (l *Loop) GetStarvation() float64 {
-	if l.GetPeriod() == 0 {
+	if !l.polls.selector.HasConcurrentInput() {
 		return 0
 	}
 	return min(l.GetCPUPressure(), l.polls.scarcity)
 }
 
-// scheduleNextPoll follows each poll.
-func (l *Loop) scheduleNextPoll(eventCount int) {
+// scheduleNextPoll takes each result of a poller that watches sockets.
+func (l *Loop) scheduleNextPoll(events []readiness) {
 	s := &l.polls
 	if s.pausePoller == nil {
 		return
 	}
-	s.selector.CountEvents(eventCount)
+	s.selector.CountEvents(len(events))
 	selected := s.selector.SelectPeriod(l.iterationStart, l.GetStarvation())
 	s.period.Store(int64(selected))
 	if selected > 0 {
-		s.nextPollTime = l.iterationStart.Add(s.phase.GetTimeToPoll(l.WallTime(), selected))
+		s.RecordInput(l.classifyInput(events), l.iterationStart, l.WallTime(), selected)
+	}
+	if s.selector.HasConcurrentInput() {
 		l.measureScarcity()
 	}
 }
@@ -88,12 +97,12 @@ func (l *Loop) getTimeToPoll() time.Duration {
 	if l.hasBacklog {
 		return 0
 	}
-	return max(l.polls.nextPollTime.Sub(l.Now()), 0)
+	return l.polls.GetPause(l.Now())
 }
 
 // roundUpToPoll returns the first poll time from deadline on. A timer that expires then needs no wake-up of its own.
 func (l *Loop) roundUpToPoll(deadline env.Instant) env.Instant {
-	current, next := l.GetPeriod(), l.polls.nextPollTime
+	current, next := l.GetPeriod(), l.polls.NextPollTime
 	if current == 0 || deadline < next {
 		return deadline
 	}

@@ -23,7 +23,7 @@ func (r pauseRenewer) OnDrained()    { r.renewPause() }
 func (pauseRenewer) OnClose(error)   {}
 
 func (r pauseRenewer) renewPause() {
-	r.loop.polls.nextPollTime = r.loop.Now().Add(time.Hour)
+	r.loop.beginLongPause()
 	r.pauses <- r.loop.getTimeToPoll()
 }
 

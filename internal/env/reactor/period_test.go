@@ -18,6 +18,12 @@ func (r inputRecorder) OnData(data []byte) { r <- len(data) }
 func (inputRecorder) OnDrained()           {}
 func (inputRecorder) OnClose(error)        {}
 
+// beginLongPause begins a period that has had ordinary input, and that outlasts the test.
+func (l *Loop) beginLongPause() {
+	l.polls.Schedule = period.Schedule{NextPollTime: l.Now().Add(time.Hour)}
+	l.polls.RecordInput(period.InputOrdinary, l.Now(), l.WallTime(), period.Ordinary)
+}
+
 // startPausedLoop returns a loop whose pause outlasts the test, and a client of it.
 func startPausedLoop(t *testing.T) (*Loop, net.Conn, inputRecorder) {
 	loop, err := Start()
@@ -33,7 +39,7 @@ func startPausedLoop(t *testing.T) (*Loop, net.Conn, inputRecorder) {
 	t.Cleanup(func() { _ = client.Close() })
 	writeByte(t, client)
 	require.Equal(t, 1, <-reads)
-	loop.Call(func() { loop.polls.nextPollTime = loop.Now().Add(time.Hour) })
+	loop.Call(loop.beginLongPause)
 	return loop, client, reads
 }
 
@@ -52,7 +58,7 @@ func TestPauseDelaysInputButNoTimerPostOrJob(t *testing.T) {
 	<-done
 	require.Empty(t, reads)
 
-	loop.Call(func() { loop.polls.nextPollTime = loop.Now().Add(time.Millisecond) })
+	loop.Call(func() { loop.polls.NextPollTime = loop.Now().Add(time.Millisecond) })
 	require.Equal(t, 1, <-reads)
 }
 
@@ -70,15 +76,17 @@ func TestPressureWithoutScarcityDoesNotLengthenThePeriod(t *testing.T) {
 		loop.pressure.recordProbe(loop.pressure.lastProbeTime.Add(2*probeDelay), probeDelay)
 	}
 	require.InDelta(t, 1, loop.GetCPUPressure(), 0)
-	for id := range uint64(100) {
-		loop.CountSource(id)
+	for range 3 {
+		for id := range uint64(2000) {
+			loop.CountSource(id % 100)
+		}
+		loop.iterationStart += env.Instant(time.Second)
+		loop.scheduleNextPoll(nil)
 	}
-	loop.iterationStart = env.Instant(time.Second)
-	loop.scheduleNextPoll(2000)
 	require.Equal(t, period.Ordinary, loop.GetPeriod())
 	require.Zero(t, loop.GetStarvation())
 
 	loop.polls.scarcity = 1
-	loop.scheduleNextPoll(1)
+	loop.scheduleNextPoll(nil)
 	require.Equal(t, period.Max, loop.GetPeriod())
 }

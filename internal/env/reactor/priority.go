@@ -9,9 +9,13 @@ func (c *conn) SetPriority(priority env.Priority) {
 	}
 	c.loop.priorityConns.Add(c)
 	c.class = classLink
-	if priority == env.PriorityControl {
+	switch priority {
+	case env.PriorityPrompt:
+		c.makePrompt()
+	case env.PriorityControl:
 		c.class = classControl
 		prioritizePackets(c.fd)
+	case env.PriorityLink:
 	}
 }
 

@@ -47,14 +47,10 @@ func (l *Loop) waitForWork() (posted []func()) {
 	l.finishIteration()
 	pause := l.getTimeToPoll()
 	if pause > 0 {
-		if timeout := min(l.beginWait(l.polls.pausePoller), pause); timeout > 0 {
-			l.polls.pausePoller.waitForEvents(timeout)
-		}
+		eventCount = l.waitInPause(pause)
 	}
-	if pause == 0 || l.getTimeToPoll() == 0 {
+	if pause == 0 || eventCount == 0 && l.getTimeToPoll() == 0 {
 		eventCount = l.pollSockets(maxBlockingTime - pause)
-	} else {
-		l.iterationStart = l.Now()
 	}
 
 	l.mutex.Lock()
@@ -66,6 +62,25 @@ func (l *Loop) waitForWork() (posted []func()) {
 	l.activityRate = updateAverage(l.activityRate, activeCount*time.Second, l.iterationStart.Sub(previousStart))
 	l.yieldToRuntime()
 	return posted
+}
+
+// waitInPause waits for at most pause, and queues the ready prompt connections unless the pause has ended.
+func (l *Loop) waitInPause(pause time.Duration) (eventCount int) {
+	target := l.polls.pausePoller
+	if l.polls.AllowsPromptRead() {
+		target = l.polls.promptPoller
+	}
+	var events []readiness
+	if timeout := min(l.beginWait(target), pause); timeout > 0 {
+		events = target.waitForEvents(timeout)
+	}
+	l.iterationStart = l.Now()
+	if len(events) == 0 || l.iterationStart >= l.polls.NextPollTime {
+		return 0
+	}
+	l.queueEvents(events)
+	l.scheduleNextPoll(events)
+	return len(events)
 }
 
 // pollSockets waits for any work, and queues the ready descriptors. An active loop blocks for at most blockingLimit.
@@ -83,7 +98,7 @@ func (l *Loop) pollSockets(blockingLimit time.Duration) (eventCount int) {
 		l.threadWakeTime = l.iterationStart.Add(firstThreadWakeDelay)
 	}
 	l.queueEvents(events)
-	l.scheduleNextPoll(len(events))
+	l.scheduleNextPoll(events)
 	return len(events)
 }
 

@@ -41,6 +41,7 @@ type conn struct {
 	handler  env.ConnHandler
 	tap      func(data []byte)
 	isDialer bool
+	isPrompt bool
 	// deliverCallback is deliver, whose method value would be allocated at each use.
 	deliverCallback func()
 
@@ -219,9 +220,9 @@ func (c *conn) deliver() {
 		receiver.process.Post(c.scheduleDelivery)
 	case c.output[0].arrival > c.process.Now():
 		c.scheduleDelivery()
-	case !receiver.process.tryPoll():
+	case !receiver.process.tryPoll(receiver.isPrompt):
 		c.isDeliveryScheduled = true
-		c.network.world.scheduleEvent(nil, receiver.process.nextPollTime.Sub(c.process.Now()), c.deliverCallback)
+		c.network.world.scheduleEvent(nil, receiver.process.polls.NextPollTime.Sub(c.process.Now()), c.deliverCallback)
 	case c.output[0].err != nil:
 		receiver.fail(c.output[0].err)
 	default:

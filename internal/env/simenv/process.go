@@ -40,7 +40,8 @@ type Process struct {
 	// deferredCallback is runDeferred, whose method value would be allocated at each use.
 	deferredCallback func()
 
-	lastPollTime, nextPollTime env.Instant
+	polls                        period.Schedule
+	lastPollTime, lastPromptTime env.Instant
 
 	coreCount  int
 	scheduler  *scheduler.Scheduler
