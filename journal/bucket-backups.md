@@ -33,4 +33,5 @@ Parts therefore start at 8 MiB, and double after every 1,000.
 
 ## Not done
 
-Nothing has run against Amazon S3 itself. Parts upload one at a time. A superseded writer's last upload can stay until the next start.
+Nothing has run against Amazon S3 itself. Parts upload one at a time. A superseded writer's last upload stays until the next start or `erase`.
+At first `erase` missed that object, and left the erased value in the bucket after 3 of 3 takeovers from a paused writer. It now lists the bucket.

@@ -8,8 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +30,8 @@ type backupDirectory struct {
 	deletionTimes map[string]time.Time
 	// mergingSegments has the numbers of the inputs of the merges in progress, and of the buffered segments.
 	mergingSegments map[uint64]bool
+	// openSegments has the numbers of the segments that have been started, and have neither failed nor been added.
+	openSegments map[uint64]bool
 	// lastMonotonic is from the same clockReading as the manifest's LastTime.
 	lastMonotonic time.Duration
 }
@@ -47,7 +47,7 @@ func openBackupDirectory(files location.Directory, cluster string, shardCount in
 	}
 	d := &backupDirectory{
 		files: files, policy: choosePolicy(files), readClocks: readClocks,
-		deletionTimes: map[string]time.Time{}, mergingSegments: map[uint64]bool{},
+		deletionTimes: map[string]time.Time{}, mergingSegments: map[uint64]bool{}, openSegments: map[uint64]bool{},
 	}
 	if d.lock, err = files.Lock(); err != nil {
 		return nil, err
@@ -83,20 +83,17 @@ func (d *backupDirectory) loadManifest(cluster string, shardCount int) (err erro
 // deleteUnlistedSegments removes what an earlier writer has left. In a bucket, that writer may still run and be about to
 // list those segments, so a new manifest first supersedes it. That manifest also keeps later writers from their numbers.
 func (d *backupDirectory) deleteUnlistedSegments() error {
-	sizes, err := d.files.ListFiles()
+	numbers, err := d.listSegmentFiles()
 	if err != nil {
 		return err
 	}
 	for _, segment := range d.manifest.Segments {
-		delete(sizes, segment.getName())
+		delete(numbers, segment.getName())
 	}
 	var names []string
-	for name := range sizes {
-		if digits, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
-			number, _ := strconv.ParseUint(digits, 10, 63)
-			d.manifest.LastSegmentNumber = max(d.manifest.LastSegmentNumber, number)
-			names = append(names, name)
-		}
+	for name, number := range numbers {
+		d.manifest.LastSegmentNumber = max(d.manifest.LastSegmentNumber, number)
+		names = append(names, name)
 	}
 	if d.files.IsRemote() { // A local disk may be too full for this.
 		if err := d.manifest.writeTo(d.files); err != nil {
@@ -125,15 +122,20 @@ func (d *backupDirectory) newSegmentWriter() *segmentWriter {
 	defer d.mutex.Unlock()
 	d.manifest.LastSegmentNumber++
 	info := segmentInfo{Number: d.manifest.LastSegmentNumber}
+	d.openSegments[info.Number] = true
 	return &segmentWriter{output: segmentOutput{files: d.files, name: info.getName()}, info: info}
 }
 
 // finishSegment calls finishFile. A commit that failed may still have created the file, so that is deleted later.
 func (d *backupDirectory) finishSegment(segment *segmentWriter, cause error) error {
 	err := segment.finishFile(cause)
-	if err != nil && !segment.isEmpty() {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
+	if err == nil {
+		return nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.openSegments, segment.info.Number)
+	if !segment.isEmpty() {
 		d.deletionTimes[segment.info.getName()] = time.Time{}
 	}
 	return err
@@ -149,6 +151,7 @@ func (d *backupDirectory) copyManifest() *manifest {
 func (d *backupDirectory) addSegment(segment *segmentWriter, update func(*manifest)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	delete(d.openSegments, segment.info.Number)
 	if !segment.isEmpty() {
 		d.manifest.Segments = append(d.manifest.Segments, segment.info)
 	}

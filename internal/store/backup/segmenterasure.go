@@ -121,6 +121,9 @@ func (d *backupDirectory) eraseRooms(ctx context.Context, merge *mergePlan) erro
 			rewrite.inputs = append(rewrite.inputs, segment)
 		}
 	}
+	if err := d.expireUnlistedSegments(ctx); err != nil {
+		return err
+	}
 	return d.mergeSegments(ctx, rewrite)
 }
 
