@@ -95,8 +95,14 @@ func (a *activator) scanOwners(l *leader) bool {
 		}
 		return view.FindByIncarnation(owner) == nil
 	}
-	return s.loop.Now() >= scan.nextPassTime &&
-		s.rooms.ScanOwners(l.shard, isUnlisted, scan.cursor, a.getScanLimit(), a.newScanCallback(l, scan))
+	if s.loop.Now() < scan.nextPassTime {
+		return false
+	}
+	isStarted := s.rooms.ScanOwners(l.shard, isUnlisted, scan.cursor, a.getScanLimit(), a.newScanCallback(l, scan))
+	if !isStarted { // No selected owner follows the cursor, so the pass has ended without a callback.
+		scan.cursor = roomstate.IndexEntry{}
+	}
+	return isStarted
 }
 
 // hasBacklog reports whether any queue holds more than the next round takes.

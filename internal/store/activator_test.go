@@ -121,3 +121,20 @@ func TestRoomOfARemovedOwnerIsNotActivatedDuringABacklog(t *testing.T) {
 	require.Empty(t, survivor)
 	c.waitUntil(func() bool { return isComplete() && len(survivor) == 1 })
 }
+
+func TestOwnerScanRestartsAfterTheOwnerAtItsCursorHasLostItsLastRoom(t *testing.T) {
+	const otherRoom protocol.RoomID = "board/other"
+	require.Less(t, hostA, hostB)
+	c := startCluster(t, 1, store.Config{ActivationRate: 1}) // The scan pauses for a second after each entry.
+	c.addHost("host-a", hostA)
+	c.addHost("host-b", hostB)
+	c.executeAll(newAcquire(room, hostB), newAcquire(otherRoom, hostA))
+	c.controller.RemoveMember("host-b")
+	c.world.RunFor(200 * time.Millisecond)
+	c.executeAll(newTakeover(hostA, hostB, c.controller.View().Version))
+
+	survivor := c.addHost("host-c", hostB+1)
+	c.controller.RemoveMember("host-a")
+	c.world.RunFor(5 * time.Second)
+	require.Contains(t, survivor, protocol.Activate{Room: otherRoom, Owner: hostA})
+}
