@@ -19,6 +19,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Messages between rooms](room-messages.md)
 - [Failed migrations](failed-migrations.md)
 - [A turn for each migration](migration-turns.md)
+- [Migrating in steps, and reverting a schema](schema-changes.md)
 - [Counting mechanisms and time constants](mechanism-count.md)
 
 ## Moves and deploys

@@ -128,5 +128,5 @@ Each client's close still tries the migration once when it arrives, and a close 
 
 ## A raised schema cannot be rolled back
 
-This is still open, and `TestRoomRunsAfterARollbackOfItsSchema` is an expected failure. The older build cannot read converted data, and restoring the data from before
-the migration would lose the writes that were confirmed since. Only a reverse conversion by the application can serve, which would be a new API.
+The older build cannot read converted data, and restoring the data from before
+the migration would lose the writes that were confirmed since. Only a reverse conversion by the application can serve, which is now [`RevertStep`](schema-changes.md). It needs a rollout.

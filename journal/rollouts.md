@@ -71,7 +71,7 @@ In a cluster of aa4d36d under load, controllers, stores and hosts were restarted
 
 ## Not done
 
-- Reversible schemas. `start` refuses any difference in schemas, and a new room type.
+- `start` refuses a new room type. [Reversible schemas](schema-changes.md) came later.
 - A build that ends its process is contained by isolation, but crashes do not count as evidence.
 - Idle canary hosts count as hosts in the limits on concurrent drains, evictions and degraded hosts.
-- The simulator's random schedules have no rollouts.
+- The simulator's general random schedules have no rollouts. `TestSchemaRolloutSeeds` has its own.
