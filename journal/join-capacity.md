@@ -38,9 +38,12 @@ The builds differ only in the scale and the early refusal. They alternated on fo
 | `rejoin-storm`: p99 of steady rooms (ms); joins | 150, 176; 25,407, 22,519 | 180, 150; 23,198, 33,486 |
 | `overload-3x`, here about 4.5 times the capacity: closes | 616, 656, 723 | 907, 743, 463 |
 | Its runs that violated P5 | 0 of 3 | **2 of 3,** at 10.6 and 11.4 s |
-| `host-crash`: closes | 19,230, 25,584 | 20,492 in one run, which **violated P5** in one room, by 21 ms |
+| `host-crash`: closes | 19,230, 25,584, 8,084 | 20,492, 10,358 |
+| Its runs that violated P5 | 0 of 3 | **2 of 2,** at 2.22 and 2.57 s, in 1 and 40 rooms |
 
-Both workloads had such violations before ([overload](cpu-shortage.md#edits-at-three-times-the-capacity), [crash](takeover-margin.md#a-takeover-that-lacks-cpu-time)). So few runs do not show whether the change makes them more likely.
+Both workloads had such violations before ([overload](cpu-shortage.md#edits-at-three-times-the-capacity), [crash](takeover-margin.md#a-takeover-that-lacks-cpu-time)).
+**Four of five runs against none of six is unexplained, and must be repeated on idle cores.** No mechanism was found: in the second `host-crash`, which logged the scale, that was 1 in 62 of the 64 last rounds and 1.25 in the others.
+Its violations arose in the takeover, before any join had waited for 5 s. That run also had 1,513 failed dials, against at most one in the others.
 
 ## A silent zone
 
