@@ -68,3 +68,8 @@ Each column is its own median. Of all 1,008 cores, 123 computed, 351 were in the
 The tail is slower machines. The median generator machine saw a p99 of 217 ms, which is the floor's, and the 90th percentile 1,638 ms. The five slowest had probe round trips of 0.6 to 4.8 s at p99.
 A gateway machine needs about 1.9 cores, so it fails when over two are withheld, and that happened to several for tens of seconds.
 The next gains therefore come from fewer packets, and from moving a starved gateway's work sooner. Computing less per edit would change little here.
+
+## The second run
+
+**Question.** An overloaded gateway now needs [58% of its packets](gateway-packets.md), reacts to steal time, and waits out a stall. Joins have [more permits](join-capacity.md) where latency and not capacity limits them.
+All of that is simulated, or forced on one machine. Does it end the closes on machines with real steal time, and bring the recovery below 20 s? A slice has too few machines to contain a starved one.
