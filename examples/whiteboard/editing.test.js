@@ -492,6 +492,26 @@ test("a reconnect restores a deleted entry whose acknowledgment was lost only on
   await remote.locator(`[data-key="${key}"]`).waitFor();
 });
 
+test("a replay delivers the acknowledgment and the updates that a lost connection missed", async (t) => {
+  const { local, remote, proxy, startOutage, waitForText } = await openBoard(t, "");
+  proxy.allowsReplay = true;
+  await local.getByText("Saved", { exact: true }).waitFor();
+  proxy.discardOutput();
+  await submitText(local, "#document", "new");
+  await waitUntilEqual(() => remote.locator(ITEM).count(), 2);
+  await remote.locator('.item:not([data-key="k"]) button').click();
+  await typeText(remote, NOTE, [0], "a");
+  await remote.getByText("Saved", { exact: true }).waitFor();
+  await startOutage();
+  proxy.endOutage();
+  await local.getByText(/^Saved$|someone may have deleted/).waitFor();
+  assert.equal(await local.textContent("#save-status"), "Saved");
+  await waitUntilEqual(() => local.locator(ITEM).count(), 1);
+  await waitForText(NOTE, "a");
+  await typeText(local, NOTE, [1], "b");
+  await waitForText(NOTE, "ab");
+});
+
 test("a double click on a delete button deletes one item", async (t) => {
   const { local, sendCommand } = await openBoard(t, "first");
   await sendCommand({ op: "put", object: "checklist", key: "l", value: { isDone: false, text: "second" } });

@@ -41,6 +41,8 @@ export class GatewayProxy {
   #server = createServer((client) => this.#forwardConnection(client));
   #connections = [];
   #isDisconnected = false;
+  /** Unless this is set, the proxy removes the cursor from each upgrade, so that a reconnect is a new socket. */
+  allowsReplay = false;
 
   async attachPage(page) {
     await once(this.#server.listen(0, "127.0.0.1"), "listening");
@@ -81,6 +83,10 @@ export class GatewayProxy {
     if (this.#isDisconnected) return client.destroy();
     const gateway = connect(new URL(cluster.listNodes("gateway")[0].url).port, "127.0.0.1");
     this.#connections.push({ client, gateway });
+    client.prependOnceListener("data", (upgrade) => {
+      const index = upgrade.indexOf("&roomd_cursor=");
+      if (index >= 0 && !this.allowsReplay) upgrade.write("&unused_value=", index);
+    });
     for (const [source, target] of [[client, gateway], [gateway, client]]) {
       source.setNoDelay().on("data", (data) => target.write(data));
       for (const type of ["error", "close"]) source.on(type, () => target.destroy());

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard/web"
@@ -22,6 +23,7 @@ var Type = &roomd.Type{
 	DevPage:    web.Files,
 
 	OpenSendsSnapshot: true,
+	ResumeGracePeriod: 10 * time.Second,
 }
 
 const documentTypeName = "document"

@@ -36,6 +36,8 @@ type profile struct {
 	keepsSessionsOpen bool
 	// movesSockets rebalances gateways throughout. With this or keepsSessionsOpen, there are at least two.
 	movesSockets bool
+	// losesConnections makes the clients' own networks fail throughout.
+	losesConnections bool
 	// maxPause, if set, bounds every wait of an open socket, apart from the stalls of its room's owner.
 	maxPause time.Duration
 	// hasLastingFault makes the first fault begin within a second, and last until the load ends.

@@ -42,10 +42,11 @@ type Result struct {
 	Err error
 	// Digest covers the content and time of all link traffic. Runs of one seed have the same digest.
 	Digest uint64
-	// EditCount, FaultCount, TransferCount and MessageCount show that the run did something.
+	// EditCount, FaultCount, TransferCount, ResumeCount and MessageCount show that the run did something.
 	EditCount     int64
 	FaultCount    int
 	TransferCount int
+	ResumeCount   int
 	MessageCount  int
 }
 
@@ -65,6 +66,7 @@ type simulation struct {
 	faults        faultState
 	editCount     int64
 	transferCount int
+	resumeCount   int
 	messageCount  int
 	violations    []error
 	failedFormats []string
@@ -117,6 +119,7 @@ func runSeed(ctx context.Context, seed uint64, trace io.Writer, profiles []profi
 			EditCount:     s.editCount,
 			FaultCount:    s.faults.count,
 			TransferCount: s.transferCount,
+			ResumeCount:   s.resumeCount,
 			MessageCount:  s.messageCount,
 		}
 	}()

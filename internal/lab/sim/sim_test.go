@@ -70,6 +70,15 @@ func TestSocketsMoveBetweenGatewaysDuringFaults(t *testing.T) {
 	assert.Greater(t, transferCount.Load(), int64(count))
 }
 
+func TestSocketsOutliveTheirConnectionsDuringFaults(t *testing.T) {
+	t.Parallel()
+	var resumeCount atomic.Int64
+	count := (*sim.SeedCount + 3) / 4
+	forEachSeed(*sim.FirstSeed, count, func(seed uint64) { resumeCount.Add(int64(checkRun(t, sim.RunReplays, seed).ResumeCount)) })
+	t.Logf("%d seeds, %d replays", count, resumeCount.Load())
+	assert.Greater(t, resumeCount.Load(), int64(count))
+}
+
 // TestSeedsThatFoundBugs keeps those seeds' configurations and workloads in the suite.
 // Any change to the roles alters a seed's execution, so each bug also has a direct test.
 func TestSeedsThatFoundBugs(t *testing.T) {

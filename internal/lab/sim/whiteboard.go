@@ -69,6 +69,16 @@ func newWhiteboardClient(s *simulation) *whiteboardClient {
 	text := fmt.Sprintf(workloadTemplate, s.random.Uint32(), faultPhaseDuration,
 		chooseRandom(s.random, 10, 30, 100), chooseRandom(s.random, "17", "17", "2KiB"), stateSize, chooseRandom(s.random, 0, 1))
 
+	plan := must(workload.Parse([]byte(text)))
+	if s.profile.losesConnections {
+		for index := range plan.Classes {
+			plan.Classes[index].ConnectionLosses = workload.ConnectionLosses{
+				Interval: chooseRandom(s.random, 500*time.Millisecond, 3*time.Second),
+				Duration: chooseRandom(s.random, 5*time.Millisecond, 300*time.Millisecond, 3*time.Second),
+			}
+		}
+	}
+
 	c := &whiteboardClient{sim: s, checker: history.NewChecker(history.Options{MaxPause: maxStall, MaxHandoffPause: maxHandoffPause})}
 	if s.profile.maxPause != 0 {
 		c.profileChecker = history.NewChecker(history.Options{MaxPause: s.profile.maxPause})
@@ -76,7 +86,7 @@ func newWhiteboardClient(s *simulation) *whiteboardClient {
 	s.onGatewaySuspension = c.recordSuspension
 	c.gateways = map[socketKey]*machine{}
 	c.generator = must(loadgen.Start([]env.Loop{s.world.NewProcess("clients")}, loadgen.Config{
-		Workload:      must(workload.Parse([]byte(text))),
+		Workload:      plan,
 		Gateways:      s.listGatewayURLs(),
 		CheckOptions:  history.Options{}.ExtendPauses(recoveryTimeout), // c.checker gives the verdicts
 		SettleTimeout: history.DefaultLeaveTimeout + time.Second,
@@ -97,7 +107,7 @@ func (c *whiteboardClient) recordSuspension(kind history.Kind, gateway *machine)
 func (c *whiteboardClient) checkRecord(record *history.Record) {
 	s, key, checked := c.sim, socketKey{record.Room, record.Socket}, *record
 	s.logger.Debug("client", "record", record)
-	if record.Kind == history.KindDial || record.Kind == history.KindTransfer {
+	if record.Kind == history.KindDial || record.Kind == history.KindTransfer || record.Kind == history.KindResume {
 		name, _, _ := strings.Cut(record.Detail, ":")
 		c.gateways[key] = s.cluster.findMachine(name)
 		checked.Detail = formatProcessName(c.gateways[key])
@@ -127,6 +137,7 @@ func (c *whiteboardClient) isDone() bool  { return c.generator.IsDone() }
 func (c *whiteboardClient) verifyHistory() error {
 	c.sim.editCount += c.generator.GetProgress().EditCount
 	report := c.checker.Finish()
+	c.sim.resumeCount += report.ResumeCount
 	c.sim.transferCount += report.TransferCount
 	report.AddStaleDisks(c.sim.faults.staleDiskCount)
 	err := report.Err()
