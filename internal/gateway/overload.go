@@ -60,6 +60,7 @@ func (w *worker) updateOverload(now env.Instant) {
 	w.endpoint.SetCongested(w.overload.IsMachineCongested(now))
 	w.requestWriteIntervals(selectWriteIntervals(w.overload.GetLevel(), sparsity))
 	w.probeLinks(now)
+	w.probeClients(now)
 	w.transferCostliestSessions()
 }
 
@@ -70,6 +71,9 @@ func (w *worker) measureCPUShortage(sparsity float64) float64 {
 	}
 	return sparsity * w.loop.GetCPUShortage()
 }
+
+// allSilentThreshold is the interval of a host's keepalives on a link with streams.
+const allSilentThreshold = 400 * time.Millisecond
 
 func (w *worker) probeLinks(now env.Instant) {
 	count := w.overload.CountNeededLinkWrites()
@@ -82,6 +86,35 @@ func (w *worker) probeLinks(now env.Instant) {
 			count--
 		}
 	}
+}
+
+// probeClients pings a few clients if no host has been heard for a while. A stall also stops
+// the output for clients, so unless a write was in flight when it began, no sample would show it.
+func (w *worker) probeClients(now env.Instant) {
+	count := w.overload.CountNeededClientWrites()
+	if count == 0 || !w.areAllHostsSilent(now) {
+		return
+	}
+	for range min(count, w.sockets.Len()) {
+		if s := w.sockets.sockets[w.loop.Rand().IntN(w.sockets.Len())]; s.state == socketOpen && s.conn.Buffered() == 0 {
+			s.writePing()
+		}
+	}
+}
+
+// areAllHostsSilent requires several hosts with streams, because a single one has more probably failed itself.
+func (w *worker) areAllHostsSilent(now env.Instant) bool {
+	const minSilentCount = 3
+	silentCount := 0
+	for _, h := range w.hosts {
+		if h.isEstablished() && len(h.streams) > 0 {
+			if now.Sub(h.link.LastReceived()) < allSilentThreshold {
+				return false
+			}
+			silentCount++
+		}
+	}
+	return silentCount >= minSilentCount
 }
 
 // transferCostliestSessions ranks only the busy streams, which include all with recent output. Moving an idle session would save nothing.

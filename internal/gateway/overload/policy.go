@@ -119,6 +119,11 @@ func (p *Policy) CountNeededLinkWrites() int {
 	return max(minLateCount-len(p.linkProbe.samples), 0)
 }
 
+// CountNeededClientWrites returns how many more clients must be written to before their delay can be measured.
+func (p *Policy) CountNeededClientWrites() int {
+	return max(minLateCount-len(p.clientProbe.samples), 0)
+}
+
 // RecordLinkWrite must directly follow a write to conn, which leads to a host.
 func (p *Policy) RecordLinkWrite(now env.Instant, conn env.Conn) { p.linkProbe.recordWrite(now, conn) }
 
