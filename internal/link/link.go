@@ -114,10 +114,11 @@ type Link struct {
 
 	prober peerhealth.Prober
 	// lastRoundTrip can be the age of the handshake. It is cleared after roundTripExpiry, because an idle link gets no new one.
-	lastRoundTrip   time.Duration
-	roundTripExpiry env.Instant
-	receipts        receiptTracker
-	isProbeDue      bool
+	lastRoundTrip           time.Duration
+	roundTripExpiry         env.Instant
+	receipts                receiptTracker
+	hasLinearRetransmission bool
+	isProbeDue              bool
 }
 
 // Peer returns the identity of the other end, which is zero until it has been established.

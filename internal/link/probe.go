@@ -21,7 +21,10 @@ func (e *Endpoint) SetHealth(monitor *peerhealth.Monitor) { e.health = monitor }
 func (e *Endpoint) SetCongested(isCongested bool) { e.isCongested = isCongested }
 
 // SetLinearRetransmission applies [env.SetLinearRetransmission] to what this end sends.
-func (l *Link) SetLinearRetransmission() { env.SetLinearRetransmission(l.transport) }
+func (l *Link) SetLinearRetransmission() {
+	l.hasLinearRetransmission = true
+	env.SetLinearRetransmission(l.transport)
+}
 
 // getTimeoutExtension returns the link's round trip, which begins as the age of its handshake. A slow
 // peer is reachable but overloaded, and a redial would only cost it another TLS handshake.
@@ -71,4 +74,8 @@ func (l *Link) handleProbe(probe *protocol.Probe) {
 		l.recordRoundTrip(sample.RoundTrip)
 	}
 	l.endpoint.health.AddSample(l.peer, sample)
+	// On a lossy machine, two losses of a segment are common. With exponential backoff they would delay it beyond the link's replacement.
+	if !l.hasLinearRetransmission && l.class == protocol.ClassData && l.endpoint.health.IsLossy() {
+		l.SetLinearRetransmission()
+	}
 }

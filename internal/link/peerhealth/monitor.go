@@ -55,8 +55,9 @@ type Monitor struct {
 	estimates    map[peerKey]*estimate
 	typicalDelay time.Duration
 	// lastSegments is the previous result of countTypicalSegments. Under light load, one window may have no loss by chance.
-	lastSegments  segmentCounts
-	hasRecentLoss bool
+	lastSegments        segmentCounts
+	hasRecentLoss       bool
+	typicalLossPermille uint32
 }
 
 // peerKey has the incarnation, because a node can restart at another distance.
@@ -102,6 +103,7 @@ func (m *Monitor) EndWindow() protocol.LinkHealth {
 		Typical:   protocol.LinkQuality{Delay: m.typicalDelay, LossPermille: segments.getLossPermille()},
 		LostCount: segments[0].Lost + segments[1].Lost,
 	}
+	m.typicalLossPermille = health.Typical.LossPermille
 	for key, e := range m.estimates {
 		e.endWindow(health.Typical)
 		if e.outlierScore >= minReportedScore {
@@ -124,6 +126,13 @@ func (m *Monitor) HasRecentLoss() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.hasRecentLoss
+}
+
+// IsLossy reports whether most of the node's traffic lost more than [LossTolerancePermille] in the last windows.
+func (m *Monitor) IsLossy() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.typicalLossPermille > LossTolerancePermille
 }
 
 // GetTypicalDelay returns the queueing delay that most links had in the last window.
