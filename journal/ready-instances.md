@@ -136,3 +136,15 @@ Every gain in rate cost latency. The fourth design also took `costly-handlers` f
 In a run in which the host withheld 174 s, their p99 was 690 ms against 160 ms. These runs were all disturbed, and the design was dropped without a clean one.
 
 The last row suggests the next step: a loop should not count as starved because of work that could wait. Only the host knows which work that is, so this would help where hosts have their own machines.
+
+### The chosen design
+
+The old and new builds ran on 32 cores, with 22 s of load. The three pairs on eight cores alternated beside two other clusters, and the host withheld 15, 8 and 3 s. The other pairs ran once, side by side.
+
+| Workload | Server cores | Moves/s before | After | p99 of edits that met a move, before (ms) | After |
+|---|---|---|---|---|---|
+| `awake-deploy` | 8 | 610, 560, 590 | 730, 840, 920 | 22, 28, 26 | 36, 34, 26 |
+| `awake-deploy` | 14 | 1,070 | 2,580 | 18 | 22 |
+| `costly-handlers` | 8 | 3,080 | 3,230 | 29 | 31 |
+
+The goal is **missed** on eight cores, where the gain in rate still costs latency. It is met on 14. `costly-handlers` exceeded its 25 ms with both builds; the reason was not examined.

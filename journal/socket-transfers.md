@@ -135,7 +135,12 @@ A profile showed what a rejoining plain socket costs the generator's loop, which
 | The JSON library reads each string of a snapshot byte by byte | 17% | Search for the closing quote, which leaves 2% |
 | The buffer of a large message grows in steps, and is then joined | 4% | A client allocates the frame's declared length |
 
-The checks are unchanged. The two changes were timed only together.
+The checks are unchanged. The two changes were timed only together, in three runs of the full workload with three cores for each generator. Old and new ran side by side.
+
+| Generator | p99 between `roomd.v1` clients (ms) | p99 of its lateness (ms) |
+|---|---|---|
+| Old | 65, 58, 67 | 25, 18, 17 |
+| New | 34, 39, 45 | 6, 5, 5 |
 
 **A wrong guess.** One `accept` took 24 ms, which suggested the growth of a new process's descriptor table. The six new gateways had only one long `accept` among them.
 
