@@ -127,7 +127,6 @@ func (p *hostProcesses) applyMemoryLimit() {
 	defaults := host.DefaultConfig()
 	p.config.MaxCacheBytes = cmp.Or(p.config.MaxCacheBytes, min(defaults.MaxCacheBytes, p.maxMemoryBytes/3))
 	p.config.MaxBlobBytes = cmp.Or(p.config.MaxBlobBytes, min(defaults.MaxBlobBytes, p.maxMemoryBytes/4))
-	p.config.MaxDisplacedBytes = min(defaults.MaxDisplacedBytes, p.maxMemoryBytes/64)
 }
 
 // startHost must be called on loop.

@@ -25,6 +25,5 @@ func TestCollectorAndCachesFollowTheMemoryLimit(t *testing.T) {
 		config := host.Config{MaxCacheBytes: test.configured.cacheBytes, MaxBlobBytes: test.configured.blobBytes}
 		(&hostProcesses{config: &config, maxMemoryBytes: test.maxMemoryBytes}).applyMemoryLimit()
 		require.Equal(t, test.expected, limits{int(debug.SetMemoryLimit(-1)), config.MaxCacheBytes, config.MaxBlobBytes})
-		require.Equal(t, min(128<<20, test.maxMemoryBytes/64), config.MaxDisplacedBytes)
 	}
 }

@@ -92,7 +92,7 @@ func newHostCommand(application app.Application) *cobra.Command {
 		"time for which any presence may wait to share a packet to a gateway, at most 50ms; that of a moving cursor waits up to 30ms even at 0")
 	flags.Var(newDurationValue(&config.TaskDrainTimeout), "task-drain-timeout", "longest time for which a drain or a rollout lets running tasks finish")
 	flags.Var(newCountValue(&config.MaxRooms), "max-rooms", "most rooms, including hibernated ones")
-	flags.Var(newSizeValue(&config.MaxOutboxBytes), "max-outbox-bytes", "output that one room retains for gateways that are behind")
+	flags.Var(newSizeValue(&config.MaxOutboxBytes), "max-outbox-bytes", "output that one room keeps in memory for gateways that are behind; the store keeps four times as much")
 	flags.Var(newCountValue(&config.MoveRate), "move-rate", "most moves per second")
 	flags.BoolVar(&config.IsCanary, "canary", false, "take only the rooms that \"rollout start\" assigns to this build, until \"rollout finish\"")
 	addMoveTraceFlag(c.Command, &config)

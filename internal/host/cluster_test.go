@@ -47,7 +47,7 @@ func newSeededCluster(t testing.TB, seed uint64) *testCluster {
 	c.store, err = storetest.Start(c.NewProcess("store"), "store", "store:1")
 	require.NoError(t, err)
 	c.store.Latency = time.Millisecond
-	view := &protocol.View{Cluster: 1, Version: 1}
+	view := &protocol.View{Cluster: 1, Version: 1, Format: protocol.LatestFormat}
 	c.store.AddToView(view)
 	c.controller = membershiptest.Start(c.NewProcess("controller"), "controller:1", view)
 	return c

@@ -39,13 +39,11 @@ type Config struct {
 	// MaxCacheBytes bounds the cached state of all rooms. Above it, the least
 	// recently used rooms hibernate.
 	MaxCacheBytes int
-	// MaxOutboxBytes bounds the output that one room retains for gateways that have
-	// not acknowledged it. The default is also the maximum.
+	// MaxOutboxBytes bounds the output that one room keeps in memory for gateways that have
+	// not acknowledged it. The store keeps more: see spill. The default is also the maximum.
 	MaxOutboxBytes int
 	// MaxBlobBytes bounds the large sends that gateways have not read yet.
 	MaxBlobBytes int
-	// MaxDisplacedBytes bounds the trimmed output that all rooms retain for gateways that have not attached after a handoff.
-	MaxDisplacedBytes int
 
 	// MoveRate is the most moves per second that a drain or shedding starts.
 	MoveRate int
@@ -78,16 +76,15 @@ const maxOutboxBytes = 8 << 20
 // DefaultConfig returns the default of every tuning value.
 func DefaultConfig() Config {
 	return Config{
-		IdleTimeout:       10 * time.Second,
-		TurnTimeout:       5 * time.Second,
-		ShutdownTimeout:   25 * time.Second,
-		TaskDrainTimeout:  time.Minute,
-		MaxRooms:          1_000_000,
-		MaxCacheBytes:     2 << 30,
-		MaxOutboxBytes:    maxOutboxBytes,
-		MaxBlobBytes:      1 << 30,
-		MaxDisplacedBytes: 128 << 20,
-		MoveRate:          6000,
+		IdleTimeout:      10 * time.Second,
+		TurnTimeout:      5 * time.Second,
+		ShutdownTimeout:  25 * time.Second,
+		TaskDrainTimeout: time.Minute,
+		MaxRooms:         1_000_000,
+		MaxCacheBytes:    2 << 30,
+		MaxOutboxBytes:   maxOutboxBytes,
+		MaxBlobBytes:     1 << 30,
+		MoveRate:         6000,
 	}
 }
 
@@ -111,7 +108,6 @@ func (c *Config) applyDefaults() error {
 		node.ApplyDefault("MaxCacheBytes", &c.MaxCacheBytes, defaults.MaxCacheBytes),
 		node.ApplyDefault("MaxOutboxBytes", &c.MaxOutboxBytes, defaults.MaxOutboxBytes),
 		node.ApplyDefault("MaxBlobBytes", &c.MaxBlobBytes, defaults.MaxBlobBytes),
-		node.ApplyDefault("MaxDisplacedBytes", &c.MaxDisplacedBytes, defaults.MaxDisplacedBytes),
 		node.ApplyDefault("MoveRate", &c.MoveRate, defaults.MoveRate),
 	)
 }

@@ -45,22 +45,23 @@ type Host struct {
 	clockOffset time.Duration
 	isClosed    bool
 
-	roomErrors     errorHistory
-	turnMeter      turnmeter.Meter
-	roomsByID      map[protocol.RoomID]*room
-	bulkFlushes    bulkFlushQueue
-	ownerHints     ownerHints
-	rooms          slicesx.OrderedSet[*room]
-	awakeRooms     slicesx.OrderedSet[*room]
-	roomsWithTails slicesx.OrderedSet[*room]
-	lastActivation uint64
-	storedFormat   protocol.Format       // of the latest view
-	emptyHistory   *protocol.RoomHistory // has only the cluster of the latest view
-	viewWaiters    []func()              // activations that continue at the next view or tick
-	cacheBytes     int
-	outboxBytes    int
-	tailBytes      int
-	displacedBytes int // of all displacedOutputs
+	roomErrors      errorHistory
+	turnMeter       turnmeter.Meter
+	roomsByID       map[protocol.RoomID]*room
+	bulkFlushes     bulkFlushQueue
+	ownerHints      ownerHints
+	rooms           slicesx.OrderedSet[*room]
+	awakeRooms      slicesx.OrderedSet[*room]
+	roomsWithSpills slicesx.OrderedSet[*room]
+	roomsWithTails  slicesx.OrderedSet[*room]
+	lastActivation  uint64
+	storedFormat    protocol.Format       // of the latest view
+	emptyHistory    *protocol.RoomHistory // has only the cluster of the latest view
+	viewWaiters     []func()              // activations that continue at the next view or tick
+	cacheBytes      int
+	outboxBytes     int
+	tailBytes       int
+	spillBytes      int
 
 	gatewayLinks slicesx.OrderedSet[*gatewayLink]
 	// gatewayViews maps each gateway that a room refers to, to a view that lists it.
@@ -228,6 +229,7 @@ func (h *Host) handleTick() {
 	h.mover.checkStopDelays()
 	h.hibernateIdleRooms()
 	h.expireTails()
+	h.trimSpills()
 	h.enforceCacheLimit()
 	h.updateDrain()
 	h.checkTaskWait()

@@ -19,6 +19,7 @@ type metrics struct {
 	handledMessages, failedMessages    prometheus.Counter
 	pendingMessages                    prometheus.Gauge
 	loggedOutputBytes                  prometheus.Counter
+	spillBytes                         prometheus.Gauge
 	tailBytes                          prometheus.Gauge
 	replayedBytes                      prometheus.Counter
 	replays                            *prometheus.CounterVec
@@ -50,6 +51,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		outboxBytes:     newGauge("outbox_bytes", "Output that gateways have not acknowledged."),
 		blobBytes:       newGauge("blob_bytes", "Large sends that gateways have not read."),
 		pendingMessages: newGauge("pending_messages", "Committed messages of the host's rooms that have no outcome yet."),
+		spillBytes:      newGauge("spill_bytes", "Unacknowledged output that only the stores hold."),
 		tailBytes:       newGauge("tail_bytes", "Recent output that is kept for clients that resume."),
 		waitingMoves:    newGauge("waiting_moves", "Offered moves that wait for admission."),
 		waitingWork:     newGauge("waiting_work", "Wakes, pages and moves that wait for a slot or a core."),
@@ -101,6 +103,7 @@ func (h *Host) updateGauges() {
 	h.metrics.abandonedTurns.Set(float64(h.executors.CountAbandonedTurns()))
 	h.metrics.cacheBytes.Set(float64(h.cacheBytes))
 	h.metrics.outboxBytes.Set(float64(h.outboxBytes))
+	h.metrics.spillBytes.Set(float64(h.spillBytes))
 	h.metrics.tailBytes.Set(float64(h.tailBytes))
 	h.metrics.blobBytes.Set(float64(h.blobs.GetSize()))
 	h.metrics.waitingMoves.Set(float64(max(len(h.mover.incoming.Items)-h.work.CountAdmittedMoves(), 0)))

@@ -47,7 +47,7 @@ func (s *stream) flushOutputs() {
 }
 
 func (s *stream) flushOutputsNow() {
-	if !s.isSubscribed() || len(s.listLostReplies()) > 0 {
+	if !s.isSubscribed() || len(s.listLostReplies()) > 0 || !s.sendSpilledOutputs() {
 		return
 	}
 	if (s.room.outbox.HasUnreadOutputs(&s.cursor) || s.hasHeldPresence()) && s.holdUntilRoundEnd() {
@@ -120,45 +120,37 @@ func (s *stream) needsWrite(output protocol.Output) bool {
 	return box.IsUrgent(output)
 }
 
-// trimOutbox removes the segments that every stream has, and then the oldest ones
+// trimOutbox removes the segments that every stream has, and then spills the oldest ones
 // while the committed segments after them exceed the limit.
 func (r *room) trimOutbox() {
 	h, box := r.host, &r.outbox
-	settledSeq, limit := r.streams.getSettledSeq(), h.config.MaxOutboxBytes
-	if h.outboxBytes > maxHostOutboxBytes {
-		limit = min(limit, minOutboxBytes)
-	}
+	settledSeq, limit := r.streams.getSettledSeq(), h.getOutboxLimit()
 	if box.GetSize() > limit {
 		r.releaseOutputAboveLimit(limit)
-		r.stopAwaitingUnreplayableStreams()
 		for _, s := range r.streams {
 			s.sendDisplacedOutputs(limit)
 		}
 	}
 	// A room that is leaving can no longer record what its streams lose.
 	for r.phase == phaseServing {
-		outputs, size := box.TrimSegment(settledSeq, limit)
-		if outputs == nil {
-			return
+		segment, isTrimmed := box.TrimSegment(settledSeq, limit)
+		if !isTrimmed {
+			break
 		}
-		h.outboxBytes -= size
-		r.retainDisplacedOutputs(outputs, limit)
-		for _, s := range r.streams {
-			s.recordTrim(outputs)
-		}
+		h.outboxBytes -= segment.Size
+		r.spillSegment(segment)
 		if box.GetStaleBytes() > maxStaleOutboxBytes && r.activity != nil {
 			r.requestLazyCommit()
 		}
 	}
+	r.trimSpill()
 }
 
-// sendDisplacedOutputs gives a congested link the outputs that a trim to limit would drop only because of the replies to other
-// gateways. It does so only while the link's backlog and all that the gateway lacks are within limit, which bounds that backlog.
+// sendDisplacedOutputs gives a congested link the outputs that a trim to limit would spill only because of the replies to other gateways.
 func (s *stream) sendDisplacedOutputs(limit int) {
 	box := &s.room.outbox
 	isDisplaced := func() bool { return box.HasUnreadOutputs(&s.cursor) && box.CountUnreadBytes(&s.cursor) > limit }
-	if !s.isBlocked || !s.isSubscribed() || !isDisplaced() || len(s.listLostReplies()) > 0 ||
-		s.link.Backlog()+box.CountUnreadBytesFor(&s.cursor, s.getState().Gateway) > limit {
+	if !s.isBlocked || !s.isSubscribed() || s.isBehindOutbox() || !isDisplaced() || len(s.listLostReplies()) > 0 || !s.fitsInBacklog() {
 		return
 	}
 	for isDisplaced() {
@@ -166,15 +158,16 @@ func (s *stream) sendDisplacedOutputs(limit int) {
 	}
 }
 
-// recordTrim raises TrimmedSeq for the outputs that an Attach could still ask for.
-func (s *stream) recordTrim(outputs []protocol.Output) {
-	if !s.needsOutput() {
-		return
+// fitsInBacklog reports whether the link's backlog and all that the gateway lacks are within the outbox's limit.
+// Even a congested link may then take that output. Otherwise the replies to faster gateways could push it out of the store.
+func (s *stream) fitsInBacklog() bool {
+	unreadBytes := s.countSpilledBytes(s.cursor.GetScannedSeq()) + s.room.outbox.CountUnreadBytesFor(&s.cursor, s.getState().Gateway)
+	return s.link.Backlog()+unreadBytes <= s.room.host.getOutboxLimit()
+}
+
+func (h *Host) getOutboxLimit() int {
+	if h.outboxBytes > maxHostOutboxBytes {
+		return min(h.config.MaxOutboxBytes, minOutboxBytes)
 	}
-	if seq := s.cursor.FindLastNeededSeq(outputs, s.getState().Gateway); seq > 0 {
-		s.progress.RecordTrim(seq)
-	}
-	if s.isSubscribed() && !s.cursor.HasPassed(s.getState().TrimmedSeq) {
-		s.reportLostOutput()
-	}
+	return h.config.MaxOutboxBytes
 }

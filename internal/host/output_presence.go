@@ -72,6 +72,10 @@ func (s *stream) acceptPresence(values []protocol.PresenceValue, outputAck uint6
 		return
 	}
 	r := s.room
+	if max(outputAck, s.cursor.GetScannedSeq()) < s.spilledSeq {
+		s.ensureSpillReader().offeredPresence.MergeValues(nil, values, nil)
+		return
+	}
 	isCleared := make(map[protocol.SocketKey]bool)
 	for output := range r.iterateClears(outputAck) {
 		isCleared[output.Socket] = true
@@ -91,13 +95,6 @@ func (r *room) iterateClears(outputAck uint64) iter.Seq[*protocol.Output] {
 				}
 			}
 			return true
-		}
-		if r.displaced != nil {
-			for outputs := range r.displaced.box.IterateSegments(outputAck) {
-				if !yieldClears(outputs) {
-					return
-				}
-			}
 		}
 		for outputs := range r.outbox.IterateSegments(outputAck) {
 			if !yieldClears(outputs) {

@@ -50,8 +50,8 @@ type room struct {
 	presence presence.Table
 	// replay is nil unless a socket can outlive its connection.
 	replay *replayState
-	// displaced is nil unless the outbox has overflowed during a handoff.
-	displaced *displacedOutputs
+	// spill is nil unless the outbox has overflowed.
+	spill *spill
 
 	// waitingAttaches are answered once it is known who owns the room.
 	waitingAttaches []*waitingAttach
@@ -131,11 +131,10 @@ func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.Out
 	for _, state := range header.Streams {
 		h.gatewayViews[state.Gateway] = state.GatewayView
 		if !state.Ended {
-			s := newStream(r, state)
-			s.isAwaited = true
-			r.streams = append(r.streams, s)
+			r.streams = append(r.streams, newStream(r, state))
 		}
 	}
+	r.restoreSpill()
 	r.scheduleAlarm()
 	if r.endRevokedStreams() || r.hasRemovedGateway() {
 		r.queueMaintenance()
@@ -188,7 +187,7 @@ func (r *room) dropFromHost(detach protocol.Detach) {
 	if r.activity != nil {
 		r.discardActivity()
 	}
-	r.discardDisplacedOutputs()
+	r.discardSpill()
 	r.discardReplay()
 	h.outboxBytes -= r.outbox.GetSize()
 	r.streams, r.outbox, r.presence = nil, outbox.Outbox{}, presence.Table{}

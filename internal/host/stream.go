@@ -39,11 +39,11 @@ type stream struct {
 	// turnTimeSinceRecall is the time that its turns have used since it last returned events to its gateway.
 	turnTimeSinceRecall time.Duration
 
-	// unsentOutputs is only updated while isAwaited is true.
-	unsentOutputs outbox.OutputCounter
+	// spilledSeq is the last output for the stream that was spilled. spillReader is nil unless the attachment has been behind that.
+	spilledSeq  uint64
+	spillReader *spillReader
 
 	attempt           uint32
-	isAwaited         bool // it came from another owner, has not attached, and its displaced outputs are retained
 	isBulkFlushQueued bool // it is in host.bulkFlushes
 	isEnding          bool // its EventStreamEnd is queued or has run
 	isBlocked         bool // it is in link.blockedStreams
@@ -124,8 +124,7 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if s.isEnding {
 		return // DetachEnded follows the commit
 	}
-	needsDisplacedOutputs := attach.OutputAck < s.getState().TrimmedSeq
-	if needsDisplacedOutputs && !s.canReplayDisplacedOutputs(attach.OutputAck) || s.hasLostHistory(attach) {
+	if attach.OutputAck < s.getState().TrimmedSeq || s.hasLostHistory(attach) {
 		s.reportLostOutput()
 		return
 	}
@@ -134,10 +133,10 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if attach.PreviousOwner != 0 {
 		s.handoffOverlapEnd = r.host.loop.Now().Add(handoffOverlapDuration)
 	}
+	r.outbox.RewindCursor(&s.cursor, attach.OutputAck)
 	if attach.OutputAck >= s.cursor.GetAcknowledgedSeq() {
 		s.acceptPresence(attach.Presence, attach.OutputAck)
 	}
-	r.outbox.RewindCursor(&s.cursor, attach.OutputAck)
 	if attach.Epoch < r.header.Epoch && len(s.listLostReplies()) > 0 {
 		// Until the gateway has seen this epoch, it can still get those replies from their owner.
 		s.detachLink(protocol.Detach{Reason: protocol.DetachRetry})
@@ -147,14 +146,10 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if s.isSubscribed() {
 		attached.ReplaySeq = r.outbox.FindLastUrgentSeq(&s.cursor, s.getState().Gateway)
 	}
-	if needsDisplacedOutputs {
-		attached.ReplaySeq = max(attached.ReplaySeq, r.displaced.box.FindLastUrgentSeq(&s.cursor, s.getState().Gateway))
+	if s.isBehindOutbox() {
+		attached.ReplaySeq = max(attached.ReplaySeq, s.spilledSeq)
 	}
 	s.sendAttached(attached)
-	for needsDisplacedOutputs && r.displaced.box.HasUnreadOutputs(&s.cursor) {
-		s.sendOutputs(&r.displaced.box)
-	}
-	s.isAwaited = false
 	s.flushOutputsNow()
 	s.resetPacer() // the replay must not delay the first new output after a handoff
 	r.trimOutbox()
@@ -192,7 +187,7 @@ func (s *stream) clearLink() {
 		delete(s.link.streams, s.getState().ID)
 		s.resetPacer()
 		s.resumeEvents()
-		s.link, s.isBlocked, s.eventParts = nil, false, nil
+		s.link, s.isBlocked, s.eventParts, s.spillReader = nil, false, nil, nil
 	}
 }
 

@@ -1,8 +1,8 @@
 package host
 
 // A stream's events are suspended while its congested link has not taken the room's output. Their own output would
-// otherwise overflow the outbox, which closes all of the stream's sockets. The events of other streams overtake them,
-// so a gateway that is behind delays no other. If their broadcasts overflow the outbox, the suspended stream still loses those.
+// otherwise overflow the outbox, and in the end close all of the stream's sockets. The events of other streams overtake them,
+// so a gateway that is behind delays no other. If their broadcasts overflow the outbox, the suspended stream gets those from the spill.
 //
 // A suspension only chooses when turns start, so ending it at any moment is safe. It lasts until all output has been sent,
 // because only then does the gateway get a watermark.

@@ -59,10 +59,20 @@ func TestGatewayThatIsBehindDelaysOnlyItsOwnEvents(t *testing.T) {
 	require.Zero(t, f.writer.eventIntervalMilliseconds)
 }
 
+func TestGatewayThatIsBehindGetsTheOutputOfOtherGatewaysFromTheStore(t *testing.T) {
+	f := newLaggingFixture(t)
+	f.writer.commit(slices.Repeat([]string{"add 1048576"}, 4)...)
+	f.writer.commit(slices.Repeat([]string{"add 1048576"}, 8)...)
+	require.Less(t, f.owner.outboxBytes, 2*maxOutboxBytes)
+	f.reader.link.SetReadPaused(false)
+	f.reader.requireCounts(laggingFrameCount + 12)
+	require.Empty(t, f.reader.detaches)
+}
+
 func TestGatewayThatIsBehindStillLosesTheOutputOfOtherGateways(t *testing.T) {
 	f := newLaggingFixture(t)
-	f.writer.commit(slices.Repeat([]string{"add 1048576"}, laggingFrameCount)...)
-	f.writer.requireCounts(2 * laggingFrameCount)
+	f.writer.commit(slices.Repeat([]string{"add 1048576"}, 2*laggingFrameCount)...)
+	f.writer.requireCounts(3 * laggingFrameCount)
 	require.Less(t, f.owner.outboxBytes, 2*maxOutboxBytes)
 	for _, g := range f.owner.gatewayLinks.Items {
 		require.Less(t, g.Backlog(), 3<<20)

@@ -176,6 +176,7 @@ func TestStreamBehindOutboxLosesOutputExplicitly(t *testing.T) {
 			for range 50 {
 				sender.commit(frame)
 			}
+			c.RunFor(maxOutputWait + time.Second) // The spill expires.
 			require.Less(t, len(c.store.GetRoom(testRoom).Outbox), 10)
 			c.killHost(owner)
 			c.RunFor(time.Second)

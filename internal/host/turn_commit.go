@@ -173,6 +173,7 @@ func (r *room) buildBatch(c *submittedCommit) protocol.Batch {
 		}
 		replacements = a.pipeline.CollectReplacements(&r.header, box.TakeRequiredReplies(r.streams.hasAcknowledgedReply))
 		unicasts = r.extendUnicasts()
+		trimSeq = r.commitSpill(trimSeq)
 	} else {
 		// The stored outbox becomes empty, so the room's release needs no further commit.
 		trimSeq = r.header.OutputSeq
@@ -180,6 +181,7 @@ func (r *room) buildBatch(c *submittedCommit) protocol.Batch {
 		a.pipeline.DiscardPendingOutputs()
 		box.RecordEmptyStore(trimSeq)
 		r.disableReplay()
+		r.deleteSpill()
 	}
 	batch, commit := a.pipeline.StartCommit()
 	a.pipeline.SetWriteBuffer(c.writes)

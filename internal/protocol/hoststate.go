@@ -21,6 +21,8 @@ type HostState struct {
 	// A restore does not update it. It needs [Format6].
 	HasPendingMessages bool
 	Replay             ReplayState
+	// Spill is nil unless the outbox exceeds its owner's memory.
+	Spill *Spill
 	// Provenance has optional fields of its own, so it must be encoded last.
 	Provenance Provenance
 }
@@ -53,7 +55,7 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	var markerCount uint32
 	wire.Uint(c, &markerCount)
 	hasProvenance := s.Provenance != Provenance{}
-	needsFormat6 := hasProvenance || s.HasPendingMessages || s.Replay.IsEnabled
+	needsFormat6 := hasProvenance || s.HasPendingMessages || s.Replay.IsEnabled || s.Spill != nil
 	if markerCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || needsFormat6) {
 		return
 	}
@@ -64,8 +66,12 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	if c.HasMoreIf(s.ExtraAbortedGaps != 0 || needsFormat6) {
 		wire.Uint(c, &s.ExtraAbortedGaps)
 	}
+	hasSpill := s.Spill != nil
 	if c.HasMoreIf(needsFormat6) {
-		wire.BoolPair(c, &s.HasPendingMessages, &s.Replay.IsEnabled)
+		wire.Flags(c, &s.HasPendingMessages, &s.Replay.IsEnabled, &hasSpill)
+	}
+	if hasSpill {
+		wire.Optional(c, &s.Spill)
 	}
 	if s.Replay.IsEnabled {
 		s.Replay.visitEnabledFields(c)

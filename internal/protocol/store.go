@@ -81,6 +81,9 @@ type Command struct {
 	CommitSeq uint64
 	Batch     Batch
 	Range     KeyRange
+	// ReadsOutbox makes an OpLoad return the outbox's segments above AfterSeq, up to about Range.MaxBytes, and no keys. It needs [Format6].
+	ReadsOutbox bool
+	AfterSeq    uint64
 
 	Owner Incarnation
 	// View is a view that lists Owner and does not list Replace.
@@ -118,6 +121,10 @@ func (m *Command) VisitFields(c *wire.Codec) {
 		wire.Fixed64(c, &m.Replace)
 	case OpLoad:
 		m.Range.VisitFields(c)
+		if c.HasMoreIf(m.ReadsOutbox) {
+			wire.Bool(c, &m.ReadsOutbox)
+			wire.Uint(c, &m.AfterSeq)
+		}
 	case OpRestore:
 		wire.Fixed64(c, &m.Owner)
 		wire.Uint(c, &m.NextEpoch)
@@ -156,7 +163,7 @@ const (
 type Result struct {
 	Status Status
 	Header *RoomHeader     // OpAcquire, OpInspect and OpRestore
-	Outbox []OutboxSegment // a successful OpAcquire
+	Outbox []OutboxSegment // a successful OpAcquire, without its [Spill], and an OpLoad with ReadsOutbox
 	Page   Page            // OpLoad
 	// Tombstone is the shard's, after a successful OpAcquire. [StoreReply] encodes it.
 	Tombstone *Tombstone

@@ -200,7 +200,7 @@ func (l *leader) answerRequest(queued queuedRequest, result protocol.Result) {
 		}
 	}
 	if r.operation == protocol.OpLoad && result.Status == protocol.StatusOK {
-		l.store.loader.enqueueLoad(r)
+		l.store.serveLoad(r)
 	} else {
 		l.store.sendResult(r, result)
 	}

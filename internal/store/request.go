@@ -96,9 +96,20 @@ func (s *Store) handleRequest(l *link.Link, message *protocol.StoreRequest) {
 // or this leader may be stale, so it is checked again in log order.
 func (s *Store) handleLoad(leader *leader, r request) {
 	if s.checkLocally(r, r.read).Status == protocol.StatusOK {
-		s.loader.enqueueLoad(r)
+		s.serveLoad(r)
 	} else {
 		leader.enqueueRequest(r, r.read)
+	}
+}
+
+// serveLoad takes a load that has passed its check. An outbox is in the record that the check has read.
+func (s *Store) serveLoad(r request) {
+	if !r.read.ReadsOutbox {
+		s.loader.enqueueLoad(r)
+	} else if outbox, err := s.rooms.GetOutbox(r.shard, r.room); err != nil {
+		s.sendResult(r, s.reportReadError(r, err))
+	} else {
+		s.sendResult(r, protocol.Result{Outbox: r.read.SelectOutboxPage(outbox)})
 	}
 }
 

@@ -1,6 +1,6 @@
 # Large replies through several gateways close sockets when their host is evicted
 
-**Status.** Open. One fix was tried and rejected.
+**Status.** Fixed by [keeping the output in the store](../outbox-spill.md). The fix below was tried first, and rejected.
 
 **Found by.** An independent tester of flow control, a model, on real processes. It remains from [an earlier bug](concurrent-responses-close-the-rooms-sockets.md).
 
@@ -17,4 +17,4 @@ for 3.7 to 3.8 s in three runs, and in the fourth all four closed with `1013 ove
 
 **Possible fixes.** The controller could move the rooms of a host whose links are only busy, instead of evicting it. That would not cover a crash.
 
-**Test.** `TestLargeRepliesInTransitToSeveralGatewaysSurviveTheLossOfTheirHost` is an expected failure.
+**Test.** `TestLargeRepliesInTransitToSeveralGatewaysSurviveTheLossOfTheirHost`.

@@ -21,3 +21,5 @@ A gateway still loses its stream if it lacks more than `--max-outbox-bytes` of i
 | The slow gateway is killed before the move; the other gateways' clients | 0 of 3 | 0 of 3 | 0.47 s, and 0.40 s before |
 
 **Tests.** `TestLargeRepliesThroughSeveralGatewaysAllArriveAfterAMove`, and the tests of `internal/host/displaced_test.go`.
+
+**Later.** [The spill](../outbox-spill.md) replaced this mechanism, and removed those three limits.

@@ -15,3 +15,5 @@ Retained payloads are copies, because a restored one shares the buffer of its wh
 **Cost.** At that limit, a gateway that attaches late loses its stream, as it did before the earlier fix. A host of 256 MiB retains 4 MiB.
 
 **Tests.** `TestLateStreamThatLacksMoreThanTheOutboxLimitLosesOutput`, `TestDisplacedOutputsAreFreedOnceTheyCannotBeReplayed` and `TestDisplacedOutputsStayWithinTheHostLimit`.
+
+**Later.** [The spill](../outbox-spill.md) replaced this mechanism. It keeps no output in the host's memory.

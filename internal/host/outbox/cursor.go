@@ -24,6 +24,9 @@ func (c *Cursor) GetAcknowledgedSeq() uint64 { return c.acknowledgedSeq }
 // GetSettledSeq returns the Seq up to which the gateway needs no output again.
 func (c *Cursor) GetSettledSeq() uint64 { return c.settledSeq }
 
+// GetScannedSeq returns the Seq up to which every needed output was sent.
+func (c *Cursor) GetScannedSeq() uint64 { return c.scannedSeq }
+
 // HasPassed reports whether every needed output up to seq was sent.
 func (c *Cursor) HasPassed(seq uint64) bool { return c.scannedSeq >= seq }
 
@@ -47,18 +50,27 @@ func (c *Cursor) updateSettledSeq() {
 	}
 }
 
-// FindLastNeededSeq returns the last of outputs that an Attach of gateway could still ask for, or zero. An
-// acknowledged OutputClearPresence counts too, so that a delayed Attach cannot restore the value that it cleared.
-func (c *Cursor) FindLastNeededSeq(outputs []protocol.Output, gateway protocol.Incarnation) (seq uint64) {
+// Need says which of some outputs an Attach could still ask for. Each field can be zero.
+type Need struct {
+	// MissingSeq is the last output that the gateway may lack, and MissingBytes the memory of all those.
+	MissingSeq   uint64
+	MissingBytes int
+	// ClearSeq is the last acknowledged OutputClearPresence of one of its sockets. An Attach from before that would restore the cleared value.
+	ClearSeq uint64
+}
+
+// FindNeed returns that of gateway among outputs.
+func (c *Cursor) FindNeed(outputs []protocol.Output, gateway protocol.Incarnation) (need Need) {
 	for index := range outputs {
-		output := &outputs[index]
-		isMissing := output.Seq > c.settledSeq && output.IsFor(gateway)
-		clearsOwnValue := output.Kind == protocol.OutputClearPresence && output.Socket.Gateway == gateway
-		if isMissing || clearsOwnValue && output.Seq <= c.acknowledgedSeq {
-			seq = output.Seq
+		switch output := &outputs[index]; {
+		case output.Seq > c.settledSeq && output.IsFor(gateway):
+			need.MissingSeq = output.Seq
+			need.MissingBytes += app.MeasureOutputs(outputs[index : index+1])
+		case output.Kind == protocol.OutputClearPresence && output.Socket.Gateway == gateway && output.Seq <= c.acknowledgedSeq:
+			need.ClearSeq = output.Seq
 		}
 	}
-	return seq
+	return need
 }
 
 // RewindCursor moves c back to what its gateway has, given the OutputAck of an Attach.
@@ -133,25 +145,6 @@ func (o *Outbox) CountUnreadBytesFor(c *Cursor, gateway protocol.Incarnation) (b
 		}
 	}
 	return byteCount
-}
-
-// OutputCounter totals the outputs of the current owner for one gateway. It omits those that were trimmed before CountNewOutputs.
-type OutputCounter struct {
-	countedSeq uint64
-	byteCount  int
-}
-
-// GetByteCount returns the memory of the counted outputs.
-func (c *OutputCounter) GetByteCount() int { return c.byteCount }
-
-// CountNewOutputs adds the outputs for gateway that box has committed since the previous call.
-func (c *OutputCounter) CountNewOutputs(box *Outbox, gateway protocol.Incarnation) {
-	for output := range box.IterateOutputs(max(c.countedSeq, box.restoredSeq), box.committedSeq) {
-		if isSentTo(output, gateway) {
-			c.byteCount += app.MeasureOutputs([]protocol.Output{*output})
-		}
-	}
-	c.countedSeq = box.committedSeq
 }
 
 // GetUnreadAge returns the age of the oldest committed output that follows c, or zero.

@@ -99,13 +99,6 @@ func (o *Outbox) appendSegment(outputs []protocol.Output, stored protocol.Outbox
 	return size
 }
 
-// AppendTrimmedOutputs adds, as committed by an earlier owner, outputs that another Outbox has trimmed. There must be at least one.
-func (o *Outbox) AppendTrimmedOutputs(outputs []protocol.Output) (addedBytes int) {
-	o.committedSeq = outputs[len(outputs)-1].Seq
-	o.restoredSeq = o.committedSeq
-	return o.appendSegment(outputs, protocol.OutboxSegment{}, 0)
-}
-
 // CommitOutputs opens the output gate for the outputs of an acknowledged commit.
 func (o *Outbox) CommitOutputs(outputs []protocol.Output) {
 	if len(outputs) > 0 {
@@ -142,20 +135,30 @@ func (o *Outbox) IsCloseNotice(output protocol.Output) bool {
 	return output.Seq > o.lastAwaitedSeq && (output.Kind == protocol.OutputBroadcast || output.Kind == protocol.OutputClearPresence)
 }
 
-// TrimSegment removes the oldest segment if it ends by settledSeq, or if the committed
-// segments after it exceed maxBytes. It returns the removed outputs, or nil.
-func (o *Outbox) TrimSegment(settledSeq uint64, maxBytes int) (outputs []protocol.Output, removedBytes int) {
+// TrimmedSegment is a commit whose outputs have left an [Outbox].
+type TrimmedSegment struct {
+	Outputs []protocol.Output
+	// Size is the memory of Outputs, and StoredSize the length of their encoding in the store.
+	Size, StoredSize int
+	CreationTime     env.Instant
+}
+
+// GetTrimSeq returns the last output before those in memory.
+func (o *Outbox) GetTrimSeq() uint64 { return o.trimSeq }
+
+// TrimSegment removes the oldest segment if it ends by settledSeq, or if the committed segments after it exceed maxBytes.
+func (o *Outbox) TrimSegment(settledSeq uint64, maxBytes int) (_ TrimmedSegment, isTrimmed bool) {
 	if len(o.segments) == 0 {
-		return nil, 0
+		return TrimmedSegment{}, false
 	}
 	oldest := o.segments[0]
 	if oldest.lastSeq > min(settledSeq, o.committedSeq) && o.size-o.uncommittedBytes-oldest.size <= maxBytes {
-		return nil, 0
+		return TrimmedSegment{}, false
 	}
 	o.segments, o.trimSeq = slicesx.DropPrefix(o.segments, 1), oldest.lastSeq
 	o.size -= oldest.size
 	o.staleBytes += oldest.storedSize
-	return oldest.outputs, oldest.size
+	return TrimmedSegment{oldest.outputs, oldest.size, oldest.storedSize, oldest.creationTime}, true
 }
 
 // TakeTrimSeq returns the [protocol.Batch.TrimSeq] that deletes the stale bytes.

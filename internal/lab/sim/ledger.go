@@ -97,6 +97,9 @@ func recordOnce[K, V comparable](values map[K]V, key K, value V) bool {
 func computeDigest(value wire.Value) uint64 { return xxhash.Sum64(wire.Append(nil, value)) }
 
 func (l *ledger) observeCommand(command *protocol.Command) observedCommand {
+	if command.ReadsOutbox {
+		l.sim.spillReadCount++
+	}
 	if command.Operation == protocol.OpCommit {
 		l.submittedOutputSeqs[commitID{command.Epoch, command.CommitSeq}] = command.Batch.Outbox.LastSeq
 		if other := l.submittedCommits[command.CommitSeq]; command.Epoch > l.prunedEpoch && (other == nil || other.Epoch < command.Epoch) {

@@ -152,7 +152,7 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 		}
 		return host.Start(m.process, host.Config{
 			Config: config, Application: application, IdleTimeout: shape.idleTimeout, MaxCacheBytes: shape.hostCacheBytes,
-			IsCanary: m.isCanary,
+			IsCanary: m.isCanary, MaxOutboxBytes: m.cluster.sim.profile.maxOutboxBytes,
 		})
 	default:
 		return gateway.Start(slices.Repeat([]env.Loop{m.process}, shape.gatewayLoopCount), gateway.Config{Config: config})

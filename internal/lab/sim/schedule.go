@@ -38,6 +38,8 @@ type profile struct {
 	movesSockets bool
 	// losesConnections makes the clients' own networks fail throughout.
 	losesConnections bool
+	// maxOutboxBytes, unless zero, is that of every host.
+	maxOutboxBytes int
 	// maxPause, if set, bounds every wait of an open socket, apart from the stalls of its room's owner.
 	maxPause time.Duration
 	// hasLastingFault makes the first fault begin within a second, and last until the load ends.

@@ -42,12 +42,13 @@ type Result struct {
 	Err error
 	// Digest covers the content and time of all link traffic. Runs of one seed have the same digest.
 	Digest uint64
-	// EditCount, FaultCount, TransferCount, ResumeCount and MessageCount show that the run did something.
-	EditCount     int64
-	FaultCount    int
-	TransferCount int
-	ResumeCount   int
-	MessageCount  int
+	// EditCount and the other counts show that the run did something.
+	EditCount      int64
+	FaultCount     int
+	TransferCount  int
+	SpillReadCount int
+	ResumeCount    int
+	MessageCount   int
 }
 
 // simulation is the state of one run.
@@ -63,13 +64,14 @@ type simulation struct {
 	// onGatewaySuspension, if set, gets history.KindGatewayPause and history.KindGatewayResume.
 	onGatewaySuspension func(history.Kind, *machine)
 
-	faults        faultState
-	editCount     int64
-	transferCount int
-	resumeCount   int
-	messageCount  int
-	violations    []error
-	failedFormats []string
+	faults         faultState
+	editCount      int64
+	transferCount  int
+	spillReadCount int
+	resumeCount    int
+	messageCount   int
+	violations     []error
+	failedFormats  []string
 }
 
 // client is a workload that verifies what it observes.
@@ -113,14 +115,15 @@ func runSeed(ctx context.Context, seed uint64, trace io.Writer, profiles []profi
 			s.cluster.killMachines()
 		}
 		result = Result{
-			Profile:       s.profile.name,
-			Err:           errors.Join(append(s.violations, ctx.Err())...),
-			Digest:        s.monitor.digest.Sum64(),
-			EditCount:     s.editCount,
-			FaultCount:    s.faults.count,
-			TransferCount: s.transferCount,
-			ResumeCount:   s.resumeCount,
-			MessageCount:  s.messageCount,
+			Profile:        s.profile.name,
+			Err:            errors.Join(append(s.violations, ctx.Err())...),
+			Digest:         s.monitor.digest.Sum64(),
+			EditCount:      s.editCount,
+			FaultCount:     s.faults.count,
+			TransferCount:  s.transferCount,
+			SpillReadCount: s.spillReadCount,
+			ResumeCount:    s.resumeCount,
+			MessageCount:   s.messageCount,
 		}
 	}()
 	s.runScenario()

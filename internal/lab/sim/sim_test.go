@@ -79,6 +79,17 @@ func TestSocketsOutliveTheirConnectionsDuringFaults(t *testing.T) {
 	assert.Greater(t, resumeCount.Load(), int64(count))
 }
 
+func TestHostsReadSpilledOutputDuringFaults(t *testing.T) {
+	t.Parallel()
+	var readCount atomic.Int64
+	count := (*sim.SeedCount + 3) / 4
+	forEachSeed(*sim.FirstSeed, count, func(seed uint64) { readCount.Add(int64(checkRun(t, sim.RunSpills, seed).SpillReadCount)) })
+	t.Logf("%d seeds, %d reads of a spill", count, readCount.Load())
+	if count >= 8 { // Some seeds have too little output.
+		assert.Positive(t, readCount.Load())
+	}
+}
+
 // TestSeedsThatFoundBugs keeps those seeds' configurations and workloads in the suite.
 // Any change to the roles alters a seed's execution, so each bug also has a direct test.
 func TestSeedsThatFoundBugs(t *testing.T) {

@@ -174,7 +174,7 @@ func (r *room) buildResult(operation protocol.Operation, status protocol.Status)
 		result.Header = &r.header
 	}
 	if operation == protocol.OpAcquire && status == protocol.StatusOK {
-		result.Outbox, result.Tombstone = r.outbox, r.shard.tombstone
+		result.Outbox, result.Tombstone = r.header.OmitSpill(r.outbox), r.shard.tombstone
 		result.LostPeriods = r.shard.coverage.timeline.lostPeriods
 	}
 	return result

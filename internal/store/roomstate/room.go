@@ -61,6 +61,15 @@ func (m *Machine) GetHeader(id protocol.ShardID, room protocol.RoomID) (*protoco
 	return &r.header, nil
 }
 
+// GetOutbox returns the stored outbox of room, which the caller must not modify or retain.
+func (m *Machine) GetOutbox(id protocol.ShardID, room protocol.RoomID) ([]protocol.OutboxSegment, error) {
+	r, err := m.getRoom(m.getShard(id), room)
+	if err != nil {
+		return nil, err
+	}
+	return r.outbox, nil
+}
+
 // getRoom reads Pebble on a cache miss. This is the only read on the loop: entries
 // apply in order, and each needs its rooms' headers.
 func (m *Machine) getRoom(s *shard, id protocol.RoomID) (*room, error) {

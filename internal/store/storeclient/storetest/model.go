@@ -32,9 +32,11 @@ func (r *Room) Execute(command *protocol.Command) protocol.Result {
 		result.Header = &header
 	}
 	if status == protocol.StatusOK && command.Operation == protocol.OpAcquire {
-		result.Outbox = slices.Clone(r.Outbox)
+		result.Outbox = slices.Clone(r.Header.OmitSpill(r.Outbox))
 	}
-	if status == protocol.StatusOK && command.Operation == protocol.OpLoad {
+	if status == protocol.StatusOK && command.ReadsOutbox {
+		result.Outbox = slices.Clone(command.SelectOutboxPage(r.Outbox))
+	} else if status == protocol.StatusOK && command.Operation == protocol.OpLoad {
 		result.Page = r.ReadPage(command.Range)
 	}
 	return result

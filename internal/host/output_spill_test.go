@@ -10,7 +10,6 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/flow"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -52,123 +51,137 @@ func (f *lateFixture) requireLostOutput() {
 	f.late.waitForDetach(protocol.DetachOutputLost)
 }
 
-func TestLateStreamGetsDisplacedOutputsInOrder(t *testing.T) {
+// requireAllOutput attaches late to target. count is the room's last.
+func (f *lateFixture) requireAllOutput(count int) {
+	f.late.attach.Epoch = f.getHeader().Epoch
+	f.late.attachTo(f.target)
+	f.late.waitForCommit()
+	f.late.requireCounts(count)
+	require.Empty(f.t, f.late.detaches)
+}
+
+func (f *lateFixture) countStoredBytes() (byteCount int) {
+	for _, segment := range f.store.GetRoom(testRoom).Outbox {
+		byteCount += len(segment.Data)
+	}
+	return byteCount
+}
+
+func TestLateStreamGetsSpilledOutputsInOrder(t *testing.T) {
 	f := newLateFixture(t)
 	f.late.send("add", "get", "close")
 	f.moveRoom()
 	f.overflowOutbox()
-	require.Positive(t, f.target.displacedBytes)
-	require.Less(t, f.target.displacedBytes, lateOutboxBytes/2, "the replies to writer are not retained")
+	require.Positive(t, f.target.spillBytes)
+	require.Less(t, f.target.outboxBytes, 2*lateOutboxBytes)
 
-	f.late.attachTo(f.target)
-	f.late.waitForCommit()
-	f.late.requireCounts(5)
+	f.requireAllOutput(5)
 	require.Len(t, f.late.listOutputs(protocol.OutputSend), 1)
-	require.Empty(t, f.late.detaches)
 	f.RunFor(protocol.HandoffDeadline)
 	require.Empty(t, f.writer.listCursors(), "the attach restored the presence of a closed socket")
-	require.Zero(t, f.target.displacedBytes)
+	require.Zero(t, f.target.spillBytes)
+	require.Less(t, f.countStoredBytes(), maxStaleOutboxBytes)
 }
 
-func TestStreamThatMissesTheHandoffDeadlineDelaysNoTurnAndLosesOutput(t *testing.T) {
+func TestLateStreamGetsMoreThanTheOutboxLimitFromTwoOwners(t *testing.T) {
+	for name, replaceOwner := range map[string]func(*lateFixture){
+		"move": (*lateFixture).moveRoom, "crash": func(f *lateFixture) { f.killHost(f.owner) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLateFixture(t)
+			for range 5 {
+				f.writer.commit("add 40000")
+			}
+			replaceOwner(f)
+			for range 4 {
+				f.writer.commit("add 40000")
+				require.Less(t, f.target.outboxBytes, 2*lateOutboxBytes)
+			}
+			f.requireAllOutput(9)
+			f.RunFor(time.Second)
+			require.Equal(t, []string{"1"}, f.writer.listCursors())
+		})
+	}
+}
+
+func TestSpilledReplyIsReadFromTheCommitThatLoggedIt(t *testing.T) {
+	f := newLateFixture(t)
+	f.late.send("get")
+	f.RunFor(20 * time.Millisecond)
+	f.overflowOutbox()
+	f.killHost(f.owner)
+	f.writer.commit("add")
+	f.requireAllOutput(5)
+	require.Len(t, f.late.listOutputs(protocol.OutputSend), 1)
+}
+
+func TestStreamThatStaysAwayDelaysNoTurnAndLosesOutput(t *testing.T) {
 	f := newLateFixture(t)
 	f.moveRoom()
 	require.Less(t, f.measureDuration(f.overflowOutbox), flow.TargetDelay)
-	f.RunFor(protocol.HandoffDeadline)
-	f.overflowOutbox()
-	require.Zero(t, f.target.displacedBytes)
+	f.RunFor(maxOutputWait + time.Second)
+	require.Zero(t, f.target.spillBytes)
+	require.Less(t, f.countStoredBytes(), 2*lateOutboxBytes)
 	f.requireLostOutput()
 }
 
-func TestLateStreamThatLacksMoreThanTheOutboxLimitLosesOutput(t *testing.T) {
+func TestSpillIsBounded(t *testing.T) {
 	f := newLateFixture(t)
 	f.moveRoom()
-	for range 5 {
-		f.writer.commit("add 40000")
-		require.Zero(t, f.target.displacedBytes, "output that cannot be replayed is retained")
-	}
-	f.requireLostOutput()
-}
-
-func TestLateStreamThatLacksMoreThanTheOutboxLimitFromTwoOwnersLosesOutput(t *testing.T) {
-	f := newLateFixture(t)
-	f.writer.commit("add 40000", "add 40000")
-	f.moveRoom()
-	f.writer.commit("add 40000", "add 40000")
-	f.overflowOutbox()
-	require.Positive(t, f.target.displacedBytes)
-	f.requireLostOutput()
-}
-
-func TestDisplacedOutputsAreFreedOnceTheyCannotBeReplayed(t *testing.T) {
-	f := newLateFixture(t)
-	f.moveRoom()
-	f.overflowOutbox()
-	require.Positive(t, f.target.displacedBytes)
-	for range 3 {
-		f.writer.commit("add 40000")
-	}
-	require.Zero(t, f.target.displacedBytes)
-	f.requireLostOutput()
-}
-
-func TestDisplacedOutputsStayWithinTheHostLimit(t *testing.T) {
-	f := newLateFixture(t)
-	f.target.config.MaxDisplacedBytes = 30_000
-	f.moveRoom()
-	f.writer.commit("add 20000")
-	f.overflowOutbox()
-	require.Positive(t, f.target.displacedBytes)
-	f.writer.commit("add 20000")
-	f.overflowOutbox()
-	require.Zero(t, f.target.displacedBytes)
-	f.requireLostOutput()
-}
-
-func TestDisplacedOutputsAreBounded(t *testing.T) {
-	f := newLateFixture(t)
-	f.moveRoom()
-	for range 10 {
+	for range 20 {
 		f.writer.commit("add 50000")
-		require.LessOrEqual(t, f.target.displacedBytes, displacedLimitFactor*lateOutboxBytes)
+		require.LessOrEqual(t, f.target.spillBytes+f.target.outboxBytes, storedOutboxFactor*lateOutboxBytes)
+		require.Less(t, f.countStoredBytes(), (storedOutboxFactor+1)*lateOutboxBytes)
 	}
 	f.requireLostOutput()
 }
 
-func TestDisplacedOutputsAreFreedWithTheirRoom(t *testing.T) {
+func TestRoomSpillsNothingAtTheHostLimitOrBelowFormat6(t *testing.T) {
+	for _, disableSpill := range []func(*testHost){
+		func(h *testHost) { h.spillBytes += maxHostSpillBytes + 1 }, func(h *testHost) { h.storedFormat = protocol.Format6 - 1 },
+	} {
+		f := newLateFixture(t)
+		f.moveRoom()
+		disableSpill(f.target)
+		f.overflowOutbox()
+		require.Empty(t, f.target.roomsWithSpills.Items)
+		f.requireLostOutput()
+	}
+}
+
+func TestSpillMovesWithItsRoom(t *testing.T) {
 	f := newLateFixture(t)
 	f.moveRoom()
 	f.overflowOutbox()
 	f.owner, f.target = f.target, f.owner
 	f.moveRoom()
-	require.Zero(t, f.owner.displacedBytes)
+	require.Zero(t, f.owner.spillBytes)
 	f.late.gateway.links[f.target.agent.Incarnation()].SetReadPaused(false)
-	f.requireLostOutput()
+	f.requireAllOutput(4)
 }
 
-func TestDisplacedOutputsDoNotHideATrimOfThePreviousOwner(t *testing.T) {
+func TestSpillDoesNotHideALossOfThePreviousOwner(t *testing.T) {
 	f := newLateFixture(t)
-	f.overflowOutbox()
+	for range 10 {
+		f.writer.commit("add 50000")
+	}
 	f.moveRoom()
 	f.overflowOutbox()
-	require.Positive(t, f.target.displacedBytes)
 	f.requireLostOutput()
 }
 
-func TestDisplacedOutputsDoNotHideAReplyThatTheLogOmitted(t *testing.T) {
+func TestSpillDoesNotHideAReplyThatTheLogOmitted(t *testing.T) {
 	f := newLateFixture(t)
 	f.late.send("get")
 	f.RunFor(20 * time.Millisecond)
 	f.killHost(f.owner)
 	f.overflowOutbox()
-	require.Positive(t, f.target.displacedBytes)
+	require.Positive(t, f.target.spillBytes)
 	f.requireLostOutput()
+	require.Empty(t, f.late.listOutputs(protocol.OutputBroadcast))
 }
 
 func TestLargeRepliesInTransitToSeveralGatewaysSurviveTheLossOfTheirHost(t *testing.T) {
-	if knownissue.ExpectFailure(t, `the stream has lost output`) {
-		return
-	}
 	c := newCluster(t)
 	owner, _ := c.addHost(Config{}), c.addHost(Config{})
 	var streams []*testStream
