@@ -265,20 +265,21 @@ func (c *connection) readMessages(transfer *transfer) (endPayload []byte, err er
 		if err != nil {
 			return nil, err
 		}
-		switch s.cursor.RecordMessage(&message); {
-		case message.Kind == subprotocol.KindData, message.Kind == subprotocol.KindVolatile:
+		s.cursor.RecordMessage(&message)
+		switch message.Kind {
+		case subprotocol.KindData, subprotocol.KindVolatile:
 			s.deliverMessage(Message{Data: message.Payload, Binary: isBinary})
-		case message.Kind == subprotocol.KindAck:
+		case subprotocol.KindAck:
 			if err := s.updateBuffer(func() error { return c.acknowledgeMessages(message.Number) }); err != nil {
 				return nil, err
 			}
-		case message.Kind == subprotocol.KindPong:
+		case subprotocol.KindPong:
 			s.liveness.resetTimeout()
-		case message.Kind == subprotocol.KindEpoch:
+		case subprotocol.KindEpoch:
 			c.handleEpoch(message.Number)
-		case message.Kind == subprotocol.KindTransfer:
+		case subprotocol.KindTransfer:
 			transfer.handleRequest(message.Transfer)
-		case message.Kind == subprotocol.KindEnd:
+		case subprotocol.KindEnd:
 			return message.Payload, errConnectionReplaced
 		}
 	}
