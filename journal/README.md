@@ -30,6 +30,8 @@ and the [manual](../docs/README.md) describes today's product.
 - [Drain pacing](drain-pacing.md)
 - [Tasks that stream, and outlast a deploy](tasks-in-deploys.md)
 - [Moving a socket between gateways](socket-transfers.md)
+- [Replaying what a lost connection missed](socket-replays.md)
+- [Keeping unacknowledged output in the store](outbox-spill.md)
 - [Closing a plain socket only once in an upgrade](listener-handover.md)
 - [Placement during a deploy](deploy-placement.md)
 - [Bounding the links between gateways and hosts](host-windows.md)
