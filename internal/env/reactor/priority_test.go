@@ -33,22 +33,32 @@ func TestLinkIsReadInEveryIterationBesideManyReadyClients(t *testing.T) {
 		require.NoError(t, err)
 		descriptors[index] = pair[0]
 	}
-	// A client that has waited for quietTime of real time joins a second class, and an iteration serves a batch of each.
+	// A client that has waited for quietTime of real time joins classQuiet, and an iteration serves a batch of each class.
 	type interval struct {
 		iterations map[env.Instant]bool
-		readCount  int
+		isQuiet    map[int]bool
+		// readCounts is indexed by isQuiet.
+		readCounts map[bool]int
 	}
-	current, linkReads := interval{iterations: map[env.Instant]bool{}}, make(chan interval, linkByteCount)
+	startInterval := func() interval {
+		next := interval{map[env.Instant]bool{}, map[int]bool{}, map[bool]int{}}
+		for fd := range loop.ready.classes[classQuiet].Iter() {
+			next.isQuiet[fd] = true
+		}
+		return next
+	}
+	linkReads := make(chan interval, linkByteCount)
 	loop.Call(func() {
+		current := startInterval()
 		for _, fd := range descriptors[1:] {
 			(&conn{loop: loop, handler: byteReader{onByte: func() {
 				current.iterations[loop.ready.lastStartTime] = true
-				current.readCount++
+				current.readCounts[current.isQuiet[fd]]++
 			}}}).adoptDescriptor(fd)
 		}
 		link := &conn{loop: loop, handler: byteReader{onByte: func() {
 			linkReads <- current
-			current = interval{iterations: map[env.Instant]bool{}}
+			current = startInterval()
 		}}}
 		link.adoptDescriptor(descriptors[0])
 		env.SetPriority(link, env.PriorityLink)
@@ -56,6 +66,8 @@ func TestLinkIsReadInEveryIterationBesideManyReadyClients(t *testing.T) {
 	for range linkByteCount {
 		between := <-linkReads
 		require.LessOrEqual(t, len(between.iterations), 1)
-		require.LessOrEqual(t, between.readCount, 2*maxEventsPerWait)
+		for isQuiet, readCount := range between.readCounts {
+			require.LessOrEqual(t, readCount, maxEventsPerWait, "isQuiet: %t", isQuiet)
+		}
 	}
 }

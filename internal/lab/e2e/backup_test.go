@@ -85,21 +85,26 @@ func TestExportIsOneSnapshotWhileTheRoomChanges(t *testing.T) {
 	for _, killsLeader := range []bool{false, true} {
 		name := fmt.Sprint("large-", killsLeader)
 		expected := cluster.fillLargeTree(name, "a")
+		startTime := time.Now()
 		export, path := cluster.startPausedExport("export", "tree/"+name)
 		leader := cluster.findConnectedStore(export)
-		pauseStart := time.Now()
 		changed := cluster.fillLargeTree(name, "b")
 		if killsLeader {
 			require.NoError(t, cluster.KillNode(leader))
-			expected = changed
 		}
-		// A store drops a command that is silent for long. The export then begins again, and must have only the later values.
-		mayHaveRestarted := time.Since(pauseStart) > protocol.StallTimeout
+		mayHaveTimedOut := time.Since(startTime) > protocol.StallTimeout // A store drops a command that is silent for that long.
 		require.Zero(t, export.endWithSignal(syscall.SIGCONT))
-		cluster.runAdmin("import", "tree/copy-"+name, path).requireSuccess()
-		if mayHaveRestarted && cluster.getTree("copy-" + name).Values["00"] == changed.Values["00"] {
+
+		// A file keeps the parts of a snapshot that was lost, so only an export that began again has more values than the room.
+		valueCount := int(measureDirectory(t, filepath.Dir(path))) / len(expected.Values["00"])
+		hasRestarted := valueCount > len(expected.Values)
+		if killsLeader || !mayHaveTimedOut {
+			require.Equal(t, killsLeader, hasRestarted, "the file has %d values", valueCount)
+		}
+		if hasRestarted {
 			expected = changed
 		}
+		cluster.runAdmin("import", "tree/copy-"+name, path).requireSuccess()
 		cluster.requireLargeTree("copy-"+name, expected)
 	}
 }
