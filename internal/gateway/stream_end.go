@@ -31,7 +31,8 @@ func (st *stream) hasSentFinalEvent() bool {
 }
 
 // handleEnd follows DetachEnded.
-func (st *stream) handleEnd(watermark uint64) {
+func (st *stream) handleEnd(message *protocol.Detach) {
+	watermark := message.Watermark
 	if st.finalSeq != 0 && watermark == st.finalSeq && !st.isEnding {
 		st.handledFrames = nil
 		if st.advanceWatermark(watermark); st.hasClients() || len(st.events) > 0 {
@@ -39,9 +40,12 @@ func (st *stream) handleEnd(watermark uint64) {
 			return
 		}
 	}
-	if st.watermark > 0 && st.pendingOpenCount+st.waitingJoins.Len() > 0 {
+	switch {
+	case message.IsGatewayRemoved:
+		st.closeClientsAndRemove(closeGatewayRemoved)
+	case st.watermark > 0 && st.pendingOpenCount+st.waitingJoins.Len() > 0:
 		st.renewForJoins()
-	} else {
+	default:
 		st.closeClientsAndRemove(closeStreamEnded)
 	}
 }

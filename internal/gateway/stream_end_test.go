@@ -56,3 +56,11 @@ func TestLastRelayedValueOfALostConnectionPrecedesItsClose(t *testing.T) {
 	require.Equal(t, "cursor 1", string(last.Presence[0].Payload))
 	require.Equal(t, []string{"open", "close 1006"}, a.describeEvents())
 }
+
+func TestRemovalThatAHostReportsIsTheCauseOfTheCloses(t *testing.T) {
+	c := startCluster(t, Config{})
+	member := c.openSocket(testRoom)
+	ended := c.host.getLastAttachment()
+	ended.link.Send(&protocol.Detach{StreamHeader: ended.getHeader(), Reason: protocol.DetachEnded, IsGatewayRemoved: true})
+	c.expectClose(member, closeGatewayRemoved.code, closeGatewayRemoved.reason)
+}

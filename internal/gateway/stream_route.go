@@ -304,7 +304,7 @@ func (st *stream) handleDetach(message *protocol.Detach) {
 		st.owner, st.redirectAddress = message.Owner, message.Address
 	case reason == protocol.DetachEnded:
 		st.completePermit()
-		st.handleEnd(message.Watermark)
+		st.handleEnd(message)
 		return
 	case reason == protocol.DetachUnknownType:
 		st.closeClientsAndRemove(closeUnknownType)

@@ -177,6 +177,7 @@ func (s *stream) detachLink(message protocol.Detach) {
 	if s.link != nil {
 		message.Stream, message.Attempt = s.getState().ID, s.attempt
 		message.Epoch = max(message.Epoch, s.room.header.Epoch)
+		message.IsGatewayRemoved = s.room.host.isGatewayRemoved(*s.getState())
 		s.link.Send(&message)
 		s.clearLink()
 	}

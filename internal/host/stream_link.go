@@ -124,7 +124,7 @@ func (g *gatewayLink) handleAttach(attach *protocol.Attach) {
 	_, isKnownType := h.schemas[attach.Room.Type()]
 	switch {
 	case view != nil && view.IsRemoved(g.gateway, attach.View):
-		g.refuseAttach(attach, protocol.Detach{Reason: protocol.DetachEnded})
+		g.refuseAttach(attach, protocol.Detach{Reason: protocol.DetachEnded, IsGatewayRemoved: true})
 	case !isKnownType && view != nil && !hasRoomType(view, attach.Room.Type()):
 		g.refuseAttach(attach, protocol.Detach{Reason: protocol.DetachUnknownType})
 	case !isKnownType:

@@ -257,3 +257,19 @@ func (c *testCluster) runStreamToItsEnd(g *testGateway, h *testHost) *testStream
 	c.waitUntilReleased()
 	return s
 }
+
+func TestDetachTellsAGatewayOfItsRemoval(t *testing.T) {
+	c := newCluster(t)
+	h, g := c.addHost(Config{}), c.addGateway()
+	ended := g.join(testRoom, h)
+	s := g.join(testRoom, h)
+	ended.waitForDetach(protocol.DetachEnded)
+	require.False(t, ended.lastDetach.IsGatewayRemoved)
+
+	c.controller.RemoveMember(g.id)
+	s.waitForDetach(protocol.DetachEnded)
+	require.True(t, s.lastDetach.IsGatewayRemoved, "an attached stream")
+	s.attachTo(h)
+	s.waitForDetach(protocol.DetachEnded)
+	require.True(t, s.lastDetach.IsGatewayRemoved, "a refused attach")
+}

@@ -183,6 +183,8 @@ type Detach struct {
 	// ConfirmedTime, unless zero, is the last time on the gateway's clock at which the sender
 	// is known to have owned the room. It overrides the later time of a [Confirmation].
 	ConfirmedTime int64
+	// IsGatewayRemoved says that the sender's view has removed the receiver, which may not have that view yet.
+	IsGatewayRemoved bool
 }
 
 func (*Detach) Type() MessageType { return TypeDetach }
@@ -197,6 +199,9 @@ func (m *Detach) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Int(c, &m.ConfirmedTime)
+	}
+	if c.HasMoreIf(m.IsGatewayRemoved) {
+		wire.Bool(c, &m.IsGatewayRemoved)
 	}
 }
 
