@@ -54,6 +54,6 @@ func TestArchiveNeedsNoFileDescriptorForASmallSegment(t *testing.T) {
 	archive := m.openArchive()
 	require.Len(t, archive.segments, 3)
 	for _, file := range archive.segments {
-		require.IsType(t, memoryFile{}, file)
+		require.IsType(t, memoryFile{}, file.File)
 	}
 }

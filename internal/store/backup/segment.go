@@ -3,15 +3,12 @@ package backup
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -133,7 +130,12 @@ func (o *segmentOutput) Abort() {
 }
 
 // segmentSet is open segments. After a merge, they stay readable on a local disk, and for deletionDelay in a bucket.
-type segmentSet []location.File
+type segmentSet []segmentFile
+
+type segmentFile struct {
+	location.File
+	name string
+}
 
 func openSegments(files location.Directory, segments []segmentInfo) (segmentSet, error) {
 	set := make(segmentSet, len(segments))
@@ -141,7 +143,8 @@ func openSegments(files location.Directory, segments []segmentInfo) (segmentSet,
 	workers.SetLimit(maxConcurrentRequests)
 	for index, segment := range segments {
 		workers.Go(func() (err error) {
-			if set[index], err = openSegment(files, segment); err != nil {
+			set[index].name = segment.getName()
+			if set[index].File, err = openSegment(files, segment); err != nil {
 				return err
 			}
 			return segment.checkSize(set[index].Size())
@@ -174,60 +177,8 @@ func (memoryFile) Close() error { return nil }
 
 func (s segmentSet) closeFiles() {
 	for _, file := range s {
-		if file != nil {
+		if file.File != nil {
 			_ = file.Close() // it was only read
 		}
 	}
-}
-
-// sharedFile is an [sstable.ReadableFile] that keeps an iterator from closing a file of its segmentSet.
-type sharedFile struct{ location.File }
-
-func (sharedFile) Close() error                  { return nil }
-func (f sharedFile) Stat() (vfs.FileInfo, error) { return sizeInfo{size: f.Size()}, nil }
-
-// sizeInfo has the only method that a table's reader calls.
-type sizeInfo struct {
-	vfs.FileInfo
-	size int64
-}
-
-func (i sizeInfo) Size() int64 { return i.size }
-
-// readVersions passes the parts of room, or of all rooms if that is empty, to visit, by room and then by time. visit may retain them.
-func (s segmentSet) readVersions(ctx context.Context, room protocol.RoomID, visit func(time.Time, *protocol.IncrementPart) error) error {
-	if len(s) == 0 {
-		return nil
-	}
-	var bounds pebble.IterOptions
-	if room != "" {
-		bounds.LowerBound = encodeRoomPrefix(room)
-		bounds.UpperBound = append(encodeRoomPrefix(room), 0xff)
-	}
-	var files [][]sstable.ReadableFile
-	for _, file := range s {
-		files = append(files, []sstable.ReadableFile{sharedFile{file}})
-	}
-	options := new(pebble.Options)
-	options.EnsureDefaults()
-	iterator, err := pebble.NewExternalIter(options, &bounds, files)
-	if err != nil {
-		return fmt.Errorf("a segment is corrupt or unreadable: %w", err)
-	}
-	defer iterator.Close()
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		key, part := iterator.Key(), new(protocol.IncrementPart)
-		if err != nil || len(key) < keySuffixSize || wire.Decode(bytes.Clone(value), part) != nil {
-			return cmp.Or(err, fmt.Errorf("a segment is corrupt: the value of key %q is malformed", key))
-		}
-		versionTime := time.Unix(0, int64(binary.BigEndian.Uint64(key[len(key)-keySuffixSize:])))
-		if err := cmp.Or(visit(versionTime, part), context.Cause(ctx)); err != nil {
-			return err
-		}
-	}
-	if err := iterator.Error(); err != nil {
-		return fmt.Errorf("a segment is corrupt or unreadable: %w", err)
-	}
-	return nil
 }

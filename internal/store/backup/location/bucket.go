@@ -24,6 +24,8 @@ const (
 	stallTimeout  = 10 * time.Second
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Second
+	// maxConcurrentDownloads is shared by all open files, so that each download gets a part of the bandwidth.
+	maxConcurrentDownloads = 16
 )
 
 // errConditionFailed is the answer to a conditional request whose object has another version.
@@ -36,10 +38,14 @@ type bucket struct {
 	// The end of retryContext ends retries, but no request, so an interrupted command can still save its progress.
 	retryContext context.Context
 	retryTimeout time.Duration
+	// downloadSlots has an element for each download in progress.
+	downloadSlots chan struct{}
 }
 
 func newBucket(ctx context.Context, name string, timeout time.Duration) (*bucket, error) {
-	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.DialContext = dialServer })
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		t.DialContext, t.MaxIdleConnsPerHost = dialServer, maxConcurrentDownloads
+	})
 	settings, err := config.LoadDefaultConfig(ctx,
 		config.WithDefaultRegion("us-east-1"), config.WithHTTPClient(httpClient), config.WithLogger(logging.Nop{}))
 	if err != nil {
@@ -49,7 +55,10 @@ func newBucket(ctx context.Context, name string, timeout time.Duration) (*bucket
 		options.UsePathStyle = options.BaseEndpoint != nil // Other servers rarely have a DNS name for each bucket.
 		options.Retryer = aws.NopRetryer{}                 // It would not repeat a download that fails in its body.
 	})
-	return &bucket{client: client, name: &name, retryContext: ctx, retryTimeout: timeout}, nil
+	return &bucket{
+		client: client, name: &name, retryContext: ctx, retryTimeout: timeout,
+		downloadSlots: make(chan struct{}, maxConcurrentDownloads),
+	}, nil
 }
 
 // sendRequest repeats send while it fails temporarily. Its error matches
