@@ -38,12 +38,13 @@ func (d *backupDirectory) checkSegmentSizes() error {
 	return nil
 }
 
-// runSizeChecks calls checkSegmentSizes until that fails or ctx ends.
+// runSizeChecks compares the files with the manifest, until checkSegmentSizes fails or ctx ends.
 func (d *backupDirectory) runSizeChecks(ctx context.Context) error {
 	for waitFor(ctx, d.policy.sizeCheckInterval) == nil {
 		if err := d.checkSegmentSizes(); err != nil {
 			return err
 		}
+		d.collectUnlistedSegments()
 	}
 	return nil
 }

@@ -36,7 +36,19 @@ func (d *backupDirectory) expireUnlistedSegments(ctx context.Context) error {
 	return err
 }
 
+// collectUnlistedSegments finds what a superseded writer has uploaded after an erasure. It leaves open segments,
+// and a failed listing, to the next call.
+func (d *backupDirectory) collectUnlistedSegments() {
+	if !d.files.IsRemote() {
+		return
+	}
+	if numbers, err := d.listSegmentFiles(); err == nil {
+		d.scheduleDeletions(numbers)
+	}
+}
+
 // scheduleDeletions removes from numbers all but the open segments, which may yet be listed, and reports whether none is left.
+// The inputs of a merge keep their deletion time.
 func (d *backupDirectory) scheduleDeletions(numbers map[string]uint64) (isComplete bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -48,7 +60,9 @@ func (d *backupDirectory) scheduleDeletions(numbers map[string]uint64) (isComple
 	for name, number := range numbers {
 		if !d.openSegments[number] {
 			d.manifest.LastSegmentNumber = max(d.manifest.LastSegmentNumber, number)
-			d.deletionTimes[name] = time.Time{}
+			if _, isScheduled := d.deletionTimes[name]; !isScheduled {
+				d.deletionTimes[name] = time.Time{}
+			}
 			delete(numbers, name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,26 @@ func TestErasureDeletesTheSegmentsOfASupersededWriter(t *testing.T) {
 	require.FileExists(t, getPath(committed.info.Number))
 	require.NoError(t, directory.checkSegmentSizes())
 	require.Greater(t, saved.LastSegmentNumber, uint64(unusedNumber), "no new segment may get the name of a file that is being deleted")
+}
+
+// Such a writer may resume only after an erasure, and then uploads the erased values.
+func TestSizeCheckDeletesALateSegmentOfASupersededWriterButNoMergeInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, files := newRemoteArchiveModel(t, 1)
+		m.addSnapshot(true)
+		inputs := m.openArchive().manifest.Segments
+		require.NoError(t, m.directory.mergeSegments(t.Context(), m.directory.reserveInputs(&mergePlan{inputs: inputs})))
+		getPath := func(segment segmentInfo) string {
+			return filepath.Join(string(files.LocalDirectory), segment.getName())
+		}
+		latePath := getPath(segmentInfo{Number: 100})
+		require.NoError(t, os.WriteFile(latePath, []byte("secret"), 0o600))
+
+		ctx, cancel := context.WithTimeout(t.Context(), m.directory.policy.sizeCheckInterval+time.Second)
+		defer cancel()
+		require.NoError(t, m.directory.runSizeChecks(ctx))
+		m.requireStates(m.openArchive())
+		require.NoFileExists(t, latePath)
+		require.FileExists(t, getPath(inputs[0]))
+	})
 }
