@@ -110,12 +110,12 @@ func runRolloutAbort(c *adminCommand, _ []string) error {
 		lastReportTime = time.Now()
 		if err == nil && status.Rollout != nil && rollout.RaisesSchema {
 			if isComplete, err := reverts.checkProgress(&status, time.Now()); !isComplete {
-				c.printProgress("%s", status.Rollout.DescribeRoomsLeft())
+				c.printProgress("%s%s", describeMissingRegularHost(&status), status.Rollout.DescribeRoomsLeft())
 				return false, err
 			}
 		}
 		if roomCount > 0 {
-			c.printProgress("Rooms left on build %s: %d", rollout.Build, roomCount)
+			c.printProgress("%sRooms left on build %s: %d", describeMissingRegularHost(&status), rollout.Build, roomCount)
 			return false, nil
 		}
 		return status.IsActive, err
@@ -124,6 +124,16 @@ func runRolloutAbort(c *adminCommand, _ []string) error {
 		return err
 	}
 	return c.printSummary(rollout, "%s Its hosts have no rooms, and can be stopped.", rollout)
+}
+
+// describeMissingRegularHost returns a sentence and a space, or "" if a host can take the rooms of an aborted rollout.
+func describeMissingRegularHost(status *admin.Status) string {
+	for _, node := range status.Nodes {
+		if node.Role == protocol.RoleHost && !node.IsCanary && (node.State == admin.NodeActive || node.State == admin.NodeDegraded) {
+			return ""
+		}
+	}
+	return "Waiting for a regular host; start one with the previous build. "
 }
 
 func runRolloutFinish(c *adminCommand, _ []string) error {

@@ -66,7 +66,7 @@ func (c *scriptedController) OnMessage(l *link.Link, message protocol.Message) {
 	var result any = admin.Rollout{Build: "canary"}
 	if message.(*protocol.AdminRequest).Method == admin.GetStatus.Name {
 		canary := c.canaryReports[0]
-		canary.ID, canary.Role, canary.Build = "canary-0", protocol.RoleHost, "canary"
+		canary.ID, canary.Role, canary.Build, canary.IsCanary = "canary-0", protocol.RoleHost, "canary", true
 		result = admin.Status{IsActive: true, Nodes: []admin.NodeStatus{
 			canary,
 			{ID: "host-0", Role: protocol.RoleHost, Build: "regular", State: admin.NodeDown},
@@ -96,4 +96,12 @@ func TestRolloutAbortSucceedsOnceASilentCanaryHostIsRemoved(t *testing.T) {
 	output, exitCode := runCommand(t, "rollout", "abort", "--controllers", address, "--timeout=1m")
 	require.Zero(t, exitCode, output)
 	require.Contains(t, output, "Its hosts have no rooms")
+}
+
+func TestRolloutAbortSaysThatItWaitsForARegularHost(t *testing.T) {
+	controller := &scriptedController{[]admin.NodeStatus{{State: admin.NodeActive, RoomCount: 1}, {State: admin.NodeActive}}}
+	address := startMockController(t, controller, new(protocol.AdminGreeting))
+	output, exitCode := runCommand(t, "rollout", "abort", "--controllers", address, "--timeout=1m")
+	require.Zero(t, exitCode, output)
+	require.Contains(t, output, "Waiting for a regular host")
 }
