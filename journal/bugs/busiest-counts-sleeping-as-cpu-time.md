@@ -33,6 +33,7 @@ Parsing a profile by lines instead of one regular expression, and classifying ea
 
 **Still open.** After a profile that takes 2 s, the next one is up to 50 s away, and a room that begins to sleep meanwhile counts as computing (`TestSleepIsMeasuredAfterACostlyProfile`).
 Go's counts of running goroutines are cheap, but they name no room, and omit C code.
+A goroutine profile during the command would see only the rooms that are in a turn at that instant. A CPU profile would miss every host that runs a continuous profiler, since a process has only one.
 
 **Limit.** A blocking system call or C function counts as computing, because its stack looks the same.
 
