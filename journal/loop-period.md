@@ -1,5 +1,7 @@
 # One adaptive period per event loop
 
+[prompt-input.md](prompt-input.md) changes which input waits, the length, and when a loop has a period.
+
 ## Problem
 
 In 0.5.0, an edit with its cursors cost 3.2 ms of server CPU time in a cluster of many lightly loaded processes, 1.3 ms in `studio` at 2,000 edits/s, and 0.24 ms at saturation.
